@@ -1,0 +1,59 @@
+// Package crawl is the vocabulary that every other package shares: what a
+// user asks for (Spec), which URLs that covers (Scope), and a URL on its way
+// through the system (Entry, Links). It does no I/O.
+package crawl
+
+// State is where a crawl is in its life.
+type State string
+
+// The states of a crawl. Users suspend; the system pauses, and gives a reason.
+const (
+	Queued    State = "queued"
+	Running   State = "running"
+	Suspended State = "suspended"
+	Paused    State = "paused"
+	Finished  State = "finished"
+	Cancelled State = "cancelled"
+)
+
+// Ended reports whether the crawl can never run again.
+func (s State) Ended() bool { return s == Finished || s == Cancelled }
+
+// The reasons for which a crawl finishes early or is paused.
+const (
+	ReasonMaxPages    = "max_pages"
+	ReasonMaxFrontier = "max_frontier"
+	ReasonDamaged     = "damaged_state"
+	ReasonCrashed     = "crashed_worker"
+)
+
+// Progress counts committed work only, so no field ever decreases.
+type Progress struct {
+	Saved      int64 `json:"saved"`
+	Failed     int64 `json:"failed"`
+	Discovered int64 `json:"discovered"`
+	Bytes      int64 `json:"bytes"`
+}
+
+// A Skip is a reason for which a link was not followed or a URL was given up.
+type Skip string
+
+// Links that never enter the frontier. They are counted each time they are seen.
+const (
+	SkipScope     Skip = "out_of_scope"
+	SkipExcluded  Skip = "excluded"
+	SkipDepth     Skip = "too_deep"
+	SkipLength    Skip = "trap_url_length"
+	SkipSegments  Skip = "trap_path_segments"
+	SkipRepeats   Skip = "trap_repeated_segment"
+	SkipHops      Skip = "trap_redirects_and_embeds"
+	SkipPageLinks Skip = "too_many_links_on_page"
+)
+
+// URLs that were in the frontier and count as failed.
+const (
+	FailRobots   Skip = "robots"
+	FailExcluded Skip = "excluded_while_queued"
+	FailRefused  Skip = "address_refused"
+	FailFetch    Skip = "fetch_failed"
+)
