@@ -506,6 +506,100 @@ func (x *RobotsRules) GetExpiresUnix() int64 {
 	return 0
 }
 
+// SealedFile is an ordinary WARC file: a warcinfo record of its own, and then a
+// run of the crawl's archive.
+type SealedFile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Object        string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	Start         int64                  `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`                                // in the archive
+	Length        int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`                              // of the run
+	HeaderBytes   int64                  `protobuf:"varint,4,opt,name=header_bytes,json=headerBytes,proto3" json:"header_bytes,omitempty"` // of the warcinfo record
+	Md5           []byte                 `protobuf:"bytes,5,opt,name=md5,proto3" json:"md5,omitempty"`                                     // of the whole file, like the digests below
+	Sha1          []byte                 `protobuf:"bytes,6,opt,name=sha1,proto3" json:"sha1,omitempty"`
+	SealedUnix    int64                  `protobuf:"varint,7,opt,name=sealed_unix,json=sealedUnix,proto3" json:"sealed_unix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealedFile) Reset() {
+	*x = SealedFile{}
+	mi := &file_head_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealedFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealedFile) ProtoMessage() {}
+
+func (x *SealedFile) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
+func (*SealedFile) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SealedFile) GetObject() string {
+	if x != nil {
+		return x.Object
+	}
+	return ""
+}
+
+func (x *SealedFile) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *SealedFile) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *SealedFile) GetHeaderBytes() int64 {
+	if x != nil {
+		return x.HeaderBytes
+	}
+	return 0
+}
+
+func (x *SealedFile) GetMd5() []byte {
+	if x != nil {
+		return x.Md5
+	}
+	return nil
+}
+
+func (x *SealedFile) GetSha1() []byte {
+	if x != nil {
+		return x.Sha1
+	}
+	return nil
+}
+
+func (x *SealedFile) GetSealedUnix() int64 {
+	if x != nil {
+		return x.SealedUnix
+	}
+	return 0
+}
+
 var File_head_proto protoreflect.FileDescriptor
 
 const file_head_proto_rawDesc = "" +
@@ -552,7 +646,17 @@ const file_head_proto_rawDesc = "" +
 	"\vRobotsRules\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x14\n" +
 	"\x05rules\x18\x02 \x01(\fR\x05rules\x12!\n" +
-	"\fexpires_unix\x18\x03 \x01(\x03R\vexpiresUnixB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\fexpires_unix\x18\x03 \x01(\x03R\vexpiresUnix\"\xbc\x01\n" +
+	"\n" +
+	"SealedFile\x12\x16\n" +
+	"\x06object\x18\x01 \x01(\tR\x06object\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\x03R\x06length\x12!\n" +
+	"\fheader_bytes\x18\x04 \x01(\x03R\vheaderBytes\x12\x10\n" +
+	"\x03md5\x18\x05 \x01(\fR\x03md5\x12\x12\n" +
+	"\x04sha1\x18\x06 \x01(\fR\x04sha1\x12\x1f\n" +
+	"\vsealed_unix\x18\a \x01(\x03R\n" +
+	"sealedUnixB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_head_proto_rawDescOnce sync.Once
@@ -566,7 +670,7 @@ func file_head_proto_rawDescGZIP() []byte {
 	return file_head_proto_rawDescData
 }
 
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_head_proto_goTypes = []any{
 	(*Ref)(nil),         // 0: fairshare.Ref
 	(*Head)(nil),        // 1: fairshare.Head
@@ -575,11 +679,12 @@ var file_head_proto_goTypes = []any{
 	(*LogEntry)(nil),    // 4: fairshare.LogEntry
 	(*Span)(nil),        // 5: fairshare.Span
 	(*RobotsRules)(nil), // 6: fairshare.RobotsRules
-	nil,                 // 7: fairshare.Position.SkipsEntry
+	(*SealedFile)(nil),  // 7: fairshare.SealedFile
+	nil,                 // 8: fairshare.Position.SkipsEntry
 }
 var file_head_proto_depIdxs = []int32{
 	2, // 0: fairshare.Head.position:type_name -> fairshare.Position
-	7, // 1: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	8, // 1: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	0, // 2: fairshare.Position.log:type_name -> fairshare.Ref
 	4, // 3: fairshare.Log.entries:type_name -> fairshare.LogEntry
 	5, // 4: fairshare.LogEntry.spans:type_name -> fairshare.Span
@@ -603,7 +708,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
