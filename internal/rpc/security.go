@@ -1,0 +1,81 @@
+package rpc
+
+import (
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"math/big"
+	"time"
+)
+
+// ServerName is the name in every node's certificate. Addresses play no part in trust.
+const ServerName = "node.fairshare.invalid"
+
+// Security is the credential that the nodes of one cluster share.
+type Security struct {
+	certificate tls.Certificate
+	keyDER      []byte
+}
+
+// NewSecurity derives the credential from the cluster's secret. The secret is
+// also the operator's bearer token, which the key does not give away.
+func NewSecurity(secret string) (*Security, error) {
+	if secret == "" {
+		return nil, errors.New("the cluster's secret is empty: set FAIRSHARE_TOKEN")
+	}
+	seed, err := hkdf.Key(sha256.New, []byte(secret), nil, "fairshare node key 1", ed25519.SeedSize)
+	if err != nil {
+		return nil, fmt.Errorf("derive node key: %w", err)
+	}
+	key := ed25519.NewKeyFromSeed(seed)
+	// Ed25519 signs deterministically, so every node makes the very same
+	// certificate, and can take its own as the only root. No clock falls outside it.
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1),
+		Subject:      pkix.Name{CommonName: ServerName},
+		DNSNames:     []string{ServerName},
+		NotBefore:    time.Date(1960, 1, 1, 0, 0, 0, 0, time.UTC),
+		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC),
+		KeyUsage:     x509.KeyUsageDigitalSignature,
+		ExtKeyUsage:  []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return nil, fmt.Errorf("make node certificate: %w", err)
+	}
+	leaf, leafErr := x509.ParseCertificate(der)
+	keyDER, keyErr := x509.MarshalPKCS8PrivateKey(key)
+	if err := errors.Join(leafErr, keyErr); err != nil {
+		return nil, fmt.Errorf("make node certificate: %w", err)
+	}
+	return &Security{tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf}, keyDER}, nil
+}
+
+// TLS returns a configuration for either end of a connection between nodes.
+func (s *Security) TLS() *tls.Config {
+	roots := x509.NewCertPool()
+	roots.AddCert(s.certificate.Leaf)
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{s.certificate},
+		ServerName:             ServerName,
+		RootCAs:                roots,
+		ClientCAs:              roots,
+		ClientAuth:             tls.RequireAndVerifyClientCert,
+		SessionTicketsDisabled: true,
+	}
+}
+
+// PEM returns the certificate and its key, for etcd, which reads them from a file.
+func (s *Security) PEM() []byte {
+	return append(
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: s.certificate.Leaf.Raw}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: s.keyDER})...)
+}

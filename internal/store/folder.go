@@ -1,0 +1,305 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	tempDir = ".tmp" // no object's name begins with a dot
+	// A temporary file that nobody has written to for this long was left by a crash.
+	tempLifetime  = time.Hour
+	maxPinnedDirs = 16
+	copyBytes     = 256 << 10
+)
+
+// folder keeps each object in a file. Any number of processes may share one
+// folder: they take no locks, and none relies on another's fsync.
+type folder struct {
+	root    string
+	buffers sync.Pool // of *[copyBytes]byte
+
+	mu sync.Mutex
+	// pinned holds directories whose whole path this process has synced. They
+	// are kept open, so that one removed and made again cannot get the same inode.
+	pinned  map[string]*os.File
+	sweptAt time.Time
+}
+
+func openFolder(root string) (Store, error) {
+	f := &folder{root: filepath.Clean(root), pinned: map[string]*os.File{}}
+	f.buffers.New = func() any { return new([copyBytes]byte) }
+	if err := os.MkdirAll(filepath.Join(root, tempDir), 0o755); err != nil {
+		return nil, folderError("open", root, err)
+	}
+	return f, nil
+}
+
+func (f *folder) path(name string) string { return filepath.Join(f.root, filepath.FromSlash(name)) }
+
+func (f *folder) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
+	if err := CheckName(name); err != nil {
+		return err
+	}
+	f.sweep(time.Now())
+	temp, path := filepath.Join(f.root, tempDir, rand.Text()), f.path(name)
+	err := f.write(ctx, temp, data, size)
+	if err == nil {
+		err = moveInto(temp, path)
+	}
+	if err != nil {
+		os.Remove(temp) // or a later sweep will
+		return folderError("put", name, err)
+	}
+	return folderError("put", name, f.syncPath(filepath.Dir(path)))
+}
+
+// write makes a new file and syncs its content.
+func (f *folder) write(ctx context.Context, path string, data io.ReaderAt, size int64) (err error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	buffer := f.buffers.Get().(*[copyBytes]byte)
+	defer f.buffers.Put(buffer)
+	for offset := int64(0); offset < size; offset += copyBytes {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		chunk := buffer[:min(copyBytes, size-offset)]
+		if n, err := data.ReadAt(chunk, offset); n < len(chunk) {
+			if err == io.EOF {
+				return io.ErrUnexpectedEOF
+			}
+			return err
+		}
+		if _, err := file.Write(chunk); err != nil {
+			return err
+		}
+	}
+	return file.Sync()
+}
+
+// moveInto renames a file, making directories as needed. It may need several
+// tries, since Delete removes a directory whenever it is empty.
+func moveInto(from, to string) error {
+	err := os.Rename(from, to)
+	for try := 0; try < 100 && errors.Is(err, fs.ErrNotExist); try++ {
+		err = os.MkdirAll(filepath.Dir(to), 0o755)
+		if err == nil || errors.Is(err, fs.ErrExist) {
+			err = os.Rename(from, to)
+		}
+	}
+	return err
+}
+
+// syncPath makes a directory's entries durable, and the way to it. That it
+// exists proves nothing: whoever made it may not have synced its parent yet.
+func (f *folder) syncPath(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	if err := dir.Sync(); err != nil || f.isPinned(dir) {
+		return errors.Join(err, dir.Close())
+	}
+	for child := path; child != filepath.Dir(child); child = filepath.Dir(child) {
+		// What lies above the store may be unreadable, or a file system without
+		// fsync. Then we did not make it either.
+		if err := syncDir(filepath.Dir(child)); err != nil && len(child) > len(f.root) {
+			return errors.Join(err, dir.Close())
+		}
+	}
+	f.pin(dir)
+	return nil
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (f *folder) isPinned(dir *os.File) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	pinned, ok := f.pinned[dir.Name()]
+	if !ok {
+		return false
+	}
+	then, thenErr := pinned.Stat()
+	now, nowErr := dir.Stat()
+	return thenErr == nil && nowErr == nil && os.SameFile(then, now)
+}
+
+func (f *folder) pin(dir *os.File) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for path, old := range f.pinned {
+		if path == dir.Name() || len(f.pinned) >= maxPinnedDirs {
+			old.Close()
+			delete(f.pinned, path)
+		}
+	}
+	f.pinned[dir.Name()] = dir
+}
+
+// sweep removes abandoned temporary files, now and then. Taking one from a
+// writer that was merely frozen is safe: its rename fails, and so its Put.
+func (f *folder) sweep(now time.Time) {
+	f.mu.Lock()
+	due := now.Sub(f.sweptAt) >= tempLifetime
+	if due {
+		f.sweptAt = now
+	}
+	f.mu.Unlock()
+	if !due {
+		return
+	}
+	entries, _ := os.ReadDir(filepath.Join(f.root, tempDir)) // the Put that follows reports what is wrong
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && now.Sub(info.ModTime()) > tempLifetime {
+			os.Remove(filepath.Join(f.root, tempDir, entry.Name()))
+		}
+	}
+}
+
+func (f *folder) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	if err := errors.Join(ctx.Err(), CheckName(name)); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(f.path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = f.absent(ErrNotFound)
+	}
+	if err != nil {
+		return nil, folderError("get", name, err)
+	}
+	info, err := file.Stat()
+	switch {
+	case err != nil:
+	case info.IsDir():
+		err = ErrNotFound
+	case offset+max(length, 0) > info.Size():
+		err = io.ErrUnexpectedEOF
+	default:
+		_, err = file.Seek(offset, io.SeekStart)
+	}
+	if err != nil {
+		file.Close()
+		return nil, folderError("get", name, err)
+	}
+	if length < 0 {
+		length = info.Size() - offset
+	}
+	return &exactReader{file, length}, nil
+}
+
+// absent returns verdict for a file that is not there, unless the whole store
+// is not there. An unmounted volume must not pass for lost objects.
+func (f *folder) absent(verdict error) error {
+	if _, err := os.Stat(filepath.Join(f.root, tempDir)); err != nil {
+		return fmt.Errorf("the store's folder is unavailable: %v", err)
+	}
+	return verdict
+}
+
+func (f *folder) List(ctx context.Context, prefix, after string) iter.Seq2[Object, error] {
+	return func(yield func(Object, error) bool) {
+		f.walk(ctx, "", prefix, after, yield)
+	}
+}
+
+// walk lists the directory dir, which is empty or ends in a slash, and reports
+// whether to go on.
+func (f *folder) walk(ctx context.Context, dir, prefix, after string, yield func(Object, error) bool) bool {
+	names, err := f.readDir(dir)
+	if err = errors.Join(err, ctx.Err()); err != nil {
+		yield(Object{}, folderError("list", dir, err))
+		return false
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, "/") {
+			matches := strings.HasPrefix(name, prefix) || strings.HasPrefix(prefix, name)
+			passed := name < after && !strings.HasPrefix(after, name)
+			if matches && !passed && !f.walk(ctx, name, prefix, after, yield) {
+				return false
+			}
+		} else if strings.HasPrefix(name, prefix) && name > after {
+			info, err := os.Stat(f.path(name))
+			if errors.Is(err, fs.ErrNotExist) {
+				continue // deleted meanwhile
+			} else if err != nil {
+				yield(Object{}, folderError("list", name, err))
+				return false
+			}
+			if !yield(Object{Name: name, Size: info.Size()}, nil) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// readDir returns the full names in dir. A directory's ends in a slash, so that
+// it sorts where its objects do.
+func (f *folder) readDir(dir string) ([]string, error) {
+	entries, err := os.ReadDir(f.path(dir))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 {
+		return nil, f.absent(nil)
+	}
+	names := make([]string, 0, len(entries))
+	for _, entry := range entries {
+		switch name := dir + entry.Name(); {
+		case strings.HasPrefix(name, "."):
+		case entry.IsDir():
+			names = append(names, name+"/")
+		default:
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names, err
+}
+
+// Delete does not sync: an object that a power loss brings back is garbage still.
+func (f *folder) Delete(ctx context.Context, name string) error {
+	if err := errors.Join(ctx.Err(), CheckName(name)); err != nil {
+		return err
+	}
+	path := f.path(name)
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return folderError("delete", name, err)
+	}
+	for dir := filepath.Dir(path); dir != f.root; dir = filepath.Dir(dir) {
+		if syscall.Rmdir(dir) != nil {
+			break // not empty
+		}
+	}
+	return nil
+}
+
+func folderError(op, name string, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		return fmt.Errorf("%s %s: %w: %w", op, name, ErrFull, err)
+	}
+	return fmt.Errorf("%s %s: %w", op, name, err)
+}

@@ -1,0 +1,53 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"path/filepath"
+	"strings"
+)
+
+// Open returns the store at a URL: file:///DIR, or
+// s3://BUCKET?endpoint=URL[&endpoint=URL...] with the usual AWS_* variables.
+func Open(ctx context.Context, rawURL string) (Store, error) {
+	u, err := url.Parse(rawURL)
+	if err != nil {
+		return nil, fmt.Errorf("store: %w", err)
+	}
+	switch {
+	case u.Scheme == "file" && u.Host == "" && filepath.IsAbs(u.Path):
+		return openFolder(u.Path)
+	default:
+		return nil, fmt.Errorf("store %q: want file:///DIR or s3://BUCKET?endpoint=URL", u.Redacted())
+	}
+}
+
+// CheckName refuses a name that would mean different things to different
+// stores: one with an empty element, or with a dot at its start, "." or "..".
+func CheckName(name string) error {
+	if !fs.ValidPath(name) || strings.HasPrefix(name, ".") {
+		return fmt.Errorf("object name %q: %w", name, fs.ErrInvalid)
+	}
+	return nil
+}
+
+// exactReader yields the next left bytes of a body, and fails if it ends sooner.
+type exactReader struct {
+	io.ReadCloser
+	left int64
+}
+
+func (r *exactReader) Read(p []byte) (int, error) {
+	if r.left == 0 {
+		return 0, io.EOF
+	}
+	n, err := r.ReadCloser.Read(p[:min(int64(len(p)), r.left)])
+	r.left -= int64(n)
+	if err == io.EOF && r.left > 0 {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, err
+}
