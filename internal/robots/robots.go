@@ -1,0 +1,125 @@
+// Package robots reads robots.txt as RFC 9309 says, for the product token
+// "fairshare", and also its Crawl-delay.
+//
+// A crawl holds rules for each of its hosts, so only the group that applies to
+// us is kept: as one string, in the order in which the rules take precedence.
+package robots
+
+import (
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Token is the name by which a robots.txt addresses this crawler.
+const Token = "fairshare"
+
+// MaxBytes is how much of a file a caller should parse. The RFC asks for at least 500 KiB.
+const MaxBytes = 512 << 10
+
+const maxCrawlDelay = 60 * time.Second
+
+// The first byte of each line of Rules.lines.
+const (
+	allowMark    = '+'
+	disallowMark = '-'
+)
+
+// Rules are what one robots.txt asks of us. They never change.
+type Rules struct {
+	lines string // a mark, a canonical pattern and a newline each; the first that matches decides
+	delay time.Duration
+}
+
+// AllowAll returns the rules of a site that has no robots.txt.
+func AllowAll() *Rules { return &Rules{} }
+
+// DenyAll returns the rules of a site whose robots.txt is unreachable.
+func DenyAll() *Rules { return &Rules{lines: string(disallowMark) + "/\n"} }
+
+// Allows reports whether a URL with this path and query may be fetched.
+func (r *Rules) Allows(requestURI string) bool {
+	if r.lines == "" || requestURI == "/robots.txt" {
+		return true
+	}
+	uri := canonical(requestURI)
+	for line := range strings.Lines(r.lines) {
+		if matches(line[1:len(line)-1], uri) {
+			return line[0] == allowMark
+		}
+	}
+	return true
+}
+
+// CrawlDelay returns the rest that the site asks for between requests, at most a minute.
+func (r *Rules) CrawlDelay() time.Duration { return r.delay }
+
+// Size returns roughly how many bytes of memory r holds.
+func (r *Rules) Size() int { return 32 + len(r.lines) }
+
+// Encode returns a robots.txt that Parse turns into the same rules.
+func (r *Rules) Encode() []byte {
+	text := []byte("user-agent:*\n")
+	if r.delay > 0 {
+		text = append(text, "crawl-delay:"...)
+		text = append(strconv.AppendFloat(text, r.delay.Seconds(), 'f', -1, 64), '\n')
+	}
+	for line := range strings.Lines(r.lines) {
+		if line[0] == disallowMark {
+			text = append(text, "dis"...)
+		}
+		text = append(append(text, "allow:"...), line[1:]...)
+	}
+	return text
+}
+
+// matches reports whether a canonical pattern matches the start of uri. Taking
+// the leftmost place for each piece between stars is never wrong, so no
+// pattern can make it backtrack.
+func matches(pattern, uri string) bool {
+	pattern, anchored := strings.CutSuffix(pattern, "$")
+	piece, pattern, more := strings.Cut(pattern, "*")
+	uri, ok := strings.CutPrefix(uri, piece)
+	for ok && more {
+		if piece, pattern, more = strings.Cut(pattern, "*"); anchored && !more {
+			return strings.HasSuffix(uri, piece)
+		}
+		_, uri, ok = strings.Cut(uri, piece)
+	}
+	return ok && (!anchored || uri == "")
+}
+
+// canonical gives each octet of literal text one spelling, so that patterns and
+// URLs can be compared as bytes. It escapes '*' and '$', which leaves them free
+// to mean something in a pattern.
+func canonical(text string) string {
+	if !strings.ContainsFunc(text, func(c rune) bool { return c > '~' || !isPlain(byte(c)) }) {
+		return text
+	}
+	const hex = "0123456789ABCDEF"
+	out := make([]byte, 0, len(text)+8)
+	for i := 0; i < len(text); i++ {
+		c := text[i]
+		plain := isPlain(c)
+		if c == '%' && i+2 < len(text) {
+			if n, err := strconv.ParseUint(text[i+1:i+3], 16, 8); err == nil {
+				c, i = byte(n), i+2
+				plain = isUnreserved(c)
+			}
+		}
+		if plain {
+			out = append(out, c)
+		} else {
+			out = append(out, '%', hex[c>>4], hex[c&15])
+		}
+	}
+	return string(out)
+}
+
+// isPlain reports whether c needs no escape. The apostrophe is escaped because
+// a normalised query has it so.
+func isPlain(c byte) bool { return isUnreserved(c) || strings.IndexByte("/?&=:@!()+,;[]", c) >= 0 }
+
+func isUnreserved(c byte) bool {
+	return 'a' <= c|0x20 && c|0x20 <= 'z' || '0' <= c && c <= '9' || c == '-' || c == '.' || c == '_' || c == '~'
+}

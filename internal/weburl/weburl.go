@@ -1,0 +1,115 @@
+// Package weburl resolves and normalises http and https URLs as the WHATWG URL
+// standard says, and drops their fragments.
+//
+// A crawler resolves far more URLs than it fetches, so the standard's rules for
+// schemes, paths, queries and ordinary host names are applied here, to bytes,
+// without allocating. Whatever else can stand in an authority (credentials,
+// international names, IPv6, IPv4 in its odd spellings) goes to a complete
+// implementation, against which the rest is fuzzed.
+//
+// A normalised URL is printable ASCII and always has a path, so its parts can
+// be cut out of it by looking for delimiters.
+package weburl
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// ErrInvalid marks text that is not an absolute http or https URL.
+var ErrInvalid = errors.New("not an absolute http or https URL")
+
+// Normalize returns the canonical form of an absolute URL.
+func Normalize(raw string) (string, error) {
+	return Resolve("", raw)
+}
+
+// Resolve returns the normalised URL that ref means on the page at base, which
+// is normalised or empty. For many references, use a Resolver.
+func Resolve(base, ref string) (string, error) {
+	var r Resolver
+	r.SetBase(base)
+	url, ok := r.Resolve([]byte(ref))
+	if !ok {
+		return "", fmt.Errorf("%.200q: %w", ref, ErrInvalid)
+	}
+	return string(url), nil
+}
+
+// Host returns a normalised URL's host name, without the port. An IPv6 address
+// keeps its brackets.
+func Host(url string) string {
+	start, end, _ := hostBounds(url)
+	return url[start:end]
+}
+
+// HostBytes is Host for a byte slice.
+func HostBytes(url []byte) []byte {
+	start, end, _ := hostBounds(url)
+	return url[start:end]
+}
+
+// HostPort returns a normalised URL's host, with the port unless that is the default.
+func HostPort(url string) string {
+	start, _, path := hostBounds(url)
+	return url[start:path]
+}
+
+// Origin returns scheme://host[:port] of a normalised URL, without credentials.
+func Origin(url string) string {
+	start, _, path := hostBounds(url)
+	if scheme := authorityStart(url); start > scheme {
+		return url[:scheme] + url[start:path]
+	}
+	return url[:path]
+}
+
+// RequestURI returns a normalised URL's path and query.
+func RequestURI(url string) string {
+	_, _, path := hostBounds(url)
+	return url[path:]
+}
+
+// Userinfo returns a normalised URL's user[:password], still percent-encoded.
+func Userinfo(url string) string {
+	start, _, _ := hostBounds(url)
+	return strings.TrimSuffix(url[authorityStart(url):start], "@")
+}
+
+// Split returns a normalised URL's host name, its host[:port]/path, and its path.
+func Split(url []byte) (host, hostAndPath, path []byte) {
+	start, end, pathStart := hostBounds(url)
+	if query := bytes.IndexByte(url[pathStart:], '?'); query >= 0 {
+		url = url[:pathStart+query]
+	}
+	return url[start:end], url[start:], url[pathStart:]
+}
+
+func authorityStart[T string | []byte](url T) int {
+	if len(url) > 4 && url[4] == 's' {
+		return min(len(url), len("https://"))
+	}
+	return min(len(url), len("http://"))
+}
+
+// hostBounds returns where the host name starts and ends, and where the path starts.
+func hostBounds[T string | []byte](url T) (start, end, path int) {
+	start = authorityStart(url)
+	end = -1
+	for path = start; path < len(url) && url[path] != '/'; path++ {
+		switch url[path] {
+		case ':':
+			end = path
+		case ']':
+			end = -1
+		case '@':
+			start, end = path+1, -1
+		}
+	}
+	if end < 0 {
+		end = path
+	}
+	return start, end, path
+}
