@@ -115,7 +115,7 @@ var File_services_proto protoreflect.FileDescriptor
 const file_services_proto_rawDesc = "" +
 	"\n" +
 	"\x0eservices.proto\x12\tfairshare\x1a\n" +
-	"gate.proto\x1a\fledger.proto\x1a\vshare.proto\"(\n" +
+	"gate.proto\x1a\fledger.proto\x1a\vshare.proto\x1a\vvisit.proto\"(\n" +
 	"\x10AwaitGateRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"(\n" +
 	"\x0eAwaitGateReply\x12\x16\n" +
@@ -128,7 +128,9 @@ const file_services_proto_rawDesc = "" +
 	"\x06Leader\x12-\n" +
 	"\x06Report\x12\x10.fairshare.Usage\x1a\x11.fairshare.Grants\x124\n" +
 	"\x04Gate\x12\x16.fairshare.GateRequest\x1a\x14.fairshare.GateReply\x12C\n" +
-	"\tAwaitGate\x12\x1b.fairshare.AwaitGateRequest\x1a\x19.fairshare.AwaitGateReplyB/Z-github.com/harborlight/fairshare/internal/rpcb\x06proto3"
+	"\tAwaitGate\x12\x1b.fairshare.AwaitGateRequest\x1a\x19.fairshare.AwaitGateReply2J\n" +
+	"\x06Lender\x12@\n" +
+	"\bExchange\x12\x1a.fairshare.ExchangeRequest\x1a\x18.fairshare.ExchangeReplyB/Z-github.com/harborlight/fairshare/internal/rpcb\x06proto3"
 
 var (
 	file_services_proto_rawDescOnce sync.Once
@@ -144,20 +146,22 @@ func file_services_proto_rawDescGZIP() []byte {
 
 var file_services_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_services_proto_goTypes = []any{
-	(*AwaitGateRequest)(nil),   // 0: fairshare.AwaitGateRequest
-	(*AwaitGateReply)(nil),     // 1: fairshare.AwaitGateReply
-	(*wire.RenewRequest)(nil),  // 2: fairshare.RenewRequest
-	(*wire.LeaveRequest)(nil),  // 3: fairshare.LeaveRequest
-	(*wire.WatchRequest)(nil),  // 4: fairshare.WatchRequest
-	(*wire.CommitRequest)(nil), // 5: fairshare.CommitRequest
-	(*wire.Usage)(nil),         // 6: fairshare.Usage
-	(*wire.GateRequest)(nil),   // 7: fairshare.GateRequest
-	(*wire.RenewReply)(nil),    // 8: fairshare.RenewReply
-	(*wire.LeaveReply)(nil),    // 9: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),    // 10: fairshare.WatchReply
-	(*wire.CommitReply)(nil),   // 11: fairshare.CommitReply
-	(*wire.Grants)(nil),        // 12: fairshare.Grants
-	(*wire.GateReply)(nil),     // 13: fairshare.GateReply
+	(*AwaitGateRequest)(nil),     // 0: fairshare.AwaitGateRequest
+	(*AwaitGateReply)(nil),       // 1: fairshare.AwaitGateReply
+	(*wire.RenewRequest)(nil),    // 2: fairshare.RenewRequest
+	(*wire.LeaveRequest)(nil),    // 3: fairshare.LeaveRequest
+	(*wire.WatchRequest)(nil),    // 4: fairshare.WatchRequest
+	(*wire.CommitRequest)(nil),   // 5: fairshare.CommitRequest
+	(*wire.Usage)(nil),           // 6: fairshare.Usage
+	(*wire.GateRequest)(nil),     // 7: fairshare.GateRequest
+	(*wire.ExchangeRequest)(nil), // 8: fairshare.ExchangeRequest
+	(*wire.RenewReply)(nil),      // 9: fairshare.RenewReply
+	(*wire.LeaveReply)(nil),      // 10: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),      // 11: fairshare.WatchReply
+	(*wire.CommitReply)(nil),     // 12: fairshare.CommitReply
+	(*wire.Grants)(nil),          // 13: fairshare.Grants
+	(*wire.GateReply)(nil),       // 14: fairshare.GateReply
+	(*wire.ExchangeReply)(nil),   // 15: fairshare.ExchangeReply
 }
 var file_services_proto_depIdxs = []int32{
 	2,  // 0: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
@@ -167,15 +171,17 @@ var file_services_proto_depIdxs = []int32{
 	6,  // 4: fairshare.Leader.Report:input_type -> fairshare.Usage
 	7,  // 5: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
 	0,  // 6: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	8,  // 7: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	9,  // 8: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	10, // 9: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	11, // 10: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	12, // 11: fairshare.Leader.Report:output_type -> fairshare.Grants
-	13, // 12: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	1,  // 13: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	7,  // [7:14] is the sub-list for method output_type
-	0,  // [0:7] is the sub-list for method input_type
+	8,  // 7: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	9,  // 8: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	10, // 9: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	11, // 10: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	12, // 11: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	13, // 12: fairshare.Leader.Report:output_type -> fairshare.Grants
+	14, // 13: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	1,  // 14: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	15, // 15: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	8,  // [8:16] is the sub-list for method output_type
+	0,  // [0:8] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -194,7 +200,7 @@ func file_services_proto_init() {
 			NumEnums:      0,
 			NumMessages:   2,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   3,
 		},
 		GoTypes:           file_services_proto_goTypes,
 		DependencyIndexes: file_services_proto_depIdxs,

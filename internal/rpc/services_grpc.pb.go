@@ -420,3 +420,107 @@ var Leader_ServiceDesc = grpc.ServiceDesc{
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "services.proto",
 }
+
+const (
+	Lender_Exchange_FullMethodName = "/fairshare.Lender/Exchange"
+)
+
+// LenderClient is the client API for Lender service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Lender is served by every worker, for the partitions that it holds.
+type LenderClient interface {
+	Exchange(ctx context.Context, in *wire.ExchangeRequest, opts ...grpc.CallOption) (*wire.ExchangeReply, error)
+}
+
+type lenderClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewLenderClient(cc grpc.ClientConnInterface) LenderClient {
+	return &lenderClient{cc}
+}
+
+func (c *lenderClient) Exchange(ctx context.Context, in *wire.ExchangeRequest, opts ...grpc.CallOption) (*wire.ExchangeReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.ExchangeReply)
+	err := c.cc.Invoke(ctx, Lender_Exchange_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LenderServer is the server API for Lender service.
+// All implementations should embed UnimplementedLenderServer
+// for forward compatibility.
+//
+// Lender is served by every worker, for the partitions that it holds.
+type LenderServer interface {
+	Exchange(context.Context, *wire.ExchangeRequest) (*wire.ExchangeReply, error)
+}
+
+// UnimplementedLenderServer should be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedLenderServer struct{}
+
+func (UnimplementedLenderServer) Exchange(context.Context, *wire.ExchangeRequest) (*wire.ExchangeReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Exchange not implemented")
+}
+func (UnimplementedLenderServer) testEmbeddedByValue() {}
+
+// UnsafeLenderServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to LenderServer will
+// result in compilation errors.
+type UnsafeLenderServer interface {
+	mustEmbedUnimplementedLenderServer()
+}
+
+func RegisterLenderServer(s grpc.ServiceRegistrar, srv LenderServer) {
+	// If the following call panics, it indicates UnimplementedLenderServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Lender_ServiceDesc, srv)
+}
+
+func _Lender_Exchange_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.ExchangeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LenderServer).Exchange(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lender_Exchange_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LenderServer).Exchange(ctx, req.(*wire.ExchangeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Lender_ServiceDesc is the grpc.ServiceDesc for Lender service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Lender_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "fairshare.Lender",
+	HandlerType: (*LenderServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Exchange",
+			Handler:    _Lender_Exchange_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "services.proto",
+}

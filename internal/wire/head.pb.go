@@ -392,11 +392,13 @@ func (x *LogEntry) GetRobots() []*RobotsRules {
 	return nil
 }
 
-// Span is a run of whole WARC records, and its place in the crawl's archive.
+// Span is a run of WARC records, and its place in the crawl's archive. It is
+// small enough to be checked in memory before any of it is used.
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
 	Ref           *Ref                   `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	Continued     bool                   `protobuf:"varint,3,opt,name=continued,proto3" json:"continued,omitempty"` // it ends inside a record
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +445,13 @@ func (x *Span) GetRef() *Ref {
 		return x.Ref
 	}
 	return nil
+}
+
+func (x *Span) GetContinued() bool {
+	if x != nil {
+		return x.Continued
+	}
+	return false
 }
 
 // RobotsRules spare a new holder from fetching a robots.txt again.
@@ -517,6 +526,7 @@ type SealedFile struct {
 	Md5           []byte                 `protobuf:"bytes,5,opt,name=md5,proto3" json:"md5,omitempty"`                                     // of the whole file, like the digests below
 	Sha1          []byte                 `protobuf:"bytes,6,opt,name=sha1,proto3" json:"sha1,omitempty"`
 	SealedUnix    int64                  `protobuf:"varint,7,opt,name=sealed_unix,json=sealedUnix,proto3" json:"sealed_unix,omitempty"`
+	Crcs          []uint32               `protobuf:"fixed32,8,rep,packed,name=crcs,proto3" json:"crcs,omitempty"` // CRC-32C of each pack.SpanBytes of the run
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,6 +610,13 @@ func (x *SealedFile) GetSealedUnix() int64 {
 	return 0
 }
 
+func (x *SealedFile) GetCrcs() []uint32 {
+	if x != nil {
+		return x.Crcs
+	}
+	return nil
+}
+
 var File_head_proto protoreflect.FileDescriptor
 
 const file_head_proto_rawDesc = "" +
@@ -639,14 +656,15 @@ const file_head_proto_rawDesc = "" +
 	"\aobjects\x18\x03 \x03(\tR\aobjects\x12%\n" +
 	"\x05spans\x18\x04 \x03(\v2\x0f.fairshare.SpanR\x05spans\x12\x14\n" +
 	"\x05seeds\x18\x05 \x03(\tR\x05seeds\x12.\n" +
-	"\x06robots\x18\x06 \x03(\v2\x16.fairshare.RobotsRulesR\x06robots\">\n" +
+	"\x06robots\x18\x06 \x03(\v2\x16.fairshare.RobotsRulesR\x06robots\"\\\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12 \n" +
-	"\x03ref\x18\x02 \x01(\v2\x0e.fairshare.RefR\x03ref\"^\n" +
+	"\x03ref\x18\x02 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\x1c\n" +
+	"\tcontinued\x18\x03 \x01(\bR\tcontinued\"^\n" +
 	"\vRobotsRules\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x14\n" +
 	"\x05rules\x18\x02 \x01(\fR\x05rules\x12!\n" +
-	"\fexpires_unix\x18\x03 \x01(\x03R\vexpiresUnix\"\xbc\x01\n" +
+	"\fexpires_unix\x18\x03 \x01(\x03R\vexpiresUnix\"\xd0\x01\n" +
 	"\n" +
 	"SealedFile\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x14\n" +
@@ -656,7 +674,8 @@ const file_head_proto_rawDesc = "" +
 	"\x03md5\x18\x05 \x01(\fR\x03md5\x12\x12\n" +
 	"\x04sha1\x18\x06 \x01(\fR\x04sha1\x12\x1f\n" +
 	"\vsealed_unix\x18\a \x01(\x03R\n" +
-	"sealedUnixB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"sealedUnix\x12\x12\n" +
+	"\x04crcs\x18\b \x03(\aR\x04crcsB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_head_proto_rawDescOnce sync.Once

@@ -1,0 +1,124 @@
+package pack
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// ErrDamaged means that stored bytes are not what was written, however often they are read.
+var ErrDamaged = errors.New("damaged")
+
+const (
+	// maxSectionBytes keeps a corrupt length from becoming an allocation.
+	maxSectionBytes = 256 << 20
+
+	// A store may garble reads for a while and hold the object intact, so wrong
+	// bytes are read again, with pauses that double, before they count as damage.
+	rereads     = 7
+	rereadPause = 20 * time.Millisecond
+)
+
+// Read returns a section's bytes, once they have passed their checksum.
+func Read(ctx context.Context, s store.Store, ref *wire.Ref) ([]byte, error) {
+	if ref.GetLength() <= 0 || ref.Length > maxSectionBytes || ref.Offset < 0 {
+		return nil, fmt.Errorf("reference %v: %w", ref, ErrDamaged)
+	}
+	data := make([]byte, ref.Length)
+	for try := 0; ; try++ {
+		err := readInto(ctx, s, ref, data)
+		if err == nil && Checksum(0, data) == ref.Crc {
+			return data, nil
+		}
+		if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil, fmt.Errorf("read %s: %w", ref.Object, err)
+		}
+		if try == rereads {
+			return nil, fmt.Errorf("%s at %d: %w", ref.Object, ref.Offset, ErrDamaged)
+		}
+		select {
+		case <-time.After(rereadPause << try):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func readInto(ctx context.Context, s store.Store, ref *wire.Ref, data []byte) error {
+	body, err := s.Get(ctx, ref.Object, ref.Offset, ref.Length)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.ReadFull(body, data)
+	return err
+}
+
+// A Log is a partition's stored state, as a head's position names it.
+type Log struct {
+	Pieces  [][]byte         // as they are stored
+	Entries []*wire.LogEntry // a checkpoint, and then one for each later commit
+}
+
+// ReadLog reads the pieces of a log side by side, and checks that they lead up
+// to position without a gap.
+func ReadLog(ctx context.Context, s store.Store, position *wire.Position) (*Log, error) {
+	pieces := make([][]byte, len(position.GetLog()))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, ref := range position.GetLog() {
+		group.Go(func() (err error) {
+			pieces[i], err = Read(ctx, s, ref)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return decodeLog(pieces, position)
+}
+
+func decodeLog(pieces [][]byte, position *wire.Position) (*Log, error) {
+	var log wire.Log
+	for _, piece := range pieces {
+		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(piece, &log); err != nil {
+			return nil, fmt.Errorf("log: %w: %w", ErrDamaged, err)
+		}
+	}
+	end := int64(-1) // of the archive; unknown until a span says
+	for i, entry := range log.Entries {
+		if want := position.GetSequence() - int64(len(log.Entries)-1-i); entry.Sequence != want {
+			return nil, fmt.Errorf("log has commit %d in place of %d: %w", entry.Sequence, want, ErrDamaged)
+		}
+		for _, span := range entry.Spans {
+			if span.Ref == nil || span.Start < 0 || end >= 0 && span.Start != end {
+				return nil, fmt.Errorf("log has a gap in the archive at %d: %w", end, ErrDamaged)
+			}
+			end = span.Start + span.Ref.Length
+		}
+	}
+	if end >= 0 && end != position.GetArchiveBytes() {
+		return nil, fmt.Errorf("log ends at %d, archive at %d: %w", end, position.GetArchiveBytes(), ErrDamaged)
+	}
+	return &Log{Pieces: pieces, Entries: log.Entries}, nil
+}
+
+// Spans returns the part of the archive that begins at from, a span's start.
+func (l *Log) Spans(from int64) []*wire.Span {
+	var spans []*wire.Span
+	for _, entry := range l.Entries {
+		for _, span := range entry.Spans {
+			if span.Start >= from {
+				spans = append(spans, span)
+			}
+		}
+	}
+	return spans
+}
