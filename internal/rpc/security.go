@@ -73,9 +73,8 @@ func (s *Security) TLS() *tls.Config {
 	}
 }
 
-// PEM returns the certificate and its key, for etcd, which reads them from a file.
-func (s *Security) PEM() []byte {
-	return append(
-		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: s.certificate.Leaf.Raw}),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: s.keyDER})...)
+// PEM returns the certificate and its key, for etcd, which reads them from files.
+func (s *Security) PEM() (certificate, key []byte) {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: s.certificate.Leaf.Raw}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: s.keyDER})
 }

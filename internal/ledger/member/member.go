@@ -43,8 +43,9 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	pem := filepath.Join(cfg.Dir, "node.pem")
-	if err := errors.Join(os.MkdirAll(cfg.Dir, 0o700), os.WriteFile(pem, security.PEM(), 0o600)); err != nil {
+	pem, keyFile := filepath.Join(cfg.Dir, "node.crt"), filepath.Join(cfg.Dir, "node.key")
+	certificate, key := security.PEM()
+	if err := errors.Join(os.MkdirAll(cfg.Dir, 0o700), os.WriteFile(pem, certificate, 0o600), os.WriteFile(keyFile, key, 0o600)); err != nil {
 		return nil, err
 	}
 	if len(cfg.Peers) == 0 {
@@ -68,7 +69,7 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 	}
 	c.Name, c.Dir, c.InitialCluster = cfg.Name, filepath.Join(cfg.Dir, "etcd"), strings.Join(initial, ",")
 	c.ListenPeerUrls, c.ListenClientUrls = []url.URL{{Scheme: "https", Host: listen}}, nil
-	c.PeerTLSInfo = transport.TLSInfo{CertFile: pem, KeyFile: pem, TrustedCAFile: pem, ServerName: rpc.ServerName, SkipClientSANVerify: true}
+	c.PeerTLSInfo = transport.TLSInfo{CertFile: pem, KeyFile: keyFile, TrustedCAFile: pem, ServerName: rpc.ServerName, SkipClientSANVerify: true}
 	c.TickMs, c.ElectionMs = 50, 500
 	c.MaxTxnOps, c.MaxRequestBytes, c.QuotaBackendBytes = 4096, 8<<20, 8<<30
 	c.AutoCompactionMode, c.AutoCompactionRetention = "periodic", "15s"
