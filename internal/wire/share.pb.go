@@ -199,10 +199,13 @@ func (x *Demand) GetCpuLoad() float64 {
 	return 0
 }
 
-// FlowUsage is what a crawl got from one worker's slicer.
+// FlowUsage is what a crawl got from one worker's slicer since the last report.
 type FlowUsage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
+	Busy          float64                `protobuf:"fixed64,2,opt,name=busy,proto3" json:"busy,omitempty"`       // slots in use, on average
+	Waiting       float64                `protobuf:"fixed64,3,opt,name=waiting,proto3" json:"waiting,omitempty"` // the part of the time in which it waited for a slot
+	Granted       float64                `protobuf:"fixed64,4,opt,name=granted,proto3" json:"granted,omitempty"` // its standing grant, from which a new leader carries on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,12 +247,35 @@ func (x *FlowUsage) GetCrawl() string {
 	return ""
 }
 
+func (x *FlowUsage) GetBusy() float64 {
+	if x != nil {
+		return x.Busy
+	}
+	return 0
+}
+
+func (x *FlowUsage) GetWaiting() float64 {
+	if x != nil {
+		return x.Waiting
+	}
+	return 0
+}
+
+func (x *FlowUsage) GetGranted() float64 {
+	if x != nil {
+		return x.Granted
+	}
+	return 0
+}
+
 // Grants are the leader's answer to Usage. They stand until the next arrive.
 type Grants struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         int64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Grants        []*Grant               `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
 	Moves         []*Move                `protobuf:"bytes,3,rep,name=moves,proto3" json:"moves,omitempty"`
+	Level         float64                `protobuf:"fixed64,4,opt,name=level,proto3" json:"level,omitempty"`                               // slots owed to each unit of weight; 0 while there are enough for all
+	RestedSlots   int32                  `protobuf:"varint,5,opt,name=rested_slots,json=restedSlots,proto3" json:"rested_slots,omitempty"` // slots that only prompt crawls may use, because the worker needs its CPU for lending
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +331,20 @@ func (x *Grants) GetMoves() []*Move {
 	return nil
 }
 
+func (x *Grants) GetLevel() float64 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *Grants) GetRestedSlots() int32 {
+	if x != nil {
+		return x.RestedSlots
+	}
+	return 0
+}
+
 // Grant lets a worker run a crawl's visits. A worker borrows visits of exactly
 // those crawls for which it has a grant and which it does not hold.
 type Grant struct {
@@ -313,6 +353,10 @@ type Grant struct {
 	Slots         float64                `protobuf:"fixed64,2,opt,name=slots,proto3" json:"slots,omitempty"`
 	HolderAddress string                 `protobuf:"bytes,3,opt,name=holder_address,json=holderAddress,proto3" json:"holder_address,omitempty"`
 	Weight        int32                  `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
+	// A ceiling marks a prompt crawl: one whose demand is too near its share to
+	// make up for lost time. It goes first while it uses fewer slots than this.
+	Ceiling       float64 `protobuf:"fixed64,5,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	Borrowed      bool    `protobuf:"varint,6,opt,name=borrowed,proto3" json:"borrowed,omitempty"` // another worker holds the crawl
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +417,20 @@ func (x *Grant) GetWeight() int32 {
 		return x.Weight
 	}
 	return 0
+}
+
+func (x *Grant) GetCeiling() float64 {
+	if x != nil {
+		return x.Ceiling
+	}
+	return 0
+}
+
+func (x *Grant) GetBorrowed() bool {
+	if x != nil {
+		return x.Borrowed
+	}
+	return false
 }
 
 // Move asks a holder to commit a partition and release it to another.
@@ -448,18 +506,25 @@ const file_share_proto_rawDesc = "" +
 	"\tlatency_s\x18\x04 \x01(\x01R\blatencyS\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\tR\x05limit\x12\x18\n" +
 	"\apending\x18\x06 \x01(\x03R\apending\x12\x19\n" +
-	"\bcpu_load\x18\a \x01(\x01R\acpuLoad\"!\n" +
+	"\bcpu_load\x18\a \x01(\x01R\acpuLoad\"i\n" +
 	"\tFlowUsage\x12\x14\n" +
-	"\x05crawl\x18\x01 \x01(\tR\x05crawl\"o\n" +
+	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
+	"\x04busy\x18\x02 \x01(\x01R\x04busy\x12\x18\n" +
+	"\awaiting\x18\x03 \x01(\x01R\awaiting\x12\x18\n" +
+	"\agranted\x18\x04 \x01(\x01R\agranted\"\xa8\x01\n" +
 	"\x06Grants\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12(\n" +
 	"\x06grants\x18\x02 \x03(\v2\x10.fairshare.GrantR\x06grants\x12%\n" +
-	"\x05moves\x18\x03 \x03(\v2\x0f.fairshare.MoveR\x05moves\"r\n" +
+	"\x05moves\x18\x03 \x03(\v2\x0f.fairshare.MoveR\x05moves\x12\x14\n" +
+	"\x05level\x18\x04 \x01(\x01R\x05level\x12!\n" +
+	"\frested_slots\x18\x05 \x01(\x05R\vrestedSlots\"\xa8\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\x01R\x05slots\x12%\n" +
 	"\x0eholder_address\x18\x03 \x01(\tR\rholderAddress\x12\x16\n" +
-	"\x06weight\x18\x04 \x01(\x05R\x06weight\":\n" +
+	"\x06weight\x18\x04 \x01(\x05R\x06weight\x12\x18\n" +
+	"\aceiling\x18\x05 \x01(\x01R\aceiling\x12\x1a\n" +
+	"\bborrowed\x18\x06 \x01(\bR\bborrowed\":\n" +
 	"\x04Move\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\tR\tsuccessorB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"

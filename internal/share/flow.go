@@ -1,0 +1,218 @@
+package share
+
+import (
+	"math"
+	"slices"
+)
+
+const (
+	// minRate keeps a flow that is granted nothing in the order of turns.
+	minRate = 1e-4
+
+	// A flow may fall creditSeconds behind its grant and still be repaid. More
+	// would let it shut the others out for too much of a 30-second window. A
+	// fractional grant is served in rare bursts, so it may also save up
+	// creditSlotSeconds, if that takes no longer than maxCreditSeconds.
+	creditSeconds     = 3.0
+	creditSlotSeconds = 3.0
+	maxCreditSeconds  = 30.0
+
+	// debtSeconds bounds what a flow owes for having used spare slots.
+	debtSeconds = 2.0
+
+	// minHorizon is the least time over which a deficit is made up.
+	minHorizon = 0.5
+
+	// firstLatency is assumed until a flow has finished a request.
+	firstLatency = 0.1
+
+	// freshRequests is how many of a new crawl's requests outrank all others:
+	// robots.txt and the first page.
+	freshRequests = 2
+
+	// refillSeconds is how long a worker may need to come by another visit.
+	refillSeconds = 0.03
+)
+
+// Options describe a request for a slot.
+type Options struct {
+	Aborts int // times that this URL was aborted before
+	Owner  any // for the caller; the Slicer does not look at it
+}
+
+// A Request waits for a slot, and then holds it until it is released.
+type Request struct {
+	Options
+	flow  *Flow
+	state requestState
+	since float64 // when it began to wait, or to run
+}
+
+type requestState uint8
+
+const (
+	waiting requestState = iota
+	running
+	aborted // still holds its slot
+	released
+)
+
+// A Flow is one crawl's account with one Slicer. Times are in seconds.
+type Flow struct {
+	crawl  string
+	weight int
+	limit  int // on running requests; negative for none
+	closed bool
+
+	granted float64 // by the leader, in slots
+	rate    float64 // slots that it earns: the grant, or a prompt flow's ceiling
+	prompt  bool
+	fresh   int // requests left that outrank all others
+
+	// paid is the time on the Slicer's clock by which the flow will have earned
+	// the slot-time that it has used. Behind the clock it has credit, ahead of it
+	// debt. Unlike a deficit counter, it stands still while nothing runs, so
+	// flows that only wait can sit in a heap.
+	paid    float64
+	settled float64 // when paid and the meters were last brought up to date
+
+	waiting, running []*Request // oldest first
+
+	meanLatency float64
+	finished    int     // requests, counted only while they weigh on meanLatency
+	progressed  float64 // when a request last ended, or one began with none running
+	idleSince   float64 // when it was left with no request at all; negative if it has one
+	meanGap     float64 // from then to its next request
+
+	busyMeter, waitMeter float64 // since the last report
+
+	queue      *flowHeap // that it is in, if any
+	queueIndex int
+	queueTurn  float64
+}
+
+// Waiting returns the number of the flow's requests that wait for a slot.
+func (f *Flow) Waiting() int { return len(f.waiting) }
+
+// Running returns the number of slots that the flow holds.
+func (f *Flow) Running() int { return len(f.running) }
+
+// Wanted returns how many more requests should be waiting, so that the flow
+// can fill its grant and does not run dry while further visits are on their
+// way. A flow with nothing waiting always wants at least one.
+func (f *Flow) Wanted() int {
+	unfilled := max(0, f.granted-float64(len(f.running)))
+	turnover := f.granted * min(1, refillSeconds/f.meanLatency) / 2
+	return max(0, 1+int(unfilled+turnover)-len(f.waiting))
+}
+
+// ready reports whether the flow could use another slot.
+func (f *Flow) ready() bool {
+	return len(f.waiting) > 0 && (f.limit < 0 || len(f.running) < f.limit)
+}
+
+// urgent reports whether the flow goes ahead of hungry ones while it is within
+// its rate.
+func (f *Flow) urgent() bool { return f.prompt || f.fresh > 0 }
+
+// latency estimates how long the flow's next request will take. Silence counts,
+// so that a site that turns slow is noticed before any slow request has ended.
+func (f *Flow) latency(now float64) float64 {
+	if len(f.running) == 0 {
+		return f.meanLatency
+	}
+	return max(f.meanLatency, now-f.progressed)
+}
+
+// turn is the time on the Slicer's clock at which the flow is due another slot.
+// It counts the requests in flight as well as the slot-time used: a flow that
+// was judged by its past alone would take every slot while it had credit, and
+// a slow one would keep them.
+func (f *Flow) turn(now float64) float64 {
+	excess := float64(len(f.running)) - math.Floor(f.rate)
+	return f.paid + max(minHorizon, f.latency(now))*excess/f.rate
+}
+
+// maxCredit is how far paid may fall behind the clock.
+func (f *Flow) maxCredit() float64 {
+	return creditSeconds + min(maxCreditSeconds, creditSlotSeconds/f.rate)
+}
+
+// settle charges the flow for its running requests up to now.
+func (f *Flow) settle(now, clock float64) {
+	elapsed := now - f.settled
+	used := elapsed * float64(len(f.running))
+	f.settled = now
+	f.paid = max(f.paid+used/f.rate, clock-f.maxCredit())
+	f.busyMeter += used
+	if f.ready() {
+		f.waitMeter += elapsed
+	}
+}
+
+// setRate keeps the flow's balance in slot-seconds, except that a debt run up
+// at a high rate must not take ages to repay at a low one.
+func (f *Flow) setRate(clock, rate float64) {
+	rate = max(rate, minRate)
+	f.paid = clock + (f.paid-clock)*min(f.rate/rate, 2)
+	f.rate = rate
+}
+
+// finish removes a running request, learns from it, and forgives the debt that
+// cannot have come from the flow's own turns.
+func (f *Flow) finish(now, clock float64, r *Request) {
+	var inFlight float64
+	for _, other := range f.running {
+		inFlight += now - other.since
+	}
+	f.paid = min(f.paid, clock+debtSeconds+min(inFlight, 2*max(now-r.since, f.latency(now)))/f.rate)
+	f.running = without(f.running, r)
+	if took := now - r.since; r.state != aborted || took > f.meanLatency {
+		f.finished = min(f.finished+1, 8)
+		f.meanLatency += (max(took, 1e-4) - f.meanLatency) / float64(f.finished)
+	}
+	if r.state != aborted {
+		f.progressed = now
+	}
+}
+
+// without removes x from list, keeping the order.
+func without[T comparable](list []T, x T) []T {
+	if i := slices.Index(list, x); i >= 0 {
+		return slices.Delete(list, i, i+1)
+	}
+	return list
+}
+
+// flowHeap orders flows that are ready and have nothing running: fresh ones
+// first, by arrival, and the others by turn. It implements heap.Interface.
+type flowHeap []*Flow
+
+func (h flowHeap) Len() int { return len(h) }
+
+func (h flowHeap) Less(i, j int) bool {
+	a, b := h[i], h[j]
+	if a.fresh != b.fresh {
+		return a.fresh > b.fresh
+	}
+	return a.queueTurn < b.queueTurn
+}
+
+func (h flowHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].queueIndex, h[j].queueIndex = i, j
+}
+
+func (h *flowHeap) Push(x any) {
+	f := x.(*Flow)
+	f.queue, f.queueIndex = h, len(*h)
+	*h = append(*h, f)
+}
+
+func (h *flowHeap) Pop() any {
+	last := len(*h) - 1
+	f := (*h)[last]
+	(*h)[last], f.queue = nil, nil
+	*h = (*h)[:last]
+	return f
+}

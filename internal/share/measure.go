@@ -1,0 +1,160 @@
+package share
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// smoothingSeconds is the time over which measured use is averaged.
+	smoothingSeconds = 2.0
+
+	// doubtTime is how long a crawl's use must contradict its demand, or a loan
+	// lie unused, before the plan changes. It covers the way of a grant to the
+	// worker and of a report back.
+	doubtTime = 3 * time.Second
+
+	// shunTime is how long a crawl stays off a borrower that could not serve it.
+	shunTime = 30 * time.Second
+
+	// A worker is short of CPU above hotCPU, and has enough again below coolCPU.
+	hotCPU  = 0.9
+	coolCPU = 0.75
+)
+
+// measure reads the workers' reports into the accounts.
+func (p *Planner) measure(now time.Time, elapsed float64) {
+	for _, a := range p.accounts {
+		a.inUse = 0
+		for pt := range a.parts {
+			pt.busy, pt.waiting = 0, 0
+		}
+	}
+	smoothing := min(1, elapsed/smoothingSeconds)
+	for _, w := range p.workers {
+		var busy float64
+		for _, u := range w.usage.GetFlows() {
+			busy += u.Busy
+			if a := p.byCrawl[u.Crawl]; a != nil {
+				a.inUse += u.Busy
+				if pt := a.partOn(w); pt != nil {
+					pt.busy, pt.waiting = u.Busy, u.Waiting
+				}
+			}
+		}
+		w.busy += (busy - w.busy) * smoothing
+	}
+	for _, a := range p.accounts {
+		a.busy += (a.inUse - a.busy) * smoothing
+		a.dropUnusedLoans(now)
+		a.reviseWant(now)
+	}
+	for _, w := range p.workers {
+		w.rest(elapsed)
+	}
+}
+
+func (a *account) partOn(w *worker) *part {
+	for pt := range a.parts {
+		if pt.worker == w {
+			return pt
+		}
+	}
+	return nil
+}
+
+// queueing is the part of the time in which the crawl's grants had requests
+// waiting, weighted by their size. Near 1, it could use more slots.
+func (a *account) queueing() float64 {
+	var waiting, granted float64
+	for pt := range a.parts {
+		waiting += pt.waiting * (pt.granted + minRate)
+		granted += pt.granted + minRate
+	}
+	return waiting / granted
+}
+
+// reviseWant corrects the reported demand, which is an estimate, by what the
+// crawl does with its slots. Small demands are believed: they are too bursty to
+// measure, and the slicers absorb their errors.
+func (a *account) reviseWant(now time.Time) {
+	demand, queueing := a.demand.Slots, a.queueing()
+	unused := a.share >= 2 && a.inUse < 0.85*a.share && queueing < 0.2
+	cramped := a.share >= max(1, a.want) && a.inUse > 0.85*a.share && queueing > 0.5
+	if !unused && !cramped {
+		a.doubted = now
+	}
+	settled := now.Sub(a.doubted) >= doubtTime && now.Sub(a.since) >= doubtTime
+	switch {
+	case cramped && a.able > 0 && a.able < demand:
+		a.able *= 2 // Quickly, since it is owed these slots.
+		if a.able >= demand {
+			a.able = 0
+		}
+	case cramped && settled && a.demand.Limit != "max_slots":
+		a.able, a.doubted = 1.25*max(a.busy, a.want), now
+	case unused && settled:
+		a.able, a.doubted = max(1, a.busy, a.inUse), now
+	case a.able > 0 && a.able < demand:
+		a.able = max(a.able, min(a.busy, demand))
+	}
+	if a.able > 4*demand || a.able > demand && a.demand.Limit == "max_slots" {
+		a.able = 0
+	}
+	a.want = demand
+	if a.able > 0 {
+		a.want = a.able
+	}
+}
+
+// dropUnusedLoans ends loans that lie idle while the crawl queues elsewhere.
+// Such a borrower cannot reach the holder, or has no CPU or memory to spare.
+func (a *account) dropUnusedLoans(now time.Time) {
+	if len(a.loans)+len(a.shuns) == 0 {
+		return
+	}
+	a.shuns = slices.DeleteFunc(a.shuns, func(s shun) bool { return now.After(s.until) })
+	queues := false
+	for pt := range a.parts {
+		queues = queues || pt.waiting > 0.5 && pt.worker != a.holder
+	}
+	queues = queues || len(a.loans) == 1 && a.home.waiting > 0.5
+	a.loans = slices.DeleteFunc(a.loans, func(pt *part) bool {
+		if !queues || pt.waiting > 0.1 || pt.busy >= pt.booked/4 {
+			pt.usedAt = now
+		}
+		if now.Sub(pt.usedAt) < doubtTime {
+			return false
+		}
+		a.shuns = append(a.shuns, shun{pt.worker, now.Add(shunTime)})
+		return true
+	})
+}
+
+// rest takes slots off a holder whose CPU is what starves its borrowers. A page
+// that it lends costs it a fraction of one that it fetches.
+func (w *worker) rest(elapsed float64) {
+	const fullSwingSeconds = 10
+	step := w.slots() * elapsed / fullSwingSeconds
+	switch cpu := w.usage.GetCpuLoad(); {
+	case cpu > hotCPU && slices.ContainsFunc(w.held, (*account).starvesBorrowers):
+		w.rested = min(w.rested+step, w.slots()-1)
+	case cpu < coolCPU:
+		w.rested = max(w.rested-step/4, 0)
+	}
+}
+
+// starvesBorrowers reports whether the crawl has demand left, and borrowers
+// with CPU to spare that go short of visits.
+func (a *account) starvesBorrowers() bool {
+	if a.busy > 0.85*a.demand.Slots {
+		return false
+	}
+	var short float64
+	for _, pt := range a.loans {
+		if pt.worker.usage.GetCpuLoad() < coolCPU && pt.waiting < 0.2 {
+			short += pt.booked
+		}
+	}
+	return short > a.home.booked
+}

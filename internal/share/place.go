@@ -1,0 +1,189 @@
+package share
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// tolerance is the part of its target that a crawl goes without rather than
+	// take on another borrower. Its balance grows meanwhile, and with it the
+	// target, so a shortfall that lasts is made good.
+	tolerance = 0.02
+
+	// negligible is a number of slots that is only rounding.
+	negligible = 1e-6
+)
+
+// place lays the targets out as grants. Every loan costs connections, calls and
+// pack sections, so it keeps those that exist and makes as few as it can.
+func (p *Planner) place(now time.Time) {
+	for _, w := range p.workers {
+		w.bookHeld()
+	}
+	var lenders []*account
+	for _, a := range p.accounts {
+		if len(a.loans) > 0 || a.unmet > negligible {
+			lenders = append(lenders, a)
+		}
+	}
+	// Small crawls choose first: they can least afford a shortfall or a split.
+	slices.SortStableFunc(lenders, func(a, b *account) int { return cmp.Compare(a.target, b.target) })
+	for _, a := range lenders {
+		a.keepLoans()
+	}
+	for _, a := range lenders {
+		a.growLoans()
+	}
+	p.addLoans(now, lenders)
+
+	for _, w := range p.workers {
+		w.parts = w.parts[:0]
+	}
+	for _, a := range lenders {
+		a.loans = slices.DeleteFunc(a.loans, func(pt *part) bool { return !pt.worthKeeping() })
+	}
+	for _, a := range p.accounts {
+		for pt := range a.parts {
+			pt.worker.parts = append(pt.worker.parts, pt)
+		}
+	}
+	p.fillIdle(now)
+	for _, w := range p.workers {
+		w.grant()
+	}
+}
+
+// bookHeld gives a worker's slots to its own crawls, smallest first. Those that
+// already borrow come last, so that the same few go on doing so.
+func (w *worker) bookHeld() {
+	w.room = w.slots() - math.Floor(w.rested)
+	slices.SortStableFunc(w.held, func(a, b *account) int {
+		return cmp.Or(cmp.Compare(min(len(a.loans), 1), min(len(b.loans), 1)), cmp.Compare(a.target, b.target))
+	})
+	for _, a := range w.held {
+		a.unmet, a.home.booked = a.target, 0
+		a.home.book(a.unmet)
+	}
+}
+
+// book adds up to slots to the part, as far as the crawl needs and the worker has them.
+func (pt *part) book(slots float64) {
+	slots = max(0, min(slots, pt.account.unmet, pt.worker.room))
+	pt.booked += slots
+	pt.account.unmet -= slots
+	pt.worker.room -= slots
+}
+
+// keepLoans books the standing loans again, so that it is the smallest that
+// lapse when the crawl needs less.
+func (a *account) keepLoans() {
+	a.loans = slices.DeleteFunc(a.loans, func(pt *part) bool { return !pt.worker.mayBorrow() })
+	slices.SortStableFunc(a.loans, descending(func(pt *part) float64 { return pt.booked }))
+	for _, pt := range a.loans {
+		before := pt.booked
+		pt.booked = 0
+		pt.book(before)
+	}
+}
+
+func (a *account) growLoans() {
+	for _, pt := range a.loans {
+		pt.book(a.unmet)
+	}
+}
+
+// worthKeeping reports whether a loan is booked, or soaks up slots that were
+// booked for others who leave them idle.
+func (pt *part) worthKeeping() bool {
+	return pt.booked > negligible || !pt.account.prompt && pt.busy > 0.02*pt.worker.slots() && pt.busy > 2*pt.granted
+}
+
+// addLoans finds borrowers for what is still unmet, the roomiest first.
+func (p *Planner) addLoans(now time.Time, lenders []*account) {
+	var roomy []*worker
+	for _, w := range p.workers {
+		if w.mayBorrow() && w.room > negligible {
+			roomy = append(roomy, w)
+		}
+	}
+	byRoom := descending(func(w *worker) float64 { return w.room })
+	slices.SortStableFunc(roomy, byRoom)
+	for _, a := range lenders {
+		for i := 0; i < len(roomy) && a.unmet > tolerance*a.target+negligible; {
+			w := roomy[i]
+			if !a.mayUse(w) {
+				i++
+				continue
+			}
+			a.lend(now, w).book(a.unmet)
+			roomy = slices.Delete(roomy, i, i+1)
+			if w.room > negligible {
+				at, _ := slices.BinarySearchFunc(roomy, w, byRoom)
+				roomy = slices.Insert(roomy, at, w)
+			}
+		}
+	}
+}
+
+// mayUse reports whether the crawl could take a new loan from w.
+func (a *account) mayUse(w *worker) bool {
+	return a.partOn(w) == nil && !slices.ContainsFunc(a.shuns, func(s shun) bool { return s.worker == w })
+}
+
+func (a *account) lend(now time.Time, w *worker) *part {
+	pt := &part{account: a, worker: w, usedAt: now}
+	a.loans = append(a.loans, pt)
+	return pt
+}
+
+// fillIdle gives a hungry crawl to each worker that has idle slots and none to
+// use them, whatever the bookings say.
+func (p *Planner) fillIdle(now time.Time) {
+	var hungry []*account
+	for _, a := range p.accounts {
+		if !a.prompt {
+			hungry = append(hungry, a)
+		}
+	}
+	if len(hungry) == 0 {
+		return
+	}
+	// Those with the most to gain, and among them the large, whom a few extra
+	// slots put least out of balance.
+	slices.SortStableFunc(hungry, descending(func(a *account) float64 { return a.unmet + tolerance*a.target }))
+	next := 0
+	for _, w := range p.workers {
+		idle := w.slots() - w.rested - w.busy
+		if !w.mayBorrow() || idle < 0.04*w.slots() || slices.ContainsFunc(w.parts, (*part).isHungry) {
+			continue
+		}
+		if a := hungry[next%len(hungry)]; a.mayUse(w) {
+			pt := a.lend(now, w)
+			pt.book(a.unmet)
+			w.parts = append(w.parts, pt)
+		}
+		next++
+	}
+}
+
+func (pt *part) isHungry() bool { return !pt.account.prompt }
+
+// grant turns the bookings into grants, sharing what is left among the hungry.
+func (w *worker) grant() {
+	var hungry float64
+	for _, pt := range w.parts {
+		if pt.isHungry() {
+			hungry += pt.booked + minRate
+		}
+	}
+	for _, pt := range w.parts {
+		pt.granted = pt.booked
+		if pt.isHungry() {
+			spare := w.room * (pt.booked + minRate) / hungry
+			pt.granted += min(spare, (pt.account.want-pt.account.target)/float64(1+len(pt.account.loans)))
+		}
+	}
+}

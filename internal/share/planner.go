@@ -1,0 +1,321 @@
+package share
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// learnTime is how long a new Planner waits for silent workers before it
+	// plans without them.
+	learnTime = 2 * time.Second
+
+	// silenceTime is how long a holder may go unheard and still be believed over
+	// another worker that reports the same crawl.
+	silenceTime = time.Second
+)
+
+// A Planner divides the cluster's slots among crawls and lays the shares out as
+// grants. All that it knows comes from the workers' reports, so a new leader
+// starts with a new one. It is not safe for concurrent use.
+type Planner struct {
+	workers  []*worker // slices as well as maps, so that plans are repeatable
+	byLease  map[string]*worker
+	accounts []*account
+	byCrawl  map[string]*account
+
+	firstReport time.Time
+	planned     time.Time // zero while it is still learning
+	level       float64   // slots owed to a unit of weight; 0 if all demand is met
+}
+
+// A worker is a live lease.
+type worker struct {
+	lease *wire.Lease
+	heard time.Time
+	usage *wire.Usage
+	held  []*account
+	parts []*part // the grants that it gets
+
+	busy   float64 // slots in use, smoothed
+	rested float64 // slots left empty to spare its CPU
+	room   float64 // slots not yet booked, during a plan
+
+	crowdedSince time.Time // since when its own small crawls have not fitted
+	lastMove     time.Time
+	moves        []move
+}
+
+// An account is a running crawl.
+type account struct {
+	demand *wire.Demand
+	holder *worker
+	since  time.Time // when this holder first reported it
+	seen   time.Time // when it last did
+	gone   bool
+
+	home  *part
+	loans []*part
+	shuns []shun
+
+	inUse   float64   // slots, at the last reports
+	busy    float64   // the same, smoothed
+	want    float64   // its demand, corrected by what it does use
+	able    float64   // what it has shown that it can use; 0 if its demand is believed
+	doubted time.Time // since when its use has contradicted want
+	share   float64
+	balance float64 // slot-seconds that it is owed for the recent past
+	target  float64 // its share, corrected by the balance
+	unmet   float64 // of the target, not yet booked, during a plan
+	prompt  bool
+}
+
+// A part is a crawl's grant on one worker.
+type part struct {
+	account *account
+	worker  *worker
+	booked  float64 // slots
+	granted float64 // the same, with its cut of the slots that nobody booked
+
+	busy, waiting float64 // as last reported
+	usedAt        time.Time
+}
+
+// A shun keeps a crawl off a borrower that could not use its grant.
+type shun struct {
+	worker *worker
+	until  time.Time
+}
+
+// Standing is a crawl's place in the division of slots.
+type Standing struct {
+	Demand, Share, InUse float64 // slots
+	// Limit is what holds the crawl back: "share", or what its holder reported.
+	Limit string
+}
+
+// NewPlanner returns a Planner that knows of no workers.
+func NewPlanner() *Planner {
+	return &Planner{byLease: map[string]*worker{}, byCrawl: map[string]*account{}}
+}
+
+// Join adds a worker, or records a change to its lease.
+func (p *Planner) Join(lease *wire.Lease) {
+	w := p.byLease[lease.Id]
+	if w == nil {
+		w = &worker{}
+		p.byLease[lease.Id] = w
+		p.workers = append(p.workers, w)
+	}
+	w.lease = lease
+}
+
+// Leave forgets a worker, and the crawls that it held until others report them.
+func (p *Planner) Leave(id string) {
+	w := p.byLease[id]
+	if w == nil {
+		return
+	}
+	for _, a := range w.held {
+		if a.holder == w {
+			p.forget(a)
+		}
+	}
+	for _, pt := range w.parts {
+		pt.account.loans = without(pt.account.loans, pt)
+	}
+	delete(p.byLease, id)
+	p.workers = without(p.workers, w)
+}
+
+// Report takes in a worker's report, which must not change afterwards. Those of
+// workers that have not joined are ignored.
+func (p *Planner) Report(now time.Time, usage *wire.Usage) {
+	w := p.byLease[usage.Lease]
+	if w == nil {
+		return
+	}
+	if p.firstReport.IsZero() {
+		p.firstReport = now
+	}
+	w.heard, w.usage = now, usage
+	before := w.held
+	w.held = make([]*account, 0, len(usage.Demands))
+	for _, a := range before {
+		if a.holder == w {
+			a.seen = time.Time{}
+		}
+	}
+	for _, d := range usage.Demands {
+		if a := p.claim(now, w, d.Crawl); a != nil {
+			a.demand, a.seen = d, now
+			w.held = append(w.held, a)
+		}
+	}
+	for _, a := range before {
+		if a.holder == w && a.seen.IsZero() {
+			p.forget(a)
+		}
+	}
+}
+
+// claim returns the account of a crawl that w says it holds, or nil if another
+// worker has the better claim. Reports cross during a move, and flipping
+// between two holders would send borrowers to and fro.
+func (p *Planner) claim(now time.Time, w *worker, crawl string) *account {
+	a := p.byCrawl[crawl]
+	switch {
+	case a == nil:
+		a = &account{}
+		p.byCrawl[crawl] = a
+		p.accounts = append(p.accounts, a)
+	case a.holder == w:
+		return a
+	case now.Sub(a.seen) < silenceTime && !a.holder.isMoving(a, w):
+		return nil
+	}
+	a.holder, a.since = w, now
+	a.home = &part{account: a, worker: w}
+	a.loans = slices.DeleteFunc(a.loans, func(pt *part) bool { return pt.worker == w })
+	return a
+}
+
+func (p *Planner) forget(a *account) {
+	if !a.gone {
+		a.gone = true
+		delete(p.byCrawl, a.demand.Crawl)
+	}
+}
+
+// Plan recomputes the shares and the grants from the latest reports.
+func (p *Planner) Plan(now time.Time) {
+	p.accounts = slices.DeleteFunc(p.accounts, func(a *account) bool { return a.gone })
+	if p.planned.IsZero() {
+		if !p.hasLearned(now) {
+			return
+		}
+		p.adoptLoans(now)
+		p.planned = now
+	}
+	elapsed := min(now.Sub(p.planned).Seconds(), 2)
+	p.planned = now
+	for _, w := range p.workers {
+		w.held = slices.DeleteFunc(w.held, func(a *account) bool { return a.gone || a.holder != w })
+	}
+	p.measure(now, elapsed)
+	p.correct(elapsed)
+	p.divide()
+	p.place(now)
+	p.planMoves(now)
+}
+
+// hasLearned reports whether enough is known to replace the last leader's grants.
+func (p *Planner) hasLearned(now time.Time) bool {
+	if p.firstReport.IsZero() {
+		return false
+	}
+	return now.Sub(p.firstReport) >= learnTime ||
+		!slices.ContainsFunc(p.workers, func(w *worker) bool { return w.usage == nil })
+}
+
+// adoptLoans carries on with the last leader's choice of borrowers.
+func (p *Planner) adoptLoans(now time.Time) {
+	for _, w := range p.workers {
+		for _, u := range w.usage.GetFlows() {
+			if a := p.byCrawl[u.Crawl]; a != nil && a.holder != w && u.Granted > 0 {
+				a.loans = append(a.loans, &part{account: a, worker: w, booked: u.Granted, usedAt: now})
+			}
+		}
+	}
+}
+
+// Grants returns a worker's part of the last plan, for the caller to keep. Nil
+// means that the worker should go on with the grants that it has.
+func (p *Planner) Grants(id string) *wire.Grants {
+	w := p.byLease[id]
+	if w == nil || w.usage == nil || p.planned.IsZero() {
+		return nil
+	}
+	grants := &wire.Grants{Level: p.level, RestedSlots: int32(w.rested)}
+	for _, pt := range w.parts {
+		a := pt.account
+		borrowed := a.holder != w
+		if a.gone || borrowed && (pt == a.home || w.lease.Draining) {
+			continue
+		}
+		grants.Grants = append(grants.Grants, &wire.Grant{
+			Crawl: a.demand.Crawl, Weight: a.demand.Weight, HolderAddress: a.holder.lease.Address,
+			Slots: pt.granted, Ceiling: p.ceiling(pt), Borrowed: borrowed,
+		})
+	}
+	for _, m := range w.moves {
+		if !m.account.gone && m.account.holder == w && p.byLease[m.successor.lease.Id] != nil {
+			grants.Moves = append(grants.Moves, &wire.Move{Crawl: m.account.demand.Crawl, Successor: m.successor.lease.Id})
+		}
+	}
+	return grants
+}
+
+// Standing describes a crawl as of the last plan, if a worker has reported it.
+func (p *Planner) Standing(crawl string) (Standing, bool) {
+	a := p.byCrawl[crawl]
+	if a == nil {
+		return Standing{}, false
+	}
+	s := Standing{Demand: a.demand.Slots, Share: a.share, InUse: a.inUse, Limit: a.demand.Limit}
+	if a.share < a.want {
+		s.Limit = "share"
+	}
+	return s, true
+}
+
+// Load says how poor a home a worker would be for one more partition: about 1
+// when its own crawls take all its slots, its memory, or its CPU. Borrowed work
+// does not count, since that makes way.
+func (p *Planner) Load(id string) float64 {
+	if w := p.byLease[id]; w != nil {
+		return w.load()
+	}
+	return 0
+}
+
+func (w *worker) load() float64 {
+	// Every partition costs something, however idle it is now.
+	const perPartition = 0.005
+	var slots, cpu float64
+	for _, a := range w.held {
+		slots += min(a.share, w.smallShare())
+		cpu += a.demand.CpuLoad
+	}
+	return max(slots/max(w.slots(), 1), cpu, w.usage.GetMemoryLoad()) + perPartition*float64(len(w.held))
+}
+
+func (w *worker) slots() float64 { return float64(w.lease.Slots) }
+
+// smallShare is the largest share that ought to run whole on its holder.
+func (w *worker) smallShare() float64 { return max(1, w.slots()/4) }
+
+// mayBorrow reports whether the worker can be given other workers' crawls.
+func (w *worker) mayBorrow() bool { return w.usage != nil && !w.lease.Draining }
+
+func (a *account) weight() float64 { return float64(max(a.demand.Weight, 1)) }
+
+// parts yields the crawl's grant on its holder, and then its loans.
+func (a *account) parts(yield func(*part) bool) {
+	if !yield(a.home) {
+		return
+	}
+	for _, pt := range a.loans {
+		if !yield(pt) {
+			return
+		}
+	}
+}
+
+// descending orders by key, largest first.
+func descending[T any](key func(T) float64) func(a, b T) int {
+	return func(a, b T) int { return cmp.Compare(key(b), key(a)) }
+}

@@ -1,0 +1,250 @@
+package share
+
+import (
+	"container/heap"
+	"math"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// A Slicer hands out one worker's slots. Call Step after every change, and at
+// the time that it names. It is not safe for concurrent use.
+//
+// It is deficit round robin in slot-time, for many slots and unknown costs.
+// Each flow earns slot-time at the rate of its grant and pays while its
+// requests run; a free slot goes to the flow whose turn came earliest.
+type Slicer struct {
+	slots  int
+	origin time.Time
+	now    float64 // seconds since origin
+
+	// The clock that flows earn by is now-slip. It slips while the grants cannot
+	// all be met, so that flows fall short alike, and none loses its place by
+	// reaching the limit on credit.
+	slip     float64
+	frontier float64 // the latest turn that a hungry flow was served at since reviewed
+	reviewed float64
+
+	flows       []*Flow
+	totalWeight int
+	grants      map[string]*wire.Grant
+	level       float64
+	rested      int
+	reported    float64
+
+	// Turns move while requests run, so the flows that hold slots, of which there
+	// are few, are searched. The many that only wait are in the heaps.
+	active         []*Flow
+	urgent, hungry flowHeap
+
+	freed []float64 // freed[i] is since when more than i slots have been free
+	holds []hold
+
+	lastPrompt  float64 // when a prompt flow last asked for a slot
+	abortBudget float64
+	nextAbort   float64
+}
+
+// NewSlicer returns a Slicer that never runs more than slots requests at once.
+func NewSlicer(slots int) *Slicer {
+	s := &Slicer{
+		slots:       slots,
+		frontier:    math.Inf(-1),
+		lastPrompt:  math.Inf(-1),
+		freed:       make([]float64, slots),
+		abortBudget: float64(slots),
+	}
+	for i := range s.freed {
+		s.freed[i] = math.Inf(-1)
+	}
+	return s
+}
+
+// Open starts an account for a crawl. Without a grant the crawl is taken for a
+// newcomer held here, and is served at once on the strength of its weight.
+func (s *Slicer) Open(now time.Time, crawl string, weight int) *Flow {
+	s.advance(now)
+	f := &Flow{
+		crawl: crawl, weight: max(weight, 1), limit: -1, rate: minRate,
+		paid: s.clock(), settled: s.now, meanLatency: firstLatency, idleSince: -1,
+	}
+	s.flows = append(s.flows, f)
+	s.totalWeight += f.weight
+	s.regrant(f)
+	if !s.grants[crawl].GetBorrowed() {
+		f.fresh = freshRequests
+		f.paid -= f.maxCredit() / 2
+	}
+	return f
+}
+
+// Close ends an account. Its waiting requests never start; those that run keep
+// their slots until they are released.
+func (s *Slicer) Close(now time.Time, f *Flow) {
+	if f.closed {
+		return
+	}
+	s.settle(now, f)
+	for _, r := range f.waiting {
+		r.state = released
+	}
+	f.closed, f.waiting = true, nil
+	s.flows = without(s.flows, f)
+	s.totalWeight -= f.weight
+	s.requeue(f)
+}
+
+// SetWeight changes the weight that a flow is served by while it has no grant.
+func (s *Slicer) SetWeight(now time.Time, f *Flow, weight int) {
+	if f.closed {
+		return
+	}
+	s.advance(now)
+	s.totalWeight += max(weight, 1) - f.weight
+	f.weight = max(weight, 1)
+	s.regrant(f)
+}
+
+// SetLimit lets a flow start requests only while fewer than n run. A negative n
+// lifts the limit.
+func (s *Slicer) SetLimit(now time.Time, f *Flow, n int) {
+	s.settle(now, f)
+	f.limit = n
+	s.requeue(f)
+}
+
+// Apply replaces the standing grants, also for flows that are opened later.
+// Nil leaves them as they are.
+func (s *Slicer) Apply(now time.Time, grants *wire.Grants) {
+	if grants == nil {
+		return
+	}
+	s.advance(now)
+	s.level, s.rested = grants.Level, min(int(grants.RestedSlots), s.slots-1)
+	s.grants = make(map[string]*wire.Grant, len(grants.Grants))
+	for _, g := range grants.Grants {
+		s.grants[g.Crawl] = g
+	}
+	for _, f := range s.flows {
+		s.regrant(f)
+	}
+}
+
+// Request joins the flow's queue for a slot. Every request must be released.
+func (s *Slicer) Request(now time.Time, f *Flow, options Options) *Request {
+	s.settle(now, f)
+	r := &Request{Options: options, flow: f, since: s.now}
+	if f.closed {
+		r.state = released
+		return r
+	}
+	if f.idleSince >= 0 {
+		f.meanGap += (min(s.now-f.idleSince, 4*holdSeconds) - f.meanGap) / 4
+		f.idleSince = -1
+	}
+	if f.prompt {
+		s.lastPrompt = s.now
+	}
+	f.waiting = append(f.waiting, r)
+	s.requeue(f)
+	return r
+}
+
+// Release withdraws a waiting request, or frees the slot of a running one.
+// Releasing a request again does nothing.
+func (s *Slicer) Release(now time.Time, r *Request) {
+	f := r.flow
+	s.settle(now, f)
+	switch r.state {
+	case waiting:
+		f.waiting = without(f.waiting, r)
+	case running, aborted:
+		f.finish(s.now, s.clock(), r)
+		s.freed = append(s.freed, s.now)
+		if r.state == aborted {
+			s.nextAbort = s.now
+		}
+		if len(f.running) == 0 {
+			s.active = without(s.active, f)
+			s.holdFor(f)
+		}
+	}
+	r.state = released
+	s.requeue(f)
+}
+
+// Usage reports what the flows got since the last call.
+func (s *Slicer) Usage(now time.Time) []*wire.FlowUsage {
+	s.advance(now)
+	elapsed := max(s.now-s.reported, 1e-9)
+	s.reported = s.now
+	var usage []*wire.FlowUsage
+	for _, f := range s.flows {
+		f.settle(s.now, s.clock())
+		if f.busyMeter > 0 || f.waitMeter > 0 || s.grants[f.crawl].GetBorrowed() {
+			usage = append(usage, &wire.FlowUsage{
+				Crawl: f.crawl, Busy: f.busyMeter / elapsed, Waiting: f.waitMeter / elapsed, Granted: f.granted,
+			})
+		}
+		f.busyMeter, f.waitMeter = 0, 0
+	}
+	return usage
+}
+
+func (s *Slicer) clock() float64 { return s.now - s.slip }
+
+// advance moves to now, but never backwards: callers may read the time before
+// they take their lock.
+func (s *Slicer) advance(now time.Time) {
+	if s.origin.IsZero() {
+		s.origin = now
+	}
+	s.now = max(s.now, now.Sub(s.origin).Seconds())
+}
+
+func (s *Slicer) settle(now time.Time, f *Flow) {
+	s.advance(now)
+	f.settle(s.now, s.clock())
+}
+
+// regrant sets a flow's rate from the standing grants.
+func (s *Slicer) regrant(f *Flow) {
+	f.settle(s.now, s.clock())
+	if g := s.grants[f.crawl]; g != nil {
+		f.granted, f.prompt = g.Slots, g.Ceiling > 0
+		f.setRate(s.clock(), max(g.Slots, g.Ceiling))
+	} else {
+		f.granted, f.prompt = 0, true
+		f.setRate(s.clock(), s.newcomerRate(f))
+	}
+	s.requeue(f)
+}
+
+// newcomerRate guesses the share of a crawl that the leader has not heard of.
+// However heavy it is, it must not take over the worker that it landed on.
+func (s *Slicer) newcomerRate(f *Flow) float64 {
+	if s.level > 0 {
+		return min(float64(f.weight)*s.level, max(1, float64(s.slots)/4))
+	}
+	return float64(s.slots*f.weight) / float64(s.totalWeight)
+}
+
+// requeue puts a flow where Step will find it, after any change to it.
+func (s *Slicer) requeue(f *Flow) {
+	if f.queue != nil {
+		heap.Remove(f.queue, f.queueIndex)
+	}
+	if !f.ready() || len(f.running) > 0 {
+		return
+	}
+	queue := &s.hungry
+	if f.urgent() {
+		queue = &s.urgent
+	}
+	f.queueTurn = f.turn(s.now)
+	if f.fresh > 0 {
+		f.queueTurn = f.waiting[0].since
+	}
+	heap.Push(queue, f)
+}
