@@ -1,0 +1,115 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// Etcd is the KV of a real cluster. Its server must accept transactions of
+// 8,192 operations and 8 MiB.
+type Etcd struct {
+	Client *clientv3.Client
+}
+
+// Apply nests each Txn in one etcd transaction, which is one entry in the raft
+// log. Nesting also keeps etcd from answering a Txn without writes from this
+// member's possibly stale copy.
+func (e Etcd) Apply(ctx context.Context, batch []Txn) ([]bool, int64, error) {
+	nested := make([]clientv3.Op, len(batch))
+	for i, txn := range batch {
+		nested[i] = etcdTxn(txn)
+	}
+	reply, err := e.Client.Txn(ctx).Then(nested...).Commit()
+	if err != nil {
+		return nil, 0, fmt.Errorf("etcd transaction: %w", err)
+	}
+	held := make([]bool, len(batch))
+	for i, r := range reply.Responses {
+		held[i] = r.GetResponseTxn().GetSucceeded()
+	}
+	return held, reply.Header.Revision, nil
+}
+
+func etcdTxn(txn Txn) clientv3.Op {
+	compares := make([]clientv3.Cmp, len(txn.If))
+	for i, c := range txn.If {
+		if c.VersionBelow > 0 {
+			compares[i] = clientv3.Compare(clientv3.Version(c.Key), "<", c.VersionBelow)
+		} else {
+			compares[i] = clientv3.Compare(clientv3.ModRevision(c.Key), "=", c.Revision)
+		}
+	}
+	writes := make([]clientv3.Op, len(txn.Then))
+	for i, w := range txn.Then {
+		if w.Delete {
+			writes[i] = clientv3.OpDelete(w.Key)
+		} else {
+			writes[i] = clientv3.OpPut(w.Key, string(w.Value))
+		}
+	}
+	return clientv3.OpTxn(compares, writes, nil)
+}
+
+// Revision is a linearizable read of a key that does not exist.
+func (e Etcd) Revision(ctx context.Context) (int64, error) {
+	reply, err := e.Client.Get(ctx, "barrier", clientv3.WithCountOnly())
+	if err != nil {
+		return 0, fmt.Errorf("etcd read: %w", err)
+	}
+	return reply.Header.Revision, nil
+}
+
+// Snapshot reads in one call: the client is in-process, so no message limit
+// applies, and pages could be compacted away before the last was read.
+func (e Etcd) Snapshot(ctx context.Context) ([]Entry, int64, error) {
+	reply, err := e.Client.Get(ctx, "", clientv3.WithPrefix())
+	if err != nil {
+		return nil, 0, fmt.Errorf("etcd range: %w", err)
+	}
+	entries := make([]Entry, len(reply.Kvs))
+	for i, kv := range reply.Kvs {
+		entries[i] = etcdEntry(kv)
+	}
+	return entries, reply.Header.Revision, nil
+}
+
+// Watch covers every key, so that each revision reaches the watcher.
+func (e Etcd) Watch(ctx context.Context, after int64, deliver func([]Entry)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for reply := range e.Client.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(after+1)) {
+		if reply.CompactRevision != 0 {
+			return ErrCompacted
+		}
+		if err := reply.Err(); err != nil {
+			return fmt.Errorf("etcd watch: %w", err)
+		}
+		if len(reply.Events) == 0 {
+			continue
+		}
+		entries := make([]Entry, len(reply.Events))
+		for i, event := range reply.Events {
+			entries[i] = etcdEntry(event.Kv)
+		}
+		deliver(entries)
+	}
+	return cmp.Or(ctx.Err(), errors.New("etcd ended the watch"))
+}
+
+func etcdEntry(kv *mvccpb.KeyValue) Entry {
+	return Entry{Key: string(kv.Key), Value: kv.Value, Revision: kv.ModRevision, Version: kv.Version}
+}
+
+// Compact succeeds if someone else has compacted further.
+func (e Etcd) Compact(ctx context.Context, revision int64) error {
+	if _, err := e.Client.Compact(ctx, revision); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
+		return fmt.Errorf("etcd compaction: %w", err)
+	}
+	return nil
+}

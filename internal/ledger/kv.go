@@ -1,0 +1,62 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+)
+
+// KV is a linearizable map in which every change has a revision: what the
+// ledger needs of etcd. It is safe for concurrent use.
+type KV interface {
+	// Apply judges every Txn against the same state, and makes the writes of
+	// those whose conditions hold, all at one revision. No key may be written
+	// twice. The revision returned is that of the state afterwards. After an
+	// error the batch may have been applied, or may yet be.
+	Apply(ctx context.Context, batch []Txn) (held []bool, revision int64, err error)
+
+	// Revision returns a revision that covers every write acknowledged before the call.
+	Revision(ctx context.Context) (int64, error)
+
+	// Snapshot returns all entries at one such revision, in order of key.
+	Snapshot(ctx context.Context) (entries []Entry, revision int64, err error)
+
+	// Watch passes deliver all changes after a revision, in order, and never
+	// part of a revision. It returns only with an error, such as ErrCompacted.
+	Watch(ctx context.Context, after int64, deliver func([]Entry)) error
+
+	// Compact forgets the changes before a revision.
+	Compact(ctx context.Context, revision int64) error
+}
+
+// ErrCompacted ends a watch whose next changes have been forgotten.
+var ErrCompacted = errors.New("the revision has been compacted")
+
+// Entry is a key as some revision left it.
+type Entry struct {
+	Key      string
+	Value    []byte
+	Revision int64
+	Version  int64 // writes since the key was created; zero if it was deleted
+}
+
+// Txn is writes that depend on conditions.
+type Txn struct {
+	If   []Condition
+	Then []Write
+}
+
+// A Condition holds if Key was last written at Revision, which is zero for an
+// absent key. If VersionBelow is set, it holds instead while the key has been
+// written fewer times than that.
+type Condition struct {
+	Key          string
+	Revision     int64
+	VersionBelow int64
+}
+
+// Write sets or deletes a key.
+type Write struct {
+	Key    string
+	Value  []byte
+	Delete bool
+}

@@ -1,0 +1,192 @@
+package ledger
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// LeaseTTL is the least time for which a lease outlives the sending of its
+	// last acknowledged renewal.
+	LeaseTTL = 3 * time.Second
+	// watchWait leaves time to answer within the second that a Watch may last.
+	watchWait = 900 * time.Millisecond
+)
+
+// Renew creates or renews a lease, and records changes to it.
+func (l *Ledger) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.RenewReply, error) {
+	lease := request.GetLease()
+	if lease.GetId() == "" || lease.Slots <= 0 {
+		return nil, fmt.Errorf("%w: a lease needs an id and slots", ErrMalformed)
+	}
+	reply := &wire.RenewReply{TtlMs: LeaseTTL.Milliseconds()}
+	err := l.update(ctx, l.renewals, func(t *tx) error {
+		known := t.lease(lease.Id)
+		if reply.Expired = known == nil && !request.First; reply.Expired {
+			return nil
+		}
+		if known == nil {
+			// Or a try that lands late could bring the lease back after its expiry.
+			t.depend(keyExpiries)
+			t.put(keyLease+lease.Id, &wire.LeaseRecord{Lease: lease, Serial: t.revision})
+		} else if !proto.Equal(known.Lease, lease) {
+			t.put(keyLease+lease.Id, &wire.LeaseRecord{Lease: lease, Serial: known.Serial, Barred: known.Barred})
+		}
+		t.touch(keyRenewal + lease.Id)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.mirror.view(func(s *state) {
+		reply.LeaderAddress, reply.LeaderEpoch = s.leader.GetAddress(), s.stamps[keyLeader].revision
+		reply.Generation = max(1, s.generations.GetCurrent())
+	})
+	return reply, nil
+}
+
+// Leave ends a lease. The leader finds holders for whatever it still held.
+func (l *Ledger) Leave(ctx context.Context, lease string) error {
+	return l.update(ctx, l.control, func(t *tx) error {
+		if t.lease(lease) != nil {
+			t.endLeases([]string{lease})
+		}
+		return nil
+	})
+}
+
+func (t *tx) endLeases(ids []string) {
+	for _, id := range ids {
+		t.delete(keyLease + id)
+		t.delete(keyRenewal + id)
+	}
+	t.touch(keyExpiries)
+}
+
+// Watch waits until a worker's assignments differ from those that it knows, or
+// for most of a second.
+func (l *Ledger) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.WatchReply, error) {
+	timeout := time.NewTimer(watchWait)
+	defer timeout.Stop()
+	for waiting := true; waiting; {
+		var changed signal
+		l.mirror.view(func(s *state) {
+			changed = s.leasesChanged
+			if lease := s.leases[request.Lease]; lease != nil {
+				changed = lease.assigned
+			}
+			news, removed := s.differences(request)
+			waiting = len(news)+len(removed) == 0
+		})
+		if waiting {
+			select {
+			case <-changed:
+			case <-timeout.C:
+				waiting = false
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
+	}
+	return l.assignments(ctx, request)
+}
+
+// assignments reads linearizably. A stale answer could hand a worker a crawl
+// that it has just finished, and a coordinator that is cut off would otherwise
+// keep saying that there is no news.
+func (l *Ledger) assignments(ctx context.Context, request *wire.WatchRequest) (*wire.WatchReply, error) {
+	var specs []crawl.Spec
+	reply, err := read(ctx, l, func(s *state) (*wire.WatchReply, error) {
+		news, removed := s.differences(request)
+		reply := &wire.WatchReply{Revision: s.revision, Removed: removed}
+		bytes := 0
+		for _, c := range news {
+			if bytes >= batchBytes {
+				break // the next call brings the rest at once
+			}
+			bytes += len(c.record.Spec) + proto.Size(c.head) + seedBytes(c.seeds)
+			specs = append(specs, s.boundSpec(c))
+			reply.Changed = append(reply.Changed, &wire.Assignment{
+				Crawl: c.id, Version: s.version(c), Run: c.state() == crawl.Running, Head: c.head,
+			})
+		}
+		return reply, nil
+	})
+	for i := 0; err == nil && i < len(specs); i++ {
+		reply.Changed[i].Spec, err = json.Marshal(specs[i])
+	}
+	return reply, err
+}
+
+func (s *state) differences(request *wire.WatchRequest) (news []*crawlState, removed []string) {
+	var held map[string]*crawlState
+	if s.leases[request.Lease] != nil {
+		held = s.held(request.Lease)
+	}
+	for id, c := range held {
+		if known := request.Known[id]; known.GetToken() != c.head.Token || known.GetVersion() != s.version(c) {
+			news = append(news, c)
+		}
+	}
+	for id := range request.Known {
+		if held[id] == nil {
+			removed = append(removed, id)
+		}
+	}
+	return news, removed
+}
+
+// version is that of a crawl's assignment. The tenant's bounds are applied on
+// the way out, so new bounds reach all its crawls without a write to each.
+func (s *state) version(c *crawlState) int64 {
+	return c.record.Version + s.tenants[c.record.Tenant].GetVersion()
+}
+
+func seedBytes(seeds []string) (n int) {
+	for _, seed := range seeds {
+		n += len(seed) + 4
+	}
+	return n
+}
+
+// Leases returns all leases as this coordinator knows them, and a channel that is
+// closed when they change.
+func (l *Ledger) Leases() (leases []*wire.LeaseRecord, changed <-chan struct{}) {
+	l.mirror.view(func(s *state) {
+		for _, lease := range s.leases {
+			leases = append(leases, lease.LeaseRecord)
+		}
+		changed = s.leasesChanged
+	})
+	return leases, changed
+}
+
+// Cluster is the capacity that crawls share.
+type Cluster struct {
+	MaxRunning, Running, Queued int
+	Workers                     []Worker // by name, each once
+}
+
+// Worker is the newest lease under a worker's name.
+type Worker struct {
+	*wire.LeaseRecord
+	Partitions int
+}
+
+// Cluster describes the live workers.
+func (l *Ledger) Cluster(ctx context.Context) (Cluster, error) {
+	return read(ctx, l, func(s *state) (Cluster, error) {
+		cluster := Cluster{MaxRunning: l.maxRunning(s), Running: s.count("", crawl.Running), Queued: s.count("", crawl.Queued)}
+		for _, lease := range s.roster {
+			cluster.Workers = append(cluster.Workers, Worker{lease.LeaseRecord, len(s.held(lease.Lease.Id))})
+		}
+		return cluster, nil
+	})
+}

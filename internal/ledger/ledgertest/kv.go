@@ -1,0 +1,267 @@
+// Package ledgertest is a ledger.KV in memory, with faults to inject. It waits
+// only on channels and timers, so it works under testing/synctest.
+package ledgertest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/ledger"
+)
+
+// ErrInjected is the error of every injected fault.
+var ErrInjected = errors.New("injected ledger fault")
+
+// Cluster is the data that all its Clients share.
+type Cluster struct {
+	mu        sync.Mutex
+	entries   map[string]ledger.Entry
+	revision  int64
+	history   []ledger.Entry // the changes from compacted on
+	compacted int64
+	changed   chan struct{}
+	observe   func([]ledger.Entry)
+}
+
+// NewCluster returns an empty Cluster.
+func NewCluster() *Cluster {
+	return &Cluster{entries: map[string]ledger.Entry{}, revision: 1, changed: make(chan struct{})}
+}
+
+// Observe has f called with each revision's changes as they are made. It must
+// not call back in.
+func (c *Cluster) Observe(f func([]ledger.Entry)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.observe = f
+}
+
+func (c *Cluster) apply(batch []ledger.Txn) ([]bool, int64, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	held, written := make([]bool, len(batch)), map[string]bool{}
+	var changes []ledger.Entry
+	for i, txn := range batch {
+		held[i] = !slices.ContainsFunc(txn.If, c.fails)
+		for _, w := range txn.Then {
+			if written[w.Key] {
+				return nil, 0, fmt.Errorf("key %s is written twice", w.Key)
+			}
+			written[w.Key] = true
+			old, exists := c.entries[w.Key]
+			switch {
+			case held[i] && !w.Delete:
+				changes = append(changes, ledger.Entry{Key: w.Key, Value: slices.Clone(w.Value), Revision: c.revision + 1, Version: old.Version + 1})
+			case held[i] && exists:
+				changes = append(changes, ledger.Entry{Key: w.Key, Revision: c.revision + 1})
+			}
+		}
+	}
+	if len(changes) > 0 {
+		c.record(changes)
+	}
+	return held, c.revision, nil
+}
+
+func (c *Cluster) fails(cond ledger.Condition) bool {
+	if cond.VersionBelow > 0 {
+		return c.entries[cond.Key].Version >= cond.VersionBelow
+	}
+	return c.entries[cond.Key].Revision != cond.Revision
+}
+
+func (c *Cluster) record(changes []ledger.Entry) {
+	c.revision++
+	for _, e := range changes {
+		if c.entries[e.Key] = e; e.Version == 0 {
+			delete(c.entries, e.Key)
+		}
+	}
+	c.history = append(c.history, changes...)
+	if c.observe != nil {
+		c.observe(changes)
+	}
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+// since returns the history from a revision on. The caller holds the lock.
+func (c *Cluster) since(revision int64) []ledger.Entry {
+	i, _ := slices.BinarySearchFunc(c.history, revision, func(e ledger.Entry, r int64) int { return cmp.Compare(e.Revision, r) })
+	return slices.Clip(c.history[i:])
+}
+
+// Faults are what goes wrong for one Client. Rates are chances for each call.
+type Faults struct {
+	Cut        bool          // calls and watches hang, as without a quorum
+	Delay      time.Duration // the most that a call takes on its way there, and again on its way back
+	WatchDelay time.Duration // the most that a delivery lags
+	FailRate   float64       // a call fails without effect
+	LostRate   float64       // a write takes effect, and fails
+	LateRate   float64       // a write fails, and takes effect up to LateBy afterwards
+	LateBy     time.Duration
+}
+
+// Client is one coordinator's ledger.KV.
+type Client struct {
+	cluster *Cluster
+	late    sync.WaitGroup
+
+	mu      sync.Mutex
+	random  *rand.Rand
+	faults  Faults
+	changed chan struct{}
+}
+
+// Client returns a KV without faults. The seed decides those that are set later.
+func (c *Cluster) Client(seed uint64) *Client {
+	return &Client{cluster: c, random: rand.New(rand.NewPCG(seed, 0)), changed: make(chan struct{})}
+}
+
+// SetFaults replaces the client's faults.
+func (c *Client) SetFaults(faults Faults) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.faults = faults
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+// Settle waits until the writes that land late have landed.
+func (c *Client) Settle() { c.late.Wait() }
+
+// draw returns the current faults and a number from 0 to 1.
+func (c *Client) draw() (Faults, float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.faults, c.random.Float64()
+}
+
+// travel waits for a random part of most, and then for as long as the client is cut off.
+func (c *Client) travel(ctx context.Context, most time.Duration) error {
+	if most > 0 {
+		_, part := c.draw()
+		select {
+		case <-time.After(time.Duration(part * float64(most))):
+		case <-ctx.Done():
+		}
+	}
+	for ctx.Err() == nil {
+		c.mu.Lock()
+		cut, changed := c.faults.Cut, c.changed
+		c.mu.Unlock()
+		if !cut {
+			break
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// call runs do between the two legs of a round trip.
+func (c *Client) call(ctx context.Context, do func() error) error {
+	faults, chance := c.draw()
+	if err := c.travel(ctx, faults.Delay); err != nil {
+		return err
+	}
+	if chance < faults.FailRate {
+		return ErrInjected
+	}
+	if err := do(); err != nil {
+		return err
+	}
+	return c.travel(ctx, faults.Delay)
+}
+
+// Apply implements ledger.KV.
+func (c *Client) Apply(ctx context.Context, batch []ledger.Txn) (held []bool, revision int64, err error) {
+	err = c.call(ctx, func() (err error) {
+		faults, chance := c.draw()
+		if chance < faults.LateRate {
+			c.late.Go(func() {
+				time.Sleep(time.Duration(chance / faults.LateRate * float64(faults.LateBy)))
+				_, _, _ = c.cluster.apply(batch) // nobody waits for the answer
+			})
+			return ErrInjected
+		}
+		if held, revision, err = c.cluster.apply(batch); err == nil && chance < faults.LateRate+faults.LostRate {
+			return ErrInjected
+		}
+		return err
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	return held, revision, nil
+}
+
+// read runs look on the cluster's data, in the middle of a round trip.
+func (c *Client) read(ctx context.Context, look func(*Cluster)) error {
+	return c.call(ctx, func() error {
+		c.cluster.mu.Lock()
+		defer c.cluster.mu.Unlock()
+		look(c.cluster)
+		return nil
+	})
+}
+
+// Revision implements ledger.KV.
+func (c *Client) Revision(ctx context.Context) (revision int64, err error) {
+	err = c.read(ctx, func(cluster *Cluster) { revision = cluster.revision })
+	return revision, err
+}
+
+// Snapshot implements ledger.KV.
+func (c *Client) Snapshot(ctx context.Context) (entries []ledger.Entry, revision int64, err error) {
+	err = c.read(ctx, func(cluster *Cluster) {
+		entries = slices.SortedFunc(maps.Values(cluster.entries), func(a, b ledger.Entry) int { return strings.Compare(a.Key, b.Key) })
+		revision = cluster.revision
+	})
+	return entries, revision, err
+}
+
+// Compact implements ledger.KV.
+func (c *Client) Compact(ctx context.Context, revision int64) error {
+	return c.read(ctx, func(cluster *Cluster) {
+		if revision > cluster.compacted {
+			cluster.history, cluster.compacted = slices.Clone(cluster.since(revision)), revision
+		}
+	})
+}
+
+// Watch implements ledger.KV.
+func (c *Client) Watch(ctx context.Context, after int64, deliver func([]ledger.Entry)) error {
+	for {
+		c.cluster.mu.Lock()
+		compacted, changes, changed := after+1 < c.cluster.compacted, c.cluster.since(after+1), c.cluster.changed
+		c.cluster.mu.Unlock()
+		if compacted {
+			return ledger.ErrCompacted
+		}
+		if len(changes) == 0 {
+			select {
+			case <-changed:
+				continue
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		faults, _ := c.draw()
+		if err := c.travel(ctx, faults.WatchDelay); err != nil {
+			return err
+		}
+		deliver(changes)
+		after = changes[len(changes)-1].Revision
+	}
+}

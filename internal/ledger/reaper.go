@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+const (
+	// pulseInterval is how often the reaper looks, and so how late it may be.
+	pulseInterval = 100 * time.Millisecond
+	// blindness is a gap between pulses after which silence proves nothing: the
+	// workers could not write either, or this process was frozen.
+	blindness = time.Second
+	// grace is added to fresh clocks, for workers to find a coordinator again.
+	grace = time.Second
+	// leasesPerTxn bounds one transaction of the reaper.
+	leasesPerTxn = 256
+)
+
+// reap expires silent leases.
+//
+// It is safe because a lease's clock starts when this mirror sees its renewal,
+// which is after the worker sent it, and because the deletion depends on that
+// renewal being the last. It avoids mass evictions because it counts silence
+// only while its own pulse, a write in the lane of renewals, gets through.
+func (term *Term) reap(ctx context.Context) error {
+	var lastPulse, clocksStart time.Time
+	for sleep(ctx, time.Until(lastPulse.Add(pulseInterval))) {
+		err := term.update(ctx, term.ledger.renewals, func(t *tx) { t.touch(keyPulse) })
+		if err == nil {
+			now := time.Now()
+			if now.Sub(lastPulse) > blindness {
+				clocksStart = now.Add(grace)
+			}
+			lastPulse = now
+			err = term.sweep(ctx, clocksStart, now)
+		}
+		if errors.Is(err, ErrDeposed) {
+			return err
+		} else if err != nil {
+			sleep(ctx, pulseInterval)
+		}
+	}
+	return ctx.Err()
+}
+
+// sweep acts on the silence up to pulse. It does not read the clock again, so a
+// freeze or an outage in its middle is not held against anyone.
+func (term *Term) sweep(ctx context.Context, clocksStart, pulse time.Time) error {
+	l := term.ledger
+	silentFor := func(lease *leaseState) time.Duration { return min(pulse.Sub(lease.heard), pulse.Sub(clocksStart)) }
+	var ids, names []string
+	err := term.update(ctx, l.control, func(t *tx) {
+		ids, names = nil, nil
+		for id, lease := range t.leases {
+			if silentFor(lease) >= LeaseTTL && len(ids) < leasesPerTxn {
+				t.depend(keyRenewal + id)
+				ids, names = append(ids, id), append(names, lease.Lease.Name)
+			}
+		}
+		if len(ids) > 0 {
+			t.endLeases(ids)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if len(ids) > 0 {
+		l.expired.Add(int64(len(ids)))
+		l.config.Log.Warn("leases expired", "workers", names)
+	}
+	return term.update(ctx, l.control, func(t *tx) {
+		for _, lease := range t.leases {
+			if silentFor(lease) >= silence && !t.rescueNewcomers(lease) {
+				return
+			}
+		}
+	})
+}
+
+// rescueNewcomers moves partitions that have never committed off a silent worker.
+// They have nothing to lose, and should not wait a TTL for their start. It
+// reports whether the transaction can take more.
+func (t *tx) rescueNewcomers(from *leaseState) bool {
+	for id, c := range t.held(from.Lease.Id) {
+		if c.state() != crawl.Running || c.head.Position.GetSequence() > 0 {
+			continue
+		}
+		if len(t.txn.Then) == headsPerTxn {
+			return false
+		}
+		to := t.place(c.head, t.lively)
+		if to == nil {
+			return false
+		}
+		head := copyHead(t.crawl(id).head)
+		handOver(head, to)
+		t.put(keyHead+id, head)
+	}
+	return true
+}
