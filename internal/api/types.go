@@ -22,6 +22,7 @@ type Crawl struct {
 	Standing      Standing             `json:"standing"`
 
 	// The API derives these from the rest. A Backend leaves them alone.
+	SeedCount int    `json:"seed_count"`
 	Pending   int64  `json:"pending" doc:"URLs discovered but neither saved nor failed."`
 	LimitedBy string `json:"limited_by" doc:"What holds the crawl back now, in words; empty once it has ended."`
 }
@@ -46,6 +47,11 @@ type Partition struct {
 	ID     string  `json:"id"`
 	Worker *string `json:"worker" doc:"Null while nobody holds it."`
 	Token  int64   `json:"token" doc:"The fencing token: larger for each new holder."`
+}
+
+// PartitionList is a crawl's partitions.
+type PartitionList struct {
+	Partitions []Partition `json:"partitions" nullable:"false"`
 }
 
 // Cluster is the capacity that crawls share.
@@ -77,6 +83,11 @@ type Tenant struct {
 	CreatedAt time.Time `json:"created_at"`
 }
 
+// TenantList is every tenant.
+type TenantList struct {
+	Tenants []Tenant `json:"tenants" nullable:"false"`
+}
+
 // TenantLimits are the operator's bounds on a tenant. Nil means no bound, and
 // zero means zero.
 type TenantLimits struct {
@@ -105,6 +116,11 @@ type HostPolicy struct {
 	Host        string `json:"host"`
 	DelayMS     int64  `json:"delay_ms"`
 	Connections int    `json:"connections"`
+}
+
+// HostList is every HostPolicy.
+type HostList struct {
+	Hosts []HostPolicy `json:"hosts" nullable:"false"`
 }
 
 // DownloadLink fetches one crawl's archive without a token, for a while.

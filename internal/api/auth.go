@@ -1,0 +1,91 @@
+package api
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// access is who may call a route. The zero value is the usual case.
+type access int
+
+const (
+	tenants access = iota // and the operator
+	operator
+	anyone
+)
+
+// ticketLife is short because a ticket lies in a URL, where histories and
+// proxies keep it, and because revoking a token does not recall its tickets.
+const ticketLife = 15 * time.Minute
+
+// authorize returns who made a request, if they may use its route.
+func (s *server) authorize(r *http.Request, rt route) (Caller, error) {
+	if rt.download {
+		if ticket := r.URL.Query().Get("ticket"); ticket != "" {
+			return s.redeemTicket(ticket, r.PathValue("id"), time.Now())
+		}
+	}
+	caller, err := s.authenticate(r)
+	if err == nil && rt.access == operator && !caller.Operator {
+		return Caller{}, errForbidden
+	}
+	return caller, err
+}
+
+func (s *server) authenticate(r *http.Request) (Caller, error) {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	token = strings.TrimSpace(token)
+	if !strings.EqualFold(scheme, "Bearer") || token == "" {
+		return Caller{}, fmt.Errorf("%w: send the header \"Authorization: Bearer TOKEN\"", ErrUnauthorized)
+	}
+	// Comparing digests hides the secret's length as well as its bytes.
+	if given, want := sha256.Sum256([]byte(token)), sha256.Sum256([]byte(s.secret)); hmac.Equal(given[:], want[:]) {
+		return Caller{Tenant: OperatorTenant, Operator: true}, nil
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), backendTimeout)
+	defer cancel()
+	tenant, err := s.backend.Authenticate(ctx, token)
+	return Caller{Tenant: tenant}, err
+}
+
+// operatorOnly guards the handlers that lie outside the OpenAPI document.
+func (s *server) operatorOnly(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, err := s.authorize(r, route{access: operator}); err != nil {
+			writeProblem(w, s.problemFor(r.Pattern, err))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// issueTicket returns a proof that its bearer may download one crawl until a
+// time. A browser cannot add a header to a download that it streams to disk, and
+// a cookie would open every other call to forgery. The ticket is signed rather
+// than stored, so any coordinator honours it.
+func (s *server) issueTicket(tenant, crawlID string, expiry time.Time) string {
+	claim := base64.RawURLEncoding.EncodeToString([]byte(tenant)) + "." + strconv.FormatInt(expiry.Unix(), 10)
+	mac := hmac.New(sha256.New, []byte(s.secret))
+	fmt.Fprintf(mac, "download ticket\x00%s\x00%s", claim, crawlID)
+	return claim + "." + base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
+}
+
+func (s *server) redeemTicket(ticket, crawlID string, now time.Time) (Caller, error) {
+	// Parts that do not parse yield a different ticket below.
+	name, rest, _ := strings.Cut(ticket, ".")
+	seconds, _, _ := strings.Cut(rest, ".")
+	tenant, _ := base64.RawURLEncoding.DecodeString(name)
+	unix, _ := strconv.ParseInt(seconds, 10, 64)
+	expiry := time.Unix(unix, 0)
+	if !hmac.Equal([]byte(ticket), []byte(s.issueTicket(string(tenant), crawlID, expiry))) || !now.Before(expiry) {
+		return Caller{}, fmt.Errorf("%w: this download link is wrong or has expired; ask for another", ErrUnauthorized)
+	}
+	return Caller{Tenant: string(tenant)}, nil
+}

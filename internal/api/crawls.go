@@ -1,0 +1,183 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// listCost is what a page of crawls costs to encode, in single crawls, at the
+// default length.
+const listCost = 20
+
+func (s *server) addCrawlRoutes() {
+	add(s, route{id: "create-crawl", method: http.MethodPost, path: "/v1/crawls", status: http.StatusCreated,
+		summary: "Submit a crawl. It is durable when this returns"}, s.createCrawl)
+	add(s, route{id: "list-crawls", method: http.MethodGet, path: "/v1/crawls", cost: listCost,
+		summary: "List crawls, newest first"}, s.listCrawls)
+	add(s, route{id: "get-crawl", method: http.MethodGet, path: "/v1/crawls/{id}",
+		summary: "Get a crawl and its progress"}, onCrawl(s.backend.Crawl))
+	add(s, route{id: "update-crawl", method: http.MethodPatch, path: "/v1/crawls/{id}",
+		summary: "Change a crawl, also while it runs"}, s.updateCrawl)
+	add(s, route{id: "delete-crawl", method: http.MethodDelete, path: "/v1/crawls/{id}",
+		summary: "Delete a crawl that has ended, and its archive"}, s.deleteCrawl)
+	add(s, route{id: "suspend-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/suspend",
+		summary: "Stop fetching until the crawl is resumed"}, onCrawl(s.backend.SuspendCrawl))
+	add(s, route{id: "resume-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/resume",
+		summary: "Carry on with a suspended or paused crawl"}, onCrawl(s.backend.ResumeCrawl))
+	add(s, route{id: "cancel-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/cancel",
+		summary: "End a crawl, and keep what it has saved"}, onCrawl(s.backend.CancelCrawl))
+	add(s, route{id: "list-partitions", method: http.MethodGet, path: "/v1/crawls/{id}/partitions",
+		summary: "Show which worker holds a crawl, and under which fencing token"}, s.listPartitions)
+}
+
+// CrawlPath names a crawl. It is exported because huma reads only such embedded fields.
+type CrawlPath struct {
+	ID string `path:"id"`
+}
+
+func onCrawl(call func(context.Context, Caller, string) (Crawl, error)) func(context.Context, Caller, *CrawlPath) (*reply[Crawl], error) {
+	return func(ctx context.Context, caller Caller, in *CrawlPath) (*reply[Crawl], error) {
+		c, err := call(ctx, caller, in.ID)
+		return replyWith(present(c), err)
+	}
+}
+
+type createCrawlInput struct {
+	Key  string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a key returns the crawl that it made."`
+	Body CrawlRequest
+}
+
+type createCrawlOutput struct {
+	Location string `header:"Location"`
+	Body     Crawl
+}
+
+func (s *server) createCrawl(ctx context.Context, caller Caller, in *createCrawlInput) (*createCrawlOutput, error) {
+	spec, err := in.Body.spec()
+	if err != nil {
+		return nil, err
+	}
+	c, err := s.backend.CreateCrawl(ctx, caller, spec, in.Key)
+	return &createCrawlOutput{Location: "/v1/crawls/" + c.ID, Body: present(c)}, err
+}
+
+type listCrawlsInput struct {
+	State  crawl.State `query:"state" enum:"queued,running,suspended,paused,finished,cancelled"`
+	Tenant string      `query:"tenant" doc:"For the operator: only this tenant's crawls."`
+	Limit  int         `query:"limit" minimum:"1" maximum:"1000" default:"100"`
+	Cursor string      `query:"cursor" maxLength:"256"`
+	Brief  bool        `query:"brief" doc:"Return only the first seed of each crawl."`
+}
+
+func (s *server) listCrawls(ctx context.Context, caller Caller, in *listCrawlsInput) (*reply[CrawlPage], error) {
+	query := CrawlQuery{State: in.State, Tenant: in.Tenant, Limit: in.Limit, Cursor: in.Cursor}
+	if !caller.Operator {
+		query.Tenant = caller.Tenant
+	}
+	page, err := s.backend.ListCrawls(ctx, caller, query)
+	shown := make([]Crawl, len(page.Crawls))
+	for i, c := range page.Crawls {
+		shown[i] = present(c)
+		if in.Brief {
+			shown[i].Seeds = c.Seeds[:1]
+		}
+	}
+	return replyWith(CrawlPage{Crawls: shown, Next: page.Next}, err)
+}
+
+type updateCrawlInput struct {
+	CrawlPath
+	Body CrawlPatch
+}
+
+func (s *server) updateCrawl(ctx context.Context, caller Caller, in *updateCrawlInput) (*reply[Crawl], error) {
+	if err := in.Body.check(); err != nil {
+		return nil, err
+	}
+	c, err := s.backend.UpdateCrawl(ctx, caller, in.ID, func(spec *crawl.Spec) error {
+		in.Body.applyTo(spec)
+		return nil
+	})
+	return replyWith(present(c), err)
+}
+
+func (s *server) deleteCrawl(ctx context.Context, caller Caller, in *CrawlPath) (*struct{}, error) {
+	return nil, s.backend.DeleteCrawl(ctx, caller, in.ID)
+}
+
+func (s *server) listPartitions(ctx context.Context, caller Caller, in *CrawlPath) (*reply[PartitionList], error) {
+	partitions, err := s.backend.Partitions(ctx, caller, in.ID)
+	return replyWith(PartitionList{orEmpty(partitions)}, err)
+}
+
+// orEmpty keeps an empty list from being encoded as null.
+func orEmpty[T any](list []T) []T {
+	if list == nil {
+		return []T{}
+	}
+	return list
+}
+
+// present fills in what the API derives from a Backend's crawl.
+func present(c Crawl) Crawl {
+	c.Scope.Include, c.Scope.Exclude = orEmpty(c.Scope.Include), orEmpty(c.Scope.Exclude)
+	if c.Skips == nil {
+		c.Skips = map[crawl.Skip]int64{}
+	}
+	c.SeedCount = len(c.Seeds)
+	c.Pending = c.Progress.Discovered - c.Progress.Saved - c.Progress.Failed
+	c.LimitedBy = limitedBy(c)
+	return c
+}
+
+// limitedBy answers "why is my crawl not going faster?", and where the user can
+// do something about it, says what.
+func limitedBy(c Crawl) string {
+	switch c.State {
+	case crawl.Queued:
+		return "It is queued: the cluster, or your account, already runs as many crawls as it may."
+	case crawl.Suspended:
+		return "It was suspended. Resume it to carry on."
+	case crawl.Paused:
+		return whyPaused(c.Reason)
+	case crawl.Running:
+		return whyNotFaster(c)
+	}
+	return ""
+}
+
+func whyPaused(reason *string) string {
+	var why string
+	overlay(&why, reason)
+	switch why {
+	case crawl.ReasonMaxFrontier:
+		return "More URLs are pending than max_frontier allows. Raise the limit, then resume."
+	case crawl.ReasonDamaged:
+		return "Its stored state is damaged. Tell the operator, and resume once the store is repaired."
+	case crawl.ReasonCrashed:
+		return "It crashed a worker that it had to itself. Tell the operator before you resume."
+	}
+	return "The system paused it. Resume it to carry on."
+}
+
+func whyNotFaster(c Crawl) string {
+	switch c.Standing.Limit {
+	case "share":
+		return fmt.Sprintf("Its share of a busy cluster: it could use %.1f slots, and is owed %.1f. A higher weight would get more.",
+			c.Standing.Demand, c.Standing.Share)
+	case "politeness":
+		return "Politeness: its hosts get their rest between requests, and other crawls get their turn at them."
+	case "max_slots":
+		return "Its own max_slots limit."
+	case "max_pages":
+		return "Its own max_pages limit: the last pages are on their way."
+	case "memory", "disk":
+		return "It finds links faster than its worker's " + c.Standing.Limit + " takes them, so it is being slowed."
+	case "store":
+		return "The object store is slow, so it waits for what it has fetched to be saved."
+	}
+	return "Nothing but the speed of its sites."
+}

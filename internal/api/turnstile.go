@@ -1,0 +1,110 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// A lane is a kind of call. A tenant has a turnstile for each, so that neither
+// its polling nor its downloads hold up its own new crawls.
+type lane int
+
+const (
+	reads lane = iota
+	writes
+	downloads
+)
+
+func (rt route) lane() lane {
+	switch {
+	case rt.download:
+		return downloads
+	case rt.method == http.MethodGet:
+		return reads
+	}
+	return writes
+}
+
+// bounds are what one tenant may ask of one coordinator in one lane.
+type bounds struct {
+	running   int
+	perSecond rate.Limit
+	burst     int
+}
+
+// The bounds lie well above honest use: 300 new crawls in a second, or thousands
+// of crawls polled every second.
+func (l lane) bounds() bounds {
+	switch l {
+	case reads:
+		return bounds{running: 32, perSecond: 5000, burst: 20_000}
+	case writes:
+		return bounds{running: 32, perSecond: 500, burst: 5000}
+	default:
+		return bounds{running: 64, perSecond: 500, burst: 5000}
+	}
+}
+
+// Beyond either of these a call is refused rather than queued.
+const (
+	maxWaiting = 4096            // calls at one turnstile; each costs a goroutine and a connection
+	maxPacing  = 5 * time.Second // that a call would wait for the rate to allow it
+)
+
+var errTooManyCalls = fmt.Errorf("%w: this tenant is making too many calls at once", ErrRefused)
+
+// A turnstile bounds the calls of one tenant in one lane. Calls beyond the
+// bounds wait behind that tenant's own, and so take nothing from anyone else.
+type turnstile struct {
+	pace    *rate.Limiter
+	running chan struct{}
+	waiting atomic.Int64
+}
+
+func newTurnstile(b bounds) *turnstile {
+	return &turnstile{pace: rate.NewLimiter(b.perSecond, b.burst), running: make(chan struct{}, b.running)}
+}
+
+// enter waits until a call may run. The caller calls leave when it has ended.
+func (t *turnstile) enter(ctx context.Context, cost int) (leave func(), err error) {
+	defer t.waiting.Add(-1)
+	if t.waiting.Add(1) > maxWaiting {
+		return nil, errTooManyCalls
+	}
+	// WaitN fails at once if it foresees missing the deadline.
+	pacing, cancel := context.WithTimeout(ctx, maxPacing)
+	defer cancel()
+	if t.pace.WaitN(pacing, cost) != nil {
+		return nil, errTooManyCalls
+	}
+	select {
+	case t.running <- struct{}{}:
+		return func() { <-t.running }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// turnstiles has entries only for tenants that have shown a valid token, so
+// strangers cannot make it grow. The zero value is ready to use.
+type turnstiles struct{ byKey sync.Map }
+
+type turnstileKey struct {
+	tenant string
+	lane   lane
+}
+
+func (ts *turnstiles) of(tenant string, rt route) *turnstile {
+	key := turnstileKey{tenant, rt.lane()}
+	t, ok := ts.byKey.Load(key)
+	if !ok {
+		t, _ = ts.byKey.LoadOrStore(key, newTurnstile(key.lane.bounds()))
+	}
+	return t.(*turnstile)
+}
