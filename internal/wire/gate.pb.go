@@ -25,6 +25,11 @@ const (
 type GateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         string                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	Epoch         int64                  `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`       // of the gate that the worker obeys
+	Sequence      int64                  `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"` // grows with each request; the gate ignores a late one
+	Answered      int64                  `protobuf:"varint,4,opt,name=answered,proto3" json:"answered,omitempty"` // the last request whose reply arrived; no other ever will
+	Complete      bool                   `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"` // this epoch's gate has now been told of every claim
+	Tables        []*GateTable           `protobuf:"bytes,6,rep,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,17 +71,273 @@ func (x *GateRequest) GetLease() string {
 	return ""
 }
 
+func (x *GateRequest) GetEpoch() int64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GateRequest) GetSequence() int64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *GateRequest) GetAnswered() int64 {
+	if x != nil {
+		return x.Answered
+	}
+	return 0
+}
+
+func (x *GateRequest) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *GateRequest) GetTables() []*GateTable {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+// GateTable holds reports from one crawl's table.
+type GateTable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // unique within the lease
+	Crawl         string                 `protobuf:"bytes,2,opt,name=crawl,proto3" json:"crawl,omitempty"`
+	Token         int64                  `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	Weight        int32                  `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
+	Connections   int32                  `protobuf:"varint,5,opt,name=connections,proto3" json:"connections,omitempty"`
+	Delay         int64                  `protobuf:"varint,6,opt,name=delay,proto3" json:"delay,omitempty"`
+	Reports       []*GateReport          `protobuf:"bytes,7,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GateTable) Reset() {
+	*x = GateTable{}
+	mi := &file_gate_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GateTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GateTable) ProtoMessage() {}
+
+func (x *GateTable) ProtoReflect() protoreflect.Message {
+	mi := &file_gate_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GateTable.ProtoReflect.Descriptor instead.
+func (*GateTable) Descriptor() ([]byte, []int) {
+	return file_gate_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GateTable) GetId() int64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GateTable) GetCrawl() string {
+	if x != nil {
+		return x.Crawl
+	}
+	return ""
+}
+
+func (x *GateTable) GetToken() int64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *GateTable) GetWeight() int32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *GateTable) GetConnections() int32 {
+	if x != nil {
+		return x.Connections
+	}
+	return 0
+}
+
+func (x *GateTable) GetDelay() int64 {
+	if x != nil {
+		return x.Delay
+	}
+	return 0
+}
+
+func (x *GateTable) GetReports() []*GateReport {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+// GateReport is the whole state of one table's claim on one host.
+type GateReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Gone          bool                   `protobuf:"varint,2,opt,name=gone,proto3" json:"gone,omitempty"`                                  // the claim is over, and so are its rests
+	Lent          bool                   `protobuf:"varint,3,opt,name=lent,proto3" json:"lent,omitempty"`                                  // the table uses the host without asking; want and open go stale
+	Want          int32                  `protobuf:"varint,4,opt,name=want,proto3" json:"want,omitempty"`                                  // further tickets that it could use
+	Open          int32                  `protobuf:"varint,5,opt,name=open,proto3" json:"open,omitempty"`                                  // turns running, and tickets not yet used
+	EndedAgo      []int64                `protobuf:"zigzag64,6,rep,packed,name=ended_ago,json=endedAgo,proto3" json:"ended_ago,omitempty"` // its latest requests, newest first
+	Used          int64                  `protobuf:"varint,7,opt,name=used,proto3" json:"used,omitempty"`                                  // the host's time spent on its tickets so far
+	Latency       int64                  `protobuf:"varint,8,opt,name=latency,proto3" json:"latency,omitempty"`
+	CrawlDelay    int64                  `protobuf:"varint,9,opt,name=crawl_delay,json=crawlDelay,proto3" json:"crawl_delay,omitempty"` // as its own crawl read it in robots.txt
+	Hold          int64                  `protobuf:"varint,10,opt,name=hold,proto3" json:"hold,omitempty"`                              // what remains of a Retry-After
+	Capped        bool                   `protobuf:"varint,11,opt,name=capped,proto3" json:"capped,omitempty"`                          // it obeys a cap from an earlier order
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GateReport) Reset() {
+	*x = GateReport{}
+	mi := &file_gate_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GateReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GateReport) ProtoMessage() {}
+
+func (x *GateReport) ProtoReflect() protoreflect.Message {
+	mi := &file_gate_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GateReport.ProtoReflect.Descriptor instead.
+func (*GateReport) Descriptor() ([]byte, []int) {
+	return file_gate_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GateReport) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *GateReport) GetGone() bool {
+	if x != nil {
+		return x.Gone
+	}
+	return false
+}
+
+func (x *GateReport) GetLent() bool {
+	if x != nil {
+		return x.Lent
+	}
+	return false
+}
+
+func (x *GateReport) GetWant() int32 {
+	if x != nil {
+		return x.Want
+	}
+	return 0
+}
+
+func (x *GateReport) GetOpen() int32 {
+	if x != nil {
+		return x.Open
+	}
+	return 0
+}
+
+func (x *GateReport) GetEndedAgo() []int64 {
+	if x != nil {
+		return x.EndedAgo
+	}
+	return nil
+}
+
+func (x *GateReport) GetUsed() int64 {
+	if x != nil {
+		return x.Used
+	}
+	return 0
+}
+
+func (x *GateReport) GetLatency() int64 {
+	if x != nil {
+		return x.Latency
+	}
+	return 0
+}
+
+func (x *GateReport) GetCrawlDelay() int64 {
+	if x != nil {
+		return x.CrawlDelay
+	}
+	return 0
+}
+
+func (x *GateReport) GetHold() int64 {
+	if x != nil {
+		return x.Hold
+	}
+	return 0
+}
+
+func (x *GateReport) GetCapped() bool {
+	if x != nil {
+		return x.Capped
+	}
+	return false
+}
+
 // GateReply carries the gate's orders for one worker.
 type GateReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         int64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sequence      int64                  `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"` // of the request; zero if the gate did not take it
+	More          bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`         // further orders did not fit
+	Orders        []*GateOrder           `protobuf:"bytes,4,rep,name=orders,proto3" json:"orders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GateReply) Reset() {
 	*x = GateReply{}
-	mi := &file_gate_proto_msgTypes[1]
+	mi := &file_gate_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -88,7 +349,7 @@ func (x *GateReply) String() string {
 func (*GateReply) ProtoMessage() {}
 
 func (x *GateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[1]
+	mi := &file_gate_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -101,7 +362,7 @@ func (x *GateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateReply.ProtoReflect.Descriptor instead.
 func (*GateReply) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{1}
+	return file_gate_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GateReply) GetEpoch() int64 {
@@ -111,16 +372,253 @@ func (x *GateReply) GetEpoch() int64 {
 	return 0
 }
 
+func (x *GateReply) GetSequence() int64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *GateReply) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *GateReply) GetOrders() []*GateOrder {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+// GateOrder is the gate's whole will for one claim.
+type GateOrder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         int64                  `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	Lent          bool                   `protobuf:"varint,3,opt,name=lent,proto3" json:"lent,omitempty"`              // use the host without asking,
+	Wait          int64                  `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`              // once the rests of its earlier users are over
+	Stop          bool                   `protobuf:"varint,5,opt,name=stop,proto3" json:"stop,omitempty"`              // recall every turn, drop older tickets, and report
+	Tickets       []int64                `protobuf:"varint,6,rep,packed,name=tickets,proto3" json:"tickets,omitempty"` // one turn each, to begin after this long
+	Hold          int64                  `protobuf:"varint,7,opt,name=hold,proto3" json:"hold,omitempty"`
+	Cap           *GateLimits            `protobuf:"bytes,8,opt,name=cap,proto3" json:"cap,omitempty"`         // from the operator and from Crawl-delay
+	Shared        *GateLimits            `protobuf:"bytes,9,opt,name=shared,proto3" json:"shared,omitempty"`   // for all crawls together, unless lent
+	Weight        int64                  `protobuf:"varint,10,opt,name=weight,proto3" json:"weight,omitempty"` // of all crawls that want the host, unless lent
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GateOrder) Reset() {
+	*x = GateOrder{}
+	mi := &file_gate_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GateOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GateOrder) ProtoMessage() {}
+
+func (x *GateOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_gate_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GateOrder.ProtoReflect.Descriptor instead.
+func (*GateOrder) Descriptor() ([]byte, []int) {
+	return file_gate_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GateOrder) GetTable() int64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *GateOrder) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *GateOrder) GetLent() bool {
+	if x != nil {
+		return x.Lent
+	}
+	return false
+}
+
+func (x *GateOrder) GetWait() int64 {
+	if x != nil {
+		return x.Wait
+	}
+	return 0
+}
+
+func (x *GateOrder) GetStop() bool {
+	if x != nil {
+		return x.Stop
+	}
+	return false
+}
+
+func (x *GateOrder) GetTickets() []int64 {
+	if x != nil {
+		return x.Tickets
+	}
+	return nil
+}
+
+func (x *GateOrder) GetHold() int64 {
+	if x != nil {
+		return x.Hold
+	}
+	return 0
+}
+
+func (x *GateOrder) GetCap() *GateLimits {
+	if x != nil {
+		return x.Cap
+	}
+	return nil
+}
+
+func (x *GateOrder) GetShared() *GateLimits {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
+}
+
+func (x *GateOrder) GetWeight() int64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+type GateLimits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Connections   int32                  `protobuf:"varint,1,opt,name=connections,proto3" json:"connections,omitempty"`
+	Delay         int64                  `protobuf:"varint,2,opt,name=delay,proto3" json:"delay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GateLimits) Reset() {
+	*x = GateLimits{}
+	mi := &file_gate_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GateLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GateLimits) ProtoMessage() {}
+
+func (x *GateLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_gate_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GateLimits.ProtoReflect.Descriptor instead.
+func (*GateLimits) Descriptor() ([]byte, []int) {
+	return file_gate_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GateLimits) GetConnections() int32 {
+	if x != nil {
+		return x.Connections
+	}
+	return 0
+}
+
+func (x *GateLimits) GetDelay() int64 {
+	if x != nil {
+		return x.Delay
+	}
+	return 0
+}
+
 var File_gate_proto protoreflect.FileDescriptor
 
 const file_gate_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"gate.proto\x12\tfairshare\"#\n" +
+	"gate.proto\x12\tfairshare\"\xbb\x01\n" +
 	"\vGateRequest\x12\x14\n" +
-	"\x05lease\x18\x01 \x01(\tR\x05lease\"!\n" +
+	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x03R\bsequence\x12\x1a\n" +
+	"\banswered\x18\x04 \x01(\x03R\banswered\x12\x1a\n" +
+	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12,\n" +
+	"\x06tables\x18\x06 \x03(\v2\x14.fairshare.GateTableR\x06tables\"\xc8\x01\n" +
+	"\tGateTable\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x14\n" +
+	"\x05crawl\x18\x02 \x01(\tR\x05crawl\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\x03R\x05token\x12\x16\n" +
+	"\x06weight\x18\x04 \x01(\x05R\x06weight\x12 \n" +
+	"\vconnections\x18\x05 \x01(\x05R\vconnections\x12\x14\n" +
+	"\x05delay\x18\x06 \x01(\x03R\x05delay\x12/\n" +
+	"\areports\x18\a \x03(\v2\x15.fairshare.GateReportR\areports\"\x88\x02\n" +
+	"\n" +
+	"GateReport\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
+	"\x04gone\x18\x02 \x01(\bR\x04gone\x12\x12\n" +
+	"\x04lent\x18\x03 \x01(\bR\x04lent\x12\x12\n" +
+	"\x04want\x18\x04 \x01(\x05R\x04want\x12\x12\n" +
+	"\x04open\x18\x05 \x01(\x05R\x04open\x12\x1b\n" +
+	"\tended_ago\x18\x06 \x03(\x12R\bendedAgo\x12\x12\n" +
+	"\x04used\x18\a \x01(\x03R\x04used\x12\x18\n" +
+	"\alatency\x18\b \x01(\x03R\alatency\x12\x1f\n" +
+	"\vcrawl_delay\x18\t \x01(\x03R\n" +
+	"crawlDelay\x12\x12\n" +
+	"\x04hold\x18\n" +
+	" \x01(\x03R\x04hold\x12\x16\n" +
+	"\x06capped\x18\v \x01(\bR\x06capped\"\x7f\n" +
 	"\tGateReply\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x03R\x05epochB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x03R\bsequence\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12,\n" +
+	"\x06orders\x18\x04 \x03(\v2\x14.fairshare.GateOrderR\x06orders\"\x8f\x02\n" +
+	"\tGateOrder\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x03R\x05table\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12\x12\n" +
+	"\x04lent\x18\x03 \x01(\bR\x04lent\x12\x12\n" +
+	"\x04wait\x18\x04 \x01(\x03R\x04wait\x12\x12\n" +
+	"\x04stop\x18\x05 \x01(\bR\x04stop\x12\x18\n" +
+	"\atickets\x18\x06 \x03(\x03R\atickets\x12\x12\n" +
+	"\x04hold\x18\a \x01(\x03R\x04hold\x12'\n" +
+	"\x03cap\x18\b \x01(\v2\x15.fairshare.GateLimitsR\x03cap\x12-\n" +
+	"\x06shared\x18\t \x01(\v2\x15.fairshare.GateLimitsR\x06shared\x12\x16\n" +
+	"\x06weight\x18\n" +
+	" \x01(\x03R\x06weight\"D\n" +
+	"\n" +
+	"GateLimits\x12 \n" +
+	"\vconnections\x18\x01 \x01(\x05R\vconnections\x12\x14\n" +
+	"\x05delay\x18\x02 \x01(\x03R\x05delayB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_gate_proto_rawDescOnce sync.Once
@@ -134,17 +632,26 @@ func file_gate_proto_rawDescGZIP() []byte {
 	return file_gate_proto_rawDescData
 }
 
-var file_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_gate_proto_goTypes = []any{
 	(*GateRequest)(nil), // 0: fairshare.GateRequest
-	(*GateReply)(nil),   // 1: fairshare.GateReply
+	(*GateTable)(nil),   // 1: fairshare.GateTable
+	(*GateReport)(nil),  // 2: fairshare.GateReport
+	(*GateReply)(nil),   // 3: fairshare.GateReply
+	(*GateOrder)(nil),   // 4: fairshare.GateOrder
+	(*GateLimits)(nil),  // 5: fairshare.GateLimits
 }
 var file_gate_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: fairshare.GateRequest.tables:type_name -> fairshare.GateTable
+	2, // 1: fairshare.GateTable.reports:type_name -> fairshare.GateReport
+	4, // 2: fairshare.GateReply.orders:type_name -> fairshare.GateOrder
+	5, // 3: fairshare.GateOrder.cap:type_name -> fairshare.GateLimits
+	5, // 4: fairshare.GateOrder.shared:type_name -> fairshare.GateLimits
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_gate_proto_init() }
@@ -158,7 +665,7 @@ func file_gate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gate_proto_rawDesc), len(file_gate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,84 @@
+package gate
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// firstGuess stands for the latency until a crawl has had a response.
+	firstGuess = 200 * time.Millisecond
+	// slotGrace is how long a silent turn is taken to be waiting for a slot. After
+	// that its request is taken to hang.
+	slotGrace = 500 * time.Millisecond
+)
+
+// microslots count demand in integers, so that a running sum does not drift.
+type microslots int64
+
+// Demand returns the slots that the crawl would keep busy if it had the cluster
+// to itself, and the typical latency of its requests. Its cost grows with the
+// open turns, not with the hosts.
+func (t *Table) Demand(now time.Time) (slots float64, latency time.Duration) {
+	at := t.agent.lock(now)
+	defer t.agent.mu.Unlock()
+	demand := t.demand
+	var hanging time.Duration
+	for e := range t.active {
+		if hung := e.hung(at); hung > e.estimate() {
+			demand += e.demandAt(at, hung) - e.demand
+			hanging += hung / time.Duration(len(t.active))
+		}
+	}
+	return float64(demand) / 1e6, max(cmp.Or(t.latency, firstGuess), hanging)
+}
+
+func (e *entry) estimate() time.Duration { return cmp.Or(e.latency, e.table.latency, firstGuess) }
+
+// hung is the least time that the entry's open requests have taken so far, on average.
+func (e *entry) hung(at instant) time.Duration {
+	var sum time.Duration
+	for _, turn := range e.turns {
+		sum += max(at-turn.expected-slotGrace, 0)
+	}
+	return sum / time.Duration(len(e.turns))
+}
+
+func (e *entry) demandAt(at instant, latency time.Duration) microslots {
+	l, urls := e.limits(), e.urls
+	if e.heldUntil > at {
+		return 0
+	}
+	for _, turn := range e.turns {
+		urls += turn.urls
+	}
+	l.connections = min(l.connections, urls)
+	slots := l.slots(latency)
+	if s := e.shared; s != nil && s.weight > e.table.weight {
+		slots = min(slots, s.limits.slots(latency)*float64(e.table.weight)/float64(s.weight))
+	}
+	return microslots(slots * 1e6)
+}
+
+func (e *entry) observe(at instant, latency time.Duration) {
+	e.latency = blend(e.latency, latency, 4)
+	// The response came on one of the turns, most likely the longest silent.
+	var oldest *Turn
+	for _, turn := range e.turns {
+		if oldest == nil || turn.expected < oldest.expected {
+			oldest = turn
+		}
+	}
+	if oldest != nil {
+		oldest.expected = at + e.limits().delay
+	}
+	e.settle(at)
+}
+
+// blend moves a mean one nth of the way to a sample. A zero mean has no history.
+func blend(mean, sample, n time.Duration) time.Duration {
+	if mean == 0 {
+		return sample
+	}
+	return mean + (sample-mean)/n
+}

@@ -1,0 +1,167 @@
+package gate
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// crawlDelayMemory is how long a Crawl-delay is believed without a word from a
+// crawl that has read it. It is renewed half way.
+const crawlDelayMemory = 10 * time.Minute
+
+// HostPolicy is the operator's cap on the load of one host, whatever its crawls
+// ask for. A zero field caps nothing.
+type HostPolicy struct {
+	Connections int
+	Delay       time.Duration
+}
+
+// A Note is what a site has asked for, in the form that outlives a leader.
+type Note struct {
+	Host       string        `json:"host"`
+	CrawlDelay time.Duration `json:"crawl_delay,omitzero"`
+	Hold       time.Time     `json:"hold,omitzero"` // Retry-After
+	Expires    time.Time     `json:"expires"`       // after this the note can be deleted
+}
+
+// A slowdown is a Note in force.
+type slowdown struct {
+	crawlDelay time.Duration
+	delayUntil instant
+	readers    int // claims whose crawls have read the Crawl-delay themselves
+	hold       instant
+}
+
+// SetHostPolicy caps a host, also if it is on loan. The zero policy lifts the cap.
+func (g *Gate) SetHostPolicy(now time.Time, name string, p HostPolicy) {
+	l := newLimits(cmp.Or(p.Connections, maxConnections), p.Delay)
+	if g.policies[name] = l; l == unlimited() {
+		delete(g.policies, name)
+	}
+	if h := g.hosts[name]; h != nil {
+		h.recap = true
+		g.touch(h)
+		g.settleTouched(g.clock.instant(now))
+	}
+}
+
+// Notes returns the notes that have changed since the last call. The caller
+// writes each to the ledger in place of its host's earlier one.
+func (g *Gate) Notes() []Note {
+	notes := slices.SortedFunc(maps.Values(g.notes), func(a, b Note) int { return strings.Compare(a.Host, b.Host) })
+	clear(g.notes)
+	return notes
+}
+
+// Restore puts in force the notes that earlier gates left in the ledger.
+func (g *Gate) Restore(now time.Time, notes []Note) {
+	at := g.clock.instant(now)
+	for _, n := range notes {
+		if !n.Expires.After(now) {
+			continue
+		}
+		h := g.host(n.Host)
+		s := h.slowdown()
+		if n.Hold.After(now) {
+			s.hold = max(s.hold, g.clock.instant(n.Hold))
+		}
+		if n.CrawlDelay > s.crawlDelay {
+			s.crawlDelay, s.delayUntil = n.CrawlDelay, g.clock.instant(n.Expires)
+		}
+		h.recap = true
+		g.touch(h)
+	}
+	g.settleTouched(at)
+}
+
+func (h *host) slowdown() *slowdown {
+	if h.slow == nil {
+		h.slow = &slowdown{}
+	}
+	return h.slow
+}
+
+func (h *host) hold() instant {
+	if h.slow == nil {
+		return 0
+	}
+	return h.slow.hold
+}
+
+// cap is what the operator and the site's Crawl-delay allow.
+func (g *Gate) cap(h *host) limits {
+	l, ok := g.policies[h.name]
+	if !ok {
+		l = unlimited()
+	}
+	if h.slow != nil {
+		l = l.withCrawlDelay(h.slow.crawlDelay)
+	}
+	return l
+}
+
+// learn takes a Crawl-delay or Retry-After from a report.
+func (g *Gate) learn(at instant, c *claim, r *wire.GateReport) {
+	h := c.host
+	if d := time.Duration(r.CrawlDelay); d > 0 {
+		s := h.slowdown()
+		if !c.learned {
+			c.learned = true
+			s.readers++
+		}
+		if d > s.crawlDelay {
+			s.crawlDelay, s.delayUntil = d, at+crawlDelayMemory
+			h.recap = true
+			g.note(h)
+		}
+	}
+	// A hold that is reported again differs by the time in transit, which is no news.
+	if until := at + time.Duration(r.Hold); r.Hold > 0 && until > h.hold() {
+		news := until > h.hold()+lead
+		h.slowdown().hold = until
+		if news {
+			h.stop = true
+			g.note(h)
+		}
+	}
+}
+
+func (g *Gate) note(h *host) {
+	s := h.slow
+	n := Note{Host: h.name, CrawlDelay: s.crawlDelay, Expires: g.clock.time(max(s.hold, s.delayUntil))}
+	if s.hold > 0 {
+		n.Hold = g.clock.time(s.hold)
+	}
+	g.notes[h.name] = n
+}
+
+// remember renews or ends a host's slowdown, and returns when to look again.
+func (g *Gate) remember(at instant, h *host) instant {
+	s := h.slow
+	if s == nil {
+		return never
+	}
+	if s.readers > 0 {
+		if s.delayUntil-crawlDelayMemory/2 <= at {
+			s.delayUntil = at + crawlDelayMemory
+			g.note(h)
+		}
+		return s.delayUntil - crawlDelayMemory/2
+	}
+	if s.delayUntil > at {
+		return s.delayUntil
+	}
+	if s.crawlDelay > 0 {
+		s.crawlDelay, h.recap = 0, true
+	}
+	if s.hold > at {
+		return s.hold
+	}
+	h.slow = nil
+	return never
+}

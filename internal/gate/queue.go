@@ -1,0 +1,129 @@
+package gate
+
+import "container/heap"
+
+// A place is where its owner stands in at most one queue. Owners embed their
+// places, so that queueing allocates nothing.
+type place[T any] struct {
+	owner *T
+	in    *queue[T]
+	key   instant
+	index int
+}
+
+// leave takes p out of its queue, if it is in one.
+func (p *place[T]) leave() {
+	if p.in != nil {
+		heap.Remove(p.in, p.index)
+	}
+}
+
+// A queue orders places by key, smallest first.
+type queue[T any] []*place[T]
+
+// put moves p into q under key. The key never takes it out.
+func (q *queue[T]) put(p *place[T], key instant) {
+	if p.in != q || key == never {
+		p.leave()
+	}
+	p.key = key
+	switch {
+	case p.in == q:
+		heap.Fix(q, p.index)
+	case key != never:
+		heap.Push(q, p)
+	}
+}
+
+// next is the smallest key, or never.
+func (q queue[T]) next() instant {
+	if len(q) == 0 {
+		return never
+	}
+	return q[0].key
+}
+
+func (q queue[T]) first() *T { return q[0].owner }
+
+func (q queue[T]) Len() int           { return len(q) }
+func (q queue[T]) Less(i, j int) bool { return q[i].key < q[j].key }
+
+func (q queue[T]) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].index, q[j].index = i, j
+}
+
+func (q *queue[T]) Push(x any) {
+	p := x.(*place[T])
+	p.in, p.index = q, len(*q)
+	*q = append(*q, p)
+}
+
+func (q *queue[T]) Pop() any {
+	last := len(*q) - 1
+	p := (*q)[last]
+	p.in, (*q)[last] = nil, nil
+	*q = (*q)[:last]
+	return p
+}
+
+const (
+	// maxBatch bounds the reports in a request and the orders in a reply.
+	maxBatch = 1024
+	// smallTable is the number of hosts up to which a table's claims are urgent.
+	smallTable = 64
+)
+
+// urgency says how soon a claim must be spoken of.
+type urgency uint8
+
+const (
+	unposted urgency = iota
+	bulk             // a large table taking and returning loans
+	urgent           // somebody is waiting: a small crawl, or others at a shared host
+)
+
+// An outbox lists the claims that the next messages must speak of, urgent ones
+// first. Each claim has a mark, which keeps it from being listed twice.
+type outbox[T any] struct {
+	lanes [urgent + 1][]posting[T]
+	size  int
+}
+
+type posting[T any] struct {
+	claim *T
+	mark  *urgency
+}
+
+func (o *outbox[T]) post(claim *T, mark *urgency, u urgency) {
+	if *mark == unposted {
+		o.size++
+	}
+	if *mark < u {
+		*mark = u
+		o.lanes[u] = append(o.lanes[u], posting[T]{claim, mark})
+	}
+}
+
+// take returns the claims for one message. Bulk always gets part of it, so that
+// a stream of urgent claims cannot keep a new gate from relearning.
+func (o *outbox[T]) take() []*T {
+	batch := o.drain(nil, urgent, maxBatch*3/4)
+	return o.drain(batch, bulk, maxBatch)
+}
+
+func (o *outbox[T]) drain(batch []*T, u urgency, limit int) []*T {
+	lane := o.lanes[u]
+	for ; len(lane) > 0 && len(batch) < limit; lane = lane[1:] {
+		if p := lane[0]; *p.mark == u {
+			*p.mark = unposted
+			o.size--
+			batch = append(batch, p.claim)
+		}
+	}
+	if len(lane) == 0 {
+		lane = nil
+	}
+	o.lanes[u] = lane
+	return batch
+}

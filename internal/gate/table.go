@@ -1,0 +1,280 @@
+package gate
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// warmFor is how long after a response its connection is likely still open.
+	warmFor = 5 * time.Second
+	// coldEvery says that one turn in so many goes to the host that has waited
+	// longest, although a warm one is ready.
+	coldEvery = 4
+	// maxIdle bounds the hosts that a table remembers only for their rests. A crawl
+	// that reaches it, by a long delay on very many hosts, waits for some to end.
+	maxIdle = 100_000
+)
+
+// Policy is what a crawl asks of each host.
+type Policy struct {
+	Weight      int
+	Connections int
+	Delay       time.Duration
+}
+
+// A Turn is the use of one connection to a host. It must be ended with
+// [Table.End], whether or not it made a request.
+type Turn struct {
+	Host      string
+	NotBefore time.Time     // of its first request
+	Delay     time.Duration // from each response to its next request
+	Requests  int           // the most that it should make
+
+	entry    *entry
+	urls     int     // Requests, which the caller may change
+	begin    instant // NotBefore, likewise
+	expected instant // when its current request should have begun
+	overdue  instant // when a turn on a ticket is recalled; never on a loan
+	recalled bool
+}
+
+// A Table holds one crawl's hosts, ordered by their next allowed request.
+type Table struct {
+	agent *Agent
+	id    int64
+	crawl string
+	token int64
+	wake  func()
+
+	weight int
+	limits limits
+	closed bool
+
+	entries  map[string]*entry
+	active   map[*entry]struct{} // those with a turn open
+	idle     int                 // those with neither URLs nor turns
+	ticketed queue[entry]        // shared hosts, by their first ticket
+	warm     queue[entry]        // lent hosts used lately, by when they are ready
+	cold     queue[entry]        // the other hosts that have URLs, likewise
+	warmRun  int                 // turns since the last cold one
+	recalled []*Turn             // not yet returned by Recalled
+
+	demand  microslots    // the sum over its entries
+	latency time.Duration // a moving mean over all hosts; zero before the first response
+}
+
+// SetPolicy changes the crawl's weight and politeness. Turns that the new
+// politeness would not have allowed are recalled.
+func (t *Table) SetPolicy(now time.Time, p Policy) {
+	at := t.agent.lock(now)
+	defer t.agent.mu.Unlock()
+	weight, l := max(p.Weight, 1), newLimits(p.Connections, p.Delay)
+	if weight == t.weight && l == t.limits {
+		return
+	}
+	old := t.limits
+	t.weight, t.limits = weight, l
+	for _, e := range t.sorted() {
+		if l != old {
+			e.stop()
+		}
+		if l != old || !e.lent {
+			t.agent.post(e)
+		}
+		e.settle(at)
+	}
+}
+
+// Want says how many URLs wait for a turn at host, not counting those on turns.
+// Next lowers the number by the Requests of each turn that it returns.
+func (t *Table) Want(now time.Time, host string, urls int) {
+	at := t.agent.lock(now)
+	defer t.agent.mu.Unlock()
+	if t.closed || urls <= 0 && t.entries[host] == nil {
+		return
+	}
+	e := t.entry(host)
+	if e.urls == 0 {
+		e.since = at
+	}
+	e.urls = max(urls, 0)
+	e.settle(at)
+}
+
+// Next returns a turn that may begin by now+ahead. Otherwise it returns when to
+// ask again with the same ahead, or the zero time to wait for wake.
+func (t *Table) Next(now time.Time, ahead time.Duration) (turn *Turn, next time.Time) {
+	at := t.agent.lock(now)
+	defer t.agent.mu.Unlock()
+	for {
+		q := t.choose(at, at+ahead)
+		if q.next() == never {
+			return nil, time.Time{}
+		}
+		if q.next() > at+ahead {
+			return nil, t.agent.clock.time(q.next() - ahead)
+		}
+		if q == &t.cold && t.idle >= maxIdle {
+			return nil, now.Add(maxTick)
+		}
+		if turn := q.first().begin(at); turn != nil {
+			if t.warmRun++; q == &t.cold {
+				t.warmRun = 0
+			}
+			return turn, time.Time{}
+		}
+	}
+}
+
+// choose returns the queue to serve next. Tickets come first, since other
+// crawls wait behind them. A host that is ready goes before one that soon will be.
+func (t *Table) choose(at, horizon instant) *queue[entry] {
+	for t.warm.next() <= at && !t.warm.first().warm(at) {
+		t.cold.put(&t.warm.first().place, t.warm.next())
+	}
+	ticketed, warm, cold := t.ticketed.next(), t.warm.next(), t.cold.next()
+	switch {
+	case ticketed <= max(horizon, min(warm, cold)):
+		return &t.ticketed
+	case warm <= at && (t.warmRun < coldEvery-1 || t.idle >= maxIdle), warm <= cold && cold > at:
+		return &t.warm
+	}
+	return &t.cold
+}
+
+// End closes a turn. lastEnd is when its last request ended, at the latest, or
+// the zero time if it made none. URLs that it did not use must be wanted again.
+func (t *Table) End(now time.Time, turn *Turn, lastEnd time.Time) {
+	at := t.agent.lock(now)
+	defer t.agent.mu.Unlock()
+	e := turn.entry
+	if e == nil {
+		return
+	}
+	var end instant
+	if !lastEnd.IsZero() {
+		end = t.agent.clock.instant(lastEnd)
+	}
+	if turn.recalled {
+		t.recalled = without(t.recalled, turn)
+	}
+	e.end(at, turn, end)
+}
+
+// Observe records how long a request to host was open.
+func (t *Table) Observe(now time.Time, host string, latency time.Duration) {
+	at := t.agent.lock(now)
+	defer t.agent.mu.Unlock()
+	latency = max(latency, time.Microsecond)
+	t.latency = blend(t.latency, latency, 16)
+	if e := t.entries[host]; e != nil {
+		e.observe(at, latency)
+	}
+}
+
+// Recalled returns, once each, the open turns that must make no further request.
+func (t *Table) Recalled() []*Turn {
+	t.agent.mu.Lock()
+	defer t.agent.mu.Unlock()
+	turns := t.recalled
+	t.recalled = nil
+	return turns
+}
+
+// SetCrawlDelay records a Crawl-delay from a robots.txt of host, and recalls the
+// turns that it forbids. The longest one counts. A table forgets a host that has
+// been idle for some seconds, so call this whenever a turn relies on rules that
+// have a Crawl-delay; repeating it costs nothing.
+func (t *Table) SetCrawlDelay(now time.Time, host string, d time.Duration) {
+	at := t.agent.lock(now)
+	defer t.agent.mu.Unlock()
+	if t.closed || d <= 0 {
+		return
+	}
+	e := t.entry(host)
+	if d <= e.crawlDelay {
+		return
+	}
+	old := e.limits()
+	e.crawlDelay = d
+	if e.limits().tighter(old) {
+		e.stop()
+	}
+	t.agent.post(e)
+	e.settle(at)
+}
+
+// Hold keeps every crawl away from host until then, as Retry-After asks, and
+// recalls the turns there.
+func (t *Table) Hold(now time.Time, host string, until time.Time) {
+	at := t.agent.lock(now)
+	defer t.agent.mu.Unlock()
+	if t.closed || !until.After(now) {
+		return
+	}
+	e := t.entry(host)
+	e.hold = max(e.hold, t.agent.clock.instant(until))
+	e.heldUntil = max(e.heldUntil, e.hold)
+	e.stop()
+	t.agent.post(e)
+	e.settle(at)
+}
+
+// Close gives up the table's hosts. Call it after every turn has ended. The
+// agent remembers their rests for the crawl's next table, wherever that is.
+func (t *Table) Close(now time.Time) {
+	at := t.agent.lock(now)
+	defer t.agent.mu.Unlock()
+	t.closed = true
+	for _, e := range t.sorted() {
+		e.urls = 0
+		e.settle(at)
+	}
+	if len(t.entries) == 0 {
+		delete(t.agent.tables, t.id)
+	}
+}
+
+func (t *Table) entry(host string) *entry {
+	e := t.entries[host]
+	if e == nil {
+		// The name may be part of a URL, which should not be kept alive.
+		e = &entry{table: t, host: strings.Clone(host), cap: unlimited()}
+		e.place.owner, e.timer.owner = e, e
+		t.entries[e.host] = e
+	}
+	return e
+}
+
+// forget drops an entry that the gate knows to be gone.
+func (t *Table) forget(e *entry) {
+	delete(t.entries, e.host)
+	t.idle--
+	if t.closed && len(t.entries) == 0 {
+		delete(t.agent.tables, t.id)
+	}
+}
+
+// sorted returns the entries in an order that a seeded run can repeat.
+func (t *Table) sorted() []*entry {
+	return slices.SortedFunc(maps.Values(t.entries), func(a, b *entry) int { return strings.Compare(a.host, b.host) })
+}
+
+func (t *Table) encode() *wire.GateTable {
+	return &wire.GateTable{
+		Id: t.id, Crawl: t.crawl, Token: t.token, Weight: int32(t.weight),
+		Connections: int32(t.limits.connections), Delay: int64(t.limits.delay),
+	}
+}
+
+func without[T comparable](s []T, x T) []T {
+	if i := slices.Index(s, x); i >= 0 {
+		return slices.Delete(s, i, i+1)
+	}
+	return s
+}
