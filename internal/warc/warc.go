@@ -100,6 +100,9 @@ func (h *Header) AddID(name string, id ID) {
 	h.end(append(text, '>'))
 }
 
+// Bytes returns the fields as text. Without Begin, that is a block of type application/warc-fields.
+func (h *Header) Bytes() []byte { return h.text }
+
 func (h *Header) name(name string) []byte { return append(append(h.text, name...), ": "...) }
 func (h *Header) end(text []byte)         { h.text = append(text, "\r\n"...) }
 

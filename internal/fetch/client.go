@@ -1,0 +1,213 @@
+// Package fetch makes HTTP/1.1 requests and keeps their bytes exactly as they
+// crossed the wire.
+//
+// It is a client of our own because an archive needs what general clients hide:
+// the raw response, and certainty about how often a site was asked. A fetch runs
+// entirely on its caller's goroutine and reads straight into the buffer that
+// capture compresses from. An idle connection is a socket and nothing more.
+//
+// Everything a site controls is bounded: the time, the header, the body, and
+// the memory, beyond which a response goes to an unlinked file. The client
+// neither follows redirects nor retries; those are a crawl's decisions.
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/netip"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/weburl"
+)
+
+// Failures that callers tell apart. Any other is the site's or the network's.
+var (
+	// ErrRefused means that the host has only addresses which we may not dial.
+	ErrRefused = errors.New("address is not public")
+	// ErrSpool means that the local disk failed.
+	ErrSpool = errors.New("spool file")
+)
+
+const (
+	defaultTimeout = time.Minute
+	defaultMaxIdle = 256
+)
+
+// Config sets up a Client. The zero value fetches from the public web.
+type Config struct {
+	AllowNets []netip.Prefix // addresses that may be dialled although they are not public
+	ConnectTo []string       // PATTERN=HOST:PORT[,HOST:PORT...]; the first match replaces DNS
+	SpoolDir  string         // for large responses; empty means the system's temporary directory
+	MaxIdle   int            // connections kept open for all crawls together
+
+	// Dial, if set, replaces the network: DNS and the check of addresses included.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// A Request is one GET.
+type Request struct {
+	URL          string        // normalised
+	UserAgent    string        // it names the crawl, so it also says whose idle connection this becomes
+	Referer      string        // normalised, or empty
+	Timeout      time.Duration // from DNS to the last byte; zero means a minute
+	MaxBodyBytes int64         // zero means no limit
+}
+
+// A Client makes requests for all the crawls of a worker, from any goroutine.
+type Client struct {
+	dialer  *dialer
+	idle    *idlePool
+	storage *storage
+}
+
+// NewClient returns a client, or an error if cfg is malformed.
+func NewClient(cfg Config) (*Client, error) {
+	dialer, err := newDialer(cfg)
+	if err != nil {
+		return nil, err
+	}
+	storage, err := newStorage(cfg.SpoolDir)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{dialer: dialer, idle: newIdlePool(cmp.Or(cfg.MaxIdle, defaultMaxIdle)), storage: storage}, nil
+}
+
+// Close closes the idle connections, and those in use as their fetches end.
+func (c *Client) Close() { c.idle.close() }
+
+// Do makes one request, which the site sees at most once. The caller closes the Exchange.
+//
+// Once a whole header has arrived, a timeout or a broken connection gives a
+// truncated Exchange, not an error. Cancelling ctx closes the connection at
+// once, and gives ctx's error.
+func (c *Client) Do(ctx context.Context, req Request) (*Exchange, error) {
+	request, err := req.encode()
+	if err != nil {
+		return nil, err
+	}
+	x := &Exchange{URL: req.URL, Request: request, Began: time.Now(), wire: spool{storage: c.storage}}
+	if err := c.exchange(ctx, req, x); err != nil {
+		x.Close()
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	x.Duration = time.Since(x.Began)
+	return x, nil
+}
+
+// errStale means that the site closed a connection before it got the request.
+var errStale = errors.New("connection closed before the request arrived")
+
+func (c *Client) exchange(ctx context.Context, req Request, x *Exchange) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	origin, deadline := weburl.Origin(req.URL), x.Began.Add(cmp.Or(req.Timeout, defaultTimeout))
+	for conn := c.idle.take(origin); conn != nil; conn = c.idle.take(origin) {
+		if err := c.roundTrip(ctx, conn, deadline, req, x); !errors.Is(err, errStale) {
+			return err
+		}
+	}
+	conn, err := c.dialer.connect(ctx, req.URL, deadline)
+	if err != nil {
+		return err
+	}
+	return c.roundTrip(ctx, conn, deadline, req, x)
+}
+
+// roundTrip uses conn, and then closes it or gives it to the pool.
+func (c *Client) roundTrip(ctx context.Context, conn *conn, deadline time.Time, req Request, x *Exchange) error {
+	stop := context.AfterFunc(ctx, conn.close)
+	reusable, err := converse(conn, deadline, cmp.Or(req.MaxBodyBytes, math.MaxInt64), x)
+	if !stop() {
+		reusable, err = false, ctx.Err()
+	}
+	if reusable {
+		c.idle.put(conn, req.UserAgent)
+	} else {
+		conn.close()
+	}
+	return err
+}
+
+func converse(conn *conn, deadline time.Time, maxBodyBytes int64, x *Exchange) (reusable bool, err error) {
+	x.IP = conn.ip
+	if err := conn.stream.SetDeadline(deadline); err != nil || conn.reused && !conn.isQuiet() {
+		return false, errStale
+	}
+	if n, err := conn.stream.Write(x.Request); n == 0 && conn.reused && !isTimeout(err) {
+		return false, errStale
+	} else if err != nil {
+		return false, fmt.Errorf("send request: %w", err)
+	}
+	err = x.readHead(conn.stream)
+	// A site that read the request and hung up must not get it again: that
+	// would be a try that nobody counted, and one without a rest before it.
+	// But a FIN that leaves the request unacknowledged was sent before it arrived.
+	if errors.Is(err, io.EOF) && conn.reused && conn.hasUnacknowledged() {
+		return false, errStale
+	}
+	if err != nil {
+		return false, fmt.Errorf("read response: %w", err)
+	}
+	return x.readBody(conn.stream, maxBodyBytes)
+}
+
+func isTimeout(err error) bool {
+	netErr, ok := errors.AsType[net.Error](err)
+	return ok && netErr.Timeout()
+}
+
+func (r Request) encode() ([]byte, error) {
+	if hasControl(r.URL) || hasControl(r.UserAgent) || hasControl(r.Referer) || weburl.RequestURI(r.URL) == "" {
+		return nil, fmt.Errorf("malformed request for %q", r.URL)
+	}
+	text := make([]byte, 0, 96+len(r.URL)+len(r.UserAgent)+len(r.Referer))
+	add := func(parts ...string) {
+		for _, part := range parts {
+			text = append(text, part...)
+		}
+		text = append(text, "\r\n"...)
+	}
+	add("GET ", weburl.RequestURI(r.URL), " HTTP/1.1")
+	add("Host: ", weburl.HostPort(r.URL))
+	add("User-Agent: ", r.UserAgent)
+	add("Accept: */*")
+	add("Accept-Encoding: gzip")
+	// RFC 9110, 10.1.3: no credentials in a referrer, and no secure page's in the clear.
+	if r.Referer != "" && (isHTTPS(r.URL) || !isHTTPS(r.Referer)) {
+		add("Referer: ", weburl.Origin(r.Referer), weburl.RequestURI(r.Referer))
+	}
+	if userinfo := weburl.Userinfo(r.URL); userinfo != "" {
+		user, password, _ := strings.Cut(userinfo, ":")
+		add("Authorization: Basic ", base64.StdEncoding.EncodeToString([]byte(unescape(user)+":"+unescape(password))))
+	}
+	add()
+	return text, nil
+}
+
+func hasControl(text string) bool {
+	for i := range len(text) {
+		if text[i] < ' ' {
+			return true
+		}
+	}
+	return false
+}
+
+func isHTTPS(url string) bool { return strings.HasPrefix(url, "https:") }
+
+func unescape(text string) string {
+	if plain, err := url.PathUnescape(text); err == nil {
+		return plain
+	}
+	return text
+}
