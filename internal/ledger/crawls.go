@@ -24,12 +24,13 @@ type Crawl struct {
 	QueuePosition int                // from 1 while it is queued
 }
 
-var errNoCrawl = fmt.Errorf("crawl %w", ErrNotFound)
+// ErrNoCrawl is the ErrNotFound of crawls.
+var ErrNoCrawl = fmt.Errorf("crawl %w", ErrNotFound)
 
 func (s *state) describe(id string) (Crawl, error) {
 	c := s.crawls[id]
 	if c == nil {
-		return Crawl{}, errNoCrawl
+		return Crawl{}, ErrNoCrawl
 	}
 	result := Crawl{ID: id, Record: c.record, Spec: s.boundSpec(c), Head: c.head, Files: s.files[id]}
 	if lease := s.leases[c.head.Holder]; lease != nil {
@@ -89,7 +90,7 @@ func (l *Ledger) Crawls(ctx context.Context, query Query) (crawls []Crawl, more 
 func (t *tx) unended(id string) (*crawlState, error) {
 	c := t.crawl(id)
 	if c == nil {
-		return nil, errNoCrawl
+		return nil, ErrNoCrawl
 	}
 	if c.state().Ended() {
 		return c, fmt.Errorf("%w: the crawl is %s", ErrConflict, c.state())
@@ -180,24 +181,35 @@ func (l *Ledger) Cancel(ctx context.Context, id string) (Crawl, error) {
 
 // Delete forgets a crawl that has ended, which makes its objects garbage. It
 // succeeds if there is no such crawl.
-func (l *Ledger) Delete(ctx context.Context, id string) error {
-	return l.update(ctx, l.control, func(t *tx) error {
-		c := t.crawl(id)
-		if c == nil {
+func (l *Ledger) Delete(ctx context.Context, id string) (err error) {
+	for gone := false; !gone && err == nil; {
+		err = l.update(ctx, l.control, func(t *tx) error {
+			c := t.crawl(id)
+			if c != nil && !c.state().Ended() {
+				return fmt.Errorf("%w: the crawl is %s; cancel it first", ErrConflict, c.state())
+			}
+			gone = c == nil || t.deletePart(c)
 			return nil
+		})
+	}
+	return err
+}
+
+// deletePart deletes as much of a crawl as one transaction can, its record last,
+// and reports whether that is all.
+func (t *tx) deletePart(c *crawlState) bool {
+	const filesPerTxn = 1024
+	for i, file := range t.files[c.id] {
+		if i == filesPerTxn {
+			return false
 		}
-		if !c.state().Ended() {
-			return fmt.Errorf("%w: the crawl is %s; cancel it first", ErrConflict, c.state())
-		}
-		for _, key := range []string{keyCrawl, keyHead, keySeeds} {
-			t.delete(key + id)
-		}
-		for _, file := range t.files[id] {
-			t.delete(fileKey(id, file.Start))
-		}
-		if c.record.Request != "" {
-			t.delete(keyRequest + c.record.Request)
-		}
-		return nil
-	})
+		t.delete(fileKey(c.id, file.Start))
+	}
+	for _, key := range []string{keyCrawl, keyHead, keySeeds} {
+		t.delete(key + c.id)
+	}
+	if c.record.Request != "" {
+		t.delete(keyRequest + c.record.Request)
+	}
+	return true
 }

@@ -7,12 +7,11 @@ import (
 	"fmt"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 // Etcd is the KV of a real cluster. Its server must accept transactions of
-// 8,192 operations and 8 MiB.
+// 4,096 operations and 8 MiB, and compact its own history.
 type Etcd struct {
 	Client *clientv3.Client
 }
@@ -104,12 +103,4 @@ func (e Etcd) Watch(ctx context.Context, after int64, deliver func([]Entry)) err
 
 func etcdEntry(kv *mvccpb.KeyValue) Entry {
 	return Entry{Key: string(kv.Key), Value: kv.Value, Revision: kv.ModRevision, Version: kv.Version}
-}
-
-// Compact succeeds if someone else has compacted further.
-func (e Etcd) Compact(ctx context.Context, revision int64) error {
-	if _, err := e.Client.Compact(ctx, revision); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
-		return fmt.Errorf("etcd compaction: %w", err)
-	}
-	return nil
 }

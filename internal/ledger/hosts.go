@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -38,4 +39,31 @@ func (l *Ledger) Host(ctx context.Context, host string) (*wire.HostRecord, error
 func (l *Ledger) Hosts() (hosts map[string]*wire.HostRecord, changed <-chan struct{}) {
 	l.mirror.view(func(s *state) { hosts, changed = maps.Clone(s.hosts), s.hostsChanged })
 	return hosts, changed
+}
+
+// Notes returns the long rests that earlier terms saved, by host.
+func (term *Term) Notes() (notes map[string]*wire.HostNote) {
+	term.ledger.mirror.view(func(s *state) { notes = maps.Clone(s.notes) })
+	return notes
+}
+
+// SaveNotes replaces the notes of some hosts, and deletes those that are nil.
+func (term *Term) SaveNotes(ctx context.Context, notes map[string]*wire.HostNote) error {
+	const notesPerTxn = 512
+	for hosts := range slices.Chunk(slices.Collect(maps.Keys(notes)), notesPerTxn) {
+		err := term.update(ctx, term.ledger.control, func(t *tx) {
+			for _, host := range hosts {
+				t.depend(keyNote + host)
+				if notes[host] == nil {
+					t.delete(keyNote + host)
+				} else {
+					t.put(keyNote+host, notes[host])
+				}
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -22,6 +22,7 @@ const (
 	keyRequest = "request/" // + digest of tenant and idempotency key: wire.RequestRecord
 	keyTenant  = "tenant/"  // + name: wire.TenantRecord
 	keyHost    = "host/"    // + host: wire.HostRecord
+	keyNote    = "note/"    // + host: wire.HostNote
 
 	// Renewals write a key of their own, so that they conflict with nothing but
 	// the reaper.
@@ -85,6 +86,8 @@ func newMessage(kind string) proto.Message {
 		return new(wire.TenantRecord)
 	case keyHost:
 		return new(wire.HostRecord)
+	case keyNote:
+		return new(wire.HostNote)
 	case keyLease:
 		return new(wire.LeaseRecord)
 	case keyLeader:

@@ -23,9 +23,6 @@ type KV interface {
 	// Watch passes deliver all changes after a revision, in order, and never
 	// part of a revision. It returns only with an error, such as ErrCompacted.
 	Watch(ctx context.Context, after int64, deliver func([]Entry)) error
-
-	// Compact forgets the changes before a revision.
-	Compact(ctx context.Context, revision int64) error
 }
 
 // ErrCompacted ends a watch whose next changes have been forgotten.

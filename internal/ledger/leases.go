@@ -73,6 +73,9 @@ func (t *tx) endLeases(ids []string) {
 // Watch waits until a worker's assignments differ from those that it knows, or
 // for most of a second.
 func (l *Ledger) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.WatchReply, error) {
+	if err := l.mirror.checkQuorum(); err != nil {
+		return nil, err
+	}
 	timeout := time.NewTimer(watchWait)
 	defer timeout.Stop()
 	for waiting := true; waiting; {
@@ -166,6 +169,13 @@ func (l *Ledger) Leases() (leases []*wire.LeaseRecord, changed <-chan struct{}) 
 		changed = s.leasesChanged
 	})
 	return leases, changed
+}
+
+// LastLeave returns a time no earlier than the end of any lease that this
+// coordinator knows to have ended, or zero if none ever has.
+func (l *Ledger) LastLeave() (at time.Time) {
+	l.mirror.view(func(s *state) { at = s.lastLeave })
+	return at
 }
 
 // Cluster is the capacity that crawls share.

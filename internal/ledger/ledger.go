@@ -41,7 +41,6 @@ var (
 
 // Config is what a Ledger needs.
 type Config struct {
-	KV KV
 	// MaxRunning bounds the running crawls; zero derives the bound from the live
 	// slots. All coordinators should agree on it.
 	MaxRunning int
@@ -49,7 +48,7 @@ type Config struct {
 }
 
 // Ledger is one coordinator's access to the ledger. It is safe for concurrent
-// use, and works while Run runs. Its calls wait as long as their contexts allow.
+// use, and works while Run runs. Without a quorum, its calls fail within seconds.
 type Ledger struct {
 	config     Config
 	mirror     *mirror
@@ -62,9 +61,9 @@ type Ledger struct {
 	expired, rejected, refused atomic.Int64
 }
 
-// New returns a Ledger that is yet to Run.
+// New returns a Ledger that is unavailable until it is Run.
 func New(config Config) *Ledger {
-	m := newMirror(config.KV, config.Log)
+	m := newMirror(config.Log)
 	l := &Ledger{
 		config:     config,
 		mirror:     m,
@@ -79,7 +78,8 @@ func New(config Config) *Ledger {
 
 // Run follows the KV and carries writes to it until ctx ends, or until it meets
 // a value that it cannot decode.
-func (l *Ledger) Run(ctx context.Context) error {
+func (l *Ledger) Run(ctx context.Context, kv KV) error {
+	l.mirror.kv = kv
 	ctx, cancel := context.WithCancel(ctx)
 	var loops sync.WaitGroup
 	defer loops.Wait()

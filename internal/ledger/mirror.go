@@ -19,6 +19,8 @@ const (
 	patience = 1500 * time.Millisecond
 )
 
+var errNoQuorum = fmt.Errorf("%w: no quorum", ErrUnavailable)
+
 // mirror follows the KV, and holds its state in memory.
 type mirror struct {
 	kv  KV
@@ -40,9 +42,9 @@ type barrier struct {
 	err  error
 }
 
-func newMirror(kv KV, log *slog.Logger) *mirror {
+func newMirror(log *slog.Logger) *mirror {
 	return &mirror{
-		kv: kv, log: log, state: newState(), advanced: newSignal(),
+		log: log, state: newState(), advanced: newSignal(), failing: time.Now(),
 		wanted: make(chan struct{}, 1), next: &barrier{done: make(chan struct{})},
 	}
 }
@@ -127,15 +129,27 @@ func (m *mirror) reach(ctx context.Context, revision int64) error {
 	}
 }
 
+// checkQuorum fails if barriers have been failing for a while.
+func (m *mirror) checkQuorum() error {
+	m.barrierMu.Lock()
+	defer m.barrierMu.Unlock()
+	if !m.failing.IsZero() && time.Since(m.failing) >= patience {
+		return errNoQuorum
+	}
+	return nil
+}
+
 // sync waits until the mirror includes every write acknowledged before the call.
 func (m *mirror) sync(ctx context.Context) error {
+	timeout := time.NewTimer(patience)
+	defer timeout.Stop()
 	for {
-		m.barrierMu.Lock()
-		b, failing := m.next, m.failing
-		m.barrierMu.Unlock()
-		if !failing.IsZero() && time.Since(failing) >= patience {
-			return fmt.Errorf("%w: no quorum for %v", ErrUnavailable, time.Since(failing).Round(time.Second))
+		if err := m.checkQuorum(); err != nil {
+			return err
 		}
+		m.barrierMu.Lock()
+		b := m.next
+		m.barrierMu.Unlock()
 		select {
 		case m.wanted <- struct{}{}:
 		default:
@@ -145,6 +159,8 @@ func (m *mirror) sync(ctx context.Context) error {
 			if b.err == nil {
 				return nil
 			}
+		case <-timeout.C:
+			return errNoQuorum
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 		}
@@ -155,12 +171,12 @@ func (m *mirror) sync(ctx context.Context) error {
 // to notice when the quorum is back.
 func (m *mirror) runBarriers(ctx context.Context) {
 	for {
+		for !m.passBarrier(ctx) && sleep(ctx, retryPause) {
+		}
 		select {
 		case <-m.wanted:
 		case <-ctx.Done():
 			return
-		}
-		for !m.passBarrier(ctx) && sleep(ctx, retryPause) {
 		}
 	}
 }

@@ -23,7 +23,9 @@ type state struct {
 	requests    map[string]*wire.RequestRecord
 	tenants     map[string]*wire.TenantRecord
 	hosts       map[string]*wire.HostRecord
+	notes       map[string]*wire.HostNote
 	leases      map[string]*leaseState
+	lastLeave   time.Time // when this mirror learned of the last lease to end
 	leader      *wire.LeaderRecord
 	generations *wire.Generations
 
@@ -88,6 +90,7 @@ func newState() *state {
 		requests: map[string]*wire.RequestRecord{},
 		tenants:  map[string]*wire.TenantRecord{},
 		hosts:    map[string]*wire.HostRecord{},
+		notes:    map[string]*wire.HostNote{},
 		leases:   map[string]*leaseState{},
 		tokens:   map[string]string{},
 		lists:    sortedSets[listKey]{},
@@ -143,6 +146,10 @@ func (s *state) applyOne(now time.Time, c *change) {
 	case keyHost:
 		setOrDelete(s.hosts, c.name, as[wire.HostRecord](c))
 		s.hostsChanged.fire()
+	case keyNote:
+		setOrDelete(s.notes, c.name, as[wire.HostNote](c))
+	case keyExpiries:
+		s.lastLeave = now
 	case keyLeader:
 		s.leader = as[wire.LeaderRecord](c)
 	case keyGenerations:

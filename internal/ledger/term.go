@@ -5,17 +5,12 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wire"
 )
-
-// compactionInterval is the least history that is kept. A mirror that falls
-// further behind has to load the ledger afresh.
-const compactionInterval = 5 * time.Second
 
 // A Term is one coordinator's time as leader.
 type Term struct {
@@ -69,7 +64,6 @@ func (term *Term) update(ctx context.Context, lane *lane, decide func(*tx)) erro
 func (term *Term) Run(ctx context.Context) error {
 	duties, ctx := errgroup.WithContext(ctx)
 	duties.Go(func() error { return term.reap(ctx) })
-	duties.Go(func() error { return term.compact(ctx) })
 	duties.Go(func() error {
 		return term.attend(ctx, func(s *state) signal { return s.straysChanged }, term.adoptStrays)
 	})
@@ -150,19 +144,4 @@ func (term *Term) Bar(ctx context.Context, lease string, barred bool) error {
 			t.put(keyLease+lease, &wire.LeaseRecord{Lease: l.Lease, Serial: l.Serial, Barred: barred})
 		}
 	})
-}
-
-func (term *Term) compact(ctx context.Context) error {
-	for {
-		var revision int64
-		term.ledger.mirror.view(func(s *state) { revision = s.revision })
-		if !sleep(ctx, compactionInterval) {
-			return ctx.Err()
-		}
-		try, cancel := context.WithTimeout(ctx, compactionInterval)
-		if err := term.ledger.config.KV.Compact(try, revision); err != nil && ctx.Err() == nil {
-			term.ledger.config.Log.Warn("the ledger was not compacted", "error", err)
-		}
-		cancel()
-	}
 }

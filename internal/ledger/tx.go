@@ -30,6 +30,9 @@ type tx struct {
 // A try whose outcome is unknown is followed by another, so decide must cope
 // with finding its own work done. Afterwards the mirror includes the writes.
 func (l *Ledger) update(ctx context.Context, lane *lane, decide func(*tx) error) error {
+	if err := l.mirror.checkQuorum(); err != nil {
+		return err
+	}
 	for {
 		t := &tx{ledger: l}
 		var verdict error

@@ -110,6 +110,164 @@ func (x *AwaitGateReply) GetOrders() bool {
 	return false
 }
 
+type StandingsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandingsRequest) Reset() {
+	*x = StandingsRequest{}
+	mi := &file_services_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandingsRequest) ProtoMessage() {}
+
+func (x *StandingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_services_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandingsRequest.ProtoReflect.Descriptor instead.
+func (*StandingsRequest) Descriptor() ([]byte, []int) {
+	return file_services_proto_rawDescGZIP(), []int{2}
+}
+
+// StandingsReply is what the leader's last plan means for status and placement.
+type StandingsReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Crawls        map[string]*Standing   `protobuf:"bytes,1,rep,name=crawls,proto3" json:"crawls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Loads         map[string]float64     `protobuf:"bytes,2,rep,name=loads,proto3" json:"loads,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // by lease; about 1 for a worker that is full
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandingsReply) Reset() {
+	*x = StandingsReply{}
+	mi := &file_services_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandingsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandingsReply) ProtoMessage() {}
+
+func (x *StandingsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_services_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandingsReply.ProtoReflect.Descriptor instead.
+func (*StandingsReply) Descriptor() ([]byte, []int) {
+	return file_services_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StandingsReply) GetCrawls() map[string]*Standing {
+	if x != nil {
+		return x.Crawls
+	}
+	return nil
+}
+
+func (x *StandingsReply) GetLoads() map[string]float64 {
+	if x != nil {
+		return x.Loads
+	}
+	return nil
+}
+
+// Standing is a crawl's place in the division of slots.
+type Standing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Demand        float64                `protobuf:"fixed64,1,opt,name=demand,proto3" json:"demand,omitempty"`
+	Share         float64                `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
+	InUse         float64                `protobuf:"fixed64,3,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
+	Limit         string                 `protobuf:"bytes,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing) Reset() {
+	*x = Standing{}
+	mi := &file_services_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing) ProtoMessage() {}
+
+func (x *Standing) ProtoReflect() protoreflect.Message {
+	mi := &file_services_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
+	return file_services_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Standing) GetDemand() float64 {
+	if x != nil {
+		return x.Demand
+	}
+	return 0
+}
+
+func (x *Standing) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *Standing) GetInUse() float64 {
+	if x != nil {
+		return x.InUse
+	}
+	return 0
+}
+
+func (x *Standing) GetLimit() string {
+	if x != nil {
+		return x.Limit
+	}
+	return ""
+}
+
 var File_services_proto protoreflect.FileDescriptor
 
 const file_services_proto_rawDesc = "" +
@@ -119,16 +277,33 @@ const file_services_proto_rawDesc = "" +
 	"\x10AwaitGateRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"(\n" +
 	"\x0eAwaitGateReply\x12\x16\n" +
-	"\x06orders\x18\x01 \x01(\bR\x06orders2\xef\x01\n" +
+	"\x06orders\x18\x01 \x01(\bR\x06orders\"\x12\n" +
+	"\x10StandingsRequest\"\x95\x02\n" +
+	"\x0eStandingsReply\x12=\n" +
+	"\x06crawls\x18\x01 \x03(\v2%.fairshare.StandingsReply.CrawlsEntryR\x06crawls\x12:\n" +
+	"\x05loads\x18\x02 \x03(\v2$.fairshare.StandingsReply.LoadsEntryR\x05loads\x1aN\n" +
+	"\vCrawlsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.fairshare.StandingR\x05value:\x028\x01\x1a8\n" +
+	"\n" +
+	"LoadsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"e\n" +
+	"\bStanding\x12\x16\n" +
+	"\x06demand\x18\x01 \x01(\x01R\x06demand\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x15\n" +
+	"\x06in_use\x18\x03 \x01(\x01R\x05inUse\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\tR\x05limit2\xef\x01\n" +
 	"\x06Ledger\x127\n" +
 	"\x05Renew\x12\x17.fairshare.RenewRequest\x1a\x15.fairshare.RenewReply\x127\n" +
 	"\x05Leave\x12\x17.fairshare.LeaveRequest\x1a\x15.fairshare.LeaveReply\x127\n" +
 	"\x05Watch\x12\x17.fairshare.WatchRequest\x1a\x15.fairshare.WatchReply\x12:\n" +
-	"\x06Commit\x12\x18.fairshare.CommitRequest\x1a\x16.fairshare.CommitReply2\xb2\x01\n" +
+	"\x06Commit\x12\x18.fairshare.CommitRequest\x1a\x16.fairshare.CommitReply2\xf7\x01\n" +
 	"\x06Leader\x12-\n" +
 	"\x06Report\x12\x10.fairshare.Usage\x1a\x11.fairshare.Grants\x124\n" +
 	"\x04Gate\x12\x16.fairshare.GateRequest\x1a\x14.fairshare.GateReply\x12C\n" +
-	"\tAwaitGate\x12\x1b.fairshare.AwaitGateRequest\x1a\x19.fairshare.AwaitGateReply2J\n" +
+	"\tAwaitGate\x12\x1b.fairshare.AwaitGateRequest\x1a\x19.fairshare.AwaitGateReply\x12C\n" +
+	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply2J\n" +
 	"\x06Lender\x12@\n" +
 	"\bExchange\x12\x1a.fairshare.ExchangeRequest\x1a\x18.fairshare.ExchangeReplyB/Z-github.com/harborlight/fairshare/internal/rpcb\x06proto3"
 
@@ -144,47 +319,57 @@ func file_services_proto_rawDescGZIP() []byte {
 	return file_services_proto_rawDescData
 }
 
-var file_services_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_services_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_services_proto_goTypes = []any{
 	(*AwaitGateRequest)(nil),     // 0: fairshare.AwaitGateRequest
 	(*AwaitGateReply)(nil),       // 1: fairshare.AwaitGateReply
-	(*wire.RenewRequest)(nil),    // 2: fairshare.RenewRequest
-	(*wire.LeaveRequest)(nil),    // 3: fairshare.LeaveRequest
-	(*wire.WatchRequest)(nil),    // 4: fairshare.WatchRequest
-	(*wire.CommitRequest)(nil),   // 5: fairshare.CommitRequest
-	(*wire.Usage)(nil),           // 6: fairshare.Usage
-	(*wire.GateRequest)(nil),     // 7: fairshare.GateRequest
-	(*wire.ExchangeRequest)(nil), // 8: fairshare.ExchangeRequest
-	(*wire.RenewReply)(nil),      // 9: fairshare.RenewReply
-	(*wire.LeaveReply)(nil),      // 10: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),      // 11: fairshare.WatchReply
-	(*wire.CommitReply)(nil),     // 12: fairshare.CommitReply
-	(*wire.Grants)(nil),          // 13: fairshare.Grants
-	(*wire.GateReply)(nil),       // 14: fairshare.GateReply
-	(*wire.ExchangeReply)(nil),   // 15: fairshare.ExchangeReply
+	(*StandingsRequest)(nil),     // 2: fairshare.StandingsRequest
+	(*StandingsReply)(nil),       // 3: fairshare.StandingsReply
+	(*Standing)(nil),             // 4: fairshare.Standing
+	nil,                          // 5: fairshare.StandingsReply.CrawlsEntry
+	nil,                          // 6: fairshare.StandingsReply.LoadsEntry
+	(*wire.RenewRequest)(nil),    // 7: fairshare.RenewRequest
+	(*wire.LeaveRequest)(nil),    // 8: fairshare.LeaveRequest
+	(*wire.WatchRequest)(nil),    // 9: fairshare.WatchRequest
+	(*wire.CommitRequest)(nil),   // 10: fairshare.CommitRequest
+	(*wire.Usage)(nil),           // 11: fairshare.Usage
+	(*wire.GateRequest)(nil),     // 12: fairshare.GateRequest
+	(*wire.ExchangeRequest)(nil), // 13: fairshare.ExchangeRequest
+	(*wire.RenewReply)(nil),      // 14: fairshare.RenewReply
+	(*wire.LeaveReply)(nil),      // 15: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),      // 16: fairshare.WatchReply
+	(*wire.CommitReply)(nil),     // 17: fairshare.CommitReply
+	(*wire.Grants)(nil),          // 18: fairshare.Grants
+	(*wire.GateReply)(nil),       // 19: fairshare.GateReply
+	(*wire.ExchangeReply)(nil),   // 20: fairshare.ExchangeReply
 }
 var file_services_proto_depIdxs = []int32{
-	2,  // 0: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
-	3,  // 1: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
-	4,  // 2: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
-	5,  // 3: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
-	6,  // 4: fairshare.Leader.Report:input_type -> fairshare.Usage
-	7,  // 5: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
-	0,  // 6: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	8,  // 7: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	9,  // 8: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	10, // 9: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	11, // 10: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	12, // 11: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	13, // 12: fairshare.Leader.Report:output_type -> fairshare.Grants
-	14, // 13: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	1,  // 14: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	15, // 15: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	8,  // [8:16] is the sub-list for method output_type
-	0,  // [0:8] is the sub-list for method input_type
-	0,  // [0:0] is the sub-list for extension type_name
-	0,  // [0:0] is the sub-list for extension extendee
-	0,  // [0:0] is the sub-list for field type_name
+	5,  // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
+	6,  // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
+	4,  // 2: fairshare.StandingsReply.CrawlsEntry.value:type_name -> fairshare.Standing
+	7,  // 3: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
+	8,  // 4: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
+	9,  // 5: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
+	10, // 6: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
+	11, // 7: fairshare.Leader.Report:input_type -> fairshare.Usage
+	12, // 8: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
+	0,  // 9: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
+	2,  // 10: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	13, // 11: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	14, // 12: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	15, // 13: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	16, // 14: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	17, // 15: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	18, // 16: fairshare.Leader.Report:output_type -> fairshare.Grants
+	19, // 17: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	1,  // 18: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	3,  // 19: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	20, // 20: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	12, // [12:21] is the sub-list for method output_type
+	3,  // [3:12] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_services_proto_init() }
@@ -198,7 +383,7 @@ func file_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_services_proto_rawDesc), len(file_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -241,6 +241,7 @@ const (
 	Leader_Report_FullMethodName    = "/fairshare.Leader/Report"
 	Leader_Gate_FullMethodName      = "/fairshare.Leader/Gate"
 	Leader_AwaitGate_FullMethodName = "/fairshare.Leader/AwaitGate"
+	Leader_Standings_FullMethodName = "/fairshare.Leader/Standings"
 )
 
 // LeaderClient is the client API for Leader service.
@@ -254,6 +255,8 @@ type LeaderClient interface {
 	Gate(ctx context.Context, in *wire.GateRequest, opts ...grpc.CallOption) (*wire.GateReply, error)
 	// AwaitGate returns when the gate has orders for the worker, or after five seconds.
 	AwaitGate(ctx context.Context, in *AwaitGateRequest, opts ...grpc.CallOption) (*AwaitGateReply, error)
+	// Standings is for the other coordinators, which ask about once a second.
+	Standings(ctx context.Context, in *StandingsRequest, opts ...grpc.CallOption) (*StandingsReply, error)
 }
 
 type leaderClient struct {
@@ -294,6 +297,16 @@ func (c *leaderClient) AwaitGate(ctx context.Context, in *AwaitGateRequest, opts
 	return out, nil
 }
 
+func (c *leaderClient) Standings(ctx context.Context, in *StandingsRequest, opts ...grpc.CallOption) (*StandingsReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StandingsReply)
+	err := c.cc.Invoke(ctx, Leader_Standings_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LeaderServer is the server API for Leader service.
 // All implementations should embed UnimplementedLeaderServer
 // for forward compatibility.
@@ -305,6 +318,8 @@ type LeaderServer interface {
 	Gate(context.Context, *wire.GateRequest) (*wire.GateReply, error)
 	// AwaitGate returns when the gate has orders for the worker, or after five seconds.
 	AwaitGate(context.Context, *AwaitGateRequest) (*AwaitGateReply, error)
+	// Standings is for the other coordinators, which ask about once a second.
+	Standings(context.Context, *StandingsRequest) (*StandingsReply, error)
 }
 
 // UnimplementedLeaderServer should be embedded to have
@@ -322,6 +337,9 @@ func (UnimplementedLeaderServer) Gate(context.Context, *wire.GateRequest) (*wire
 }
 func (UnimplementedLeaderServer) AwaitGate(context.Context, *AwaitGateRequest) (*AwaitGateReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method AwaitGate not implemented")
+}
+func (UnimplementedLeaderServer) Standings(context.Context, *StandingsRequest) (*StandingsReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Standings not implemented")
 }
 func (UnimplementedLeaderServer) testEmbeddedByValue() {}
 
@@ -397,6 +415,24 @@ func _Leader_AwaitGate_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Leader_Standings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StandingsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaderServer).Standings(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Leader_Standings_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaderServer).Standings(ctx, req.(*StandingsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Leader_ServiceDesc is the grpc.ServiceDesc for Leader service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -415,6 +451,10 @@ var Leader_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AwaitGate",
 			Handler:    _Leader_AwaitGate_Handler,
+		},
+		{
+			MethodName: "Standings",
+			Handler:    _Leader_Standings_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

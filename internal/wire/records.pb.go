@@ -609,6 +609,67 @@ func (x *HostRecord) GetConnections() int64 {
 	return 0
 }
 
+// HostNote is a long rest that a site asked for, kept for the next leader's gate.
+type HostNote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CrawlDelay    int64                  `protobuf:"varint,1,opt,name=crawl_delay,json=crawlDelay,proto3" json:"crawl_delay,omitempty"` // in nanoseconds
+	Hold          int64                  `protobuf:"varint,2,opt,name=hold,proto3" json:"hold,omitempty"`                               // until when, after a Retry-After
+	Expires       int64                  `protobuf:"varint,3,opt,name=expires,proto3" json:"expires,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostNote) Reset() {
+	*x = HostNote{}
+	mi := &file_records_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostNote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostNote) ProtoMessage() {}
+
+func (x *HostNote) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostNote.ProtoReflect.Descriptor instead.
+func (*HostNote) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HostNote) GetCrawlDelay() int64 {
+	if x != nil {
+		return x.CrawlDelay
+	}
+	return 0
+}
+
+func (x *HostNote) GetHold() int64 {
+	if x != nil {
+		return x.Hold
+	}
+	return 0
+}
+
+func (x *HostNote) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
 var File_records_proto protoreflect.FileDescriptor
 
 const file_records_proto_rawDesc = "" +
@@ -666,7 +727,12 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"HostRecord\x12\x19\n" +
 	"\bdelay_ms\x18\x01 \x01(\x03R\adelayMs\x12 \n" +
-	"\vconnections\x18\x02 \x01(\x03R\vconnectionsB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\vconnections\x18\x02 \x01(\x03R\vconnections\"Y\n" +
+	"\bHostNote\x12\x1f\n" +
+	"\vcrawl_delay\x18\x01 \x01(\x03R\n" +
+	"crawlDelay\x12\x12\n" +
+	"\x04hold\x18\x02 \x01(\x03R\x04hold\x12\x18\n" +
+	"\aexpires\x18\x03 \x01(\x03R\aexpiresB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_records_proto_rawDescOnce sync.Once
@@ -680,7 +746,7 @@ func file_records_proto_rawDescGZIP() []byte {
 	return file_records_proto_rawDescData
 }
 
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_records_proto_goTypes = []any{
 	(*CrawlRecord)(nil),   // 0: fairshare.CrawlRecord
 	(*Seeds)(nil),         // 1: fairshare.Seeds
@@ -691,16 +757,17 @@ var file_records_proto_goTypes = []any{
 	(*LeaderRecord)(nil),  // 6: fairshare.LeaderRecord
 	(*Generations)(nil),   // 7: fairshare.Generations
 	(*HostRecord)(nil),    // 8: fairshare.HostRecord
-	(*Lease)(nil),         // 9: fairshare.Lease
+	(*HostNote)(nil),      // 9: fairshare.HostNote
+	(*Lease)(nil),         // 10: fairshare.Lease
 }
 var file_records_proto_depIdxs = []int32{
-	4, // 0: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
-	9, // 1: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4,  // 0: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
+	10, // 1: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
+	2,  // [2:2] is the sub-list for method output_type
+	2,  // [2:2] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -716,7 +783,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,6 +44,14 @@ func (c *Cluster) Observe(f func([]ledger.Entry)) {
 	c.observe = f
 }
 
+// Compact forgets all history but the last revision, which ends the watches that
+// are behind.
+func (c *Cluster) Compact() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.history, c.compacted = slices.Clone(c.since(c.revision)), c.revision
+}
+
 func (c *Cluster) apply(batch []ledger.Txn) ([]bool, int64, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -229,15 +237,6 @@ func (c *Client) Snapshot(ctx context.Context) (entries []ledger.Entry, revision
 		revision = cluster.revision
 	})
 	return entries, revision, err
-}
-
-// Compact implements ledger.KV.
-func (c *Client) Compact(ctx context.Context, revision int64) error {
-	return c.read(ctx, func(cluster *Cluster) {
-		if revision > cluster.compacted {
-			cluster.history, cluster.compacted = slices.Clone(cluster.since(revision)), revision
-		}
-	})
 }
 
 // Watch implements ledger.KV.

@@ -1,0 +1,113 @@
+// Package coordinator is the node that users and workers talk to. It wires the
+// ledger to the public API (backend.go) and to the workers' calls (services.go).
+//
+// The coordinator whose etcd member leads is also the cluster's leader, and then
+// hosts the planner and the gate. Those keep only soft state, which the next
+// leader relearns from the workers. No call of the API needs the leader: every
+// coordinator keeps a copy of its standings, and does without when there is none.
+//
+// Run makes a process of it, with sockets and etcd. New assembles one from parts,
+// so that tests can run whole clusters on a simulated clock.
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/store"
+)
+
+const (
+	standingsInterval = time.Second
+	// standingsLife is how long standings are believed without a leader.
+	standingsLife = 5 * time.Second
+)
+
+// Parts are what a Coordinator is made of, apart from what Run is given.
+type Parts struct {
+	Address    string // where other nodes reach the services of Register
+	Store      store.Store
+	Network    rpc.Network
+	MaxRunning int // zero: derived from the live slots
+	Log        *slog.Logger
+}
+
+// Coordinator answers that it is unavailable unless Run is running.
+type Coordinator struct {
+	parts     Parts
+	ledger    *ledger.Ledger
+	leader    atomic.Pointer[leader] // nil unless it leads
+	standings atomic.Pointer[rpc.StandingsReply]
+}
+
+// New returns a Coordinator that is yet to Run.
+func New(parts Parts) *Coordinator {
+	return &Coordinator{parts: parts, ledger: ledger.New(ledger.Config{MaxRunning: parts.MaxRunning, Log: parts.Log})}
+}
+
+// Register serves the calls of other nodes.
+func (c *Coordinator) Register(server grpc.ServiceRegistrar) {
+	rpc.RegisterLedgerServer(server, ledgerService{c.ledger})
+	rpc.RegisterLeaderServer(server, leaderService{c})
+}
+
+// Run works on kv, and leads whenever isLeader says so, until ctx ends or the
+// ledger proves unreadable. It may be called once.
+func (c *Coordinator) Run(ctx context.Context, kv ledger.KV, isLeader func() bool) error {
+	loops, ctx := errgroup.WithContext(ctx)
+	loops.Go(func() error { return c.ledger.Run(ctx, kv) })
+	loops.Go(func() error { return c.campaign(ctx, isLeader) })
+	loops.Go(func() error { return c.followStandings(ctx) })
+	return loops.Wait()
+}
+
+func (c *Coordinator) followStandings(ctx context.Context) error {
+	var fetched time.Time
+	return every(ctx, standingsInterval, func() error {
+		standings, err := c.fetchStandings(ctx)
+		if err == nil {
+			fetched = time.Now()
+		}
+		if err == nil || time.Since(fetched) > standingsLife {
+			c.standings.Store(standings)
+			c.ledger.SetLoads(standings.GetLoads())
+		}
+		return nil
+	})
+}
+
+func (c *Coordinator) fetchStandings(ctx context.Context) (*rpc.StandingsReply, error) {
+	if l := c.leader.Load(); l != nil {
+		return l.shares.standings(), nil
+	}
+	address, _ := c.ledger.Leader()
+	if address == "" || address == c.parts.Address {
+		return nil, errNotLeader
+	}
+	ctx, cancel := context.WithTimeout(ctx, standingsInterval)
+	defer cancel()
+	return rpc.NewLeaderClient(c.parts.Network.Conn(address)).Standings(ctx, &rpc.StandingsRequest{})
+}
+
+// every calls step at an interval, until it fails or ctx ends.
+func every(ctx context.Context, interval time.Duration, step func() error) error {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			if err := step(); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

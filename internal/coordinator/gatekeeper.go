@@ -1,0 +1,188 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/fairshare/internal/gate"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// awaitTime is the longest that AwaitGate waits.
+	awaitTime = 5 * time.Second
+	// noteInterval is how soon a site's long rest is durable. Until then it would
+	// be forgotten only if the leader and the worker that read it both died.
+	noteInterval  = 100 * time.Millisecond
+	purgeInterval = time.Minute
+)
+
+// gatekeeper gives the leader's gate a clock, a lock, bells for the workers that
+// wait, and a memory in the ledger.
+type gatekeeper struct {
+	ledger *ledger.Ledger
+	term   *ledger.Term
+	timer  *time.Timer
+	ended  chan struct{} // closed with the term
+
+	mu       sync.Mutex
+	gate     *gate.Gate
+	bells    map[string]chan struct{} // by lease; closed when it has orders
+	policies map[string]*wire.HostRecord
+}
+
+// newGatekeeper must be given leases that were read after the term began.
+func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseRecord) *gatekeeper {
+	ids := make([]string, len(leases))
+	for i, record := range leases {
+		ids[i] = record.Lease.Id
+	}
+	var notes []gate.Note
+	for host, n := range term.Notes() {
+		notes = append(notes, gate.Note{Host: host, CrawlDelay: time.Duration(n.CrawlDelay), Hold: timeOf(n.Hold), Expires: timeOf(n.Expires)})
+	}
+	k := &gatekeeper{
+		ledger: l, term: term, timer: time.NewTimer(0), ended: make(chan struct{}),
+		gate: gate.New(time.Now(), term.Epoch, ids, l.LastLeave()), bells: map[string]chan struct{}{},
+	}
+	k.updatePolicies()
+	k.do(func(now time.Time) { k.gate.Restore(now, notes) })
+	return k
+}
+
+// do changes the gate, and then attends to what that has set off.
+func (k *gatekeeper) do(change func(now time.Time)) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	now := time.Now()
+	change(now)
+	if next := k.gate.Tick(now); !next.IsZero() {
+		k.timer.Reset(time.Until(next))
+	}
+	for _, lease := range k.gate.Ringing() {
+		k.ringLocked(lease)
+	}
+}
+
+func (k *gatekeeper) ringLocked(lease string) {
+	if bell := k.bells[lease]; bell != nil {
+		close(bell)
+		delete(k.bells, lease)
+	}
+}
+
+func (k *gatekeeper) join(lease string) {
+	k.do(func(now time.Time) { k.gate.Join(now, lease) })
+}
+
+func (k *gatekeeper) leave(lease string) {
+	k.do(func(now time.Time) {
+		k.gate.Leave(now, lease)
+		k.ringLocked(lease)
+	})
+}
+
+func (k *gatekeeper) handle(request *wire.GateRequest) (reply *wire.GateReply) {
+	k.do(func(now time.Time) { reply = k.gate.Handle(now, request) })
+	return reply
+}
+
+// await reports whether the gate has orders for a lease, and waits a while for some.
+func (k *gatekeeper) await(ctx context.Context, lease string) (bool, error) {
+	k.mu.Lock()
+	if k.gate.HasOrders(lease) {
+		k.mu.Unlock()
+		return true, nil
+	}
+	if k.bells[lease] == nil {
+		k.bells[lease] = make(chan struct{})
+	}
+	bell := k.bells[lease]
+	k.mu.Unlock()
+
+	select {
+	case <-bell:
+		return true, nil
+	case <-time.After(awaitTime):
+		return false, nil
+	case <-k.ended:
+		return false, ledger.ErrDeposed
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
+
+func (k *gatekeeper) run(ctx context.Context) error {
+	defer close(k.ended)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return follow(ctx, k.updatePolicies) })
+	tasks.Go(func() error { return k.keepNotes(ctx) })
+	for {
+		select {
+		case <-k.timer.C:
+			k.do(func(time.Time) {})
+		case <-ctx.Done():
+			return tasks.Wait()
+		}
+	}
+}
+
+// updatePolicies tells the gate how the operator's settings have changed.
+func (k *gatekeeper) updatePolicies() <-chan struct{} {
+	policies, changed := k.ledger.Hosts()
+	k.do(func(now time.Time) {
+		for host, p := range policies {
+			if k.policies[host] != p {
+				k.gate.SetHostPolicy(now, host, gate.HostPolicy{Connections: int(p.Connections), Delay: time.Duration(p.DelayMs) * time.Millisecond})
+			}
+		}
+		for host := range k.policies {
+			if policies[host] == nil {
+				k.gate.SetHostPolicy(now, host, gate.HostPolicy{})
+			}
+		}
+		k.policies = policies
+	})
+	return changed
+}
+
+// keepNotes saves the gate's notes, and deletes those that have expired.
+func (k *gatekeeper) keepNotes(ctx context.Context) error {
+	unsaved := map[string]*wire.HostNote{}
+	var purged time.Time
+	return every(ctx, noteInterval, func() error {
+		if now := time.Now(); now.Sub(purged) >= purgeInterval {
+			purged = now
+			for host, note := range k.term.Notes() {
+				if unsaved[host] == nil && note.Expires < now.UnixNano() {
+					unsaved[host] = nil
+				}
+			}
+		}
+		k.mu.Lock()
+		notes := k.gate.Notes()
+		k.mu.Unlock()
+		for _, n := range notes {
+			unsaved[n.Host] = &wire.HostNote{CrawlDelay: int64(n.CrawlDelay), Hold: unixNano(n.Hold), Expires: unixNano(n.Expires)}
+		}
+		err := k.term.SaveNotes(ctx, unsaved)
+		if err == nil {
+			clear(unsaved)
+		} else if errors.Is(err, ledger.ErrUnavailable) {
+			return nil
+		}
+		return err
+	})
+}
+
+func unixNano(t time.Time) int64 {
+	if t.IsZero() {
+		return 0
+	}
+	return t.UnixNano()
+}

@@ -1,0 +1,138 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/member"
+	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/store"
+)
+
+// Config describes a coordinator process. Its addresses are those of the API.
+type Config struct {
+	Name, Dir         string
+	Listen, Advertise string            // Advertise defaults to this name's entry in Peers, and then to Listen
+	Peers             map[string]string // by name, this coordinator included
+	StoreURL, Secret  string
+	MaxRunning        int    // zero: derived from the live slots
+	TLSCert, TLSKey   string // files, if the API is to serve TLS
+	Log               *slog.Logger
+}
+
+// Run is a coordinator process. It returns nil after ctx has ended, or the error
+// that stopped it. It listens before it joins the ledger, which may take long,
+// and says meanwhile that it is unavailable.
+func Run(ctx context.Context, cfg Config) error {
+	cfg.Advertise = cmp.Or(cfg.Advertise, cfg.Peers[cfg.Name], cfg.Listen)
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	security, err := rpc.NewSecurity(cfg.Secret)
+	if err != nil {
+		return err
+	}
+	address, err := rpc.NodeAddress(cfg.Advertise)
+	if err != nil {
+		return err
+	}
+	objects, err := store.Open(ctx, cfg.StoreURL)
+	if err != nil {
+		return err
+	}
+	apiListener, nodeListener, err := listen(cfg)
+	if err != nil {
+		return err
+	}
+	pool := rpc.NewPool(security)
+	defer pool.Close()
+	c := New(Parts{Address: address, Store: objects, Network: pool, MaxRunning: cfg.MaxRunning, Log: cfg.Log})
+	nodeServer := security.NewServer()
+	c.Register(nodeServer)
+
+	tasks, running := errgroup.WithContext(ctx)
+	context.AfterFunc(running, nodeServer.Stop)
+	tasks.Go(func() error { return nodeServer.Serve(nodeListener) })
+	tasks.Go(func() error { return serveAPI(running, cfg, c, apiListener) })
+	tasks.Go(func() error { return runOnMember(running, cfg, c, objects) })
+	if err := tasks.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func listen(cfg Config) (apiListener, nodeListener net.Listener, err error) {
+	nodeAddress, err := rpc.NodeAddress(cfg.Listen)
+	if err != nil {
+		return nil, nil, err
+	}
+	var secure *tls.Config
+	if cfg.TLSCert != "" || cfg.TLSKey != "" {
+		certificate, err := tls.LoadX509KeyPair(cfg.TLSCert, cfg.TLSKey)
+		if err != nil {
+			return nil, nil, fmt.Errorf("the API's certificate: %w", err)
+		}
+		secure = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}
+	}
+	if apiListener, err = net.Listen("tcp", cfg.Listen); err != nil {
+		return nil, nil, err
+	}
+	if nodeListener, err = net.Listen("tcp", nodeAddress); err != nil {
+		return nil, nil, errors.Join(err, apiListener.Close())
+	}
+	if secure != nil {
+		apiListener = tls.NewListener(apiListener, secure)
+	}
+	return apiListener, nodeListener, nil
+}
+
+func serveAPI(ctx context.Context, cfg Config, c *Coordinator, listener net.Listener) error {
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(c.Metrics(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	server := &http.Server{
+		Handler:           api.NewHandler(api.Config{Backend: c.Backend(), Secret: cfg.Secret, Metrics: metrics, Log: cfg.Log}),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		ErrorLog:          slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
+	}
+	// Open calls are cut rather than awaited. Clients must cope with a crash
+	// anyway, and a download could last for hours.
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	return server.Serve(listener)
+}
+
+func runOnMember(ctx context.Context, cfg Config, c *Coordinator, objects store.Store) error {
+	m, err := member.Start(ctx, member.Config{
+		Name: cfg.Name, Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise,
+		Peers: cfg.Peers, Secret: cfg.Secret, Store: objects, Log: cfg.Log,
+	})
+	if err != nil {
+		return fmt.Errorf("join the ledger: %w", err)
+	}
+	defer m.Close()
+	cfg.Log.Info("serving", "api", cfg.Advertise)
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return c.Run(ctx, ledger.Etcd{Client: m.Client()}, m.IsLeader) })
+	tasks.Go(func() error {
+		select {
+		case <-m.Done():
+			return fmt.Errorf("the ledger's member stopped: %w", m.Err())
+		case <-ctx.Done():
+			return nil
+		}
+	})
+	return tasks.Wait()
+}
