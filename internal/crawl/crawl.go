@@ -24,6 +24,7 @@ const (
 	ReasonMaxPages    = "max_pages"
 	ReasonMaxFrontier = "max_frontier"
 	ReasonDamaged     = "damaged_state"
+	ReasonPanic       = "internal_error"
 	ReasonCrashed     = "crashed_worker"
 )
 

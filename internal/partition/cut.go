@@ -1,0 +1,140 @@
+package partition
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/frontier"
+	"github.com/harborlight/fairshare/internal/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// A Cut is the partition's next commit. Its steps are Prepare, Write, the upload
+// of the pack, the ledger's transaction, and Partition.Committed.
+type Cut struct {
+	log      *log
+	commit   *wire.Commit
+	changes  changes
+	frontier *frontier.Cut // nil if the commit only ends the holding
+	keep     int           // pieces of the log
+
+	data   []byte // the frontier's, from Prepare
+	pieces []piece
+	spans  []*wire.Span
+}
+
+// Cut takes everything that is uncommitted, or returns nil if there is nothing
+// to commit. A cut that ends the holding closes the partition.
+func (p *Partition) Cut(now time.Time) *Cut {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		return nil
+	}
+	c := &Cut{log: p.log, commit: &wire.Commit{Crawl: p.crawl, Token: p.token, Version: p.version}}
+	if p.review(now) {
+		c.commit.Ending, c.commit.Reason = p.due()
+		c.commit.Successor = p.successor
+		p.closed = true
+		p.cfg.Wake()
+	}
+	if p.changes.results == 0 && p.changes.bytes == 0 && !p.frontier.Stats().Dirty {
+		if !p.closed {
+			return nil
+		}
+		return c
+	}
+
+	c.keep = p.log.keep(now)
+	c.frontier = p.frontier.Cut(c.keep == 0)
+	c.changes, p.changes = p.changes, changes{}
+	if c.frontier.Checkpoint {
+		c.keep, c.changes.seeds, c.changes.robots = 0, slices.Clone(p.addedSeeds), p.robots.checkpoint()
+	}
+	c.commit.Position = &wire.Position{
+		Sequence:   p.log.position.GetSequence() + 1,
+		Saved:      p.counts.Saved,
+		Failed:     p.counts.Failed,
+		Discovered: c.frontier.Discovered,
+		Skips:      maps.Clone(p.counts.Skips),
+	}
+	p.cfg.Wake() // it may have been throttled
+	return c
+}
+
+// Ends reports whether the commit takes the partition from its holder.
+func (c *Cut) Ends() bool { return c.commit.Ending != wire.Ending_KEEP }
+
+// Prepare stores what the frontier needs stored. It may be repeated after an error.
+func (c *Cut) Prepare(ctx context.Context) (err error) {
+	if c.frontier != nil {
+		c.data, err = c.frontier.Finish(ctx)
+	}
+	return err
+}
+
+// Size is about how much Write adds to a pack.
+func (c *Cut) Size() int64 { return c.changes.bytes + int64(len(c.data)) }
+
+// Write adds the cut's sections to a pack, and returns the commit to make once
+// that is stored.
+func (c *Cut) Write(w *pack.Writer) *wire.Commit {
+	position := c.commit.Position
+	if position == nil {
+		return c.commit
+	}
+	fresh := slices.Clone(c.frontier.Fresh)
+	position.ArchiveBytes = c.log.position.GetArchiveBytes()
+	var added []*wire.Span
+	for _, span := range slices.Concat(c.changes.spans, w.Records(c.changes.records)) {
+		added = append(added, &wire.Span{Start: position.ArchiveBytes, Ref: span.Ref, Continued: span.Continued})
+		position.ArchiveBytes += span.Ref.Length
+		fresh = append(fresh, span.Ref.Object)
+	}
+	c.changes.records = nil
+	c.spans = append(slices.Clip(c.log.spans), added...)
+
+	entry := &wire.LogEntry{
+		Sequence: position.Sequence, Frontier: c.data, Objects: c.frontier.Objects,
+		Spans: added, Seeds: c.changes.seeds, Robots: c.changes.robots,
+	}
+	if c.keep == 0 {
+		entry.Spans = c.spans
+	}
+	encoded, err := proto.Marshal(&wire.Log{Entries: []*wire.LogEntry{entry}})
+	if err != nil {
+		panic(err) // only a string that is not UTF-8 can cause it, and URLs are ASCII
+	}
+	c.pieces = c.log.write(w, c.keep, encoded)
+	for _, piece := range c.pieces {
+		position.Log = append(position.Log, piece.ref)
+	}
+
+	c.commit.Generation = math.MaxInt64
+	for _, name := range append(fresh, position.Log[c.keep].Object) {
+		c.commit.Generation = min(c.commit.Generation, pack.Generation(name))
+	}
+	return c.commit
+}
+
+// Committed tells the partition that the ledger has accepted a cut, and how
+// much of the archive is sealed by now.
+func (p *Partition) Committed(now time.Time, c *Cut, sealedBytes int64) {
+	if c.commit.Position == nil {
+		return
+	}
+	l := p.log
+	l.position, l.pieces = c.commit.Position, c.pieces
+	l.spans = slices.DeleteFunc(c.spans, func(s *wire.Span) bool { return s.Start < sealedBytes })
+	if c.keep == 0 {
+		l.checkpointed = now
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.unsealed = len(l.spans)
+}

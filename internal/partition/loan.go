@@ -1,0 +1,157 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// A borrower may keep requests open for loanValidity after it sent an exchange
+	// that was answered. The holder waits a little longer before it lends the
+	// hosts again, since the two clocks may run at slightly different rates.
+	loanValidity = 2500 * time.Millisecond
+	loanSilence  = loanValidity + 250*time.Millisecond
+
+	maxVisitsPerExchange = 256
+)
+
+// A loan is all that one worker runs, or has yet to report, for the partition.
+type loan struct {
+	visits   map[int64]*visit
+	tasks    map[int64]*task
+	recalled []int64 // visits whose runner has not been told yet
+
+	// For loans to other workers:
+	expires  time.Time
+	sequence int64
+	reply    *wire.ExchangeReply // to that sequence, in case the borrower did not get it
+}
+
+func newLoan() *loan { return &loan{visits: map[int64]*visit{}, tasks: map[int64]*task{}} }
+
+func (l *loan) takeRecalled() []int64 {
+	recalled := l.recalled
+	l.recalled = nil
+	return recalled
+}
+
+// Lends reports whether a loan is this partition's, and has not ended.
+func (p *Partition) Lends(loanID string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.loans[loanID] != nil
+}
+
+// Exchange takes a borrower's news and answers with visits. The holder's lease
+// is certain to last for leaseLeft, and no visit may outlast it.
+func (p *Partition) Exchange(now time.Time, request *wire.ExchangeRequest, leaseLeft time.Duration) *wire.ExchangeReply {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := p.loans[request.Loan]
+	if l == nil && request.Sequence == 1 && !p.closed {
+		l = newLoan()
+		p.loans[request.Loan] = l
+	}
+	if l == nil || request.Sequence < l.sequence || request.Sequence > l.sequence+1 {
+		return &wire.ExchangeReply{Gone: true}
+	}
+	defer p.cfg.Wake()
+	l.expires = now.Add(loanSilence)
+	if request.Sequence > l.sequence {
+		p.hear(now, l, request)
+		if request.Last || p.closed && len(l.visits) == 0 {
+			p.endLoan(now, request.Loan)
+			return &wire.ExchangeReply{Gone: true}
+		}
+		l.sequence, l.reply = request.Sequence, p.offer(now, l, request, leaseLeft > 0)
+	}
+	reply := &wire.ExchangeReply{Terms: l.reply.Terms, Visits: l.reply.Visits, Recalled: l.reply.Recalled, Hurry: l.reply.Hurry}
+	if !p.closed {
+		reply.ValidNs = int64(min(leaseLeft, loanValidity))
+	}
+	return reply
+}
+
+func (p *Partition) hear(now time.Time, l *loan, request *wire.ExchangeRequest) {
+	if !p.closed {
+		p.changes.spans = append(p.changes.spans, request.Spans...)
+		for _, result := range request.Results {
+			t := p.takeBack(l, result.Task)
+			if t == nil {
+				// Its records are among the spans, and would be saved twice.
+				panic("a borrower reported a task that is not on its loan")
+			}
+			p.settle(now, t, result)
+		}
+	}
+	for _, end := range request.Ends {
+		p.endVisit(now, l, end)
+	}
+	if !p.closed {
+		p.refresh(now)
+		p.review(now)
+	}
+}
+
+func (p *Partition) offer(now time.Time, l *loan, request *wire.ExchangeRequest, leased bool) *wire.ExchangeReply {
+	reply := &wire.ExchangeReply{Recalled: l.takeRecalled()}
+	if request.TermsVersion != p.terms.Version {
+		reply.Terms = p.terms.encode()
+	}
+	for leased && len(reply.Visits) < min(int(request.Want), maxVisitsPerExchange) {
+		v, _ := p.lend(now, l)
+		if v == nil {
+			reply.Hurry = p.awaits(l)
+			break
+		}
+		reply.Visits = append(reply.Visits, v)
+	}
+	reply.Hurry = reply.Hurry || p.resumed || !p.stopBy.IsZero()
+	return reply
+}
+
+// awaits reports whether the crawl would have more to fetch, or would be done,
+// if it had the results of a loan.
+func (p *Partition) awaits(l *loan) bool {
+	if limit := p.spec.Limits.MaxPages; limit != nil && p.counts.Saved+p.reserved >= *limit {
+		return true
+	}
+	for _, t := range l.tasks {
+		if t.host.waiting() == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// expireLoans ends the loans of silent borrowers, and returns when the next may expire.
+func (p *Partition) expireLoans(now time.Time) (next time.Time) {
+	for id, l := range p.loans {
+		if now.Before(l.expires) {
+			next = earliest(next, l.expires)
+		} else {
+			p.endLoan(now, id)
+		}
+	}
+	return next
+}
+
+// endLoan queues again whatever a loan has not reported.
+func (p *Partition) endLoan(now time.Time, id string) {
+	l := p.loans[id]
+	delete(p.loans, id)
+	p.endVisits(now, l)
+	for id := range l.tasks {
+		t := p.takeBack(l, id)
+		p.queue.putBack(t)
+		p.announce(now, t.host)
+	}
+}
+
+// endVisits ends visits of which nothing is known but that they have stopped.
+func (p *Partition) endVisits(now time.Time, l *loan) {
+	for id := range l.visits {
+		p.endVisit(now, l, &wire.VisitEnd{Visit: id, Aborted: true})
+	}
+}

@@ -1,0 +1,90 @@
+package partition
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// maxPieces is how many reads of the store a resume may cost.
+	maxPieces = 4
+
+	// A checkpoint is due when the commits since the last hold more than it does
+	// and more than maxTailBytes, or when it has kept its pack alive for maxAge.
+	maxTailBytes = 512 << 10
+	maxAge       = 10 * time.Minute
+)
+
+// A log is the committed state of a partition, as the holder remembers it.
+//
+// A head has room for only maxPieces pieces, so once they are all in use each
+// commit rewrites the last few as one. How many is a question of renting or
+// buying: a piece is left alone until the rewriting after it has cost as much as
+// folding it in would. Folding in the first piece means a new checkpoint.
+type log struct {
+	position     *wire.Position
+	pieces       []piece
+	spans        []*wire.Span // those not known to be sealed
+	checkpointed time.Time
+}
+
+type piece struct {
+	ref  *wire.Ref
+	data []byte // nil for the checkpoint, which is never copied
+	rent int64  // bytes written after it since it was
+}
+
+func newLog(stored *pack.Log, head *wire.Head, now time.Time) *log {
+	l := &log{position: head.Position, spans: stored.Spans(head.SealedBytes), checkpointed: now}
+	for i, ref := range head.GetPosition().GetLog() {
+		l.pieces = append(l.pieces, piece{ref: ref})
+		if i > 0 {
+			l.pieces[i].data = stored.Pieces[i]
+		}
+	}
+	return l
+}
+
+// keep returns how many pieces the next commit leaves as they are. None means a checkpoint.
+func (l *log) keep(now time.Time) int {
+	if len(l.pieces) == 0 || now.Sub(l.checkpointed) > maxAge || l.sizeFrom(1) > max(maxTailBytes, l.pieces[0].ref.Length) {
+		return 0
+	}
+	if len(l.pieces) < maxPieces {
+		return len(l.pieces)
+	}
+	for i, piece := range l.pieces[:maxPieces-1] {
+		if piece.rent >= l.sizeFrom(i) {
+			return i
+		}
+	}
+	return maxPieces - 1
+}
+
+func (l *log) sizeFrom(i int) (size int64) {
+	for _, piece := range l.pieces[i:] {
+		size += piece.ref.Length
+	}
+	return size
+}
+
+// write puts an encoded entry into w, and returns the pieces that the log has
+// once that is committed.
+func (l *log) write(w *pack.Writer, keep int, entry []byte) []piece {
+	if keep == 0 {
+		return []piece{{ref: w.Section(entry)}}
+	}
+	var joined [][]byte
+	for _, piece := range l.pieces[keep:] {
+		joined = append(joined, piece.data)
+	}
+	data := slices.Concat(append(joined, entry)...)
+	pieces := slices.Clone(l.pieces[:keep])
+	for i := range pieces {
+		pieces[i].rent += int64(len(data))
+	}
+	return append(pieces, piece{ref: w.Section(data), data: data})
+}

@@ -1,0 +1,65 @@
+package partition
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/weburl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// Terms are what a worker needs to know to run a crawl's visits. They never
+// change: the partition makes new ones, with a higher version.
+type Terms struct {
+	Version int64
+	Lease   string     // PARTITION/TOKEN, for the records
+	Spec    crawl.Spec // the targets of redirected seeds are among its seeds
+	Scope   *crawl.Scope
+}
+
+func newTerms(version int64, lease string, spec crawl.Spec) (*Terms, error) {
+	seeds := make([]string, len(spec.Seeds))
+	for i, seed := range spec.Seeds {
+		var err error
+		if seeds[i], err = weburl.Normalize(seed); err != nil {
+			return nil, fmt.Errorf("seed %d: %w", i, err)
+		}
+	}
+	scope, err := crawl.NewScope(spec.Scope, seeds)
+	if err != nil {
+		return nil, fmt.Errorf("scope: %w", err)
+	}
+	return &Terms{Version: version, Lease: lease, Spec: spec, Scope: scope}, nil
+}
+
+// DecodeTerms reads the terms that a holder sent.
+func DecodeTerms(t *wire.Terms) (*Terms, error) {
+	var spec crawl.Spec
+	if err := json.Unmarshal(t.Spec, &spec); err != nil {
+		return nil, fmt.Errorf("terms: %w", err)
+	}
+	return newTerms(t.Version, t.Lease, spec)
+}
+
+func (t *Terms) encode() *wire.Terms {
+	spec, _ := json.Marshal(t.Spec) // it holds only strings and integers
+	return &wire.Terms{Version: t.Version, Lease: t.Lease, Spec: spec}
+}
+
+func (t *Terms) version() int64 {
+	if t == nil {
+		return 0
+	}
+	return t.Version
+}
+
+// widen returns terms in which url is a seed too.
+func (t *Terms) widen(url string) *Terms {
+	wider := *t
+	wider.Version++
+	wider.Spec.Seeds = append(slices.Clip(t.Spec.Seeds), url)
+	wider.Scope = t.Scope.Widen(url)
+	return &wider
+}

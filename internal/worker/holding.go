@@ -1,0 +1,267 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"runtime/pprof"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/pack"
+	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// minCommitGap keeps a crawl that is always in a hurry from flooding the ledger.
+const minCommitGap = 20 * time.Millisecond
+
+// errLetGo is why a holding ends when nothing is wrong with the crawl.
+var errLetGo = errors.New("the partition is no longer held here")
+
+// A holding drives one partition under one token: it feeds the partition's
+// visits to the flow, and commits.
+type holding struct {
+	tenure *tenure
+	flow   *flow
+	token  int64
+	stop   context.CancelCauseFunc
+	urgent signal
+
+	partition atomic.Pointer[partition.Partition] // nil until it is loaded
+	delivered atomic.Int64                        // bytes of records that the next cut will take
+	busy      atomic.Int64                        // nanoseconds spent in the partition since the last report
+
+	mu         sync.Mutex
+	assignment *wire.Assignment // the latest
+	successor  *string          // set when the partition should be handed over
+}
+
+func newHolding(t *tenure, a *wire.Assignment) *holding {
+	h := &holding{tenure: t, token: a.Head.Token, urgent: newSignal(), assignment: a}
+	ctx, stop := context.WithCancelCause(t.ctx)
+	h.stop = stop
+	h.flow = newFlow(ctx, t, a.Crawl, 1, h, t.permit)
+	return h
+}
+
+func (h *holding) orders() (*wire.Assignment, *string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.assignment, h.successor
+}
+
+func (h *holding) update(a *wire.Assignment) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.assignment = a
+	h.flow.wake.raise()
+}
+
+func (h *holding) handOver(successor string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.successor = &successor
+	h.flow.wake.raise()
+}
+
+func (h *holding) crashed(err error) { h.stop(err) }
+
+func (h *holding) run() {
+	ctx := h.flow.ctx
+	pprof.SetGoroutineLabels(ctx)
+	var committer sync.WaitGroup
+	h.serve(ctx, &committer)
+	h.stop(errLetGo)
+	if p := h.partition.Load(); p != nil {
+		p.Close()
+	}
+	h.flow.close()
+	committer.Wait()
+	if cause := context.Cause(ctx); h.tenure.ctx.Err() == nil && !errors.Is(cause, errLetGo) {
+		h.pause(cause)
+	}
+	h.free()
+}
+
+// serve returns when the holding is over, for a reason left in ctx.
+func (h *holding) serve(ctx context.Context, committer *sync.WaitGroup) {
+	defer contain(h.crashed)
+	a, _ := h.orders()
+	p, err := h.load(ctx, a)
+	if err != nil {
+		h.stop(err)
+		return
+	}
+	h.partition.Store(p)
+	committer.Go(func() { h.commit(ctx, p) })
+	h.stop(h.feed(ctx, p, a))
+}
+
+func (h *holding) load(ctx context.Context, a *wire.Assignment) (p *partition.Partition, err error) {
+	t := h.tenure
+	cfg := partition.Config{
+		Store: t.store, Pool: t.pool, Agent: t.agent, NewName: t.newName,
+		Wake: h.flow.wake.raise, Urge: h.urgent.raise,
+	}
+	err = persist(ctx, partition.Damaged, func() error {
+		if p, err = partition.Open(ctx, cfg, a, time.Now); err != nil && ctx.Err() == nil {
+			h.flow.log.Warn("cannot load the partition", "error", err)
+		}
+		return err
+	})
+	return p, err
+}
+
+// feed keeps the flow supplied with visits until ctx ends or the partition fails.
+func (h *holding) feed(ctx context.Context, p *partition.Partition, applied *wire.Assignment) error {
+	f := h.flow
+	h.tenure.slots.setWeight(f.slots, p.Terms().Spec.Weight)
+	for leaving := false; ; {
+		a, successor := h.orders()
+		if a != applied {
+			if err := p.Update(time.Now(), a); err != nil {
+				return err
+			}
+			h.tenure.slots.setWeight(f.slots, p.Terms().Spec.Weight)
+			applied = a
+		}
+		if successor != nil && !leaving {
+			p.HandOver(time.Now(), *successor)
+			leaving = true
+		}
+		round, err := p.Tend(time.Now())
+		if err != nil {
+			return err
+		}
+		if round.Closed {
+			f.abortAll()
+		}
+		f.recall(round.Recalled)
+		if !f.wake.await(ctx, earliest(round.Next, h.startVisits(p))) {
+			return nil
+		}
+	}
+}
+
+// startVisits returns when to try again if nothing wakes the flow before.
+func (h *holding) startVisits(p *partition.Partition) time.Time {
+	for h.flow.hungry() && h.tenure.permit.left() > 0 {
+		now := time.Now()
+		v, terms, next := p.Lend(now)
+		if v == nil {
+			if next.Equal(now) {
+				runtime.Gosched() // it is weeding, and has more to do
+			}
+			return next
+		}
+		h.flow.start(v, terms)
+	}
+	return time.Time{}
+}
+
+func (h *holding) endVisit(end *wire.VisitEnd) { h.partition.Load().EndVisit(time.Now(), end) }
+
+func (h *holding) deliver(c captured) {
+	start := time.Now()
+	h.partition.Load().Deliver(start, c.result, c.records, c.spans)
+	h.busy.Add(int64(time.Since(start)))
+	h.delivered.Add(int64(len(c.records)))
+	h.flow.account.charge(int64(len(c.records)) - c.size())
+	if h.flow.account.pressed() {
+		h.urgent.raise()
+	}
+}
+
+func (h *holding) exchange(request *wire.ExchangeRequest) (reply *wire.ExchangeReply) {
+	reply = &wire.ExchangeReply{Gone: true}
+	defer contain(h.crashed)
+	start := time.Now()
+	defer func() { h.busy.Add(int64(time.Since(start))) }()
+	return h.partition.Load().Exchange(start, request, h.tenure.permit.left())
+}
+
+// commit makes the partition's commits, one at a time, and ends the holding with the last.
+func (h *holding) commit(ctx context.Context, p *partition.Partition) {
+	defer contain(h.crashed)
+	for h.urgent.await(ctx, h.tenure.shipper.nextRound()) {
+		start := time.Now()
+		held := h.delivered.Swap(0)
+		if cut := p.Cut(start); cut != nil {
+			if err := h.commitCut(ctx, p, cut); err != nil {
+				h.stop(err)
+			}
+		}
+		h.flow.account.charge(-held)
+		sleep(ctx, minCommitGap-time.Since(start))
+	}
+}
+
+func (h *holding) commitCut(ctx context.Context, p *partition.Partition, cut *partition.Cut) error {
+	if err := persist(ctx, partition.Damaged, func() error { return cut.Prepare(ctx) }); err != nil {
+		return err
+	}
+	result, err := h.tenure.shipper.ship(ctx, cut.Size(), cut.Write)
+	if err != nil {
+		return errLetGo
+	}
+	if result.Rejected && !cut.Ends() {
+		h.flow.log.Warn("commit rejected", "token", h.token, "why", result.Why)
+	}
+	if result.Rejected || cut.Ends() {
+		return errLetGo
+	}
+	p.Committed(time.Now(), cut, result.SealedBytes)
+	return nil
+}
+
+// pause stops a crawl whose state is broken. What it has committed stays as it is.
+func (h *holding) pause(cause error) {
+	a, _ := h.orders()
+	commit := &wire.Commit{Crawl: a.Crawl, Token: h.token, Version: a.Version, Ending: wire.Ending_PAUSE, Reason: crawl.ReasonPanic}
+	if partition.Damaged(cause) {
+		commit.Reason = crawl.ReasonDamaged
+	}
+	h.flow.log.Error("pausing the crawl", "reason", commit.Reason, "error", cause)
+	// If this fails the lease is over, and the next holder finds out for itself.
+	_, _ = h.tenure.shipper.ship(h.tenure.ctx, 0, func(*pack.Writer) *wire.Commit { return commit })
+}
+
+// free waits for borrowers to stop, since until then their hosts are in use, and
+// lets go of the partition.
+func (h *holding) free() {
+	p := h.partition.Load()
+	if p == nil {
+		return
+	}
+	defer contain(func(err error) { h.flow.log.Error("cannot free the partition", "error", err) })
+	for {
+		round, _ := p.Tend(time.Now()) // a closed partition has no errors
+		if round.Visits == 0 || round.Next.IsZero() || !h.flow.wake.await(h.tenure.ctx, round.Next) {
+			break
+		}
+	}
+	p.Free(time.Now())
+}
+
+// demand returns nil unless the partition is open.
+func (h *holding) demand(now time.Time, period time.Duration) (d *wire.Demand) {
+	p := h.partition.Load()
+	if p == nil {
+		return nil
+	}
+	defer contain(h.crashed)
+	if d = p.Demand(now); d == nil {
+		return nil
+	}
+	d.CpuLoad = float64(h.busy.Swap(0)) / float64(period) / float64(runtime.GOMAXPROCS(0))
+	if !h.flow.account.mayFetch() {
+		d.Limit = "memory"
+		if failing, _ := h.tenure.store.failing(); failing > time.Second {
+			d.Limit = "store"
+		}
+	}
+	return d
+}

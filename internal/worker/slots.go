@@ -1,0 +1,120 @@
+package worker
+
+import (
+	"sync"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/share"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// slots runs the slicer on the real clock.
+type slots struct {
+	mu     sync.Mutex
+	slicer *share.Slicer
+	flows  map[string]*slotFlow
+	timer  *time.Timer
+	due    time.Time
+}
+
+// A slotFlow is a crawl as the slicer sees it. While a partition moves here or
+// away, a holding and a borrowing may use the same one.
+type slotFlow struct {
+	*share.Flow
+	users int
+}
+
+// A claim is one request's wait for a slot, and then the slot.
+type claim struct {
+	request *share.Request
+	granted chan struct{}
+	visit   *visit
+}
+
+func newSlots(n int) *slots {
+	s := &slots{slicer: share.NewSlicer(n), flows: map[string]*slotFlow{}}
+	s.timer = time.AfterFunc(0, func() { s.change(func(time.Time) { s.due = time.Time{} }) })
+	return s
+}
+
+// change alters the slicer and carries out what it then decides.
+func (s *slots) change(alter func(now time.Time)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	alter(now)
+	start, abort, next := s.slicer.Step(now)
+	for _, r := range start {
+		c := r.Owner.(*claim)
+		close(c.granted)
+		c.visit.flow.started()
+	}
+	for _, r := range abort {
+		r.Owner.(*claim).visit.abort()
+	}
+	if !next.IsZero() && earliest(s.due, next) != s.due {
+		s.due = next
+		s.timer.Reset(next.Sub(now))
+	}
+}
+
+func (s *slots) open(crawl string, weight int) (f *slotFlow) {
+	s.change(func(now time.Time) {
+		if f = s.flows[crawl]; f == nil {
+			f = &slotFlow{Flow: s.slicer.Open(now, crawl, weight)}
+			s.flows[crawl] = f
+		}
+		f.users++
+	})
+	return f
+}
+
+func (s *slots) close(crawl string) {
+	s.change(func(now time.Time) {
+		f := s.flows[crawl]
+		if f.users--; f.users == 0 {
+			s.slicer.Close(now, f.Flow)
+			delete(s.flows, crawl)
+		}
+	})
+}
+
+func (s *slots) setWeight(f *slotFlow, weight int) {
+	s.change(func(now time.Time) { s.slicer.SetWeight(now, f.Flow, weight) })
+}
+
+// swap gives up old, if it is not nil, and asks for a slot for the visit's
+// task, if that is not nil. Doing both at once lets a visit that does not rest
+// compete for the slot that it has just had.
+func (s *slots) swap(old *claim, v *visit, task *wire.Task) (c *claim) {
+	s.change(func(now time.Time) {
+		if old != nil {
+			s.slicer.Release(now, old.request)
+			old.visit.flow.released(old)
+		}
+		if task != nil {
+			c = &claim{granted: make(chan struct{}), visit: v}
+			c.request = s.slicer.Request(now, v.flow.slots.Flow, share.Options{Aborts: int(task.Aborts), Owner: c})
+			v.flow.waiting.Add(1)
+		}
+	})
+	return c
+}
+
+func (s *slots) release(c *claim) { s.swap(c, nil, nil) }
+
+// wanted is how many more requests the crawl should have waiting.
+func (s *slots) wanted(f *slotFlow) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return f.Wanted()
+}
+
+func (s *slots) apply(grants *wire.Grants) {
+	s.change(func(now time.Time) { s.slicer.Apply(now, grants) })
+}
+
+func (s *slots) usage() (usage []*wire.FlowUsage) {
+	s.change(func(now time.Time) { usage = s.slicer.Usage(now) })
+	return usage
+}
