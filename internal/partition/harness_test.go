@@ -1,0 +1,197 @@
+package partition
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/frontier"
+	"github.com/harborlight/fairshare/internal/gate"
+	"github.com/harborlight/fairshare/internal/pack"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// A bench is one crawl's partition with a real frontier and gate, on simulated
+// time. It plays the worker and the ledger. A page's record is its URL on a line.
+type bench struct {
+	t     *testing.T
+	now   time.Time
+	store *storetest.Store
+	pool  *frontier.Pool
+	gate  *gate.Gate
+	agent *gate.Agent
+	names int
+
+	spec    crawl.Spec
+	version int64
+	head    *wire.Head
+	ending  *wire.Commit
+	p       *Partition
+
+	// site answers a request. The default serves no links, and no robots.txt.
+	site func(*wire.Task) *wire.Result
+}
+
+func newBench(t *testing.T, configure func(*crawl.Spec)) *bench {
+	pool, err := frontier.NewPool(t.TempDir(), 64<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := &bench{t: t, now: time.Unix(1e9, 0), store: storetest.New(), pool: pool, spec: crawl.DefaultSpec(), head: &wire.Head{Partition: "p"}}
+	b.site = func(*wire.Task) *wire.Result { return &wire.Result{} }
+	b.gate = gate.New(b.now, 1, nil, time.Time{})
+	b.spec.Seeds = []string{"http://h0.test/0"}
+	configure(&b.spec)
+	b.takeOver()
+	t.Cleanup(func() {
+		b.p.Free(b.now)
+		pool.Close()
+	})
+	return b
+}
+
+func (b *bench) newName() string {
+	b.names++
+	return pack.Name(1, fmt.Sprint(b.names))
+}
+
+func (b *bench) assignment() *wire.Assignment {
+	spec, _ := json.Marshal(b.spec)
+	b.version++
+	return &wire.Assignment{Crawl: "c", Version: b.version, Spec: spec, Run: true, Head: b.head}
+}
+
+func (b *bench) open() (*Partition, error) {
+	cfg := Config{Store: b.store, Pool: b.pool, Agent: b.agent, NewName: b.newName, Wake: func() {}, Urge: func() {}}
+	return Open(b.t.Context(), cfg, b.assignment(), func() time.Time { return b.now })
+}
+
+// takeOver loses whatever is uncommitted, and loads the partition under a new lease.
+func (b *bench) takeOver() {
+	if b.p != nil {
+		b.p.Free(b.now)
+		b.gate.Leave(b.now, fmt.Sprint(b.head.Token))
+	}
+	b.head.Token++
+	b.gate.Join(b.now, fmt.Sprint(b.head.Token))
+	b.agent = gate.NewAgent(fmt.Sprint(b.head.Token), func() {})
+	var err error
+	if b.p, err = b.open(); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func (b *bench) advance(d time.Duration) {
+	b.now = b.now.Add(d)
+	if _, err := b.p.Tend(b.now); err != nil {
+		b.t.Fatal(err)
+	}
+	b.agent.Tick(b.now)
+	b.gate.Tick(b.now)
+	b.agent.Deliver(b.now, b.gate.Handle(b.now, b.agent.Request(b.now, 1)))
+}
+
+func (b *bench) fetch(task *wire.Task) (result *wire.Result, record []byte) {
+	result = b.site(task)
+	result.Task = task.Id
+	if result.Outcome == wire.Outcome_CAPTURED {
+		record = []byte("\npage " + task.Url + "\n")
+	}
+	return result, record
+}
+
+// visit runs one local visit, if there is one.
+func (b *bench) visit() bool {
+	v, _, _ := b.p.Lend(b.now)
+	if v == nil {
+		return false
+	}
+	b.p.EndVisit(b.now, &wire.VisitEnd{Visit: v.Id, Tried: int32(len(v.Tasks)), LatencyNs: int64(time.Millisecond)})
+	for _, task := range v.Tasks {
+		result, record := b.fetch(task)
+		b.p.Deliver(b.now, result, record, nil)
+	}
+	return true
+}
+
+func (b *bench) commit() {
+	cut := b.p.Cut(b.now)
+	if cut == nil {
+		return
+	}
+	w := pack.NewWriter(b.newName())
+	if err := cut.Prepare(b.t.Context()); err != nil {
+		b.t.Fatal(err)
+	}
+	commit := cut.Write(w)
+	if err := w.Upload(b.t.Context(), b.store); err != nil {
+		b.t.Fatal(err)
+	}
+	if commit.Position != nil {
+		b.head.Position = commit.Position
+	}
+	if cut.Ends() {
+		b.ending = commit
+	}
+	b.p.Committed(b.now, cut, 0)
+}
+
+// runToEnd makes local visits and commits until the holding ends.
+func (b *bench) runToEnd() {
+	for range 100_000 {
+		b.advance(100 * time.Millisecond)
+		b.visit()
+		if b.commit(); b.ending != nil {
+			return
+		}
+	}
+	b.t.Fatalf("the crawl does not end: %v", b.head.Position)
+}
+
+// archived counts the committed records of each URL but robots.txt.
+func (b *bench) archived() map[string]int {
+	log, err := pack.ReadLog(b.t.Context(), b.store, b.head.Position)
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	pages := map[string]int{}
+	for _, span := range log.Spans(0) {
+		data, err := pack.Read(b.t.Context(), b.store, span.Ref)
+		if err != nil {
+			b.t.Fatal(err)
+		}
+		for line := range strings.Lines(string(data)) {
+			if url, ok := strings.CutPrefix(strings.TrimSpace(line), "page "); ok && !strings.HasSuffix(url, robotsPath) {
+				pages[url]++
+			}
+		}
+	}
+	return pages
+}
+
+func linking(hop crawl.Hop, urls ...string) *wire.Result {
+	var links crawl.LinksBuilder
+	for _, url := range urls {
+		links.Add([]byte(url), hop)
+	}
+	return &wire.Result{Links: links.Links()}
+}
+
+// tree is a site of numbered pages over some hosts. Each links to three children and to the root.
+func tree(pages, hosts int) func(*wire.Task) *wire.Result {
+	return func(task *wire.Task) *wire.Result {
+		var host, n int
+		if _, err := fmt.Sscanf(task.Url, "http://h%d.test/%d", &host, &n); err != nil {
+			return &wire.Result{}
+		}
+		urls := []string{"http://h0.test/0"}
+		for child := 3*n + 1; child <= 3*n+3 && child < pages; child++ {
+			urls = append(urls, fmt.Sprintf("http://h%d.test/%d", child%hosts, child))
+		}
+		return linking(crawl.HopLink, urls...)
+	}
+}

@@ -1,0 +1,265 @@
+package partition
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// A borrower does what it is lent, but is slow, loses replies and falls silent.
+type borrower struct {
+	b       *bench
+	request *wire.ExchangeRequest
+	visits  []*wire.Visit
+}
+
+func (r *borrower) step(random *rand.Rand) {
+	b := r.b
+	if r.request == nil {
+		r.request, r.visits = &wire.ExchangeRequest{Crawl: "c", Loan: b.newName(), Sequence: 1, Want: 2}, nil
+	}
+	reply := b.p.Exchange(b.now, r.request, 3*time.Second)
+	if random.IntN(4) == 0 {
+		return // the reply is lost, so the request is repeated
+	}
+	if reply.Gone {
+		r.request = nil
+		return
+	}
+	r.visits = append(r.visits, reply.Visits...)
+	r.request = &wire.ExchangeRequest{Crawl: "c", Loan: r.request.Loan, Sequence: r.request.Sequence + 1, Want: 2}
+	done := random.IntN(len(r.visits) + 1)
+	var records [][]byte
+	for _, v := range r.visits[:done] {
+		tried := random.IntN(len(v.Tasks) + 1)
+		r.request.Ends = append(r.request.Ends, &wire.VisitEnd{Visit: v.Id, Tried: int32(tried)})
+		for _, task := range v.Tasks[:tried] {
+			result, record := b.fetch(task)
+			r.request.Results, records = append(r.request.Results, result), append(records, record)
+		}
+	}
+	r.visits = r.visits[done:]
+	w := pack.NewWriter(b.newName())
+	r.request.Spans = w.Records(records)
+	if err := w.Upload(b.t.Context(), b.store); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func TestEveryPageIsSavedOnceThroughLostLoansAndCrashes(t *testing.T) {
+	const pages = 300
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			want := int64(pages)
+			b := newBench(t, func(s *crawl.Spec) {
+				s.Scope.Kind, s.Politeness.DelayMS, s.Politeness.Connections = crawl.ScopeAny, 0, 2
+				if seed%3 == 0 {
+					want = 1 + random.Int64N(pages)
+					s.Limits.MaxPages = &want
+				}
+			})
+			b.site = tree(pages, 5)
+			borrowers := []*borrower{{b: b}, {b: b}, {b: b}}
+			for step := 0; b.ending == nil; step++ {
+				if step == 100_000 {
+					t.Fatalf("the crawl does not end: %v", b.head.Position)
+				}
+				b.advance(10 * time.Millisecond)
+				switch n := random.IntN(200); {
+				case n < 1:
+					b.takeOver()
+				case n < 4:
+					b.advance(3 * time.Second) // every loan expires, with results on their way
+				case n < 20:
+					b.commit()
+				case n < 40:
+					b.visit()
+				default:
+					borrowers[n%len(borrowers)].step(random)
+				}
+			}
+			archived := b.archived()
+			for url, times := range archived {
+				if times != 1 {
+					t.Errorf("%s is archived %d times", url, times)
+				}
+			}
+			if got := b.head.Position; int64(len(archived)) != want || got.Saved != want || b.ending.Ending != wire.Ending_FINISH {
+				t.Errorf("%d pages archived, %d counted, ending %v; want %d", len(archived), got.Saved, b.ending.Ending, want)
+			}
+		})
+	}
+}
+
+func TestSmallCrawlResumesInFourReadsAndLittleMemory(t *testing.T) {
+	b := newBench(t, func(*crawl.Spec) {})
+	b.site = tree(300, 1)
+	for b.head.GetPosition().GetSaved() < 250 {
+		b.advance(time.Second)
+		b.visit()
+		b.commit()
+		before := b.store.Stats().Gets
+		p, err := b.open()
+		if err != nil {
+			t.Fatal(err)
+		}
+		p.Free(b.now)
+		if reads := b.store.Stats().Gets - before; reads > 4 {
+			t.Fatalf("resuming after commit %d took %d reads", b.head.Position.Sequence, reads)
+		}
+	}
+
+	heap := func() int64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int64(m.HeapAlloc)
+	}
+	const copies = 50
+	before := heap()
+	for range copies {
+		p, _ := b.open()
+		defer p.Free(b.now)
+	}
+	each := (heap() - before) / copies
+	if t.Logf("%d bytes a partition", each); each > 200_000 {
+		t.Errorf("a partition of 300 URLs holds %d bytes", each)
+	}
+}
+
+func TestFailingURLGetsThreeTries(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsIgnore })
+	var lastTry []bool
+	b.site = func(task *wire.Task) *wire.Result {
+		lastTry = append(lastTry, task.LastTry)
+		return &wire.Result{Outcome: wire.Outcome_RETRY}
+	}
+	b.runToEnd()
+	if got := b.head.Position; !slices.Equal(lastTry, []bool{false, false, true}) || got.Failed != 1 || got.Saved != 0 {
+		t.Errorf("tries marked as last: %v; position %v", lastTry, got)
+	}
+}
+
+func TestRobotsRulesAreFoundThroughRedirectsAndSurviveACrash(t *testing.T) {
+	b := newBench(t, func(*crawl.Spec) {})
+	var asked []string
+	b.site = func(task *wire.Task) *wire.Result {
+		asked = append(asked, task.Url)
+		switch task.Url {
+		case "http://h0.test/robots.txt":
+			return &wire.Result{RobotsRedirect: "http://other.test/rules"}
+		case "http://other.test/rules":
+			return &wire.Result{RobotsRules: []byte("User-agent: *\nDisallow: /private")}
+		}
+		return linking(crawl.HopLink, "http://h0.test/private", "http://h0.test/robots.txt", "http://h0.test/open")
+	}
+	for b.head.GetPosition().GetSaved() == 0 {
+		b.advance(time.Second)
+		b.visit()
+		b.commit()
+	}
+	b.takeOver()
+	b.runToEnd()
+	want := []string{"http://h0.test/robots.txt", "http://other.test/rules", "http://h0.test/0", "http://h0.test/open"}
+	if got := b.head.Position; !slices.Equal(asked, want) || got.Saved != 2 || got.Failed != 1 || got.Discovered != 3 {
+		t.Errorf("asked for %v; position %v", asked, got)
+	}
+}
+
+func TestUnreachableRobotsForbidsEverything(t *testing.T) {
+	b := newBench(t, func(*crawl.Spec) {})
+	b.site = func(task *wire.Task) *wire.Result {
+		if !task.Robots {
+			t.Errorf("fetched %s", task.Url)
+		}
+		return &wire.Result{Status: 500}
+	}
+	b.runToEnd()
+	if got := b.head.Position; got.Failed != 1 || got.Skips[string(crawl.FailRobots)] != 1 {
+		t.Errorf("position %v", got)
+	}
+}
+
+func TestRedirectedSeedWidensTheScopeForGood(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsIgnore })
+	b.site = func(*wire.Task) *wire.Result { return linking(crawl.HopRedirect, "http://www.moved.test/") }
+	for !b.visit() {
+		b.advance(time.Millisecond)
+	}
+	b.commit()
+	b.takeOver()
+	if skip := b.p.Terms().Scope.Check(crawl.Entry{}, []byte("http://www.moved.test/news"), crawl.HopLink); skip != "" {
+		t.Errorf("a page of the new host is skipped: %s", skip)
+	}
+}
+
+func TestExclusionFailsQueuedURLs(t *testing.T) {
+	b := newBench(t, func(*crawl.Spec) {})
+	b.site = tree(4, 1)
+	for b.p.counts.Saved == 0 {
+		b.advance(time.Second)
+		b.visit()
+	}
+	b.spec.Scope.Exclude = []string{`/[12]$`}
+	if err := b.p.Update(b.now, b.assignment()); err != nil {
+		t.Fatal(err)
+	}
+	b.runToEnd()
+	if got := b.head.Position; got.Saved != 2 || got.Failed != 2 || got.Discovered != 4 {
+		t.Errorf("position %v", got)
+	}
+}
+
+func TestLargeFrontierPausesAndDropsNothing(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) { s.Limits.MaxFrontier = new(int64(10)) })
+	b.site = tree(100, 1)
+	b.runToEnd()
+	if b.ending.Ending != wire.Ending_PAUSE || b.ending.Reason != crawl.ReasonMaxFrontier {
+		t.Fatalf("ended with %v", b.ending)
+	}
+	b.spec.Limits.MaxFrontier, b.ending = nil, nil
+	b.takeOver()
+	b.runToEnd()
+	if got := len(b.archived()); got != 100 {
+		t.Errorf("%d pages archived", got)
+	}
+}
+
+func TestMaxSlotsHoldsAcrossLoans(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) {
+		s.Limits.MaxSlots, s.Politeness.Robots = new(3), crawl.RobotsIgnore
+		for i := range 10 {
+			s.Seeds = append(s.Seeds, fmt.Sprintf("http://s%d.test/", i))
+		}
+	})
+	b.advance(time.Millisecond)
+	lent := 0
+	for _, loan := range strings.Fields("a b c") {
+		lent += len(b.p.Exchange(b.now, &wire.ExchangeRequest{Loan: loan, Sequence: 1, Want: 2}, time.Second).Visits)
+	}
+	if v, _, _ := b.p.Lend(b.now); lent != 3 || v != nil {
+		t.Errorf("lent %d visits, and then %v", lent, v)
+	}
+}
+
+func TestDamagedLogIsReportedAsDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, func(*crawl.Spec) {})
+		b.commit()
+		ref := b.head.Position.Log[0]
+		b.store.Corrupt(ref.Object, ref.Offset)
+		if _, err := b.open(); !Damaged(err) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
