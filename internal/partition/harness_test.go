@@ -107,15 +107,18 @@ func (b *bench) fetch(task *wire.Task) (result *wire.Result, record []byte) {
 // visit runs one local visit, if there is one.
 func (b *bench) visit() bool {
 	v, _, _ := b.p.Lend(b.now)
-	if v == nil {
-		return false
+	if v != nil {
+		b.run(v)
 	}
+	return v != nil
+}
+
+func (b *bench) run(v *wire.Visit) {
 	b.p.EndVisit(b.now, &wire.VisitEnd{Visit: v.Id, Tried: int32(len(v.Tasks)), LatencyNs: int64(time.Millisecond)})
 	for _, task := range v.Tasks {
 		result, record := b.fetch(task)
 		b.p.Deliver(b.now, result, record, nil)
 	}
-	return true
 }
 
 func (b *bench) commit() {
