@@ -1,0 +1,353 @@
+// Package client calls the public API from Go.
+//
+// Any coordinator answers any request, so a call that gets no answer, or a 503,
+// is made again at the next one. That is safe because every call is idempotent:
+// a new crawl carries an Idempotency-Key that is chosen once for all its tries.
+// A refusal (429) is an answer, and is left to the caller.
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	mathrand "math/rand/v2"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+const (
+	// attemptTimeout outlasts the time for which a coordinator waits for its
+	// ledger, so only one that is frozen or cut off runs into it.
+	attemptTimeout = 15 * time.Second
+
+	defaultPatience = 30 * time.Second
+	firstPause      = 50 * time.Millisecond
+	longestPause    = 2 * time.Second
+)
+
+// ErrUnreachable means that no coordinator could serve a call within the
+// client's patience. A change may have been made all the same.
+var ErrUnreachable = errors.New("no coordinator could serve the call")
+
+// Config says where a cluster is, and who calls it.
+type Config struct {
+	URLs     []string // of its coordinators
+	Token    string
+	Patience time.Duration // for which a call is repeated; zero: 30 s
+	HTTP     *http.Client  // nil: http.DefaultClient
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	cfg       Config
+	preferred atomic.Int64 // the index of the coordinator that answered last
+}
+
+// New checks cfg, but calls nobody.
+func New(cfg Config) (*Client, error) {
+	if len(cfg.URLs) == 0 {
+		return nil, errors.New("no coordinator's URL was given")
+	}
+	bases := make([]string, len(cfg.URLs))
+	for i, raw := range cfg.URLs {
+		bases[i] = strings.TrimRight(strings.TrimSpace(raw), "/")
+		if u, err := url.Parse(bases[i]); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf("%q is not a coordinator's URL, like http://127.0.0.1:7700", raw)
+		}
+	}
+	cfg.URLs = bases
+	if cfg.Patience == 0 {
+		cfg.Patience = defaultPatience
+	}
+	if cfg.HTTP == nil {
+		cfg.HTTP = http.DefaultClient
+	}
+	return &Client{cfg: cfg}, nil
+}
+
+// Problem is an error that the API reported.
+type Problem struct {
+	Status int    `json:"status"`
+	Detail string `json:"detail"`
+}
+
+func (p *Problem) Error() string { return p.Detail }
+
+// StatusOf returns the HTTP status behind an error, or zero.
+func StatusOf(err error) int {
+	if p, ok := errors.AsType[*Problem](err); ok {
+		return p.Status
+	}
+	return 0
+}
+
+func readProblem(resp *http.Response) *Problem {
+	var p Problem
+	if json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(&p) != nil || p.Detail == "" {
+		p.Detail = "the server answered " + resp.Status // a proxy, perhaps
+	}
+	p.Status = resp.StatusCode
+	return &p
+}
+
+// finalError is a failure on this side, which no other coordinator would cure.
+type finalError struct{ error }
+
+func (e finalError) Unwrap() error { return e.error }
+
+func worthRepeating(err error) bool {
+	if _, ok := errors.AsType[finalError](err); ok {
+		return false
+	}
+	switch StatusOf(err) {
+	case 0, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		return true
+	}
+	return false
+}
+
+// persist calls attempt with one coordinator after another, and pauses after
+// each round. An attempt that made progress before it failed renews the patience.
+func (c *Client) persist(ctx context.Context, attempt func(base string) (progressed bool, err error)) error {
+	deadline, pause := time.Now().Add(c.cfg.Patience), firstPause
+	first, count := int(c.preferred.Load()), len(c.cfg.URLs)
+	for try := 0; ; try++ {
+		index := (first + try) % count
+		progressed, err := attempt(c.cfg.URLs[index])
+		if err == nil || !worthRepeating(err) {
+			c.preferred.Store(int64(index))
+			return err
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if progressed {
+			deadline, pause = time.Now().Add(c.cfg.Patience), firstPause
+		}
+		if (try+1)%count != 0 {
+			continue
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%w: %w", ErrUnreachable, err)
+		}
+		select {
+		case <-time.After(pause/2 + mathrand.N(pause/2)):
+			pause = min(2*pause, longestPause)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+type request struct {
+	method, path string
+	header       http.Header
+	body         any
+}
+
+// send makes one attempt. Unless it fails, the caller closes the body.
+func (c *Client) send(ctx context.Context, base string, r request) (*http.Response, error) {
+	var body bytes.Buffer
+	if r.body != nil {
+		encoder := json.NewEncoder(&body)
+		encoder.SetEscapeHTML(false) // seeds are full of ampersands, and bodies are bounded
+		if err := encoder.Encode(r.body); err != nil {
+			return nil, finalError{err}
+		}
+	}
+	req, err := http.NewRequestWithContext(ctx, r.method, base+r.path, &body)
+	if err != nil {
+		return nil, finalError{err}
+	}
+	for name, values := range r.header {
+		req.Header[name] = values
+	}
+	req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
+	if r.body != nil {
+		req.Header.Set("Content-Type", "application/json")
+	}
+	resp, err := c.cfg.HTTP.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode >= http.StatusMultipleChoices {
+		defer resp.Body.Close()
+		return nil, readProblem(resp)
+	}
+	return resp, nil
+}
+
+func call[T any](ctx context.Context, c *Client, r request) (T, error) {
+	var out T
+	err := c.persist(ctx, func(base string) (bool, error) {
+		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		resp, err := c.send(ctx, base, r)
+		if err != nil {
+			return false, err
+		}
+		defer resp.Body.Close()
+		data, err := io.ReadAll(resp.Body)
+		if err != nil || resp.StatusCode == http.StatusNoContent {
+			return false, err
+		}
+		if err := json.Unmarshal(data, &out); err != nil {
+			return false, finalError{fmt.Errorf("%s does not answer like a coordinator: %w", base, err)}
+		}
+		return false, nil
+	})
+	return out, err
+}
+
+func get[T any](ctx context.Context, c *Client, path string) (T, error) {
+	return call[T](ctx, c, request{method: http.MethodGet, path: path})
+}
+
+func (c *Client) remove(ctx context.Context, path string) error {
+	_, err := call[struct{}](ctx, c, request{method: http.MethodDelete, path: path})
+	return err
+}
+
+func crawlPath(id string) string    { return "/v1/crawls/" + url.PathEscape(id) }
+func tenantPath(name string) string { return "/v1/tenants/" + url.PathEscape(name) }
+func hostPath(host string) string   { return "/v1/hosts/" + url.PathEscape(host) }
+
+// Health returns nil once a coordinator can serve.
+func (c *Client) Health(ctx context.Context) error {
+	_, err := get[api.Health](ctx, c, "/healthz")
+	return err
+}
+
+// Cluster describes the live workers.
+func (c *Client) Cluster(ctx context.Context) (api.Cluster, error) {
+	return get[api.Cluster](ctx, c, "/v1/cluster")
+}
+
+// CreateCrawl submits one crawl, however many tries that takes.
+func (c *Client) CreateCrawl(ctx context.Context, r api.CrawlRequest) (api.Crawl, error) {
+	header := http.Header{"Idempotency-Key": {rand.Text()}}
+	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: "/v1/crawls", header: header, body: r})
+}
+
+// Crawl returns a crawl and its progress.
+func (c *Client) Crawl(ctx context.Context, id string) (api.Crawl, error) {
+	return get[api.Crawl](ctx, c, crawlPath(id))
+}
+
+// ListCrawls returns one page of crawls, newest first.
+func (c *Client) ListCrawls(ctx context.Context, q api.CrawlQuery) (api.CrawlPage, error) {
+	query := url.Values{"limit": {strconv.Itoa(q.Limit)}}
+	for name, value := range map[string]string{"state": string(q.State), "tenant": q.Tenant, "cursor": q.Cursor} {
+		if value != "" {
+			query.Set(name, value)
+		}
+	}
+	return get[api.CrawlPage](ctx, c, "/v1/crawls?"+query.Encode())
+}
+
+// UpdateCrawl changes a crawl, also while it runs.
+func (c *Client) UpdateCrawl(ctx context.Context, id string, patch api.CrawlPatch) (api.Crawl, error) {
+	return call[api.Crawl](ctx, c, request{method: http.MethodPatch, path: crawlPath(id), body: patch})
+}
+
+// SuspendCrawl stops a crawl's fetching until it is resumed.
+func (c *Client) SuspendCrawl(ctx context.Context, id string) (api.Crawl, error) {
+	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/suspend"})
+}
+
+// ResumeCrawl carries on with a suspended or paused crawl.
+func (c *Client) ResumeCrawl(ctx context.Context, id string) (api.Crawl, error) {
+	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/resume"})
+}
+
+// CancelCrawl ends a crawl, and keeps what it has saved.
+func (c *Client) CancelCrawl(ctx context.Context, id string) (api.Crawl, error) {
+	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/cancel"})
+}
+
+// DeleteCrawl deletes a crawl that has ended. If the answer to one try was lost,
+// the next reports a 404.
+func (c *Client) DeleteCrawl(ctx context.Context, id string) error {
+	return c.remove(ctx, crawlPath(id))
+}
+
+// Partitions says which worker holds a crawl.
+func (c *Client) Partitions(ctx context.Context, id string) ([]api.Partition, error) {
+	list, err := get[api.PartitionList](ctx, c, crawlPath(id)+"/partitions")
+	return list.Partitions, err
+}
+
+// Await polls a crawl until it has ended or is paused, and shows each reading to
+// observe. It waits through a suspension, which some person means to lift.
+func (c *Client) Await(ctx context.Context, id string, observe func(api.Crawl)) (api.Crawl, error) {
+	// Short crawls are noticed soon after they end; long ones cost a call a second.
+	for pause := firstPause; ; pause = min(pause+pause/8, time.Second) {
+		current, err := c.Crawl(ctx, id)
+		if err != nil {
+			return current, err
+		}
+		observe(current)
+		if current.State.Ended() || current.State == crawl.Paused {
+			return current, nil
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return current, ctx.Err()
+		}
+	}
+}
+
+// CreateTenant adds a tenant. If the answer to one try was lost, the next
+// reports a 409, and RotateToken yields a token.
+func (c *Client) CreateTenant(ctx context.Context, r api.TenantRequest) (api.Credentials, error) {
+	return call[api.Credentials](ctx, c, request{method: http.MethodPost, path: "/v1/tenants", body: r})
+}
+
+// ListTenants returns every tenant.
+func (c *Client) ListTenants(ctx context.Context) ([]api.Tenant, error) {
+	list, err := get[api.TenantList](ctx, c, "/v1/tenants")
+	return list.Tenants, err
+}
+
+// UpdateTenant changes a tenant's limits.
+func (c *Client) UpdateTenant(ctx context.Context, name string, patch api.TenantPatch) (api.Tenant, error) {
+	return call[api.Tenant](ctx, c, request{method: http.MethodPatch, path: tenantPath(name), body: patch})
+}
+
+// RotateToken replaces a tenant's token.
+func (c *Client) RotateToken(ctx context.Context, name string) (api.Credentials, error) {
+	return call[api.Credentials](ctx, c, request{method: http.MethodPost, path: tenantPath(name) + "/token"})
+}
+
+// RevokeToken leaves a tenant without a token.
+func (c *Client) RevokeToken(ctx context.Context, name string) error {
+	return c.remove(ctx, tenantPath(name)+"/token")
+}
+
+// SetHostPolicy sets the most that all crawls together may ask of a host.
+func (c *Client) SetHostPolicy(ctx context.Context, host string, r api.HostRequest) (api.HostPolicy, error) {
+	return call[api.HostPolicy](ctx, c, request{method: http.MethodPut, path: hostPath(host), body: r})
+}
+
+// ListHostPolicies returns the hosts that have a politeness of their own.
+func (c *Client) ListHostPolicies(ctx context.Context) ([]api.HostPolicy, error) {
+	list, err := get[api.HostList](ctx, c, "/v1/hosts")
+	return list.Hosts, err
+}
+
+// DeleteHostPolicy leaves a host's politeness to the crawls again.
+func (c *Client) DeleteHostPolicy(ctx context.Context, host string) error {
+	return c.remove(ctx, hostPath(host))
+}

@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+// stallTimeout is how long a download may deliver nothing before it is resumed
+// elsewhere. A store that loses a machine stalls for about ten seconds.
+const stallTimeout = time.Minute
+
+// A Download describes a transfer of one of a crawl's outputs.
+type Download struct {
+	Crawl  string
+	Format string // the last segment of its path, such as "warc"
+	To     io.Writer
+	// Offset is how much of the output the caller has already. Only "warc" can be
+	// taken up like that, since only it never changes but at its end.
+	Offset int64
+	// Progress, if set, is called after each write. The total is -1 if unknown.
+	Progress func(done, total int64)
+}
+
+// Download writes an output to d.To, and returns its whole length. When the
+// transfer breaks, it carries on from the same byte of the same version, at any
+// coordinator. It returns nil only if it has written all of that version.
+func (c *Client) Download(ctx context.Context, d Download) (int64, error) {
+	t := transfer{Download: d, client: c}
+	err := c.persist(ctx, func(base string) (bool, error) {
+		before := t.Offset
+		err := t.attempt(ctx, base)
+		return t.Offset > before, err
+	})
+	return t.Offset, err
+}
+
+type transfer struct {
+	Download
+	client *Client
+	etag   string // of the version that is being fetched
+}
+
+func (t *transfer) attempt(ctx context.Context, base string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(stallTimeout, cancel)
+	defer watchdog.Stop()
+
+	body, total, err := t.open(ctx, base)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	buffer := make([]byte, 256<<10)
+	for {
+		watchdog.Reset(stallTimeout)
+		n, readErr := body.Read(buffer)
+		watchdog.Stop() // a slow disk or pipe on this side is no stall
+		if _, err := t.To.Write(buffer[:n]); err != nil {
+			return finalError{err}
+		}
+		t.Offset += int64(n)
+		if t.Progress != nil {
+			t.Progress(t.Offset, total)
+		}
+		if readErr == io.EOF {
+			return nil
+		}
+		if readErr != nil {
+			return readErr
+		}
+	}
+}
+
+// open returns the output from t.Offset on, and its whole length.
+func (t *transfer) open(ctx context.Context, base string) (io.ReadCloser, int64, error) {
+	// Asking for one byte more than is missing keeps the range satisfiable when
+	// nothing is missing at all.
+	overlap := min(t.Offset, 1)
+	header := http.Header{"Accept-Encoding": {"identity"}}
+	if t.Offset > 0 {
+		header.Set("Range", fmt.Sprintf("bytes=%d-", t.Offset-overlap))
+		if t.etag != "" {
+			header.Set("If-Range", t.etag)
+		}
+	}
+	resp, err := t.client.send(ctx, base, request{method: http.MethodGet, path: crawlPath(t.Crawl) + "/" + t.Format, header: header})
+	if err != nil {
+		return nil, 0, err
+	}
+	if t.Offset > 0 && resp.StatusCode != http.StatusPartialContent {
+		resp.Body.Close()
+		return nil, 0, finalError{errors.New("the download broke, and the server cannot resume it; start it again")}
+	}
+	t.etag = resp.Header.Get("ETag")
+	if _, err := io.CopyN(io.Discard, resp.Body, overlap); err != nil {
+		resp.Body.Close()
+		return nil, 0, err
+	}
+	if resp.ContentLength < 0 {
+		return resp.Body, -1, nil
+	}
+	return resp.Body, t.Offset - overlap + resp.ContentLength, nil
+}

@@ -1,0 +1,178 @@
+// The operator's pages: workers, tenants and hosts.
+
+import { call, path, poll } from "./api.js";
+import { h, render } from "./dom.js";
+import * as format from "./format.js";
+import { card, dialog, empty, failure, field, heading, numberInput, stats, table } from "./widgets.js";
+
+const rowsShown = 100;
+const naturally = new Intl.Collator(undefined, { numeric: true }).compare;
+
+export function clusterPage(main, { signal }) {
+  const results = h("div", { class: "stack" });
+  render(main, heading("Cluster"), results);
+  poll({
+    url: () => "/v1/cluster",
+    everyMs: 2000,
+    signal,
+    fail: (problem) => render(results, failure(problem)),
+    show(cluster) {
+      const workers = cluster.workers.toSorted((a, b) => naturally(a.rack, b.rack) || naturally(a.name, b.name));
+      render(results,
+        h("section", { class: "card", "aria-label": "Totals" }, stats(
+          ["Workers", format.count(workers.length)],
+          ["Slots", format.count(cluster.slots)],
+          ["Crawls running", h("a", { class: "plain", href: "#/?state=running" }, format.count(cluster.running))],
+          ["Queued", h("a", { class: "plain", href: "#/?state=queued" }, format.count(cluster.queued))],
+          ["Room for", format.count(cluster.max_running)])),
+        workers.length === 0 && empty("No worker is live", h("p", {}, "Crawls wait until one joins. Start one with “fairshare worker”.")),
+        [...Map.groupBy(workers, (worker) => worker.rack)].map(([rack, members]) => rackCard(rack, members)));
+    },
+  });
+}
+
+function rackCard(rack, workers) {
+  const slots = workers.reduce((sum, worker) => sum + worker.slots, 0);
+  return card([rack || "No rack", h("small", {}, `${format.plural(workers.length, "worker")}, ${format.plural(slots, "slot")}`)],
+    h("ul", { class: "workers" }, workers.map((worker) =>
+      h("li", { class: worker.draining ? "draining" : worker.partitions > 0 && "busy" },
+        h("strong", {}, worker.name),
+        h("small", {}, worker.draining ? "draining" : format.plural(worker.partitions, "crawl"))))));
+}
+
+// directory is a page with a list that can be long, and a box to search it.
+function directory(main, { title, add, url, rowsOf, nameOf, columns, whenEmpty, signal }) {
+  let rows = [];
+  const results = h("div");
+  const search = h("input", { type: "search", placeholder: "Search", "aria-label": `Search ${title.toLowerCase()}`, oninput: show });
+  function show() {
+    const found = rows.filter((row) => nameOf(row).toLowerCase().includes(search.value.toLowerCase()));
+    render(results,
+      found.length > 0 ? table(columns, found.slice(0, rowsShown), nameOf) : rows.length > 0 ? empty("Nothing matches") : whenEmpty(),
+      found.length > rowsShown && h("p", { class: "hint" }, `Search to find the other ${format.count(found.length - rowsShown)}.`));
+  }
+  render(main, heading(title, search, h("button", { class: "primary", onclick: add.open }, add.label)), results);
+  return poll({
+    url: () => url,
+    everyMs: 5000,
+    signal,
+    fail: (problem) => render(results, failure(problem)),
+    show(body) {
+      rows = rowsOf(body);
+      show();
+    },
+  });
+}
+
+const rowAction = (label, subject, onclick) => h("button", { class: "quiet", "aria-label": `${label}: ${subject}`, onclick }, label);
+const outOf = (n, most) => [format.count(n), most != null && h("span", { class: "hint" }, ` of ${format.count(most)}`)];
+
+export function tenantsPage(main, { signal }) {
+  const refresh = directory(main, {
+    title: "Tenants",
+    add: { label: "Add tenant", open: () => editTenant(null, refresh) },
+    url: "/v1/tenants",
+    rowsOf: (body) => body.tenants,
+    nameOf: (tenant) => tenant.name,
+    signal,
+    whenEmpty: () => empty("No tenants yet", h("p", {}, "Give each institution a token of its own. It sees only its own crawls.")),
+    columns: [
+      { label: "Tenant", class: "lead", cell: (t) => [
+        h("a", { href: `#/?${new URLSearchParams({ tenant: t.name })}` }, t.name),
+        h("small", {}, t.revoked ? "token revoked" : bounds(t)),
+      ] },
+      { label: "Running", class: "number", cell: (t) => outOf(t.running, t.max_running) },
+      { label: "Queued", class: "number", cell: (t) => outOf(t.queued, t.max_queued) },
+      { label: "Most weight", class: "number", cell: (t) => format.count(t.max_weight ?? 1000) },
+      { label: "Actions", class: "tools", cell: (t) => [
+        rowAction("Limits", t.name, () => editTenant(t, refresh)),
+        rowAction("New token", t.name, () => rotateToken(t, refresh)),
+        !t.revoked && rowAction("Revoke", t.name, () => revokeToken(t, refresh)),
+      ] },
+    ],
+  });
+}
+
+const bounds = (tenant) => [
+  tenant.min_delay_ms && `rests at least ${format.count(tenant.min_delay_ms)} ms`,
+  tenant.max_connections && `at most ${format.plural(tenant.max_connections, "connection")}`,
+  !tenant.may_ignore_robots && "must obey robots.txt",
+].filter(Boolean).join(" · ");
+
+const tenantLimits = [
+  ["max_running", "Most crawls running", { min: 0 }],
+  ["max_queued", "Most crawls queued", { min: 0 }],
+  ["max_weight", "Most weight", { min: 1, max: 1000 }],
+  ["min_delay_ms", "Least rest, in ms", { min: 0 }],
+  ["max_connections", "Most connections to a host", { min: 1, max: 64 }],
+];
+
+function editTenant(tenant, changed) {
+  async function submit(read) {
+    const body = Object.fromEntries(tenantLimits.map(([name]) => [name, read.number(name)]));
+    body.may_ignore_robots = read.checked("may_ignore_robots");
+    if (tenant) await call("PATCH", path`/v1/tenants/${tenant.name}`, { body });
+    else showToken(await call("POST", "/v1/tenants", { body: { name: read.text("name"), ...body } }));
+    changed();
+  }
+  dialog({ title: tenant ? `Limits of ${tenant.name}` : "Add a tenant", verb: tenant ? "Save" : "Add", submit },
+    !tenant && field("Name", h("input", { name: "name", required: true, maxlength: 128 })),
+    h("div", { class: "row" }, tenantLimits.map(([name, label, range]) =>
+      field(label, numberInput(name, tenant?.[name], { placeholder: "no limit", ...range })))),
+    field("May ignore robots.txt", h("input", { type: "checkbox", name: "may_ignore_robots", checked: tenant?.may_ignore_robots ?? true })));
+}
+
+function showToken({ name, token }) {
+  dialog({ title: `The token of ${name}`, verb: "Done" },
+    field("Token", h("input", { name: "token", value: token, readonly: true, onfocus: (event) => event.target.select() }),
+      "Copy it now: it cannot be shown again."));
+}
+
+function rotateToken({ name }, changed) {
+  const submit = () => call("POST", path`/v1/tenants/${name}/token`).then(showToken).then(changed);
+  dialog({ title: `Give ${name} a new token?`, verb: "Make a new token", submit }, h("p", {}, "The old one stops working. Crawls carry on."));
+}
+
+function revokeToken({ name }, changed) {
+  const submit = () => call("DELETE", path`/v1/tenants/${name}/token`).then(changed);
+  dialog({ title: `Revoke the token of ${name}?`, verb: "Revoke", danger: true, submit },
+    h("p", {}, "Nobody can sign in as this tenant until you make a new token. Crawls carry on."));
+}
+
+export function hostsPage(main, { signal }) {
+  const refresh = directory(main, {
+    title: "Hosts",
+    add: { label: "Add host", open: () => editHost(null, refresh) },
+    url: "/v1/hosts",
+    rowsOf: (body) => body.hosts,
+    nameOf: (policy) => policy.host,
+    signal,
+    whenEmpty: () => empty("No host has a politeness of its own",
+      h("p", {}, "If a site’s owner asks for less traffic, set here the most that all crawls together may ask of it.")),
+    columns: [
+      { label: "Host", class: "lead", cell: (p) => p.host },
+      { label: "Connections", class: "number", cell: (p) => format.count(p.connections) },
+      { label: "Rest", class: "number", cell: (p) => `${format.count(p.delay_ms)} ms` },
+      { label: "Actions", class: "tools", cell: (p) => [
+        rowAction("Change", p.host, () => editHost(p, refresh)),
+        rowAction("Remove", p.host, () => removeHost(p, refresh)),
+      ] },
+    ],
+  });
+}
+
+function editHost(policy, changed) {
+  const submit = (read) => call("PUT", path`/v1/hosts/${policy?.host ?? read.text("host")}`, {
+    body: { delay_ms: read.number("delay_ms"), connections: read.number("connections") },
+  }).then(changed);
+  dialog({ title: policy ? `Politeness at ${policy.host}` : "Add a host", verb: "Save", submit },
+    !policy && field("Host", h("input", { name: "host", required: true, placeholder: "example.org" })),
+    h("div", { class: "row" },
+      field("Connections", numberInput("connections", policy?.connections ?? 1, { min: 1, max: 64, required: true })),
+      field("Rest between requests, in ms", numberInput("delay_ms", policy?.delay_ms ?? 5000, { min: 0, required: true }))));
+}
+
+function removeHost({ host }, changed) {
+  dialog({ title: `Remove the politeness of ${host}?`, verb: "Remove", danger: true, submit: () => call("DELETE", path`/v1/hosts/${host}`).then(changed) },
+    h("p", {}, "Crawls will again be as bold there as their own settings allow."));
+}

@@ -1,0 +1,147 @@
+// The parts that pages are made of.
+
+import { h, svg, render } from "./dom.js";
+import * as format from "./format.js";
+
+export const titleOf = (crawl) => crawl.name || crawl.seeds[0];
+export const hasEnded = (crawl) => crawl.state === "finished" || crawl.state === "cancelled";
+
+export const heading = (title, ...actions) =>
+  h("div", { class: "heading" }, h("h1", {}, title), h("div", { class: "actions" }, actions));
+
+export const card = (title, ...children) => h("section", { class: "card" }, h("h2", {}, title), children);
+
+export const empty = (title, ...children) => h("div", { class: "card empty" }, h("h2", {}, title), children);
+
+export const failure = (problem) =>
+  empty(problem.status === 404 ? "There is nothing here" : "That did not work",
+    h("p", {}, problem.message), h("a", { class: "button", href: "#/" }, "Show all crawls"));
+
+export const stats = (...items) =>
+  h("dl", { class: "stats" }, items.filter(Boolean).map(([label, value]) => h("div", {}, h("dt", {}, label), h("dd", {}, value))));
+
+export const facts = (...items) =>
+  h("dl", { class: "facts" }, items.filter(Boolean).map(([label, value]) => h("div", {}, h("dt", {}, label), h("dd", {}, value))));
+
+export function stateBadge(crawl) {
+  const text = crawl.queue_position ? `queued, no. ${format.count(crawl.queue_position)}` : crawl.state;
+  return h("span", { class: `badge ${crawl.state}` }, text);
+}
+
+// goal is how many URLs will be dealt with, as far as anyone knows yet.
+export function goal({ progress, limits }) {
+  return Math.min(progress.discovered, (limits.max_pages ?? Infinity) + progress.failed);
+}
+
+export function progressBar(crawl) {
+  const { saved, failed } = crawl.progress;
+  const percent = (n) => `${(100 * n) / Math.max(goal(crawl), 1)}%`;
+  const label = `${format.count(saved)} saved and ${format.count(failed)} failed of ${format.count(goal(crawl))}`;
+  return svg("svg", { class: `bar ${crawl.state}`, role: "img", "aria-label": label },
+    svg("rect", { class: "saved", width: percent(saved), height: "100%" }),
+    svg("rect", { class: "failed", x: percent(saved), width: percent(failed), height: "100%" }));
+}
+
+// table lays out rows by columns of {label, cell, class}. On a narrow screen each
+// row becomes a block, and shows the labels itself.
+export function table(columns, rows, keyOf) {
+  columns = columns.filter(Boolean);
+  return h("div", { class: "card flush" }, h("table", {},
+    h("thead", {}, h("tr", {}, columns.map((column) => h("th", { scope: "col", class: column.class }, column.label)))),
+    h("tbody", {}, rows.map((row) => h("tr", { "data-key": keyOf(row) },
+      columns.map((column) => h("td", { class: column.class, "data-label": column.label }, column.cell(row))))))));
+}
+
+// chart draws series of {label, class, value} over samples that have a time `at`.
+export function chart(samples, series, unit) {
+  const [width, height] = [600, 120];
+  const end = samples.at(-1).at;
+  const span = Math.max(end - samples[0].at, 30_000);
+  const top = ceiling(Math.max(...series.flatMap((s) => samples.map(s.value))));
+  const points = (s) => samples.map((sample) =>
+    `${(width * (1 - (end - sample.at) / span)).toFixed(1)},${(height * (1 - s.value(sample) / top)).toFixed(1)}`);
+  const summary = series.map((s) => `${s.label}: ${format.decimal(s.value(samples.at(-1)))}`);
+  return h("figure", { class: "chart" },
+    h("span", { class: "axis" }, `${format.decimal(top)} ${unit}`),
+    svg("svg", { viewBox: `0 0 ${width} ${height}`, preserveAspectRatio: "none", role: "img", "aria-label": summary.join(", ") },
+      series.map((s) => svg("polyline", { class: s.class, points: points(s).join(" ") }))),
+    h("figcaption", {},
+      series.map((s, i) => h("span", { class: `key ${s.class}` }, summary[i])),
+      h("span", { class: "axis" }, `last ${format.duration(span / 1000)}`)));
+}
+
+// ceiling returns a round number a little above a value, so that an axis seldom moves.
+function ceiling(value) {
+  const magnitude = 10 ** Math.floor(Math.log10(Math.max(value, 0.1)));
+  return [1, 2, 5, 10, 20].map((step) => step * magnitude).find((top) => top >= value * 1.05);
+}
+
+// field labels a control. Its name is the path of its value in a request, which
+// is how the server's complaints find their way back to it.
+export function field(label, control, hint) {
+  const id = `field-${control.name}`;
+  control.id = id;
+  control.setAttribute("aria-describedby", `${id}-hint ${id}-error`);
+  const parts = [h("label", { for: id }, label), control];
+  return h("div", { class: control.type === "checkbox" ? "field check" : "field" },
+    control.type === "checkbox" ? parts.reverse() : parts,
+    h("p", { class: "hint", id: `${id}-hint` }, hint),
+    h("p", { class: "error", id: `${id}-error` }));
+}
+
+export const numberInput = (name, value, attributes) => h("input", { type: "number", name, value, ...attributes });
+
+export const select = (name, options, value) =>
+  h("select", { name }, Object.entries(options).map(([key, label]) => h("option", { value: key, selected: key === value }, label)));
+
+// form calls submit with readers of its controls, and shows what that throws.
+export function form(submit, ...children) {
+  const alert = h("p", { class: "error", role: "alert" });
+  const element = h("form", {}, children, alert);
+  const control = (name) => element.elements.namedItem(name);
+  const read = {
+    text: (name) => control(name).value.trim(),
+    lines: (name) => control(name).value.split("\n").map((line) => line.trim()).filter(Boolean),
+    number: (name) => (control(name).value === "" ? null : control(name).valueAsNumber),
+    checked: (name) => control(name).checked,
+  };
+  element.onsubmit = async (event) => {
+    event.preventDefault();
+    if (element.ariaBusy === "true") return;
+    element.ariaBusy = "true";
+    for (const error of element.querySelectorAll(".error")) error.textContent = "";
+    for (const each of element.elements) each.ariaInvalid = null;
+    try {
+      await submit(read);
+    } catch (problem) {
+      if (!blame(control, problem.fields?.[0])) alert.textContent = problem.message;
+    } finally {
+      element.ariaBusy = null;
+    }
+  };
+  return element;
+}
+
+function blame(control, complaint) {
+  const blamed = control(complaint?.location.replace(/^\w+\.|\[\d+\]$/g, "") ?? "");
+  if (!blamed) return false;
+  document.getElementById(`${blamed.id}-error`).textContent = complaint.message;
+  blamed.ariaInvalid = "true";
+  blamed.closest("details")?.setAttribute("open", "");
+  blamed.focus();
+  return true;
+}
+
+// dialog asks for something in a modal form, which closes once submit has succeeded.
+// Without submit it only tells.
+export function dialog({ title, verb, danger, submit }, ...children) {
+  const element = h("dialog", { "aria-label": title, onclose: () => element.remove() });
+  render(element, h("h2", {}, title), form(async (read) => {
+    await submit?.(read);
+    element.close();
+  }, children, h("div", { class: "actions" },
+    submit && h("button", { type: "button", onclick: () => element.close() }, "Go back"),
+    h("button", { class: danger ? "danger solid" : "primary" }, verb))));
+  document.body.append(element);
+  element.showModal();
+}
