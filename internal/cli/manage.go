@@ -1,0 +1,185 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/client"
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+func listCommand() *cobra.Command {
+	const pageSize = 1000
+	var query api.CrawlQuery
+	var most int
+	cmd := &cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List crawls, newest first", Args: cobra.NoArgs}
+	cmd.Flags().StringVar((*string)(&query.State), "state", "", "only crawls in this state")
+	cmd.Flags().StringVar(&query.Tenant, "tenant", "", "for the operator: only this tenant's crawls")
+	cmd.Flags().IntVarP(&most, "limit", "n", 50, "the most to list; 0 for all")
+	choices(cmd, "state", "queued", "running", "suspended", "paused", "finished", "cancelled")
+	return calling(cmd, func(ctx context.Context, c *client.Client, _ []string) (api.CrawlPage, error) {
+		all := api.CrawlPage{Crawls: []api.Crawl{}}
+		for {
+			query.Limit = pageSize
+			if most != 0 {
+				query.Limit = min(pageSize, most-len(all.Crawls))
+			}
+			page, err := c.ListCrawls(ctx, query)
+			all.Crawls, all.Next = append(all.Crawls, page.Crawls...), page.Next
+			if err != nil || page.Next == nil || most != 0 && len(all.Crawls) >= most {
+				return all, err
+			}
+			query.Cursor = *page.Next
+		}
+	}, func(w io.Writer, page api.CrawlPage) {
+		showCrawls(w, page.Crawls)
+		if page.Next != nil {
+			row(w, "There are more; --limit 0 lists all.")
+		}
+	})
+}
+
+func showCrawls(w io.Writer, crawls []api.Crawl) {
+	row(w, "ID", "TENANT", "STATE", "SAVED", "FAILED", "PENDING", "SIZE", "CREATED", "NAME")
+	for _, c := range crawls {
+		row(w, c.ID, c.Tenant, stateOf(c), humanize.Comma(c.Progress.Saved), humanize.Comma(c.Progress.Failed),
+			humanize.Comma(c.Pending), size(c.Progress.Bytes), humanize.Time(c.CreatedAt), clip(title(c), 50))
+	}
+}
+
+func title(c api.Crawl) string { return cmp.Or(c.Name, c.Seeds[0]) }
+
+func stateOf(c api.Crawl) string {
+	switch {
+	case c.QueuePosition != nil:
+		return fmt.Sprintf("%s (%s)", c.State, humanize.Ordinal(*c.QueuePosition))
+	case c.Reason != nil:
+		return fmt.Sprintf("%s (%s)", c.State, *c.Reason)
+	}
+	return string(c.State)
+}
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "status ID", Short: "Show a crawl's progress, and what limits it now", Args: cobra.ExactArgs(1)}
+	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
+		return c.Crawl(ctx, args[0])
+	}, showCrawl)
+}
+
+func showCrawl(w io.Writer, c api.Crawl) {
+	row(w, "crawl", c.ID)
+	if c.Name != "" {
+		row(w, "name", c.Name)
+	}
+	row(w, "tenant", c.Tenant)
+	seeds := c.Seeds[0]
+	if c.SeedCount > 1 {
+		seeds += " and " + humanize.Comma(int64(c.SeedCount-1)) + " more"
+	}
+	row(w, "seeds", seeds)
+	row(w, "state", stateOf(c))
+	if c.LimitedBy != "" {
+		row(w, "limited by", c.LimitedBy)
+	}
+	row(w, "progress", counts(c))
+	if c.State == crawl.Running {
+		row(w, "slots", fmt.Sprintf("%.1f in use, %.1f owed, %.1f wanted", c.Standing.InUse, c.Standing.Share, c.Standing.Demand))
+	}
+	for i, why := range slices.Sorted(maps.Keys(c.Skips)) {
+		label := ""
+		if i == 0 {
+			label = "left out"
+		}
+		row(w, label, humanize.Comma(c.Skips[why])+" "+strings.ReplaceAll(string(why), "_", " "))
+	}
+	row(w, "scope", fmt.Sprintf("%s, to depth %d, embeds %t", c.Scope.Kind, c.Scope.MaxDepth, c.Scope.Embeds))
+	for _, pattern := range c.Scope.Include {
+		row(w, "include", pattern)
+	}
+	for _, pattern := range c.Scope.Exclude {
+		row(w, "exclude", pattern)
+	}
+	row(w, "weight", c.Weight)
+	row(w, "politeness", fmt.Sprintf("%s a host, %v rest, %s robots.txt", plural(c.Politeness.Connections, "connection"), c.Politeness.Delay(), c.Politeness.Robots))
+	row(w, "limits", fmt.Sprintf("pages %s, frontier %s, slots %s", orNone(c.Limits.MaxPages), orNone(c.Limits.MaxFrontier), orNone(c.Limits.MaxSlots)))
+	row(w, "created", c.CreatedAt.Local().Format(time.DateTime))
+	if c.FinishedAt != nil {
+		row(w, "ended", c.FinishedAt.Local().Format(time.DateTime))
+	}
+}
+
+func counts(c api.Crawl) string {
+	return fmt.Sprintf("%s saved, %s failed, %s pending, %s",
+		humanize.Comma(c.Progress.Saved), humanize.Comma(c.Progress.Failed), humanize.Comma(c.Pending), size(c.Progress.Bytes))
+}
+
+func setCommand() *cobra.Command {
+	var patch api.CrawlPatch
+	var exclude, unexclude []string
+	cmd := &cobra.Command{
+		Use: "set ID", Short: "Change a crawl, also while it runs", Args: cobra.ExactArgs(1),
+		Example: "  fairshare set ID --exclude '/calendar/' --max-frontier none",
+	}
+	addPaceFlags(cmd, &patch.Name, &patch.Weight, &patch.Limits, &patch.Politeness)
+	cmd.Flags().StringArrayVar(&exclude, "exclude", nil, "also leave out URLs that match this RE2 `pattern` (repeatable)")
+	cmd.Flags().StringArrayVar(&unexclude, "unexclude", nil, "remove this `pattern` from the exclusions (repeatable)")
+	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
+		if len(exclude)+len(unexclude) > 0 {
+			current, err := c.Crawl(ctx, args[0])
+			if err != nil {
+				return current, err
+			}
+			patch.Scope.Exclude = append(slices.DeleteFunc(current.Scope.Exclude, func(pattern string) bool {
+				return slices.Contains(unexclude, pattern) || slices.Contains(exclude, pattern)
+			}), exclude...)
+		}
+		return c.UpdateCrawl(ctx, args[0], patch)
+	}, showCrawl)
+}
+
+func suspendCommand() *cobra.Command {
+	return stateCommand("suspend", "Stop a crawl's fetching until it is resumed", (*client.Client).SuspendCrawl)
+}
+
+func resumeCommand() *cobra.Command {
+	return stateCommand("resume", "Carry on with a suspended or paused crawl", (*client.Client).ResumeCrawl)
+}
+
+func cancelCommand() *cobra.Command {
+	return stateCommand("cancel", "End a crawl, and keep what it has saved", (*client.Client).CancelCrawl)
+}
+
+func stateCommand(verb, short string, change func(*client.Client, context.Context, string) (api.Crawl, error)) *cobra.Command {
+	cmd := &cobra.Command{Use: verb + " ID", Short: short, Args: cobra.ExactArgs(1)}
+	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
+		return change(c, ctx, args[0])
+	}, func(w io.Writer, c api.Crawl) {
+		row(w, fmt.Sprintf("%s is %s: %s", c.ID, stateOf(c), counts(c)))
+	})
+}
+
+func deleteCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "delete ID", Short: "Delete a crawl that has ended, and its archive", Args: cobra.ExactArgs(1)}
+	return removing(cmd, (*client.Client).DeleteCrawl, "%s is deleted")
+}
+
+// removal is the result of a call that returns nothing.
+type removal struct {
+	Removed string `json:"removed"`
+}
+
+func removing(cmd *cobra.Command, remove func(*client.Client, context.Context, string) error, format string) *cobra.Command {
+	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) (removal, error) {
+		return removal{args[0]}, remove(c, ctx, args[0])
+	}, func(w io.Writer, r removal) { row(w, fmt.Sprintf(format, r.Removed)) })
+}

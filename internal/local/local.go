@@ -1,0 +1,192 @@
+// Package local runs a whole cluster on one machine: as supervised processes
+// (Start), or inside the calling process (Embed).
+//
+// A supervised cluster lives in one directory:
+//
+//	cluster.json      there only while the cluster accepts crawls
+//	identity.json     what must stay the same from run to run
+//	store/            the object store, unless another is named
+//	nodes/NAME/       a node's data, which may be wiped to simulate a lost disk
+//	logs/NAME.log     its output, which therefore lies elsewhere
+//	run/NAME.pid      locked for as long as that process lives
+//
+// The supervisor is no part of the cluster. If it is killed the nodes carry on,
+// and the next supervisor of that directory ends them before it starts its own.
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+)
+
+// How long each kind of node may take to stop before it is killed. Killing loses
+// nothing that is saved; draining only spares the sites some repeated requests.
+const (
+	workerGrace      = 15 * time.Second
+	coordinatorGrace = 10 * time.Second
+)
+
+// Config describes a supervised cluster.
+type Config struct {
+	Program      string // the fairshare executable
+	Dir          string
+	Listen       string // the first coordinator's address; port 0 picks free ports
+	Coordinators int    // zero: as many as the last time, or one
+	Workers      int
+	Racks        int
+	StoreURL     string // empty: a folder in Dir
+	Token        string // empty: the same as the last time, or a new one
+	NoRestart    bool
+
+	CoordinatorFlags []string // further arguments for every coordinator
+	WorkerFlags      []string // and for every worker
+
+	Log *slog.Logger
+}
+
+// Cluster is a running, supervised cluster.
+type Cluster struct {
+	cfg          Config
+	lock         *os.File
+	api          []string
+	coordinators []*node
+	workers      []*node
+
+	changed   chan struct{} // a pid differs from what cluster.json says
+	failed    chan error    // a node will not start
+	stopped   chan struct{}
+	publisher sync.WaitGroup
+}
+
+// Start returns once the cluster accepts crawls and all its workers are live.
+// ctx bounds only that wait. The caller must call Stop.
+func Start(ctx context.Context, cfg Config) (*Cluster, error) {
+	if cfg.Coordinators < 0 || cfg.Workers < 0 || cfg.Racks < 1 {
+		return nil, errors.New("a cluster needs at least one coordinator and one rack, and no negative number of workers")
+	}
+	var err error
+	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
+		return nil, err
+	}
+	c := &Cluster{cfg: cfg, changed: make(chan struct{}, 1), failed: make(chan error, 1), stopped: make(chan struct{})}
+	if c.lock, err = claimDir(ctx, cfg.Dir, cfg.Log); err != nil {
+		return nil, err
+	}
+	if err := c.start(ctx); err != nil {
+		c.Stop()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) start(ctx context.Context) error {
+	if err := settleIdentity(&c.cfg); err != nil {
+		return err
+	}
+	if err := c.plan(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		select {
+		case err := <-c.failed:
+			cancel(err)
+		case <-ctx.Done():
+		}
+	}()
+	if err := c.bringUp(ctx); err != nil {
+		if cause := context.Cause(ctx); cause != nil {
+			return cause
+		}
+		return err
+	}
+	if err := c.publish(); err != nil {
+		return err
+	}
+	c.publisher.Go(c.keepPublishing)
+	return nil
+}
+
+func (c *Cluster) bringUp(ctx context.Context) error {
+	for _, n := range c.coordinators {
+		n.supervise()
+	}
+	probe, err := newProbe(c.api, c.cfg.Token, c.cfg.Log)
+	if err != nil {
+		return err
+	}
+	if err := probe.awaitCoordinators(ctx); err != nil {
+		return err
+	}
+	names := make([]string, len(c.workers))
+	for i, n := range c.workers {
+		names[i] = n.Name
+	}
+	return probe.awaitWorkers(ctx, names, func() {
+		for _, n := range c.workers {
+			n.supervise()
+		}
+	})
+}
+
+// Info returns what cluster.json says, or is about to.
+func (c *Cluster) Info() Info {
+	info := Info{API: c.api, Token: c.cfg.Token}
+	for _, n := range slices.Concat(c.coordinators, c.workers) {
+		info.Nodes = append(info.Nodes, n.describe())
+	}
+	return info
+}
+
+func (c *Cluster) publish() error { return writeJSON(infoPath(c.cfg.Dir), c.Info()) }
+
+// keepPublishing rewrites cluster.json once for any number of changes, so that a
+// rack of hundreds of workers can restart without as many writes.
+func (c *Cluster) keepPublishing() {
+	for {
+		select {
+		case <-c.changed:
+			if err := c.publish(); err != nil {
+				c.cfg.Log.Error("cluster.json is out of date", "error", err)
+			}
+		case <-c.stopped:
+			return
+		}
+	}
+}
+
+// Stop ends every node: first the workers, which need the coordinators in order
+// to commit what they have fetched.
+func (c *Cluster) Stop() {
+	close(c.stopped)
+	c.publisher.Wait()
+	if err := os.Remove(infoPath(c.cfg.Dir)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		c.cfg.Log.Error("cluster.json is out of date", "error", err)
+	}
+	stopAll(c.workers, workerGrace)
+	stopAll(c.coordinators, coordinatorGrace)
+	c.lock.Close()
+}
+
+func stopAll(nodes []*node, grace time.Duration) {
+	var all sync.WaitGroup
+	for _, n := range nodes {
+		all.Go(func() { n.stop(grace) })
+	}
+	all.Wait()
+}
+
+func folderStore(dir string) string {
+	return (&url.URL{Scheme: "file", Path: filepath.Join(dir, "store")}).String()
+}
+
+func numbered(prefix string, i int) string { return fmt.Sprintf("%s%d", prefix, i) }

@@ -1,0 +1,112 @@
+package local
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const portsPerCoordinator = 4
+
+// plan decides every node's name, address and command line.
+func (c *Cluster) plan() error {
+	if c.cfg.StoreURL == "" {
+		c.cfg.StoreURL = folderStore(c.cfg.Dir)
+	}
+	host, first, err := choosePorts(c.cfg.Listen, c.cfg.Coordinators*portsPerCoordinator)
+	if err != nil {
+		return err
+	}
+	reachable := host
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		reachable = "127.0.0.1"
+	}
+	var listen, join, peers []string
+	for i := range c.cfg.Coordinators {
+		port := strconv.Itoa(first + i*portsPerCoordinator)
+		listen = append(listen, net.JoinHostPort(host, port))
+		join = append(join, net.JoinHostPort(reachable, port))
+		peers = append(peers, numbered("c", i)+"="+join[i])
+		c.api = append(c.api, "http://"+join[i])
+	}
+
+	env := append(os.Environ(), "FAIRSHARE_TOKEN="+c.cfg.Token)
+	ownGroup := inForeground()
+	for i := range c.cfg.Coordinators {
+		flags := []string{"--listen", listen[i], "--advertise", join[i], "--peers", strings.Join(peers, ",")}
+		n := c.newNode("coordinator", numbered("c", i), i, append(flags, c.cfg.CoordinatorFlags...))
+		n.env, n.ownGroup = env, ownGroup
+		c.coordinators = append(c.coordinators, n)
+	}
+	// A worker stands for one core. With more, hundreds of them would spend the
+	// machine on idle garbage collectors and spinning schedulers.
+	if os.Getenv("GOMAXPROCS") == "" {
+		env = append(slices.Clip(env), "GOMAXPROCS=1")
+	}
+	for i := range c.cfg.Workers {
+		flags := []string{"--listen", net.JoinHostPort(reachable, "0"), "--join", strings.Join(join, ","), "--rack", c.rack(i)}
+		n := c.newNode("worker", numbered("w", i), i, append(flags, c.cfg.WorkerFlags...))
+		n.env, n.ownGroup = env, ownGroup
+		c.workers = append(c.workers, n)
+	}
+	return nil
+}
+
+func (c *Cluster) rack(i int) string { return numbered("rack", i%c.cfg.Racks) }
+
+func (c *Cluster) newNode(role, name string, i int, flags []string) *node {
+	data := filepath.Join(c.cfg.Dir, "nodes", name)
+	argv := append([]string{c.cfg.Program, role, "--name", name, "--data", data, "--store", c.cfg.StoreURL}, flags...)
+	return &node{
+		Node: Node{
+			Name: name, Role: role, Rack: c.rack(i), Data: data, Argv: argv,
+			Log: filepath.Join(c.cfg.Dir, "logs", name+".log"),
+		},
+		cluster: c,
+	}
+}
+
+// choosePorts returns the start of a run of free ports. Checking a run that the
+// user chose matters too: another cluster there would answer our health checks.
+func choosePorts(listen string, count int) (host string, first int, err error) {
+	host, port, err := net.SplitHostPort(listen)
+	if err == nil {
+		first, err = strconv.Atoi(port)
+	}
+	if err != nil {
+		return "", 0, fmt.Errorf("%q is not an address like 127.0.0.1:7700", listen)
+	}
+	if first != 0 {
+		if err := checkFree(host, first, count); err != nil {
+			return "", 0, fmt.Errorf("ports %d to %d are needed; free them, or choose others with --listen: %w", first, first+count-1, err)
+		}
+		return host, first, nil
+	}
+	// Below the ports that systems hand to outgoing connections, any of which could
+	// take a coordinator's port while it restarts.
+	const low, high = 10_000, 32_000
+	for range 100 {
+		first = low + rand.N(high-low)
+		if err = checkFree(host, first, count); err == nil {
+			return host, first, nil
+		}
+	}
+	return "", 0, errors.Join(errors.New("found no free ports"), err)
+}
+
+func checkFree(host string, first, count int) error {
+	for port := first; port < first+count; port++ {
+		listener, err := net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(port)))
+		if err != nil {
+			return err
+		}
+		listener.Close()
+	}
+	return nil
+}
