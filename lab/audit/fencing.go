@@ -1,0 +1,112 @@
+package audit
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/harborlight/fairshare/lab/record"
+	"github.com/harborlight/fairshare/lab/workload"
+)
+
+func (s *story) checkFencing() {
+	s.checkHolders()
+	if s.final == nil {
+		return
+	}
+	replaced := make([]time.Duration, len(s.final.Leases))
+	for i, lease := range s.final.Leases {
+		replaced[i] = s.replacedAt(lease)
+	}
+	for i, page := range s.final.Pages {
+		if sent := s.sentBy(i); sent > replaced[page.Lease] {
+			s.breach(Fencing, "has a record of %s, served at %s, under lease %v, which had a successor by %s",
+				s.site.URL(page.Ref), at(sent), s.final.Leases[page.Lease], at(replaced[page.Lease]))
+		}
+	}
+	// A worker that wakes up may also try to commit what it fetched in good time. Those
+	// pages would be missing from the counts that were shown after it was replaced.
+	for i, lease := range s.final.Leases {
+		if after, ok := s.askedAfter(replaced[i]); ok && s.savedUnder(lease) > after.Saved {
+			s.breach(Fencing, "has %d records under lease %v and earlier ones, but had saved only %d at %s, when that had a successor",
+				s.savedUnder(lease), lease, after.Saved, at(after.Sent))
+		}
+	}
+}
+
+func (s *story) checkHolders() {
+	workers := map[record.Lease]string{}
+	rises := map[string][]record.Holder{} // by partition: the answers that showed a token higher than any before
+	for _, h := range s.Holders {
+		if h.Worker == "" {
+			continue
+		}
+		if other := workers[h.Lease]; other != "" && other != h.Worker {
+			s.breach(Fencing, "showed both %s and %s with lease %v", other, h.Worker, h.Lease)
+		}
+		workers[h.Lease] = h.Worker
+		seen := rises[h.Partition]
+		if n := sort.Search(len(seen), func(i int) bool { return seen[i].Received >= h.Sent }); n > 0 && seen[n-1].Token > h.Token {
+			s.breach(Fencing, "showed lease %v at %s, after %v", h.Lease, at(h.Sent), seen[n-1].Lease)
+		}
+		if len(seen) == 0 || seen[len(seen)-1].Token < h.Token {
+			rises[h.Partition] = append(seen, h)
+		}
+	}
+}
+
+// replacedAt is when clients first learned that the lease had a successor.
+func (s *story) replacedAt(lease record.Lease) time.Duration {
+	for _, h := range s.Holders {
+		if h.Partition == lease.Partition && h.Token > lease.Token {
+			return h.Received
+		}
+	}
+	return never
+}
+
+// savedUnder counts the final archive's pages under the lease and its predecessors.
+func (s *story) savedUnder(lease record.Lease) (pages int64) {
+	for _, page := range s.final.Pages {
+		if l := s.final.Leases[page.Lease]; l.Partition == lease.Partition && l.Token <= lease.Token {
+			pages++
+		}
+	}
+	return pages
+}
+
+// hitBy returns the lease that the crawl was last seen under, if the fault struck its holder.
+func (s *story) hitBy(f record.Fault) (record.Lease, bool) {
+	n := sort.Search(len(s.Holders), func(i int) bool { return s.Holders[i].Received > f.At })
+	if n == 0 || f.Do == workload.Snapshot || s.wantedUntil() < f.At {
+		return record.Lease{}, false
+	}
+	h := s.Holders[n-1]
+	return h.Lease, h.Worker != "" && (slices.Contains(f.Nodes, h.Worker) || slices.Contains(f.Nodes, "all"))
+}
+
+// recovery is the time from a fault to the first answer that shows a page committed since.
+// A commit that was on its way when the fault struck does not count: the archive tells which
+// pages came under later leases. Without an archive, the first second is disregarded.
+func (s *story) recovery(f record.Fault) (wait time.Duration, ok bool) {
+	lease, hit := s.hitBy(f)
+	if !hit {
+		return 0, false
+	}
+	before := s.knownAt(f.At + time.Second).Saved
+	if s.final != nil && s.savedUnder(lease) < int64(len(s.final.Pages)) {
+		before = s.savedUnder(lease)
+	}
+	recovered := never
+	if next, ok := s.firstStatus(func(status record.Status) bool { return status.Saved > before }); ok {
+		recovered = next.Received
+	} else if !s.CutOff {
+		return 0, false // it had nothing more to save
+	}
+	for _, h := range s.halts() {
+		if h.stop.Sent < min(recovered, s.auditor.End) && h.resume.Received > f.At {
+			return 0, false
+		}
+	}
+	return recovered - f.At, recovered > f.At
+}

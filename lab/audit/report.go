@@ -1,0 +1,287 @@
+package audit
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// A Report is the verdict on a run, and its figures. Times are in seconds.
+type Report struct {
+	Workload string  `json:"workload"`
+	Seed     uint64  `json:"seed"`
+	Seconds  float64 `json:"seconds"`
+	Checks   []Check `json:"checks"`
+	Totals   Totals  `json:"totals"`
+
+	Waits
+	Groups   map[string]*Waits `json:"groups"`
+	Resume   Sample            `json:"resume"`
+	Recovery Sample            `json:"recovery"`
+	Faults   []Fault           `json:"faults"`
+
+	Share5m  Worst   `json:"share_5m"`
+	Share30s Worst   `json:"share_30s"`
+	Turns    Worst   `json:"turns"`
+	Busy     float64 `json:"busy"` // the fraction of usable slots in use
+
+	Calls    map[string]*Calls `json:"calls"`
+	Cost     Cost              `json:"cost"`
+	Frontier *Frontier         `json:"frontier,omitempty"`
+}
+
+// A Check is one promise, and how often it was broken.
+type Check struct {
+	Name     string   `json:"name"`
+	Breaches int      `json:"breaches"`
+	Examples []string `json:"examples,omitempty"`
+}
+
+// Totals say how much there was to judge.
+type Totals struct {
+	Crawls          int   `json:"crawls"`
+	Queued          int   `json:"queued"`
+	Refused         int   `json:"refused"`
+	Saved           int64 `json:"saved"`
+	Failed          int64 `json:"failed"`
+	Requests        int   `json:"requests"`
+	Aborted         int   `json:"aborted"`
+	Refetched       int   `json:"refetched"`
+	Answers         int   `json:"answers"`
+	Downloads       int   `json:"downloads"`
+	ArchivesChecked int   `json:"archives_checked"`
+	ArchiveBytes    int64 `json:"archive_bytes"`
+	Fenced          int   `json:"fenced"` // crawls taken from a worker while it was frozen
+}
+
+// Waits are what new crawls had to put up with. Shared ones wanted a site together with another crawl.
+type Waits struct {
+	Start         Sample `json:"start"`
+	StartAlone    Sample `json:"start_alone"`
+	StartShared   Sample `json:"start_shared"`
+	FirstPage     Sample `json:"first_page"`
+	Stretch       Sample `json:"stretch"`
+	StretchShared Sample `json:"stretch_shared"`
+}
+
+// A Fault is one fault, and the recovery of the crawls whose holders it hit.
+type Fault struct {
+	AtSeconds float64  `json:"at"`
+	Do        string   `json:"do"`
+	Nodes     []string `json:"nodes"`
+	Recovery  Sample   `json:"recovery"`
+}
+
+// Worst holds, for each crawl that could be judged, the least that it got of what it was owed.
+type Worst struct {
+	Fractions Sample  `json:"fractions"`
+	Least     float64 `json:"least"`
+	Where     string  `json:"where"`
+	where     []string
+}
+
+// Calls are the API calls of one kind.
+type Calls struct {
+	Seconds Sample `json:"seconds"`
+	Failed  int    `json:"failed"`
+}
+
+// Cost is what the nodes, and the store if it was measured, used. The maps are by role.
+type Cost struct {
+	PagesPerCPUSecond  float64            `json:"pages_per_cpu_second"`
+	CPUSeconds         map[string]float64 `json:"cpu_seconds"`
+	BusiestCoordinator float64            `json:"busiest_coordinator_cores"`
+	PeakRSS            map[string]int64   `json:"peak_rss_bytes"`
+	StoreBytes         int64              `json:"store_bytes"`
+}
+
+// Frontier is the story of the largest crawl. Implied is zero if its archive was not checked.
+type Frontier struct {
+	Crawl      string   `json:"crawl"`
+	Discovered int64    `json:"discovered"`
+	Implied    int64    `json:"implied"`
+	Growth     []Growth `json:"growth"`
+}
+
+// Growth is a frontier's size at a moment, and its rate since the last.
+type Growth struct {
+	AtSeconds  float64 `json:"at"`
+	Discovered int64   `json:"discovered"`
+	PerSecond  float64 `json:"per_second"`
+}
+
+// A Sample is a set of measurements. What never happened is infinite.
+type Sample []float64
+
+func (s *Sample) add(d time.Duration) {
+	if d > never/2 {
+		*s = append(*s, math.Inf(1))
+	} else {
+		*s = append(*s, d.Seconds())
+	}
+}
+
+// Quantile returns the least value that the fraction q of the sample does not exceed.
+func (s Sample) Quantile(q float64) float64 {
+	if len(s) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(s))[max(0, int(math.Ceil(q*float64(len(s))))-1)]
+}
+
+// MarshalJSON writes a summary, with "inf" for infinity.
+func (s Sample) MarshalJSON() ([]byte, error) {
+	summary := map[string]any{"count": len(s)}
+	for name, q := range map[string]float64{"p50": 0.5, "p99": 0.99, "max": 1} {
+		if value := s.Quantile(q); math.IsInf(value, 1) {
+			summary[name] = "inf"
+		} else if len(s) > 0 {
+			summary[name] = value
+		}
+	}
+	return json.Marshal(summary)
+}
+
+// Broken names the checks that failed.
+func (r *Report) Broken() []string {
+	var names []string
+	for _, c := range r.Checks {
+		if c.Breaches > 0 {
+			names = append(names, c.Name)
+		}
+	}
+	return names
+}
+
+// Passed reports whether every check held.
+func (r *Report) Passed() bool { return len(r.Broken()) == 0 }
+
+type printer struct{ strings.Builder }
+
+func (p *printer) row(label, format string, args ...any) {
+	fmt.Fprintf(p, "%-22s %s\n", label, fmt.Sprintf(format, args...))
+}
+
+func (p *printer) sample(label string, s Sample, show func(float64) string) {
+	if len(s) > 0 {
+		p.row(label, "p50 %-9s p99 %-9s max %-9s of %d", show(s.Quantile(0.5)), show(s.Quantile(0.99)), show(s.Quantile(1)), len(s))
+	}
+}
+
+func (p *printer) worst(label string, w Worst) {
+	if len(w.Fractions) > 0 {
+		p.row(label, "worst %.1f%% (%s), median %.1f%%, of %d", 100*w.Least, w.Where, 100*w.Fractions.Quantile(0.5), len(w.Fractions))
+	}
+}
+
+func showSeconds(s float64) string {
+	if s < 1 {
+		return fmt.Sprintf("%.0f ms", 1000*s)
+	}
+	return fmt.Sprintf("%.2f s", s)
+}
+
+func showRatio(r float64) string { return fmt.Sprintf("%.2f", r) }
+
+// String lays the report out for people, with the verdict last.
+func (r *Report) String() string {
+	var p printer
+	t := r.Totals
+	p.row(r.Workload, "seed %d: %d crawls saved %s pages in %.0f s (%.0f a second)", r.Seed, t.Crawls, humanize.Comma(t.Saved), r.Seconds, float64(t.Saved)/r.Seconds)
+	p.row("requests", "%s, of which %d aborted and %d refetched", humanize.Comma(int64(t.Requests)), t.Aborted, t.Refetched)
+	if t.Queued+t.Refused > 0 {
+		p.row("admission", "%d crawls queued, %d refused at first", t.Queued, t.Refused)
+	}
+	r.printWaits(&p)
+	p.worst("share in 5 minutes", r.Share5m)
+	p.worst("share in 30 seconds", r.Share30s)
+	p.worst("turns at shared hosts", r.Turns)
+	p.row("usable slots busy", "%.1f%%", 100*r.Busy)
+	for _, kind := range []string{"status", "list"} {
+		if calls := r.Calls[kind]; calls != nil {
+			p.sample(kind+" calls", calls.Seconds, showSeconds)
+		}
+	}
+	r.printCost(&p)
+	r.printVerdict(&p)
+	return p.String()
+}
+
+func (r *Report) printWaits(p *printer) {
+	p.sample("start", r.Start, showSeconds)
+	if len(r.StartShared) > 0 {
+		p.sample("  on its own hosts", r.StartAlone, showSeconds)
+		p.sample("  on shared hosts", r.StartShared, showSeconds)
+	}
+	if len(r.Groups) > 1 && len(r.Groups) <= 3 {
+		for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
+			p.sample("  group "+name, r.Groups[name].Start, showSeconds)
+		}
+	}
+	p.sample("first page", r.FirstPage, showSeconds)
+	p.sample("stretch", r.Stretch, showRatio)
+	p.sample("stretch, shared hosts", r.StretchShared, showRatio)
+	p.sample("resume", r.Resume, showSeconds)
+	p.sample("recovery", r.Recovery, showSeconds)
+	if len(r.Faults) > 1 && len(r.Faults) <= 8 {
+		for _, f := range r.Faults {
+			p.sample(fmt.Sprintf("  %.0fs: %s %d", f.AtSeconds, f.Do, len(f.Nodes)), f.Recovery, showSeconds)
+		}
+	}
+}
+
+func (r *Report) printCost(p *printer) {
+	if f := r.Frontier; f != nil {
+		var rates []string
+		for _, g := range f.Growth {
+			rates = append(rates, fmt.Sprintf("%.0f", g.PerSecond/1000))
+		}
+		p.row("largest frontier", "%s URLs (%s implied); thousands a second: %s", humanize.Comma(f.Discovered), humanize.Comma(f.Implied), strings.Join(rates, " "))
+	}
+	c := r.Cost
+	if c.PagesPerCPUSecond > 0 {
+		var cpu, memory []string
+		for _, role := range slices.Sorted(maps.Keys(c.CPUSeconds)) {
+			cpu = append(cpu, fmt.Sprintf("%s %.1f s", role, c.CPUSeconds[role]))
+			memory = append(memory, fmt.Sprintf("%s %d MiB", role, c.PeakRSS[role]>>20))
+		}
+		p.row("cost", "%.0f pages per CPU-second (%s)", c.PagesPerCPUSecond, strings.Join(cpu, ", "))
+		p.row("peak memory", "%s", strings.Join(memory, ", "))
+	}
+	if c.StoreBytes > 0 && r.Totals.ArchivesChecked == r.Totals.Crawls {
+		p.row("store", "%s, %.2f times the archives", humanize.Bytes(uint64(c.StoreBytes)), float64(c.StoreBytes)/float64(r.Totals.ArchiveBytes))
+	}
+}
+
+func (r *Report) printVerdict(p *printer) {
+	t := r.Totals
+	p.row("evidence", "%s status answers, %d downloads, %d crawls taken from frozen workers", humanize.Comma(int64(t.Answers)), t.Downloads, t.Fenced)
+	if t.ArchivesChecked < t.Crawls {
+		p.row("SAMPLED", "only %d of %d archives were checked", t.ArchivesChecked, t.Crawls)
+	}
+	var held []string
+	for _, c := range r.Checks {
+		if c.Breaches == 0 {
+			held = append(held, c.Name)
+			continue
+		}
+		p.row("BROKEN: "+c.Name, "%d times", c.Breaches)
+		for _, example := range c.Examples {
+			fmt.Fprintf(p, "    %s\n", example)
+		}
+	}
+	for i, names := range slices.Collect(slices.Chunk(held, 6)) {
+		p.row(map[int]string{0: "held"}[i], "%s", strings.Join(names, ", "))
+	}
+	if r.Passed() {
+		p.row("verdict", "PASS")
+	} else {
+		p.row("verdict", "FAIL: %s", strings.Join(r.Broken(), ", "))
+	}
+}

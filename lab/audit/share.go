@@ -1,0 +1,310 @@
+package audit
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/harborlight/fairshare/lab/record"
+	"github.com/harborlight/fairshare/lab/web"
+)
+
+// Shares are worked out afresh for every tick, and windows slide by one.
+const tick = 500 * time.Millisecond
+
+// usage holds, for each tick of a crawl's life, the mean number of slots that it had,
+// could have used, and was owed.
+type usage struct {
+	first             int
+	got, demand, owed []float32
+	siteBorn          time.Duration
+	shared            bool // another crawl wanted its site at the same time
+}
+
+func tickOf(t time.Duration) int   { return int(t / tick) }
+func timeOf(n int) time.Duration   { return time.Duration(n) * tick }
+func (u *usage) covers(n int) bool { return n >= u.first && n < u.first+len(u.got) }
+
+// spread adds slots held from one time to another to the ticks that they fall in.
+func (u *usage) spread(series []float32, from, to time.Duration, slots float64) {
+	for n := max(u.first, tickOf(from)); n <= tickOf(to) && u.covers(n); n++ {
+		series[n-u.first] += float32(slots * float64(min(to, timeOf(n+1))-max(from, timeOf(n))) / float64(tick))
+	}
+}
+
+// modelled reports whether the crawl's demand can be worked out from its site's name.
+// Any other crawl is taken to want what it got, and is not judged.
+func (s *story) modelled() bool { return s.site.Kind == web.Ordinary }
+
+func (s *story) measureUsage() {
+	if s.ID == "" {
+		return
+	}
+	from, to := s.Submit.Sent, min(s.wantedUntil(), s.auditor.End)
+	if paused, ok := s.firstStatus(func(status record.Status) bool { return status.State == record.Paused }); ok {
+		to = min(to, paused.Received)
+	}
+	if len(s.Statuses) > 0 && s.Statuses[0].State == record.Queued {
+		from = to // it is owed nothing until it is let in
+		if len(s.requests) > 0 {
+			from = s.requests[0].Start
+		}
+	}
+	u := &s.usage
+	ticks := max(0, tickOf(to)-tickOf(from)+1)
+	u.first, u.got, u.demand, u.owed = tickOf(from), make([]float32, ticks), make([]float32, ticks), make([]float32, ticks)
+	for _, r := range s.requests {
+		u.spread(u.got, r.Start, r.End, 1)
+	}
+	if !s.modelled() {
+		copy(u.demand, u.got)
+		return
+	}
+	s.replayDemand(from, to)
+	for _, h := range s.halts() {
+		for n := max(u.first, tickOf(h.stop.Sent)); n <= tickOf(h.resume.Received) && u.covers(n); n++ {
+			u.demand[n-u.first] = 0
+		}
+	}
+}
+
+// A backlog counts the URLs that a crawl has been told of and has not yet been served.
+// Each URL has one parent, so it is enough to count children.
+type backlog struct {
+	byHost      map[int]int
+	connections int
+	usable      int // connections that have a URL to fetch, over all hosts
+}
+
+func (b *backlog) add(host, urls int) {
+	b.usable -= min(b.connections, max(0, b.byHost[host]))
+	b.byHost[host] += urls
+	b.usable += min(b.connections, max(0, b.byHost[host]))
+}
+
+func (b *backlog) setConnections(n int) {
+	if n == b.connections {
+		return
+	}
+	b.connections, b.usable = n, 0
+	for _, urls := range b.byHost {
+		b.usable += min(n, max(0, urls))
+	}
+}
+
+// replayDemand follows the log through the site's graph.
+func (s *story) replayDemand(now, end time.Duration) {
+	b := backlog{byHost: map[int]int{web.Seed.Host(): 1}}
+	advance := func(to time.Duration) {
+		for to = min(to, end); now < to; {
+			next, terms := min(to, timeOf(tickOf(now)+1)), s.termsAt(now)
+			b.setConnections(terms.Connections)
+			slots := float64(b.usable)
+			if rest := s.rest(terms.Delay); rest > 0 {
+				latency := s.site.Latency(now - s.usage.siteBorn)
+				slots *= float64(latency) / float64(latency+rest)
+			}
+			if terms.MaxSlots > 0 {
+				slots = min(slots, float64(terms.MaxSlots))
+			}
+			s.usage.spread(s.usage.demand, now, next, slots)
+			now = next
+		}
+	}
+	byEnd := slices.SortedFunc(slices.Values(s.requests), func(a, b web.Request) int { return cmp.Compare(a.End, b.End) })
+	served := newRefSet()
+	var children []web.Ref
+	for _, r := range byEnd {
+		if r.Aborted || r.Ref.Class() >= web.Robots || int(r.Status) != s.site.Status(r.Ref) || !served.add(r.Ref) {
+			continue
+		}
+		if advance(r.End); served.size == int64(s.Plan.MaxPages) {
+			return
+		}
+		b.add(r.Ref.Host(), -1)
+		children = s.site.Children(children[:0], r.Ref)
+		for _, child := range children {
+			if !s.forbidden(child) {
+				b.add(child.Host(), 1)
+			}
+		}
+	}
+	advance(end)
+}
+
+// rest is what the crawl's delay comes to, given the site's robots.txt.
+func (s *story) rest(delay time.Duration) time.Duration {
+	if s.Plan.IgnoreRobots {
+		return delay
+	}
+	return max(delay, s.site.CrawlDelay())
+}
+
+// A claim is a crawl's stake in something to be divided during one tick.
+type claim struct {
+	story                *story
+	i                    int // the tick, within the story's usage
+	weight, demand, part float64
+}
+
+// divide sets each claim's part to its weighted max-min share of capacity.
+func divide(claims []claim, capacity float64) {
+	slices.SortFunc(claims, func(a, b claim) int { return cmp.Compare(a.demand/a.weight, b.demand/b.weight) })
+	var weights float64
+	for _, c := range claims {
+		weights += c.weight
+	}
+	for i := range claims {
+		c := &claims[i]
+		c.part = min(c.demand, capacity*c.weight/weights)
+		capacity, weights = capacity-c.part, weights-c.weight
+	}
+}
+
+// eachTick calls do with the claims of the crawls that live in each tick.
+func eachTick(stories []*story, do func(n int, claims []claim)) {
+	waiting := slices.SortedFunc(slices.Values(stories), func(a, b *story) int { return a.usage.first - b.usage.first })
+	var (
+		living []*story
+		claims []claim
+	)
+	for n := 0; len(waiting)+len(living) > 0; n++ {
+		for ; len(waiting) > 0 && waiting[0].usage.first <= n; waiting = waiting[1:] {
+			living = append(living, waiting[0])
+		}
+		living, claims = slices.DeleteFunc(living, func(s *story) bool { return !s.usage.covers(n) }), claims[:0]
+		for _, s := range living {
+			i := n - s.usage.first
+			claims = append(claims, claim{story: s, i: i, weight: float64(s.termsAt(timeOf(n)).Weight), demand: float64(s.usage.demand[i])})
+		}
+		do(n, claims)
+	}
+}
+
+// divideSite lowers the demands of a site's crawls to their parts of it. It also notes how the
+// slot-time that the site did see compares with a division by weight.
+func (a *auditor) divideSite(crawls []*story, turns *Worst) {
+	type account struct{ got, due float64 }
+	accounts := map[*story]account{}
+	eachTick(crawls, func(n int, claims []claim) {
+		var boldest, delivered float64
+		for _, c := range claims {
+			boldest, delivered = max(boldest, c.demand), delivered+float64(c.story.usage.got[c.i])
+		}
+		divide(claims, boldest)
+		for _, c := range claims {
+			c.story.usage.demand[c.i] = float32(c.part)
+			c.story.usage.shared = c.story.usage.shared || len(claims) > 1
+			if len(claims) > 1 && boldest > 0 && timeOf(n) >= a.Workload.Warmup {
+				sum := accounts[c.story]
+				accounts[c.story] = account{sum.got + float64(c.story.usage.got[c.i]), sum.due + delivered*c.part/boldest}
+			}
+		}
+	})
+	const enoughTurns = 20 // with fewer, one turn more or less says nothing
+	for _, s := range crawls {
+		if sum, latency := accounts[s], s.site.Latency(0); latency > 0 && sum.due*float64(tick) >= enoughTurns*float64(latency) {
+			turns.add(sum.got/sum.due, s.Plan.Name, a.Workload.Warmup)
+		}
+	}
+}
+
+func (a *auditor) slotsAt(t time.Duration) float64 {
+	if len(a.Capacity) == 0 {
+		return 0
+	}
+	n := sort.Search(len(a.Capacity), func(i int) bool { return a.Capacity[i].Received > t })
+	return float64(a.Capacity[max(0, n-1)].Slots)
+}
+
+func (a *auditor) measureShares(r *Report) {
+	for _, crawls := range a.sites {
+		born := never
+		for _, s := range crawls {
+			if len(s.requests) > 0 {
+				born = min(born, s.requests[0].Start)
+			}
+		}
+		for _, s := range crawls {
+			s.usage.siteBorn = born
+		}
+	}
+	each(a.stories, (*story).measureUsage)
+	for _, crawls := range a.sites {
+		if len(crawls) > 1 {
+			a.divideSite(crawls, &r.Turns)
+		}
+	}
+	var busy, usable float64
+	eachTick(a.stories, func(n int, claims []claim) {
+		divide(claims, a.slotsAt(timeOf(n)+tick/2))
+		measured := timeOf(n) >= a.Workload.Warmup && timeOf(n+1) <= a.Workload.Duration
+		for _, c := range claims {
+			if c.story.usage.owed[c.i] = float32(c.part); measured {
+				busy, usable = busy+float64(c.story.usage.got[c.i]), usable+c.part
+			}
+		}
+	})
+	if usable > 0 {
+		r.Busy = busy / usable
+	}
+	for _, s := range a.stories {
+		if s.modelled() {
+			s.slideWindow(5*time.Minute, &r.Share5m, func(time.Duration, float64) bool { return true })
+			s.slideWindow(shortWindow, &r.Share30s, s.judgedBriefly())
+		}
+	}
+}
+
+const shortWindow = 30 * time.Second
+
+// judgedBriefly says in which short windows a crawl can be held to its share: it is owed
+// a slot or more, its fetches take under two seconds, and it has not just lost its holder.
+func (s *story) judgedBriefly() func(from time.Duration, owedSlots float64) bool {
+	const recovering = 15 * time.Second
+	hits := slices.DeleteFunc(slices.Clone(s.auditor.Faults), func(f record.Fault) bool { _, hit := s.hitBy(f); return !hit })
+	return func(from time.Duration, owedSlots float64) bool {
+		to := from + shortWindow
+		return owedSlots >= 1 && max(s.site.Latency(from-s.usage.siteBorn), s.site.Latency(to-s.usage.siteBorn)) < 2*time.Second &&
+			!slices.ContainsFunc(hits, func(f record.Fault) bool { return f.At < to && from < f.At+recovering })
+	}
+}
+
+// slideWindow finds the crawl's worst window among those in which it had work throughout.
+func (s *story) slideWindow(window time.Duration, worst *Worst, judged func(from time.Duration, owedSlots float64) bool) {
+	var (
+		u, ticks  = &s.usage, tickOf(window)
+		got, owed float64
+		length    int
+		least     = math.Inf(1)
+		leastFrom time.Duration
+	)
+	for i := range u.got {
+		if u.demand[i] == 0 || timeOf(u.first+i) < s.auditor.Workload.Warmup || timeOf(u.first+i+1) > s.auditor.End {
+			got, owed, length = 0, 0, 0
+			continue
+		}
+		got, owed, length = got+float64(u.got[i]), owed+float64(u.owed[i]), length+1
+		if length > ticks {
+			got, owed = got-float64(u.got[i-ticks]), owed-float64(u.owed[i-ticks])
+		}
+		from := timeOf(u.first + i + 1 - ticks)
+		if length >= ticks && owed > 0 && got/owed < least && judged(from, owed/float64(ticks)) {
+			least, leastFrom = got/owed, from
+		}
+	}
+	if !math.IsInf(least, 1) {
+		worst.add(least, s.Plan.Name, leastFrom)
+	}
+}
+
+// covered reports whether the crawl's share met its demand over its life.
+func (u *usage) covered() bool {
+	var demand, owed float64
+	for i := range u.demand {
+		demand, owed = demand+float64(u.demand[i]), owed+float64(u.owed[i])
+	}
+	return owed >= 0.99*demand
+}

@@ -1,0 +1,226 @@
+package fault
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/fairshare/lab/record"
+	"github.com/harborlight/fairshare/lab/workload"
+)
+
+// An Observer is the clients' view of the cluster, by which faults are aimed.
+type Observer interface {
+	Epoch() time.Time
+	Leader(ctx context.Context) string
+	// Holders returns the holder of each running crawl of a group, or of all for "".
+	Holders(ctx context.Context, group string) []string
+	// Hurry is told which nodes have just been hit.
+	Hurry(nodes []string)
+}
+
+// Inject carries out a schedule, telling announce of each step, and returns what it did.
+// A fault that finds no target is an error: the run would prove less than it claims.
+func (c *Cluster) Inject(ctx context.Context, schedule []workload.Fault, seed uint64, o Observer, announce func(string)) ([]record.Fault, error) {
+	var (
+		random = rand.New(rand.NewPCG(seed, 0))
+		done   = make([]record.Fault, len(schedule))
+		mu     sync.Mutex // serialises announce
+	)
+	say := func(verb string, f record.Fault) {
+		mu.Lock()
+		defer mu.Unlock()
+		if len(f.Nodes) > 4 {
+			f.Nodes = []string{fmt.Sprint(len(f.Nodes), " nodes")}
+		}
+		announce(verb + " " + strings.Join(f.Nodes, ", "))
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		for i, f := range schedule {
+			if err := sleep(ctx, f.At-time.Since(o.Epoch())); err != nil {
+				return err
+			}
+			nodes, err := c.aim(ctx, f, o, random)
+			if err != nil {
+				return fmt.Errorf("%s %s at %v: %w", f.Do, f.Target, f.At, err)
+			}
+			group.Go(func() error { return c.strike(ctx, f, nodes, o, &done[i], say) })
+		}
+		return nil
+	})
+	return done, group.Wait()
+}
+
+// aim picks the fault's victims among the nodes that are in good health, and marks them as taken.
+func (c *Cluster) aim(ctx context.Context, f workload.Fault, o Observer, random *rand.Rand) ([]*Node, error) {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	for {
+		holders, leader := o.Holders(ctx, f.Group), ""
+		if f.Target == "leader" {
+			leader = o.Leader(ctx)
+		}
+		slices.Sort(holders)
+		if nodes := c.choose(f, holders, leader, random); len(nodes) > 0 {
+			return nodes, nil
+		}
+		if sleep(ctx, 200*time.Millisecond) != nil {
+			return nil, errors.New("no healthy node fits")
+		}
+	}
+}
+
+func (c *Cluster) choose(f workload.Fault, holders []string, leader string, random *rand.Rand) []*Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	healthy := func(fits func(*Node) bool) []*Node {
+		return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n.busy || n.PID == 0 || !fits(n) })
+	}
+	some := func(nodes []*Node) []*Node {
+		random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+		return nodes[:min(len(nodes), max(1, f.Count))]
+	}
+	holding := func(n *Node) bool { return slices.Contains(holders, n.Name) }
+	var nodes []*Node
+	switch f.Target {
+	case "all":
+		nodes = healthy(func(*Node) bool { return true })
+	case record.Worker, record.Coordinator:
+		nodes = some(healthy(func(n *Node) bool { return n.Role == f.Target }))
+	case "leader":
+		nodes = healthy(func(n *Node) bool { return n.Name == leader })
+	case "holder":
+		nodes = some(healthy(holding))
+	case "rack":
+		picked := some(healthy(holding))
+		nodes = healthy(func(n *Node) bool { return len(picked) > 0 && n.Role == record.Worker && n.Rack == picked[0].Rack })
+	default:
+		nodes = healthy(func(n *Node) bool { return n.Name == f.Target })
+	}
+	for _, n := range nodes {
+		n.busy = true
+	}
+	return nodes
+}
+
+// strike does one fault, and undoes it when its time is up.
+func (c *Cluster) strike(ctx context.Context, f workload.Fault, nodes []*Node, o Observer, done *record.Fault, say func(string, record.Fault)) error {
+	*done = record.Fault{Do: f.Do}
+	for _, n := range nodes {
+		done.Nodes = append(done.Nodes, n.Name)
+	}
+	signal := map[string]syscall.Signal{workload.Kill: syscall.SIGKILL, workload.Term: syscall.SIGTERM}[f.Do]
+	stops := signal != 0
+	c.signal(nodes, cmp.Or(signal, syscall.SIGSTOP))
+	done.At = time.Since(o.Epoch())
+	o.Hurry(done.Nodes)
+	say(strings.TrimSuffix(f.Do+" and "+f.Disk, " and "), *done)
+	if stops {
+		if err := c.awaitDeath(nodes); err != nil {
+			return err
+		}
+	}
+	for _, n := range nodes {
+		if err := n.treatDisk(f); err != nil {
+			return fmt.Errorf("%s: %w", n.Name, err)
+		}
+	}
+	if f.For == 0 && f.Do != workload.Snapshot {
+		return nil
+	}
+	if err := sleep(ctx, done.At+f.For-time.Since(o.Epoch())); err != nil {
+		return err
+	}
+	done.Until = time.Since(o.Epoch())
+	defer c.release(nodes)
+	if !stops {
+		say("thaw", *done)
+		c.signal(nodes, syscall.SIGCONT)
+		return nil
+	}
+	say("restart", *done)
+	for _, n := range nodes {
+		if err := c.restart(n); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) release(nodes []*Node) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range nodes {
+		n.busy = false
+	}
+}
+
+func (n *Node) treatDisk(f workload.Fault) error {
+	switch {
+	case f.Do == workload.Snapshot:
+		return replaceDir(n.snapshotDir(), n.Data)
+	case f.Disk == workload.Rollback:
+		return replaceDir(n.Data, n.snapshotDir())
+	case f.Disk == workload.Wipe:
+		return os.RemoveAll(n.Data)
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// Read reads faults that were made by other means, one a line:
+//
+//	UNIX-SECONDS WHAT NODE[,NODE...] [UNIX-SECONDS-WHEN-UNDONE]
+//
+// WHAT is "freeze" if the nodes' requests may go on without them; otherwise any word.
+// The node "all" stands for every node. A # begins a comment.
+func Read(r io.Reader, epoch time.Time) ([]record.Fault, error) {
+	var faults []record.Fault
+	lines := bufio.NewScanner(r)
+	for lines.Scan() {
+		line, _, _ := strings.Cut(lines.Text(), "#")
+		fields := strings.Fields(line)
+		if len(fields) == 0 {
+			continue
+		}
+		var err error
+		since := func(field string) time.Duration {
+			seconds, invalid := strconv.ParseFloat(field, 64)
+			err = cmp.Or(err, invalid)
+			return time.UnixMicro(int64(seconds * 1e6)).Sub(epoch)
+		}
+		if len(fields) != 3 && len(fields) != 4 {
+			return nil, fmt.Errorf("fault %q: want TIME WHAT NODES [TIME]", line)
+		}
+		f := record.Fault{At: since(fields[0]), Do: fields[1], Nodes: strings.Split(fields[2], ",")}
+		if len(fields) == 4 {
+			f.Until = since(fields[3])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("fault %q: %w", line, err)
+		}
+		faults = append(faults, f)
+	}
+	return faults, lines.Err()
+}

@@ -1,0 +1,247 @@
+// Package lab puts a real cluster under load, harms it, and judges what happens.
+//
+// It knows the system as its users and the sites do: by the public contract, through the
+// fairshare program. It imports none of the system's code, so that a mistake there cannot
+// cancel itself out here. Its parts are
+//
+//	workload  the description of a run, and the plan drawn from it
+//	web       the synthetic sites, and their log
+//	load      the users
+//	fault     the harm, and the cost of each process
+//	record    all that was seen
+//	audit     the verdict and the figures
+//
+// Run does everything on one machine. Drive works against a cluster and sites that run elsewhere.
+package lab
+
+import (
+	"cmp"
+	"context"
+	"embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/harborlight/fairshare/lab/audit"
+	"github.com/harborlight/fairshare/lab/fault"
+	"github.com/harborlight/fairshare/lab/load"
+	"github.com/harborlight/fairshare/lab/record"
+	"github.com/harborlight/fairshare/lab/web"
+	"github.com/harborlight/fairshare/lab/workload"
+)
+
+//go:embed workloads/*.yaml
+var builtIn embed.FS
+
+// Workloads names the workloads that are built in.
+func Workloads() []string {
+	files, _ := builtIn.ReadDir("workloads") // it is embedded
+	var names []string
+	for _, file := range files {
+		names = append(names, strings.TrimSuffix(file.Name(), ".yaml"))
+	}
+	return names
+}
+
+// Workload reads a built-in workload, or else a file. See workload.Parse for the overrides.
+func Workload(name string, overrides ...string) (*workload.Workload, error) {
+	data, err := builtIn.ReadFile("workloads/" + name + ".yaml")
+	if err != nil {
+		data, err = os.ReadFile(name)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%q is neither a file nor one of: %s", name, strings.Join(Workloads(), ", "))
+	} else if err != nil {
+		return nil, err
+	}
+	w, err := workload.Parse(data, overrides...)
+	if err != nil {
+		return nil, fmt.Errorf("workload %s: %w", name, err)
+	}
+	w.Name = strings.TrimSuffix(filepath.Base(name), ".yaml")
+	return w, nil
+}
+
+// Options say what to run, and whom to tell. The callbacks may be nil, and are called one at a time.
+type Options struct {
+	Workload *workload.Workload
+	// Dir receives ReportFile, RecordFile, and with KeepWARCs a WARCDir. Run also puts
+	// the nodes' LogFile there, and their data while it lasts.
+	Dir       string
+	KeepWARCs bool
+	StorePIDs []int // processes whose CPU counts towards the cost
+
+	// For Run alone.
+	Binary string // the fairshare program
+	Store  string // a URL; by default a folder in Dir
+
+	OnReady    func(api []string, token string) // the cluster is up
+	OnProgress func(load.Progress)              // twice a second while crawls run
+	OnEvent    func(at time.Duration, what string)
+}
+
+// What a run leaves in Options.Dir.
+const (
+	ReportFile = "report.json"
+	RecordFile = "record.gob"
+	LogFile    = "nodes.log"
+	WARCDir    = "warcs"
+)
+
+// A Target is a running cluster and the synthetic web that it crawls.
+type Target struct {
+	// Cluster needs API and Token. Without Nodes, no fault is made and no cost measured.
+	Cluster  *fault.Cluster
+	Web      []string // addresses
+	StoreDir string   // if the store is a folder that can be measured
+}
+
+// Run starts a synthetic web and a cluster, drives the workload, and stops them again.
+// The error is nil if the run could be judged, whatever the verdict.
+func Run(ctx context.Context, o Options) (*audit.Report, error) {
+	var folder fs.FS
+	if o.Workload.Folder != "" {
+		folder = os.DirFS(o.Workload.Folder)
+	}
+	sites, err := web.Listen("127.0.0.1:0", folder)
+	if err != nil {
+		return nil, err
+	}
+	defer sites.Close()
+	cluster, err := startCluster(ctx, o, sites.Address())
+	if err != nil {
+		return nil, err
+	}
+	run, err := Drive(ctx, o, Target{Cluster: cluster.Cluster, Web: []string{sites.Address()}, StoreDir: cluster.storeDir})
+	if err := errors.Join(err, cluster.stop()); err != nil {
+		return nil, fmt.Errorf("%w (the nodes' log is %s)", err, filepath.Join(o.Dir, LogFile))
+	}
+	return Judge(run, o.Dir)
+}
+
+// Judge audits a run, and leaves the report in dir.
+func Judge(run *record.Run, dir string) (*audit.Report, error) {
+	report := audit.Judge(run)
+	data, err := json.MarshalIndent(report, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+	return report, os.WriteFile(filepath.Join(dir, ReportFile), append(data, '\n'), 0o666)
+}
+
+// Drive puts the workload's load and faults on a target, and saves and returns the record.
+func Drive(ctx context.Context, o Options, target Target) (*record.Run, error) {
+	config := load.Config{API: target.Cluster.API, Token: target.Cluster.Token, Workload: o.Workload}
+	if o.KeepWARCs {
+		config.KeepDir = filepath.Join(o.Dir, WARCDir)
+	}
+	if err := os.MkdirAll(cmp.Or(config.KeepDir, o.Dir), 0o777); err != nil {
+		return nil, err
+	}
+	if o.OnReady != nil {
+		o.OnReady(config.API, config.Token)
+	}
+	driver, err := load.New(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	s := session{Options: o, Target: target, driver: driver}
+	faults, err := s.crawl(ctx)
+	if err != nil {
+		return nil, err
+	}
+	usage := target.Cluster.Usage()
+	usage.StoreBytes = folderBytes(target.StoreDir)
+	s.announce("download the archives")
+	run, err := driver.Collect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// Cancelled crawls have two seconds to stop, and the log should show whether they did.
+	sleep(ctx, run.End+3*time.Second-time.Since(run.Epoch))
+	log, err := web.FetchLogs(ctx, target.Web, run.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	usage.Deaths = target.Cluster.Usage().Deaths
+	run.Log, run.Faults, run.Usage = *log, faults, usage
+	return run, run.Save(filepath.Join(o.Dir, RecordFile))
+}
+
+type session struct {
+	Options
+	Target
+	driver    *load.Driver
+	callbacks sync.Mutex
+}
+
+func (s *session) announce(what string) {
+	if s.OnEvent != nil {
+		s.callbacks.Lock()
+		defer s.callbacks.Unlock()
+		s.OnEvent(time.Since(s.driver.Epoch()), what)
+	}
+}
+
+// crawl runs the load and the faults side by side. If either cannot go on, both stop.
+func (s *session) crawl(ctx context.Context) (faults []record.Fault, err error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	defer stop(nil)
+	s.Cluster.StartMeter(s.StorePIDs)
+	helpers.Go(func() { s.watch(ctx) })
+	calm := make(chan struct{})
+	go func() {
+		defer close(calm)
+		if len(s.Cluster.Nodes) > 0 {
+			var err error
+			if faults, err = s.Cluster.Inject(ctx, s.Workload.Schedule(), s.Workload.Seed, s.driver, s.announce); err != nil {
+				stop(err)
+			}
+		}
+	}()
+	if err := s.driver.Crawl(ctx, calm); err != nil {
+		stop(err)
+	}
+	<-calm
+	sleep(ctx, s.Workload.Settle)
+	return faults, context.Cause(ctx)
+}
+
+func (s *session) watch(ctx context.Context) {
+	for sleep(ctx, 500*time.Millisecond) {
+		s.Cluster.Usage()
+		if s.OnProgress != nil {
+			s.callbacks.Lock()
+			s.OnProgress(s.driver.Progress())
+			s.callbacks.Unlock()
+		}
+	}
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// folderBytes passes over files that are deleted under it. It is zero for "".
+func folderBytes(dir string) (total int64) {
+	filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			total += info.Size()
+		}
+		return nil
+	})
+	return total
+}

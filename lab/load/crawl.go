@@ -1,0 +1,300 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborlight/fairshare/lab/record"
+	"github.com/harborlight/fairshare/lab/web"
+	"github.com/harborlight/fairshare/lab/workload"
+)
+
+type crawl struct {
+	driver  *Driver
+	token   string
+	settled chan struct{} // closed when there is nothing more to wait for
+	hurried chan struct{}
+
+	mu sync.Mutex
+	record.Crawl
+	hurryUntil time.Duration
+}
+
+type crawlView struct {
+	ID, Name, State, Reason string
+	FinishedAt              time.Time `json:"finished_at"`
+	QueuePosition           int       `json:"queue_position"`
+	Progress                record.Progress
+}
+
+func (c *crawl) id() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.ID
+}
+
+func (c *crawl) last() record.Status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.Last()
+}
+
+func (c *crawl) request(kind, method, suffix string) request {
+	return request{kind: kind, method: method, path: "/v1/crawls/" + c.id() + suffix, token: c.token}
+}
+
+func (c *crawl) observe(call record.Call, view crawlView) {
+	if view.State == record.Queued && view.QueuePosition < 1 {
+		c.driver.complain("%s is queued without a position", c.Plan.Name)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// Stamping the answer under the lock keeps the statuses in order of receipt.
+	call.Received = c.driver.now()
+	c.Statuses = append(c.Statuses, record.Status{Call: call, Progress: view.Progress, State: view.State})
+	if view.Reason != "" {
+		c.Reason = view.Reason
+	}
+	if !view.FinishedAt.IsZero() {
+		c.FinishedAt = view.FinishedAt.Sub(c.driver.epoch)
+	}
+}
+
+// live is the whole story of one crawl, as far as ctx lets it go.
+func (c *crawl) live(ctx context.Context) {
+	defer close(c.settled)
+	d := c.driver
+	if !sleep(ctx, c.Plan.At-d.now()) || !c.submit(ctx) {
+		return
+	}
+	following, stop := context.WithCancel(ctx)
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	defer stop()
+	helpers.Go(func() {
+		for _, a := range c.Plan.Actions {
+			if sleep(following, c.Plan.At+a.After-d.now()) {
+				c.act(ctx, a)
+			}
+		}
+	})
+	helpers.Go(func() {
+		for sleep(following, jitter(d.Workload.Watch.Partitions)) {
+			c.pollHolder(following)
+		}
+	})
+	for c.pause(ctx) {
+		c.poll(ctx)
+		if s := c.last(); s.Ended() || s.State == record.Paused && c.Plan.MaxFrontier > 0 {
+			return
+		}
+	}
+}
+
+// jitter keeps crawls that were submitted together from polling together.
+func jitter(d time.Duration) time.Duration { return d*3/4 + rand.N(d/2) }
+
+// pause waits until the next poll is due.
+func (c *crawl) pause(ctx context.Context) bool {
+	const hurriedInterval = 200 * time.Millisecond
+	interval := c.driver.Workload.Watch.Status
+	c.mu.Lock()
+	if c.driver.now() < c.hurryUntil {
+		interval = min(interval, hurriedInterval)
+	}
+	c.mu.Unlock()
+	select {
+	case <-time.After(jitter(interval)):
+	case <-c.hurried:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func (c *crawl) hurryIfHeldBy(nodes []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n := len(c.Holders); n > 0 && slices.Contains(nodes, c.Holders[n-1].Worker) {
+		c.hurryUntil = c.driver.now() + 15*time.Second
+		select {
+		case c.hurried <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (c *crawl) submit(ctx context.Context) bool {
+	d := c.driver
+	name := d.prefix + c.Plan.Name
+	r := request{kind: "submit", method: http.MethodPost, path: "/v1/crawls", token: c.token, key: name, body: specOf(name, c.Plan)}
+	c.Submit.Sent = d.now()
+	var view crawlView
+	a := d.once(ctx, r, &view)
+	for ; a.transient(); a = d.once(ctx, r, &view) {
+		if a.status == 429 {
+			c.Refusals++
+		}
+		if !sleep(ctx, a.pause()) {
+			return false
+		}
+	}
+	if a.status/100 != 2 {
+		d.surprise(r, a)
+		return false
+	}
+	c.mu.Lock()
+	c.ID, c.Submit.Received = view.ID, a.Received
+	c.mu.Unlock()
+	c.observe(a.Call, view)
+	if rand.IntN(10) == 0 { // as if the answer had been lost
+		var again crawlView
+		if a := d.once(ctx, r, &again); !a.transient() && again.ID != view.ID {
+			d.surprise(r, a)
+		}
+	}
+	return true
+}
+
+func specOf(name string, p workload.Crawl) map[string]any {
+	scope := map[string]any{"kind": "domain"}
+	if !p.Site.Kind.Hostile() {
+		// A URL's depth depends on the order of the crawl. Out of reach, it leaves one right answer.
+		scope["max_depth"] = 1_000_000
+	}
+	limits := map[string]int{}
+	for key, value := range map[string]int{
+		"max_pages": p.MaxPages, "max_frontier": p.MaxFrontier, "max_slots": p.MaxSlots,
+		"fetch_timeout_ms": p.FetchTimeoutMS, "max_body_bytes": p.MaxBodyBytes,
+	} {
+		if value > 0 {
+			limits[key] = value
+		}
+	}
+	politeness := map[string]any{"delay_ms": p.Delay.Milliseconds(), "connections": p.Connections}
+	if p.IgnoreRobots {
+		politeness["robots"] = "ignore"
+	}
+	return map[string]any{
+		"name": name, "seeds": []string{p.Site.Graph().URL(web.Seed)}, "weight": p.Weight,
+		"scope": scope, "limits": limits, "politeness": politeness,
+	}
+}
+
+func patchOf(a workload.Action) map[string]any {
+	patch, politeness := map[string]any{}, map[string]int{}
+	if a.Weight != nil {
+		patch["weight"] = *a.Weight
+	}
+	if a.MaxSlots != nil {
+		patch["limits"] = map[string]int{"max_slots": *a.MaxSlots}
+	}
+	if a.Connections != nil {
+		politeness["connections"] = *a.Connections
+	}
+	if a.DelayMS != nil {
+		politeness["delay_ms"] = *a.DelayMS
+	}
+	if len(politeness) > 0 {
+		patch["politeness"] = politeness
+	}
+	return patch
+}
+
+func (c *crawl) poll(ctx context.Context) bool {
+	var view crawlView
+	r := c.request("status", http.MethodGet, "")
+	a := c.driver.once(ctx, r, &view)
+	if a.status == 200 {
+		c.observe(a.Call, view)
+	} else if !a.transient() {
+		c.driver.surprise(r, a)
+	}
+	return a.status == 200
+}
+
+// pollPatiently insists on an answer.
+func (c *crawl) pollPatiently(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for !c.poll(ctx) {
+		if !sleep(ctx, retryPause) {
+			return fmt.Errorf("ask about %s: %w", c.Plan.Name, ctx.Err())
+		}
+	}
+	return nil
+}
+
+// pollHolder returns a worker that holds a partition of the crawl, if it learns of one.
+func (c *crawl) pollHolder(ctx context.Context) (worker string) {
+	var view struct {
+		Partitions []struct {
+			ID     partitionID
+			Worker string
+			Token  int64
+		}
+	}
+	r := c.request("partitions", http.MethodGet, "/partitions")
+	a := c.driver.once(ctx, r, &view)
+	if a.status != 200 && !a.transient() {
+		c.driver.surprise(r, a)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a.Received = c.driver.now()
+	for _, p := range view.Partitions {
+		c.Holders = append(c.Holders, record.Holder{Call: a.Call, Lease: record.Lease{Partition: string(p.ID), Token: p.Token}, Worker: p.Worker})
+		worker = p.Worker
+	}
+	return worker
+}
+
+// A partitionID may be a string or a number: the contract does not say.
+type partitionID string
+
+func (p *partitionID) UnmarshalJSON(data []byte) error {
+	*p = partitionID(slices.DeleteFunc(slices.Clone(data), func(b byte) bool { return b == '"' }))
+	return nil
+}
+
+func (c *crawl) act(ctx context.Context, action workload.Action) bool {
+	r := c.request(action.Do, http.MethodPost, "/"+action.Do)
+	if action.Do == workload.Patch {
+		r = c.request(action.Do, http.MethodPatch, "")
+		r.body = patchOf(action)
+	}
+	var view crawlView
+	sent := c.driver.now()
+	a := c.driver.persist(ctx, r, &view)
+	if a.status == 200 {
+		c.observe(a.Call, view)
+	} else if !a.transient() && c.pollPatiently(ctx) == nil && !c.last().Ended() {
+		c.driver.surprise(r, a) // only a crawl that has ended may refuse
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.Actions = append(c.Actions, record.Action{Call: record.Call{Sent: sent, Received: a.Received}, Action: action, Done: a.status == 200})
+	return a.status == 200
+}
+
+// cutOff cancels the crawl if it is still going at the end of the run.
+func (c *crawl) cutOff(ctx context.Context) error {
+	if c.ID == "" || c.last().Ended() {
+		return nil
+	}
+	if err := c.pollPatiently(ctx); err != nil {
+		return err
+	}
+	if s := c.last(); s.Ended() || s.State == record.Paused {
+		return nil
+	}
+	c.CutOff = true
+	if !c.act(ctx, workload.Action{Do: workload.Cancel}) && !c.last().Ended() {
+		return fmt.Errorf("could not cancel %s", c.Plan.Name)
+	}
+	return nil
+}

@@ -1,0 +1,215 @@
+// Package record holds all that was seen of a run from outside: what clients sent and
+// got back, what the sites were asked, and what was done to the nodes. The audit reads
+// nothing else. Times are counted from Run.Epoch on the clients' monotonic clock.
+package record
+
+import (
+	"bufio"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/harborlight/fairshare/lab/web"
+	"github.com/harborlight/fairshare/lab/workload"
+)
+
+// A Run is the record of one run.
+type Run struct {
+	Workload workload.Workload
+	Epoch    time.Time
+	End      time.Duration // of the crawling; only downloads come later
+
+	Crawls    []*Crawl
+	Capacity  []Capacity
+	Calls     map[string]*Calls // by kind of call
+	Surprises []string          // answers that the contract does not allow
+	Faults    []Fault
+	Log       web.Log
+	Usage     Usage
+}
+
+// A Call is when a request was sent and its answer received. It took effect in between.
+type Call struct{ Sent, Received time.Duration }
+
+// Calls sums up the calls of one kind.
+type Calls struct {
+	Latencies []time.Duration // of those answered
+	Failed    int             // no answer, or "not now"
+}
+
+// A Crawl is what its owner saw of a crawl.
+type Crawl struct {
+	Plan workload.Crawl
+	ID   string // empty if it was never accepted
+	// Submit runs from the first sending to the acceptance.
+	Submit   Call
+	Refusals int
+	// FinishedAt is the cluster's own word, by its own clock.
+	FinishedAt time.Duration
+	Reason     string
+	// CutOff is set if the run ended before the crawl did.
+	CutOff bool
+
+	Statuses []Status // in order of receipt
+	Holders  []Holder // likewise
+	Actions  []Action
+	Archives []*Archive // in order; the last is Final unless that download failed
+}
+
+// The states of a crawl that the contract names.
+const (
+	Queued    = "queued"
+	Running   = "running"
+	Suspended = "suspended"
+	Paused    = "paused"
+	Finished  = "finished"
+	Cancelled = "cancelled"
+)
+
+// Progress is a crawl's counts.
+type Progress struct{ Saved, Failed, Discovered, Bytes int64 }
+
+// A Status is one answer about a crawl, from whichever call and coordinator.
+type Status struct {
+	Call
+	Progress
+	State string
+}
+
+// Ended reports whether the crawl can never run again.
+func (s Status) Ended() bool { return s.State == Finished || s.State == Cancelled }
+
+// Last is the latest answer about the crawl.
+func (c *Crawl) Last() Status {
+	if len(c.Statuses) == 0 {
+		return Status{}
+	}
+	return c.Statuses[len(c.Statuses)-1]
+}
+
+// A Lease is a partition and a fencing token.
+type Lease struct {
+	Partition string
+	Token     int64
+}
+
+// A Holder is one answer about who holds a partition. Worker is empty for nobody.
+type Holder struct {
+	Call
+	Lease
+	Worker string
+}
+
+// An Action is a change to a crawl, from its first sending to the last answer.
+type Action struct {
+	Call
+	workload.Action
+	Done bool // the cluster agreed to it
+}
+
+// An Archive is the digest of one complete download.
+type Archive struct {
+	Call
+	Final  bool  // begun after the crawling
+	Bytes  int64 // as downloaded
+	Leases []Lease
+	Pages  []Page // response records in order, without robots.txt
+	Flaws  []string
+}
+
+// A Page is the digest of a response record.
+type Page struct {
+	Ref       web.Ref
+	Receipt   web.Receipt // zero if it had none
+	Lease     uint32      // an index into the archive's
+	Status    uint16
+	Intact    bool // the body is the one that the receipt describes
+	Truncated bool
+}
+
+// Capacity is one answer about the cluster.
+type Capacity struct {
+	Call
+	Slots, Running, MaxRunning int
+}
+
+// A Fault is something done to nodes. Until is when it was undone, or zero.
+type Fault struct {
+	At, Until time.Duration
+	Do        string // as in workload.Fault, or any word for a fault made by other means
+	Nodes     []string
+}
+
+// Usage is what the run cost, where that could be measured.
+type Usage struct {
+	Processes  []Process
+	StoreBytes int64
+	Deaths     []string // nodes that ended without being told to
+}
+
+// A Process is the cost of a node over all its lives, or of a part of the store.
+type Process struct {
+	Name, Role string
+	CPU        time.Duration
+	PeakRSS    int64
+}
+
+// The roles of a Process.
+const (
+	Coordinator = "coordinator"
+	Worker      = "worker"
+	Store       = "store"
+)
+
+// batchRequests keeps each message well below gob's limit on size.
+const batchRequests = 1 << 20
+
+// Save writes the run to a file.
+func (r *Run) Save(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	buffer := bufio.NewWriterSize(file, 1<<20)
+	encoder := gob.NewEncoder(buffer)
+	head := *r
+	head.Crawls, head.Log.Requests = nil, nil
+	err = errors.Join(encoder.Encode(head), encoder.Encode([2]int{len(r.Crawls), len(r.Log.Requests)}))
+	for i := 0; err == nil && i < len(r.Crawls); i++ {
+		err = encoder.Encode(r.Crawls[i])
+	}
+	for i := 0; err == nil && i < len(r.Log.Requests); i += batchRequests {
+		err = encoder.Encode(r.Log.Requests[i:min(i+batchRequests, len(r.Log.Requests))])
+	}
+	return errors.Join(err, buffer.Flush(), file.Close())
+}
+
+// Load reads what Save wrote.
+func Load(path string) (*Run, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decoder := gob.NewDecoder(bufio.NewReaderSize(file, 1<<20))
+	var (
+		r      Run
+		counts [2]int
+	)
+	err = errors.Join(decoder.Decode(&r), decoder.Decode(&counts))
+	for err == nil && len(r.Crawls) < counts[0] {
+		c := new(Crawl)
+		err, r.Crawls = decoder.Decode(c), append(r.Crawls, c)
+	}
+	for err == nil && len(r.Log.Requests) < counts[1] {
+		var batch []web.Request
+		err = decoder.Decode(&batch)
+		r.Log.Requests = append(r.Log.Requests, batch...)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return &r, nil
+}

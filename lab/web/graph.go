@@ -1,0 +1,231 @@
+package web
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A Ref names a URL within a site in eight bytes: its class, its host and a number.
+type Ref uint64
+
+// A Class is a family of paths.
+type Class uint8
+
+// The classes of URL.
+const (
+	Page     Class = iota // number 0 is "/"
+	Redirect              // to the page of the same number
+	Private               // forbidden by robots.txt
+	Image
+	Robots
+	Other // anything else; the number is a hash of the path
+)
+
+const (
+	numberBits = 40
+	maxNumber  = 1 << numberBits
+	maxHosts   = 1 << 21
+	hostFanout = 20 // hosts that a front page introduces
+)
+
+// NewRef names a URL.
+func NewRef(c Class, host int, number int64) Ref {
+	return Ref(c)<<61 | Ref(host)<<numberBits | Ref(number)
+}
+
+// Class returns the family of paths that r belongs to.
+func (r Ref) Class() Class { return Class(r >> 61) }
+
+// Host returns the number of r's host within its site.
+func (r Ref) Host() int { return int(r>>numberBits) & (maxHosts - 1) }
+
+// Number tells r from the others of its class on its host.
+func (r Ref) Number() int64 { return int64(r & (maxNumber - 1)) }
+
+// Seed is the front page of a site's first host, from which all else can be reached.
+const Seed = Ref(0)
+
+// A Graph answers questions about a site's URLs and links.
+type Graph struct {
+	Site
+	domain, scheme string
+	salt           uint64
+	fresh          int64
+}
+
+// Graph prepares the site for questions.
+func (s Site) Graph() *Graph {
+	g := &Graph{Site: s, domain: s.Domain(), scheme: "http://", fresh: int64(s.Fresh)}
+	g.salt = xxh3.HashString(g.domain)
+	if s.TLS != 0 || s.Kind == BadTLS {
+		g.scheme = "https://"
+	}
+	if g.fresh == 0 {
+		g.fresh = int64(max(1, s.links()/10))
+	}
+	return g
+}
+
+func (g *Graph) pagesOn(host int) int64 {
+	switch {
+	case g.Pages == 0:
+		return maxNumber
+	case g.Uneven != 0:
+		return int64(max(1, g.Pages/(host+1)))
+	}
+	return int64(g.Pages)
+}
+
+// entrance is the URL by which other pages refer to a page.
+func (g *Graph) entrance(host int, page int64) Ref {
+	if page > 0 && every(g.Redirects, page) {
+		return NewRef(Redirect, host, page)
+	}
+	return NewRef(Page, host, page)
+}
+
+// Children appends the links that r introduces. Every URL but the seed is the child of exactly one other.
+func (g *Graph) Children(to []Ref, r Ref) []Ref {
+	host, page := r.Host(), r.Number()
+	if r.Class() == Redirect {
+		return append(to, NewRef(Page, host, page))
+	}
+	if r.Class() != Page {
+		return to
+	}
+	for child := g.fresh*page + 1; child <= g.fresh*(page+1) && child < g.pagesOn(host); child++ {
+		to = append(to, g.entrance(host, child))
+	}
+	for h := hostFanout*host + 1; page == 0 && h <= hostFanout*(host+1) && h < g.Hosts; h++ {
+		to = append(to, NewRef(Page, h, 0))
+	}
+	if every(g.Private, page) {
+		to = append(to, NewRef(Private, host, page))
+	}
+	if every(g.Images, page) {
+		to = append(to, NewRef(Image, host, page))
+	}
+	return to
+}
+
+// Outlinks appends all of r's links: its children, then links back to earlier pages. Those are
+// spread evenly, so that no cache of recent URLs can stand in for a seen-set, and one in five
+// leads to an earlier host.
+func (g *Graph) Outlinks(to []Ref, r Ref) []Ref {
+	full := len(to) + g.links()
+	to = g.Children(to, r)
+	random := stream(g.salt ^ uint64(r))
+	for r.Class() == Page && len(to) < full {
+		host := r.Host()
+		if host > 0 && random.below(5) == 0 {
+			host = int(random.below(int64(host)))
+		}
+		to = append(to, g.entrance(host, random.below(r.Number()+1)))
+	}
+	return to
+}
+
+// Status is the status with which a healthy site answers r.
+func (g *Graph) Status(r Ref) int {
+	switch {
+	case r.Class() == Other || r.Host() >= max(1, g.Hosts) || r.Number() >= g.pagesOn(r.Host()):
+		return 404
+	case r.Class() == Redirect:
+		return 301
+	}
+	return 200
+}
+
+// URL spells r out. The path of class Other is not known, so its hash stands in.
+func (g *Graph) URL(r Ref) string { return string(appendPath(g.appendOrigin(nil, r.Host()), r)) }
+
+// Locate is the inverse of URL. A URL of another site is of class Other.
+func (g *Graph) Locate(url string) Ref {
+	if rest, ok := strings.CutPrefix(url, g.scheme); ok {
+		if slash := strings.IndexByte(rest, '/'); slash > 0 {
+			if domain, host := SplitHost(rest[:slash]); domain == g.domain {
+				return g.locatePath(host, rest[slash:])
+			}
+		}
+	}
+	return otherRef(0, url)
+}
+
+func (g *Graph) appendOrigin(b []byte, host int) []byte {
+	b = append(b, g.scheme...)
+	if host > 0 {
+		b = append(strconv.AppendInt(append(b, 'h'), int64(host), 10), '.')
+	}
+	return append(b, g.domain...)
+}
+
+func (c Class) affixes() (folder, extension string) {
+	switch c {
+	case Page:
+		return "/story/", ".html"
+	case Redirect:
+		return "/go/", ""
+	case Private:
+		return "/private/", ".html"
+	case Image:
+		return "/media/", ".png"
+	}
+	return "/other/", ""
+}
+
+// appendPath gives each path a random slug, since real URLs do not compress to nothing.
+func appendPath(b []byte, r Ref) []byte {
+	switch {
+	case r.Class() == Robots:
+		return append(b, "/robots.txt"...)
+	case r.Class() == Page && r.Number() == 0:
+		return append(b, '/')
+	}
+	folder, extension := r.Class().affixes()
+	b = append(strconv.AppendInt(append(b, folder...), r.Number(), 10), '-')
+	slug := stream(r)
+	for bits, i := slug.next(), 0; i < 8; bits, i = bits>>4, i+1 {
+		b = append(b, "etaoinshrdlucmfw"[bits&15])
+	}
+	return append(b, extension...)
+}
+
+func (g *Graph) locatePath(host int, path string) Ref {
+	switch {
+	case path == "/robots.txt":
+		return NewRef(Robots, host, 0)
+	case path == "/":
+		return NewRef(Page, host, 0)
+	}
+	for c := Page; c <= Image; c++ {
+		folder, _ := c.affixes()
+		if rest, ok := strings.CutPrefix(path, folder); ok {
+			digits, _, _ := strings.Cut(rest, "-")
+			n, err := strconv.ParseUint(digits, 10, numberBits)
+			var buf [64]byte
+			if r := NewRef(c, host, int64(n)); err == nil && string(appendPath(buf[:0], r)) == path {
+				return r
+			}
+		}
+	}
+	return otherRef(host, path)
+}
+
+func otherRef(host int, path string) Ref {
+	return NewRef(Other, host, int64(xxh3.HashString(path)%maxNumber))
+}
+
+// A stream is the SplitMix64 generator, which costs nothing to seed.
+type stream uint64
+
+func (s *stream) next() uint64 {
+	*s += 0x9e3779b97f4a7c15
+	z := uint64(*s)
+	z = (z ^ z>>30) * 0xbf58476d1ce4e5b9
+	z = (z ^ z>>27) * 0x94d049bb133111eb
+	return z ^ z>>31
+}
+
+func (s *stream) below(n int64) int64 { return int64(s.next() % uint64(n)) }

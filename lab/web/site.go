@@ -1,0 +1,159 @@
+// Package web is a synthetic web that keeps a log of what was asked of it.
+//
+// A host's name describes its site: p200-l20.news.test has 200 pages and answers
+// after 20 ms. So a server needs no configuration, any number of servers give the
+// same answers, and an audit can work out from a name alone which pages exist and
+// what they link to. Crawlers reach it with --connect-to '*.test=ADDRESS,...'.
+//
+// The pages of a host form a tree: page i links to its children, which are new to a
+// crawler, and fills up with links to pages numbered no higher than i, which a
+// crawler has usually seen. The hosts of a site form a tree in the same way.
+//
+// Every response carries a Receipt, which ties a record in an archive to one line of
+// the log and proves that its bytes are the ones sent.
+package web
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// A Site is one or more hosts that link to each other. A zero field means the default.
+type Site struct {
+	Name string // one DNS label; it also seeds the pages' content
+	Kind Kind
+
+	Pages  int // on each host; zero is endless
+	Hosts  int // the first has the site's own name, the rest are its subdomains
+	Uneven int // if 1, host h has Pages/(h+1) pages: Zipf's law
+	KB     int // size of a page; 30
+	Links  int // on a page; 50
+	Fresh  int // how many of those lead to children; a tenth
+	TLS    int // if 1, the site's URLs are https
+
+	LatencyMS   int
+	SlowAfterMS int // counted from the site's first request
+	SlowMS      int // the latency from then on
+
+	// One page in so many has each of these.
+	Redirects int // it can be reached only through a redirect
+	Private   int // it links to a page that robots.txt forbids
+	Images    int // it embeds an image
+	Flaky     int // it answers 503 to each crawl's first try
+
+	CrawlDelayS int // in robots.txt
+	// A host answers 429 with Retry-After beyond this many connections, each resting so long.
+	LimitConnections int
+	LimitDelayMS     int
+}
+
+// RetryAfter is what a host over its limit asks for.
+const RetryAfter = time.Second
+
+type parameter struct {
+	key   string
+	value *int
+}
+
+func (s *Site) parameters() []parameter {
+	return []parameter{
+		{"p", &s.Pages}, {"n", &s.Hosts}, {"u", &s.Uneven}, {"k", &s.KB}, {"a", &s.Links}, {"f", &s.Fresh},
+		{"t", &s.TLS}, {"l", &s.LatencyMS}, {"sa", &s.SlowAfterMS}, {"sl", &s.SlowMS},
+		{"r", &s.Redirects}, {"v", &s.Private}, {"i", &s.Images}, {"e", &s.Flaky},
+		{"d", &s.CrawlDelayS}, {"lc", &s.LimitConnections}, {"ld", &s.LimitDelayMS},
+	}
+}
+
+// Domain is the name of the site's first host.
+func (s Site) Domain() string {
+	words := []string{"www"}
+	if s.Kind != Ordinary {
+		words[0] = string(s.Kind)
+	}
+	for _, p := range s.parameters() {
+		if *p.value != 0 {
+			words = append(words, p.key+strconv.Itoa(*p.value))
+		}
+	}
+	return strings.Join(words, "-") + "." + s.Name + ".test"
+}
+
+// Check reports whether the site can be named and served.
+func (s Site) Check() error {
+	if label, _, _ := strings.Cut(s.Domain(), "."); len(label) > 63 {
+		return fmt.Errorf("site %s: too many settings for one DNS label", s.Domain())
+	}
+	if s.Hosts > maxHosts || s.Fresh > s.links() {
+		return fmt.Errorf("site %s: too many hosts, or more fresh links than links", s.Domain())
+	}
+	_, err := ParseSite(s.Domain())
+	return err
+}
+
+// ParseSite is the inverse of Site.Domain.
+func ParseSite(domain string) (Site, error) {
+	labels := strings.Split(domain, ".")
+	if len(labels) != 3 || labels[2] != "test" {
+		return Site{}, fmt.Errorf("%q does not name a site", domain)
+	}
+	s := Site{Name: labels[1]}
+	words := strings.Split(labels[0], "-")
+	if words[0] != "www" {
+		s.Kind = Kind(words[0])
+	}
+	for _, word := range words[1:] {
+		key := strings.TrimRight(word, "0123456789")
+		for _, p := range s.parameters() {
+			if p.key == key {
+				*p.value, _ = strconv.Atoi(word[len(key):]) // the round trip below catches errors
+			}
+		}
+	}
+	if !s.Kind.known() || s.Domain() != domain {
+		return Site{}, fmt.Errorf("%q does not name a site", domain)
+	}
+	return s, nil
+}
+
+// SplitHost separates a host name into its site's domain and its number within the site.
+func SplitHost(name string) (domain string, host int) {
+	if strings.Count(name, ".") == 3 && name[0] == 'h' {
+		label, rest, _ := strings.Cut(name, ".")
+		if n, err := strconv.Atoi(label[1:]); err == nil && n > 0 && n < maxHosts {
+			return rest, n
+		}
+	}
+	return name, 0
+}
+
+// Latency is how long the site takes to answer, age after its first request.
+func (s Site) Latency(age time.Duration) time.Duration {
+	if s.SlowMS > 0 && age >= time.Duration(s.SlowAfterMS)*time.Millisecond {
+		return time.Duration(s.SlowMS) * time.Millisecond
+	}
+	return time.Duration(s.LatencyMS) * time.Millisecond
+}
+
+// CrawlDelay is the rest that the site's robots.txt asks for.
+func (s Site) CrawlDelay() time.Duration { return time.Duration(s.CrawlDelayS) * time.Second }
+
+// Endless reports whether a crawl of the site can only be ended from outside.
+func (s Site) Endless() bool { return s.Kind == Ordinary && s.Pages == 0 }
+
+func (s Site) links() int {
+	if s.Links == 0 {
+		return 50
+	}
+	return s.Links
+}
+
+func (s Site) pageBytes() int {
+	if s.KB == 0 {
+		return 30_000
+	}
+	return s.KB * 1000
+}
+
+func every(n int, page int64) bool { return n > 0 && page%int64(n) == int64(n)-1 }
