@@ -45,7 +45,7 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, isRobo
 	h.Begin(warc.TypeRequest, warc.NewID(), x.Began)
 	h.Add("WARC-Target-URI", x.URL)
 	h.AddID("WARC-Concurrent-To", responseID)
-	h.Add("Content-Type", "application/http;msgtype=request")
+	h.Add("Content-Type", "application/http; msgtype=request")
 	r.writer.Write(h, x.Request)
 
 	h.Begin(warc.TypeResponse, responseID, x.Began)
@@ -55,7 +55,7 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, isRobo
 	}
 	h.Add("WARC-Truncated", x.Truncated)
 	h.AddDigest("WARC-Payload-Digest", payloadDigest)
-	h.Add("Content-Type", "application/http;msgtype=response")
+	h.Add("Content-Type", responseType(x))
 	p.addTo(h)
 	h.AddInt(warc.FieldDuration, x.Duration.Milliseconds())
 	if isRobots {
@@ -66,6 +66,15 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, isRobo
 		return err
 	})
 	return r.writer.Flush()
+}
+
+// responseType adds an optional parameter for a truncated response. Without it,
+// jwarc faults the record for being shorter than the site's Content-Length.
+func responseType(x *fetch.Exchange) string {
+	if x.Truncated != "" {
+		return "application/http; msgtype=response; version=" + x.Version()
+	}
+	return "application/http; msgtype=response"
 }
 
 func (r *recorder) digest(data io.Reader) (warc.Digest, error) {

@@ -39,6 +39,9 @@ type Exchange struct {
 // Size returns the length of the response as it arrived, header included.
 func (x *Exchange) Size() int64 { return x.wire.size() }
 
+// Version returns the response's version of HTTP, such as "1.1".
+func (x *Exchange) Version() string { return x.head[len("HTTP/"):len("HTTP/1.1")] }
+
 // Header returns the value of the response's first field of that name.
 func (x *Exchange) Header(name string) string {
 	for value := range x.fields(name) {

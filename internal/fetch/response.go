@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -159,13 +160,9 @@ func trimBlanks(text string) string { return strings.Trim(text, " \t\r") }
 // connection can be used again after it.
 func (x *Exchange) chooseFraming() (f framing, keepAlive bool) {
 	var buffer [4]string
-	old := x.head[:len("HTTP/1.1")] < "HTTP/1.1"
-	keepAlive = !old
-	for _, token := range x.tokens("Connection", buffer[:0]) {
-		if keepAlive = token == "keep-alive" || keepAlive && token != "close"; token == "close" {
-			break
-		}
-	}
+	old := x.Version() < "1.1"
+	options := x.tokens("Connection", buffer[:0])
+	keepAlive = !slices.Contains(options, "close") && (!old || slices.Contains(options, "keep-alive"))
 	length, hasLength := x.contentLength()
 	codings := x.tokens("Transfer-Encoding", buffer[:0])
 	switch {
@@ -210,7 +207,7 @@ func (x *Exchange) readBody(r io.Reader, maxBytes int64) (reusable bool, err err
 	case body.exceeded:
 		x.Truncated = TruncatedLength
 	case body.state == broken:
-		x.Truncated = TruncatedOther
+		x.Truncated, surplus = TruncatedOther, 0 // Someone may yet make sense of what arrived.
 	case body.state == complete, err == io.EOF && x.framing.left == untilClose:
 	case isTimeout(err):
 		x.Truncated = TruncatedTime

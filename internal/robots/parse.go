@@ -28,12 +28,14 @@ func Parse(body []byte) *Rules {
 type parser struct {
 	ours, everyones audience
 	inRules         bool // the next user-agent line begins a new group
+	afterDelay      bool // it does so as far as Crawl-delay goes
 }
 
 // An audience merges all the groups that name one user agent.
 type audience struct {
 	named   bool // by any group
 	current bool // by the group being read
+	delayed bool // since that group's last Crawl-delay, so that the next one is meant for it
 	lines   []string
 	delay   time.Duration
 }
@@ -41,47 +43,52 @@ type audience struct {
 func (p *parser) record(key, value string) {
 	switch key {
 	case "user-agent":
-		if p.inRules {
-			p.ours.current, p.everyones.current, p.inRules = false, false, false
-		}
-		if strings.EqualFold(productToken(value), Token) {
-			p.ours.named, p.ours.current = true, true
-		} else if value == "*" || strings.HasPrefix(value, "* ") {
-			p.everyones.current = true
-		}
+		p.userAgent(value)
 	case "allow":
 		p.rule(allowMark, value)
 	case "disallow":
 		p.rule(disallowMark, value)
 	case "crawl-delay":
-		// This does not end the list of user agents: section 2.2.4 forbids
-		// other records to change how the standard ones are read.
-		if seconds, err := strconv.ParseFloat(value, 64); err == nil && seconds > 0 {
-			delay := time.Duration(math.Round(min(seconds, maxCrawlDelay.Seconds())*1000)) * time.Millisecond
-			if a := p.reader(); a != nil {
-				a.delay = max(a.delay, delay)
-			}
-		}
+		p.crawlDelay(value)
+	}
+}
+
+func (p *parser) audiences() [2]*audience { return [...]*audience{&p.ours, &p.everyones} }
+
+func (p *parser) userAgent(agent string) {
+	for _, a := range p.audiences() {
+		a.current = a.current && !p.inRules
+		a.delayed = a.delayed && !p.inRules && !p.afterDelay
+	}
+	p.inRules, p.afterDelay = false, false
+	if strings.EqualFold(productToken(agent), Token) {
+		p.ours.named, p.ours.current, p.ours.delayed = true, true, true
+	} else if agent == "*" || strings.HasPrefix(agent, "* ") {
+		p.everyones.current, p.everyones.delayed = true, true
 	}
 }
 
 func (p *parser) rule(mark rune, pattern string) {
 	p.inRules = true
-	if a := p.reader(); a != nil && pattern != "" {
-		a.lines = append(a.lines, string(mark)+canonicalPattern(pattern)+"\n")
+	for _, a := range p.audiences() {
+		if a.current && pattern != "" {
+			a.lines = append(a.lines, string(mark)+canonicalPattern(pattern)+"\n")
+		}
 	}
 }
 
-// reader returns whom the current group addresses, or nil if only others. Once
-// we are named, what everyone is told no longer matters.
-func (p *parser) reader() *audience {
-	switch {
-	case p.ours.current:
-		return &p.ours
-	case p.everyones.current:
-		return &p.everyones
+// crawlDelay does not end the group's list of user agents: section 2.2.4 forbids
+// other records to change how the standard ones are read. But a delay is only
+// for the agents that are named directly above it.
+func (p *parser) crawlDelay(value string) {
+	p.afterDelay = true
+	seconds, err := strconv.ParseFloat(value, 64)
+	for _, a := range p.audiences() {
+		if a.delayed && err == nil && seconds > 0 {
+			milliseconds := math.Round(min(seconds, maxCrawlDelay.Seconds()) * 1000)
+			a.delay = max(a.delay, time.Duration(milliseconds)*time.Millisecond)
+		}
 	}
-	return nil
 }
 
 // productToken drops a version or a comment, as in "fairshare/1.0".

@@ -1,0 +1,138 @@
+package crawl
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+const scopeSeed = "http://site.test/docs/index.html?from=a/b"
+
+func newScope(t testing.TB, change func(*ScopeRules), seeds ...string) *Scope {
+	rules := DefaultSpec().Scope
+	change(&rules)
+	scope, err := NewScope(rules, append(seeds, scopeSeed))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return scope
+}
+
+func ofKind(kind string) func(*ScopeRules) { return func(r *ScopeRules) { r.Kind = kind } }
+
+func TestEachKindTakesInMoreThanTheLast(t *testing.T) {
+	rings := []struct {
+		kind string
+		adds []string
+	}{
+		{ScopePage, []string{scopeSeed}},
+		{ScopePrefix, []string{"http://site.test/docs/", "https://site.test/docs/a/b?c"}},
+		{ScopeHost, []string{"http://site.test/docs", "http://site.test/docs2/", "http://site.test/?/docs/", "http://me@site.test:81/docs/"}},
+		{ScopeDomain, []string{"http://a.b.site.test/docs/"}},
+		{ScopeAny, []string{"http://offsite.test/", "http://site.test.evil.test/", "http://site.test@evil.test/docs/", "http://test/"}},
+	}
+	for i, outer := range rings {
+		scope := newScope(t, ofKind(outer.kind))
+		for j, ring := range rings {
+			for _, url := range ring.adds {
+				if got := scope.Check(Entry{}, []byte(url), HopLink); (got == "") != (j <= i) {
+					t.Errorf("%s, %s: %q", outer.kind, url, got)
+				}
+			}
+		}
+	}
+}
+
+func TestScopeRules(t *testing.T) {
+	const home, away = "http://site.test/", "http://away.test/"
+	rules := func(r *ScopeRules) { r.Include, r.Exclude, r.MaxDepth = []string{`/wanted/`}, []string{`\.iso$`}, 2 }
+	scope := newScope(t, rules)
+	for _, c := range []struct {
+		path string // of the page that the URL is on
+		hop  Hop
+		url  string
+		want Skip
+	}{
+		{"", HopLink, away + "wanted/a", ""},
+		{"", HopLink, away + "wanted/a.iso", SkipExcluded},
+		{"L", HopLink, home, ""},
+		{"LL", HopLink, home, SkipDepth},
+		{"LL", HopRedirect, home, ""},
+		{"LL", HopEmbed, away, ""},
+		{"LL", HopEmbed, away + "a.iso", SkipExcluded},
+		{"E", HopLink, away, SkipScope},
+		{"L", HopRedirect, away, SkipScope},
+		{"LER", HopRedirect, away, ""},
+		{"R", HopRedirect, away, ""},
+		{"R", HopRedirect, away + "a.iso", SkipExcluded},
+		{strings.Repeat("R", 19), HopRedirect, home, ""},
+		{strings.Repeat("R", 20), HopRedirect, home, SkipHops},
+		{"L" + strings.Repeat("ER", 10), HopEmbed, home, SkipHops},
+		{"L" + strings.Repeat("ER", 10), HopLink, home, ""},
+		{"", HopLink, home + strings.Repeat("a", 2048-len(home)), ""},
+		{"", HopEmbed, home + strings.Repeat("a", 2049-len(home)), SkipLength},
+		{"", HopLink, home + "1/2/3/4/5/6/7/8/9/10/11/12/13/14/15/16/17/18/19/20/?a/b", ""},
+		{"", HopLink, home + "1/2/3/4/5/6/7/8/9/10/11/12/13/14/15/16/17/18/19/20/21", SkipSegments},
+		{"", HopLink, home + "a/b/a/b/a/b?/a/a", ""},
+		{"", HopLink, home + "a/b/a/b/a/b/a", SkipRepeats},
+		{"", HopRedirect, home + "a/a/a/a", SkipRepeats},
+	} {
+		from := Entry{Path: c.path, Depth: uint32(strings.Count(c.path, "L"))}
+		if got := scope.Check(from, []byte(c.url), c.hop); got != c.want {
+			t.Errorf("%s, then %c to %.80s: got %q, want %q", c.path, c.hop, c.url, got, c.want)
+		}
+	}
+	if !scope.Excludes(home+"a.iso") || scope.Excludes(away) {
+		t.Error("Excludes does not follow the patterns")
+	}
+	if newScope(t, func(r *ScopeRules) { r.Embeds = false }).Check(Entry{}, []byte(home), HopEmbed) != SkipScope {
+		t.Error("an embed is fetched although embeds are off")
+	}
+}
+
+func TestWidenKeepsEverySeedAndChangesNoOlderScope(t *testing.T) {
+	scopes := []*Scope{newScope(t, ofKind(ScopeHost))}
+	url := func(i int) string { return fmt.Sprintf("http://h%d.test/", i) }
+	for i := range 3 * maxRecentSeeds {
+		scopes = append(scopes, scopes[i].Widen(url(i)))
+	}
+	for seeds, scope := range scopes {
+		for i := range 3 * maxRecentSeeds {
+			if got := scope.Check(Entry{}, []byte(url(i)), HopLink); (got == "") != (i < seeds) {
+				t.Fatalf("after %d seeds, %s: %q", seeds, url(i), got)
+			}
+		}
+		if scope.Widen(scopeSeed) != scope {
+			t.Fatal("the first seed was lost")
+		}
+	}
+}
+
+func TestNewScopeNamesTheBadField(t *testing.T) {
+	for field, rules := range map[string]ScopeRules{
+		"scope.kind":       {Kind: "site"},
+		"scope.include[0]": {Kind: ScopeAny, Include: []string{"("}},
+		"scope.exclude[1]": {Kind: ScopeAny, Exclude: []string{"a", "(?=b)"}},
+		"seeds[0]":         {Kind: ScopeAny},
+	} {
+		if _, err := NewScope(rules, []string{"site.test"}); err == nil || !strings.HasPrefix(err.Error(), field) {
+			t.Errorf("%s: %v", field, err)
+		}
+	}
+}
+
+func BenchmarkCheckWithManySeeds(b *testing.B) {
+	var seeds []string
+	for i := range 10_000 {
+		seeds = append(seeds, fmt.Sprintf("http://h%d.test/news/", i))
+	}
+	url := []byte("http://h5000.test/news/2024/05/a-long-title.html")
+	for _, kind := range []string{ScopeHost, ScopePrefix} {
+		scope := newScope(b, ofKind(kind), seeds...)
+		b.Run(kind, func(b *testing.B) {
+			for b.Loop() {
+				scope.Check(Entry{}, url, HopLink)
+			}
+		})
+	}
+}
