@@ -72,7 +72,7 @@ func Workload(name string, overrides ...string) (*workload.Workload, error) {
 type Options struct {
 	Workload *workload.Workload
 	// Dir receives ReportFile, RecordFile, and with KeepWARCs a WARCDir. Run also puts
-	// the nodes' LogFile there, and their data while it lasts.
+	// the nodes' LogDir there, and their data while it lasts.
 	Dir       string
 	KeepWARCs bool
 	StorePIDs []int // processes whose CPU counts towards the cost
@@ -90,7 +90,7 @@ type Options struct {
 const (
 	ReportFile = "report.json"
 	RecordFile = "record.gob"
-	LogFile    = "nodes.log"
+	LogDir     = "logs"
 	WARCDir    = "warcs"
 )
 
@@ -120,7 +120,7 @@ func Run(ctx context.Context, o Options) (*audit.Report, error) {
 	}
 	run, err := Drive(ctx, o, Target{Cluster: cluster.Cluster, Web: []string{sites.Address()}, StoreDir: cluster.storeDir})
 	if err := errors.Join(err, cluster.stop()); err != nil {
-		return nil, fmt.Errorf("%w (the nodes' log is %s)", err, filepath.Join(o.Dir, LogFile))
+		return nil, fmt.Errorf("%w (the logs are in %s)", err, filepath.Join(o.Dir, LogDir))
 	}
 	return Judge(run, o.Dir)
 }

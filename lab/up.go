@@ -43,7 +43,7 @@ func startCluster(ctx context.Context, o Options, sites string) (*localCluster, 
 		return nil, err
 	}
 	c := &localCluster{Cluster: new(fault.Cluster), exited: make(chan struct{}), dataDir: filepath.Join(dir, "cluster")}
-	if err := errors.Join(os.MkdirAll(dir, 0o777), os.Mkdir(c.dataDir, 0o777)); err != nil {
+	if err := errors.Join(os.MkdirAll(filepath.Join(dir, LogDir), 0o777), os.Mkdir(c.dataDir, 0o777)); err != nil {
 		return nil, err
 	}
 	if o.Store == "" {
@@ -55,7 +55,7 @@ func startCluster(ctx context.Context, o Options, sites string) (*localCluster, 
 	if err != nil {
 		return nil, err
 	}
-	if c.log, err = os.OpenFile(filepath.Join(dir, LogFile), os.O_CREATE|os.O_TRUNC|os.O_WRONLY|os.O_APPEND, 0o666); err != nil {
+	if c.log, err = os.OpenFile(filepath.Join(dir, LogDir, "up.log"), os.O_CREATE|os.O_TRUNC|os.O_WRONLY|os.O_APPEND, 0o666); err != nil {
 		return nil, err
 	}
 	c.up = exec.Command(o.Binary, append([]string{
@@ -72,9 +72,9 @@ func startCluster(ctx context.Context, o Options, sites string) (*localCluster, 
 		c.up.Wait()
 	}()
 	if err := c.awaitReady(ctx, shape.Workers); err != nil {
-		return nil, errors.Join(fmt.Errorf("start the cluster: %w (its log is %s)", err, c.log.Name()), c.stop())
+		return nil, errors.Join(fmt.Errorf("start the cluster: %w (the logs are in %s)", err, filepath.Dir(c.log.Name())), c.stop())
 	}
-	c.Env, c.Output = shape.Env, c.log
+	c.Env, c.LogDir = shape.Env, filepath.Dir(c.log.Name())
 	return c, nil
 }
 
@@ -115,7 +115,7 @@ func liveWorkers(ctx context.Context, c *fault.Cluster) int {
 	return len(view.Workers)
 }
 
-// stop ends every process and removes the cluster's data.
+// stop ends every process and removes the cluster's data, all but the logs.
 func (c *localCluster) stop() error {
 	err := c.Stop()
 	c.up.Process.Signal(syscall.SIGTERM)
@@ -123,6 +123,10 @@ func (c *localCluster) stop() error {
 	case <-c.exited:
 	case <-time.After(30 * time.Second):
 		err = errors.Join(err, errors.New("fairshare up ignored SIGTERM"), c.up.Process.Kill())
+	}
+	logs, _ := filepath.Glob(filepath.Join(c.dataDir, "logs", "*"))
+	for _, log := range logs {
+		err = errors.Join(err, os.Rename(log, filepath.Join(filepath.Dir(c.log.Name()), filepath.Base(log))))
 	}
 	return errors.Join(err, c.log.Close(), os.RemoveAll(c.dataDir))
 }

@@ -7,9 +7,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
@@ -24,8 +24,8 @@ type Cluster struct {
 	Nodes []*Node
 
 	// For the nodes that are started again: additions to their environment, and where they log.
-	Env    []string  `json:"-"`
-	Output io.Writer `json:"-"`
+	Env    []string `json:"-"`
+	LogDir string   `json:"-"`
 
 	mu     sync.Mutex // guards the nodes
 	extras []*Node    // measured, and never signalled
@@ -140,7 +140,14 @@ func (c *Cluster) buryIfDead(n *Node) bool {
 func (c *Cluster) restart(n *Node) error {
 	command := exec.Command(n.Argv[0], n.Argv[1:]...)
 	command.Env = append(append(os.Environ(), c.Env...), "FAIRSHARE_TOKEN="+c.Token)
-	command.Stdout, command.Stderr = c.Output, c.Output
+	if c.LogDir != "" {
+		log, err := os.OpenFile(filepath.Join(c.LogDir, n.Name+".restarted.log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o666)
+		if err != nil {
+			return err
+		}
+		defer log.Close()
+		command.Stdout, command.Stderr = log, log
+	}
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("restart %s: %w", n.Name, err)
 	}

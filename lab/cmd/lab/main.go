@@ -176,6 +176,7 @@ func loadCommand() *cobra.Command {
 				if target.Cluster, err = fault.Open(clusterFile); err != nil {
 					return err
 				}
+				target.Cluster.LogDir = f.Dir
 			} else if len(f.Workload.Schedule()) > 0 {
 				fmt.Fprintln(os.Stderr, "without --cluster, the workload's faults are not made")
 			}
