@@ -9,8 +9,9 @@ const (
 	promptWait  = 1.0
 	starvedWait = 0.05
 
-	// slowSeconds is the latency below which a request is always left to finish.
-	slowSeconds = 1.0
+	// A new crawl that has waited for desperateWait may also take a slot from a
+	// flow within its rate, and from a URL that has been aborted maxAborts times.
+	desperateWait = 0.19
 
 	// maxAborts is how often one URL may be aborted, so that slow pages finish.
 	maxAborts = 2
@@ -45,7 +46,7 @@ func (s *Slicer) preempt(c candidate) (victim *Request, again float64) {
 	}
 	// One at a time: the victim's release lifts this pause.
 	s.nextAbort = s.now + recheckSeconds
-	if victim = s.victim(f); victim != nil {
+	if victim = s.victim(f, c.rank == rankFresh && s.now-f.waiting[0].since >= desperateWait); victim != nil {
 		victim.state = aborted
 		if c.rank != rankFresh {
 			s.abortBudget--
@@ -63,16 +64,20 @@ func (s *Slicer) starved(f *Flow) bool {
 
 // victim returns the slow request that costs least to abort among the flows
 // that hold at least their rate: one not aborted before, and the youngest.
-func (s *Slicer) victim(beneficiary *Flow) *Request {
+func (s *Slicer) victim(beneficiary *Flow, desperate bool) *Request {
 	var best *Request
+	spareAt := maxAborts
+	if desperate {
+		spareAt *= 2
+	}
 	for _, f := range s.active {
 		f.settle(s.now, s.clock())
-		if f == beneficiary || float64(len(f.running)) < f.rate || f.prompt && f.paid <= s.clock() {
+		if f == beneficiary || !desperate && float64(len(f.running)) < f.rate || f.prompt && f.paid <= s.clock() {
 			continue
 		}
 		slowFlow := f.latency(s.now) > slowSeconds
 		for _, r := range f.running {
-			if r.state != running || r.Aborts >= maxAborts || !slowFlow && s.now-r.since <= slowSeconds {
+			if r.state != running || r.Aborts >= spareAt || !slowFlow && s.now-r.since <= slowSeconds {
 				continue
 			}
 			if best == nil || r.Aborts < best.Aborts || r.Aborts == best.Aborts && r.since > best.since {

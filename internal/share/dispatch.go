@@ -7,25 +7,6 @@ import (
 )
 
 const (
-	// holdSeconds is how long a slot is kept for a flow that fetches one page at
-	// a time, while it parses the last.
-	holdSeconds = 0.005
-
-	// A flow takes a slot beyond its rate only once that slot has been idle for
-	// this part of the flow's latency. Otherwise a slow flow would collect the
-	// slots that others put down for a moment. Delays below minPatience are not
-	// worth a timer.
-	patience    = 0.02
-	minPatience = 0.002
-
-	// Headroom is kept once slots come free less often than every briskTurnover,
-	// and more of it beyond slowTurnover.
-	briskTurnover = 0.005
-	slowTurnover  = 0.05
-
-	// promptMemory is how long after a prompt flow's request another is expected.
-	promptMemory = 10.0
-
 	// The clock is reviewed every reviewSeconds. It slips, by at most maxSlip of
 	// the time, when even the best-served flow is more than slipSlack behind it.
 	reviewSeconds = 1.0
@@ -33,17 +14,11 @@ const (
 	slipSlack     = 1.0
 )
 
-// A hold keeps a free slot for a flow that is about to ask for it.
-type hold struct {
-	flow  *Flow
-	until float64
-}
-
 // A candidate is a ready flow with its claim to the next slot.
 type candidate struct {
 	flow *Flow
 	rank rank
-	turn float64
+	turn float64 // orders those of one rank
 }
 
 type rank uint8
@@ -72,12 +47,10 @@ func (c candidate) outranks(other candidate) bool {
 func (s *Slicer) Step(now time.Time) (start, abort []*Request, next time.Time) {
 	s.advance(now)
 	s.review()
-	s.holds = slices.DeleteFunc(s.holds, func(h hold) bool {
-		return h.until <= s.now || len(h.flow.waiting) > 0
-	})
-	headroom := s.headroom()
+	s.chargeIdle()
+	reserve := s.reserve()
 	for {
-		chosen, blocked, wake := s.choose(headroom)
+		chosen, blocked, wake := s.choose(reserve)
 		if chosen.rank != rankNone {
 			start = append(start, s.start(chosen))
 			continue
@@ -86,6 +59,7 @@ func (s *Slicer) Step(now time.Time) (start, abort []*Request, next time.Time) {
 			s.frontier = math.Inf(1) // Nobody waits, so nobody is behind.
 			return start, nil, time.Time{}
 		}
+		s.withheld = max(0, len(s.freed)-s.rested)
 		victim, again := s.preempt(blocked)
 		if victim != nil {
 			abort = []*Request{victim}
@@ -101,11 +75,17 @@ func (s *Slicer) Step(now time.Time) (start, abort []*Request, next time.Time) {
 
 // choose finds the best flow that may have a slot now, the best that may not,
 // and when patience alone would change the answer.
-func (s *Slicer) choose(headroom int) (chosen, blocked candidate, wake float64) {
+func (s *Slicer) choose(reserve reserve) (chosen, blocked candidate, wake float64) {
 	wake = math.Inf(1)
+	// Each slow flow keeps to its own rate, but many with fractions of a slot
+	// could still coincide, and squeeze the quick ones for a long time.
+	slowSated := float64(s.survey().slow) >= s.slowGranted
 	consider := func(f *Flow) {
 		c := s.claim(f)
-		at := s.slotAt(c, headroom)
+		if slowSated && f.slowAndHungry(s.now) {
+			c.rank = rankSpare
+		}
+		at := s.slotAt(c, reserve)
 		best := &chosen
 		if at > s.now {
 			best, wake = &blocked, min(wake, at)
@@ -119,11 +99,10 @@ func (s *Slicer) choose(headroom int) (chosen, blocked candidate, wake float64) 
 			consider(f)
 		}
 	}
-	if len(s.urgent) > 0 {
-		consider(s.urgent[0])
-	}
-	if len(s.hungry) > 0 {
-		consider(s.hungry[0])
+	for _, queue := range [...]flowHeap{s.urgent, s.overdrawn, s.quick, s.slow} {
+		if len(queue) > 0 {
+			consider(queue[0])
+		}
 	}
 	return chosen, blocked, wake
 }
@@ -139,19 +118,19 @@ func (s *Slicer) claim(f *Flow) candidate {
 	case c.turn > s.clock():
 		c.rank = rankSpare
 	case f.prompt:
-		c.rank = rankPrompt
+		c.rank, c.turn = rankPrompt, f.deadline()
 	}
 	return c
 }
 
 // slotAt returns from when a candidate may take one of the slots that are free.
-func (s *Slicer) slotAt(c candidate, headroom int) float64 {
-	reserved := 0
-	if c.rank < rankFresh {
-		reserved += len(s.holds)
-	}
-	if c.rank < rankPrompt {
-		reserved += headroom
+func (s *Slicer) slotAt(c candidate, reserve reserve) float64 {
+	reserved := reserve.hungry
+	switch c.rank {
+	case rankFresh:
+		reserved = 0
+	case rankPrompt:
+		reserved = reserve.prompt
 	}
 	if len(s.freed) <= reserved {
 		return math.Inf(1)
@@ -181,40 +160,6 @@ func (s *Slicer) start(c candidate) *Request {
 	return r
 }
 
-// turnover estimates the time from one slot coming free to the next.
-func (s *Slicer) turnover() float64 {
-	var perSecond float64
-	for _, f := range s.active {
-		perSecond += float64(len(f.running)) / f.latency(s.now)
-	}
-	return 1 / perSecond
-}
-
-// headroom returns how many free slots only prompt and fresh flows may take.
-// Where slots come free all the time, going first is enough, and none is kept.
-func (s *Slicer) headroom() int {
-	turnover, slots := s.turnover(), 0
-	switch {
-	case turnover > slowTurnover && s.now-s.lastPrompt < promptMemory:
-		slots = s.slots / 28
-	case turnover > briskTurnover:
-		slots = s.slots / 48
-	}
-	return max(slots, s.rested)
-}
-
-// holdFor keeps the slot that a flow has just freed, its last, if the flow is
-// owed it and tends to be back sooner than another slot would come free.
-func (s *Slicer) holdFor(f *Flow) {
-	if len(f.waiting) > 0 || f.closed {
-		return
-	}
-	f.idleSince = s.now
-	if f.meanGap < min(holdSeconds, s.turnover()) && f.turn(s.now) <= s.clock() {
-		s.holds = append(s.holds, hold{f, s.now + holdSeconds})
-	}
-}
-
 // review does the Slicer's periodic work.
 func (s *Slicer) review() {
 	elapsed := s.now - s.reviewed
@@ -229,6 +174,16 @@ func (s *Slicer) review() {
 	for _, f := range s.flows {
 		if s.grants[f.crawl] == nil {
 			s.regrant(f)
+		}
+	}
+	s.sumSlowGrants()
+}
+
+func (s *Slicer) sumSlowGrants() {
+	s.slowGranted = 0
+	for _, f := range s.flows {
+		if f.slowAndHungry(s.now) && len(f.waiting)+len(f.running) > 0 {
+			s.slowGranted += f.rate
 		}
 	}
 }

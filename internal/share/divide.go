@@ -11,9 +11,11 @@ const (
 	promptRatio = 1.5
 
 	// A hungry crawl's balance is repaid over repaySeconds, or longer if its
-	// requests are slow, by at most maxCorrection of its share.
-	repaySeconds  = 10.0
-	maxCorrection = 0.25
+	// requests are slow, by at most maxRaise of its share. Far less is taken back,
+	// since a surplus in one window is no excuse for a shortfall in the next.
+	repaySeconds = 10.0
+	maxRaise     = 0.25
+	maxCut       = 0.03
 
 	// windowSeconds is the window over which shares are promised.
 	windowSeconds = 300.0
@@ -25,7 +27,7 @@ const (
 // divide sets every crawl's share and target.
 func (p *Planner) divide() {
 	capacity := p.capacity()
-	level := waterLevel(p.accounts, capacity)
+	level := waterLevel(p.accounts, capacity, func(a *account) float64 { return a.want })
 	var padding float64
 	for _, a := range p.accounts {
 		a.share = min(a.want, level*a.weight())
@@ -74,13 +76,13 @@ func (p *Planner) capacity() float64 {
 }
 
 // waterLevel returns the slots per unit of weight at which the crawls, each
-// capped by what it wants, use up capacity. It is infinite if they cannot.
-func waterLevel(accounts []*account, capacity float64) float64 {
+// capped by its limit, use up capacity. It is infinite if they cannot.
+func waterLevel(accounts []*account, capacity float64, limit func(*account) float64) float64 {
 	type vessel struct{ brim, weight float64 }
 	vessels := make([]vessel, len(accounts))
 	var weight float64
 	for i, a := range accounts {
-		vessels[i] = vessel{a.want / a.weight(), a.weight()}
+		vessels[i] = vessel{limit(a) / a.weight(), a.weight()}
 		weight += a.weight()
 	}
 	slices.SortFunc(vessels, func(a, b vessel) int { return cmp.Compare(a.brim, b.brim) })
@@ -110,7 +112,7 @@ func (a *account) repayTime() float64 { return max(repaySeconds, 4*a.demand.Late
 // out. A crawl that is on one worker with less than a slot is left to its
 // slicer, which knows its account exactly.
 func (p *Planner) correct(elapsed float64) {
-	steered := func(a *account) bool { return a.share < a.want && (a.share >= 1 || len(a.loans) > 0) }
+	steered := func(a *account) bool { return a.share < a.want && !a.pinned() && (a.share >= 1 || len(a.loans) > 0) }
 	var owed, got float64
 	for _, a := range p.accounts {
 		if steered(a) {
@@ -125,8 +127,8 @@ func (p *Planner) correct(elapsed float64) {
 		}
 		// What they all lack, or all have over, no correction can move.
 		a.balance += (a.share*got/owed - a.inUse) * elapsed
-		bound := maxCorrection * a.share * a.repayTime()
-		a.balance = max(-bound, min(bound, a.balance))
+		scale := a.share * a.repayTime()
+		a.balance = max(-maxCut*scale, min(maxRaise*scale, a.balance))
 	}
 }
 
@@ -149,6 +151,9 @@ func (p *Planner) ceiling(pt *part) float64 {
 			entitled *= pt.granted / max(a.target, minRate)
 		}
 		ceiling = min(ceiling, entitled)
+	}
+	if a.pinned() {
+		ceiling = min(ceiling, pt.worker.level*a.weight())
 	}
 	return max(ceiling, pt.granted, minRate)
 }

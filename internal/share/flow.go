@@ -23,15 +23,15 @@ const (
 	// minHorizon is the least time over which a deficit is made up.
 	minHorizon = 0.5
 
-	// firstLatency is assumed until a flow has finished a request.
-	firstLatency = 0.1
+	// firstLatency is assumed until something is known of a flow's sites.
+	firstLatency = 0.5
+
+	// slowSeconds is the latency beyond which a request counts as slow.
+	slowSeconds = 1.0
 
 	// freshRequests is how many of a new crawl's requests outrank all others:
 	// robots.txt and the first page.
 	freshRequests = 2
-
-	// refillSeconds is how long a worker may need to come by another visit.
-	refillSeconds = 0.03
 )
 
 // Options describe a request for a slot.
@@ -46,6 +46,7 @@ type Request struct {
 	flow  *Flow
 	state requestState
 	since float64 // when it began to wait, or to run
+	held  bool    // a slot has been kept for it
 }
 
 type requestState uint8
@@ -64,10 +65,11 @@ type Flow struct {
 	limit  int // on running requests; negative for none
 	closed bool
 
-	granted float64 // by the leader, in slots
-	rate    float64 // slots that it earns: the grant, or a prompt flow's ceiling
-	prompt  bool
-	fresh   int // requests left that outrank all others
+	granted  float64 // by the leader, in slots
+	rate     float64 // slots that it earns: the grant, or a prompt flow's ceiling
+	borrowed bool    // when it last had a grant
+	prompt   bool
+	fresh    int // requests left that outrank all others
 
 	// paid is the time on the Slicer's clock by which the flow will have earned
 	// the slot-time that it has used. Behind the clock it has credit, ahead of it
@@ -79,10 +81,10 @@ type Flow struct {
 	waiting, running []*Request // oldest first
 
 	meanLatency float64
-	finished    int     // requests, counted only while they weigh on meanLatency
-	progressed  float64 // when a request last ended, or one began with none running
-	idleSince   float64 // when it was left with no request at all; negative if it has one
-	meanGap     float64 // from then to its next request
+	finished    int        // requests, counted only while they weigh on meanLatency
+	progressed  float64    // when a request last ended, or one began with none running
+	idleSince   float64    // when it was left with no request at all; negative if it has one
+	gaps        [2]float64 // from then to its next request, the last two times
 
 	busyMeter, waitMeter float64 // since the last report
 
@@ -96,15 +98,6 @@ func (f *Flow) Waiting() int { return len(f.waiting) }
 
 // Running returns the number of slots that the flow holds.
 func (f *Flow) Running() int { return len(f.running) }
-
-// Wanted returns how many more requests should be waiting, so that the flow
-// can fill its grant and does not run dry while further visits are on their
-// way. A flow with nothing waiting always wants at least one.
-func (f *Flow) Wanted() int {
-	unfilled := max(0, f.granted-float64(len(f.running)))
-	turnover := f.granted * min(1, refillSeconds/f.meanLatency) / 2
-	return max(0, 1+int(unfilled+turnover)-len(f.waiting))
-}
 
 // ready reports whether the flow could use another slot.
 func (f *Flow) ready() bool {
@@ -124,6 +117,10 @@ func (f *Flow) latency(now float64) float64 {
 	return max(f.meanLatency, now-f.progressed)
 }
 
+// slowAndHungry reports whether the flow belongs to the class that must not
+// overshoot, since any slots that it takes are gone for long.
+func (f *Flow) slowAndHungry(now float64) bool { return !f.urgent() && f.latency(now) > slowSeconds }
+
 // turn is the time on the Slicer's clock at which the flow is due another slot.
 // It counts the requests in flight as well as the slot-time used: a flow that
 // was judged by its past alone would take every slot while it had credit, and
@@ -132,6 +129,17 @@ func (f *Flow) turn(now float64) float64 {
 	excess := float64(len(f.running)) - math.Floor(f.rate)
 	return f.paid + max(minHorizon, f.latency(now))*excess/f.rate
 }
+
+// deadline is when the wait of a prompt flow's oldest request begins to hurt.
+func (f *Flow) deadline() float64 {
+	if r := f.waiting[0]; !r.held {
+		return r.since + tolerableWait*(f.meanLatency+f.gap())
+	}
+	return math.Inf(-1)
+}
+
+// gap predicts the time from the flow's last request ending to its next.
+func (f *Flow) gap() float64 { return min(f.gaps[0], f.gaps[1]) }
 
 // maxCredit is how far paid may fall behind the clock.
 func (f *Flow) maxCredit() float64 {

@@ -14,6 +14,9 @@ const (
 	// worker and of a report back.
 	doubtTime = 3 * time.Second
 
+	// maxTrust is how many times its reported demand a crawl can come to be given.
+	maxTrust = 4.0
+
 	// shunTime is how long a crawl stays off a borrower that could not serve it.
 	shunTime = 30 * time.Second
 
@@ -46,6 +49,7 @@ func (p *Planner) measure(now time.Time, elapsed float64) {
 	}
 	for _, a := range p.accounts {
 		a.busy += (a.inUse - a.busy) * smoothing
+		a.slack += (a.unused() - a.slack) * smoothing
 		a.dropUnusedLoans(now)
 		a.reviseWant(now)
 	}
@@ -63,48 +67,57 @@ func (a *account) partOn(w *worker) *part {
 	return nil
 }
 
-// queueing is the part of the time in which the crawl's grants had requests
-// waiting, weighted by their size. Near 1, it could use more slots.
-func (a *account) queueing() float64 {
-	var waiting, granted float64
+// unused returns the granted slots for which the crawl had no request.
+func (a *account) unused() float64 {
+	var slots float64
 	for pt := range a.parts {
-		waiting += pt.waiting * (pt.granted + minRate)
-		granted += pt.granted + minRate
+		if pt.waiting < 0.3 {
+			slots += max(0, pt.booked-pt.busy)
+		}
 	}
-	return waiting / granted
+	return min(slots, a.share-a.inUse)
+}
+
+// backlogged reports whether the crawl had requests waiting wherever it may.
+func (a *account) backlogged() bool {
+	for pt := range a.parts {
+		if pt.waiting < 0.7 && pt.maxRequests() == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // reviseWant corrects the reported demand, which is an estimate, by what the
 // crawl does with its slots. Small demands are believed: they are too bursty to
 // measure, and the slicers absorb their errors.
 func (a *account) reviseWant(now time.Time) {
-	demand, queueing := a.demand.Slots, a.queueing()
-	unused := a.share >= 2 && a.inUse < 0.85*a.share && queueing < 0.2
-	cramped := a.share >= max(1, a.want) && a.inUse > 0.85*a.share && queueing > 0.5
-	if !unused && !cramped {
-		a.doubted = now
-	}
-	settled := now.Sub(a.doubted) >= doubtTime && now.Sub(a.since) >= doubtTime
+	under := a.share >= 2 && a.slack > 0.15*a.share
+	over := a.inUse >= 2 && a.share >= a.want && (a.inUse > 1.1*a.want || a.inUse > 0.95*a.want && a.backlogged())
+	doubt := now.Sub(a.doubted)
 	switch {
-	case cramped && a.able > 0 && a.able < demand:
-		a.able *= 2 // Quickly, since it is owed these slots.
-		if a.able >= demand {
-			a.able = 0
+	case !under && !over || now.Sub(a.since) < doubtTime || a.demand.Slots <= 0:
+		a.doubted = now
+	case over && doubt >= doubtTime/2:
+		// It may be owed these slots, so give them ever faster, but stop to check
+		// at the demand that it reports.
+		limit := maxTrust
+		if a.trust < 1 {
+			limit = 1
 		}
-	case cramped && settled && a.demand.Limit != "max_slots":
-		a.able, a.doubted = 1.25*max(a.busy, a.want), now
-	case unused && settled:
-		a.able, a.doubted = max(1, a.busy, a.inUse), now
-	case a.able > 0 && a.able < demand:
-		a.able = max(a.able, min(a.busy, demand))
+		if now.Sub(a.raised) > 2*doubtTime {
+			a.growth = 1.1
+		}
+		a.trust = min(limit, a.growth*max(a.inUse, a.want)/a.demand.Slots)
+		a.doubted, a.raised, a.growth = now, now, min(a.growth*a.growth, 8)
+	case under && doubt >= doubtTime:
+		a.trust = min(a.trust, max(1, a.busy, a.inUse)/a.demand.Slots)
+		a.doubted, a.slack = now, 0
 	}
-	if a.able > 4*demand || a.able > demand && a.demand.Limit == "max_slots" {
-		a.able = 0
+	if a.trust > 1 && a.demand.Limit == "max_slots" {
+		a.trust = 1
 	}
-	a.want = demand
-	if a.able > 0 {
-		a.want = a.able
-	}
+	a.want = a.demand.Slots * a.trust
 }
 
 // dropUnusedLoans ends loans that lie idle while the crawl queues elsewhere.

@@ -1,27 +1,37 @@
 package share
 
 import (
+	"math"
 	"slices"
 	"time"
 )
 
 // A move pauses a crawl for a commit and a resume, so it has to be worth it.
 const (
-	// settleTime is how long a crawl stays with a holder. Most small crawls have
-	// finished by then, and none can be passed round and round.
-	settleTime = 30 * time.Second
+	// A worker is crowded once its narrow crawls have been owed more than
+	// maxCrowding of its slots for crowdedTime.
+	// That is below 1 because polite crawls come in bursts, and need hungry ones
+	// beside them to give way. Until they do not fit at all, a move has to be to a
+	// worker with clearGap less.
+	maxCrowding = 0.7
+	clearGap    = 0.25
+	crowdedTime = 2 * time.Second
 
-	// crowdedTime is how long small crawls must have had to borrow.
-	crowdedTime = 5 * time.Second
+	// A crawl stays with a holder for settleTime, by when most small ones have
+	// finished, or for urgentSettleTime if the holder is crowded.
+	settleTime       = 30 * time.Second
+	urgentSettleTime = 8 * time.Second
 
-	// moveInterval is the least time between two moves from or to one worker.
+	// After a move, both workers are left alone for moveInterval, so that their
+	// reports show it before the next is judged.
 	moveInterval = 2 * time.Second
 
 	// moveTime is how long an order to move stands.
 	moveTime = 10 * time.Second
 
-	// maxMovesPerPlan bounds the load on the ledger and the store.
-	maxMovesPerPlan = 16
+	// These bound the load on a worker, and on the ledger and the store.
+	maxMovesPerWorker = 32
+	maxMovesPerPlan   = 64
 
 	// giantCPU is the part of its holder's CPU that makes a crawl a hot giant.
 	giantCPU = 0.4
@@ -38,75 +48,132 @@ func (w *worker) isMoving(a *account, to *worker) bool {
 	return slices.ContainsFunc(w.moves, func(m move) bool { return m.account == a && m.successor == to })
 }
 
-// planMoves relieves workers of small crawls that would be better off elsewhere.
+// A home is a worker as it will be once the moves of this plan are made.
+type home struct {
+	*worker
+	crowding float64
+	count    int
+	hot      bool
+}
+
+// planMoves relieves workers of crawls that would be better off elsewhere.
 func (p *Planner) planMoves(now time.Time) {
-	type home struct {
-		*worker
-		load float64
+	homes := p.homes(now)
+	mean := float64(len(p.accounts)) / float64(max(len(p.workers), 1))
+	budget := maxMovesPerPlan
+	slices.SortStableFunc(homes, descending(func(h *home) float64 { return h.crowding }))
+	for _, from := range homes {
+		for now.Sub(from.crowdedSince) >= crowdedTime && budget > 0 && from.relieve(now, homes) {
+			budget--
+		}
 	}
-	var homes []home
+	for _, from := range homes {
+		if budget > 0 && len(from.moves) == 0 && (from.hot || float64(from.count) > mean+1) && from.spread(now, homes, mean) {
+			budget--
+		}
+	}
+}
+
+// homes lists the workers that may take part in a move now.
+func (p *Planner) homes(now time.Time) []*home {
+	var homes []*home
 	for _, w := range p.workers {
 		w.moves = slices.DeleteFunc(w.moves, func(m move) bool {
 			return m.account.gone || m.account.holder != w || now.Sub(m.ordered) > moveTime
 		})
-		if !slices.ContainsFunc(w.held, (*account).displaced) {
+		for _, m := range w.moves {
+			w.lastMove, m.successor.lastMove = now, now
+		}
+	}
+	for _, w := range p.workers {
+		crowding := w.crowding()
+		if crowding <= maxCrowding || w.crowdedSince.IsZero() {
 			w.crowdedSince = now
 		}
-		if w.mayBorrow() && len(w.moves) == 0 && now.Sub(w.lastMove) >= moveInterval && now.Sub(w.heard) < silenceTime {
-			homes = append(homes, home{w, w.load()})
+		if w.mayBorrow() && now.Sub(w.lastMove) >= moveInterval && now.Sub(w.heard) < silenceTime {
+			homes = append(homes, &home{w, crowding, len(w.held), w.hasHotGiant()})
 		}
 	}
-	slices.SortStableFunc(homes, descending(func(h home) float64 { return h.load }))
-	mean := float64(len(p.accounts)) / float64(max(len(p.workers), 1))
-	ordered := 0
-	for first, last := 0, len(homes)-1; first < last && ordered < maxMovesPerPlan; first++ {
-		from, to := homes[first], homes[last]
-		if !from.crowded(now) && !from.hasHotGiant() && !uneven(len(from.held), len(to.held), mean) {
-			continue
-		}
-		// The successor must still be the better home afterwards, or the crawl
-		// would have reason to come back.
-		a := from.mover(now)
-		if a == nil || to.hasHotGiant() || to.load+a.share/to.slots() >= min(from.load, 1) {
-			continue
-		}
-		from.moves = append(from.moves, move{a, to.worker, now})
-		from.lastMove, to.lastMove = now, now
-		last--
-		ordered++
-	}
+	return homes
 }
-
-// uneven reports whether two workers' numbers of partitions are far enough from
-// the mean that chance alone is an unlikely cause.
-func uneven(from, to int, mean float64) bool {
-	return float64(from) > mean+1 && float64(to) < mean/2 && from-to > 4
-}
-
-// displaced reports whether a small crawl has to borrow.
-func (a *account) displaced() bool {
-	return a.share <= a.holder.smallShare() && a.home.booked < 0.9*a.target
-}
-
-func (w *worker) crowded(now time.Time) bool { return now.Sub(w.crowdedSince) >= crowdedTime }
 
 func (w *worker) hasHotGiant() bool {
 	return w.usage.GetCpuLoad() > coolCPU &&
 		slices.ContainsFunc(w.held, func(a *account) bool { return a.demand.CpuLoad > giantCPU })
 }
 
-// mover picks the crawl to give away: a small one that has settled, for choice
-// one that borrows anyway, and then the one with the least state to load.
-func (w *worker) mover(now time.Time) *account {
-	var best *account
-	for _, a := range w.held {
-		if now.Sub(a.since) < settleTime || a.share > w.smallShare() || a.demand.CpuLoad > giantCPU {
-			continue
+// relieve moves a narrow crawl from a crowded worker to the least crowded.
+// That one must be the less crowded afterwards than this one was, or the crawl
+// would have reason to come back.
+func (from *home) relieve(now time.Time, homes []*home) bool {
+	if from.crowding <= maxCrowding || len(from.moves) >= maxMovesPerWorker {
+		return false
+	}
+	to := from.successor(homes, func(h *home) float64 { return h.crowding })
+	if to == nil || from.crowding <= 1.01 && from.crowding-to.crowding < clearGap {
+		return false
+	}
+	excess := (from.crowding - maxCrowding) * from.slots()
+	gap := (from.crowding - to.crowding) * to.slots()
+	return from.give(now, to, urgentSettleTime, func(a *account) float64 {
+		if !a.narrow() || a.share > 0.8*gap || a.share < min(excess, gap)/100 || a.share > to.slots() {
+			return math.Inf(1)
 		}
-		if best == nil || a.displaced() && !best.displaced() ||
-			a.displaced() == best.displaced() && a.demand.Pending < best.demand.Pending {
-			best = a
+		// Near the right size; and quick, since a hand-over cuts slow fetches off.
+		return math.Abs(math.Log(a.share/min(excess, gap/2))) + a.demand.LatencyS
+	})
+}
+
+// spread moves a small crawl away from a hot giant, or to a worker that has so
+// few partitions that chance is an unlikely cause.
+func (from *home) spread(now time.Time, homes []*home, mean float64) bool {
+	to := from.successor(homes, func(h *home) float64 { return float64(h.count) + 1e6*max(0, h.crowding-maxCrowding) })
+	if to == nil || !from.hot && (float64(to.count) >= mean/2 || from.count-to.count <= 4) {
+		return false
+	}
+	return from.give(now, to, settleTime, func(a *account) float64 {
+		if a.share > to.slots()/4 || to.crowding+a.share/to.slots() > maxCrowding {
+			return math.Inf(1)
+		}
+		return math.Log1p(float64(a.demand.Pending)) + a.demand.LatencyS // the least state to load
+	})
+}
+
+// successor returns the worker with the least cost that could take a crawl.
+func (from *home) successor(homes []*home, cost func(*home) float64) *home {
+	var best *home
+	for _, h := range homes {
+		fit := h != from && !h.hot && len(h.moves) == 0 && h.usage.MemoryLoad < 0.8
+		if fit && (best == nil || cost(h) < cost(best)) {
+			best = h
 		}
 	}
 	return best
+}
+
+// give orders the move of the settled crawl with the least finite cost, if any.
+func (from *home) give(now time.Time, to *home, settle time.Duration, cost func(*account) float64) bool {
+	var best *account
+	least := math.Inf(1)
+	for _, a := range from.held {
+		moving := slices.ContainsFunc(from.moves, func(m move) bool { return m.account == a })
+		if moving || now.Sub(a.since) < settle || a.demand.CpuLoad > giantCPU {
+			continue
+		}
+		if c := cost(a); c < least {
+			best, least = a, c
+		}
+	}
+	if best == nil {
+		return false
+	}
+	from.moves = append(from.moves, move{best, to.worker, now})
+	from.lastMove, to.lastMove = now, now
+	from.count--
+	to.count++
+	if best.narrow() {
+		from.crowding -= best.share / from.slots()
+		to.crowding += best.share / to.slots()
+	}
+	return true
 }

@@ -56,16 +56,40 @@ func (p *Planner) place(now time.Time) {
 	}
 }
 
-// bookHeld gives a worker's slots to its own crawls, smallest first. Those that
-// already borrow come last, so that the same few go on doing so.
+// bookHeld gives a worker's slots to its own crawls. The pinned come first, and
+// go short by weight if they do not fit, until some have been moved. Those that
+// borrow best, the wide and the large, come last.
 func (w *worker) bookHeld() {
 	w.room = w.slots() - math.Floor(w.rested)
+	width := func(a *account) int {
+		switch {
+		case a.pinned():
+			return 0
+		case a.narrow():
+			return 1
+		}
+		return 2
+	}
+	// A crawl that runs here counts as smaller, so that two of a size never swap.
+	size := func(a *account) float64 {
+		return a.target / (1 + 2*min(1, a.home.booked/max(min(a.target, w.slots()), minRate)))
+	}
 	slices.SortStableFunc(w.held, func(a, b *account) int {
-		return cmp.Or(cmp.Compare(min(len(a.loans), 1), min(len(b.loans), 1)), cmp.Compare(a.target, b.target))
+		return cmp.Or(cmp.Compare(width(a), width(b)), cmp.Compare(size(a), size(b)))
 	})
+	pinned := 0
+	for pinned < len(w.held) && w.held[pinned].pinned() {
+		pinned++
+	}
+	w.level = waterLevel(w.held[:pinned], w.room, func(a *account) float64 { return a.target })
 	for _, a := range w.held {
 		a.unmet, a.home.booked = a.target, 0
-		a.home.book(a.unmet)
+		if a.pinned() {
+			a.home.book(w.level * a.weight())
+			a.unmet, a.loans = 0, nil
+		} else {
+			a.home.book(a.unmet)
+		}
 	}
 }
 
@@ -144,7 +168,7 @@ func (a *account) lend(now time.Time, w *worker) *part {
 func (p *Planner) fillIdle(now time.Time) {
 	var hungry []*account
 	for _, a := range p.accounts {
-		if !a.prompt {
+		if !a.narrow() && !a.prompt {
 			hungry = append(hungry, a)
 		}
 	}
@@ -186,4 +210,14 @@ func (w *worker) grant() {
 			pt.granted += min(spare, (pt.account.want-pt.account.target)/float64(1+len(pt.account.loans)))
 		}
 	}
+}
+
+// maxRequests keeps a narrow crawl's connections from queueing on one worker
+// while another could use them. Its smallest loan takes whatever is left.
+func (pt *part) maxRequests() int32 {
+	a := pt.account
+	if len(a.loans) == 0 || !a.narrow() || pt == a.loans[len(a.loans)-1] {
+		return 0
+	}
+	return int32(max(1, math.Ceil(pt.granted-0.1)))
 }

@@ -42,9 +42,10 @@ type worker struct {
 
 	busy   float64 // slots in use, smoothed
 	rested float64 // slots left empty to spare its CPU
+	level  float64 // as Planner.level, among its pinned crawls
 	room   float64 // slots not yet booked, during a plan
 
-	crowdedSince time.Time // since when its own small crawls have not fitted
+	crowdedSince time.Time // since when its narrow crawls have not fitted
 	lastMove     time.Time
 	moves        []move
 }
@@ -63,8 +64,11 @@ type account struct {
 
 	inUse   float64   // slots, at the last reports
 	busy    float64   // the same, smoothed
+	slack   float64   // slots that it was granted and did not ask for, smoothed
 	want    float64   // its demand, corrected by what it does use
-	able    float64   // what it has shown that it can use; 0 if its demand is believed
+	trust   float64   // want as a multiple of demand
+	growth  float64   // of trust, if the crawl again uses more than it was thought to want
+	raised  time.Time // when trust last grew
 	doubted time.Time // since when its use has contradicted want
 	share   float64
 	balance float64 // slot-seconds that it is owed for the recent past
@@ -169,7 +173,7 @@ func (p *Planner) claim(now time.Time, w *worker, crawl string) *account {
 	a := p.byCrawl[crawl]
 	switch {
 	case a == nil:
-		a = &account{}
+		a = &account{trust: 1}
 		p.byCrawl[crawl] = a
 		p.accounts = append(p.accounts, a)
 	case a.holder == w:
@@ -249,6 +253,7 @@ func (p *Planner) Grants(id string) *wire.Grants {
 		grants.Grants = append(grants.Grants, &wire.Grant{
 			Crawl: a.demand.Crawl, Weight: a.demand.Weight, HolderAddress: a.holder.lease.Address,
 			Slots: pt.granted, Ceiling: p.ceiling(pt), Borrowed: borrowed,
+			LatencyS: a.demand.LatencyS, MaxRequests: pt.maxRequests(),
 		})
 	}
 	for _, m := range w.moves {
@@ -285,23 +290,38 @@ func (p *Planner) Load(id string) float64 {
 func (w *worker) load() float64 {
 	// Every partition costs something, however idle it is now.
 	const perPartition = 0.005
-	var slots, cpu float64
+	var cpu float64
 	for _, a := range w.held {
-		slots += min(a.share, w.smallShare())
 		cpu += a.demand.CpuLoad
 	}
-	return max(slots/max(w.slots(), 1), cpu, w.usage.GetMemoryLoad()) + perPartition*float64(len(w.held))
+	return max(w.crowding(), cpu, w.usage.GetMemoryLoad()) + perPartition*float64(len(w.held))
 }
 
 func (w *worker) slots() float64 { return float64(w.lease.Slots) }
 
-// smallShare is the largest share that ought to run whole on its holder.
-func (w *worker) smallShare() float64 { return max(1, w.slots()/4) }
+// crowding is the part of the worker's slots that is owed to its narrow crawls.
+func (w *worker) crowding() float64 {
+	var slots float64
+	for _, a := range w.held {
+		if a.narrow() {
+			slots += min(a.share, w.slots())
+		}
+	}
+	return slots / max(w.slots(), 1)
+}
 
 // mayBorrow reports whether the worker can be given other workers' crawls.
 func (w *worker) mayBorrow() bool { return w.usage != nil && !w.lease.Draining }
 
 func (a *account) weight() float64 { return float64(max(a.demand.Weight, 1)) }
+
+// narrow reports whether the crawl has few connections beyond its share. Every
+// worker that runs a crawl keeps a visit waiting, and with it a connection, so a
+// narrow crawl loses by being split.
+func (a *account) narrow() bool { return a.want < 1.1*a.share+4 }
+
+// pinned reports whether the crawl has too few connections to be split at all.
+func (a *account) pinned() bool { return a.want < 4 }
 
 // parts yields the crawl's grant on its holder, and then its loans.
 func (a *account) parts(yield func(*part) bool) {

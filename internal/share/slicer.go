@@ -3,6 +3,7 @@ package share
 import (
 	"container/heap"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/wire"
@@ -35,13 +36,19 @@ type Slicer struct {
 
 	// Turns move while requests run, so the flows that hold slots, of which there
 	// are few, are searched. The many that only wait are in the heaps.
-	active         []*Flow
-	urgent, hungry flowHeap
+	active                         []*Flow
+	urgent, overdrawn, quick, slow flowHeap
+
+	slowGranted float64 // slots, to the flows that are slow and hungry
 
 	freed []float64 // freed[i] is since when more than i slots have been free
 	holds []hold
 
-	lastPrompt  float64 // when a prompt flow last asked for a slot
+	lastPrompt float64 // when a prompt flow last asked for a slot
+	idleBudget float64 // for headroom; 1 when full
+	stepped    float64
+	withheld   int // free slots that the last Step kept from waiting requests
+
 	abortBudget float64
 	nextAbort   float64
 }
@@ -53,6 +60,7 @@ func NewSlicer(slots int) *Slicer {
 		frontier:    math.Inf(-1),
 		lastPrompt:  math.Inf(-1),
 		freed:       make([]float64, slots),
+		idleBudget:  1,
 		abortBudget: float64(slots),
 	}
 	for i := range s.freed {
@@ -72,7 +80,7 @@ func (s *Slicer) Open(now time.Time, crawl string, weight int) *Flow {
 	s.flows = append(s.flows, f)
 	s.totalWeight += f.weight
 	s.regrant(f)
-	if !s.grants[crawl].GetBorrowed() {
+	if !f.borrowed {
 		f.fresh = freshRequests
 		f.paid -= f.maxCredit() / 2
 	}
@@ -129,6 +137,7 @@ func (s *Slicer) Apply(now time.Time, grants *wire.Grants) {
 	for _, f := range s.flows {
 		s.regrant(f)
 	}
+	s.sumSlowGrants()
 }
 
 // Request joins the flow's queue for a slot. Every request must be released.
@@ -139,8 +148,13 @@ func (s *Slicer) Request(now time.Time, f *Flow, options Options) *Request {
 		r.state = released
 		return r
 	}
+	if f.borrowed && s.grants[f.crawl] == nil {
+		f.borrowed = false // It asks for more without a loan, so it has moved here.
+		s.regrant(f)
+	}
 	if f.idleSince >= 0 {
-		f.meanGap += (min(s.now-f.idleSince, 4*holdSeconds) - f.meanGap) / 4
+		r.held = slices.ContainsFunc(s.holds, func(h hold) bool { return h.flow == f && h.parsing })
+		f.gaps = [2]float64{s.now - f.idleSince, f.gaps[0]}
 		f.idleSince = -1
 	}
 	if f.prompt {
@@ -182,7 +196,7 @@ func (s *Slicer) Usage(now time.Time) []*wire.FlowUsage {
 	var usage []*wire.FlowUsage
 	for _, f := range s.flows {
 		f.settle(s.now, s.clock())
-		if f.busyMeter > 0 || f.waitMeter > 0 || s.grants[f.crawl].GetBorrowed() {
+		if f.busyMeter > 0 || f.waitMeter > 0 || f.borrowed {
 			usage = append(usage, &wire.FlowUsage{
 				Crawl: f.crawl, Busy: f.busyMeter / elapsed, Waiting: f.waitMeter / elapsed, Granted: f.granted,
 			})
@@ -211,10 +225,17 @@ func (s *Slicer) settle(now time.Time, f *Flow) {
 // regrant sets a flow's rate from the standing grants.
 func (s *Slicer) regrant(f *Flow) {
 	f.settle(s.now, s.clock())
-	if g := s.grants[f.crawl]; g != nil {
-		f.granted, f.prompt = g.Slots, g.Ceiling > 0
+	switch g := s.grants[f.crawl]; {
+	case g != nil:
+		f.granted, f.prompt, f.borrowed = g.Slots, g.Ceiling > 0, g.Borrowed
+		if f.finished == 0 && g.LatencyS > 0 {
+			f.meanLatency = g.LatencyS
+		}
 		f.setRate(s.clock(), max(g.Slots, g.Ceiling))
-	} else {
+	case f.borrowed: // The loan is over, and what still runs has no claim to its slot.
+		f.granted, f.prompt = 0, false
+		f.setRate(s.clock(), 0)
+	default:
 		f.granted, f.prompt = 0, true
 		f.setRate(s.clock(), s.newcomerRate(f))
 	}
@@ -238,13 +259,15 @@ func (s *Slicer) requeue(f *Flow) {
 	if !f.ready() || len(f.running) > 0 {
 		return
 	}
-	queue := &s.hungry
-	if f.urgent() {
+	c, queue := s.claim(f), &s.quick
+	switch {
+	case c.rank >= rankPrompt:
 		queue = &s.urgent
+	case f.prompt:
+		queue = &s.overdrawn
+	case f.slowAndHungry(s.now):
+		queue = &s.slow
 	}
-	f.queueTurn = f.turn(s.now)
-	if f.fresh > 0 {
-		f.queueTurn = f.waiting[0].since
-	}
+	f.queueTurn = c.turn
 	heap.Push(queue, f)
 }

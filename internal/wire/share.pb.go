@@ -355,8 +355,12 @@ type Grant struct {
 	Weight        int32                  `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
 	// A ceiling marks a prompt crawl: one whose demand is too near its share to
 	// make up for lost time. It goes first while it uses fewer slots than this.
-	Ceiling       float64 `protobuf:"fixed64,5,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
-	Borrowed      bool    `protobuf:"varint,6,opt,name=borrowed,proto3" json:"borrowed,omitempty"` // another worker holds the crawl
+	Ceiling  float64 `protobuf:"fixed64,5,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	Borrowed bool    `protobuf:"varint,6,opt,name=borrowed,proto3" json:"borrowed,omitempty"`                  // another worker holds the crawl
+	LatencyS float64 `protobuf:"fixed64,7,opt,name=latency_s,json=latencyS,proto3" json:"latency_s,omitempty"` // of a typical fetch, for a worker that has made none yet
+	// If not 0, take no further visit while this many requests run or wait. The
+	// crawl has no connections to spare, and one that waits here could run elsewhere.
+	MaxRequests   int32 `protobuf:"varint,8,opt,name=max_requests,json=maxRequests,proto3" json:"max_requests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,6 +435,20 @@ func (x *Grant) GetBorrowed() bool {
 		return x.Borrowed
 	}
 	return false
+}
+
+func (x *Grant) GetLatencyS() float64 {
+	if x != nil {
+		return x.LatencyS
+	}
+	return 0
+}
+
+func (x *Grant) GetMaxRequests() int32 {
+	if x != nil {
+		return x.MaxRequests
+	}
+	return 0
 }
 
 // Move asks a holder to commit a partition and release it to another.
@@ -517,14 +535,16 @@ const file_share_proto_rawDesc = "" +
 	"\x06grants\x18\x02 \x03(\v2\x10.fairshare.GrantR\x06grants\x12%\n" +
 	"\x05moves\x18\x03 \x03(\v2\x0f.fairshare.MoveR\x05moves\x12\x14\n" +
 	"\x05level\x18\x04 \x01(\x01R\x05level\x12!\n" +
-	"\frested_slots\x18\x05 \x01(\x05R\vrestedSlots\"\xa8\x01\n" +
+	"\frested_slots\x18\x05 \x01(\x05R\vrestedSlots\"\xe8\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\x01R\x05slots\x12%\n" +
 	"\x0eholder_address\x18\x03 \x01(\tR\rholderAddress\x12\x16\n" +
 	"\x06weight\x18\x04 \x01(\x05R\x06weight\x12\x18\n" +
 	"\aceiling\x18\x05 \x01(\x01R\aceiling\x12\x1a\n" +
-	"\bborrowed\x18\x06 \x01(\bR\bborrowed\":\n" +
+	"\bborrowed\x18\x06 \x01(\bR\bborrowed\x12\x1b\n" +
+	"\tlatency_s\x18\a \x01(\x01R\blatencyS\x12!\n" +
+	"\fmax_requests\x18\b \x01(\x05R\vmaxRequests\":\n" +
 	"\x04Move\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\tR\tsuccessorB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
