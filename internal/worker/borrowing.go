@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"math"
 	"runtime/pprof"
 	"sync"
 	"time"
@@ -43,6 +44,7 @@ type borrowing struct {
 	urgent  signal
 
 	mu       sync.Mutex
+	grant    float64
 	retired  bool // it asks for no more visits, and ends when all is reported
 	hurry    bool
 	ends     []endedVisit
@@ -64,12 +66,18 @@ type storedResults struct {
 }
 
 func newBorrowing(t *tenure, grant *wire.Grant) *borrowing {
-	b := &borrowing{tenure: t, loan: t.unique(), address: grant.HolderAddress, urgent: newSignal()}
+	b := &borrowing{tenure: t, loan: t.unique(), address: grant.HolderAddress, grant: grant.Slots, urgent: newSignal()}
 	ctx, stop := context.WithCancelCause(t.ctx)
 	b.stop = stop
 	b.flow = newFlow(ctx, t, grant.Crawl, int(grant.Weight), b, newPermit(ctx))
 	b.flow.patience = borrowedPatience
 	return b
+}
+
+func (b *borrowing) setGrant(slots float64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.grant = slots
 }
 
 // retire lets open requests finish, reports everything, and ends the loan.
@@ -233,12 +241,13 @@ func (b *borrowing) done() bool {
 	return b.retired && b.flow.work.Load() == 0 && len(b.unstored) == 0 && !b.storing
 }
 
-// want is how many visits to ask for.
+// want is how many visits to ask for: enough to fill the grant, and a few for any slots that are idle.
 func (b *borrowing) want() int32 {
-	if b.retired || !b.flow.mayFetch() {
+	f := b.flow
+	if b.retired || !f.hungry() {
 		return 0
 	}
-	return int32(b.tenure.slots.wanted(b.flow.slots))
+	return max(0, int32(math.Ceil(b.grant))-f.running.Load()) + f.reserve() + 1 - f.waiting.Load()
 }
 
 // request takes what there is to report. The size is that of its links.

@@ -103,13 +103,6 @@ func (s *slots) swap(old *claim, v *visit, task *wire.Task) (c *claim) {
 
 func (s *slots) release(c *claim) { s.swap(c, nil, nil) }
 
-// wanted is how many more requests the crawl should have waiting.
-func (s *slots) wanted(f *slotFlow) int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return f.Wanted()
-}
-
 func (s *slots) apply(grants *wire.Grants) {
 	s.change(func(now time.Time) { s.slicer.Apply(now, grants) })
 }

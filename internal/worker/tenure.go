@@ -257,7 +257,9 @@ func (t *tenure) borrow(grants []*wire.Grant) {
 		}
 	}
 	for crawl, g := range wanted {
-		if t.borrowings[crawl] == nil && failing < storePatience {
+		if b := t.borrowings[crawl]; b != nil {
+			b.setGrant(g.Slots)
+		} else if failing < storePatience {
 			b := newBorrowing(t, g)
 			t.borrowings[crawl] = b
 			t.startFlow(b.run, func() {
