@@ -28,13 +28,13 @@ const (
 	// the reaper.
 	keyLease   = "lease/"   // + lease: wire.LeaseRecord
 	keyRenewal = "renewal/" // + lease: empty
+	keyEnded   = "ended/"   // + lease: empty; so that a late first renewal cannot bring it back
 
 	keyLeader      = "leader/"      // wire.LeaderRecord
 	keyGenerations = "generations/" // wire.Generations
 
 	// These are empty. What matters is that they were written.
 	keyAdmissions = "admissions/" // + tenant, or nothing for the cluster: by each batch that admits or queues
-	keyExpiries   = "expiries/"   // by each deletion of leases
 	keyPulse      = "pulse/"      // by the leader, to learn that writes work
 )
 

@@ -29,12 +29,10 @@ func (l *Ledger) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.R
 	reply := &wire.RenewReply{TtlMs: LeaseTTL.Milliseconds()}
 	err := l.update(ctx, l.renewals, func(t *tx) error {
 		known := t.lease(lease.Id)
-		if reply.Expired = known == nil && !request.First; reply.Expired {
+		if reply.Expired = known == nil && (!request.First || t.hasEnded(lease.Id)); reply.Expired {
 			return nil
 		}
 		if known == nil {
-			// Or a try that lands late could bring the lease back after its expiry.
-			t.depend(keyExpiries)
 			t.put(keyLease+lease.Id, &wire.LeaseRecord{Lease: lease, Serial: t.revision})
 		} else if !proto.Equal(known.Lease, lease) {
 			t.put(keyLease+lease.Id, &wire.LeaseRecord{Lease: lease, Serial: known.Serial, Barred: known.Barred})
@@ -55,19 +53,22 @@ func (l *Ledger) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.R
 // Leave ends a lease. The leader finds holders for whatever it still held.
 func (l *Ledger) Leave(ctx context.Context, lease string) error {
 	return l.update(ctx, l.control, func(t *tx) error {
-		if t.lease(lease) != nil {
-			t.endLeases([]string{lease})
+		if !t.hasEnded(lease) {
+			t.endLease(lease)
 		}
 		return nil
 	})
 }
 
-func (t *tx) endLeases(ids []string) {
-	for _, id := range ids {
-		t.delete(keyLease + id)
-		t.delete(keyRenewal + id)
-	}
-	t.touch(keyExpiries)
+func (t *tx) hasEnded(lease string) bool {
+	t.depend(keyEnded + lease)
+	return !t.ended[lease].IsZero()
+}
+
+func (t *tx) endLease(id string) {
+	t.delete(keyLease + id)
+	t.delete(keyRenewal + id)
+	t.touch(keyEnded + id)
 }
 
 // Watch waits until a worker's assignments differ from those that it knows, or
@@ -172,7 +173,7 @@ func (l *Ledger) Leases() (leases []*wire.LeaseRecord, changed <-chan struct{}) 
 }
 
 // LastLeave returns a time no earlier than the end of any lease that this
-// coordinator knows to have ended, or zero if none ever has.
+// coordinator knows to have ended, or zero if none has for hours.
 func (l *Ledger) LastLeave() (at time.Time) {
 	l.mirror.view(func(s *state) { at = s.lastLeave })
 	return at

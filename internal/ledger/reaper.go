@@ -18,6 +18,8 @@ const (
 	grace = time.Second
 	// leasesPerTxn bounds one transaction of the reaper.
 	leasesPerTxn = 256
+	// endedMemory is how long the end of a lease is remembered.
+	endedMemory = 6 * time.Hour
 )
 
 // reap expires silent leases.
@@ -52,24 +54,22 @@ func (term *Term) reap(ctx context.Context) error {
 func (term *Term) sweep(ctx context.Context, clocksStart, pulse time.Time) error {
 	l := term.ledger
 	silentFor := func(lease *leaseState) time.Duration { return min(pulse.Sub(lease.heard), pulse.Sub(clocksStart)) }
-	var ids, names []string
+	var names []string
 	err := term.update(ctx, l.control, func(t *tx) {
-		ids, names = nil, nil
+		names = nil
 		for id, lease := range t.leases {
-			if silentFor(lease) >= LeaseTTL && len(ids) < leasesPerTxn {
+			if silentFor(lease) >= LeaseTTL && len(names) < leasesPerTxn {
 				t.depend(keyRenewal + id)
-				ids, names = append(ids, id), append(names, lease.Lease.Name)
+				t.endLease(id)
+				names = append(names, lease.Lease.Name)
 			}
-		}
-		if len(ids) > 0 {
-			t.endLeases(ids)
 		}
 	})
 	if err != nil {
 		return err
 	}
-	if len(ids) > 0 {
-		l.expired.Add(int64(len(ids)))
+	if len(names) > 0 {
+		l.expired.Add(int64(len(names)))
 		l.config.Log.Warn("leases expired", "workers", names)
 	}
 	return term.update(ctx, l.control, func(t *tx) {
@@ -101,4 +101,21 @@ func (t *tx) rescueNewcomers(from *leaseState) bool {
 		t.put(keyHead+id, head)
 	}
 	return true
+}
+
+// forgetEnded deletes the marks of leases that ended long ago.
+func (term *Term) forgetEnded(ctx context.Context) error {
+	for sleep(ctx, 10*time.Second) {
+		err := term.update(ctx, term.ledger.control, func(t *tx) {
+			for id, at := range t.ended {
+				if t.now.Sub(at) > endedMemory && len(t.txn.Then) < leasesPerTxn {
+					t.delete(keyEnded + id)
+				}
+			}
+		})
+		if errors.Is(err, ErrDeposed) {
+			return err
+		}
+	}
+	return ctx.Err()
 }

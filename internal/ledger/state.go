@@ -25,7 +25,8 @@ type state struct {
 	hosts       map[string]*wire.HostRecord
 	notes       map[string]*wire.HostNote
 	leases      map[string]*leaseState
-	lastLeave   time.Time // when this mirror learned of the last lease to end
+	ended       map[string]time.Time // when this mirror learned of each lease's end
+	lastLeave   time.Time            // the latest of those
 	leader      *wire.LeaderRecord
 	generations *wire.Generations
 
@@ -92,6 +93,7 @@ func newState() *state {
 		hosts:    map[string]*wire.HostRecord{},
 		notes:    map[string]*wire.HostNote{},
 		leases:   map[string]*leaseState{},
+		ended:    map[string]time.Time{},
 		tokens:   map[string]string{},
 		lists:    sortedSets[listKey]{},
 		queues:   sortedSets[string]{},
@@ -148,8 +150,11 @@ func (s *state) applyOne(now time.Time, c *change) {
 		s.hostsChanged.fire()
 	case keyNote:
 		setOrDelete(s.notes, c.name, as[wire.HostNote](c))
-	case keyExpiries:
-		s.lastLeave = now
+	case keyEnded:
+		delete(s.ended, c.name)
+		if c.Version > 0 {
+			s.ended[c.name], s.lastLeave = now, now
+		}
 	case keyLeader:
 		s.leader = as[wire.LeaderRecord](c)
 	case keyGenerations:

@@ -64,6 +64,7 @@ func (term *Term) update(ctx context.Context, lane *lane, decide func(*tx)) erro
 func (term *Term) Run(ctx context.Context) error {
 	duties, ctx := errgroup.WithContext(ctx)
 	duties.Go(func() error { return term.reap(ctx) })
+	duties.Go(func() error { return term.forgetEnded(ctx) })
 	duties.Go(func() error {
 		return term.attend(ctx, func(s *state) signal { return s.straysChanged }, term.adoptStrays)
 	})

@@ -1,0 +1,244 @@
+package ledger_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// burst submits n crawls within a second, through all coordinators, and counts
+// the refusals.
+func (c *cluster) burst(n int, tenant func(i int) string) int {
+	var refused atomic.Int64
+	var clients sync.WaitGroup
+	for i := range n {
+		clients.Go(func() {
+			time.Sleep(time.Second * time.Duration(i) / time.Duration(n))
+			if _, err := c.ledgers[i%3].Submit(c.ctx, tenant(i), newSpec(), ""); errors.Is(err, ledger.ErrRefused) {
+				refused.Add(1)
+			} else if err != nil {
+				c.Error(err)
+			}
+		})
+	}
+	clients.Wait()
+	return int(refused.Load())
+}
+
+func TestLimitsAreExactAmongCoordinators(t *testing.T) {
+	for seed := range uint64(10) {
+		simulate(t, options{maxRunning: 250, seed: seed}, func(c *cluster) {
+			must(c.ledgers[0].CreateTenant(c.ctx, "small", &wire.TenantLimits{MaxRunning: new(int64(70)), MaxQueued: new(int64(20))}))
+			c.setFaults(ledgertest.Faults{Delay: 20 * time.Millisecond, WatchDelay: 30 * time.Millisecond})
+			refused := c.burst(400, func(i int) string { return []string{"small", "large"}[i%2] })
+			small, all := must(c.ledgers[0].Tenant(c.ctx, "small")), must(c.ledgers[0].Cluster(c.ctx))
+			if small.Running != 70 || small.Queued != 20 || refused != 110 || all.Running != 250 || all.Queued != 40 {
+				c.Errorf("seed %d: tenant %+v, cluster %+v, %d refused", seed, small, all, refused)
+			}
+		})
+	}
+}
+
+func TestBurstFarFromTheLimitsHasNoConflicts(t *testing.T) {
+	simulate(t, options{maxRunning: 10_000}, func(c *cluster) {
+		c.setFaults(ledgertest.Faults{Delay: 10 * time.Millisecond, WatchDelay: 10 * time.Millisecond})
+		c.burst(300, func(int) string { return "library" })
+		for _, l := range c.ledgers {
+			if lane := l.Stats().Lanes["control"]; lane.Conflicts > 0 {
+				c.Errorf("%+v", lane)
+			}
+		}
+	})
+}
+
+func TestQueueServesTenantsInTurnAndInTheOrderShown(t *testing.T) {
+	simulate(t, options{maxRunning: 1}, func(c *cluster) {
+		c.join("w1")
+		running := c.submit("flood").ID
+		var ids []string
+		for _, tenant := range []string{"flood", "flood", "flood", "flood", "b", "c", "b"} {
+			time.Sleep(time.Millisecond)
+			ids = append(ids, c.submit(tenant).ID)
+		}
+		slices.SortFunc(ids, func(a, b string) int { return c.crawl(a).QueuePosition - c.crawl(b).QueuePosition })
+		var order []string
+		for _, id := range ids {
+			if position := c.crawl(id).QueuePosition; position != 1 {
+				c.Fatalf("the next crawl has position %d", position)
+			}
+			must(c.ledgers[1].Cancel(c.ctx, running))
+			settle()
+			if running = id; c.crawl(id).Worker != "w1" {
+				c.Fatalf("the next crawl did not start: %+v", c.crawl(id))
+			}
+			order = append(order, c.crawl(id).Record.Tenant)
+		}
+		if got, want := strings.Join(order, " "), "flood b c flood b flood flood"; got != want {
+			c.Errorf("order %q, want %q", got, want)
+		}
+	})
+}
+
+func TestTenantAtItsLimitHoldsUpNobodyElse(t *testing.T) {
+	simulate(t, options{maxRunning: 3}, func(c *cluster) {
+		must(c.ledgers[0].CreateTenant(c.ctx, "small", &wire.TenantLimits{MaxRunning: new(int64(1))}))
+		c.submit("small")
+		waiting := c.submit("small").ID
+		c.wantState(c.submit("other").ID, crawl.Running)
+		c.wantState(waiting, crawl.Queued)
+		check(c.ledgers[1].SetLimits(c.ctx, "small", func(*wire.TenantLimits) *wire.TenantLimits { return nil }))
+		settle()
+		c.wantState(waiting, crawl.Running)
+	})
+}
+
+func TestFreedPlaceIsSeenByACoordinatorThatIsBehind(t *testing.T) {
+	simulate(t, options{maxRunning: 1}, func(c *cluster) {
+		first := c.submit("library").ID
+		c.clients[2].SetFaults(ledgertest.Faults{WatchDelay: 400 * time.Millisecond})
+		must(c.ledgers[1].Suspend(c.ctx, first))
+		if second := c.submit("library"); second.Record.Queued != 0 {
+			c.Error("a crawl was queued although there was room")
+		}
+		if resumed := must(c.ledgers[1].Resume(c.ctx, first)); resumed.QueuePosition != 1 {
+			c.Errorf("a resume passed the limit: %+v", resumed)
+		}
+	})
+}
+
+func TestCrawlsWaitForTheFirstWorker(t *testing.T) {
+	for _, maxRunning := range []int{0, 10} {
+		simulate(t, options{maxRunning: maxRunning}, func(c *cluster) {
+			id := c.submit("library").ID
+			if a := c.join("w1").assignment(); a.Crawl != id || !a.Run {
+				c.Errorf("assignment %v", a)
+			}
+		})
+	}
+}
+
+func TestIdempotencyKeyMakesOneCrawl(t *testing.T) {
+	simulate(t, options{maxRunning: 100}, func(c *cluster) {
+		c.setFaults(ledgertest.Faults{Delay: 5 * time.Millisecond, LostRate: 0.2})
+		ids := make([]string, 12)
+		var clients sync.WaitGroup
+		for i := range ids {
+			clients.Go(func() { ids[i] = must(c.ledgers[i%3].Submit(c.ctx, "library", newSpec(), "key")).ID })
+		}
+		clients.Wait()
+		if ids = slices.Compact(ids); len(ids) != 1 || must(c.ledgers[0].Cluster(c.ctx)).Running != 1 {
+			c.Errorf("crawls %v", ids)
+		}
+		different := newSpec()
+		different.Weight = 2
+		if _, err := c.ledgers[0].Submit(c.ctx, "library", different, "key"); !errors.Is(err, ledger.ErrKeyReused) {
+			c.Errorf("another body: %v", err)
+		}
+		if must(c.ledgers[0].Submit(c.ctx, "museum", newSpec(), "key")).ID == ids[0] {
+			c.Error("two tenants share a key")
+		}
+	})
+}
+
+func TestNewBoundsReachRunningCrawls(t *testing.T) {
+	simulate(t, options{}, func(c *cluster) {
+		w := c.join("w1")
+		must(c.ledgers[0].CreateTenant(c.ctx, "library", &wire.TenantLimits{}))
+		c.submit("library")
+		before := w.assignment()
+		check(c.ledgers[0].SetLimits(c.ctx, "library", func(*wire.TenantLimits) *wire.TenantLimits {
+			return &wire.TenantLimits{MinDelayMs: new(int64(5000))}
+		}))
+		after := w.assignment()
+		var spec crawl.Spec
+		check(json.Unmarshal(after.Spec, &spec))
+		if spec.Politeness.DelayMS != 5000 || after.Version <= before.Version {
+			c.Errorf("assignment %v", after)
+		}
+		_, submitted := c.ledgers[0].Submit(c.ctx, "library", newSpec(), "")
+		_, edited := c.ledgers[0].Edit(c.ctx, after.Crawl, func(s *crawl.Spec) error { s.Politeness.DelayMS = 0; return nil })
+		for _, err := range []error{submitted, edited} {
+			if bound, ok := errors.AsType[*ledger.BoundError](err); !ok || bound.Field != "politeness.delay_ms" {
+				c.Errorf("beyond the bound: %v", err)
+			}
+		}
+	})
+}
+
+func TestOldTokenFailsAtOnceEverywhere(t *testing.T) {
+	simulate(t, options{}, func(c *cluster) {
+		old := must(c.ledgers[0].CreateTenant(c.ctx, "library", nil))
+		must(c.ledgers[1].Authenticate(c.ctx, old))
+		c.clients[1].SetFaults(ledgertest.Faults{WatchDelay: 400 * time.Millisecond})
+		fresh := must(c.ledgers[0].RotateToken(c.ctx, "library"))
+		if _, err := c.ledgers[1].Authenticate(c.ctx, old); !errors.Is(err, ledger.ErrNotFound) {
+			c.Errorf("the old token: %v", err)
+		}
+		must(c.ledgers[1].Authenticate(c.ctx, fresh))
+		check(c.ledgers[0].RevokeToken(c.ctx, "library"))
+		if _, err := c.ledgers[1].Authenticate(c.ctx, fresh); !errors.Is(err, ledger.ErrNotFound) {
+			c.Errorf("the revoked token: %v", err)
+		}
+	})
+}
+
+func TestPagesMissNothingWhileCrawlsComeAndGo(t *testing.T) {
+	simulate(t, options{maxRunning: 100}, func(c *cluster) {
+		var want, got []string
+		for range 10 {
+			time.Sleep(time.Millisecond)
+			want = slices.Insert(want, 0, c.submit("library").ID)
+			c.submit("museum")
+		}
+		query := ledger.Query{Tenant: "library", Limit: 3}
+		for more := true; more; {
+			page, next, err := c.ledgers[0].Crawls(c.ctx, query)
+			check(err)
+			for _, crawl := range page {
+				got, query.Before, more = append(got, crawl.ID), crawl.ID, next
+			}
+			must(c.ledgers[1].Cancel(c.ctx, query.Before))
+			check(c.ledgers[1].Delete(c.ctx, query.Before))
+			time.Sleep(time.Millisecond)
+			c.submit("library")
+		}
+		if !slices.Equal(got, want) {
+			c.Errorf("got %v, want %v", got, want)
+		}
+	})
+}
+
+func TestDeletedCrawlLeavesNoKey(t *testing.T) {
+	simulate(t, options{}, func(c *cluster) {
+		id := must(c.ledgers[0].Submit(c.ctx, "library", newSpec(), "key")).ID
+		if err := c.ledgers[0].Delete(c.ctx, id); !errors.Is(err, ledger.ErrConflict) {
+			c.Errorf("deleting it too soon: %v", err)
+		}
+		must(c.ledgers[0].Cancel(c.ctx, id))
+		for start := range int64(1500) {
+			c.put(fmt.Sprintf("file/%s/%019d", id, start), must(proto.Marshal(&wire.SealedFile{Start: start})))
+		}
+		check(c.ledgers[0].Sync(c.ctx))
+		check(c.ledgers[0].Delete(c.ctx, id))
+		entries, _, err := c.clients[0].Snapshot(c.ctx)
+		check(err)
+		for _, e := range entries {
+			if strings.Contains(e.Key+string(e.Value), id) {
+				c.Fatalf("%s is left", e.Key)
+			}
+		}
+	})
+}
