@@ -134,8 +134,12 @@ func TestCommitOverSocketsSurvivesARestart(t *testing.T) {
 }
 
 func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
 	if err != nil {
 		panic(err)
 	}
-	return v
 }

@@ -28,6 +28,8 @@ type shares struct {
 type reporter struct {
 	record *wire.LeaseRecord
 	usage  *wire.Usage // nil before its first report
+
+	excused time.Time // when the uploads of most others last failed too
 }
 
 func newShares() *shares {
@@ -96,7 +98,8 @@ type verdict struct {
 
 // verdicts returns the workers whose bar should change. One is barred while its
 // uploads keep failing and those of most others work: if the store itself is
-// down, moving partitions would only throw away what they have fetched.
+// down, moving partitions would only throw away what they have fetched. Time
+// before the others recovered does not count, as one of them has to be the last.
 func (s *shares) verdicts() (verdicts []verdict) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -114,7 +117,14 @@ func (s *shares) verdicts() (verdicts []verdict) {
 		if w.usage == nil {
 			continue
 		}
-		if barred := failingFor(w) >= storePatience && 2*working > others && others > 0; barred != w.record.Barred {
+		failing, alone := failingFor(w), others > 0 && 2*working > others
+		if !alone {
+			w.excused = time.Now()
+		}
+		if !w.record.Barred {
+			failing = min(failing, time.Since(w.excused))
+		}
+		if barred := alone && failing >= storePatience; barred != w.record.Barred {
 			verdicts = append(verdicts, verdict{w.record.Lease, barred})
 		}
 	}

@@ -1,0 +1,230 @@
+package coordinator_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/rpc/rpctest"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// cluster is three coordinators on a simulated clock and network.
+type cluster struct {
+	*testing.T
+	ctx      context.Context
+	tasks    sync.WaitGroup
+	network  rpc.Network
+	backends []api.Backend
+	leader   atomic.Int64 // an index, or -1 for none
+}
+
+func nodeAddress(i int64) string { return fmt.Sprint("coordinator", i) }
+
+func simulate(t *testing.T, test func(*cluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		net, kv, objects := rpctest.New(), ledgertest.NewCluster(), storetest.New()
+		c := &cluster{T: t, ctx: ctx, network: net.From("workers")}
+		defer func() { cancel(); c.tasks.Wait(); net.Close() }()
+		for i := range int64(3) {
+			address := nodeAddress(i)
+			node := coordinator.New(coordinator.Parts{Address: address, Store: objects, Network: net.From(address), Log: slog.New(slog.DiscardHandler)})
+			node.Register(net.Listen(address))
+			c.backends = append(c.backends, node.Backend())
+			c.tasks.Go(func() { _ = node.Run(ctx, kv.Client(0), func() bool { return c.leader.Load() == i }) })
+		}
+		time.Sleep(100 * time.Millisecond)
+		test(c)
+	})
+}
+
+func (c *cluster) leaderClient() rpc.LeaderClient {
+	return rpc.NewLeaderClient(c.network.Conn(nodeAddress(c.leader.Load())))
+}
+
+// join starts a worker that renews its lease and reports a demand of three slots
+// for each crawl that it holds. Its uploads fail while the result is set.
+func (c *cluster) join(name string) *atomic.Bool {
+	storeDown := new(atomic.Bool)
+	ledger, lease := rpc.NewLedgerClient(c.network.Conn(nodeAddress(1))), &wire.Lease{Id: name, Name: name, Slots: 8}
+	must(ledger.Renew(c.ctx, &wire.RenewRequest{Lease: lease, First: true}))
+	c.tasks.Go(func() {
+		for failing := int64(0); c.ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
+			if failing += 500; !storeDown.Load() {
+				failing = 0
+			}
+			renewed, _ := ledger.Renew(c.ctx, &wire.RenewRequest{Lease: lease})
+			held, _ := ledger.Watch(c.ctx, &wire.WatchRequest{Lease: name, Known: map[string]*wire.AssignmentVersion{"none": {}}})
+			usage := &wire.Usage{Lease: name, StoreFailingMs: failing}
+			for _, a := range held.GetChanged() {
+				usage.Demands = append(usage.Demands, &wire.Demand{Crawl: a.Crawl, Weight: 1, Slots: 3, LatencyS: 0.1})
+			}
+			_, _ = rpc.NewLeaderClient(c.network.Conn(renewed.GetLeaderAddress())).Report(c.ctx, usage)
+		}
+	})
+	return storeDown
+}
+
+func library() api.Caller { return api.Caller{Tenant: "library"} }
+
+func (c *cluster) submit() string {
+	spec := crawl.DefaultSpec()
+	spec.Seeds = []string{"http://news.test/"}
+	return must(c.backends[1].CreateCrawl(c.ctx, library(), spec, "")).ID
+}
+
+func (c *cluster) partition(id string) api.Partition {
+	return must(c.backends[2].Partitions(c.ctx, library(), id))[0]
+}
+
+func TestStatusShowsTheLeadersStandingAndDoesWithout(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		c.join("w1")
+		id := c.submit()
+		for _, step := range []struct {
+			leader int64
+			demand float64
+		}{{0, 3}, {-1, 0}, {1, 3}, {2, 3}} {
+			c.leader.Store(step.leader)
+			time.Sleep(8 * time.Second)
+			if got := must(c.backends[2].Crawl(c.ctx, library(), id)); got.Standing.Demand != step.demand || got.State != crawl.Running {
+				c.Errorf("with leader %d: %s, %+v", step.leader, got.State, got.Standing)
+			}
+		}
+		if p := c.partition(id); p.Token != 1 {
+			c.Errorf("changes of leader moved the partition: token %d", p.Token)
+		}
+	})
+}
+
+func TestOnlyTheLeaderAnswersAndItsEpochGrows(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		c.join("w1")
+		old := c.leaderClient()
+		first := must(old.Gate(c.ctx, &wire.GateRequest{Lease: "w1"})).Epoch
+		time.AfterFunc(time.Second, func() { c.leader.Store(2) })
+		if reply, err := old.AwaitGate(c.ctx, &rpc.AwaitGateRequest{Lease: "w1"}); status.Code(err) != codes.Unavailable {
+			c.Errorf("a wait at the old leader: %v, %v", reply, err)
+		}
+		time.Sleep(time.Second)
+		if _, err := old.Report(c.ctx, &wire.Usage{Lease: "w1"}); status.Code(err) != codes.Unavailable {
+			c.Errorf("a report to the old leader: %v", err)
+		}
+		if second := must(c.leaderClient().Gate(c.ctx, &wire.GateRequest{Lease: "w1"})).Epoch; second <= first {
+			c.Errorf("epoch %d follows %d", second, first)
+		}
+	})
+}
+
+// claim tells the leader's gate that a crawl wants a host, and returns its order.
+func (c *cluster) claim(lease string, report *wire.GateReport) *wire.GateOrder {
+	request := &wire.GateRequest{Lease: lease}
+	request.Epoch, request.Sequence, request.Complete = must(c.leaderClient().Gate(c.ctx, request)).Epoch, 1, true
+	request.Tables = []*wire.GateTable{{Id: 1, Crawl: lease, Token: 1, Weight: 1, Connections: 8, Reports: []*wire.GateReport{report}}}
+	return must(c.leaderClient().Gate(c.ctx, request)).Orders[0]
+}
+
+func TestNewLeadersGateKnowsLongRestsAndTheOperatorsSettings(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		c.join("w1")
+		check(c.backends[1].SetHostPolicy(c.ctx, api.HostPolicy{Host: "news.test", Connections: 2}))
+		time.Sleep(time.Second)
+		if order := c.claim("w1", &wire.GateReport{Host: "news.test", Want: 1}); order.Cap.GetConnections() != 2 {
+			c.Errorf("the first leader's order: %v", order)
+		}
+		c.join("w2")
+		c.claim("w2", &wire.GateReport{Host: "slow.test", Want: 1, CrawlDelay: int64(time.Minute)})
+		must(rpc.NewLedgerClient(c.network.Conn(nodeAddress(1))).Leave(c.ctx, &wire.LeaveRequest{Lease: "w2"}))
+		time.Sleep(time.Second)
+		c.leader.Store(2)
+		time.Sleep(time.Second)
+		if order := c.claim("w1", &wire.GateReport{Host: "slow.test", Want: 1}); order.Cap.GetDelay() != int64(time.Minute) {
+			c.Errorf("the second leader's order: %v", order)
+		}
+	})
+}
+
+func TestWorkerLosesItsPartitionsOnlyIfItAloneCannotReachTheStore(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		stores := []*atomic.Bool{c.join("w1")}
+		id := c.submit()
+		stores = append(stores, c.join("w2"), c.join("w3"))
+		setAll := func(down bool) {
+			for _, store := range stores {
+				store.Store(down)
+			}
+		}
+		setAll(true)
+		time.Sleep(30 * time.Second)
+		setAll(false)
+		time.Sleep(time.Second)
+		stores[0].Store(true)
+		time.Sleep(9 * time.Second)
+		if p := c.partition(id); p.Token != 1 {
+			c.Fatalf("the partition moved too soon, to %s", *p.Worker)
+		}
+		time.Sleep(3 * time.Second)
+		for _, id := range []string{id, c.submit(), c.submit(), c.submit()} {
+			if *c.partition(id).Worker == "w1" {
+				c.Fatal("w1 holds a partition")
+			}
+		}
+		stores[0].Store(false)
+		time.Sleep(2 * time.Second)
+		for n := 0; *c.partition(c.submit()).Worker != "w1"; n++ {
+			if n == 50 {
+				c.Fatal("w1 gets no partitions after its store has mended")
+			}
+		}
+	})
+}
+
+func TestAnotherTenantsCrawlIsLikeNone(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		id, b, stranger := c.submit(), c.backends[0], api.Caller{Tenant: "museum"}
+		errorOf := func(_ any, err error) error { return err }
+		attempts := func(id string) []error {
+			return []error{
+				errorOf(b.Crawl(c.ctx, stranger, id)),
+				errorOf(b.UpdateCrawl(c.ctx, stranger, id, func(*crawl.Spec) error { return nil })),
+				errorOf(b.SuspendCrawl(c.ctx, stranger, id)),
+				errorOf(b.ResumeCrawl(c.ctx, stranger, id)),
+				errorOf(b.CancelCrawl(c.ctx, stranger, id)),
+				errorOf(b.Partitions(c.ctx, stranger, id)),
+				errorOf(b.OpenArchive(c.ctx, stranger, id)),
+				b.DeleteCrawl(c.ctx, stranger, id),
+			}
+		}
+		missing := attempts("missing")
+		for i, err := range attempts(id) {
+			if !errors.Is(err, api.ErrNotFound) || err.Error() != missing[i].Error() {
+				c.Errorf("call %d: %v, against %v", i, err, missing[i])
+			}
+		}
+		if page := must(b.ListCrawls(c.ctx, stranger, api.CrawlQuery{Tenant: "library", Limit: 10})); len(page.Crawls) > 0 {
+			c.Errorf("the stranger's list: %+v", page)
+		}
+		archive := must(b.OpenArchive(c.ctx, library(), id))
+		defer archive.Close()
+		if len(must(io.ReadAll(archive))) == 0 {
+			c.Error("the owner's archive lacks its warcinfo record")
+		}
+	})
+}
