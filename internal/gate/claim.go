@@ -36,7 +36,8 @@ type claim struct {
 	stop    bool // its next order recalls its turns
 	counted bool // it is among the host's users
 	learned bool // its crawl has read a Crawl-delay
-	parked  bool
+	asking  bool // its limits are among the host's asks
+	parked  bool // its agent is silent, so it gets no tickets and emboldens nobody
 	posted  urgency
 }
 
@@ -192,7 +193,7 @@ func (g *Gate) free(c *claim) instant {
 // afterLoss is when a crawl that has had another holder can be sure that a
 // request by that holder, unknown to this gate, has had its rest.
 func (g *Gate) afterLoss(c *claim) instant {
-	if c.holder.token <= 1 || len(c.ends) > 0 {
+	if c.holder.token <= 1 {
 		return 0
 	}
 	return g.lastLoss + c.limits.delay

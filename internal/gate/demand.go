@@ -35,11 +35,13 @@ func (t *Table) Demand(now time.Time) (slots float64, latency time.Duration) {
 
 func (e *entry) estimate() time.Duration { return cmp.Or(e.latency, e.table.latency, firstGuess) }
 
-// hung is the least time that the entry's open requests have taken so far, on average.
+// hung is how long the requests of the entry's open turns seem to have taken so
+// far, on average, if all but the last of each turn went as usual.
 func (e *entry) hung(at instant) time.Duration {
 	var sum time.Duration
 	for _, turn := range e.turns {
-		sum += max(at-turn.expected-slotGrace, 0)
+		usual := time.Duration(turn.urls-1) * (e.estimate() + e.limits().delay)
+		sum += max(at-turn.begin-usual-slotGrace, 0)
 	}
 	return sum / time.Duration(len(e.turns))
 }
@@ -58,21 +60,6 @@ func (e *entry) demandAt(at instant, latency time.Duration) microslots {
 		slots = min(slots, s.limits.slots(latency)*float64(e.table.weight)/float64(s.weight))
 	}
 	return microslots(slots * 1e6)
-}
-
-func (e *entry) observe(at instant, latency time.Duration) {
-	e.latency = blend(e.latency, latency, 4)
-	// The response came on one of the turns, most likely the longest silent.
-	var oldest *Turn
-	for _, turn := range e.turns {
-		if oldest == nil || turn.expected < oldest.expected {
-			oldest = turn
-		}
-	}
-	if oldest != nil {
-		oldest.expected = at + e.limits().delay
-	}
-	e.settle(at)
 }
 
 // blend moves a mean one nth of the way to a sample. A zero mean has no history.

@@ -20,7 +20,9 @@ const (
 	// doubles, up to maxStrikes times, whenever a turn gets no slot within it, so
 	// that a crawl with a tiny share still gets its turn in the end.
 	turnPatience = 500 * time.Millisecond
-	maxStrikes   = 4
+	maxStrikes   = 3
+	// penalty is how many times longer than it kept a host idle a table then stays away.
+	penalty = 4
 )
 
 // An entry is a table's side of its claim on one host. Every change to it ends
@@ -92,7 +94,7 @@ func (e *entry) want() int {
 	if e.away() {
 		return 0
 	}
-	return min(max(e.urls-len(e.tickets()), 0), e.table.limits.connections)
+	return max(min(e.urls, e.table.limits.connections-len(e.turns))-len(e.tickets()), 0)
 }
 
 func (e *entry) urgency() urgency {
@@ -250,7 +252,7 @@ func (e *entry) begin(at instant) *Turn {
 		}
 	}
 	turn.urls = e.requests(length, l)
-	turn.Requests, turn.NotBefore, turn.expected = turn.urls, e.table.agent.clock.time(turn.begin), turn.begin
+	turn.Requests, turn.NotBefore = turn.urls, e.table.agent.clock.time(turn.begin)
 	e.urls -= turn.urls
 	e.since = at
 	e.turns = append(e.turns, turn)
@@ -300,7 +302,7 @@ func (s *sharing) charge(at instant, turn *Turn, end instant) {
 	s.used += wasted
 	if at >= turn.overdue {
 		s.strikes = min(s.strikes+1, maxStrikes)
-		s.away, s.awayUntil = true, at+wasted
+		s.away, s.awayUntil = true, at+penalty*wasted
 	}
 }
 

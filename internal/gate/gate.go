@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -38,7 +39,8 @@ type session struct {
 	outbox   outbox[claim]
 	sequence int64       // of the latest request
 	sent     []sentOrder // in the reply to it
-	parked   []*claim    // passed over while the agent was silent
+	heardAt  instant     // when it came
+	parked   []*claim
 	unheard  bool
 	silent   bool // it let an offer lapse, and has not called since
 	ringing  bool
@@ -146,7 +148,7 @@ func (g *Gate) Handle(now time.Time, req *wire.GateRequest) *wire.GateReply {
 	if req.Answered != s.sequence {
 		g.takeBack(s)
 	}
-	s.sequence, s.sent = req.Sequence, nil
+	s.sequence, s.sent, s.heardAt = req.Sequence, nil, at
 	g.unpark(s)
 	for _, section := range req.Tables {
 		g.hear(at, s, section)
@@ -237,6 +239,14 @@ func (g *Gate) takeBack(s *session) {
 	}
 }
 
+// park passes a claim over until its agent calls, which it is asked to do.
+func (g *Gate) park(c *claim) {
+	s := c.holder.session
+	c.parked, s.parked = true, append(s.parked, c)
+	g.file(c)
+	g.post(c)
+}
+
 func (g *Gate) unpark(s *session) {
 	parked := s.parked
 	s.silent, s.parked = false, nil
@@ -285,5 +295,5 @@ func (g *Gate) dropIfEmpty(t *holder) {
 
 // sorted returns the claims in an order that a seeded run can repeat.
 func (t *holder) sorted() []*claim {
-	return slices.SortedFunc(maps.Values(t.claims), func(a, b *claim) int { return int(a.arrival - b.arrival) })
+	return slices.SortedFunc(maps.Values(t.claims), func(a, b *claim) int { return cmp.Compare(a.arrival, b.arrival) })
 }

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -21,7 +22,7 @@ type host struct {
 	claims  int
 	users   int          // claims that want it or may be using it
 	weight  int          // of the users
-	asks    []ask        // of the users
+	asks    []ask        // of the users that are not parked
 	busy    []*claim     // those that may be using it
 	waiting queue[claim] // those that want a ticket, by when their own rests allow one
 	rests   []rest
@@ -65,9 +66,12 @@ func (g *Gate) host(name string) *host {
 }
 
 func (h *host) count(c *claim) {
-	c.counted = true
+	c.counted, c.asking = true, !c.parked
 	h.users++
 	h.weight += c.weight
+	if !c.asking {
+		return
+	}
 	if i := h.findAsk(c.limits); i >= 0 {
 		h.asks[i].users++
 	} else {
@@ -76,16 +80,17 @@ func (h *host) count(c *claim) {
 }
 
 func (h *host) uncount(c *claim) {
-	if !c.counted {
-		return
+	if c.counted {
+		h.users--
+		h.weight -= c.weight
 	}
-	c.counted = false
-	h.users--
-	h.weight -= c.weight
-	i := h.findAsk(c.limits)
-	if h.asks[i].users--; h.asks[i].users == 0 {
-		h.asks = slices.Delete(h.asks, i, i+1)
+	if c.asking {
+		i := h.findAsk(c.limits)
+		if h.asks[i].users--; h.asks[i].users == 0 {
+			h.asks = slices.Delete(h.asks, i, i+1)
+		}
 	}
+	c.counted, c.asking = false, false
 }
 
 func (h *host) findAsk(l limits) int {
@@ -203,15 +208,30 @@ func (g *Gate) recall(c *claim) {
 	g.file(c)
 }
 
-// pruneRests drops the rests that are over. The latest stays, since a
-// Crawl-delay may yet lengthen it.
+// pruneRests drops the rests that are over whoever wants the host: one that is
+// over only thanks to a bold crawl counts again when that crawl leaves. The
+// latest stays, since a Crawl-delay may yet lengthen it.
 func (g *Gate) pruneRests(at instant, h *host) {
-	delay, floor := g.limits(h).delay, g.cap(h).delay
+	floor := g.cap(h).delay
 	var latest instant
 	for _, r := range h.rests {
 		latest = max(latest, r.end)
 	}
-	h.rests = slices.DeleteFunc(h.rests, func(r rest) bool { return r.end < latest && r.over(delay, floor) <= at })
+	h.rests = slices.DeleteFunc(h.rests, func(r rest) bool { return r.end < latest && r.over(maxDelay, floor) <= at })
+	if len(h.rests) > 2*maxConnections {
+		slices.SortFunc(h.rests, func(a, b rest) int { return cmp.Compare(b.end, a.end) })
+		h.rests = append(h.rests[:maxConnections], fold(h.rests[maxConnections:]))
+	}
+}
+
+// fold returns one rest that forbids all that the given ones, newest first, do.
+func fold(rests []rest) rest {
+	all := rest{end: rests[0].end}
+	for _, r := range rests {
+		all.delay = max(all.delay, r.end+r.delay-all.end)
+		all.count = min(all.count+r.count, maxConnections)
+	}
+	return all
 }
 
 // soleUser returns the claim that should have the host on loan, if any.

@@ -120,14 +120,12 @@ func (g *Gate) learn(at instant, c *claim, r *wire.GateReport) {
 			g.note(h)
 		}
 	}
-	// A hold that is reported again differs by the time in transit, which is no news.
+	// The margin keeps a hold that is reported again, later by its time in
+	// transit, from counting as news.
 	if until := at + time.Duration(r.Hold); r.Hold > 0 && until > h.hold() {
-		news := until > h.hold()+lead
-		h.slowdown().hold = until
-		if news {
-			h.stop = true
-			g.note(h)
-		}
+		h.slowdown().hold = until + lead
+		h.stop = true
+		g.note(h)
 	}
 }
 

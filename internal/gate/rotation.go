@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -8,6 +9,11 @@ import (
 const (
 	// offerPatience is how long a ticket that is due waits for its agent to call.
 	offerPatience = 150 * time.Millisecond
+	// An agent with an open turn at a host whose users differ in their limits is
+	// asked to call after probeAfter of silence. After doubtAfter its limits no
+	// longer count for the others.
+	probeAfter = 100 * time.Millisecond
+	doubtAfter = 250 * time.Millisecond
 	// announceEvery bounds how often all of a host's users are told how it is
 	// divided. They need that only to estimate their demand.
 	announceEvery = time.Second
@@ -34,9 +40,8 @@ type division struct {
 
 // rotate gives out the tickets that are due, and returns when to look again.
 func (g *Gate) rotate(at instant, h *host) instant {
-	l := g.limits(h)
 	if h.rotation == nil {
-		h.rotation = &rotation{limits: l}
+		h.rotation = &rotation{limits: g.limits(h)}
 	}
 	r := h.rotation
 	if r.crowded && h.users == 1 {
@@ -45,37 +50,65 @@ func (g *Gate) rotate(at instant, h *host) instant {
 	r.crowded = h.users > 1
 
 	for _, c := range slices.Clone(h.busy) {
-		switch {
-		case c.lending:
-			c.lending = false
-			g.recall(c)
-		case len(c.offers) > 0 && c.offers[0].lapses <= at:
-			c.holder.session.silent = true
-			c.withdraw()
-			g.file(c)
-		}
+		g.review(at, c)
 	}
 	// When the boldest crawl leaves, what was allowed on its account ends too.
-	if l.tighter(r.limits) {
+	old := r.limits
+	if r.limits = g.limits(h); r.limits.tighter(old) {
 		for _, c := range slices.Clone(h.busy) {
 			g.recall(c)
 		}
 	}
-	r.limits = l
-
-	next := min(g.offerTickets(at, h, l), g.announce(at, h))
+	next := min(g.offerTickets(at, h), g.announce(at, h))
 	for _, c := range h.busy {
-		if len(c.offers) > 0 {
-			next = min(next, c.offers[0].lapses)
+		next = min(next, c.nextReview(at))
+	}
+	return next
+}
+
+// review ends a shared host's loan, and deals with an agent that stays silent.
+func (g *Gate) review(at instant, c *claim) {
+	s := c.holder.session
+	if c.lending {
+		c.lending = false
+		g.recall(c)
+	}
+	if len(c.offers) > 0 && c.offers[0].lapses <= at {
+		s.silent = true
+		c.withdraw()
+		g.file(c)
+	}
+	switch {
+	case !c.watched():
+	case s.heardAt+doubtAfter <= at:
+		g.park(c)
+	case s.heardAt+probeAfter <= at:
+		g.post(c)
+	}
+}
+
+// watched reports whether others may be bolder on account of a turn of c's. That
+// turn could be its crawl's last, and its agent unable to say that it is over.
+func (c *claim) watched() bool { return c.open > 0 && c.asking && len(c.host.asks) > 1 }
+
+func (c *claim) nextReview(at instant) instant {
+	next := never
+	if heard := c.holder.session.heardAt; c.watched() || len(c.offers) > 0 && len(c.host.asks) > 1 {
+		if next = heard + probeAfter; next <= at {
+			next = max(heard+doubtAfter, at+lead)
 		}
+	}
+	if len(c.offers) > 0 {
+		next = min(next, c.offers[0].lapses)
 	}
 	return next
 }
 
 // offerTickets fills the connections that come free within the lead. It returns
 // when the next one will, or never if that waits for a report.
-func (g *Gate) offerTickets(at instant, h *host, l limits) instant {
+func (g *Gate) offerTickets(at instant, h *host) instant {
 	r := h.rotation
+	l := r.limits
 	for {
 		begin := max(g.nextConnection(h, l), at)
 		if len(r.ready) == 0 {
@@ -92,11 +125,9 @@ func (g *Gate) offerTickets(at instant, h *host, l limits) instant {
 			r.ready.put(&c.place, c.rank(r, l.delay))
 		}
 		c := r.ready.first()
-		if s := c.holder.session; s.silent {
-			c.parked, s.parked = true, append(s.parked, c)
-			c.place.leave()
-			g.post(c) // so that it calls as soon as it can
-			continue
+		if c.holder.session.silent {
+			g.park(c)
+			return at // the limits may have changed
 		}
 		// It may have been found ready for a connection that comes free later.
 		if free := g.free(c); free > begin {
@@ -124,7 +155,7 @@ func (g *Gate) nextConnection(h *host, l limits) instant {
 		return never
 	}
 	floor := g.cap(h).delay
-	slices.SortFunc(h.rests, func(a, b rest) int { return int(b.over(l.delay, floor) - a.over(l.delay, floor)) })
+	slices.SortFunc(h.rests, func(a, b rest) int { return cmp.Compare(b.over(l.delay, floor), a.over(l.delay, floor)) })
 	earliest := g.earliest(h, l.delay)
 	for _, r := range h.rests {
 		if spare -= r.count; spare <= 0 {

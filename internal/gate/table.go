@@ -38,7 +38,6 @@ type Turn struct {
 	entry    *entry
 	urls     int     // Requests, which the caller may change
 	begin    instant // NotBefore, likewise
-	expected instant // when its current request should have begun
 	overdue  instant // when a turn on a ticket is recalled; never on a loan
 	recalled bool
 }
@@ -173,7 +172,8 @@ func (t *Table) Observe(now time.Time, host string, latency time.Duration) {
 	latency = max(latency, time.Microsecond)
 	t.latency = blend(t.latency, latency, 16)
 	if e := t.entries[host]; e != nil {
-		e.observe(at, latency)
+		e.latency = blend(e.latency, latency, 4)
+		e.settle(at)
 	}
 }
 

@@ -1,0 +1,252 @@
+package gate
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	endless     = 1 << 30
+	recallDelay = 250 * ms // of a turn that runs on another worker
+	parseTime   = 2 * ms
+)
+
+// A site answers after its latency, give or take a quarter.
+type site struct {
+	latency    time.Duration
+	crawlDelay time.Duration // in the answer to each holding's first request
+	retryAfter time.Duration
+	refuses    float64 // the part of its answers that carry retryAfter
+	policy     HostPolicy
+}
+
+// A request is one line of the sites' log.
+type request struct {
+	host, crawl string
+	start, end  time.Duration
+	crawlDelay  time.Duration
+	retryAfter  time.Duration
+}
+
+type simCrawl struct {
+	Policy
+	hosts []string
+	pages int  // at each host
+	chain bool // each page reveals only the next
+
+	throttled bool // it wants its hosts but takes no turn
+	starved   bool // it takes turns but gets no slot
+
+	name    string
+	arrived time.Duration
+	fetched map[string]int
+	token   int64
+	holding *holding
+}
+
+func (c *simCrawl) finished() bool {
+	return !slices.ContainsFunc(c.hosts, func(host string) bool { return c.fetched[host] < c.pages })
+}
+
+// A holding plays a partition: one crawl's table on one worker.
+type holding struct {
+	*sim
+	crawl      *simCrawl
+	worker     *worker
+	table      *Table
+	visits     []*visit
+	onTurns    map[string]int
+	crawlDelay map[string]time.Duration // present once robots.txt is read
+	closing    bool
+	closed     bool
+	alarm      alarm
+}
+
+type visit struct {
+	turn     *Turn
+	made     int
+	lastEnd  time.Time
+	open     *request
+	remote   bool
+	recalled bool
+	over     bool
+}
+
+func (s *sim) addSite(name string, site site) {
+	s.sites[name] = &site
+	s.leader().gate.SetHostPolicy(s.time(), name, site.policy)
+}
+
+// add starts a crawl, on each worker in turn.
+func (s *sim) add(c simCrawl) *simCrawl {
+	c.name, c.arrived, c.fetched = fmt.Sprint("crawl", len(s.crawls)), s.now, map[string]int{}
+	s.hold(&c, s.workers[len(s.crawls)%len(s.workers)])
+	s.crawls = append(s.crawls, &c)
+	return &c
+}
+
+func (s *sim) hold(c *simCrawl, w *worker) {
+	c.token++
+	h := &holding{sim: s, crawl: c, worker: w, onTurns: map[string]int{}, crawlDelay: map[string]time.Duration{}}
+	h.table = w.agent.Open(c.name, c.token, c.Policy, func() { s.set(&h.alarm, 0, h.pump) })
+	c.holding, w.held = h, append(w.held, h)
+	for _, host := range c.hosts {
+		h.announce(host)
+	}
+	s.every(heartbeat, func() bool {
+		if c.finished() {
+			h.close()
+		}
+		return !h.stopped()
+	})
+}
+
+// move gives a crawl a new holder after the gap. The old one notices after the overlap.
+func (s *sim) move(c *simCrawl, gap, overlap time.Duration) {
+	old := c.holding
+	s.after(overlap, old.close)
+	s.after(gap, func() {
+		if c.holding == old {
+			s.hold(c, pick(s, s.workers...))
+		}
+	})
+}
+
+func (h *holding) time() time.Time { return h.timeAt(h.worker) }
+func (h *holding) stopped() bool   { return h.worker.dead || h.closed }
+
+func (h *holding) announce(host string) {
+	urls := h.crawl.pages - h.crawl.fetched[host]
+	if _, read := h.crawlDelay[host]; h.crawl.chain || !read {
+		urls = min(urls, 1)
+	}
+	if !h.stopped() {
+		h.table.Want(h.time(), host, urls-h.onTurns[host])
+	}
+}
+
+func (h *holding) pump() {
+	if h.stopped() {
+		return
+	}
+	for _, turn := range h.table.Recalled() {
+		h.recall(h.visits[slices.IndexFunc(h.visits, func(v *visit) bool { return v.turn == turn })])
+	}
+	ahead := pick(h.sim, 0, 20*ms)
+	for !h.closing && !h.crawl.throttled {
+		turn, next := h.table.Next(h.time(), ahead)
+		if turn == nil {
+			if !next.IsZero() {
+				h.set(&h.alarm, next.Sub(h.time()), h.pump)
+			}
+			return
+		}
+		h.begin(turn)
+	}
+}
+
+func (h *holding) begin(turn *Turn) {
+	v := &visit{turn: turn, remote: h.chance(h.remote)}
+	h.visits = append(h.visits, v)
+	h.onTurns[turn.Host] += turn.Requests
+	wait := turn.NotBefore.Sub(h.time())
+	if v.remote {
+		wait += h.between(0, 700*ms)
+	}
+	if d := h.crawlDelay[turn.Host]; d > turn.Delay { // the table had forgotten the host
+		h.table.SetCrawlDelay(h.time(), turn.Host, d)
+		h.end(v)
+	} else if !h.crawl.starved {
+		h.after(wait, func() { h.fetch(v) })
+	}
+}
+
+func (h *holding) recall(v *visit) {
+	stop := func() {
+		if v.recalled = true; v.open == nil {
+			h.end(v)
+		}
+	}
+	if v.remote {
+		h.after(h.between(0, recallDelay), stop)
+	} else {
+		stop()
+	}
+}
+
+func (h *holding) fetch(v *visit) {
+	if v.over || h.stopped() {
+		return
+	}
+	host := v.turn.Host
+	site := h.sites[host]
+	latency := h.between(site.latency*3/4, site.latency*5/4)
+	r := &request{host: host, crawl: h.crawl.name, start: h.now, end: h.now + latency}
+	v.open, h.log = r, append(h.log, r)
+	h.after(latency, func() {
+		if h.stopped() {
+			return
+		}
+		v.open, v.lastEnd = nil, h.time()
+		v.made++
+		h.onTurns[host]--
+		h.crawl.fetched[host]++
+		h.table.Observe(h.time(), host, latency)
+		if _, read := h.crawlDelay[host]; !read {
+			r.crawlDelay, h.crawlDelay[host] = site.crawlDelay, site.crawlDelay
+			h.table.SetCrawlDelay(h.time(), host, site.crawlDelay)
+		}
+		if h.chance(site.refuses) {
+			r.retryAfter, v.recalled = site.retryAfter, true
+			h.table.Hold(h.time(), host, h.time().Add(site.retryAfter))
+		}
+		if v.recalled || v.made == v.turn.Requests {
+			h.end(v)
+		} else {
+			h.after(v.turn.Delay, func() { h.fetch(v) })
+		}
+	})
+}
+
+func (h *holding) end(v *visit) {
+	if v.over || h.stopped() {
+		return
+	}
+	v.over = true
+	host := v.turn.Host
+	h.visits = without(h.visits, v)
+	h.onTurns[host] -= v.turn.Requests - v.made
+	if h.crawl.chain {
+		h.after(parseTime, func() { h.announce(host) })
+	} else {
+		h.announce(host)
+	}
+	h.table.End(h.time(), v.turn, v.lastEnd)
+	if h.closing {
+		h.close()
+	}
+	h.set(&h.alarm, 0, h.pump)
+}
+
+func (h *holding) close() {
+	if !h.closing {
+		h.closing = true
+		for _, v := range slices.Clone(h.visits) {
+			h.recall(v)
+		}
+	}
+	if len(h.visits) == 0 && !h.stopped() {
+		h.closed = true
+		h.table.Close(h.time())
+	}
+}
+
+// abort is what the sites see of a worker's death.
+func (h *holding) abort() {
+	for _, v := range h.visits {
+		if v.open != nil {
+			v.open.end = min(v.open.end, h.now)
+		}
+	}
+}

@@ -1,0 +1,220 @@
+package gate
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+)
+
+// oneSite returns a cluster whose web has a single host, and audits it at the end.
+func oneSite(t *testing.T, cfg simConfig, site site) *sim {
+	cfg.workers = max(cfg.workers, 5)
+	s := newSim(cfg)
+	s.addSite("a", site)
+	s.run(10 * ms)
+	t.Cleanup(func() {
+		if err := s.audit(); err != nil {
+			t.Error(err)
+		}
+	})
+	return s
+}
+
+func (s *sim) crawl(p Policy) *simCrawl {
+	return s.add(simCrawl{Policy: p, hosts: []string{"a"}, pages: endless})
+}
+
+// busy is the part of what the limits allow that the crawls made of a span.
+func (s *sim) busy(c *simCrawl, p Policy, from, to time.Duration) float64 {
+	return s.requests(c, from, to) * float64(s.sites["a"].latency+p.Delay) / float64(p.Connections) / float64(to-from)
+}
+
+func TestFiftyCrawlsTakeTurnsByWeight(t *testing.T) {
+	for _, p := range []Policy{{Connections: 1, Delay: 100 * ms}, {Connections: 4, Delay: 100 * ms}, {Connections: 1}, {Connections: 8}} {
+		t.Run(fmt.Sprint(p.Connections, "x", p.Delay), func(t *testing.T) {
+			s := oneSite(t, simConfig{seed: 1, workers: 10}, site{latency: 20 * ms})
+			total := 0.0
+			for i := range 50 {
+				p.Weight = []int{1, 2, 3, 5, 20}[i%5]
+				total += float64(p.Weight)
+				s.crawl(p)
+			}
+			s.after(100*second, func() { s.kill(s.workers[3], 0) })
+			s.after(200*second, func() { s.replaceLeader(second, 0) })
+			span := 20 * time.Minute / time.Duration(p.Connections)
+			span = max(span, 4*time.Minute)
+			s.run(span)
+
+			worst := 0.0
+			for _, c := range s.crawls {
+				got := s.requests(c, 0, span) / (float64(len(s.log)) * float64(c.Weight) / total)
+				if worst = max(worst, math.Abs(got-1)); got < 0.9 || got > 1.15 {
+					t.Errorf("%s of weight %d got %.2f of its turns", c.name, c.Weight, got)
+				}
+			}
+			busy := s.busy(nil, p, 0, span)
+			if busy < 0.93 {
+				t.Errorf("the host was %.1f%% busy", 100*busy)
+			}
+			t.Logf("%.1f%% busy, worst crawl %.1f%% off its weight, %.2f calls a request", 100*busy, 100*worst, float64(s.calls)/float64(len(s.log)))
+		})
+	}
+}
+
+func TestWeightsHoldForCrawlsThatParseBetweenPages(t *testing.T) {
+	s := oneSite(t, simConfig{}, site{latency: 20 * ms})
+	light := s.add(simCrawl{Policy: Policy{1, 1, 100 * ms}, hosts: []string{"a"}, pages: endless, chain: true})
+	heavy := s.add(simCrawl{Policy: Policy{4, 1, 100 * ms}, hosts: []string{"a"}, pages: endless, chain: true})
+	s.run(time.Minute)
+	if ratio := s.requests(heavy, 0, s.now) / s.requests(light, 0, s.now); ratio < 3.8 || ratio > 4.2 {
+		t.Errorf("four times the weight got %.2f times the turns", ratio)
+	}
+}
+
+func TestLentHostCostsNoCalls(t *testing.T) {
+	s := oneSite(t, simConfig{}, site{latency: 20 * ms})
+	p := Policy{1, 4, 100 * ms}
+	c := s.crawl(p)
+	s.run(time.Minute)
+	if s.calls != 1 || s.start(c) > 2*ms || s.busy(c, p, 0, s.now) < 0.99 {
+		t.Errorf("%d calls, first request after %v, %.3f busy", s.calls, s.start(c), s.busy(c, p, 0, s.now))
+	}
+}
+
+func TestHostIsLentAgainWhenTheOthersHaveGone(t *testing.T) {
+	s := oneSite(t, simConfig{}, site{latency: 20 * ms})
+	s.crawl(Policy{1, 1, 100 * ms})
+	s.add(simCrawl{Policy: Policy{1, 1, 100 * ms}, hosts: []string{"a"}, pages: 5})
+	s.run(10 * second)
+	before := s.calls
+	if s.run(time.Minute); s.calls != before {
+		t.Errorf("%d calls for a host that one crawl wants", s.calls-before)
+	}
+}
+
+func TestNewcomerGoesFirst(t *testing.T) {
+	s := oneSite(t, simConfig{}, site{latency: 100 * ms})
+	for range 20 {
+		s.crawl(Policy{1000, 1, second})
+	}
+	s.run(time.Minute)
+	c := s.crawl(Policy{1, 1, second})
+	if s.run(time.Minute); s.start(c) > 1200*ms {
+		t.Errorf("first request after %v, more than one turn", s.start(c))
+	}
+}
+
+func TestNobodyKeepsAHostFromOthers(t *testing.T) {
+	for name, tc := range map[string]struct {
+		rival simCrawl
+		fault func(*sim)
+		want  float64
+	}{
+		"a huge delay":    {rival: simCrawl{Policy: Policy{1000, 1, time.Hour}}, want: 0.97},
+		"throttled":       {rival: simCrawl{Policy: Policy{1000, 1, 100 * ms}, throttled: true}, want: 0.97},
+		"out of slots":    {rival: simCrawl{Policy: Policy{1000, 1, 100 * ms}, starved: true}, want: 0.75},
+		"a silent worker": {rival: simCrawl{Policy: Policy{1000, 1, 5 * second}}, want: 0.95, fault: func(s *sim) { s.cut(s.workers[0], time.Hour) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := oneSite(t, simConfig{}, site{latency: 20 * ms})
+			tc.rival.hosts, tc.rival.pages = []string{"a"}, endless
+			s.add(tc.rival)
+			s.run(second)
+			p := Policy{1, 1, 100 * ms}
+			c := s.crawl(p)
+			if tc.fault != nil {
+				s.after(second, func() { tc.fault(s) })
+			}
+			s.run(5 * time.Minute)
+			busy := s.busy(c, p, c.arrived, s.now)
+			if busy < tc.want {
+				t.Errorf("the other crawl ran at %.1f%%", 100*busy)
+			}
+			t.Logf("the other crawl ran at %.1f%%", 100*busy)
+		})
+	}
+}
+
+func TestOperatorCapsAHostOnLoan(t *testing.T) {
+	s := oneSite(t, simConfig{}, site{latency: 100 * ms})
+	bold, capped := Policy{1, 8, 0}, Policy{1, 2, 400 * ms}
+	c := s.crawl(bold)
+	for _, step := range []struct {
+		policy HostPolicy
+		want   Policy
+	}{{HostPolicy{2, 400 * ms}, capped}, {HostPolicy{}, bold}} {
+		s.run(second)
+		s.leader().gate.SetHostPolicy(s.time(), "a", step.policy)
+		s.tickGate(s.leader())
+		s.run(21 * second)
+		if busy := s.busy(c, step.want, s.now-20*second, s.now); busy < 0.95 || busy > 1.05 {
+			t.Errorf("under %+v the crawl ran at %.2f of %+v", step.policy, busy, step.want)
+		}
+	}
+}
+
+func TestLongRestsOutliveWorkerAndLeader(t *testing.T) {
+	s := oneSite(t, simConfig{}, site{latency: 20 * ms, retryAfter: 10 * time.Minute, refuses: 1})
+	s.crawl(Policy{1, 1, second})
+	s.run(5 * second)
+	s.kill(s.workers[0], 0)
+	s.replaceLeader(second, 0)
+	s.run(10 * second)
+	s.crawl(Policy{1, 1, 0})
+	s.run(10 * time.Minute)
+	if len(s.log) != 2 {
+		t.Errorf("%d requests, want one before the hold and one after", len(s.log))
+	}
+}
+
+func TestOwnDelaySurvivesSuspension(t *testing.T) {
+	s := oneSite(t, simConfig{}, site{latency: 20 * ms})
+	c := s.crawl(Policy{1, 1, time.Hour})
+	s.run(second)
+	s.move(c, time.Minute, 0)
+	s.after(30*second, func() { s.replaceLeader(second, 0) })
+	s.run(90 * time.Minute)
+	if len(s.log) != 2 || s.log[1].start < s.log[0].end+time.Hour {
+		t.Errorf("%d requests in an hour and a half, the last at %v", len(s.log), s.log[len(s.log)-1].start)
+	}
+}
+
+func TestCleanLeaderChangeCostsANewCrawlNoRest(t *testing.T) {
+	s := oneSite(t, simConfig{}, site{latency: 20 * ms})
+	s.replaceLeader(0, 0)
+	s.run(3 * second)
+	c := s.crawl(Policy{1, 1, 20 * second})
+	if s.run(second); s.start(c) > 2*ms {
+		t.Errorf("first request after %v", s.start(c))
+	}
+}
+
+func TestNewGateWaitsForEveryLease(t *testing.T) {
+	s := oneSite(t, simConfig{}, site{latency: 20 * ms})
+	s.cut(s.workers[4], 10*second)
+	s.replaceLeader(0, 0)
+	c := s.crawl(Policy{1, 1, second})
+	s.run(5 * second)
+	if got := s.leader().gate.Unheard(); !slices.Equal(got, []string{s.workers[4].lease}) || s.start(c) != never {
+		t.Errorf("unheard: %v; first request after %v", got, s.start(c))
+	}
+	if s.run(6 * second); s.start(c) == never {
+		t.Error("no request although every lease has been heard")
+	}
+}
+
+func TestDemandOfASharedHostFollowsTheWeights(t *testing.T) {
+	s := oneSite(t, simConfig{}, site{latency: second})
+	for _, weight := range []int{1, 3, 12} {
+		s.crawl(Policy{weight, 4, second})
+	}
+	s.run(time.Minute)
+	for _, c := range s.crawls {
+		want := 2 * float64(c.Weight) / 16
+		if got, _ := c.holding.table.Demand(c.holding.time()); math.Abs(got/want-1) > 0.15 {
+			t.Errorf("weight %d: demand %.3f, want %.3f", c.Weight, got, want)
+		}
+	}
+}
