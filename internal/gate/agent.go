@@ -125,9 +125,7 @@ func (a *Agent) Deliver(now time.Time, reply *wire.GateReply) {
 func (a *Agent) Tick(now time.Time) (next time.Time) {
 	at := a.lock(now)
 	defer a.mu.Unlock()
-	for a.timers.next() <= at {
-		a.timers.first().settle(at)
-	}
+	a.runTimers(at)
 	if a.retryAt <= at {
 		a.retryAt = never
 		a.notify()
@@ -147,6 +145,12 @@ func (a *Agent) Settled() bool {
 func (a *Agent) lock(now time.Time) instant {
 	a.mu.Lock()
 	return a.clock.instant(now)
+}
+
+func (a *Agent) runTimers(at instant) {
+	for a.timers.next() <= at {
+		a.timers.first().settle(at)
+	}
 }
 
 // post lists an entry for the next request.

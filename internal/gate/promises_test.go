@@ -218,3 +218,36 @@ func TestDemandOfASharedHostFollowsTheWeights(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkRotation reports how well fifty crawls share a host for a minute: how
+// busy they keep it, and what part of its weighted turns the lightest fifth gets
+// after a leader change has erased the rotation's history.
+func BenchmarkRotation(b *testing.B) {
+	for _, oneWay := range []time.Duration{ms, 10 * ms} {
+		for _, delay := range []time.Duration{0, 100 * ms, second} {
+			b.Run(fmt.Sprintf("transit=%v/delay=%v", oneWay, delay), func(b *testing.B) {
+				for b.Loop() {
+					s := newSim(simConfig{workers: 10, oneWay: oneWay})
+					s.addSite("a", site{latency: 20 * ms})
+					p := Policy{Connections: 1, Delay: delay}
+					for i := range 50 {
+						p.Weight = []int{1, 2, 3, 5, 20}[i%5]
+						s.crawl(p)
+					}
+					s.run(5 * time.Minute)
+					s.replaceLeader(0, 0)
+					s.run(2 * second)
+					from, calls := s.now, s.calls
+					s.run(time.Minute)
+					all, light := s.requests(nil, from, s.now), 0.0
+					for i := 0; i < 50; i += 5 {
+						light += s.requests(s.crawls[i], from, s.now)
+					}
+					b.ReportMetric(100*s.busy(nil, p, from, s.now), "%busy")
+					b.ReportMetric(100*light/(all/31), "%light")
+					b.ReportMetric(float64(s.calls-calls)/all, "calls/request")
+				}
+			})
+		}
+	}
+}

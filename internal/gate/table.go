@@ -110,6 +110,7 @@ func (t *Table) Want(now time.Time, host string, urls int) {
 func (t *Table) Next(now time.Time, ahead time.Duration) (turn *Turn, next time.Time) {
 	at := t.agent.lock(now)
 	defer t.agent.mu.Unlock()
+	t.agent.runTimers(at) // Tick's caller may be stuck in a call, and a stale ticket must not be used
 	for {
 		q := t.choose(at, at+ahead)
 		if q.next() == never {
