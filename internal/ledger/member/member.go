@@ -1,113 +1,226 @@
-// Package member runs one coordinator's member of the ledger's etcd group.
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/url"
-	"os"
-	"path/filepath"
-	"strings"
+	"maps"
+	"net"
+	"sync"
+	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/embed"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
-	"go.uber.org/zap"
 
 	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/store"
 )
 
+// Ports, counted from a coordinator's API.
+const (
+	raftPort  = 2
+	guardPort = 3
+)
+
+// ErrClosed is what Err returns after Close.
+var ErrClosed = errors.New("the ledger member was closed")
+
 // Config describes a member. Its addresses are those of the coordinators' APIs.
 type Config struct {
 	Name, Dir         string
 	Listen, Advertise string
-	Peers             map[string]string // by name, this member included
-	Secret            string
-	Store             store.Store
-	Log               *slog.Logger
+	Peers             map[string]string // by name, this member included; empty for a lone one
+	// Replaces is the address of the coordinator that had this name before, if it
+	// has moved. Without it the others refuse a known name at a new address.
+	Replaces string
+	Secret   string
+	Store    store.Store
+	Log      *slog.Logger
 }
 
-// Member is a running member.
+// complete checks the configuration and fills in what follows from the rest.
+func (c Config) complete() (Config, error) {
+	if c.Name == "" || c.Dir == "" || c.Store == nil {
+		return c, errors.New("a ledger member needs a name, a directory and a store")
+	}
+	if _, listed := c.Peers[c.Name]; !listed && len(c.Peers) > 0 {
+		return c, fmt.Errorf("--peers does not name this coordinator, %q", c.Name)
+	}
+	if host, _, _ := net.SplitHostPort(c.Advertise); host == "" || net.ParseIP(host).IsUnspecified() {
+		c.Advertise = cmp.Or(c.Peers[c.Name], c.Listen)
+	}
+	peers := map[string]string{}
+	maps.Copy(peers, c.Peers)
+	peers[c.Name] = c.Advertise
+	c.Peers = peers
+	for name, address := range c.Peers {
+		if _, err := rpc.OffsetPort(address, guardPort); err != nil {
+			return c, fmt.Errorf("coordinator %s: %w", name, err)
+		}
+	}
+	c.Log = cmp.Or(c.Log, slog.Default())
+	return c, nil
+}
+
+// Member is one coordinator's part of the ledger, across all its raft identities.
 type Member struct {
-	etcd   *embed.Etcd
+	cfg    Config
+	disk   *disk
+	caller *caller
+	door   *door
 	client *clientv3.Client
+
+	ready chan struct{} // closed when it first may answer
+	stop  context.CancelCauseFunc
+	done  chan struct{}
+	err   error // set before done is closed
+
+	// diskMu is held while the disk changes, and is taken before mu. It guards
+	// offered, and no session begins or ends without it.
+	diskMu  sync.Mutex
+	offered *identity
+
+	// changeMu makes a leader change the membership one step at a time.
+	changeMu sync.Mutex
+
+	mu          sync.Mutex
+	status      Status // all but what raft knows
+	raft        *raftNode
+	waiverUntil time.Time
 }
 
-// Start returns once this member has caught up and may answer.
+// Start returns once this member has caught up and may answer. Until then it
+// logs what it is waiting for. The context bounds only that wait.
 func Start(ctx context.Context, cfg Config) (*Member, error) {
+	cfg, err := cfg.complete()
+	if err != nil {
+		return nil, err
+	}
 	security, err := rpc.NewSecurity(cfg.Secret)
 	if err != nil {
 		return nil, err
 	}
-	pem, keyFile := filepath.Join(cfg.Dir, "node.crt"), filepath.Join(cfg.Dir, "node.key")
-	certificate, key := security.PEM()
-	if err := errors.Join(os.MkdirAll(cfg.Dir, 0o700), os.WriteFile(pem, certificate, 0o600), os.WriteFile(keyFile, key, 0o600)); err != nil {
-		return nil, err
-	}
-	if len(cfg.Peers) == 0 {
-		cfg.Peers = map[string]string{cfg.Name: cfg.Listen}
-	}
-	c := embed.NewConfig()
-	var initial []string
-	for name, api := range cfg.Peers {
-		address, err := rpc.OffsetPort(api, 2)
-		if err != nil {
-			return nil, err
-		}
-		initial = append(initial, name+"=https://"+address)
-		if name == cfg.Name {
-			c.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: address}}
-		}
-	}
-	listen, err := rpc.OffsetPort(cfg.Listen, 2)
+	disk, err := openDisk(cfg.Dir, security, cfg.Log)
 	if err != nil {
 		return nil, err
 	}
-	c.Name, c.Dir, c.InitialCluster = cfg.Name, filepath.Join(cfg.Dir, "etcd"), strings.Join(initial, ",")
-	c.ListenPeerUrls, c.ListenClientUrls = []url.URL{{Scheme: "https", Host: listen}}, nil
-	c.PeerTLSInfo = transport.TLSInfo{CertFile: pem, KeyFile: keyFile, TrustedCAFile: pem, ServerName: rpc.ServerName, SkipClientSANVerify: true}
-	c.TickMs, c.ElectionMs = 50, 500
-	c.MaxTxnOps, c.MaxRequestBytes, c.QuotaBackendBytes = 4096, 8<<20, 8<<30
-	c.AutoCompactionMode, c.AutoCompactionRetention = "periodic", "15s"
-	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
-	e, err := embed.StartEtcd(c)
-	if err != nil {
-		return nil, fmt.Errorf("start etcd: %w", err)
+	m := &Member{
+		cfg: cfg, disk: disk, caller: newCaller(security), door: &door{},
+		ready: make(chan struct{}), done: make(chan struct{}),
 	}
+	m.status = Status{Name: cfg.Name, Address: cfg.Advertise, Roster: sortedNames(cfg.Peers)}
+	m.publishRecord()
+	closePorts, err := m.listen(security)
+	if err != nil {
+		disk.close()
+		return nil, err
+	}
+	m.client = m.door.client()
+
+	life, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	m.stop = stop
+	go func() {
+		defer close(m.done)
+		m.err = m.run(life)
+		closePorts()
+		m.caller.close()
+		m.client.Close()
+		m.diskMu.Lock() // a handler may still be at work
+		defer m.diskMu.Unlock()
+		m.update(func(s *Status) { s.Session = "" })
+		disk.close()
+	}()
 	select {
-	case <-e.Server.ReadyNotify():
-		return &Member{e, v3client.New(e.Server)}, nil
+	case <-m.ready:
+		return m, nil
+	case <-m.done:
+		return nil, m.err
 	case <-ctx.Done():
-		e.Close()
+		m.Close()
 		return nil, ctx.Err()
 	}
 }
 
-// Client returns a client that calls this member without a socket.
+// run takes one identity after another, until it is closed or cannot go on.
+func (m *Member) run(ctx context.Context) error {
+	for {
+		id, err := m.await(ctx)
+		if err != nil {
+			return err
+		}
+		var lost identityLost
+		if err := m.serve(ctx, id); !errors.As(err, &lost) {
+			return err
+		}
+		m.cfg.Log.Warn("ledger: stopped this member, which will rejoin", "why", string(lost))
+	}
+}
+
+// Client returns a client that calls this member without a socket. It has only
+// KV and Watcher. While the member rejoins, calls fail with rpctypes.ErrNoLeader
+// and watches are closed; revisions carry on afterwards.
 func (m *Member) Client() *clientv3.Client { return m.client }
 
-// IsLeader reports whether this member believes that it leads.
-func (m *Member) IsLeader() bool { return m.etcd.Server.Leader() == m.etcd.Server.MemberID() }
+// IsLeader reports whether this member believes that it leads. One that was
+// frozen or cut off may be wrong for an election timeout.
+func (m *Member) IsLeader() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.status.Serving && m.raft.leads()
+}
 
-// Done is closed when the member has stopped.
-func (m *Member) Done() <-chan struct{} { return m.etcd.Server.StopNotify() }
+// Done is closed when the member has stopped for good.
+func (m *Member) Done() <-chan struct{} { return m.done }
 
-// Err says why the member stopped.
+// Err says why the member stopped, or is nil while it has not.
 func (m *Member) Err() error {
 	select {
-	case <-m.Done():
-		return errors.New("etcd stopped")
+	case <-m.done:
+		return m.err
 	default:
 		return nil
 	}
 }
 
-// Close stops the member.
+// Close stops the member. A leader first hands over to another.
 func (m *Member) Close() {
-	m.client.Close()
-	m.etcd.Close()
+	m.stop(ErrClosed)
+	<-m.done
+}
+
+// Status returns what this member tells the others about itself.
+func (m *Member) Status() Status {
+	m.mu.Lock()
+	s, node := m.status, m.raft
+	if time.Now().After(m.waiverUntil) {
+		s.Waived = nil
+	}
+	m.mu.Unlock()
+	if node != nil && node.leads() {
+		s.Leads = node.seats()
+	}
+	return s
+}
+
+func (m *Member) update(change func(*Status)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	change(&m.status)
+}
+
+// publishRecord copies the disk's record into the status.
+func (m *Member) publishRecord() {
+	r := m.disk.record
+	m.update(func(s *Status) { s.Promised, s.Cluster, s.Claimed = r.Promised, r.Epoch.Cluster, r.Claimed })
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }

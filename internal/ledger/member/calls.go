@@ -1,0 +1,198 @@
+package member
+
+// Guards talk JSON over HTTPS, under the same mutual TLS as all nodes. Not gRPC,
+// since an offer is followed by a database of any size.
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"github.com/harborlight/fairshare/internal/rpc"
+)
+
+const (
+	statusPath  = "/guard/1/status"
+	admitPath   = "/guard/1/admit"
+	promotePath = "/guard/1/promote"
+	offerPath   = "/guard/1/offer"
+	beginPath   = "/guard/1/begin"
+	waivePath   = "/guard/1/waive"
+
+	statusTimeout = time.Second
+)
+
+// listen opens the ports for raft and for the guard, and returns what closes them.
+func (m *Member) listen(security *rpc.Security) (func(), error) {
+	raftAddress, raftErr := rpc.OffsetPort(m.cfg.Listen, raftPort)
+	guardAddress, guardErr := rpc.OffsetPort(m.cfg.Listen, guardPort)
+	if err := errors.Join(raftErr, guardErr); err != nil {
+		return nil, err
+	}
+	// etcd relies on these timeouts to notice a stream that has been cut.
+	raftListener, err := transport.NewTimeoutListener(raftAddress, "http", nil, rafthttp.DefaultConnReadTimeout, rafthttp.DefaultConnWriteTimeout)
+	if err != nil {
+		return nil, err
+	}
+	guardListener, err := net.Listen("tcp", guardAddress)
+	if err != nil {
+		raftListener.Close()
+		return nil, err
+	}
+	serve := func(listener net.Listener, handler http.Handler) *http.Server {
+		server := &http.Server{
+			Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
+			ErrorLog: slog.NewLogLogger(m.cfg.Log.Handler(), slog.LevelDebug),
+		}
+		go server.Serve(tls.NewListener(listener, security.TLS()))
+		return server
+	}
+	raft, guard := serve(raftListener, http.HandlerFunc(m.serveRaft)), serve(guardListener, m.guardHandler())
+	return func() {
+		raft.Close()
+		guard.Close()
+		raftListener.Close() // in case Serve has not begun
+		guardListener.Close()
+	}, nil
+}
+
+func (m *Member) guardHandler() http.Handler {
+	mux := http.NewServeMux()
+	handle(mux, statusPath, func(exchange, struct{}) (any, error) { return m.Status(), nil })
+	handle(mux, admitPath, func(x exchange, r admitRequest) (any, error) { return m.admit(x.ctx, r) })
+	handle(mux, promotePath, func(x exchange, id uint64) (any, error) { return nil, m.promote(x.ctx, id) })
+	handle(mux, beginPath, func(_ exchange, r beginRequest) (any, error) { return nil, m.begin(r) })
+	handle(mux, waivePath, func(x exchange, names []string) (any, error) { return nil, m.waive(x.ctx, names) })
+	handle(mux, offerPath, func(x exchange, o offer) (any, error) {
+		// A convener that freezes in mid-stream must not keep the disk locked.
+		if err := x.control.SetReadDeadline(time.Now().Add(offerTimeout(o.History.Size))); err != nil {
+			return nil, err
+		}
+		return nil, m.promise(o, x.rest)
+	})
+	return mux
+}
+
+// exchange is a call as its handler sees it.
+type exchange struct {
+	ctx     context.Context
+	rest    io.Reader // what follows the request's JSON
+	control *http.ResponseController
+}
+
+func handle[Request any](mux *http.ServeMux, path string, f func(exchange, Request) (any, error)) {
+	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+		var request Request
+		var reply any
+		decoder := json.NewDecoder(r.Body)
+		err := decoder.Decode(&request)
+		if err == nil {
+			reply, err = f(exchange{r.Context(), io.MultiReader(decoder.Buffered(), r.Body), http.NewResponseController(w)}, request)
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusConflict)
+			return
+		}
+		json.NewEncoder(w).Encode(reply) // if this fails, so does the caller's decoding
+	})
+}
+
+// caller calls other guards.
+type caller struct{ transport *http.Transport }
+
+func newCaller(security *rpc.Security) *caller {
+	return &caller{&http.Transport{
+		TLSClientConfig:     security.TLS(),
+		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+		TLSHandshakeTimeout: 3 * time.Second,
+		IdleConnTimeout:     30 * time.Second,
+	}}
+}
+
+func (c *caller) close() { c.transport.CloseIdleConnections() }
+
+// call calls the guard of the coordinator whose API is at address.
+func (c *caller) call(ctx context.Context, address, path string, timeout time.Duration, request, reply any) error {
+	return c.stream(ctx, address, path, timeout, request, nil, reply)
+}
+
+// stream is call, with more bytes after the request.
+func (c *caller) stream(ctx context.Context, address, path string, timeout time.Duration, request any, rest io.Reader, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	address, addressErr := rpc.OffsetPort(address, guardPort)
+	head, jsonErr := json.Marshal(request)
+	if err := errors.Join(addressErr, jsonErr); err != nil {
+		return err
+	}
+	var body io.Reader = bytes.NewReader(head)
+	if rest != nil {
+		body = io.MultiReader(body, rest)
+	}
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path, body)
+	if err != nil {
+		return err
+	}
+	response, err := c.transport.RoundTrip(r)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(io.LimitReader(response.Body, 1<<20))
+	switch {
+	case err != nil:
+		return err
+	case response.StatusCode != http.StatusOK:
+		return errors.New(strings.TrimSpace(string(answer)))
+	case reply == nil:
+		return nil
+	}
+	return json.Unmarshal(answer, reply)
+}
+
+func (c *caller) status(ctx context.Context, address string) (Status, error) {
+	var status Status
+	if err := c.call(ctx, address, statusPath, statusTimeout, struct{}{}, &status); err != nil {
+		return status, fmt.Errorf("ask %s: %w", address, err)
+	}
+	return status, nil
+}
+
+// survey asks all members at once how they are.
+func (m *Member) survey(ctx context.Context) survey {
+	answers := make(chan Status, len(m.cfg.Peers))
+	var asking sync.WaitGroup
+	for name, address := range m.cfg.Peers {
+		if name == m.cfg.Name {
+			continue
+		}
+		asking.Go(func() {
+			status, err := m.caller.status(ctx, address)
+			if err != nil || status.Name != name {
+				m.cfg.Log.Debug("ledger: no answer", "member", name, "answered_as", status.Name, "error", err)
+				return
+			}
+			answers <- status
+		})
+	}
+	asking.Wait()
+	close(answers)
+	s := survey{m.cfg.Name: m.Status()}
+	for status := range answers {
+		s[status.Name] = status
+	}
+	return s
+}

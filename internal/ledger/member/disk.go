@@ -1,0 +1,160 @@
+package member
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"github.com/harborlight/fairshare/internal/rpc"
+)
+
+// Within DIR/ledger.
+const (
+	recordFile      = "guard.json"
+	certificateFile = "node.crt"
+	keyFile         = "node.key"
+	dataPrefix      = "etcd-"
+)
+
+// epoch is one raft group in the life of a cluster.
+type epoch struct {
+	Cluster string   `json:"cluster"` // the same in all epochs; the store has it too
+	Number  uint64   `json:"number"`
+	Group   uint64   `json:"group"`  // etcd's cluster ID, by which it ignores other epochs
+	Roster  []string `json:"roster"` // every coordinator's name, sorted
+}
+
+// identity is what a member runs raft as, once.
+type identity struct {
+	Epoch epoch  `json:"epoch"`
+	ID    uint64 `json:"id"`
+}
+
+// record is the guard's own durable state. Replacing it is what switches from
+// one identity's data to the next one's.
+type record struct {
+	identity
+	Promised uint64 `json:"promised"`
+	Claimed  bool   `json:"claimed"`
+}
+
+// disk is a member's directory. Member.diskMu guards it.
+type disk struct {
+	dir    string
+	lock   *fileutil.LockedFile
+	record record
+}
+
+func openDisk(parent string, security *rpc.Security, log *slog.Logger) (*disk, error) {
+	d := &disk{dir: filepath.Join(parent, "ledger")}
+	if err := makeDir(d.dir); err != nil {
+		return nil, err
+	}
+	var err error
+	if d.lock, err = fileutil.TryLockFile(d.path("lock"), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+		return nil, fmt.Errorf("is another coordinator using %s? %w", parent, err)
+	}
+	data, err := os.ReadFile(d.path(recordFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	} else if err == nil && json.Unmarshal(data, &d.record) != nil {
+		log.Error("ledger: the guard's record is damaged, so this disk counts as empty", "file", d.path(recordFile))
+		d.record = record{}
+	}
+	certificate, key := security.PEM()
+	err = errors.Join(err, os.WriteFile(d.path(certificateFile), certificate, 0o600), os.WriteFile(d.path(keyFile), key, 0o600))
+	if err != nil {
+		d.close()
+		return nil, err
+	}
+	return d, nil
+}
+
+func (d *disk) close() { d.lock.Close() }
+
+func (d *disk) path(name string) string { return filepath.Join(d.dir, name) }
+
+// dataDir is where etcd keeps an identity's data.
+func (d *disk) dataDir(id uint64) string { return d.path(fmt.Sprintf("%s%016x", dataPrefix, id)) }
+
+// save replaces the record, atomically and durably. After an error either may be
+// on the disk, so the data of both must be kept.
+func (d *disk) save(r record) error {
+	data, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return err
+	}
+	temp := d.path(recordFile + ".new")
+	if err := writeFile(temp, strings.NewReader(string(data)), int64(len(data))); err != nil {
+		return err
+	}
+	if err := os.Rename(temp, d.path(recordFile)); err != nil {
+		return err
+	}
+	if err := syncDir(d.dir); err != nil {
+		return err
+	}
+	d.record = r
+	return nil
+}
+
+// adopt makes an identity, whose data is durable, the current one.
+func (d *disk) adopt(id identity, claimed bool) error {
+	if err := d.save(record{id, max(d.record.Promised, id.Epoch.Number), claimed}); err != nil {
+		return err
+	}
+	d.tidy()
+	return nil
+}
+
+// tidy removes the data of all identities but the current one. It must follow a
+// successful save. What it fails to remove is harmless, and is tried again later.
+func (d *disk) tidy() {
+	entries, _ := os.ReadDir(d.dir)
+	for _, entry := range entries {
+		if path := d.path(entry.Name()); strings.HasPrefix(entry.Name(), dataPrefix) && path != d.dataDir(d.record.ID) {
+			os.RemoveAll(path)
+		}
+	}
+}
+
+// writeFile writes exactly size bytes and syncs them.
+func writeFile(path string, data io.Reader, size int64) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.CopyN(file, data, size)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// makeDir is os.MkdirAll that survives a power loss.
+func makeDir(path string) error {
+	if _, err := os.Stat(path); err == nil {
+		return nil
+	}
+	parent := filepath.Dir(path)
+	if err := makeDir(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncDir(parent)
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,158 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harborlight/fairshare/internal/rpc"
+)
+
+// raftNode is etcd running as one identity. It has no port for clients.
+type raftNode struct {
+	id      identity
+	server  *etcdserver.EtcdServer
+	handler http.Handler // for the other members
+}
+
+func startRaft(cfg Config, d *disk, id identity) (*raftNode, error) {
+	self, err := Seat{ID: id.ID, Address: cfg.Advertise}.member()
+	if err != nil {
+		return nil, err
+	}
+	urls, err := types.NewURLs(self.PeerURLs)
+	if err != nil {
+		return nil, err
+	}
+	log := newEtcdLogger(cfg.Log)
+	server, err := etcdserver.NewServer(config.ServerConfig{
+		Name: cfg.Name, DataDir: d.dataDir(id.ID), PeerURLs: urls, Logger: log,
+		PeerTLSInfo: transport.TLSInfo{
+			CertFile: d.path(certificateFile), KeyFile: d.path(keyFile), TrustedCAFile: d.path(certificateFile),
+			ServerName: rpc.ServerName,
+		},
+
+		// An election must be over well within a worker's lease.
+		TickMs: 50, ElectionTicks: 10, PreVote: true,
+
+		MaxTxnOps: 4096, MaxRequestBytes: 8 << 20, QuotaBackendBytes: 8 << 30,
+		// Heads are rewritten all the time: uncompacted, they add 7 to 10 GB an hour.
+		AutoCompactionMode: "periodic", AutoCompactionRetention: 15 * time.Second,
+		BackendFreelistType: bbolt.FreelistMapType,
+		// Memory holds 5,000 entries of the log; the disk, 10,000 and two 64 MB files more.
+		SnapshotCount: 10_000, SnapshotCatchUpEntries: 5_000, MaxSnapFiles: 2, MaxWALFiles: 2,
+
+		// etcd's own check refuses changes for 5 s after any member reconnects.
+		// nextChange keeps the quorum safe instead.
+		StrictReconfigCheck: false,
+		MaxLearners:         2 * len(id.Epoch.Roster),
+
+		WarningApplyDuration: 2 * time.Second, WarningUnaryRequestDuration: 2 * time.Second,
+		ServerFeatureGate: features.NewDefaultServerFeatureGate(cfg.Name, log),
+		V2Deprecation:     config.V2DeprDefault,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start etcd: %w", err)
+	}
+	server.Start()
+	return &raftNode{id, server, etcdhttp.NewPeerHandler(log, server)}, nil
+}
+
+// member returns the seat as etcd records it. etcd allows no two members the
+// same URL, and a coordinator's successive identities overlap, so each has its
+// ID in the URL's user part.
+func (s Seat) member() (membership.Member, error) {
+	address, err := rpc.OffsetPort(s.Address, raftPort)
+	peerURL := url.URL{Scheme: "https", User: url.User(types.ID(s.ID).String()), Host: address}
+	return membership.Member{
+		ID:             types.ID(s.ID),
+		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{peerURL.String()}, IsLearner: s.Learner},
+		Attributes:     membership.Attributes{Name: s.Name},
+	}, err
+}
+
+// seats returns the membership as far as this member has applied it.
+func (n *raftNode) seats() []Seat {
+	var seats []Seat
+	for _, member := range n.server.Cluster().Members() {
+		seat := Seat{ID: uint64(member.ID), Name: member.Name, Learner: member.IsLearner}
+		if peerURL, err := url.Parse(member.PeerURLs[0]); err == nil {
+			seat.Address, _ = rpc.OffsetPort(peerURL.Host, -raftPort) // Seat.member made it
+		}
+		seats = append(seats, seat)
+	}
+	return seats
+}
+
+// currentSeats returns the membership after catching up with a quorum.
+func (n *raftNode) currentSeats(ctx context.Context) ([]Seat, error) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	if _, err := n.server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte{0}, CountOnly: true}); err != nil {
+		return nil, err
+	}
+	return n.seats(), nil
+}
+
+func (n *raftNode) hasLeader() bool { return n.server.Lead() != 0 }
+
+func (n *raftNode) leads() bool { return n.server.Lead() == n.id.ID }
+
+// campaignIfAlone spares a lone member the election timeout. Raft ignores the
+// prompt while it has changes of membership to apply.
+func (n *raftNode) campaignIfAlone(ctx context.Context) {
+	if len(n.id.Epoch.Roster) == 1 {
+		prompt := &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &n.id.ID, To: &n.id.ID}
+		_ = n.server.Process(ctx, prompt) // the timeout remains
+	}
+}
+
+// handOver spares the others an election timeout, if that is quickly done.
+func (n *raftNode) handOver() {
+	done := make(chan error, 1)
+	go func() { done <- n.server.TryTransferLeadershipOnShutdown() }() // ends when the server stops
+	select {
+	case <-done:
+	case <-time.After(time.Second):
+	}
+}
+
+// serveRaft passes another member's request to the current identity.
+func (m *Member) serveRaft(w http.ResponseWriter, r *http.Request) {
+	node := m.running()
+	if node == nil {
+		http.Error(w, "no identity", http.StatusServiceUnavailable)
+		return
+	}
+	if r.Method == http.MethodPost {
+		w = neverForbidden{w}
+	}
+	node.handler.ServeHTTP(w, r)
+}
+
+// neverForbidden turns 403 into 503. etcd answers 403 to a message for this
+// address's previous identity, and its sender, perhaps the leader, would take
+// that to mean that it has itself been removed, and stop.
+type neverForbidden struct{ http.ResponseWriter }
+
+func (w neverForbidden) WriteHeader(code int) {
+	if code == http.StatusForbidden {
+		code = http.StatusServiceUnavailable
+	}
+	w.ResponseWriter.WriteHeader(code)
+}
+
+func (w neverForbidden) Flush() { w.ResponseWriter.(http.Flusher).Flush() }

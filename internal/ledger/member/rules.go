@@ -1,0 +1,212 @@
+package member
+
+// This file holds the guard's decisions. It does no I/O.
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Status is what a member says about itself.
+type Status struct {
+	Name    string   `json:"name"`
+	Address string   `json:"address"`
+	Roster  []string `json:"roster"` // the names in its --peers
+
+	Cluster  string `json:"cluster,omitempty"` // whose data it has
+	Claimed  bool   `json:"claimed,omitempty"` // that cluster has claimed its store, and so may have served
+	Promised uint64 `json:"promised"`          // it will begin no epoch below this one
+
+	// Session names one spell of waiting, during which Disk does not change.
+	Session string     `json:"session,omitempty"`
+	Disk    DiskStatus `json:"disk,omitzero"`
+	Offered uint64     `json:"offered,omitempty"` // the identity that it will have if the promised epoch begins
+	Waived  []string   `json:"waived,omitempty"`  // members whose disks the operator has given up
+
+	ID      uint64 `json:"id,omitempty"`    // its raft identity; zero while it waits
+	Leads   []Seat `json:"leads,omitempty"` // the membership, if it is the leader
+	Serving bool   `json:"serving"`
+	Waiting string `json:"waiting,omitempty"` // for what, in words
+}
+
+// DiskStatus says how fresh a waiting member's log is.
+type DiskStatus struct {
+	Epoch  uint64   `json:"epoch"` // zero if it has no log
+	Term   uint64   `json:"term"`
+	Index  uint64   `json:"index"`
+	Roster []string `json:"roster,omitempty"` // of that epoch
+	Lost   bool     `json:"lost,omitempty"`   // unreadable, or never used
+}
+
+func (d DiskStatus) compare(other DiskStatus) int {
+	return cmp.Or(cmp.Compare(d.Epoch, other.Epoch), cmp.Compare(d.Term, other.Term), cmp.Compare(d.Index, other.Index))
+}
+
+// Seat is a raft identity, and the coordinator that has or had it.
+type Seat struct {
+	ID      uint64 `json:"id"`
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	Learner bool   `json:"learner,omitempty"`
+}
+
+// survey holds the status of each member that answered, by name.
+type survey map[string]Status
+
+func sortedNames[V any](m map[string]V) []string { return slices.Sorted(maps.Keys(m)) }
+
+func majority(n int) int { return n/2 + 1 }
+
+// leaders returns those that believe they lead. A deposed one may be among them.
+func (s survey) leaders() []Status {
+	var leaders []Status
+	for _, name := range sortedNames(s) {
+		if len(s[name].Leads) > 0 {
+			leaders = append(leaders, s[name])
+		}
+	}
+	return leaders
+}
+
+func (s survey) waived() []string {
+	var names []string
+	for _, status := range s {
+		names = append(names, status.Waived...)
+	}
+	return names
+}
+
+// convener returns the member whose log a new epoch must begin with. Its error
+// says why none may begin yet.
+func (s survey) convener(roster []string) (Status, error) {
+	waived := s.waived()
+	if absent := s.absent(roster, waived); len(absent) > 0 {
+		return Status{}, fmt.Errorf("there is no quorum, so every coordinator must be here before the ledger goes on; no answer from %s. "+
+			"If lost for good: start an empty one in its place, or see `fairshare ledger override`", strings.Join(absent, ", "))
+	}
+	var best, claimed Status
+	for _, name := range sortedNames(s) {
+		status := s[name]
+		switch {
+		case !slices.Equal(status.Roster, roster):
+			return Status{}, fmt.Errorf("%s has --peers %v, but this coordinator has %v", name, status.Roster, roster)
+		case status.Session == "":
+			return Status{}, fmt.Errorf("there is no leader, and %s has not stopped to compare logs", name)
+		case status.Claimed && claimed.Claimed && status.Cluster != claimed.Cluster:
+			return Status{}, fmt.Errorf("the directories of %s and %s belong to different clusters; empty the wrong one", claimed.Name, name)
+		case status.Claimed:
+			claimed = status
+		}
+		if best.Name == "" || status.Disk.compare(best.Disk) > 0 {
+			best = status
+		}
+	}
+	return best, s.vouchFor(best.Disk, waived)
+}
+
+// vouchFor checks that enough of a log's own members are here to be sure that
+// nothing was written after it.
+func (s survey) vouchFor(log DiskStatus, waived []string) error {
+	if dropped := s.absent(log.Roster, waived); len(dropped) > 0 {
+		return fmt.Errorf("--peers leaves out %s, which may hold the latest writes; put it back, or see `fairshare ledger override`",
+			strings.Join(dropped, ", "))
+	}
+	var lost []string
+	excused := true
+	for _, name := range log.Roster {
+		if s[name].Disk.Lost {
+			lost = append(lost, name)
+			excused = excused && slices.Contains(waived, name)
+		}
+	}
+	if len(lost) >= majority(len(log.Roster)) && !excused {
+		return fmt.Errorf("%s have lost their data, and a majority may have been alone in holding the latest writes; "+
+			"restore a directory, or see `fairshare ledger override`", strings.Join(lost, ", "))
+	}
+	return nil
+}
+
+func (s survey) absent(names, waived []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, here := s[name]
+		return here || slices.Contains(waived, name)
+	})
+}
+
+// nextEpoch returns a number that none of these members has promised.
+func (s survey) nextEpoch() uint64 {
+	var highest uint64
+	for _, status := range s {
+		highest = max(highest, status.Promised)
+	}
+	return highest + 1
+}
+
+// doom says why the identity id, which knows of these seats and follows no
+// leader, will never be of use again; or returns "" if it may be. Silence is no
+// reason: a cut heals, and giving up an identity cannot be undone.
+//
+// While an epoch is young, those that were offered a seat may be about to take it.
+func (s survey) doom(id uint64, seats []Seat, young bool) string {
+	if leaders := s.leaders(); len(leaders) > 0 {
+		for _, leader := range leaders {
+			if slices.ContainsFunc(leader.Leads, func(seat Seat) bool { return seat.ID == id }) {
+				return ""
+			}
+		}
+		return "the others have gone on without it"
+	}
+	if len(s.waived()) > 0 {
+		return "the operator has given up on the missing members"
+	}
+	var voters, gone int
+	for _, seat := range seats {
+		if seat.Learner {
+			continue
+		}
+		voters++
+		status, answered := s[seat.Name]
+		if answered && status.ID != seat.ID && !(young && status.Offered == seat.ID) {
+			gone++
+		}
+	}
+	if voters-gone < majority(voters) {
+		return "too many members have restarted for the rest to form a quorum"
+	}
+	return ""
+}
+
+// change is a step that a leader takes for a member that has caught up.
+type change struct {
+	remove, promote uint64 // at most one is set
+}
+
+// nextChange returns the next step towards making id the only seat of its name,
+// and a voter. The zero change means that it is.
+//
+// A dead predecessor goes first, so that the newcomer's death cannot cost the
+// quorum. But the voters must stay so many that their quorum is a majority of
+// all the coordinators, or a minority of disks could be alone in holding a write.
+func nextChange(seats []Seat, id uint64, coordinators int) (change, error) {
+	i := slices.IndexFunc(seats, func(seat Seat) bool { return seat.ID == id })
+	if i < 0 {
+		return change{}, fmt.Errorf("%x is no member", id)
+	}
+	var voters int
+	var predecessor uint64
+	for _, seat := range seats {
+		if !seat.Learner {
+			voters++
+			if seat.Name == seats[i].Name && seat.ID != id {
+				predecessor = seat.ID
+			}
+		}
+	}
+	if seats[i].Learner && (predecessor == 0 || majority(voters-1) < majority(coordinators)) {
+		return change{promote: id}, nil
+	}
+	return change{remove: predecessor}, nil
+}

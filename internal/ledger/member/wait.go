@@ -1,0 +1,264 @@
+package member
+
+// This file is a member without an identity: it joins or convenes.
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	mathrand "math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	pollInterval   = 50 * time.Millisecond
+	retryInterval  = 500 * time.Millisecond // after a step that failed
+	remindInterval = 10 * time.Second       // of the log line that says what it waits for
+)
+
+// errSessionOver refuses a step of a convening that events have overtaken.
+var errSessionOver = errors.New("this member is no longer waiting as it was")
+
+// await returns when the disk holds a new identity that has not run yet.
+func (m *Member) await(ctx context.Context) (identity, error) {
+	var own *history // read only if there is no leader, since it takes a while
+	var logged string
+	loggedAt := time.Now().Add(time.Second - remindInterval) // most waits are over before they are worth a line
+	for {
+		if id, ok := m.adopted(); ok {
+			return id, nil
+		}
+		var err error
+		pause := pollInterval
+		switch s := m.survey(ctx); {
+		case len(s.leaders()) > 0:
+			if err = m.join(ctx, s); err != nil {
+				pause = retryInterval / 2
+			}
+		case own == nil:
+			own = m.beginSession()
+		default:
+			var convener Status
+			if convener, err = s.convener(sortedNames(m.cfg.Peers)); err != nil {
+				break
+			}
+			if convener.Name != m.cfg.Name {
+				err = fmt.Errorf("%s has the freshest log, and is to send it", convener.Name)
+			} else if err = m.convene(ctx, s, *own); err != nil {
+				pause = retryInterval
+			}
+		}
+		if err == nil {
+			continue
+		}
+		m.update(func(s *Status) { s.Waiting = err.Error() })
+		if since := time.Since(loggedAt); since > remindInterval || logged != "" && logged != err.Error() && since > time.Second {
+			logged, loggedAt = err.Error(), time.Now()
+			m.cfg.Log.Warn("ledger: waiting", "because", logged)
+		}
+		if !sleep(ctx, pause) {
+			return identity{}, context.Cause(ctx)
+		}
+	}
+}
+
+func (m *Member) adopted() (identity, bool) {
+	m.diskMu.Lock()
+	defer m.diskMu.Unlock()
+	return m.disk.record.identity, m.Status().ID != 0
+}
+
+// beginSession reads this member's log and shows the others how fresh it is.
+func (m *Member) beginSession() *history {
+	m.diskMu.Lock()
+	defer m.diskMu.Unlock()
+	r := m.disk.record
+	var own history
+	status := DiskStatus{Lost: r.Promised == 0}
+	if r.ID != 0 {
+		var err error
+		if own, err = readHistory(m.disk.dataDir(r.ID)); err != nil {
+			m.cfg.Log.Error("ledger: this disk is unreadable, and counts as empty", "error", err)
+			status.Lost = true
+		} else {
+			status.Epoch, status.Roster = r.Epoch.Number, r.Epoch.Roster
+			status.Term, status.Index = own.last()
+		}
+	}
+	m.update(func(s *Status) { s.Session, s.Disk = rand.Text(), status })
+	return &own
+}
+
+// adoptLocked ends the wait by switching the disk to a new identity.
+func (m *Member) adoptLocked(id identity, claimed bool) error {
+	m.offered = nil
+	if err := m.disk.adopt(id, claimed); err != nil {
+		// It is not known which log the disk now holds, so the session is void.
+		m.update(func(s *Status) { s.Session = "" })
+		m.stop(fmt.Errorf("ledger: switch to a new identity: %w", err))
+		return err
+	}
+	m.cfg.Log.Debug("ledger: switched to a new identity", "epoch", id.Epoch.Number)
+	m.publishRecord()
+	m.update(func(s *Status) {
+		s.ID, s.Waiting = id.ID, "catching up"
+		s.Session, s.Disk, s.Offered, s.Waived = "", DiskStatus{}, 0, nil
+	})
+	return nil
+}
+
+// join asks a leader for a learner's seat.
+func (m *Member) join(ctx context.Context, s survey) error {
+	leaders := s.leaders()
+	leader := leaders[mathrand.IntN(len(leaders))]
+	if self := s[m.cfg.Name]; self.Claimed && self.Cluster != leader.Cluster {
+		return fmt.Errorf("%s belongs to another cluster than %s does; empty it to join", m.cfg.Dir, leader.Name)
+	}
+	var id identity
+	request := admitRequest{Name: m.cfg.Name, Address: m.cfg.Advertise, Replaces: m.cfg.Replaces}
+	if err := m.caller.call(ctx, m.cfg.Peers[leader.Name], admitPath, changeTimeout, request, &id); err != nil {
+		return fmt.Errorf("%s leads, but has not admitted this member: %w", leader.Name, err)
+	}
+	m.diskMu.Lock()
+	defer m.diskMu.Unlock()
+	if m.Status().ID != 0 {
+		return nil // an epoch began meanwhile
+	}
+	// etcd's own way of joining asks every member for its version, and so waits
+	// for the dead ones. Started on an empty log, it just listens for the leader.
+	if err := (history{}).write(m.disk.dataDir(id.ID), id, nil); err != nil {
+		os.RemoveAll(m.disk.dataDir(id.ID))
+		return err
+	}
+	m.cfg.Log.Info("ledger: joining as a learner", "leader", leader.Name, "epoch", id.Epoch.Number)
+	return m.adoptLocked(id, leader.Claimed)
+}
+
+// offer is the first step of convening. The database follows it on the wire.
+type offer struct {
+	Session  string
+	Identity identity
+	History  history
+}
+
+// beginRequest is the second step.
+type beginRequest struct {
+	ID      uint64
+	Claimed bool
+}
+
+// offerTimeout allows for a slow disk or network: 2 MB a second.
+func offerTimeout(size int64) time.Duration {
+	return 10*time.Second + time.Duration(size/2e6)*time.Second
+}
+
+// convene begins a new epoch, on all the surveyed members, from this one's log.
+func (m *Member) convene(ctx context.Context, s survey, own history) error {
+	self := s[m.cfg.Name]
+	next := epoch{Cluster: self.Cluster, Number: s.nextEpoch(), Group: mathrand.Uint64(), Roster: self.Roster}
+	if self.Disk.Epoch == 0 {
+		if err := m.mayFound(ctx); err != nil {
+			return err
+		}
+		next.Cluster, self.Claimed = strings.ToLower(rand.Text()), false
+	}
+	var seats []Seat
+	for _, name := range sortedNames(s) {
+		seats = append(seats, Seat{ID: newID(next.Roster, name), Name: name, Address: s[name].Address})
+	}
+	seed, err := own.reseat(seats)
+	if err != nil {
+		return err
+	}
+	if err := each(seats, func(seat Seat) error {
+		return m.sendOffer(ctx, seat.Name, offer{s[seat.Name].Session, identity{next, seat.ID}, seed})
+	}); err != nil {
+		return fmt.Errorf("offer epoch %d: %w", next.Number, err)
+	}
+	m.cfg.Log.Info("ledger: beginning an epoch from this member's log", "epoch", next.Number,
+		"members", sortedNames(s), "last_index", self.Disk.Index)
+	return each(seats, func(seat Seat) error {
+		request := beginRequest{seat.ID, self.Claimed}
+		if seat.Name == m.cfg.Name {
+			return m.begin(request)
+		}
+		return m.caller.call(ctx, m.cfg.Peers[seat.Name], beginPath, changeTimeout, request, nil)
+	})
+}
+
+// each calls f for all seats at once.
+func each(seats []Seat, f func(Seat) error) error {
+	var group errgroup.Group
+	for _, seat := range seats {
+		group.Go(func() error {
+			if err := f(seat); err != nil {
+				return fmt.Errorf("%s: %w", seat.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// newID returns a raft identity that was never used. etcd tells members'
+// requests apart by its low 16 bits, so those differ between coordinators.
+func newID(roster []string, name string) uint64 {
+	return mathrand.Uint64()<<8 | uint64(slices.Index(roster, name)+1)
+}
+
+func (m *Member) sendOffer(ctx context.Context, name string, o offer) error {
+	var database io.Reader = strings.NewReader("")
+	if o.History.Size > 0 {
+		file, err := os.Open(o.History.database)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		database = file
+	}
+	if name == m.cfg.Name {
+		return m.promise(o, database)
+	}
+	return m.caller.stream(ctx, m.cfg.Peers[name], offerPath, offerTimeout(o.History.Size), o, database, nil)
+}
+
+// promise accepts an offer: it stores the offered log beside this member's own.
+func (m *Member) promise(o offer, database io.Reader) error {
+	m.diskMu.Lock()
+	defer m.diskMu.Unlock()
+	r := m.disk.record
+	if o.Session == "" || o.Session != m.Status().Session || o.Identity.Epoch.Number <= r.Promised {
+		return errSessionOver
+	}
+	m.offered = nil
+	r.Promised = o.Identity.Epoch.Number
+	if err := m.disk.save(r); err != nil {
+		return err
+	}
+	m.cfg.Log.Debug("ledger: promised", "epoch", r.Promised)
+	m.publishRecord()
+	m.disk.tidy()
+	if err := o.History.write(m.disk.dataDir(o.Identity.ID), o.Identity, database); err != nil {
+		return err
+	}
+	m.offered = &o.Identity
+	m.update(func(s *Status) { s.Offered = o.Identity.ID })
+	return nil
+}
+
+// begin switches to the log that was last offered, now that all have promised.
+func (m *Member) begin(request beginRequest) error {
+	m.diskMu.Lock()
+	defer m.diskMu.Unlock()
+	if m.offered == nil || m.offered.ID != request.ID || m.Status().Session == "" {
+		return errSessionOver
+	}
+	return m.adoptLocked(*m.offered, request.Claimed)
+}
