@@ -22,14 +22,14 @@ const (
 	// A temporary file that nobody has written to for this long was left by a crash.
 	tempLifetime  = time.Hour
 	maxPinnedDirs = 16
-	copyBytes     = 256 << 10
 )
 
 // folder keeps each object in a file. Any number of processes may share one
 // folder: they take no locks, and none relies on another's fsync.
 type folder struct {
 	root    string
-	buffers sync.Pool // of *[copyBytes]byte
+	sync    func(*os.File) error // tests watch it, and make it fail
+	buffers sync.Pool            // of *[copyBytes]byte
 
 	mu sync.Mutex
 	// pinned holds directories whose whole path this process has synced. They
@@ -39,7 +39,7 @@ type folder struct {
 }
 
 func openFolder(root string) (Store, error) {
-	f := &folder{root: filepath.Clean(root), pinned: map[string]*os.File{}}
+	f := &folder{root: filepath.Clean(root), sync: (*os.File).Sync, pinned: map[string]*os.File{}}
 	f.buffers.New = func() any { return new([copyBytes]byte) }
 	if err := os.MkdirAll(filepath.Join(root, tempDir), 0o755); err != nil {
 		return nil, folderError("open", root, err)
@@ -75,22 +75,10 @@ func (f *folder) write(ctx context.Context, path string, data io.ReaderAt, size 
 	defer func() { err = errors.Join(err, file.Close()) }()
 	buffer := f.buffers.Get().(*[copyBytes]byte)
 	defer f.buffers.Put(buffer)
-	for offset := int64(0); offset < size; offset += copyBytes {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		chunk := buffer[:min(copyBytes, size-offset)]
-		if n, err := data.ReadAt(chunk, offset); n < len(chunk) {
-			if err == io.EOF {
-				return io.ErrUnexpectedEOF
-			}
-			return err
-		}
-		if _, err := file.Write(chunk); err != nil {
-			return err
-		}
+	if err := copyRange(ctx, file, data, 0, size, buffer[:]); err != nil {
+		return err
 	}
-	return file.Sync()
+	return f.sync(file)
 }
 
 // moveInto renames a file, making directories as needed. It may need several
@@ -113,13 +101,13 @@ func (f *folder) syncPath(path string) error {
 	if err != nil {
 		return err
 	}
-	if err := dir.Sync(); err != nil || f.isPinned(dir) {
+	if err := f.sync(dir); err != nil || f.isPinned(dir) {
 		return errors.Join(err, dir.Close())
 	}
 	for child := path; child != filepath.Dir(child); child = filepath.Dir(child) {
 		// What lies above the store may be unreadable, or a file system without
 		// fsync. Then we did not make it either.
-		if err := syncDir(filepath.Dir(child)); err != nil && len(child) > len(f.root) {
+		if err := f.syncDir(filepath.Dir(child)); err != nil && len(child) > len(f.root) {
 			return errors.Join(err, dir.Close())
 		}
 	}
@@ -127,12 +115,12 @@ func (f *folder) syncPath(path string) error {
 	return nil
 }
 
-func syncDir(path string) error {
+func (f *folder) syncDir(path string) error {
 	dir, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(f.sync(dir), dir.Close())
 }
 
 func (f *folder) isPinned(dir *os.File) bool {
@@ -283,7 +271,7 @@ func (f *folder) Delete(ctx context.Context, name string) error {
 		return err
 	}
 	path := f.path(name)
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTEMPTY) {
 		return folderError("delete", name, err)
 	}
 	for dir := filepath.Dir(path); dir != f.root; dir = filepath.Dir(dir) {

@@ -20,6 +20,12 @@ func Open(ctx context.Context, rawURL string) (Store, error) {
 	switch {
 	case u.Scheme == "file" && u.Host == "" && filepath.IsAbs(u.Path):
 		return openFolder(u.Path)
+	case u.Scheme == "s3":
+		s, err := openS3(ctx, u, newTransport())
+		if err != nil {
+			return nil, err
+		}
+		return s, nil
 	default:
 		return nil, fmt.Errorf("store %q: want file:///DIR or s3://BUCKET?endpoint=URL", u.Redacted())
 	}
@@ -32,6 +38,26 @@ func CheckName(name string) error {
 		return fmt.Errorf("object name %q: %w", name, fs.ErrInvalid)
 	}
 	return nil
+}
+
+// copyBytes is the size of the buffers for copyRange.
+const copyBytes = 256 << 10
+
+// copyRange writes exactly size bytes of data, from offset on.
+func copyRange(ctx context.Context, w io.Writer, data io.ReaderAt, offset, size int64, buffer []byte) error {
+	for end := offset + size; ctx.Err() == nil && offset < end; offset += int64(len(buffer)) {
+		chunk := buffer[:min(int64(len(buffer)), end-offset)]
+		if n, err := data.ReadAt(chunk, offset); n < len(chunk) {
+			if err == io.EOF {
+				return io.ErrUnexpectedEOF
+			}
+			return err
+		}
+		if _, err := w.Write(chunk); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 // exactReader yields the next left bytes of a body, and fails if it ends sooner.

@@ -1,0 +1,125 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+func mustOpenFolder(t *testing.T, root string) *folder {
+	s, err := openFolder(root)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s.(*folder)
+}
+
+// recordSyncs returns the paths that f syncs from now on, within its root.
+func recordSyncs(f *folder) *[]string {
+	var synced []string
+	f.sync = func(file *os.File) error {
+		if path, ok := strings.CutPrefix(file.Name(), f.root); ok {
+			if strings.Contains(path, tempDir) {
+				path = "content"
+			}
+			synced = append(synced, path)
+		}
+		return nil
+	}
+	return &synced
+}
+
+func TestPutSyncsTheWholePathEvenIfAnotherProcessMadeIt(t *testing.T) {
+	root := t.TempDir()
+	f, other := mustOpenFolder(t, root), mustOpenFolder(t, root)
+	synced := recordSyncs(f)
+	put := func(f *folder, name string, want ...string) {
+		t.Helper()
+		*synced = nil
+		if err := f.Put(t.Context(), name, strings.NewReader("x"), 1); err != nil {
+			t.Fatal(err)
+		}
+		if fmt.Sprint(*synced) != fmt.Sprint(want) {
+			t.Errorf("put %s synced %q, want %q", name, *synced, want)
+		}
+	}
+	put(other, "data/1/a")
+	put(f, "data/1/b", "content", "/data/1", "/data", "")
+	put(f, "data/1/c", "content", "/data/1")
+
+	for _, name := range []string{"a", "b", "c"} {
+		other.Delete(t.Context(), "data/1/"+name)
+	}
+	put(other, "data/1/d") // in a new directory of the old name
+	put(f, "data/1/e", "content", "/data/1", "/data", "")
+}
+
+func TestAFullDiskIsErrFullAndLeavesNothing(t *testing.T) {
+	f := mustOpenFolder(t, t.TempDir())
+	f.sync = func(*os.File) error { return &fs.PathError{Op: "sync", Err: syscall.ENOSPC} }
+	if err := f.Put(t.Context(), "a", strings.NewReader("x"), 1); !errors.Is(err, ErrFull) {
+		t.Errorf("got %v", err)
+	}
+	if left, _ := filepath.Glob(f.root + "/*/*"); len(left) > 0 {
+		t.Errorf("left: %q", left)
+	}
+	if _, err := f.Get(t.Context(), "a", 0, -1); !errors.Is(err, ErrNotFound) {
+		t.Errorf("the object is there, or %v", err)
+	}
+}
+
+func TestOnlyAbandonedTemporaryFilesAreSwept(t *testing.T) {
+	f := mustOpenFolder(t, t.TempDir())
+	live, abandoned := filepath.Join(f.root, tempDir, "live"), filepath.Join(f.root, tempDir, "abandoned")
+	long := time.Now().Add(-2 * tempLifetime)
+	if err := errors.Join(os.WriteFile(live, nil, 0o600), os.WriteFile(abandoned, nil, 0o600), os.Chtimes(abandoned, long, long),
+		f.Put(t.Context(), "a", strings.NewReader("x"), 1)); err != nil {
+		t.Fatal(err)
+	}
+	if left, _ := filepath.Glob(filepath.Join(f.root, tempDir, "*")); len(left) != 1 || left[0] != live {
+		t.Errorf("left: %q", left)
+	}
+}
+
+func TestPutsSucceedWhileOthersEmptyTheirDirectory(t *testing.T) {
+	root := t.TempDir()
+	var processes errgroup.Group
+	for i := range 4 {
+		f := mustOpenFolder(t, root)
+		recordSyncs(f) // in place of real ones, to make the race tight
+		processes.Go(func() error {
+			name := fmt.Sprint("data/1/", i)
+			for range 500 {
+				if err := errors.Join(f.Put(t.Context(), name, strings.NewReader("x"), 1), f.Delete(t.Context(), name)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	if err := processes.Wait(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnUnmountedFolderDoesNotPassForLostObjects(t *testing.T) {
+	f := mustOpenFolder(t, t.TempDir())
+	os.Remove(filepath.Join(f.root, tempDir)) // which leaves the bare mount point
+	if _, err := f.Get(t.Context(), "a", 0, -1); err == nil || errors.Is(err, ErrNotFound) {
+		t.Errorf("get: %v", err)
+	}
+	var listErr error
+	for _, listErr = range f.List(t.Context(), "", "") {
+	}
+	if listErr == nil {
+		t.Error("it listed as empty")
+	}
+}

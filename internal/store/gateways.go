@@ -1,0 +1,205 @@
+package store
+
+// A gateway that is cut off hangs rather than fails, and a store that loses a
+// machine pauses as a whole, for up to ten seconds. A client cannot tell the two
+// apart. The first calls for asking elsewhere soon; the second for patience, and
+// for not tripling the load. So a slow try is hedged but left running, and every
+// try but a call's first is paid from a budget.
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+const (
+	maxTries = 3 // of one call, hedges and repeats together
+
+	hedgeAfter     = time.Second // and the time that its bytes take at hedgeByteRate
+	hedgeByteRate  = 10 << 20
+	stallAfter     = 15 * time.Second // without a byte sent or an answer
+	minByteRate    = 256 << 10        // a try that trickles on more slowly is ended too
+	repeatAfter    = 100 * time.Millisecond
+	minAvoid       = 2 * time.Second // doubles with each failure in a row
+	maxAvoid       = 30 * time.Second
+	maxBudget      = 16              // tries
+	budgetPerCall  = 0.1             // earned by each that succeeds
+	budgetInterval = 5 * time.Second // earns one more, so that an idle client can still fail over
+)
+
+var errStalled = errors.New("the store did not answer in time")
+
+type gateway struct {
+	client *minio.Core
+
+	// Guarded by gateways.mu.
+	avoid      time.Duration // zero while it is healthy
+	avoidUntil time.Time
+}
+
+// gateways chooses where each try goes, and whether it may be made.
+type gateways struct {
+	mu       sync.Mutex
+	all      []*gateway
+	next     int
+	budget   float64
+	budgetAt time.Time
+}
+
+func newGateways(clients []*minio.Core) *gateways {
+	g := &gateways{next: rand.IntN(len(clients)), budget: maxBudget, budgetAt: time.Now()}
+	for _, client := range clients {
+		g.all = append(g.all, &gateway{client: client})
+	}
+	return g
+}
+
+// pick takes gateways in turn, preferring those that this call has not used, and
+// then those that are not avoided.
+func (g *gateways) pick(used []*gateway) *gateway {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	best, bestRank := 0, 4
+	for step := range g.all {
+		i, rank := (g.next+step)%len(g.all), 0
+		if slices.Contains(used, g.all[i]) {
+			rank += 2
+		}
+		if now.Before(g.all[i].avoidUntil) {
+			rank++
+		}
+		if rank < bestRank {
+			best, bestRank = i, rank
+		}
+	}
+	g.next = best + 1
+	chosen := g.all[best]
+	chosen.avoidUntil = now.Add(chosen.avoid) // one call at a time finds out whether it is back
+	return chosen
+}
+
+func (g *gateways) blame(gw *gateway) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	gw.avoid = min(max(2*gw.avoid, minAvoid), maxAvoid)
+	gw.avoidUntil = time.Now().Add(gw.avoid)
+}
+
+func (g *gateways) praise(gw *gateway) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	gw.avoid, gw.avoidUntil = 0, time.Time{}
+	g.budget = min(g.budget+budgetPerCall, maxBudget)
+}
+
+// spend reports whether the budget allows one more try.
+func (g *gateways) spend() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	g.budget = min(g.budget+float64(now.Sub(g.budgetAt))/float64(budgetInterval), maxBudget)
+	g.budgetAt = now
+	if g.budget < 1 {
+		return false
+	}
+	g.budget--
+	return true
+}
+
+// try is one attempt at a call.
+type try struct {
+	ctx context.Context // ends when the try has stalled, or the call is over
+	*gateway
+	progress func() // says that it has not stalled
+}
+
+type outcome[T any] struct {
+	try   int
+	value T
+	err   error
+}
+
+// call returns the first answer to up to maxTries runs of f, which sends size
+// bytes. A value that comes too late is discarded, if it has such a method.
+func call[T any](ctx context.Context, g *gateways, size int64, f func(try) (T, error)) (T, error) {
+	var none T
+	if err := ctx.Err(); err != nil {
+		return none, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes := make(chan outcome[T])
+	var used []*gateway
+	var running []int
+	launch := func() {
+		i, gw := len(used), g.pick(used)
+		used, running = append(used, gw), append(running, i)
+		go func() {
+			value, err := watch(ctx, gw, size, f)
+			select {
+			case outcomes <- outcome[T]{i, value, err}:
+			case <-ctx.Done():
+				if late, ok := any(value).(interface{ discard() }); ok && err == nil {
+					late.discard()
+				}
+			}
+		}()
+	}
+	patience := hedgeAfter + timeFor(size, hedgeByteRate)
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	var failure error
+	for launch(); ; {
+		select {
+		case <-ctx.Done():
+			return none, ctx.Err()
+		case <-timer.C:
+			wanted := len(running) == 0 || size <= maxHedgedBytes
+			if wanted && len(used) < maxTries && g.spend() {
+				launch()
+			} else if len(running) == 0 {
+				return none, failure
+			}
+			timer.Reset(patience * time.Duration(len(used)))
+		case o := <-outcomes:
+			if o.err == nil || isFinal(o.err) {
+				for _, i := range running {
+					if i < o.try { // overtaken
+						g.blame(used[i])
+					}
+				}
+				g.praise(used[o.try])
+				return o.value, o.err
+			}
+			if ctx.Err() != nil {
+				return none, ctx.Err()
+			}
+			g.blame(used[o.try])
+			failure, running = o.err, slices.DeleteFunc(running, func(i int) bool { return i == o.try })
+			timer.Reset(rand.N(repeatAfter))
+		}
+	}
+}
+
+// watch runs f, and ends its context if it stalls.
+func watch[T any](ctx context.Context, gw *gateway, size int64, f func(try) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*stallAfter+timeFor(size, minByteRate))
+	defer cancel()
+	watchdog := time.AfterFunc(stallAfter, cancel)
+	defer watchdog.Stop()
+	value, err := f(try{ctx, gw, func() { watchdog.Reset(stallAfter) }})
+	if err != nil && ctx.Err() != nil {
+		err = errStalled // and not the error of a context that the caller knows nothing of
+	}
+	return value, err
+}
+
+func timeFor(size, bytesPerSecond int64) time.Duration {
+	return time.Duration(float64(size) / float64(bytesPerSecond) * float64(time.Second))
+}

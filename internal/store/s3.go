@@ -1,0 +1,310 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+const (
+	// S3 takes at most 5 GiB in one request. Smaller objects go up whole, which
+	// leaves no parts behind after a crash.
+	maxRequestBytes = 4 << 30
+	// A larger upload is repeated if it stalls, but never sent twice at once.
+	maxHedgedBytes = 16 << 20
+	listPage       = 1000
+	openTimeout    = 2 * time.Second
+)
+
+// s3 keeps objects in a bucket, which any of several gateways serves.
+type s3 struct {
+	bucket, region string
+	gateways       *gateways
+	partBytes      int64
+	buffers        sync.Pool // of *[copyBytes]byte
+}
+
+func newTransport() *http.Transport {
+	return &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         (&net.Dialer{}).DialContext, // each try has a watchdog
+		MaxIdleConnsPerHost: 16,
+		IdleConnTimeout:     30 * time.Second,
+		DisableCompression:  true,
+	}
+}
+
+// openS3 fails for a wrong URL or wrong keys, but not because the store is down.
+func openS3(ctx context.Context, u *url.URL, transport http.RoundTripper) (*s3, error) {
+	s, err := newS3(u, transport)
+	if err != nil {
+		return nil, fmt.Errorf("store %s: %w", u.Redacted(), err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	_, err = s.page(ctx, "", "", 1) // makes the bucket, as any later Put or List would
+	if code := errorCode(err); code == minio.InvalidAccessKeyID || code == minio.SignatureDoesNotMatch {
+		return nil, fmt.Errorf("store %s: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY: %w", u.Redacted(), err)
+	}
+	return s, nil
+}
+
+func newS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
+	if err := s3utils.CheckValidBucketName(u.Host); err != nil {
+		return nil, err
+	}
+	if strings.Trim(u.Path, "/") != "" {
+		return nil, errors.New("a cluster needs a whole bucket, not a path in one")
+	}
+	keys := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
+	s := &s3{bucket: u.Host, partBytes: maxRequestBytes}
+	s.region = cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), "us-east-1")
+	s.buffers.New = func() any { return new([copyBytes]byte) }
+	endpoints := u.Query()["endpoint"]
+	if len(endpoints) == 0 {
+		return nil, errors.New("name at least one gateway: s3://BUCKET?endpoint=URL")
+	}
+	var clients []*minio.Core
+	for _, endpoint := range endpoints {
+		e, err := url.Parse(endpoint)
+		if err != nil || e.Scheme != "http" && e.Scheme != "https" || strings.Trim(e.Path, "/") != "" {
+			return nil, fmt.Errorf("endpoint %q: want http://HOST[:PORT] or https://HOST[:PORT]", endpoint)
+		}
+		client, err := minio.NewCore(e.Host, &minio.Options{
+			Creds: keys, Secure: e.Scheme == "https", Region: s.region, Transport: transport,
+			MaxRetries: 1, // we repeat requests ourselves, elsewhere and on a budget
+		})
+		if err != nil {
+			return nil, err
+		}
+		clients = append(clients, client)
+	}
+	s.gateways = newGateways(clients)
+	return s, nil
+}
+
+func (s *s3) makeBucket(t try) error {
+	err := t.client.MakeBucket(t.ctx, s.bucket, minio.MakeBucketOptions{Region: s.region})
+	if errorCode(err) == minio.BucketAlreadyOwnedByYou {
+		return nil
+	}
+	return err
+}
+
+// part is a range of an object, and its digest, which the store checks.
+type part struct {
+	offset, size int64
+	digest       string
+}
+
+func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
+	if err := CheckName(name); err != nil {
+		return err
+	}
+	parts, err := s.digest(ctx, data, size)
+	if err != nil {
+		return fmt.Errorf("put %s: %w", name, err)
+	}
+	source := &fence{data: data}
+	defer source.close()
+	_, err = call(ctx, s.gateways, size, func(t try) (struct{}, error) {
+		err := s.upload(t, name, source, parts)
+		if errorCode(err) == minio.NoSuchBucket {
+			if err = s.makeBucket(t); err == nil {
+				err = s.upload(t, name, source, parts)
+			}
+		}
+		return struct{}{}, err
+	})
+	return s3Error("put", name, err)
+}
+
+// digest divides an object into parts, most often one, and hashes each.
+func (s *s3) digest(ctx context.Context, data io.ReaderAt, size int64) ([]part, error) {
+	buffer := s.buffers.Get().(*[copyBytes]byte)
+	defer s.buffers.Put(buffer)
+	var parts []part
+	for offset := int64(0); offset < size || offset == 0; offset += s.partBytes {
+		p := part{offset: offset, size: min(s.partBytes, size-offset)}
+		hash := sha256.New()
+		if err := copyRange(ctx, hash, data, p.offset, p.size, buffer[:]); err != nil {
+			return nil, err
+		}
+		p.digest = hex.EncodeToString(hash.Sum(nil))
+		parts = append(parts, p)
+	}
+	return parts, nil
+}
+
+// upload is one try at a whole object. A try in parts shares nothing with
+// another, so no part is ever sent twice to one upload.
+func (s *s3) upload(t try, name string, data io.ReaderAt, parts []part) (err error) {
+	body := func(p part) io.Reader { return progressReader{io.NewSectionReader(data, p.offset, p.size), t.progress} }
+	// The option only stops the library from hashing a second time.
+	options := minio.PutObjectOptions{DisableContentSha256: true}
+	if p := parts[0]; len(parts) == 1 {
+		_, err := t.client.PutObject(t.ctx, s.bucket, name, body(p), p.size, "", p.digest, options)
+		return err
+	}
+	id, err := t.client.NewMultipartUpload(t.ctx, s.bucket, name, options)
+	if err != nil {
+		return err
+	}
+	var done []minio.CompletePart
+	for i, p := range parts {
+		sent, err := t.client.PutObjectPart(t.ctx, s.bucket, name, id, i+1, body(p), p.size,
+			minio.PutObjectPartOptions{Sha256Hex: p.digest, DisableContentSha256: true})
+		if err != nil {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(t.ctx), openTimeout)
+			defer cancel()
+			_ = t.client.AbortMultipartUpload(ctx, s.bucket, name, id) // or the bucket's lifecycle rule must
+			return err
+		}
+		done = append(done, minio.CompletePart{PartNumber: i + 1, ETag: sent.ETag})
+	}
+	_, err = t.client.CompleteMultipartUpload(t.ctx, s.bucket, name, id, done, options)
+	return err
+}
+
+// fence keeps abandoned tries away from the caller's data once Put has returned.
+type fence struct {
+	mu   sync.RWMutex
+	data io.ReaderAt
+}
+
+func (f *fence) ReadAt(p []byte, offset int64) (int, error) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if f.data == nil {
+		return 0, os.ErrClosed
+	}
+	return f.data.ReadAt(p, offset)
+}
+
+func (f *fence) close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.data = nil
+}
+
+type progressReader struct {
+	io.Reader
+	progress func()
+}
+
+func (r progressReader) Read(p []byte) (int, error) {
+	r.progress()
+	return r.Reader.Read(p)
+}
+
+func (s *s3) List(ctx context.Context, prefix, after string) iter.Seq2[Object, error] {
+	return func(yield func(Object, error) bool) {
+		for after := after; ; {
+			objects, err := s.page(ctx, prefix, after, listPage)
+			if err != nil {
+				yield(Object{}, s3Error("list", prefix, err))
+				return
+			}
+			for _, object := range objects {
+				if after = object.Name; !yield(object, nil) {
+					return
+				}
+			}
+			if len(objects) < listPage {
+				return
+			}
+		}
+	}
+}
+
+// page returns limit objects, or fewer if there are no more.
+func (s *s3) page(ctx context.Context, prefix, after string, limit int) ([]Object, error) {
+	return call(ctx, s.gateways, 0, func(t try) ([]Object, error) {
+		var objects []Object
+		options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, MaxKeys: limit, Recursive: true}
+		for info := range t.client.ListObjectsIter(t.ctx, s.bucket, options) {
+			if errorCode(info.Err) == minio.NoSuchBucket {
+				return nil, s.makeBucket(t)
+			} else if info.Err != nil {
+				return nil, info.Err
+			}
+			if objects = append(objects, Object{Name: info.Key, Size: info.Size}); len(objects) == limit {
+				break
+			}
+		}
+		return objects, t.ctx.Err() // the library ends a cancelled listing quietly
+	})
+}
+
+func (s *s3) Delete(ctx context.Context, name string) error {
+	if err := CheckName(name); err != nil {
+		return err
+	}
+	_, err := call(ctx, s.gateways, 0, func(t try) (struct{}, error) {
+		return struct{}{}, t.client.RemoveObject(t.ctx, s.bucket, name, minio.RemoveObjectOptions{})
+	})
+	return s3Error("delete", name, err)
+}
+
+func errorCode(err error) string {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return response.Code
+}
+
+func isFull(response minio.ErrorResponse) bool {
+	switch response.Code {
+	case "QuotaExceeded", "InsufficientCapacity", "XMinioStorageFull", "XMinioAdminBucketQuotaExceeded":
+		return true
+	}
+	return response.StatusCode == http.StatusInsufficientStorage
+}
+
+// isFinal reports whether err is the store's answer, which another try or
+// another gateway would only repeat.
+func isFinal(err error) bool {
+	response, answered := errors.AsType[minio.ErrorResponse](err)
+	switch {
+	case !answered:
+		return err == errShort
+	case response.Code == "XAmzContentSHA256Mismatch", response.Code == "BadDigest", response.Code == "RequestTimeout":
+		return false // damaged or delayed on its way
+	case response.StatusCode == http.StatusRequestTimeout, response.StatusCode == http.StatusTooManyRequests:
+		return false
+	}
+	return response.StatusCode/100 == 4 || isFull(response)
+}
+
+// s3Error puts an error in the terms of this package.
+func s3Error(op, name string, err error) error {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	switch {
+	case err == nil:
+		return nil
+	case response.Code == minio.NoSuchKey:
+		err = ErrNotFound
+	case isFull(response):
+		err = fmt.Errorf("%w: %s", ErrFull, response.Code)
+	case err == errShort:
+		err = io.ErrUnexpectedEOF
+	case errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, io.EOF):
+		// A broken connection must not pass for a short object, which is damage.
+		err = fmt.Errorf("connection lost: %v", err)
+	}
+	return fmt.Errorf("%s %s: %w", op, name, err)
+}
