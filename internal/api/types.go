@@ -61,6 +61,7 @@ type Cluster struct {
 	Running    int      `json:"running"`
 	Queued     int      `json:"queued"`
 	LeaseTTLMS int64    `json:"lease_ttl_ms"`
+	Leader     string   `json:"leader" doc:"The coordinator that last took the lead. Empty if none has."`
 	Workers    []Worker `json:"workers" nullable:"false"`
 }
 

@@ -51,8 +51,9 @@ func (b backend) Ready(ctx context.Context) error { return public(b.ledger.Sync(
 
 func (b backend) Cluster(ctx context.Context) (api.Cluster, error) {
 	c, err := b.ledger.Cluster(ctx)
+	leader, _ := b.ledger.Leader()
 	cluster := api.Cluster{
-		MaxRunning: c.MaxRunning, Running: c.Running, Queued: c.Queued,
+		MaxRunning: c.MaxRunning, Running: c.Running, Queued: c.Queued, Leader: b.parts.Names[leader],
 		LeaseTTLMS: ledger.LeaseTTL.Milliseconds(), Workers: make([]api.Worker, len(c.Workers)),
 	}
 	for i, w := range c.Workers {

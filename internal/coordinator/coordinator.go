@@ -32,7 +32,8 @@ const (
 
 // Parts are what a Coordinator is made of, apart from what Run is given.
 type Parts struct {
-	Address    string // where other nodes reach the services of Register
+	Address    string            // where other nodes reach the services of Register
+	Names      map[string]string // of the coordinators, by their Address
 	Store      store.Store
 	Network    rpc.Network
 	MaxRunning int // zero: derived from the live slots

@@ -57,7 +57,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	pool := rpc.NewPool(security)
 	defer pool.Close()
-	c := New(Parts{Address: address, Store: objects, Network: pool, MaxRunning: cfg.MaxRunning, Log: cfg.Log})
+	c := New(Parts{Address: address, Names: names(cfg), Store: objects, Network: pool, MaxRunning: cfg.MaxRunning, Log: cfg.Log})
 	nodeServer := security.NewServer()
 	c.Register(nodeServer)
 
@@ -70,6 +70,21 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	return nil
+}
+
+// names passes over peers whose address is invalid: joining the ledger reports those.
+func names(cfg Config) map[string]string {
+	byAddress := map[string]string{}
+	add := func(name, apiAddress string) {
+		if address, err := rpc.NodeAddress(apiAddress); err == nil {
+			byAddress[address] = name
+		}
+	}
+	add(cfg.Name, cfg.Advertise)
+	for name, apiAddress := range cfg.Peers {
+		add(name, apiAddress)
+	}
+	return byAddress
 }
 
 func listen(cfg Config) (apiListener, nodeListener net.Listener, err error) {
