@@ -1,0 +1,129 @@
+// Package lint holds the tests that keep the tree in the shape that
+// docs/architecture.md describes.
+package lint
+
+import (
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/harborlight/fairshare/"
+
+// layers lists the packages of internal/ from the top. A package, with those
+// beneath it in the tree, may import only from later layers.
+var layers = []string{
+	"cli",
+	"local",
+	"coordinator worker client",
+	"api",
+	"dashboard archive partition",
+	"frontier capture ledger",
+	"fetch pack rpc",
+	"store share gate links",
+	"crawl robots warc wire",
+	"weburl",
+}
+
+// owners names the only package that may import each of these.
+var owners = map[string]string{
+	"go.etcd.io/":               "internal/ledger",
+	"github.com/minio/minio-go": "internal/store",
+	module + "lab":              "internal/cli", // for the demo
+}
+
+// deciders take time and events as arguments, and do no I/O.
+var deciders = strings.Fields("share gate crawl weburl links robots warc wire")
+
+// imports returns what each package's code imports, tests aside.
+func imports(t *testing.T) map[string][]string {
+	all := map[string][]string{}
+	const root = "../.."
+	err := filepath.WalkDir(root, func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() && name != root && strings.HasPrefix(entry.Name(), ".") {
+			return filepath.SkipDir
+		}
+		if !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") {
+			return nil
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), name, nil, parser.ImportsOnly)
+		if err != nil {
+			return err
+		}
+		pkg := path.Dir(strings.TrimPrefix(filepath.ToSlash(name), root+"/"))
+		for _, spec := range file.Imports {
+			imported, _ := strconv.Unquote(spec.Path.Value)
+			all[pkg] = append(all[pkg], imported)
+		}
+		return nil
+	})
+	if err != nil || len(all) == 0 {
+		t.Fatalf("found %d packages: %v", len(all), err)
+	}
+	return all
+}
+
+// family returns the package directly under internal/ that holds pkg.
+func family(pkg string) (string, bool) {
+	rest, ok := strings.CutPrefix(strings.TrimPrefix(pkg, module), "internal/")
+	name, _, _ := strings.Cut(rest, "/")
+	return name, ok && !strings.HasPrefix(pkg, "internal/lint")
+}
+
+func layer(name string) int {
+	return slices.IndexFunc(layers, func(l string) bool { return slices.Contains(strings.Fields(l), name) })
+}
+
+func TestImportsPointDown(t *testing.T) {
+	for pkg, imported := range imports(t) {
+		from, internal := family(pkg)
+		if internal && layer(from) < 0 {
+			t.Errorf("%s is in no layer", pkg)
+		}
+		for _, other := range imported {
+			if to, ok := family(other); internal && ok && to != from && layer(to) <= layer(from) {
+				t.Errorf("%s imports %s, which is not below it", pkg, other)
+			}
+		}
+	}
+}
+
+func TestEachOutsideSystemHasOneImporter(t *testing.T) {
+	for pkg, imported := range imports(t) {
+		for _, other := range imported {
+			for prefix, owner := range owners {
+				if strings.HasPrefix(other, prefix) && !strings.HasPrefix(pkg, owner) && !strings.HasPrefix(module+pkg, prefix) {
+					t.Errorf("%s imports %s, which is for %s alone", pkg, other, owner)
+				}
+			}
+		}
+	}
+}
+
+func TestLabKnowsNothingOfTheImplementation(t *testing.T) {
+	for pkg, imported := range imports(t) {
+		for _, other := range imported {
+			if strings.HasPrefix(pkg, "lab") && strings.HasPrefix(other, module+"internal") {
+				t.Errorf("%s imports %s", pkg, other)
+			}
+		}
+	}
+}
+
+func TestDecidersDoNoIO(t *testing.T) {
+	for pkg, imported := range imports(t) {
+		if name, _ := family(pkg); slices.Contains(deciders, name) {
+			for _, other := range imported {
+				if slices.Contains(strings.Fields("os net net/http syscall log/slog"), other) {
+					t.Errorf("%s imports %s", pkg, other)
+				}
+			}
+		}
+	}
+}
