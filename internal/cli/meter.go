@@ -20,12 +20,12 @@ const (
 	rateWindow = 20 * time.Second
 )
 
-// meter shows progress: as one line that is redrawn on a terminal, and as a plain
+// meter shows progress: as bars that are redrawn on a terminal, and as a plain
 // line now and then anywhere else.
 type meter struct {
 	out     *os.File
 	shown   time.Time
-	drawn   bool
+	drawn   int      // lines on the terminal
 	samples []sample // at most one a second, and about rateWindow of them
 }
 
@@ -72,7 +72,7 @@ func (m *meter) showCrawl(c api.Crawl) {
 		// "At least", because pending pages will find more.
 		text += fmt.Sprintf(", %.1f/s, at least %v left", rate, timeLeft(total-done, rate))
 	}
-	m.show(done, total, text)
+	m.show(gauge{done, total, text})
 }
 
 func (m *meter) showDownload(done, total int64) {
@@ -86,7 +86,7 @@ func (m *meter) showDownload(done, total int64) {
 			text += fmt.Sprintf(", %v left", timeLeft(total-done, rate))
 		}
 	}
-	m.show(done, total, text)
+	m.show(gauge{done, total, text})
 }
 
 func timeLeft(work int64, rate float64) time.Duration {
@@ -94,29 +94,50 @@ func timeLeft(work int64, rate float64) time.Duration {
 	return time.Duration(min(float64(work)/rate, longest)) * time.Second
 }
 
-func (m *meter) show(done, total int64, text string) {
+// A gauge is one line of progress.
+type gauge struct {
+	done, total int64
+	text        string
+}
+
+func (g gauge) String() string {
+	filled := 0
+	if g.total > 0 {
+		filled = int(min(g.done, g.total) * barWidth / g.total)
+	}
+	return strings.Repeat("█", filled) + strings.Repeat("░", barWidth-filled) + " " + g.text
+}
+
+// show draws the details only on a terminal.
+func (m *meter) show(summary gauge, details ...gauge) {
 	since := time.Since(m.shown)
 	if since < redrawEvery {
 		return
 	}
-	if columns := m.columns(); columns > 0 {
-		filled := 0
-		if total > 0 {
-			filled = int(min(done, total) * barWidth / total)
+	columns := m.columns()
+	if columns == 0 {
+		if since >= newLineEvery {
+			fmt.Fprintln(m.out, summary.text)
+			m.shown = time.Now()
 		}
-		bar := strings.Repeat("█", filled) + strings.Repeat("░", barWidth-filled)
-		fmt.Fprintf(m.out, "\r%s\x1b[K", clip(bar+" "+text, columns-1))
-		m.shown, m.drawn = time.Now(), true
-	} else if since >= newLineEvery {
-		fmt.Fprintln(m.out, text)
-		m.shown = time.Now()
+		return
 	}
+	frame := m.erasure() // in the same write, or it flickers
+	for _, g := range append([]gauge{summary}, details...) {
+		frame += clip(g.String(), columns-1) + "\n" // a line that wrapped would not be erased
+		m.drawn++
+	}
+	fmt.Fprint(m.out, frame)
+	m.shown = time.Now()
 }
 
 // clear makes room for ordinary output.
-func (m *meter) clear() {
-	if m.drawn {
-		fmt.Fprint(m.out, "\r\x1b[K")
-		m.drawn = false
+func (m *meter) clear() { fmt.Fprint(m.out, m.erasure()) }
+
+func (m *meter) erasure() string {
+	if m.drawn == 0 {
+		return ""
 	}
+	defer func() { m.drawn = 0 }()
+	return fmt.Sprintf("\r\x1b[%dA\x1b[J", m.drawn)
 }
