@@ -27,7 +27,7 @@ type Info struct {
 type Node struct {
 	Name string `json:"name"`
 	Role string `json:"role"`
-	Rack string `json:"rack"`
+	Rack string `json:"rack"` // empty for a coordinator
 	// PID stays when the process dies, since a script that sent a signal to pid 0
 	// would hit its own process group.
 	PID     int      `json:"pid"`

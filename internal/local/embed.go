@@ -92,7 +92,7 @@ func (e *Embedded) Bind(ctx context.Context) (context.Context, context.CancelFun
 	return ctx, func() { stop(); cancel(nil) }
 }
 
-// Stop ends the worker, and then the coordinator.
+// Stop ends the worker, and then the coordinator. It may be called again.
 func (e *Embedded) Stop() {
 	for i := len(e.stops) - 1; i >= 0; i-- {
 		e.stops[i]()

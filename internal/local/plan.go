@@ -40,7 +40,7 @@ func (c *Cluster) plan() error {
 	ownGroup := inForeground()
 	for i := range c.cfg.Coordinators {
 		flags := []string{"--listen", listen[i], "--advertise", join[i], "--peers", strings.Join(peers, ",")}
-		n := c.newNode("coordinator", numbered("c", i), i, append(flags, c.cfg.CoordinatorFlags...))
+		n := c.newNode("coordinator", numbered("c", i), "", append(flags, c.cfg.CoordinatorFlags...))
 		n.env, n.ownGroup = env, ownGroup
 		c.coordinators = append(c.coordinators, n)
 	}
@@ -50,22 +50,21 @@ func (c *Cluster) plan() error {
 		env = append(slices.Clip(env), "GOMAXPROCS=1")
 	}
 	for i := range c.cfg.Workers {
-		flags := []string{"--listen", net.JoinHostPort(reachable, "0"), "--join", strings.Join(join, ","), "--rack", c.rack(i)}
-		n := c.newNode("worker", numbered("w", i), i, append(flags, c.cfg.WorkerFlags...))
+		rack := numbered("rack", i%c.cfg.Racks)
+		flags := []string{"--listen", net.JoinHostPort(reachable, "0"), "--join", strings.Join(join, ","), "--rack", rack}
+		n := c.newNode("worker", numbered("w", i), rack, append(flags, c.cfg.WorkerFlags...))
 		n.env, n.ownGroup = env, ownGroup
 		c.workers = append(c.workers, n)
 	}
 	return nil
 }
 
-func (c *Cluster) rack(i int) string { return numbered("rack", i%c.cfg.Racks) }
-
-func (c *Cluster) newNode(role, name string, i int, flags []string) *node {
+func (c *Cluster) newNode(role, name, rack string, flags []string) *node {
 	data := filepath.Join(c.cfg.Dir, "nodes", name)
 	argv := append([]string{c.cfg.Program, role, "--name", name, "--data", data, "--store", c.cfg.StoreURL}, flags...)
 	return &node{
 		Node: Node{
-			Name: name, Role: role, Rack: c.rack(i), Data: data, Argv: argv,
+			Name: name, Role: role, Rack: rack, Data: data, Argv: argv,
 			Log: filepath.Join(c.cfg.Dir, "logs", name+".log"),
 		},
 		cluster: c,

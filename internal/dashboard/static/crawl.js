@@ -66,7 +66,7 @@ export function crawlPage(main, { me, id, signal }) {
       record(history, crawl, Date.now());
       document.title = `${titleOf(crawl)} · fairshare`;
       excludeForm.hidden = hasEnded(crawl);
-      render(top, header(crawl, me, actions), overview(crawl, history.at(-1).rate));
+      render(top, header(crawl, me, actions), overview(crawl, history.at(-1)));
       render(charts, crawl.state === "running" && chartCards(history));
       render(exclusions, exclusionList(crawl, actions));
       render(leftOut, skipCard(crawl));
@@ -78,8 +78,9 @@ export function crawlPage(main, { me, id, signal }) {
 function record(history, crawl, at) {
   const done = crawl.progress.saved + crawl.progress.failed;
   const base = history.findLast((sample) => at - sample.at >= rateWindowMs) ?? history[0];
-  const rate = base && at - base.at >= 900 ? (1000 * (done - base.done)) / (at - base.at) : 0;
-  history.push({ at, done, rate, ...crawl.standing });
+  const rate = base && at - base.at >= 900 ? (1000 * (done - base.done)) / (at - base.at) : null;
+  const left = goal(crawl) - done;
+  history.push({ at, done, left, rate, growing: left > base?.left, ...crawl.standing });
   while (at - history[0].at > historyMs) history.shift();
 }
 
@@ -96,7 +97,14 @@ function header(crawl, me, actions) {
       hasEnded(crawl) ? button("delete", "Delete", actions.remove, { class: "danger" }) : button("cancel", "Cancel", actions.cancel, { class: "danger" })));
 }
 
-function overview(crawl, rate) {
+// timeLeft is a lower bound, since pending pages will find more. While they find more
+// than are fetched, even that would mislead.
+function timeLeft({ left, rate, growing }) {
+  if (!(rate > 0)) return "–";
+  return growing ? "growing" : `≥ ${format.duration(Math.ceil(left / rate))}`;
+}
+
+function overview(crawl, latest) {
   const { saved, failed, bytes } = crawl.progress;
   const running = crawl.state === "running";
   const took = crawl.started_at && crawl.finished_at && (new Date(crawl.finished_at) - new Date(crawl.started_at)) / 1000;
@@ -106,9 +114,8 @@ function overview(crawl, rate) {
       ["Failed", format.count(failed)],
       [hasEnded(crawl) ? "Not fetched" : "Pending", format.count(crawl.pending)],
       ["Size", format.bytes(bytes)],
-      running && ["Pages a second", rate > 0 ? format.decimal(rate) : "–"],
-      // "At least", because pending pages will find more.
-      running && ["Time left, at least", rate > 0 ? format.duration((goal(crawl) - saved - failed) / rate) : "–"],
+      running && ["Pages a second", latest.rate == null ? "–" : format.decimal(latest.rate)],
+      running && ["Time left", timeLeft(latest)],
       took != null && ["Took", format.duration(took)]),
     progressBar(crawl),
     h("p", { class: crawl.state === "paused" || (hasEnded(crawl) && saved === 0) ? "notice" : "verdict" },
@@ -123,7 +130,7 @@ function ending(crawl) {
 }
 
 const chartCards = (history) => [
-  card("Speed", chart(history, [{ label: "pages a second", class: "first", value: (s) => s.rate }], "pages/s")),
+  card("Speed", chart(history.filter((s) => s.rate != null), [{ label: "pages a second", class: "first", value: (s) => s.rate }], "pages/s")),
   card("Share of the cluster", chart(history, [
     { label: "slots owed", class: "second", value: (s) => s.share },
     { label: "in use", class: "first", value: (s) => s.slots_in_use },

@@ -16,7 +16,8 @@ export function bytes(n) {
 }
 
 export function duration(seconds) {
-  if (seconds < 90) return `${count(Math.max(seconds, 0))} s`;
+  if (seconds < 10) return `${tenths.format(Math.max(seconds, 0))} s`;
+  if (seconds < 90) return `${count(seconds)} s`;
   if (seconds < 90 * 60) return `${count(seconds / 60)} min`;
   if (seconds < 48 * 3600) return `${decimal(seconds / 3600)} h`;
   return plural(Math.round(seconds / 86400), "day");

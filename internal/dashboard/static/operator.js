@@ -24,7 +24,7 @@ export function clusterPage(main, { signal }) {
           ["Slots", format.count(cluster.slots)],
           ["Crawls running", h("a", { class: "plain", href: "#/?state=running" }, format.count(cluster.running))],
           ["Queued", h("a", { class: "plain", href: "#/?state=queued" }, format.count(cluster.queued))],
-          ["Room for", format.count(cluster.max_running)])),
+          ["Most crawls at once", format.count(cluster.max_running)])),
         workers.length === 0 && empty("No worker is live", h("p", {}, "Crawls wait until one joins. Start one with “fairshare worker”.")),
         [...Map.groupBy(workers, (worker) => worker.rack)].map(([rack, members]) => rackCard(rack, members)));
     },

@@ -11,7 +11,7 @@ const optionalLimit = (name, value) => numberInput(name, value, { min: 1, placeh
 
 function politenessFields({ delay_ms, connections }, bounds) {
   return [
-    field("Rest between requests, in seconds",
+    field("Seconds between requests",
       numberInput("politeness.delay_ms", delay_ms / 1000, { min: (bounds.min_delay_ms ?? 0) / 1000, step: 0.001, required: true })),
     field("Connections to each host",
       numberInput("politeness.connections", connections, { min: 1, max: bounds.max_connections ?? 64, required: true })),

@@ -55,12 +55,12 @@ export function table(columns, rows, keyOf) {
 // chart draws series of {label, class, value} over samples that have a time `at`.
 export function chart(samples, series, unit) {
   const [width, height] = [600, 120];
-  const end = samples.at(-1).at;
-  const span = Math.max(end - samples[0].at, 30_000);
-  const top = ceiling(Math.max(...series.flatMap((s) => samples.map(s.value))));
+  const end = samples.at(-1)?.at ?? 0;
+  const span = Math.max(end - (samples[0]?.at ?? 0), 30_000);
+  const top = ceiling(Math.max(0, ...series.flatMap((s) => samples.map(s.value))));
   const points = (s) => samples.map((sample) =>
     `${(width * (1 - (end - sample.at) / span)).toFixed(1)},${(height * (1 - s.value(sample) / top)).toFixed(1)}`);
-  const summary = series.map((s) => `${s.label}: ${format.decimal(s.value(samples.at(-1)))}`);
+  const summary = series.map((s) => `${s.label}: ${samples.length > 0 ? format.decimal(s.value(samples.at(-1))) : "–"}`);
   return h("figure", { class: "chart" },
     h("span", { class: "axis" }, `${format.decimal(top)} ${unit}`),
     svg("svg", { viewBox: `0 0 ${width} ${height}`, preserveAspectRatio: "none", role: "img", "aria-label": summary.join(", ") },

@@ -1,0 +1,88 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+var (
+	reading = route{method: http.MethodGet}
+	writing = route{method: http.MethodPost}
+)
+
+func TestFloodWaitsBehindItselfAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flood = 10_000
+		var all turnstiles
+		var running, refused atomic.Int64
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for range flood {
+			go func() { // calls that never end
+				if _, err := all.of("flood", reading).enter(ctx, 1); err == nil {
+					running.Add(1)
+				} else if errors.Is(err, ErrRefused) {
+					refused.Add(1)
+				}
+			}()
+			synctest.Wait()
+		}
+		most := int64(reads.bounds().running)
+		if running.Load() != most || refused.Load() != flood-most-maxWaiting {
+			t.Errorf("%d run and %d were refused; want %d to run and %d to wait", running.Load(), refused.Load(), most, maxWaiting)
+		}
+
+		start := time.Now()
+		for name, other := range map[string]*turnstile{"a neighbour": all.of("neighbour", reading), "its own new crawl": all.of("flood", writing)} {
+			if _, err := other.enter(ctx, 1); err != nil || time.Since(start) != 0 {
+				t.Errorf("%s waited %v: %v", name, time.Since(start), err)
+			}
+		}
+	})
+}
+
+func TestHonestUseNeverWaitsAndFloodsArePaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var all turnstiles
+		timeFor := func(rt route, calls int) time.Duration {
+			start := time.Now()
+			for range calls {
+				leave, err := all.of("tenant", rt).enter(t.Context(), 1)
+				if err != nil {
+					t.Fatal(err)
+				}
+				leave()
+			}
+			return time.Since(start)
+		}
+		for range 20 {
+			if waited := timeFor(writing, 300) + timeFor(reading, 4000); waited != 0 {
+				t.Fatalf("300 new crawls and 4,000 polls a second waited %v", waited)
+			}
+			time.Sleep(time.Second)
+		}
+		if took := timeFor(writing, 10_000); took < 9*time.Second {
+			t.Errorf("10,000 writes took only %v", took)
+		}
+	})
+}
+
+func TestTicketExpiresAndCannotBeExtended(t *testing.T) {
+	s, expiry := &server{secret: "secret"}, time.Unix(1_800_000_000, 0)
+	ticket := s.issueTicket("a.b c", "crawl", expiry)
+	if caller, err := s.redeemTicket(ticket, "crawl", expiry.Add(-time.Second)); err != nil || caller != (Caller{Tenant: "a.b c"}) {
+		t.Errorf("in time: %v, %v", caller, err)
+	}
+	if _, err := s.redeemTicket(ticket, "crawl", expiry); !errors.Is(err, ErrUnauthorized) {
+		t.Errorf("late: %v", err)
+	}
+	forged := (&server{secret: "guess"}).issueTicket("a.b c", "crawl", expiry.Add(time.Hour))
+	if _, err := s.redeemTicket(forged, "crawl", expiry); !errors.Is(err, ErrUnauthorized) {
+		t.Errorf("forged: %v", err)
+	}
+}

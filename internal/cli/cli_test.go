@@ -1,0 +1,195 @@
+package cli_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/cli"
+	"github.com/harborlight/fairshare/internal/local/localtest"
+)
+
+// With this variable set the test binary is the fairshare program, for the tests
+// and for the nodes that `up` starts.
+const beProgram = "FAIRSHARE_TEST_PROGRAM"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(beProgram) != "" {
+		os.Exit(cli.Main(os.Args[1:]))
+	}
+	os.Exit(m.Run())
+}
+
+// shell runs the program in a directory of its own, with only the given variables.
+type shell struct {
+	t   *testing.T
+	dir string
+	env []string
+}
+
+func newShell(t *testing.T, env ...string) shell {
+	return shell{t, t.TempDir(), append(env, beProgram+"=1", "GORACE=atexit_sleep_ms=0")}
+}
+
+func (s shell) command(args ...string) *exec.Cmd {
+	program, err := os.Executable()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	cmd := exec.Command(program, args...)
+	cmd.Dir, cmd.Env = s.dir, s.env
+	return cmd
+}
+
+func (s shell) run(wantCode int, args ...string) (stdout, stderr string) {
+	s.t.Helper()
+	var out, errs bytes.Buffer
+	cmd := s.command(args...)
+	cmd.Stdout, cmd.Stderr = &out, &errs
+	if err := cmd.Run(); cmd.ProcessState.ExitCode() != wantCode {
+		s.t.Fatalf("fairshare %s: %v, want exit code %d\n%s", strings.Join(args, " "), err, wantCode, &errs)
+	}
+	return out.String(), errs.String()
+}
+
+func (s shell) crawl(args ...string) (c api.Crawl) {
+	s.t.Helper()
+	out, _ := s.run(0, append(args, "--json")...)
+	if err := json.Unmarshal([]byte(out), &c); err != nil {
+		s.t.Fatalf("%v in %q", err, out)
+	}
+	return c
+}
+
+func (s shell) read(name string) []byte {
+	s.t.Helper()
+	data, err := os.ReadFile(filepath.Join(s.dir, name))
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return data
+}
+
+func (s shell) write(name string, data []byte) {
+	s.t.Helper()
+	if err := os.WriteFile(filepath.Join(s.dir, name), data, 0o600); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s shell) wantOnly(name string) {
+	s.t.Helper()
+	if entries, _ := os.ReadDir(s.dir); len(entries) != 1 || entries[0].Name() != name {
+		s.t.Errorf("the directory holds %v, want only %s", entries, name)
+	}
+}
+
+func TestCrawlNeedsNoClusterAndLeavesOnlyTheArchive(t *testing.T) {
+	t.Parallel()
+	sh := newShell(t)
+	_, stderr := sh.run(0, "crawl", localtest.Seed("a.test", 25), "--connect-to", localtest.Site(t), "--delay", "0s", "-o", "a.warc.gz")
+	if pages := localtest.Pages(t, sh.read("a.warc.gz")); pages != 25 {
+		t.Errorf("%d pages, want 25", pages)
+	}
+	if strings.ContainsAny(stderr, "\r\x1b") {
+		t.Errorf("terminal controls in a pipe: %q", stderr)
+	}
+	sh.wantOnly("a.warc.gz")
+}
+
+func TestInterruptedEmbeddedCrawlKeepsWhatItSaved(t *testing.T) {
+	t.Parallel()
+	sh := newShell(t)
+	log := filepath.Join(t.TempDir(), "log")
+	cmd := sh.command("crawl", localtest.Seed("a.test", 1_000_000), "--connect-to", localtest.Site(t), "--delay", "50ms", "-o", "a.warc.gz")
+	startLogged(t, cmd, log)
+	localtest.Eventually(t, "it reports saved pages", func() bool {
+		text, _ := os.ReadFile(log)
+		return bytes.Contains(text, []byte("at least"))
+	})
+	if err := cmd.Process.Signal(os.Interrupt); err != nil {
+		t.Fatal(err)
+	}
+	if err := cmd.Wait(); cmd.ProcessState.ExitCode() != 130 {
+		t.Errorf("%v, want exit code 130", err)
+	}
+	if localtest.Pages(t, sh.read("a.warc.gz")) == 0 {
+		t.Error("the archive has no pages")
+	}
+	sh.wantOnly("a.warc.gz")
+}
+
+func TestErrorsHaveACodeAndSayWhatToDo(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t)
+	nobody := newShell(t)
+	stranger := newShell(t, "FAIRSHARE_URL="+cluster.URL, "FAIRSHARE_TOKEN=wrong-secret")
+	tenant := newShell(t, "FAIRSHARE_URL="+cluster.URL, "FAIRSHARE_TOKEN="+cluster.Tenant(t, "a"))
+	for _, c := range []struct {
+		sh         shell
+		args, says string
+		code       int
+	}{
+		{nobody, "crwal", "Did you mean", 2},
+		{nobody, "tenant frobnicate", "--help", 2},
+		{nobody, "up", `"data" not set`, 2},
+		{nobody, "crawl", "--seeds", 2},
+		{nobody, "crawl http://a.test/ --delay 5", "like 500ms", 2},
+		{nobody, "crawl http://a.test/ -o missing/a.warc.gz", "missing", 2},
+		{nobody, "crawl http://a.test/ --detach", "FAIRSHARE_URL", 2},
+		{nobody, "crawl http://127.0.0.1:1/", "--allow-net", 6},
+		{nobody, "worker --name w --data d --join 127.0.0.1:1 --store file:///s", "FAIRSHARE_TOKEN", 2},
+		{nobody, "list", "FAIRSHARE_TOKEN", 3},
+		{nobody, "list --cluster nowhere", "fairshare up --data nowhere", 5},
+		{stranger, "list", "FAIRSHARE_TOKEN", 3},
+		{tenant, "cluster", "only the operator", 3},
+		{tenant, "status nothing", "fairshare list", 4},
+		{tenant, "crawl a.test", "https://example.org/", 2},
+	} {
+		if _, stderr := c.sh.run(c.code, strings.Fields(c.args)...); !strings.Contains(stderr, c.says) || strings.Contains(stderr, "wrong-secret") {
+			t.Errorf("fairshare %s should mention %s, and no token:\n%s", c.args, c.says, stderr)
+		}
+	}
+}
+
+func TestCrawlFromSubmissionToDeletion(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t)
+	operator := newShell(t, "FAIRSHARE_URL=http://127.0.0.1:1,"+cluster.URL, "FAIRSHARE_TOKEN="+cluster.Token)
+	token, _ := operator.run(0, "tenant", "create", "library", "--max-weight", "5")
+	sh := newShell(t, "FAIRSHARE_URL="+cluster.URL, "FAIRSHARE_TOKEN="+token)
+
+	sh.write("seeds.txt", []byte("\ufeff# ours\r\n"+localtest.Seed("a.test", 10)+"\r\n\r\n"+localtest.Seed("b.test", 10)+"\r\n"))
+	id := sh.crawl("crawl", "--seeds", "seeds.txt", "--detach", "--delay", "1h", "--max-pages", "3", "--name", "\x1b[2Jmine").ID
+	if c := sh.crawl("suspend", id); c.State != "suspended" || len(c.Seeds) != 2 {
+		t.Fatalf("%s, with seeds %q", c.State, c.Seeds)
+	}
+	if list, _ := operator.run(0, "list", "--state", "suspended"); !strings.Contains(list, id) || strings.Contains(list, "\x1b") {
+		t.Errorf("the list should show the crawl, and not obey its name: %q", list)
+	}
+	if offered, _ := sh.run(0, "__complete", "resume", ""); !strings.Contains(offered, id) {
+		t.Errorf("completion offers %q", offered)
+	}
+	sh.run(2, "set", id, "--weight", "6")
+	sh.run(0, "set", id, "--delay", "0s", "--max-pages", "none", "--exclude", "/10$")
+	sh.run(0, "resume", id)
+	if c := sh.crawl("download", id, "--wait", "-o", "all.warc.gz"); c.Progress.Saved != 18 {
+		t.Errorf("saved %d, want 20 less the 2 excluded", c.Progress.Saved)
+	}
+
+	// Bytes that the server never sent show that it was not asked for them again.
+	want := sh.read("all.warc.gz")
+	clear(want[:1000])
+	sh.write("again.warc.gz."+id+".part", want[:1000])
+	sh.run(0, "download", id, "-o", "again.warc.gz")
+	if !bytes.Equal(sh.read("again.warc.gz"), want) {
+		t.Error("the download did not carry on from the part that was there")
+	}
+	sh.run(0, "delete", id)
+	sh.run(4, "status", id)
+}

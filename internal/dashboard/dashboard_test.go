@@ -1,0 +1,303 @@
+package dashboard_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/browser"
+	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/local/localtest"
+)
+
+// tab drives Chromium by what a person sees: labels and words. With
+// FAIRSHARE_SCREENSHOTS=DIR it also leaves pictures of each page there.
+type tab struct {
+	t         *testing.T
+	ctx       context.Context
+	downloads string
+}
+
+func open(t *testing.T) (*localtest.Cluster, *tab) {
+	path, err := exec.LookPath("chromium")
+	if err != nil && os.Getenv("FAIRSHARE_REQUIRE_TOOLS") == "" {
+		t.Skip("needs chromium")
+	}
+	cluster := localtest.Start(t)
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.NoSandbox,
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
+	ctx, stopWaiting := context.WithTimeout(context.Background(), 3*time.Minute)
+	ctx, stopBrowser := chromedp.NewExecAllocator(ctx, options...)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	b := &tab{t, ctx, t.TempDir()}
+	t.Cleanup(func() { closeTab(); stopBrowser(); stopWaiting() })
+
+	b.do(chromedp.EmulateViewport(1200, 800), chromedp.Navigate(cluster.URL))
+	if _, err := chromedp.CallBrowser(ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: b.downloads}); err != nil {
+		t.Fatal(err)
+	}
+	b.js(`window.faults = [];
+		addEventListener("error", (e) => faults.push(e.message));
+		addEventListener("unhandledrejection", (e) => faults.push(e.reason.stack));
+		addEventListener("securitypolicyviolation", (e) => faults.push(e.violatedDirective))`)
+	t.Cleanup(func() {
+		if faults := b.js(`faults.join("\n")`); faults != "" {
+			t.Errorf("the page's scripts went wrong:\n%s", faults)
+		}
+		if t.Failed() {
+			t.Logf("the page said:\n%s", b.js(`document.body.innerText`))
+		}
+	})
+	return cluster, b
+}
+
+func (b *tab) do(actions ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	if err := chromedp.Do(b.ctx, actions...); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+// js returns the value of a script, as text.
+func (b *tab) js(format string, args ...any) string {
+	b.t.Helper()
+	value, err := chromedp.Run(b.ctx, chromedp.Evaluate[any](fmt.Sprintf(format, args...)+` ?? ""`))
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return fmt.Sprint(value)
+}
+
+func (b *tab) sees(text string) {
+	b.t.Helper()
+	localtest.Eventually(b.t, "the page says "+text, func() bool { return strings.Contains(b.js(`document.body.innerText`), text) })
+}
+
+// focus moves the keyboard to the visible control with this text or label.
+func (b *tab) focus(label string) {
+	b.t.Helper()
+	localtest.Eventually(b.t, "there is a control called "+label, func() bool {
+		return b.js(`(() => {
+			const scope = [...document.querySelectorAll("dialog[open]")].at(-1) ?? document;
+			const control = [...scope.querySelectorAll("a, button, summary, input, textarea, select")]
+				.find((e) => e.checkVisibility() && (e.labels?.[0] ?? e).textContent === %q);
+			control?.focus();
+			control?.select?.();
+			return control === document.activeElement;
+		})()`, label) == "true"
+	})
+}
+
+func (b *tab) press(label string) {
+	b.t.Helper()
+	b.focus(label)
+	b.do(chromedp.KeyEvent(kb.Enter))
+}
+
+func (b *tab) fill(label, text string) {
+	b.t.Helper()
+	b.focus(label)
+	b.do(chromedp.KeyEvent(text))
+}
+
+func (b *tab) signIn(token string) {
+	b.t.Helper()
+	b.fill("Token", token+kb.Enter)
+	b.sees("Sign out")
+}
+
+// look checks that the page fits a desktop and a phone.
+func (b *tab) look(name string) {
+	b.t.Helper()
+	for _, view := range []struct {
+		scheme        string
+		width, height int64
+	}{{"dark", 360, 740}, {"dark", 1200, 800}, {"light", 1200, 800}} {
+		b.do(chromedp.EmulateViewport(view.width, view.height))
+		if b.js(`document.documentElement.scrollWidth > innerWidth`) == "true" {
+			b.t.Errorf("%s is wider than a screen of %d pixels", name, view.width)
+		}
+		if dir := os.Getenv("FAIRSHARE_SCREENSHOTS"); dir != "" {
+			b.photograph(filepath.Join(dir, fmt.Sprintf("%s-%s-%d.png", name, view.scheme, view.width)), view.scheme)
+		}
+	}
+}
+
+func (b *tab) photograph(path, scheme string) {
+	features := []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: scheme}}
+	if _, err := chromedp.Call(b.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Features: features}); err != nil {
+		b.t.Fatal(err)
+	}
+	picture, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
+	if err == nil {
+		err = os.WriteFile(path, picture, 0o644)
+	}
+	if err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func TestLibrarianArchivesASiteByKeyboard(t *testing.T) {
+	cluster, b := open(t)
+	b.fill("Token", "wrong"+kb.Enter)
+	b.sees("not valid")
+	b.look("sign-in")
+	b.signIn(cluster.Tenant(t, "City Library"))
+	b.sees("No crawls yet")
+	b.look("empty")
+
+	b.press("New crawl")
+	b.fill("Seeds", "ftp://news.test/")
+	b.press("More settings")
+	b.press("Start crawl")
+	b.sees("is not an absolute http or https URL")
+	if focused := b.js(`document.activeElement.name`); focused != "seeds" {
+		t.Errorf("the focus is on %q, want it on the field at fault", focused)
+	}
+	b.look("new")
+	b.fill("Seeds", localtest.Seed("news.test", 100_000))
+	b.fill("Name", "Local news")
+	b.fill("Seconds between requests", "0.1"+kb.Enter)
+	b.sees("What limits it now: Politeness")
+
+	b.focus("Suspend")
+	localtest.Eventually(t, "it shows a rate", func() bool { return !strings.Contains(b.js(`document.querySelector(".stats").innerText`), "–") })
+	if focused := b.js(`document.activeElement.textContent`); focused != "Suspend" {
+		t.Errorf("refreshing moved the focus to %.40q", focused)
+	}
+	b.look("running")
+	b.do(chromedp.KeyEvent(kb.Enter))
+	b.sees("It was suspended")
+
+	b.fill("Leave out URLs that match", "("+kb.Enter)
+	b.sees("missing closing )")
+	b.fill("Leave out URLs that match", "/100000/"+kb.Enter)
+	b.focus("Remove")
+	b.press("Resume")
+	b.sees("It finished")
+	b.sees("excluded while queued")
+	b.look("finished")
+
+	page, err := cluster.Operator.ListCrawls(t.Context(), api.CrawlQuery{Limit: 10})
+	if err != nil || len(page.Crawls) != 1 {
+		t.Fatalf("%d crawls: %v", len(page.Crawls), err)
+	}
+	done := page.Crawls[0]
+	b.press("Download WARC")
+	var archive []byte
+	localtest.Eventually(t, "the download is there", func() bool {
+		archive, err = os.ReadFile(filepath.Join(b.downloads, done.ID+".warc.gz"))
+		return err == nil
+	})
+	if pages := localtest.Pages(t, archive); pages == 0 || int64(pages) != done.Progress.Saved {
+		t.Errorf("downloaded %d pages of %d", pages, done.Progress.Saved)
+	}
+
+	b.press("Sign out")
+	b.signIn(cluster.Tenant(t, "Neighbour"))
+	b.sees("There is nothing here")
+	b.press("Show all crawls")
+	b.sees("No crawls yet")
+	if err := cluster.Operator.RevokeToken(t.Context(), "Neighbour"); err != nil {
+		t.Fatal(err)
+	}
+	b.sees("Your token is no longer valid")
+}
+
+func TestHostileTextIsOnlyText(t *testing.T) {
+	cluster, b := open(t)
+	const attack = `"><img src=x onerror=window.hacked=true><script>window.hacked=true</script>`
+	request := localtest.Hasty(localtest.Seed("a.test", 2) + "?" + attack + strings.Repeat("w", 300))
+	request.Name, request.Scope.Exclude = new(attack), []string{"never" + attack}
+	cluster.Finished(t, request)
+
+	b.signIn(cluster.Token)
+	b.sees(attack)
+	b.look("hostile-list")
+	b.press(attack)
+	b.sees("never" + attack)
+	b.look("hostile")
+	if got := b.js(`window.hacked ?? document.querySelectorAll("main img, main script").length`); got != "0" {
+		t.Errorf("the text became markup: %s", got)
+	}
+	if got := b.js(`(() => { try { document.createElement("p").innerHTML = "<b>" } catch { return "refused" } })()`); got != "refused" {
+		t.Error("the policy would let a careless script write markup")
+	}
+	localtest.Eventually(t, "the browser has reported that", func() bool { return b.js(`faults.pop()`) == "require-trusted-types-for" })
+}
+
+func TestOperatorManagesTheCluster(t *testing.T) {
+	cluster, b := open(t)
+	for i := range 53 {
+		request := api.CrawlRequest{Seeds: []string{localtest.Seed(fmt.Sprintf("site%d.test", i), []int{1, 100_000, 3}[i%3])}}
+		if i%2 == 0 {
+			request.Name = new(fmt.Sprint("Collection ", i))
+		}
+		if _, err := cluster.Operator.CreateCrawl(t.Context(), request); err != nil {
+			t.Fatal(err)
+		}
+	}
+	b.signIn(cluster.Token)
+	b.sees("Collection 52")
+	if rows := b.js(`document.querySelectorAll("tbody tr").length`); rows != "50" {
+		t.Errorf("%s rows, want one page of 50", rows)
+	}
+	localtest.Eventually(t, "a crawl is shown as finished", func() bool { return b.js(`!!document.querySelector(".badge.finished")`) == "true" })
+	b.look("list")
+	b.press("Older")
+	b.sees("Collection 0")
+
+	b.press("Cluster")
+	b.sees("1 worker, 16 slots")
+	b.look("cluster")
+
+	b.press("Tenants")
+	b.press("Add tenant")
+	b.fill("Name", "Museum")
+	b.fill("Most crawls running", "7")
+	b.look("add-tenant")
+	b.press("Add")
+	b.sees("cannot be shown again")
+	token := b.js(`document.querySelector("[name=token]").value`)
+	b.press("Done")
+	b.sees("0 of 7")
+	b.look("tenants")
+
+	b.press("Hosts")
+	b.press("Add host")
+	b.fill("Host", "Fragile.test"+kb.Enter)
+	b.sees("fragile.test")
+	b.look("hosts")
+
+	b.press("Sign out")
+	b.signIn(token)
+	if tabs := b.js(`document.getElementById("nav").textContent`); tabs != "Crawls" {
+		t.Errorf("a tenant is offered %q", tabs)
+	}
+}
+
+func TestOutageKeepsWhatWasShownAndSaysSo(t *testing.T) {
+	cluster, b := open(t)
+	request := localtest.Hasty(localtest.Seed("a.test", 100_000))
+	request.Name, request.Limits.MaxFrontier = new("Too large"), api.Nullable[int64]{Sent: true, Value: new(int64(20))}
+	if _, err := cluster.Operator.CreateCrawl(t.Context(), request); err != nil {
+		t.Fatal(err)
+	}
+	b.signIn(cluster.Token)
+	b.press("Too large")
+	b.sees("Raise the limit, then resume")
+
+	cluster.Stop()
+	b.sees("may be out of date")
+	b.sees("Raise the limit, then resume")
+	b.look("outage")
+}
