@@ -117,7 +117,7 @@ func TestEachBrokenPromiseIsCaught(t *testing.T) {
 			s.shift(5, -101*ms)
 		}},
 		{"bold long after a patch", Politeness, "its own", func(s scene) {
-			s.c.Actions = []record.Action{{Call: instant(time.Second), Action: workload.Action{Do: workload.Patch, DelayMS: new(150)}, Done: true}}
+			s.c.Actions = []record.Action{{Call: instant(time.Second), Action: workload.Action{Do: workload.Patch, DelayMS: workload.Setting{Given: true, Value: 150}}, Done: true}}
 		}},
 		{"two polite crawls crowd one host", Politeness, "all crawls together", func(s scene) { s.shift(len(s.Log.Requests)-5, -ms) }},
 		{"Retry-After ignored", Politeness, "retry after", func(s scene) { s.Log.Requests[5].Status = 429 }},
@@ -180,7 +180,7 @@ func TestWhatTheContractAllowsPasses(t *testing.T) {
 			s.serve(0, s.final.Pages[takeoverAfter].Ref, thaw+ms)
 		},
 		"bolder after a patch": func(s scene) {
-			s.c.Actions = []record.Action{{Call: instant(500 * ms), Action: workload.Action{Do: workload.Patch, DelayMS: new(50)}, Done: true}}
+			s.c.Actions = []record.Action{{Call: instant(500 * ms), Action: workload.Action{Do: workload.Patch, DelayMS: workload.Setting{Given: true, Value: 50}}, Done: true}}
 			s.shift(5, -50*ms)
 		},
 		"shared host used as its boldest crawl would": func(s scene) {

@@ -22,8 +22,8 @@ import (
 	"github.com/harborlight/fairshare/lab/web"
 )
 
-// ScanWARC calls each with the header and block of every record in a .warc.gz stream.
-func ScanWARC(compressed io.Reader, each func(header textproto.MIMEHeader, block io.Reader) error) error {
+// scanWARC calls each with the header and block of every record in a .warc.gz stream.
+func scanWARC(compressed io.Reader, each func(header textproto.MIMEHeader, block io.Reader) error) error {
 	plain, err := gzip.NewReader(bufio.NewReaderSize(compressed, 1<<16))
 	if err == io.EOF {
 		return nil
@@ -75,15 +75,15 @@ func scanRecord(reader *bufio.Reader, each func(textproto.MIMEHeader, io.Reader)
 	return nil
 }
 
-// Digest reads an archive of a site. What is wrong with its content goes into Flaws.
-func Digest(compressed io.Reader, site *web.Graph) *record.Archive {
+// digestArchive reads an archive of a site. What is wrong with its content goes into Flaws.
+func digestArchive(compressed io.Reader, site *web.Graph) *record.Archive {
 	var (
 		archive = new(record.Archive)
 		message = bufio.NewReader(nil)
 		digest  = web.NewDigest()
 		buffer  = make([]byte, 32<<10)
 	)
-	err := ScanWARC(compressed, func(header textproto.MIMEHeader, block io.Reader) error {
+	err := scanWARC(compressed, func(header textproto.MIMEHeader, block io.Reader) error {
 		if kind := header.Get("WARC-Type"); kind != "response" && kind != "revisit" {
 			return nil
 		}
@@ -168,7 +168,7 @@ func (c *crawl) download(ctx context.Context, final bool) error {
 		defer file.Close()
 		body.Reader = io.TeeReader(response.Body, file)
 	}
-	archive := Digest(body, c.Plan.Site.Graph())
+	archive := digestArchive(body, c.Plan.Site.Graph())
 	if body.err != nil {
 		return body.err
 	}

@@ -38,7 +38,7 @@ func TestDigestTellsSoundRecordsFromDamagedOnes(t *testing.T) {
 		warcRecord("response", site.URL(web.NewRef(web.Robots, 0, 0)), response),
 		page, strings.Replace(page, "hello", "jello", 1),
 	)
-	got := Digest(bytes.NewReader(sound), site)
+	got := digestArchive(bytes.NewReader(sound), site)
 	want := []record.Page{{Receipt: receipt, Status: 200, Intact: true}, {Receipt: receipt, Status: 200}}
 	if !slices.Equal(got.Pages, want) || !slices.Equal(got.Leases, []record.Lease{{Partition: "p", Token: 7}}) || got.Flaws != nil {
 		t.Errorf("got %+v, want pages %+v", got, want)
@@ -52,7 +52,7 @@ func TestDigestTellsSoundRecordsFromDamagedOnes(t *testing.T) {
 		"no lease":         compress(strings.Replace(page, "Fairshare-Lease", "X", 1)),
 		"noise at the end": append(slices.Clone(sound), "and some more bytes"...),
 	} {
-		if Digest(bytes.NewReader(data), site).Flaws == nil {
+		if digestArchive(bytes.NewReader(data), site).Flaws == nil {
 			t.Errorf("%s: no flaw found", name)
 		}
 	}

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -166,6 +168,11 @@ func specOf(name string, p workload.Crawl) map[string]any {
 		// A URL's depth depends on the order of the crawl. Out of reach, it leaves one right answer.
 		scope["max_depth"] = 1_000_000
 	}
+	seed := p.Site.Graph().URL(web.Seed)
+	if p.Site.Kind == web.Folder {
+		// Real pages may embed files from the real web, which a test must leave alone.
+		scope["exclude"] = []string{notBeginningWith(seed)}
+	}
 	limits := map[string]int{}
 	for key, value := range map[string]int{
 		"max_pages": p.MaxPages, "max_frontier": p.MaxFrontier, "max_slots": p.MaxSlots,
@@ -180,24 +187,33 @@ func specOf(name string, p workload.Crawl) map[string]any {
 		politeness["robots"] = "ignore"
 	}
 	return map[string]any{
-		"name": name, "seeds": []string{p.Site.Graph().URL(web.Seed)}, "weight": p.Weight,
+		"name": name, "seeds": []string{seed}, "weight": p.Weight,
 		"scope": scope, "limits": limits, "politeness": politeness,
 	}
 }
 
+// notBeginningWith spells out a negation, which RE2 lacks.
+func notBeginningWith(prefix string) string {
+	var departures []string
+	for i := range prefix {
+		departures = append(departures, fmt.Sprintf(`%s[^\x%02x]`, regexp.QuoteMeta(prefix[:i]), prefix[i]))
+	}
+	return "^(?:" + strings.Join(departures, "|") + ")"
+}
+
 func patchOf(a workload.Action) map[string]any {
 	patch, politeness := map[string]any{}, map[string]int{}
-	if a.Weight != nil {
-		patch["weight"] = *a.Weight
+	if a.Weight.Given {
+		patch["weight"] = a.Weight.Value
 	}
-	if a.MaxSlots != nil {
-		patch["limits"] = map[string]int{"max_slots": *a.MaxSlots}
+	if a.MaxSlots.Given {
+		patch["limits"] = map[string]int{"max_slots": a.MaxSlots.Value}
 	}
-	if a.Connections != nil {
-		politeness["connections"] = *a.Connections
+	if a.Connections.Given {
+		politeness["connections"] = a.Connections.Value
 	}
-	if a.DelayMS != nil {
-		politeness["delay_ms"] = *a.DelayMS
+	if a.DelayMS.Given {
+		politeness["delay_ms"] = a.DelayMS.Value
 	}
 	if len(politeness) > 0 {
 		patch["politeness"] = politeness

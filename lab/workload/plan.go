@@ -59,17 +59,17 @@ type Terms struct {
 
 // With returns the terms after a Patch.
 func (t Terms) With(a Action) Terms {
-	if a.Weight != nil {
-		t.Weight = *a.Weight
+	if a.Weight.Given {
+		t.Weight = a.Weight.Value
 	}
-	if a.Connections != nil {
-		t.Connections = *a.Connections
+	if a.Connections.Given {
+		t.Connections = a.Connections.Value
 	}
-	if a.DelayMS != nil {
-		t.Delay = time.Duration(*a.DelayMS) * time.Millisecond
+	if a.DelayMS.Given {
+		t.Delay = time.Duration(a.DelayMS.Value) * time.Millisecond
 	}
-	if a.MaxSlots != nil {
-		t.MaxSlots = *a.MaxSlots
+	if a.MaxSlots.Given {
+		t.MaxSlots = a.MaxSlots.Value
 	}
 	return t
 }

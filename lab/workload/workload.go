@@ -121,10 +121,23 @@ type Action struct {
 	After time.Duration `yaml:"after"`
 	Do    string        `yaml:"do"`
 	// For Patch; those left out stay as they are.
-	Weight      *int `yaml:"weight"`
-	Connections *int `yaml:"connections"`
-	DelayMS     *int `yaml:"delay_ms"`
-	MaxSlots    *int `yaml:"max_slots"`
+	Weight      Setting `yaml:"weight"`
+	Connections Setting `yaml:"connections"`
+	DelayMS     Setting `yaml:"delay_ms"`
+	MaxSlots    Setting `yaml:"max_slots"`
+}
+
+// A Setting is a number that may be left out. A pointer would not do: gob
+// saves a pointer to zero as no pointer, and a delay of zero is a setting.
+type Setting struct {
+	Given bool
+	Value int
+}
+
+// UnmarshalYAML reads a Setting.
+func (s *Setting) UnmarshalYAML(node *yaml.Node) error {
+	s.Given = true
+	return node.Decode(&s.Value)
 }
 
 // The values of Action.Do.

@@ -6,6 +6,7 @@ cluster: {workers: 4, env: [GOMAXPROCS=1]}
 watch: {status: 1s, partitions: 10s, list: 10s}
 
 # About 200,000 pages, or 1.5 GB of archives. Slot-time is next to nothing here, so shares mean nothing.
+# Over HTTPS: --set groups.large.site.tls=1 --set groups.medium.site.tls=1
 groups:
   - name: large
     count: 4
