@@ -189,8 +189,9 @@ func TestWatchReturnsAsSoonAsThereIsNews(t *testing.T) {
 		known := map[string]*wire.AssignmentVersion{a.Crawl: {Token: a.Head.Token, Version: a.Version}}
 		watchDuring := func(action func()) (*wire.WatchReply, time.Duration) {
 			began := time.Now()
-			timer := time.AfterFunc(100*time.Millisecond, action)
-			defer timer.Stop()
+			var acting sync.WaitGroup
+			defer acting.Wait()
+			acting.Go(func() { time.Sleep(100 * time.Millisecond); action() })
 			return must(w.ledgers[1].Watch(w.ctx, &wire.WatchRequest{Lease: w.id, Known: known})), time.Since(began)
 		}
 		if reply, took := watchDuring(func() { w.commit(advance(a, 2, 20)) }); len(reply.Changed) > 0 || took < time.Second/2 || took > time.Second {

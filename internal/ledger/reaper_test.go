@@ -41,6 +41,27 @@ func TestSilentWorkerLosesItsPartitionAfterTheTTLAndIsFenced(t *testing.T) {
 	})
 }
 
+func TestRenewalThatRacesTheReaperEitherFailsOrCounts(t *testing.T) {
+	outcomes := map[bool]int{}
+	for late := time.Duration(0); late < 600*time.Millisecond; late += 10 * time.Millisecond {
+		simulate(t, options{}, func(c *cluster) {
+			outlastGrace()
+			c.clients[0].SetFaults(ledgertest.Faults{Delay: 100 * time.Millisecond})
+			c.join("w1").kill()
+			time.Sleep(ledger.LeaseTTL + late)
+			expired := must(c.ledgers[1].Renew(c.ctx, renewal("w1", false))).Expired
+			outcomes[expired]++
+			time.Sleep(ledger.LeaseTTL - 20*time.Millisecond)
+			if alive := len(c.workers()) == 1; alive == expired {
+				c.Errorf("a renewal %v late: expired %v, alive %v", late, expired, alive)
+			}
+		})
+	}
+	if len(outcomes) != 2 {
+		t.Errorf("there was no race: %v", outcomes)
+	}
+}
+
 func TestOutageOfTheLedgerEvictsOnlyTheDead(t *testing.T) {
 	simulate(t, options{}, func(c *cluster) {
 		for i := range 10 {
