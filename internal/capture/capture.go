@@ -2,9 +2,9 @@
 // WARC records, and the links to follow.
 //
 // It is all computation, and most of what a page costs. It runs after the fetch
-// has given back its slot, on any number of goroutines. The megabyte of working
-// memory that it needs is borrowed for the call, so a worker holds about as
-// many of those as it has cores.
+// has given back its slot, on any number of goroutines. Its two or three
+// megabytes of working memory are borrowed for the call, so a worker holds about
+// as many of those as it has cores.
 package capture
 
 import (

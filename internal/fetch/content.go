@@ -45,7 +45,11 @@ func (x *Exchange) SmallContent() ([]byte, bool) {
 			for err == nil && len(into.tail) < MemoryBytes {
 				_, err = into.fill(content)
 			}
-			d.buffer, d.fits = into.tail, len(into.tail) < MemoryBytes
+			if d.fits = len(into.tail) < MemoryBytes; d.fits {
+				d.buffer = into.tail
+			} else {
+				into.close()
+			}
 		})
 	}
 	return x.decoded.buffer, x.decoded.fits

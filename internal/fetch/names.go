@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 )
@@ -16,8 +15,8 @@ const (
 	foundTTL   = 5 * time.Minute
 	missingTTL = 30 * time.Second
 
-	maxCachedNames      = 8192 // found, and as many missing
-	maxAddressesPerName = 8
+	maxCachedNames        = 8192 // found, and as many missing
+	maxAddressesPerFamily = 4
 )
 
 // A nameCache remembers what DNS said.
@@ -87,10 +86,7 @@ func (c *nameCache) consult(host string) (*answer, <-chan struct{}) {
 
 func (c *nameCache) ask(ctx context.Context, host string) ([]netip.Addr, error) {
 	addresses, err := c.lookup(ctx, "ip", host)
-	addresses = slices.Clone(addresses[:min(len(addresses), maxAddressesPerName)])
-	for i, address := range addresses {
-		addresses[i] = address.Unmap()
-	}
+	addresses = alternateFamilies(addresses)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -102,6 +98,27 @@ func (c *nameCache) ask(ctx context.Context, host string) ([]netip.Addr, error) 
 		remember(c.missing, host, answer{err: err, expiry: time.Now().Add(missingTTL)})
 	}
 	return addresses, err
+}
+
+// alternateFamilies returns the first few addresses, IPv4 and IPv6 by turns, so
+// that a broken route for one family cannot use up a fetch's attempts.
+func alternateFamilies(addresses []netip.Addr) (chosen []netip.Addr) {
+	var v4, v6 []netip.Addr
+	for _, address := range addresses {
+		if address = address.Unmap(); address.Is4() {
+			v4 = append(v4, address)
+		} else {
+			v6 = append(v6, address)
+		}
+	}
+	for i := range maxAddressesPerFamily {
+		for _, family := range [...][]netip.Addr{v4, v6} {
+			if i < len(family) {
+				chosen = append(chosen, family[i])
+			}
+		}
+	}
+	return chosen
 }
 
 // remember makes room by forgetting a name at random.

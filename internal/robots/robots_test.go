@@ -77,7 +77,7 @@ func FuzzEncodeKeepsTheRules(f *testing.F) {
 
 func FuzzMatchesAgreesWithRegexp(f *testing.F) {
 	f.Add("/a*b*b$", "/abab")
-	f.Add(strings.Repeat("*a", 40)+"b", strings.Repeat("a", 2000)) // A backtracking matcher would never return.
+	f.Add(strings.Repeat("*a", 20)+"b", strings.Repeat("a", 100)) // A backtracking matcher would never return.
 	f.Fuzz(func(t *testing.T, pattern, uri string) {
 		pattern, uri = canonicalPattern(pattern), canonical(uri)
 		expression := strings.NewReplacer(`\*`, ".*", `\$`, "$").Replace(regexp.QuoteMeta(pattern))

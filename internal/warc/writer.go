@@ -15,24 +15,27 @@ import (
 const (
 	recordEnd = "\r\n\r\n"
 
-	level = 3
+	// The longer a text, the more a fast level loses against gzip's default.
+	// These keep the loss under 15% (journal/warc-compression-levels.md).
+	shortBlockBytes = 48 << 10
+	shortLevel      = 3
+	longLevel       = 5
 
 	// outputBytes lets the records of an ordinary page leave in one write.
 	outputBytes = 64 << 10
 )
 
-// A Writer compresses records. It holds about a megabyte, so reuse it. An error
+// A Writer compresses records. It holds a megabyte or two, so reuse it. An error
 // sticks until Reset, and Flush reports it.
 type Writer struct {
-	out     *bufio.Writer
-	deflate *gzip.Writer
-	err     error
+	out         *bufio.Writer
+	compressors [longLevel + 1]*gzip.Writer // by level, made when first needed
+	err         error
 }
 
 // NewWriter returns a Writer that writes to w.
 func NewWriter(w io.Writer) *Writer {
-	deflate, _ := gzip.NewWriterLevel(nil, level) // It fails only for an unknown level.
-	return &Writer{out: bufio.NewWriterSize(w, outputBytes), deflate: deflate}
+	return &Writer{out: bufio.NewWriterSize(w, outputBytes)}
 }
 
 // Reset makes w write to another destination.
@@ -56,13 +59,25 @@ func (w *Writer) Stream(h *Header, size int64, digest Digest, copyBlock func(io.
 		return
 	}
 	h.finish(size, digest)
-	w.deflate.Reset(w.out)
+	member := w.beginMember(size)
 	// The compressor's errors stick too: Close reports those of the writes.
-	w.deflate.Write(h.text)
-	if w.err = copyBlock(w.deflate); w.err == nil {
-		w.deflate.Write([]byte(recordEnd))
-		w.err = w.deflate.Close()
+	member.Write(h.text)
+	if w.err = copyBlock(member); w.err == nil {
+		member.Write([]byte(recordEnd))
+		w.err = member.Close()
 	}
+}
+
+func (w *Writer) beginMember(blockBytes int64) *gzip.Writer {
+	level := shortLevel
+	if blockBytes > shortBlockBytes {
+		level = longLevel
+	}
+	if w.compressors[level] == nil {
+		w.compressors[level], _ = gzip.NewWriterLevel(nil, level) // It fails only for an unknown level.
+	}
+	w.compressors[level].Reset(w.out)
+	return w.compressors[level]
 }
 
 // Flush writes out what is buffered, and returns the first error since Reset.
