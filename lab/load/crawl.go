@@ -92,7 +92,7 @@ func (c *crawl) live(ctx context.Context) {
 	})
 	for c.pause(ctx) {
 		c.poll(ctx)
-		if s := c.last(); s.Ended() || s.State == record.Paused && c.Plan.MaxFrontier > 0 {
+		if s := c.last(); s.Ended() || s.State == record.Paused {
 			return
 		}
 	}
