@@ -139,7 +139,7 @@ func (v *visit) try(task *wire.Task) bool {
 		f.report(failure(task, err))
 		return true
 	}
-	if !asksForRetry(x.Status) {
+	if !deservesRetry(x) {
 		f.capture(task, x, v.terms)
 		return true
 	}
@@ -153,12 +153,14 @@ func (v *visit) try(task *wire.Task) bool {
 	return v.end.RetryAfterNs == 0
 }
 
-func asksForRetry(status int) bool {
-	switch status {
+// deservesRetry tells a site's passing trouble from its answer. A body that one
+// of the crawl's own limits cut short would only be cut short again.
+func deservesRetry(x *fetch.Exchange) bool {
+	switch x.Status {
 	case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 		return true
 	}
-	return false
+	return x.Truncated == fetch.TruncatedDisconnect
 }
 
 func failure(task *wire.Task, err error) *wire.Result {
