@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"reflect"
 	"strconv"
 	"strings"
 	"time"
@@ -23,11 +24,13 @@ const warcType = "application/gzip"
 
 func (s *server) addDownloadRoutes() {
 	content := map[string]*huma.MediaType{warcType: {Schema: &huma.Schema{Type: huma.TypeString, Format: "binary"}}}
+	problem := s.api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[huma.ErrorModel](), true, "")
 	add(s, route{id: "download-warc", method: http.MethodGet, path: "/v1/crawls/{id}/warc", download: true,
 		summary: "Download all that is saved so far as one .warc.gz",
 		replies: map[string]*huma.Response{
-			"200": {Description: "The archive. It only ever grows at its end.", Content: content},
-			"206": {Description: "The range that was asked for.", Content: content},
+			"200":     {Description: "The archive. It only ever grows at its end.", Content: content},
+			"206":     {Description: "The range that was asked for.", Content: content},
+			"default": {Description: "Error", Content: map[string]*huma.MediaType{problemType: {Schema: problem}}},
 		}}, s.downloadWARC)
 	add(s, route{id: "create-download-link", method: http.MethodPost, path: "/v1/crawls/{id}/download-link",
 		summary: "Make a link that downloads the archive without a token, for 15 minutes"}, s.createDownloadLink)
