@@ -95,7 +95,7 @@ func NewHandler(cfg Config) http.Handler {
 		// Bodies are JSON whatever they claim, so that a bare `curl -d` works. No
 		// cookie carries authority here, so a form on another site gains nothing.
 		r.Header.Set("Content-Type", "application/json")
-		mux.ServeHTTP(&problemWriter{ResponseWriter: w, request: r}, r)
+		mux.ServeHTTP(&replyWriter{ResponseWriter: w, request: r}, r)
 	})
 }
 
@@ -118,7 +118,6 @@ type route struct {
 
 	status   int // of success; zero: 200, or 204 without a body
 	access   access
-	cost     int                       // against the tenant's rate, beyond the 1 of any call
 	download bool                      // it may last long, and a ticket will do for a token
 	replies  map[string]*huma.Response // for those that OpenAPI cannot derive
 }
@@ -171,19 +170,19 @@ func (s *server) admit(rt route) func(huma.Context, func(huma.Context)) {
 			next(ctx)
 			return
 		}
-		r, _ := humago.Unwrap(ctx)
+		r, w := humago.Unwrap(ctx)
 		caller, err := s.authorize(r, rt)
 		if err != nil {
 			s.turnAway(ctx, err)
 			return
 		}
 		if !caller.Operator {
-			leave, err := s.turnstiles.of(caller.Tenant, rt).enter(r.Context(), 1+rt.cost)
-			if err != nil {
+			turnstile := s.turnstiles.of(caller.Tenant, rt)
+			if err := turnstile.enter(r.Context()); err != nil {
 				s.turnAway(ctx, err)
 				return
 			}
-			defer leave()
+			defer func() { turnstile.leave(w.(*replyWriter).jsonBytes) }()
 		}
 		next(huma.WithValue(ctx, callerKey{}, caller))
 	}
@@ -199,6 +198,6 @@ func (s *server) measure(ctx huma.Context, next func(huma.Context)) {
 	next(ctx)
 	_, w := humago.Unwrap(ctx)
 	id := ctx.Operation().OperationID
-	s.calls.WithLabelValues(id, strconv.Itoa(w.(*problemWriter).status)).Inc()
+	s.calls.WithLabelValues(id, strconv.Itoa(w.(*replyWriter).status)).Inc()
 	s.seconds.WithLabelValues(id).Observe(time.Since(start).Seconds())
 }

@@ -24,7 +24,7 @@ func TestFloodWaitsBehindItselfAlone(t *testing.T) {
 		defer cancel()
 		for range flood {
 			go func() { // calls that never end
-				if _, err := all.of("flood", reading).enter(ctx, 1); err == nil {
+				if err := all.of("flood", reading).enter(ctx); err == nil {
 					running.Add(1)
 				} else if errors.Is(err, ErrRefused) {
 					refused.Add(1)
@@ -39,7 +39,7 @@ func TestFloodWaitsBehindItselfAlone(t *testing.T) {
 
 		start := time.Now()
 		for name, other := range map[string]*turnstile{"a neighbour": all.of("neighbour", reading), "its own new crawl": all.of("flood", writing)} {
-			if _, err := other.enter(ctx, 1); err != nil || time.Since(start) != 0 {
+			if err := other.enter(ctx); err != nil || time.Since(start) != 0 {
 				t.Errorf("%s waited %v: %v", name, time.Since(start), err)
 			}
 		}
@@ -49,25 +49,28 @@ func TestFloodWaitsBehindItselfAlone(t *testing.T) {
 func TestHonestUseNeverWaitsAndFloodsArePaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var all turnstiles
-		timeFor := func(rt route, calls int) time.Duration {
+		timeFor := func(rt route, calls, replyBytes int) time.Duration {
 			start := time.Now()
 			for range calls {
-				leave, err := all.of("tenant", rt).enter(t.Context(), 1)
-				if err != nil {
+				turnstile := all.of("tenant", rt)
+				if err := turnstile.enter(t.Context()); err != nil {
 					t.Fatal(err)
 				}
-				leave()
+				turnstile.leave(replyBytes)
 			}
 			return time.Since(start)
 		}
 		for range 20 {
-			if waited := timeFor(writing, 300) + timeFor(reading, 4000); waited != 0 {
-				t.Fatalf("300 new crawls and 4,000 polls a second waited %v", waited)
+			if waited := timeFor(writing, 300, 700) + timeFor(reading, 4000, 700) + timeFor(reading, 10, 700_000); waited != 0 {
+				t.Fatalf("300 new crawls, 4,000 polls and 10 long lists a second waited %v", waited)
 			}
 			time.Sleep(time.Second)
 		}
-		if took := timeFor(writing, 10_000); took < 9*time.Second {
+		if took := timeFor(writing, 10_000, 700); took < 9*time.Second {
 			t.Errorf("10,000 writes took only %v", took)
+		}
+		if took := timeFor(reading, 1000, 700_000); took < 9*time.Second {
+			t.Errorf("1,000 lists of 1,000 crawls took only %v", took)
 		}
 	})
 }

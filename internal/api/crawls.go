@@ -8,14 +8,10 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
-// listCost is what a page of crawls costs to encode, in single crawls, at the
-// default length.
-const listCost = 20
-
 func (s *server) addCrawlRoutes() {
 	add(s, route{id: "create-crawl", method: http.MethodPost, path: "/v1/crawls", status: http.StatusCreated,
 		summary: "Submit a crawl. It is durable when this returns"}, s.createCrawl)
-	add(s, route{id: "list-crawls", method: http.MethodGet, path: "/v1/crawls", cost: listCost,
+	add(s, route{id: "list-crawls", method: http.MethodGet, path: "/v1/crawls",
 		summary: "List crawls, newest first"}, s.listCrawls)
 	add(s, route{id: "get-crawl", method: http.MethodGet, path: "/v1/crawls/{id}",
 		summary: "Get a crawl and its progress"}, onCrawl(s.backend.Crawl))

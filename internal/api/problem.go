@@ -104,16 +104,17 @@ func nameFieldsInDetail(_ huma.Context, _ string, body any) (any, error) {
 	return p, nil
 }
 
-// problemWriter replaces the plain-text errors of net/http (no such path, wrong
-// method, bad range) with problem documents.
-type problemWriter struct {
+// replyWriter replaces the plain-text errors of net/http (no such path, wrong
+// method, bad range) with problem documents, and notes what was sent.
+type replyWriter struct {
 	http.ResponseWriter
-	request  *http.Request
-	status   int
-	replaced bool
+	request   *http.Request
+	status    int
+	jsonBytes int
+	replaced  bool
 }
 
-func (w *problemWriter) WriteHeader(status int) {
+func (w *replyWriter) WriteHeader(status int) {
 	w.status = status
 	if status < http.StatusBadRequest || w.Header().Get("Content-Type") == problemType {
 		w.ResponseWriter.WriteHeader(status)
@@ -128,12 +129,15 @@ func (w *problemWriter) WriteHeader(status int) {
 	writeProblem(w.ResponseWriter, newProblem(status, detail))
 }
 
-func (w *problemWriter) Write(p []byte) (int, error) {
+func (w *replyWriter) Write(p []byte) (int, error) {
 	if w.replaced {
 		return len(p), nil
+	}
+	if w.Header().Get("Content-Type") == "application/json" {
+		w.jsonBytes += len(p)
 	}
 	return w.ResponseWriter.Write(p)
 }
 
 // Unwrap lets http.ResponseController reach the connection.
-func (w *problemWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+func (w *replyWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -53,9 +53,13 @@ func (l lane) bounds() bounds {
 
 // Beyond either of these a call is refused rather than queued.
 const (
-	maxWaiting = 4096            // calls at one turnstile; each costs a goroutine and a connection
-	maxPacing  = 5 * time.Second // that a call would wait for the rate to allow it
+	maxWaiting = 4096 // calls at one turnstile; each costs a goroutine and a connection
+	maxWait    = 10 * time.Second
 )
+
+// bytesPerCall is how much of a reply takes about as long to encode as a whole
+// small call takes to serve.
+const bytesPerCall = 8 << 10
 
 var errTooManyCalls = fmt.Errorf("%w: this tenant is making too many calls at once", ErrRefused)
 
@@ -71,24 +75,32 @@ func newTurnstile(b bounds) *turnstile {
 	return &turnstile{pace: rate.NewLimiter(b.perSecond, b.burst), running: make(chan struct{}, b.running)}
 }
 
-// enter waits until a call may run. The caller calls leave when it has ended.
-func (t *turnstile) enter(ctx context.Context, cost int) (leave func(), err error) {
+// enter waits until a call may run. Unless it fails, the caller must call leave.
+func (t *turnstile) enter(ctx context.Context) error {
 	defer t.waiting.Add(-1)
 	if t.waiting.Add(1) > maxWaiting {
-		return nil, errTooManyCalls
+		return errTooManyCalls
 	}
-	// WaitN fails at once if it foresees missing the deadline.
-	pacing, cancel := context.WithTimeout(ctx, maxPacing)
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
-	if t.pace.WaitN(pacing, cost) != nil {
-		return nil, errTooManyCalls
-	}
 	select {
 	case t.running <- struct{}{}:
-		return func() { <-t.running }, nil
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return errTooManyCalls
 	}
+	// Pacing comes second, so that a call waits for the debts of all that ran before it.
+	if t.pace.Wait(ctx) != nil {
+		<-t.running
+		return errTooManyCalls
+	}
+	return nil
+}
+
+// leave ends a call, and charges for the JSON that it produced: what a list or a
+// crawl with many seeds costs is known only afterwards.
+func (t *turnstile) leave(replyBytes int) {
+	t.pace.ReserveN(time.Now(), min(replyBytes/bytesPerCall, t.pace.Burst()))
+	<-t.running
 }
 
 // turnstiles has entries only for tenants that have shown a valid token, so
