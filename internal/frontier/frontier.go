@@ -1,273 +1,390 @@
-// Package frontier is one crawl's queue of URLs and its exact seen-set.
-//
-// One goroutine at a time calls a Frontier's methods, and none of them blocks.
-// State becomes durable through cuts: a checkpoint, followed by changes.
 package frontier
 
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store"
 )
 
-// ErrDamaged means that the crawl's stored state cannot be read back.
+// ErrDamaged means that the crawl's committed state cannot be read back.
 var ErrDamaged = errors.New("damaged frontier")
 
-// A Pool holds the budgets that the frontiers of one worker share.
-type Pool struct{}
+// The values of Stats.Throttled.
+const (
+	ThrottledMemory = "memory"
+	ThrottledDisk   = "disk"
+	ThrottledStore  = "store"
+)
 
-// NewPool returns a pool that caches in dir and keeps to memoryBytes.
-func NewPool(dir string, memoryBytes int64) (*Pool, error) { return &Pool{}, nil }
-
-// Load is the part of the pool's memory that is in use.
-func (p *Pool) Load() float64 { return 0 }
-
-// Close releases the pool. Its frontiers must be closed first.
-func (p *Pool) Close() {}
-
-// Config is what a Frontier needs from its partition.
+// Config is what a Frontier needs from its partition. Both functions are called
+// from any goroutine, and may still be running when Close returns.
 type Config struct {
 	Pool    *Pool
 	Store   store.Store
-	NewName func() string // returns a fresh object name; called from any goroutine
-	Wake    func()        // background work changed something; must not block or call back
+	NewName func() string // returns a fresh object name; must not block
+	Wake    func()        // background work changed something; must not block
 }
 
 // An Item is a URL that was taken from the queue.
 type Item struct {
 	crawl.Entry
-	number uint64
+	host   uint64
+	number uint64 // how many URLs were admitted before it
 }
+
+func (i *Item) bytes() int64 { return int64(itemBytes + len(i.URL) + len(i.Via) + len(i.Path)) }
 
 // Stats is the state of a Frontier, committed or not.
 type Stats struct {
 	Pending      int64  // admitted and not Done
+	Unsieved     int64  // links in the backlog
 	Exhausted    bool   // nothing is queued, taken or unsieved
 	Dirty        bool   // a Cut would hold something
-	Throttled    string // "memory", "disk" or "store": take no more for now
+	Throttled    string // why to take no more for now; cuts must go on
 	Spilled      bool
-	WaitingHosts int64 // hosts with URLs beyond the active window
-	Err          error
-}
+	WaitingHosts int64 // hosts with URLs beyond the window: an estimate, but zero only if there are none
 
-type fingerprint [16]byte
+	MemoryBytes     int64
+	DownloadedBytes int64
+	BackgroundTime  time.Duration
+
+	// Err ends the frontier's background work. Unless it is ErrDamaged, the
+	// last commit is sound and can be opened again.
+	Err error
+}
 
 // A Frontier is one crawl's queue and seen-set.
 type Frontier struct {
-	key     [16]byte
-	scratch []byte
-	seen    map[fingerprint]struct{}
-	pending map[uint64]crawl.Entry
-	hosts   map[string][]uint64
-	changed map[string]struct{}
-	log     []byte
-	based   bool
+	cfg    Config
+	secret secret
+	hasher hasher
+
+	backgroundNanos atomic.Int64
+	downloadedBytes atomic.Int64
+	warming         atomic.Int64
+
+	// mu is shared with the background jobs, which never hold it over I/O.
+	mu      sync.Mutex
+	pending int64
+	taken   int64
+	young   young
+	hosts   map[uint64]*host
+	window  window
+	delta   delta
+	cuts    uint64
+
+	// An epoch ends when a flush begins.
+	epoch, flushedEpoch uint64
+	editedHosts         int64 // since flushedEpoch
+
+	budget       budget
+	chargedBytes int64
+	closed       bool
+	err          error
+
+	spill
 }
 
-// New returns an empty frontier.
-func New(cfg Config) *Frontier {
-	f := &Frontier{seen: map[fingerprint]struct{}{}, pending: map[uint64]crawl.Entry{}, hosts: map[string][]uint64{}, changed: map[string]struct{}{}}
-	rand.Read(f.key[:])
-	return f
+// spill is the part of a Frontier that a small one leaves empty.
+type spill struct {
+	spilled bool
+	trees   *trees
+	objects []*object // all that the last cut named, and those made since
+	wanted  *object   // to be downloaded for the loader
+	backlog backlog
+	sweep   sweep
+
+	loader, siever, merger *job
+	stop                   context.CancelFunc
+	hostsInUse             chan struct{} // keeps a flush from landing while a sweep reads the hosts tree
+	calmUntil              time.Time     // see calmPeriod
+	scratchBytes           int64         // held by the sieve
 }
 
-const (
-	opSeen = iota
-	opAdmit
-	opDone
-)
-
-// Open returns the frontier that a checkpoint and the changes after it describe.
-func Open(ctx context.Context, cfg Config, checkpoint []byte, changes [][]byte) (*Frontier, error) {
-	f := New(cfg)
-	if copy(f.key[:], checkpoint) < len(f.key) {
-		return nil, fmt.Errorf("short checkpoint: %w", ErrDamaged)
-	}
-	for _, log := range append([][]byte{checkpoint[len(f.key):]}, changes...) {
-		if !f.replay(log) {
-			return nil, fmt.Errorf("malformed log: %w", ErrDamaged)
-		}
-	}
-	var numbers []uint64
-	for n := range f.pending {
-		numbers = append(numbers, n)
-	}
-	slices.Sort(numbers)
-	for _, n := range numbers {
-		f.enqueue(n)
-	}
-	f.based = true
-	return f, nil
+// young is what was admitted since the last flush. Once the frontier has
+// spilled only the sieve's goroutine changes seen, so it may read it unlocked.
+type young struct {
+	first     uint64 // the number of urls[0]
+	urls      []youngURL
+	seen      map[key]struct{}
+	itemBytes int64
 }
 
-func (f *Frontier) replay(log []byte) bool {
-	ok := true
-	number := func() uint64 {
-		v, n := binary.Uvarint(log)
-		ok, log = ok && n > 0, log[max(n, 0):]
-		return v
+type youngURL struct {
+	fingerprint key
+	item        *Item // nil when it is done
+}
+
+func (y *young) add(u youngURL) {
+	y.urls = append(y.urls, u)
+	y.seen[u.fingerprint] = struct{}{}
+	if u.item != nil {
+		y.itemBytes += u.item.bytes()
 	}
-	text := func() string {
-		n := number()
-		if ok = ok && n <= uint64(len(log)); !ok {
-			return ""
-		}
-		s := string(log[:n])
-		log = log[n:]
-		return s
-	}
-	for ok && len(log) > 0 {
-		switch number() {
-		case opSeen:
-			var fp fingerprint
-			copy(fp[:], text())
-			f.seen[fp] = struct{}{}
-		case opAdmit:
-			n := number()
-			e := crawl.Entry{URL: text(), Via: text(), Path: text(), Depth: uint32(number()), Seed: uint32(number())}
-			f.pending[n] = e
-			f.seen[f.fingerprint([]byte(e.URL))] = struct{}{}
-		case opDone:
-			delete(f.pending, number())
-		default:
-			return false
-		}
-	}
+}
+
+func (y *young) finish(number uint64) {
+	u := &y.urls[number-y.first]
+	y.itemBytes -= u.item.bytes()
+	u.item = nil
+}
+
+func (y *young) has(fingerprint key) bool {
+	_, ok := y.seen[fingerprint]
 	return ok
 }
 
-func (f *Frontier) fingerprint(url []byte) fingerprint {
-	f.scratch = append(append(f.scratch[:0], f.key[:]...), url...)
-	sum := sha256.Sum256(f.scratch)
-	return fingerprint(sum[:16])
+func (y *young) end() uint64  { return y.first + uint64(len(y.urls)) }
+func (y *young) bytes() int64 { return int64(len(y.urls))*youngURLBytes + y.itemBytes }
+
+// New returns an empty frontier.
+func New(cfg Config) *Frontier {
+	var s secret
+	rand.Read(s[:])
+	f := newFrontier(cfg, s)
+	f.delta.needCheckpoint = true
+	f.settle()
+	return f
 }
 
-// Seed admits the entries that have not been seen.
+func newFrontier(cfg Config, s secret) *Frontier {
+	f := &Frontier{cfg: cfg, secret: s, hasher: newHasher(s), hosts: map[uint64]*host{}, epoch: 1}
+	f.young.seen = map[key]struct{}{}
+	f.trees = &trees{}
+	return f
+}
+
+// Seed admits the entries whose URLs have not been seen.
 func (f *Frontier) Seed(entries []crawl.Entry) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	for _, e := range entries {
-		if f.see([]byte(e.URL)) {
-			f.admit(e)
+		if f.spilled {
+			f.backlog.addSeed(&e, f.budget)
+			f.backlog.awaited = true
+			f.siever.poke()
+		} else if fingerprint, host := f.hasher.fingerprint([]byte(e.URL)); !f.young.has(fingerprint) {
+			f.admit(fingerprint, &Item{Entry: e, host: host})
 		}
+		f.settle()
 	}
 }
 
-// Add admits the links of a page that have not been seen. It copies what it keeps.
+// Add admits the links of a page that have not been seen: at once while the
+// frontier is small, and soon when it has spilled. It copies what it keeps.
 func (f *Frontier) Add(from crawl.Entry, links crawl.Links) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	for url, hop := range links.All() {
-		if f.see(url) {
-			f.admit(from.Child(string(url), hop))
+		fingerprint, host := f.hasher.fingerprint(url)
+		if f.spilled {
+			f.addToBacklog(&from, url, hop, fingerprint, host)
+		} else if !f.young.has(fingerprint) {
+			f.admit(fingerprint, &Item{Entry: from.Child(string(url), hop), host: host})
+			f.settle()
 		}
 	}
-}
-
-func (f *Frontier) see(url []byte) bool {
-	before := len(f.seen)
-	f.seen[f.fingerprint(url)] = struct{}{}
-	return len(f.seen) > before
-}
-
-func (f *Frontier) admit(e crawl.Entry) {
-	n := uint64(len(f.seen))
-	f.pending[n] = e
-	f.log = appendAdmit(f.log, n, e)
-	f.enqueue(n)
-}
-
-func (f *Frontier) enqueue(n uint64) {
-	host := hostOf(f.pending[n].URL)
-	f.hosts[host] = append(f.hosts[host], n)
-	f.changed[host] = struct{}{}
-}
-
-func hostOf(url string) string {
-	_, host, _ := strings.Cut(url, "://")
-	host, _, _ = strings.Cut(host, "/")
-	host = host[strings.LastIndexByte(host, '@')+1:]
-	if i := strings.LastIndexByte(host, ':'); i > strings.LastIndexByte(host, ']') {
-		host = host[:i]
+	if f.spilled {
+		f.backlog.endPage(&from, f.budget)
+		f.settle()
 	}
-	return host
 }
 
-func appendAdmit(b []byte, n uint64, e crawl.Entry) []byte {
-	b = binary.AppendUvarint(append(b, opAdmit), n)
-	for _, s := range []string{e.URL, e.Via, e.Path} {
-		b = append(binary.AppendUvarint(b, uint64(len(s))), s...)
-	}
-	return binary.AppendUvarint(binary.AppendUvarint(b, uint64(e.Depth)), uint64(e.Seed))
+// admit numbers and queues a URL that is known to be new.
+func (f *Frontier) admit(fingerprint key, item *Item) {
+	item.number = f.young.end()
+	f.young.add(youngURL{fingerprint, item})
+	f.pending++
+	f.enqueue(item)
 }
 
-// Changed reports the hosts whose number of takeable URLs has changed since
-// the last call, other than by Take. The callback must not call the frontier.
+// Changed reports the hosts whose number of takeable URLs has changed since the
+// last call, other than by Take. A spilled frontier may hold more for a host
+// than it reports, and may withdraw a host to give others their turn.
 func (f *Frontier) Changed(report func(host string, ready int)) {
-	for host := range f.changed {
-		report(host, len(f.hosts[host]))
+	for _, h := range f.takeChanged() {
+		f.mu.Lock()
+		name, ready := h.name, len(h.ready)
+		h.changed = false
+		f.mu.Unlock()
+		report(name, ready)
 	}
-	clear(f.changed)
 }
 
-// Take returns up to n of the host's URLs, oldest first, and how many remain.
-// Taking is volatile: what is not Done at a Cut is queued again after Open.
+func (f *Frontier) takeChanged() (changed []*host) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	changed, f.window.changed = f.window.changed, nil
+	return changed
+}
+
+// Take returns up to n of the host's URLs, oldest first, and how many more can
+// be taken. Taking is volatile: what is not Done at a Cut is queued again after Open.
 func (f *Frontier) Take(host string, n int) (items []Item, ready int) {
-	queue := f.hosts[host]
-	n = min(n, len(queue))
-	for _, number := range queue[:n] {
-		items = append(items, Item{f.pending[number], number})
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	h := f.hosts[f.hasher.hostID([]byte(host))]
+	if h == nil || !h.active {
+		return nil, 0
 	}
-	if f.hosts[host] = queue[n:]; n == len(queue) {
-		delete(f.hosts, host)
+	items = make([]Item, max(min(n, len(h.ready)), 0))
+	for i := range items {
+		items[i] = f.take(h)
 	}
-	return items, len(queue) - n
+	if h.untaken() == 0 {
+		f.retire(h)
+	} else {
+		f.supply(h)
+	}
+	if f.spilled && h.untaken() <= h.taken {
+		f.runsDry()
+	}
+	f.settle()
+	return items, len(h.ready)
 }
 
-// Done removes a taken item for good. Items may be done in any order.
+// Done removes a taken item for good. Items may be done in any order, and doing
+// one again has no effect.
 func (f *Frontier) Done(item Item) {
-	delete(f.pending, item.number)
-	f.log = binary.AppendUvarint(append(f.log, opDone), item.number)
-}
-
-// A Cut holds exactly the calls that were made before it.
-type Cut struct {
-	Checkpoint bool     // it replaces all earlier cuts; may be true unasked
-	Discovered int64    // URLs ever admitted
-	Objects    []string // all that are needed if Checkpoint, else the new ones
-	Fresh      []string // those of Objects that are named for the first time
-
-	data []byte
-}
-
-// Cut captures the state. The next cut is made only after this one has committed.
-func (f *Frontier) Cut(checkpoint bool) *Cut {
-	c := &Cut{Checkpoint: checkpoint || !f.based, Discovered: int64(len(f.seen)), data: f.log}
-	f.log, f.based = nil, true
-	if c.Checkpoint {
-		c.data = slices.Clone(f.key[:])
-		for fp := range f.seen {
-			c.data = append(append(c.data, opSeen, byte(len(fp))), fp[:]...)
-		}
-		for n, e := range f.pending {
-			c.data = appendAdmit(c.data, n, e)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	h := f.hosts[item.host]
+	if h == nil || item.number >= h.afterTaken {
+		return
+	}
+	i, found := slices.BinarySearch(h.holes, item.number)
+	if !found {
+		return
+	}
+	h.holes = slices.Delete(h.holes, i, i+1)
+	h.count--
+	h.taken--
+	f.pending--
+	f.taken--
+	if item.number >= f.young.first {
+		f.young.finish(item.number)
+		if item.number < f.delta.firstURL {
+			f.delta.done = append(f.delta.done, item.number)
 		}
 	}
-	return c
+	f.edit(h)
+	f.forget(h)
+	f.settle()
 }
-
-// Finish uploads what the cut needs and returns the bytes to commit. It is
-// called outside the partition's lock, and may be repeated after an error.
-func (c *Cut) Finish(ctx context.Context) ([]byte, error) { return c.data, nil }
 
 // Stats returns the state of the frontier.
 func (f *Frontier) Stats() Stats {
-	return Stats{Pending: int64(len(f.pending)), Exhausted: len(f.pending) == 0, Dirty: len(f.log) > 0}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return Stats{
+		Pending:         f.pending,
+		Unsieved:        int64(f.backlog.links),
+		Exhausted:       f.pending == 0 && f.backlog.links == 0,
+		Dirty:           f.dirty(),
+		Throttled:       f.throttled(),
+		Spilled:         f.spilled,
+		WaitingHosts:    f.waitingHosts(),
+		MemoryBytes:     f.chargedBytes,
+		DownloadedBytes: f.downloadedBytes.Load(),
+		BackgroundTime:  time.Duration(f.backgroundNanos.Load()),
+		Err:             f.err,
+	}
 }
 
-// Close releases the frontier's memory and ends its background work.
-func (f *Frontier) Close() {}
+func (f *Frontier) throttled() string {
+	if !f.spilled {
+		return ""
+	}
+	for _, j := range f.jobs() {
+		if j.trouble != "" {
+			return j.trouble
+		}
+	}
+	full := f.backlog.links > f.budget.backlogLinks()
+	switch {
+	case full && f.warming.Load() > 0:
+		return ThrottledStore
+	case full, f.backlog.memoryBytes > f.budget.backlogBytes(), f.unflushedBytes() > 4*maxYoungBytes:
+		return ThrottledMemory
+	}
+	return ""
+}
+
+// Close gives the frontier's memory back to the pool and ends its background
+// work, without waiting for it. What was not committed is lost.
+func (f *Frontier) Close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed {
+		return
+	}
+	f.closed = true
+	f.cfg.Pool.charge(f.chargedBytes, 0)
+	if f.spilled {
+		f.stop()
+	}
+}
+
+func (f *Frontier) unflushedBytes() int64 { return f.young.bytes() + f.editedHosts*editBytes }
+
+func (f *Frontier) needsFlush() bool { return f.unflushedBytes() > f.budget.youngBytes() }
+
+// settle follows every change: it renews the budget, and starts what is now due.
+func (f *Frontier) settle() {
+	if f.closed {
+		return
+	}
+	used := f.young.bytes() + int64(len(f.hosts))*hostBytes
+	if f.spilled {
+		used += f.window.readyBytes + f.backlog.memoryBytes + int64(len(f.backlog.recent))*keyBytes + f.scratchBytes
+	}
+	f.budget, f.chargedBytes = f.cfg.Pool.charge(f.chargedBytes, used), used
+	if f.needsFlush() {
+		if !f.spilled {
+			f.delta.needCheckpoint = true
+			f.start()
+		}
+		f.siever.poke()
+	}
+	if f.spilled && f.loadDue() {
+		f.loader.poke()
+	}
+}
+
+func (f *Frontier) jobs() [3]*job { return [...]*job{f.loader, f.siever, f.merger} }
+
+// start makes the frontier a spilled one.
+func (f *Frontier) start() {
+	ctx, stop := context.WithCancel(context.Background())
+	f.spilled, f.stop, f.hostsInUse = true, stop, make(chan struct{}, 1)
+	f.loader, f.siever, f.merger = f.newJob(ctx, false), f.newJob(ctx, true), f.newJob(ctx, true)
+	f.backlog.recent = make([]key, 1) // The sieve sizes it.
+	f.cfg.Pool.running.Go(func() {
+		var jobs sync.WaitGroup
+		jobs.Go(func() { f.loader.loop((&loader{Frontier: f, stride: 1}).step) })
+		jobs.Go(func() { f.siever.loop((&sieve{Frontier: f, hasher: newHasher(f.secret)}).step) })
+		jobs.Go(func() { f.merger.loop(f.mergeStep) })
+		jobs.Wait()
+		f.mu.Lock()
+		objects := slices.Clone(f.objects)
+		f.mu.Unlock()
+		for _, o := range objects {
+			f.cfg.Pool.cache.drop(o)
+		}
+	})
+}
+
+// locked runs a job's change to the frontier. The lock is released if it panics.
+func (f *Frontier) locked(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
+	f.settle()
+}

@@ -1,0 +1,155 @@
+package frontier
+
+import (
+	"errors"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// A block of the backlog is admitted in one step under the lock, so it is small.
+const (
+	blockLinks = 1024
+	blockBytes = 64 << 10
+)
+
+// The backlog is the links that a spilled frontier has not checked yet, in the
+// order in which they came.
+type backlog struct {
+	blocks      []*block
+	open        block // the next block, still growing
+	links       int   // in all of them
+	memoryBytes int64
+
+	page      crawl.LinksBuilder // the links kept so far by a call of Add
+	pageLinks int
+
+	// recent holds fingerprints that are in the seen-set or the backlog, each in
+	// the one place that its bits choose. Its length is a power of two.
+	recent []key
+
+	awaited bool // a host may be idle for want of these links
+}
+
+// A block is a series of entries. Each is a seed, or a page followed by its links.
+type block struct {
+	links  int
+	plain  []byte  // nil once it is stored
+	object *object // nil until then
+	extent extent
+}
+
+// addToBacklog keeps a link for the sieve unless it has come by recently.
+func (f *Frontier) addToBacklog(from *crawl.Entry, url []byte, hop crawl.Hop, fingerprint key, host uint64) {
+	b := &f.backlog
+	slot := &b.recent[fingerprint.lo&uint64(len(b.recent)-1)]
+	if *slot == fingerprint {
+		return
+	}
+	*slot = fingerprint
+	if b.links+b.pageLinks == 0 || b.links+b.pageLinks == f.budget.batchLinks() {
+		f.siever.poke()
+	}
+	if !b.awaited && f.window.waiting == 0 {
+		if h := f.hosts[host]; h == nil || h.untaken() <= h.taken {
+			b.awaited = true
+			f.siever.poke()
+		}
+	}
+	b.page.Add(url, hop)
+	if b.pageLinks++; b.pageLinks == blockLinks || len(b.page.Links()) >= blockBytes {
+		b.endPage(from, f.budget)
+	}
+}
+
+// runsDry notes that a host is about to have no URL left, so that links which
+// may be for it do not wait.
+func (f *Frontier) runsDry() {
+	if f.backlog.links > 0 && f.window.waiting == 0 {
+		f.backlog.awaited = true
+		f.siever.poke()
+	}
+}
+
+func (b *backlog) endPage(from *crawl.Entry, limits budget) {
+	if b.pageLinks > 0 {
+		b.append(from, b.page.Links(), b.pageLinks, limits)
+		b.page.Reset()
+		b.pageLinks = 0
+	}
+}
+
+func (b *backlog) addSeed(e *crawl.Entry, limits budget) { b.append(e, nil, 1, limits) }
+
+func (b *backlog) append(e *crawl.Entry, links crawl.Links, count int, limits budget) {
+	before := len(b.open.plain)
+	b.open.plain = appendBytes(appendEntry(b.open.plain, e, &crawl.Entry{}), links)
+	b.open.links += count
+	b.links += count
+	b.memoryBytes += int64(len(b.open.plain) - before)
+	if b.open.links >= min(blockLinks, limits.batchLinks()) || len(b.open.plain) >= blockBytes {
+		b.seal()
+	}
+}
+
+// seal ends the open block.
+func (b *backlog) seal() {
+	if b.open.links > 0 {
+		b.blocks = append(b.blocks, &block{links: b.open.links, plain: append([]byte(nil), b.open.plain...)})
+		b.open = block{plain: b.open.plain[:0]}
+	}
+}
+
+// dropBlock removes the backlog's first block, which has been sieved.
+func (f *Frontier) dropBlock() {
+	b := &f.backlog
+	first := b.blocks[0]
+	b.blocks[0], b.blocks = nil, b.blocks[1:]
+	b.links -= first.links
+	b.memoryBytes -= int64(len(first.plain))
+	first.plain = nil
+	if f.delta.keptBlocks > 0 {
+		f.delta.keptBlocks--
+		f.delta.droppedBlocks++
+	}
+	if first.object != nil {
+		f.delta.needCheckpoint = true // to let go of the object
+	}
+}
+
+// A link is one member of a block.
+type link struct {
+	url  []byte // valid until the next
+	hop  crawl.Hop
+	from *crawl.Entry // the seed itself if hop is zero
+}
+
+func (l link) entry() crawl.Entry {
+	if l.hop == 0 {
+		return *l.from
+	}
+	return l.from.Child(string(l.url), l.hop)
+}
+
+// eachLink visits the links of a block, which must number count.
+func eachLink(plain []byte, count int, visit func(link)) error {
+	d := decoder{rest: plain}
+	counted := func(l link) {
+		if count--; count >= 0 {
+			visit(l)
+		}
+	}
+	for len(d.rest) > 0 {
+		from := d.entry(&crawl.Entry{})
+		links := crawl.Links(d.bytes())
+		if len(links) == 0 {
+			counted(link{url: []byte(from.URL), from: &from})
+		}
+		for url, hop := range links.All() {
+			counted(link{url, hop, &from})
+		}
+	}
+	if d.bad || count != 0 {
+		return errors.New("malformed block of links")
+	}
+	return nil
+}

@@ -1,0 +1,289 @@
+package frontier
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// The first byte of a cut.
+const (
+	formatCheckpoint = 'C'
+	formatChanges    = 'c'
+)
+
+// frameBytes of a cut are compressed at a time.
+const frameBytes = 64 << 10
+
+// delta is what has changed since the last cut.
+type delta struct {
+	needCheckpoint bool     // changes cannot describe it: the trees or the objects differ
+	firstURL       uint64   // the first number that the last cut did not hold
+	done           []uint64 // young URLs that it held as pending
+	hosts          []*host  // edited
+	keptBlocks     int      // at the backlog's front, which it held
+	droppedBlocks  int      // which it held, and are now sieved
+}
+
+func (f *Frontier) dirty() bool {
+	d := &f.delta
+	return d.needCheckpoint && (f.spilled || f.young.end() > 0) ||
+		f.young.end() > d.firstURL || len(d.done)+len(d.hosts)+d.droppedBlocks > 0 ||
+		len(f.backlog.blocks) > d.keptBlocks || f.backlog.open.links > 0
+}
+
+// A Cut holds exactly the Seed, Add and Done calls that were made before it.
+type Cut struct {
+	Checkpoint bool     // it replaces all earlier cuts; may be true unasked
+	Discovered int64    // URLs ever admitted
+	Objects    []string // all that are needed if Checkpoint, else the new ones
+	Fresh      []string // those of Objects that are named for the first time
+
+	f   *Frontier
+	err error
+
+	number        uint64
+	pending       int64
+	spilled       bool
+	sweepPosition uint64
+	trees         *trees
+	urls          []youngURL
+	done          []uint64
+	records       []hostRecord
+	droppedBlocks int
+	blocks        []block
+
+	upload   *object  // for the blocks that lie in memory, if they are too large to ride along
+	sources  []*block // the frontier's own blocks, to be told of the upload
+	obsolete []*object
+	data     []byte
+}
+
+// Cut captures the state; the work of encoding it is left to Finish. The next
+// cut may be made only after this one has committed. If it is rejected, close
+// the frontier and open the last commit again.
+func (f *Frontier) Cut(checkpoint bool) *Cut {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.backlog.seal()
+	f.cuts++
+	c := &Cut{
+		Discovered: int64(f.young.end()),
+		f:          f, number: f.cuts, pending: f.pending, spilled: f.spilled, sweepPosition: f.sweep.position,
+	}
+	if !errors.Is(f.err, ErrDamaged) {
+		c.err = f.err // What is in memory cannot be trusted.
+	}
+	for _, o := range f.objects {
+		o.committed = o.named
+	}
+	if f.backlog.memoryBytes > f.budget.inlineBytes() {
+		c.upload = &object{name: f.cfg.NewName(), named: true}
+	}
+	if c.Checkpoint = checkpoint || f.delta.needCheckpoint || c.upload != nil; c.Checkpoint {
+		c.trees, c.urls, c.sources = f.trees, slices.Clone(f.young.urls), slices.Clone(f.backlog.blocks)
+		if f.spilled {
+			c.records = f.editedRecords()
+			c.nameObjects()
+		}
+	} else {
+		c.urls, c.sources = slices.Clone(f.young.urls[f.delta.firstURL-f.young.first:]), slices.Clone(f.backlog.blocks[f.delta.keptBlocks:])
+		c.done, c.droppedBlocks = f.delta.done, f.delta.droppedBlocks
+		for _, h := range f.delta.hosts {
+			c.records = append(c.records, hostRecord{h.id, h.clone()})
+		}
+	}
+	// A record that is not whole follows from the young URLs.
+	c.records = slices.DeleteFunc(c.records, func(r hostRecord) bool { return !r.whole })
+	for _, b := range c.sources {
+		c.blocks = append(c.blocks, *b)
+	}
+	f.resetDelta()
+	return c
+}
+
+func (f *Frontier) resetDelta() {
+	for _, h := range f.delta.hosts {
+		h.uncut = false
+	}
+	f.delta = delta{firstURL: f.young.end(), keptBlocks: len(f.backlog.blocks)}
+}
+
+// nameObjects lists what the frontier and its jobs may still read, and lets go of the rest.
+func (c *Cut) nameObjects() {
+	f, needed := c.f, map[*object]bool{}
+	f.trees.objects(needed)
+	for _, j := range f.jobs() {
+		if j.reading != nil && j.reading != f.trees {
+			j.reading.objects(needed)
+		}
+	}
+	for _, b := range f.backlog.blocks {
+		needed[b.object] = true
+	}
+	var kept []*object
+	for _, o := range f.objects {
+		if !needed[o] {
+			c.obsolete = append(c.obsolete, o)
+			continue
+		}
+		kept, c.Objects = append(kept, o), append(c.Objects, o.name)
+		if !o.named {
+			o.named, c.Fresh = true, append(c.Fresh, o.name)
+		}
+	}
+	f.objects = kept
+	if c.upload != nil {
+		c.Objects, c.Fresh = append(c.Objects, c.upload.name), append(c.Fresh, c.upload.name)
+	}
+}
+
+// Finish uploads what the cut needs and returns the bytes to commit. It may run
+// beside the frontier's methods, and may be repeated after an error.
+func (c *Cut) Finish(ctx context.Context) ([]byte, error) {
+	if c.err != nil || c.data != nil {
+		return c.data, c.err
+	}
+	for _, o := range c.obsolete {
+		c.f.cfg.Pool.cache.drop(o)
+	}
+	// A small crawl's commit must not queue behind the background work of large ones.
+	if c.upload == nil && len(c.urls)+len(c.records) < blockLinks {
+		c.data = c.compress(c.encode(func() {}), func() {})
+		return c.data, nil
+	}
+	_, err := c.f.newJob(ctx, false).do(func(j *job) (time.Duration, error) {
+		if c.upload != nil {
+			if err := c.uploadBlocks(j); err != nil {
+				return 0, err
+			}
+		}
+		c.data = c.compress(c.encode(j.pace), j.pace)
+		return 0, nil
+	})
+	return c.data, err
+}
+
+// uploadBlocks moves the backlog from memory to the store.
+func (c *Cut) uploadBlocks(j *job) error {
+	plainBytes := 0
+	for _, b := range c.blocks {
+		plainBytes += len(b.plain)
+	}
+	data := make([]byte, 0, plainBytes/2)
+	for i := range c.blocks {
+		if b, offset := &c.blocks[i], len(data); b.plain != nil {
+			data = j.pool.encoder.EncodeAll(b.plain, data)
+			b.object, b.extent = c.upload, extentOf(data, offset)
+			j.pace()
+		}
+	}
+	c.upload.size = int64(len(data))
+	if err := j.upload(c.upload, data); err != nil {
+		return err
+	}
+	f, stopped := c.f, false
+	f.locked(func() {
+		f.objects, stopped = append(f.objects, c.upload), f.closed || f.err != nil
+		unsieved := false
+		for i, source := range c.sources {
+			if c.blocks[i].plain = nil; source.plain != nil {
+				f.backlog.memoryBytes -= int64(len(source.plain))
+				source.plain, source.object, source.extent = nil, c.upload, c.blocks[i].extent
+				unsieved = true
+			}
+		}
+		f.delta.needCheckpoint = f.delta.needCheckpoint || !unsieved
+	})
+	if stopped {
+		j.pool.cache.drop(c.upload)
+	}
+	c.upload = nil
+	f.cfg.Wake()
+	return nil
+}
+
+// compress returns the format, the compressed body and a checksum of both.
+func (c *Cut) compress(body []byte, pace func()) []byte {
+	data := []byte{formatChanges}
+	if c.Checkpoint {
+		data[0] = formatCheckpoint
+	}
+	for frame := range slices.Chunk(body, frameBytes) {
+		data = c.f.cfg.Pool.encoder.EncodeAll(frame, data)
+		pace()
+	}
+	return binary.LittleEndian.AppendUint32(data, checksum(data))
+}
+
+// encode writes the body that replay reads. A checkpoint is the trees, followed
+// by the changes that lead from them to the present.
+func (c *Cut) encode(pace func()) []byte {
+	b := make([]byte, 0, 64+96*len(c.urls)+24*len(c.records))
+	objects := objectNumbers{}
+	if c.Checkpoint {
+		b = appendBool(append(b, c.f.secret[:]...), c.spilled)
+		b = appendInt(appendInt(b, c.number-1), c.Discovered-int64(len(c.urls)))
+		b = objects.appendTrees(b, c.trees)
+	}
+	b = appendInt(appendInt(appendInt(b, c.number), c.pending), c.sweepPosition)
+
+	b = appendInt(b, len(c.urls))
+	previous := &crawl.Entry{}
+	for i, u := range c.urls {
+		if b = appendBool(b, u.item != nil); u.item != nil {
+			b, previous = appendEntry(b, &u.item.Entry, previous), &u.item.Entry
+		} else {
+			b = appendKey(b, u.fingerprint)
+		}
+		if i%blockLinks == 0 {
+			pace()
+		}
+	}
+	b = appendInt(b, len(c.done))
+	for _, number := range c.done {
+		b = appendInt(b, number)
+	}
+	b = appendInt(b, len(c.records))
+	for _, r := range c.records {
+		b = appendRecord(binary.LittleEndian.AppendUint64(b, r.id), r.record)
+	}
+	b = appendInt(appendInt(b, c.droppedBlocks), len(c.blocks))
+	for _, block := range c.blocks {
+		if b = appendBytes(appendInt(b, block.links), block.plain); block.plain == nil {
+			b = objects.appendExtent(b, block.object, block.extent)
+		}
+	}
+	return b
+}
+
+// objectNumbers spell out each object once, where a cut first mentions it.
+type objectNumbers map[*object]int
+
+func (numbers objectNumbers) appendExtent(b []byte, o *object, e extent) []byte {
+	if n, ok := numbers[o]; ok {
+		b = appendInt(b, n)
+	} else {
+		b = appendInt(appendBytes(appendInt(b, len(numbers)), o.name), o.size)
+		numbers[o] = len(numbers)
+	}
+	return appendInt(appendInt(appendInt(b, e.offset), e.length), e.crc)
+}
+
+func (numbers objectNumbers) appendTrees(b []byte, ts *trees) []byte {
+	for _, t := range ts {
+		b = appendInt(b, len(t))
+		for _, r := range t {
+			b = appendInt(appendInt(appendInt(appendKey(b, r.floor), r.below), r.inputs), len(r.tables))
+			for _, table := range r.tables {
+				b = numbers.appendExtent(b, table.object, table.index)
+				b = appendInt(appendKey(appendKey(b, table.first), table.last), table.bytes)
+			}
+		}
+	}
+	return b
+}

@@ -1,0 +1,179 @@
+package frontier
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"time"
+)
+
+const (
+	// Background work rests for half as long as it computed, after every slice.
+	// It must really sleep: with one processor, Go polls the network only when
+	// no goroutine is runnable, or else every 10 ms.
+	slice = 2 * time.Millisecond
+
+	minBackoff = 50 * time.Millisecond
+	maxBackoff = 2 * time.Second
+
+	idle = time.Hour // a wait that only a poke is expected to end
+)
+
+// A job is one goroutine's background work for a frontier. The jobs of a pool
+// compute one at a time, a slice each in order of arrival, and wait for the
+// store side by side.
+type job struct {
+	f    *Frontier
+	pool *Pool
+	ctx  context.Context
+	bulk bool // it reads so much of an object that it downloads all of it
+
+	files   map[*object]*os.File
+	began   time.Time     // of this turn
+	carried time.Duration // what earlier turns used of this slice
+	busy    time.Duration // all its turns together
+	pokes   chan struct{}
+
+	// Guarded by the frontier's lock.
+	reading *trees // cuts go on naming these, even if a merge has replaced them
+	trouble string // why its last step failed
+}
+
+func (f *Frontier) newJob(ctx context.Context, bulk bool) *job {
+	return &job{f: f, pool: f.cfg.Pool, ctx: ctx, bulk: bulk, files: map[*object]*os.File{}, pokes: make(chan struct{}, 1)}
+}
+
+// poke makes the job look for work.
+func (j *job) poke() {
+	select {
+	case j.pokes <- struct{}{}:
+	default:
+	}
+}
+
+func (j *job) beginTurn() {
+	j.carried = <-j.pool.turn
+	j.began = time.Now()
+}
+
+func (j *job) endTurn() {
+	elapsed := time.Since(j.began)
+	j.busy += elapsed
+	j.f.backgroundNanos.Add(int64(elapsed))
+	used := j.carried + elapsed
+	if used >= slice {
+		time.Sleep(min(used/2, slice))
+		used = 0
+	}
+	j.pool.turn <- used
+}
+
+// pace ends the turn if its slice is used up. Call it at least every
+// millisecond, and never under the frontier's lock.
+func (j *job) pace() {
+	if j.carried+time.Since(j.began) >= slice {
+		j.endTurn()
+		j.beginTurn()
+	}
+}
+
+// wait gives up the turn for a call that blocks.
+func (j *job) wait(call func(context.Context) error) error {
+	j.endTurn()
+	defer j.beginTurn()
+	return call(j.ctx)
+}
+
+// acquire takes a place in a semaphore.
+func (j *job) acquire(semaphore chan struct{}) error {
+	return j.wait(func(ctx context.Context) error {
+		select {
+		case semaphore <- struct{}{}:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+}
+
+// A step does one piece of work, if any is due, and says how long to wait
+// before the next. A step that fails has changed nothing, or left a state from
+// which it can be repeated.
+type step func(*job) (wait time.Duration, err error)
+
+var errPanic = errors.New("frontier panicked")
+
+// do runs a step in the job's turn, and contains a panic.
+func (j *job) do(s step) (wait time.Duration, err error) {
+	j.beginTurn()
+	defer func() {
+		if r := recover(); r != nil {
+			err = fmt.Errorf("%w: %v\n%s", errPanic, r, debug.Stack())
+		}
+		j.closeFiles()
+		j.endTurn()
+	}()
+	return s(j)
+}
+
+// loop repeats a step until the frontier is closed or has failed.
+func (j *job) loop(s step) {
+	timer := time.NewTimer(idle)
+	defer timer.Stop()
+	backoff := minBackoff
+	for j.ctx.Err() == nil {
+		wait, err := j.do(s)
+		if j.ctx.Err() != nil {
+			return
+		}
+		if changed := j.report(err); changed || wait == 0 {
+			j.f.cfg.Wake()
+		}
+		pokes := j.pokes
+		if err != nil {
+			pokes, wait, backoff = nil, backoff, min(2*backoff, maxBackoff)
+		} else {
+			backoff = minBackoff
+		}
+		timer.Reset(wait)
+		select {
+		case <-pokes:
+		case <-timer.C:
+		case <-j.ctx.Done():
+		}
+	}
+}
+
+// report records how a step ended, and returns whether Stats will show it.
+func (j *job) report(err error) (changed bool) {
+	f := j.f
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	before := j.trouble
+	j.reading, j.trouble = nil, ""
+	switch {
+	case err == nil:
+	case errors.Is(err, ErrDamaged), errors.Is(err, errLost), errors.Is(err, errPanic):
+		if f.err == nil {
+			f.err = err
+		}
+		f.stop()
+		return true
+	case errors.Is(err, errDisk):
+		j.trouble = ThrottledDisk
+	default:
+		j.trouble = ThrottledStore
+	}
+	return j.trouble != before
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

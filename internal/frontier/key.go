@@ -1,0 +1,74 @@
+package frontier
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/harborlight/fairshare/internal/weburl"
+)
+
+// A key orders the records of a tree. It is a fingerprint in the seen tree, a
+// host and a number in the queue, and a host and zero in the hosts tree.
+type key struct{ hi, lo uint64 }
+
+const keyBytes = 16
+
+func (k key) less(o key) bool { return k.hi < o.hi || k.hi == o.hi && k.lo < o.lo }
+
+func (k key) compare(o key) int {
+	if k.hi != o.hi {
+		return cmp.Compare(k.hi, o.hi)
+	}
+	return cmp.Compare(k.lo, o.lo)
+}
+
+func appendKey(b []byte, k key) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, k.hi), k.lo)
+}
+
+func keyAt(b []byte) key {
+	return key{binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:])}
+}
+
+// A secret keys a crawl's hashes, because sites choose the URLs.
+type secret [16]byte
+
+// hostBits of a fingerprint come from the host, so that a page's links fall
+// into few blocks. With the other 104, the odds that any two of 80 million
+// URLs collide are below one in 10^15, even if they all share a host.
+const hostBits = 24
+
+// A hasher computes fingerprints without allocating. One goroutine owns it.
+type hasher struct {
+	input    []byte // begins with the secret
+	lastHost []byte
+	lastID   uint64
+}
+
+func newHasher(s secret) hasher { return hasher{input: s[:]} }
+
+func (h *hasher) sum(text []byte) key {
+	h.input = append(h.input[:len(secret{})], text...)
+	digest := sha256.Sum256(h.input)
+	return keyAt(digest[:])
+}
+
+// hostID names a host. Two hosts with one id would share a queue and lose no
+// URL; among a million hosts the odds of that are 3 in 10^8.
+func (h *hasher) hostID(name []byte) uint64 {
+	if h.lastID == 0 || !bytes.Equal(name, h.lastHost) {
+		h.lastHost, h.lastID = append(h.lastHost[:0], name...), h.sum(name).hi
+	}
+	return h.lastID
+}
+
+// fingerprint returns a URL's key in the seen tree, and its host's id.
+func (h *hasher) fingerprint(url []byte) (fingerprint key, host uint64) {
+	const urlMask = 1<<(64-hostBits) - 1
+	host = h.hostID(weburl.HostBytes(url))
+	fingerprint = h.sum(url)
+	fingerprint.hi = host&^urlMask | fingerprint.hi&urlMask
+	return fingerprint, host
+}

@@ -1,0 +1,178 @@
+package frontier
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// Open returns the frontier that a checkpoint and the changes after it describe.
+// Empty changes are skipped. It reads nothing from the store: a small frontier's
+// URLs can be taken at once, and a spilled one calls Wake when it has its first.
+func Open(ctx context.Context, cfg Config, checkpoint []byte, changes [][]byte) (*Frontier, error) {
+	d, err := unwrap(cfg.Pool, formatCheckpoint, checkpoint)
+	if err != nil {
+		return nil, fmt.Errorf("%w: checkpoint: %w", ErrDamaged, err)
+	}
+	f := newFrontier(cfg, secret(d.fixed(len(secret{}))))
+	spilled := d.bool()
+	f.cuts, f.young.first = uint64(d.count()), uint64(d.count())
+	f.readTrees(d)
+	if f.replay(d); d.bad {
+		return nil, fmt.Errorf("%w: malformed checkpoint", ErrDamaged)
+	}
+	for i, data := range changes {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		if len(data) == 0 {
+			continue
+		}
+		if d, err = unwrap(cfg.Pool, formatChanges, data); err != nil {
+			return nil, fmt.Errorf("%w: changes %d: %w", ErrDamaged, i, err)
+		}
+		if f.replay(d); d.bad {
+			return nil, fmt.Errorf("%w: changes %d are malformed or out of order", ErrDamaged, i)
+		}
+	}
+	if !f.rebuildQueues(spilled) {
+		return nil, fmt.Errorf("%w: its counts disagree", ErrDamaged)
+	}
+	f.resetDelta()
+	f.locked(func() {
+		if spilled {
+			f.calmUntil = time.Now().Add(calmPeriod)
+			f.start()
+			return
+		}
+		for _, h := range f.hosts {
+			f.activate(h)
+		}
+	})
+	return f, nil
+}
+
+// unwrap undoes Cut.compress.
+func unwrap(p *Pool, format byte, data []byte) (*decoder, error) {
+	end := len(data) - 4
+	if end < 1 || checksum(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+		return nil, errors.New("wrong checksum")
+	}
+	if data[0] != format {
+		return nil, fmt.Errorf("format %q, want %q", data[0], format)
+	}
+	body, err := p.decoder.DecodeAll(data[1:end], nil)
+	return &decoder{rest: body}, err
+}
+
+func (f *Frontier) readExtent(d *decoder) (*object, extent) {
+	n := int(d.upTo(int64(len(f.objects))))
+	if n == len(f.objects) {
+		f.objects = append(f.objects, &object{name: string(d.bytes()), size: d.count(), named: true, committed: true})
+	}
+	o := f.objects[n]
+	e := extent{offset: d.upTo(o.size), length: d.upTo(maxBlockBytes), crc: d.uint32()}
+	d.require(e.length > 0 && e.offset+e.length <= o.size)
+	return o, e
+}
+
+func (f *Frontier) readTrees(d *decoder) {
+	for k := range kinds {
+		merging := 0 // runs still to come that are inputs of a merge
+		for left := d.length(); left > 0 && !d.bad; left-- {
+			r := run{floor: d.key(), below: d.uint(), inputs: int(d.upTo(int64(left - 1)))}
+			d.require(merging == 0 || r.inputs == 0)
+			merging = max(merging-1, r.inputs)
+			for n := d.length(); n > 0 && !d.bad; n-- {
+				var t table
+				t.object, t.index = f.readExtent(d)
+				t.first, t.last, t.bytes = d.key(), d.key(), d.upTo(t.object.size)
+				d.require(t.index.length%indexEntryBytes == 0)
+				r.tables = append(r.tables, t)
+			}
+			f.trees[k] = append(f.trees[k], r)
+		}
+	}
+}
+
+// replay applies what Cut.encode wrote.
+func (f *Frontier) replay(d *decoder) {
+	f.cuts++
+	d.require(d.uint() == f.cuts)
+	f.pending, f.sweep.position = d.count(), d.uint()
+
+	previous := &crawl.Entry{}
+	for n := d.length(); n > 0 && !d.bad; n-- {
+		var u youngURL
+		if pending := d.bool(); pending {
+			u.item = &Item{Entry: d.entry(previous), number: f.young.end()}
+			u.fingerprint, u.item.host = f.hasher.fingerprint([]byte(u.item.URL))
+			previous = &u.item.Entry
+		} else {
+			u.fingerprint = d.key()
+		}
+		f.young.add(u)
+	}
+	for n := d.length(); n > 0 && !d.bad; n-- {
+		number := d.uint()
+		if d.require(f.young.first <= number && number < f.young.end() && f.young.urls[number-f.young.first].item != nil); !d.bad {
+			f.young.finish(number)
+		}
+	}
+	for n := d.length(); n > 0 && !d.bad; n-- {
+		h := f.host(binary.LittleEndian.Uint64(d.fixed(8)))
+		h.record = d.record()
+		d.require(h.whole)
+		f.edit(h)
+	}
+	f.replayBacklog(d)
+	d.require(len(d.rest) == 0)
+}
+
+func (f *Frontier) replayBacklog(d *decoder) {
+	for range d.upTo(int64(len(f.backlog.blocks))) {
+		f.dropBlock()
+	}
+	for n := d.length(); n > 0 && !d.bad; n-- {
+		b := &block{links: int(d.upTo(2 * blockLinks)), plain: append([]byte(nil), d.bytes()...)}
+		d.require(b.links > 0)
+		if b.plain == nil {
+			b.object, b.extent = f.readExtent(d)
+		}
+		f.backlog.blocks = append(f.backlog.blocks, b)
+		f.backlog.links += b.links
+		f.backlog.memoryBytes += int64(len(b.plain))
+	}
+}
+
+// rebuildQueues gives the young URLs to their hosts, all outside the window,
+// and reports whether the state adds up.
+func (f *Frontier) rebuildQueues(spilled bool) bool {
+	for _, u := range f.young.urls {
+		if u.item == nil {
+			continue
+		}
+		h := f.host(u.item.host)
+		if !h.whole {
+			h.record = h.then(record{count: 1, next: u.item.number})
+		}
+		h.tail = append(h.tail, u.item)
+		f.edit(h)
+	}
+	f.window.waiting = f.pending
+	var counted int64
+	for _, h := range f.hosts {
+		if h.stored() < 0 || !spilled && h.whole {
+			return false
+		}
+		counted += h.count
+	}
+	if !spilled {
+		return counted == f.pending && len(f.objects) == 0 && f.backlog.links == 0
+	}
+	return counted <= f.pending && f.pending <= int64(f.young.end())
+}

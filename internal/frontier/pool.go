@@ -1,0 +1,131 @@
+package frontier
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/time/rate"
+)
+
+const (
+	defaultDiskBytes = 4 << 30
+	defaultWarmRate  = 64 << 20 // bytes a second
+	warmQuantumBytes = 256 << 10
+
+	// maxBlockBytes bounds what any stored bytes may expand to.
+	maxBlockBytes = 64 << 20
+
+	// maxYoungBytes is the most that a frontier holds before it spills or
+	// flushes. A checkpoint takes up to a third of it.
+	maxYoungBytes = 3 << 20
+
+	// maxWindowHosts feed 10,000 pages a second at a delay of 1 s and a latency of 0.6 s.
+	maxWindowHosts = 16 << 10
+)
+
+// A Pool holds what the frontiers of one worker share: memory, the disk cache,
+// time for background work and the rate of downloads. It is safe for
+// concurrent use.
+type Pool struct {
+	limitBytes int64
+	usedBytes  atomic.Int64
+	large      atomic.Int64 // frontiers that use enough to count in a fair division
+
+	turn    chan time.Duration // the right to compute, and how long it was used since its last rest
+	merging chan struct{}      // bounds the tables being built by merges
+	warm    *rate.Limiter
+	warming atomic.Int64
+	cache   *cache
+	encoder *zstd.Encoder
+	decoder *zstd.Decoder
+	running sync.WaitGroup
+}
+
+// NewPool returns a pool that caches in dir, and whose frontiers together keep
+// to about memoryBytes. What an earlier pool left in dir is removed.
+func NewPool(dir string, memoryBytes int64) (*Pool, error) {
+	cache, err := newCache(dir, defaultDiskBytes)
+	if err != nil {
+		return nil, fmt.Errorf("frontier cache: %w", err)
+	}
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+		zstd.WithEncoderConcurrency(2), zstd.WithWindowSize(256<<10))
+	if err != nil {
+		return nil, err
+	}
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(2), zstd.WithDecoderMaxMemory(maxBlockBytes))
+	if err != nil {
+		return nil, err
+	}
+	p := &Pool{
+		limitBytes: max(memoryBytes, 4<<10),
+		turn:       make(chan time.Duration, 1),
+		merging:    make(chan struct{}, 2),
+		warm:       rate.NewLimiter(defaultWarmRate, warmQuantumBytes),
+		cache:      cache,
+		encoder:    encoder,
+		decoder:    decoder,
+	}
+	p.turn <- 0
+	return p, nil
+}
+
+// Load is the part of the pool's memory that is in use.
+func (p *Pool) Load() float64 { return float64(p.usedBytes.Load()) / float64(p.limitBytes) }
+
+// SetWarmRate bounds the bytes a second that the pool downloads into its cache.
+// The few blocks that a frontier needs to give out URLs do not count.
+func (p *Pool) SetWarmRate(bytesPerSecond int64) {
+	p.warm.SetLimit(rate.Limit(max(bytesPerSecond, warmQuantumBytes)))
+}
+
+// Warming is the number of downloads that are running or waiting for the rate.
+func (p *Pool) Warming() int { return int(p.warming.Load()) }
+
+// SetDiskLimit bounds the cache, which is 4 GiB by default. To be sieved at
+// full speed, a crawl needs 16 bytes of it for each URL.
+func (p *Pool) SetDiskLimit(bytes int64) { p.cache.setLimit(bytes) }
+
+// DiskBytes is the size of the cache.
+func (p *Pool) DiskBytes() int64 { return p.cache.size() }
+
+// Close waits for background work to end. Close every frontier first.
+func (p *Pool) Close() {
+	p.running.Wait()
+	p.decoder.Close()
+}
+
+// A budget is the memory that one frontier may use for now, in bytes. Its
+// parts are seldom all full at once.
+type budget int64
+
+func (b budget) youngBytes() int64   { return min(int64(b)/4, maxYoungBytes) }
+func (b budget) windowBytes() int64  { return int64(b) * 3 / 8 }
+func (b budget) windowHosts() int    { return int(min(max(b.windowBytes()/(2<<10), 2), maxWindowHosts)) }
+func (b budget) batchLinks() int     { return int(min(b/4/probeBytes, 1<<20)) }
+func (b budget) backlogLinks() int   { return 8 * b.batchLinks() }
+func (b budget) backlogBytes() int64 { return int64(b) / 4 }
+func (b budget) inlineBytes() int64  { return min(int64(b)/8, 256<<10) }
+func (b budget) recentLinks() int    { return int(b / 16 / keyBytes) }
+
+// tableBytes is the size at which a merge ends a table.
+func (p *Pool) tableBytes() int { return int(min(p.limitBytes/32, 8<<20)) }
+
+// charge records that a frontier's use went from one size to another, and
+// returns its budget: a fair part of the pool, or what the others leave if that
+// is more. A quarter of the pool is held back for merges and small crawls.
+func (p *Pool) charge(fromBytes, toBytes int64) budget {
+	least := budget(min(p.limitBytes/2, 1<<20))
+	if was, is := fromBytes > least.youngBytes(), toBytes > least.youngBytes(); is && !was {
+		p.large.Add(1)
+	} else if was && !is {
+		p.large.Add(-1)
+	}
+	others := p.usedBytes.Add(toBytes-fromBytes) - toBytes
+	shared := p.limitBytes * 3 / 4
+	fair := shared / max(p.large.Load(), 1)
+	return max(least, budget(min(max(fair, shared-others), p.limitBytes/2)))
+}
