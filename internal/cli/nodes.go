@@ -62,6 +62,7 @@ func coordinatorCommand() *cobra.Command {
 	flags.StringVar(&cfg.Listen, "listen", "", "the API's `address`; the next three ports are used too")
 	flags.StringVar(&cfg.Advertise, "advertise", "", "the `address` at which others reach --listen (default: its own in --peers)")
 	flags.StringToStringVar(&cfg.Peers, "peers", nil, "every coordinator, as `NAME=HOST:PORT,...` (default: this one alone)")
+	flags.StringVar(&cfg.Replaces, "replaces", "", "take over --name from the coordinator at this `address`; then correct the others' --peers")
 	flags.StringVar(&cfg.StoreURL, "store", "", storeUsage)
 	flags.IntVar(&cfg.MaxRunning, "max-running", 0, maxRunningUsage)
 	flags.StringVar(&cfg.TLSCert, "tls-cert", "", "serve the API over HTTPS with this certificate `file`")

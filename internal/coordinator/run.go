@@ -27,6 +27,7 @@ type Config struct {
 	Name, Dir         string
 	Listen, Advertise string            // Advertise defaults to this name's entry in Peers, and then to Listen
 	Peers             map[string]string // by name, this coordinator included
+	Replaces          string            // the address at which this name was before, if it has moved
 	StoreURL, Secret  string
 	MaxRunning        int    // zero: derived from the live slots
 	TLSCert, TLSKey   string // files, if the API is to serve TLS
@@ -131,7 +132,7 @@ func serveAPI(ctx context.Context, cfg Config, c *Coordinator, listener net.List
 func runOnMember(ctx context.Context, cfg Config, c *Coordinator, objects store.Store) error {
 	m, err := member.Start(ctx, member.Config{
 		Name: cfg.Name, Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise,
-		Peers: cfg.Peers, Secret: cfg.Secret, Store: objects, Log: cfg.Log,
+		Peers: cfg.Peers, Replaces: cfg.Replaces, Secret: cfg.Secret, Store: objects, Log: cfg.Log,
 	})
 	if err != nil {
 		return fmt.Errorf("join the ledger: %w", err)

@@ -156,11 +156,12 @@ func (c *cluster) start(nodes ...*node) {
 		command := exec.Command(os.Args[0])
 		command.Env, command.Stderr = append(os.Environ(), childVariable+"="+string(encoded), "GOMAXPROCS=2"), log
 		_, err = command.StdinPipe()
-		c.must(errors.Join(err, command.Start(), log.Close()))
+		c.must(errors.Join(err, command.Start()))
 		exited := make(chan struct{})
 		n.process, n.exited = command.Process, exited
 		go func() {
-			command.Wait()
+			fmt.Fprintln(log, time.Now(), "the process ended:", command.Wait())
+			log.Close()
 			close(exited)
 		}()
 	}

@@ -160,6 +160,8 @@ func readDatabase(path string) (history, error) {
 func (h history) reseat(seats []Seat) (history, error) {
 	var changes []*raftpb.ConfChange
 	for _, seat := range seats { // first, for raft allows no group without a voter
+		_, seat.Since = h.last()
+		seat.Since++
 		member, err := seat.member()
 		if err != nil {
 			return h, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -29,7 +30,7 @@ type raftNode struct {
 }
 
 func startRaft(cfg Config, d *disk, id identity) (*raftNode, error) {
-	self, err := Seat{ID: id.ID, Address: cfg.Advertise}.member()
+	self, err := Seat{Address: cfg.Advertise}.member()
 	if err != nil {
 		return nil, err
 	}
@@ -73,10 +74,10 @@ func startRaft(cfg Config, d *disk, id identity) (*raftNode, error) {
 
 // member returns the seat as etcd records it. etcd allows no two members the
 // same URL, and a coordinator's successive identities overlap, so each has its
-// ID in the URL's user part.
+// Since in the URL's user part, which plays no part in connecting.
 func (s Seat) member() (membership.Member, error) {
 	address, err := rpc.OffsetPort(s.Address, raftPort)
-	peerURL := url.URL{Scheme: "https", User: url.User(types.ID(s.ID).String()), Host: address}
+	peerURL := url.URL{Scheme: "https", User: url.User(strconv.FormatUint(s.Since, 10)), Host: address}
 	return membership.Member{
 		ID:             types.ID(s.ID),
 		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{peerURL.String()}, IsLearner: s.Learner},
@@ -90,17 +91,29 @@ func (n *raftNode) seats() []Seat {
 	for _, member := range n.server.Cluster().Members() {
 		seat := Seat{ID: uint64(member.ID), Name: member.Name, Learner: member.IsLearner}
 		if peerURL, err := url.Parse(member.PeerURLs[0]); err == nil {
-			seat.Address, _ = rpc.OffsetPort(peerURL.Host, -raftPort) // Seat.member made it
+			seat.Address, _ = rpc.OffsetPort(peerURL.Host, -raftPort) // Seat.member made both
+			seat.Since, _ = strconv.ParseUint(peerURL.User.Username(), 10, 64)
 		}
 		seats = append(seats, seat)
 	}
 	return seats
 }
 
+// underThisLeader returns a context that ends after changeTimeout, or as soon as
+// the leader is another or none. Raft would leave the request unanswered.
+func (n *raftNode) underThisLeader(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	leader := n.server.Lead()
+	go func() {
+		defer cancel()
+		for n.server.Lead() == leader && sleep(ctx, pollInterval) {
+		}
+	}()
+	return ctx, cancel
+}
+
 // currentSeats returns the membership after catching up with a quorum.
 func (n *raftNode) currentSeats(ctx context.Context) ([]Seat, error) {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
-	defer cancel()
 	if _, err := n.server.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte{0}, CountOnly: true}); err != nil {
 		return nil, err
 	}
@@ -137,22 +150,5 @@ func (m *Member) serveRaft(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "no identity", http.StatusServiceUnavailable)
 		return
 	}
-	if r.Method == http.MethodPost {
-		w = neverForbidden{w}
-	}
 	node.handler.ServeHTTP(w, r)
 }
-
-// neverForbidden turns 403 into 503. etcd answers 403 to a message for this
-// address's previous identity, and its sender, perhaps the leader, would take
-// that to mean that it has itself been removed, and stop.
-type neverForbidden struct{ http.ResponseWriter }
-
-func (w neverForbidden) WriteHeader(code int) {
-	if code == http.StatusForbidden {
-		code = http.StatusServiceUnavailable
-	}
-	w.ResponseWriter.WriteHeader(code)
-}
-
-func (w neverForbidden) Flush() { w.ResponseWriter.(http.Flusher).Flush() }

@@ -50,6 +50,7 @@ type Seat struct {
 	ID      uint64 `json:"id"`
 	Name    string `json:"name"`
 	Address string `json:"address"`
+	Since   uint64 `json:"since"` // the log's index when it was made, which orders one name's seats
 	Learner bool   `json:"learner,omitempty"`
 }
 
@@ -184,29 +185,39 @@ type change struct {
 	remove, promote uint64 // at most one is set
 }
 
-// nextChange returns the next step towards making id the only seat of its name,
-// and a voter. The zero change means that it is.
+// nextChange returns the next step towards making id a voter in place of a dead
+// one. The zero change means that there is no more to do.
 //
-// A dead predecessor goes first, so that the newcomer's death cannot cost the
-// quorum. But the voters must stay so many that their quorum is a majority of
-// all the coordinators, or a minority of disks could be alone in holding a write.
+// Every step leaves the quorum at exactly a majority of all the coordinators.
+// With less, a minority of disks could be alone in holding a write; with more, a
+// minority of deaths could stop the ledger. So where it can, a dead voter goes
+// before the newcomer comes, and where it cannot, just after.
 func nextChange(seats []Seat, id uint64, coordinators int) (change, error) {
+	superseded := func(old Seat) bool {
+		return slices.ContainsFunc(seats, func(s Seat) bool { return s.Name == old.Name && s.Since > old.Since })
+	}
 	i := slices.IndexFunc(seats, func(seat Seat) bool { return seat.ID == id })
-	if i < 0 {
-		return change{}, fmt.Errorf("%x is no member", id)
+	if i < 0 || superseded(seats[i]) {
+		return change{}, fmt.Errorf("%x is no longer a member", id)
 	}
 	var voters int
-	var predecessor uint64
+	var predecessor, anothers uint64
 	for _, seat := range seats {
-		if !seat.Learner {
-			voters++
-			if seat.Name == seats[i].Name && seat.ID != id {
-				predecessor = seat.ID
-			}
+		if seat.Learner {
+			continue
+		}
+		if voters++; superseded(seat) && seat.Name == seats[i].Name {
+			predecessor = seat.ID
+		} else if superseded(seat) {
+			anothers = seat.ID
 		}
 	}
-	if seats[i].Learner && (predecessor == 0 || majority(voters-1) < majority(coordinators)) {
+	dead := cmp.Or(predecessor, anothers)
+	switch {
+	case dead != 0 && majority(voters-1) >= majority(coordinators):
+		return change{remove: dead}, nil
+	case seats[i].Learner:
 		return change{promote: id}, nil
 	}
-	return change{remove: predecessor}, nil
+	return change{}, nil
 }

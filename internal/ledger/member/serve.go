@@ -81,7 +81,7 @@ func (m *Member) becomeReady(ctx context.Context, node *raftNode) error {
 	return nil
 }
 
-// takeSeat returns when this member has caught up and is its name's only voter.
+// takeSeat returns when this member has caught up and has replaced its predecessor.
 func (m *Member) takeSeat(ctx context.Context, node *raftNode) error {
 	loggedAt := time.Now()
 	for {
@@ -104,6 +104,12 @@ func (m *Member) trySeat(ctx context.Context, node *raftNode) (seated bool, err 
 		node.campaignIfAlone(ctx)
 		return false, errors.New("no leader is known")
 	}
+	// Asking a quorum before this would lose the answer, and 500 ms with it.
+	if !slices.ContainsFunc(node.seats(), func(seat Seat) bool { return seat.ID == node.id.ID }) {
+		return false, errors.New("the log has not arrived")
+	}
+	ctx, cancel := node.underThisLeader(ctx)
+	defer cancel()
 	seats, err := node.currentSeats(ctx)
 	if err != nil {
 		return false, err
@@ -157,14 +163,14 @@ func (m *Member) watch(ctx context.Context, node *raftNode) error {
 
 // lead runs a change of membership, on a view of it that a quorum has just confirmed.
 func (m *Member) lead(ctx context.Context, f func(context.Context, *raftNode, []Seat) error) error {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
-	defer cancel()
 	m.changeMu.Lock()
 	defer m.changeMu.Unlock()
 	node := m.running()
 	if node == nil || !node.leads() {
 		return errors.New("not the leader")
 	}
+	ctx, cancel := node.underThisLeader(ctx)
+	defer cancel()
 	seats, err := node.currentSeats(ctx)
 	if err != nil {
 		return fmt.Errorf("no quorum: %w", err)
@@ -204,7 +210,7 @@ func (m *Member) admit(ctx context.Context, r admitRequest) (id identity, err er
 				}
 			}
 		}
-		learner, err := Seat{ID: id.ID, Name: r.Name, Address: r.Address, Learner: true}.member()
+		learner, err := Seat{ID: id.ID, Name: r.Name, Address: r.Address, Since: node.server.AppliedIndex(), Learner: true}.member()
 		if err == nil {
 			_, err = node.server.AddMember(ctx, learner)
 		}

@@ -1,0 +1,129 @@
+package member_test
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/fairshare/internal/ledger/member"
+	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+)
+
+// inProcess returns configurations for members that run in the test's process.
+func inProcess(t *testing.T, size int) []member.Config {
+	var configs []member.Config
+	objects := storetest.New()
+	for _, n := range newCluster(t, size).nodes {
+		n.Member.Store, n.Member.Log = objects, slog.New(slog.DiscardHandler)
+		configs = append(configs, n.Member)
+	}
+	return configs
+}
+
+func startAll(t *testing.T, configs ...member.Config) []*member.Member {
+	members := make([]*member.Member, len(configs))
+	var group errgroup.Group
+	for i, cfg := range configs {
+		group.Go(func() (err error) {
+			if members[i], err = member.Start(t.Context(), cfg); err == nil {
+				t.Cleanup(members[i].Close)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	return members
+}
+
+func TestAClientOutlivesItsMembersIdentity(t *testing.T) {
+	t.Parallel()
+	configs := inProcess(t, 3)
+	members := startAll(t, configs...)
+	client := members[0].Client()
+	before, err := client.Put(t.Context(), "k", "before")
+	if err != nil {
+		t.Fatal(err)
+	}
+	watch := client.Watch(t.Context(), "k")
+	members[1].Close()
+	members[2].Close()
+	startAll(t, configs[1:]...)
+	for range watch { // it must end, or its reader would wait for ever
+	}
+
+	(&cluster{t: t}).eventually("a write", func() bool {
+		_, err := client.Put(t.Context(), "k", "after")
+		return err == nil
+	})
+	events := (<-client.Watch(t.Context(), "k", clientv3.WithRev(before.Header.Revision+1))).Events
+	if len(events) == 0 || string(events[0].Kv.Value) != "after" {
+		t.Errorf("a watch from the old revision got %v", events)
+	}
+	if first, second := members[0].Err(), members[1].Err(); first != nil || !errors.Is(second, member.ErrClosed) {
+		t.Errorf("Err: %v while running, %v after Close", first, second)
+	}
+}
+
+func TestALargeTransactionFits(t *testing.T) {
+	t.Parallel()
+	var puts []clientv3.Op
+	for i := range 4096 {
+		puts = append(puts, clientv3.OpPut(fmt.Sprint(i), strings.Repeat("v", 2000)))
+	}
+	m := startAll(t, inProcess(t, 1)...)[0]
+	if _, err := m.Client().Txn(t.Context()).Then(puts...).Commit(); err != nil || !m.IsLeader() {
+		t.Errorf("leads: %v; %v", m.IsLeader(), err)
+	}
+}
+
+func TestARestartNeedsNoStore(t *testing.T) {
+	t.Parallel()
+	cfg := inProcess(t, 1)[0]
+	startAll(t, cfg)[0].Close()
+	cfg.Store = storetest.New().View(func(storetest.Call) storetest.Fault { return storetest.Fault{Delay: 10 * patience} })
+	startAll(t, cfg)
+}
+
+func TestMembersListenOnOneAddressAndAreKnownByAnother(t *testing.T) {
+	t.Parallel()
+	configs := inProcess(t, 3)
+	for i, cfg := range configs {
+		_, port, _ := net.SplitHostPort(cfg.Listen)
+		configs[i].Listen, configs[i].Advertise, cfg.Peers[cfg.Name] = "0.0.0.0:"+port, "", "localhost:"+port
+	}
+	startAll(t, configs...)[0].Close()
+	startAll(t, configs[0])
+}
+
+func TestBothPortsNeedTheSecret(t *testing.T) {
+	t.Parallel()
+	cfg := inProcess(t, 1)[0]
+	startAll(t, cfg)
+	known, _ := rpc.NewSecurity(secret)
+	guessed, _ := rpc.NewSecurity("guess")
+	for _, offset := range []int{2, 3} {
+		address, _ := rpc.OffsetPort(cfg.Listen, offset)
+		for certificates, want := range map[*tls.Config]bool{known.TLS(): true, guessed.TLS(): false, {}: false} {
+			certificates.InsecureSkipVerify = true
+			client := http.Client{Transport: &http.Transport{TLSClientConfig: certificates, DisableKeepAlives: true}}
+			response, err := client.Get("https://" + address + "/members")
+			if err == nil {
+				response.Body.Close()
+			}
+			if (err == nil) != want {
+				t.Errorf("port +%d: %v; want an answer: %v", offset, err, want)
+			}
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package member
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/rpc"
+)
+
+// restart returns a waiting member on dir, without ports or goroutines.
+func restart(t *testing.T, dir string) *Member {
+	security, err := rpc.NewSecurity("secret")
+	if err != nil {
+		t.Fatal(err)
+	}
+	m := &Member{cfg: Config{Log: slog.Default()}}
+	if m.disk, err = openDisk(dir, security, m.cfg.Log); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(m.disk.close)
+	m.beginSession()
+	return m
+}
+
+func TestMessagesFromAnOvertakenConvenerAreRefused(t *testing.T) {
+	dir := t.TempDir()
+	m := restart(t, dir)
+	session := m.Status().Session
+	accepts := func(number uint64) bool {
+		return m.promise(offer{Session: session, Identity: identity{epoch{Number: number}, number}}, nil) == nil
+	}
+	if !accepts(2) || !accepts(4) {
+		t.Fatal("it refused rising epochs")
+	}
+	if accepts(3) || accepts(4) || m.begin(beginRequest{ID: 2}) == nil {
+		t.Fatal("it went back on its promise")
+	}
+
+	m.disk.close()
+	m = restart(t, dir)
+	if accepts(5) || m.begin(beginRequest{ID: 4}) == nil {
+		t.Fatal("it answered for what it said before a restart")
+	}
+	if session = m.Status().Session; accepts(4) {
+		t.Fatal("a restart made it forget its promise")
+	}
+	if !accepts(5) || m.begin(beginRequest{ID: 5}) != nil {
+		t.Fatal("it refused a convening in good order")
+	}
+	if accepts(6) || m.begin(beginRequest{ID: 5}) == nil {
+		t.Fatal("it took part in a convening while it had an identity")
+	}
+}
