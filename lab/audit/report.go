@@ -202,7 +202,9 @@ func (r *Report) String() string {
 	p.worst("share in 5 minutes", r.Share5m)
 	p.worst("share in 30 seconds", r.Share30s)
 	p.worst("turns at shared hosts", r.Turns)
-	p.row("usable slots busy", "%.1f%%", 100*r.Busy)
+	if r.Busy > 0 {
+		p.row("usable slots busy", "%.1f%%", 100*r.Busy)
+	}
 	for _, kind := range []string{"status", "list"} {
 		if calls := r.Calls[kind]; calls != nil {
 			p.sample(kind+" calls", calls.Seconds, showSeconds)

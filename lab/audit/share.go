@@ -34,9 +34,10 @@ func (u *usage) spread(series []float32, from, to time.Duration, slots float64) 
 	}
 }
 
-// modelled reports whether the crawl's demand can be worked out from its site's name.
-// Any other crawl is taken to want what it got, and is not judged.
-func (s *story) modelled() bool { return s.site.Kind == web.Ordinary }
+// modelled reports whether the crawl's demand can be worked out from its site's name: a site
+// without latency has no slot-time to speak of. Any other crawl is taken to want what it got,
+// and is not judged.
+func (s *story) modelled() bool { return s.site.Kind == web.Ordinary && s.site.LatencyMS > 0 }
 
 func (s *story) measureUsage() {
 	if s.ID == "" {
@@ -242,7 +243,7 @@ func (a *auditor) measureShares(r *Report) {
 		divide(claims, a.slotsAt(timeOf(n)+tick/2))
 		measured := timeOf(n) >= a.Workload.Warmup && timeOf(n+1) <= a.Workload.Duration
 		for _, c := range claims {
-			if c.story.usage.owed[c.i] = float32(c.part); measured {
+			if c.story.usage.owed[c.i] = float32(c.part); measured && c.story.modelled() {
 				busy, usable = busy+float64(c.story.usage.got[c.i]), usable+c.part
 			}
 		}
