@@ -149,7 +149,7 @@ func addFetchFlags(flags *pflag.FlagSet, cfg *worker.Config, memoryFlag string) 
 	flags.Var((*byteSize)(&cfg.MemoryBytes), memoryFlag, "a worker's memory")
 	flags.StringVar(&cfg.Contact, "contact", "", "a `URL` or e-mail address for site owners, sent in the User-Agent")
 	flags.Var((*prefixes)(&cfg.AllowNets), "allow-net", "a loopback, private or link-local network that may be crawled (repeatable)")
-	flags.StringArrayVar(&cfg.ConnectTo, "connect-to", nil, "dial these addresses in place of DNS: `'*.test=HOST:PORT[,...]'` (repeatable)")
+	flags.StringArrayVar(&cfg.ConnectTo, "connect-to", nil, "dial these addresses in place of DNS, by a `rule` like '*.test=HOST:PORT[,...]' (repeatable)")
 }
 
 // fetchArguments is the inverse of addFetchFlags, for the worker command.
