@@ -68,7 +68,7 @@ func (e *Embedded) bringUp(ctx context.Context, c coordinator.Config, w worker.C
 	if err := probe.awaitCoordinators(ctx); err != nil {
 		return err
 	}
-	return probe.awaitWorkers(ctx, []string{w.Name}, func(int) {
+	return probe.awaitWorkers(ctx, []string{w.Name}, func() {
 		e.run("worker", func(ctx context.Context) error { return worker.Run(ctx, w) })
 	})
 }

@@ -131,7 +131,11 @@ func (c *Cluster) bringUp(ctx context.Context) error {
 	for i, n := range c.workers {
 		names[i] = n.Name
 	}
-	return probe.awaitWorkers(ctx, names, func(i int) { c.workers[i].supervise() })
+	return probe.awaitWorkers(ctx, names, func() {
+		for _, n := range c.workers {
+			n.supervise()
+		}
+	})
 }
 
 // Info returns what cluster.json says, or is about to.

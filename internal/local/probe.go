@@ -60,11 +60,8 @@ func (p *probe) awaitCoordinators(ctx context.Context) error {
 	return nil
 }
 
-// startAtOnce bounds the workers that are joining at any moment.
-const startAtOnce = 50
-
-// awaitWorkers starts the named workers, and returns when they are live.
-func (p *probe) awaitWorkers(ctx context.Context, names []string, start func(i int)) error {
+// awaitWorkers calls start, and returns when the named workers are live.
+func (p *probe) awaitWorkers(ctx context.Context, names []string, start func()) error {
 	var before api.Cluster
 	if err := p.until(ctx, func() (err error) {
 		before, err = p.coordinators[0].Cluster(ctx)
@@ -72,19 +69,12 @@ func (p *probe) awaitWorkers(ctx context.Context, names []string, start func(i i
 	}); err != nil {
 		return err
 	}
+	start()
 	// After a crash the dead workers' leases are still listed, under the same names.
 	// They must not pass for the new ones, nor be given the first crawls.
 	var staleUntil time.Time
 	if slices.ContainsFunc(before.Workers, func(w api.Worker) bool { return slices.Contains(names, w.Name) }) {
 		staleUntil = time.Now().Add(time.Duration(before.LeaseTTLMS) * time.Millisecond * 3 / 2)
-	}
-	for i := range names {
-		if i > 0 && i%startAtOnce == 0 {
-			if err := p.until(ctx, func() error { return p.checkWorkers(ctx, names[:i]) }); err != nil {
-				return err
-			}
-		}
-		start(i)
 	}
 	return p.until(ctx, func() error {
 		if time.Now().Before(staleUntil) {
