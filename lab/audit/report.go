@@ -251,10 +251,14 @@ func (r *Report) printCost(p *printer) {
 		var cpu, memory []string
 		for _, role := range slices.Sorted(maps.Keys(c.CPUSeconds)) {
 			cpu = append(cpu, fmt.Sprintf("%s %.1f s", role, c.CPUSeconds[role]))
-			memory = append(memory, fmt.Sprintf("%s %d MiB", role, c.PeakRSS[role]>>20))
+			if c.PeakRSS[role] > 0 {
+				memory = append(memory, fmt.Sprintf("%s %d MiB", role, c.PeakRSS[role]>>20))
+			}
 		}
 		p.row("cost", "%.0f pages per CPU-second (%s)", c.PagesPerCPUSecond, strings.Join(cpu, ", "))
-		p.row("peak memory", "%s", strings.Join(memory, ", "))
+		if memory != nil {
+			p.row("peak memory", "%s", strings.Join(memory, ", "))
+		}
 	}
 	if c.StoreBytes > 0 && r.Totals.ArchivesChecked == r.Totals.Crawls {
 		p.row("store", "%s, %.2f times the archives", humanize.Bytes(uint64(c.StoreBytes)), float64(c.StoreBytes)/float64(r.Totals.ArchiveBytes))
