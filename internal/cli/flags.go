@@ -22,8 +22,17 @@ import (
 // byteSize is a flag like 512MiB.
 type byteSize int64
 
-func (b *byteSize) Type() string   { return "size" }
-func (b *byteSize) String() string { return strings.ReplaceAll(humanize.IBytes(uint64(*b)), " ", "") }
+func (b *byteSize) Type() string { return "size" }
+
+// String loses nothing, since up passes sizes on to its nodes.
+func (b *byteSize) String() string {
+	for _, text := range []string{humanize.IBytes(uint64(*b)), humanize.Bytes(uint64(*b))} {
+		if n, err := humanize.ParseBytes(text); err == nil && n == uint64(*b) {
+			return strings.ReplaceAll(text, " ", "")
+		}
+	}
+	return strconv.FormatInt(int64(*b), 10)
+}
 
 func (b *byteSize) Set(text string) error {
 	n, err := humanize.ParseBytes(text)

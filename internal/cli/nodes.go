@@ -10,9 +10,11 @@ import (
 	"strconv"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/harborlight/fairshare/internal/coordinator"
 	"github.com/harborlight/fairshare/internal/local"
+	"github.com/harborlight/fairshare/internal/upkeep"
 	"github.com/harborlight/fairshare/internal/worker"
 )
 
@@ -36,6 +38,19 @@ func stopped(ctx context.Context, err error) error {
 		return nil
 	}
 	return err
+}
+
+// upkeepFlags should have the same values on every coordinator.
+func upkeepFlags(p *upkeep.Policy) *pflag.FlagSet {
+	*p = upkeep.DefaultPolicy()
+	flags := pflag.NewFlagSet("upkeep", pflag.ContinueOnError)
+	flags.Var((*byteSize)(&p.SealBytes), "seal-size", "seal a crawl's records into a WARC file once they have this `size`")
+	flags.DurationVar(&p.SealAge, "seal-age", p.SealAge, "and once they have this age")
+	flags.DurationVar(&p.CollectEvery, "gc-period", p.CollectEvery, "the time between garbage collections")
+	flags.DurationVar(&p.Grace, "gc-grace", p.Grace, "how long an upload may wait for its commit before its pages must be fetched again; even 0 loses nothing")
+	flags.DurationVar(&p.KeepEnded, "keep-ended", p.KeepEnded, "move an ended crawl's record from the ledger to the store after this time")
+	flags.IntVar(&p.MaxEnded, "max-ended", p.MaxEnded, "and whenever the ledger has more ended crawls than this")
+	return flags
 }
 
 func coordinatorCommand() *cobra.Command {
@@ -65,6 +80,7 @@ func coordinatorCommand() *cobra.Command {
 	flags.StringVar(&cfg.Replaces, "replaces", "", "take over --name from the coordinator at this `address`; then correct the others' --peers")
 	flags.StringVar(&cfg.StoreURL, "store", "", storeUsage)
 	flags.IntVar(&cfg.MaxRunning, "max-running", 0, maxRunningUsage)
+	flags.AddFlagSet(upkeepFlags(&cfg.Upkeep))
 	flags.StringVar(&cfg.TLSCert, "tls-cert", "", "serve the API over HTTPS with this certificate `file`")
 	flags.StringVar(&cfg.TLSKey, "tls-key", "", "the `file` with that certificate's key")
 	logs.add(flags)
@@ -110,6 +126,7 @@ func upCommand() *cobra.Command {
 	var workers worker.Config
 	var logs logFlags
 	var maxRunning int
+	forCoordinators := upkeepFlags(new(upkeep.Policy))
 	cmd := &cobra.Command{
 		Use:   "up --data DIR",
 		Short: "Run a whole cluster on this machine",
@@ -126,6 +143,11 @@ node's pid and command line. Other commands read that with --cluster DIR.`,
 			cfg.Token, cfg.Log = os.Getenv("FAIRSHARE_TOKEN"), logs.logger()
 			cfg.WorkerFlags = append(fetchArguments(workers), logs.arguments()...)
 			cfg.CoordinatorFlags = append(logs.arguments(), "--max-running", strconv.Itoa(maxRunning))
+			forCoordinators.VisitAll(func(f *pflag.Flag) {
+				if f.Changed {
+					cfg.CoordinatorFlags = append(cfg.CoordinatorFlags, "--"+f.Name+"="+f.Value.String())
+				}
+			})
 			return stopped(cmd.Context(), runCluster(cmd.Context(), cfg))
 		},
 	}
@@ -138,6 +160,7 @@ node's pid and command line. Other commands read that with --cluster DIR.`,
 	flags.StringVar(&cfg.StoreURL, "store", "", storeUsage+" (default DIR/store)")
 	flags.BoolVar(&cfg.NoRestart, "no-restart", false, "leave nodes dead when they die")
 	flags.IntVar(&maxRunning, "max-running", 0, maxRunningUsage)
+	flags.AddFlagSet(forCoordinators)
 	addFetchFlags(flags, &workers, "worker-memory")
 	logs.add(flags)
 	required(cmd, "data")

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/upkeep"
 )
 
 // Backend returns the cluster as the API sees it.
@@ -65,10 +67,14 @@ func (b backend) Cluster(ctx context.Context) (api.Cluster, error) {
 	return cluster, public(err)
 }
 
+func (b backend) catalog() upkeep.Catalog {
+	return upkeep.Catalog{Ledger: b.ledger, Store: b.parts.Store}
+}
+
 // owned returns a crawl if it is the caller's. A crawl's tenant never changes, so
 // the answer still holds for a write that follows.
 func (b backend) owned(ctx context.Context, caller api.Caller, id string) (ledger.Crawl, error) {
-	c, err := b.ledger.Crawl(ctx, id)
+	c, err := b.catalog().Crawl(ctx, id)
 	if err == nil && !caller.Owns(c.Record.Tenant) {
 		return ledger.Crawl{}, ledger.ErrNoCrawl
 	}
@@ -120,7 +126,11 @@ func optionalTime(unixNano int64) *time.Time {
 }
 
 func (b backend) CreateCrawl(ctx context.Context, caller api.Caller, spec crawl.Spec, idempotencyKey string) (api.Crawl, error) {
-	return b.answer(b.ledger.Submit(ctx, caller.Tenant, spec, idempotencyKey))
+	c, err := b.ledger.Submit(ctx, caller.Tenant, spec, idempotencyKey)
+	if errors.Is(err, ledger.ErrRetired) {
+		c, err = b.catalog().Crawl(ctx, c.ID)
+	}
+	return b.answer(c, err)
 }
 
 func (b backend) Crawl(ctx context.Context, caller api.Caller, id string) (api.Crawl, error) {
@@ -133,22 +143,28 @@ func (b backend) ListCrawls(ctx context.Context, caller api.Caller, query api.Cr
 	if !caller.Operator {
 		query.Tenant = caller.Tenant
 	}
-	crawls, more, err := b.ledger.Crawls(ctx, ledger.Query{Tenant: query.Tenant, State: query.State, Before: query.Cursor, Limit: query.Limit})
-	page := api.CrawlPage{Crawls: make([]api.Crawl, len(crawls))}
+	crawls, next, err := b.catalog().Crawls(ctx, ledger.Query{Tenant: query.Tenant, State: query.State, Before: query.Cursor, Limit: query.Limit})
+	page := api.CrawlPage{Crawls: make([]api.Crawl, len(crawls)), Next: optional(next)}
 	for i, c := range crawls {
 		page.Crawls[i] = b.describe(c)
-	}
-	if more && len(crawls) > 0 {
-		page.Next = new(crawls[len(crawls)-1].ID)
 	}
 	return page, public(err)
 }
 
 func (b backend) change(ctx context.Context, caller api.Caller, id string, do func(context.Context, string) (ledger.Crawl, error)) (api.Crawl, error) {
-	if _, err := b.owned(ctx, caller, id); err != nil {
-		return api.Crawl{}, public(err)
+	c, err := b.owned(ctx, caller, id)
+	if err == nil {
+		c, err = changeUnended(ctx, c, do)
 	}
-	return b.answer(do(ctx, id))
+	return b.answer(c, err)
+}
+
+// changeUnended answers for a crawl that has ended, which the ledger may no longer have.
+func changeUnended(ctx context.Context, c ledger.Crawl, do func(context.Context, string) (ledger.Crawl, error)) (ledger.Crawl, error) {
+	if crawl.State(c.Record.State).Ended() {
+		return c, fmt.Errorf("%w: the crawl is %s", ledger.ErrConflict, c.Record.State)
+	}
+	return do(ctx, c.ID)
 }
 
 func (b backend) UpdateCrawl(ctx context.Context, caller api.Caller, id string, edit func(*crawl.Spec) error) (api.Crawl, error) {
@@ -166,14 +182,19 @@ func (b backend) ResumeCrawl(ctx context.Context, caller api.Caller, id string) 
 }
 
 func (b backend) CancelCrawl(ctx context.Context, caller api.Caller, id string) (api.Crawl, error) {
-	return b.change(ctx, caller, id, b.ledger.Cancel)
+	c, err := b.owned(ctx, caller, id)
+	if err == nil && crawl.State(c.Record.State) != crawl.Cancelled {
+		c, err = changeUnended(ctx, c, b.ledger.Cancel)
+	}
+	return b.answer(c, err)
 }
 
 func (b backend) DeleteCrawl(ctx context.Context, caller api.Caller, id string) error {
-	if _, err := b.owned(ctx, caller, id); err != nil {
+	c, err := b.owned(ctx, caller, id)
+	if err != nil {
 		return public(err)
 	}
-	return public(b.ledger.Delete(ctx, id))
+	return public(b.ledger.Delete(ctx, id, c.Record))
 }
 
 func (b backend) Partitions(ctx context.Context, caller api.Caller, id string) ([]api.Partition, error) {

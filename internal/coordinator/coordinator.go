@@ -22,6 +22,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/upkeep"
 )
 
 const (
@@ -37,7 +38,11 @@ type Parts struct {
 	Store      store.Store
 	Network    rpc.Network
 	MaxRunning int // zero: derived from the live slots
-	Log        *slog.Logger
+	Upkeep     upkeep.Policy
+	// Identity returns the identity that the cluster's store bears, or nothing while
+	// that is unknown. If it is nil, any store is taken for the cluster's.
+	Identity func() string
+	Log      *slog.Logger
 }
 
 // Coordinator answers that it is unavailable unless Run is running.
@@ -50,12 +55,13 @@ type Coordinator struct {
 
 // New returns a Coordinator that is yet to Run.
 func New(parts Parts) *Coordinator {
+	parts.Upkeep = parts.Upkeep.WithDefaults()
 	return &Coordinator{parts: parts, ledger: ledger.New(ledger.Config{MaxRunning: parts.MaxRunning, Log: parts.Log})}
 }
 
 // Register serves the calls of other nodes.
 func (c *Coordinator) Register(server grpc.ServiceRegistrar) {
-	rpc.RegisterLedgerServer(server, ledgerService{c.ledger})
+	rpc.RegisterLedgerServer(server, ledgerService{c})
 	rpc.RegisterLeaderServer(server, leaderService{c})
 }
 
@@ -67,6 +73,25 @@ func (c *Coordinator) Run(ctx context.Context, kv ledger.KV, isLeader func() boo
 	loops.Go(func() error { return c.campaign(ctx, isLeader) })
 	loops.Go(func() error { return c.followStandings(ctx) })
 	return loops.Wait()
+}
+
+func (c *Coordinator) identity() (string, error) {
+	if c.parts.Identity == nil {
+		return "", nil
+	}
+	if cluster := c.parts.Identity(); cluster != "" {
+		return cluster, nil
+	}
+	return "", ledger.ErrUnavailable
+}
+
+// checkStore returns nil if the store answers, and is this cluster's.
+func (c *Coordinator) checkStore(ctx context.Context) error {
+	cluster, err := c.identity()
+	if err != nil {
+		return err
+	}
+	return store.CheckOwner(ctx, c.parts.Store, cluster)
 }
 
 func (c *Coordinator) followStandings(ctx context.Context) error {

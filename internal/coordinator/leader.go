@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/upkeep"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -26,6 +27,7 @@ type leader struct {
 	log    *slog.Logger
 	shares *shares
 	gate   *gatekeeper
+	upkeep *upkeep.Keeper
 
 	mu     sync.Mutex
 	leases map[string]*wire.LeaseRecord // as the planner and the gate know them
@@ -63,6 +65,9 @@ func (c *Coordinator) lead(ctx context.Context) error {
 	l := &leader{
 		ledger: c.ledger, term: term, log: log, leases: map[string]*wire.LeaseRecord{},
 		shares: newShares(), gate: newGatekeeper(c.ledger, term, leases),
+		upkeep: upkeep.New(upkeep.Config{
+			Policy: c.parts.Upkeep, Ledger: c.ledger, Term: term, Store: c.parts.Store, CheckStore: c.checkStore, Log: log,
+		}),
 	}
 	for _, lease := range leases {
 		l.leases[lease.Lease.Id] = lease
@@ -76,6 +81,7 @@ func (c *Coordinator) lead(ctx context.Context) error {
 	tasks.Go(func() error { return term.Run(ctx) })
 	tasks.Go(func() error { return follow(ctx, l.updateLeases) })
 	tasks.Go(func() error { return l.gate.run(ctx) })
+	tasks.Go(func() error { return l.upkeep.Run(ctx) })
 	tasks.Go(func() error { return every(ctx, planInterval, l.shares.plan) })
 	tasks.Go(func() error { return every(ctx, planInterval, func() error { return l.updateBars(ctx) }) })
 	return tasks.Wait()

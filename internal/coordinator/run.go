@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,6 +21,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/member"
 	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/upkeep"
 )
 
 // Config describes a coordinator process. Its addresses are those of the API.
@@ -31,6 +33,7 @@ type Config struct {
 	StoreURL, Secret  string
 	MaxRunning        int    // zero: derived from the live slots
 	TLSCert, TLSKey   string // files, if the API is to serve TLS
+	Upkeep            upkeep.Policy
 	Log               *slog.Logger
 }
 
@@ -58,7 +61,12 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	pool := rpc.NewPool(security)
 	defer pool.Close()
-	c := New(Parts{Address: address, Names: names(cfg), Store: objects, Network: pool, MaxRunning: cfg.MaxRunning, Log: cfg.Log})
+	var identity atomic.Pointer[string]
+	identity.Store(new(""))
+	c := New(Parts{
+		Address: address, Names: names(cfg), Store: objects, Network: pool, MaxRunning: cfg.MaxRunning,
+		Upkeep: cfg.Upkeep, Identity: func() string { return *identity.Load() }, Log: cfg.Log,
+	})
 	nodeServer := security.NewServer()
 	c.Register(nodeServer)
 
@@ -66,7 +74,7 @@ func Run(ctx context.Context, cfg Config) error {
 	context.AfterFunc(running, nodeServer.Stop)
 	tasks.Go(func() error { return nodeServer.Serve(nodeListener) })
 	tasks.Go(func() error { return serveAPI(running, cfg, c, apiListener) })
-	tasks.Go(func() error { return runOnMember(running, cfg, c, objects) })
+	tasks.Go(func() error { return runOnMember(running, cfg, c, &identity) })
 	if err := tasks.Wait(); ctx.Err() == nil {
 		return err
 	}
@@ -129,15 +137,16 @@ func serveAPI(ctx context.Context, cfg Config, c *Coordinator, listener net.List
 	return server.Serve(listener)
 }
 
-func runOnMember(ctx context.Context, cfg Config, c *Coordinator, objects store.Store) error {
+func runOnMember(ctx context.Context, cfg Config, c *Coordinator, identity *atomic.Pointer[string]) error {
 	m, err := member.Start(ctx, member.Config{
 		Name: cfg.Name, Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise,
-		Peers: cfg.Peers, Replaces: cfg.Replaces, Secret: cfg.Secret, Store: objects, Log: cfg.Log,
+		Peers: cfg.Peers, Replaces: cfg.Replaces, Secret: cfg.Secret, Store: c.parts.Store, Log: cfg.Log,
 	})
 	if err != nil {
 		return fmt.Errorf("join the ledger: %w", err)
 	}
 	defer m.Close()
+	identity.Store(new(m.Status().Cluster))
 	cfg.Log.Info("serving", "api", cfg.Advertise)
 
 	tasks, ctx := errgroup.WithContext(ctx)

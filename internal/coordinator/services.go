@@ -26,10 +26,14 @@ func withStatus[T any](reply *T, err error) (*T, error) {
 }
 
 // ledgerService is rpc.LedgerServer.
-type ledgerService struct{ ledger *ledger.Ledger }
+type ledgerService struct{ *Coordinator }
 
 func (s ledgerService) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.RenewReply, error) {
-	return withStatus(s.ledger.Renew(ctx, request))
+	reply, err := s.ledger.Renew(ctx, request)
+	if err == nil {
+		reply.GenerationMs = s.parts.Upkeep.CollectEvery.Milliseconds()
+	}
+	return withStatus(reply, err)
 }
 
 func (s ledgerService) Leave(ctx context.Context, request *wire.LeaveRequest) (*wire.LeaveReply, error) {
@@ -42,6 +46,19 @@ func (s ledgerService) Watch(ctx context.Context, request *wire.WatchRequest) (*
 
 func (s ledgerService) Commit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitReply, error) {
 	return withStatus(s.ledger.Commit(ctx, request))
+}
+
+func (s ledgerService) Seal(ctx context.Context, request *wire.SealRequest) (*wire.SealReply, error) {
+	return withStatus(s.ledger.Seal(ctx, request))
+}
+
+func (s ledgerService) Settle(ctx context.Context, request *wire.SettleRequest) (*wire.SettleReply, error) {
+	return withStatus(&wire.SettleReply{}, s.ledger.Settle(ctx, request))
+}
+
+func (s ledgerService) Identify(context.Context, *wire.IdentifyRequest) (*wire.IdentifyReply, error) {
+	cluster, err := s.identity()
+	return withStatus(&wire.IdentifyReply{Cluster: cluster}, err)
 }
 
 // leaderService is rpc.LeaderServer.
@@ -84,6 +101,14 @@ func (s leaderService) AwaitGate(ctx context.Context, request *rpc.AwaitGateRequ
 	}
 	orders, err := l.gate.await(ctx, request.Lease)
 	return withStatus(&rpc.AwaitGateReply{Orders: orders}, err)
+}
+
+func (s leaderService) Work(ctx context.Context, request *wire.WorkRequest) (*wire.WorkReply, error) {
+	l, err := s.leaderFor(ctx, request.Lease)
+	if err != nil {
+		return nil, err
+	}
+	return &wire.WorkReply{Job: l.upkeep.Work(ctx, request)}, nil
 }
 
 func (s leaderService) Standings(context.Context, *rpc.StandingsRequest) (*rpc.StandingsReply, error) {

@@ -41,7 +41,8 @@ func (l *Ledger) maxRunning(s *state) int {
 
 // Submit admits a new crawl or queues it, or fails with ErrRefused or a
 // *BoundError. A tenant without a record has no limits. A key that the tenant
-// has used before yields the crawl that it made then, or ErrKeyReused.
+// has used before yields the crawl that it made then (or ErrRetired), or
+// ErrKeyReused.
 func (l *Ledger) Submit(ctx context.Context, tenant string, spec crawl.Spec, idempotencyKey string) (Crawl, error) {
 	s := &submission{id: newCrawlID(time.Now()), tenant: tenant, spec: spec}
 	if idempotencyKey != "" {
@@ -61,7 +62,11 @@ func (l *Ledger) Submit(ctx context.Context, tenant string, spec crawl.Spec, ide
 
 // newCrawlID returns 21 characters that sort by time, 60 bits of them random.
 func newCrawlID(now time.Time) string {
-	return fmt.Sprintf("%09s%s", strconv.FormatInt(now.UnixMilli(), 32), strings.ToLower(rand.Text()[:12]))
+	return crawlIDPrefix(now) + strings.ToLower(rand.Text()[:12])
+}
+
+func crawlIDPrefix(t time.Time) string {
+	return fmt.Sprintf("%09s", strconv.FormatInt(t.UnixMilli(), 32))
 }
 
 type submission struct {

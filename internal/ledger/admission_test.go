@@ -211,7 +211,7 @@ func TestPagesMissNothingWhileCrawlsComeAndGo(t *testing.T) {
 				got, query.Before, more = append(got, crawl.ID), crawl.ID, next
 			}
 			must(c.ledgers[1].Cancel(c.ctx, query.Before))
-			check(c.ledgers[1].Delete(c.ctx, query.Before))
+			check(c.ledgers[1].Delete(c.ctx, query.Before, must(c.ledgers[0].Crawl(c.ctx, query.Before)).Record))
 			time.Sleep(time.Millisecond)
 			c.submit("library")
 		}
@@ -224,7 +224,7 @@ func TestPagesMissNothingWhileCrawlsComeAndGo(t *testing.T) {
 func TestDeletedCrawlLeavesNoKey(t *testing.T) {
 	simulate(t, options{}, func(c *cluster) {
 		id := must(c.ledgers[0].Submit(c.ctx, "library", newSpec(), "key")).ID
-		if err := c.ledgers[0].Delete(c.ctx, id); !errors.Is(err, ledger.ErrConflict) {
+		if err := c.ledgers[0].Delete(c.ctx, id, must(c.ledgers[0].Crawl(c.ctx, id)).Record); !errors.Is(err, ledger.ErrConflict) {
 			c.Errorf("deleting it too soon: %v", err)
 		}
 		must(c.ledgers[0].Cancel(c.ctx, id))
@@ -232,7 +232,7 @@ func TestDeletedCrawlLeavesNoKey(t *testing.T) {
 			c.put(fmt.Sprintf("file/%s/%019d", id, start), must(proto.Marshal(&wire.SealedFile{Start: start})))
 		}
 		check(c.ledgers[0].Sync(c.ctx))
-		check(c.ledgers[0].Delete(c.ctx, id))
+		check(c.ledgers[0].Delete(c.ctx, id, must(c.ledgers[0].Crawl(c.ctx, id)).Record))
 		entries, _, err := c.clients[0].Snapshot(c.ctx)
 		check(err)
 		for _, e := range entries {

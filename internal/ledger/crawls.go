@@ -30,7 +30,7 @@ var ErrNoCrawl = fmt.Errorf("crawl %w", ErrNotFound)
 func (s *state) describe(id string) (Crawl, error) {
 	c := s.crawls[id]
 	if c == nil {
-		return Crawl{}, ErrNoCrawl
+		return s.absent(id)
 	}
 	result := Crawl{ID: id, Record: c.record, Spec: s.boundSpec(c), Head: c.head, Files: s.files[id]}
 	if lease := s.leases[c.head.Holder]; lease != nil {
@@ -177,39 +177,4 @@ func (l *Ledger) Cancel(ctx context.Context, id string) (Crawl, error) {
 		t.putCrawl(id, record, head)
 		return nil
 	})
-}
-
-// Delete forgets a crawl that has ended, which makes its objects garbage. It
-// succeeds if there is no such crawl.
-func (l *Ledger) Delete(ctx context.Context, id string) (err error) {
-	for gone := false; !gone && err == nil; {
-		err = l.update(ctx, l.control, func(t *tx) error {
-			c := t.crawl(id)
-			if c != nil && !c.state().Ended() {
-				return fmt.Errorf("%w: the crawl is %s; cancel it first", ErrConflict, c.state())
-			}
-			gone = c == nil || t.deletePart(c)
-			return nil
-		})
-	}
-	return err
-}
-
-// deletePart deletes as much of a crawl as one transaction can, its record last,
-// and reports whether that is all.
-func (t *tx) deletePart(c *crawlState) bool {
-	const filesPerTxn = 1024
-	for i, file := range t.files[c.id] {
-		if i == filesPerTxn {
-			return false
-		}
-		t.delete(fileKey(c.id, file.Start))
-	}
-	for _, key := range []string{keyCrawl, keyHead, keySeeds} {
-		t.delete(key + c.id)
-	}
-	if c.record.Request != "" {
-		t.delete(keyRequest + c.record.Request)
-	}
-	return true
 }

@@ -20,6 +20,7 @@ const (
 	keySeeds   = "seeds/"   // + crawl: wire.Seeds
 	keyFile    = "file/"    // + crawl/start: wire.SealedFile
 	keyRequest = "request/" // + digest of tenant and idempotency key: wire.RequestRecord
+	keyDeleted = "deleted/" // + crawl: wire.Deletion
 	keyTenant  = "tenant/"  // + name: wire.TenantRecord
 	keyHost    = "host/"    // + host: wire.HostRecord
 	keyNote    = "note/"    // + host: wire.HostNote
@@ -32,6 +33,7 @@ const (
 
 	keyLeader      = "leader/"      // wire.LeaderRecord
 	keyGenerations = "generations/" // wire.Generations
+	keyRetired     = "retired/"     // wire.Retirement
 
 	// These are empty. What matters is that they were written.
 	keyAdmissions = "admissions/" // + tenant, or nothing for the cluster: by each batch that admits or queues
@@ -82,6 +84,10 @@ func newMessage(kind string) proto.Message {
 		return new(wire.SealedFile)
 	case keyRequest:
 		return new(wire.RequestRecord)
+	case keyDeleted:
+		return new(wire.Deletion)
+	case keyRetired:
+		return new(wire.Retirement)
 	case keyTenant:
 		return new(wire.TenantRecord)
 	case keyHost:

@@ -29,16 +29,19 @@ type state struct {
 	lastLeave   time.Time            // the latest of those
 	leader      *wire.LeaderRecord
 	generations *wire.Generations
+	retired     *wire.Retirement
+	deleted     map[string]*wire.Deletion
 
 	// Indexes, so that no call and no change costs time for every crawl.
-	tokens   map[string]string   // a token's hash to its tenant
-	lists    sortedSets[listKey] // of crawl ids
-	queues   sortedSets[string]  // of queue tickets: by tenant, and all under ""
-	round    int64               // the latest that the queue has served
-	holdings map[string]*holding // by lease, which may have ended
-	strays   map[string]bool     // crawls whose holder the leader must change
-	roster   []*leaseState       // the newest lease of each worker's name, by name
-	slots    int                 // of the roster's usable leases
+	tokens   map[string]string      // a token's hash to its tenant
+	lists    sortedSets[listKey]    // of crawl ids
+	queues   sortedSets[string]     // of queue tickets: by tenant, and all under ""
+	round    int64                  // the latest that the queue has served
+	holdings map[string]*holding    // by lease, which may have ended
+	strays   map[string]bool        // crawls whose holder the leader must change
+	logged   map[string]*crawlState // crawls whose head names a log
+	roster   []*leaseState          // the newest lease of each worker's name, by name
+	slots    int                    // of the roster's usable leases
 
 	leasesChanged, hostsChanged, straysChanged, roomChanged signal
 }
@@ -94,11 +97,13 @@ func newState() *state {
 		notes:    map[string]*wire.HostNote{},
 		leases:   map[string]*leaseState{},
 		ended:    map[string]time.Time{},
+		deleted:  map[string]*wire.Deletion{},
 		tokens:   map[string]string{},
 		lists:    sortedSets[listKey]{},
 		queues:   sortedSets[string]{},
 		holdings: map[string]*holding{},
 		strays:   map[string]bool{},
+		logged:   map[string]*crawlState{},
 
 		leasesChanged: newSignal(), hostsChanged: newSignal(), straysChanged: newSignal(), roomChanged: newSignal(),
 	}
@@ -155,6 +160,10 @@ func (s *state) applyOne(now time.Time, c *change) {
 		if c.Version > 0 {
 			s.ended[c.name], s.lastLeave = now, now
 		}
+	case keyRetired:
+		s.retired = as[wire.Retirement](c)
+	case keyDeleted:
+		setOrDelete(s.deleted, c.name, as[wire.Deletion](c))
 	case keyLeader:
 		s.leader = as[wire.LeaderRecord](c)
 	case keyGenerations:
@@ -217,6 +226,11 @@ func (s *state) list(c *crawlState, edit func(*sortedSet, string)) {
 func (s *state) setHead(c *crawlState, head *wire.Head) {
 	old := c.head
 	c.head = head
+	if len(head.GetPosition().GetLog()) > 0 {
+		s.logged[c.id] = c
+	} else {
+		delete(s.logged, c.id)
+	}
 	sameHolding := old != nil && head != nil && old.Holder == head.Holder && old.Token == head.Token
 	if sameHolding && isGiant(old) == isGiant(head) {
 		return // an ordinary commit

@@ -104,7 +104,10 @@ func (t *tx) putCrawl(id string, record *wire.CrawlRecord, head *wire.Head) {
 
 // copyHead returns a head that may be changed. It shares its position.
 func copyHead(h *wire.Head) *wire.Head {
-	return &wire.Head{Partition: h.Partition, Holder: h.Holder, Token: h.Token, Position: h.Position, SealedBytes: h.SealedBytes}
+	return &wire.Head{
+		Partition: h.Partition, Holder: h.Holder, Token: h.Token, Position: h.Position,
+		SealedBytes: h.SealedBytes, SealedSpans: h.SealedSpans, SettledSequence: h.SettledSequence,
+	}
 }
 
 // handOver gives a partition to a lease under a new token, or to nobody.

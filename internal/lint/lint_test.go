@@ -22,7 +22,7 @@ var layers = []string{
 	"cli",
 	"local",
 	"coordinator worker client",
-	"api",
+	"api upkeep",
 	"dashboard archive partition",
 	"frontier capture ledger",
 	"fetch pack rpc",

@@ -24,7 +24,8 @@ const Prefix = "data/"
 // SpanBytes is the most that a span of records may hold.
 const SpanBytes = 4 << 20
 
-// Name returns the name for a new object. Names sort by generation.
+// Name returns the name for a new object. Names sort by generation. An object
+// that will take long to be committed may be given a generation yet to come.
 func Name(generation int64, unique string) string {
 	return fmt.Sprintf("%s%08d/%s", Prefix, generation, unique)
 }

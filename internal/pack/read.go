@@ -33,26 +33,34 @@ func Read(ctx context.Context, s store.Store, ref *wire.Ref) ([]byte, error) {
 		return nil, fmt.Errorf("reference %v: %w", ref, ErrDamaged)
 	}
 	data := make([]byte, ref.Length)
+	if err := ReadInto(ctx, s, ref, data); err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// ReadInto is Read into a buffer of the section's length.
+func ReadInto(ctx context.Context, s store.Store, ref *wire.Ref, data []byte) error {
 	for try := 0; ; try++ {
-		err := readInto(ctx, s, ref, data)
+		err := readOnce(ctx, s, ref, data)
 		if err == nil && Checksum(0, data) == ref.Crc {
-			return data, nil
+			return nil
 		}
 		if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
-			return nil, fmt.Errorf("read %s: %w", ref.Object, err)
+			return fmt.Errorf("read %s: %w", ref.Object, err)
 		}
 		if try == rereads {
-			return nil, fmt.Errorf("%s at %d: %w", ref.Object, ref.Offset, ErrDamaged)
+			return fmt.Errorf("%s at %d: %w", ref.Object, ref.Offset, ErrDamaged)
 		}
 		select {
 		case <-time.After(rereadPause << try):
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 	}
 }
 
-func readInto(ctx context.Context, s store.Store, ref *wire.Ref, data []byte) error {
+func readOnce(ctx context.Context, s store.Store, ref *wire.Ref, data []byte) error {
 	body, err := s.Get(ctx, ref.Object, ref.Offset, ref.Length)
 	if err != nil {
 		return err
@@ -98,7 +106,7 @@ func decodeLog(pieces [][]byte, position *wire.Position) (*Log, error) {
 			return nil, fmt.Errorf("log has commit %d in place of %d: %w", entry.Sequence, want, ErrDamaged)
 		}
 		for _, span := range entry.Spans {
-			if span.Ref == nil || span.Start < 0 || end >= 0 && span.Start != end {
+			if span.Ref.GetLength() <= 0 || span.Start < 0 || end >= 0 && span.Start != end {
 				return nil, fmt.Errorf("log has a gap in the archive at %d: %w", end, ErrDamaged)
 			}
 			end = span.Start + span.Ref.Length
@@ -121,4 +129,20 @@ func (l *Log) Spans(from int64) []*wire.Span {
 		}
 	}
 	return spans
+}
+
+// Objects returns, with repeats, the objects that a head needs for as long as it
+// names this log.
+func (l *Log) Objects(head *wire.Head) []string {
+	var names []string
+	for _, piece := range head.GetPosition().GetLog() {
+		names = append(names, piece.Object)
+	}
+	for _, entry := range l.Entries {
+		names = append(names, entry.Objects...)
+	}
+	for _, span := range l.Spans(head.SealedBytes) {
+		names = append(names, span.Ref.Object)
+	}
+	return names
 }

@@ -20,7 +20,7 @@ type Cut struct {
 	log      *log
 	commit   *wire.Commit
 	changes  changes
-	frontier *frontier.Cut // nil if the commit only ends the holding
+	frontier *frontier.Cut // nil if the position stays
 	keep     int           // pieces of the log
 
 	data   []byte // the frontier's, from Prepare
@@ -43,8 +43,9 @@ func (p *Partition) Cut(now time.Time) *Cut {
 		p.closed = true
 		p.cfg.Wake()
 	}
-	if p.changes.results == 0 && p.changes.bytes == 0 && !p.frontier.Stats().Dirty {
-		if !p.closed {
+	if p.changes.results == 0 && p.changes.bytes == 0 && !p.frontier.Stats().Dirty && !p.log.aged(now) {
+		// Only the answer to a commit tells a crawl that waits for sealing when it may go on.
+		if !p.closed && p.unsealed <= maxUnsealedSpans {
 			return nil
 		}
 		return c
@@ -69,6 +70,9 @@ func (p *Partition) Cut(now time.Time) *Cut {
 
 // Ends reports whether the commit takes the partition from its holder.
 func (c *Cut) Ends() bool { return c.commit.Ending != wire.Ending_KEEP }
+
+// Discovered is the commit's count of URLs, or zero if the position stays.
+func (c *Cut) Discovered() int64 { return c.commit.Position.GetDiscovered() }
 
 // Prepare stores what the frontier needs stored. It may be repeated after an error.
 func (c *Cut) Prepare(ctx context.Context) (err error) {
@@ -96,6 +100,7 @@ func (c *Cut) Write(w *pack.Writer) *wire.Commit {
 		position.ArchiveBytes += span.Ref.Length
 		fresh = append(fresh, span.Ref.Object)
 	}
+	position.Spans = c.log.position.GetSpans() + int64(len(added))
 	c.changes.records = nil
 	c.spans = append(slices.Clip(c.log.spans), added...)
 
@@ -119,22 +124,40 @@ func (c *Cut) Write(w *pack.Writer) *wire.Commit {
 	for _, name := range append(fresh, position.Log[c.keep].Object) {
 		c.commit.Generation = min(c.commit.Generation, pack.Generation(name))
 	}
+	c.boundGenerations(entry)
 	return c.commit
+}
+
+// boundGenerations records which generations the log can keep alive, so that the
+// garbage collector knows even if it does not, or cannot, read it.
+func (c *Cut) boundGenerations(entry *wire.LogEntry) {
+	position := c.commit.Position
+	position.OldestGeneration = math.MaxInt64
+	if c.keep > 0 {
+		position.OldestGeneration, position.NewestGeneration = c.log.position.OldestGeneration, c.log.position.NewestGeneration
+	}
+	for _, name := range (&pack.Log{Entries: []*wire.LogEntry{entry}}).Objects(&wire.Head{Position: position}) {
+		generation := pack.Generation(name)
+		position.OldestGeneration = min(position.OldestGeneration, generation)
+		position.NewestGeneration = max(position.NewestGeneration, generation)
+	}
 }
 
 // Committed tells the partition that the ledger has accepted a cut, and how
 // much of the archive is sealed by now.
 func (p *Partition) Committed(now time.Time, c *Cut, sealedBytes int64) {
-	if c.commit.Position == nil {
-		return
-	}
 	l := p.log
-	l.position, l.pieces = c.commit.Position, c.pieces
-	l.spans = slices.DeleteFunc(c.spans, func(s *wire.Span) bool { return s.Start < sealedBytes })
-	if c.keep == 0 {
-		l.checkpointed = now
+	if c.commit.Position != nil {
+		l.position, l.pieces, l.spans = c.commit.Position, c.pieces, c.spans
+		if c.keep == 0 {
+			l.checkpointed = now
+		}
 	}
+	l.spans = slices.DeleteFunc(l.spans, func(s *wire.Span) bool { return s.Start < sealedBytes })
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.unsealed > maxUnsealedSpans {
+		p.cfg.Wake()
+	}
 	p.unsealed = len(l.spans)
 }

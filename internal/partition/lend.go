@@ -57,8 +57,10 @@ func (p *Partition) Lend(now time.Time) (*wire.Visit, *Terms, time.Time) {
 // throttled names the budget that the crawl has used up, if any.
 func (p *Partition) throttled() string {
 	switch {
-	case p.changes.bytes > maxUncommittedBytes, p.changes.results > maxUncommittedResults, p.unsealed > maxUnsealedSpans:
+	case p.changes.bytes > maxUncommittedBytes, p.changes.results > maxUncommittedResults:
 		return "store"
+	case p.unsealed > maxUnsealedSpans:
+		return "sealing"
 	default:
 		return p.frontier.Stats().Throttled
 	}

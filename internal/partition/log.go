@@ -48,9 +48,12 @@ func newLog(stored *pack.Log, head *wire.Head, now time.Time) *log {
 	return l
 }
 
+// aged reports whether a checkpoint is due even if nothing has changed.
+func (l *log) aged(now time.Time) bool { return len(l.pieces) > 0 && now.Sub(l.checkpointed) > maxAge }
+
 // keep returns how many pieces the next commit leaves as they are. None means a checkpoint.
 func (l *log) keep(now time.Time) int {
-	if len(l.pieces) == 0 || now.Sub(l.checkpointed) > maxAge || l.sizeFrom(1) > max(maxTailBytes, l.pieces[0].ref.Length) {
+	if len(l.pieces) == 0 || l.aged(now) || l.sizeFrom(1) > max(maxTailBytes, l.pieces[0].ref.Length) {
 		return 0
 	}
 	if len(l.pieces) < maxPieces {

@@ -273,7 +273,7 @@ var File_services_proto protoreflect.FileDescriptor
 const file_services_proto_rawDesc = "" +
 	"\n" +
 	"\x0eservices.proto\x12\tfairshare\x1a\n" +
-	"gate.proto\x1a\fledger.proto\x1a\vshare.proto\x1a\vvisit.proto\"(\n" +
+	"gate.proto\x1a\fledger.proto\x1a\vshare.proto\x1a\fupkeep.proto\x1a\vvisit.proto\"(\n" +
 	"\x10AwaitGateRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"(\n" +
 	"\x0eAwaitGateReply\x12\x16\n" +
@@ -293,16 +293,20 @@ const file_services_proto_rawDesc = "" +
 	"\x06demand\x18\x01 \x01(\x01R\x06demand\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x15\n" +
 	"\x06in_use\x18\x03 \x01(\x01R\x05inUse\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\tR\x05limit2\xef\x01\n" +
+	"\x05limit\x18\x04 \x01(\tR\x05limit2\xa3\x03\n" +
 	"\x06Ledger\x127\n" +
 	"\x05Renew\x12\x17.fairshare.RenewRequest\x1a\x15.fairshare.RenewReply\x127\n" +
 	"\x05Leave\x12\x17.fairshare.LeaveRequest\x1a\x15.fairshare.LeaveReply\x127\n" +
 	"\x05Watch\x12\x17.fairshare.WatchRequest\x1a\x15.fairshare.WatchReply\x12:\n" +
-	"\x06Commit\x12\x18.fairshare.CommitRequest\x1a\x16.fairshare.CommitReply2\xf7\x01\n" +
+	"\x06Commit\x12\x18.fairshare.CommitRequest\x1a\x16.fairshare.CommitReply\x124\n" +
+	"\x04Seal\x12\x16.fairshare.SealRequest\x1a\x14.fairshare.SealReply\x12:\n" +
+	"\x06Settle\x12\x18.fairshare.SettleRequest\x1a\x16.fairshare.SettleReply\x12@\n" +
+	"\bIdentify\x12\x1a.fairshare.IdentifyRequest\x1a\x18.fairshare.IdentifyReply2\xad\x02\n" +
 	"\x06Leader\x12-\n" +
 	"\x06Report\x12\x10.fairshare.Usage\x1a\x11.fairshare.Grants\x124\n" +
 	"\x04Gate\x12\x16.fairshare.GateRequest\x1a\x14.fairshare.GateReply\x12C\n" +
-	"\tAwaitGate\x12\x1b.fairshare.AwaitGateRequest\x1a\x19.fairshare.AwaitGateReply\x12C\n" +
+	"\tAwaitGate\x12\x1b.fairshare.AwaitGateRequest\x1a\x19.fairshare.AwaitGateReply\x124\n" +
+	"\x04Work\x12\x16.fairshare.WorkRequest\x1a\x14.fairshare.WorkReply\x12C\n" +
 	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply2J\n" +
 	"\x06Lender\x12@\n" +
 	"\bExchange\x12\x1a.fairshare.ExchangeRequest\x1a\x18.fairshare.ExchangeReplyB/Z-github.com/harborlight/fairshare/internal/rpcb\x06proto3"
@@ -332,16 +336,24 @@ var file_services_proto_goTypes = []any{
 	(*wire.LeaveRequest)(nil),    // 8: fairshare.LeaveRequest
 	(*wire.WatchRequest)(nil),    // 9: fairshare.WatchRequest
 	(*wire.CommitRequest)(nil),   // 10: fairshare.CommitRequest
-	(*wire.Usage)(nil),           // 11: fairshare.Usage
-	(*wire.GateRequest)(nil),     // 12: fairshare.GateRequest
-	(*wire.ExchangeRequest)(nil), // 13: fairshare.ExchangeRequest
-	(*wire.RenewReply)(nil),      // 14: fairshare.RenewReply
-	(*wire.LeaveReply)(nil),      // 15: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),      // 16: fairshare.WatchReply
-	(*wire.CommitReply)(nil),     // 17: fairshare.CommitReply
-	(*wire.Grants)(nil),          // 18: fairshare.Grants
-	(*wire.GateReply)(nil),       // 19: fairshare.GateReply
-	(*wire.ExchangeReply)(nil),   // 20: fairshare.ExchangeReply
+	(*wire.SealRequest)(nil),     // 11: fairshare.SealRequest
+	(*wire.SettleRequest)(nil),   // 12: fairshare.SettleRequest
+	(*wire.IdentifyRequest)(nil), // 13: fairshare.IdentifyRequest
+	(*wire.Usage)(nil),           // 14: fairshare.Usage
+	(*wire.GateRequest)(nil),     // 15: fairshare.GateRequest
+	(*wire.WorkRequest)(nil),     // 16: fairshare.WorkRequest
+	(*wire.ExchangeRequest)(nil), // 17: fairshare.ExchangeRequest
+	(*wire.RenewReply)(nil),      // 18: fairshare.RenewReply
+	(*wire.LeaveReply)(nil),      // 19: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),      // 20: fairshare.WatchReply
+	(*wire.CommitReply)(nil),     // 21: fairshare.CommitReply
+	(*wire.SealReply)(nil),       // 22: fairshare.SealReply
+	(*wire.SettleReply)(nil),     // 23: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),   // 24: fairshare.IdentifyReply
+	(*wire.Grants)(nil),          // 25: fairshare.Grants
+	(*wire.GateReply)(nil),       // 26: fairshare.GateReply
+	(*wire.WorkReply)(nil),       // 27: fairshare.WorkReply
+	(*wire.ExchangeReply)(nil),   // 28: fairshare.ExchangeReply
 }
 var file_services_proto_depIdxs = []int32{
 	5,  // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
@@ -351,22 +363,30 @@ var file_services_proto_depIdxs = []int32{
 	8,  // 4: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
 	9,  // 5: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
 	10, // 6: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
-	11, // 7: fairshare.Leader.Report:input_type -> fairshare.Usage
-	12, // 8: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
-	0,  // 9: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	2,  // 10: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
-	13, // 11: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	14, // 12: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	15, // 13: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	16, // 14: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	17, // 15: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	18, // 16: fairshare.Leader.Report:output_type -> fairshare.Grants
-	19, // 17: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	1,  // 18: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	3,  // 19: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	20, // 20: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	12, // [12:21] is the sub-list for method output_type
-	3,  // [3:12] is the sub-list for method input_type
+	11, // 7: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
+	12, // 8: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
+	13, // 9: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
+	14, // 10: fairshare.Leader.Report:input_type -> fairshare.Usage
+	15, // 11: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
+	0,  // 12: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
+	16, // 13: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
+	2,  // 14: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	17, // 15: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	18, // 16: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	19, // 17: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	20, // 18: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	21, // 19: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	22, // 20: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	23, // 21: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	24, // 22: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	25, // 23: fairshare.Leader.Report:output_type -> fairshare.Grants
+	26, // 24: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	1,  // 25: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	27, // 26: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	3,  // 27: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	28, // 28: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	16, // [16:29] is the sub-list for method output_type
+	3,  // [3:16] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name

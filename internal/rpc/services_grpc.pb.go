@@ -20,10 +20,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Ledger_Renew_FullMethodName  = "/fairshare.Ledger/Renew"
-	Ledger_Leave_FullMethodName  = "/fairshare.Ledger/Leave"
-	Ledger_Watch_FullMethodName  = "/fairshare.Ledger/Watch"
-	Ledger_Commit_FullMethodName = "/fairshare.Ledger/Commit"
+	Ledger_Renew_FullMethodName    = "/fairshare.Ledger/Renew"
+	Ledger_Leave_FullMethodName    = "/fairshare.Ledger/Leave"
+	Ledger_Watch_FullMethodName    = "/fairshare.Ledger/Watch"
+	Ledger_Commit_FullMethodName   = "/fairshare.Ledger/Commit"
+	Ledger_Seal_FullMethodName     = "/fairshare.Ledger/Seal"
+	Ledger_Settle_FullMethodName   = "/fairshare.Ledger/Settle"
+	Ledger_Identify_FullMethodName = "/fairshare.Ledger/Identify"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -36,6 +39,9 @@ type LedgerClient interface {
 	Leave(ctx context.Context, in *wire.LeaveRequest, opts ...grpc.CallOption) (*wire.LeaveReply, error)
 	Watch(ctx context.Context, in *wire.WatchRequest, opts ...grpc.CallOption) (*wire.WatchReply, error)
 	Commit(ctx context.Context, in *wire.CommitRequest, opts ...grpc.CallOption) (*wire.CommitReply, error)
+	Seal(ctx context.Context, in *wire.SealRequest, opts ...grpc.CallOption) (*wire.SealReply, error)
+	Settle(ctx context.Context, in *wire.SettleRequest, opts ...grpc.CallOption) (*wire.SettleReply, error)
+	Identify(ctx context.Context, in *wire.IdentifyRequest, opts ...grpc.CallOption) (*wire.IdentifyReply, error)
 }
 
 type ledgerClient struct {
@@ -86,6 +92,36 @@ func (c *ledgerClient) Commit(ctx context.Context, in *wire.CommitRequest, opts 
 	return out, nil
 }
 
+func (c *ledgerClient) Seal(ctx context.Context, in *wire.SealRequest, opts ...grpc.CallOption) (*wire.SealReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.SealReply)
+	err := c.cc.Invoke(ctx, Ledger_Seal_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) Settle(ctx context.Context, in *wire.SettleRequest, opts ...grpc.CallOption) (*wire.SettleReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.SettleReply)
+	err := c.cc.Invoke(ctx, Ledger_Settle_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) Identify(ctx context.Context, in *wire.IdentifyRequest, opts ...grpc.CallOption) (*wire.IdentifyReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.IdentifyReply)
+	err := c.cc.Invoke(ctx, Ledger_Identify_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LedgerServer is the server API for Ledger service.
 // All implementations should embed UnimplementedLedgerServer
 // for forward compatibility.
@@ -96,6 +132,9 @@ type LedgerServer interface {
 	Leave(context.Context, *wire.LeaveRequest) (*wire.LeaveReply, error)
 	Watch(context.Context, *wire.WatchRequest) (*wire.WatchReply, error)
 	Commit(context.Context, *wire.CommitRequest) (*wire.CommitReply, error)
+	Seal(context.Context, *wire.SealRequest) (*wire.SealReply, error)
+	Settle(context.Context, *wire.SettleRequest) (*wire.SettleReply, error)
+	Identify(context.Context, *wire.IdentifyRequest) (*wire.IdentifyReply, error)
 }
 
 // UnimplementedLedgerServer should be embedded to have
@@ -116,6 +155,15 @@ func (UnimplementedLedgerServer) Watch(context.Context, *wire.WatchRequest) (*wi
 }
 func (UnimplementedLedgerServer) Commit(context.Context, *wire.CommitRequest) (*wire.CommitReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Commit not implemented")
+}
+func (UnimplementedLedgerServer) Seal(context.Context, *wire.SealRequest) (*wire.SealReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Seal not implemented")
+}
+func (UnimplementedLedgerServer) Settle(context.Context, *wire.SettleRequest) (*wire.SettleReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Settle not implemented")
+}
+func (UnimplementedLedgerServer) Identify(context.Context, *wire.IdentifyRequest) (*wire.IdentifyReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Identify not implemented")
 }
 func (UnimplementedLedgerServer) testEmbeddedByValue() {}
 
@@ -209,6 +257,60 @@ func _Ledger_Commit_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_Seal_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.SealRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Seal(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Seal_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Seal(ctx, req.(*wire.SealRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_Settle_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.SettleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Settle(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Settle_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Settle(ctx, req.(*wire.SettleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_Identify_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.IdentifyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Identify(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Identify_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Identify(ctx, req.(*wire.IdentifyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Ledger_ServiceDesc is the grpc.ServiceDesc for Ledger service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -232,6 +334,18 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Commit",
 			Handler:    _Ledger_Commit_Handler,
 		},
+		{
+			MethodName: "Seal",
+			Handler:    _Ledger_Seal_Handler,
+		},
+		{
+			MethodName: "Settle",
+			Handler:    _Ledger_Settle_Handler,
+		},
+		{
+			MethodName: "Identify",
+			Handler:    _Ledger_Identify_Handler,
+		},
 	},
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "services.proto",
@@ -241,6 +355,7 @@ const (
 	Leader_Report_FullMethodName    = "/fairshare.Leader/Report"
 	Leader_Gate_FullMethodName      = "/fairshare.Leader/Gate"
 	Leader_AwaitGate_FullMethodName = "/fairshare.Leader/AwaitGate"
+	Leader_Work_FullMethodName      = "/fairshare.Leader/Work"
 	Leader_Standings_FullMethodName = "/fairshare.Leader/Standings"
 )
 
@@ -255,6 +370,7 @@ type LeaderClient interface {
 	Gate(ctx context.Context, in *wire.GateRequest, opts ...grpc.CallOption) (*wire.GateReply, error)
 	// AwaitGate returns when the gate has orders for the worker, or after five seconds.
 	AwaitGate(ctx context.Context, in *AwaitGateRequest, opts ...grpc.CallOption) (*AwaitGateReply, error)
+	Work(ctx context.Context, in *wire.WorkRequest, opts ...grpc.CallOption) (*wire.WorkReply, error)
 	// Standings is for the other coordinators, which ask about once a second.
 	Standings(ctx context.Context, in *StandingsRequest, opts ...grpc.CallOption) (*StandingsReply, error)
 }
@@ -297,6 +413,16 @@ func (c *leaderClient) AwaitGate(ctx context.Context, in *AwaitGateRequest, opts
 	return out, nil
 }
 
+func (c *leaderClient) Work(ctx context.Context, in *wire.WorkRequest, opts ...grpc.CallOption) (*wire.WorkReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.WorkReply)
+	err := c.cc.Invoke(ctx, Leader_Work_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *leaderClient) Standings(ctx context.Context, in *StandingsRequest, opts ...grpc.CallOption) (*StandingsReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StandingsReply)
@@ -318,6 +444,7 @@ type LeaderServer interface {
 	Gate(context.Context, *wire.GateRequest) (*wire.GateReply, error)
 	// AwaitGate returns when the gate has orders for the worker, or after five seconds.
 	AwaitGate(context.Context, *AwaitGateRequest) (*AwaitGateReply, error)
+	Work(context.Context, *wire.WorkRequest) (*wire.WorkReply, error)
 	// Standings is for the other coordinators, which ask about once a second.
 	Standings(context.Context, *StandingsRequest) (*StandingsReply, error)
 }
@@ -337,6 +464,9 @@ func (UnimplementedLeaderServer) Gate(context.Context, *wire.GateRequest) (*wire
 }
 func (UnimplementedLeaderServer) AwaitGate(context.Context, *AwaitGateRequest) (*AwaitGateReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method AwaitGate not implemented")
+}
+func (UnimplementedLeaderServer) Work(context.Context, *wire.WorkRequest) (*wire.WorkReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Work not implemented")
 }
 func (UnimplementedLeaderServer) Standings(context.Context, *StandingsRequest) (*StandingsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Standings not implemented")
@@ -415,6 +545,24 @@ func _Leader_AwaitGate_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Leader_Work_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.WorkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaderServer).Work(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Leader_Work_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaderServer).Work(ctx, req.(*wire.WorkRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Leader_Standings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(StandingsRequest)
 	if err := dec(in); err != nil {
@@ -451,6 +599,10 @@ var Leader_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AwaitGate",
 			Handler:    _Leader_AwaitGate_Handler,
+		},
+		{
+			MethodName: "Work",
+			Handler:    _Leader_Work_Handler,
 		},
 		{
 			MethodName: "Standings",

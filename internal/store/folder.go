@@ -209,7 +209,12 @@ func (f *folder) absent(verdict error) error {
 
 func (f *folder) List(ctx context.Context, prefix, after string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
-		f.walk(ctx, "", prefix, after, yield)
+		// The directories above the prefix's own may have millions of entries.
+		dir := prefix[:strings.LastIndexByte(prefix, '/')+1]
+		if CheckName(strings.TrimSuffix(dir, "/")) != nil {
+			dir = ""
+		}
+		f.walk(ctx, dir, prefix, after, yield)
 	}
 }
 
@@ -248,7 +253,7 @@ func (f *folder) walk(ctx context.Context, dir, prefix, after string, yield func
 // it sorts where its objects do.
 func (f *folder) readDir(dir string) ([]string, error) {
 	entries, err := os.ReadDir(f.path(dir))
-	if errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || err == nil && len(entries) == 0 {
 		return nil, f.absent(nil)
 	}
 	names := make([]string, 0, len(entries))

@@ -92,14 +92,16 @@ func (x *Ref) GetCrc() uint32 {
 
 // Head is a partition's record in the ledger. Its size is bounded.
 type Head struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"` // never reused
-	Holder        string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`       // a lease's id; empty when nobody holds the partition
-	Token         int64                  `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`        // larger for each new holder
-	Position      *Position              `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
-	SealedBytes   int64                  `protobuf:"varint,5,opt,name=sealed_bytes,json=sealedBytes,proto3" json:"sealed_bytes,omitempty"` // how much of the archive lies in sealed files
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Partition       string                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"` // never reused
+	Holder          string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`       // a lease's id; empty when nobody holds the partition
+	Token           int64                  `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`        // larger for each new holder
+	Position        *Position              `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
+	SealedBytes     int64                  `protobuf:"varint,5,opt,name=sealed_bytes,json=sealedBytes,proto3" json:"sealed_bytes,omitempty"` // how much of the archive lies in sealed files
+	SealedSpans     int64                  `protobuf:"varint,10,opt,name=sealed_spans,json=sealedSpans,proto3" json:"sealed_spans,omitempty"`
+	SettledSequence int64                  `protobuf:"varint,11,opt,name=settled_sequence,json=settledSequence,proto3" json:"settled_sequence,omitempty"` // the position whose log was last moved out of shared packs
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -167,18 +169,36 @@ func (x *Head) GetSealedBytes() int64 {
 	return 0
 }
 
+func (x *Head) GetSealedSpans() int64 {
+	if x != nil {
+		return x.SealedSpans
+	}
+	return 0
+}
+
+func (x *Head) GetSettledSequence() int64 {
+	if x != nil {
+		return x.SettledSequence
+	}
+	return 0
+}
+
 // Position is the part of a head that a commit replaces.
 type Position struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      int64                  `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"` // commits so far
-	Saved         int64                  `protobuf:"varint,2,opt,name=saved,proto3" json:"saved,omitempty"`
-	Failed        int64                  `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
-	Discovered    int64                  `protobuf:"varint,4,opt,name=discovered,proto3" json:"discovered,omitempty"`
-	ArchiveBytes  int64                  `protobuf:"varint,5,opt,name=archive_bytes,json=archiveBytes,proto3" json:"archive_bytes,omitempty"`                                         // the length of all committed records
-	Skips         map[string]int64       `protobuf:"bytes,6,rep,name=skips,proto3" json:"skips,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by crawl.Skip
-	Log           []*Ref                 `protobuf:"bytes,7,rep,name=log,proto3" json:"log,omitempty"`                                                                                // at most four pieces, which make one Log when joined
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Sequence     int64                  `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"` // commits so far
+	Saved        int64                  `protobuf:"varint,2,opt,name=saved,proto3" json:"saved,omitempty"`
+	Failed       int64                  `protobuf:"varint,3,opt,name=failed,proto3" json:"failed,omitempty"`
+	Discovered   int64                  `protobuf:"varint,4,opt,name=discovered,proto3" json:"discovered,omitempty"`
+	ArchiveBytes int64                  `protobuf:"varint,5,opt,name=archive_bytes,json=archiveBytes,proto3" json:"archive_bytes,omitempty"`                                         // the length of all committed records
+	Skips        map[string]int64       `protobuf:"bytes,6,rep,name=skips,proto3" json:"skips,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by crawl.Skip
+	Log          []*Ref                 `protobuf:"bytes,7,rep,name=log,proto3" json:"log,omitempty"`                                                                                // at most four pieces, which make one Log when joined
+	Spans        int64                  `protobuf:"varint,10,opt,name=spans,proto3" json:"spans,omitempty"`                                                                          // ever added to the archive
+	// Every object that the log lies in, or names, is of these generations or between them.
+	OldestGeneration int64 `protobuf:"varint,11,opt,name=oldest_generation,json=oldestGeneration,proto3" json:"oldest_generation,omitempty"`
+	NewestGeneration int64 `protobuf:"varint,12,opt,name=newest_generation,json=newestGeneration,proto3" json:"newest_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
@@ -258,6 +278,27 @@ func (x *Position) GetLog() []*Ref {
 		return x.Log
 	}
 	return nil
+}
+
+func (x *Position) GetSpans() int64 {
+	if x != nil {
+		return x.Spans
+	}
+	return 0
+}
+
+func (x *Position) GetOldestGeneration() int64 {
+	if x != nil {
+		return x.OldestGeneration
+	}
+	return 0
+}
+
+func (x *Position) GetNewestGeneration() int64 {
+	if x != nil {
+		return x.NewestGeneration
+	}
+	return 0
 }
 
 // Log is a partition's state: a checkpoint and the commits since. Joining the
@@ -627,13 +668,16 @@ const file_head_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x10\n" +
-	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xa6\x01\n" +
+	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xf4\x01\n" +
 	"\x04Head\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x03R\x05token\x12/\n" +
 	"\bposition\x18\x04 \x01(\v2\x13.fairshare.PositionR\bposition\x12!\n" +
-	"\fsealed_bytes\x18\x05 \x01(\x03R\vsealedBytes\"\xab\x02\n" +
+	"\fsealed_bytes\x18\x05 \x01(\x03R\vsealedBytes\x12!\n" +
+	"\fsealed_spans\x18\n" +
+	" \x01(\x03R\vsealedSpans\x12)\n" +
+	"\x10settled_sequence\x18\v \x01(\x03R\x0fsettledSequence\"\x9b\x03\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -643,7 +687,11 @@ const file_head_proto_rawDesc = "" +
 	"discovered\x12#\n" +
 	"\rarchive_bytes\x18\x05 \x01(\x03R\farchiveBytes\x124\n" +
 	"\x05skips\x18\x06 \x03(\v2\x1e.fairshare.Position.SkipsEntryR\x05skips\x12 \n" +
-	"\x03log\x18\a \x03(\v2\x0e.fairshare.RefR\x03log\x1a8\n" +
+	"\x03log\x18\a \x03(\v2\x0e.fairshare.RefR\x03log\x12\x14\n" +
+	"\x05spans\x18\n" +
+	" \x01(\x03R\x05spans\x12+\n" +
+	"\x11oldest_generation\x18\v \x01(\x03R\x10oldestGeneration\x12+\n" +
+	"\x11newest_generation\x18\f \x01(\x03R\x10newestGeneration\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -220,6 +220,7 @@ type RenewReply struct {
 	LeaderAddress string                 `protobuf:"bytes,3,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"` // empty while there is none
 	LeaderEpoch   int64                  `protobuf:"varint,4,opt,name=leader_epoch,json=leaderEpoch,proto3" json:"leader_epoch,omitempty"`      // at least that of any leader chosen before the lease was created
 	Generation    int64                  `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`                           // for the names of new objects; see CommitRequest
+	GenerationMs  int64                  `protobuf:"varint,10,opt,name=generation_ms,json=generationMs,proto3" json:"generation_ms,omitempty"`  // the least time for which a generation is current
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +286,13 @@ func (x *RenewReply) GetLeaderEpoch() int64 {
 func (x *RenewReply) GetGeneration() int64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *RenewReply) GetGenerationMs() int64 {
+	if x != nil {
+		return x.GenerationMs
 	}
 	return 0
 }
@@ -902,7 +910,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\"L\n" +
 	"\fRenewRequest\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.fairshare.LeaseR\x05lease\x12\x14\n" +
-	"\x05first\x18\x02 \x01(\bR\x05first\"\xa7\x01\n" +
+	"\x05first\x18\x02 \x01(\bR\x05first\"\xcc\x01\n" +
 	"\n" +
 	"RenewReply\x12\x18\n" +
 	"\aexpired\x18\x01 \x01(\bR\aexpired\x12\x15\n" +
@@ -911,7 +919,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\fleader_epoch\x18\x04 \x01(\x03R\vleaderEpoch\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x03R\n" +
-	"generation\"$\n" +
+	"generation\x12#\n" +
+	"\rgeneration_ms\x18\n" +
+	" \x01(\x03R\fgenerationMs\"$\n" +
 	"\fLeaveRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"\f\n" +
 	"\n" +

@@ -670,11 +670,179 @@ func (x *HostNote) GetExpires() int64 {
 	return 0
 }
 
+// Retirement spares readers the store for crawls that cannot be there.
+type Retirement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Newest        string                 `protobuf:"bytes,1,opt,name=newest,proto3" json:"newest,omitempty"` // the largest id of any crawl whose record has moved to the store
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retirement) Reset() {
+	*x = Retirement{}
+	mi := &file_records_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retirement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retirement) ProtoMessage() {}
+
+func (x *Retirement) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
+func (*Retirement) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Retirement) GetNewest() string {
+	if x != nil {
+		return x.Newest
+	}
+	return ""
+}
+
+// Deletion stays until nothing of a deleted crawl can reach the store any more.
+type Deletion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deletion) Reset() {
+	*x = Deletion{}
+	mi := &file_records_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deletion) ProtoMessage() {}
+
+func (x *Deletion) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
+func (*Deletion) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Deletion) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Deletion) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+// RetiredCrawl is all that the ledger held of an ended crawl. It lies in the store.
+type RetiredCrawl struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Record        *CrawlRecord           `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Seeds         []string               `protobuf:"bytes,2,rep,name=seeds,proto3" json:"seeds,omitempty"`
+	Head          *Head                  `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
+	Files         []*SealedFile          `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetiredCrawl) Reset() {
+	*x = RetiredCrawl{}
+	mi := &file_records_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetiredCrawl) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetiredCrawl) ProtoMessage() {}
+
+func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetiredCrawl.ProtoReflect.Descriptor instead.
+func (*RetiredCrawl) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RetiredCrawl) GetRecord() *CrawlRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *RetiredCrawl) GetSeeds() []string {
+	if x != nil {
+		return x.Seeds
+	}
+	return nil
+}
+
+func (x *RetiredCrawl) GetHead() *Head {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *RetiredCrawl) GetFiles() []*SealedFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
 var File_records_proto protoreflect.FileDescriptor
 
 const file_records_proto_rawDesc = "" +
 	"\n" +
-	"\rrecords.proto\x12\tfairshare\x1a\fledger.proto\"\x99\x02\n" +
+	"\rrecords.proto\x12\tfairshare\x1a\n" +
+	"head.proto\x1a\fledger.proto\"\x99\x02\n" +
 	"\vCrawlRecord\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -732,7 +900,18 @@ const file_records_proto_rawDesc = "" +
 	"\vcrawl_delay\x18\x01 \x01(\x03R\n" +
 	"crawlDelay\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\x03R\x04hold\x12\x18\n" +
-	"\aexpires\x18\x03 \x01(\x03R\aexpiresB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\aexpires\x18\x03 \x01(\x03R\aexpires\"$\n" +
+	"\n" +
+	"Retirement\x12\x16\n" +
+	"\x06newest\x18\x01 \x01(\tR\x06newest\"2\n" +
+	"\bDeletion\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\xa6\x01\n" +
+	"\fRetiredCrawl\x12.\n" +
+	"\x06record\x18\x01 \x01(\v2\x16.fairshare.CrawlRecordR\x06record\x12\x14\n" +
+	"\x05seeds\x18\x02 \x03(\tR\x05seeds\x12#\n" +
+	"\x04head\x18\x03 \x01(\v2\x0f.fairshare.HeadR\x04head\x12+\n" +
+	"\x05files\x18\x04 \x03(\v2\x15.fairshare.SealedFileR\x05filesB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_records_proto_rawDescOnce sync.Once
@@ -746,7 +925,7 @@ func file_records_proto_rawDescGZIP() []byte {
 	return file_records_proto_rawDescData
 }
 
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_records_proto_goTypes = []any{
 	(*CrawlRecord)(nil),   // 0: fairshare.CrawlRecord
 	(*Seeds)(nil),         // 1: fairshare.Seeds
@@ -758,16 +937,24 @@ var file_records_proto_goTypes = []any{
 	(*Generations)(nil),   // 7: fairshare.Generations
 	(*HostRecord)(nil),    // 8: fairshare.HostRecord
 	(*HostNote)(nil),      // 9: fairshare.HostNote
-	(*Lease)(nil),         // 10: fairshare.Lease
+	(*Retirement)(nil),    // 10: fairshare.Retirement
+	(*Deletion)(nil),      // 11: fairshare.Deletion
+	(*RetiredCrawl)(nil),  // 12: fairshare.RetiredCrawl
+	(*Lease)(nil),         // 13: fairshare.Lease
+	(*Head)(nil),          // 14: fairshare.Head
+	(*SealedFile)(nil),    // 15: fairshare.SealedFile
 }
 var file_records_proto_depIdxs = []int32{
 	4,  // 0: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
-	10, // 1: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
-	2,  // [2:2] is the sub-list for method output_type
-	2,  // [2:2] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	13, // 1: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
+	0,  // 2: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
+	14, // 3: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
+	15, // 4: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -775,6 +962,7 @@ func file_records_proto_init() {
 	if File_records_proto != nil {
 		return
 	}
+	file_head_proto_init()
 	file_ledger_proto_init()
 	file_records_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
@@ -783,7 +971,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

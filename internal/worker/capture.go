@@ -150,7 +150,7 @@ func (f *flow) storeLarge(result *wire.Result, records *recordFile) {
 
 	var name string
 	err := persist(f.ctx, nil, func() error {
-		name = f.tenure.newName()
+		name = f.tenure.nameAhead(slowUpload(size))
 		return f.tenure.store.Put(f.ctx, name, records.file, size)
 	})
 	if err == nil {

@@ -30,9 +30,10 @@ type holding struct {
 	stop   context.CancelCauseFunc
 	urgent signal
 
-	partition atomic.Pointer[partition.Partition] // nil until it is loaded
-	delivered atomic.Int64                        // bytes of records that the next cut will take
-	busy      atomic.Int64                        // nanoseconds spent in the partition since the last report
+	partition  atomic.Pointer[partition.Partition] // nil until it is loaded
+	delivered  atomic.Int64                        // bytes of records that the next cut will take
+	busy       atomic.Int64                        // nanoseconds spent in the partition since the last report
+	discovered atomic.Int64                        // URLs, as last committed
 
 	mu         sync.Mutex
 	assignment *wire.Assignment // the latest
@@ -43,6 +44,7 @@ func newHolding(t *tenure, a *wire.Assignment) *holding {
 	h := &holding{tenure: t, token: a.Head.Token, urgent: newSignal(), assignment: a}
 	ctx, stop := context.WithCancelCause(t.ctx)
 	h.stop = stop
+	h.discovered.Store(a.Head.GetPosition().GetDiscovered())
 	h.flow = newFlow(ctx, t, a.Crawl, 1, h, t.permit)
 	return h
 }
@@ -65,6 +67,13 @@ func (h *holding) handOver(successor string) {
 	defer h.mu.Unlock()
 	h.successor = &successor
 	h.flow.wake.raise()
+}
+
+// newName names an object of the frontier. A commit names it only when the merge
+// that wrote it is over, which takes the longer the larger the crawl is.
+func (h *holding) newName() string {
+	const slowMergePerURL = 20 * time.Microsecond
+	return h.tenure.nameAhead(time.Duration(h.discovered.Load()) * slowMergePerURL)
 }
 
 func (h *holding) crashed(err error) { h.stop(err) }
@@ -103,7 +112,7 @@ func (h *holding) serve(ctx context.Context, committer *sync.WaitGroup) {
 func (h *holding) load(ctx context.Context, a *wire.Assignment) (p *partition.Partition, err error) {
 	t := h.tenure
 	cfg := partition.Config{
-		Store: t.store, Pool: t.pool, Agent: t.agent, NewName: t.newName,
+		Store: t.store, Pool: t.pool, Agent: t.agent, NewName: h.newName,
 		Wake: h.flow.wake.raise, Urge: h.urgent.raise,
 	}
 	err = persist(ctx, partition.Damaged, func() error {
@@ -214,6 +223,7 @@ func (h *holding) commitCut(ctx context.Context, p *partition.Partition, cut *pa
 		return errLetGo
 	}
 	p.Committed(time.Now(), cut, result.SealedBytes)
+	h.discovered.Store(max(h.discovered.Load(), cut.Discovered()))
 	return nil
 }
 

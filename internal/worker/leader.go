@@ -129,6 +129,7 @@ func (t *tenure) report() {
 		now, cpu := time.Now(), cpuTime()
 		usage := t.usage(now, now.Sub(last), cpu-lastCPU)
 		last, lastCPU = now, cpu
+		t.cpuLoad.Store(new(usage.CpuLoad))
 		t.callLeader(leaderTimeout, func(ctx context.Context, c rpc.LeaderClient, current *term) error {
 			reply, err := c.Report(ctx, usage)
 			if err == nil && reply.Epoch >= current.epoch {

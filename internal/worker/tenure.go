@@ -38,15 +38,17 @@ type tenure struct {
 	agent   *gate.Agent
 	shipper *shipper
 
-	joined     chan struct{}
-	renewNow   signal
-	gateNews   signal // there is reason to call the gate
-	gateHeard  signal // a call has been answered
-	flowEnded  signal
-	draining   atomic.Bool
-	generation atomic.Int64
-	names      atomic.Int64
-	running    sync.WaitGroup
+	joined       chan struct{}
+	renewNow     signal
+	gateNews     signal // there is reason to call the gate
+	gateHeard    signal // a call has been answered
+	flowEnded    signal
+	draining     atomic.Bool
+	generation   atomic.Int64
+	generationMS atomic.Int64            // the least time for which one is current
+	cpuLoad      atomic.Pointer[float64] // as last reported
+	names        atomic.Int64
+	running      sync.WaitGroup
 
 	mu sync.Mutex
 	// A crawl's latest holding comes last. Earlier ones are waiting for their borrowers to stop.
@@ -68,13 +70,20 @@ func newTenure(ctx context.Context, w *Worker) *tenure {
 	t.leader = newLeader(t.ctx, t.gateNews.raise)
 	t.agent = gate.NewAgent(t.lease, t.gateNews.raise)
 	t.shipper = newShipper(t)
+	t.cpuLoad.Store(new(0.0))
 	return t
 }
 
 func (t *tenure) unique() string { return t.nonce + "-" + strconv.FormatInt(t.names.Add(1), 36) }
 
-// newName names a new object.
-func (t *tenure) newName() string { return pack.Name(t.generation.Load(), t.unique()) }
+// newName names a new object that a commit will soon name.
+func (t *tenure) newName() string { return t.nameAhead(0) }
+
+// nameAhead names a new object that may take long to be committed. It belongs to
+// a later generation, so the garbage collector's floor reaches it that much later.
+func (t *tenure) nameAhead(long time.Duration) string {
+	return pack.Name(t.generation.Load()+long.Milliseconds()/max(1, t.generationMS.Load()), t.unique())
+}
 
 // run returns when the lease has expired or been given back, and all work under it has stopped.
 func (t *tenure) run(drain <-chan struct{}) {
@@ -91,6 +100,9 @@ func (t *tenure) run(drain <-chan struct{}) {
 	}
 	for _, loop := range []func(){t.watch, t.report, t.speakToGate, t.listenToGate, t.probeStore} {
 		t.running.Go(loop)
+	}
+	for runner := range int32(jobRunners) {
+		t.running.Go(func() { t.runJobs(runner) })
 	}
 	select {
 	case <-drain:

@@ -109,6 +109,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	if err := w.checkStore(ctx); err != nil {
+		return err
+	}
 	go server.Serve(listener) // it ends with Stop, and borrowers cope if it ends sooner
 	defer server.Stop()
 	w.Serve(context.WithoutCancel(ctx), ctx.Done())

@@ -9,10 +9,11 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/store"
 )
 
 const (
-	claimPrefix  = "cluster/"
 	storeTimeout = 15 * time.Second
 	// A cluster that has claimed its store only checks again in passing: the
 	// ledger must not wait for a store that is down.
@@ -24,11 +25,11 @@ var errForeignStore = errors.New("the store belongs to another cluster")
 // owners lists the clusters that have claimed the store.
 func (m *Member) owners(ctx context.Context) ([]string, error) {
 	var owners []string
-	for object, err := range m.cfg.Store.List(ctx, claimPrefix, "") {
+	for object, err := range m.cfg.Store.List(ctx, store.OwnerPrefix, "") {
 		if err != nil {
 			return nil, err
 		}
-		owners = append(owners, strings.TrimPrefix(object.Name, claimPrefix))
+		owners = append(owners, strings.TrimPrefix(object.Name, store.OwnerPrefix))
 	}
 	return owners, nil
 }
@@ -85,7 +86,7 @@ func (m *Member) claim(ctx context.Context, cluster string, timeout time.Duratio
 	defer cancel()
 	owners, err := m.owners(ctx)
 	if err == nil && len(owners) == 0 {
-		if err = m.cfg.Store.Put(ctx, claimPrefix+cluster, strings.NewReader(""), 0); err == nil {
+		if err = m.cfg.Store.Put(ctx, store.OwnerPrefix+cluster, strings.NewReader(""), 0); err == nil {
 			owners, err = m.owners(ctx)
 		}
 	}

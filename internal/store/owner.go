@@ -1,0 +1,33 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// OwnerPrefix and a cluster's identity name the empty object by which the
+// cluster claims its store.
+const OwnerPrefix = "cluster/"
+
+// ErrForeign means that a store is not the one that the cluster has claimed.
+var ErrForeign = errors.New("this is not the cluster's store")
+
+// CheckOwner returns nil if s answers and bears the identity of this cluster
+// alone. An empty identity matches a store that nobody has claimed.
+func CheckOwner(ctx context.Context, s Store, cluster string) error {
+	var owner string
+	for object, err := range s.List(ctx, OwnerPrefix, "") {
+		if err != nil {
+			return err
+		}
+		if owner = strings.TrimPrefix(object.Name, OwnerPrefix); owner != cluster {
+			return fmt.Errorf("%w: it belongs to cluster %s, not to %s", ErrForeign, owner, cluster)
+		}
+	}
+	if owner != cluster {
+		return fmt.Errorf("%w: it lacks the object %s", ErrForeign, OwnerPrefix+cluster)
+	}
+	return nil
+}

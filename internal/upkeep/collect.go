@@ -1,0 +1,199 @@
+package upkeep
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// Every fullSweepEvery passes all generations are listed. That finds uploads
+	// which landed after their generation was swept.
+	fullSweepEvery = 40
+	// Other passes list a generation again only when it has lost one in
+	// worthListing of its objects, so that listing costs a constant for each.
+	worthListing = 8
+	// unswept stands for the survivors of a generation that has to be listed.
+	unswept = math.MaxInt
+)
+
+// A collector deletes the objects under pack.Prefix that nothing needs.
+//
+// Age alone makes nothing garbage. A pass raises the floor, below which no commit
+// may name a new object. It then takes all heads at one revision, marks what their
+// logs need, and deletes the rest of what lies below that revision's floor.
+type collector struct {
+	cfg    Config
+	seed   maphash.Seed
+	passes int
+
+	floor     int64                 // of the last pass
+	survivors map[int64]int         // by generation below it: objects marked when it was last swept
+	resting   map[*wire.Head][]mark // of heads without a holder, which seldom change
+}
+
+// A mark stands for an object. Should two collide, garbage is kept until the next term.
+type mark struct {
+	generation int64
+	hash       uint64
+}
+
+// marks are what one pass must keep.
+type marks struct {
+	floor int64
+
+	mu      sync.Mutex
+	objects map[int64]map[uint64]struct{} // by generation
+	unknown [][2]int64                    // ranges of generations that an unread log may name
+}
+
+func newCollector(cfg Config) *collector {
+	return &collector{cfg: cfg, seed: maphash.MakeSeed(), survivors: map[int64]int{}}
+}
+
+func (c *collector) markOf(name string) mark {
+	return mark{pack.Generation(name), maphash.String(c.seed, name)}
+}
+
+func (c *collector) pass(ctx context.Context) error {
+	// While the store is away the floor stays, and spares the uploads that wait for it.
+	if err := c.cfg.CheckStore(ctx); err != nil {
+		return err
+	}
+	lag := (c.cfg.Grace + c.cfg.CollectEvery - 1) / c.cfg.CollectEvery
+	if err := c.cfg.Term.NextGeneration(ctx, int64(lag)); err != nil {
+		return err
+	}
+	roots, floor, err := c.cfg.Ledger.Roots(ctx)
+	if err != nil {
+		return err
+	}
+	m, unread := c.mark(ctx, roots, floor)
+	return errors.Join(unread, c.sweep(ctx, m))
+}
+
+// mark's result is safe to sweep by even if it also returns an error.
+func (c *collector) mark(ctx context.Context, roots []ledger.Root, floor int64) (*marks, error) {
+	m := &marks{floor: floor, objects: map[int64]map[uint64]struct{}{}}
+	resting := map[*wire.Head][]mark{}
+	reads := newStoreGroup(ctx)
+	for _, root := range roots {
+		position := root.Head.Position
+		if position.OldestGeneration >= floor {
+			continue
+		}
+		reads.do(func(ctx context.Context) error {
+			needed, err := c.needs(ctx, root.Head)
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			if err != nil {
+				m.unknown = append(m.unknown, [2]int64{position.OldestGeneration, position.NewestGeneration})
+				return fmt.Errorf("keeping generations %d to %d for crawl %s: %w", position.OldestGeneration, position.NewestGeneration, root.Crawl, err)
+			}
+			m.addLocked(needed)
+			if root.Head.Holder == "" {
+				resting[root.Head] = needed
+			}
+			return nil
+		})
+	}
+	err := reads.wait()
+	c.resting = resting
+	return m, err
+}
+
+func (c *collector) needs(ctx context.Context, head *wire.Head) ([]mark, error) {
+	if needed, ok := c.resting[head]; ok {
+		return needed, nil
+	}
+	log, err := pack.ReadLog(ctx, c.cfg.Store, head.Position)
+	if err != nil {
+		return nil, err
+	}
+	var needed []mark
+	for _, name := range log.Objects(head) {
+		needed = append(needed, c.markOf(name))
+	}
+	return needed, nil
+}
+
+func (m *marks) addLocked(needed []mark) {
+	for _, n := range needed {
+		if m.objects[n.generation] == nil {
+			m.objects[n.generation] = map[uint64]struct{}{}
+		}
+		m.objects[n.generation][n.hash] = struct{}{}
+	}
+}
+
+// complete reports whether every object that is needed of a generation is marked.
+// A head that states no newest generation may name any.
+func (m *marks) complete(generation int64) bool {
+	return generation < m.floor && !slices.ContainsFunc(m.unknown, func(r [2]int64) bool {
+		return r[0] <= generation && (generation <= r[1] || r[1] == 0)
+	})
+}
+
+func (c *collector) sweep(ctx context.Context, m *marks) error {
+	if c.passes%fullSweepEvery == 0 {
+		if err := c.findGenerations(ctx, m.floor); err != nil {
+			return err
+		}
+	} else {
+		for generation := max(1, c.floor); generation < m.floor; generation++ {
+			c.survivors[generation] = unswept
+		}
+	}
+	c.passes, c.floor = c.passes+1, m.floor
+
+	var failure error
+	for _, generation := range slices.Sorted(maps.Keys(c.survivors)) {
+		before, now := c.survivors[generation], len(m.objects[generation])
+		if !m.complete(generation) || before-now <= before/worthListing {
+			continue
+		}
+		if err := c.sweepGeneration(ctx, generation, m.objects[generation]); err != nil {
+			failure = err
+		} else if c.survivors[generation] = now; now == 0 {
+			delete(c.survivors, generation)
+		}
+	}
+	return failure
+}
+
+// findGenerations notes every generation below the floor that has an object.
+func (c *collector) findGenerations(ctx context.Context, floor int64) error {
+	for object, err := range c.cfg.Store.List(ctx, pack.Prefix, "") {
+		if err != nil {
+			return err
+		}
+		if generation := pack.Generation(object.Name); generation >= floor {
+			break
+		} else if generation > 0 { // or it is none of ours
+			c.survivors[generation] = unswept
+		}
+	}
+	return nil
+}
+
+func (c *collector) sweepGeneration(ctx context.Context, generation int64, needed map[uint64]struct{}) error {
+	deletes := newStoreGroup(ctx)
+	for object, err := range c.cfg.Store.List(ctx, pack.Name(generation, ""), "") {
+		if err != nil {
+			return errors.Join(err, deletes.wait())
+		}
+		if _, ok := needed[c.markOf(object.Name).hash]; !ok {
+			deletes.do(func(ctx context.Context) error { return c.cfg.Store.Delete(ctx, object.Name) })
+		}
+	}
+	return deletes.wait()
+}
