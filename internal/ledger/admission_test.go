@@ -233,6 +233,9 @@ func TestDeletedCrawlLeavesNoKey(t *testing.T) {
 		}
 		check(c.ledgers[0].Sync(c.ctx))
 		check(c.ledgers[0].Delete(c.ctx, id, must(c.ledgers[0].Crawl(c.ctx, id)).Record))
+		term := must(c.ledgers[0].Lead(c.ctx, "leader"))
+		check(term.DropFiles(c.ctx))
+		check(term.ForgetDeletions(c.ctx, []string{id}))
 		entries, _, err := c.clients[0].Snapshot(c.ctx)
 		check(err)
 		for _, e := range entries {
