@@ -61,9 +61,11 @@ func (m *mirror) view(read func(*state)) {
 func (m *mirror) follow(ctx context.Context) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	reported := false // a member may wait for hours, and says why itself
 	for ctx.Err() == nil {
 		entries, revision, err := m.kv.Snapshot(ctx)
 		if err == nil {
+			reported = false
 			if err := m.load(entries, revision); err != nil {
 				return err
 			}
@@ -76,7 +78,8 @@ func (m *mirror) follow(ctx context.Context) error {
 				}
 			})
 		}
-		if sleep(ctx, 5*retryPause) {
+		if sleep(ctx, 5*retryPause) && !reported {
+			reported = true
 			m.log.Warn("reloading the ledger", "error", err)
 		}
 	}
