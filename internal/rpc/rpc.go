@@ -41,8 +41,8 @@ const (
 	readBufferBytes  = 0
 	writeBufferBytes = 32 << 10
 
-	// A fixed window spares the pings with which gRPC would estimate one: two
-	// more packets for most of our small calls. It reserves no memory.
+	// A fixed window spares the pings with which gRPC would estimate one. It
+	// reserves no memory.
 	windowBytes = 4 << 20
 )
 

@@ -1,6 +1,6 @@
 package member
 
-// This file is the only one that knows etcd's formats on disk.
+// This file reads and writes etcd's formats on disk.
 
 import (
 	"encoding/binary"

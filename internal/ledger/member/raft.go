@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harborlight/fairshare/internal/rpc"
@@ -69,6 +70,11 @@ func startRaft(cfg Config, d *disk, id identity) (*raftNode, error) {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
 	server.Start()
+	// etcd may have just made its database, and syncs the file but not its name.
+	if err := syncDir(datadir.ToSnapDir(d.dataDir(id.ID))); err != nil {
+		server.HardStop()
+		return nil, err
+	}
 	return &raftNode{id, server, etcdhttp.NewPeerHandler(log, server)}, nil
 }
 
