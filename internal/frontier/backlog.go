@@ -39,7 +39,7 @@ type block struct {
 }
 
 // addToBacklog keeps a link for the sieve unless it has come by recently.
-func (f *Frontier) addToBacklog(from *crawl.Entry, url []byte, hop crawl.Hop, fingerprint key, host uint64) {
+func (f *Frontier) addToBacklog(from *crawl.Entry, url []byte, hop crawl.Hop, fingerprint key) {
 	b := &f.backlog
 	slot := &b.recent[fingerprint.lo&uint64(len(b.recent)-1)]
 	if *slot == fingerprint {
@@ -50,7 +50,7 @@ func (f *Frontier) addToBacklog(from *crawl.Entry, url []byte, hop crawl.Hop, fi
 		f.siever.poke()
 	}
 	if !b.awaited && f.window.waiting == 0 {
-		if h := f.hosts[host]; h == nil || h.untaken() <= h.taken {
+		if h := f.hosts[f.hasher.hostOf(url)]; h == nil || h.untaken() <= h.taken {
 			b.awaited = true
 			f.siever.poke()
 		}

@@ -177,7 +177,7 @@ func (c *Cut) uploadBlocks(j *job) error {
 	data := make([]byte, 0, plainBytes/2)
 	for i := range c.blocks {
 		if b, offset := &c.blocks[i], len(data); b.plain != nil {
-			data = j.pool.encoder.EncodeAll(b.plain, data)
+			data = j.pool.appendBlock(data, b.plain)
 			b.object, b.extent = c.upload, extentOf(data, offset)
 			j.pace()
 		}

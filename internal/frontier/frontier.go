@@ -64,7 +64,7 @@ type Stats struct {
 type Frontier struct {
 	cfg    Config
 	secret secret
-	hasher hasher
+	hasher *hasher
 
 	backgroundNanos atomic.Int64
 	downloadedBytes atomic.Int64
@@ -166,12 +166,13 @@ func (f *Frontier) Seed(entries []crawl.Entry) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, e := range entries {
+		url := []byte(e.URL)
 		if f.spilled {
 			f.backlog.addSeed(&e, f.budget)
 			f.backlog.awaited = true
 			f.siever.poke()
-		} else if fingerprint, host := f.hasher.fingerprint([]byte(e.URL)); !f.young.has(fingerprint) {
-			f.admit(fingerprint, &Item{Entry: e, host: host})
+		} else if fingerprint := f.hasher.fingerprint(url); !f.young.has(fingerprint) {
+			f.admit(fingerprint, &Item{Entry: e, host: f.hasher.hostOf(url)})
 		}
 		f.settle()
 	}
@@ -183,11 +184,11 @@ func (f *Frontier) Add(from crawl.Entry, links crawl.Links) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for url, hop := range links.All() {
-		fingerprint, host := f.hasher.fingerprint(url)
+		fingerprint := f.hasher.fingerprint(url)
 		if f.spilled {
-			f.addToBacklog(&from, url, hop, fingerprint, host)
+			f.addToBacklog(&from, url, hop, fingerprint)
 		} else if !f.young.has(fingerprint) {
-			f.admit(fingerprint, &Item{Entry: from.Child(string(url), hop), host: host})
+			f.admit(fingerprint, &Item{Entry: from.Child(string(url), hop), host: f.hasher.hostOf(url)})
 			f.settle()
 		}
 	}

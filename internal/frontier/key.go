@@ -3,8 +3,11 @@ package frontier
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
+	"crypto/aes"
+	"crypto/cipher"
 	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/fairshare/internal/weburl"
 )
@@ -42,17 +45,33 @@ const hostBits = 24
 
 // A hasher computes fingerprints without allocating. One goroutine owns it.
 type hasher struct {
-	input    []byte // begins with the secret
+	block    cipher.Block
+	gcm      cipher.AEAD
+	seed     uint64
+	nonce    [12]byte
+	input    []byte
+	digest   [aes.BlockSize]byte
 	lastHost []byte
 	lastID   uint64
 }
 
-func newHasher(s secret) hasher { return hasher{input: s[:]} }
+func newHasher(s secret) *hasher {
+	// Neither fails with a key and a block of 16 bytes.
+	block, _ := aes.NewCipher(s[:])
+	gcm, _ := cipher.NewGCM(block)
+	h := &hasher{block: block, gcm: gcm}
+	h.seed = h.sum(nil).lo
+	return h
+}
 
+// sum is a pseudorandom function: GMAC, which is a universal hash, and then AES
+// to hide its linearity. Nothing is encrypted, so the fixed nonce is harmless.
+// It takes about half the time of SHA-256.
 func (h *hasher) sum(text []byte) key {
-	h.input = append(h.input[:len(secret{})], text...)
-	digest := sha256.Sum256(h.input)
-	return keyAt(digest[:])
+	h.input = append(h.input[:0], text...) // so that text can stay on its caller's stack
+	digest := h.gcm.Seal(h.digest[:0], h.nonce[:], nil, h.input)
+	h.block.Encrypt(digest, digest)
+	return keyAt(digest)
 }
 
 // hostID names a host. Two hosts with one id would share a queue and lose no
@@ -64,11 +83,13 @@ func (h *hasher) hostID(name []byte) uint64 {
 	return h.lastID
 }
 
-// fingerprint returns a URL's key in the seen tree, and its host's id.
-func (h *hasher) fingerprint(url []byte) (fingerprint key, host uint64) {
+func (h *hasher) hostOf(url []byte) uint64 { return h.hostID(weburl.HostBytes(url)) }
+
+// fingerprint returns a URL's key in the seen tree. Exactness does not rest on
+// the host's bits, so a fast hash will do for them.
+func (h *hasher) fingerprint(url []byte) key {
 	const urlMask = 1<<(64-hostBits) - 1
-	host = h.hostID(weburl.HostBytes(url))
-	fingerprint = h.sum(url)
-	fingerprint.hi = host&^urlMask | fingerprint.hi&urlMask
-	return fingerprint, host
+	k := h.sum(url)
+	k.hi = xxh3.HashSeed(weburl.HostBytes(h.input), h.seed)&^urlMask | k.hi&urlMask
+	return k
 }

@@ -110,7 +110,8 @@ func (f *Frontier) replay(d *decoder) {
 		var u youngURL
 		if pending := d.bool(); pending {
 			u.item = &Item{Entry: d.entry(previous), number: f.young.end()}
-			u.fingerprint, u.item.host = f.hasher.fingerprint([]byte(u.item.URL))
+			url := []byte(u.item.URL)
+			u.fingerprint, u.item.host = f.hasher.fingerprint(url), f.hasher.hostOf(url)
 			previous = &u.item.Entry
 		} else {
 			u.fingerprint = d.key()

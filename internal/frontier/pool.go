@@ -98,6 +98,14 @@ func (p *Pool) Close() {
 	p.decoder.Close()
 }
 
+// appendBlock appends plain, compressed.
+func (p *Pool) appendBlock(data, plain []byte) []byte { return p.encoder.EncodeAll(plain, data) }
+
+// expandBlock undoes appendBlock, in buffer's memory.
+func (p *Pool) expandBlock(buffer, stored []byte) ([]byte, error) {
+	return p.decoder.DecodeAll(stored, buffer[:0])
+}
+
 // A budget is the memory that one frontier may use for now, in bytes. Its
 // parts are seldom all full at once.
 type budget int64

@@ -20,7 +20,7 @@ const (
 // A sieve is the state of the job that admits links and flushes.
 type sieve struct {
 	*Frontier
-	hasher hasher
+	hasher *hasher
 	ended  time.Time     // of the last batch
 	cost   time.Duration // of checking it
 
@@ -119,8 +119,7 @@ func (s *sieve) check(j *job, batch []*block) ([]bool, error) {
 	probes := make([]probe, 0, links)
 	for _, b := range batch {
 		err := s.visit(j, b, func(l link) {
-			fingerprint, _ := s.hasher.fingerprint(l.url)
-			probes = append(probes, probe{fingerprint, len(probes)})
+			probes = append(probes, probe{s.hasher.fingerprint(l.url), len(probes)})
 		})
 		if err != nil {
 			return nil, err
@@ -154,8 +153,8 @@ func (s *sieve) admitBatch(j *job, batch []*block, isNew []bool) error {
 		urls = urls[:0]
 		err := s.visit(j, b, func(l link) {
 			if isNew[0] {
-				fingerprint, host := s.hasher.fingerprint(l.url)
-				urls = append(urls, youngURL{fingerprint, &Item{Entry: l.entry(), host: host}})
+				item := &Item{Entry: l.entry(), host: s.hasher.hostOf(l.url)}
+				urls = append(urls, youngURL{s.hasher.fingerprint(l.url), item})
 			}
 			isNew = isNew[1:]
 		})
@@ -190,7 +189,7 @@ func (s *sieve) visit(j *job, b *block, visit func(link)) (err error) {
 		if s.stored, err = j.read(s.stored, o, e); err != nil {
 			return err
 		}
-		if s.plain, err = j.pool.decoder.DecodeAll(s.stored, s.plain[:0]); err != nil {
+		if s.plain, err = j.pool.expandBlock(s.plain, s.stored); err != nil {
 			return s.unreadable(o, err)
 		}
 		plain = s.plain

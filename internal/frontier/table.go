@@ -98,7 +98,7 @@ func (b *builder) endBlock() {
 	if b.kind == seenTree {
 		b.data = append(b.data, b.block...)
 	} else {
-		b.data = b.j.pool.encoder.EncodeAll(b.block, b.data)
+		b.data = b.j.pool.appendBlock(b.data, b.block)
 	}
 	b.index = b.index.add(b.blockFirst, extentOf(b.data, offset))
 	b.table.bytes += int64(len(b.data) - offset)
@@ -197,7 +197,7 @@ func (c *cursor) enter(block int) (err error) {
 	}
 	c.block, c.key, c.rest = block, key{}, c.stored
 	if c.kind != seenTree {
-		if c.plain, err = c.j.pool.decoder.DecodeAll(c.stored, c.plain[:0]); err != nil {
+		if c.plain, err = c.j.pool.expandBlock(c.plain, c.stored); err != nil {
 			return c.j.f.unreadable(o, err)
 		}
 		c.rest = c.plain
