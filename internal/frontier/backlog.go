@@ -20,8 +20,9 @@ type backlog struct {
 	links       int   // in all of them
 	memoryBytes int64
 
-	page      crawl.LinksBuilder // the links kept so far by a call of Add
-	pageLinks int
+	// Scratch space for a call of Add.
+	page         crawl.LinksBuilder
+	fingerprints []key
 
 	// recent holds fingerprints that are in the seen-set or the backlog, each in
 	// the one place that its bits choose. Its length is a power of two.
@@ -38,26 +39,55 @@ type block struct {
 	extent extent
 }
 
-// addToBacklog keeps a link for the sieve unless it has come by recently.
-func (f *Frontier) addToBacklog(from *crawl.Entry, url []byte, hop crawl.Hop, fingerprint key) {
+// addToBacklog keeps a page's links for the sieve, but for those that came by recently.
+func (f *Frontier) addToBacklog(from *crawl.Entry, links crawl.Links) {
 	b := &f.backlog
-	slot := &b.recent[fingerprint.lo&uint64(len(b.recent)-1)]
-	if *slot == fingerprint {
-		return
+	fingerprints := b.fingerprints[:0]
+	for url := range links.All() {
+		fingerprints = append(fingerprints, f.hasher.fingerprint(url))
 	}
-	*slot = fingerprint
-	if b.links+b.pageLinks == 0 || b.links+b.pageLinks == f.budget.batchLinks() {
-		f.siever.poke()
+	if cap(fingerprints) <= blockLinks {
+		b.fingerprints = fingerprints
 	}
-	if !b.awaited && f.window.waiting == 0 {
-		if h := f.hosts[f.hasher.hostOf(url)]; h == nil || h.untaken() <= h.taken {
-			b.awaited = true
-			f.siever.poke()
+	b.clearRecent(fingerprints)
+
+	before, wasAwaited, kept := b.links, b.awaited, 0
+	endPage := func() {
+		b.append(from, b.page.Links(), kept, f.budget)
+		b.page.Reset()
+		kept = 0
+	}
+	for url, hop := range links.All() {
+		recent := fingerprints[0] == key{}
+		if fingerprints = fingerprints[1:]; recent {
+			continue
+		}
+		if !b.awaited && f.window.waiting == 0 {
+			h := f.hosts[f.hasher.hostOf(url)]
+			b.awaited = h == nil || h.untaken() <= h.taken
+		}
+		b.page.Add(url, hop)
+		if kept++; kept == blockLinks || len(b.page.Links()) >= blockBytes {
+			endPage()
 		}
 	}
-	b.page.Add(url, hop)
-	if b.pageLinks++; b.pageLinks == blockLinks || len(b.page.Links()) >= blockBytes {
-		b.endPage(from, f.budget)
+	if kept > 0 {
+		endPage()
+	}
+	if b.links > before && (before == 0 || b.awaited != wasAwaited || b.links >= f.budget.batchLinks()) {
+		f.siever.poke()
+	}
+}
+
+// clearRecent zeroes the fingerprints that are recent, and makes the others so.
+// In a loop of their own the processor's cache misses overlap.
+func (b *backlog) clearRecent(fingerprints []key) {
+	for i, fingerprint := range fingerprints {
+		slot := &b.recent[fingerprint.lo&uint64(len(b.recent)-1)]
+		if *slot == fingerprint {
+			fingerprints[i] = key{}
+		}
+		*slot = fingerprint
 	}
 }
 
@@ -67,14 +97,6 @@ func (f *Frontier) runsDry() {
 	if f.backlog.links > 0 && f.window.waiting == 0 {
 		f.backlog.awaited = true
 		f.siever.poke()
-	}
-}
-
-func (b *backlog) endPage(from *crawl.Entry, limits budget) {
-	if b.pageLinks > 0 {
-		b.append(from, b.page.Links(), b.pageLinks, limits)
-		b.page.Reset()
-		b.pageLinks = 0
 	}
 }
 
@@ -120,11 +142,12 @@ func (f *Frontier) dropBlock() {
 type link struct {
 	url  []byte // valid until the next
 	hop  crawl.Hop
-	from *crawl.Entry // the seed itself if hop is zero
+	from *crawl.Entry
+	seed bool // it is from itself
 }
 
 func (l link) entry() crawl.Entry {
-	if l.hop == 0 {
+	if l.seed {
 		return *l.from
 	}
 	return l.from.Child(string(l.url), l.hop)
@@ -142,10 +165,10 @@ func eachLink(plain []byte, count int, visit func(link)) error {
 		from := d.entry(&crawl.Entry{})
 		links := crawl.Links(d.bytes())
 		if len(links) == 0 {
-			counted(link{url: []byte(from.URL), from: &from})
+			counted(link{url: []byte(from.URL), from: &from, seed: true})
 		}
 		for url, hop := range links.All() {
-			counted(link{url, hop, &from})
+			counted(link{url: url, hop: hop, from: &from})
 		}
 	}
 	if d.bad || count != 0 {

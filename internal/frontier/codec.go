@@ -4,11 +4,29 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
 func checksum(b []byte) uint32 { return crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)) }
+
+// appendBlock appends plain, compressed for speed: a block is rewritten by
+// several merges, on the core that also fetches.
+func appendBlock(data, plain []byte) []byte {
+	data = slices.Grow(data, s2.MaxEncodedLen(len(plain)))
+	return data[:len(data)+len(s2.Encode(data[len(data):cap(data)], plain))]
+}
+
+// expandBlock undoes appendBlock, in buffer's memory.
+func expandBlock(buffer, stored []byte) ([]byte, error) {
+	if n, err := s2.DecodedLen(stored); err != nil || n > maxBlockBytes {
+		return nil, s2.ErrCorrupt
+	}
+	return s2.Decode(buffer[:cap(buffer)], stored)
+}
 
 func appendInt[T int | int64 | uint32 | uint64](b []byte, v T) []byte {
 	return binary.AppendUvarint(b, uint64(v))

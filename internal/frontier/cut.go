@@ -165,6 +165,9 @@ func (c *Cut) Finish(ctx context.Context) ([]byte, error) {
 		c.data = c.compress(c.encode(j.pace), j.pace)
 		return 0, nil
 	})
+	if errors.Is(err, errPanic) {
+		c.f.locked(func() { c.f.fail(err) })
+	}
 	return c.data, err
 }
 
@@ -174,10 +177,10 @@ func (c *Cut) uploadBlocks(j *job) error {
 	for _, b := range c.blocks {
 		plainBytes += len(b.plain)
 	}
-	data := make([]byte, 0, plainBytes/2)
+	data := make([]byte, 0, plainBytes*3/4)
 	for i := range c.blocks {
 		if b, offset := &c.blocks[i], len(data); b.plain != nil {
-			data = j.pool.appendBlock(data, b.plain)
+			data = appendBlock(data, b.plain)
 			b.object, b.extent = c.upload, extentOf(data, offset)
 			j.pace()
 		}
@@ -281,7 +284,7 @@ func (numbers objectNumbers) appendTrees(b []byte, ts *trees) []byte {
 			b = appendInt(appendInt(appendInt(appendKey(b, r.floor), r.below), r.inputs), len(r.tables))
 			for _, table := range r.tables {
 				b = numbers.appendExtent(b, table.object, table.index)
-				b = appendInt(appendKey(appendKey(b, table.first), table.last), table.bytes)
+				b = appendInt(appendInt(appendKey(appendKey(b, table.first), table.last), table.bytes), table.hosts)
 			}
 		}
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // maxRuns in one tree make flushes wait for merges.
-const maxRuns = 64
+const maxRuns = 128
 
 type hostRecord struct {
 	id uint64
@@ -32,7 +32,7 @@ func (f *Frontier) flush(j *job) error {
 		epoch = f.epoch
 		f.epoch++
 	})
-	b := j.newBuilder(len(urls)*80 + len(records)*16)
+	b := j.newBuilder(len(urls)*112 + len(records)*16)
 	tables := [kinds][]table{seenTree: b.seen(urls), queueTree: b.queue(urls), hostsTree: b.hosts(records)}
 	if err := b.upload(); err != nil {
 		return err
@@ -126,20 +126,17 @@ func (b *builder) queue(urls []youngURL) []table {
 		}
 	}
 	b.begin(queueTree)
-	var value []byte
 	for _, p := range inOrder(b.j, len(items), func(i int) key { return key{items[i].host, items[i].number} }) {
-		value = appendEntry(value[:0], &items[p.position].Entry, &crawl.Entry{})
-		b.add(p.key, value)
+		b.value = appendEntry(b.value[:0], &items[p.position].Entry, &crawl.Entry{})
+		b.add(p.key, b.value)
 	}
 	return b.end()
 }
 
 func (b *builder) hosts(records []hostRecord) []table {
 	b.begin(hostsTree)
-	var value []byte
 	for _, p := range inOrder(b.j, len(records), func(i int) key { return key{hi: records[i].id} }) {
-		value = appendRecord(value[:0], records[p.position].record)
-		b.add(p.key, value)
+		b.addRecord(records[p.position])
 	}
 	return b.end()
 }

@@ -183,18 +183,21 @@ func (f *Frontier) Seed(entries []crawl.Entry) {
 func (f *Frontier) Add(from crawl.Entry, links crawl.Links) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	defer f.settle()
+	if f.spilled {
+		f.addToBacklog(&from, links)
+		return
+	}
 	for url, hop := range links.All() {
-		fingerprint := f.hasher.fingerprint(url)
 		if f.spilled {
-			f.addToBacklog(&from, url, hop, fingerprint)
-		} else if !f.young.has(fingerprint) {
+			// It has spilled within this page. Those admitted already are sieved out.
+			f.addToBacklog(&from, links)
+			return
+		}
+		if fingerprint := f.hasher.fingerprint(url); !f.young.has(fingerprint) {
 			f.admit(fingerprint, &Item{Entry: from.Child(string(url), hop), host: f.hasher.hostOf(url)})
 			f.settle()
 		}
-	}
-	if f.spilled {
-		f.backlog.endPage(&from, f.budget)
-		f.settle()
 	}
 }
 

@@ -156,10 +156,7 @@ func (j *job) report(err error) (changed bool) {
 	switch {
 	case err == nil:
 	case errors.Is(err, ErrDamaged), errors.Is(err, errLost), errors.Is(err, errPanic):
-		if f.err == nil {
-			f.err = err
-		}
-		f.stop()
+		f.fail(err)
 		return true
 	case errors.Is(err, errDisk):
 		j.trouble = ThrottledDisk
@@ -167,6 +164,16 @@ func (j *job) report(err error) (changed bool) {
 		j.trouble = ThrottledStore
 	}
 	return j.trouble != before
+}
+
+// fail ends the frontier's background work, and keeps the first reason.
+func (f *Frontier) fail(err error) {
+	if f.err == nil {
+		f.err = err
+	}
+	if f.spilled {
+		f.stop()
+	}
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

@@ -2,7 +2,6 @@ package frontier
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
@@ -19,13 +18,6 @@ type key struct{ hi, lo uint64 }
 const keyBytes = 16
 
 func (k key) less(o key) bool { return k.hi < o.hi || k.hi == o.hi && k.lo < o.lo }
-
-func (k key) compare(o key) int {
-	if k.hi != o.hi {
-		return cmp.Compare(k.hi, o.hi)
-	}
-	return cmp.Compare(k.lo, o.lo)
-}
 
 func appendKey(b []byte, k key) []byte {
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, k.hi), k.lo)

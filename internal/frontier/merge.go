@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// maxInputs are merged even if their sizes do not call for it.
+const maxInputs = 32
+
 // mergeRatio says when a run is merged with all that are newer: once they are
 // that many times its size. A high ratio rewrites a record seldom and leaves
 // many runs. The hosts tree is small, and all its runs are read on resuming.
@@ -41,7 +44,7 @@ func nextMerge(k kind, t tree) (m merge, ok bool) {
 	}
 	for i := len(t) - 1; i >= free; i-- {
 		bytes := t[i].bytes()
-		if crowded := len(t)-i >= maxRuns/2; i < len(t)-1 && (crowded || float64(newerBytes) >= mergeRatio(k)*float64(bytes)) {
+		if crowded := len(t)-i >= maxInputs; i < len(t)-1 && (crowded || float64(newerBytes) >= mergeRatio(k)*float64(bytes)) {
 			m, ok = merge{kind: k, at: i, output: run{below: t[len(t)-1].below}, inputs: t[i:]}, true
 			if crowded {
 				break
@@ -86,7 +89,7 @@ func (f *Frontier) mergeStep(j *job) (time.Duration, error) {
 	defer func() { <-j.pool.merging }()
 
 	limit := j.pool.tableBytes()
-	b := j.newBuilder(min(limit, int(m.inputs.bytes())) * 65 / 64)
+	b := j.newBuilder(min(limit, int(m.inputs.bytes()))*65/64 + 2*recordBlockBytes)
 	b.begin(m.kind)
 	inputs := j.newCursors(m.kind, m.inputs)
 	if err := inputs.seek(key{}); err != nil {
@@ -121,14 +124,12 @@ func (m merge) mover(j *job, b *builder, inputs cursors) func(least *cursor) err
 	hostRuns := j.reading[hostsTree]
 	switch {
 	case m.kind == hostsTree:
-		var value []byte
 		return func(c *cursor) error {
-			k := c.key
-			r, err := inputs.record(k.hi)
+			id := c.key.hi
+			r, err := inputs.record(id)
 			// A record of nothing matters only while it hides an older one.
 			if r.count > 0 || m.at > 0 {
-				value = appendRecord(value[:0], r)
-				b.add(k, value)
+				b.addRecord(hostRecord{id, r})
 			}
 			return err
 		}

@@ -39,7 +39,7 @@ type Pool struct {
 	warm    *rate.Limiter
 	warming atomic.Int64
 	cache   *cache
-	encoder *zstd.Encoder
+	encoder *zstd.Encoder // for cuts
 	decoder *zstd.Decoder
 	running sync.WaitGroup
 }
@@ -96,14 +96,6 @@ func (p *Pool) DiskBytes() int64 { return p.cache.size() }
 func (p *Pool) Close() {
 	p.running.Wait()
 	p.decoder.Close()
-}
-
-// appendBlock appends plain, compressed.
-func (p *Pool) appendBlock(data, plain []byte) []byte { return p.encoder.EncodeAll(plain, data) }
-
-// expandBlock undoes appendBlock, in buffer's memory.
-func (p *Pool) expandBlock(buffer, stored []byte) ([]byte, error) {
-	return p.decoder.DecodeAll(stored, buffer[:0])
 }
 
 // A budget is the memory that one frontier may use for now, in bytes. Its

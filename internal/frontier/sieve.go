@@ -189,7 +189,7 @@ func (s *sieve) visit(j *job, b *block, visit func(link)) (err error) {
 		if s.stored, err = j.read(s.stored, o, e); err != nil {
 			return err
 		}
-		if s.plain, err = j.pool.expandBlock(s.plain, s.stored); err != nil {
+		if s.plain, err = expandBlock(s.plain, s.stored); err != nil {
 			return s.unreadable(o, err)
 		}
 		plain = s.plain

@@ -2,7 +2,6 @@ package frontier
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 )
@@ -24,20 +23,23 @@ type sweep struct {
 	position   uint64
 	ended      time.Time // of its last step
 	barrenLaps int
-
-	// Ids are random, so the hosts met in a part of the ring tell how many there are.
-	met, ringPart float64
 }
 
+// waitingHosts goes by the fullest run of the hosts tree, which merges keep
+// within a small factor of the whole.
 func (f *Frontier) waitingHosts() int64 {
 	if f.window.waiting == 0 {
 		return 0
 	}
-	estimate := float64(len(f.hosts))
-	if f.sweep.ringPart > 0 {
-		estimate = max(estimate, f.sweep.met/f.sweep.ringPart)
+	estimate := int64(len(f.hosts))
+	for _, r := range f.trees[hostsTree] {
+		var hosts int64
+		for _, t := range r.tables {
+			hosts += t.hosts
+		}
+		estimate = max(estimate, hosts)
 	}
-	return int64(min(max(estimate-float64(f.window.hosts), 1), float64(f.window.waiting)))
+	return min(max(estimate-int64(f.window.hosts), 1), f.window.waiting)
 }
 
 // sweepDue returns how long the next step of the sweep should wait.
@@ -135,7 +137,6 @@ func readRecords(j *job, from uint64, extra []uint64) (records []hostRecord, lap
 
 func (f *Frontier) landSweep(records []hostRecord, lapped bool) error {
 	s := &f.sweep
-	from, met := s.position, 0
 	for _, r := range records {
 		if f.window.hosts >= f.budget.windowHosts() {
 			lapped = false
@@ -147,25 +148,16 @@ func (f *Frontier) landSweep(records []hostRecord, lapped bool) error {
 			h.record = r.then(h.record)
 			h.whole = true
 		}
-		if h.untaken() > 0 {
-			met++
-		}
 		if !h.active && h.untaken() > 0 {
 			f.activate(h)
 			s.barrenLaps = 0
 		}
 		f.forget(h)
 	}
-	end := s.position
 	if lapped {
-		end, s.position = math.MaxUint64, 0
+		s.position = 0
 		s.barrenLaps++
 	}
-	if s.met > sweepHosts || s.ringPart > 1 {
-		s.met, s.ringPart = s.met/2, s.ringPart/2
-	}
-	s.met += float64(met)
-	s.ringPart += float64(end-from) / math.MaxUint64
 	s.ended = time.Now()
 	if s.barrenLaps > 3 {
 		return fmt.Errorf("%w: no host has the %d URLs that wait", ErrDamaged, f.window.waiting)

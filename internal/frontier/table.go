@@ -16,11 +16,12 @@ type table struct {
 	index       extent
 	first, last key
 	bytes       int64
+	hosts       int64 // in the hosts tree, its records that have pending URLs
 }
 
 const (
 	seenBlockBytes   = 4 << 10
-	recordBlockBytes = 32 << 10 // before compression
+	recordBlockBytes = 16 << 10 // before compression
 )
 
 // An index holds each block's first key, offset, length and checksum at a fixed
@@ -58,6 +59,7 @@ type builder struct {
 	index      index
 	block      []byte
 	blockFirst key
+	value      []byte
 }
 
 func (j *job) newBuilder(capacityBytes int) *builder {
@@ -90,6 +92,14 @@ func (b *builder) add(k key, value []byte) {
 	}
 }
 
+func (b *builder) addRecord(r hostRecord) {
+	if r.count > 0 {
+		b.table.hosts++
+	}
+	b.value = appendRecord(b.value[:0], r.record)
+	b.add(key{hi: r.id}, b.value)
+}
+
 func (b *builder) endBlock() {
 	if len(b.block) == 0 {
 		return
@@ -98,7 +108,7 @@ func (b *builder) endBlock() {
 	if b.kind == seenTree {
 		b.data = append(b.data, b.block...)
 	} else {
-		b.data = b.j.pool.appendBlock(b.data, b.block)
+		b.data = appendBlock(b.data, b.block)
 	}
 	b.index = b.index.add(b.blockFirst, extentOf(b.data, offset))
 	b.table.bytes += int64(len(b.data) - offset)
@@ -197,7 +207,7 @@ func (c *cursor) enter(block int) (err error) {
 	}
 	c.block, c.key, c.rest = block, key{}, c.stored
 	if c.kind != seenTree {
-		if c.plain, err = c.j.pool.expandBlock(c.plain, c.stored); err != nil {
+		if c.plain, err = expandBlock(c.plain, c.stored); err != nil {
 			return c.j.f.unreadable(o, err)
 		}
 		c.rest = c.plain
