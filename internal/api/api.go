@@ -87,6 +87,7 @@ func NewHandler(cfg Config) http.Handler {
 	mux.Handle("GET /debug/pprof/", s.operatorOnly(http.HandlerFunc(pprof.Index)))
 	mux.Handle("GET /debug/pprof/profile", s.operatorOnly(http.HandlerFunc(pprof.Profile)))
 	mux.Handle("GET /debug/pprof/trace", s.operatorOnly(http.HandlerFunc(pprof.Trace)))
+	mux.Handle("GET /debug/workers/{name}/pprof/{profile}", s.operatorOnly(http.HandlerFunc(s.profileWorker)))
 	dashboard.Register(mux)
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -19,6 +19,8 @@ type Backend interface {
 	Authenticate(ctx context.Context, token string) (tenant string, err error)
 	// Cluster describes the live workers.
 	Cluster(ctx context.Context) (Cluster, error)
+	// ProfileWorker returns a live worker's profile, as package pprof encodes it.
+	ProfileWorker(ctx context.Context, worker string, query ProfileQuery) ([]byte, error)
 
 	CrawlBackend
 	TenantBackend

@@ -94,7 +94,7 @@ func newRoot() *cobra.Command {
 	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), setCommand(), downloadCommand(),
 		suspendCommand(), resumeCommand(), cancelCommand(), deleteCommand())
 	group("Running a cluster:", demoCommand(), upCommand(), coordinatorCommand(), workerCommand())
-	group("For its operator:", clusterCommand(), tenantCommand(), hostCommand(), ledgerCommand())
+	group("For its operator:", clusterCommand(), tenantCommand(), hostCommand(), ledgerCommand(), profileCommand())
 	return root
 }
 

@@ -273,7 +273,7 @@ var File_services_proto protoreflect.FileDescriptor
 const file_services_proto_rawDesc = "" +
 	"\n" +
 	"\x0eservices.proto\x12\tfairshare\x1a\n" +
-	"gate.proto\x1a\fledger.proto\x1a\vshare.proto\x1a\fupkeep.proto\x1a\vvisit.proto\"(\n" +
+	"gate.proto\x1a\rinspect.proto\x1a\fledger.proto\x1a\vshare.proto\x1a\fupkeep.proto\x1a\vvisit.proto\"(\n" +
 	"\x10AwaitGateRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"(\n" +
 	"\x0eAwaitGateReply\x12\x16\n" +
@@ -309,7 +309,9 @@ const file_services_proto_rawDesc = "" +
 	"\x04Work\x12\x16.fairshare.WorkRequest\x1a\x14.fairshare.WorkReply\x12C\n" +
 	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply2J\n" +
 	"\x06Lender\x12@\n" +
-	"\bExchange\x12\x1a.fairshare.ExchangeRequest\x1a\x18.fairshare.ExchangeReplyB/Z-github.com/harborlight/fairshare/internal/rpcb\x06proto3"
+	"\bExchange\x12\x1a.fairshare.ExchangeRequest\x1a\x18.fairshare.ExchangeReply2J\n" +
+	"\tInspector\x12=\n" +
+	"\aProfile\x12\x19.fairshare.ProfileRequest\x1a\x17.fairshare.ProfileReplyB/Z-github.com/harborlight/fairshare/internal/rpcb\x06proto3"
 
 var (
 	file_services_proto_rawDescOnce sync.Once
@@ -343,17 +345,19 @@ var file_services_proto_goTypes = []any{
 	(*wire.GateRequest)(nil),     // 15: fairshare.GateRequest
 	(*wire.WorkRequest)(nil),     // 16: fairshare.WorkRequest
 	(*wire.ExchangeRequest)(nil), // 17: fairshare.ExchangeRequest
-	(*wire.RenewReply)(nil),      // 18: fairshare.RenewReply
-	(*wire.LeaveReply)(nil),      // 19: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),      // 20: fairshare.WatchReply
-	(*wire.CommitReply)(nil),     // 21: fairshare.CommitReply
-	(*wire.SealReply)(nil),       // 22: fairshare.SealReply
-	(*wire.SettleReply)(nil),     // 23: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),   // 24: fairshare.IdentifyReply
-	(*wire.Grants)(nil),          // 25: fairshare.Grants
-	(*wire.GateReply)(nil),       // 26: fairshare.GateReply
-	(*wire.WorkReply)(nil),       // 27: fairshare.WorkReply
-	(*wire.ExchangeReply)(nil),   // 28: fairshare.ExchangeReply
+	(*wire.ProfileRequest)(nil),  // 18: fairshare.ProfileRequest
+	(*wire.RenewReply)(nil),      // 19: fairshare.RenewReply
+	(*wire.LeaveReply)(nil),      // 20: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),      // 21: fairshare.WatchReply
+	(*wire.CommitReply)(nil),     // 22: fairshare.CommitReply
+	(*wire.SealReply)(nil),       // 23: fairshare.SealReply
+	(*wire.SettleReply)(nil),     // 24: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),   // 25: fairshare.IdentifyReply
+	(*wire.Grants)(nil),          // 26: fairshare.Grants
+	(*wire.GateReply)(nil),       // 27: fairshare.GateReply
+	(*wire.WorkReply)(nil),       // 28: fairshare.WorkReply
+	(*wire.ExchangeReply)(nil),   // 29: fairshare.ExchangeReply
+	(*wire.ProfileReply)(nil),    // 30: fairshare.ProfileReply
 }
 var file_services_proto_depIdxs = []int32{
 	5,  // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
@@ -372,21 +376,23 @@ var file_services_proto_depIdxs = []int32{
 	16, // 13: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
 	2,  // 14: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
 	17, // 15: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	18, // 16: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	19, // 17: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	20, // 18: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	21, // 19: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	22, // 20: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	23, // 21: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	24, // 22: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	25, // 23: fairshare.Leader.Report:output_type -> fairshare.Grants
-	26, // 24: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	1,  // 25: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	27, // 26: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	3,  // 27: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	28, // 28: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	16, // [16:29] is the sub-list for method output_type
-	3,  // [3:16] is the sub-list for method input_type
+	18, // 16: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	19, // 17: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	20, // 18: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	21, // 19: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	22, // 20: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	23, // 21: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	24, // 22: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	25, // 23: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	26, // 24: fairshare.Leader.Report:output_type -> fairshare.Grants
+	27, // 25: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	1,  // 26: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	28, // 27: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	3,  // 28: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	29, // 29: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	30, // 30: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	17, // [17:31] is the sub-list for method output_type
+	3,  // [3:17] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -405,7 +411,7 @@ func file_services_proto_init() {
 			NumEnums:      0,
 			NumMessages:   7,
 			NumExtensions: 0,
-			NumServices:   3,
+			NumServices:   4,
 		},
 		GoTypes:           file_services_proto_goTypes,
 		DependencyIndexes: file_services_proto_depIdxs,

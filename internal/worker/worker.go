@@ -232,6 +232,7 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		started:      time.Now(),
 	}
 	rpc.RegisterLenderServer(parts.Server, lender{w})
+	rpc.RegisterInspectorServer(parts.Server, inspector{w})
 	return w, nil
 }
 
