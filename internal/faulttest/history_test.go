@@ -1,0 +1,286 @@
+package faulttest
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+	"google.golang.org/grpc"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// unanswered is the return time of a call that may take effect at any time.
+const unanswered = math.MaxInt64
+
+// history is what workers and users asked of the ledger, and were told.
+type history struct {
+	clock atomic.Int64 // orders events, of which many share an instant
+
+	mu      sync.Mutex
+	objects map[string][]*porcupine.Operation // by crawl or lease
+	commits map[*wire.Commit]*porcupine.Operation
+	calls   map[load]int
+	expired []string // leases
+	lent    int      // results that holders have taken from borrowers
+}
+
+// A load is the calls that one node made to the ledger or the store in one second.
+type load struct {
+	node, service string
+	second        int
+}
+
+func newHistory() *history {
+	return &history{objects: map[string][]*porcupine.Operation{}, commits: map[*wire.Commit]*porcupine.Operation{}, calls: map[load]int{}}
+}
+
+func (h *history) tick() int64 { return h.clock.Add(1) }
+
+func (h *history) count(node, service string, now time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.calls[load{node, service, int(now / second)}]++
+}
+
+// observe records an event that took place between call and now.
+func (h *history) observe(object string, call int64, e event) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.objects[object] = append(h.objects[object], &porcupine.Operation{Input: e, Call: call, Return: h.tick()})
+}
+
+// attempt records one sending of a commit. All its sendings are one operation,
+// which lasts from the first until one is answered.
+func (h *history) attempt(lease string, commit *wire.Commit, call int64, result *wire.CommitResult) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	op, repeated := h.commits[commit]
+	if !repeated && result.GetRejected() {
+		return
+	}
+	if !repeated {
+		op = &porcupine.Operation{Call: call, Return: unanswered}
+		h.commits[commit], h.objects[commit.Crawl] = op, append(h.objects[commit.Crawl], op)
+	}
+	op.Input = commitment{
+		lease: lease, token: commit.Token, to: positionOf(commit.Position), ends: commit.Ending != wire.Ending_KEEP,
+		accepted: result != nil && !result.Rejected,
+	}
+	if result != nil {
+		op.Return = h.tick()
+	}
+}
+
+// A witness is a worker's network, which tells the history what passes.
+type witness struct {
+	rpc.Network
+	c    *cluster
+	node string
+}
+
+type witnessedConn struct {
+	grpc.ClientConnInterface
+	witness
+}
+
+func (w witness) Conn(address string) grpc.ClientConnInterface {
+	return witnessedConn{w.Network.Conn(address), w}
+}
+
+func (w witnessedConn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	h, call, sent := w.c.history, w.c.history.tick(), w.c.now()
+	err := w.ClientConnInterface.Invoke(ctx, method, request, reply, options...)
+	switch request := request.(type) {
+	case *wire.ExchangeRequest:
+		if err == nil && !reply.(*wire.ExchangeReply).Gone {
+			h.mu.Lock()
+			h.lent += len(request.Results)
+			h.mu.Unlock()
+		}
+		return err
+	case *wire.CommitRequest:
+		w.committed(request, reply.(*wire.CommitReply), call, err)
+	case *wire.RenewRequest:
+		if err == nil {
+			w.renewed(request.Lease.Id, reply.(*wire.RenewReply), call, sent)
+		}
+	case *wire.LeaveRequest:
+		h.observe(request.Lease, call, departure{})
+	case *wire.WatchRequest:
+		for _, a := range reply.(*wire.WatchReply).Changed {
+			w.c.log.Info("assigned", "lease", request.Lease, "crawl", a.Crawl, "token", a.Head.Token, "run", a.Run)
+			h.observe(a.Crawl, call, assignment{request.Lease, a.Head.Token, positionOf(a.Head.Position)})
+			h.observe(request.Lease, call, signOfLife{})
+		}
+	}
+	h.count(w.node, "coordinators", sent)
+	return err
+}
+
+func (w witness) committed(request *wire.CommitRequest, reply *wire.CommitReply, call int64, err error) {
+	for i, commit := range request.Commits {
+		var result *wire.CommitResult
+		if err == nil {
+			result = reply.Results[i]
+		}
+		w.c.history.attempt(request.Lease, commit, call, result)
+		if result != nil && !result.Rejected {
+			w.c.history.observe(request.Lease, call, signOfLife{})
+		}
+		w.c.log.Info("commit", "lease", request.Lease, "crawl", commit.Crawl, "token", commit.Token,
+			"to", positionOf(commit.Position), "ending", commit.Ending, "why", result.GetWhy(), "error", err)
+	}
+}
+
+func (w witness) renewed(lease string, reply *wire.RenewReply, call int64, sent time.Duration) {
+	h := w.c.history
+	if !reply.Expired {
+		h.observe(lease, call, signOfLife{until: sent + time.Duration(reply.TtlMs)*ms})
+		return
+	}
+	h.observe(lease, call, expiry{w.c.now()})
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.expired = append(h.expired, lease)
+}
+
+// An event takes a model of a head or a lease to each state in which it may have
+// left it. There is none if it cannot have happened.
+type event interface{ apply(state) []state }
+
+// state is a head or a lease. Takeovers and expiries are not in the history: they
+// may have happened at any time, and are taken to have as late as possible.
+type state struct {
+	token    int64
+	holder   string // empty while it is not known
+	released bool   // under this token
+	at       position
+
+	ended, leaving bool
+	promised       time.Duration // the lease stands until then at least
+}
+
+type position struct {
+	sequence int64
+	progress crawl.Progress
+}
+
+func positionOf(p *wire.Position) position {
+	return position{p.GetSequence(), crawl.Progress{Saved: p.GetSaved(), Failed: p.GetFailed(), Discovered: p.GetDiscovered(), Bytes: p.GetArchiveBytes()}}
+}
+
+func provided(possible bool, s state) []state {
+	if possible {
+		return []state{s}
+	}
+	return nil
+}
+
+// under returns the state at a token, and whether the head can have that now.
+func (s state) under(token int64) (state, bool) {
+	if token > s.token {
+		s.token, s.holder, s.released = token, "", false
+	}
+	return s, token == s.token
+}
+
+// heldBy is under, for a lease that must also be the token's one holder.
+func (s state) heldBy(lease string, token int64) (state, bool) {
+	s, ok := s.under(token)
+	ok = ok && !s.released && (s.holder == "" || s.holder == lease)
+	s.holder = lease
+	return s, ok
+}
+
+type progressRead struct{ progress crawl.Progress }
+
+func (e progressRead) apply(s state) []state { return provided(e.progress == s.at.progress, s) }
+
+type tokenRead struct{ token int64 }
+
+func (e tokenRead) apply(s state) []state {
+	s, ok := s.under(e.token)
+	return provided(ok, s)
+}
+
+type assignment struct {
+	lease string
+	token int64
+	at    position
+}
+
+func (e assignment) apply(s state) []state {
+	s, ok := s.heldBy(e.lease, e.token)
+	return provided(ok && e.at == s.at, s)
+}
+
+// A commitment that was not accepted may still have landed, with its answer lost.
+type commitment struct {
+	lease          string
+	token          int64
+	to             position // zero if it only ends the holding
+	ends, accepted bool
+}
+
+func (e commitment) apply(s state) []state {
+	next, ok := s.heldBy(e.lease, e.token)
+	if next.released = e.ends; e.to.sequence > 0 {
+		ok, next.at = ok && e.to.sequence == s.at.sequence+1, e.to
+	}
+	return append(provided(ok, next), provided(!e.accepted, s)...)
+}
+
+// A signOfLife is an answer that only a live lease gets.
+type signOfLife struct{ until time.Duration }
+
+func (e signOfLife) apply(s state) []state {
+	s.promised = max(s.promised, e.until)
+	return provided(!s.ended, s)
+}
+
+type departure struct{}
+
+func (departure) apply(s state) []state {
+	s.leaving = true
+	return []state{s}
+}
+
+type expiry struct{ heard time.Duration }
+
+func (e expiry) apply(s state) []state {
+	s.ended = true
+	return provided(s.leaving || e.heard >= s.promised, s)
+}
+
+// judgeHistory checks that each head and each lease behaved like a single copy.
+func (c *cluster) judgeHistory() {
+	model := (&porcupine.NondeterministicModel{
+		Init: func() []any { return []any{state{}} },
+		Step: func(s, e, _ any) (states []any) {
+			for _, next := range e.(event).apply(s.(state)) {
+				states = append(states, next)
+			}
+			return states
+		},
+		Equal: func(a, b any) bool { return a == b },
+	}).ToModel()
+	for object, recorded := range c.history.objects {
+		var operations []porcupine.Operation
+		for _, op := range recorded {
+			operations = append(operations, *op)
+		}
+		if !porcupine.CheckOperations(model, operations) {
+			for _, op := range operations {
+				c.log.Info("history", "of", object, "call", op.Call, "return", op.Return, "event", fmt.Sprintf("%T%+[1]v", op.Input))
+			}
+			c.breach("the history of %s is not linearizable", object)
+		}
+	}
+}

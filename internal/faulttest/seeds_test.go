@@ -1,0 +1,229 @@
+package faulttest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const (
+	// Crawls arrive, and a storm's faults begin, within this time.
+	stormTime = 45 * second
+	// finishWithin is how long the crawls may take once the faults are over. With
+	// no fault at all, the slowest seeds need about a third of it.
+	finishWithin = 10 * time.Minute
+	// recovery is how long after a fault its effects may still be felt.
+	recovery = 10 * second
+)
+
+func TestPromisesHoldThroughAStormOfFaults(t *testing.T) {
+	forSeeds(t, seeds(t), func(r *run, d *dice) {
+		// Storms that leave most kinds of fault out reach states that a mix of all never would.
+		faults := stormFaults()
+		menu := []fault{faults[0]}
+		for range pick(d, 3, 8, 40) {
+			menu = append(menu, pick(d, faults...))
+		}
+		var storm sync.WaitGroup
+		for range pick(d, 5, 12, 25) {
+			f, at, own := pick(d, menu...), d.between(0, stormTime), d.split()
+			storm.Go(func() {
+				r.sleep(at)
+				r.during(f.name, func() { f.strike(r.cluster, own) })
+			})
+		}
+		storm.Wait()
+		r.awaitCrawls()
+	})
+}
+
+// maxCalls is the most that a node may ask of the coordinators, or of the store,
+// in any second. It is about twice what a busy one does without any fault.
+const maxCalls = 120
+
+func TestOutageEvictsNobodyAndEndsWithoutAStorm(t *testing.T) {
+	forTroubles(t, outages(), func(r *run, d *dice, tr trouble) {
+		r.sleep(d.between(3*second, 20*second))
+		r.during(tr.name, func() { r.endure(pick(d, 4*second, 10*second, 30*second), tr.draw(r.cluster, d)) })
+		r.awaitCrawls()
+
+		r.history.mu.Lock()
+		defer r.history.mu.Unlock()
+		if len(r.history.expired) > 0 {
+			r.breach("healthy workers lost their leases: %v", r.history.expired)
+		}
+		if strings.Contains(r.trace.String(), "taking the partitions") {
+			r.breach("a healthy worker lost its partitions")
+		}
+		for l, calls := range r.history.calls {
+			if calls > maxCalls && isWorker(l.node) {
+				r.breach("%s made %d calls to the %s in second %d", l.node, calls, l.service, l.second)
+			}
+		}
+	})
+}
+
+func TestCrawlsFinishWhileAGreyFailureLasts(t *testing.T) {
+	forTroubles(t, greyFailures(), func(r *run, d *dice, tr trouble) {
+		r.sleep(d.between(0, 15*second))
+		r.during(tr.name, func() {
+			defer r.impose(tr.draw(r.cluster, d))()
+			// New holders and a new leader have to find out for themselves.
+			r.sleep(d.between(0, 20*second))
+			pick(d, crashWorker, changeLeader, drainWorker)(r.cluster, d)
+			r.awaitCrawls()
+		})
+	})
+}
+
+// seeds returns how many storms to run. The other tests run a quarter as many seeds.
+func seeds(t *testing.T) int {
+	text := os.Getenv("FAIRSHARE_SEEDS")
+	if text == "" && testing.Short() {
+		return 4
+	} else if text == "" {
+		return 24
+	}
+	n, err := strconv.Atoi(text)
+	if err != nil {
+		t.Fatalf("FAIRSHARE_SEEDS: %v", err)
+	}
+	return n
+}
+
+func forTroubles(t *testing.T, troubles []trouble, test func(*run, *dice, trouble)) {
+	n := seeds(t) / 4
+	if !testing.Short() {
+		n = max(n, len(troubles))
+	}
+	forSeeds(t, n, func(r *run, d *dice) { test(r, d, troubles[r.seed%len(troubles)]) })
+}
+
+func forSeeds(t *testing.T, n int, scenario func(*run, *dice)) {
+	t.Parallel()
+	for seed := range n {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			r := &run{seed: seed}
+			defer r.report(t)
+			synctest.Test(t, func(t *testing.T) { r.play(t, scenario) })
+			r.judgeHistory()
+			r.judgeLog()
+		})
+	}
+}
+
+// A run is a cluster with its users.
+type run struct {
+	*cluster
+	seed     int
+	users    []*user
+	finished chan struct{} // closed when every user is done
+
+	troubledMu sync.Mutex
+	troubled   []interval
+}
+
+func (r *run) play(t *testing.T, scenario func(*run, *dice)) {
+	d := newDice(uint64(r.seed))
+	ctx, stop := context.WithCancel(context.Background())
+	r.cluster, r.finished = newCluster(ctx, t, d), make(chan struct{})
+	defer func() {
+		stop()
+		r.net.Close()
+		r.tasks.Wait()
+		time.Sleep(time.Minute) // for timers that were set in the last moment
+	}()
+
+	var users sync.WaitGroup
+	for i := range 7 {
+		u, arrival := newUser(r.cluster, d, i), d.between(0, stormTime*time.Duration(min(i, 1)))
+		r.users = append(r.users, u)
+		users.Go(func() {
+			r.sleep(arrival)
+			u.run()
+		})
+	}
+	r.tasks.Go(func() {
+		users.Wait()
+		close(r.finished)
+	})
+	if scenario(r, d.split()); r.hasFinished() {
+		r.judge()
+	}
+}
+
+// during runs a fault, and notes when it did.
+func (r *run) during(name string, strike func()) {
+	from := r.now()
+	r.log.Info("FAULT " + name)
+	strike()
+	r.log.Info("MENDED " + name)
+	r.troubledMu.Lock()
+	defer r.troubledMu.Unlock()
+	r.troubled = append(r.troubled, interval{from, r.now() + recovery})
+}
+
+func (r *run) calm(i interval) bool {
+	return !slices.ContainsFunc(r.troubled, func(f interval) bool { return f.from <= i.to && i.from <= f.to })
+}
+
+func (r *run) hasFinished() bool {
+	select {
+	case <-r.finished:
+		return true
+	default:
+		return false
+	}
+}
+
+func (r *run) awaitCrawls() {
+	select {
+	case <-r.finished:
+	case <-time.After(finishWithin):
+		for _, u := range r.users {
+			if !u.hasEnded() {
+				got, err := try(r.cluster, u.status)
+				r.breach("%s is stuck: %s, %+v, %+v, %v", got.ID, got.State, got.Progress, got.Standing, err)
+			}
+		}
+		r.breach("the users are still waiting")
+	}
+}
+
+func (r *run) judge() {
+	r.t.Logf("finished at %v, with %d requests", r.now().Round(second), len(r.web.requests()))
+	r.sleep(time.Minute) // whatever was on its way has landed, or been given up
+	log := r.web.requests()
+	for _, u := range r.users {
+		u.judgeCrawl(log)
+	}
+	r.judgePoliteness(r.users, log, r.calm)
+	r.judgeLeaks(r.users)
+}
+
+// report must be deferred: synctest panics if a goroutine is left behind.
+func (r *run) report(t *testing.T) {
+	if cause := recover(); cause != nil {
+		r.breaches = append(r.breaches, fmt.Sprint(cause))
+	}
+	t.Logf("%d pages were fetched on borrowed slots", r.history.lent)
+	if len(r.breaches) == 0 {
+		return
+	}
+	path := filepath.Join(t.ArtifactDir(), "trace.log")
+	if err := os.WriteFile(path, []byte(r.trace.String()), 0o600); err != nil {
+		t.Error(err)
+	}
+	t.Errorf("seed %d, %d breaches:\n%s\nThe order of goroutines varies, so run it several times:\n"+
+		"FAIRSHARE_SEEDS=%d go test ./internal/faulttest -run '%s$' -count 20 -artifacts",
+		r.seed, len(r.breaches), strings.Join(r.breaches[:min(len(r.breaches), 5)], "\n"), 4*(r.seed+1), t.Name())
+}

@@ -1,0 +1,199 @@
+package faulttest
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/rpc/rpctest"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+)
+
+// A condition is a fault while it lasts. Each of its functions may be nil, and
+// otherwise adds to what the other conditions have decided.
+type condition struct {
+	call   func(from, to, method string, f *rpctest.Fault)
+	store  func(node string, op storetest.Op, f *storetest.Fault)
+	garble func(node string) bool // a read of the store
+	ledger func(node string, f *ledgertest.Faults)
+	// step is told of each call that a process is about to make, and may kill it.
+	// It then says whether the call got out first.
+	step func(p *process, step string) (sent bool)
+
+	lifted func()
+}
+
+// The steps that are not methods of a node.
+const stepUpload, stepTransaction = "upload", "transaction"
+
+// weather is the conditions in force.
+type weather struct {
+	mu         sync.Mutex
+	conditions []*condition
+}
+
+func (w *weather) current() []*condition {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.conditions
+}
+
+func (w *weather) ledgerFaults(node string) ledgertest.Faults {
+	faults := ledgertest.Faults{Delay: 3 * ms, WatchDelay: 3 * ms}
+	for _, cond := range w.current() {
+		if cond.ledger != nil {
+			cond.ledger(node, &faults)
+		}
+	}
+	return faults
+}
+
+// impose puts a condition in force until lift is called.
+func (c *cluster) impose(cond condition) (lift func()) {
+	change := func(edit func([]*condition) []*condition) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.weather.mu.Lock()
+		c.weather.conditions = edit(slices.Clone(c.weather.conditions))
+		c.weather.mu.Unlock()
+		for _, node := range c.coordinators {
+			c.processes[node].kv.SetFaults(c.weather.ledgerFaults(node))
+		}
+	}
+	change(func(all []*condition) []*condition { return append(all, &cond) })
+	return func() {
+		change(func(all []*condition) []*condition {
+			return slices.DeleteFunc(all, func(other *condition) bool { return other == &cond })
+		})
+		if cond.lifted != nil {
+			cond.lifted()
+		}
+	}
+}
+
+// endure keeps a condition in force for a while.
+func (c *cluster) endure(d time.Duration, cond condition) {
+	defer c.impose(cond)()
+	c.sleep(d)
+}
+
+// step reports whether a call gets out, and whether its process lives to hear the answer.
+func (c *cluster) step(p *process, step string) (sent, alive bool) {
+	for _, cond := range c.weather.current() {
+		if cond.step != nil && !p.dead() {
+			sent = cond.step(p, step)
+		}
+	}
+	return sent || !p.dead(), !p.dead()
+}
+
+func (c *cluster) callFault(call rpctest.Call) rpctest.Fault {
+	from, to := nodeOf(call.From), nodeOf(call.To)
+	p := c.process(from)
+	if p.id != call.From {
+		return rpctest.Fault{Refuse: true}
+	}
+	sent, alive := c.step(p, call.Method)
+	f := rpctest.Fault{Refuse: !sent, Late: !alive, Delay: c.dice.between(ms/4, 2*ms), ReplyDelay: c.dice.between(ms/4, 2*ms)}
+	for _, cond := range c.weather.current() {
+		if cond.call != nil {
+			cond.call(from, to, call.Method, &f)
+		}
+	}
+	return f
+}
+
+// trippingKV lets a coordinator die just before or after a transaction.
+type trippingKV struct {
+	ledger.KV
+	c *cluster
+	p *process
+}
+
+func (kv trippingKV) Apply(ctx context.Context, batch []ledger.Txn) ([]bool, int64, error) {
+	sent, alive := kv.c.step(kv.p, stepTransaction)
+	if alive {
+		return kv.KV.Apply(ctx, batch)
+	}
+	if sent {
+		_, _, _ = kv.KV.Apply(kv.c.ctx, batch) // nobody is left to hear the answer
+	}
+	return nil, 0, ledgertest.ErrInjected
+}
+
+// objects is the store, which keeps no promise about an upload until it has acknowledged it.
+type objects struct {
+	*storetest.Store
+
+	mu           sync.Mutex
+	acknowledged map[string]bool // by name, for every upload that has returned
+}
+
+// losePower drops the objects whose uploads landed but were never acknowledged.
+func (o *objects) losePower() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for name, acknowledged := range o.acknowledged {
+		if !acknowledged {
+			_ = o.Delete(context.Background(), name) // this view has no faults
+		}
+	}
+}
+
+// storeView is the store as one process sees it.
+type storeView struct {
+	store.Store
+	c *cluster
+	p *process
+}
+
+func (c *cluster) storeOf(p *process) store.Store {
+	return storeView{c: c, p: p, Store: c.objects.View(func(call storetest.Call) storetest.Fault {
+		c.history.count(p.node, "store", c.now())
+		f := storetest.Fault{Delay: c.dice.between(2*ms, 60*ms)}
+		if call.Op == storetest.Put {
+			if sent, alive := c.step(p, stepUpload); !alive {
+				return storetest.Fault{Err: storetest.ErrInjected, Lands: sent}
+			}
+		}
+		for _, cond := range c.weather.current() {
+			if cond.store != nil {
+				cond.store(p.node, call.Op, &f)
+			}
+		}
+		return f
+	})}
+}
+
+func (s storeView) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
+	o := s.c.objects
+	o.mu.Lock()
+	before := o.acknowledged[name]
+	delete(o.acknowledged, name) // a loss of power must not fall between the landing and the answer
+	o.mu.Unlock()
+	err := s.Store.Put(ctx, name, data, size)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.acknowledged[name] = o.acknowledged[name] || before || err == nil
+	return err
+}
+
+func (s storeView) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	body, err := s.Store.Get(ctx, name, offset, length)
+	garbles := func(cond *condition) bool { return cond.garble != nil && cond.garble(s.p.node) }
+	if err != nil || !slices.ContainsFunc(s.c.weather.current(), garbles) {
+		return body, err
+	}
+	defer body.Close()
+	data, err := io.ReadAll(body)
+	if len(data) > 0 {
+		data[s.c.dice.below(len(data))] ^= 1 << s.c.dice.below(8)
+	}
+	return io.NopCloser(bytes.NewReader(data)), err
+}
