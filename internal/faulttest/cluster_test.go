@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/rpc/rpctest"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/upkeep"
 	"github.com/harborlight/fairshare/internal/worker"
 )
 
@@ -50,6 +51,7 @@ type cluster struct {
 	coordinators, workers []string
 	slots                 int
 	memoryBytes           int64
+	upkeep                upkeep.Policy
 	dir                   string
 
 	mu        sync.Mutex
@@ -90,17 +92,28 @@ func newCluster(ctx context.Context, t *testing.T, d *dice) *cluster {
 		slots: pick(d, 2, 3, 4), memoryBytes: pick[int64](d, 24<<10, 96<<10, 64<<20),
 		processes: map[string]*process{},
 	}
+	c.upkeep = drawUpkeep(c.dice.split())
 	c.log = slog.New(slog.NewTextHandler(&c.trace, &slog.HandlerOptions{ReplaceAttr: c.rewriteLog}))
 	c.web = newWeb(c, d.split())
 	c.net.SetHook(c.callFault)
 	for i := range pick(d, 3, 4, 5) {
 		c.workers = append(c.workers, fmt.Sprint("w", i))
 	}
-	c.log.Info("cluster", "workers", len(c.workers), "slots", c.slots, "memory", c.memoryBytes)
+	c.log.Info("cluster", "workers", len(c.workers), "slots", c.slots, "memory", c.memoryBytes, "upkeep", c.upkeep)
 	for _, node := range c.nodes() {
 		c.start(node)
 	}
 	return c
+}
+
+// drawUpkeep seals, collects and retires within seconds. Without grace, only the
+// floor stands between the collector and a pack that is about to be committed.
+func drawUpkeep(d *dice) upkeep.Policy {
+	return upkeep.Policy{
+		SealBytes: pick[int64](d, 30<<10, 1<<30), SealAge: pick(d, 3*second, 20*second, time.Hour),
+		CollectEvery: pick(d, 3*second, 5*second), Grace: pick(d, 0, 0, 5*second),
+		KeepEnded: pick(d, 0, time.Hour), MaxEnded: 100,
+	}
 }
 
 func (c *cluster) nodes() []string { return slices.Concat(c.coordinators, c.workers) }
@@ -122,7 +135,7 @@ func (c *cluster) breach(format string, args ...any) {
 	c.log.Warn("BREACH: " + text)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.breaches = append(c.breaches, fmt.Sprintf("at %v: %s", c.now().Round(ms), text))
+	c.breaches = append(c.breaches, text)
 }
 
 func (c *cluster) process(node string) *process {
@@ -161,7 +174,7 @@ func (c *cluster) start(node string) {
 func (c *cluster) newCoordinator(p *process, server *rpctest.Server) (run func() error) {
 	node := coordinator.New(coordinator.Parts{
 		Address: p.node + nodePort, Store: c.storeOf(p), Network: c.net.From(p.id),
-		MaxRunning: 5, Log: c.log.With("node", p.id),
+		MaxRunning: 5, Upkeep: c.upkeep, Log: c.log.With("node", p.id),
 	})
 	node.Register(server)
 	p.backend, p.kv = node.Backend(), c.kv.Client(uint64(c.started))

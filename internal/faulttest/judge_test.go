@@ -17,6 +17,8 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/pack"
+	"github.com/harborlight/fairshare/internal/store"
 )
 
 // A record is one record of a download, read without the system's own code.
@@ -256,6 +258,18 @@ func (c *cluster) judgeLeaks(users []*user) {
 	for stack := range strings.SplitSeq(profile.String(), "\n\n") {
 		if slices.ContainsFunc(users, func(u *user) bool { return strings.Contains(stack, `"crawl":"`+u.id) }) {
 			c.breach("a goroutine outlives its crawl: %s", stack)
+		}
+	}
+}
+
+// judgeGarbage waits for the collector. Once every crawl has ended and is sealed,
+// no pack is needed; one that landed late may have to wait for a full sweep.
+func (c *cluster) judgeGarbage() {
+	isPack := func(o store.Object) bool { return strings.HasPrefix(o.Name, pack.Prefix) }
+	for deadline := c.now() + finishWithin; slices.ContainsFunc(c.objects.Objects(), isPack); c.sleep(second) {
+		if c.now() > deadline {
+			c.breach("%d packs are never collected", count(c.objects.Objects(), isPack))
+			return
 		}
 	}
 }

@@ -202,6 +202,7 @@ func (r *run) awaitCrawls() {
 func (r *run) judge() {
 	r.t.Logf("finished at %v, with %d requests", r.now().Round(second), len(r.web.requests()))
 	r.sleep(time.Minute) // whatever was on its way has landed, or been given up
+	r.judgeGarbage()
 	log := r.web.requests()
 	for _, u := range r.users {
 		u.judgeCrawl(log)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"reflect"
 	"sync"
 	"time"
 
@@ -98,11 +99,16 @@ func try[T any](c *cluster, call func(context.Context, api.Backend) (T, error)) 
 func insist[T any](c *cluster, call func(context.Context, api.Backend) (T, error)) (T, error) {
 	for {
 		answer, err := try(c, call)
-		unanswered := errors.Is(err, api.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded)
-		if !unanswered || !c.sleep(200*ms) {
+		if isAnswer(err) || !c.sleep(200*ms) {
 			return answer, err
 		}
 	}
+}
+
+// isAnswer reports whether the API would send err, or nil, as anything but a 503.
+func isAnswer(err error) bool {
+	return err == nil || errors.Is(err, api.ErrNotFound) || errors.Is(err, api.ErrConflict) || errors.Is(err, api.ErrRefused) ||
+		reflect.TypeOf(err) == reflect.TypeOf(api.Invalid("", ""))
 }
 
 // run returns when the user has done all that they meant to, and the crawl has ended.
