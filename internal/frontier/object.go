@@ -162,8 +162,10 @@ func (j *job) closeFiles() {
 }
 
 // readStore bypasses the cache, so that a bad disk is never taken for a bad object.
+// Nor is a bad connection: what is wrong with an object is wrong in the same way each time.
 func (j *job) readStore(buffer []byte, o *object, extents []extent) error {
 	return j.wait(func(ctx context.Context) error {
+		wrong := map[uint32]bool{} // the checksums seen, with 0 for a missing object
 		for try := 1; ; try++ {
 			err := j.get(ctx, o, extents[0].offset, int64(len(buffer)), func(r io.Reader) error {
 				_, err := io.ReadFull(r, buffer)
@@ -173,11 +175,15 @@ func (j *job) readStore(buffer []byte, o *object, extents []extent) error {
 			case err == nil && intact(buffer, extents):
 				return nil
 			case err == nil:
-				err = errors.New("wrong checksum")
-			case !isMissing(err):
+				wrong[checksum(buffer)], err = true, errors.New("wrong checksum")
+			case isMissing(err):
+				wrong[0] = true
+			default:
 				return err
 			}
-			if try == readTries {
+			if try == readTries && len(wrong) > 1 {
+				return fmt.Errorf("read %s: %w", o.name, err)
+			} else if try == readTries {
 				return j.f.unreadable(o, err)
 			}
 			if err := sleep(ctx, minBackoff<<try); err != nil {

@@ -2,7 +2,9 @@ package pack
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"io"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -10,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -94,6 +97,28 @@ func FuzzLog(f *testing.F) {
 				t.Fatalf("accepted a gap: %v", log.Entries)
 			}
 			end = span.Start
+		}
+	})
+}
+
+// garbler spoils another byte of each read.
+type garbler struct {
+	store.Store
+	reads int
+}
+
+func (g *garbler) Get(_ context.Context, _ string, _, length int64) (io.ReadCloser, error) {
+	data := make([]byte, length)
+	data[g.reads] = 1
+	g.reads++
+	return io.NopCloser(bytes.NewReader(data)), nil
+}
+
+func TestReadsThatAreGarbledOnTheWayAreNotDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ref := NewWriter("zeros").Section(make([]byte, 100))
+		if _, err := Read(t.Context(), &garbler{}, ref); err == nil || errors.Is(err, ErrDamaged) {
+			t.Errorf("got %v", err)
 		}
 	})
 }

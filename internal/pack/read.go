@@ -17,12 +17,15 @@ import (
 // ErrDamaged means that stored bytes are not what was written, however often they are read.
 var ErrDamaged = errors.New("damaged")
 
+var errGarbled = errors.New("each read brings other bytes")
+
 const (
 	// maxSectionBytes keeps a corrupt length from becoming an allocation.
 	maxSectionBytes = 256 << 20
 
 	// A store may garble reads for a while and hold the object intact, so wrong
-	// bytes are read again, with pauses that double, before they count as damage.
+	// bytes are read again, with pauses that double. They count as damage only if
+	// they are wrong in the same way each time.
 	rereads     = 7
 	rereadPause = 20 * time.Millisecond
 )
@@ -41,15 +44,20 @@ func Read(ctx context.Context, s store.Store, ref *wire.Ref) ([]byte, error) {
 
 // ReadInto is Read into a buffer of the section's length.
 func ReadInto(ctx context.Context, s store.Store, ref *wire.Ref, data []byte) error {
+	wrong := map[uint32]bool{} // the checksums seen, with 0 for a short read
 	for try := 0; ; try++ {
-		err := readOnce(ctx, s, ref, data)
-		if err == nil && Checksum(0, data) == ref.Crc {
-			return nil
-		}
-		if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
+		var crc uint32
+		switch err := readOnce(ctx, s, ref, data); {
+		case err == nil:
+			if crc = Checksum(0, data); crc == ref.Crc {
+				return nil
+			}
+		case !errors.Is(err, io.ErrUnexpectedEOF):
 			return fmt.Errorf("read %s: %w", ref.Object, err)
 		}
-		if try == rereads {
+		if wrong[crc] = true; try == rereads && len(wrong) > 1 {
+			return fmt.Errorf("%s at %d: %w", ref.Object, ref.Offset, errGarbled)
+		} else if try == rereads {
 			return fmt.Errorf("%s at %d: %w", ref.Object, ref.Offset, ErrDamaged)
 		}
 		select {
