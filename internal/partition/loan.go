@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/wire"
@@ -23,6 +24,7 @@ type loan struct {
 	recalled []int64 // visits whose runner has not been told yet
 
 	// For loans to other workers:
+	receipt  string
 	expires  time.Time
 	sequence int64
 	reply    *wire.ExchangeReply // to that sequence, in case the borrower did not get it
@@ -50,10 +52,13 @@ func (p *Partition) Exchange(now time.Time, request *wire.ExchangeRequest, lease
 	defer p.mu.Unlock()
 	l := p.loans[request.Loan]
 	if l == nil && request.Sequence == 1 && !p.closed {
+		p.lastID++
 		l = newLoan()
+		l.receipt = fmt.Sprint(p.token, ".", p.lastID)
 		p.loans[request.Loan] = l
 	}
-	if l == nil || request.Sequence < l.sequence || request.Sequence > l.sequence+1 {
+	if l == nil || request.Sequence < l.sequence || request.Sequence > l.sequence+1 ||
+		request.Sequence > 1 && request.Receipt != l.receipt {
 		return &wire.ExchangeReply{Gone: true}
 	}
 	defer p.cfg.Wake()
@@ -66,7 +71,9 @@ func (p *Partition) Exchange(now time.Time, request *wire.ExchangeRequest, lease
 		}
 		l.sequence, l.reply = request.Sequence, p.offer(now, l, request, leaseLeft > 0)
 	}
-	reply := &wire.ExchangeReply{Terms: l.reply.Terms, Visits: l.reply.Visits, Recalled: l.reply.Recalled, Hurry: l.reply.Hurry}
+	reply := &wire.ExchangeReply{
+		Terms: l.reply.Terms, Visits: l.reply.Visits, Recalled: l.reply.Recalled, Hurry: l.reply.Hurry, Receipt: l.receipt,
+	}
 	if !p.closed {
 		reply.ValidNs = int64(min(leaseLeft, loanValidity))
 	}

@@ -36,7 +36,7 @@ func (r *borrower) step(random *rand.Rand) {
 		return
 	}
 	r.visits = append(r.visits, reply.Visits...)
-	r.request = &wire.ExchangeRequest{Crawl: "c", Loan: r.request.Loan, Sequence: r.request.Sequence + 1, Want: 2}
+	r.request = &wire.ExchangeRequest{Crawl: "c", Loan: r.request.Loan, Sequence: r.request.Sequence + 1, Want: 2, Receipt: reply.Receipt}
 	done := random.IntN(len(r.visits) + 1)
 	var records [][]byte
 	for _, v := range r.visits[:done] {
@@ -96,6 +96,28 @@ func TestEveryPageIsSavedOnceThroughLostLoansAndCrashes(t *testing.T) {
 			}
 			if got := b.head.Position; int64(len(archived)) != want || got.Saved != want || b.ending.Ending != wire.Ending_FINISH {
 				t.Errorf("%d pages archived, %d counted, ending %v; want %d", len(archived), got.Saved, b.ending.Ending, want)
+			}
+		})
+	}
+}
+
+func TestLateFirstRequestDoesNotReviveALoanThatHasEnded(t *testing.T) {
+	for name, end := range map[string]func(*bench){
+		"expiry":     func(b *bench) { b.advance(loanSilence) },
+		"new holder": func(b *bench) { b.takeOver() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t, func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsIgnore })
+			b.advance(time.Millisecond)
+			first := &wire.ExchangeRequest{Loan: "l", Sequence: 1, Want: 1}
+			lent := b.p.Exchange(b.now, first, time.Second)
+			end(b)
+			b.advance(2 * time.Second)
+			b.p.Exchange(b.now, first, time.Second) // a copy that was held up
+			result, _ := b.fetch(lent.Visits[0].Tasks[0])
+			second := &wire.ExchangeRequest{Loan: "l", Sequence: 2, Receipt: lent.Receipt, Results: []*wire.Result{result}}
+			if !b.p.Exchange(b.now, second, time.Second).Gone {
+				t.Error("the result of a loan that had ended was taken")
 			}
 		})
 	}

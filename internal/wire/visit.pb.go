@@ -505,8 +505,9 @@ type ExchangeRequest struct {
 	Want          int32                  `protobuf:"varint,5,opt,name=want,proto3" json:"want,omitempty"` // visits
 	Ends          []*VisitEnd            `protobuf:"bytes,6,rep,name=ends,proto3" json:"ends,omitempty"`
 	Results       []*Result              `protobuf:"bytes,7,rep,name=results,proto3" json:"results,omitempty"`
-	Spans         []*Span                `protobuf:"bytes,8,rep,name=spans,proto3" json:"spans,omitempty"` // stored already; they hold exactly the records of the results
-	Last          bool                   `protobuf:"varint,9,opt,name=last,proto3" json:"last,omitempty"`  // no visit is running, and no result will follow
+	Spans         []*Span                `protobuf:"bytes,8,rep,name=spans,proto3" json:"spans,omitempty"`      // stored already; they hold exactly the records of the results
+	Last          bool                   `protobuf:"varint,9,opt,name=last,proto3" json:"last,omitempty"`       // no visit is running, and no result will follow
+	Receipt       string                 `protobuf:"bytes,10,opt,name=receipt,proto3" json:"receipt,omitempty"` // of the holder's replies; empty until one has arrived
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,14 +605,24 @@ func (x *ExchangeRequest) GetLast() bool {
 	return false
 }
 
+func (x *ExchangeRequest) GetReceipt() string {
+	if x != nil {
+		return x.Receipt
+	}
+	return ""
+}
+
 type ExchangeReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Gone          bool                   `protobuf:"varint,1,opt,name=gone,proto3" json:"gone,omitempty"`                      // the loan is over, and its results are refused
-	ValidNs       int64                  `protobuf:"varint,2,opt,name=valid_ns,json=validNs,proto3" json:"valid_ns,omitempty"` // for how long from the call's sending requests may be open
-	Terms         *Terms                 `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"`                     // if they have changed
-	Visits        []*Visit               `protobuf:"bytes,4,rep,name=visits,proto3" json:"visits,omitempty"`
-	Recalled      []int64                `protobuf:"varint,5,rep,packed,name=recalled,proto3" json:"recalled,omitempty"` // visits that must make no further request
-	Hurry         bool                   `protobuf:"varint,6,opt,name=hurry,proto3" json:"hurry,omitempty"`              // the crawl is waiting for results, so store them soon
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Gone     bool                   `protobuf:"varint,1,opt,name=gone,proto3" json:"gone,omitempty"`                      // the loan is over, and its results are refused
+	ValidNs  int64                  `protobuf:"varint,2,opt,name=valid_ns,json=validNs,proto3" json:"valid_ns,omitempty"` // for how long from the call's sending requests may be open
+	Terms    *Terms                 `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"`                     // if they have changed
+	Visits   []*Visit               `protobuf:"bytes,4,rep,name=visits,proto3" json:"visits,omitempty"`
+	Recalled []int64                `protobuf:"varint,5,rep,packed,name=recalled,proto3" json:"recalled,omitempty"` // visits that must make no further request
+	Hurry    bool                   `protobuf:"varint,6,opt,name=hurry,proto3" json:"hurry,omitempty"`              // the crawl is waiting for results, so store them soon
+	// Should a first request land late, it opens a loan again that has ended. The
+	// receipt tells the two apart, so that the old one's results are still refused.
+	Receipt       string `protobuf:"bytes,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +699,13 @@ func (x *ExchangeReply) GetHurry() bool {
 	return false
 }
 
+func (x *ExchangeReply) GetReceipt() string {
+	if x != nil {
+		return x.Receipt
+	}
+	return ""
+}
+
 var File_visit_proto protoreflect.FileDescriptor
 
 const file_visit_proto_rawDesc = "" +
@@ -732,7 +750,7 @@ const file_visit_proto_rawDesc = "" +
 	"\x05Terms\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x12\n" +
-	"\x04spec\x18\x03 \x01(\fR\x04spec\"\xa1\x02\n" +
+	"\x04spec\x18\x03 \x01(\fR\x04spec\"\xbb\x02\n" +
 	"\x0fExchangeRequest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04loan\x18\x02 \x01(\tR\x04loan\x12\x1a\n" +
@@ -742,14 +760,17 @@ const file_visit_proto_rawDesc = "" +
 	"\x04ends\x18\x06 \x03(\v2\x13.fairshare.VisitEndR\x04ends\x12+\n" +
 	"\aresults\x18\a \x03(\v2\x11.fairshare.ResultR\aresults\x12%\n" +
 	"\x05spans\x18\b \x03(\v2\x0f.fairshare.SpanR\x05spans\x12\x12\n" +
-	"\x04last\x18\t \x01(\bR\x04last\"\xc2\x01\n" +
+	"\x04last\x18\t \x01(\bR\x04last\x12\x18\n" +
+	"\areceipt\x18\n" +
+	" \x01(\tR\areceipt\"\xdc\x01\n" +
 	"\rExchangeReply\x12\x12\n" +
 	"\x04gone\x18\x01 \x01(\bR\x04gone\x12\x19\n" +
 	"\bvalid_ns\x18\x02 \x01(\x03R\avalidNs\x12&\n" +
 	"\x05terms\x18\x03 \x01(\v2\x10.fairshare.TermsR\x05terms\x12(\n" +
 	"\x06visits\x18\x04 \x03(\v2\x10.fairshare.VisitR\x06visits\x12\x1a\n" +
 	"\brecalled\x18\x05 \x03(\x03R\brecalled\x12\x14\n" +
-	"\x05hurry\x18\x06 \x01(\bR\x05hurry*O\n" +
+	"\x05hurry\x18\x06 \x01(\bR\x05hurry\x12\x18\n" +
+	"\areceipt\x18\a \x01(\tR\areceipt*O\n" +
 	"\aOutcome\x12\f\n" +
 	"\bCAPTURED\x10\x00\x12\t\n" +
 	"\x05RETRY\x10\x01\x12\v\n" +

@@ -186,14 +186,17 @@ func (b *borrowing) storePages(ctx context.Context, pages []captured) error {
 func (b *borrowing) borrow(ctx context.Context) (err error) {
 	defer contain(b.crashed)
 	var terms *partition.Terms
+	var receipt string
 	var askAt time.Time // when to ask a holder again that had too little
 	backoff := minExchangeGap
 	for sequence := int64(1); ; sequence++ {
 		request, size := b.request(sequence, terms)
+		request.Receipt = receipt
 		reply, sent, err := b.call(ctx, request)
 		if err != nil || reply.Gone {
 			return err
 		}
+		receipt = reply.Receipt
 		b.flow.account.charge(-size)
 		if reply.Terms != nil {
 			if terms, err = partition.DecodeTerms(reply.Terms); err != nil {
