@@ -155,7 +155,7 @@ func (j *job) report(err error) (changed bool) {
 	j.reading, j.trouble = nil, ""
 	switch {
 	case err == nil:
-	case errors.Is(err, ErrDamaged), errors.Is(err, errLost), errors.Is(err, errPanic):
+	case errors.Is(err, ErrDamaged), errors.Is(err, ErrLost), errors.Is(err, errPanic):
 		f.fail(err)
 		return true
 	case errors.Is(err, errDisk):

@@ -119,7 +119,7 @@ func (m *machine) step() {
 		m.collectWithoutGrace()
 	}
 	stats := m.Stats()
-	if m.swept && errors.Is(stats.Err, errLost) {
+	if m.swept && errors.Is(stats.Err, ErrLost) {
 		m.crash()
 		return
 	}
@@ -210,7 +210,7 @@ func (m *machine) advanceCut() {
 	data, err := m.cut.Finish(context.Background())
 	switch {
 	case errors.Is(err, storetest.ErrInjected):
-	case m.swept && errors.Is(err, errLost), slices.ContainsFunc(m.cut.Fresh, func(name string) bool { return name <= m.floor }):
+	case m.swept && errors.Is(err, ErrLost), slices.ContainsFunc(m.cut.Fresh, func(name string) bool { return name <= m.floor }):
 		m.crash()
 	case err != nil:
 		m.t.Fatalf("Finish: %v", err)

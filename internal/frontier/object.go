@@ -22,9 +22,9 @@ const (
 	missesToDownload = 8
 )
 
-// errLost means that state which was never committed cannot be read back. The
+// ErrLost means that state which was never committed cannot be read back. The
 // last commit is intact, so the frontier can be opened again.
-var errLost = errors.New("uncommitted frontier state was lost")
+var ErrLost = errors.New("uncommitted frontier state was lost")
 
 // An object in the store holds tables, or blocks of the backlog.
 type object struct {
@@ -198,7 +198,7 @@ func (f *Frontier) unreadable(o *object, cause error) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !o.committed {
-		return fmt.Errorf("%w: object %s: %v", errLost, o.name, cause)
+		return fmt.Errorf("%w: object %s: %v", ErrLost, o.name, cause)
 	}
 	return fmt.Errorf("%w: object %s: %v", ErrDamaged, o.name, cause)
 }

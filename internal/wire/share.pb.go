@@ -27,7 +27,7 @@ type Usage struct {
 	Lease          string                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
 	CpuLoad        float64                `protobuf:"fixed64,2,opt,name=cpu_load,json=cpuLoad,proto3" json:"cpu_load,omitempty"`                       // of the cores that it may use, from 0 to 1
 	MemoryLoad     float64                `protobuf:"fixed64,3,opt,name=memory_load,json=memoryLoad,proto3" json:"memory_load,omitempty"`              // of its budget for partitions, from 0 to 1
-	StoreFailingMs int64                  `protobuf:"varint,4,opt,name=store_failing_ms,json=storeFailingMs,proto3" json:"store_failing_ms,omitempty"` // for how long its uploads have not succeeded
+	StoreFailingMs int64                  `protobuf:"varint,4,opt,name=store_failing_ms,json=storeFailingMs,proto3" json:"store_failing_ms,omitempty"` // for how long its uploads, or its reads, have not succeeded
 	Demands        []*Demand              `protobuf:"bytes,5,rep,name=demands,proto3" json:"demands,omitempty"`
 	Flows          []*FlowUsage           `protobuf:"bytes,6,rep,name=flows,proto3" json:"flows,omitempty"`
 	unknownFields  protoimpl.UnknownFields

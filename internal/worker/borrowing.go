@@ -167,7 +167,7 @@ func (b *borrowing) storePages(ctx context.Context, pages []captured) error {
 		batch.size += int64(len(page.result.Links))
 		size += int64(len(page.records))
 	}
-	_, err := b.tenure.shipper.ship(ctx, size, func(w *pack.Writer) *wire.Commit {
+	_, err := b.tenure.shipper.ship(ctx, b.flow.crawl, size, func(w *pack.Writer) *wire.Commit {
 		batch.spans = w.Records(records)
 		return nil
 	})

@@ -18,31 +18,34 @@ type coordinators struct {
 
 	mu      sync.Mutex
 	current *choice
+	lines   []line // by coordinator
 }
 
 // A choice is a period of using one coordinator.
-type choice struct {
-	index int
-	ctx   context.Context // ends when the worker has moved on
-	end   context.CancelFunc
+type choice struct{ index int }
+
+// A line carries the calls that are open at one coordinator.
+type line struct {
+	ctx    context.Context
+	hangUp context.CancelFunc
 }
 
-func newChoice(index int) *choice {
-	ctx, end := context.WithCancel(context.Background())
-	return &choice{index: index, ctx: ctx, end: end}
+func newLine() line {
+	ctx, hangUp := context.WithCancel(context.Background())
+	return line{ctx, hangUp}
 }
 
 func newCoordinators(network rpc.Network, apiAddresses []string) (*coordinators, error) {
 	if len(apiAddresses) == 0 {
 		return nil, errors.New("no coordinator to join")
 	}
-	c := &coordinators{network: network, current: newChoice(rand.N(len(apiAddresses)))}
+	c := &coordinators{network: network, current: &choice{rand.N(len(apiAddresses))}}
 	for _, api := range apiAddresses {
 		address, err := rpc.NodeAddress(api)
 		if err != nil {
 			return nil, err
 		}
-		c.addresses = append(c.addresses, address)
+		c.addresses, c.lines = append(c.addresses, address), append(c.lines, newLine())
 	}
 	return c, nil
 }
@@ -61,18 +64,33 @@ func (c *coordinators) client(ch *choice) rpc.LedgerClient {
 func (c *coordinators) moveOn(ch *choice) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.current == ch && len(c.addresses) > 1 {
-		ch.end()
-		c.current = newChoice((ch.index + 1) % len(c.addresses))
+	if c.current == ch {
+		c.current = &choice{(ch.index + 1) % len(c.addresses)}
 	}
 }
 
-// call makes one attempt. It is cut short if the worker moves on meanwhile.
+// confirm cuts short the calls that are open elsewhere, once ch has answered
+// promptly. Moving on does not: if it is the ledger that is slow, all coordinators
+// are, and no call would ever be left to finish.
+func (c *coordinators) confirm(ch *choice) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, l := range c.lines {
+		if c.current == ch && i != ch.index {
+			l.hangUp()
+			c.lines[i] = newLine()
+		}
+	}
+}
+
+// call makes one attempt. It is cut short if the worker finds a better coordinator meanwhile.
 func (c *coordinators) call(ctx context.Context, timeout time.Duration, attempt func(context.Context, rpc.LedgerClient) error) error {
-	ch := c.choice()
+	c.mu.Lock()
+	ch, l := c.current, c.lines[c.current.index]
+	c.mu.Unlock()
 	bounded, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	defer context.AfterFunc(ch.ctx, cancel)()
+	defer context.AfterFunc(l.ctx, cancel)()
 	err := attempt(bounded, c.client(ch))
 	if err != nil && ctx.Err() == nil {
 		c.moveOn(ch)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/frontier"
 	"github.com/harborlight/fairshare/internal/pack"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -90,7 +91,7 @@ func (h *holding) run() {
 	h.flow.close()
 	committer.Wait()
 	if cause := context.Cause(ctx); h.tenure.ctx.Err() == nil && !errors.Is(cause, errLetGo) {
-		h.pause(cause)
+		h.giveUp(cause)
 	}
 	h.free()
 }
@@ -209,10 +210,11 @@ func (h *holding) commit(ctx context.Context, p *partition.Partition) {
 }
 
 func (h *holding) commitCut(ctx context.Context, p *partition.Partition, cut *partition.Cut) error {
-	if err := persist(ctx, partition.Damaged, func() error { return cut.Prepare(ctx) }); err != nil {
+	final := func(err error) bool { return partition.Damaged(err) || errors.Is(err, frontier.ErrLost) }
+	if err := persist(ctx, final, func() error { return cut.Prepare(ctx) }); err != nil {
 		return err
 	}
-	result, err := h.tenure.shipper.ship(ctx, cut.Size(), cut.Write)
+	result, err := h.tenure.shipper.ship(ctx, h.flow.crawl, cut.Size(), cut.Write)
 	if err != nil {
 		return errLetGo
 	}
@@ -227,16 +229,22 @@ func (h *holding) commitCut(ctx context.Context, p *partition.Partition, cut *pa
 	return nil
 }
 
-// pause stops a crawl whose state is broken. What it has committed stays as it is.
-func (h *holding) pause(cause error) {
+// giveUp pauses a crawl whose state is broken. What it has committed stays as it is.
+// If only uncommitted work is lost, the next holder carries on without that.
+func (h *holding) giveUp(cause error) {
 	a, _ := h.orders()
 	commit := &wire.Commit{Crawl: a.Crawl, Token: h.token, Version: a.Version, Ending: wire.Ending_PAUSE, Reason: crawl.ReasonPanic}
 	if partition.Damaged(cause) {
 		commit.Reason = crawl.ReasonDamaged
 	}
-	h.flow.log.Error("pausing the crawl", "reason", commit.Reason, "error", cause)
+	if errors.Is(cause, frontier.ErrLost) {
+		commit.Ending, commit.Reason = wire.Ending_RELEASE, ""
+		h.flow.log.Warn("going back to the last commit", "error", cause)
+	} else {
+		h.flow.log.Error("pausing the crawl", "reason", commit.Reason, "error", cause)
+	}
 	// If this fails the lease is over, and the next holder finds out for itself.
-	_, _ = h.tenure.shipper.ship(h.tenure.ctx, 0, func(*pack.Writer) *wire.Commit { return commit })
+	_, _ = h.tenure.shipper.ship(h.tenure.ctx, a.Crawl, 0, func(*pack.Writer) *wire.Commit { return commit })
 }
 
 // free waits for borrowers to stop, since until then their hosts are in use, and

@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"runtime"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -17,9 +16,6 @@ const (
 	leaderTimeout  = time.Second
 	awaitTimeout   = 7 * time.Second // the leader answers after five
 	leaderRetry    = 50 * time.Millisecond
-
-	// After storeDoubt without a successful upload, a worker tests the store itself.
-	storeDoubt = 2 * time.Second
 )
 
 // leader is what a worker knows of who leads.
@@ -164,17 +160,4 @@ func cpuTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it cannot fail with these arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
-// probeStore finds out when a store that seems to fail works after all: the
-// upload in doubt may just be large, or its crawl may have been taken away.
-func (t *tenure) probeStore() {
-	for sleep(t.ctx, storeDoubt) {
-		if failing, err := t.store.failing(); failing > storeDoubt {
-			t.log.Warn("uploads are not getting through", "for", failing.Round(time.Second), "error", err)
-			ctx, cancel := context.WithTimeout(t.ctx, storePatience)
-			_ = t.store.Put(ctx, t.newName(), strings.NewReader("?"), 1) // the store keeps the score
-			cancel()
-		}
-	}
 }

@@ -62,6 +62,7 @@ func (t *tenure) renew() {
 			case r.sent.After(renewed):
 				if renewed = r.sent; r.choice == unanswered {
 					unanswered = nil
+					t.coordinators.confirm(r.choice)
 				}
 				t.renewed(r)
 			}

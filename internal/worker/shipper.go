@@ -3,13 +3,11 @@ package worker
 import (
 	"context"
 	"fmt"
-	"io"
 	"sync"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/pack"
 	"github.com/harborlight/fairshare/internal/rpc"
-	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -41,6 +39,7 @@ type shipment struct {
 	cancel  context.CancelFunc
 	pack    *pack.Writer
 	commits []*wire.Commit
+	crawls  map[string]bool // that have written to it
 	waiters int
 
 	done    chan struct{}
@@ -62,8 +61,8 @@ func (s *shipper) nextRound() time.Time {
 // ship has write add about size bytes to a pack, and returns when that is stored
 // and the commit that write returned, if any, is decided. It fails only when ctx
 // or the lease ends, and then the commit may still land.
-func (s *shipper) ship(ctx context.Context, size int64, write func(*pack.Writer) *wire.Commit) (*wire.CommitResult, error) {
-	sh, index := s.add(size, write)
+func (s *shipper) ship(ctx context.Context, crawl string, size int64, write func(*pack.Writer) *wire.Commit) (*wire.CommitResult, error) {
+	sh, index := s.add(crawl, size, write)
 	select {
 	case <-sh.done:
 	case <-ctx.Done():
@@ -76,7 +75,7 @@ func (s *shipper) ship(ctx context.Context, size int64, write func(*pack.Writer)
 	return sh.results[index], nil
 }
 
-func (s *shipper) add(size int64, write func(*pack.Writer) *wire.Commit) (sh *shipment, index int) {
+func (s *shipper) add(crawl string, size int64, write func(*pack.Writer) *wire.Commit) (sh *shipment, index int) {
 	if size > largeBytes {
 		sh = s.newShipment()
 		index = sh.add(write)
@@ -85,15 +84,18 @@ func (s *shipper) add(size int64, write func(*pack.Writer) *wire.Commit) (sh *sh
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.open == nil || s.open.pack.Size() >= packBytes || len(s.open.commits) >= packCommits {
+	// A commit stays in its pack when its holding ends, and the ledger would refuse
+	// the whole call if the crawl's next joined it there.
+	if s.open == nil || s.open.pack.Size() >= packBytes || len(s.open.commits) >= packCommits || s.open.crawls[crawl] {
 		s.open = s.newShipment()
 		go s.sendShared(s.open)
 	}
+	s.open.crawls[crawl] = true
 	return s.open, s.open.add(write)
 }
 
 func (s *shipper) newShipment() *shipment {
-	sh := &shipment{pack: pack.NewWriter(s.tenure.newName()), done: make(chan struct{})}
+	sh := &shipment{pack: pack.NewWriter(s.tenure.newName()), crawls: map[string]bool{}, done: make(chan struct{})}
 	sh.ctx, sh.cancel = context.WithCancel(s.tenure.ctx)
 	return sh
 }
@@ -154,42 +156,4 @@ func (s *shipper) send(sh *shipment) {
 			return err
 		})
 	})
-}
-
-// watchedStore notices when uploads stop getting through.
-type watchedStore struct {
-	store.Store
-
-	mu      sync.Mutex
-	since   time.Time // of the first upload begun after the last that succeeded
-	lastErr error
-}
-
-func (s *watchedStore) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
-	s.mu.Lock()
-	if s.since.IsZero() {
-		s.since = time.Now()
-	}
-	s.mu.Unlock()
-
-	err := s.Store.Put(ctx, name, data, size)
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err == nil {
-		s.since, s.lastErr = time.Time{}, nil
-	} else if ctx.Err() == nil {
-		s.lastErr = err
-	}
-	return err
-}
-
-// failing returns for how long no upload has succeeded, and the latest error if there was one.
-func (s *watchedStore) failing() (time.Duration, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.since.IsZero() {
-		return 0, nil
-	}
-	return time.Since(s.since), s.lastErr
 }

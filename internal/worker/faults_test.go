@@ -1,0 +1,130 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/pack"
+	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/rpc/rpctest"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// A slowLedger answers after a while. Like the real one, it refuses a call that
+// has two commits for one crawl.
+type slowLedger struct {
+	rpc.UnimplementedLedgerServer
+	latency time.Duration
+}
+
+func (l slowLedger) Renew(ctx context.Context, _ *wire.RenewRequest) (*wire.RenewReply, error) {
+	sleep(ctx, l.latency)
+	return &wire.RenewReply{TtlMs: 3000}, ctx.Err()
+}
+
+func (l slowLedger) Commit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitReply, error) {
+	reply, named := &wire.CommitReply{}, map[string]bool{}
+	for _, commit := range request.Commits {
+		if named[commit.Crawl] {
+			return nil, errors.New("two commits for one crawl")
+		}
+		named[commit.Crawl], reply.Results = true, append(reply.Results, &wire.CommitResult{})
+	}
+	sleep(ctx, l.latency)
+	return reply, ctx.Err()
+}
+
+// withTenure runs a test under a lease that three coordinators renew, each with
+// its own latency. The worker starts at the first.
+func withTenure(t *testing.T, latencies [3]time.Duration, test func(*testing.T, *tenure, *storetest.Store)) {
+	synctest.Test(t, func(t *testing.T) {
+		network, objects := rpctest.New(), storetest.New()
+		defer network.Close()
+		cfg := Config{Dir: t.TempDir(), Slots: 1, Log: slog.New(slog.DiscardHandler)}
+		for i, latency := range latencies {
+			cfg.Join = append(cfg.Join, fmt.Sprintf("c%d:1", i))
+			rpc.RegisterLedgerServer(network.Listen(fmt.Sprintf("c%d:2", i)), slowLedger{latency: latency})
+		}
+		w, err := New(cfg, Parts{Store: objects, Network: network.From("w"), Server: network.Listen("w:1")})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer w.pool.Close()
+		w.coordinators.current.index = 0
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		tenure := newTenure(ctx, w)
+		defer tenure.running.Wait()
+		defer cancel()
+		tenure.running.Go(tenure.renew)
+		tenure.running.Go(tenure.probeStore)
+		test(t, tenure, objects)
+	})
+}
+
+func commitFor(ctx context.Context, t *tenure, crawl string) error {
+	_, err := t.shipper.ship(ctx, crawl, 0, func(*pack.Writer) *wire.Commit { return &wire.Commit{Crawl: crawl} })
+	return err
+}
+
+func TestAbandonedCommitDoesNotSpoilItsNeighboursCall(t *testing.T) {
+	withTenure(t, [3]time.Duration{}, func(t *testing.T, tenure *tenure, _ *storetest.Store) {
+		var neighbour sync.WaitGroup
+		defer neighbour.Wait()
+		neighbour.Go(func() {
+			if err := commitFor(tenure.ctx, tenure, "neighbour"); err != nil {
+				t.Error("the neighbour's commit:", err)
+			}
+		})
+		ctx, cancel := context.WithTimeout(tenure.ctx, linger/2)
+		defer cancel()
+		if commitFor(ctx, tenure, "crawl") == nil || commitFor(tenure.ctx, tenure, "crawl") != nil {
+			t.Error("the first commit should be abandoned, and the second answered")
+		}
+	})
+}
+
+func TestCommitsGetThroughALedgerSlowerThanTheRenewals(t *testing.T) {
+	const slow = renewInterval * 3 / 2
+	withTenure(t, [3]time.Duration{slow, slow, slow}, func(t *testing.T, tenure *tenure, _ *storetest.Store) {
+		if err := commitFor(tenure.ctx, tenure, "crawl"); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestCommitDoesNotWaitForAFrozenCoordinator(t *testing.T) {
+	withTenure(t, [3]time.Duration{time.Hour}, func(t *testing.T, tenure *tenure, _ *storetest.Store) {
+		start := time.Now()
+		if err := commitFor(tenure.ctx, tenure, "crawl"); err != nil || time.Since(start) > 2*renewInterval {
+			t.Errorf("after %v: %v", time.Since(start), err)
+		}
+	})
+}
+
+func TestWorkerThatCannotReadSaysSoUntilItCan(t *testing.T) {
+	withTenure(t, [3]time.Duration{}, func(t *testing.T, tenure *tenure, objects *storetest.Store) {
+		objects.SetHook(func(call storetest.Call) (f storetest.Fault) {
+			if call.Op == storetest.Get {
+				f.Delay = time.Hour
+			}
+			return f
+		})
+		tenure.running.Go(func() { _, _ = tenure.store.Get(tenure.ctx, "log", 0, 1) })
+		time.Sleep(9 * time.Second)
+		if failing, _ := tenure.store.failing(); failing != 9*time.Second {
+			t.Errorf("failing for %v", failing)
+		}
+		objects.SetHook(nil) // the calls that are stuck stay so
+		time.Sleep(storeDoubt)
+		if failing, _ := tenure.store.failing(); failing > 0 {
+			t.Errorf("still failing, for %v", failing)
+		}
+	})
+}
