@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -83,7 +82,10 @@ func (c *Coordinator) lead(ctx context.Context) error {
 	tasks.Go(func() error { return l.gate.run(ctx) })
 	tasks.Go(func() error { return l.upkeep.Run(ctx) })
 	tasks.Go(func() error { return every(ctx, planInterval, l.shares.plan) })
-	tasks.Go(func() error { return every(ctx, planInterval, func() error { return l.updateBars(ctx) }) })
+	tasks.Go(func() error { return every(ctx, planInterval, func() error { return l.judgeWorkers(ctx) }) })
+	tasks.Go(func() error {
+		return every(ctx, planInterval, func() error { return l.probeStore(ctx, c.parts.Store) })
+	})
 	return tasks.Wait()
 }
 
@@ -141,23 +143,6 @@ func (l *leader) meet(ctx context.Context, lease string) error {
 	}
 	if l.updateLeases(); !l.knows(lease) {
 		return fmt.Errorf("lease %s has ended", lease)
-	}
-	return nil
-}
-
-// updateBars writes the verdicts on workers that cannot reach the store.
-func (l *leader) updateBars(ctx context.Context) error {
-	for _, v := range l.shares.verdicts() {
-		switch err := l.term.Bar(ctx, v.lease.Id, v.barred); {
-		case errors.Is(err, ledger.ErrUnavailable):
-			return nil // the verdicts are made again at the next turn
-		case err != nil:
-			return err
-		case v.barred:
-			l.log.Warn("taking the partitions of a worker that cannot reach the store", "worker", v.lease.Name)
-		default:
-			l.log.Info("a worker may hold partitions again", "worker", v.lease.Name)
-		}
 	}
 	return nil
 }

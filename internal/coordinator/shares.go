@@ -11,12 +11,7 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-const (
-	planInterval = 500 * time.Millisecond
-	// storePatience is how long a worker's uploads may fail before it loses its
-	// partitions. Ceph stalls for less when it loses a machine.
-	storePatience = 10 * time.Second
-)
+const planInterval = 500 * time.Millisecond
 
 // shares is the leader's planner, and the last report of each worker.
 type shares struct {
@@ -28,8 +23,10 @@ type shares struct {
 type reporter struct {
 	record *wire.LeaseRecord
 	usage  *wire.Usage // nil before its first report
+	heard  time.Time   // its last report, or its joining
 
-	excused time.Time // when the uploads of most others last failed too
+	// When a failure of either kind could last have been the cluster's, not its own.
+	storeExcused, touchExcused time.Time
 }
 
 func newShares() *shares {
@@ -46,7 +43,8 @@ func (s *shares) join(record *wire.LeaseRecord) {
 	defer s.mu.Unlock()
 	s.planner.Join(lease)
 	if s.workers[lease.Id] == nil {
-		s.workers[lease.Id] = &reporter{}
+		now := time.Now()
+		s.workers[lease.Id] = &reporter{heard: now, storeExcused: now, touchExcused: now}
 	}
 	s.workers[lease.Id].record = record
 }
@@ -63,7 +61,7 @@ func (s *shares) report(usage *wire.Usage) *wire.Grants {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if w := s.workers[usage.Lease]; w != nil {
-		w.usage = usage
+		w.usage, w.heard = usage, time.Now()
 	}
 	s.planner.Report(time.Now(), usage)
 	return s.planner.Grants(usage.Lease)
@@ -89,44 +87,4 @@ func (s *shares) standings() *rpc.StandingsReply {
 		}
 	}
 	return reply
-}
-
-type verdict struct {
-	lease  *wire.Lease
-	barred bool
-}
-
-// verdicts returns the workers whose bar should change. One is barred while its
-// uploads keep failing and those of most others work: if the store itself is
-// down, moving partitions would only throw away what they have fetched. Time
-// before the others recovered does not count, as one of them has to be the last.
-func (s *shares) verdicts() (verdicts []verdict) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	failingFor := func(w *reporter) time.Duration { return time.Duration(w.usage.StoreFailingMs) * time.Millisecond }
-	others, working := -1, 0
-	for _, w := range s.workers {
-		if w.usage != nil {
-			others++
-			if failingFor(w) < storePatience/4 {
-				working++
-			}
-		}
-	}
-	for _, w := range s.workers {
-		if w.usage == nil {
-			continue
-		}
-		failing, alone := failingFor(w), others > 0 && 2*working > others
-		if !alone {
-			w.excused = time.Now()
-		}
-		if !w.record.Barred {
-			failing = min(failing, time.Since(w.excused))
-		}
-		if barred := alone && failing >= storePatience; barred != w.record.Barred {
-			verdicts = append(verdicts, verdict{w.record.Lease, barred})
-		}
-	}
-	return verdicts
 }

@@ -57,7 +57,7 @@ func (t *tx) commitAll(leaseID string, commits []*wire.Commit, results []*wire.C
 	for i, commit := range commits {
 		results[i] = t.commit(lease, commit)
 	}
-	if renew {
+	if renew && !lease.Dismissed {
 		t.touch(keyRenewal + leaseID)
 	}
 }

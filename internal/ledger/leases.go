@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -20,6 +21,9 @@ const (
 	watchWait = 900 * time.Millisecond
 )
 
+// errDismissed is not an expiry: the lease stands for as long as it was promised.
+var errDismissed = errors.New("the lease is not renewed, as its worker is out of touch with the leader")
+
 // Renew creates or renews a lease, and records changes to it.
 func (l *Ledger) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.RenewReply, error) {
 	lease := request.GetLease()
@@ -31,6 +35,9 @@ func (l *Ledger) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.R
 		known := t.lease(lease.Id)
 		if reply.Expired = known == nil && (!request.First || t.hasEnded(lease.Id)); reply.Expired {
 			return nil
+		}
+		if known != nil && known.Dismissed {
+			return errDismissed
 		}
 		if known == nil {
 			t.put(keyLease+lease.Id, &wire.LeaseRecord{Lease: lease, Serial: t.revision})

@@ -142,7 +142,17 @@ func (t *tx) adopt(c *crawlState) {
 func (term *Term) Bar(ctx context.Context, lease string, barred bool) error {
 	return term.update(ctx, term.ledger.control, func(t *tx) {
 		if l := t.lease(lease); l != nil && l.Barred != barred {
-			t.put(keyLease+lease, &wire.LeaseRecord{Lease: l.Lease, Serial: l.Serial, Barred: barred})
+			t.put(keyLease+lease, &wire.LeaseRecord{Lease: l.Lease, Serial: l.Serial, Barred: barred, Dismissed: l.Dismissed})
+		}
+	})
+}
+
+// Dismiss stops a lease from being renewed, so that it expires like any other.
+// Ending it at once would free hosts at which its worker may have requests open.
+func (term *Term) Dismiss(ctx context.Context, lease string) error {
+	return term.update(ctx, term.ledger.control, func(t *tx) {
+		if l := t.lease(lease); l != nil && !l.Dismissed {
+			t.put(keyLease+lease, &wire.LeaseRecord{Lease: l.Lease, Serial: l.Serial, Barred: l.Barred, Dismissed: true})
 		}
 	})
 }

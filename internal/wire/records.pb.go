@@ -400,8 +400,9 @@ func (x *TenantLimits) GetMayIgnoreRobots() bool {
 type LeaseRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         *Lease                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
-	Barred        bool                   `protobuf:"varint,2,opt,name=barred,proto3" json:"barred,omitempty"` // by the leader: it may hold nothing, as it cannot reach the store
-	Serial        int64                  `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"` // orders the leases of one worker's name
+	Barred        bool                   `protobuf:"varint,2,opt,name=barred,proto3" json:"barred,omitempty"`       // by the leader: it may hold nothing, as it cannot reach the store
+	Serial        int64                  `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`       // orders the leases of one worker's name
+	Dismissed     bool                   `protobuf:"varint,4,opt,name=dismissed,proto3" json:"dismissed,omitempty"` // by the leader, with which it is out of touch: nothing renews it any more
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +456,13 @@ func (x *LeaseRecord) GetSerial() int64 {
 		return x.Serial
 	}
 	return 0
+}
+
+func (x *LeaseRecord) GetDismissed() bool {
+	if x != nil {
+		return x.Dismissed
+	}
+	return false
 }
 
 // LeaderRecord's revision is the leader's epoch.
@@ -882,11 +890,12 @@ const file_records_proto_rawDesc = "" +
 	"\v_max_queuedB\r\n" +
 	"\v_max_weightB\x0f\n" +
 	"\r_min_delay_msB\x12\n" +
-	"\x10_max_connections\"e\n" +
+	"\x10_max_connections\"\x83\x01\n" +
 	"\vLeaseRecord\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.fairshare.LeaseR\x05lease\x12\x16\n" +
 	"\x06barred\x18\x02 \x01(\bR\x06barred\x12\x16\n" +
-	"\x06serial\x18\x03 \x01(\x03R\x06serial\"(\n" +
+	"\x06serial\x18\x03 \x01(\x03R\x06serial\x12\x1c\n" +
+	"\tdismissed\x18\x04 \x01(\bR\tdismissed\"(\n" +
 	"\fLeaderRecord\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"=\n" +
 	"\vGenerations\x12\x18\n" +

@@ -30,6 +30,7 @@ type Usage struct {
 	StoreFailingMs int64                  `protobuf:"varint,4,opt,name=store_failing_ms,json=storeFailingMs,proto3" json:"store_failing_ms,omitempty"` // for how long its uploads, or its reads, have not succeeded
 	Demands        []*Demand              `protobuf:"bytes,5,rep,name=demands,proto3" json:"demands,omitempty"`
 	Flows          []*FlowUsage           `protobuf:"bytes,6,rep,name=flows,proto3" json:"flows,omitempty"`
+	UnansweredMs   int64                  `protobuf:"varint,20,opt,name=unanswered_ms,json=unansweredMs,proto3" json:"unanswered_ms,omitempty"` // since the first report after the last that was answered
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -104,6 +105,13 @@ func (x *Usage) GetFlows() []*FlowUsage {
 		return x.Flows
 	}
 	return nil
+}
+
+func (x *Usage) GetUnansweredMs() int64 {
+	if x != nil {
+		return x.UnansweredMs
+	}
+	return 0
 }
 
 // Demand describes a crawl that the worker holds.
@@ -508,7 +516,7 @@ var File_share_proto protoreflect.FileDescriptor
 
 const file_share_proto_rawDesc = "" +
 	"\n" +
-	"\vshare.proto\x12\tfairshare\"\xdc\x01\n" +
+	"\vshare.proto\x12\tfairshare\"\x81\x02\n" +
 	"\x05Usage\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x19\n" +
 	"\bcpu_load\x18\x02 \x01(\x01R\acpuLoad\x12\x1f\n" +
@@ -516,7 +524,8 @@ const file_share_proto_rawDesc = "" +
 	"memoryLoad\x12(\n" +
 	"\x10store_failing_ms\x18\x04 \x01(\x03R\x0estoreFailingMs\x12+\n" +
 	"\ademands\x18\x05 \x03(\v2\x11.fairshare.DemandR\ademands\x12*\n" +
-	"\x05flows\x18\x06 \x03(\v2\x14.fairshare.FlowUsageR\x05flows\"\xb4\x01\n" +
+	"\x05flows\x18\x06 \x03(\v2\x14.fairshare.FlowUsageR\x05flows\x12#\n" +
+	"\runanswered_ms\x18\x14 \x01(\x03R\funansweredMs\"\xb4\x01\n" +
 	"\x06Demand\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x05R\x06weight\x12\x14\n" +

@@ -16,6 +16,8 @@ const (
 	leaderTimeout  = time.Second
 	awaitTimeout   = 7 * time.Second // the leader answers after five
 	leaderRetry    = 50 * time.Millisecond
+	// leaderPatience is a little less than the leader's, which then ends the lease.
+	leaderPatience = 4 * time.Second
 )
 
 // leader is what a worker knows of who leads.
@@ -120,22 +122,28 @@ func (t *tenure) listenToGate() {
 // leader the last grants stand.
 func (t *tenure) report() {
 	var grants *wire.Grants
+	var unanswered time.Time
 	last, lastCPU := time.Now(), cpuTime()
 	for sleep(t.ctx, reportInterval-time.Since(last)) {
 		now, cpu := time.Now(), cpuTime()
 		usage := t.usage(now, now.Sub(last), cpu-lastCPU)
 		last, lastCPU = now, cpu
 		t.cpuLoad.Store(new(usage.CpuLoad))
+		unanswered = earliest(unanswered, now)
+		usage.UnansweredMs = now.Sub(unanswered).Milliseconds()
 		t.callLeader(leaderTimeout, func(ctx context.Context, c rpc.LeaderClient, current *term) error {
 			reply, err := c.Report(ctx, usage)
 			if err == nil && reply.Epoch >= current.epoch {
-				grants = reply
+				grants, unanswered = reply, time.Time{}
 				t.slots.apply(grants)
 				t.move(grants.Moves)
 			}
 			return err
 		})
 		t.borrow(grants.GetGrants())
+		if unanswered.IsZero() || time.Since(unanswered) > leaderPatience {
+			t.outOfTouch.Store(!unanswered.IsZero())
+		}
 	}
 }
 

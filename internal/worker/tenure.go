@@ -27,11 +27,12 @@ const (
 // A tenure is a worker's life under one lease. Nothing of a crawl carries over to the next.
 type tenure struct {
 	*Worker
-	ctx   context.Context
-	end   context.CancelFunc
-	log   *slog.Logger
-	lease string
-	nonce string // makes names unique
+	ctx             context.Context
+	end             context.CancelFunc
+	log             *slog.Logger
+	lease           string
+	nonce           string // makes names unique
+	beganOutOfTouch bool
 
 	permit  *permit
 	leader  *leader
@@ -63,7 +64,7 @@ func newTenure(ctx context.Context, w *Worker) *tenure {
 		renewNow: newSignal(), gateNews: newSignal(), gateHeard: newSignal(), flowEnded: newSignal(),
 		holdings: map[string][]*holding{}, borrowings: map[string]*borrowing{},
 	}
-	t.lease = w.cfg.Name + "." + t.nonce
+	t.lease, t.beganOutOfTouch = w.cfg.Name+"."+t.nonce, w.outOfTouch.Load()
 	t.ctx, t.end = context.WithCancel(ctx)
 	t.log = w.cfg.Log.With("lease", t.lease)
 	t.permit = newPermit(t.ctx)

@@ -200,6 +200,9 @@ type Worker struct {
 	started      time.Time
 
 	tenure atomic.Pointer[tenure]
+	// outOfTouch is set while the leader does not answer. A lease that begins then
+	// takes no partitions until it does, as they could get no host.
+	outOfTouch atomic.Bool
 }
 
 // New assembles a worker and registers its service.
