@@ -57,12 +57,14 @@ func (h *history) observe(object string, call int64, e event) {
 }
 
 // attempt records one sending of a commit. All its sendings are one operation,
-// which lasts from the first until one is answered.
-func (h *history) attempt(lease string, commit *wire.Commit, call int64, result *wire.CommitResult) {
+// which lasts from the first until one is answered. A rejection proves that it
+// has not landed only if nobody has repeated it: neither the worker nor, while the
+// ledger was troubled, the coordinator.
+func (h *history) attempt(lease string, commit *wire.Commit, call int64, result *wire.CommitResult, troubled bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	op, repeated := h.commits[commit]
-	if !repeated && result.GetRejected() {
+	if !repeated && !troubled && result.GetRejected() {
 		return
 	}
 	if !repeated {
@@ -106,7 +108,7 @@ func (w witnessedConn) Invoke(ctx context.Context, method string, request, reply
 		}
 		return err
 	case *wire.CommitRequest:
-		w.committed(request, reply.(*wire.CommitReply), call, err)
+		w.committed(request, reply.(*wire.CommitReply), call, w.c.weather.ledgerTroubledSince(w.c.began.Add(sent)), err)
 	case *wire.RenewRequest:
 		if err == nil {
 			w.renewed(request.Lease.Id, reply.(*wire.RenewReply), call, sent)
@@ -120,17 +122,20 @@ func (w witnessedConn) Invoke(ctx context.Context, method string, request, reply
 			h.observe(request.Lease, call, signOfLife{})
 		}
 	}
-	h.count(w.node, "coordinators", sent)
+	// A shared host costs calls to the gate for each request, so those that are answered are work.
+	if err != nil || method != rpc.Leader_Gate_FullMethodName && method != rpc.Leader_AwaitGate_FullMethodName {
+		h.count(w.node, "coordinators", sent)
+	}
 	return err
 }
 
-func (w witness) committed(request *wire.CommitRequest, reply *wire.CommitReply, call int64, err error) {
+func (w witness) committed(request *wire.CommitRequest, reply *wire.CommitReply, call int64, troubled bool, err error) {
 	for i, commit := range request.Commits {
 		var result *wire.CommitResult
 		if err == nil {
 			result = reply.Results[i]
 		}
-		w.c.history.attempt(request.Lease, commit, call, result)
+		w.c.history.attempt(request.Lease, commit, call, result, troubled)
 		if result != nil && !result.Rejected {
 			w.c.history.observe(request.Lease, call, signOfLife{})
 		}

@@ -17,8 +17,7 @@ import (
 const (
 	// Crawls arrive, and a storm's faults begin, within this time.
 	stormTime = 45 * second
-	// finishWithin is how long the crawls may take once the faults are over. With
-	// no fault at all, the slowest seeds need about a third of it.
+	// finishWithin is how long the crawls may take once the faults are over.
 	finishWithin = 10 * time.Minute
 	// recovery is how long after a fault its effects may still be felt.
 	recovery = 10 * second
@@ -46,7 +45,7 @@ func TestPromisesHoldThroughAStormOfFaults(t *testing.T) {
 }
 
 // maxCalls is the most that a node may ask of the coordinators, or of the store,
-// in any second. It is about twice what a busy one does without any fault.
+// in any second.
 const maxCalls = 120
 
 func TestOutageEvictsNobodyAndEndsWithoutAStorm(t *testing.T) {

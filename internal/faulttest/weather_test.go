@@ -36,6 +36,13 @@ const stepUpload, stepTransaction = "upload", "transaction"
 type weather struct {
 	mu         sync.Mutex
 	conditions []*condition
+	mended     time.Time // when a condition of the ledger was last lifted
+}
+
+func (w *weather) ledgerTroubledSince(t time.Time) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return !w.mended.Before(t) || slices.ContainsFunc(w.conditions, func(cond *condition) bool { return cond.ledger != nil })
 }
 
 func (w *weather) current() []*condition {
@@ -69,6 +76,9 @@ func (c *cluster) impose(cond condition) (lift func()) {
 	change(func(all []*condition) []*condition { return append(all, &cond) })
 	return func() {
 		change(func(all []*condition) []*condition {
+			if cond.ledger != nil {
+				c.weather.mended = time.Now()
+			}
 			return slices.DeleteFunc(all, func(other *condition) bool { return other == &cond })
 		})
 		if cond.lifted != nil {
