@@ -3,6 +3,7 @@ package faulttest
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -159,13 +160,16 @@ func (o *objects) losePower() {
 // storeView is the store as one process sees it.
 type storeView struct {
 	store.Store
-	c *cluster
-	p *process
+	c     *cluster
+	p     *process
+	reads *sync.Map
 }
 
 func (c *cluster) storeOf(p *process) store.Store {
-	return storeView{c: c, p: p, Store: c.objects.View(func(call storetest.Call) storetest.Fault {
-		c.history.count(p.node, "store", c.now())
+	return storeView{c: c, p: p, reads: new(sync.Map), Store: c.objects.View(func(call storetest.Call) storetest.Fault {
+		if call.Op != storetest.Get {
+			c.history.count(p.node, "store", c.now())
+		}
 		f := storetest.Fault{Delay: c.dice.between(2*ms, 60*ms)}
 		if call.Op == storetest.Put {
 			if sent, alive := c.step(p, stepUpload); !alive {
@@ -195,7 +199,12 @@ func (s storeView) Put(ctx context.Context, name string, data io.ReaderAt, size 
 }
 
 func (s storeView) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	sent := s.c.now()
 	body, err := s.Store.Get(ctx, name, offset, length)
+	// Sealing reads each span, as fast as it can. Only a read that fails or is repeated may be a retry.
+	if _, repeated := s.reads.LoadOrStore(fmt.Sprint(name, "@", offset), nil); repeated || err != nil {
+		s.c.history.count(s.p.node, "store", sent)
+	}
 	garbles := func(cond *condition) bool { return cond.garble != nil && cond.garble(s.p.node) }
 	if err != nil || !slices.ContainsFunc(s.c.weather.current(), garbles) {
 		return body, err
