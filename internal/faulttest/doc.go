@@ -7,9 +7,9 @@
 // Users submit, change and download crawls while faults strike, and afterwards
 // what they and the sites saw is held against the contract.
 //
-//	go test ./internal/faulttest                         a few dozen seeds
-//	FAIRSHARE_SEEDS=1000 go test ./internal/faulttest    the full run
-//	scripts/planted-bugs.sh                              show that the tests can fail
+//	go test ./internal/faulttest                                   # a few dozen seeds
+//	FAIRSHARE_SEEDS=1000 go test ./internal/faulttest -timeout 2h  # the full run
+//	FAIRSHARE_PLANT=1 go test ./internal/faulttest -run Planted -v -timeout 2h
 //
 // A seed fixes the web, the crawls, what users do, and which faults strike whom
 // and when. It does not fix the order of goroutines that wake at the same instant,
