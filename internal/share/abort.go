@@ -3,81 +3,117 @@ package share
 // Aborting wastes a fetch and shows the site the same request twice, so it is
 // the last resort, for when slow requests sit on the slots.
 const (
-	// How long the first request of a new crawl, and that of a prompt or a
-	// starved one, waits before a slot is taken by force.
-	freshWait   = 0.1
-	promptWait  = 1.0
-	starvedWait = 0.05
+	// How long one of a new crawl's first requests waits before a slot is taken
+	// by force, and a request of a quick prompt crawl.
+	freshWait  = 0.1
+	promptWait = 1.0
+
+	// For youthSeconds, while its owner may be watching, a prompt crawl of up to
+	// youthSlots waits only impatientWait once its requests have been kept
+	// waiting for youthDelay in all.
+	youthSeconds  = 60.0
+	youthSlots    = 4.0
+	youthDelay    = 0.5
+	impatientWait = 0.02
 
 	// A new crawl that has waited for desperateWait may also take a slot from a
 	// flow within its rate, and from a URL that has been aborted maxAborts times.
 	desperateWait = 0.19
+
+	// starvedWait is how long a flow stays well short of its grant, beyond its own
+	// latency, before it takes slots from those that have too many.
+	starvedWait = 2.0
 
 	// maxAborts is how often one URL may be aborted, so that slow pages finish.
 	maxAborts = 2
 
 	// Apart from those that start new crawls, a worker aborts at most one request
 	// per slot in abortRefillSeconds.
-	abortRefillSeconds = 300.0
+	abortRefillSeconds = 30.0
+
+	// An idle slot is the lesser evil, so each abort for a young crawl adds this
+	// much to what the worker may spend on headroom.
+	abortSlotSeconds = 3.0
 
 	// recheckSeconds is how soon a flow that is left waiting is looked at again.
 	recheckSeconds = 0.1
 )
 
+// A warrant says which requests may be aborted.
+type warrant struct {
+	beneficiary *Flow
+	excess      float64 // slots that the victim's flow must hold beyond its rate
+	aborts      int     // that spare a URL
+}
+
 // preempt picks a request to abort for a blocked candidate, if the time has
 // come, and says when to ask again.
 func (s *Slicer) preempt(c candidate) (victim *Request, again float64) {
-	f := c.flow
-	due := f.waiting[0].since
-	switch {
-	case c.rank == rankFresh:
-		due += freshWait
-	case s.abortBudget < 1:
-		return nil, s.now + reviewSeconds
-	case c.rank == rankPrompt && !s.starved(f):
-		due += promptWait
-	case c.rank >= rankDue && s.starved(f):
-		due += starvedWait
-	default:
+	if c.rank == rankSpare || c.rank != rankFresh && s.abortBudget < 1 {
 		return nil, s.now + reviewSeconds
 	}
+	w, due := s.warrant(c)
 	if due = max(due, s.nextAbort); due > s.now {
 		return nil, due
 	}
 	// One at a time: the victim's release lifts this pause.
 	s.nextAbort = s.now + recheckSeconds
-	if victim = s.victim(f, c.rank == rankFresh && s.now-f.waiting[0].since >= desperateWait); victim != nil {
+	if victim = s.victim(w); victim != nil {
 		victim.state = aborted
 		if c.rank != rankFresh {
 			s.abortBudget--
+		}
+		if s.young(c.flow) {
+			s.idleBudget = min(1, s.idleBudget+abortSlotSeconds/(maxIdle*float64(s.slots)*idleSeconds))
 		}
 	}
 	return victim, s.nextAbort
 }
 
-// starved reports whether a flow is well short of its grant, and so far behind
-// that it is about to lose credit.
-func (s *Slicer) starved(f *Flow) bool {
-	short := float64(len(f.running)+1) <= 0.9*f.granted || len(f.running) == 0 && !f.prompt
-	return short && s.clock()-f.paid > 0.7*f.maxCredit()
+// warrant returns what a candidate may abort, and from when.
+func (s *Slicer) warrant(c candidate) (w warrant, due float64) {
+	f := c.flow
+	w = warrant{beneficiary: f, aborts: maxAborts}
+	since := f.waiting[0].since
+	if c.rank == rankFresh {
+		if s.now-since >= desperateWait {
+			w.excess, w.aborts = -float64(s.slots), 2*maxAborts
+		}
+		return w, since + freshWait
+	}
+	due = s.now + reviewSeconds
+	if f.starving() && (f.prompt || s.behind(f)) {
+		due = f.shortSince + starvedWait + f.meanLatency
+	}
+	if c.rank == rankPrompt && f.prompt && f.meanLatency <= slowSeconds {
+		wait := promptWait
+		if s.young(f) {
+			wait = max(impatientWait, youthDelay+tolerableWait*(s.now-f.opened)-f.delayed)
+		}
+		if since+wait < due {
+			return w, since + wait
+		}
+	}
+	w.excess = 1
+	return w, due
 }
 
-// victim returns the slow request that costs least to abort among the flows
-// that hold at least their rate: one not aborted before, and the youngest.
-func (s *Slicer) victim(beneficiary *Flow, desperate bool) *Request {
+func (s *Slicer) young(f *Flow) bool {
+	return s.now-f.opened < youthSeconds && f.urgent() && !f.borrowed && f.granted <= youthSlots
+}
+
+// victim returns the slow request that costs least to abort: one that has not
+// been aborted before, and the youngest.
+func (s *Slicer) victim(w warrant) *Request {
 	var best *Request
-	spareAt := maxAborts
-	if desperate {
-		spareAt *= 2
-	}
 	for _, f := range s.active {
 		f.settle(s.now, s.clock())
-		if f == beneficiary || !desperate && float64(len(f.running)) < f.rate || f.prompt && f.paid <= s.clock() {
+		if f == w.beneficiary || float64(len(f.running)) < f.rate+w.excess || f.prompt && f.paid <= s.clock() {
 			continue
 		}
 		slowFlow := f.latency(s.now) > slowSeconds
 		for _, r := range f.running {
-			if r.state != running || r.Aborts >= spareAt || !slowFlow && s.now-r.since <= slowSeconds {
+			if r.state != running || r.Aborts >= w.aborts || !slowFlow && s.now-r.since <= slowSeconds {
 				continue
 			}
 			if best == nil || r.Aborts < best.Aborts || r.Aborts == best.Aborts && r.since > best.since {

@@ -83,7 +83,7 @@ func (s *Slicer) choose(reserve reserve) (chosen, blocked candidate, wake float6
 	consider := func(f *Flow) {
 		c := s.claim(f)
 		if slowSated && f.slowAndHungry(s.now) {
-			c.rank = rankSpare
+			c.rank, c.turn = rankSpare, f.turn(s.now)
 		}
 		at := s.slotAt(c, reserve)
 		best := &chosen
@@ -119,18 +119,32 @@ func (s *Slicer) claim(f *Flow) candidate {
 		c.rank = rankSpare
 	case f.prompt:
 		c.rank, c.turn = rankPrompt, f.deadline()
+	case s.behind(f) && float64(len(f.running)) < f.rate:
+		// It is about to lose credit, and so can no more afford to wait than they.
+		c.rank, c.turn = rankPrompt, max(f.waiting[0].since, f.served)+refillSeconds
 	}
 	return c
 }
 
+// behind reports whether a flow is near its limit on credit.
+func (s *Slicer) behind(f *Flow) bool { return s.clock()-f.paid > 0.7*f.maxCredit() }
+
 // slotAt returns from when a candidate may take one of the slots that are free.
 func (s *Slicer) slotAt(c candidate, reserve reserve) float64 {
-	reserved := reserve.hungry
-	switch c.rank {
-	case rankFresh:
+	slow := c.flow.latency(s.now) > slowSeconds
+	reserved := reserve.others
+	switch {
+	case c.rank == rankFresh:
 		reserved = 0
-	case rankPrompt:
-		reserved = reserve.prompt
+	case c.rank == rankPrompt && c.flow.prompt:
+		// A slow flow loses little by waiting, and would keep the headroom for long.
+		if !slow || c.flow.short(1-maxIdle) && c.turn <= s.now {
+			reserved = reserve.prompt
+		} else if c.flow.short(1-maxIdle) && len(s.freed) <= reserved && len(s.freed) > reserve.prompt {
+			return c.turn
+		}
+	case c.rank >= rankDue && !slow:
+		reserved = reserve.quick
 	}
 	if len(s.freed) <= reserved {
 		return math.Inf(1)
@@ -145,18 +159,25 @@ func (s *Slicer) slotAt(c candidate, reserve reserve) float64 {
 func (s *Slicer) start(c candidate) *Request {
 	f := c.flow
 	r := f.waiting[0]
-	r.state, r.since = running, s.now
+	if c.rank == rankPrompt && f.prompt && f.meanLatency <= slowSeconds {
+		s.notePromptWait(f)
+	}
+	if !f.urgent() {
+		s.frontier = max(s.frontier, f.turn(s.now))
+	}
+	f.delayed += s.now - r.since
+	r.state, r.since, f.served = running, s.now, s.now
 	if len(f.running) == 0 {
 		f.progressed = s.now
 		s.active = append(s.active, f)
 	}
 	f.waiting, f.running = slices.Delete(f.waiting, 0, 1), append(f.running, r)
+	if !f.starving() {
+		f.shortSince = s.now
+	}
 	f.fresh = max(f.fresh-1, 0)
 	s.requeue(f)
 	s.freed = s.freed[:len(s.freed)-1]
-	if c.rank <= rankDue {
-		s.frontier = max(s.frontier, c.turn)
-	}
 	return r
 }
 
@@ -166,13 +187,16 @@ func (s *Slicer) review() {
 	if elapsed < reviewSeconds {
 		return
 	}
+	var slip float64
 	if behind := s.clock() - s.frontier - slipSlack; behind > 0 && !math.IsInf(behind, 0) {
-		s.slip += min(behind, maxSlip*elapsed)
+		slip = min(behind, maxSlip*elapsed)
 	}
+	s.slip += slip
 	s.reviewed, s.frontier = s.now, math.Inf(-1)
 	s.abortBudget = min(float64(s.slots), s.abortBudget+elapsed*float64(s.slots)/abortRefillSeconds)
 	for _, f := range s.flows {
-		if s.grants[f.crawl] == nil {
+		if f.prompt {
+			f.paid -= slip // Only those that can catch up are asked to go short.
 			s.regrant(f)
 		}
 	}

@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// A crawl is prompt while its demand is less than promptRatio times its share.
-	promptRatio = 1.5
+	// A crawl is prompt while its demand is less than promptRatio times its share,
+	// plus promptMargin slots.
+	promptRatio  = 1.05
+	promptMargin = 0.5
 
 	// A hungry crawl's balance is repaid over repaySeconds, or longer if its
 	// requests are slow, by at most maxRaise of its share. Far less is taken back,
@@ -20,8 +22,9 @@ const (
 	// windowSeconds is the window over which shares are promised.
 	windowSeconds = 300.0
 
-	// maxPadding is the part of all slots that may go to rounding tiny shares up.
-	maxPadding = 0.01
+	// maxLevy is the part of their shares that steered crawls give up for others'
+	// raises, and again for rounding tiny shares up.
+	maxLevy = 0.01
 )
 
 // divide sets every crawl's share and target.
@@ -31,7 +34,7 @@ func (p *Planner) divide() {
 	var padding float64
 	for _, a := range p.accounts {
 		a.share = min(a.want, level*a.weight())
-		a.prompt = a.want <= promptRatio*a.share || a.want == 0
+		a.prompt = a.want <= promptRatio*a.share+min(promptMargin, a.share/2)
 		padding += a.padding()
 	}
 	p.level = level
@@ -39,24 +42,51 @@ func (p *Planner) divide() {
 		p.level = 0
 	}
 
-	// The corrections come out of the hungry crawls, in proportion.
-	paddingScale := min(1, maxPadding*capacity/max(padding, minRate))
-	var hungry float64
+	// Raises and padding are paid for by cuts, and beyond that by a small levy on
+	// the large. Unbounded, one crawl that cannot be helped would drain the rest.
+	var raises, cuts, levied float64
+	for _, a := range p.accounts {
+		raises += max(0, a.correction())
+		cuts -= min(0, a.correction())
+		if a.steered() {
+			levied += a.share
+		}
+	}
+	paddingScale := min(1, maxLevy*levied/max(padding, minRate))
+	raiseScale := min(1, (cuts+maxLevy*levied)/max(raises, minRate))
+	levy := (padding*paddingScale + raises*raiseScale - cuts) / max(levied, minRate)
+
+	// The workers' overhead is borne by all who can catch up.
+	var overhead, hungry float64
+	for _, w := range p.workers {
+		overhead += w.overhead
+	}
+	for _, a := range p.accounts {
+		if !a.prompt {
+			hungry += a.share
+		}
+	}
+	toll := min(overhead/max(hungry, minRate), maxRaise)
 	for _, a := range p.accounts {
 		a.target = a.share + a.padding()*paddingScale
-		if a.share < a.want {
-			a.target += a.balance / a.repayTime()
-			hungry += a.target
-		} else {
-			capacity -= a.target
+		if !a.prompt {
+			a.target -= toll * a.share
 		}
-	}
-	for _, a := range p.accounts {
-		if a.share < a.want && hungry > 0 {
-			a.target = min(a.want, a.target*max(capacity, 0)/hungry)
+		if a.steered() {
+			a.target += min(a.correction(), a.correction()*raiseScale) - levy*a.share
 		}
+		a.target = min(a.target, a.want)
 	}
 }
+
+// steered reports whether the crawl's target follows its balance. One that is
+// on a single worker with less than a slot is left to its slicer, which knows
+// its account exactly.
+func (a *account) steered() bool {
+	return a.share < a.want && !a.pinned() && (a.share >= 1 || len(a.loans) > 0)
+}
+
+func (a *account) correction() float64 { return a.balance / a.repayTime() }
 
 // capacity counts the slots that grants can be made on.
 func (p *Planner) capacity() float64 {
@@ -109,19 +139,17 @@ func (a *account) repayTime() float64 { return max(repaySeconds, 4*a.demand.Late
 
 // correct books what the hungry crawls got against what they were owed. Spare
 // slots, headroom and rounding all favour some over others, and this evens them
-// out. A crawl that is on one worker with less than a slot is left to its
-// slicer, which knows its account exactly.
+// out.
 func (p *Planner) correct(elapsed float64) {
-	steered := func(a *account) bool { return a.share < a.want && !a.pinned() && (a.share >= 1 || len(a.loans) > 0) }
 	var owed, got float64
 	for _, a := range p.accounts {
-		if steered(a) {
+		if a.steered() {
 			owed += a.share
 			got += a.inUse
 		}
 	}
 	for _, a := range p.accounts {
-		if !steered(a) || owed == 0 {
+		if !a.steered() || owed == 0 {
 			a.balance = 0
 			continue
 		}
@@ -141,9 +169,11 @@ func (p *Planner) ceiling(pt *part) float64 {
 		return 0
 	}
 	ceiling := 2*pt.granted + 2
-	if len(a.loans) > 0 {
-		// It has a backlog on every worker, and would use all that it is allowed.
-		ceiling = 1.15*pt.granted + 0.5
+	switch {
+	case pt.maxRequests() > 0:
+		ceiling = pt.granted // It may have a backlog here, and would use any more.
+	case len(a.loans) > 0:
+		ceiling = pt.granted + 0.03*a.target + 1.5 // What the other parts leave over.
 	}
 	if p.level > 0 {
 		entitled := p.level * a.weight()

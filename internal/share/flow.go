@@ -21,7 +21,7 @@ const (
 	debtSeconds = 2.0
 
 	// minHorizon is the least time over which a deficit is made up.
-	minHorizon = 0.5
+	minHorizon = 2.0
 
 	// firstLatency is assumed until something is known of a flow's sites.
 	firstLatency = 0.5
@@ -29,9 +29,15 @@ const (
 	// slowSeconds is the latency beyond which a request counts as slow.
 	slowSeconds = 1.0
 
+	// Hungry flows with a latency beyond sluggishSeconds are capped as a class.
+	sluggishSeconds = 2.0
+
 	// freshRequests is how many of a new crawl's requests outrank all others:
 	// robots.txt and the first page.
 	freshRequests = 2
+
+	// refillSeconds is how long a flow with a backlog may take to ask again.
+	refillSeconds = 0.05
 )
 
 // Options describe a request for a slot.
@@ -83,8 +89,13 @@ type Flow struct {
 	meanLatency float64
 	finished    int        // requests, counted only while they weigh on meanLatency
 	progressed  float64    // when a request last ended, or one began with none running
+	shortSince  float64    // since when it has been asking for more while well short of its grant
+	served      float64    // when a request last left the queue
 	idleSince   float64    // when it was left with no request at all; negative if it has one
 	gaps        [2]float64 // from then to its next request, the last two times
+
+	opened  float64
+	delayed float64 // for how long its requests have waited in all
 
 	busyMeter, waitMeter float64 // since the last report
 
@@ -104,6 +115,20 @@ func (f *Flow) ready() bool {
 	return len(f.waiting) > 0 && (f.limit < 0 || len(f.running) < f.limit)
 }
 
+// short reports whether the flow would have at most the given part of its grant
+// running even with one more request, or has nothing running.
+func (f *Flow) short(part float64) bool {
+	return len(f.running) == 0 || float64(len(f.running)+1) <= part*f.granted
+}
+
+// starving reports whether the flow has well below its grant running.
+func (f *Flow) starving() bool {
+	if f.prompt {
+		return f.short(0.9) // Its use swings about its grant.
+	}
+	return f.short(1 - maxIdle)
+}
+
 // urgent reports whether the flow goes ahead of hungry ones while it is within
 // its rate.
 func (f *Flow) urgent() bool { return f.prompt || f.fresh > 0 }
@@ -119,7 +144,9 @@ func (f *Flow) latency(now float64) float64 {
 
 // slowAndHungry reports whether the flow belongs to the class that must not
 // overshoot, since any slots that it takes are gone for long.
-func (f *Flow) slowAndHungry(now float64) bool { return !f.urgent() && f.latency(now) > slowSeconds }
+func (f *Flow) slowAndHungry(now float64) bool {
+	return !f.urgent() && f.latency(now) > sluggishSeconds
+}
 
 // turn is the time on the Slicer's clock at which the flow is due another slot.
 // It counts the requests in flight as well as the slot-time used: a flow that
@@ -127,7 +154,7 @@ func (f *Flow) slowAndHungry(now float64) bool { return !f.urgent() && f.latency
 // a slow one would keep them.
 func (f *Flow) turn(now float64) float64 {
 	excess := float64(len(f.running)) - math.Floor(f.rate)
-	return f.paid + max(minHorizon, f.latency(now))*excess/f.rate
+	return f.paid + max(minHorizon, 3*f.latency(now))*excess/f.rate
 }
 
 // deadline is when the wait of a prompt flow's oldest request begins to hurt.

@@ -36,12 +36,15 @@ func (p *Planner) measure(now time.Time, elapsed float64) {
 	smoothing := min(1, elapsed/smoothingSeconds)
 	for _, w := range p.workers {
 		var busy float64
+		w.lapsed = 0
 		for _, u := range w.usage.GetFlows() {
 			busy += u.Busy
 			if a := p.byCrawl[u.Crawl]; a != nil {
 				a.inUse += u.Busy
 				if pt := a.partOn(w); pt != nil {
 					pt.busy, pt.waiting = u.Busy, u.Waiting
+				} else {
+					w.lapsed += u.Busy
 				}
 			}
 		}
@@ -54,6 +57,7 @@ func (p *Planner) measure(now time.Time, elapsed float64) {
 		a.reviseWant(now)
 	}
 	for _, w := range p.workers {
+		w.reviseOverhead(elapsed)
 		w.rest(elapsed)
 	}
 }
@@ -93,8 +97,9 @@ func (a *account) backlogged() bool {
 // measure, and the slicers absorb their errors.
 func (a *account) reviseWant(now time.Time) {
 	under := a.share >= 2 && a.slack > 0.15*a.share
-	over := a.inUse >= 2 && a.share >= a.want && (a.inUse > 1.1*a.want || a.inUse > 0.95*a.want && a.backlogged())
-	doubt := now.Sub(a.doubted)
+	over := a.busy >= 2 && a.share >= a.want && (a.busy > 1.1*a.want || a.busy > a.want+1 && a.backlogged())
+	// A slow crawl's use swings slowly.
+	doubt := now.Sub(a.doubted) - time.Duration(2*a.demand.LatencyS*float64(time.Second))
 	switch {
 	case !under && !over || now.Sub(a.since) < doubtTime || a.demand.Slots <= 0:
 		a.doubted = now
@@ -114,13 +119,13 @@ func (a *account) reviseWant(now time.Time) {
 		a.trust = min(a.trust, max(1, a.busy, a.inUse)/a.demand.Slots)
 		a.doubted, a.slack = now, 0
 	}
-	if a.trust > 1 && a.demand.Limit == "max_slots" {
+	if a.trust > 1 && (a.demand.Limit == "max_slots" || a.busy < a.demand.Slots) {
 		a.trust = 1
 	}
 	a.want = a.demand.Slots * a.trust
 }
 
-// dropUnusedLoans ends loans that lie idle while the crawl queues elsewhere.
+// dropUnusedLoans ends loans that lie idle while the crawl runs, or queues, elsewhere.
 // Such a borrower cannot reach the holder, or has no CPU or memory to spare.
 func (a *account) dropUnusedLoans(now time.Time) {
 	if len(a.loans)+len(a.shuns) == 0 {
@@ -133,7 +138,8 @@ func (a *account) dropUnusedLoans(now time.Time) {
 	}
 	queues = queues || len(a.loans) == 1 && a.home.waiting > 0.5
 	a.loans = slices.DeleteFunc(a.loans, func(pt *part) bool {
-		if !queues || pt.waiting > 0.1 || pt.busy >= pt.booked/4 {
+		dead := pt.busy == 0 && pt.booked >= 1 && a.inUse > 0
+		if pt.waiting > 0.1 || !dead && (!queues || pt.busy >= pt.booked/4) {
 			pt.usedAt = now
 		}
 		if now.Sub(pt.usedAt) < doubtTime {
@@ -142,6 +148,22 @@ func (a *account) dropUnusedLoans(now time.Time) {
 		a.shuns = append(a.shuns, shun{pt.worker, now.Add(shunTime)})
 		return true
 	})
+}
+
+// reviseOverhead follows what the worker's hungry crawls lack of their grants.
+// Left unbooked, that would fall on the few that happen to be there.
+func (w *worker) reviseOverhead(elapsed float64) {
+	const followSeconds, maxOverhead = 5, 0.25
+	lack := -w.overhead
+	if slices.ContainsFunc(w.parts, (*part).isHungry) {
+		lack = -w.lapsed
+	}
+	for _, pt := range w.parts {
+		if pt.isHungry() && (pt.waiting > 0.2 || pt.busy > pt.granted) {
+			lack += pt.granted - pt.busy
+		}
+	}
+	w.overhead = max(0, min(w.overhead+lack*elapsed/followSeconds, maxOverhead*w.slots()))
 }
 
 // rest takes slots off a holder whose CPU is what starves its borrowers. A page

@@ -60,10 +60,14 @@ type home struct {
 func (p *Planner) planMoves(now time.Time) {
 	homes := p.homes(now)
 	mean := float64(len(p.accounts)) / float64(max(len(p.workers), 1))
+	var meanCrowding float64
+	for _, w := range p.workers {
+		meanCrowding += w.crowding() / float64(len(p.workers))
+	}
 	budget := maxMovesPerPlan
 	slices.SortStableFunc(homes, descending(func(h *home) float64 { return h.crowding }))
 	for _, from := range homes {
-		for now.Sub(from.crowdedSince) >= crowdedTime && budget > 0 && from.relieve(now, homes) {
+		for now.Sub(from.crowdedSince) >= crowdedTime && budget > 0 && from.relieve(now, homes, meanCrowding) {
 			budget--
 		}
 	}
@@ -105,12 +109,12 @@ func (w *worker) hasHotGiant() bool {
 // relieve moves a narrow crawl from a crowded worker to the least crowded.
 // That one must be the less crowded afterwards than this one was, or the crawl
 // would have reason to come back.
-func (from *home) relieve(now time.Time, homes []*home) bool {
+func (from *home) relieve(now time.Time, homes []*home, mean float64) bool {
 	if from.crowding <= maxCrowding || len(from.moves) >= maxMovesPerWorker {
 		return false
 	}
 	to := from.successor(homes, func(h *home) float64 { return h.crowding })
-	if to == nil || from.crowding <= 1.01 && from.crowding-to.crowding < clearGap {
+	if to == nil || to.crowding >= mean || from.crowding <= 1.01 && from.crowding-to.crowding < clearGap {
 		return false
 	}
 	excess := (from.crowding - maxCrowding) * from.slots()

@@ -82,14 +82,15 @@ func (w *worker) bookHeld() {
 		pinned++
 	}
 	w.level = waterLevel(w.held[:pinned], w.room, func(a *account) float64 { return a.target })
-	for _, a := range w.held {
+	for _, a := range w.held[:pinned] {
 		a.unmet, a.home.booked = a.target, 0
-		if a.pinned() {
-			a.home.book(w.level * a.weight())
-			a.unmet, a.loans = 0, nil
-		} else {
-			a.home.book(a.unmet)
-		}
+		a.home.book(w.level * a.weight())
+		a.unmet, a.loans = 0, nil
+	}
+	w.room = max(0, w.room-w.overhead)
+	for _, a := range w.held[pinned:] {
+		a.unmet, a.home.booked = a.target, 0
+		a.home.book(a.unmet)
 	}
 }
 

@@ -40,10 +40,12 @@ type worker struct {
 	held  []*account
 	parts []*part // the grants that it gets
 
-	busy   float64 // slots in use, smoothed
-	rested float64 // slots left empty to spare its CPU
-	level  float64 // as Planner.level, among its pinned crawls
-	room   float64 // slots not yet booked, during a plan
+	busy     float64 // slots in use, smoothed
+	lapsed   float64 // of them, those still held under loans that have ended
+	rested   float64 // slots left empty to spare its CPU
+	overhead float64 // slots that go to headroom, and to prompt crawls beyond their grants
+	level    float64 // as Planner.level, among its pinned crawls
+	room     float64 // slots not yet booked, during a plan
 
 	crowdedSince time.Time // since when its narrow crawls have not fitted
 	lastMove     time.Time

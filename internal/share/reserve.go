@@ -29,7 +29,7 @@ const (
 
 	// Holds and headroom shrink as the worker nears leaving maxIdle of its slots
 	// idle while requests wait. It can save up idleSeconds of that allowance.
-	maxIdle     = 0.03
+	maxIdle     = 0.025
 	idleSeconds = 20.0
 )
 
@@ -39,22 +39,26 @@ type hold struct {
 	parsing     bool // the flow is not resting, only finding its next page
 }
 
-// A survey describes the slots that hungry flows hold, which are those that a
-// prompt flow can hope for.
+// A survey describes the slots that a quick prompt flow can hope for: those
+// that its like do not hold.
 type survey struct {
 	running, slow int
 	turnover      float64 // the time from one of them coming free to the next
+	nextEnd       float64 // when the first of them is expected to
 }
 
 func (s *Slicer) survey() survey {
-	var v survey
+	v := survey{nextEnd: math.Inf(1)}
 	var perSecond float64
 	for _, f := range s.active {
-		if f.urgent() {
+		if f.urgent() && f.latency(s.now) <= slowSeconds {
 			continue
 		}
 		v.running += len(f.running)
 		perSecond += float64(len(f.running)) / f.latency(s.now)
+		if end := f.running[0].since + 1.2*f.meanLatency; end > s.now {
+			v.nextEnd = min(v.nextEnd, end)
+		}
 		if f.slowAndHungry(s.now) {
 			v.slow += len(f.running)
 		}
@@ -64,35 +68,54 @@ func (s *Slicer) survey() survey {
 }
 
 // A reserve is the number of free slots that flows of each kind must leave.
-type reserve struct{ prompt, hungry int }
+type reserve struct{ prompt, quick, others int }
 
 func (s *Slicer) reserve() reserve {
 	s.holds = slices.DeleteFunc(s.holds, func(h hold) bool {
 		return h.until <= s.now || h.flow.idleSince < 0 || h.flow.closed
 	})
+	v := s.survey()
 	var parsing, resting int
 	for _, h := range s.holds {
 		if h.parsing {
 			parsing++
-		} else if h.from <= s.now && s.idleBudget > -0.5 {
+		} else if h.from <= s.now && v.nextEnd > h.until && s.idleBudget > -0.5 {
 			resting++
 		}
 	}
 	// Resting flows can take turns at a few slots.
-	resting = min(resting, 1+s.slots/16)
-	return reserve{prompt: parsing, hungry: parsing + max(resting, s.headroom(), s.rested)}
+	resting = min(resting, 2+s.slots/16)
+	quick, others := s.headroom(v)
+	quick = max(quick, resting, s.rested)
+	return reserve{prompt: parsing, quick: parsing + quick, others: parsing + max(quick, others)}
 }
 
-// headroom returns how many free slots only prompt and fresh flows may take.
-func (s *Slicer) headroom() int {
-	v, slots := s.survey(), 0
-	switch {
-	case v.turnover*float64(v.running) > slowSeconds && s.now-s.lastPrompt < promptMemory:
-		slots = 1 + s.slots/8
-	case v.turnover > briskTurnover:
-		slots = s.slots / 48
+// headroom returns how many free slots must be left for prompt and fresh flows:
+// by a quick flow within its rate, which will soon be done, and by any other.
+func (s *Slicer) headroom(v survey) (quick, others int) {
+	if v.turnover > briskTurnover {
+		quick = s.slots / 48
 	}
-	return int(math.Ceil(float64(slots) * s.idleBudget))
+	if s.now-s.lastPrompt < promptMemory {
+		quick = max(quick, int(s.pressure))
+		if v.turnover*float64(v.running) > slowSeconds {
+			others = s.maxHeadroom()
+		}
+	}
+	afford := func(slots int) int { return int(math.Ceil(float64(slots) * s.idleBudget)) }
+	return afford(quick), afford(others)
+}
+
+func (s *Slicer) maxHeadroom() int { return 1 + s.slots/8 }
+
+// notePromptWait adapts the headroom so that few prompt requests are late, and
+// those not by much.
+func (s *Slicer) notePromptWait(f *Flow) {
+	change := -0.02
+	if late := s.now - max(f.deadline(), f.waiting[0].since+2*briskTurnover); late > 0 {
+		change = min(0.05+2*late, 1)
+	}
+	s.pressure = max(0, min(s.pressure+change, float64(s.maxHeadroom())))
 }
 
 // holdFor expects a flow that has just freed its last slot to be back after the

@@ -45,6 +45,7 @@ type Slicer struct {
 	holds []hold
 
 	lastPrompt float64 // when a prompt flow last asked for a slot
+	pressure   float64 // slots of headroom that late prompt requests call for
 	idleBudget float64 // for headroom; 1 when full
 	stepped    float64
 	withheld   int // free slots that the last Step kept from waiting requests
@@ -75,7 +76,7 @@ func (s *Slicer) Open(now time.Time, crawl string, weight int) *Flow {
 	s.advance(now)
 	f := &Flow{
 		crawl: crawl, weight: max(weight, 1), limit: -1, rate: minRate,
-		paid: s.clock(), settled: s.now, meanLatency: firstLatency, idleSince: -1,
+		paid: s.clock(), opened: s.now, settled: s.now, meanLatency: firstLatency, idleSince: -1,
 	}
 	s.flows = append(s.flows, f)
 	s.totalWeight += f.weight
@@ -157,7 +158,10 @@ func (s *Slicer) Request(now time.Time, f *Flow, options Options) *Request {
 		f.gaps = [2]float64{s.now - f.idleSince, f.gaps[0]}
 		f.idleSince = -1
 	}
-	if f.prompt {
+	if len(f.waiting) == 0 && s.now-f.served > refillSeconds {
+		f.shortSince = s.now
+	}
+	if f.prompt && f.meanLatency <= slowSeconds {
 		s.lastPrompt = s.now
 	}
 	f.waiting = append(f.waiting, r)
@@ -172,7 +176,7 @@ func (s *Slicer) Release(now time.Time, r *Request) {
 	s.settle(now, f)
 	switch r.state {
 	case waiting:
-		f.waiting = without(f.waiting, r)
+		f.waiting, f.served = without(f.waiting, r), s.now
 	case running, aborted:
 		f.finish(s.now, s.clock(), r)
 		s.freed = append(s.freed, s.now)
