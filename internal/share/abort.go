@@ -64,7 +64,7 @@ func (s *Slicer) preempt(c candidate) (victim *Request, again float64) {
 			s.abortBudget--
 		}
 		if s.young(c.flow) {
-			s.idleBudget = min(1, s.idleBudget+abortSlotSeconds/(maxIdle*float64(s.slots)*idleSeconds))
+			s.idleBudget = min(1, s.idleBudget+abortSlotSeconds/(s.idleAllowance()*idleSeconds))
 		}
 	}
 	return victim, s.nextAbort

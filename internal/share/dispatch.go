@@ -27,7 +27,7 @@ const (
 	rankNone   rank = iota
 	rankSpare       // beyond its rate
 	rankDue         // within its rate
-	rankPrompt      // within its rate, and unable to catch up later
+	rankPrompt      // within its rate, and prompt or about to lose credit
 	rankFresh       // a new crawl's first requests
 )
 
@@ -77,13 +77,13 @@ func (s *Slicer) Step(now time.Time) (start, abort []*Request, next time.Time) {
 // and when patience alone would change the answer.
 func (s *Slicer) choose(reserve reserve) (chosen, blocked candidate, wake float64) {
 	wake = math.Inf(1)
-	// Each slow flow keeps to its own rate, but many with fractions of a slot
+	// Each sluggish flow keeps to its own rate, but many with fractions of a slot
 	// could still coincide, and squeeze the quick ones for a long time.
-	slowSated := float64(s.survey().slow) >= s.slowGranted
+	sated := float64(s.survey().sluggish) >= s.sluggishGranted
 	consider := func(f *Flow) {
 		c := s.claim(f)
-		if slowSated && f.slowAndHungry(s.now) {
-			c.rank, c.turn = rankSpare, f.turn(s.now)
+		if sated && c.rank == rankDue && f.sluggish(s.now) {
+			c.rank = rankSpare
 		}
 		at := s.slotAt(c, reserve)
 		best := &chosen
@@ -99,7 +99,7 @@ func (s *Slicer) choose(reserve reserve) (chosen, blocked candidate, wake float6
 			consider(f)
 		}
 	}
-	for _, queue := range [...]flowHeap{s.urgent, s.overdrawn, s.quick, s.slow} {
+	for _, queue := range &s.queues {
 		if len(queue) > 0 {
 			consider(queue[0])
 		}
@@ -131,25 +131,31 @@ func (s *Slicer) behind(f *Flow) bool { return s.clock()-f.paid > 0.7*f.maxCredi
 
 // slotAt returns from when a candidate may take one of the slots that are free.
 func (s *Slicer) slotAt(c candidate, reserve reserve) float64 {
-	slow := c.flow.latency(s.now) > slowSeconds
+	f, latency := c.flow, c.flow.latency(s.now)
+	slow := latency > slowSeconds
 	reserved := reserve.others
 	switch {
 	case c.rank == rankFresh:
 		reserved = 0
-	case c.rank == rankPrompt && c.flow.prompt:
-		// A slow flow loses little by waiting, and would keep the headroom for long.
-		if !slow || c.flow.short(1-maxIdle) && c.turn <= s.now {
-			reserved = reserve.prompt
-		} else if c.flow.short(1-maxIdle) && len(s.freed) <= reserved && len(s.freed) > reserve.prompt {
+	case c.rank == rankPrompt && f.prompt && !slow:
+		reserved = reserve.prompt
+	case c.rank == rankPrompt && f.prompt:
+		// A slow flow would keep the headroom for long, so it gets some only when it
+		// has been going short, and has waited as long as it can afford.
+		short := f.meanRunning < (1-tolerableWait)*f.granted
+		if short && len(s.freed) <= reserved && len(s.freed) > reserve.prompt {
 			return c.turn
 		}
-	case c.rank >= rankDue && !slow:
+	case c.rank == rankPrompt && !slow, c.rank == rankDue && latency < briefSeconds:
+		reserved = reserve.prompt + s.rested
+	case c.rank == rankDue && !slow, c.rank == rankPrompt && f.granted < float64(s.maxHeadroom()):
 		reserved = reserve.quick
 	}
 	if len(s.freed) <= reserved {
 		return math.Inf(1)
 	}
-	if delay := patience * c.flow.latency(s.now); c.rank == rankSpare && delay >= minPatience {
+	beyondRate := c.rank == rankSpare && float64(len(f.running)+1) > f.rate
+	if delay := patience * latency; beyondRate && delay >= minPatience {
 		return s.freed[reserved] + delay
 	}
 	return s.now
@@ -187,27 +193,48 @@ func (s *Slicer) review() {
 	if elapsed < reviewSeconds {
 		return
 	}
-	var slip float64
-	if behind := s.clock() - s.frontier - slipSlack; behind > 0 && !math.IsInf(behind, 0) {
-		slip = min(behind, maxSlip*elapsed)
-	}
+	slip := min(s.lag(), maxSlip*elapsed)
 	s.slip += slip
 	s.reviewed, s.frontier = s.now, math.Inf(-1)
 	s.abortBudget = min(float64(s.slots), s.abortBudget+elapsed*float64(s.slots)/abortRefillSeconds)
+	s.sumGrants()
 	for _, f := range s.flows {
-		if f.prompt {
-			f.paid -= slip // Only those that can catch up are asked to go short.
+		// Prompt flows are not asked to go short, nor fractional ones where there
+		// are enough others to do so.
+		if f.prompt || f.granted < 1 && s.hungryGranted > s.fractionalGranted {
+			f.paid -= slip
 			s.regrant(f)
 		}
 	}
-	s.sumSlowGrants()
 }
 
-func (s *Slicer) sumSlowGrants() {
-	s.slowGranted = 0
+// lag returns by how much more than slipSlack all hungry flows are behind.
+func (s *Slicer) lag() float64 {
+	frontier := s.frontier
+	for _, f := range s.active {
+		// A flow of whole slots may go a long time between turns without being behind.
+		if f.settle(s.now, s.clock()); !f.urgent() && f.granted >= 1 {
+			frontier = max(frontier, f.paid)
+		}
+	}
+	if math.IsInf(frontier, 0) {
+		return 0
+	}
+	return max(0, s.clock()-frontier-slipSlack)
+}
+
+func (s *Slicer) sumGrants() {
+	s.hungryGranted, s.fractionalGranted, s.sluggishGranted = 0, 0, 0
 	for _, f := range s.flows {
-		if f.slowAndHungry(s.now) && len(f.waiting)+len(f.running) > 0 {
-			s.slowGranted += f.rate
+		switch {
+		case f.prompt:
+		case f.granted >= 1:
+			s.hungryGranted += f.granted
+		default:
+			s.fractionalGranted += f.granted
+		}
+		if f.sluggish(s.now) && len(f.waiting)+len(f.running) > 0 {
+			s.sluggishGranted += f.rate
 		}
 	}
 }

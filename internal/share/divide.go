@@ -56,20 +56,20 @@ func (p *Planner) divide() {
 	raiseScale := min(1, (cuts+maxLevy*levied)/max(raises, minRate))
 	levy := (padding*paddingScale + raises*raiseScale - cuts) / max(levied, minRate)
 
-	// The workers' overhead is borne by all who can catch up.
+	// The workers' overhead is spread over the whole cluster.
 	var overhead, hungry float64
 	for _, w := range p.workers {
 		overhead += w.overhead
 	}
 	for _, a := range p.accounts {
-		if !a.prompt {
+		if a.paysOverhead() {
 			hungry += a.share
 		}
 	}
 	toll := min(overhead/max(hungry, minRate), maxRaise)
 	for _, a := range p.accounts {
 		a.target = a.share + a.padding()*paddingScale
-		if !a.prompt {
+		if a.paysOverhead() {
 			a.target -= toll * a.share
 		}
 		if a.steered() {
@@ -85,6 +85,10 @@ func (p *Planner) divide() {
 func (a *account) steered() bool {
 	return a.share < a.want && !a.pinned() && (a.share >= 1 || len(a.loans) > 0)
 }
+
+// paysOverhead leaves out those that cannot catch up, and fractional shares,
+// which need all their margin for the edges of windows.
+func (a *account) paysOverhead() bool { return !a.prompt && a.share >= 1 }
 
 func (a *account) correction() float64 { return a.balance / a.repayTime() }
 

@@ -12,7 +12,8 @@ const (
 	// A flow may fall creditSeconds behind its grant and still be repaid. More
 	// would let it shut the others out for too much of a 30-second window. A
 	// fractional grant is served in rare bursts, so it may also save up
-	// creditSlotSeconds, if that takes no longer than maxCreditSeconds.
+	// creditSlotSeconds, and a sluggish flow about one request's time, up to
+	// maxCreditSeconds.
 	creditSeconds     = 3.0
 	creditSlotSeconds = 3.0
 	maxCreditSeconds  = 30.0
@@ -22,6 +23,8 @@ const (
 
 	// minHorizon is the least time over which a deficit is made up.
 	minHorizon = 2.0
+
+	meanSeconds = 20.0
 
 	// firstLatency is assumed until something is known of a flow's sites.
 	firstLatency = 0.5
@@ -86,6 +89,7 @@ type Flow struct {
 
 	waiting, running []*Request // oldest first
 
+	meanRunning float64 // over about meanSeconds
 	meanLatency float64
 	finished    int        // requests, counted only while they weigh on meanLatency
 	progressed  float64    // when a request last ended, or one began with none running
@@ -115,18 +119,13 @@ func (f *Flow) ready() bool {
 	return len(f.waiting) > 0 && (f.limit < 0 || len(f.running) < f.limit)
 }
 
-// short reports whether the flow would have at most the given part of its grant
-// running even with one more request, or has nothing running.
-func (f *Flow) short(part float64) bool {
-	return len(f.running) == 0 || float64(len(f.running)+1) <= part*f.granted
-}
-
 // starving reports whether the flow has well below its grant running.
 func (f *Flow) starving() bool {
+	enough := 1 - maxIdle
 	if f.prompt {
-		return f.short(0.9) // Its use swings about its grant.
+		enough = 0.9 // Its use swings about its grant.
 	}
-	return f.short(1 - maxIdle)
+	return len(f.running) == 0 || float64(len(f.running)+1) <= enough*f.granted
 }
 
 // urgent reports whether the flow goes ahead of hungry ones while it is within
@@ -142,9 +141,9 @@ func (f *Flow) latency(now float64) float64 {
 	return max(f.meanLatency, now-f.progressed)
 }
 
-// slowAndHungry reports whether the flow belongs to the class that must not
+// sluggish reports whether the flow belongs to the class that must not
 // overshoot, since any slots that it takes are gone for long.
-func (f *Flow) slowAndHungry(now float64) bool {
+func (f *Flow) sluggish(now float64) bool {
 	return !f.urgent() && f.latency(now) > sluggishSeconds
 }
 
@@ -160,17 +159,24 @@ func (f *Flow) turn(now float64) float64 {
 // deadline is when the wait of a prompt flow's oldest request begins to hurt.
 func (f *Flow) deadline() float64 {
 	if r := f.waiting[0]; !r.held {
-		return r.since + tolerableWait*(f.meanLatency+f.gap())
+		return r.since + tolerableWait*(f.meanLatency+f.rest())
 	}
 	return math.Inf(-1)
 }
 
-// gap predicts the time from the flow's last request ending to its next.
-func (f *Flow) gap() float64 { return min(f.gaps[0], f.gaps[1]) }
+// rest returns the time from the flow's last request ending to its next, if that
+// is regular, as with a single connection to a host of its own. Otherwise it
+// returns 0: the flow has several connections, or takes turns with other crawls.
+func (f *Flow) rest() float64 {
+	if math.Abs(f.gaps[0]-f.gaps[1]) > holdSeconds {
+		return 0
+	}
+	return min(f.gaps[0], f.gaps[1])
+}
 
 // maxCredit is how far paid may fall behind the clock.
 func (f *Flow) maxCredit() float64 {
-	return creditSeconds + min(maxCreditSeconds, creditSlotSeconds/f.rate)
+	return creditSeconds + min(maxCreditSeconds, max(creditSlotSeconds/f.rate, f.meanLatency-sluggishSeconds))
 }
 
 // settle charges the flow for its running requests up to now.
@@ -180,6 +186,7 @@ func (f *Flow) settle(now, clock float64) {
 	f.settled = now
 	f.paid = max(f.paid+used/f.rate, clock-f.maxCredit())
 	f.busyMeter += used
+	f.meanRunning += (float64(len(f.running)) - f.meanRunning) * elapsed / (elapsed + meanSeconds)
 	if f.ready() {
 		f.waitMeter += elapsed
 	}
@@ -220,7 +227,7 @@ func without[T comparable](list []T, x T) []T {
 }
 
 // flowHeap orders flows that are ready and have nothing running: fresh ones
-// first, by arrival, and the others by turn. It implements heap.Interface.
+// first, by arrival, and the others by deadline or turn. It implements heap.Interface.
 type flowHeap []*Flow
 
 func (h flowHeap) Len() int { return len(h) }

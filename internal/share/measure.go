@@ -97,7 +97,13 @@ func (a *account) backlogged() bool {
 // measure, and the slicers absorb their errors.
 func (a *account) reviseWant(now time.Time) {
 	under := a.share >= 2 && a.slack > 0.15*a.share
-	over := a.busy >= 2 && a.share >= a.want && (a.busy > 1.1*a.want || a.busy > a.want+1 && a.backlogged())
+	// On workers that it fills, a crawl cannot show that it would use more, so a
+	// backlog has to be evidence enough to take back a cut.
+	enough := a.want + 1
+	if a.trust < 1 {
+		enough = 0.9 * a.want
+	}
+	over := a.share >= max(a.want, 1) && (a.busy > max(2, 1.1*a.want) || a.busy > enough && a.backlogged())
 	// A slow crawl's use swings slowly.
 	doubt := now.Sub(a.doubted) - time.Duration(2*a.demand.LatencyS*float64(time.Second))
 	switch {
@@ -122,7 +128,10 @@ func (a *account) reviseWant(now time.Time) {
 	if a.trust > 1 && (a.demand.Limit == "max_slots" || a.busy < a.demand.Slots) {
 		a.trust = 1
 	}
-	a.want = a.demand.Slots * a.trust
+	// One NaN would spread to every share.
+	if a.want = a.demand.Slots * a.trust; !(a.want > 0) {
+		a.want = 0
+	}
 }
 
 // dropUnusedLoans ends loans that lie idle while the crawl runs, or queues, elsewhere.

@@ -8,7 +8,7 @@ import (
 
 // A move pauses a crawl for a commit and a resume, so it has to be worth it.
 const (
-	// A worker is crowded once its narrow crawls have been owed more than
+	// A worker is crowded once its homebound crawls have been owed more than
 	// maxCrowding of its slots for crowdedTime.
 	// That is below 1 because polite crawls come in bursts, and need hungry ones
 	// beside them to give way. Until they do not fit at all, a move has to be to a
@@ -106,7 +106,7 @@ func (w *worker) hasHotGiant() bool {
 		slices.ContainsFunc(w.held, func(a *account) bool { return a.demand.CpuLoad > giantCPU })
 }
 
-// relieve moves a narrow crawl from a crowded worker to the least crowded.
+// relieve moves a homebound crawl from a crowded worker to the least crowded.
 // That one must be the less crowded afterwards than this one was, or the crawl
 // would have reason to come back.
 func (from *home) relieve(now time.Time, homes []*home, mean float64) bool {
@@ -120,7 +120,7 @@ func (from *home) relieve(now time.Time, homes []*home, mean float64) bool {
 	excess := (from.crowding - maxCrowding) * from.slots()
 	gap := (from.crowding - to.crowding) * to.slots()
 	return from.give(now, to, urgentSettleTime, func(a *account) float64 {
-		if !a.narrow() || a.share > 0.8*gap || a.share < min(excess, gap)/100 || a.share > to.slots() {
+		if !a.homebound() || a.share > 0.8*gap || a.share < min(excess, gap)/100 || a.share > to.slots() {
 			return math.Inf(1)
 		}
 		// Near the right size; and quick, since a hand-over cuts slow fetches off.
@@ -175,7 +175,7 @@ func (from *home) give(now time.Time, to *home, settle time.Duration, cost func(
 	from.lastMove, to.lastMove = now, now
 	from.count--
 	to.count++
-	if best.narrow() {
+	if best.homebound() {
 		from.crowding -= best.share / from.slots()
 		to.crowding += best.share / to.slots()
 	}

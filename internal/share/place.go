@@ -65,7 +65,7 @@ func (w *worker) bookHeld() {
 		switch {
 		case a.pinned():
 			return 0
-		case a.narrow():
+		case a.homebound():
 			return 1
 		}
 		return 2

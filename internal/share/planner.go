@@ -47,7 +47,7 @@ type worker struct {
 	level    float64 // as Planner.level, among its pinned crawls
 	room     float64 // slots not yet booked, during a plan
 
-	crowdedSince time.Time // since when its narrow crawls have not fitted
+	crowdedSince time.Time // since when its homebound crawls have been too many
 	lastMove     time.Time
 	moves        []move
 }
@@ -157,6 +157,9 @@ func (p *Planner) Report(now time.Time, usage *wire.Usage) {
 	}
 	for _, d := range usage.Demands {
 		if a := p.claim(now, w, d.Crawl); a != nil {
+			if d.Limit != a.demand.GetLimit() && stalled(a.demand) {
+				a.trust = 1 // What it could use until now says nothing of what it can.
+			}
 			a.demand, a.seen = d, now
 			w.held = append(w.held, a)
 		}
@@ -167,6 +170,8 @@ func (p *Planner) Report(now time.Time, usage *wire.Usage) {
 		}
 	}
 }
+
+func stalled(d *wire.Demand) bool { return d.GetLimit() == "memory" || d.GetLimit() == "store" }
 
 // claim returns the account of a crawl that w says it holds, or nil if another
 // worker has the better claim. Reports cross during a move, and flipping
@@ -249,7 +254,7 @@ func (p *Planner) Grants(id string) *wire.Grants {
 	for _, pt := range w.parts {
 		a := pt.account
 		borrowed := a.holder != w
-		if a.gone || borrowed && (pt == a.home || w.lease.Draining) {
+		if a.gone || a.partOn(w) != pt || borrowed && w.lease.Draining {
 			continue
 		}
 		grants.Grants = append(grants.Grants, &wire.Grant{
@@ -301,12 +306,12 @@ func (w *worker) load() float64 {
 
 func (w *worker) slots() float64 { return float64(w.lease.Slots) }
 
-// crowding is the part of the worker's slots that is owed to its narrow crawls.
+// crowding is the part of the worker's slots that is owed to homebound crawls.
 func (w *worker) crowding() float64 {
 	var slots float64
 	for _, a := range w.held {
-		if a.narrow() {
-			slots += min(a.share, w.slots())
+		if a.homebound() {
+			slots += a.share
 		}
 	}
 	return slots / max(w.slots(), 1)
@@ -321,6 +326,11 @@ func (a *account) weight() float64 { return float64(max(a.demand.Weight, 1)) }
 // worker that runs a crawl keeps a visit waiting, and with it a connection, so a
 // narrow crawl loses by being split.
 func (a *account) narrow() bool { return a.want < 1.1*a.share+4 }
+
+// homebound reports whether the crawl is narrow, and small enough to run whole.
+func (a *account) homebound() bool {
+	return a.pinned() || a.narrow() && a.share <= 0.75*a.holder.slots()
+}
 
 // pinned reports whether the crawl has too few connections to be split at all.
 func (a *account) pinned() bool { return a.want < 4 }

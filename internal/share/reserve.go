@@ -20,6 +20,12 @@ const (
 	briskTurnover = 0.005
 	promptMemory  = 10.0
 
+	// A request of under briefSeconds is as good as a free slot.
+	briefSeconds = 0.045
+
+	// A smaller worker could afford a slot too seldom for that to help quick flows.
+	minHeadroomSlots = 16
+
 	// Patience: a flow takes a slot beyond its rate only once that slot has been
 	// idle for this part of the flow's latency. Otherwise a slow flow would
 	// collect the slots that others put down for a moment. Delays below
@@ -42,9 +48,9 @@ type hold struct {
 // A survey describes the slots that a quick prompt flow can hope for: those
 // that its like do not hold.
 type survey struct {
-	running, slow int
-	turnover      float64 // the time from one of them coming free to the next
-	nextEnd       float64 // when the first of them is expected to
+	running, sluggish int
+	turnover          float64 // the time from one of them coming free to the next
+	nextEnd           float64 // when the first of them is expected to
 }
 
 func (s *Slicer) survey() survey {
@@ -59,8 +65,8 @@ func (s *Slicer) survey() survey {
 		if end := f.running[0].since + 1.2*f.meanLatency; end > s.now {
 			v.nextEnd = min(v.nextEnd, end)
 		}
-		if f.slowAndHungry(s.now) {
-			v.slow += len(f.running)
+		if f.sluggish(s.now) {
+			v.sluggish += len(f.running)
 		}
 	}
 	v.turnover = 1 / perSecond
@@ -94,10 +100,12 @@ func (s *Slicer) reserve() reserve {
 // by a quick flow within its rate, which will soon be done, and by any other.
 func (s *Slicer) headroom(v survey) (quick, others int) {
 	if v.turnover > briskTurnover {
-		quick = s.slots / 48
+		quick = s.slots / 64
 	}
 	if s.now-s.lastPrompt < promptMemory {
-		quick = max(quick, int(s.pressure))
+		if s.slots >= minHeadroomSlots {
+			quick = max(quick, int(s.pressure))
+		}
 		if v.turnover*float64(v.running) > slowSeconds {
 			others = s.maxHeadroom()
 		}
@@ -111,11 +119,17 @@ func (s *Slicer) maxHeadroom() int { return 1 + s.slots/8 }
 // notePromptWait adapts the headroom so that few prompt requests are late, and
 // those not by much.
 func (s *Slicer) notePromptWait(f *Flow) {
-	change := -0.02
+	change := -0.004
 	if late := s.now - max(f.deadline(), f.waiting[0].since+2*briskTurnover); late > 0 {
 		change = min(0.05+2*late, 1)
 	}
+	before := s.pressure
 	s.pressure = max(0, min(s.pressure+change, float64(s.maxHeadroom())))
+	// The first slot does most of the good. Once it is needed, keep it for a
+	// while, and do not spend its budget on more.
+	if s.pressure >= 1 && (before < 1 || s.idleBudget < 0.25 && s.pressure >= 2) {
+		s.pressure = 1.9
+	}
 }
 
 // holdFor expects a flow that has just freed its last slot to be back after the
@@ -125,9 +139,9 @@ func (s *Slicer) holdFor(f *Flow) {
 		return
 	}
 	f.idleSince = s.now
-	gap := f.gap()
-	parsing := gap < holdSeconds
-	if f.turn(s.now) > s.clock() || !parsing && !f.prompt || len(s.holds) >= s.slots {
+	gap := f.rest()
+	parsing := min(f.gaps[0], f.gaps[1]) < holdSeconds
+	if f.turn(s.now) > s.clock() || !parsing && (!f.prompt || gap == 0) || len(s.holds) >= s.slots {
 		return
 	}
 	// Slots come free in bunches, so the wait can be well above the mean.
@@ -136,9 +150,17 @@ func (s *Slicer) holdFor(f *Flow) {
 	}
 }
 
+// idleAllowance is maxIdle in slots. A slot that is there only part of the time
+// is of much less use, so it is raised to a good one where the hungry flows,
+// which pay for it, can bear that.
+func (s *Slicer) idleAllowance() float64 {
+	const bearable = 0.036
+	return max(maxIdle*float64(s.slots), min(1.1, bearable*s.hungryGranted))
+}
+
 // chargeIdle books the slots left idle since the last Step.
 func (s *Slicer) chargeIdle() {
-	rate := (1 - float64(s.withheld)/(maxIdle*float64(s.slots))) / idleSeconds
+	rate := (1 - float64(s.withheld)/s.idleAllowance()) / idleSeconds
 	s.idleBudget = max(-1, min(1, s.idleBudget+rate*(s.now-s.stepped)))
 	s.stepped, s.withheld = s.now, 0
 }

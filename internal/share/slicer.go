@@ -36,10 +36,12 @@ type Slicer struct {
 
 	// Turns move while requests run, so the flows that hold slots, of which there
 	// are few, are searched. The many that only wait are in the heaps.
-	active                         []*Flow
-	urgent, overdrawn, quick, slow flowHeap
+	active []*Flow
+	queues [lanes]flowHeap
 
-	slowGranted float64 // slots, to the flows that are slow and hungry
+	hungryGranted     float64 // slots, to the hungry flows with one or more
+	fractionalGranted float64 // to the other hungry flows
+	sluggishGranted   float64 // slots, to the flows that are sluggish
 
 	freed []float64 // freed[i] is since when more than i slots have been free
 	holds []hold
@@ -138,7 +140,7 @@ func (s *Slicer) Apply(now time.Time, grants *wire.Grants) {
 	for _, f := range s.flows {
 		s.regrant(f)
 	}
-	s.sumSlowGrants()
+	s.sumGrants()
 }
 
 // Request joins the flow's queue for a slot. Every request must be released.
@@ -263,15 +265,42 @@ func (s *Slicer) requeue(f *Flow) {
 	if !f.ready() || len(f.running) > 0 {
 		return
 	}
-	c, queue := s.claim(f), &s.quick
-	switch {
-	case c.rank >= rankPrompt:
-		queue = &s.urgent
-	case f.prompt:
-		queue = &s.overdrawn
-	case f.slowAndHungry(s.now):
-		queue = &s.slow
-	}
+	c := s.claim(f)
 	f.queueTurn = c.turn
-	heap.Push(queue, f)
+	if !f.urgent() {
+		f.queueTurn = f.turn(s.now)
+	}
+	heap.Push(&s.queues[laneOf(c)], f)
+}
+
+// A lane is a heap of flows to which the same rules apply, so that the first
+// being held back never hides another that could start.
+type lane int
+
+const (
+	laneUrgent lane = iota
+	laneSlowPrompt
+	laneOverdrawn
+	laneQuick
+	laneSlow
+	laneSluggish
+	lanes
+)
+
+func laneOf(c candidate) lane {
+	switch f := c.flow; {
+	case c.rank == rankFresh:
+		return laneUrgent
+	case f.prompt && c.rank != rankPrompt:
+		return laneOverdrawn
+	case f.prompt && f.meanLatency <= slowSeconds:
+		return laneUrgent
+	case f.prompt:
+		return laneSlowPrompt
+	case f.meanLatency <= slowSeconds:
+		return laneQuick
+	case f.meanLatency <= sluggishSeconds:
+		return laneSlow
+	}
+	return laneSluggish
 }

@@ -1,0 +1,177 @@
+package share
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func plannerOf(slots int, leases ...string) *Planner {
+	p := NewPlanner()
+	for _, id := range leases {
+		p.Join(&wire.Lease{Id: id, Address: id, Slots: int32(slots)})
+	}
+	return p
+}
+
+func holds(lease string, demands ...*wire.Demand) *wire.Usage {
+	return &wire.Usage{Lease: lease, Demands: demands}
+}
+
+func wants(crawl string, weight int, slots float64) *wire.Demand {
+	return &wire.Demand{Crawl: crawl, Weight: int32(weight), Slots: slots, Limit: "politeness"}
+}
+
+// round has the Planner hear the reports at the given time, and plan.
+func round(p *Planner, seconds float64, reports ...*wire.Usage) {
+	for _, usage := range reports {
+		p.Report(simTime(seconds), usage)
+	}
+	p.Plan(simTime(seconds))
+}
+
+func grantFor(p *Planner, lease, crawl string) *wire.Grant {
+	for _, g := range p.Grants(lease).GetGrants() {
+		if g.Crawl == crawl {
+			return g
+		}
+	}
+	return nil
+}
+
+func TestSharesAreWeightedMaxMin(t *testing.T) {
+	p := plannerOf(50, "a", "b")
+	round(p, 0, holds("a", wants("polite", 100, 4), wants("light", 1, 500), wants("heavy", 3, 500)),
+		holds("b", wants("broken", 1, math.NaN())))
+	for crawl, want := range map[string]Standing{
+		"polite": {Demand: 4, Share: 4, Limit: "politeness"},
+		"light":  {Demand: 500, Share: 24, Limit: "share"},
+		"heavy":  {Demand: 500, Share: 72, Limit: "share"},
+	} {
+		if got, _ := p.Standing(crawl); got != want {
+			t.Errorf("%s: got %+v, want %+v", crawl, got, want)
+		}
+	}
+	if grants := p.Grants("b"); len(grants.Grants) != 2 || grantFor(p, "b", "heavy").GetSlots() != 50 {
+		t.Errorf("only the largest crawl should borrow, but b has %v", grants)
+	}
+}
+
+func TestNewPlannerWaitsForTheWorkersAndKeepsTheirLoans(t *testing.T) {
+	p := plannerOf(10, "holder", "idle", "borrower", "silent")
+	borrower := &wire.Usage{Lease: "borrower", Flows: []*wire.FlowUsage{{Crawl: "c", Busy: 8, Granted: 8}}}
+	round(p, 0, holds("idle"), borrower)
+	if grants := p.Grants("borrower"); grants != nil {
+		t.Fatalf("granted %v before it had heard from the holder", grants)
+	}
+	round(p, 2, holds("holder", wants("c", 1, 18)), holds("idle"), borrower)
+	if g := grantFor(p, "borrower", "c"); g.GetSlots() != 8 || !g.Borrowed || g.HolderAddress != "holder" {
+		t.Errorf("the borrower's grant is %v", g)
+	}
+	if g := grantFor(p, "idle", "c"); g != nil || p.Grants("silent") != nil {
+		t.Errorf("made a needless loan, %v, or answered for a worker that it has not heard", g)
+	}
+}
+
+func TestDrainingWorkerBorrowsNothing(t *testing.T) {
+	p := plannerOf(10, "a", "b")
+	reports := []*wire.Usage{holds("a", wants("giant", 1, 100)), holds("b", wants("own", 1, 1))}
+	round(p, 0, reports...)
+	if grantFor(p, "b", "giant") == nil {
+		t.Fatal("b does not borrow")
+	}
+	p.Join(&wire.Lease{Id: "b", Slots: 10, Draining: true})
+	round(p, 0.5, reports...)
+	if grantFor(p, "b", "giant") != nil || grantFor(p, "b", "own").GetSlots() != 1 {
+		t.Errorf("draining, b has %v", p.Grants("b"))
+	}
+}
+
+func TestCrawlReportedByTwoHoldersChangesHandsOnce(t *testing.T) {
+	p := plannerOf(10, "old", "new", "borrower")
+	giant := wants("giant", 1, 100)
+	round(p, 0, holds("old", giant), holds("new"), holds("borrower"))
+	for i, step := range []struct {
+		reports []*wire.Usage
+		holder  string
+	}{
+		{[]*wire.Usage{holds("old", giant), holds("new", giant)}, "old"},
+		{[]*wire.Usage{holds("new", giant)}, "old"},
+		{[]*wire.Usage{holds("new", giant)}, "new"},
+		{[]*wire.Usage{holds("new", giant), holds("old", giant)}, "new"},
+		{[]*wire.Usage{holds("old"), holds("new", giant)}, "new"},
+	} {
+		round(p, 0.5*float64(i+1), step.reports...)
+		standing, _ := p.Standing("giant")
+		if g := grantFor(p, "borrower", "giant"); g.GetHolderAddress() != step.holder || standing.Share != 30 {
+			t.Errorf("step %d: grant %v and share %v, want holder %s and 30", i, g, standing.Share, step.holder)
+		}
+	}
+	p.Leave("new")
+	if _, known := p.Standing("giant"); known || grantFor(p, "borrower", "giant") != nil {
+		t.Error("the crawl outlived its holder")
+	}
+}
+
+func TestSmallCrawlIsMovedAwayFromAHotGiant(t *testing.T) {
+	p := plannerOf(64, "hot", "cool")
+	giant := wants("giant", 1, 1000)
+	giant.CpuLoad = 0.7
+	hot := holds("hot", giant, wants("small", 1, 0.1))
+	hot.CpuLoad = 0.95
+	round(p, 0, hot, holds("cool"))
+	if moves := p.Grants("hot").Moves; len(moves) > 0 {
+		t.Errorf("moved a crawl that had only just arrived: %v", moves)
+	}
+	round(p, settleTime.Seconds(), hot, holds("cool"))
+	if moves := p.Grants("hot").Moves; len(moves) != 1 || moves[0].Crawl != "small" || moves[0].Successor != "cool" {
+		t.Errorf("got moves %v", moves)
+	}
+	if p.Load("hot") <= p.Load("cool") {
+		t.Errorf("loads are %v and %v", p.Load("hot"), p.Load("cool"))
+	}
+}
+
+func TestCrawlGetsItsShareBackAfterAStall(t *testing.T) {
+	p := plannerOf(64, "a")
+	stalled := wants("c", 1, 50)
+	stalled.Limit = "store"
+	for i := range 30 {
+		round(p, float64(i)/2, holds("a", stalled))
+	}
+	if standing, _ := p.Standing("c"); standing.Share > 2 {
+		t.Errorf("stalled, it still has a share of %v", standing.Share)
+	}
+	round(p, 15, holds("a", wants("c", 1, 50)))
+	if standing, _ := p.Standing("c"); standing.Share != 50 {
+		t.Errorf("its share is %v, want 50", standing.Share)
+	}
+}
+
+// BenchmarkPlannerRound is the leader's work for half a second at the design
+// target: 1,000 reports and answers, and a plan for 10,000 crawls.
+func BenchmarkPlannerRound(b *testing.B) {
+	p, draw := NewPlanner(), &sim{rand: rand.New(rand.NewPCG(1, 0))}
+	reports := make([]*wire.Usage, 1000)
+	for i := range reports {
+		reports[i] = holds(fmt.Sprint("w", i))
+		p.Join(&wire.Lease{Id: reports[i].Lease, Slots: 64})
+		for j := range 10 {
+			c := draw.anyCrawl(0.02, 30)
+			slots := float64(c.connections) * c.latency / (c.latency + c.delay)
+			reports[i].Demands = append(reports[i].Demands, wants(fmt.Sprint(i, "/", j), c.weight, slots))
+		}
+	}
+	for now := 0.0; b.Loop(); now += reportInterval {
+		round(p, now, reports...)
+		for _, usage := range reports {
+			usage.Flows = nil
+			for _, g := range p.Grants(usage.Lease).Grants {
+				usage.Flows = append(usage.Flows, &wire.FlowUsage{Crawl: g.Crawl, Busy: g.Slots, Waiting: 0.5})
+			}
+		}
+	}
+}
