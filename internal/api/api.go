@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/harborlight/fairshare/internal/dashboard"
+	"github.com/harborlight/fairshare/internal/export"
 )
 
 const (
@@ -36,6 +37,7 @@ const (
 // Config is what a handler serves.
 type Config struct {
 	Backend Backend
+	Exports *export.Exporter
 	Secret  string               // the operator's token; the same at every coordinator
 	Metrics *prometheus.Registry // served at /metrics; the API adds its own. May be nil
 	Log     *slog.Logger
@@ -43,6 +45,8 @@ type Config struct {
 
 type server struct {
 	backend    Backend
+	exports    *export.Exporter
+	mux        *http.ServeMux
 	secret     string
 	log        *slog.Logger
 	api        huma.API
@@ -64,6 +68,8 @@ func NewHandler(cfg Config) http.Handler {
 	mux := http.NewServeMux()
 	s := &server{
 		backend: cfg.Backend,
+		exports: cfg.Exports,
+		mux:     mux,
 		secret:  cfg.Secret,
 		log:     cfg.Log,
 		api:     humago.New(mux, humaConfig()),
@@ -80,6 +86,8 @@ func NewHandler(cfg Config) http.Handler {
 
 	s.addCrawlRoutes()
 	s.addDownloadRoutes()
+	s.addOutputRoutes()
+	s.addWASAPIRoutes()
 	s.addTenantRoutes()
 	s.addHostRoutes()
 	s.addClusterRoutes()
@@ -103,7 +111,10 @@ func NewHandler(cfg Config) http.Handler {
 func humaConfig() huma.Config {
 	cfg := huma.DefaultConfig("fairshare", "1")
 	cfg.Info.Description = "A web crawler that many institutions share fairly. Errors are RFC 9457 problem documents."
-	cfg.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
+	cfg.Components.SecuritySchemes = map[string]*huma.SecurityScheme{
+		"token":    {Type: "http", Scheme: "bearer"},
+		"password": {Type: "http", Scheme: "basic", Description: "The token as the password, with any name. For WASAPI only."},
+	}
 	// The stock documentation page loads scripts from elsewhere, and the stock
 	// hook adds a "$schema" member to every reply.
 	cfg.DocsPath, cfg.SchemasPath, cfg.CreateHooks = "", "", nil
@@ -120,6 +131,7 @@ type route struct {
 	status   int // of success; zero: 200, or 204 without a body
 	access   access
 	download bool                      // it may last long, and a ticket will do for a token
+	basic    bool                      // the token may come as WASAPI's clients send it
 	replies  map[string]*huma.Response // for those that OpenAPI cannot derive
 }
 
@@ -144,6 +156,12 @@ func add[I, O any](s *server, rt route, handler func(context.Context, Caller, *I
 	}
 	if rt.access != anyone {
 		op.Security = []map[string][]string{{"token": {}}}
+	}
+	if rt.basic {
+		op.Security = append(op.Security, map[string][]string{"password": {}})
+	}
+	if rt.download {
+		s.mux.HandleFunc("OPTIONS "+rt.path, answerPreflight)
 	}
 	if rt.access == operator {
 		op.Description = "Only the operator may call this."
@@ -172,8 +190,14 @@ func (s *server) admit(rt route) func(huma.Context, func(huma.Context)) {
 			return
 		}
 		r, w := humago.Unwrap(ctx)
+		if rt.download {
+			allowOtherOrigins(w.Header())
+		}
 		caller, err := s.authorize(r, rt)
 		if err != nil {
+			if rt.basic { // Some clients send a password only when they are asked.
+				w.Header().Set("WWW-Authenticate", `Basic realm="fairshare"`)
+			}
 			s.turnAway(ctx, err)
 			return
 		}

@@ -32,17 +32,28 @@ func (s *server) authorize(r *http.Request, rt route) (Caller, error) {
 			return s.redeemTicket(ticket, r.PathValue("id"), time.Now())
 		}
 	}
-	caller, err := s.authenticate(r)
+	caller, err := s.authenticate(r, tokenOf(r, rt))
 	if err == nil && rt.access == operator && !caller.Operator {
 		return Caller{}, errForbidden
 	}
 	return caller, err
 }
 
-func (s *server) authenticate(r *http.Request) (Caller, error) {
+// tokenOf takes a password on few routes, none of which changes anything: a browser
+// remembers one, and sends it along with requests that other sites forge.
+func tokenOf(r *http.Request, rt route) string {
+	if _, password, ok := r.BasicAuth(); ok && rt.basic {
+		return password
+	}
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	token = strings.TrimSpace(token)
-	if !strings.EqualFold(scheme, "Bearer") || token == "" {
+	if strings.EqualFold(scheme, "Bearer") || rt.basic && strings.EqualFold(scheme, "Token") {
+		return strings.TrimSpace(token)
+	}
+	return ""
+}
+
+func (s *server) authenticate(r *http.Request, token string) (Caller, error) {
+	if token == "" {
 		return Caller{}, fmt.Errorf("%w: send the header \"Authorization: Bearer TOKEN\"", ErrUnauthorized)
 	}
 	// Comparing digests hides the secret's length as well as its bytes.

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/export"
 )
 
 // Backend is the cluster as the API sees it. Its methods are called
@@ -23,6 +24,7 @@ type Backend interface {
 	ProfileWorker(ctx context.Context, worker string, query ProfileQuery) ([]byte, error)
 
 	CrawlBackend
+	OutputBackend
 	TenantBackend
 	HostBackend
 }
@@ -53,6 +55,14 @@ type CrawlBackend interface {
 	// OpenArchive returns all that is saved so far. The reader may keep ctx. A
 	// later archive of the same crawl must begin with the bytes of an earlier one.
 	OpenArchive(ctx context.Context, caller Caller, id string) (io.ReadSeekCloser, error)
+}
+
+// OutputBackend has what outputs are made from. It hides crawls as CrawlBackend does.
+type OutputBackend interface {
+	Exportable(ctx context.Context, caller Caller, id string) (export.Crawl, error)
+	// SealedFiles returns those of one of the caller's crawls, or of all if id is empty.
+	SealedFiles(ctx context.Context, caller Caller, id string) ([]SealedFile, error)
+	OpenSealedFile(ctx context.Context, caller Caller, id, name string) (SealedFile, io.ReadSeekCloser, error)
 }
 
 // TenantBackend keeps tenants. The backend makes their tokens.

@@ -101,7 +101,11 @@ func (s *server) updateCrawl(ctx context.Context, caller Caller, in *updateCrawl
 }
 
 func (s *server) deleteCrawl(ctx context.Context, caller Caller, in *CrawlPath) (*struct{}, error) {
-	return nil, s.backend.DeleteCrawl(ctx, caller, in.ID)
+	err := s.backend.DeleteCrawl(ctx, caller, in.ID)
+	if err == nil {
+		s.exports.Forget(in.ID)
+	}
+	return nil, err
 }
 
 func (s *server) listPartitions(ctx context.Context, caller Caller, in *CrawlPath) (*reply[PartitionList], error) {

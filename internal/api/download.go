@@ -1,19 +1,18 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"reflect"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
-	"github.com/danielgtaylor/huma/v2/adapters/humago"
 )
 
 // maxStall is how long a client may read nothing before its download is cut, to
@@ -23,22 +22,54 @@ const maxStall = 10 * time.Minute
 const warcType = "application/gzip"
 
 func (s *server) addDownloadRoutes() {
-	content := map[string]*huma.MediaType{warcType: {Schema: &huma.Schema{Type: huma.TypeString, Format: "binary"}}}
-	problem := s.api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[huma.ErrorModel](), true, "")
 	add(s, route{id: "download-warc", method: http.MethodGet, path: "/v1/crawls/{id}/warc", download: true,
-		summary: "Download all that is saved so far as one .warc.gz",
-		replies: map[string]*huma.Response{
-			"200":     {Description: "The archive. It only ever grows at its end.", Content: content},
-			"206":     {Description: "The range that was asked for.", Content: content},
-			"default": {Description: "Error", Content: map[string]*huma.MediaType{problemType: {Schema: problem}}},
-		}}, s.downloadWARC)
+		summary: "Download all that is saved so far as one .warc.gz, which only ever grows at its end",
+		replies: s.downloadReplies(warcType, nil)}, s.downloadWARC)
 	add(s, route{id: "create-download-link", method: http.MethodPost, path: "/v1/crawls/{id}/download-link",
-		summary: "Make a link that downloads the archive without a token, for 15 minutes"}, s.createDownloadLink)
+		summary: "Make a link that downloads the archive, or another output, without a token for 15 minutes"}, s.createDownloadLink)
+}
+
+// downloadReplies describes a file, which is opaque unless it has a schema.
+func (s *server) downloadReplies(mediaType string, schema *huma.Schema) map[string]*huma.Response {
+	opaque := &huma.Schema{Type: huma.TypeString, Format: "binary"}
+	content := func(mediaType string, schema *huma.Schema) map[string]*huma.MediaType {
+		return map[string]*huma.MediaType{mediaType: {Schema: schema}}
+	}
+	return map[string]*huma.Response{
+		"200":     {Description: "All of it.", Content: content(mediaType, cmp.Or(schema, opaque))},
+		"206":     {Description: "The range that was asked for.", Content: content(mediaType, nil)},
+		"default": {Description: "Error", Content: content(problemType, s.schema(reflect.TypeFor[huma.ErrorModel]()))},
+	}
+}
+
+func (s *server) schema(t reflect.Type) *huma.Schema {
+	return s.api.OpenAPI().Components.Schemas.Schema(t, true, "")
+}
+
+// allowOtherOrigins lets a replay tool on any site read a download. It must bring
+// a ticket or a token of its own: for "*", browsers add no credentials.
+func allowOtherOrigins(h http.Header) {
+	h.Set("Access-Control-Allow-Origin", "*")
+	h.Set("Access-Control-Expose-Headers", "Accept-Ranges, Content-Disposition, Content-Length, Content-Location, Content-Range, ETag, Location, Retry-After")
+}
+
+func answerPreflight(w http.ResponseWriter, _ *http.Request) {
+	allowOtherOrigins(w.Header())
+	w.Header().Set("Access-Control-Allow-Methods", "GET, HEAD")
+	w.Header().Set("Access-Control-Allow-Headers", "Authorization, If-Range, Prefer, Range")
+	w.Header().Set("Access-Control-Max-Age", "7200")
+	w.WriteHeader(http.StatusNoContent)
+}
+
+// RangeInput is exported because huma reads only such embedded fields.
+type RangeInput struct {
+	Range   string `header:"Range" doc:"One range of bytes, to resume a download."`
+	IfRange string `header:"If-Range" doc:"The ETag of the version that is being resumed. Any coordinator serves it, although the crawl has moved on."`
 }
 
 type downloadInput struct {
 	CrawlPath
-	Range  string `header:"Range" doc:"One range of bytes, to resume a download."`
+	RangeInput
 	Ticket string `query:"ticket" doc:"From a download link, in place of a token."`
 }
 
@@ -51,27 +82,39 @@ func (s *server) downloadWARC(ctx context.Context, caller Caller, in *downloadIn
 	if err != nil {
 		return nil, errors.Join(err, archive.Close())
 	}
-	return &huma.StreamResponse{Body: func(ctx huma.Context) {
+	return stream(func(w http.ResponseWriter, r *http.Request) {
 		defer archive.Close()
-		r, w := humago.Unwrap(ctx)
-		w.Header().Set("Content-Type", warcType)
-		w.Header().Set("Content-Disposition", fmt.Sprintf("attachment; filename=%q", in.ID+".warc.gz"))
+		attach(w, warcType, in.ID+".warc.gz")
 		s.serveGrowing(w, r, archive, size)
-	}}, nil
+	}), nil
+}
+
+// attach makes a browser save the reply. The name must be of our own making.
+func attach(w http.ResponseWriter, mediaType, filename string) {
+	w.Header().Set("Content-Type", mediaType)
+	w.Header().Set("Content-Disposition", fmt.Sprintf("attachment; filename=%q", filename))
 }
 
 // serveGrowing serves content that only ever grows at its end, so that its
 // length identifies a version. A client that resumes an earlier version gets the
 // rest of that one, where it would otherwise have to start again.
 func (s *server) serveGrowing(w http.ResponseWriter, r *http.Request, content io.ReadSeeker, size int64) {
-	if strings.Contains(r.Header.Get("Range"), ",") {
-		r.Header.Del("Range") // many tiny ranges would each cost a read from the store
-	}
 	earlier, err := strconv.ParseInt(strings.Trim(r.Header.Get("If-Range"), `"`), 10, 64)
-	if err == nil && 0 < earlier && earlier < size && r.Header.Get("Range") != "" {
+	if err == nil && 0 < earlier && earlier < size && hasOneRange(r.Header.Get("Range")) {
 		size = earlier
 	}
-	w.Header().Set("ETag", fmt.Sprintf(`"%d"`, size))
+	s.serve(w, r, content, size, strconv.FormatInt(size, 10))
+}
+
+// hasOneRange is false for many, since each would cost a read from the store.
+func hasOneRange(header string) bool { return header != "" && !strings.Contains(header, ",") }
+
+// serve serves the first size bytes of content, or a range of them.
+func (s *server) serve(w http.ResponseWriter, r *http.Request, content io.ReadSeeker, size int64, tag string) {
+	if !hasOneRange(r.Header.Get("Range")) {
+		r.Header.Del("Range")
+	}
+	w.Header().Set("ETag", `"`+tag+`"`)
 	// Archived pages are hostile. Should a browser ever render them, it must not
 	// be with the dashboard's origin.
 	w.Header().Set("Content-Security-Policy", "sandbox; default-src 'none'")
@@ -113,14 +156,4 @@ func (d *download) Read(p []byte) (int, error) {
 	}
 	_ = d.conn.SetWriteDeadline(time.Now().Add(maxStall)) // not every writer has deadlines
 	return n, err
-}
-
-func (s *server) createDownloadLink(ctx context.Context, caller Caller, in *CrawlPath) (*reply[DownloadLink], error) {
-	c, err := s.backend.Crawl(ctx, caller, in.ID)
-	if err != nil {
-		return nil, err
-	}
-	expiry := time.Now().Add(ticketLife).Truncate(time.Second).UTC()
-	link := "/v1/crawls/" + url.PathEscape(c.ID) + "/warc?ticket=" + s.issueTicket(c.Tenant, c.ID, expiry)
-	return replyWith(DownloadLink{URL: link, ExpiresAt: expiry}, nil)
 }

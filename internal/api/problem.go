@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/harborlight/fairshare/internal/export"
 )
 
 const (
@@ -48,12 +50,14 @@ func (s *server) problemFor(operation string, err error) *huma.ErrorModel {
 		return newProblem(http.StatusUnauthorized, err.Error())
 	case errors.Is(err, errForbidden):
 		return newProblem(http.StatusForbidden, err.Error())
-	case errors.Is(err, ErrNotFound):
+	case errors.Is(err, ErrNotFound), errors.Is(err, export.ErrNoVersion):
 		return newProblem(http.StatusNotFound, err.Error())
 	case errors.Is(err, ErrConflict):
 		return newProblem(http.StatusConflict, err.Error())
-	case errors.Is(err, ErrRefused):
+	case errors.Is(err, ErrRefused), errors.Is(err, export.ErrBusy):
 		return newProblem(http.StatusTooManyRequests, err.Error())
+	case errors.Is(err, export.ErrNoRoom):
+		return newProblem(http.StatusInsufficientStorage, err.Error())
 	case errors.Is(err, ErrUnavailable):
 		return newProblem(http.StatusServiceUnavailable, err.Error())
 	case !errors.Is(err, context.Canceled):
@@ -75,7 +79,7 @@ func adviceFor(status int) http.Header {
 
 func writeProblem(w http.ResponseWriter, p *huma.ErrorModel) {
 	for name, values := range adviceFor(p.Status) {
-		w.Header()[name] = values
+		w.Header()[name] = append(w.Header()[name], values...)
 	}
 	w.Header().Set("Content-Type", problemType)
 	w.WriteHeader(p.Status)

@@ -16,7 +16,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/pack"
 	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/warc"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -79,8 +78,7 @@ func Open(ctx context.Context, s store.Store, source Source) (*Reader, error) {
 		r.cancel()
 		return nil, err
 	}
-	r.info = warc.Info(manifest.Crawl, manifest.Crawl+".warc.gz", manifest.Created)
-	r.size = int64(len(r.info)) + manifest.Head.GetPosition().GetArchiveBytes()
+	r.info, r.size = manifest.info(), manifest.Size()
 	return r, nil
 }
 

@@ -91,7 +91,7 @@ func newRoot() *cobra.Command {
 		}
 		root.AddCommand(commands...)
 	}
-	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), setCommand(), downloadCommand(),
+	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), setCommand(), downloadCommand(), reportCommand(),
 		suspendCommand(), resumeCommand(), cancelCommand(), deleteCommand())
 	group("Running a cluster:", demoCommand(), upCommand(), coordinatorCommand(), workerCommand())
 	group("For its operator:", clusterCommand(), tenantCommand(), hostCommand(), ledgerCommand(), profileCommand())

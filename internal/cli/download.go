@@ -16,7 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/client"
 )
 
-const outputUsage = "the `file` to write: a .warc.gz, .wacz, .cdxj or .log, or - for a WARC on standard output (default ID.warc.gz)"
+const outputUsage = "the `file` to write: a .warc.gz, .wacz, .cdxj, .log or .json (the report), or - for a WARC on standard output (default ID.warc.gz)"
 
 func downloadCommand() *cobra.Command {
 	var job crawlJob
@@ -101,6 +101,8 @@ func formatOf(path string) string {
 	switch ext := filepath.Ext(path); ext {
 	case ".wacz", ".cdxj", ".log":
 		return ext[1:]
+	case ".json":
+		return "report"
 	}
 	return "warc"
 }
@@ -111,7 +113,7 @@ func save(ctx context.Context, c *client.Client, id, path string) (savedFile, er
 	path = cmp.Or(path, url.PathEscape(id)+".warc.gz")
 	meter := newMeter(os.Stderr)
 	defer meter.clear()
-	d := client.Download{Crawl: id, Format: formatOf(path), Progress: meter.showDownload}
+	d := client.Download{Crawl: id, Format: formatOf(path), Progress: meter.showDownload, Preparing: meter.showPreparation}
 
 	file, whole, err := openOutput(path, id)
 	if err != nil {

@@ -89,6 +89,14 @@ func (m *meter) showDownload(done, total int64) {
 	m.show(gauge{done, total, text})
 }
 
+func (m *meter) showPreparation(done, total int64) {
+	text := fmt.Sprintf("preparing: %s of %s read", size(done), size(total))
+	if done == total {
+		text = "preparing: sorting"
+	}
+	m.show(gauge{done, total, text})
+}
+
 func timeLeft(work int64, rate float64) time.Duration {
 	const longest = 1e9 // seconds; well within what a Duration holds
 	return time.Duration(min(float64(work)/rate, longest)) * time.Second

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/harborlight/fairshare/internal/coordinator"
+	"github.com/harborlight/fairshare/internal/export"
 	"github.com/harborlight/fairshare/internal/local"
 	"github.com/harborlight/fairshare/internal/upkeep"
 	"github.com/harborlight/fairshare/internal/worker"
@@ -81,6 +82,8 @@ func coordinatorCommand() *cobra.Command {
 	flags.StringVar(&cfg.StoreURL, "store", "", storeUsage)
 	flags.IntVar(&cfg.MaxRunning, "max-running", 0, maxRunningUsage)
 	flags.AddFlagSet(upkeepFlags(&cfg.Upkeep))
+	cfg.ExportDiskBytes = export.DefaultDiskBytes
+	flags.Var((*byteSize)(&cfg.ExportDiskBytes), "export-disk", "the most disk that indexes, logs and reports may take under --data; one tenant gets half")
 	flags.StringVar(&cfg.TLSCert, "tls-cert", "", "serve the API over HTTPS with this certificate `file`")
 	flags.StringVar(&cfg.TLSKey, "tls-key", "", "the `file` with that certificate's key")
 	logs.add(flags)

@@ -1,12 +1,16 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/export"
 )
 
 // stallTimeout is how long a download may deliver nothing before it is resumed
@@ -23,6 +27,9 @@ type Download struct {
 	Offset int64
 	// Progress, if set, is called after each write. The total is -1 if unknown.
 	Progress func(done, total int64)
+	// Preparing, if set, is told how much of the archive a coordinator has read
+	// while it makes the output.
+	Preparing func(done, total int64)
 }
 
 // Download writes an output to d.To, and returns its whole length. When the
@@ -31,17 +38,25 @@ type Download struct {
 func (c *Client) Download(ctx context.Context, d Download) (int64, error) {
 	t := transfer{Download: d, client: c}
 	err := c.persist(ctx, func(base string) (bool, error) {
-		before := t.Offset
+		before := t.Offset + t.prepared
 		err := t.attempt(ctx, base)
-		return t.Offset > before, err
+		// Only this coordinator is preparing it, so asking another would double the work.
+		for errors.Is(err, errPreparing) {
+			err = t.attempt(ctx, base)
+		}
+		return t.Offset+t.prepared > before, err
 	})
 	return t.Offset, err
 }
 
+var errPreparing = errors.New("the output is being prepared")
+
 type transfer struct {
 	Download
-	client *Client
-	etag   string // of the version that is being fetched
+	client   *Client
+	etag     string // of the version that is being fetched
+	query    string // names the version that is being prepared
+	prepared int64  // the furthest that a coordinator has got with that
 }
 
 func (t *transfer) attempt(ctx context.Context, base string) error {
@@ -81,16 +96,20 @@ func (t *transfer) open(ctx context.Context, base string) (io.ReadCloser, int64,
 	// Asking for one byte more than is missing keeps the range satisfiable when
 	// nothing is missing at all.
 	overlap := min(t.Offset, 1)
-	header := http.Header{"Accept-Encoding": {"identity"}}
+	header := http.Header{"Accept-Encoding": {"identity"}, "Prefer": {"wait=1"}}
 	if t.Offset > 0 {
 		header.Set("Range", fmt.Sprintf("bytes=%d-", t.Offset-overlap))
 		if t.etag != "" {
 			header.Set("If-Range", t.etag)
 		}
 	}
-	resp, err := t.client.send(ctx, base, request{method: http.MethodGet, path: crawlPath(t.Crawl) + "/" + t.Format, header: header})
+	resp, err := t.client.send(ctx, base, request{method: http.MethodGet, path: crawlPath(t.Crawl) + "/" + t.Format + t.query, header: header})
 	if err != nil {
 		return nil, 0, err
+	}
+	if resp.StatusCode == http.StatusAccepted {
+		defer resp.Body.Close()
+		return nil, 0, t.notePending(resp.Body)
 	}
 	if t.Offset > 0 && resp.StatusCode != http.StatusPartialContent {
 		resp.Body.Close()
@@ -105,4 +124,28 @@ func (t *transfer) open(ctx context.Context, base string) (io.ReadCloser, int64,
 		return resp.Body, -1, nil
 	}
 	return resp.Body, t.Offset - overlap + resp.ContentLength, nil
+}
+
+func (t *transfer) notePending(body io.Reader) error {
+	var pending export.Pending
+	if err := json.NewDecoder(body).Decode(&pending); err != nil {
+		return err
+	}
+	t.query, t.prepared = fmt.Sprintf("?version=%d", pending.Version), max(t.prepared, pending.ReadBytes)
+	if t.Preparing != nil {
+		t.Preparing(pending.ReadBytes, pending.Version)
+	}
+	return errPreparing
+}
+
+// Report returns a crawl's totals, with the top rows of each table. They count at
+// least what was saved when it was called. Until then it calls preparing.
+func (c *Client) Report(ctx context.Context, id string, top int, preparing func(done, total int64)) (export.Report, error) {
+	for wanted := int64(0); ; {
+		report, err := get[export.Report](ctx, c, fmt.Sprintf("%s/report?top=%d", crawlPath(id), top))
+		if wanted = cmp.Or(wanted, report.Version); err != nil || report.ReadBytes >= wanted {
+			return report, err
+		}
+		preparing(report.ReadBytes, wanted)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/export"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/member"
 	"github.com/harborlight/fairshare/internal/rpc"
@@ -32,6 +34,7 @@ type Config struct {
 	Replaces          string            // the address at which this name was before, if it has moved
 	StoreURL, Secret  string
 	MaxRunning        int    // zero: derived from the live slots
+	ExportDiskBytes   int64  // zero: export.DefaultDiskBytes
 	TLSCert, TLSKey   string // files, if the API is to serve TLS
 	Upkeep            upkeep.Policy
 	Log               *slog.Logger
@@ -124,8 +127,10 @@ func listen(cfg Config) (apiListener, nodeListener net.Listener, err error) {
 func serveAPI(ctx context.Context, cfg Config, c *Coordinator, listener net.Listener) error {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(c.Metrics(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	exports := export.New(export.Config{Dir: filepath.Join(cfg.Dir, "exports"), DiskBytes: cfg.ExportDiskBytes})
+	defer exports.Close()
 	server := &http.Server{
-		Handler:           api.NewHandler(api.Config{Backend: c.Backend(), Secret: cfg.Secret, Metrics: metrics, Log: cfg.Log}),
+		Handler:           api.NewHandler(api.Config{Backend: c.Backend(), Exports: exports, Secret: cfg.Secret, Metrics: metrics, Log: cfg.Log}),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    64 << 10,

@@ -23,6 +23,7 @@ var layers = []string{
 	"local",
 	"coordinator worker client",
 	"api upkeep",
+	"export",
 	"dashboard archive partition",
 	"frontier capture ledger",
 	"fetch pack rpc",
