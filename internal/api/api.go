@@ -51,6 +51,7 @@ type server struct {
 	log        *slog.Logger
 	api        huma.API
 	turnstiles turnstiles
+	listings   listings
 	calls      *prometheus.CounterVec
 	seconds    *prometheus.HistogramVec
 }

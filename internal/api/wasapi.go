@@ -9,7 +9,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
+	"weak"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -19,7 +21,7 @@ import (
 const wasapiPath = "/wasapi/v1/webdata"
 
 func (s *server) addWASAPIRoutes() {
-	add(s, route{id: "list-webdata", method: http.MethodGet, path: wasapiPath, basic: true,
+	add(s, route{id: "list-webdata", method: http.MethodGet, path: wasapiPath, basic: true, download: true,
 		summary: "WASAPI: list sealed WARC files, oldest first, with their checksums"}, s.listWebdata)
 	add(s, route{id: "download-webdata", method: http.MethodGet, path: wasapiPath + "/{id}/{filename}", basic: true, download: true,
 		summary: "WASAPI: download a sealed file", replies: s.downloadReplies(warcType, nil)}, s.downloadWebdata)
@@ -119,14 +121,38 @@ func (in *webdataInput) pageURL(page int) *string {
 	return new(u.String())
 }
 
-// listWebdata orders files by their sealing, so that new ones do not shift the pages.
-func (s *server) listWebdata(ctx context.Context, caller Caller, in *webdataInput) (*reply[WebdataPage], error) {
+// listingLife is how long the later pages of a list may come from what was found for its first.
+const listingLife = 5 * time.Minute
+
+// listings hold each tenant's latest list of all its files. Making one reads a
+// record from the store for every old crawl, which is too much to do for each page.
+type listings struct{ byTenant sync.Map }
+
+func (l *listings) remember(tenant string, files *[]SealedFile) {
+	l.byTenant.Store(tenant, files)
+	unheld := weak.Make(files) // or a list that has been replaced would stay until its timer fires
+	time.AfterFunc(listingLife, func() { l.byTenant.CompareAndDelete(tenant, unheld.Value()) })
+}
+
+// sealedFiles orders files by their sealing, so that new ones do not shift the pages.
+func (s *server) sealedFiles(ctx context.Context, caller Caller, in *webdataInput) ([]SealedFile, error) {
+	if files, ok := s.listings.byTenant.Load(caller.Tenant); ok && in.Page > 1 && in.Crawl == "" {
+		return *files.(*[]SealedFile), nil
+	}
 	files, err := s.backend.SealedFiles(ctx, caller, in.Crawl)
+	slices.SortFunc(files, func(a, b SealedFile) int { return cmp.Or(a.Sealed.Compare(b.Sealed), strings.Compare(a.Name, b.Name)) })
+	if err == nil && in.Crawl == "" {
+		s.listings.remember(caller.Tenant, &files)
+	}
+	return files, err
+}
+
+func (s *server) listWebdata(ctx context.Context, caller Caller, in *webdataInput) (*reply[WebdataPage], error) {
+	all, err := s.sealedFiles(ctx, caller, in)
 	if err != nil {
 		return nil, err
 	}
-	files = slices.DeleteFunc(files, func(f SealedFile) bool { return !in.matches(f) })
-	slices.SortFunc(files, func(a, b SealedFile) int { return cmp.Or(a.Sealed.Compare(b.Sealed), strings.Compare(a.Name, b.Name)) })
+	files := slices.DeleteFunc(slices.Clone(all), func(f SealedFile) bool { return !in.matches(f) })
 
 	page := WebdataPage{Count: len(files), RequestURL: in.url.String(), Files: []WebdataFile{}}
 	from, to := min(len(files), (in.Page-1)*in.PageSize), min(len(files), in.Page*in.PageSize)

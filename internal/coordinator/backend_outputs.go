@@ -42,17 +42,16 @@ func (b backend) SealedFiles(ctx context.Context, caller api.Caller, id string) 
 		}
 		return files, public(err)
 	}
-	query := ledger.Query{Limit: 1000} // The mirror is locked for a page at a time.
+	query := ledger.Query{Limit: 1000}
 	if !caller.Operator {
 		query.Tenant = caller.Tenant
 	}
 	for {
-		crawls, more, err := b.ledger.Crawls(ctx, query)
+		crawls, next, err := b.catalog().Crawls(ctx, query)
 		for _, c := range crawls {
 			add(c)
-			query.Before = c.ID
 		}
-		if err != nil || !more {
+		if query.Before = next; err != nil || next == "" {
 			return files, public(err)
 		}
 	}

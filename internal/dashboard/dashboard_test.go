@@ -1,6 +1,7 @@
 package dashboard_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -202,6 +203,20 @@ func TestLibrarianArchivesASiteByKeyboard(t *testing.T) {
 		t.Errorf("downloaded %d pages of %d", pages, done.Progress.Saved)
 	}
 
+	b.sees("Latest URLs")
+	b.press("Report")
+	b.sees("text/html")
+	b.look("report")
+	b.press("Download…")
+	b.press("WACZ")
+	b.sees("The download starts")
+	b.look("downloads")
+	localtest.Eventually(t, "the WACZ is there", func() bool {
+		wacz, _ := os.ReadFile(filepath.Join(b.downloads, done.ID+".wacz"))
+		return bytes.Contains(wacz, archive)
+	})
+	b.press("Done")
+
 	b.press("Sign out")
 	b.signIn(cluster.Tenant(t, "Neighbour"))
 	b.sees("There is nothing here")
@@ -225,7 +240,11 @@ func TestHostileTextIsOnlyText(t *testing.T) {
 	b.look("hostile-list")
 	b.press(attack)
 	b.sees("never" + attack)
+	b.sees("Latest URLs")
 	b.look("hostile")
+	b.press("Report")
+	b.sees("text/html")
+	b.look("hostile-report")
 	if got := b.js(`window.hacked ?? document.querySelectorAll("main img, main script").length`); got != "0" {
 		t.Errorf("the text became markup: %s", got)
 	}

@@ -97,7 +97,7 @@ func parseLine(line string) (e Entry) {
 	ended, _ := time.Parse(time.RFC3339, f[0])
 	e.Time = ended.Add(-time.Duration(e.DurationMS) * time.Millisecond)
 	if f[6] != noMIME {
-		e.MIME = f[6]
+		e.MIME = dash(f[6])
 	}
 	for note := range strings.SplitSeq(f[11], ",") {
 		switch name, value, _ := strings.Cut(note, ":"); name {

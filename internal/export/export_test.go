@@ -262,12 +262,10 @@ func FuzzNoSiteCanForgeALineOrAField(f *testing.F) {
 
 func TestActivityReadsOnlyTheEndAndBelievesNoArchivedArchive(t *testing.T) {
 	random, forged, f, e := rand.New(rand.NewPCG(7, 0)), newFixture("forged"), newFixture("c"), roomy(t)
-	for range 20 {
-		forged.respond("http://forged.test/", "", htmlHead, noise(random, 10<<10))
-	}
+	forged.respond("http://forged.test/", "", htmlHead, nil)
 	f.grow(random, 1000, 5)
-	f.respond("http://a.test/old.warc.gz", "L", htmlHead, forged.data.Bytes())
-	if last := forged.data.Bytes()[forged.versions[17]:forged.versions[18]]; !bytes.Contains(f.data.Bytes(), last) {
+	f.respond("http://a.test/old.warc.gz", "L", htmlHead, slices.Concat(noise(random, 200<<10), forged.data.Bytes(), noise(random, 100<<10)))
+	if !bytes.Contains(f.data.Bytes(), forged.data.Bytes()) {
 		t.Fatal("the forged records are not in the archive as they are, so this tests nothing")
 	}
 	f.respond("http://a.test/gone", "L", "HTTP/1.1 404 Not Found\r\n\r\n", nil)

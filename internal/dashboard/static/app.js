@@ -7,12 +7,14 @@ import { crawlPage } from "./crawl.js";
 import { listPage } from "./list.js";
 import { newCrawlPage } from "./settings.js";
 import { clusterPage, hostsPage, tenantsPage } from "./operator.js";
+import { reportPage } from "./outputs.js";
 import { failure, field, form } from "./widgets.js";
 
 const routes = [
   { pattern: /^\/$/, page: listPage, title: "Crawls", tab: "/" },
   { pattern: /^\/new$/, page: newCrawlPage, title: "New crawl" },
   { pattern: /^\/crawls\/([^/]+)$/, page: crawlPage, title: "Crawl" },
+  { pattern: /^\/crawls\/([^/]+)\/report$/, page: reportPage, title: "Report" },
   { pattern: /^\/cluster$/, page: clusterPage, title: "Cluster", tab: "/cluster", operator: true },
   { pattern: /^\/tenants$/, page: tenantsPage, title: "Tenants", tab: "/tenants", operator: true },
   { pattern: /^\/hosts$/, page: hostsPage, title: "Hosts", tab: "/hosts", operator: true },

@@ -3,6 +3,7 @@
 import { call, path, poll } from "./api.js";
 import { h, render } from "./dom.js";
 import * as format from "./format.js";
+import { activityCards, chooseDownload, download, skipCard } from "./outputs.js";
 import { editCrawl } from "./settings.js";
 import { card, chart, dialog, facts, failure, field, form, goal, hasEnded, progressBar, stateBadge, stats, titleOf } from "./widgets.js";
 
@@ -33,7 +34,7 @@ export function crawlPage(main, { me, id, signal }) {
   const actions = {
     suspend: act(() => call("POST", `${url}/suspend`)),
     resume: act(() => call("POST", `${url}/resume`)),
-    download: act(async () => h("a", { href: (await call("POST", `${url}/download-link`)).url, download: "" }).click()),
+    download: act(() => download(id, "warc")),
     edit: () => editCrawl(crawl, me, refresh),
     cancel: () => dialog(
       { title: "Cancel this crawl?", verb: "Cancel the crawl", danger: true, submit: () => call("POST", `${url}/cancel`).then(refresh) },
@@ -52,7 +53,7 @@ export function crawlPage(main, { me, id, signal }) {
   }, h("div", { class: "inline" },
     field("Leave out URLs that match", pattern, "A regular expression (RE2). Queued URLs that match count as failed."),
     h("button", {}, "Exclude")));
-  const layout = [top, alert, charts,
+  const layout = [top, alert, charts, activityCards(id, signal),
     h("div", { class: "columns" }, h("div", { class: "stack" }, card("Exclusions", exclusions, excludeForm), leftOut), details)];
 
   const refresh = poll({
@@ -94,6 +95,8 @@ function header(crawl, me, actions) {
     h("div", { class: "actions" },
       !hasEnded(crawl) && (stopped ? button("run", "Resume", actions.resume, { class: "primary" }) : button("run", "Suspend", actions.suspend)),
       button("download", "Download WARC", actions.download, { class: hasEnded(crawl) && "primary" }),
+      button("formats", "Other formats…", () => chooseDownload(crawl.id)),
+      h("a", { "data-key": "report", class: "button", href: `#${path`/crawls/${crawl.id}/report`}` }, "Report"),
       hasEnded(crawl) ? button("delete", "Delete", actions.remove, { class: "danger" }) : button("cancel", "Cancel", actions.cancel, { class: "danger" })));
 }
 
@@ -142,13 +145,6 @@ function exclusionList(crawl, actions) {
   return h("ul", { class: "patterns" }, crawl.scope.exclude.map((pattern) => h("li", {},
     h("code", {}, pattern),
     !hasEnded(crawl) && h("button", { class: "quiet", "aria-label": `Stop excluding ${pattern}`, onclick: actions.unexclude(pattern) }, "Remove"))));
-}
-
-function skipCard({ skips }) {
-  const counts = Object.entries(skips).sort(([, a], [, b]) => b - a);
-  return card("Left out", counts.length === 0
-    ? h("p", { class: "hint" }, "Nothing was left out.")
-    : facts(...counts.map(([code, n]) => [format.skip(code), format.count(n)])));
 }
 
 function settingsCard(crawl, actions) {

@@ -61,9 +61,15 @@ type Cluster struct {
 // Start returns a cluster that stops when the test ends.
 func Start(t testing.TB) *Cluster {
 	t.Helper()
+	return StartWith(t, Site(t))
+}
+
+// StartWith is Start for a cluster that reaches another site, by a --connect-to rule.
+func StartWith(t testing.TB, connectTo string) *Cluster {
+	t.Helper()
 	dir := t.TempDir()
 	log := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError}))
-	embedded, err := local.Embed(t.Context(), dir, worker.Config{Slots: 16, MemoryBytes: 1 << 30, ConnectTo: []string{Site(t)}, Log: log})
+	embedded, err := local.Embed(t.Context(), dir, worker.Config{Slots: 16, MemoryBytes: 1 << 30, ConnectTo: []string{connectTo}, Log: log})
 	if err != nil {
 		t.Fatal(err)
 	}
