@@ -13,13 +13,15 @@ func (c *Coordinator) Metrics() prometheus.Collector {
 
 		stats := c.ledger.Stats()
 		for state, n := range stats.Crawls {
-			emit(gauge, "crawls", "Crawls, by state.", float64(n), prometheus.Labels{"state": string(state)})
+			emit(gauge, "crawls", "Crawls in the ledger, by state.", float64(n), prometheus.Labels{"state": string(state)})
 		}
 		emit(gauge, "max_running", "The most crawls that may run.", float64(stats.MaxRunning), nil)
 		emit(gauge, "workers", "Workers with a live lease.", float64(stats.Workers), nil)
 		emit(gauge, "slots", "The slots of workers that take new work.", float64(stats.Slots), nil)
 		emit(gauge, "stray_partitions", "Partitions that wait for a new holder.", float64(stats.Strays), nil)
 		emit(gauge, "ledger_revision", "The revision that this coordinator has reached.", float64(stats.Revision), nil)
+		emit(gauge, "ledger_keys", "The keys in the ledger.", float64(stats.Keys), nil)
+		emit(gauge, "unsealed_bytes", "Committed records that are not yet in WARC files.", float64(stats.Unsealed), nil)
 		emit(counter, "leases_expired_total", "Leases that this coordinator expired.", float64(stats.Expired), nil)
 		emit(counter, "commits_rejected_total", "Commits that this coordinator rejected.", float64(stats.Rejected), nil)
 		emit(counter, "crawls_refused_total", "Crawls that this coordinator refused.", float64(stats.Refused), nil)

@@ -107,7 +107,9 @@ type Stats struct {
 	Revision                   int64
 	Crawls                     map[crawl.State]int
 	Workers, Slots, MaxRunning int
-	Strays                     int // partitions that wait for a new holder
+	Keys                       int
+	Unsealed                   int64 // bytes of all archives
+	Strays                     int   // partitions that wait for a new holder
 
 	// Totals of this process.
 	Lanes                      map[string]LaneStats
@@ -131,6 +133,10 @@ func (l *Ledger) Stats() Stats {
 	l.mirror.view(func(s *state) {
 		stats.Revision, stats.Workers, stats.Slots = s.revision, len(s.roster), s.slots
 		stats.MaxRunning, stats.Strays = l.maxRunning(s), len(s.strays)
+		stats.Keys = len(s.stamps)
+		for _, c := range s.logged {
+			stats.Unsealed += c.head.Position.ArchiveBytes - c.head.SealedBytes
+		}
 		for _, state := range []crawl.State{crawl.Queued, crawl.Running, crawl.Suspended, crawl.Paused, crawl.Finished, crawl.Cancelled} {
 			stats.Crawls[state] = s.count("", state)
 		}
