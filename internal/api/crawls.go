@@ -176,6 +176,12 @@ func whyNotFaster(c Crawl) string {
 		return "Its own max_pages limit: the last pages are on their way."
 	case "memory", "disk":
 		return "It finds links faster than its worker's " + c.Standing.Limit + " takes them, so it is being slowed."
+	case "disk_full":
+		return "A worker's disk is full or failing, so large pages cannot be kept. They are tried again until there is room."
+	case "store_full":
+		return "The object store is full. Nothing saved is lost, and it carries on once there is room; deleting a crawl makes some."
+	case "sealing":
+		return "Its pages are saved faster than they can be copied into WARC files, so it waits for that."
 	case "store":
 		return "The object store is slow, so it waits for what it has fetched to be saved."
 	}

@@ -77,9 +77,12 @@ func (s *shares) plan() error {
 func (s *shares) standings() *rpc.StandingsReply {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	reply := &rpc.StandingsReply{Crawls: map[string]*rpc.Standing{}, Loads: make(map[string]float64, len(s.workers))}
+	reply := &rpc.StandingsReply{Crawls: map[string]*rpc.Standing{}, Loads: make(map[string]float64, len(s.workers)), StoreFull: map[string]bool{}}
 	for lease, w := range s.workers {
 		reply.Loads[lease] = s.planner.Load(lease)
+		if w.usage.GetStoreFull() {
+			reply.StoreFull[lease] = true
+		}
 		for _, demand := range w.usage.GetDemands() {
 			if st, ok := s.planner.Standing(demand.Crawl); ok {
 				reply.Crawls[demand.Crawl] = &rpc.Standing{Demand: st.Demand, Share: st.Share, InUse: st.InUse, Limit: st.Limit}

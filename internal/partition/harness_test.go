@@ -56,7 +56,7 @@ func newBench(t *testing.T, configure func(*crawl.Spec)) *bench {
 
 func (b *bench) newName() string {
 	b.names++
-	return pack.Name(1, fmt.Sprint(b.names))
+	return pack.Name(int64(b.names), "object")
 }
 
 func (b *bench) assignment() *wire.Assignment {
@@ -140,7 +140,7 @@ func (b *bench) commit() {
 	if cut.Ends() {
 		b.ending = commit
 	}
-	b.p.Committed(b.now, cut, 0)
+	b.p.Committed(b.now, cut, b.head.SealedBytes)
 }
 
 // runToEnd makes local visits and commits until the holding ends.

@@ -78,10 +78,11 @@ type Partition struct {
 	addedSeeds []string
 	terms      *Terms
 
-	counts   *wire.Position // uncommitted work included
-	changes  changes
-	resumed  bool // and has not saved a page since
-	unsealed int  // spans
+	counts     *wire.Position // uncommitted work included
+	changes    changes
+	resumed    bool      // and has not saved a page since
+	unsealed   int       // spans
+	unrecorded time.Time // when a worker last had no room for a response
 
 	leaving   bool
 	successor string
@@ -323,6 +324,9 @@ func (p *Partition) Demand(now time.Time) *wire.Demand {
 	}
 	if limit := p.spec.Limits.MaxPages; limit != nil && d.Slots > float64(*limit-p.counts.Saved) {
 		d.Slots, d.Limit = float64(max(0, *limit-p.counts.Saved)), "max_pages"
+	}
+	if now.Sub(p.unrecorded) < 2*unrecordedBackoff {
+		d.Limit = "disk_full"
 	}
 	if why := p.throttled(); why != "" {
 		d.Limit = why

@@ -61,6 +61,7 @@ func (p *Partition) settle(now time.Time, t *task, result *wire.Result) {
 			p.save(t, result)
 		}
 	case wire.Outcome_UNRECORDED:
+		p.unrecorded = now
 		p.queue.retry(t, now.Add(unrecordedBackoff))
 	case wire.Outcome_REFUSED:
 		p.fail(now, t, crawl.FailRefused, result.Error)

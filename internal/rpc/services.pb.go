@@ -150,7 +150,8 @@ func (*StandingsRequest) Descriptor() ([]byte, []int) {
 type StandingsReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Crawls        map[string]*Standing   `protobuf:"bytes,1,rep,name=crawls,proto3" json:"crawls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Loads         map[string]float64     `protobuf:"bytes,2,rep,name=loads,proto3" json:"loads,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // by lease; about 1 for a worker that is full
+	Loads         map[string]float64     `protobuf:"bytes,2,rep,name=loads,proto3" json:"loads,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`                          // by lease; about 1 for a worker that is full
+	StoreFull     map[string]bool        `protobuf:"bytes,10,rep,name=store_full,json=storeFull,proto3" json:"store_full,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // the leases whose uploads find no room
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +196,13 @@ func (x *StandingsReply) GetCrawls() map[string]*Standing {
 func (x *StandingsReply) GetLoads() map[string]float64 {
 	if x != nil {
 		return x.Loads
+	}
+	return nil
+}
+
+func (x *StandingsReply) GetStoreFull() map[string]bool {
+	if x != nil {
+		return x.StoreFull
 	}
 	return nil
 }
@@ -278,17 +286,23 @@ const file_services_proto_rawDesc = "" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"(\n" +
 	"\x0eAwaitGateReply\x12\x16\n" +
 	"\x06orders\x18\x01 \x01(\bR\x06orders\"\x12\n" +
-	"\x10StandingsRequest\"\x95\x02\n" +
+	"\x10StandingsRequest\"\x9c\x03\n" +
 	"\x0eStandingsReply\x12=\n" +
 	"\x06crawls\x18\x01 \x03(\v2%.fairshare.StandingsReply.CrawlsEntryR\x06crawls\x12:\n" +
-	"\x05loads\x18\x02 \x03(\v2$.fairshare.StandingsReply.LoadsEntryR\x05loads\x1aN\n" +
+	"\x05loads\x18\x02 \x03(\v2$.fairshare.StandingsReply.LoadsEntryR\x05loads\x12G\n" +
+	"\n" +
+	"store_full\x18\n" +
+	" \x03(\v2(.fairshare.StandingsReply.StoreFullEntryR\tstoreFull\x1aN\n" +
 	"\vCrawlsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.fairshare.StandingR\x05value:\x028\x01\x1a8\n" +
 	"\n" +
 	"LoadsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"e\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a<\n" +
+	"\x0eStoreFullEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"e\n" +
 	"\bStanding\x12\x16\n" +
 	"\x06demand\x18\x01 \x01(\x01R\x06demand\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x15\n" +
@@ -325,7 +339,7 @@ func file_services_proto_rawDescGZIP() []byte {
 	return file_services_proto_rawDescData
 }
 
-var file_services_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_services_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_services_proto_goTypes = []any{
 	(*AwaitGateRequest)(nil),     // 0: fairshare.AwaitGateRequest
 	(*AwaitGateReply)(nil),       // 1: fairshare.AwaitGateReply
@@ -334,68 +348,70 @@ var file_services_proto_goTypes = []any{
 	(*Standing)(nil),             // 4: fairshare.Standing
 	nil,                          // 5: fairshare.StandingsReply.CrawlsEntry
 	nil,                          // 6: fairshare.StandingsReply.LoadsEntry
-	(*wire.RenewRequest)(nil),    // 7: fairshare.RenewRequest
-	(*wire.LeaveRequest)(nil),    // 8: fairshare.LeaveRequest
-	(*wire.WatchRequest)(nil),    // 9: fairshare.WatchRequest
-	(*wire.CommitRequest)(nil),   // 10: fairshare.CommitRequest
-	(*wire.SealRequest)(nil),     // 11: fairshare.SealRequest
-	(*wire.SettleRequest)(nil),   // 12: fairshare.SettleRequest
-	(*wire.IdentifyRequest)(nil), // 13: fairshare.IdentifyRequest
-	(*wire.Usage)(nil),           // 14: fairshare.Usage
-	(*wire.GateRequest)(nil),     // 15: fairshare.GateRequest
-	(*wire.WorkRequest)(nil),     // 16: fairshare.WorkRequest
-	(*wire.ExchangeRequest)(nil), // 17: fairshare.ExchangeRequest
-	(*wire.ProfileRequest)(nil),  // 18: fairshare.ProfileRequest
-	(*wire.RenewReply)(nil),      // 19: fairshare.RenewReply
-	(*wire.LeaveReply)(nil),      // 20: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),      // 21: fairshare.WatchReply
-	(*wire.CommitReply)(nil),     // 22: fairshare.CommitReply
-	(*wire.SealReply)(nil),       // 23: fairshare.SealReply
-	(*wire.SettleReply)(nil),     // 24: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),   // 25: fairshare.IdentifyReply
-	(*wire.Grants)(nil),          // 26: fairshare.Grants
-	(*wire.GateReply)(nil),       // 27: fairshare.GateReply
-	(*wire.WorkReply)(nil),       // 28: fairshare.WorkReply
-	(*wire.ExchangeReply)(nil),   // 29: fairshare.ExchangeReply
-	(*wire.ProfileReply)(nil),    // 30: fairshare.ProfileReply
+	nil,                          // 7: fairshare.StandingsReply.StoreFullEntry
+	(*wire.RenewRequest)(nil),    // 8: fairshare.RenewRequest
+	(*wire.LeaveRequest)(nil),    // 9: fairshare.LeaveRequest
+	(*wire.WatchRequest)(nil),    // 10: fairshare.WatchRequest
+	(*wire.CommitRequest)(nil),   // 11: fairshare.CommitRequest
+	(*wire.SealRequest)(nil),     // 12: fairshare.SealRequest
+	(*wire.SettleRequest)(nil),   // 13: fairshare.SettleRequest
+	(*wire.IdentifyRequest)(nil), // 14: fairshare.IdentifyRequest
+	(*wire.Usage)(nil),           // 15: fairshare.Usage
+	(*wire.GateRequest)(nil),     // 16: fairshare.GateRequest
+	(*wire.WorkRequest)(nil),     // 17: fairshare.WorkRequest
+	(*wire.ExchangeRequest)(nil), // 18: fairshare.ExchangeRequest
+	(*wire.ProfileRequest)(nil),  // 19: fairshare.ProfileRequest
+	(*wire.RenewReply)(nil),      // 20: fairshare.RenewReply
+	(*wire.LeaveReply)(nil),      // 21: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),      // 22: fairshare.WatchReply
+	(*wire.CommitReply)(nil),     // 23: fairshare.CommitReply
+	(*wire.SealReply)(nil),       // 24: fairshare.SealReply
+	(*wire.SettleReply)(nil),     // 25: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),   // 26: fairshare.IdentifyReply
+	(*wire.Grants)(nil),          // 27: fairshare.Grants
+	(*wire.GateReply)(nil),       // 28: fairshare.GateReply
+	(*wire.WorkReply)(nil),       // 29: fairshare.WorkReply
+	(*wire.ExchangeReply)(nil),   // 30: fairshare.ExchangeReply
+	(*wire.ProfileReply)(nil),    // 31: fairshare.ProfileReply
 }
 var file_services_proto_depIdxs = []int32{
 	5,  // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
 	6,  // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
-	4,  // 2: fairshare.StandingsReply.CrawlsEntry.value:type_name -> fairshare.Standing
-	7,  // 3: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
-	8,  // 4: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
-	9,  // 5: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
-	10, // 6: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
-	11, // 7: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
-	12, // 8: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
-	13, // 9: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
-	14, // 10: fairshare.Leader.Report:input_type -> fairshare.Usage
-	15, // 11: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
-	0,  // 12: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	16, // 13: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
-	2,  // 14: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
-	17, // 15: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	18, // 16: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	19, // 17: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	20, // 18: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	21, // 19: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	22, // 20: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	23, // 21: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	24, // 22: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	25, // 23: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	26, // 24: fairshare.Leader.Report:output_type -> fairshare.Grants
-	27, // 25: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	1,  // 26: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	28, // 27: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	3,  // 28: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	29, // 29: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	30, // 30: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	17, // [17:31] is the sub-list for method output_type
-	3,  // [3:17] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	7,  // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
+	4,  // 3: fairshare.StandingsReply.CrawlsEntry.value:type_name -> fairshare.Standing
+	8,  // 4: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
+	9,  // 5: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
+	10, // 6: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
+	11, // 7: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
+	12, // 8: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
+	13, // 9: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
+	14, // 10: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
+	15, // 11: fairshare.Leader.Report:input_type -> fairshare.Usage
+	16, // 12: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
+	0,  // 13: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
+	17, // 14: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
+	2,  // 15: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	18, // 16: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	19, // 17: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	20, // 18: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	21, // 19: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	22, // 20: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	23, // 21: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	24, // 22: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	25, // 23: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	26, // 24: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	27, // 25: fairshare.Leader.Report:output_type -> fairshare.Grants
+	28, // 26: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	1,  // 27: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	29, // 28: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	3,  // 29: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	30, // 30: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	31, // 31: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	18, // [18:32] is the sub-list for method output_type
+	4,  // [4:18] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_services_proto_init() }
@@ -409,7 +425,7 @@ func file_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_services_proto_rawDesc), len(file_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

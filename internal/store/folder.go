@@ -27,7 +27,10 @@ const (
 // folder keeps each object in a file. Any number of processes may share one
 // folder: they take no locks, and none relies on another's fsync.
 type folder struct {
-	root    string
+	root string
+	// temp is a directory of a random name in tempDir, and is never made again. So
+	// if the volume goes away, no write succeeds in what lies under its mount point.
+	temp    string
 	sync    func(*os.File) error // tests watch it, and make it fail
 	buffers sync.Pool            // of *[copyBytes]byte
 
@@ -41,7 +44,12 @@ type folder struct {
 func openFolder(root string) (Store, error) {
 	f := &folder{root: filepath.Clean(root), sync: (*os.File).Sync, pinned: map[string]*os.File{}}
 	f.buffers.New = func() any { return new([copyBytes]byte) }
-	if err := os.MkdirAll(filepath.Join(root, tempDir), 0o755); err != nil {
+	entries, _ := os.ReadDir(filepath.Join(root, tempDir)) // there is none in a new store
+	f.temp = filepath.Join(f.root, tempDir, rand.Text())
+	if i := slices.IndexFunc(entries, fs.DirEntry.IsDir); i >= 0 {
+		f.temp = filepath.Join(f.root, tempDir, entries[i].Name())
+	}
+	if err := os.MkdirAll(f.temp, 0o755); err != nil {
 		return nil, folderError("open", root, err)
 	}
 	return f, nil
@@ -54,7 +62,7 @@ func (f *folder) Put(ctx context.Context, name string, data io.ReaderAt, size in
 		return err
 	}
 	f.sweep(time.Now())
-	temp, path := filepath.Join(f.root, tempDir, rand.Text()), f.path(name)
+	temp, path := filepath.Join(f.temp, rand.Text()), f.path(name)
 	err := f.write(ctx, temp, data, size)
 	if err == nil {
 		err = moveInto(temp, path)
@@ -159,10 +167,10 @@ func (f *folder) sweep(now time.Time) {
 	if !due {
 		return
 	}
-	entries, _ := os.ReadDir(filepath.Join(f.root, tempDir)) // the Put that follows reports what is wrong
+	entries, _ := os.ReadDir(f.temp) // the Put that follows reports what is wrong
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil && now.Sub(info.ModTime()) > tempLifetime {
-			os.Remove(filepath.Join(f.root, tempDir, entry.Name()))
+			os.Remove(filepath.Join(f.temp, entry.Name()))
 		}
 	}
 }
@@ -201,7 +209,7 @@ func (f *folder) Get(ctx context.Context, name string, offset, length int64) (io
 // absent returns verdict for a file that is not there, unless the whole store
 // is not there. An unmounted volume must not pass for lost objects.
 func (f *folder) absent(verdict error) error {
-	if _, err := os.Stat(filepath.Join(f.root, tempDir)); err != nil {
+	if _, err := os.Stat(f.temp); err != nil {
 		return fmt.Errorf("the store's folder is unavailable: %v", err)
 	}
 	return verdict
@@ -253,7 +261,7 @@ func (f *folder) walk(ctx context.Context, dir, prefix, after string, yield func
 // it sorts where its objects do.
 func (f *folder) readDir(dir string) ([]string, error) {
 	entries, err := os.ReadDir(f.path(dir))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || err == nil && len(entries) == 0 {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		return nil, f.absent(nil)
 	}
 	names := make([]string, 0, len(entries))
@@ -265,6 +273,9 @@ func (f *folder) readDir(dir string) ([]string, error) {
 		default:
 			names = append(names, name)
 		}
+	}
+	if err == nil && len(names) == 0 {
+		return nil, f.absent(nil)
 	}
 	slices.Sort(names)
 	return names, err

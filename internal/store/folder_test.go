@@ -68,7 +68,7 @@ func TestAFullDiskIsErrFullAndLeavesNothing(t *testing.T) {
 	if err := f.Put(t.Context(), "a", strings.NewReader("x"), 1); !errors.Is(err, ErrFull) {
 		t.Errorf("got %v", err)
 	}
-	if left, _ := filepath.Glob(f.root + "/*/*"); len(left) > 0 {
+	if left, _ := filepath.Glob(f.temp + "/*"); len(left) > 0 {
 		t.Errorf("left: %q", left)
 	}
 	if _, err := f.Get(t.Context(), "a", 0, -1); !errors.Is(err, ErrNotFound) {
@@ -78,13 +78,13 @@ func TestAFullDiskIsErrFullAndLeavesNothing(t *testing.T) {
 
 func TestOnlyAbandonedTemporaryFilesAreSwept(t *testing.T) {
 	f := mustOpenFolder(t, t.TempDir())
-	live, abandoned := filepath.Join(f.root, tempDir, "live"), filepath.Join(f.root, tempDir, "abandoned")
+	live, abandoned := filepath.Join(f.temp, "live"), filepath.Join(f.temp, "abandoned")
 	long := time.Now().Add(-2 * tempLifetime)
 	if err := errors.Join(os.WriteFile(live, nil, 0o600), os.WriteFile(abandoned, nil, 0o600), os.Chtimes(abandoned, long, long),
 		f.Put(t.Context(), "a", strings.NewReader("x"), 1)); err != nil {
 		t.Fatal(err)
 	}
-	if left, _ := filepath.Glob(filepath.Join(f.root, tempDir, "*")); len(left) != 1 || left[0] != live {
+	if left, _ := filepath.Glob(filepath.Join(f.temp, "*")); len(left) != 1 || left[0] != live {
 		t.Errorf("left: %q", left)
 	}
 }
@@ -110,9 +110,15 @@ func TestPutsSucceedWhileOthersEmptyTheirDirectory(t *testing.T) {
 	}
 }
 
-func TestAnUnmountedFolderDoesNotPassForLostObjects(t *testing.T) {
+func TestAnUnmountedFolderTakesNoWritesAndDoesNotPassForLostObjects(t *testing.T) {
 	f := mustOpenFolder(t, t.TempDir())
-	os.Remove(filepath.Join(f.root, tempDir)) // which leaves the bare mount point
+	if err := errors.Join(os.Rename(f.root, f.root+".away"), os.Mkdir(f.root, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	mustOpenFolder(t, f.root) // as a node does that starts over the bare mount point
+	if err := f.Put(t.Context(), "a", strings.NewReader("x"), 1); err == nil {
+		t.Error("a put succeeded")
+	}
 	if _, err := f.Get(t.Context(), "a", 0, -1); err == nil || errors.Is(err, ErrNotFound) {
 		t.Errorf("get: %v", err)
 	}
@@ -121,5 +127,8 @@ func TestAnUnmountedFolderDoesNotPassForLostObjects(t *testing.T) {
 	}
 	if listErr == nil {
 		t.Error("it listed as empty")
+	}
+	if err := errors.Join(os.RemoveAll(f.root), os.Rename(f.root+".away", f.root), f.Put(t.Context(), "a", strings.NewReader("x"), 1)); err != nil {
+		t.Errorf("once it is back: %v", err)
 	}
 }

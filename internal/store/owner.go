@@ -12,7 +12,7 @@ import (
 const OwnerPrefix = "cluster/"
 
 // ErrForeign means that a store is not the one that the cluster has claimed.
-var ErrForeign = errors.New("this is not the cluster's store")
+var ErrForeign = errors.New("wrong store")
 
 // CheckOwner returns nil if s answers and bears the identity of this cluster
 // alone. An empty identity matches a store that nobody has claimed.
@@ -23,7 +23,7 @@ func CheckOwner(ctx context.Context, s Store, cluster string) error {
 			return err
 		}
 		if owner = strings.TrimPrefix(object.Name, OwnerPrefix); owner != cluster {
-			return fmt.Errorf("%w: it belongs to cluster %s, not to %s", ErrForeign, owner, cluster)
+			return fmt.Errorf("%w: the store belongs to another cluster, %s, and not to %s", ErrForeign, owner, cluster)
 		}
 	}
 	if owner != cluster {

@@ -17,9 +17,7 @@ const (
 	// are removed at once, and again at the end, for uploads that were on their way.
 	deletionLife = time.Hour
 
-	// An idempotency key lasts as long as its crawl is in the ledger, and for
-	// requestLife from its first use unless there are maxRequests newer ones.
-	requestLife    = 24 * time.Hour
+	// maxRequests cuts Policy.KeepKeys short, as the ledger is held in memory.
 	maxRequests    = 500_000
 	expireInterval = time.Minute
 )
@@ -89,7 +87,7 @@ func (r *retirer) deleteFiles(ctx context.Context, id string, doomed func(name s
 }
 
 func (r *retirer) expireRequests(ctx context.Context) error {
-	return r.cfg.Term.ExpireRequests(ctx, time.Now().Add(-requestLife), maxRequests)
+	return r.cfg.Term.ExpireRequests(ctx, time.Now().Add(-r.cfg.KeepKeys), maxRequests)
 }
 
 // forEach works on crawls in the store, and returns those for which that succeeded.

@@ -44,6 +44,8 @@ type Policy struct {
 	// An ended crawl's record leaves the ledger at either of these.
 	KeepEnded time.Duration
 	MaxEnded  int
+	// An idempotency key lasts this long from its first use, and while its crawl is in the ledger.
+	KeepKeys time.Duration
 }
 
 // DefaultPolicy reclaims a pack within three minutes of its last use.
@@ -51,7 +53,7 @@ func DefaultPolicy() Policy {
 	return Policy{
 		SealBytes: 1_000_000_000, SealAge: 30 * time.Minute,
 		CollectEvery: 15 * time.Second, Grace: 90 * time.Second,
-		KeepEnded: time.Hour, MaxEnded: 2000,
+		KeepEnded: time.Hour, MaxEnded: 2000, KeepKeys: 24 * time.Hour,
 	}
 }
 
@@ -61,7 +63,7 @@ func (p Policy) WithDefaults() Policy {
 	defaults := DefaultPolicy()
 	p = cmp.Or(p, defaults)
 	p.SealBytes, p.SealAge = cmp.Or(p.SealBytes, defaults.SealBytes), cmp.Or(p.SealAge, defaults.SealAge)
-	p.CollectEvery = cmp.Or(p.CollectEvery, defaults.CollectEvery)
+	p.CollectEvery, p.KeepKeys = cmp.Or(p.CollectEvery, defaults.CollectEvery), cmp.Or(p.KeepKeys, defaults.KeepKeys)
 	return p
 }
 

@@ -31,6 +31,7 @@ type Usage struct {
 	Demands        []*Demand              `protobuf:"bytes,5,rep,name=demands,proto3" json:"demands,omitempty"`
 	Flows          []*FlowUsage           `protobuf:"bytes,6,rep,name=flows,proto3" json:"flows,omitempty"`
 	UnansweredMs   int64                  `protobuf:"varint,20,opt,name=unanswered_ms,json=unansweredMs,proto3" json:"unanswered_ms,omitempty"` // since the first report after the last that was answered
+	StoreFull      bool                   `protobuf:"varint,30,opt,name=store_full,json=storeFull,proto3" json:"store_full,omitempty"`          // the store has lately refused an upload for want of room
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -114,6 +115,13 @@ func (x *Usage) GetUnansweredMs() int64 {
 	return 0
 }
 
+func (x *Usage) GetStoreFull() bool {
+	if x != nil {
+		return x.StoreFull
+	}
+	return false
+}
+
 // Demand describes a crawl that the worker holds.
 type Demand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -121,7 +129,7 @@ type Demand struct {
 	Weight        int32                  `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
 	Slots         float64                `protobuf:"fixed64,3,opt,name=slots,proto3" json:"slots,omitempty"`                       // what it would keep busy alone, within max_slots
 	LatencyS      float64                `protobuf:"fixed64,4,opt,name=latency_s,json=latencyS,proto3" json:"latency_s,omitempty"` // of a typical fetch
-	Limit         string                 `protobuf:"bytes,5,opt,name=limit,proto3" json:"limit,omitempty"`                         // what holds it back apart from its share: "politeness", "max_slots", "max_pages", "memory", "store", or nothing
+	Limit         string                 `protobuf:"bytes,5,opt,name=limit,proto3" json:"limit,omitempty"`                         // what holds it back apart from its share: "politeness", "max_slots", "max_pages", "memory", "disk", "disk_full", "store", "sealing", or nothing
 	Pending       int64                  `protobuf:"varint,6,opt,name=pending,proto3" json:"pending,omitempty"`                    // URLs
 	CpuLoad       float64                `protobuf:"fixed64,7,opt,name=cpu_load,json=cpuLoad,proto3" json:"cpu_load,omitempty"`    // what holding it costs, in the unit of Usage.cpu_load
 	unknownFields protoimpl.UnknownFields
@@ -516,7 +524,7 @@ var File_share_proto protoreflect.FileDescriptor
 
 const file_share_proto_rawDesc = "" +
 	"\n" +
-	"\vshare.proto\x12\tfairshare\"\x81\x02\n" +
+	"\vshare.proto\x12\tfairshare\"\xa0\x02\n" +
 	"\x05Usage\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x19\n" +
 	"\bcpu_load\x18\x02 \x01(\x01R\acpuLoad\x12\x1f\n" +
@@ -525,7 +533,9 @@ const file_share_proto_rawDesc = "" +
 	"\x10store_failing_ms\x18\x04 \x01(\x03R\x0estoreFailingMs\x12+\n" +
 	"\ademands\x18\x05 \x03(\v2\x11.fairshare.DemandR\ademands\x12*\n" +
 	"\x05flows\x18\x06 \x03(\v2\x14.fairshare.FlowUsageR\x05flows\x12#\n" +
-	"\runanswered_ms\x18\x14 \x01(\x03R\funansweredMs\"\xb4\x01\n" +
+	"\runanswered_ms\x18\x14 \x01(\x03R\funansweredMs\x12\x1d\n" +
+	"\n" +
+	"store_full\x18\x1e \x01(\bR\tstoreFull\"\xb4\x01\n" +
 	"\x06Demand\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x05R\x06weight\x12\x14\n" +

@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store"
@@ -19,6 +20,7 @@ const storeDoubt = 2 * time.Second
 type watchedStore struct {
 	store.Store
 	uploads, reads streak
+	fullAt         atomic.Pointer[time.Time] // when an upload last found no room
 }
 
 // A streak is the calls of one kind since the last that succeeded.
@@ -57,7 +59,17 @@ func (s *streak) length() (time.Duration, error) {
 }
 
 func (s *watchedStore) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
-	return s.uploads.watch(ctx, func() error { return s.Store.Put(ctx, name, data, size) })
+	err := s.uploads.watch(ctx, func() error { return s.Store.Put(ctx, name, data, size) })
+	if errors.Is(err, store.ErrFull) {
+		s.fullAt.Store(new(time.Now()))
+	}
+	return err
+}
+
+// full outlasts the pause between two tries, since smaller uploads may succeed meanwhile.
+func (s *watchedStore) full() bool {
+	at := s.fullAt.Load()
+	return at != nil && time.Since(*at) < 3*time.Second
 }
 
 func (s *watchedStore) Get(ctx context.Context, name string, offset, length int64) (body io.ReadCloser, err error) {

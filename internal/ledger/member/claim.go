@@ -54,8 +54,11 @@ func (m *Member) mayFound(ctx context.Context) error {
 // without a ledger; and before it answers, so that none has data without a claim.
 func (m *Member) claimStore(ctx context.Context, cluster string) error {
 	if m.Status().Claimed {
-		if err := m.claim(ctx, cluster, recheckTimeout); errors.Is(err, errForeignStore) {
-			return err
+		// It does not claim again: an empty store is an unmounted or a mistyped one.
+		ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
+		defer cancel()
+		if err := store.CheckOwner(ctx, m.cfg.Store, cluster); errors.Is(err, store.ErrForeign) {
+			return fmt.Errorf("check --store: %w", err)
 		}
 		return nil
 	}

@@ -1,0 +1,20 @@
+package store
+
+import (
+	"errors"
+	"strings"
+	"testing"
+)
+
+func TestOnlyAStoreThatBearsTheClustersIdentityIsItsOwn(t *testing.T) {
+	f := mustOpenFolder(t, t.TempDir())
+	if err := CheckOwner(t.Context(), f, "ours"); !errors.Is(err, ErrForeign) {
+		t.Errorf("an empty store: %v", err)
+	}
+	if err := errors.Join(f.Put(t.Context(), OwnerPrefix+"ours", strings.NewReader(""), 0), CheckOwner(t.Context(), f, "ours")); err != nil {
+		t.Errorf("its own store: %v", err)
+	}
+	if err := CheckOwner(t.Context(), f, "theirs"); !errors.Is(err, ErrForeign) {
+		t.Errorf("another's store: %v", err)
+	}
+}
