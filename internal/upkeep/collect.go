@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/pack"
@@ -22,6 +23,9 @@ const (
 	// Other passes list a generation again only when it has lost one in
 	// worthListing of its objects, so that listing costs a constant for each.
 	worthListing = 8
+	// logsPerPass is how many logs a pass reads, on average, at most. With more to
+	// read, some passes only begin a generation.
+	logsPerPass = 2500
 	// unswept stands for the survivors of a generation that has to be listed.
 	unswept = math.MaxInt
 )
@@ -34,7 +38,8 @@ const (
 type collector struct {
 	cfg    Config
 	seed   maphash.Seed
-	passes int
+	passes int          // that have swept
+	owed   atomic.Int64 // logs read that no pass has made up for
 
 	floor     int64                 // of the last pass
 	survivors map[int64]int         // by generation below it: objects marked when it was last swept
@@ -72,6 +77,9 @@ func (c *collector) pass(ctx context.Context) error {
 	lag := (c.cfg.Grace + c.cfg.CollectEvery - 1) / c.cfg.CollectEvery
 	if err := c.cfg.Term.NextGeneration(ctx, int64(lag)); err != nil {
 		return err
+	}
+	if c.owed.Store(max(0, c.owed.Load()-logsPerPass)); c.owed.Load() > 0 {
+		return nil
 	}
 	roots, floor, err := c.cfg.Ledger.Roots(ctx)
 	if err != nil {
@@ -115,6 +123,7 @@ func (c *collector) needs(ctx context.Context, head *wire.Head) ([]mark, error) 
 	if needed, ok := c.resting[head]; ok {
 		return needed, nil
 	}
+	c.owed.Add(1)
 	log, err := pack.ReadLog(ctx, c.cfg.Store, head.Position)
 	if err != nil {
 		return nil, err
