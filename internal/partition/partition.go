@@ -78,10 +78,11 @@ type Partition struct {
 	addedSeeds []string
 	terms      *Terms
 
-	counts     *wire.Position // uncommitted work included
-	changes    changes
-	resumed    bool      // and has not saved a page since
-	unsealed   int       // spans
+	counts   *wire.Position // uncommitted work included
+	changes  changes
+	resumed  bool // and has not saved a page since
+	unsealed int  // spans
+
 	unrecorded time.Time // when a worker last had no room for a response
 
 	leaving   bool
