@@ -1,6 +1,7 @@
 package share
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -142,7 +143,7 @@ func (s *Slicer) slotAt(c candidate, reserve reserve) float64 {
 	case c.rank == rankPrompt && f.prompt:
 		// A slow flow would keep the headroom for long, so it gets some only when it
 		// has been going short, and has waited as long as it can afford.
-		short := f.meanRunning < (1-tolerableWait)*f.granted
+		short := f.meanRunning < (1-tolerableWait)*cmp.Or(f.granted, f.rate)
 		if short && len(s.freed) <= reserved && len(s.freed) > reserve.prompt {
 			return c.turn
 		}

@@ -239,6 +239,17 @@ func TestWorkersCarryOnWithoutALeader(t *testing.T) {
 	})
 }
 
+func TestSlowNewcomerIsServedBesideAHeavyOneWithoutALeader(t *testing.T) {
+	simulate(t, simConfig{workers: 1, slots: 16, noLeader: true}, func(t *testing.T, s *sim) {
+		s.add(giant(1000, 0.3))
+		s.add(giant(10, 1.5))
+		s.run(320)
+		if v := s.judge(t, 10); v.long < 0.9 {
+			t.Errorf("%.3f of its share in 5 minutes, want 0.9: %s", v.long, v.longVictim)
+		}
+	})
+}
+
 func TestWrongDemandsAreCorrected(t *testing.T) {
 	for _, factor := range []float64{0.5, 10} {
 		t.Run(fmt.Sprint("reported ", factor, " times"), func(t *testing.T) {
