@@ -250,7 +250,8 @@ func (b *borrowing) want() int32 {
 	if b.retired || !f.hungry() {
 		return 0
 	}
-	return max(0, int32(math.Ceil(b.grant))-f.running.Load()) + f.reserve() + 1 - f.waiting.Load()
+	want := max(0, int32(math.Ceil(b.grant))-f.running.Load()) + f.reserve() + 1 - f.waiting.Load()
+	return max(0, min(want, f.claimsLeft()))
 }
 
 // request takes what there is to report. The size is that of its links.

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"log/slog"
+	"math"
 	"runtime/pprof"
 	"sync"
 	"sync/atomic"
@@ -110,6 +111,9 @@ func (f *flow) started() {
 func (f *flow) released(c *claim) {
 	if isClosed(c.granted) {
 		f.running.Add(-1)
+		if f.slots.maxClaims.Load() > 0 {
+			f.wake.raise()
+		}
 	} else {
 		f.stopWaiting()
 	}
@@ -126,7 +130,15 @@ func (f *flow) reserve() int32 { return f.running.Load() / 16 }
 // hungry reports whether the flow wants another visit. Visits that it cannot run
 // soon are better left to another worker.
 func (f *flow) hungry() bool {
-	return f.waiting.Load() <= f.reserve() && f.mayFetch()
+	return f.waiting.Load() <= f.reserve() && f.claimsLeft() > 0 && f.mayFetch()
+}
+
+// claimsLeft is how many more claims the flow's grant allows.
+func (f *flow) claimsLeft() int32 {
+	if limit := f.slots.maxClaims.Load(); limit > 0 {
+		return limit - f.running.Load() - f.waiting.Load()
+	}
+	return math.MaxInt32
 }
 
 func (f *flow) mayFetch() bool {

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/share"
@@ -22,6 +23,9 @@ type slots struct {
 type slotFlow struct {
 	*share.Flow
 	users int
+	// maxClaims, unless 0, is how many claims may run or wait before the flow
+	// leaves further visits to other workers.
+	maxClaims atomic.Int32
 }
 
 // A claim is one request's wait for a slot, and then the slot.
@@ -104,7 +108,16 @@ func (s *slots) swap(old *claim, v *visit, task *wire.Task) (c *claim) {
 func (s *slots) release(c *claim) { s.swap(c, nil, nil) }
 
 func (s *slots) apply(grants *wire.Grants) {
-	s.change(func(now time.Time) { s.slicer.Apply(now, grants) })
+	maxClaims := map[string]int32{}
+	for _, g := range grants.Grants {
+		maxClaims[g.Crawl] = g.MaxRequests
+	}
+	s.change(func(now time.Time) {
+		s.slicer.Apply(now, grants)
+		for crawl, f := range s.flows {
+			f.maxClaims.Store(maxClaims[crawl])
+		}
+	})
 }
 
 func (s *slots) usage() (usage []*wire.FlowUsage) {
