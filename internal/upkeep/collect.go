@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// Every fullSweepEvery passes all generations are listed. That finds uploads
-	// which landed after their generation was swept.
-	fullSweepEvery = 40
+	// Now and then all generations are listed, to find uploads that landed after
+	// theirs was swept: so often that it comes to listedPerPass objects a pass.
+	listedPerPass = 20_000
 	// Other passes list a generation again only when it has lost one in
 	// worthListing of its objects, so that listing costs a constant for each.
 	worthListing = 8
@@ -36,10 +36,10 @@ const (
 // may name a new object. It then takes all heads at one revision, marks what their
 // logs need, and deletes the rest of what lies below that revision's floor.
 type collector struct {
-	cfg    Config
-	seed   maphash.Seed
-	passes int          // that have swept
-	owed   atomic.Int64 // logs read that no pass has made up for
+	cfg         Config
+	seed        maphash.Seed
+	owedReads   atomic.Int64 // of logs, that no pass has made up for
+	owedListing int          // likewise of objects, in the last listing of all
 
 	floor     int64                 // of the last pass
 	survivors map[int64]int         // by generation below it: objects marked when it was last swept
@@ -78,7 +78,7 @@ func (c *collector) pass(ctx context.Context) error {
 	if err := c.cfg.Term.NextGeneration(ctx, int64(lag)); err != nil {
 		return err
 	}
-	if c.owed.Store(max(0, c.owed.Load()-logsPerPass)); c.owed.Load() > 0 {
+	if c.owedReads.Store(max(0, c.owedReads.Load()-logsPerPass)); c.owedReads.Load() > 0 {
 		return nil
 	}
 	roots, floor, err := c.cfg.Ledger.Roots(ctx)
@@ -123,7 +123,7 @@ func (c *collector) needs(ctx context.Context, head *wire.Head) ([]mark, error) 
 	if needed, ok := c.resting[head]; ok {
 		return needed, nil
 	}
-	c.owed.Add(1)
+	c.owedReads.Add(1)
 	log, err := pack.ReadLog(ctx, c.cfg.Store, head.Position)
 	if err != nil {
 		return nil, err
@@ -153,8 +153,8 @@ func (m *marks) complete(generation int64) bool {
 }
 
 func (c *collector) sweep(ctx context.Context, m *marks) error {
-	if c.passes%fullSweepEvery == 0 {
-		if err := c.findGenerations(ctx, m.floor); err != nil {
+	if c.owedListing -= listedPerPass; c.owedListing <= 0 {
+		if err := c.survey(ctx, m); err != nil {
 			return err
 		}
 	} else {
@@ -162,7 +162,7 @@ func (c *collector) sweep(ctx context.Context, m *marks) error {
 			c.survivors[generation] = unswept
 		}
 	}
-	c.passes, c.floor = c.passes+1, m.floor
+	c.floor = m.floor
 
 	var failure error
 	for _, generation := range slices.Sorted(maps.Keys(c.survivors)) {
@@ -179,18 +179,26 @@ func (c *collector) sweep(ctx context.Context, m *marks) error {
 	return failure
 }
 
-// findGenerations notes every generation below the floor that has an object.
-func (c *collector) findGenerations(ctx context.Context, floor int64) error {
+// survey counts the objects of every generation below the floor.
+func (c *collector) survey(ctx context.Context, m *marks) error {
+	counts, listed := map[int64]int{}, 0
 	for object, err := range c.cfg.Store.List(ctx, pack.Prefix, "") {
 		if err != nil {
 			return err
 		}
-		if generation := pack.Generation(object.Name); generation >= floor {
+		if generation := pack.Generation(object.Name); generation >= m.floor {
 			break
 		} else if generation > 0 { // or it is none of ours
-			c.survivors[generation] = unswept
+			counts[generation]++
+		}
+		listed++
+	}
+	for generation, count := range counts {
+		if count > len(m.objects[generation]) {
+			counts[generation] = unswept
 		}
 	}
+	c.survivors, c.owedListing = counts, listed
 	return nil
 }
 

@@ -314,3 +314,39 @@ func TestNothingIsDeletedFromAnotherClustersStore(t *testing.T) {
 		}
 	})
 }
+
+func TestUploadThatLandsAfterItsGenerationWasSweptIsCollected(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{}, func(w *world) {
+		name := w.newName()
+		time.Sleep(5 * time.Minute)
+		check(w.store.Put(w.ctx, name, strings.NewReader("late"), 4))
+		time.Sleep(time.Minute)
+		if left, _ := w.objects(""); len(left) > 0 {
+			w.Errorf("the store has %v", left)
+		}
+	})
+}
+
+func TestLargeStoreIsCollectedWithoutListingAllOfItEachTime(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{CollectEvery: time.Minute}, func(w *world) {
+		var surveys atomic.Int64
+		w.shaky.SetHook(func(call storetest.Call) storetest.Fault {
+			if call.Op == storetest.List && call.Name == pack.Prefix {
+				surveys.Add(1)
+			}
+			return storetest.Fault{}
+		})
+		for i := range 100_000 {
+			check(w.store.Put(w.ctx, pack.Name(1, fmt.Sprint(i)), strings.NewReader(""), 0))
+		}
+		h := w.submit("library", "")
+		h.commit(0, wire.Ending_KEEP)
+		time.Sleep(90 * time.Second)
+		check(h.audit(0))
+		h.commit(0, wire.Ending_FINISH)
+		time.Sleep(2 * time.Minute)
+		if left, _ := w.objects(pack.Prefix); len(left) > 0 || surveys.Load() != 1 {
+			w.Errorf("%d objects are left after %d listings of all", len(left), surveys.Load())
+		}
+	})
+}
