@@ -89,6 +89,7 @@ func NewHandler(cfg Config) http.Handler {
 	s.addDownloadRoutes()
 	s.addOutputRoutes()
 	s.addWASAPIRoutes()
+	s.addWatchRoutes()
 	s.addTenantRoutes()
 	s.addHostRoutes()
 	s.addClusterRoutes()
@@ -133,6 +134,7 @@ type route struct {
 	access   access
 	download bool                      // it may last long, and a ticket will do for a token
 	basic    bool                      // the token may come as WASAPI's clients send it
+	costly   bool                      // it takes a worker's time, and many reads from the store
 	replies  map[string]*huma.Response // for those that OpenAPI cannot derive
 }
 

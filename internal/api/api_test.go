@@ -224,6 +224,8 @@ func TestNoRouteServesAStrangerOrAnotherTenant(t *testing.T) {
 		operator.as("").want(401, call, "{}")
 		operator.as("wrong").want(401, call, "{}")
 		switch {
+		case strings.HasSuffix(call, "/exclusion-preview"):
+			neighbour.want(404, call, `{"pattern": "."}`)
 		case strings.Contains(call, path):
 			neighbour.want(404, call, "{}")
 		case slices.ContainsFunc([]string{"/v1/tenants", "/v1/hosts", "/v1/cluster", "/metrics", "/debug"},

@@ -25,6 +25,7 @@ type Backend interface {
 
 	CrawlBackend
 	OutputBackend
+	WatchBackend
 	TenantBackend
 	HostBackend
 }

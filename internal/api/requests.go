@@ -170,26 +170,51 @@ const (
 	maxPatternInstructions = 50_000
 )
 
-func checkPatterns(location string, patterns []string) error {
-	instructions := 0
+func checkPatterns(location string, patterns []string) (err error) {
+	room := maxPatternInstructions
 	for i, pattern := range patterns {
-		location := fmt.Sprintf("%s[%d]", location, i)
-		if len(pattern) > maxPatternBytes {
-			return Invalid(location, "longer than %d bytes", maxPatternBytes)
-		}
-		parsed, err := syntax.Parse(pattern, syntax.Perl)
-		if err != nil {
-			return Invalid(location, "%v", err)
-		}
-		program, err := syntax.Compile(parsed.Simplify())
-		if err != nil {
-			return Invalid(location, "%v", err)
-		}
-		if instructions += len(program.Inst); instructions > maxPatternInstructions {
-			return Invalid(location, "the patterns are too complex; use fewer, or smaller repeat counts")
+		if room, err = checkPattern(fmt.Sprintf("%s[%d]", location, i), pattern, room); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// checkPattern returns what a pattern leaves of the room for instructions.
+func checkPattern(location, pattern string, room int) (int, error) {
+	if len(pattern) > maxPatternBytes {
+		return 0, Invalid(location, "longer than %d bytes", maxPatternBytes)
+	}
+	parsed, err := syntax.Parse(pattern, syntax.Perl)
+	if err != nil {
+		return 0, Invalid(location, "%v", err)
+	}
+	if leastInstructions(parsed) <= room {
+		program, err := syntax.Compile(parsed.Simplify())
+		if err != nil {
+			return 0, Invalid(location, "%v", err)
+		}
+		if len(program.Inst) <= room {
+			return room - len(program.Inst), nil
+		}
+	}
+	return 0, Invalid(location, "the patterns are too complex; use fewer, or smaller repeat counts")
+}
+
+// leastInstructions spares compiling what is far too large: 4 KB of repeats can
+// take hundreds of megabytes.
+func leastInstructions(re *syntax.Regexp) int {
+	n := 0
+	for _, sub := range re.Sub {
+		n += leastInstructions(sub)
+	}
+	switch re.Op {
+	case syntax.OpLiteral:
+		return len(re.Rune)
+	case syntax.OpRepeat:
+		return n * max(re.Min, re.Max)
+	}
+	return max(n, 1)
 }
 
 // Nullable is a number for which null ("no limit") differs from being left out.

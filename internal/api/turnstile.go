@@ -19,12 +19,15 @@ const (
 	reads lane = iota
 	writes
 	downloads
+	previews
 )
 
 func (rt route) lane() lane {
 	switch {
 	case rt.download:
 		return downloads
+	case rt.costly:
+		return previews
 	case rt.method == http.MethodGet:
 		return reads
 	}
@@ -46,6 +49,8 @@ func (l lane) bounds() bounds {
 		return bounds{running: 32, perSecond: 5000, burst: 20_000}
 	case writes:
 		return bounds{running: 32, perSecond: 500, burst: 5000}
+	case previews:
+		return bounds{running: 1, perSecond: 2, burst: 20}
 	default:
 		return bounds{running: 64, perSecond: 500, burst: 5000}
 	}

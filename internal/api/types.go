@@ -72,6 +72,11 @@ type Worker struct {
 	Slots      int    `json:"slots"`
 	Partitions int    `json:"partitions"`
 	Draining   bool   `json:"draining" doc:"It is stopping, and takes no new partitions."`
+
+	// These are from its last report to the leader, and zero without one.
+	InUse        float64 `json:"slots_in_use"`
+	CPU          float64 `json:"cpu_load" doc:"Of the cores that it may use, from 0 to 1."`
+	StoreFailing bool    `json:"store_failing" doc:"Its uploads are not getting through."`
 }
 
 // Tenant is an institution that uses the cluster.

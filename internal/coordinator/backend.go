@@ -60,8 +60,10 @@ func (b backend) Cluster(ctx context.Context) (api.Cluster, error) {
 	}
 	for i, w := range c.Workers {
 		cluster.Slots += int(w.Lease.Slots)
+		standing := b.standings.Load().GetWorkers()[w.Lease.Id]
 		cluster.Workers[i] = api.Worker{
 			Name: w.Lease.Name, Rack: w.Lease.Rack, Slots: int(w.Lease.Slots), Partitions: w.Partitions, Draining: w.Lease.Draining,
+			InUse: standing.GetInUse(), CPU: standing.GetCpuLoad(), StoreFailing: w.Barred || storeFails(standing),
 		}
 	}
 	return cluster, public(err)

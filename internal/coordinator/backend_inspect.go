@@ -1,13 +1,19 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/monitor"
 	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -43,4 +49,74 @@ func (b backend) ProfileWorker(ctx context.Context, worker string, query api.Pro
 	default:
 		return nil, fmt.Errorf("%w: the worker did not answer: %s", api.ErrUnavailable, s.Message())
 	}
+}
+
+// PreviewExclusion asks any worker, since the answer comes from the store: a
+// suspended crawl has no holder, and a giant's has the least time to spare.
+func (b backend) PreviewExclusion(ctx context.Context, caller api.Caller, id, pattern string) (api.ExclusionPreview, error) {
+	c, err := b.owned(ctx, caller, id)
+	if err != nil {
+		return api.ExclusionPreview{}, public(err)
+	}
+	if crawl.State(c.Record.State).Ended() {
+		return api.ExclusionPreview{}, fmt.Errorf("%w: the crawl is %s", api.ErrConflict, c.Record.State)
+	}
+	leases, _ := b.ledger.Leases()
+	if leases = slices.DeleteFunc(leases, func(l *wire.LeaseRecord) bool { return l.Barred }); len(leases) == 0 {
+		return api.ExclusionPreview{}, fmt.Errorf("%w: no worker is live", api.ErrUnavailable)
+	}
+	inspector := rpc.NewInspectorClient(b.parts.Network.Conn(leases[rand.IntN(len(leases))].Lease.Address))
+	reply, err := inspector.Preview(ctx, &wire.PreviewRequest{Position: c.Head.Position, Pattern: pattern})
+	if s := status.Convert(err); s.Code() == codes.InvalidArgument {
+		return api.ExclusionPreview{}, api.Invalid("body.pattern", "%s", s.Message())
+	}
+	return api.ExclusionPreview{Pending: reply.GetPending(), Examined: reply.GetExamined(), Matching: reply.GetMatching(), Examples: reply.GetExamples()}, err
+}
+
+func (b backend) History(ctx context.Context, caller api.Caller, id string) ([]monitor.Point, error) {
+	if _, err := b.owned(ctx, caller, id); err != nil {
+		return nil, public(err)
+	}
+	return b.observer.History(id), nil
+}
+
+func (b backend) Promises(ctx context.Context, query api.PromisesQuery) (api.Promises, error) {
+	if err := b.ledger.Sync(ctx); err != nil {
+		return api.Promises{}, public(err)
+	}
+	balances := b.observer.Balances()
+	p := api.Promises{History: b.observer.ClusterHistory(), Short: countShort(balances), Shares: []api.CrawlShare{}}
+	p.Starts, p.Recoveries = b.observer.Timings()
+	p.Recovering, _ = b.recovering()
+	if query.Order == "shortfall" {
+		slices.SortStableFunc(balances, func(x, y monitor.Balance) int { return cmp.Compare(y.Share-y.InUse, x.Share-x.InUse) })
+	}
+	for _, balance := range balances[:min(len(balances), query.Limit)] {
+		if c, ok := b.ledger.Glance(balance.Crawl); ok {
+			p.Shares = append(p.Shares, api.CrawlShare{
+				Balance: balance, Title: cmp.Or(c.Spec.Name, c.Spec.Seeds[0]), Tenant: c.Record.Tenant, Weight: c.Spec.Weight,
+				Limit: b.standings.Load().GetCrawls()[c.ID].GetLimit(), History: b.observer.History(c.ID),
+			})
+		}
+	}
+	return p, nil
+}
+
+func countShort(balances []monitor.Balance) (short int) {
+	for _, balance := range balances {
+		if balance.Short() {
+			short++
+		}
+	}
+	return short
+}
+
+// recovering counts the crawls that have saved nothing since they lost their holder.
+func (c *Coordinator) recovering() (crawls int, longest time.Duration) {
+	for _, running := range c.ledger.Running() {
+		if !running.LostAt.IsZero() {
+			crawls, longest = crawls+1, max(longest, time.Since(running.LostAt))
+		}
+	}
+	return crawls, longest
 }

@@ -49,6 +49,7 @@ type Parts struct {
 type Coordinator struct {
 	parts     Parts
 	ledger    *ledger.Ledger
+	observer  *observer
 	leader    atomic.Pointer[leader] // nil unless it leads
 	standings atomic.Pointer[rpc.StandingsReply]
 }
@@ -56,7 +57,8 @@ type Coordinator struct {
 // New returns a Coordinator that is yet to Run.
 func New(parts Parts) *Coordinator {
 	parts.Upkeep = parts.Upkeep.WithDefaults()
-	return &Coordinator{parts: parts, ledger: ledger.New(ledger.Config{MaxRunning: parts.MaxRunning, Log: parts.Log})}
+	l := ledger.New(ledger.Config{MaxRunning: parts.MaxRunning, Log: parts.Log})
+	return &Coordinator{parts: parts, ledger: l, observer: newObserver(l)}
 }
 
 // Register serves the calls of other nodes.
@@ -105,6 +107,7 @@ func (c *Coordinator) followStandings(ctx context.Context) error {
 			c.standings.Store(standings)
 			c.ledger.SetLoads(standings.GetLoads())
 		}
+		c.observer.observe(time.Now(), c.standings.Load())
 		return nil
 	})
 }

@@ -1,47 +1,88 @@
 package coordinator
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"cmp"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+
+type emitter func(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels)
 
 // Metrics returns a collector of this coordinator's figures. None has a label
-// for each crawl, tenant or worker.
+// for each crawl, tenant or worker. Workers need no scraping: their figures come
+// with the standings.
 func (c *Coordinator) Metrics() prometheus.Collector {
 	return prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
 		emit := func(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
 			out <- prometheus.MustNewConstMetric(prometheus.NewDesc("fairshare_"+name, help, nil, labels), kind, value)
 		}
-		const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
-
-		stats := c.ledger.Stats()
-		for state, n := range stats.Crawls {
-			emit(gauge, "crawls", "Crawls in the ledger, by state.", float64(n), prometheus.Labels{"state": string(state)})
-		}
-		emit(gauge, "max_running", "The most crawls that may run.", float64(stats.MaxRunning), nil)
-		emit(gauge, "workers", "Workers with a live lease.", float64(stats.Workers), nil)
-		emit(gauge, "slots", "The slots of workers that take new work.", float64(stats.Slots), nil)
-		emit(gauge, "stray_partitions", "Partitions that wait for a new holder.", float64(stats.Strays), nil)
-		emit(gauge, "ledger_revision", "The revision that this coordinator has reached.", float64(stats.Revision), nil)
-		emit(gauge, "ledger_keys", "The keys in the ledger.", float64(stats.Keys), nil)
-		emit(gauge, "unsealed_bytes", "Committed records that are not yet in WARC files.", float64(stats.Unsealed), nil)
-		emit(counter, "leases_expired_total", "Leases that this coordinator expired.", float64(stats.Expired), nil)
-		emit(counter, "commits_rejected_total", "Commits that this coordinator rejected.", float64(stats.Rejected), nil)
-		emit(counter, "crawls_refused_total", "Crawls that this coordinator refused.", float64(stats.Refused), nil)
-		for name, lane := range stats.Lanes {
-			labels := prometheus.Labels{"lane": name}
-			emit(counter, "ledger_batches_total", "Batches sent to etcd.", float64(lane.Batches), labels)
-			emit(counter, "ledger_transactions_total", "Transactions in those batches.", float64(lane.Transactions), labels)
-			emit(counter, "ledger_conflicts_total", "Transactions that had to be decided again.", float64(lane.Conflicts), labels)
-		}
-
-		var leads, demand, share, inUse float64
-		if c.leader.Load() != nil {
-			leads = 1
-		}
-		for _, standing := range c.standings.Load().GetCrawls() {
-			demand, share, inUse = demand+standing.Demand, share+standing.Share, inUse+standing.InUse
-		}
-		emit(gauge, "leader", "1 if this coordinator leads.", leads, nil)
-		emit(gauge, "slots_demanded", "The slots that all crawls could use.", demand, nil)
-		emit(gauge, "slots_owed", "The sum of all shares.", share, nil)
-		emit(gauge, "slots_in_use", "The slots that are busy.", inUse, nil)
+		c.observer.collect(out)
+		c.ledgerMetrics(emit)
+		c.shareMetrics(emit)
+		c.workerMetrics(emit)
 	})
+}
+
+func (c *Coordinator) ledgerMetrics(emit emitter) {
+	stats := c.ledger.Stats()
+	for state, n := range stats.Crawls {
+		emit(gauge, "crawls", "Crawls in the ledger, by state.", float64(n), prometheus.Labels{"state": string(state)})
+	}
+	emit(gauge, "max_running", "The most crawls that may run.", float64(stats.MaxRunning), nil)
+	emit(gauge, "workers", "Workers with a live lease.", float64(stats.Workers), nil)
+	emit(gauge, "slots", "The slots of workers that take new work.", float64(stats.Slots), nil)
+	emit(gauge, "stray_partitions", "Partitions that wait for a new holder.", float64(stats.Strays), nil)
+	emit(gauge, "ledger_revision", "The revision that this coordinator has reached.", float64(stats.Revision), nil)
+	emit(gauge, "ledger_keys", "The keys in the ledger.", float64(stats.Keys), nil)
+	emit(gauge, "unsealed_bytes", "Committed records that are not yet in WARC files.", float64(stats.Unsealed), nil)
+	emit(counter, "leases_expired_total", "Leases that this coordinator expired.", float64(stats.Expired), nil)
+	emit(counter, "commits_rejected_total", "Commits that this coordinator rejected.", float64(stats.Rejected), nil)
+	emit(counter, "crawls_refused_total", "Crawls that this coordinator refused.", float64(stats.Refused), nil)
+	for name, lane := range stats.Lanes {
+		labels := prometheus.Labels{"lane": name}
+		emit(counter, "ledger_batches_total", "Batches sent to etcd.", float64(lane.Batches), labels)
+		emit(counter, "ledger_transactions_total", "Transactions in those batches.", float64(lane.Transactions), labels)
+		emit(counter, "ledger_conflicts_total", "Transactions that had to be decided again.", float64(lane.Conflicts), labels)
+	}
+	recovering, longest := c.recovering()
+	emit(gauge, "crawls_recovering", "Crawls that lost their worker, and have saved no page since.", float64(recovering), nil)
+	emit(gauge, "longest_recovery_seconds", "For how long the first of those has waited.", longest.Seconds(), nil)
+}
+
+func (c *Coordinator) shareMetrics(emit emitter) {
+	limited := map[string]int{"share": 0}
+	var leads, demand, share, inUse float64
+	if c.leader.Load() != nil {
+		leads = 1
+	}
+	for _, standing := range c.standings.Load().GetCrawls() {
+		demand, share, inUse = demand+standing.Demand, share+standing.Share, inUse+standing.InUse
+		limited[cmp.Or(standing.Limit, "nothing")]++
+	}
+	emit(gauge, "leader", "1 if this coordinator leads.", leads, nil)
+	emit(gauge, "slots_demanded", "The slots that all crawls could use.", demand, nil)
+	emit(gauge, "slots_owed", "The sum of all shares.", share, nil)
+	emit(gauge, "slots_in_use", "The slots that are busy.", inUse, nil)
+	for limit, n := range limited {
+		emit(gauge, "crawls_limited", "Running crawls, by what holds them back.", float64(n), prometheus.Labels{"by": limit})
+	}
+	emit(gauge, "crawls_short_of_share", "Crawls that wanted more than their share for five minutes, and got less than 90% of it.",
+		float64(countShort(c.observer.Balances())), nil)
+}
+
+func (c *Coordinator) workerMetrics(emit emitter) {
+	var cpu, mostCPU, mostMemory, failing float64
+	workers := c.standings.Load().GetWorkers()
+	for _, w := range workers {
+		cpu, mostCPU, mostMemory = cpu+w.CpuLoad/float64(len(workers)), max(mostCPU, w.CpuLoad), max(mostMemory, w.MemoryLoad)
+		if storeFails(w) {
+			failing++
+		}
+	}
+	emit(gauge, "worker_cpu_mean_ratio", "The part of their cores that workers use.", cpu, nil)
+	emit(gauge, "worker_cpu_max_ratio", "The same for the busiest worker.", mostCPU, nil)
+	emit(gauge, "worker_frontier_memory_max_ratio", "The part of its memory for frontiers that the fullest worker uses.", mostMemory, nil)
+	emit(gauge, "workers_store_failing", "Workers whose uploads are not getting through.", failing, nil)
 }

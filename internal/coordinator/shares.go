@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,7 @@ type shares struct {
 	mu      sync.Mutex
 	planner *share.Planner
 	workers map[string]*reporter // by lease
+	starts  []*rpc.Start         // not older than startsLife, after the next standings
 }
 
 type reporter struct {
@@ -62,6 +64,9 @@ func (s *shares) report(usage *wire.Usage) *wire.Grants {
 	defer s.mu.Unlock()
 	if w := s.workers[usage.Lease]; w != nil {
 		w.usage, w.heard = usage, time.Now()
+		for crawl, ago := range usage.StartedAgo {
+			s.starts = append(s.starts, &rpc.Start{Crawl: crawl, Worker: w.record.Lease.Name, At: time.Now().UnixNano() - ago})
+		}
 	}
 	s.planner.Report(time.Now(), usage)
 	return s.planner.Grants(usage.Lease)
@@ -78,8 +83,10 @@ func (s *shares) standings() *rpc.StandingsReply {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	reply := &rpc.StandingsReply{Crawls: map[string]*rpc.Standing{}, Loads: make(map[string]float64, len(s.workers)), StoreFull: map[string]bool{}}
+	s.starts = slices.DeleteFunc(s.starts, func(start *rpc.Start) bool { return time.Since(timeOf(start.At)) > startsLife })
+	reply.Starts, reply.Workers = slices.Clone(s.starts), make(map[string]*rpc.WorkerStanding, len(s.workers))
 	for lease, w := range s.workers {
-		reply.Loads[lease] = s.planner.Load(lease)
+		reply.Loads[lease], reply.Workers[lease] = s.planner.Load(lease), summarize(w.usage)
 		if w.usage.GetStoreFull() {
 			reply.StoreFull[lease] = true
 		}
@@ -90,4 +97,16 @@ func (s *shares) standings() *rpc.StandingsReply {
 		}
 	}
 	return reply
+}
+
+func summarize(usage *wire.Usage) *rpc.WorkerStanding {
+	s := &rpc.WorkerStanding{CpuLoad: usage.GetCpuLoad(), MemoryLoad: usage.GetMemoryLoad(), StoreFailingMs: usage.GetStoreFailingMs()}
+	for _, flow := range usage.GetFlows() {
+		s.InUse += flow.Busy
+	}
+	return s
+}
+
+func storeFails(w *rpc.WorkerStanding) bool {
+	return time.Duration(w.GetStoreFailingMs())*time.Millisecond >= storePatience/2
 }

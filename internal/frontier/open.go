@@ -14,33 +14,9 @@ import (
 // Empty changes are skipped. It reads nothing from the store: a small frontier's
 // URLs can be taken at once, and a spilled one calls Wake when it has its first.
 func Open(ctx context.Context, cfg Config, checkpoint []byte, changes [][]byte) (*Frontier, error) {
-	d, err := unwrap(cfg.Pool, formatCheckpoint, checkpoint)
+	f, spilled, err := decode(ctx, cfg, checkpoint, changes)
 	if err != nil {
-		return nil, fmt.Errorf("%w: checkpoint: %w", ErrDamaged, err)
-	}
-	f := newFrontier(cfg, secret(d.fixed(len(secret{}))))
-	spilled := d.bool()
-	f.cuts, f.young.first = uint64(d.count()), uint64(d.count())
-	f.readTrees(d)
-	if f.replay(d); d.bad {
-		return nil, fmt.Errorf("%w: malformed checkpoint", ErrDamaged)
-	}
-	for i, data := range changes {
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		if len(data) == 0 {
-			continue
-		}
-		if d, err = unwrap(cfg.Pool, formatChanges, data); err != nil {
-			return nil, fmt.Errorf("%w: changes %d: %w", ErrDamaged, i, err)
-		}
-		if f.replay(d); d.bad {
-			return nil, fmt.Errorf("%w: changes %d are malformed or out of order", ErrDamaged, i)
-		}
-	}
-	if !f.rebuildQueues(spilled) {
-		return nil, fmt.Errorf("%w: its counts disagree", ErrDamaged)
+		return nil, err
 	}
 	f.resetDelta()
 	f.locked(func() {
@@ -54,6 +30,40 @@ func Open(ctx context.Context, cfg Config, checkpoint []byte, changes [][]byte) 
 		}
 	})
 	return f, nil
+}
+
+// decode returns a frontier that is neither charged to the pool nor running, and
+// whether it had spilled.
+func decode(ctx context.Context, cfg Config, checkpoint []byte, changes [][]byte) (*Frontier, bool, error) {
+	d, err := unwrap(cfg.Pool, formatCheckpoint, checkpoint)
+	if err != nil {
+		return nil, false, fmt.Errorf("%w: checkpoint: %w", ErrDamaged, err)
+	}
+	f := newFrontier(cfg, secret(d.fixed(len(secret{}))))
+	spilled := d.bool()
+	f.cuts, f.young.first = uint64(d.count()), uint64(d.count())
+	f.readTrees(d)
+	if f.replay(d); d.bad {
+		return nil, false, fmt.Errorf("%w: malformed checkpoint", ErrDamaged)
+	}
+	for i, data := range changes {
+		if err := ctx.Err(); err != nil {
+			return nil, false, err
+		}
+		if len(data) == 0 {
+			continue
+		}
+		if d, err = unwrap(cfg.Pool, formatChanges, data); err != nil {
+			return nil, false, fmt.Errorf("%w: changes %d: %w", ErrDamaged, i, err)
+		}
+		if f.replay(d); d.bad {
+			return nil, false, fmt.Errorf("%w: changes %d are malformed or out of order", ErrDamaged, i)
+		}
+	}
+	if !f.rebuildQueues(spilled) {
+		return nil, false, fmt.Errorf("%w: its counts disagree", ErrDamaged)
+	}
+	return f, spilled, nil
 }
 
 // unwrap undoes Cut.compress.

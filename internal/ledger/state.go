@@ -43,6 +43,8 @@ type state struct {
 	roster   []*leaseState          // the newest lease of each worker's name, by name
 	slots    int                    // of the roster's usable leases
 
+	news News
+
 	leasesChanged, hostsChanged, straysChanged, roomChanged signal
 }
 
@@ -60,6 +62,8 @@ type crawlState struct {
 	spec   crawl.Spec // the record's, decoded
 	seeds  []string
 	head   *wire.Head
+
+	recovery *Recovery // from the loss of its holder until its next saved page
 }
 
 func (c *crawlState) state() crawl.State { return crawl.State(c.record.GetState()) }
@@ -135,7 +139,9 @@ func (s *state) applyOne(now time.Time, c *change) {
 			l.heard = now
 		}
 	case keyHead:
-		s.setHead(s.crawlEntry(c.name), as[wire.Head](c))
+		entry := s.crawlEntry(c.name)
+		s.noteHead(now, entry, as[wire.Head](c))
+		s.setHead(entry, as[wire.Head](c))
 	case keyCrawl:
 		s.setRecord(s.crawlEntry(c.name), as[wire.CrawlRecord](c), c.spec)
 	case keySeeds:
@@ -204,6 +210,8 @@ func (s *state) setRecord(c *crawlState, record *wire.CrawlRecord, spec crawl.Sp
 	}
 	if c.state() == crawl.Running {
 		s.round = max(s.round, record.Round)
+	} else if c.state() != crawl.Finished { // whose last head may follow
+		c.recovery = nil
 	}
 	if len(s.queues[""]) > 0 {
 		s.roomChanged.fire()
@@ -293,6 +301,9 @@ func (s *state) setLease(now time.Time, id string, record *wire.LeaseRecord) {
 	s.wakeHolder(id)
 	switch l := s.leases[id]; {
 	case record == nil:
+		if l != nil {
+			s.noteLoss(l)
+		}
 		delete(s.leases, id)
 	case l == nil:
 		s.leases[id] = &leaseState{LeaseRecord: record, heard: now, assigned: newSignal()}

@@ -27,7 +27,7 @@ var layers = []string{
 	"dashboard archive partition",
 	"frontier capture ledger",
 	"fetch pack rpc",
-	"store share gate links",
+	"store share gate links monitor",
 	"crawl robots warc wire",
 	"weburl",
 }
@@ -40,7 +40,7 @@ var owners = map[string]string{
 }
 
 // deciders take time and events as arguments, and do no I/O.
-var deciders = strings.Fields("share gate crawl weburl links robots warc wire")
+var deciders = strings.Fields("share gate monitor crawl weburl links robots warc wire")
 
 // imports returns what each package's code imports, tests aside.
 func imports(t *testing.T) map[string][]string {

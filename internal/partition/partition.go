@@ -132,11 +132,8 @@ func (p *Partition) openFrontier(ctx context.Context, entries []*wire.LogEntry) 
 		if len(entries) == 0 {
 			return fmt.Errorf("head names no log: %w", pack.ErrDamaged)
 		}
-		changes := make([][]byte, len(entries)-1)
-		for i, entry := range entries[1:] {
-			changes[i] = entry.Frontier
-		}
-		p.frontier, err = frontier.Open(ctx, cfg, entries[0].Frontier, changes)
+		checkpoint, changes := frontierOf(entries)
+		p.frontier, err = frontier.Open(ctx, cfg, checkpoint, changes)
 		return err
 	}
 	var seeds []crawl.Entry

@@ -148,10 +148,12 @@ func (*StandingsRequest) Descriptor() ([]byte, []int) {
 
 // StandingsReply is what the leader's last plan means for status and placement.
 type StandingsReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Crawls        map[string]*Standing   `protobuf:"bytes,1,rep,name=crawls,proto3" json:"crawls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Loads         map[string]float64     `protobuf:"bytes,2,rep,name=loads,proto3" json:"loads,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`                          // by lease; about 1 for a worker that is full
-	StoreFull     map[string]bool        `protobuf:"bytes,10,rep,name=store_full,json=storeFull,proto3" json:"store_full,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // the leases whose uploads find no room
+	state         protoimpl.MessageState     `protogen:"open.v1"`
+	Crawls        map[string]*Standing       `protobuf:"bytes,1,rep,name=crawls,proto3" json:"crawls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Loads         map[string]float64         `protobuf:"bytes,2,rep,name=loads,proto3" json:"loads,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`                          // by lease; about 1 for a worker that is full
+	StoreFull     map[string]bool            `protobuf:"bytes,10,rep,name=store_full,json=storeFull,proto3" json:"store_full,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // the leases whose uploads find no room
+	Workers       map[string]*WorkerStanding `protobuf:"bytes,20,rep,name=workers,proto3" json:"workers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                       // by lease
+	Starts        []*Start                   `protobuf:"bytes,21,rep,name=starts,proto3" json:"starts,omitempty"`                                                                                                   // of the last few seconds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +209,150 @@ func (x *StandingsReply) GetStoreFull() map[string]bool {
 	return nil
 }
 
+func (x *StandingsReply) GetWorkers() map[string]*WorkerStanding {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
+func (x *StandingsReply) GetStarts() []*Start {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
+// WorkerStanding is a worker's last Usage, in short.
+type WorkerStanding struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	InUse          float64                `protobuf:"fixed64,1,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"` // slots
+	CpuLoad        float64                `protobuf:"fixed64,2,opt,name=cpu_load,json=cpuLoad,proto3" json:"cpu_load,omitempty"`
+	MemoryLoad     float64                `protobuf:"fixed64,3,opt,name=memory_load,json=memoryLoad,proto3" json:"memory_load,omitempty"`
+	StoreFailingMs int64                  `protobuf:"varint,4,opt,name=store_failing_ms,json=storeFailingMs,proto3" json:"store_failing_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WorkerStanding) Reset() {
+	*x = WorkerStanding{}
+	mi := &file_services_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerStanding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerStanding) ProtoMessage() {}
+
+func (x *WorkerStanding) ProtoReflect() protoreflect.Message {
+	mi := &file_services_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerStanding.ProtoReflect.Descriptor instead.
+func (*WorkerStanding) Descriptor() ([]byte, []int) {
+	return file_services_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WorkerStanding) GetInUse() float64 {
+	if x != nil {
+		return x.InUse
+	}
+	return 0
+}
+
+func (x *WorkerStanding) GetCpuLoad() float64 {
+	if x != nil {
+		return x.CpuLoad
+	}
+	return 0
+}
+
+func (x *WorkerStanding) GetMemoryLoad() float64 {
+	if x != nil {
+		return x.MemoryLoad
+	}
+	return 0
+}
+
+func (x *WorkerStanding) GetStoreFailingMs() int64 {
+	if x != nil {
+		return x.StoreFailingMs
+	}
+	return 0
+}
+
+// Start is a new crawl's first request.
+type Start struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
+	Worker        string                 `protobuf:"bytes,2,opt,name=worker,proto3" json:"worker,omitempty"`
+	At            int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"` // Unix nanoseconds, by the leader's clock
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Start) Reset() {
+	*x = Start{}
+	mi := &file_services_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Start) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Start) ProtoMessage() {}
+
+func (x *Start) ProtoReflect() protoreflect.Message {
+	mi := &file_services_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Start.ProtoReflect.Descriptor instead.
+func (*Start) Descriptor() ([]byte, []int) {
+	return file_services_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Start) GetCrawl() string {
+	if x != nil {
+		return x.Crawl
+	}
+	return ""
+}
+
+func (x *Start) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *Start) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 // Standing is a crawl's place in the division of slots.
 type Standing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -220,7 +366,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_services_proto_msgTypes[4]
+	mi := &file_services_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +378,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_services_proto_msgTypes[4]
+	mi := &file_services_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +391,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_services_proto_rawDescGZIP(), []int{4}
+	return file_services_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Standing) GetDemand() float64 {
@@ -286,13 +432,15 @@ const file_services_proto_rawDesc = "" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"(\n" +
 	"\x0eAwaitGateReply\x12\x16\n" +
 	"\x06orders\x18\x01 \x01(\bR\x06orders\"\x12\n" +
-	"\x10StandingsRequest\"\x9c\x03\n" +
+	"\x10StandingsRequest\"\xdf\x04\n" +
 	"\x0eStandingsReply\x12=\n" +
 	"\x06crawls\x18\x01 \x03(\v2%.fairshare.StandingsReply.CrawlsEntryR\x06crawls\x12:\n" +
 	"\x05loads\x18\x02 \x03(\v2$.fairshare.StandingsReply.LoadsEntryR\x05loads\x12G\n" +
 	"\n" +
 	"store_full\x18\n" +
-	" \x03(\v2(.fairshare.StandingsReply.StoreFullEntryR\tstoreFull\x1aN\n" +
+	" \x03(\v2(.fairshare.StandingsReply.StoreFullEntryR\tstoreFull\x12@\n" +
+	"\aworkers\x18\x14 \x03(\v2&.fairshare.StandingsReply.WorkersEntryR\aworkers\x12(\n" +
+	"\x06starts\x18\x15 \x03(\v2\x10.fairshare.StartR\x06starts\x1aN\n" +
 	"\vCrawlsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.fairshare.StandingR\x05value:\x028\x01\x1a8\n" +
@@ -302,7 +450,20 @@ const file_services_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1a<\n" +
 	"\x0eStoreFullEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"e\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\x1aU\n" +
+	"\fWorkersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.fairshare.WorkerStandingR\x05value:\x028\x01\"\x8d\x01\n" +
+	"\x0eWorkerStanding\x12\x15\n" +
+	"\x06in_use\x18\x01 \x01(\x01R\x05inUse\x12\x19\n" +
+	"\bcpu_load\x18\x02 \x01(\x01R\acpuLoad\x12\x1f\n" +
+	"\vmemory_load\x18\x03 \x01(\x01R\n" +
+	"memoryLoad\x12(\n" +
+	"\x10store_failing_ms\x18\x04 \x01(\x03R\x0estoreFailingMs\"E\n" +
+	"\x05Start\x12\x14\n" +
+	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
+	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\"e\n" +
 	"\bStanding\x12\x16\n" +
 	"\x06demand\x18\x01 \x01(\x01R\x06demand\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x15\n" +
@@ -323,9 +484,10 @@ const file_services_proto_rawDesc = "" +
 	"\x04Work\x12\x16.fairshare.WorkRequest\x1a\x14.fairshare.WorkReply\x12C\n" +
 	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply2J\n" +
 	"\x06Lender\x12@\n" +
-	"\bExchange\x12\x1a.fairshare.ExchangeRequest\x1a\x18.fairshare.ExchangeReply2J\n" +
+	"\bExchange\x12\x1a.fairshare.ExchangeRequest\x1a\x18.fairshare.ExchangeReply2\x89\x01\n" +
 	"\tInspector\x12=\n" +
-	"\aProfile\x12\x19.fairshare.ProfileRequest\x1a\x17.fairshare.ProfileReplyB/Z-github.com/harborlight/fairshare/internal/rpcb\x06proto3"
+	"\aProfile\x12\x19.fairshare.ProfileRequest\x1a\x17.fairshare.ProfileReply\x12=\n" +
+	"\aPreview\x12\x19.fairshare.PreviewRequest\x1a\x17.fairshare.PreviewReplyB/Z-github.com/harborlight/fairshare/internal/rpcb\x06proto3"
 
 var (
 	file_services_proto_rawDescOnce sync.Once
@@ -339,79 +501,89 @@ func file_services_proto_rawDescGZIP() []byte {
 	return file_services_proto_rawDescData
 }
 
-var file_services_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_services_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_services_proto_goTypes = []any{
 	(*AwaitGateRequest)(nil),     // 0: fairshare.AwaitGateRequest
 	(*AwaitGateReply)(nil),       // 1: fairshare.AwaitGateReply
 	(*StandingsRequest)(nil),     // 2: fairshare.StandingsRequest
 	(*StandingsReply)(nil),       // 3: fairshare.StandingsReply
-	(*Standing)(nil),             // 4: fairshare.Standing
-	nil,                          // 5: fairshare.StandingsReply.CrawlsEntry
-	nil,                          // 6: fairshare.StandingsReply.LoadsEntry
-	nil,                          // 7: fairshare.StandingsReply.StoreFullEntry
-	(*wire.RenewRequest)(nil),    // 8: fairshare.RenewRequest
-	(*wire.LeaveRequest)(nil),    // 9: fairshare.LeaveRequest
-	(*wire.WatchRequest)(nil),    // 10: fairshare.WatchRequest
-	(*wire.CommitRequest)(nil),   // 11: fairshare.CommitRequest
-	(*wire.SealRequest)(nil),     // 12: fairshare.SealRequest
-	(*wire.SettleRequest)(nil),   // 13: fairshare.SettleRequest
-	(*wire.IdentifyRequest)(nil), // 14: fairshare.IdentifyRequest
-	(*wire.Usage)(nil),           // 15: fairshare.Usage
-	(*wire.GateRequest)(nil),     // 16: fairshare.GateRequest
-	(*wire.WorkRequest)(nil),     // 17: fairshare.WorkRequest
-	(*wire.ExchangeRequest)(nil), // 18: fairshare.ExchangeRequest
-	(*wire.ProfileRequest)(nil),  // 19: fairshare.ProfileRequest
-	(*wire.RenewReply)(nil),      // 20: fairshare.RenewReply
-	(*wire.LeaveReply)(nil),      // 21: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),      // 22: fairshare.WatchReply
-	(*wire.CommitReply)(nil),     // 23: fairshare.CommitReply
-	(*wire.SealReply)(nil),       // 24: fairshare.SealReply
-	(*wire.SettleReply)(nil),     // 25: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),   // 26: fairshare.IdentifyReply
-	(*wire.Grants)(nil),          // 27: fairshare.Grants
-	(*wire.GateReply)(nil),       // 28: fairshare.GateReply
-	(*wire.WorkReply)(nil),       // 29: fairshare.WorkReply
-	(*wire.ExchangeReply)(nil),   // 30: fairshare.ExchangeReply
-	(*wire.ProfileReply)(nil),    // 31: fairshare.ProfileReply
+	(*WorkerStanding)(nil),       // 4: fairshare.WorkerStanding
+	(*Start)(nil),                // 5: fairshare.Start
+	(*Standing)(nil),             // 6: fairshare.Standing
+	nil,                          // 7: fairshare.StandingsReply.CrawlsEntry
+	nil,                          // 8: fairshare.StandingsReply.LoadsEntry
+	nil,                          // 9: fairshare.StandingsReply.StoreFullEntry
+	nil,                          // 10: fairshare.StandingsReply.WorkersEntry
+	(*wire.RenewRequest)(nil),    // 11: fairshare.RenewRequest
+	(*wire.LeaveRequest)(nil),    // 12: fairshare.LeaveRequest
+	(*wire.WatchRequest)(nil),    // 13: fairshare.WatchRequest
+	(*wire.CommitRequest)(nil),   // 14: fairshare.CommitRequest
+	(*wire.SealRequest)(nil),     // 15: fairshare.SealRequest
+	(*wire.SettleRequest)(nil),   // 16: fairshare.SettleRequest
+	(*wire.IdentifyRequest)(nil), // 17: fairshare.IdentifyRequest
+	(*wire.Usage)(nil),           // 18: fairshare.Usage
+	(*wire.GateRequest)(nil),     // 19: fairshare.GateRequest
+	(*wire.WorkRequest)(nil),     // 20: fairshare.WorkRequest
+	(*wire.ExchangeRequest)(nil), // 21: fairshare.ExchangeRequest
+	(*wire.ProfileRequest)(nil),  // 22: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),  // 23: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),      // 24: fairshare.RenewReply
+	(*wire.LeaveReply)(nil),      // 25: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),      // 26: fairshare.WatchReply
+	(*wire.CommitReply)(nil),     // 27: fairshare.CommitReply
+	(*wire.SealReply)(nil),       // 28: fairshare.SealReply
+	(*wire.SettleReply)(nil),     // 29: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),   // 30: fairshare.IdentifyReply
+	(*wire.Grants)(nil),          // 31: fairshare.Grants
+	(*wire.GateReply)(nil),       // 32: fairshare.GateReply
+	(*wire.WorkReply)(nil),       // 33: fairshare.WorkReply
+	(*wire.ExchangeReply)(nil),   // 34: fairshare.ExchangeReply
+	(*wire.ProfileReply)(nil),    // 35: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),    // 36: fairshare.PreviewReply
 }
 var file_services_proto_depIdxs = []int32{
-	5,  // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
-	6,  // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
-	7,  // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
-	4,  // 3: fairshare.StandingsReply.CrawlsEntry.value:type_name -> fairshare.Standing
-	8,  // 4: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
-	9,  // 5: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
-	10, // 6: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
-	11, // 7: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
-	12, // 8: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
-	13, // 9: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
-	14, // 10: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
-	15, // 11: fairshare.Leader.Report:input_type -> fairshare.Usage
-	16, // 12: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
-	0,  // 13: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	17, // 14: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
-	2,  // 15: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
-	18, // 16: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	19, // 17: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	20, // 18: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	21, // 19: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	22, // 20: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	23, // 21: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	24, // 22: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	25, // 23: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	26, // 24: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	27, // 25: fairshare.Leader.Report:output_type -> fairshare.Grants
-	28, // 26: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	1,  // 27: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	29, // 28: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	3,  // 29: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	30, // 30: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	31, // 31: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	18, // [18:32] is the sub-list for method output_type
-	4,  // [4:18] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	7,  // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
+	8,  // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
+	9,  // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
+	10, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
+	5,  // 4: fairshare.StandingsReply.starts:type_name -> fairshare.Start
+	6,  // 5: fairshare.StandingsReply.CrawlsEntry.value:type_name -> fairshare.Standing
+	4,  // 6: fairshare.StandingsReply.WorkersEntry.value:type_name -> fairshare.WorkerStanding
+	11, // 7: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
+	12, // 8: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
+	13, // 9: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
+	14, // 10: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
+	15, // 11: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
+	16, // 12: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
+	17, // 13: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
+	18, // 14: fairshare.Leader.Report:input_type -> fairshare.Usage
+	19, // 15: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
+	0,  // 16: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
+	20, // 17: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
+	2,  // 18: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	21, // 19: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	22, // 20: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	23, // 21: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	24, // 22: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	25, // 23: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	26, // 24: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	27, // 25: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	28, // 26: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	29, // 27: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	30, // 28: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	31, // 29: fairshare.Leader.Report:output_type -> fairshare.Grants
+	32, // 30: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	1,  // 31: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	33, // 32: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	3,  // 33: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	34, // 34: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	35, // 35: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	36, // 36: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	22, // [22:37] is the sub-list for method output_type
+	7,  // [7:22] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_services_proto_init() }
@@ -425,7 +597,7 @@ func file_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_services_proto_rawDesc), len(file_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -719,6 +719,7 @@ var Lender_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	Inspector_Profile_FullMethodName = "/fairshare.Inspector/Profile"
+	Inspector_Preview_FullMethodName = "/fairshare.Inspector/Preview"
 )
 
 // InspectorClient is the client API for Inspector service.
@@ -728,6 +729,7 @@ const (
 // Inspector is served by every worker, for the questions of people.
 type InspectorClient interface {
 	Profile(ctx context.Context, in *wire.ProfileRequest, opts ...grpc.CallOption) (*wire.ProfileReply, error)
+	Preview(ctx context.Context, in *wire.PreviewRequest, opts ...grpc.CallOption) (*wire.PreviewReply, error)
 }
 
 type inspectorClient struct {
@@ -748,6 +750,16 @@ func (c *inspectorClient) Profile(ctx context.Context, in *wire.ProfileRequest, 
 	return out, nil
 }
 
+func (c *inspectorClient) Preview(ctx context.Context, in *wire.PreviewRequest, opts ...grpc.CallOption) (*wire.PreviewReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.PreviewReply)
+	err := c.cc.Invoke(ctx, Inspector_Preview_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // InspectorServer is the server API for Inspector service.
 // All implementations should embed UnimplementedInspectorServer
 // for forward compatibility.
@@ -755,6 +767,7 @@ func (c *inspectorClient) Profile(ctx context.Context, in *wire.ProfileRequest, 
 // Inspector is served by every worker, for the questions of people.
 type InspectorServer interface {
 	Profile(context.Context, *wire.ProfileRequest) (*wire.ProfileReply, error)
+	Preview(context.Context, *wire.PreviewRequest) (*wire.PreviewReply, error)
 }
 
 // UnimplementedInspectorServer should be embedded to have
@@ -766,6 +779,9 @@ type UnimplementedInspectorServer struct{}
 
 func (UnimplementedInspectorServer) Profile(context.Context, *wire.ProfileRequest) (*wire.ProfileReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Profile not implemented")
+}
+func (UnimplementedInspectorServer) Preview(context.Context, *wire.PreviewRequest) (*wire.PreviewReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Preview not implemented")
 }
 func (UnimplementedInspectorServer) testEmbeddedByValue() {}
 
@@ -805,6 +821,24 @@ func _Inspector_Profile_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Inspector_Preview_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.PreviewRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(InspectorServer).Preview(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Inspector_Preview_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(InspectorServer).Preview(ctx, req.(*wire.PreviewRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Inspector_ServiceDesc is the grpc.ServiceDesc for Inspector service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -815,6 +849,10 @@ var Inspector_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Profile",
 			Handler:    _Inspector_Profile_Handler,
+		},
+		{
+			MethodName: "Preview",
+			Handler:    _Inspector_Preview_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

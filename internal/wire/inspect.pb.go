@@ -126,18 +126,148 @@ func (x *ProfileReply) GetData() []byte {
 	return nil
 }
 
+// PreviewRequest asks what excluding a pattern would take from a committed queue.
+type PreviewRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Pattern       string                 `protobuf:"bytes,2,opt,name=pattern,proto3" json:"pattern,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreviewRequest) Reset() {
+	*x = PreviewRequest{}
+	mi := &file_inspect_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreviewRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreviewRequest) ProtoMessage() {}
+
+func (x *PreviewRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_inspect_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreviewRequest.ProtoReflect.Descriptor instead.
+func (*PreviewRequest) Descriptor() ([]byte, []int) {
+	return file_inspect_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PreviewRequest) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *PreviewRequest) GetPattern() string {
+	if x != nil {
+		return x.Pattern
+	}
+	return ""
+}
+
+type PreviewReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pending       int64                  `protobuf:"varint,1,opt,name=pending,proto3" json:"pending,omitempty"`
+	Examined      int64                  `protobuf:"varint,2,opt,name=examined,proto3" json:"examined,omitempty"` // if that is not all, matching is an estimate
+	Matching      int64                  `protobuf:"varint,3,opt,name=matching,proto3" json:"matching,omitempty"`
+	Examples      []string               `protobuf:"bytes,4,rep,name=examples,proto3" json:"examples,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreviewReply) Reset() {
+	*x = PreviewReply{}
+	mi := &file_inspect_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreviewReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreviewReply) ProtoMessage() {}
+
+func (x *PreviewReply) ProtoReflect() protoreflect.Message {
+	mi := &file_inspect_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreviewReply.ProtoReflect.Descriptor instead.
+func (*PreviewReply) Descriptor() ([]byte, []int) {
+	return file_inspect_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PreviewReply) GetPending() int64 {
+	if x != nil {
+		return x.Pending
+	}
+	return 0
+}
+
+func (x *PreviewReply) GetExamined() int64 {
+	if x != nil {
+		return x.Examined
+	}
+	return 0
+}
+
+func (x *PreviewReply) GetMatching() int64 {
+	if x != nil {
+		return x.Matching
+	}
+	return 0
+}
+
+func (x *PreviewReply) GetExamples() []string {
+	if x != nil {
+		return x.Examples
+	}
+	return nil
+}
+
 var File_inspect_proto protoreflect.FileDescriptor
 
 const file_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\rinspect.proto\x12\tfairshare\"[\n" +
+	"\rinspect.proto\x12\tfairshare\x1a\n" +
+	"head.proto\"[\n" +
 	"\x0eProfileRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vduration_ns\x18\x02 \x01(\x03R\n" +
 	"durationNs\x12\x14\n" +
 	"\x05debug\x18\x03 \x01(\x05R\x05debug\"\"\n" +
 	"\fProfileReply\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04dataB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\x04data\x18\x01 \x01(\fR\x04data\"[\n" +
+	"\x0ePreviewRequest\x12/\n" +
+	"\bposition\x18\x01 \x01(\v2\x13.fairshare.PositionR\bposition\x12\x18\n" +
+	"\apattern\x18\x02 \x01(\tR\apattern\"|\n" +
+	"\fPreviewReply\x12\x18\n" +
+	"\apending\x18\x01 \x01(\x03R\apending\x12\x1a\n" +
+	"\bexamined\x18\x02 \x01(\x03R\bexamined\x12\x1a\n" +
+	"\bmatching\x18\x03 \x01(\x03R\bmatching\x12\x1a\n" +
+	"\bexamples\x18\x04 \x03(\tR\bexamplesB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_inspect_proto_rawDescOnce sync.Once
@@ -151,17 +281,21 @@ func file_inspect_proto_rawDescGZIP() []byte {
 	return file_inspect_proto_rawDescData
 }
 
-var file_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_inspect_proto_goTypes = []any{
 	(*ProfileRequest)(nil), // 0: fairshare.ProfileRequest
 	(*ProfileReply)(nil),   // 1: fairshare.ProfileReply
+	(*PreviewRequest)(nil), // 2: fairshare.PreviewRequest
+	(*PreviewReply)(nil),   // 3: fairshare.PreviewReply
+	(*Position)(nil),       // 4: fairshare.Position
 }
 var file_inspect_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4, // 0: fairshare.PreviewRequest.position:type_name -> fairshare.Position
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_inspect_proto_init() }
@@ -169,13 +303,14 @@ func file_inspect_proto_init() {
 	if File_inspect_proto != nil {
 		return
 	}
+	file_head_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_inspect_proto_rawDesc), len(file_inspect_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

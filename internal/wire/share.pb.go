@@ -30,8 +30,9 @@ type Usage struct {
 	StoreFailingMs int64                  `protobuf:"varint,4,opt,name=store_failing_ms,json=storeFailingMs,proto3" json:"store_failing_ms,omitempty"` // for how long its uploads, or its reads, have not succeeded
 	Demands        []*Demand              `protobuf:"bytes,5,rep,name=demands,proto3" json:"demands,omitempty"`
 	Flows          []*FlowUsage           `protobuf:"bytes,6,rep,name=flows,proto3" json:"flows,omitempty"`
-	UnansweredMs   int64                  `protobuf:"varint,20,opt,name=unanswered_ms,json=unansweredMs,proto3" json:"unanswered_ms,omitempty"` // since the first report after the last that was answered
-	StoreFull      bool                   `protobuf:"varint,30,opt,name=store_full,json=storeFull,proto3" json:"store_full,omitempty"`          // the store has lately refused an upload for want of room
+	StartedAgo     map[string]int64       `protobuf:"bytes,50,rep,name=started_ago,json=startedAgo,proto3" json:"started_ago,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // nanoseconds since a new crawl's first request, once
+	UnansweredMs   int64                  `protobuf:"varint,20,opt,name=unanswered_ms,json=unansweredMs,proto3" json:"unanswered_ms,omitempty"`                                                                     // since the first report after the last that was answered
+	StoreFull      bool                   `protobuf:"varint,30,opt,name=store_full,json=storeFull,proto3" json:"store_full,omitempty"`                                                                              // the store has lately refused an upload for want of room
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -104,6 +105,13 @@ func (x *Usage) GetDemands() []*Demand {
 func (x *Usage) GetFlows() []*FlowUsage {
 	if x != nil {
 		return x.Flows
+	}
+	return nil
+}
+
+func (x *Usage) GetStartedAgo() map[string]int64 {
+	if x != nil {
+		return x.StartedAgo
 	}
 	return nil
 }
@@ -524,7 +532,7 @@ var File_share_proto protoreflect.FileDescriptor
 
 const file_share_proto_rawDesc = "" +
 	"\n" +
-	"\vshare.proto\x12\tfairshare\"\xa0\x02\n" +
+	"\vshare.proto\x12\tfairshare\"\xa2\x03\n" +
 	"\x05Usage\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x19\n" +
 	"\bcpu_load\x18\x02 \x01(\x01R\acpuLoad\x12\x1f\n" +
@@ -532,10 +540,15 @@ const file_share_proto_rawDesc = "" +
 	"memoryLoad\x12(\n" +
 	"\x10store_failing_ms\x18\x04 \x01(\x03R\x0estoreFailingMs\x12+\n" +
 	"\ademands\x18\x05 \x03(\v2\x11.fairshare.DemandR\ademands\x12*\n" +
-	"\x05flows\x18\x06 \x03(\v2\x14.fairshare.FlowUsageR\x05flows\x12#\n" +
+	"\x05flows\x18\x06 \x03(\v2\x14.fairshare.FlowUsageR\x05flows\x12A\n" +
+	"\vstarted_ago\x182 \x03(\v2 .fairshare.Usage.StartedAgoEntryR\n" +
+	"startedAgo\x12#\n" +
 	"\runanswered_ms\x18\x14 \x01(\x03R\funansweredMs\x12\x1d\n" +
 	"\n" +
-	"store_full\x18\x1e \x01(\bR\tstoreFull\"\xb4\x01\n" +
+	"store_full\x18\x1e \x01(\bR\tstoreFull\x1a=\n" +
+	"\x0fStartedAgoEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xb4\x01\n" +
 	"\x06Demand\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x05R\x06weight\x12\x14\n" +
@@ -580,7 +593,7 @@ func file_share_proto_rawDescGZIP() []byte {
 	return file_share_proto_rawDescData
 }
 
-var file_share_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_share_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_share_proto_goTypes = []any{
 	(*Usage)(nil),     // 0: fairshare.Usage
 	(*Demand)(nil),    // 1: fairshare.Demand
@@ -588,17 +601,19 @@ var file_share_proto_goTypes = []any{
 	(*Grants)(nil),    // 3: fairshare.Grants
 	(*Grant)(nil),     // 4: fairshare.Grant
 	(*Move)(nil),      // 5: fairshare.Move
+	nil,               // 6: fairshare.Usage.StartedAgoEntry
 }
 var file_share_proto_depIdxs = []int32{
 	1, // 0: fairshare.Usage.demands:type_name -> fairshare.Demand
 	2, // 1: fairshare.Usage.flows:type_name -> fairshare.FlowUsage
-	4, // 2: fairshare.Grants.grants:type_name -> fairshare.Grant
-	5, // 3: fairshare.Grants.moves:type_name -> fairshare.Move
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 2: fairshare.Usage.started_ago:type_name -> fairshare.Usage.StartedAgoEntry
+	4, // 3: fairshare.Grants.grants:type_name -> fairshare.Grant
+	5, // 4: fairshare.Grants.moves:type_name -> fairshare.Move
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_share_proto_init() }
@@ -612,7 +627,7 @@ func file_share_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_share_proto_rawDesc), len(file_share_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

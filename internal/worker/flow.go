@@ -47,6 +47,7 @@ type flow struct {
 	permit    *permit
 	patience  time.Duration // how long the only waiting visit may wait for a slot; zero is for ever
 
+	unstarted    bool // the crawl has never made a request; guarded by the slots' lock
 	slots        *slotFlow
 	account      *account
 	light, heavy laneQueue
@@ -104,6 +105,10 @@ func (f *flow) finishWork() {
 
 // started and released are called by the slots, under their lock.
 func (f *flow) started() {
+	if f.unstarted {
+		f.unstarted = false
+		f.tenure.starts.note(f.crawl)
+	}
 	f.running.Add(1)
 	f.stopWaiting()
 }

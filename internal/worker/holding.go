@@ -47,6 +47,7 @@ func newHolding(t *tenure, a *wire.Assignment) *holding {
 	h.stop = stop
 	h.discovered.Store(a.Head.GetPosition().GetDiscovered())
 	h.flow = newFlow(ctx, t, a.Crawl, 1, h, t.permit)
+	h.flow.unstarted = a.Head.GetPosition().GetSequence() == 0
 	return h
 }
 

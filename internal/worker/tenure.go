@@ -38,6 +38,7 @@ type tenure struct {
 	leader  *leader
 	agent   *gate.Agent
 	shipper *shipper
+	starts  starts
 
 	joined       chan struct{}
 	renewNow     signal

@@ -235,7 +235,7 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		started:      time.Now(),
 	}
 	rpc.RegisterLenderServer(parts.Server, lender{w})
-	rpc.RegisterInspectorServer(parts.Server, inspector{w})
+	rpc.RegisterInspectorServer(parts.Server, inspector{w, make(chan struct{}, 1)})
 	return w, nil
 }
 

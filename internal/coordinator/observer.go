@@ -1,0 +1,97 @@
+package coordinator
+
+import (
+	"maps"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/monitor"
+	"github.com/harborlight/fairshare/internal/rpc"
+)
+
+// startsLife is how long the leader repeats a start in its standings, so that a
+// coordinator which misses a few still hears of it.
+const startsLife = 5 * time.Second
+
+// An observer feeds the monitor and the counters once a second.
+type observer struct {
+	monitor.Monitor
+	ledger  *ledger.Ledger
+	started map[string]time.Time // crawls whose start has lately been counted
+
+	saved, failed, bytes, takeovers, regressions prometheus.Counter
+	startSeconds, recoverySeconds                prometheus.Histogram
+}
+
+func newObserver(l *ledger.Ledger) *observer {
+	counter := func(name, help string) prometheus.Counter {
+		return prometheus.NewCounter(prometheus.CounterOpts{Name: "fairshare_" + name, Help: help})
+	}
+	histogram := func(name, help string, buckets ...float64) prometheus.Histogram {
+		return prometheus.NewHistogram(prometheus.HistogramOpts{Name: "fairshare_" + name, Help: help, Buckets: buckets})
+	}
+	return &observer{
+		ledger: l, started: map[string]time.Time{},
+		saved:       counter("pages_saved_total", "Pages committed in the whole cluster."),
+		failed:      counter("urls_failed_total", "URLs given up in the whole cluster."),
+		bytes:       counter("archived_bytes_total", "Bytes of WARC records committed in the whole cluster."),
+		takeovers:   counter("takeovers_total", "Partitions that got a new holder, for any reason."),
+		regressions: counter("regressions_total", "Heads whose counts or fencing token fell. It must stay 0."),
+		startSeconds: histogram("start_seconds", "From a crawl's admission to its first request.",
+			.01, .025, .05, .1, .25, .5, 1, 2, 5, 15, 60),
+		recoverySeconds: histogram("recovery_seconds", "From a lost worker's last sign of life to a crawl's next saved page.",
+			3, 4, 5, 6, 8, 10, 15, 30, 60, 300),
+	}
+}
+
+func (o *observer) collect(out chan<- prometheus.Metric) {
+	for _, metric := range []prometheus.Metric{o.saved, o.failed, o.bytes, o.takeovers, o.regressions, o.startSeconds, o.recoverySeconds} {
+		out <- metric
+	}
+}
+
+// observe takes the standings that are believed now, or nil.
+func (o *observer) observe(now time.Time, standings *rpc.StandingsReply) {
+	news := o.ledger.TakeNews()
+	o.saved.Add(float64(news.Saved))
+	o.failed.Add(float64(news.Failed))
+	o.bytes.Add(float64(news.Bytes))
+	o.takeovers.Add(float64(news.Takeovers))
+	o.regressions.Add(float64(news.Regressions))
+	for _, r := range news.Recoveries {
+		seconds := r.To.Sub(r.From).Seconds()
+		o.recoverySeconds.Observe(seconds)
+		o.Recovered(monitor.Timing{Crawl: r.Crawl, Worker: r.Worker, At: r.To.UTC(), Seconds: seconds})
+	}
+	o.observeStarts(now, standings.GetStarts())
+
+	running := o.ledger.Running()
+	readings := make([]monitor.Reading, len(running))
+	for i, c := range running {
+		s := standings.GetCrawls()[c.Crawl]
+		readings[i] = monitor.Reading{
+			Crawl: c.Crawl, Done: c.Position.GetSaved() + c.Position.GetFailed(), Discovered: c.Position.GetDiscovered(),
+			Planned: s != nil, Share: s.GetShare(), InUse: s.GetInUse(), Contended: s.GetLimit() == "share",
+		}
+	}
+	o.Read(now, readings, news.Saved+news.Failed, o.ledger.Stats().Slots)
+}
+
+// observeStarts compares the leader's clock with that of the coordinator which
+// admitted the crawl, so it is only as good as they agree.
+func (o *observer) observeStarts(now time.Time, starts []*rpc.Start) {
+	maps.DeleteFunc(o.started, func(_ string, counted time.Time) bool { return now.Sub(counted) > 4*startsLife })
+	for _, start := range starts {
+		if _, counted := o.started[start.Crawl]; counted {
+			continue
+		}
+		if c, ok := o.ledger.Glance(start.Crawl); ok && c.Record.GetStarted() != 0 {
+			o.started[start.Crawl] = now
+			seconds := max(0, time.Duration(start.At-c.Record.Started).Seconds())
+			o.startSeconds.Observe(seconds)
+			o.Started(monitor.Timing{Crawl: start.Crawl, Worker: start.Worker, At: timeOf(start.At), Seconds: seconds})
+		}
+	}
+}

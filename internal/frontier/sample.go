@@ -1,0 +1,114 @@
+package frontier
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// sampleBlocks of the queue tree are read for a sample: about 10,000 URLs.
+const sampleBlocks = 64
+
+// A Sample describes the pending URLs of a frontier. Links in the backlog are not
+// pending yet, and not in it.
+type Sample struct {
+	Pending int64
+	Young   []string // all that have not been flushed
+	Flushed []string // some of the others, from all over the queue
+}
+
+// TakeSample looks at a committed frontier without opening it, so it works with
+// or without a holder, and disturbs none. It writes nothing, and its cost does
+// not grow with the frontier.
+func TakeSample(ctx context.Context, cfg Config, checkpoint []byte, changes [][]byte) (Sample, error) {
+	f, _, err := decode(ctx, cfg, checkpoint, changes)
+	if err != nil {
+		return Sample{}, err
+	}
+	s := Sample{Pending: f.pending}
+	for _, u := range f.young.urls {
+		if u.item != nil {
+			s.Young = append(s.Young, u.item.URL)
+		}
+	}
+	if int64(len(s.Young)) == s.Pending {
+		return s, nil
+	}
+	f.merger = f.newJob(ctx, false) // it never runs, so nothing is downloaded however often it is missed
+	_, err = f.merger.do(func(j *job) (_ time.Duration, err error) {
+		s.Flushed, err = f.sampleFlushed(j)
+		return 0, err
+	})
+	return s, err
+}
+
+// sampleFlushed reads evenly spaced blocks, and keeps the URLs that are still
+// pending. It counts blocks and not bytes, since a trap's URLs compress best.
+func (f *Frontier) sampleFlushed(j *job) (urls []string, err error) {
+	blocksOf := func(t table) int { return int(t.index.length / indexEntryBytes) }
+	blocks := 0
+	for _, r := range f.trees[queueTree] {
+		for _, t := range r.tables {
+			blocks += blocksOf(t)
+		}
+	}
+	var items []Item
+	var c cursor
+	stride := max(1, (blocks+sampleBlocks-1)/sampleBlocks)
+	next := stride / 2
+	for _, r := range f.trees[queueTree] {
+		for _, t := range r.tables {
+			c.reset(j, queueTree, run{tables: []table{t}, floor: r.floor})
+			for ; next < blocksOf(t); next += stride {
+				if items, err = appendBlockItems(items, &c, next); err != nil {
+					return nil, err
+				}
+			}
+			next -= blocksOf(t)
+		}
+	}
+	return f.stillPending(j, items)
+}
+
+// appendBlockItems reads one block of a cursor's only table.
+func appendBlockItems(items []Item, c *cursor, block int) (_ []Item, err error) {
+	if len(c.index) == 0 {
+		if c.index, err = c.j.read(c.index, c.tables[0].object, c.tables[0].index); err != nil {
+			return nil, err
+		}
+	}
+	for err = c.enter(block); err == nil; err = c.decode() {
+		d := decoder{rest: c.value}
+		item := Item{Entry: d.entry(&crawl.Entry{}), host: c.key.hi, number: c.key.lo}
+		if !c.key.less(c.floor) {
+			items = append(items, item)
+		}
+		if err = c.check(&d); err != nil || len(c.rest) == 0 {
+			break
+		}
+	}
+	return items, err
+}
+
+func (f *Frontier) stillPending(j *job, items []Item) (urls []string, err error) {
+	slices.SortStableFunc(items, func(a, b Item) int { return cmp.Compare(a.host, b.host) })
+	stored := j.newCursors(hostsTree, f.trees[hostsTree])
+	var r record
+	for i, item := range items {
+		if i == 0 || item.host != items[i-1].host {
+			if r, err = stored.record(item.host); err != nil {
+				return nil, err
+			}
+			if h := f.hosts[item.host]; h != nil {
+				r = r.then(h.record)
+			}
+		}
+		if r.pending(item.number) {
+			urls = append(urls, item.URL)
+		}
+	}
+	return urls, nil
+}
