@@ -337,7 +337,7 @@ func TestLargeStoreIsCollectedWithoutListingAllOfItEachTime(t *testing.T) {
 			return storetest.Fault{}
 		})
 		for i := range 100_000 {
-			check(w.store.Put(w.ctx, pack.Name(1, fmt.Sprint(i)), strings.NewReader(""), 0))
+			check(w.store.Put(w.ctx, pack.Name(1, fmt.Sprint("junk", i)), strings.NewReader(""), 0))
 		}
 		h := w.submit("library", "")
 		h.commit(0, wire.Ending_KEEP)
