@@ -57,7 +57,7 @@ func (u user) try(call, body string, header ...string) (answer, error) {
 	}
 	defer resp.Body.Close()
 	a := answer{Response: resp}
-	if a.raw, err = io.ReadAll(resp.Body); err == nil && strings.HasSuffix(resp.Header.Get("Content-Type"), "json") {
+	if a.raw, err = io.ReadAll(resp.Body); err == nil && resp.StatusCode != http.StatusPartialContent && strings.HasSuffix(resp.Header.Get("Content-Type"), "json") {
 		err = json.Unmarshal(a.raw, &a.json)
 	}
 	return a, err

@@ -102,6 +102,24 @@ func TestCrawlNeedsNoClusterAndLeavesOnlyTheArchive(t *testing.T) {
 	sh.wantOnly("a.warc.gz")
 }
 
+func TestTheOutputsNameChoosesItsFormat(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t)
+	sh := newShell(t, "FAIRSHARE_URL="+cluster.URL, "FAIRSHARE_TOKEN="+cluster.Token)
+	id := sh.crawl("crawl", localtest.Seed("a.test", 25), "--delay", "0s", "-o", "a.wacz").ID
+	for name, want := range map[string]string{"a.warc.gz": "\x1f\x8b", "a.cdxj": "test,a)/25/1 ", "a.log": "20", "a.json": `{"crawl":`} {
+		if sh.run(0, "download", id, "-o", name); !bytes.HasPrefix(sh.read(name), []byte(want)) {
+			t.Errorf("%s begins %.40q", name, sh.read(name))
+		}
+	}
+	if wacz := sh.read("a.wacz"); !bytes.HasPrefix(wacz, []byte("PK")) || !bytes.Contains(wacz, sh.read("a.warc.gz")) {
+		t.Error("the WACZ is no ZIP that holds the WARC")
+	}
+	if out, _ := sh.run(0, "report", id); !strings.Contains(strings.Join(strings.Fields(out), " "), "SIZE text/html 25 0 0") {
+		t.Errorf("the report is\n%s", out)
+	}
+}
+
 func TestInterruptedEmbeddedCrawlKeepsWhatItSaved(t *testing.T) {
 	t.Parallel()
 	sh := newShell(t)

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
@@ -114,5 +115,31 @@ func TestDownloadSurvivesBreaks(t *testing.T) {
 		if err != nil || n != int64(whole.Len()) || !bytes.Equal(got.Bytes(), whole.Bytes()) {
 			t.Errorf("from byte %d: got %d bytes that differ from the %d of the archive: %v", have, got.Len(), whole.Len(), err)
 		}
+	}
+}
+
+func TestDownloadStaysWithTheCoordinatorThatPreparesIt(t *testing.T) {
+	var asked []string
+	var urls []string
+	for _, name := range []string{"a", "b"} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if asked = append(asked, name+" "+r.URL.RawQuery); len(asked) < 3 {
+				w.WriteHeader(http.StatusAccepted)
+				io.WriteString(w, `{"version": 900, "read_bytes": 100}`)
+				return
+			}
+			io.WriteString(w, "index")
+		}))
+		defer server.Close()
+		urls = append(urls, server.URL)
+	}
+	c, err := client.New(client.Config{URLs: urls})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got bytes.Buffer
+	_, err = c.Download(t.Context(), client.Download{Crawl: "c", Format: "cdxj", To: &got})
+	if want := []string{"a ", "a version=900", "a version=900"}; err != nil || got.String() != "index" || !slices.Equal(asked, want) {
+		t.Errorf("got %q and %v by asking %q", &got, err, asked)
 	}
 }

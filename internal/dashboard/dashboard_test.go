@@ -206,6 +206,7 @@ func TestLibrarianArchivesASiteByKeyboard(t *testing.T) {
 	b.sees("Latest URLs")
 	b.press("Report")
 	b.sees("text/html")
+	b.sees(fmt.Sprintf("Failed\n%d", done.Progress.Failed))
 	b.look("report")
 	b.press("Download…")
 	b.press("WACZ")

@@ -14,6 +14,7 @@ import (
 )
 
 func TestCoresAreBoundedAndSharedByTenantNotByJob(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const span = 10 * time.Second
 		ctx, cancel := context.WithTimeout(t.Context(), span)
@@ -47,6 +48,7 @@ func TestCoresAreBoundedAndSharedByTenantNotByJob(t *testing.T) {
 }
 
 func TestATenantWhoseExportsHangDelaysNoOtherAndIsCalledOff(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		e := roomy(t)
 		var hanging atomic.Int64
@@ -76,6 +78,7 @@ func TestATenantWhoseExportsHangDelaysNoOtherAndIsCalledOff(t *testing.T) {
 }
 
 func TestWorkGoesOnBetweenPolls(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f, e := newFixture("c"), roomy(t)
 		f.grow(rand.New(rand.NewPCG(8, 0)), 1500, 5)
@@ -94,6 +97,7 @@ func TestWorkGoesOnBetweenPolls(t *testing.T) {
 }
 
 func TestTheDiskIsBoundedAndWhatIsInUseStays(t *testing.T) {
+	t.Parallel()
 	random, e := rand.New(rand.NewPCG(9, 0)), roomy(t)
 	e.cache.limitBytes = 600 << 10
 	used := func() int64 {
@@ -126,5 +130,20 @@ func TestTheDiskIsBoundedAndWhatIsInUseStays(t *testing.T) {
 	}
 	if open.Close(); used() != 0 {
 		t.Errorf("%d bytes are left behind", used())
+	}
+}
+
+func TestAnyPartOfTheCacheMayVanish(t *testing.T) {
+	t.Parallel()
+	f, e := newFixture("c"), roomy(t)
+	f.grow(rand.New(rand.NewPCG(10, 0)), 1000, 5)
+	for _, format := range allFormats() {
+		want := latest(t, e, f.crawl(), format)
+		for _, kind := range []string{"catalog", string(format)} {
+			e.cache.dropIf(func(it *item) bool { return it.key.kind == kind })
+			if got := latest(t, e, f.crawl(), format); string(got) != string(want) {
+				t.Errorf("without its %s, the %s has changed", kind, format)
+			}
+		}
 	}
 }

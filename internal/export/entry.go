@@ -46,8 +46,6 @@ func failureStatus(why crawl.Skip) int {
 	switch why {
 	case crawl.FailRobots:
 		return -9998
-	case crawl.FailExcluded:
-		return -5001
 	case crawl.FailRefused:
 		return -5002
 	}

@@ -118,7 +118,12 @@ func (e *Exporter) Open(ctx context.Context, c Crawl, format Format, version int
 		return nil, ErrNoVersion
 	}
 	cat, release := e.catalog(c)
-	made, err := e.cache.build(key{c.ID, string(format), version}, c.Tenant, func(ctx context.Context, files *fileSet) (any, error) {
+	k := key{c.ID, string(format), version}
+	if format == FormatLog && cat.position().offset < version {
+		// A log's bytes are the catalog's. One that is ready has outlived its own.
+		e.cache.dropIf(func(it *item) bool { return it.key == k && it.abandon == nil })
+	}
+	made, err := e.cache.build(k, c.Tenant, func(ctx context.Context, files *fileSet) (any, error) {
 		return e.make(ctx, c, format, version, files)
 	})
 	if err != nil {

@@ -30,6 +30,7 @@ func linesOf(text []byte) []string {
 
 // A download may resume at another coordinator, whose cache has another history.
 func TestAnOutputDependsOnItsVersionAlone(t *testing.T) {
+	t.Parallel()
 	random, f := rand.New(rand.NewPCG(1, 0)), newFixture("c")
 	worn := cramped(t)
 	for range 3 {
@@ -52,6 +53,7 @@ func TestAnOutputDependsOnItsVersionAlone(t *testing.T) {
 }
 
 func TestNeitherAFalseVersionNorABrokenReadSpoilsTheCatalog(t *testing.T) {
+	t.Parallel()
 	random, f := rand.New(rand.NewPCG(2, 0)), newFixture("c")
 	f.grow(random, 1500, 10)
 	c, e := f.crawl(), cramped(t)
@@ -85,6 +87,7 @@ func TestNeitherAFalseVersionNorABrokenReadSpoilsTheCatalog(t *testing.T) {
 }
 
 func TestTheArchiveIsReadOnce(t *testing.T) {
+	t.Parallel()
 	random, f, e := rand.New(rand.NewPCG(3, 0)), newFixture("c"), roomy(t)
 	for range 4 {
 		f.grow(random, 200, 10)
@@ -100,6 +103,7 @@ func TestTheArchiveIsReadOnce(t *testing.T) {
 }
 
 func TestTheIndexIsSortedAndLeadsToEveryResponse(t *testing.T) {
+	t.Parallel()
 	f := newFixture("c")
 	f.grow(rand.New(rand.NewPCG(4, 0)), 2000, 300)
 	lines := linesOf(latest(t, cramped(t), f.crawl(), FormatCDXJ))
@@ -122,6 +126,7 @@ func TestTheIndexIsSortedAndLeadsToEveryResponse(t *testing.T) {
 }
 
 func TestAWACZHoldsWhatItsManifestSays(t *testing.T) {
+	t.Parallel()
 	f, e := newFixture("c"), cramped(t)
 	e.sizes.mainPages = 10
 	f.respond("http://seed.test/", "", htmlHead, nil)
@@ -179,6 +184,7 @@ func (o *Output) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func TestAZipMayExceedFourGibibytes(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int64{inZip64 - 60, inZip64 - 1, inZip64, 3 << 40} {
 		giant := piece{size, func() (io.ReadSeeker, error) { return io.NewSectionReader(zeros{}, 0, size), nil }}
 		members := []member{{name: "giant", content: giant}, bytesMember("after", []byte("hello"))}
@@ -195,6 +201,7 @@ func TestAZipMayExceedFourGibibytes(t *testing.T) {
 }
 
 func TestTheReportIsExactWithMoreHostsThanFitInMemory(t *testing.T) {
+	t.Parallel()
 	f, e := newFixture("c"), cramped(t)
 	f.grow(rand.New(rand.NewPCG(6, 0)), 3000, 500)
 	var report Report
@@ -219,6 +226,7 @@ func TestTheReportIsExactWithMoreHostsThanFitInMemory(t *testing.T) {
 }
 
 func TestTheLogIsInHeritrixsFields(t *testing.T) {
+	t.Parallel()
 	f := newFixture("c")
 	f.respond("http://seed.test/", "", htmlHead, []byte("hello"))
 	f.fail("http://seed.test/no", crawl.FailFetch, "dial: refused, twice")
@@ -261,6 +269,7 @@ func FuzzNoSiteCanForgeALineOrAField(f *testing.F) {
 }
 
 func TestActivityReadsOnlyTheEndAndBelievesNoArchivedArchive(t *testing.T) {
+	t.Parallel()
 	random, forged, f, e := rand.New(rand.NewPCG(7, 0)), newFixture("forged"), newFixture("c"), roomy(t)
 	forged.respond("http://forged.test/", "", htmlHead, nil)
 	f.grow(random, 1000, 5)

@@ -15,6 +15,7 @@ type product struct {
 	at     mark
 	sum    uint32 // of the content
 	head   []byte // of a WACZ: what comes before the archive
+	total  Counts // of a report
 	body   []piece
 }
 
@@ -51,7 +52,7 @@ func (o *Output) assemble(ctx context.Context, c Crawl, cat *catalog, p *product
 	case FormatWACZ:
 		o.add(bytesPiece(p.head), o.archivePiece(ctx, c, 0, p.at.offset))
 	case FormatReport:
-		opening, err := openReport(c)
+		opening, err := openReport(c, p.total)
 		if err != nil {
 			return err
 		}

@@ -101,7 +101,8 @@ func (j *job) start() error {
 
 func (j *job) stop() {
 	if !j.since.IsZero() {
-		time.Sleep(time.Duration(j.pacer.rest * float64(time.Since(j.since))))
+		worked := min(time.Since(j.since), time.Second) // Beyond that, the process was frozen.
+		time.Sleep(time.Duration(j.pacer.rest * float64(worked)))
 		j.since = time.Time{}
 		j.pacer.cores.leave(j.crawl.Tenant)
 	}

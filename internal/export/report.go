@@ -21,10 +21,11 @@ type Report struct {
 	Hosts     []Row `json:"hosts"`
 }
 
-// ReportHead is the part of a report that the ledger knows.
+// ReportHead is the part of a report that needs the ledger.
 type ReportHead struct {
 	Crawl string               `json:"crawl"`
 	Skips map[crawl.Skip]int64 `json:"skips" doc:"Links not followed and URLs given up, by reason, as of now."`
+	Total Counts               `json:"total" doc:"URLs excluded while queued leave no record, so they count as failed here and in no table."`
 }
 
 // ReportTotals is the part of a report whose size is bounded.
@@ -32,22 +33,22 @@ type ReportTotals struct {
 	Version     int64     `json:"version" doc:"The length of the WARC that is reported on."`
 	ReadBytes   int64     `json:"read_bytes" doc:"How much of that is counted. Only with ?top= can it be less; ask again for more."`
 	Approximate bool      `json:"approximate" doc:"Only with ?top=: there are thousands of hosts or types, and their counts may be too low."`
-	Total       Counts    `json:"total"`
 	Seeds       []SeedRow `json:"seeds"`
 	Statuses    []Row     `json:"statuses"`
 	Errors      []Entry   `json:"latest_errors"`
 }
 
-func headOf(c Crawl) ReportHead {
+func headOf(c Crawl, total Counts) ReportHead {
 	if c.Skips == nil {
 		c.Skips = map[crawl.Skip]int64{}
 	}
-	return ReportHead{c.ID, c.Skips}
+	total.Failed += c.Skips[crawl.FailExcluded]
+	return ReportHead{c.ID, c.Skips, total}
 }
 
 func (t *tally) totals(c Crawl, version, read int64) ReportTotals {
 	return ReportTotals{
-		Version: version, ReadBytes: read, Approximate: t.pruned, Total: t.total,
+		Version: version, ReadBytes: read, Approximate: t.pruned,
 		Seeds: t.seedRows(c.Seeds), Statuses: t.statuses.busiestFirst(), Errors: newestFirst(t.errors, keptErrors),
 	}
 }
@@ -82,7 +83,7 @@ func (e *Exporter) Summary(ctx context.Context, c Crawl, top int, giveUp <-chan 
 	cat.mu.Lock()
 	defer cat.mu.Unlock()
 	t, read := cat.tally, cat.head.offset
-	r := Report{headOf(c), t.totals(c, max(c.Version, read), read), first(t.types.busiestFirst(), top), first(t.hosts.busiestFirst(), top)}
+	r := Report{headOf(c, t.total), t.totals(c, max(c.Version, read), read), first(t.types.busiestFirst(), top), first(t.hosts.busiestFirst(), top)}
 	slices.SortStableFunc(r.Seeds, func(a, b SeedRow) int { return busier(a.Row, b.Row) })
 	r.Seeds, r.Statuses, r.Errors = first(r.Seeds, top), first(r.Statuses, top), first(r.Errors, top)
 	return r, nil
@@ -91,8 +92,8 @@ func (e *Exporter) Summary(ctx context.Context, c Crawl, top int, giveUp <-chan 
 func first[T any](list []T, n int) []T { return list[:min(len(list), n)] }
 
 // openReport returns the start of a whole report's JSON, which makeReport continues.
-func openReport(c Crawl) ([]byte, error) {
-	head, err := json.Marshal(headOf(c))
+func openReport(c Crawl, total Counts) ([]byte, error) {
+	head, err := json.Marshal(headOf(c, total))
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +138,7 @@ func (p *product) makeReport(j *job, entries iter.Seq2[*Entry, error], files *fi
 	}
 	w.WriteString("}\n")
 	err = w.Flush()
-	p.body, p.sum = []piece{out.piece(out.size)}, out.sum
+	p.body, p.sum, p.total = []piece{out.piece(out.size)}, out.sum, t.total
 	return err
 }
 
