@@ -48,9 +48,9 @@ type hold struct {
 // A survey describes the slots that a quick prompt flow can hope for: those
 // that its like do not hold.
 type survey struct {
-	running, sluggish int
-	turnover          float64 // the time from one of them coming free to the next
-	nextEnd           float64 // when the first of them is expected to
+	running, brief, sluggish int
+	turnover                 float64 // the time from one of them coming free to the next
+	nextEnd                  float64 // when the first of them is expected to
 }
 
 func (s *Slicer) survey() survey {
@@ -67,6 +67,8 @@ func (s *Slicer) survey() survey {
 		}
 		if f.sluggish(s.now) {
 			v.sluggish += len(f.running)
+		} else if f.latency(s.now) < briefSeconds {
+			v.brief += len(f.running)
 		}
 	}
 	v.turnover = 1 / perSecond
@@ -92,7 +94,9 @@ func (s *Slicer) reserve() reserve {
 	// Resting flows can take turns at a few slots.
 	resting = min(resting, 2+s.slots/16)
 	quick, others := s.headroom(v)
-	quick = max(quick, resting, s.rested)
+	// Brief requests may run in the headroom, so they count towards it. Otherwise
+	// it would never fill, and everyone else would wait for ever.
+	quick, others = max(max(quick, resting)-v.brief, s.rested), others-v.brief
 	return reserve{prompt: parsing, quick: parsing + quick, others: parsing + max(quick, others)}
 }
 
