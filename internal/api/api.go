@@ -32,6 +32,10 @@ const (
 	// backendTimeout turns a backend that hangs into a 503, which tells the
 	// client to try another coordinator.
 	backendTimeout = 10 * time.Second
+
+	// clientTimeout is how long a client may take to send a body, and to read a
+	// reply. Downloads have a bound of their own.
+	clientTimeout = time.Minute
 )
 
 // Config is what a handler serves.
@@ -106,6 +110,9 @@ func NewHandler(cfg Config) http.Handler {
 		// Bodies are JSON whatever they claim, so that a bare `curl -d` works. No
 		// cookie carries authority here, so a form on another site gains nothing.
 		r.Header.Set("Content-Type", "application/json")
+		if r.ContentLength != 0 { // net/http reads even the body of a call that is turned away
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(clientTimeout)) // not every writer has deadlines
+		}
 		mux.ServeHTTP(&replyWriter{ResponseWriter: w, request: r}, r)
 	})
 }
@@ -210,10 +217,18 @@ func (s *server) admit(rt route) func(huma.Context, func(huma.Context)) {
 				s.turnAway(ctx, err)
 				return
 			}
-			defer func() { turnstile.leave(w.(*replyWriter).jsonBytes) }()
+			defer func() { turnstile.leave(bodyBytes(r) + w.(*replyWriter).jsonBytes) }()
 		}
 		next(huma.WithValue(ctx, callerKey{}, caller))
 	}
+}
+
+// bodyBytes assumes the worst of a body that did not state its length.
+func bodyBytes(r *http.Request) int {
+	if r.ContentLength < 0 {
+		return maxBodyBytes
+	}
+	return int(min(r.ContentLength, maxBodyBytes))
 }
 
 func (s *server) turnAway(ctx huma.Context, err error) {

@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -22,14 +23,14 @@ const (
 )
 
 // ticketLife is short because a ticket lies in a URL, where histories and
-// proxies keep it, and because revoking a token does not recall its tickets.
+// proxies keep it.
 const ticketLife = 15 * time.Minute
 
 // authorize returns who made a request, if they may use its route.
 func (s *server) authorize(r *http.Request, rt route) (Caller, error) {
 	if rt.download {
 		if ticket := r.URL.Query().Get("ticket"); ticket != "" {
-			return s.redeemTicket(ticket, r.PathValue("id"), time.Now())
+			return s.redeemTicket(r.Context(), ticket, r.PathValue("id"), time.Now())
 		}
 	}
 	caller, err := s.authenticate(r, tokenOf(r, rt))
@@ -80,22 +81,33 @@ func (s *server) operatorOnly(next http.Handler) http.Handler {
 // issueTicket returns a proof that its bearer may download one crawl until a
 // time. A browser cannot add a header to a download that it streams to disk, and
 // a cookie would open every other call to forgery. The ticket is signed rather
-// than stored, so any coordinator honours it.
-func (s *server) issueTicket(tenant, crawlID string, expiry time.Time) string {
+// than stored, so any coordinator honours it. The signature covers the tenant's
+// token, so replacing or revoking that recalls its tickets.
+func (s *server) issueTicket(ctx context.Context, tenant, crawlID string, expiry time.Time) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
+	defer cancel()
+	owner, err := s.backend.Tenant(ctx, tenant)
+	if err != nil && !errors.Is(err, ErrNotFound) { // the operator is no tenant
+		return "", err
+	}
 	claim := base64.RawURLEncoding.EncodeToString([]byte(tenant)) + "." + strconv.FormatInt(expiry.Unix(), 10)
 	mac := hmac.New(sha256.New, []byte(s.secret))
-	fmt.Fprintf(mac, "download ticket\x00%s\x00%s", claim, crawlID)
-	return claim + "." + base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
+	fmt.Fprintf(mac, "download ticket\x00%s\x00%x\x00%s", claim, owner.TokenDigest, crawlID)
+	return claim + "." + base64.RawURLEncoding.EncodeToString(mac.Sum(nil)), nil
 }
 
-func (s *server) redeemTicket(ticket, crawlID string, now time.Time) (Caller, error) {
+func (s *server) redeemTicket(ctx context.Context, ticket, crawlID string, now time.Time) (Caller, error) {
 	// Parts that do not parse yield a different ticket below.
 	name, rest, _ := strings.Cut(ticket, ".")
 	seconds, _, _ := strings.Cut(rest, ".")
 	tenant, _ := base64.RawURLEncoding.DecodeString(name)
 	unix, _ := strconv.ParseInt(seconds, 10, 64)
 	expiry := time.Unix(unix, 0)
-	if !hmac.Equal([]byte(ticket), []byte(s.issueTicket(string(tenant), crawlID, expiry))) || !now.Before(expiry) {
+	genuine, err := s.issueTicket(ctx, string(tenant), crawlID, expiry)
+	if err != nil {
+		return Caller{}, err
+	}
+	if !hmac.Equal([]byte(ticket), []byte(genuine)) || !now.Before(expiry) {
 		return Caller{}, fmt.Errorf("%w: this download link is wrong or has expired; ask for another", ErrUnauthorized)
 	}
 	return Caller{Tenant: string(tenant)}, nil

@@ -109,7 +109,7 @@ type CrawlQuery struct {
 	State  crawl.State // empty: any
 	Tenant string      // empty: any; set for every caller but the operator
 	Limit  int         // 1 to 1,000
-	Cursor string      // an earlier page's Next, or anything a client made up
+	Cursor string      // an earlier page's Next, the id of a crawl on it, or anything a client made up
 }
 
 // A Backend's errors wrap one of these, or come from Invalid. Clients are shown

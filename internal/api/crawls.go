@@ -74,14 +74,31 @@ func (s *server) listCrawls(ctx context.Context, caller Caller, in *listCrawlsIn
 		query.Tenant = caller.Tenant
 	}
 	page, err := s.backend.ListCrawls(ctx, caller, query)
-	shown := make([]Crawl, len(page.Crawls))
-	for i, c := range page.Crawls {
-		shown[i] = present(c)
-		if in.Brief {
-			shown[i].Seeds = c.Seeds[:1]
+	shown, size := make([]Crawl, 0, len(page.Crawls)), 0
+	for _, c := range page.Crawls {
+		if size > maxPageBytes {
+			page.Next = new(shown[len(shown)-1].ID)
+			break
 		}
+		if c = present(c); in.Brief {
+			c.Seeds = c.Seeds[:1]
+		}
+		shown, size = append(shown, c), size+textBytes(c.Seeds, c.Scope.Include, c.Scope.Exclude)
 	}
 	return replyWith(CrawlPage{Crawls: shown, Next: page.Next}, err)
+}
+
+// maxPageBytes ends a page early. A reply is encoded in memory, and 1,000 crawls
+// may have a megabyte of seeds each.
+const maxPageBytes = 8 << 20
+
+func textBytes(lists ...[]string) (n int) {
+	for _, list := range lists {
+		for _, text := range list {
+			n += len(text) + len(`"",`)
+		}
+	}
+	return n
 }
 
 type updateCrawlInput struct {

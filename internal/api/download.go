@@ -121,7 +121,6 @@ func (s *server) serve(w http.ResponseWriter, r *http.Request, content io.ReadSe
 
 	body := &download{content: content, size: size, conn: http.NewResponseController(w)}
 	http.ServeContent(w, r, "", time.Time{}, body)
-	_ = body.conn.SetWriteDeadline(time.Time{}) // the connection may be used again
 	if body.err != nil {
 		if r.Context().Err() == nil {
 			s.log.Warn("a download broke", "path", r.URL.Path, "error", body.err)

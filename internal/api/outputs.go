@@ -181,7 +181,11 @@ func (s *server) createDownloadLink(ctx context.Context, caller Caller, in *down
 		return nil, err
 	}
 	expiry := time.Now().Add(ticketLife).Truncate(time.Second).UTC()
-	link := fmt.Sprintf("/v1/crawls/%s/%s?ticket=%s", url.PathEscape(c.ID), in.Format, s.issueTicket(c.Tenant, c.ID, expiry))
+	ticket, err := s.issueTicket(ctx, c.Tenant, c.ID, expiry)
+	if err != nil {
+		return nil, err
+	}
+	link := fmt.Sprintf("/v1/crawls/%s/%s?ticket=%s", url.PathEscape(c.ID), in.Format, ticket)
 	if in.Format != "warc" { // A replay tool reads a WACZ in hundreds of pieces, which must be of one version.
 		link += fmt.Sprintf("&version=%d", c.Version)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -120,6 +121,7 @@ type replyWriter struct {
 
 func (w *replyWriter) WriteHeader(status int) {
 	w.status = status
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(clientTimeout)) // not every writer has deadlines
 	if status < http.StatusBadRequest || w.Header().Get("Content-Type") == problemType {
 		w.ResponseWriter.WriteHeader(status)
 		return
@@ -134,6 +136,9 @@ func (w *replyWriter) WriteHeader(status int) {
 }
 
 func (w *replyWriter) Write(p []byte) (int, error) {
+	if w.status == 0 {
+		w.WriteHeader(http.StatusOK)
+	}
 	if w.replaced {
 		return len(p), nil
 	}

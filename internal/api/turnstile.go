@@ -101,10 +101,10 @@ func (t *turnstile) enter(ctx context.Context) error {
 	return nil
 }
 
-// leave ends a call, and charges for the JSON that it produced: what a list or a
-// crawl with many seeds costs is known only afterwards.
-func (t *turnstile) leave(replyBytes int) {
-	t.pace.ReserveN(time.Now(), min(replyBytes/bytesPerCall, t.pace.Burst()))
+// leave ends a call, and charges for the JSON that it brought and produced: what a
+// list or a crawl with many seeds costs is known only afterwards.
+func (t *turnstile) leave(jsonBytes int) {
+	t.pace.ReserveN(time.Now(), min(jsonBytes/bytesPerCall, t.pace.Burst()))
 	<-t.running
 }
 

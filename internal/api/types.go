@@ -87,6 +87,8 @@ type Tenant struct {
 	Running   int       `json:"running"`
 	Queued    int       `json:"queued"`
 	CreatedAt time.Time `json:"created_at"`
+
+	TokenDigest []byte `json:"-"` // changes with its token
 }
 
 // TenantList is every tenant.

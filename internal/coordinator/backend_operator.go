@@ -65,7 +65,7 @@ func (b backend) RevokeToken(ctx context.Context, name string) error {
 func describeTenant(t ledger.Tenant) api.Tenant {
 	return api.Tenant{
 		Name: t.Name, TenantLimits: publicLimits(t.Record.Limits), Revoked: len(t.Record.TokenSha256) == 0,
-		Running: t.Running, Queued: t.Queued, CreatedAt: timeOf(t.Record.Created),
+		Running: t.Running, Queued: t.Queued, CreatedAt: timeOf(t.Record.Created), TokenDigest: t.Record.TokenSha256,
 	}
 }
 

@@ -11,10 +11,12 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/api"
@@ -25,6 +27,9 @@ import (
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/upkeep"
 )
+
+// minSecretBytes of random letters and digits are about 100 bits.
+const minSecretBytes = 20
 
 // Config describes a coordinator process. Its addresses are those of the API.
 type Config struct {
@@ -49,6 +54,9 @@ func Run(ctx context.Context, cfg Config) error {
 	security, err := rpc.NewSecurity(cfg.Secret)
 	if err != nil {
 		return err
+	}
+	if len(cfg.Secret) < minSecretBytes {
+		cfg.Log.Warn("FAIRSHARE_TOKEN is short: whoever reaches a node's port can test guesses of it offline")
 	}
 	address, err := rpc.NodeAddress(cfg.Advertise)
 	if err != nil {
@@ -118,10 +126,19 @@ func listen(cfg Config) (apiListener, nodeListener net.Listener, err error) {
 	if nodeListener, err = net.Listen("tcp", nodeAddress); err != nil {
 		return nil, nil, errors.Join(err, apiListener.Close())
 	}
+	apiListener = netutil.LimitListener(apiListener, maxAPIConnections())
 	if secure != nil {
 		apiListener = tls.NewListener(apiListener, secure)
 	}
 	return apiListener, nodeListener, nil
+}
+
+// maxAPIConnections leaves half of the process's files to the ledger and the
+// workers, which must outlast a flood of connections from anyone.
+func maxAPIConnections() int {
+	files := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // it cannot fail with these arguments
+	return int(min(files.Cur/2, 1<<16))
 }
 
 func serveAPI(ctx context.Context, cfg Config, c *Coordinator, listener net.Listener) error {

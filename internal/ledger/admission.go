@@ -94,6 +94,10 @@ func (s *submission) decide(a *admission) error {
 	if err := checkBounds(s.spec, a.account(s.tenant).limits); err != nil {
 		return err
 	}
+	if err := a.checkRoom(s.tenant); err != nil {
+		a.refused++
+		return err
+	}
 	record := &wire.CrawlRecord{Tenant: s.tenant, Spec: a.encodeSpec(s.spec), Created: a.now.UnixNano(), Request: s.request}
 	if err := a.enter(s.id, record, &wire.Head{Partition: s.id, Position: &wire.Position{}}); err != nil {
 		return err

@@ -131,6 +131,9 @@ func (l *Ledger) Edit(ctx context.Context, id string, edit func(*crawl.Spec) err
 		}
 		record := proto.CloneOf(c.record)
 		record.Spec = t.encodeSpec(spec)
+		if err := t.checkRoom(record.Tenant); err != nil && len(record.Spec) > len(c.record.Spec) {
+			return err
+		}
 		t.putCrawl(id, record, c.head)
 		return nil
 	})

@@ -43,7 +43,8 @@ type state struct {
 	roster   []*leaseState          // the newest lease of each worker's name, by name
 	slots    int                    // of the roster's usable leases
 
-	news News
+	tenantBytes map[string]int // see weigh
+	news        News
 
 	leasesChanged, hostsChanged, straysChanged, roomChanged signal
 }
@@ -92,22 +93,23 @@ type holding struct {
 
 func newState() *state {
 	return &state{
-		stamps:   map[string]stamp{},
-		crawls:   map[string]*crawlState{},
-		files:    map[string][]*wire.SealedFile{},
-		requests: map[string]*wire.RequestRecord{},
-		tenants:  map[string]*wire.TenantRecord{},
-		hosts:    map[string]*wire.HostRecord{},
-		notes:    map[string]*wire.HostNote{},
-		leases:   map[string]*leaseState{},
-		ended:    map[string]time.Time{},
-		deleted:  map[string]*wire.Deletion{},
-		tokens:   map[string]string{},
-		lists:    sortedSets[listKey]{},
-		queues:   sortedSets[string]{},
-		holdings: map[string]*holding{},
-		strays:   map[string]bool{},
-		logged:   map[string]*crawlState{},
+		stamps:      map[string]stamp{},
+		crawls:      map[string]*crawlState{},
+		files:       map[string][]*wire.SealedFile{},
+		requests:    map[string]*wire.RequestRecord{},
+		tenants:     map[string]*wire.TenantRecord{},
+		hosts:       map[string]*wire.HostRecord{},
+		notes:       map[string]*wire.HostNote{},
+		leases:      map[string]*leaseState{},
+		ended:       map[string]time.Time{},
+		deleted:     map[string]*wire.Deletion{},
+		tokens:      map[string]string{},
+		lists:       sortedSets[listKey]{},
+		queues:      sortedSets[string]{},
+		holdings:    map[string]*holding{},
+		tenantBytes: map[string]int{},
+		strays:      map[string]bool{},
+		logged:      map[string]*crawlState{},
 
 		leasesChanged: newSignal(), hostsChanged: newSignal(), straysChanged: newSignal(), roomChanged: newSignal(),
 	}
@@ -146,7 +148,7 @@ func (s *state) applyOne(now time.Time, c *change) {
 		s.setRecord(s.crawlEntry(c.name), as[wire.CrawlRecord](c), c.spec)
 	case keySeeds:
 		if seeds := as[wire.Seeds](c); seeds != nil {
-			s.crawlEntry(c.name).seeds = seeds.Urls
+			s.setSeeds(s.crawlEntry(c.name), seeds)
 		}
 	case keyFile:
 		s.setFile(c.Key, as[wire.SealedFile](c))
@@ -204,7 +206,9 @@ func (s *state) setRecord(c *crawlState, record *wire.CrawlRecord, spec crawl.Sp
 	if c.record != nil {
 		s.list(c, (*sortedSet).remove)
 	}
+	s.weigh(c, -1)
 	c.record, c.spec = record, spec
+	s.weigh(c, +1)
 	if c.record != nil {
 		s.list(c, (*sortedSet).add)
 	}
