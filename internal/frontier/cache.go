@@ -79,25 +79,23 @@ func (c *cache) open(o *object) *os.File {
 
 // add copies the content of o. An error is errDisk unless it came from content.
 func (c *cache) add(o *object, content io.Reader) error {
-	c.makeRoom(o.size)
+	c.reserve(o.size)
 	path, err := c.write(content)
-	if err != nil {
-		if errors.Is(err, errDisk) {
-			c.evict() // The disk may be full of our own files.
-		}
-		return err
-	}
 	c.mu.Lock()
-	_, duplicate := c.files[o]
-	if !duplicate {
+	keep := err == nil && c.files[o] == nil
+	if keep {
 		c.files[o] = c.byUse.PushFront(cachedFile{o, path})
-		c.usedBytes += o.size
+	} else {
+		c.usedBytes -= o.size
 	}
 	c.mu.Unlock()
-	if duplicate {
+	if !keep {
 		os.Remove(path)
 	}
-	return nil
+	if errors.Is(err, errDisk) {
+		c.evict() // The disk may be full of our own files.
+	}
+	return err
 }
 
 func (c *cache) write(content io.Reader) (path string, err error) {
@@ -107,32 +105,31 @@ func (c *cache) write(content io.Reader) (path string, err error) {
 		return "", diskError(err)
 	}
 	_, err = io.Copy(diskWriter{file}, content)
-	if err = errors.Join(err, diskError(file.Close())); err != nil {
-		os.Remove(file.Name())
-	}
-	return file.Name(), err
+	return file.Name(), errors.Join(err, diskError(file.Close()))
 }
 
-func (c *cache) makeRoom(bytes int64) {
-	for {
+// reserve makes room for a file. It exceeds the limit only if nothing is left to evict.
+func (c *cache) reserve(bytes int64) {
+	for reserved := false; !reserved; {
 		c.mu.Lock()
-		fits := c.usedBytes+bytes <= c.limitBytes
+		if reserved = c.usedBytes+bytes <= c.limitBytes || len(c.files) == 0; reserved {
+			c.usedBytes += bytes
+		}
 		c.mu.Unlock()
-		if fits || !c.evict() {
-			return
+		if !reserved {
+			c.evict()
 		}
 	}
 }
 
-// evict removes the least recently used file, and reports whether there was one.
-func (c *cache) evict() bool {
+// evict removes the least recently used file.
+func (c *cache) evict() {
 	c.mu.Lock()
 	e := c.byUse.Back()
 	c.mu.Unlock()
 	if e != nil {
 		c.drop(e.Value.(cachedFile).object)
 	}
-	return e != nil
 }
 
 func (c *cache) drop(o *object) {

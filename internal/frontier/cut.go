@@ -284,7 +284,7 @@ func (numbers objectNumbers) appendTrees(b []byte, ts *trees) []byte {
 			b = appendInt(appendInt(appendInt(appendKey(b, r.floor), r.below), r.inputs), len(r.tables))
 			for _, table := range r.tables {
 				b = numbers.appendExtent(b, table.object, table.index)
-				b = appendInt(appendInt(appendKey(appendKey(b, table.first), table.last), table.bytes), table.hosts)
+				b = appendInt(appendInt(appendKey(appendKey(b, table.first), table.last), table.bytes), table.records)
 			}
 		}
 	}

@@ -26,10 +26,11 @@ func (f *Frontier) flush(j *job) error {
 		urls    []youngURL
 		records []hostRecord
 		epoch   uint64
+		pending int64
 	)
 	f.locked(func() {
 		urls, records = slices.Clone(f.young.urls), f.editedRecords()
-		epoch = f.epoch
+		epoch, pending = f.epoch, f.pending
 		f.epoch++
 	})
 	b := j.newBuilder(len(urls)*112 + len(records)*16)
@@ -43,6 +44,7 @@ func (f *Frontier) flush(j *job) error {
 		if err == nil {
 			defer func() { <-f.hostsInUse }()
 			f.landFlush(tables, epoch)
+			f.queued = pending
 		}
 	})
 	return err

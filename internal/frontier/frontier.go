@@ -97,6 +97,7 @@ type spill struct {
 	spilled bool
 	trees   *trees
 	objects []*object // all that the last cut named, and those made since
+	queued  int64     // URLs that the hosts tree holds as pending; negative until a flush has counted them
 	wanted  *object   // to be downloaded for the loader
 	backlog backlog
 	sweep   sweep
@@ -157,7 +158,7 @@ func New(cfg Config) *Frontier {
 func newFrontier(cfg Config, s secret) *Frontier {
 	f := &Frontier{cfg: cfg, secret: s, hasher: newHasher(s), hosts: map[uint64]*host{}, epoch: 1}
 	f.young.seen = map[key]struct{}{}
-	f.trees = &trees{}
+	f.trees, f.queued = &trees{}, -1
 	return f
 }
 

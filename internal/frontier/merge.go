@@ -55,6 +55,23 @@ func nextMerge(k kind, t tree) (m merge, ok bool) {
 	return m, ok
 }
 
+// cleaning returns a merge of the whole queue if most of its URLs are done.
+func (ts *trees) cleaning(queued int64) (m merge, ok bool) {
+	var records int64
+	for _, r := range ts[queueTree] {
+		records += r.records()
+		m.output.below = r.below
+	}
+	m.kind, m.inputs = queueTree, ts[queueTree]
+	return m, queued >= 0 && records > 2*queued && m.dropsDone(ts)
+}
+
+// dropsDone reports whether m leaves out the URLs that are done. Finding them
+// takes a pass over the hosts tree, which a smaller merge would not repay.
+func (m merge) dropsDone(ts *trees) bool {
+	return m.kind == queueTree && m.inputs.bytes() > ts[hostsTree].bytes()
+}
+
 // smallestMerge chooses among the trees, so that a long merge holds up no short one.
 func (ts *trees) smallestMerge() (smallest merge, found bool) {
 	for k := range kinds {
@@ -65,13 +82,16 @@ func (ts *trees) smallestMerge() (smallest merge, found bool) {
 	return smallest, found
 }
 
-// mergeStep downloads what the loader wants, or else writes one table.
+// mergeStep downloads what the loader wants, and writes one table.
 func (f *Frontier) mergeStep(j *job) (time.Duration, error) {
 	if wait := time.Until(f.calmUntil); wait > 0 {
 		return wait, nil
 	}
-	var wanted *object
-	f.locked(func() { wanted, f.wanted, j.reading = f.wanted, nil, f.trees })
+	var (
+		wanted *object
+		queued int64
+	)
+	f.locked(func() { wanted, f.wanted, queued, j.reading = f.wanted, nil, f.queued, f.trees })
 	if needed := map[*object]bool{}; wanted != nil {
 		if j.reading.objects(needed); needed[wanted] {
 			if _, err := j.open(wanted); err != nil {
@@ -80,11 +100,19 @@ func (f *Frontier) mergeStep(j *job) (time.Duration, error) {
 		}
 	}
 	m, ok := j.reading.smallestMerge()
+	if !ok { // and so none is under way
+		m, ok = j.reading.cleaning(queued)
+	}
 	if !ok {
 		return idle, nil
 	}
+	return 0, f.advance(j, m)
+}
+
+// advance writes the next table of a merge.
+func (f *Frontier) advance(j *job, m merge) error {
 	if err := j.acquire(j.pool.merging); err != nil {
-		return 0, err
+		return err
 	}
 	defer func() { <-j.pool.merging }()
 
@@ -93,18 +121,18 @@ func (f *Frontier) mergeStep(j *job) (time.Duration, error) {
 	b.begin(m.kind)
 	inputs := j.newCursors(m.kind, m.inputs)
 	if err := inputs.seek(key{}); err != nil {
-		return 0, err
+		return err
 	}
 	move := m.mover(j, b, inputs)
 	c := inputs.least()
 	for ; c != nil && len(b.data) < limit; c = inputs.least() {
 		if err := move(c); err != nil {
-			return 0, err
+			return err
 		}
 	}
 	runs := m.after(b.end(), c)
 	if err := b.upload(); err != nil {
-		return 0, err
+		return err
 	}
 	f.locked(func() {
 		// Flushes only append, so the runs are still where they were.
@@ -115,13 +143,12 @@ func (f *Frontier) mergeStep(j *job) (time.Duration, error) {
 		f.trees = f.trees.replace(m.kind, m.at, end, runs...)
 		f.adopt(b.object)
 	})
-	return 0, nil
+	return nil
 }
 
 // mover returns a function that moves the cursors past the least key, and
 // writes that key's record if it is still needed.
 func (m merge) mover(j *job, b *builder, inputs cursors) func(least *cursor) error {
-	hostRuns := j.reading[hostsTree]
 	switch {
 	case m.kind == hostsTree:
 		return func(c *cursor) error {
@@ -133,10 +160,8 @@ func (m merge) mover(j *job, b *builder, inputs cursors) func(least *cursor) err
 			}
 			return err
 		}
-	case m.kind == queueTree && m.inputs.bytes() > hostRuns.bytes():
-		// Finding the URLs that are done takes a pass over the hosts tree, which
-		// a smaller merge would not repay.
-		hosts := j.newCursors(hostsTree, hostRuns)
+	case m.dropsDone(j.reading):
+		hosts := j.newCursors(hostsTree, j.reading[hostsTree])
 		var current *hostRecord
 		return func(c *cursor) (err error) {
 			if current == nil || current.id != c.key.hi {

@@ -100,7 +100,7 @@ func (f *Frontier) readTrees(d *decoder) {
 			for n := d.length(); n > 0 && !d.bad; n-- {
 				var t table
 				t.object, t.index = f.readExtent(d)
-				t.first, t.last, t.bytes, t.hosts = d.key(), d.key(), d.upTo(t.object.size), d.count()
+				t.first, t.last, t.bytes, t.records = d.key(), d.key(), d.upTo(t.object.size), d.count()
 				d.require(t.index.length%indexEntryBytes == 0)
 				r.tables = append(r.tables, t)
 			}

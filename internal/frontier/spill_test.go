@@ -299,3 +299,70 @@ func TestMergesKeepFewRunsAndDropWhatIsDone(t *testing.T) {
 		}
 	})
 }
+
+// overtakeALoad takes URLs of the only host until the loader asks the store for
+// more, and runs meanwhile before that is answered. All must come out in order.
+func overtakeALoad(t *testing.T, meanwhile func(giant)) {
+	const urls, host = 2000, "site0.example"
+	withGiant(t, 256<<10, urls, 1, func(t *testing.T, g giant) {
+		g.reopen()
+		rest()
+		os.RemoveAll(g.dir)
+		var asked atomic.Bool
+		answer := make(chan struct{})
+		g.objects.SetHook(func(c storetest.Call) storetest.Fault {
+			if c.Op == storetest.Get && !asked.Swap(true) {
+				<-answer
+			}
+			return storetest.Fault{}
+		})
+		next := 0
+		check := func(item Item) {
+			if weburl.Host(item.URL) != host {
+				return
+			}
+			if want := pageURL(0, next); item.URL != want {
+				t.Fatalf("took %s, want %s", item.URL, want)
+			}
+			next++
+		}
+		for ; !asked.Load(); synctest.Wait() {
+			item := g.take(host, 1)[0]
+			check(item)
+			g.Done(item)
+		}
+		meanwhile(g)
+		for _, item := range g.take(host, urls) {
+			check(item)
+			g.Done(item)
+		}
+		close(answer)
+		synctest.Wait()
+		if g.drain(check); next != urls {
+			t.Errorf("%d URLs came out: %+v", next, g.Stats())
+		}
+	})
+}
+
+func TestLoadSurvivesAFlushThatTrimsItsHost(t *testing.T) {
+	overtakeALoad(t, func(g giant) {
+		before := g.ready["site0.example"]
+		for page := range 400 { // More hosts leave each less room.
+			g.Add(crawl.Entry{}, linksOf(pageURL(1+page%20, page)))
+		}
+		rest()
+		if g.hosts(); g.ready["site0.example"] >= before {
+			t.Errorf("%d URLs are ready, and %d were", g.ready["site0.example"], before)
+		}
+	})
+}
+
+func TestLoadSurvivesMergesThatReplaceWhatItReads(t *testing.T) {
+	overtakeALoad(t, func(g giant) {
+		for page := range 50_000 {
+			g.Add(crawl.Entry{}, linksOf(pageURL(1, page)))
+		}
+		rest()
+		g.commit()
+	})
+}

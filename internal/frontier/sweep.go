@@ -33,11 +33,7 @@ func (f *Frontier) waitingHosts() int64 {
 	}
 	estimate := int64(len(f.hosts))
 	for _, r := range f.trees[hostsTree] {
-		var hosts int64
-		for _, t := range r.tables {
-			hosts += t.hosts
-		}
-		estimate = max(estimate, hosts)
+		estimate = max(estimate, r.records())
 	}
 	return min(max(estimate-int64(f.window.hosts), 1), f.window.waiting)
 }

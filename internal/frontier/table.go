@@ -16,7 +16,7 @@ type table struct {
 	index       extent
 	first, last key
 	bytes       int64
-	hosts       int64 // in the hosts tree, its records that have pending URLs
+	records     int64 // in the hosts tree, only those with pending URLs
 }
 
 const (
@@ -77,6 +77,7 @@ func (b *builder) add(k key, value []byte) {
 		previous, b.blockFirst = key{}, k
 	}
 	b.table.last = k
+	b.table.records++
 	limit := seenBlockBytes
 	if b.kind == seenTree {
 		b.block = appendKey(b.block, k)
@@ -93,8 +94,8 @@ func (b *builder) add(k key, value []byte) {
 }
 
 func (b *builder) addRecord(r hostRecord) {
-	if r.count > 0 {
-		b.table.hosts++
+	if r.count == 0 {
+		b.table.records--
 	}
 	b.value = appendRecord(b.value[:0], r.record)
 	b.add(key{hi: r.id}, b.value)

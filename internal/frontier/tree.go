@@ -38,6 +38,13 @@ func (r run) bytes() (sum int64) {
 	return sum
 }
 
+func (r run) records() (sum int64) {
+	for _, t := range r.tables {
+		sum += t.records
+	}
+	return sum
+}
+
 func (t tree) bytes() (sum int64) {
 	for _, r := range t {
 		sum += r.bytes()
