@@ -262,6 +262,14 @@ func TestTenantIsQueuedThenRefused(t *testing.T) {
 		{"max_running": 1, "max_queued": null, "max_weight": 5, "min_delay_ms": 500, "max_connections": null, "may_ignore_robots": false}}`)
 }
 
+func TestFieldLeftOutGetsTheTenantsBound(t *testing.T) {
+	_, operator := start(t)
+	tenant := operator.as(operator.want(201, "POST /v1/tenants", `{"name": "gentle", "min_delay_ms": 5000}`).json["token"])
+	tenant.want(201, "POST /v1/crawls", `{"seeds": ["http://a.test/"]}`).
+		has(t, `{"politeness": {"delay_ms": 5000, "connections": 1, "robots": "obey"}}`)
+	tenant.want(422, "POST /v1/crawls", `{"seeds": ["http://a.test/"], "politeness": {"delay_ms": 1000}}`)
+}
+
 func TestOldTokensStopWorking(t *testing.T) {
 	cluster, operator := start(t)
 	old := operator.as(cluster.Tenant(t, "a"))

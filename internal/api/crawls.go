@@ -56,6 +56,16 @@ func (s *server) createCrawl(ctx context.Context, caller Caller, in *createCrawl
 	if err != nil {
 		return nil, err
 	}
+	// Of the defaults only the delay can lie beyond a tenant's bounds.
+	if in.Body.Politeness.DelayMS == nil && !caller.Operator {
+		tenant, err := s.backend.Tenant(ctx, caller.Tenant)
+		if err != nil {
+			return nil, err
+		}
+		if least := tenant.MinDelayMS; least != nil {
+			spec.Politeness.DelayMS = max(spec.Politeness.DelayMS, *least)
+		}
+	}
 	c, err := s.backend.CreateCrawl(ctx, caller, spec, in.Key)
 	return &createCrawlOutput{Location: "/v1/crawls/" + c.ID, Body: present(c)}, err
 }

@@ -62,7 +62,7 @@ type LimitsRequest struct {
 
 // PolitenessRequest sets crawl.Politeness.
 type PolitenessRequest struct {
-	DelayMS     *int64  `json:"delay_ms,omitzero" minimum:"0" maximum:"86400000" doc:"A connection's rest after each response. Default 1,000."`
+	DelayMS     *int64  `json:"delay_ms,omitzero" minimum:"0" maximum:"86400000" doc:"A connection's rest after each response. Default 1,000, or the tenant's min_delay_ms if that is more."`
 	Connections *int    `json:"connections,omitzero" minimum:"1" maximum:"64" doc:"Requests open to one host. Default 1."`
 	Robots      *string `json:"robots,omitzero" enum:"obey,ignore" nullable:"false" doc:"Default obey."`
 }

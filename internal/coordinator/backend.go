@@ -35,8 +35,6 @@ func public(err error) error {
 	switch {
 	case errors.As(err, &bound):
 		return api.Invalid("body."+bound.Field, "%s", bound.Detail)
-	case errors.Is(err, ledger.ErrKeyReused):
-		return api.Invalid("header.Idempotency-Key", "%v", err)
 	case errors.Is(err, ledger.ErrNotFound):
 		return publicError{err, api.ErrNotFound}
 	case errors.Is(err, ledger.ErrConflict):

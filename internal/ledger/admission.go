@@ -1,12 +1,10 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -41,17 +39,13 @@ func (l *Ledger) maxRunning(s *state) int {
 
 // Submit admits a new crawl or queues it, or fails with ErrRefused or a
 // *BoundError. A tenant without a record has no limits. A key that the tenant
-// has used before yields the crawl that it made then (or ErrRetired), or
-// ErrKeyReused.
+// has used before yields the crawl that it made then (or ErrRetired), whatever
+// the spec is now.
 func (l *Ledger) Submit(ctx context.Context, tenant string, spec crawl.Spec, idempotencyKey string) (Crawl, error) {
 	s := &submission{id: newCrawlID(time.Now()), tenant: tenant, spec: spec}
 	if idempotencyKey != "" {
-		body, err := json.Marshal(spec)
-		if err != nil {
-			return Crawl{}, err
-		}
-		key, digest := sha256.Sum256([]byte(tenant+"\x00"+idempotencyKey)), sha256.Sum256(body)
-		s.request, s.digest = hex.EncodeToString(key[:16]), digest[:]
+		key := sha256.Sum256([]byte(tenant + "\x00" + idempotencyKey))
+		s.request = hex.EncodeToString(key[:16])
 	}
 	err := l.apply(ctx, &applicant{subject: s.request, bytes: seedBytes(spec.Seeds), decide: s.decide})
 	if err != nil {
@@ -73,7 +67,6 @@ type submission struct {
 	id, tenant string
 	spec       crawl.Spec
 	request    string // the digest of the idempotency key
-	digest     []byte // of the spec
 	answer     string // the crawl to report
 }
 
@@ -85,9 +78,7 @@ func (s *submission) decide(a *admission) error {
 	if s.request != "" {
 		a.depend(keyRequest + s.request)
 		if earlier := a.requests[s.request]; earlier != nil {
-			if s.answer = earlier.Crawl; !bytes.Equal(earlier.SpecSha256, s.digest) {
-				return ErrKeyReused
-			}
+			s.answer = earlier.Crawl
 			return nil
 		}
 	}
@@ -104,7 +95,7 @@ func (s *submission) decide(a *admission) error {
 	}
 	a.put(keySeeds+s.id, &wire.Seeds{Urls: s.spec.Seeds})
 	if s.request != "" {
-		a.put(keyRequest+s.request, &wire.RequestRecord{Crawl: s.id, SpecSha256: s.digest})
+		a.put(keyRequest+s.request, &wire.RequestRecord{Crawl: s.id})
 	}
 	return nil
 }

@@ -144,8 +144,8 @@ func TestIdempotencyKeyMakesOneCrawl(t *testing.T) {
 		}
 		different := newSpec()
 		different.Weight = 2
-		if _, err := c.ledgers[0].Submit(c.ctx, "library", different, "key"); !errors.Is(err, ledger.ErrKeyReused) {
-			c.Errorf("another body: %v", err)
+		if id := must(c.ledgers[0].Submit(c.ctx, "library", different, "key")).ID; id != ids[0] {
+			c.Errorf("another body made crawl %s", id)
 		}
 		if must(c.ledgers[0].Submit(c.ctx, "museum", newSpec(), "key")).ID == ids[0] {
 			c.Error("two tenants share a key")

@@ -35,7 +35,6 @@ var (
 	ErrConflict    = errors.New("conflict")
 	ErrRefused     = errors.New("refused for now")
 	ErrMalformed   = errors.New("malformed request")
-	ErrKeyReused   = errors.New("this key was used for a different request")
 	ErrDeposed     = errors.New("another coordinator leads")
 )
 

@@ -195,7 +195,6 @@ func (x *Seeds) GetUrls() []string {
 type RequestRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
-	SpecSha256    []byte                 `protobuf:"bytes,2,opt,name=spec_sha256,json=specSha256,proto3" json:"spec_sha256,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,13 +234,6 @@ func (x *RequestRecord) GetCrawl() string {
 		return x.Crawl
 	}
 	return ""
-}
-
-func (x *RequestRecord) GetSpecSha256() []byte {
-	if x != nil {
-		return x.SpecSha256
-	}
-	return nil
 }
 
 type TenantRecord struct {
@@ -865,11 +857,9 @@ const file_records_proto_rawDesc = "" +
 	" \x01(\x03R\x06queued\x12\x18\n" +
 	"\arequest\x18\v \x01(\tR\arequest\"\x1b\n" +
 	"\x05Seeds\x12\x12\n" +
-	"\x04urls\x18\x01 \x03(\tR\x04urls\"F\n" +
+	"\x04urls\x18\x01 \x03(\tR\x04urls\"%\n" +
 	"\rRequestRecord\x12\x14\n" +
-	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x1f\n" +
-	"\vspec_sha256\x18\x02 \x01(\fR\n" +
-	"specSha256\"\x96\x01\n" +
+	"\x05crawl\x18\x01 \x01(\tR\x05crawl\"\x96\x01\n" +
 	"\fTenantRecord\x12!\n" +
 	"\ftoken_sha256\x18\x01 \x01(\fR\vtokenSha256\x12/\n" +
 	"\x06limits\x18\x02 \x01(\v2\x17.fairshare.TenantLimitsR\x06limits\x12\x18\n" +
