@@ -71,7 +71,6 @@ const (
 type Flow struct {
 	crawl  string
 	weight int
-	limit  int // on running requests; negative for none
 	closed bool
 
 	granted  float64 // by the leader, in slots
@@ -115,9 +114,7 @@ func (f *Flow) Waiting() int { return len(f.waiting) }
 func (f *Flow) Running() int { return len(f.running) }
 
 // ready reports whether the flow could use another slot.
-func (f *Flow) ready() bool {
-	return len(f.waiting) > 0 && (f.limit < 0 || len(f.running) < f.limit)
-}
+func (f *Flow) ready() bool { return len(f.waiting) > 0 }
 
 // starving reports whether the flow has well below its grant running.
 func (f *Flow) starving() bool {

@@ -77,7 +77,7 @@ func NewSlicer(slots int) *Slicer {
 func (s *Slicer) Open(now time.Time, crawl string, weight int) *Flow {
 	s.advance(now)
 	f := &Flow{
-		crawl: crawl, weight: max(weight, 1), limit: -1, rate: minRate,
+		crawl: crawl, weight: max(weight, 1), rate: minRate,
 		paid: s.clock(), opened: s.now, settled: s.now, meanLatency: firstLatency, idleSince: -1,
 	}
 	s.flows = append(s.flows, f)
@@ -115,14 +115,6 @@ func (s *Slicer) SetWeight(now time.Time, f *Flow, weight int) {
 	s.totalWeight += max(weight, 1) - f.weight
 	f.weight = max(weight, 1)
 	s.regrant(f)
-}
-
-// SetLimit lets a flow start requests only while fewer than n run. A negative n
-// lifts the limit.
-func (s *Slicer) SetLimit(now time.Time, f *Flow, n int) {
-	s.settle(now, f)
-	f.limit = n
-	s.requeue(f)
 }
 
 // Apply replaces the standing grants, also for flows that are opened later.

@@ -24,7 +24,7 @@ func TestSlicerKeepsItsInvariantsUnderRandomCalls(t *testing.T) {
 			start, abort, next := s.Step(now)
 			for _, r := range start {
 				f := r.flow
-				if holding[r] || !slices.Contains(requests, r) || f.closed || f.limit >= 0 && f.Running() > f.limit {
+				if holding[r] || !slices.Contains(requests, r) || f.closed {
 					t.Fatalf("seed %d: started a request that may not start", seed)
 				}
 				holding[r] = true
@@ -47,8 +47,6 @@ func TestSlicerKeepsItsInvariantsUnderRandomCalls(t *testing.T) {
 				flows = append(flows, s.Open(now, fmt.Sprint(len(flows)), random.IntN(1000)))
 			case call < 4:
 				s.Close(now, flows[random.IntN(len(flows))])
-			case call < 6:
-				s.SetLimit(now, flows[random.IntN(len(flows))], random.IntN(8)-3)
 			case call < 8:
 				s.SetWeight(now, flows[random.IntN(len(flows))], random.IntN(1000))
 			case call < 11:
