@@ -37,7 +37,9 @@ func (u *usage) spread(series []float32, from, to time.Duration, slots float64) 
 // modelled reports whether the crawl's demand can be worked out from its site's name: a site
 // without latency has no slot-time to speak of. Any other crawl is taken to want what it got,
 // and is not judged.
-func (s *story) modelled() bool { return s.site.Kind == web.Ordinary && s.site.LatencyMS > 0 }
+func (s *story) modelled() bool {
+	return s.site.Kind == web.Ordinary && s.site.RobotsKB == 0 && s.site.LatencyMS > 0
+}
 
 func (s *story) measureUsage() {
 	if s.ID == "" {

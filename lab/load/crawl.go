@@ -168,6 +168,9 @@ func specOf(name string, p workload.Crawl) map[string]any {
 		// A URL's depth depends on the order of the crawl. Out of reach, it leaves one right answer.
 		scope["max_depth"] = 1_000_000
 	}
+	if len(p.Exclude) > 0 {
+		scope["exclude"] = p.Exclude
+	}
 	seed := p.Site.Graph().URL(web.Seed)
 	if p.Site.Kind == web.Folder {
 		// Real pages may embed files from the real web, which a test must leave alone.

@@ -25,6 +25,7 @@ const (
 	Huge     Kind = "huge"     // a file of KB kibibytes that does not compress
 	Headers  Kind = "headers"  // 64 MiB of headers
 	Million  Kind = "million"  // a page with a million links
+	Swelling Kind = "swelling" // a small page whose links, under a long base, come to 40 MB
 	Loop     Kind = "loop"     // redirects in a circle, and on without end
 	Calendar Kind = "calendar" // there is always a next month, and a deeper folder
 	Params   Kind = "params"   // every answer links to URLs never seen before
@@ -33,7 +34,7 @@ const (
 )
 
 func (k Kind) known() bool {
-	return slices.Contains([]Kind{Ordinary, Folder, Tarpit, Endless, Drip, Bomb, Huge, Headers, Million, Loop, Calendar, Params, Broken, BadTLS}, k)
+	return slices.Contains([]Kind{Ordinary, Folder, Tarpit, Endless, Drip, Bomb, Huge, Headers, Million, Swelling, Loop, Calendar, Params, Broken, BadTLS}, k)
 }
 
 // Hostile reports whether responses of this kind may be cut short or malformed.
@@ -67,6 +68,8 @@ func (x *exchange) misbehave() bool {
 		return x.hugeHeaders()
 	case Million:
 		return x.millionLinks(n)
+	case Swelling:
+		return x.swellingLinks(n)
 	case Loop:
 		if n < 2 {
 			return x.redirect(fmt.Sprintf("/bad/%d", 1-n))
@@ -137,6 +140,15 @@ func (x *exchange) millionLinks(n int) bool {
 	var body []byte
 	for i := range 1_000_000 {
 		body = fmt.Appendf(body, "<a href=/%x>", n<<20+i)
+	}
+	return x.respond(200, htmlType, body)
+}
+
+// swellingLinks alternates long and short URLs, so that neighbours share no prefix.
+func (x *exchange) swellingLinks(n int) bool {
+	body := fmt.Appendf(nil, "<base href=/%d/%s/>", n, strings.Repeat("x", 1900))
+	for i := 0; len(body) < 500<<10; i++ {
+		body = fmt.Appendf(body, "<a href=%x><a href=/%x>", i, i)
 	}
 	return x.respond(200, htmlType, body)
 }

@@ -88,6 +88,9 @@ func appendRobots(b []byte, s Site) []byte {
 	if s.CrawlDelayS > 0 {
 		b = fmt.Appendf(b, "Crawl-delay: %d\n", s.CrawlDelayS)
 	}
+	for i := 0; len(b) < s.RobotsKB*1000; i++ {
+		b = fmt.Appendf(b, "Disallow: /*%x*none\n", i)
+	}
 	return b
 }
 

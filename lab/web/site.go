@@ -44,6 +44,7 @@ type Site struct {
 	Flaky     int // it answers 503 to each crawl's first try
 
 	CrawlDelayS int // in robots.txt
+	RobotsKB    int // of rules that forbid nothing which exists; it makes the site a hostile one
 	// A host answers 429 with Retry-After beyond this many connections, each resting so long.
 	LimitConnections int
 	LimitDelayMS     int
@@ -62,7 +63,7 @@ func (s *Site) parameters() []parameter {
 		{"p", &s.Pages}, {"n", &s.Hosts}, {"u", &s.Uneven}, {"k", &s.KB}, {"a", &s.Links}, {"f", &s.Fresh},
 		{"t", &s.TLS}, {"l", &s.LatencyMS}, {"sa", &s.SlowAfterMS}, {"sl", &s.SlowMS},
 		{"r", &s.Redirects}, {"v", &s.Private}, {"i", &s.Images}, {"e", &s.Flaky},
-		{"d", &s.CrawlDelayS}, {"lc", &s.LimitConnections}, {"ld", &s.LimitDelayMS},
+		{"d", &s.CrawlDelayS}, {"rk", &s.RobotsKB}, {"lc", &s.LimitConnections}, {"ld", &s.LimitDelayMS},
 	}
 }
 

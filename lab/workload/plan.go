@@ -82,6 +82,7 @@ type Crawl struct {
 	Site        web.Site
 	Terms
 	IgnoreRobots                 bool
+	Exclude                      []string
 	MaxPages, MaxFrontier        int
 	FetchTimeoutMS, MaxBodyBytes int
 	Actions                      []Action
@@ -142,7 +143,7 @@ func (g Group) arrivals(random *rand.Rand, end time.Duration) []time.Duration {
 
 func (g Group) crawl(r *rand.Rand) Crawl {
 	return Crawl{
-		Group: g.Name, Background: g.Background, IgnoreRobots: g.IgnoreRobots, Actions: g.Actions,
+		Group: g.Name, Background: g.Background, IgnoreRobots: g.IgnoreRobots, Exclude: g.Exclude, Actions: g.Actions,
 		Terms: Terms{
 			Weight: max(1, g.Weight.draw(r)), Connections: max(1, g.Connections.draw(r)),
 			Delay: time.Duration(g.DelayMS.draw(r)) * time.Millisecond, MaxSlots: g.MaxSlots.draw(r),
@@ -158,7 +159,7 @@ func (s Site) draw(name string, r *rand.Rand) web.Site {
 		Pages: s.Pages.draw(r), Hosts: s.Hosts.draw(r), Uneven: s.Uneven.draw(r),
 		KB: s.KB.draw(r), Links: s.Links.draw(r), Fresh: s.Fresh.draw(r), TLS: s.TLS.draw(r),
 		LatencyMS: s.LatencyMS.draw(r), SlowAfterMS: s.SlowAfterMS.draw(r), SlowMS: s.SlowMS.draw(r),
-		Redirects: s.Redirects.draw(r), Private: s.Private.draw(r), Images: s.Images.draw(r), Flaky: s.Flaky.draw(r),
+		Redirects: s.Redirects.draw(r), Private: s.Private.draw(r), Images: s.Images.draw(r), Flaky: s.Flaky.draw(r), RobotsKB: s.RobotsKB.draw(r),
 		CrawlDelayS: s.CrawlDelayS.draw(r), LimitConnections: s.LimitConnections.draw(r), LimitDelayMS: s.LimitDelayMS.draw(r),
 	}
 }

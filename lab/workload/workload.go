@@ -90,6 +90,8 @@ type Group struct {
 	MaxSlots       Range `yaml:"max_slots"`
 	FetchTimeoutMS Range `yaml:"fetch_timeout_ms"`
 	MaxBodyBytes   Range `yaml:"max_body_bytes"`
+	// Exclude is for patterns that cost time. The audit takes it that they match nothing.
+	Exclude []string `yaml:"exclude"`
 
 	Actions []Action `yaml:"actions"`
 }
@@ -112,6 +114,7 @@ type Site struct {
 	Images           Range  `yaml:"images"`
 	Flaky            Range  `yaml:"flaky"`
 	CrawlDelayS      Range  `yaml:"crawl_delay_s"`
+	RobotsKB         Range  `yaml:"robots_kb"`
 	LimitConnections Range  `yaml:"limit_connections"`
 	LimitDelayMS     Range  `yaml:"limit_delay_ms"`
 }
