@@ -31,42 +31,93 @@ type Found struct {
 	Skips map[crawl.Skip]int64 // nil if there are none
 }
 
-// A workspace is the memory that one call needs.
-type workspace struct {
-	recorder
+func (f *Found) skip(why crawl.Skip) {
+	if f.Skips == nil {
+		f.Skips = make(map[crawl.Skip]int64)
+	}
+	f.Skips[why]++
+}
+
+// A searcher is the memory that finding links needs.
+type searcher struct {
 	collector
 	finder links.Finder
 }
 
-// workspaces carries nothing from one call to the next but capacity.
-var workspaces = sync.Pool{New: func() any { return &workspace{recorder: newRecorder()} }}
+// These carry nothing from one call to the next but capacity. Nothing is put back
+// by a deferred call: after a panic it is in no state for another crawl.
+var (
+	searchers = sync.Pool{New: func() any { return new(searcher) }}
+	recorders = sync.Pool{New: func() any { return new(newRecorder()) }}
+)
 
 // Page writes x's request and response records to w, and returns the links that
 // scope admits. A redirect's only link is its target. Nothing that a site sends
 // can make it fail: an error comes from w or from the spool.
+//
+// It is Search, Sift and Record, which a caller can also pace one by one.
 func Page(w io.Writer, x *fetch.Exchange, p Provenance, scope *crawl.Scope) (Found, error) {
-	ws := workspaces.Get().(*workspace)
-	found, err := ws.search(x, p.Entry, scope)
-	if err == nil {
-		err = ws.exchange(w, x, p, false)
+	always := func() bool { return true }
+	found, err := Search(x, p.Entry, scope, always)
+	if err != nil {
+		return Found{}, err
 	}
-	workspaces.Put(ws) // Not deferred: after a panic it is in no state for another crawl.
-	return found, err
+	return Sift(found, p.Entry, scope, always), Record(w, x, p)
 }
 
-func (ws *workspace) search(x *fetch.Exchange, from crawl.Entry, scope *crawl.Scope) (Found, error) {
-	ws.begin(from, scope)
-	contentType := x.Header("Content-Type")
-	if target := redirectTarget(x); target != "" {
-		ws.add([]byte(target), crawl.HopRedirect)
-	} else if links.Searchable(contentType) {
-		body, err := x.Content(links.MaxBytes)
-		if err != nil {
-			return ws.end(), err
-		}
-		ws.finder.Find(links.Document{URL: x.URL, ContentType: contentType, Body: body}, ws.add)
+// Search finds x's links. It holds the whole document in memory, so if the scope has
+// patterns it leaves the checks to Sift. It calls proceed now and then, and once that
+// has reported false the result is incomplete.
+func Search(x *fetch.Exchange, from crawl.Entry, scope *crawl.Scope, proceed func() bool) (Found, error) {
+	if scope.HasPatterns() {
+		scope = nil
 	}
-	return ws.end(), nil
+	target, contentType := redirectTarget(x), x.Header("Content-Type")
+	var body []byte
+	if target == "" && links.Searchable(contentType) {
+		var err error
+		if body, err = x.Content(links.MaxBytes); err != nil {
+			return Found{}, err
+		}
+	}
+	s := searchers.Get().(*searcher)
+	s.begin(from, scope, len(body), proceed)
+	if target != "" {
+		s.add([]byte(target), crawl.HopRedirect)
+	} else {
+		s.finder.Find(links.Document{URL: x.URL, ContentType: contentType, Body: body}, s.add)
+	}
+	found := s.end()
+	searchers.Put(s)
+	return found, nil
+}
+
+// Sift makes the checks that Search left out. It calls proceed before each link.
+func Sift(found Found, from crawl.Entry, scope *crawl.Scope, proceed func() bool) Found {
+	if !scope.HasPatterns() {
+		return found
+	}
+	var kept crawl.LinksBuilder
+	for url, hop := range found.Links.All() {
+		if !proceed() {
+			break
+		}
+		if skip := scope.Check(from, url, hop); skip != "" {
+			found.skip(skip)
+		} else {
+			kept.Add(url, hop)
+		}
+	}
+	found.Links = kept.Links()
+	return found
+}
+
+// Record writes x's request and response records to w.
+func Record(w io.Writer, x *fetch.Exchange, p Provenance) error {
+	r := recorders.Get().(*recorder)
+	err := r.exchange(w, x, p, false)
+	recorders.Put(r)
+	return err
 }
 
 // redirectTarget returns the normalised URL that x redirects to, or "".
@@ -104,9 +155,9 @@ type RobotsFile struct {
 // Robots writes the records of a fetch of robots.txt to w, marked as such, and
 // reads the response as section 2.3.1 of RFC 9309 says.
 func Robots(w io.Writer, x *fetch.Exchange, p Provenance) (RobotsFile, error) {
-	ws := workspaces.Get().(*workspace)
-	err := ws.exchange(w, x, p, true)
-	workspaces.Put(ws)
+	r := recorders.Get().(*recorder)
+	err := r.exchange(w, x, p, true)
+	recorders.Put(r)
 	if err != nil {
 		return RobotsFile{}, err
 	}
@@ -138,8 +189,8 @@ func wholeLines(text []byte) []byte {
 
 // Failure writes to w a metadata record which says that p's URL was given up, and why.
 func Failure(w io.Writer, p Provenance, why crawl.Skip, detail string, at time.Time) error {
-	ws := workspaces.Get().(*workspace)
-	err := ws.failure(w, p, why, detail, at)
-	workspaces.Put(ws)
+	r := recorders.Get().(*recorder)
+	err := r.failure(w, p, why, detail, at)
+	recorders.Put(r)
 	return err
 }

@@ -7,15 +7,27 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
-// maxLinksBytes bounds one page's encoded links. A million ordinary ones fit.
-const maxLinksBytes = 32 << 20
+// One page's encoded links take at most maxLinksBytes, in which a million ordinary
+// ones fit. Nor may a long base URL make them swell far beyond the page itself.
+const (
+	maxLinksBytes  = 16 << 20
+	maxSwelling    = 4
+	freeLinksBytes = 1 << 20
+
+	linksPerPause = 256
+)
 
 // A collector gathers the links of one page that are in scope.
 type collector struct {
-	from    crawl.Entry
-	scope   *crawl.Scope
-	builder crawl.LinksBuilder
-	skips   map[crawl.Skip]int64
+	from     crawl.Entry
+	scope    *crawl.Scope // nil admits all
+	maxBytes int
+	builder  crawl.LinksBuilder
+	found    Found
+
+	proceed func() bool
+	count   int
+	stopped bool
 
 	// recent holds hashes of admitted links, to drop most of a page's repeats;
 	// the frontier drops the rest. Each page has a seed of its own, so the table
@@ -24,12 +36,17 @@ type collector struct {
 	seed   maphash.Seed
 }
 
-func (c *collector) begin(from crawl.Entry, scope *crawl.Scope) {
+func (c *collector) begin(from crawl.Entry, scope *crawl.Scope, pageBytes int, proceed func() bool) {
 	c.from, c.scope, c.seed = from, scope, maphash.MakeSeed()
+	c.maxBytes = min(freeLinksBytes+maxSwelling*pageBytes, maxLinksBytes)
+	c.proceed, c.count, c.stopped = proceed, 0, false
 }
 
 func (c *collector) add(url []byte, hop crawl.Hop) {
-	if string(url) == c.from.URL {
+	if c.count++; c.count%linksPerPause == 0 && !c.stopped {
+		c.stopped = !c.proceed()
+	}
+	if c.stopped || string(url) == c.from.URL {
 		return
 	}
 	hash := maphash.Bytes(c.seed, url) + uint64(hop)
@@ -37,8 +54,13 @@ func (c *collector) add(url []byte, hop crawl.Hop) {
 	if *slot == hash {
 		return
 	}
-	skip := c.scope.Check(c.from, url, hop)
-	if skip == "" && len(c.builder.Links())+len(url) > maxLinksBytes-8 {
+	var skip crawl.Skip
+	if len(url) > crawl.MaxURLBytes {
+		skip = crawl.SkipLength
+	} else if c.scope != nil {
+		skip = c.scope.Check(c.from, url, hop)
+	}
+	if skip == "" && len(c.builder.Links())+len(url) > c.maxBytes-8 {
 		skip = crawl.SkipPageLinks
 	}
 	if skip == "" {
@@ -46,14 +68,11 @@ func (c *collector) add(url []byte, hop crawl.Hop) {
 		c.builder.Add(url, hop)
 		return
 	}
-	if c.skips == nil {
-		c.skips = make(map[crawl.Skip]int64)
-	}
-	c.skips[skip]++
+	c.found.skip(skip)
 }
 
 func (c *collector) end() Found {
-	found := Found{Links: c.builder.Links(), Skips: c.skips}
+	found := Found{Links: c.builder.Links(), Skips: c.found.Skips}
 	switch {
 	case len(found.Links) == 0:
 		found.Links = nil
@@ -63,6 +82,6 @@ func (c *collector) end() Found {
 		found.Links = bytes.Clone(found.Links)
 	}
 	c.builder.Reset()
-	c.from, c.scope, c.skips = crawl.Entry{}, nil, nil
+	c.from, c.scope, c.found, c.proceed = crawl.Entry{}, nil, Found{}, nil
 	return found
 }

@@ -101,6 +101,10 @@ func (s *Scope) seedKey(url string) string {
 	return string(host)
 }
 
+// HasPatterns reports whether Check runs a user's patterns, which can take a
+// second over one URL.
+func (s *Scope) HasPatterns() bool { return len(s.include)+len(s.exclude) > 0 }
+
 // Excludes reports whether an exclude pattern matches url.
 func (s *Scope) Excludes(url string) bool {
 	for _, pattern := range s.exclude {

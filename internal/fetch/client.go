@@ -59,6 +59,7 @@ type Request struct {
 	Referer      string        // normalised, or empty
 	Timeout      time.Duration // from DNS to the last byte; zero means a minute
 	MaxBodyBytes int64         // zero means no limit
+	Disk         Meter         // nil means no limit
 }
 
 // A Client makes requests for all the crawls of a worker, from any goroutine.
@@ -126,6 +127,9 @@ func (c *Client) exchange(ctx context.Context, req Request, x *Exchange) error {
 // roundTrip uses conn, and then closes it or gives it to the pool.
 func (c *Client) roundTrip(ctx context.Context, conn *conn, deadline time.Time, req Request, x *Exchange) error {
 	stop := context.AfterFunc(ctx, conn.close)
+	if req.Disk != nil {
+		x.meter(ctx, req.Disk, conn, deadline)
+	}
 	reusable, err := converse(conn, deadline, cmp.Or(req.MaxBodyBytes, math.MaxInt64), x)
 	if !stop() {
 		reusable, err = false, ctx.Err()

@@ -254,8 +254,12 @@ func TestAnEndlessBodyIsSpooledUpToItsLimitInLittleMemory(t *testing.T) {
 	if err := os.Remove(dir); err != nil {
 		t.Fatalf("the spool left a name behind: %v", err)
 	}
+	mustFetch(t, client, req).Close() // a lost directory is made again
+	if err := errors.Join(os.Remove(dir), os.WriteFile(dir, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
 	if _, err := client.Do(t.Context(), req); !errors.Is(err, ErrSpool) {
-		t.Errorf("without a spool directory: %v", err)
+		t.Errorf("with a file in the place of the spool directory: %v", err)
 	}
 }
 

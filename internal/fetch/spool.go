@@ -53,6 +53,9 @@ func (s *storage) release(buffer []byte) {
 
 // newFile returns a file without a name, so that not even a crash leaves it behind.
 func (s *storage) newFile() (*os.File, error) {
+	if s.dir != "" {
+		_ = os.MkdirAll(s.dir, 0o755) // it may be lost at any time; the next call says what is wrong
+	}
 	file, err := os.CreateTemp(s.dir, "response-")
 	if err != nil {
 		return nil, err
@@ -71,6 +74,9 @@ type spool struct {
 	file      *os.File
 	fileBytes int64
 	tail      []byte
+
+	reserve func(size int64) error // if set, asked before the file grows
+	yield   func()                 // if set, called before the file is read
 }
 
 // fill reads once from r, and returns what that added to the end of tail.
@@ -89,7 +95,10 @@ func (s *spool) fill(r io.Reader) ([]byte, error) {
 }
 
 func (s *spool) flush() (err error) {
-	if s.file == nil {
+	if s.reserve != nil {
+		err = s.reserve(int64(len(s.tail)))
+	}
+	if err == nil && s.file == nil {
 		s.file, err = s.storage.newFile()
 	}
 	if err == nil {
@@ -122,7 +131,7 @@ func (s *spool) from(offset int64) io.Reader {
 	if s.file == nil {
 		return bytes.NewReader(s.tail[offset:])
 	}
-	return io.NewSectionReader(spoolFile{s.file}, offset, s.fileBytes-offset)
+	return io.NewSectionReader(spoolFile{s.file, s.yield}, offset, s.fileBytes-offset)
 }
 
 func (s *spool) close() {
@@ -135,9 +144,15 @@ func (s *spool) close() {
 
 // A spoolFile marks its errors, so that they can be told from a body's own
 // faults after passing through a decompressor.
-type spoolFile struct{ file *os.File }
+type spoolFile struct {
+	file  *os.File
+	yield func()
+}
 
 func (f spoolFile) ReadAt(p []byte, offset int64) (int, error) {
+	if f.yield != nil {
+		f.yield()
+	}
 	n, err := f.file.ReadAt(p, offset)
 	if err != nil { // Even EOF: nothing asks for more than was written.
 		err = fmt.Errorf("%w: %v", ErrSpool, err)
