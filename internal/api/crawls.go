@@ -201,8 +201,12 @@ func whyNotFaster(c Crawl) string {
 		return "Its own max_slots limit."
 	case "max_pages":
 		return "Its own max_pages limit: the last pages are on their way."
-	case "memory", "disk":
-		return "It finds links faster than its worker's " + c.Standing.Limit + " takes them, so it is being slowed."
+	case "memory":
+		return "It finds pages and links faster than its worker's memory takes them, so it is being slowed."
+	case "disk":
+		return "Its worker's disk is short of room, so its large files or its links wait. Nothing is lost."
+	case "trial":
+		return "Workers have crashed while working on it, so for some minutes it runs by itself, on a few slots."
 	case "disk_full":
 		return "A worker's disk is full or failing, so large pages cannot be kept. They are tried again until there is room."
 	case "store_full":

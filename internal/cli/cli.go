@@ -93,7 +93,7 @@ func newRoot() *cobra.Command {
 	}
 	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), setCommand(), downloadCommand(), reportCommand(),
 		suspendCommand(), resumeCommand(), cancelCommand(), deleteCommand())
-	group("Running a cluster:", demoCommand(), upCommand(), coordinatorCommand(), workerCommand())
+	group("Running a cluster:", demoCommand(), upCommand(), coordinatorCommand(), workerCommand(), cellCommand())
 	group("For its operator:", clusterCommand(), tenantCommand(), hostCommand(), ledgerCommand(), profileCommand())
 	return root
 }

@@ -107,6 +107,11 @@ func workerCommand() *cobra.Command {
 			if cfg.Slots < 1 {
 				return usageError("--slots must be at least 1")
 			}
+			program, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			cfg.CellCommand = append([]string{program, "cell"}, logs.arguments()...)
 			cfg.Log = logs.logger().With("node", cfg.Name)
 			return stopped(cmd.Context(), worker.Run(cmd.Context(), cfg))
 		},
@@ -122,6 +127,21 @@ func workerCommand() *cobra.Command {
 	addFetchFlags(flags, &cfg, "memory")
 	logs.add(flags)
 	required(cmd, "name", "data", "join", "store")
+	return cmd
+}
+
+func cellCommand() *cobra.Command {
+	var logs logFlags
+	cmd := &cobra.Command{
+		Use:    "cell",
+		Short:  "Run one suspect crawl for the worker that starts this",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return stopped(cmd.Context(), worker.RunCell(cmd.Context(), cmd.InOrStdin(), logs.logger()))
+		},
+	}
+	logs.add(cmd.Flags())
 	return cmd
 }
 

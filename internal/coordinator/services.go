@@ -48,6 +48,10 @@ func (s ledgerService) Commit(ctx context.Context, request *wire.CommitRequest) 
 	return withStatus(s.ledger.Commit(ctx, request))
 }
 
+func (s ledgerService) Accuse(ctx context.Context, request *wire.AccuseRequest) (*wire.AccuseReply, error) {
+	return withStatus(&wire.AccuseReply{}, s.ledger.Accuse(ctx, request))
+}
+
 func (s ledgerService) Seal(ctx context.Context, request *wire.SealRequest) (*wire.SealReply, error) {
 	return withStatus(s.ledger.Seal(ctx, request))
 }

@@ -41,6 +41,9 @@ func (l *Ledger) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.R
 		}
 		if known == nil {
 			t.put(keyLease+lease.Id, &wire.LeaseRecord{Lease: lease, Serial: t.revision})
+			if lease.Cell != nil {
+				t.enterCell(lease)
+			}
 		} else if !proto.Equal(known.Lease, lease) {
 			t.put(keyLease+lease.Id, &wire.LeaseRecord{Lease: lease, Serial: known.Serial, Barred: known.Barred})
 		}
@@ -126,6 +129,7 @@ func (l *Ledger) assignments(ctx context.Context, request *wire.WatchRequest) (*
 			specs = append(specs, s.boundSpec(c))
 			reply.Changed = append(reply.Changed, &wire.Assignment{
 				Crawl: c.id, Version: s.version(c), Run: c.state() == crawl.Running, Head: c.head,
+				TrialMs: max(0, time.Until(trialEnd(c.record.Suspicion)).Milliseconds()),
 			})
 		}
 		return reply, nil

@@ -26,7 +26,7 @@ var layers = []string{
 	"export",
 	"dashboard archive partition",
 	"frontier capture ledger",
-	"fetch pack rpc",
+	"fetch pack rpc crash",
 	"store share gate links monitor",
 	"crawl robots warc wire",
 	"weburl",

@@ -66,7 +66,7 @@ func (b *bench) assignment() *wire.Assignment {
 }
 
 func (b *bench) open() (*Partition, error) {
-	cfg := Config{Store: b.store, Pool: b.pool, Agent: b.agent, NewName: b.newName, Wake: func() {}, Urge: func() {}}
+	cfg := Config{Store: b.store, Pool: b.pool, Robots: NewRobotsPool(1 << 30), Agent: b.agent, NewName: b.newName, Wake: func() {}, Urge: func() {}}
 	return Open(b.t.Context(), cfg, b.assignment(), func() time.Time { return b.now })
 }
 

@@ -24,7 +24,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/frontier"
@@ -40,6 +43,7 @@ import (
 type Config struct {
 	Store   store.Store
 	Pool    *frontier.Pool
+	Robots  *RobotsPool
 	Agent   *gate.Agent
 	NewName func() string // for a new object
 
@@ -62,6 +66,8 @@ type Partition struct {
 	lease string // as records name it
 	log   *log   // belongs to whoever makes cuts
 
+	demand atomic.Pointer[wire.Demand] // the latest
+
 	mu       sync.Mutex
 	frontier *frontier.Frontier
 	table    *gate.Table
@@ -72,11 +78,12 @@ type Partition struct {
 	reserved int64            // pages on loans; they count against max_pages
 	lastID   int64            // of tasks and visits
 
-	version    int64 // of the assignment
-	run        bool
-	spec       crawl.Spec
-	addedSeeds []string
-	terms      *Terms
+	version        int64 // of the assignment
+	run            bool
+	spec           crawl.Spec
+	addedSeeds     []string
+	addedSeedBytes int
+	terms          *Terms
 
 	counts   *wire.Position // uncommitted work included
 	changes  changes
@@ -100,7 +107,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 		token:   a.Head.Token,
 		lease:   fmt.Sprintf("%s/%d", a.Head.Partition, a.Head.Token),
 		queue:   newQueue(),
-		robots:  newRobotsCache(),
+		robots:  newRobotsCache(cfg.Robots),
 		local:   newLoan(),
 		loans:   map[string]*loan{},
 		counts:  &wire.Position{Saved: position.GetSaved(), Failed: position.GetFailed(), Skips: map[string]int64{}},
@@ -113,14 +120,18 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	}
 	p.log = newLog(stored, a.Head, clock())
 	for _, entry := range stored.Entries {
-		p.addedSeeds = append(p.addedSeeds, entry.Seeds...)
-		p.robots.restore(entry.Robots)
+		for _, seed := range entry.Seeds {
+			p.addedSeeds, p.addedSeedBytes = append(p.addedSeeds, seed), p.addedSeedBytes+len(seed)
+		}
 	}
 	if err := p.adopt(a); err != nil {
 		return nil, err
 	}
 	if err := p.openFrontier(ctx, stored.Entries); err != nil {
 		return nil, err
+	}
+	for _, entry := range stored.Entries {
+		p.robots.restore(entry.Robots)
 	}
 	p.table = cfg.Agent.Open(p.crawl, p.token, p.policy(), cfg.Wake)
 	return p, nil
@@ -274,6 +285,7 @@ func (p *Partition) Tend(now time.Time) (Round, error) {
 	if err := p.frontier.Stats().Err; err != nil {
 		return round, err
 	}
+	p.robots.trim()
 	round.Next = earliest(round.Next, p.refresh(now))
 	if !p.review(now) {
 		round.Next = earliest(round.Next, p.stopBy)
@@ -303,12 +315,21 @@ func (p *Partition) Free(now time.Time) {
 	p.endVisits(now, p.local)
 	p.table.Close(now)
 	p.frontier.Close()
+	p.robots.free()
 }
 
 // Demand describes the crawl to the leader. It is nil once the partition is closed.
+// It repeats itself rather than wait for a million links to be taken in, since one
+// report speaks for all of a worker's crawls.
 func (p *Partition) Demand(now time.Time) *wire.Demand {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	if p.mu.TryLock() {
+		defer p.mu.Unlock()
+		p.demand.Store(p.measureDemand(now))
+	}
+	return proto.CloneOf(p.demand.Load())
+}
+
+func (p *Partition) measureDemand(now time.Time) *wire.Demand {
 	if p.closed {
 		return nil
 	}

@@ -13,6 +13,10 @@ const (
 	// unrecordedBackoff is how long a URL waits after a worker could not keep its response.
 	unrecordedBackoff = 5 * time.Second
 
+	// maxAddedSeedBytes bounds the redirects that widen the scope: they ride in every
+	// checkpoint, and go to every borrower. Further targets are only fetched.
+	maxAddedSeedBytes = 2 << 20
+
 	// urgentBytes of records are worth a commit of their own.
 	urgentBytes = maxUncommittedBytes / 4
 )
@@ -104,9 +108,14 @@ func (p *Partition) save(t *task, result *wire.Result) {
 }
 
 func (p *Partition) addSeed(url string) {
-	p.addedSeeds = append(p.addedSeeds, url)
-	p.changes.seeds = append(p.changes.seeds, url)
-	p.terms = p.terms.widen(url)
+	if p.addedSeedBytes+len(url) > maxAddedSeedBytes {
+		return
+	}
+	if wider := p.terms.widen(url); wider != p.terms {
+		p.addedSeeds, p.addedSeedBytes = append(p.addedSeeds, url), p.addedSeedBytes+len(url)
+		p.changes.seeds = append(p.changes.seeds, url)
+		p.terms = wider
+	}
 }
 
 // fail gives a task up. The archive says why, except for exclusions, of which

@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -55,14 +56,32 @@ func (e *robotsEntry) encode() *wire.RobotsRules {
 	return &wire.RobotsRules{Origin: e.origin, Rules: e.rules.Encode(), ExpiresUnix: e.expires.Unix()}
 }
 
+// A RobotsPool divides a worker's memory for robots.txt equally among the crawls
+// that need more than their log keeps.
+type RobotsPool struct {
+	limitBytes int64
+	large      atomic.Int64
+}
+
+// NewRobotsPool returns a pool of about limitBytes.
+func NewRobotsPool(limitBytes int64) *RobotsPool { return &RobotsPool{limitBytes: limitBytes} }
+
+func (p *RobotsPool) part() int {
+	return int(max(robotsLoggedBytes, min(p.limitBytes/max(1, p.large.Load()), robotsCacheBytes)))
+}
+
 // robotsCache forgets the origins that were used longest ago.
 type robotsCache struct {
+	pool     *RobotsPool
+	large    bool // and counted so in the pool
 	byOrigin map[string]*list.Element
 	recent   list.List
 	bytes    int
 }
 
-func newRobotsCache() *robotsCache { return &robotsCache{byOrigin: map[string]*list.Element{}} }
+func newRobotsCache(pool *RobotsPool) *robotsCache {
+	return &robotsCache{pool: pool, byOrigin: map[string]*list.Element{}}
+}
 
 func (c *robotsCache) get(origin string) *robotsEntry {
 	element := c.byOrigin[origin]
@@ -79,8 +98,24 @@ func (c *robotsCache) put(e *robotsEntry) {
 	}
 	c.byOrigin[e.origin] = c.recent.PushFront(e)
 	c.bytes += e.size()
-	for c.bytes > robotsCacheBytes && c.recent.Len() > 1 {
+	if !c.large && c.bytes > robotsLoggedBytes {
+		c.large = true
+		c.pool.large.Add(1)
+	}
+	c.trim()
+}
+
+// trim keeps the cache to its part, which shrinks as other crawls come to need theirs.
+func (c *robotsCache) trim() {
+	for c.large && c.bytes > c.pool.part() && c.recent.Len() > 1 {
 		c.remove(c.recent.Back())
+	}
+}
+
+func (c *robotsCache) free() {
+	if c.large {
+		c.large = false
+		c.pool.large.Add(-1)
 	}
 }
 

@@ -3,7 +3,6 @@ package partition
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/weburl"
@@ -55,11 +54,14 @@ func (t *Terms) version() int64 {
 	return t.Version
 }
 
-// widen returns terms in which url is a seed too.
+// widen returns terms in which url is a seed too, or t if that changes nothing.
+// Only the latest terms are widened, so all can share one array of seeds.
 func (t *Terms) widen(url string) *Terms {
 	wider := *t
+	if wider.Scope = t.Scope.Widen(url); wider.Scope == t.Scope {
+		return t
+	}
 	wider.Version++
-	wider.Spec.Seeds = append(slices.Clip(t.Spec.Seeds), url)
-	wider.Scope = t.Scope.Widen(url)
+	wider.Spec.Seeds = append(t.Spec.Seeds, url)
 	return &wider
 }

@@ -468,12 +468,13 @@ const file_services_proto_rawDesc = "" +
 	"\x06demand\x18\x01 \x01(\x01R\x06demand\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x15\n" +
 	"\x06in_use\x18\x03 \x01(\x01R\x05inUse\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\tR\x05limit2\xa3\x03\n" +
+	"\x05limit\x18\x04 \x01(\tR\x05limit2\xdf\x03\n" +
 	"\x06Ledger\x127\n" +
 	"\x05Renew\x12\x17.fairshare.RenewRequest\x1a\x15.fairshare.RenewReply\x127\n" +
 	"\x05Leave\x12\x17.fairshare.LeaveRequest\x1a\x15.fairshare.LeaveReply\x127\n" +
 	"\x05Watch\x12\x17.fairshare.WatchRequest\x1a\x15.fairshare.WatchReply\x12:\n" +
-	"\x06Commit\x12\x18.fairshare.CommitRequest\x1a\x16.fairshare.CommitReply\x124\n" +
+	"\x06Commit\x12\x18.fairshare.CommitRequest\x1a\x16.fairshare.CommitReply\x12:\n" +
+	"\x06Accuse\x12\x18.fairshare.AccuseRequest\x1a\x16.fairshare.AccuseReply\x124\n" +
 	"\x04Seal\x12\x16.fairshare.SealRequest\x1a\x14.fairshare.SealReply\x12:\n" +
 	"\x06Settle\x12\x18.fairshare.SettleRequest\x1a\x16.fairshare.SettleReply\x12@\n" +
 	"\bIdentify\x12\x1a.fairshare.IdentifyRequest\x1a\x18.fairshare.IdentifyReply2\xad\x02\n" +
@@ -518,28 +519,30 @@ var file_services_proto_goTypes = []any{
 	(*wire.LeaveRequest)(nil),    // 12: fairshare.LeaveRequest
 	(*wire.WatchRequest)(nil),    // 13: fairshare.WatchRequest
 	(*wire.CommitRequest)(nil),   // 14: fairshare.CommitRequest
-	(*wire.SealRequest)(nil),     // 15: fairshare.SealRequest
-	(*wire.SettleRequest)(nil),   // 16: fairshare.SettleRequest
-	(*wire.IdentifyRequest)(nil), // 17: fairshare.IdentifyRequest
-	(*wire.Usage)(nil),           // 18: fairshare.Usage
-	(*wire.GateRequest)(nil),     // 19: fairshare.GateRequest
-	(*wire.WorkRequest)(nil),     // 20: fairshare.WorkRequest
-	(*wire.ExchangeRequest)(nil), // 21: fairshare.ExchangeRequest
-	(*wire.ProfileRequest)(nil),  // 22: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),  // 23: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),      // 24: fairshare.RenewReply
-	(*wire.LeaveReply)(nil),      // 25: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),      // 26: fairshare.WatchReply
-	(*wire.CommitReply)(nil),     // 27: fairshare.CommitReply
-	(*wire.SealReply)(nil),       // 28: fairshare.SealReply
-	(*wire.SettleReply)(nil),     // 29: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),   // 30: fairshare.IdentifyReply
-	(*wire.Grants)(nil),          // 31: fairshare.Grants
-	(*wire.GateReply)(nil),       // 32: fairshare.GateReply
-	(*wire.WorkReply)(nil),       // 33: fairshare.WorkReply
-	(*wire.ExchangeReply)(nil),   // 34: fairshare.ExchangeReply
-	(*wire.ProfileReply)(nil),    // 35: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),    // 36: fairshare.PreviewReply
+	(*wire.AccuseRequest)(nil),   // 15: fairshare.AccuseRequest
+	(*wire.SealRequest)(nil),     // 16: fairshare.SealRequest
+	(*wire.SettleRequest)(nil),   // 17: fairshare.SettleRequest
+	(*wire.IdentifyRequest)(nil), // 18: fairshare.IdentifyRequest
+	(*wire.Usage)(nil),           // 19: fairshare.Usage
+	(*wire.GateRequest)(nil),     // 20: fairshare.GateRequest
+	(*wire.WorkRequest)(nil),     // 21: fairshare.WorkRequest
+	(*wire.ExchangeRequest)(nil), // 22: fairshare.ExchangeRequest
+	(*wire.ProfileRequest)(nil),  // 23: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),  // 24: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),      // 25: fairshare.RenewReply
+	(*wire.LeaveReply)(nil),      // 26: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),      // 27: fairshare.WatchReply
+	(*wire.CommitReply)(nil),     // 28: fairshare.CommitReply
+	(*wire.AccuseReply)(nil),     // 29: fairshare.AccuseReply
+	(*wire.SealReply)(nil),       // 30: fairshare.SealReply
+	(*wire.SettleReply)(nil),     // 31: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),   // 32: fairshare.IdentifyReply
+	(*wire.Grants)(nil),          // 33: fairshare.Grants
+	(*wire.GateReply)(nil),       // 34: fairshare.GateReply
+	(*wire.WorkReply)(nil),       // 35: fairshare.WorkReply
+	(*wire.ExchangeReply)(nil),   // 36: fairshare.ExchangeReply
+	(*wire.ProfileReply)(nil),    // 37: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),    // 38: fairshare.PreviewReply
 }
 var file_services_proto_depIdxs = []int32{
 	7,  // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
@@ -553,34 +556,36 @@ var file_services_proto_depIdxs = []int32{
 	12, // 8: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
 	13, // 9: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
 	14, // 10: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
-	15, // 11: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
-	16, // 12: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
-	17, // 13: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
-	18, // 14: fairshare.Leader.Report:input_type -> fairshare.Usage
-	19, // 15: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
-	0,  // 16: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	20, // 17: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
-	2,  // 18: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
-	21, // 19: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	22, // 20: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	23, // 21: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	24, // 22: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	25, // 23: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	26, // 24: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	27, // 25: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	28, // 26: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	29, // 27: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	30, // 28: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	31, // 29: fairshare.Leader.Report:output_type -> fairshare.Grants
-	32, // 30: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	1,  // 31: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	33, // 32: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	3,  // 33: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	34, // 34: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	35, // 35: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	36, // 36: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	22, // [22:37] is the sub-list for method output_type
-	7,  // [7:22] is the sub-list for method input_type
+	15, // 11: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
+	16, // 12: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
+	17, // 13: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
+	18, // 14: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
+	19, // 15: fairshare.Leader.Report:input_type -> fairshare.Usage
+	20, // 16: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
+	0,  // 17: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
+	21, // 18: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
+	2,  // 19: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	22, // 20: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	23, // 21: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	24, // 22: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	25, // 23: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	26, // 24: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	27, // 25: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	28, // 26: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	29, // 27: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	30, // 28: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	31, // 29: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	32, // 30: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	33, // 31: fairshare.Leader.Report:output_type -> fairshare.Grants
+	34, // 32: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	1,  // 33: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	35, // 34: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	3,  // 35: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	36, // 36: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	37, // 37: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	38, // 38: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	23, // [23:39] is the sub-list for method output_type
+	7,  // [7:23] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name

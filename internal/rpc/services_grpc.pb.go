@@ -24,6 +24,7 @@ const (
 	Ledger_Leave_FullMethodName    = "/fairshare.Ledger/Leave"
 	Ledger_Watch_FullMethodName    = "/fairshare.Ledger/Watch"
 	Ledger_Commit_FullMethodName   = "/fairshare.Ledger/Commit"
+	Ledger_Accuse_FullMethodName   = "/fairshare.Ledger/Accuse"
 	Ledger_Seal_FullMethodName     = "/fairshare.Ledger/Seal"
 	Ledger_Settle_FullMethodName   = "/fairshare.Ledger/Settle"
 	Ledger_Identify_FullMethodName = "/fairshare.Ledger/Identify"
@@ -39,6 +40,7 @@ type LedgerClient interface {
 	Leave(ctx context.Context, in *wire.LeaveRequest, opts ...grpc.CallOption) (*wire.LeaveReply, error)
 	Watch(ctx context.Context, in *wire.WatchRequest, opts ...grpc.CallOption) (*wire.WatchReply, error)
 	Commit(ctx context.Context, in *wire.CommitRequest, opts ...grpc.CallOption) (*wire.CommitReply, error)
+	Accuse(ctx context.Context, in *wire.AccuseRequest, opts ...grpc.CallOption) (*wire.AccuseReply, error)
 	Seal(ctx context.Context, in *wire.SealRequest, opts ...grpc.CallOption) (*wire.SealReply, error)
 	Settle(ctx context.Context, in *wire.SettleRequest, opts ...grpc.CallOption) (*wire.SettleReply, error)
 	Identify(ctx context.Context, in *wire.IdentifyRequest, opts ...grpc.CallOption) (*wire.IdentifyReply, error)
@@ -92,6 +94,16 @@ func (c *ledgerClient) Commit(ctx context.Context, in *wire.CommitRequest, opts 
 	return out, nil
 }
 
+func (c *ledgerClient) Accuse(ctx context.Context, in *wire.AccuseRequest, opts ...grpc.CallOption) (*wire.AccuseReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.AccuseReply)
+	err := c.cc.Invoke(ctx, Ledger_Accuse_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) Seal(ctx context.Context, in *wire.SealRequest, opts ...grpc.CallOption) (*wire.SealReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.SealReply)
@@ -132,6 +144,7 @@ type LedgerServer interface {
 	Leave(context.Context, *wire.LeaveRequest) (*wire.LeaveReply, error)
 	Watch(context.Context, *wire.WatchRequest) (*wire.WatchReply, error)
 	Commit(context.Context, *wire.CommitRequest) (*wire.CommitReply, error)
+	Accuse(context.Context, *wire.AccuseRequest) (*wire.AccuseReply, error)
 	Seal(context.Context, *wire.SealRequest) (*wire.SealReply, error)
 	Settle(context.Context, *wire.SettleRequest) (*wire.SettleReply, error)
 	Identify(context.Context, *wire.IdentifyRequest) (*wire.IdentifyReply, error)
@@ -155,6 +168,9 @@ func (UnimplementedLedgerServer) Watch(context.Context, *wire.WatchRequest) (*wi
 }
 func (UnimplementedLedgerServer) Commit(context.Context, *wire.CommitRequest) (*wire.CommitReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Commit not implemented")
+}
+func (UnimplementedLedgerServer) Accuse(context.Context, *wire.AccuseRequest) (*wire.AccuseReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Accuse not implemented")
 }
 func (UnimplementedLedgerServer) Seal(context.Context, *wire.SealRequest) (*wire.SealReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Seal not implemented")
@@ -257,6 +273,24 @@ func _Ledger_Commit_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_Accuse_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.AccuseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Accuse(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Accuse_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Accuse(ctx, req.(*wire.AccuseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_Seal_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(wire.SealRequest)
 	if err := dec(in); err != nil {
@@ -333,6 +367,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Commit",
 			Handler:    _Ledger_Commit_Handler,
+		},
+		{
+			MethodName: "Accuse",
+			Handler:    _Ledger_Accuse_Handler,
 		},
 		{
 			MethodName: "Seal",

@@ -85,6 +85,7 @@ type Lease struct {
 	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"` // where it lends visits
 	Slots         int32                  `protobuf:"varint,5,opt,name=slots,proto3" json:"slots,omitempty"`
 	Draining      bool                   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"` // it takes no new partitions
+	Cell          *Cell                  `protobuf:"bytes,7,opt,name=cell,proto3" json:"cell,omitempty"`          // set for a process that runs one suspect by itself
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,6 +162,163 @@ func (x *Lease) GetDraining() bool {
 	return false
 }
 
+func (x *Lease) GetCell() *Cell {
+	if x != nil {
+		return x.Cell
+	}
+	return nil
+}
+
+// Cell names the partition that a new lease takes from the worker that started it.
+type Cell struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
+	Token         int64                  `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"` // the worker's
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cell) Reset() {
+	*x = Cell{}
+	mi := &file_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cell) ProtoMessage() {}
+
+func (x *Cell) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cell.ProtoReflect.Descriptor instead.
+func (*Cell) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Cell) GetCrawl() string {
+	if x != nil {
+		return x.Crawl
+	}
+	return ""
+}
+
+func (x *Cell) GetToken() int64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+// AccuseRequest reports a death whose evidence points at some crawls.
+type AccuseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Death         string                 `protobuf:"bytes,1,opt,name=death,proto3" json:"death,omitempty"` // unique, so that sending it again counts once
+	Crawls        []string               `protobuf:"bytes,2,rep,name=crawls,proto3" json:"crawls,omitempty"`
+	Alone         bool                   `protobuf:"varint,3,opt,name=alone,proto3" json:"alone,omitempty"` // it was a cell that died
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccuseRequest) Reset() {
+	*x = AccuseRequest{}
+	mi := &file_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccuseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccuseRequest) ProtoMessage() {}
+
+func (x *AccuseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccuseRequest.ProtoReflect.Descriptor instead.
+func (*AccuseRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AccuseRequest) GetDeath() string {
+	if x != nil {
+		return x.Death
+	}
+	return ""
+}
+
+func (x *AccuseRequest) GetCrawls() []string {
+	if x != nil {
+		return x.Crawls
+	}
+	return nil
+}
+
+func (x *AccuseRequest) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
+type AccuseReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccuseReply) Reset() {
+	*x = AccuseReply{}
+	mi := &file_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccuseReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccuseReply) ProtoMessage() {}
+
+func (x *AccuseReply) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccuseReply.ProtoReflect.Descriptor instead.
+func (*AccuseReply) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{3}
+}
+
 type RenewRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         *Lease                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -171,7 +329,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_ledger_proto_msgTypes[1]
+	mi := &file_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +341,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[1]
+	mi := &file_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +354,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{1}
+	return file_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RenewRequest) GetLease() *Lease {
@@ -227,7 +385,7 @@ type RenewReply struct {
 
 func (x *RenewReply) Reset() {
 	*x = RenewReply{}
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +397,7 @@ func (x *RenewReply) String() string {
 func (*RenewReply) ProtoMessage() {}
 
 func (x *RenewReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +410,7 @@ func (x *RenewReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewReply.ProtoReflect.Descriptor instead.
 func (*RenewReply) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RenewReply) GetExpired() bool {
@@ -308,7 +466,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +478,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +491,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaveRequest) GetLease() string {
@@ -351,7 +509,7 @@ type LeaveReply struct {
 
 func (x *LeaveReply) Reset() {
 	*x = LeaveReply{}
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +521,7 @@ func (x *LeaveReply) String() string {
 func (*LeaveReply) ProtoMessage() {}
 
 func (x *LeaveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +534,7 @@ func (x *LeaveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveReply.ProtoReflect.Descriptor instead.
 func (*LeaveReply) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 // WatchRequest waits, for a second at most, until a worker's assignments differ
@@ -392,7 +550,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +562,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +575,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchRequest) GetLease() string {
@@ -451,7 +609,7 @@ type AssignmentVersion struct {
 
 func (x *AssignmentVersion) Reset() {
 	*x = AssignmentVersion{}
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +621,7 @@ func (x *AssignmentVersion) String() string {
 func (*AssignmentVersion) ProtoMessage() {}
 
 func (x *AssignmentVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +634,7 @@ func (x *AssignmentVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentVersion.ProtoReflect.Descriptor instead.
 func (*AssignmentVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AssignmentVersion) GetToken() int64 {
@@ -504,7 +662,7 @@ type WatchReply struct {
 
 func (x *WatchReply) Reset() {
 	*x = WatchReply{}
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +674,7 @@ func (x *WatchReply) String() string {
 func (*WatchReply) ProtoMessage() {}
 
 func (x *WatchReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +687,7 @@ func (x *WatchReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchReply.ProtoReflect.Descriptor instead.
 func (*WatchReply) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WatchReply) GetRevision() int64 {
@@ -561,13 +719,14 @@ type Assignment struct {
 	Spec          []byte                 `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`        // crawl.Spec as JSON, within the tenant's bounds
 	Run           bool                   `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`         // false: commit what was fetched, and release the partition
 	Head          *Head                  `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
+	TrialMs       int64                  `protobuf:"varint,6,opt,name=trial_ms,json=trialMs,proto3" json:"trial_ms,omitempty"` // for how much longer it must run in a cell
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +738,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +751,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Assignment) GetCrawl() string {
@@ -630,6 +789,13 @@ func (x *Assignment) GetHead() *Head {
 	return nil
 }
 
+func (x *Assignment) GetTrialMs() int64 {
+	if x != nil {
+		return x.TrialMs
+	}
+	return 0
+}
+
 // CommitRequest advances each of its heads or not, independently of the others.
 // Sending it again is safe, and is the only way to learn what became of it.
 type CommitRequest struct {
@@ -642,7 +808,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +820,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +833,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommitRequest) GetLease() string {
@@ -704,7 +870,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +882,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +895,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Commit) GetCrawl() string {
@@ -797,7 +963,7 @@ type CommitReply struct {
 
 func (x *CommitReply) Reset() {
 	*x = CommitReply{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +975,7 @@ func (x *CommitReply) String() string {
 func (*CommitReply) ProtoMessage() {}
 
 func (x *CommitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +988,7 @@ func (x *CommitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitReply.ProtoReflect.Descriptor instead.
 func (*CommitReply) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitReply) GetResults() []*CommitResult {
@@ -846,7 +1012,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +1024,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +1037,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitResult) GetRejected() bool {
@@ -900,14 +1066,23 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\tfairshare\x1a\n" +
-	"head.proto\"\x8b\x01\n" +
+	"head.proto\"\xb0\x01\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x03 \x01(\tR\x04rack\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05slots\x18\x05 \x01(\x05R\x05slots\x12\x1a\n" +
-	"\bdraining\x18\x06 \x01(\bR\bdraining\"L\n" +
+	"\bdraining\x18\x06 \x01(\bR\bdraining\x12#\n" +
+	"\x04cell\x18\a \x01(\v2\x0f.fairshare.CellR\x04cell\"2\n" +
+	"\x04Cell\x12\x14\n" +
+	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x03R\x05token\"S\n" +
+	"\rAccuseRequest\x12\x14\n" +
+	"\x05death\x18\x01 \x01(\tR\x05death\x12\x16\n" +
+	"\x06crawls\x18\x02 \x03(\tR\x06crawls\x12\x14\n" +
+	"\x05alone\x18\x03 \x01(\bR\x05alone\"\r\n" +
+	"\vAccuseReply\"L\n" +
 	"\fRenewRequest\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.fairshare.LeaseR\x05lease\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\bR\x05first\"\xcc\x01\n" +
@@ -941,14 +1116,15 @@ const file_ledger_proto_rawDesc = "" +
 	"WatchReply\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12/\n" +
 	"\achanged\x18\x02 \x03(\v2\x15.fairshare.AssignmentR\achanged\x12\x18\n" +
-	"\aremoved\x18\x03 \x03(\tR\aremoved\"\x87\x01\n" +
+	"\aremoved\x18\x03 \x03(\tR\aremoved\"\xa2\x01\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x12\n" +
 	"\x04spec\x18\x03 \x01(\fR\x04spec\x12\x10\n" +
 	"\x03run\x18\x04 \x01(\bR\x03run\x12#\n" +
-	"\x04head\x18\x05 \x01(\v2\x0f.fairshare.HeadR\x04head\"R\n" +
+	"\x04head\x18\x05 \x01(\v2\x0f.fairshare.HeadR\x04head\x12\x19\n" +
+	"\btrial_ms\x18\x06 \x01(\x03R\atrialMs\"R\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12+\n" +
 	"\acommits\x18\x02 \x03(\v2\x11.fairshare.CommitR\acommits\"\x80\x02\n" +
@@ -989,41 +1165,45 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_ledger_proto_goTypes = []any{
 	(Ending)(0),               // 0: fairshare.Ending
 	(*Lease)(nil),             // 1: fairshare.Lease
-	(*RenewRequest)(nil),      // 2: fairshare.RenewRequest
-	(*RenewReply)(nil),        // 3: fairshare.RenewReply
-	(*LeaveRequest)(nil),      // 4: fairshare.LeaveRequest
-	(*LeaveReply)(nil),        // 5: fairshare.LeaveReply
-	(*WatchRequest)(nil),      // 6: fairshare.WatchRequest
-	(*AssignmentVersion)(nil), // 7: fairshare.AssignmentVersion
-	(*WatchReply)(nil),        // 8: fairshare.WatchReply
-	(*Assignment)(nil),        // 9: fairshare.Assignment
-	(*CommitRequest)(nil),     // 10: fairshare.CommitRequest
-	(*Commit)(nil),            // 11: fairshare.Commit
-	(*CommitReply)(nil),       // 12: fairshare.CommitReply
-	(*CommitResult)(nil),      // 13: fairshare.CommitResult
-	nil,                       // 14: fairshare.WatchRequest.KnownEntry
-	(*Head)(nil),              // 15: fairshare.Head
-	(*Position)(nil),          // 16: fairshare.Position
+	(*Cell)(nil),              // 2: fairshare.Cell
+	(*AccuseRequest)(nil),     // 3: fairshare.AccuseRequest
+	(*AccuseReply)(nil),       // 4: fairshare.AccuseReply
+	(*RenewRequest)(nil),      // 5: fairshare.RenewRequest
+	(*RenewReply)(nil),        // 6: fairshare.RenewReply
+	(*LeaveRequest)(nil),      // 7: fairshare.LeaveRequest
+	(*LeaveReply)(nil),        // 8: fairshare.LeaveReply
+	(*WatchRequest)(nil),      // 9: fairshare.WatchRequest
+	(*AssignmentVersion)(nil), // 10: fairshare.AssignmentVersion
+	(*WatchReply)(nil),        // 11: fairshare.WatchReply
+	(*Assignment)(nil),        // 12: fairshare.Assignment
+	(*CommitRequest)(nil),     // 13: fairshare.CommitRequest
+	(*Commit)(nil),            // 14: fairshare.Commit
+	(*CommitReply)(nil),       // 15: fairshare.CommitReply
+	(*CommitResult)(nil),      // 16: fairshare.CommitResult
+	nil,                       // 17: fairshare.WatchRequest.KnownEntry
+	(*Head)(nil),              // 18: fairshare.Head
+	(*Position)(nil),          // 19: fairshare.Position
 }
 var file_ledger_proto_depIdxs = []int32{
-	1,  // 0: fairshare.RenewRequest.lease:type_name -> fairshare.Lease
-	14, // 1: fairshare.WatchRequest.known:type_name -> fairshare.WatchRequest.KnownEntry
-	9,  // 2: fairshare.WatchReply.changed:type_name -> fairshare.Assignment
-	15, // 3: fairshare.Assignment.head:type_name -> fairshare.Head
-	11, // 4: fairshare.CommitRequest.commits:type_name -> fairshare.Commit
-	16, // 5: fairshare.Commit.position:type_name -> fairshare.Position
-	0,  // 6: fairshare.Commit.ending:type_name -> fairshare.Ending
-	13, // 7: fairshare.CommitReply.results:type_name -> fairshare.CommitResult
-	7,  // 8: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	2,  // 0: fairshare.Lease.cell:type_name -> fairshare.Cell
+	1,  // 1: fairshare.RenewRequest.lease:type_name -> fairshare.Lease
+	17, // 2: fairshare.WatchRequest.known:type_name -> fairshare.WatchRequest.KnownEntry
+	12, // 3: fairshare.WatchReply.changed:type_name -> fairshare.Assignment
+	18, // 4: fairshare.Assignment.head:type_name -> fairshare.Head
+	14, // 5: fairshare.CommitRequest.commits:type_name -> fairshare.Commit
+	19, // 6: fairshare.Commit.position:type_name -> fairshare.Position
+	0,  // 7: fairshare.Commit.ending:type_name -> fairshare.Ending
+	16, // 8: fairshare.CommitReply.results:type_name -> fairshare.CommitResult
+	10, // 9: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -1038,7 +1218,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -103,7 +103,7 @@ func (b *borrowing) endVisit(end *wire.VisitEnd) {
 }
 
 func (b *borrowing) deliver(c captured) {
-	pressed := b.flow.account.pressed()
+	pressed := b.flow.pressed()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(c.records) == 0 {
@@ -146,7 +146,7 @@ func (b *borrowing) takeUnstored() []captured {
 	defer b.mu.Unlock()
 	n, size := 0, 0
 	for ; n < len(b.unstored) && size < maxResultBytes; n++ {
-		size += len(b.unstored[n].result.Links)
+		size += int(b.unstored[n].found())
 	}
 	pages := b.unstored[:n]
 	if b.unstored = append([]captured(nil), b.unstored[n:]...); len(b.unstored) > 0 {
@@ -164,7 +164,7 @@ func (b *borrowing) storePages(ctx context.Context, pages []captured) error {
 	var size int64
 	for _, page := range pages {
 		batch.results, records = append(batch.results, page.result), append(records, page.records)
-		batch.size += int64(len(page.result.Links))
+		batch.size += page.found()
 		size += int64(len(page.records))
 	}
 	_, err := b.tenure.shipper.ship(ctx, b.flow.crawl, size, func(w *pack.Writer) *wire.Commit {
@@ -197,7 +197,7 @@ func (b *borrowing) borrow(ctx context.Context) (err error) {
 			return err
 		}
 		receipt = reply.Receipt
-		b.flow.account.charge(-size)
+		b.flow.release(0, size)
 		if reply.Terms != nil {
 			if terms, err = partition.DecodeTerms(reply.Terms); err != nil {
 				return err

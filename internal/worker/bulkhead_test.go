@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"strconv"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,7 +24,7 @@ func TestSpentBudgetStopsOnlyTheCrawlThatSpentIt(t *testing.T) {
 
 func TestCheapPageWaitsForOneCostlyPageAtMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := newLane(1, 1)
+		l := newLane(1, 1, 0)
 		var costly, cheap laneQueue
 		for range 20 {
 			l.submit(&costly, func() { time.Sleep(time.Second) })
@@ -55,6 +57,46 @@ func TestPermitCutsRequestsShortAndCanBeRenewed(t *testing.T) {
 		}
 		if !p.set(time.Now().Add(time.Second)) || p.context().Err() != nil {
 			t.Error("a late renewal did not allow new requests")
+		}
+	})
+}
+
+func TestJobThatNeverYieldsHoldsUpOnlyItsCrawl(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLane(1, 1, maxOverruns)
+		var stuck, cheap laneQueue
+		start, done := time.Now(), make(chan time.Duration)
+		l.submit(&stuck, func() { time.Sleep(time.Hour) })
+		l.submit(&stuck, func() { done <- time.Since(start) })
+		l.submit(&cheap, func() { done <- time.Since(start) })
+		if other, own := <-done, <-done; other > overrunTime || own < time.Hour {
+			t.Errorf("another crawl's job ran after %v, its own next after %v", other, own)
+		}
+	})
+}
+
+func TestLargeResponsesAllFinishOnASmallDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, size, crawls, each = 400 << 20, 300 << 20, 8, 8
+		d := newDisk(limit)
+		var responses sync.WaitGroup
+		for i := range crawls * each {
+			responses.Go(func() {
+				p := &plot{disk: d, crawl: strconv.Itoa(i % crawls)}
+				defer p.release()
+				for range size >> 20 {
+					time.Sleep(time.Millisecond)
+					_ = p.Grow(t.Context(), 1<<20)
+				}
+				d.mu.Lock()
+				defer d.mu.Unlock()
+				if d.used > limit+maxOverdrafts*size+crawls*each*freeBytes {
+					t.Errorf("%d MiB in use", d.used>>20)
+				}
+			})
+		}
+		if responses.Wait(); d.used != 0 || len(d.byCrawl)+len(d.waiting)+len(d.overdrafts) != 0 {
+			t.Errorf("left over: %+v", d)
 		}
 	})
 }

@@ -26,31 +26,55 @@ func (f *flow) report(result *wire.Result) {
 	f.submit(f.tenure.light, &f.light, func() { f.deliver(captured{result: result}) })
 }
 
+// A response is a task's answer on its way to being captured.
+type response struct {
+	*fetch.Exchange
+	task  *wire.Task
+	terms *partition.Terms
+	plot  *plot
+}
+
 // capture turns a response into records and links, when the crawl has its turn for the CPU.
-func (f *flow) capture(task *wire.Task, x *fetch.Exchange, terms *partition.Terms) {
-	held := min(x.Size(), fetch.MemoryBytes)
+func (f *flow) capture(task *wire.Task, x *fetch.Exchange, terms *partition.Terms, plot *plot) {
+	held := x.Memory()
 	f.account.charge(held)
-	record := func() {
-		defer f.account.charge(-held)
-		defer x.Close()
+	r := &response{Exchange: x, task: task, terms: terms, plot: plot}
+	record := func(slow bool) {
+		records := newRecordFile(spoolDir(f.tenure.cfg.Dir))
+		defer records.close()
+		defer plot.release() // its records take about as much
+		result := f.read(records, r, slow)
+		x.Close()
+		f.account.charge(-held)
 		if f.ctx.Err() == nil {
-			f.record(task, x, terms)
+			f.keep(result, records, slow)
 		}
 	}
 	f.submit(f.tenure.light, &f.light, func() {
-		if capture.Heavy(x) { // even finding out has a cost
-			f.submit(f.tenure.heavy, &f.heavy, record)
-		} else {
-			record()
+		if !f.isSlow(r) { // even finding out has a cost
+			record(false)
+			return
 		}
+		f.account.charge(x.Memory() - held)
+		held = x.Memory()
+		f.beginCapture()
+		go func() {
+			defer f.finishCapture()
+			record(true)
+		}()
 	})
 }
 
-func (f *flow) submit(l *lane, q *laneQueue, job func()) {
+func (f *flow) beginCapture() {
 	f.work.Add(1)
 	f.uncaptured.Add(1)
+}
+
+func (f *flow) submit(l *lane, q *laneQueue, job func()) {
+	f.beginCapture()
 	l.submit(q, func() {
 		pprof.SetGoroutineLabels(f.ctx)
+		defer pprof.SetGoroutineLabels(f.tenure.ctx) // the goroutine goes on to other crawls
 		defer f.finishCapture()
 		job()
 	})
@@ -69,56 +93,68 @@ func (f *flow) finishCapture() {
 
 func (f *flow) deliver(c captured) {
 	f.account.charge(c.size())
+	f.links.Add(c.found())
 	f.source.deliver(c)
 }
 
-func (f *flow) record(task *wire.Task, x *fetch.Exchange, terms *partition.Terms) {
-	records := newRecordFile(spoolDir(f.tenure.cfg.Dir))
-	result := f.read(records, task, x, terms)
+// keep delivers a result. Records that did not fit in memory are uploaded first,
+// and only a slow page has such.
+func (f *flow) keep(result *wire.Result, records *recordFile, slow bool) {
+	c := captured{result: result}
 	switch {
 	case result.Outcome != wire.Outcome_CAPTURED:
-		records.close()
-		f.deliver(captured{result: result})
 	case records.file == nil:
-		data := bytes.Clone(records.memory.Bytes())
-		records.close()
-		f.deliver(captured{result: result, records: data})
+		c.records = bytes.Clone(records.memory.Bytes())
 	default:
-		f.work.Add(1)
-		f.uncaptured.Add(1)
-		go f.storeLarge(result, records)
+		if c.spans = f.storeLarge(records, c.found()); c.spans == nil {
+			return
+		}
 	}
+	if slow { // taking in its links is work too
+		cpu := &turn{lane: f.tenure.light, queue: &f.light}
+		cpu.begin()
+		defer cpu.end()
+	}
+	f.deliver(c)
 }
 
 // read writes a response's records. A page that breaks the parser fails alone.
-func (f *flow) read(records *recordFile, task *wire.Task, x *fetch.Exchange, terms *partition.Terms) (result *wire.Result) {
+func (f *flow) read(records *recordFile, r *response, slow bool) (result *wire.Result) {
+	task := r.task
+	if f.ctx.Err() != nil {
+		return nil
+	}
 	defer contain(func(err error) {
 		f.log.Error("a response could not be read", "url", task.Url, "error", err)
 		result = &wire.Result{Task: task.Id, Outcome: wire.Outcome_UNREADABLE, Error: describe(err)}
 	})
 	from := capture.Provenance{
 		Entry: crawl.Entry{URL: task.Url, Via: task.Via, Path: task.Path, Depth: task.Depth, Seed: task.Seed},
-		Lease: terms.Lease,
+		Lease: r.terms.Lease,
 	}
-	result = &wire.Result{Task: task.Id, Status: int32(x.Status)}
+	result = &wire.Result{Task: task.Id, Status: int32(r.Status)}
+	var found capture.Found
 	var err error
-	if task.Robots {
-		err = readRobots(records, x, from, result)
-	} else {
-		err = readPage(records, x, from, terms.Scope, result)
+	switch {
+	case task.Robots:
+		err = f.readRobots(records, r, from, result, slow)
+	case slow:
+		found, err = f.captureSlowly(r, records, from)
+	default:
+		found, err = capture.Page(records, r.Exchange, from, r.terms.Scope)
 	}
+	addFound(result, found)
 	if err == nil {
 		err = records.flush()
 	}
-	if err != nil {
+	if err != nil && f.ctx.Err() == nil {
 		f.log.Warn("a response could not be kept", "url", task.Url, "error", err)
 		return &wire.Result{Task: task.Id, Outcome: wire.Outcome_UNRECORDED}
 	}
 	return result
 }
 
-func readPage(w io.Writer, x *fetch.Exchange, from capture.Provenance, scope *crawl.Scope, result *wire.Result) error {
-	found, err := capture.Page(w, x, from, scope)
+func addFound(result *wire.Result, found capture.Found) {
 	result.Links = found.Links
 	if len(found.Skips) > 0 {
 		result.Skips = make(map[string]int64, len(found.Skips))
@@ -126,11 +162,15 @@ func readPage(w io.Writer, x *fetch.Exchange, from capture.Provenance, scope *cr
 			result.Skips[string(why)] = n
 		}
 	}
-	return err
 }
 
-func readRobots(w io.Writer, x *fetch.Exchange, from capture.Provenance, result *wire.Result) error {
-	file, err := capture.Robots(w, x, from)
+func (f *flow) readRobots(w io.Writer, r *response, from capture.Provenance, result *wire.Result, slow bool) error {
+	if slow { // robots.MaxBytes keeps it to one turn
+		cpu := &turn{lane: f.tenure.light, queue: &f.light}
+		cpu.begin()
+		defer cpu.end()
+	}
+	file, err := capture.Robots(w, r.Exchange, from)
 	result.RobotsRedirect = file.Redirect
 	if file.Rules != nil {
 		result.RobotsRules = file.Rules.Encode()
@@ -138,24 +178,25 @@ func readRobots(w io.Writer, x *fetch.Exchange, from capture.Provenance, result 
 	return err
 }
 
-// storeLarge uploads records that did not fit in memory, and then delivers their result.
-func (f *flow) storeLarge(result *wire.Result, records *recordFile) {
-	defer f.finishCapture()
-	defer records.close()
+// storeLarge uploads records that did not fit in memory, while their page's links
+// wait. It returns nil if the flow ends first.
+func (f *flow) storeLarge(records *recordFile, found int64) []*wire.Span {
 	// The file takes no memory, but counting it bounds the crawl's use of the disk.
 	size := records.sums.Size()
-	held := min(size, maxAccountBytes/4) + int64(len(result.Links))
-	f.account.charge(held)
-	defer f.account.charge(-held)
+	held := min(size, maxAccountBytes/4)
+	f.account.charge(held + found)
+	f.links.Add(found)
+	defer f.release(held, found)
 
 	var name string
 	err := persist(f.ctx, nil, func() error {
 		name = f.tenure.nameAhead(slowUpload(size))
 		return f.tenure.store.Put(f.ctx, name, records.file, size)
 	})
-	if err == nil {
-		f.deliver(captured{result: result, spans: pack.Split(name, 0, size, records.sums.Checksums())})
+	if err != nil {
+		return nil
 	}
+	return pack.Split(name, 0, size, records.sums.Checksums())
 }
 
 // A recordFile collects one response's records: in memory up to largeBytes, and
@@ -171,10 +212,13 @@ type recordFile struct {
 var recordBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func newRecordFile(dir string) *recordFile {
-	return &recordFile{dir: dir, memory: recordBuffers.Get().(*bytes.Buffer)}
+	return &recordFile{dir: dir}
 }
 
 func (r *recordFile) Write(p []byte) (int, error) {
+	if r.memory == nil { // only now, so that a page holds none while it waits
+		r.memory = recordBuffers.Get().(*bytes.Buffer)
+	}
 	if r.file == nil && r.memory.Len()+len(p) <= largeBytes {
 		return r.memory.Write(p)
 	}
@@ -209,8 +253,10 @@ func (r *recordFile) flush() error {
 }
 
 func (r *recordFile) close() {
-	r.memory.Reset()
-	recordBuffers.Put(r.memory)
+	if r.memory != nil {
+		r.memory.Reset()
+		recordBuffers.Put(r.memory)
+	}
 	if r.file != nil {
 		r.file.Close()
 	}

@@ -4,11 +4,11 @@ import (
 	"context"
 	"log/slog"
 	"math"
-	"runtime/pprof"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/crash"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -34,12 +34,15 @@ type captured struct {
 	spans   []*wire.Span // where they are stored, if not
 }
 
-func (c captured) size() int64 { return int64(len(c.records) + len(c.result.Links)) }
+func (c captured) size() int64 { return int64(len(c.records)) + c.found() }
+
+// found is the part of size that is not records.
+func (c captured) found() int64 { return int64(len(c.result.Links) + len(c.result.RobotsRules)) }
 
 // A flow runs one crawl's visits on this worker.
 type flow struct {
 	tenure    *tenure
-	ctx       context.Context // ends when outcomes no longer matter; names the crawl in profiles
+	ctx       context.Context // ends when outcomes no longer matter; names the crawl in profiles and crashes
 	log       *slog.Logger
 	crawl     string
 	userAgent string
@@ -47,10 +50,12 @@ type flow struct {
 	permit    *permit
 	patience  time.Duration // how long the only waiting visit may wait for a slot; zero is for ever
 
-	unstarted    bool // the crawl has never made a request; guarded by the slots' lock
-	slots        *slotFlow
-	account      *account
-	light, heavy laneQueue
+	unstarted          bool // the crawl has never made a request; guarded by the slots' lock
+	slots              *slotFlow
+	account            *account
+	light, heavy, bulk laneQueue
+	searching          chan struct{} // a token for the slow page that is being searched
+	links              atomic.Int64  // bytes of links that are found and not yet stored
 
 	// wake tells the source's loop that the flow may want a visit, or has run out of work.
 	wake             signal
@@ -66,13 +71,14 @@ type flow struct {
 func newFlow(ctx context.Context, t *tenure, crawl string, weight int, s source, p *permit) *flow {
 	f := &flow{
 		tenure:    t,
-		ctx:       pprof.WithLabels(ctx, pprof.Labels("crawl", crawl)),
+		ctx:       crash.Label(ctx, crawl),
 		log:       t.log.With("crawl", crawl),
 		crawl:     crawl,
 		userAgent: userAgent(t.cfg.Contact, crawl),
 		source:    s,
 		permit:    p,
 		slots:     t.slots.open(crawl, weight),
+		searching: make(chan struct{}, 1),
 		wake:      newSignal(),
 		visits:    map[int64]*visit{},
 	}
@@ -144,6 +150,15 @@ func (f *flow) claimsLeft() int32 {
 		return limit - f.running.Load() - f.waiting.Load()
 	}
 	return math.MaxInt32
+}
+
+// pressed reports whether the crawl should store what it holds at once.
+func (f *flow) pressed() bool { return f.links.Load() > bulkyLinkBytes/2 || f.account.pressed() }
+
+// release gives back the memory of records, and of links, that have been stored.
+func (f *flow) release(records, found int64) {
+	f.links.Add(-found)
+	f.account.charge(-records - found)
 }
 
 func (f *flow) mayFetch() bool {

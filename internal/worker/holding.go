@@ -33,6 +33,7 @@ type holding struct {
 
 	partition  atomic.Pointer[partition.Partition] // nil until it is loaded
 	delivered  atomic.Int64                        // bytes of records that the next cut will take
+	found      atomic.Int64                        // and of links
 	busy       atomic.Int64                        // nanoseconds spent in the partition since the last report
 	discovered atomic.Int64                        // URLs, as last committed
 
@@ -114,7 +115,7 @@ func (h *holding) serve(ctx context.Context, committer *sync.WaitGroup) {
 func (h *holding) load(ctx context.Context, a *wire.Assignment) (p *partition.Partition, err error) {
 	t := h.tenure
 	cfg := partition.Config{
-		Store: t.store, Pool: t.pool, Agent: t.agent, NewName: h.newName,
+		Store: t.store, Pool: t.pool, Robots: t.robots, Agent: t.agent, NewName: h.newName,
 		Wake: h.flow.wake.raise, Urge: h.urgent.raise,
 	}
 	err = persist(ctx, partition.Damaged, func() error {
@@ -180,14 +181,16 @@ func (h *holding) deliver(c captured) {
 	h.partition.Load().Deliver(start, c.result, c.records, c.spans)
 	h.busy.Add(int64(time.Since(start)))
 	h.delivered.Add(int64(len(c.records)))
-	h.flow.account.charge(int64(len(c.records)) - c.size())
-	if h.flow.account.pressed() {
+	h.found.Add(c.found())
+	if h.flow.pressed() {
 		h.urgent.raise()
 	}
 }
 
 func (h *holding) exchange(request *wire.ExchangeRequest) (reply *wire.ExchangeReply) {
 	reply = &wire.ExchangeReply{Gone: true}
+	pprof.SetGoroutineLabels(h.flow.ctx)
+	defer pprof.SetGoroutineLabels(h.tenure.ctx)
 	defer contain(h.crashed)
 	start := time.Now()
 	defer func() { h.busy.Add(int64(time.Since(start))) }()
@@ -199,13 +202,13 @@ func (h *holding) commit(ctx context.Context, p *partition.Partition) {
 	defer contain(h.crashed)
 	for h.urgent.await(ctx, h.tenure.shipper.nextRound()) {
 		start := time.Now()
-		held := h.delivered.Swap(0)
+		held, found := h.delivered.Swap(0), h.found.Swap(0)
 		if cut := p.Cut(start); cut != nil {
 			if err := h.commitCut(ctx, p, cut); err != nil {
 				h.stop(err)
 			}
 		}
-		h.flow.account.charge(-held)
+		h.flow.release(held, found)
 		sleep(ctx, minCommitGap-time.Since(start))
 	}
 }
@@ -275,8 +278,13 @@ func (h *holding) demand(now time.Time, period time.Duration) (d *wire.Demand) {
 	if d = p.Demand(now); d == nil {
 		return nil
 	}
+	if h.tenure.cfg.Cell != nil {
+		d.Slots, d.Limit = min(d.Slots, float64(h.tenure.cfg.Slots)), "trial"
+	}
 	d.CpuLoad = float64(h.busy.Swap(0)) / float64(period) / float64(runtime.GOMAXPROCS(0))
-	if !h.flow.account.mayFetch() {
+	if h.tenure.disk.delays(h.flow.crawl) {
+		d.Limit = "disk"
+	} else if !h.flow.account.mayFetch() {
 		d.Limit = "memory"
 		if failing, _ := h.tenure.store.failing(); failing > time.Second {
 			d.Limit = "store"

@@ -75,7 +75,8 @@ func (t *tenure) renewAt(ch *choice, first bool, outcomes chan<- renewal) {
 	defer cancel()
 	lease := &wire.Lease{
 		Id: t.lease, Name: t.cfg.Name, Rack: t.cfg.Rack, Address: t.cfg.Advertise,
-		Slots: int32(t.cfg.Slots), Draining: t.draining.Load() || t.beganOutOfTouch && t.outOfTouch.Load(),
+		Slots: int32(t.cfg.Slots), Cell: t.cfg.Cell,
+		Draining: t.draining.Load() || t.cfg.Cell != nil || t.beganOutOfTouch && t.outOfTouch.Load(),
 	}
 	r := renewal{choice: ch, sent: time.Now()}
 	r.reply, r.err = t.coordinators.client(ch).Renew(ctx, &wire.RenewRequest{Lease: lease, First: first})

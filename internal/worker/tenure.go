@@ -29,6 +29,8 @@ type tenure struct {
 	*Worker
 	ctx             context.Context
 	end             context.CancelFunc
+	serving         context.Context // ends when the hand-over begins
+	retreat         context.CancelFunc
 	log             *slog.Logger
 	lease           string
 	nonce           string // makes names unique
@@ -67,6 +69,7 @@ func newTenure(ctx context.Context, w *Worker) *tenure {
 	}
 	t.lease, t.beganOutOfTouch = w.cfg.Name+"."+t.nonce, w.outOfTouch.Load()
 	t.ctx, t.end = context.WithCancel(ctx)
+	t.serving, t.retreat = context.WithCancel(t.ctx)
 	t.log = w.cfg.Log.With("lease", t.lease)
 	t.permit = newPermit(t.ctx)
 	t.leader = newLeader(t.ctx, t.gateNews.raise)
@@ -103,13 +106,15 @@ func (t *tenure) run(drain <-chan struct{}) {
 	for _, loop := range []func(){t.watch, t.report, t.speakToGate, t.listenToGate, t.probeStore} {
 		t.running.Go(loop)
 	}
-	for runner := range int32(jobRunners) {
+	for runner := int32(0); runner < jobRunners && t.cfg.Cell == nil; runner++ {
 		t.running.Go(func() { t.runJobs(runner) })
 	}
 	select {
 	case <-drain:
+	case <-t.serving.Done():
+	}
+	if t.ctx.Err() == nil {
 		t.drain()
-	case <-t.ctx.Done():
 	}
 }
 
@@ -117,6 +122,7 @@ func (t *tenure) run(drain <-chan struct{}) {
 func (t *tenure) drain() {
 	t.log.Info("handing everything over")
 	t.draining.Store(true)
+	t.retreat()
 	t.renewNow.raise()
 	t.borrow(nil)
 	for _, h := range t.allHoldings() {
@@ -169,6 +175,9 @@ func (t *tenure) watch() {
 			t.assign(a, request.Known[a.Crawl].GetToken() != a.Head.Token)
 			request.Known[a.Crawl] = &wire.AssignmentVersion{Token: a.Head.Token, Version: a.Version}
 		}
+		if t.cfg.Cell != nil && len(request.Known) == 0 {
+			t.retreat()
+		}
 	}
 }
 
@@ -193,6 +202,10 @@ func (t *tenure) assign(a *wire.Assignment, newToken bool) {
 		return
 	}
 	t.retire(a.Crawl)
+	if t.isSuspect(a) {
+		t.startFlow(func() { t.try(a) }, func() {})
+		return
+	}
 	h := newHolding(t, a)
 	if t.draining.Load() {
 		h.handOver("")

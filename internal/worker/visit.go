@@ -119,9 +119,10 @@ func (v *visit) awaitSlot() bool {
 // try makes one request, and reports whether the visit may go on.
 func (v *visit) try(task *wire.Task) bool {
 	f, limits := v.flow, v.terms.Spec.Limits
+	plot := &plot{disk: f.tenure.disk, crawl: f.crawl}
 	request := fetch.Request{
 		URL: task.Url, UserAgent: f.userAgent, Referer: task.Via,
-		Timeout: limits.FetchTimeout(), MaxBodyBytes: limits.MaxBodyBytes,
+		Timeout: limits.FetchTimeout(), MaxBodyBytes: limits.MaxBodyBytes, Disk: plot,
 	}
 	if task.Robots {
 		request.MaxBodyBytes = robots.MaxBytes // the crawl's own limit must not cut rules off
@@ -129,6 +130,9 @@ func (v *visit) try(task *wire.Task) bool {
 	start := time.Now()
 	x, err := f.tenure.fetcher.Do(v.ctx, request)
 	v.lastEnd = time.Now()
+	if err != nil {
+		plot.release()
+	}
 	if err != nil && v.ctx.Err() != nil {
 		v.end.Aborted = true // our own doing, so it is not a try
 		return false
@@ -140,15 +144,16 @@ func (v *visit) try(task *wire.Task) bool {
 		return true
 	}
 	if !deservesRetry(x) {
-		f.capture(task, x, v.terms)
+		f.capture(task, x, v.terms, plot)
 		return true
 	}
 	v.end.RetryAfterNs = int64(x.RetryAfter())
 	if task.LastTry {
-		f.capture(task, x, v.terms)
+		f.capture(task, x, v.terms, plot)
 	} else {
 		f.report(&wire.Result{Task: task.Id, Outcome: wire.Outcome_RETRY})
 		x.Close()
+		plot.release()
 	}
 	return v.end.RetryAfterNs == 0
 }

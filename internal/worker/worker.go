@@ -8,10 +8,10 @@
 // write records and find links; into the partition, or into the borrower's next
 // shipment; into a pack with the other crawls' sections (shipper); commit.
 //
-// Crawls share four things here, and each is divided fairly and has a bound:
-// slots, CPU, memory for pages on their way to the store (budget), and the
-// frontier's pool. Everything else, goroutines and locks included, is per crawl.
-// Nothing on the worker's disk outlives the process.
+// Crawls share a few things here, and each is divided fairly and has a bound:
+// slots, CPU, memory for pages on their way to the store (budget), the disk for
+// large ones, and the pools for frontiers and robots.txt. Everything else, goroutines and locks included, is per crawl.
+// Nothing on the worker's disk outlives the process, but the evidence of its death.
 package worker
 
 import (
@@ -33,6 +33,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/fetch"
 	"github.com/harborlight/fairshare/internal/frontier"
+	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -51,7 +52,12 @@ type Config struct {
 	AllowNets         []netip.Prefix
 	ConnectTo         []string
 	CommitInterval    time.Duration // zero means defaultCommitInterval
-	Log               *slog.Logger
+	Log               *slog.Logger  `json:"-"`
+
+	// CellCommand starts a process that calls RunCell. It is empty for a worker that
+	// shares its process, which then neither keeps evidence nor tries suspects.
+	CellCommand []string
+	Cell        *wire.Cell // set in that process
 }
 
 const defaultCommitInterval = time.Second
@@ -61,7 +67,12 @@ const defaultCommitInterval = time.Second
 const (
 	frontierPercent = 40
 	budgetPercent   = 15
+	robotsPercent   = 5
 	heapPercent     = 85
+
+	// A heavy page takes up to 60 MiB while it is searched, and an idle TLS connection 40 KiB.
+	memoryPerHeavyPage = 256 << 20
+	memoryPerIdleConn  = 320 << 10
 )
 
 // Parts are a worker's ways to the world.
@@ -80,6 +91,12 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer lock.Close()
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	defer end()
+	evidence, err := keepEvidence(life, cfg)
+	if err != nil {
+		cfg.Log.Warn("if this worker dies, it will not know why", "error", err)
+	}
 
 	security, err := rpc.NewSecurity(cfg.Secret)
 	if err != nil {
@@ -95,7 +112,8 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	fetcher, err := fetch.NewClient(fetch.Config{
-		AllowNets: cfg.AllowNets, ConnectTo: cfg.ConnectTo, SpoolDir: spoolDir(cfg.Dir), MaxIdle: 24 * cfg.Slots,
+		AllowNets: cfg.AllowNets, ConnectTo: cfg.ConnectTo, SpoolDir: spoolDir(cfg.Dir),
+		MaxIdle: min(24*cfg.Slots, int(cfg.MemoryBytes/memoryPerIdleConn)),
 	})
 	if err != nil {
 		return err
@@ -109,12 +127,13 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	w.accuse(ctx, evidence.Suspects, false) // before it can be given them again
 	if err := w.checkStore(ctx); err != nil {
 		return err
 	}
 	go server.Serve(listener) // it ends with Stop, and borrowers cope if it ends sooner
 	defer server.Stop()
-	w.Serve(context.WithoutCancel(ctx), ctx.Done())
+	w.Serve(life, ctx.Done())
 	return nil
 }
 
@@ -196,7 +215,11 @@ type Worker struct {
 	pool         *frontier.Pool
 	slots        *slots
 	budget       *budget
-	light, heavy *lane
+	disk         *disk
+	robots       *partition.RobotsPool
+	light        *lane         // the CPU
+	heavy, bulk  *lane         // memory: for pages that are searched whole, and for streaming larger ones
+	cells        chan struct{} // a token for each
 	started      time.Time
 
 	tenure atomic.Pointer[tenure]
@@ -230,8 +253,12 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		pool:         pool,
 		slots:        newSlots(cfg.Slots),
 		budget:       newBudget(cfg.MemoryBytes / 100 * budgetPercent),
-		light:        newLane(runtime.GOMAXPROCS(0), runtime.GOMAXPROCS(0)),
-		heavy:        newLane(2, 1),
+		light:        newLane(runtime.GOMAXPROCS(0), runtime.GOMAXPROCS(0), maxOverruns),
+		heavy:        newLane(int(max(1, cfg.MemoryBytes/memoryPerHeavyPage)), 1, 0),
+		bulk:         newLane(2, 1, 0),
+		disk:         newDisk(spoolBytes),
+		robots:       partition.NewRobotsPool(cfg.MemoryBytes / 100 * robotsPercent),
+		cells:        make(chan struct{}, maxCells),
 		started:      time.Now(),
 	}
 	rpc.RegisterLenderServer(parts.Server, lender{w})
@@ -246,7 +273,9 @@ func (w *Worker) Serve(ctx context.Context, drain <-chan struct{}) {
 	for ctx.Err() == nil && !isClosed(drain) {
 		t := newTenure(ctx, w)
 		w.tenure.Store(t)
-		t.run(drain)
+		if t.run(drain); w.cfg.Cell != nil {
+			return
+		}
 	}
 }
 
@@ -254,7 +283,7 @@ func (w *Worker) Serve(ctx context.Context, drain <-chan struct{}) {
 type lender struct{ w *Worker }
 
 func (l lender) Exchange(_ context.Context, request *wire.ExchangeRequest) (*wire.ExchangeReply, error) {
-	if t := l.w.tenure.Load(); t != nil {
+	if t := l.w.tenure.Load(); t != nil && l.w.cfg.Cell == nil {
 		if h := t.lenderOf(request); h != nil {
 			return h.exchange(request), nil
 		}

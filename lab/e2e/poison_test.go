@@ -1,0 +1,299 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/lab/fault"
+	"github.com/harborlight/fairshare/lab/web"
+)
+
+// venom is laid over the source, so the real program has no way to be made to crash.
+// It acts on a site's name.
+const venom = `
+var hoard [][]byte
+
+func recurse(n int) int { return recurse(n+1) + 1 }
+
+func venom(url string) {
+	switch {
+	case strings.HasSuffix(url, "/"), strings.HasSuffix(url, "/robots.txt"):
+	case strings.Contains(url, ".overflow.test/"):
+		recurse(0)
+	case strings.Contains(url, ".stray.test/"):
+		go panic("in a goroutine that nobody guards")
+	case strings.Contains(url, ".glutton.test/"):
+		for {
+			hoard = append(hoard, []byte(strings.Repeat("x", 1<<16)))
+		}
+	case strings.Contains(url, ".panic.test/"):
+		panic("in the crawl's own work")
+	}
+}
+`
+
+func buildPoisoned(t *testing.T) string {
+	const anchor = "func (p *Partition) save(t *task, result *wire.Result) {"
+	const pageAnchor = "	held := x.Memory()"
+	dir, overlay := t.TempDir(), map[string]string{}
+	lay := func(path, text string) {
+		overlay[must(filepath.Abs(path))] = filepath.Join(dir, fmt.Sprint(len(overlay), ".go"))
+		check(os.WriteFile(overlay[must(filepath.Abs(path))], []byte(text), 0o666))
+	}
+	for pkg, edit := range map[string][3]string{
+		"partition": {"result.go", anchor, anchor + `if bytes.Contains([]byte(t.item.URL), []byte(".panic.")) { venom(t.item.URL) }`},
+		// Here it strikes whoever fetched the page, holder or borrower.
+		"worker": {"capture.go", pageAnchor, `if !bytes.Contains([]byte(task.Url), []byte(".panic.")) { venom(task.Url) }` + "\n" + pageAnchor},
+	} {
+		path := filepath.Join("../../internal", pkg, edit[0])
+		source := string(must(os.ReadFile(path)))
+		if !strings.Contains(source, edit[1]) {
+			t.Fatalf("%s no longer has %q", path, edit[1])
+		}
+		lay(path, strings.Replace(source, edit[1], edit[2], 1))
+		lay(filepath.Join(filepath.Dir(path), "venom.go"), "package "+pkg+"\nimport \"strings\"\n"+venom)
+	}
+	list, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "fairshare")
+	check(os.WriteFile(list, must(json.Marshal(map[string]any{"Replace": overlay})), 0o666))
+	if output, err := exec.Command("go", "build", "-overlay", list, "-o", binary, "../../cmd/fairshare").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	return binary
+}
+
+func TestPoison(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts clusters")
+	}
+	binary := buildPoisoned(t)
+	scenario := func(name string, workers int, test func(*supervised)) {
+		t.Run(fmt.Sprint(name, " on ", workers), func(t *testing.T) {
+			t.Parallel()
+			test(supervise(t, binary, workers))
+		})
+	}
+	for _, c := range []struct {
+		site    string
+		workers int
+	}{{"overflow", 1}, {"overflow", 3}, {"stray", 2}, {"glutton", 1}, {"glutton", 3}} {
+		scenario(c.site+" is paused alone", c.workers, func(s *supervised) {
+			innocents := s.startInnocents()
+			poison := s.submit(c.site)
+			s.awaitPause(poison, "crashed_worker")
+			deaths := s.deaths()
+			if deaths < 2 {
+				s.Errorf("paused after %d deaths", deaths)
+			}
+			s.wantProgress(innocents)
+			// Its user may try again, at no cost to the others.
+			s.call("POST", "/v1/crawls/"+poison+"/resume", "")
+			s.awaitPause(poison, "crashed_worker")
+			if s.wantProgress(innocents); s.deaths() != deaths {
+				s.Error("a known poison killed another worker")
+			}
+		})
+	}
+	scenario("a panic stops at its crawl", 1, func(s *supervised) {
+		innocents := s.startInnocents()
+		s.awaitPause(s.submit("panic"), "internal_error")
+		if s.wantProgress(innocents); s.deaths() > 0 {
+			s.Error("a worker died")
+		}
+	})
+	scenario("damage stops at its crawl", 1, func(s *supervised) {
+		victim := s.submit("victim")
+		s.wantProgress([]string{victim})
+		s.call("POST", "/v1/crawls/"+victim+"/suspend", "")
+		s.await("it is released", func() bool { return s.holder(victim) == "" })
+		s.damageStore()
+		innocents := s.startInnocents()
+		s.call("POST", "/v1/crawls/"+victim+"/resume", "")
+		s.awaitPause(victim, "damaged_state")
+		if s.wantProgress(innocents); s.deaths() > 0 {
+			s.Error("a worker died")
+		}
+	})
+	for _, workers := range []int{1, 3} {
+		scenario("killing holders accuses nobody", workers, func(s *supervised) {
+			only := []string{s.submit("only")}
+			for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGKILL, syscall.SIGQUIT, syscall.SIGABRT, syscall.SIGSEGV, syscall.SIGKILL} {
+				s.wantProgress(only)
+				before := s.deaths()
+				s.signal(s.holder(only[0]), signal)
+				s.await("it has died", func() bool { return s.deaths() > before })
+			}
+			if s.wantProgress(only); s.logged("last process died") > 0 {
+				s.Error("a worker blamed its own work")
+			}
+		})
+	}
+}
+
+// supervised is `fairshare up`, which restarts the workers that die.
+type supervised struct {
+	*testing.T
+	dir, api, token string
+}
+
+func supervise(t *testing.T, binary string, workers int) *supervised {
+	sites := must(web.Listen("127.0.0.1:0", nil))
+	t.Cleanup(func() { sites.Close() })
+	s := &supervised{T: t, dir: t.TempDir()}
+	log := must(os.Create(filepath.Join(s.dir, "up.log")))
+	defer log.Close()
+	up := exec.Command(binary, "up", "--data", filepath.Join(s.dir, "cluster"), "--listen", "127.0.0.1:0", "--workers", fmt.Sprint(workers),
+		"--slots", "16", "--worker-memory", "128MiB", "--connect-to", "*.test="+sites.Address())
+	up.Stderr = log
+	check(up.Start())
+	t.Cleanup(func() {
+		up.Process.Signal(syscall.SIGTERM)
+		up.Wait()
+	})
+	s.await("the cluster is up", func() bool {
+		c, err := fault.Open(filepath.Join(s.dir, "cluster/cluster.json"))
+		if err == nil {
+			s.api, s.token = c.API[0], c.Token
+		}
+		return err == nil
+	})
+	return s
+}
+
+// await's limit only keeps a broken test from hanging.
+func (s *supervised) await(what string, happened func() bool) {
+	s.Helper()
+	for deadline := time.Now().Add(90 * time.Second); !happened(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+type answer struct {
+	ID, State, Reason string
+	Progress          struct{ Saved int64 }
+	Partitions        []struct{ Worker string }
+}
+
+func (s *supervised) call(method, path, body string) (a answer) {
+	s.Helper()
+	request := must(http.NewRequest(method, s.api+path, strings.NewReader(body)))
+	request.Header.Set("Authorization", "Bearer "+s.token)
+	request.Header.Set("Content-Type", "application/json")
+	response := must(http.DefaultClient.Do(request))
+	defer response.Body.Close()
+	if err := json.NewDecoder(response.Body).Decode(&a); err != nil || response.StatusCode >= 300 {
+		s.Fatalf("%s %s: %s, %v", method, path, response.Status, err)
+	}
+	return a
+}
+
+// submit starts an endless crawl that is wide enough to be lent.
+func (s *supervised) submit(name string) string {
+	seed := web.Site{Name: name, KB: 2, LatencyMS: 100}.Graph().URL(web.Seed)
+	return s.call("POST", "/v1/crawls", `{"seeds": ["`+seed+`"], "politeness": {"delay_ms": 0, "connections": 32}}`).ID
+}
+
+func (s *supervised) startInnocents() (ids []string) {
+	for i := range 5 {
+		ids = append(ids, s.submit(fmt.Sprint("innocent", i)))
+	}
+	s.wantProgress(ids)
+	return ids
+}
+
+// wantProgress waits until each crawl has saved more, and on a worker rather than in a cell.
+func (s *supervised) wantProgress(ids []string) {
+	s.Helper()
+	before := map[string]int64{}
+	for _, id := range ids {
+		before[id] = s.call("GET", "/v1/crawls/"+id, "").Progress.Saved
+	}
+	for _, id := range ids {
+		s.await("an innocent crawl saves more", func() bool {
+			now := s.call("GET", "/v1/crawls/"+id, "")
+			if now.State != "running" {
+				s.Fatalf("an innocent crawl is %s: %s", now.State, now.Reason)
+			}
+			return now.Progress.Saved > before[id]
+		})
+		if holder := s.holder(id); strings.Contains(holder, id) {
+			s.Errorf("an innocent crawl is on trial, in %s", holder)
+		}
+	}
+}
+
+func (s *supervised) awaitPause(id, reason string) {
+	s.Helper()
+	var last answer
+	start := time.Now()
+	s.await("the crawl is paused", func() bool {
+		last = s.call("GET", "/v1/crawls/"+id, "")
+		return last.State != "running"
+	})
+	if last.State != "paused" || last.Reason != reason {
+		s.Fatalf("the crawl is %s (%s), want paused (%s)", last.State, last.Reason, reason)
+	}
+	s.Logf("paused after %.1f s; %d workers have died", time.Since(start).Seconds(), s.deaths())
+}
+
+func (s *supervised) holder(id string) string {
+	for _, p := range s.call("GET", "/v1/crawls/"+id+"/partitions", "").Partitions {
+		return p.Worker
+	}
+	return ""
+}
+
+func (s *supervised) signal(name string, signal syscall.Signal) {
+	s.Helper()
+	for _, n := range must(fault.Open(filepath.Join(s.dir, "cluster/cluster.json"))).Nodes {
+		if n.Name == name && n.PID > 0 {
+			check(syscall.Kill(n.PID, signal))
+			return
+		}
+	}
+	s.Fatalf("no process is called %q", name)
+}
+
+// damageStore inverts every object that commits name.
+func (s *supervised) damageStore() {
+	objects := must(filepath.Glob(filepath.Join(s.dir, "cluster/store/data/*/*")))
+	for _, path := range objects {
+		data := must(os.ReadFile(path))
+		for i := range data {
+			data[i] ^= 0xff
+		}
+		check(os.Remove(path))
+		check(os.WriteFile(path, data, 0o666))
+	}
+}
+
+func (s *supervised) deaths() int {
+	return strings.Count(string(must(os.ReadFile(filepath.Join(s.dir, "up.log")))), "a node has died")
+}
+
+func (s *supervised) logged(text string) (n int) {
+	for _, path := range must(filepath.Glob(filepath.Join(s.dir, "cluster/logs/*"))) {
+		n += strings.Count(string(must(os.ReadFile(path))), text)
+	}
+	return n
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
