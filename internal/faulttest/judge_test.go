@@ -103,7 +103,7 @@ func (u *user) judgeCrawl(log []request) {
 	}
 	limit := final.Limits.MaxPages
 	switch {
-	case limit != nil && progress.Saved > *limit, final.Reason != nil && (limit == nil || progress.Saved != *limit):
+	case limit != nil && progress.Saved > *limit, final.State == crawl.Finished && final.Reason != nil && (limit == nil || progress.Saved != *limit):
 		c.breach("%s has saved %d pages, which is not its max_pages", u.id, progress.Saved)
 	case final.State == crawl.Cancelled && !u.cancelled:
 		c.breach("%s was cancelled by nobody", u.id)
@@ -220,7 +220,7 @@ func (c *cluster) judgePoliteness(users []*user, log []request, calm func(interv
 func (u *user) brokenRule(r request, recent []request, users []*user, calm func(interval) bool) string {
 	own, boldest := u.spec.Politeness, u.spec.Politeness
 	for _, other := range users {
-		if p := other.spec.Politeness; other.site == u.site && other.submitted <= r.start && r.start <= other.ended+wantSlack {
+		if p := other.spec.Politeness; other.site == u.site && other.arrival <= r.start && r.start <= other.ended+wantSlack {
 			boldest.Connections, boldest.DelayMS = max(boldest.Connections, p.Connections), min(boldest.DelayMS, p.DelayMS)
 		}
 	}

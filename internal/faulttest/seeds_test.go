@@ -24,24 +24,51 @@ const (
 )
 
 func TestPromisesHoldThroughAStormOfFaults(t *testing.T) {
-	forSeeds(t, seeds(t), func(r *run, d *dice) {
+	forSeeds(t, seeds(t), nil, func(r *run, d *dice) {
 		// Storms that leave most kinds of fault out reach states that a mix of all never would.
 		faults := stormFaults()
 		menu := []fault{faults[0]}
 		for range pick(d, 3, 8, 40) {
 			menu = append(menu, pick(d, faults...))
 		}
-		var storm sync.WaitGroup
-		for range pick(d, 5, 12, 25) {
-			f, at, own := pick(d, menu...), d.between(0, stormTime), d.split()
-			storm.Go(func() {
-				r.sleep(at)
-				r.during(f.name, func() { f.strike(r.cluster, own) })
-			})
-		}
-		storm.Wait()
-		r.awaitCrawls()
+		r.storm(d, menu)
 	})
+}
+
+// A breach of politeness shows only if a request is open, or resting, at the very
+// moment when its host changes hands. Slow sites and timid crawls make that the rule.
+func TestTimidCrawlsStayPoliteWhenLendersAndLeadersFail(t *testing.T) {
+	slowDown := func(r *run) {
+		giant, crowded := r.web.sites[0], r.web.sites[3]
+		giant.pages, giant.latency = 150, 3*second
+		crowded.pages, crowded.hosts, crowded.latency = 30, 5, second
+		for i, u := range r.users {
+			if i > 0 {
+				u.site = crowded
+			}
+			u.spec.Seeds, u.spec.Limits.MaxSlots = []string{u.site.url(0)}, nil
+			u.spec.Politeness.Connections, u.spec.Politeness.DelayMS = 1, 1000
+		}
+	}
+	forSeeds(t, seeds(t)/4, slowDown, func(r *run, d *dice) {
+		r.sleep(15 * second) // until the giant has spread
+		r.storm(d, slices.DeleteFunc(stormFaults(), func(f fault) bool {
+			return !strings.Contains(f.name, "cannot reach") && !strings.Contains(f.name, "lead") && !strings.Contains(f.name, "crashes")
+		}))
+	})
+}
+
+func (r *run) storm(d *dice, menu []fault) {
+	var storm sync.WaitGroup
+	for range pick(d, 5, 12, 25) {
+		f, at, own := pick(d, menu...), d.between(0, stormTime), d.split()
+		storm.Go(func() {
+			r.sleep(at)
+			r.during(f.name, func() { f.strike(r.cluster, own) })
+		})
+	}
+	storm.Wait()
+	r.awaitCrawls()
 }
 
 // maxCalls is the most that a node may ask of the coordinators, or of the store,
@@ -103,17 +130,19 @@ func forTroubles(t *testing.T, troubles []trouble, test func(*run, *dice, troubl
 	if !testing.Short() {
 		n = max(n, len(troubles))
 	}
-	forSeeds(t, n, func(r *run, d *dice) { test(r, d, troubles[r.seed%len(troubles)]) })
+	forSeeds(t, n, nil, func(r *run, d *dice) { test(r, d, troubles[r.seed%len(troubles)]) })
 }
 
-func forSeeds(t *testing.T, n int, scenario func(*run, *dice)) {
+// forSeeds runs a scenario. Before any crawl is submitted, adjust may change the
+// sites and the users, unless it is nil.
+func forSeeds(t *testing.T, n int, adjust func(*run), scenario func(*run, *dice)) {
 	t.Parallel()
 	for seed := range n {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			r := &run{seed: seed}
 			defer r.report(t)
-			synctest.Test(t, func(t *testing.T) { r.play(t, scenario) })
+			synctest.Test(t, func(t *testing.T) { r.play(t, adjust, scenario) })
 			r.judgeHistory()
 			r.judgeLog()
 		})
@@ -131,7 +160,7 @@ type run struct {
 	troubled   []interval
 }
 
-func (r *run) play(t *testing.T, scenario func(*run, *dice)) {
+func (r *run) play(t *testing.T, adjust func(*run), scenario func(*run, *dice)) {
 	d := newDice(uint64(r.seed))
 	ctx, stop := context.WithCancel(context.Background())
 	r.cluster, r.finished = newCluster(ctx, t, d), make(chan struct{})
@@ -142,12 +171,16 @@ func (r *run) play(t *testing.T, scenario func(*run, *dice)) {
 		time.Sleep(time.Minute) // for timers that were set in the last moment
 	}()
 
-	var users sync.WaitGroup
 	for i := range 7 {
-		u, arrival := newUser(r.cluster, d, i), d.between(0, stormTime*time.Duration(min(i, 1)))
-		r.users = append(r.users, u)
+		r.users = append(r.users, newUser(r.cluster, d, i))
+	}
+	if adjust != nil {
+		adjust(r)
+	}
+	var users sync.WaitGroup
+	for _, u := range r.users {
 		users.Go(func() {
-			r.sleep(arrival)
+			r.sleep(u.arrival)
 			u.run()
 		})
 	}

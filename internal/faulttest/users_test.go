@@ -26,8 +26,8 @@ type user struct {
 	spec crawl.Spec
 	plan []wish
 
-	id        string
-	submitted time.Duration // when they first tried
+	arrival time.Duration
+	id      string
 
 	mu        sync.Mutex
 	seen      crawl.Progress // the latest of all answers
@@ -71,6 +71,7 @@ func newUser(c *cluster, d *dice, index int) *user {
 	for range d.below(4) {
 		u.plan = append(u.plan, wish{d.between(0, 12*second), u.drawWish(d)})
 	}
+	u.arrival = d.between(0, stormTime*time.Duration(min(index, 1)))
 	return u
 }
 
@@ -113,7 +114,6 @@ func isAnswer(err error) bool {
 
 // run returns when the user has done all that they meant to, and the crawl has ended.
 func (u *user) run() {
-	u.submitted = u.c.now()
 	created, err := insist(u.c, func(ctx context.Context, b api.Backend) (api.Crawl, error) {
 		return b.CreateCrawl(ctx, u.caller(), u.spec, "key")
 	})
