@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/frontier"
 	"github.com/harborlight/fairshare/internal/pack"
 	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/rpc/rpctest"
@@ -18,7 +20,7 @@ import (
 )
 
 // A slowLedger answers after a while. Like the real one, it refuses a call that
-// has two commits for one crawl.
+// has two commits for one crawl. The crawl called "moved" has another holder.
 type slowLedger struct {
 	rpc.UnimplementedLedgerServer
 	latency time.Duration
@@ -35,7 +37,7 @@ func (l slowLedger) Commit(ctx context.Context, request *wire.CommitRequest) (*w
 		if named[commit.Crawl] {
 			return nil, errors.New("two commits for one crawl")
 		}
-		named[commit.Crawl], reply.Results = true, append(reply.Results, &wire.CommitResult{})
+		named[commit.Crawl], reply.Results = true, append(reply.Results, &wire.CommitResult{Rejected: commit.Crawl == "moved"})
 	}
 	sleep(ctx, l.latency)
 	return reply, ctx.Err()
@@ -88,6 +90,23 @@ func TestAbandonedCommitDoesNotSpoilItsNeighboursCall(t *testing.T) {
 			t.Error("the first commit should be abandoned, and the second answered")
 		}
 	})
+}
+
+func TestOnlyDamageToACrawlThatIsStillHeldIsAnError(t *testing.T) {
+	for _, c := range []struct {
+		crawl  string
+		cause  error
+		paused bool
+	}{{"held", frontier.ErrDamaged, true}, {"moved", frontier.ErrDamaged, false}, {"held", frontier.ErrLost, false}} {
+		withTenure(t, [3]time.Duration{}, func(t *testing.T, tenure *tenure, _ *storetest.Store) {
+			var log strings.Builder
+			h := newHolding(tenure, &wire.Assignment{Crawl: c.crawl, Head: &wire.Head{}})
+			h.flow.log = slog.New(slog.NewTextHandler(&log, nil))
+			if h.giveUp(c.cause); strings.Contains(log.String(), "pausing") != c.paused {
+				t.Errorf("%+v: %s", c, &log)
+			}
+		})
+	}
 }
 
 func TestCommitsGetThroughALedgerSlowerThanTheRenewals(t *testing.T) {

@@ -243,12 +243,15 @@ func (h *holding) giveUp(cause error) {
 	}
 	if errors.Is(cause, frontier.ErrLost) {
 		commit.Ending, commit.Reason = wire.Ending_RELEASE, ""
-		h.flow.log.Warn("going back to the last commit", "error", cause)
-	} else {
-		h.flow.log.Error("pausing the crawl", "reason", commit.Reason, "error", cause)
 	}
-	// If this fails the lease is over, and the next holder finds out for itself.
-	_, _ = h.tenure.shipper.ship(h.tenure.ctx, a.Crawl, 0, func(*pack.Writer) *wire.Commit { return commit })
+	result, err := h.tenure.shipper.ship(h.tenure.ctx, a.Crawl, 0, func(*pack.Writer) *wire.Commit { return commit })
+	if err == nil && !result.Rejected && commit.Ending == wire.Ending_PAUSE {
+		h.flow.log.Error("pausing the crawl", "reason", commit.Reason, "error", cause)
+		return
+	}
+	// A holder that was replaced without knowing it finds its objects collected, which
+	// is no damage. If there is any, the next holder finds out for itself.
+	h.flow.log.Warn("giving up the partition", "error", cause)
 }
 
 // free waits for borrowers to stop, since until then their hosts are in use, and
