@@ -1,0 +1,42 @@
+# Ended crawls leave the ledger
+
+## The problem
+430,000 crawls finish on an ordinary day, and every coordinator holds the whole ledger in memory. Yet a
+library expects to list, download and delete last year's crawl.
+
+## What we do
+An ended, sealed crawl's record moves to the store after an hour, or sooner if 2,000 newer ones have
+ended. It is stored first and forgotten second, and readers look in the ledger first, so none is missed.
+
+We considered one object for each thousand records, which costs fewer writes. But deleting a crawl
+would mean rewriting an object, and the store's names have one content only. So a crawl is two objects,
+its record and an empty entry under its tenant, named so that a listing yields the newest first. A page
+of retired crawls costs one read for each. The ledger remembers the newest retired id: a status or a
+page above it never touches the store.
+
+Deleting writes only to the ledger, so it works when the store is full. The mark that it leaves hides
+the record at once. The leader removes the crawl's objects within seconds, and again after an hour, in
+case a seal or a retirement was on its way. A leader frozen for longer than that, in the middle of that
+very write, could bring a deleted crawl's record back, though not its files.
+
+Idempotency keys stay in the ledger, because a start must not wait for the store. They last 24 hours
+(`--keep-keys`), but only the latest 500,000 are kept: an ordinary day's, and under three hours' at the
+design target. A key never expires while its crawl is in the ledger.
+
+## The soak
+`go run ./lab/cmd/lab run soak`: 20,150 crawls in ten minutes, on three coordinators and eight workers.
+Every check held, including a download of each crawl at the end, nine in ten of them retired by then.
+The store ended at 1.02 times the archives, with no pack left. Figures are the largest among the nodes,
+from `/metrics` and `/proc`.
+
+| After | 2.5 min | 5 min | 7 min | 9 min |
+|---|---|---|---|---|
+| Keys in the ledger | 13,618 | 19,541 | 23,378 | 27,550 |
+| etcd's file, MiB | 16 | 16 | 16 | 16 |
+| Coordinator: resident MiB | 118 | 124 | 133 | 139 |
+| Coordinator: goroutines, descriptors | 180, 62 | 181, 62 | 181, 62 | 182, 64 |
+| Worker: resident MiB, descriptors | 42, 194 | 42, 185 | 43, 176 | 43, 179 |
+| Packs, MiB | 133 | 118 | 117 | 133 |
+
+The ledger is not flat there. It gains one key for each crawl, the idempotency key, and ten minutes
+are not 24 hours.
