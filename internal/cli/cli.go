@@ -46,6 +46,9 @@ Exit codes:
 
 // Main runs a command line, and returns its exit code.
 func Main(args []string) int {
+	if len(args) > 0 && (args[0] == "worker" || args[0] == "coordinator") {
+		slackenTimers() // before signals are caught, since it would drop one
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), stopSignals()...)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the program at once
