@@ -147,7 +147,7 @@ func serveAPI(ctx context.Context, cfg Config, c *Coordinator, listener net.List
 	exports := export.New(export.Config{Dir: filepath.Join(cfg.Dir, "exports"), DiskBytes: cfg.ExportDiskBytes})
 	defer exports.Close()
 	server := &http.Server{
-		Handler:           api.NewHandler(api.Config{Backend: c.Backend(), Exports: exports, Secret: cfg.Secret, Metrics: metrics, Log: cfg.Log}),
+		Handler:           markPolls(api.NewHandler(api.Config{Backend: c.Backend(), Exports: exports, Secret: cfg.Secret, Metrics: metrics, Log: cfg.Log})),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
@@ -157,6 +157,16 @@ func serveAPI(ctx context.Context, cfg Config, c *Coordinator, listener net.List
 	// anyway, and a download could last for hours.
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	return server.Serve(listener)
+}
+
+// markPolls lets the ledger serve requests that change nothing more cheaply.
+func markPolls(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			r = r.WithContext(ledger.Polling(r.Context()))
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func runOnMember(ctx context.Context, cfg Config, c *Coordinator, identity *atomic.Pointer[string]) error {

@@ -19,6 +19,8 @@ const (
 	LeaseTTL = 3 * time.Second
 	// watchWait leaves time to answer within the second that a Watch may last.
 	watchWait = 900 * time.Millisecond
+	// noNewsLife is for how long one barrier lets Watch say that there is no news.
+	noNewsLife = 250 * time.Millisecond
 )
 
 // errDismissed is not an expiry: the lease stands for as long as it was promised.
@@ -91,8 +93,9 @@ func (l *Ledger) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.W
 	defer timeout.Stop()
 	for waiting := true; waiting; {
 		var changed signal
+		var revision int64
 		l.mirror.view(func(s *state) {
-			changed = s.leasesChanged
+			changed, revision = s.leasesChanged, s.revision
 			if lease := s.leases[request.Lease]; lease != nil {
 				changed = lease.assigned
 			}
@@ -103,6 +106,9 @@ func (l *Ledger) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.W
 			select {
 			case <-changed:
 			case <-timeout.C:
+				if l.mirror.confirmedSince(time.Now().Add(-noNewsLife)) {
+					return &wire.WatchReply{Revision: revision}, nil
+				}
 				waiting = false
 			case <-ctx.Done():
 				return nil, ctx.Err()

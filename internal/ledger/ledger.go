@@ -66,8 +66,8 @@ func New(config Config) *Ledger {
 	l := &Ledger{
 		config:     config,
 		mirror:     m,
-		renewals:   newLane(m, 4, 10*time.Millisecond, tryTimeout/2),
-		commits:    newLane(m, 4, 10*time.Millisecond, tryTimeout),
+		renewals:   newLane(m, 4, 50*time.Millisecond, tryTimeout/2),
+		commits:    newLane(m, 2, 25*time.Millisecond, tryTimeout),
 		control:    newLane(m, 8, 0, tryTimeout),
 		applicants: make(chan *applicant, laneBacklog),
 	}

@@ -31,21 +31,17 @@ type mirror struct {
 	advanced signal
 
 	wanted    chan struct{} // someone waits for next
+	polled    chan struct{} // someone does who is in no hurry
 	barrierMu sync.Mutex
 	next      *barrier
+	passed    time.Time // when the last that passed began
 	failing   time.Time // since when no barrier has passed; zero if the last did
-}
-
-// A barrier is one linearizable read, shared by all who asked before it began.
-type barrier struct {
-	done chan struct{}
-	err  error
 }
 
 func newMirror(log *slog.Logger) *mirror {
 	return &mirror{
 		log: log, state: newState(), advanced: newSignal(), failing: time.Now(),
-		wanted: make(chan struct{}, 1), next: &barrier{done: make(chan struct{})},
+		wanted: make(chan struct{}, 1), polled: make(chan struct{}, 1), next: &barrier{done: make(chan struct{})},
 	}
 }
 
@@ -130,83 +126,6 @@ func (m *mirror) reach(ctx context.Context, revision int64) error {
 			return fmt.Errorf("%w: waiting for revision %d: %w", ErrUnavailable, revision, ctx.Err())
 		}
 	}
-}
-
-// checkQuorum fails if barriers have been failing for a while.
-func (m *mirror) checkQuorum() error {
-	m.barrierMu.Lock()
-	defer m.barrierMu.Unlock()
-	if !m.failing.IsZero() && time.Since(m.failing) >= patience {
-		return errNoQuorum
-	}
-	return nil
-}
-
-// sync waits until the mirror includes every write acknowledged before the call.
-func (m *mirror) sync(ctx context.Context) error {
-	timeout := time.NewTimer(patience)
-	defer timeout.Stop()
-	for {
-		if err := m.checkQuorum(); err != nil {
-			return err
-		}
-		m.barrierMu.Lock()
-		b := m.next
-		m.barrierMu.Unlock()
-		select {
-		case m.wanted <- struct{}{}:
-		default:
-		}
-		select {
-		case <-b.done:
-			if b.err == nil {
-				return nil
-			}
-		case <-timeout.C:
-			return errNoQuorum
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
-		}
-	}
-}
-
-// runBarriers runs one barrier at a time: on demand, and unasked after a failure,
-// to notice when the quorum is back.
-func (m *mirror) runBarriers(ctx context.Context) {
-	for {
-		for !m.passBarrier(ctx) && sleep(ctx, retryPause) {
-		}
-		select {
-		case <-m.wanted:
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-func (m *mirror) passBarrier(ctx context.Context) bool {
-	m.barrierMu.Lock()
-	b := m.next
-	m.next = &barrier{done: make(chan struct{})}
-	m.barrierMu.Unlock()
-	defer close(b.done)
-
-	began := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, tryTimeout)
-	defer cancel()
-	var revision int64
-	if revision, b.err = m.kv.Revision(ctx); b.err == nil {
-		b.err = m.reach(ctx, revision)
-	}
-
-	m.barrierMu.Lock()
-	defer m.barrierMu.Unlock()
-	if b.err == nil {
-		m.failing = time.Time{}
-	} else if m.failing.IsZero() {
-		m.failing = began
-	}
-	return b.err == nil
 }
 
 // sleep reports whether d passed before ctx ended.

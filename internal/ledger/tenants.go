@@ -41,6 +41,7 @@ func (l *Ledger) Authenticate(ctx context.Context, token string) (string, error)
 	hash := sha256.Sum256([]byte(token))
 	return read(ctx, l, func(s *state) (string, error) {
 		if name, ok := s.tokens[string(hash[:])]; ok {
+			coverNextRead(ctx)
 			return name, nil
 		}
 		return "", errNoTenant
