@@ -36,6 +36,7 @@ type node struct {
 	cluster  *Cluster
 	env      []string
 	ownGroup bool
+	yields   bool // it runs at a low priority
 	loop     sync.WaitGroup
 
 	mu      sync.Mutex
@@ -131,7 +132,11 @@ func (n *node) launch() (*exec.Cmd, error) {
 		return nil, err
 	}
 
-	cmd := exec.Command(n.Argv[0], n.Argv[1:]...)
+	argv := n.Argv
+	if nice, err := exec.LookPath("nice"); err == nil && n.yields {
+		argv = append([]string{nice, "-n", "10"}, argv...)
+	}
+	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Env, cmd.Dir = n.env, n.cluster.cfg.Dir
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.ExtraFiles = []*os.File{pidFile} // the child keeps the lock for as long as it lives

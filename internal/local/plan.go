@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,6 +55,9 @@ func (c *Cluster) plan() error {
 		flags := []string{"--listen", net.JoinHostPort(reachable, "0"), "--join", strings.Join(join, ","), "--rack", rack}
 		n := c.newNode("worker", numbered("w", i), rack, append(flags, c.cfg.WorkerFlags...))
 		n.env, n.ownGroup = env, ownGroup
+		// The kernel divides a busy machine among threads, and would give a coordinator
+		// no more than each of the hundreds of workers that wait for it.
+		n.yields = c.cfg.Workers > runtime.NumCPU()
 		c.workers = append(c.workers, n)
 	}
 	return nil
