@@ -156,6 +156,7 @@ func addFetchFlags(flags *pflag.FlagSet, cfg *worker.Config, memoryFlag string) 
 	cfg.MemoryBytes = 512 << 20
 	flags.IntVar(&cfg.Slots, "slots", 64, "requests that a worker has open at once")
 	flags.Var((*byteSize)(&cfg.MemoryBytes), memoryFlag, "a worker's memory")
+	flags.DurationVar(&cfg.CommitInterval, "commit-interval", worker.DefaultCommitInterval, "the time between a crawl's commits, and so the most work that a crash undoes")
 	flags.StringVar(&cfg.Contact, "contact", "", "a `URL` or e-mail address for site owners, sent in the User-Agent")
 	flags.Var((*prefixes)(&cfg.AllowNets), "allow-net", "a loopback, private or link-local network that may be crawled (repeatable)")
 	flags.StringArrayVar(&cfg.ConnectTo, "connect-to", nil, "dial these addresses in place of DNS, by a `rule` like '*.test=HOST:PORT[,...]' (repeatable)")
@@ -164,6 +165,7 @@ func addFetchFlags(flags *pflag.FlagSet, cfg *worker.Config, memoryFlag string) 
 // fetchArguments is the inverse of addFetchFlags, for the worker command.
 func fetchArguments(cfg worker.Config) []string {
 	args := []string{"--slots", strconv.Itoa(cfg.Slots), "--memory", strconv.FormatInt(cfg.MemoryBytes, 10)}
+	args = append(args, "--commit-interval", cfg.CommitInterval.String())
 	if cfg.Contact != "" {
 		args = append(args, "--contact", cfg.Contact)
 	}

@@ -130,7 +130,7 @@ func (b *borrowing) run() {
 
 // store puts the records into packs, with each round of commits or sooner.
 func (b *borrowing) store(ctx context.Context) {
-	for b.urgent.await(ctx, b.tenure.shipper.nextRound()) {
+	for b.urgent.await(ctx, b.tenure.shipper.rounds.next(time.Now())) {
 		start := time.Now()
 		if pages := b.takeUnstored(); len(pages) > 0 {
 			if err := b.storePages(ctx, pages); err != nil {

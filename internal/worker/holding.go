@@ -200,7 +200,7 @@ func (h *holding) exchange(request *wire.ExchangeRequest) (reply *wire.ExchangeR
 // commit makes the partition's commits, one at a time, and ends the holding with the last.
 func (h *holding) commit(ctx context.Context, p *partition.Partition) {
 	defer contain(h.crashed)
-	for h.urgent.await(ctx, h.tenure.shipper.nextRound()) {
+	for h.urgent.await(ctx, h.tenure.shipper.rounds.next(time.Now())) {
 		start := time.Now()
 		held, found := h.delivered.Swap(0), h.found.Swap(0)
 		if cut := p.Cut(start); cut != nil {

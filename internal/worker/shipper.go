@@ -28,6 +28,7 @@ const (
 type shipper struct {
 	tenure *tenure
 	shared chan struct{} // a token for each shared pack on its way
+	rounds rounds
 
 	mu   sync.Mutex
 	open *shipment
@@ -48,14 +49,7 @@ type shipment struct {
 }
 
 func newShipper(t *tenure) *shipper {
-	return &shipper{tenure: t, shared: make(chan struct{}, maxSharedPacks)}
-}
-
-// nextRound returns when the crawls next commit. Doing so together is what lets
-// them share a pack.
-func (s *shipper) nextRound() time.Time {
-	w := s.tenure.Worker
-	return w.started.Add(time.Since(w.started).Truncate(w.cfg.CommitInterval) + w.cfg.CommitInterval)
+	return &shipper{tenure: t, shared: make(chan struct{}, maxSharedPacks), rounds: rounds{origin: t.started, interval: t.cfg.CommitInterval}}
 }
 
 // ship has write add about size bytes to a pack, and returns when that is stored
@@ -146,6 +140,7 @@ func (s *shipper) send(sh *shipment) {
 	}
 	// A call that fails may have landed, so the same one is repeated until it is answered.
 	request := &wire.CommitRequest{Lease: t.lease, Commits: sh.commits}
+	defer func(sent time.Time) { s.rounds.answered(sent, time.Now()) }(time.Now())
 	sh.err = persist(sh.ctx, nil, func() error {
 		return t.coordinators.call(sh.ctx, commitTimeout, func(ctx context.Context, c rpc.LedgerClient) error {
 			reply, err := c.Commit(ctx, request)

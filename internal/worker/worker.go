@@ -51,7 +51,7 @@ type Config struct {
 	Contact           string // for the User-Agent
 	AllowNets         []netip.Prefix
 	ConnectTo         []string
-	CommitInterval    time.Duration // zero means defaultCommitInterval
+	CommitInterval    time.Duration // zero means DefaultCommitInterval
 	Log               *slog.Logger  `json:"-"`
 
 	// CellCommand starts a process that calls RunCell. It is empty for a worker that
@@ -60,7 +60,8 @@ type Config struct {
 	Cell        *wire.Cell // set in that process
 }
 
-const defaultCommitInterval = time.Second
+// DefaultCommitInterval is weighed in journal/commit-interval.md.
+const DefaultCommitInterval = time.Second
 
 // How a worker's memory is divided, in percent. What is left is for connections,
 // fetches in flight, and the garbage collector's slack.
@@ -230,8 +231,8 @@ type Worker struct {
 
 // New assembles a worker and registers its service.
 func New(cfg Config, parts Parts) (*Worker, error) {
-	if cfg.CommitInterval == 0 {
-		cfg.CommitInterval = defaultCommitInterval
+	if cfg.CommitInterval <= 0 {
+		cfg.CommitInterval = DefaultCommitInterval
 	}
 	coordinators, err := newCoordinators(parts.Network, cfg.Join)
 	if err != nil {

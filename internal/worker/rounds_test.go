@@ -1,0 +1,31 @@
+package worker
+
+import (
+	"testing"
+	"time"
+)
+
+func TestRoundsLengthenOnlyWhileTheLedgerStaysSlow(t *testing.T) {
+	const ms = time.Millisecond
+	type commit struct{ sent, answered time.Duration }
+	for name, c := range map[string]struct {
+		commits []commit
+		want    time.Duration
+	}{
+		"prompt":         {[]commit{{0, 20 * ms}, {1000 * ms, 1020 * ms}}, time.Second},
+		"an election":    {[]commit{{0, 20 * ms}, {1000 * ms, 3000 * ms}, {2000 * ms, 3001 * ms}}, time.Second},
+		"slow":           {[]commit{{0, 350 * ms}, {1000 * ms, 1400 * ms}}, 3 * time.Second},
+		"very slow":      {[]commit{{0, 2000 * ms}, {3000 * ms, 5000 * ms}}, longestRound},
+		"slow long ago":  {[]commit{{-time.Minute, -50 * time.Second}, {-40 * time.Second, -30 * time.Second}}, time.Second},
+		"prompt at last": {[]commit{{0, 2000 * ms}, {3000 * ms, 5000 * ms}, {6000 * ms, 6020 * ms}}, time.Second},
+	} {
+		r := rounds{origin: time.Unix(1, 0), interval: time.Second}
+		for _, commit := range c.commits {
+			r.answered(r.origin.Add(commit.sent), r.origin.Add(commit.answered))
+		}
+		first := r.next(r.origin.Add(7 * time.Second))
+		if got := r.next(first).Sub(first); got != c.want {
+			t.Errorf("%s: a round lasts %v, want %v", name, got, c.want)
+		}
+	}
+}
