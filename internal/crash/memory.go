@@ -18,7 +18,8 @@ const (
 	// Taking tracebacks stops the world, so a process that stays near its limit
 	// without dying takes them ever more rarely.
 	maxSampleGap   = 5 * time.Second
-	tracebackBytes = 4 << 20
+	restRatio      = 20 // and one that is in and out of danger spends a twentieth of its time so
+	tracebackBytes = 2 << 20
 
 	// alarmPercent lies above what the garbage collector aims for.
 	alarmPercent = 92
@@ -36,6 +37,7 @@ func watchMemory(ctx context.Context, path string, limitBytes int64) {
 	ticker := time.NewTicker(lookInterval)
 	defer ticker.Stop()
 	var current *alarm
+	var rested time.Time
 	for {
 		select {
 		case <-ticker.C:
@@ -54,8 +56,9 @@ func watchMemory(ctx context.Context, path string, limitBytes int64) {
 			current = &alarm{began: time.Now(), seen: map[string]int{}}
 		}
 		fatal := used > limitBytes+max(limitBytes, fatalExcessBytes)
-		if fatal || !time.Now().Before(current.next) {
+		if now := time.Now(); fatal || now.After(current.next) && now.After(rested) {
 			current.sample()
+			rested = now.Add(restRatio * min(time.Since(now), lookInterval))
 			_ = os.WriteFile(path, []byte(strings.Join(current.suspects(), "\n")+"\n"), 0o600) // without it nobody is accused
 		}
 		if fatal {

@@ -34,8 +34,8 @@ func (x *Exchange) SmallContent() ([]byte, bool) {
 		return nil, false
 	case len(codings) == 0 && !x.framing.chunked:
 		return x.wire.tail[len(x.head):], true
-	case len(codings) > 1 || slices.Contains(codings, "br") || slices.Contains(codings, "zstd"):
-		return nil, false // A few bytes of these can ask for a window of megabytes.
+	case hasLargeWindow(codings):
+		return nil, false
 	}
 	if d := &x.decoded; !d.tried {
 		d.tried = true
@@ -53,6 +53,25 @@ func (x *Exchange) SmallContent() ([]byte, bool) {
 		})
 	}
 	return x.decoded.buffer, x.decoded.fits
+}
+
+// ContentFits reports whether the body, with its content encoding undone, is
+// certainly no longer than limit. Finding out takes little memory.
+func (x *Exchange) ContentFits(limit int64) bool {
+	codings := x.codings()
+	if x.Size() > limit || hasLargeWindow(codings) {
+		return false
+	}
+	var size int64
+	if len(codings) > 0 {
+		x.decode(limit+1, func(content io.Reader) { size, _ = io.Copy(io.Discard, content) })
+	}
+	return size <= limit
+}
+
+// hasLargeWindow reports whether a few bytes in these codings can ask for megabytes.
+func hasLargeWindow(codings []string) bool {
+	return len(codings) > 1 || slices.Contains(codings, "br") || slices.Contains(codings, "zstd")
 }
 
 // Content returns at most limit bytes of the body with its content encoding

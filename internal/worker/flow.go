@@ -50,12 +50,13 @@ type flow struct {
 	permit    *permit
 	patience  time.Duration // how long the only waiting visit may wait for a slot; zero is for ever
 
-	unstarted          bool // the crawl has never made a request; guarded by the slots' lock
-	slots              *slotFlow
-	account            *account
-	light, heavy, bulk laneQueue
-	searching          chan struct{} // a token for the slow page that is being searched
-	links              atomic.Int64  // bytes of links that are found and not yet stored
+	unstarted bool // the crawl has never made a request; guarded by the slots' lock
+	slots     *slotFlow
+	account   *account
+	light     laneQueue
+	lanes     [weights]laneQueue
+	searching chan struct{} // a token for the slow page that is being searched
+	links     atomic.Int64  // bytes of links that are found and not yet stored
 
 	// wake tells the source's loop that the flow may want a visit, or has run out of work.
 	wake             signal

@@ -1,10 +1,12 @@
 package worker
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/capture"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/fetch"
 	"github.com/harborlight/fairshare/internal/links"
 )
 
@@ -12,7 +14,13 @@ const (
 	// bulkyLinkBytes is how much a crawl may hold in links that are not stored yet
 	// before its next page waits to be searched. One page can have four times that.
 	bulkyLinkBytes = 4 << 20
-	linksPoll      = 20 * time.Millisecond
+
+	mediumBytes = 3 << 20
+	// How much of a worker's memory earns it a place in a lane. A heavy page takes up to 60 MiB.
+	memoryPerMediumPage = 128 << 20
+	memoryPerHeavyPage  = 256 << 20
+
+	linksPoll = 20 * time.Millisecond
 )
 
 // isSlow reports whether a page cannot be trusted to take a moment and little memory.
@@ -20,51 +28,77 @@ func (f *flow) isSlow(r *response) bool {
 	return r.terms.Scope.HasPatterns() || f.links.Load() > bulkyLinkBytes || capture.Heavy(r.Exchange)
 }
 
+// A weight says how much memory a step of a slow page needs. Each but the first has
+// a lane of its own, so a page never waits for one that is many times as costly.
+type weight int
+
+const (
+	weightless weight = iota // it lies in memory already
+	medium                   // up to mediumBytes
+	heavy                    // a document of up to links.MaxBytes, and its links
+	bulk                     // a larger file, which streams through a compressor
+	weights
+)
+
+func newLanes(memoryBytes int64) [weights]*lane {
+	return [weights]*lane{
+		medium: newLane(int(max(2, memoryBytes/memoryPerMediumPage)), 1, 0),
+		heavy:  newLane(int(max(1, memoryBytes/memoryPerHeavyPage)), 1, 0),
+		bulk:   newLane(2, 1, 0),
+	}
+}
+
+// weigh returns the weights of searching a response, and of recording it.
+func weigh(x *fetch.Exchange) (search, record weight) {
+	if x.Size() > mediumBytes {
+		record = bulk
+	} else if x.Size() > fetch.MemoryBytes {
+		record = medium
+	}
+	switch {
+	case !links.Searchable(x.Header("Content-Type")) || !capture.Heavy(x):
+		return weightless, record
+	case x.ContentFits(mediumBytes):
+		return medium, record
+	}
+	return heavy, record
+}
+
 // captureSlowly does the work of capture.Page on a goroutine of its own, in short
-// turns at the CPU. The steps that need much memory also wait for a place in the
-// heavy or the bulk lane, and keep it no longer than the size of the page explains.
-// So neither a crawl's patterns nor its gigabyte files hold up another's large pages.
+// turns at the CPU. A step keeps its place in a lane no longer than the size of the
+// page explains, so a crawl's patterns hold up no other crawl's pages.
 func (f *flow) captureSlowly(r *response, records *recordFile, from capture.Provenance) (found capture.Found, err error) {
-	t, heavy := f.tenure, false
-	cpu := &turn{lane: t.light, queue: &f.light}
+	cpu := &turn{lane: f.tenure.light, queue: &f.light}
 	r.Pace(cpu.yield)
-	in := func(l *lane, q *laneQueue, step func()) {
-		if heavy {
-			place := &turn{lane: l, queue: q}
+	proceed := func() bool {
+		cpu.yield()
+		return f.ctx.Err() == nil
+	}
+	run := func(w weight, step func()) {
+		if w != weightless {
+			place := &turn{lane: f.tenure.lanes[w], queue: &f.lanes[w]}
 			place.begin()
 			defer place.end()
 		}
 		cpu.begin()
 		defer cpu.end()
-		if err == nil && f.ctx.Err() == nil {
+		if err = cmp.Or(err, f.ctx.Err()); err == nil {
 			step()
 		}
 	}
-	proceed := func() bool {
-		cpu.yield()
-		return f.ctx.Err() == nil
-	}
-	in(nil, nil, func() { heavy = capture.Heavy(r.Exchange) })
 
+	var search, record weight
 	f.oneSearch(func() crawl.Links {
-		in(t.heavy, &f.heavy, func() { found, err = capture.Search(r.Exchange, from.Entry, r.terms.Scope, proceed) })
-		cpu.begin()
-		defer cpu.end()
-		found = capture.Sift(found, from.Entry, r.terms.Scope, proceed)
+		run(weightless, func() { search, record = weigh(r.Exchange) })
+		run(search, func() { found, err = capture.Search(r.Exchange, from.Entry, r.terms.Scope, proceed) })
+		if r.terms.Scope.HasPatterns() {
+			run(weightless, func() { found = capture.Sift(found, from.Entry, r.terms.Scope, proceed) })
+		}
 		return found.Links
 	})
 	defer f.links.Add(-int64(len(found.Links)))
-
-	record := func() { err = capture.Record(records, r.Exchange, from) }
-	if r.Size() > links.MaxBytes {
-		in(t.bulk, &f.bulk, record)
-	} else {
-		in(t.heavy, &f.heavy, record)
-	}
-	if err == nil {
-		err = f.ctx.Err()
-	}
-	return found, err
+	run(record, func() { err = capture.Record(records, r.Exchange, from) })
+	return found, cmp.Or(err, f.ctx.Err())
 }
 
 // oneSearch lets a crawl search one page at a time, and none while the links of

@@ -71,9 +71,10 @@ const (
 	robotsPercent   = 5
 	heapPercent     = 85
 
-	// A heavy page takes up to 60 MiB while it is searched, and an idle TLS connection 40 KiB.
-	memoryPerHeavyPage = 256 << 20
-	memoryPerIdleConn  = 320 << 10
+	// programBytes is the program itself, which the garbage collector does not count.
+	programBytes = 40 << 20
+	// An idle TLS connection takes 40 KiB.
+	memoryPerIdleConn = 320 << 10
 )
 
 // Parts are a worker's ways to the world.
@@ -86,7 +87,7 @@ type Parts struct {
 
 // Run is a worker process. When ctx ends it hands its partitions over and returns.
 func Run(ctx context.Context, cfg Config) error {
-	debug.SetMemoryLimit(cfg.MemoryBytes / 100 * heapPercent)
+	debug.SetMemoryLimit(max(cfg.MemoryBytes/2, min(cfg.MemoryBytes/100*heapPercent, cfg.MemoryBytes-programBytes)))
 	lock, err := claimDir(cfg.Dir)
 	if err != nil {
 		return err
@@ -218,9 +219,9 @@ type Worker struct {
 	budget       *budget
 	disk         *disk
 	robots       *partition.RobotsPool
-	light        *lane         // the CPU
-	heavy, bulk  *lane         // memory: for pages that are searched whole, and for streaming larger ones
-	cells        chan struct{} // a token for each
+	light        *lane          // the CPU
+	lanes        [weights]*lane // memory for large pages
+	cells        chan struct{}  // a token for each
 	started      time.Time
 
 	tenure atomic.Pointer[tenure]
@@ -255,8 +256,7 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		slots:        newSlots(cfg.Slots),
 		budget:       newBudget(cfg.MemoryBytes / 100 * budgetPercent),
 		light:        newLane(runtime.GOMAXPROCS(0), runtime.GOMAXPROCS(0), maxOverruns),
-		heavy:        newLane(int(max(1, cfg.MemoryBytes/memoryPerHeavyPage)), 1, 0),
-		bulk:         newLane(2, 1, 0),
+		lanes:        newLanes(cfg.MemoryBytes),
 		disk:         newDisk(spoolBytes),
 		robots:       partition.NewRobotsPool(cfg.MemoryBytes / 100 * robotsPercent),
 		cells:        make(chan struct{}, maxCells),
