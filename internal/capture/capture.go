@@ -92,11 +92,12 @@ func Search(x *fetch.Exchange, from crawl.Entry, scope *crawl.Scope, proceed fun
 	return found, nil
 }
 
-// Sift makes the checks that Search left out. It calls proceed before each link.
+// Sift makes the checks that Search left out. It calls proceed likewise.
 func Sift(found Found, from crawl.Entry, scope *crawl.Scope, proceed func() bool) Found {
 	if !scope.HasPatterns() {
 		return found
 	}
+	scope = scope.Paced(func() { proceed() })
 	var kept crawl.LinksBuilder
 	for url, hop := range found.Links.All() {
 		if !proceed() {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
-	"regexp"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/weburl"
@@ -29,7 +28,8 @@ const maxRecentSeeds = 128
 // in either scheme: sites move to https without becoming other sites.
 type Scope struct {
 	rules            ScopeRules
-	include, exclude []*regexp.Regexp
+	include, exclude []pattern
+	yield            func() // see Paced
 
 	// What the kind keeps of each seed. Those that Widen added lately lie
 	// apart, so that it need not copy them all.
@@ -61,17 +61,6 @@ func NewScope(rules ScopeRules, seeds []string) (*Scope, error) {
 	return s, nil
 }
 
-func compilePatterns(field string, patterns []string) ([]*regexp.Regexp, error) {
-	compiled := make([]*regexp.Regexp, len(patterns))
-	for i, pattern := range patterns {
-		var err error
-		if compiled[i], err = regexp.Compile(pattern); err != nil {
-			return nil, fmt.Errorf("%s[%d]: %w", field, i, err)
-		}
-	}
-	return compiled, nil
-}
-
 // Widen returns the scope with one more seed, which is normalised: the target
 // of a seed's redirect. It returns s itself if that would change nothing.
 func (s *Scope) Widen(seed string) *Scope {
@@ -101,10 +90,6 @@ func (s *Scope) seedKey(url string) string {
 	return string(host)
 }
 
-// HasPatterns reports whether Check runs a user's patterns, which can take a
-// second over one URL.
-func (s *Scope) HasPatterns() bool { return len(s.include)+len(s.exclude) > 0 }
-
 // Excludes reports whether an exclude pattern matches url.
 func (s *Scope) Excludes(url string) bool {
 	for _, pattern := range s.exclude {
@@ -121,7 +106,7 @@ func (s *Scope) Check(from Entry, url []byte, hop Hop) Skip {
 	switch {
 	case len(url) > MaxURLBytes: // First, so that no pattern runs over a huge URL.
 		return SkipLength
-	case matchesAny(s.exclude, url):
+	case s.matchesAny(s.exclude, url):
 		return SkipExcluded
 	case !s.reaches(from, url, hop):
 		return SkipScope
@@ -140,7 +125,7 @@ func (s *Scope) reaches(from Entry, url []byte, hop Hop) bool {
 	case hop == HopRedirect && from.IsSeed():
 		return true
 	}
-	return s.covers(url) || matchesAny(s.include, url)
+	return s.covers(url) || s.matchesAny(s.include, url)
 }
 
 // covers reports whether the kind, applied to some seed, takes in url.
@@ -170,15 +155,6 @@ func (s *Scope) covers(url []byte) bool {
 }
 
 func (s *Scope) hasSeed(key []byte) bool { return s.seeds[string(key)] || s.recent[string(key)] }
-
-func matchesAny(patterns []*regexp.Regexp, url []byte) bool {
-	for _, pattern := range patterns {
-		if pattern.Match(url) {
-			return true
-		}
-	}
-	return false
-}
 
 // checkPath applies the trap rules for path segments. A trailing slash begins no segment.
 func checkPath(url []byte) Skip {

@@ -136,3 +136,18 @@ func BenchmarkCheckWithManySeeds(b *testing.B) {
 		})
 	}
 }
+
+func TestCostlyPatternYieldsAndStillMatches(t *testing.T) {
+	rules := DefaultSpec().Scope
+	rules.Exclude = []string{"(.?){1000}z$"}
+	scope, err := NewScope(rules, []string{"http://a.test/"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for last, want := range map[string]Skip{"y": "", "z": SkipExcluded} {
+		yields, url := 0, "http://a.test/"+strings.Repeat("x", 1000)+last
+		if got := scope.Paced(func() { yields++ }).Check(Entry{}, []byte(url), HopLink); got != want || yields < 20 {
+			t.Errorf("ending in %s: %q after %d yields", last, got, yields)
+		}
+	}
+}
