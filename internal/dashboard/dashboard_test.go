@@ -181,7 +181,12 @@ func TestLibrarianArchivesASiteByKeyboard(t *testing.T) {
 
 	b.fill("Leave out URLs that match", "("+kb.Enter)
 	b.sees("missing closing )")
-	b.fill("Leave out URLs that match", "/100000/"+kb.Enter)
+	b.fill("Leave out URLs that match", "/nowhere/")
+	b.sees("It would remove 0 of")
+	b.fill("Leave out URLs that match", "/100000/")
+	b.sees("and so end the crawl")
+	b.look("preview")
+	b.do(chromedp.KeyEvent(kb.Enter))
 	b.focus("Remove")
 	b.press("Resume")
 	b.sees("It finished")
@@ -229,6 +234,13 @@ func TestLibrarianArchivesASiteByKeyboard(t *testing.T) {
 	b.sees("Your token is no longer valid")
 }
 
+func (b *tab) staysInert() {
+	b.t.Helper()
+	if got := b.js(`window.hacked ?? document.querySelectorAll("main img, main script").length`); got != "0" {
+		b.t.Errorf("the text became markup: %s", got)
+	}
+}
+
 func TestHostileTextIsOnlyText(t *testing.T) {
 	cluster, b := open(t)
 	const attack = `"><img src=x onerror=window.hacked=true><script>window.hacked=true</script>`
@@ -246,9 +258,22 @@ func TestHostileTextIsOnlyText(t *testing.T) {
 	b.press("Report")
 	b.sees("text/html")
 	b.look("hostile-report")
-	if got := b.js(`window.hacked ?? document.querySelectorAll("main img, main script").length`); got != "0" {
-		t.Errorf("the text became markup: %s", got)
+	b.staysInert()
+
+	request.Name, request.Politeness = new("Slow"+attack), api.PolitenessRequest{DelayMS: new(int64(3_600_000))}
+	if _, err := cluster.Operator.CreateCrawl(t.Context(), request); err != nil {
+		t.Fatal(err)
 	}
+	b.press("Cluster")
+	b.sees("Slow" + attack)
+	b.look("hostile-cluster")
+	b.staysInert()
+	b.press("Slow" + attack)
+	b.sees("Pending\n1")
+	b.fill("Leave out URLs that match", "script")
+	b.sees("It would remove all 1 queued URL")
+	b.look("hostile-preview")
+	b.staysInert()
 	if got := b.js(`(() => { try { document.createElement("p").innerHTML = "<b>" } catch { return "refused" } })()`); got != "refused" {
 		t.Error("the policy would let a careless script write markup")
 	}
@@ -278,6 +303,9 @@ func TestOperatorManagesTheCluster(t *testing.T) {
 
 	b.press("Cluster")
 	b.sees("1 worker, 16 slots")
+	b.sees("99th percentile")
+	b.press("Furthest behind")
+	b.sees("limited by politeness")
 	b.look("cluster")
 
 	b.press("Tenants")

@@ -3,10 +3,11 @@
 
 import { call, reportOutage, session } from "./api.js";
 import { h, render } from "./dom.js";
+import { clusterPage } from "./cluster.js";
 import { crawlPage } from "./crawl.js";
 import { listPage } from "./list.js";
 import { newCrawlPage } from "./settings.js";
-import { clusterPage, hostsPage, tenantsPage } from "./operator.js";
+import { hostsPage, tenantsPage } from "./operator.js";
 import { reportPage } from "./outputs.js";
 import { failure, field, form } from "./widgets.js";
 

@@ -2,22 +2,23 @@
 
 import { call, path, poll } from "./api.js";
 import { h, render } from "./dom.js";
+import { exclusionCard } from "./exclusions.js";
 import * as format from "./format.js";
 import { activityCards, chooseDownload, download, skipCard } from "./outputs.js";
 import { editCrawl } from "./settings.js";
-import { card, chart, dialog, facts, failure, field, form, goal, hasEnded, progressBar, stateBadge, stats, titleOf } from "./widgets.js";
+import { card, chart, dialog, facts, failure, goal, hasEnded, progressBar, shareSeries, speedSeries, stateBadge, stats, titleOf } from "./widgets.js";
 
-const historyMs = 5 * 60_000;
 // Counts move in steps, one for each commit, so a rate needs several of them.
 const rateWindowMs = 20_000;
 const seedsShown = 10;
 
 export function crawlPage(main, { me, id, signal }) {
   const url = path`/v1/crawls/${id}`;
-  const [top, charts, details, exclusions] = [h("div"), h("div", { class: "columns" }), h("div", { class: "stack" }), h("div")];
+  const [top, charts, details] = [h("div"), h("div", { class: "columns" }), h("div", { class: "stack" })];
   const alert = h("p", { class: "error", role: "alert" });
   const leftOut = h("div");
-  const history = [];
+  const [exclusions, showExclusions] = exclusionCard(url, () => refresh(), signal);
+  let history = [];
   let crawl;
 
   // act runs what a button asks for, and shows its outcome.
@@ -25,11 +26,6 @@ export function crawlPage(main, { me, id, signal }) {
     alert.textContent = "";
     await action().catch((problem) => { alert.textContent = problem.message; });
     refresh();
-  };
-  // The list is read afresh, so as not to undo what someone else has just added.
-  const exclude = async (edit) => {
-    const { scope } = await call("GET", url);
-    await call("PATCH", url, { body: { scope: { exclude: edit(scope.exclude) } } });
   };
   const actions = {
     suspend: act(() => call("POST", `${url}/suspend`)),
@@ -42,19 +38,10 @@ export function crawlPage(main, { me, id, signal }) {
     remove: () => dialog(
       { title: "Delete this crawl?", verb: "Delete for good", danger: true, submit: () => call("DELETE", url).then(() => { location.hash = "/"; }) },
       h("p", {}, `Its archive of ${format.plural(crawl.progress.saved, "page")} is deleted too. Download it first if you need it.`)),
-    unexclude: (pattern) => act(() => exclude((list) => list.filter((each) => each !== pattern))),
   };
 
-  const pattern = h("input", { name: "scope.exclude", required: true, placeholder: "/calendar/", spellcheck: "false", autocapitalize: "off" });
-  const excludeForm = form(async (read) => {
-    await exclude((list) => [...new Set([...list, read.text("scope.exclude")])]);
-    pattern.value = "";
-    refresh();
-  }, h("div", { class: "inline" },
-    field("Leave out URLs that match", pattern, "A regular expression (RE2). Queued URLs that match count as failed."),
-    h("button", {}, "Exclude")));
   const layout = [top, alert, charts, activityCards(id, signal),
-    h("div", { class: "columns" }, h("div", { class: "stack" }, card("Exclusions", exclusions, excludeForm), leftOut), details)];
+    h("div", { class: "columns" }, h("div", { class: "stack" }, exclusions, leftOut), details)];
 
   const refresh = poll({
     url: () => url,
@@ -64,25 +51,22 @@ export function crawlPage(main, { me, id, signal }) {
     show(latest) {
       if (!crawl) main.replaceChildren(...layout);
       crawl = latest;
-      record(history, crawl, Date.now());
       document.title = `${titleOf(crawl)} · fairshare`;
-      excludeForm.hidden = hasEnded(crawl);
-      render(top, header(crawl, me, actions), overview(crawl, history.at(-1)));
+      render(top, header(crawl, me, actions), overview(crawl, pace(history)));
       render(charts, crawl.state === "running" && chartCards(history));
-      render(exclusions, exclusionList(crawl, actions));
+      showExclusions(crawl);
       render(leftOut, skipCard(crawl));
       render(details, settingsCard(crawl, actions), seedCard(crawl));
     },
   });
+  poll({ url: () => `${url}/history`, everyMs: 2000, signal, fail() {}, show({ points }) { history = points; } });
 }
 
-function record(history, crawl, at) {
-  const done = crawl.progress.saved + crawl.progress.failed;
-  const base = history.findLast((sample) => at - sample.at >= rateWindowMs) ?? history[0];
-  const rate = base && at - base.at >= 900 ? (1000 * (done - base.done)) / (at - base.at) : null;
-  const left = goal(crawl) - done;
-  history.push({ at, done, left, rate, growing: left > base?.left, ...crawl.standing });
-  while (at - history[0].at > historyMs) history.shift();
+// pace returns the URLs done and found in a second, lately.
+function pace(history) {
+  const recent = history.filter((point) => Date.parse(history.at(-1).at) - Date.parse(point.at) < rateWindowMs);
+  const mean = (key) => recent.reduce((sum, point) => sum + point[key], 0) / recent.length;
+  return recent.length > 0 ? { done: mean("done_per_second"), found: mean("found_per_second") } : {};
 }
 
 function header(crawl, me, actions) {
@@ -101,13 +85,16 @@ function header(crawl, me, actions) {
 }
 
 // timeLeft is a lower bound, since pending pages will find more. While they find more
-// than are fetched, even that would mislead.
-function timeLeft({ left, rate, growing }) {
-  if (!(rate > 0)) return "–";
-  return growing ? "growing" : `≥ ${format.duration(Math.ceil(left / rate))}`;
+// than are fetched, even that would mislead, unless a limit of pages sets the end.
+function timeLeft(crawl, { done, found }) {
+  if (!(done > 0)) return "–";
+  const { saved, failed, discovered } = crawl.progress;
+  const left = format.duration(Math.ceil((goal(crawl) - saved - failed) / done));
+  if (goal(crawl) < discovered || found === 0) return `≈ ${left}`;
+  return found > done ? "growing" : `≥ ${left}`;
 }
 
-function overview(crawl, latest) {
+function overview(crawl, rates) {
   const { saved, failed, bytes } = crawl.progress;
   const running = crawl.state === "running";
   const took = crawl.started_at && crawl.finished_at && (new Date(crawl.finished_at) - new Date(crawl.started_at)) / 1000;
@@ -117,8 +104,8 @@ function overview(crawl, latest) {
       ["Failed", format.count(failed)],
       [hasEnded(crawl) ? "Not fetched" : "Pending", format.count(crawl.pending)],
       ["Size", format.bytes(bytes)],
-      running && ["Pages a second", latest.rate == null ? "–" : format.decimal(latest.rate)],
-      running && ["Time left", timeLeft(latest)],
+      running && ["Pages a second", rates.done == null ? "–" : format.decimal(rates.done)],
+      running && ["Time left", timeLeft(crawl, rates)],
       took != null && ["Took", format.duration(took)]),
     progressBar(crawl),
     h("p", { class: crawl.state === "paused" || (hasEnded(crawl) && saved === 0) ? "notice" : "verdict" },
@@ -133,19 +120,9 @@ function ending(crawl) {
 }
 
 const chartCards = (history) => [
-  card("Speed", chart(history.filter((s) => s.rate != null), [{ label: "pages a second", class: "first", value: (s) => s.rate }], "pages/s")),
-  card("Share of the cluster", chart(history, [
-    { label: "slots owed", class: "second", value: (s) => s.share },
-    { label: "in use", class: "first", value: (s) => s.slots_in_use },
-  ], "slots")),
+  card("Speed", chart(history, speedSeries, "URLs/s")),
+  card("Share of the cluster", chart(history, shareSeries("owed"), "slots")),
 ];
-
-function exclusionList(crawl, actions) {
-  if (crawl.scope.exclude.length === 0) return h("p", { class: "hint" }, "Nothing is excluded.");
-  return h("ul", { class: "patterns" }, crawl.scope.exclude.map((pattern) => h("li", {},
-    h("code", {}, pattern),
-    !hasEnded(crawl) && h("button", { class: "quiet", "aria-label": `Stop excluding ${pattern}`, onclick: actions.unexclude(pattern) }, "Remove"))));
-}
 
 function settingsCard(crawl, actions) {
   const { scope, limits, politeness } = crawl;

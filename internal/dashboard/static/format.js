@@ -6,6 +6,7 @@ const small = new Intl.NumberFormat(undefined, { maximumSignificantDigits: 2 });
 
 export const count = (n) => whole.format(n);
 export const decimal = (n) => (n >= 100 ? whole : n >= 1 ? tenths : small).format(n);
+export const roughly = (n) => small.format(n);
 export const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 export const date = (time) => new Date(time).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
 
@@ -23,6 +24,8 @@ export function duration(seconds) {
   return plural(Math.round(seconds / 86400), "day");
 }
 
+export const wait = (seconds) => (seconds < 1 ? `${count(seconds * 1000)} ms` : duration(seconds));
+
 export function ago(time) {
   const seconds = (Date.now() - new Date(time)) / 1000;
   return seconds < 60 ? "just now" : `${duration(Math.max(seconds, 90))} ago`;
@@ -35,6 +38,8 @@ export const scopes = {
   domain: "These hosts and their subdomains",
   any: "Any host",
 };
+
+export const limit = (code) => (code ? `limited by ${code.replace("_", " ")}` : "not limited");
 
 const skips = {
   out_of_scope: "Links out of scope",

@@ -1,44 +1,11 @@
-// The operator's pages: workers, tenants and hosts.
+// The operator's pages: tenants and hosts.
 
 import { call, path, poll } from "./api.js";
 import { h, render } from "./dom.js";
 import * as format from "./format.js";
-import { card, dialog, empty, failure, field, heading, numberInput, stats, table } from "./widgets.js";
+import { dialog, empty, failure, field, heading, numberInput, table } from "./widgets.js";
 
 const rowsShown = 100;
-const naturally = new Intl.Collator(undefined, { numeric: true }).compare;
-
-export function clusterPage(main, { signal }) {
-  const results = h("div", { class: "stack" });
-  render(main, heading("Cluster"), results);
-  poll({
-    url: () => "/v1/cluster",
-    everyMs: 2000,
-    signal,
-    fail: (problem) => render(results, failure(problem)),
-    show(cluster) {
-      const workers = cluster.workers.toSorted((a, b) => naturally(a.rack, b.rack) || naturally(a.name, b.name));
-      render(results,
-        h("section", { class: "card", "aria-label": "Totals" }, stats(
-          ["Workers", format.count(workers.length)],
-          ["Slots", format.count(cluster.slots)],
-          ["Crawls running", h("a", { class: "plain", href: "#/?state=running" }, format.count(cluster.running))],
-          ["Queued", h("a", { class: "plain", href: "#/?state=queued" }, format.count(cluster.queued))],
-          ["Most crawls at once", format.count(cluster.max_running)])),
-        workers.length === 0 && empty("No worker is live", h("p", {}, "Crawls wait until one joins. Start one with “fairshare worker”.")),
-        [...Map.groupBy(workers, (worker) => worker.rack)].map(([rack, members]) => rackCard(rack, members)));
-    },
-  });
-}
-
-function rackCard(rack, workers) {
-  const slots = workers.reduce((sum, worker) => sum + worker.slots, 0);
-  return card([rack || "No rack", h("small", {}, `${format.plural(workers.length, "worker")}, ${format.plural(slots, "slot")}`)],
-    h("ul", { class: "workers" }, workers.map((worker) =>
-      h("li", { class: worker.draining ? "draining" : worker.partitions > 0 && "busy" },
-        h("strong", {}, worker.name),
-        h("small", {}, worker.draining ? "draining" : format.plural(worker.partitions, "crawl"))))));
-}
 
 // directory is a page with a list that can be long, and a box to search it.
 function directory(main, { title, add, url, rowsOf, nameOf, columns, whenEmpty, signal }) {

@@ -52,28 +52,37 @@ export function table(columns, rows, keyOf) {
       columns.map((column) => h("td", { class: column.class, "data-label": column.label }, column.cell(row))))))));
 }
 
-// chart draws series of {label, class, value} over samples that have a time `at`.
-export function chart(samples, series, unit) {
-  const [width, height] = [600, 120];
-  const end = samples.at(-1)?.at ?? 0;
-  const span = Math.max(end - (samples[0]?.at ?? 0), 30_000);
-  const top = ceiling(Math.max(0, ...series.flatMap((s) => samples.map(s.value))));
-  const points = (s) => samples.map((sample) =>
-    `${(width * (1 - (end - sample.at) / span)).toFixed(1)},${(height * (1 - s.value(sample) / top)).toFixed(1)}`);
-  const summary = series.map((s) => `${s.label}: ${samples.length > 0 ? format.decimal(s.value(samples.at(-1))) : "–"}`);
-  return h("figure", { class: "chart" },
-    h("span", { class: "axis" }, `${format.decimal(top)} ${unit}`),
-    svg("svg", { viewBox: `0 0 ${width} ${height}`, preserveAspectRatio: "none", role: "img", "aria-label": summary.join(", ") },
-      series.map((s) => svg("polyline", { class: s.class, points: points(s).join(" ") }))),
-    h("figcaption", {},
-      series.map((s, i) => h("span", { class: `key ${s.class}` }, summary[i])),
-      h("span", { class: "axis" }, `last ${format.duration(span / 1000)}`)));
+export const speedSeries = [{ label: "URLs a second", class: "first", value: (point) => point.done_per_second }];
+export const shareSeries = (owed) => [
+  { label: `slots ${owed}`, class: "second", value: (point) => point.share },
+  { label: "in use", class: "first", value: (point) => point.slots_in_use },
+];
+
+const spanOf = (points) => Math.max(points.length && Date.parse(points.at(-1).at) - Date.parse(points[0].at), 30_000);
+const topOf = (points, series) => ceiling(Math.max(0, ...series.flatMap((s) => points.map(s.value))));
+const latestOf = (points, s) => `${s.label}: ${points.length > 0 ? format.decimal(s.value(points.at(-1))) : "–"}`;
+
+// lines draws series of {label, class, value} over the points of a history.
+export function lines(points, series) {
+  const [width, height, span, top] = [600, 120, spanOf(points), topOf(points, series)];
+  const x = (point) => width * (1 - (Date.parse(points.at(-1).at) - Date.parse(point.at)) / span);
+  const path = (s) => points.map((point) => `${x(point).toFixed(1)},${(height * (1 - s.value(point) / top)).toFixed(1)}`).join(" ");
+  return svg("svg", { viewBox: `0 0 ${width} ${height}`, preserveAspectRatio: "none", role: "img", "aria-label": series.map((s) => latestOf(points, s)).join(", ") },
+    series.map((s) => svg("polyline", { class: s.class, points: path(s) })));
 }
+
+// chart is lines with a scale and a key.
+export const chart = (points, series, unit) => h("figure", { class: "chart" },
+  h("span", { class: "axis" }, `${format.decimal(topOf(points, series))} ${unit}`),
+  lines(points, series),
+  h("figcaption", {},
+    series.map((s) => h("span", { class: `key ${s.class}` }, latestOf(points, s))),
+    h("span", { class: "axis" }, `last ${format.duration(spanOf(points) / 1000)}`)));
 
 // ceiling returns a round number a little above a value, so that an axis seldom moves.
 function ceiling(value) {
   const magnitude = 10 ** Math.floor(Math.log10(Math.max(value, 0.1)));
-  return [1, 2, 5, 10, 20].map((step) => step * magnitude).find((top) => top >= value * 1.05);
+  return [1, 1.5, 2, 3, 4, 6, 8, 10, 15].map((step) => step * magnitude).find((top) => top >= value * 1.05);
 }
 
 // field labels a control. Its name is the path of its value in a request, which

@@ -1,0 +1,33 @@
+# promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: one start in twenty is slow, as each of two coordinators reports
+    input_series:
+      - {series: 'fairshare_start_seconds_bucket{job="fairshare",instance="c1",le="2"}', values: 0+19x60}
+      - {series: 'fairshare_start_seconds_count{job="fairshare",instance="c1"}', values: 0+20x60}
+      - {series: 'fairshare_start_seconds_bucket{job="fairshare",instance="c2",le="2.0"}', values: 0+19x60}
+      - {series: 'fairshare_start_seconds_count{job="fairshare",instance="c2"}', values: 0+20x60}
+    alert_rule_test:
+      - eval_time: 45m
+        alertname: FairshareStartsSlow
+        exp_alerts:
+          - exp_labels: {job: fairshare, severity: warning, promise: quick-start}
+            exp_annotations: {summary: 5% of new crawls wait more than 2 s for their first request.}
+
+  - name: a change of leader is no alarm, and the loss of all is
+    input_series:
+      - {series: 'fairshare_leader{job="fairshare",instance="c1"}', values: 1x4 0x20}
+      - {series: 'fairshare_leader{job="fairshare",instance="c2"}', values: 0x4 1x4 0x15}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: FairshareNoLeader}
+      - eval_time: 13m
+        alertname: FairshareNoLeader
+        exp_alerts:
+          - exp_labels: {job: fairshare, severity: page}
+            exp_annotations: {summary: No coordinator leads. Run 'fairshare ledger status'.}
+
+  - name: a crawl at its own limit wakes nobody
+    input_series:
+      - {series: 'fairshare_crawls_paused{job="fairshare",reason="max_frontier"}', values: 3x10}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: FairshareCrawlDamaged}
