@@ -2,6 +2,7 @@
 rule_files: [alerts.yml]
 tests:
   - name: one start in twenty is slow, as each of two coordinators reports
+    interval: 1m
     input_series:
       - {series: 'fairshare_start_seconds_bucket{job="fairshare",instance="c1",le="2"}', values: 0+19x60}
       - {series: 'fairshare_start_seconds_count{job="fairshare",instance="c1"}', values: 0+20x60}
@@ -15,9 +16,10 @@ tests:
             exp_annotations: {summary: 5% of new crawls wait more than 2 s for their first request.}
 
   - name: a change of leader is no alarm, and the loss of all is
+    interval: 1m
     input_series:
-      - {series: 'fairshare_leader{job="fairshare",instance="c1"}', values: 1x4 0x20}
-      - {series: 'fairshare_leader{job="fairshare",instance="c2"}', values: 0x4 1x4 0x15}
+      - {series: 'fairshare_leader{job="fairshare",instance="c1"}', values: 1+0x4 0+0x20}
+      - {series: 'fairshare_leader{job="fairshare",instance="c2"}', values: 0+0x4 1+0x4 0+0x15}
     alert_rule_test:
       - {eval_time: 8m, alertname: FairshareNoLeader}
       - eval_time: 13m
@@ -27,7 +29,8 @@ tests:
             exp_annotations: {summary: No coordinator leads. Run 'fairshare ledger status'.}
 
   - name: a crawl at its own limit wakes nobody
+    interval: 1m
     input_series:
-      - {series: 'fairshare_crawls_paused{job="fairshare",reason="max_frontier"}', values: 3x10}
+      - {series: 'fairshare_crawls_paused{job="fairshare",reason="max_frontier"}', values: 3+0x10}
     alert_rule_test:
       - {eval_time: 5m, alertname: FairshareCrawlDamaged}

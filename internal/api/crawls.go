@@ -197,6 +197,8 @@ func whyNotFaster(c Crawl) string {
 			c.Standing.Demand, c.Standing.Share)
 	case "politeness":
 		return "Politeness: its hosts get their rest between requests, and other crawls get their turn at them."
+	case "recovery":
+		return "It lost its worker, and has saved no page since. Another takes over from the last commit, so nothing saved is lost."
 	case "max_slots":
 		return "Its own max_slots limit."
 	case "max_pages":

@@ -26,6 +26,8 @@ type ExclusionPreview struct {
 	Pending  int64    `json:"pending"`
 	Examined int64    `json:"examined" doc:"How many of those were looked at: all, or of a large queue a sample."`
 	Matching int64    `json:"matching" doc:"Of all that are pending. It is an estimate unless all were examined."`
+	AtLeast  int64    `json:"at_least" doc:"With at_most, a 95% interval for matching."`
+	AtMost   int64    `json:"at_most"`
 	Examples []string `json:"examples" nullable:"false"`
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
@@ -108,6 +109,9 @@ func (b backend) describe(c ledger.Crawl) api.Crawl {
 	// This also covers a crawl that has no demand, as only its last commit is left.
 	if b.standings.Load().GetStoreFull()[c.Head.Holder] && result.State == crawl.Running {
 		result.Standing.Limit = "store_full"
+	}
+	if c.Recovering && result.State == crawl.Running && slices.Contains([]string{"", "politeness", "share"}, result.Standing.Limit) {
+		result.Standing.Limit = "recovery"
 	}
 	return result
 }

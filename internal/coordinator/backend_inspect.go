@@ -70,7 +70,10 @@ func (b backend) PreviewExclusion(ctx context.Context, caller api.Caller, id, pa
 	if s := status.Convert(err); s.Code() == codes.InvalidArgument {
 		return api.ExclusionPreview{}, api.Invalid("body.pattern", "%s", s.Message())
 	}
-	return api.ExclusionPreview{Pending: reply.GetPending(), Examined: reply.GetExamined(), Matching: reply.GetMatching(), Examples: reply.GetExamples()}, err
+	return api.ExclusionPreview{
+		Pending: reply.GetPending(), Examined: reply.GetExamined(), Examples: reply.GetExamples(),
+		Matching: reply.GetMatching(), AtLeast: reply.GetLeast(), AtMost: reply.GetMost(),
+	}, err
 }
 
 func (b backend) History(ctx context.Context, caller api.Caller, id string) ([]monitor.Point, error) {
@@ -95,7 +98,7 @@ func (b backend) Promises(ctx context.Context, query api.PromisesQuery) (api.Pro
 		if c, ok := b.ledger.Glance(balance.Crawl); ok {
 			p.Shares = append(p.Shares, api.CrawlShare{
 				Balance: balance, Title: cmp.Or(c.Spec.Name, c.Spec.Seeds[0]), Tenant: c.Record.Tenant, Weight: c.Spec.Weight,
-				Limit: b.standings.Load().GetCrawls()[c.ID].GetLimit(), History: b.observer.History(c.ID),
+				Limit: b.describe(c).Standing.Limit, History: b.observer.History(c.ID),
 			})
 		}
 	}

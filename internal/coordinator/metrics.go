@@ -30,6 +30,9 @@ func (c *Coordinator) ledgerMetrics(emit emitter) {
 	for state, n := range stats.Crawls {
 		emit(gauge, "crawls", "Crawls in the ledger, by state.", float64(n), prometheus.Labels{"state": string(state)})
 	}
+	for reason, n := range stats.Paused {
+		emit(gauge, "crawls_paused", "Paused crawls, by reason.", float64(n), prometheus.Labels{"reason": reason})
+	}
 	emit(gauge, "max_running", "The most crawls that may run.", float64(stats.MaxRunning), nil)
 	emit(gauge, "workers", "Workers with a live lease.", float64(stats.Workers), nil)
 	emit(gauge, "slots", "The slots of workers that take new work.", float64(stats.Slots), nil)

@@ -33,6 +33,9 @@ func TestEveryCoordinatorTimesStartsAndRecoveriesAcrossLeaders(t *testing.T) {
 		if p := must(c.backends[0].Promises(c.ctx, api.PromisesQuery{})); p.Recovering != 1 {
 			c.Errorf("before a page is saved, %d crawls are recovering", p.Recovering)
 		}
+		if limit := must(c.backends[2].Crawl(c.ctx, library(), id)).Standing.Limit; limit != "recovery" {
+			c.Errorf("its owner is told that it is limited by %q", limit)
+		}
 		time.Sleep(time.Second)
 		commit("heir", id, &wire.Position{Sequence: 3, Saved: 2, Failed: 1, Discovered: 9})
 		took := time.Since(lost).Seconds()

@@ -3,6 +3,7 @@ package frontier
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,27 @@ type Sample struct {
 	Pending int64
 	Young   []string // all that have not been flushed
 	Flushed []string // some of the others, from all over the queue
+
+	blocks int // that Flushed comes from
+}
+
+// An Estimate is how many of the pending URLs have some property. Its bounds hold
+// 19 times in 20, and are equal if the sample is the whole queue.
+type Estimate struct{ Least, Likely, Most int64 }
+
+// Estimate generalises from how many of Young and of Flushed have the property.
+// A block's URLs are mostly of one host and so alike, which makes each block worth
+// only one draw. The bounds are Wilson's.
+func (s Sample) Estimate(young, flushed int) Estimate {
+	seen, unseen := int64(young+flushed), s.Pending-int64(len(s.Young)+len(s.Flushed))
+	if len(s.Flushed) == 0 {
+		return Estimate{seen, seen, seen + unseen}
+	}
+	const z = 1.96
+	p, n := float64(flushed)/float64(len(s.Flushed)), float64(s.blocks)
+	centre, margin, scale := p+z*z/(2*n), z*math.Sqrt(p*(1-p)/n+z*z/(4*n*n)), 1+z*z/n
+	count := func(part float64) int64 { return seen + int64(math.Round(part*float64(unseen))) }
+	return Estimate{count((centre - margin) / scale), count(p), count((centre + margin) / scale)}
 }
 
 // TakeSample looks at a committed frontier without opening it, so it works with
@@ -38,16 +60,13 @@ func TakeSample(ctx context.Context, cfg Config, checkpoint []byte, changes [][]
 		return s, nil
 	}
 	f.merger = f.newJob(ctx, false) // it never runs, so nothing is downloaded however often it is missed
-	_, err = f.merger.do(func(j *job) (_ time.Duration, err error) {
-		s.Flushed, err = f.sampleFlushed(j)
-		return 0, err
-	})
+	_, err = f.merger.do(func(j *job) (time.Duration, error) { return 0, f.sampleFlushed(j, &s) })
 	return s, err
 }
 
 // sampleFlushed reads evenly spaced blocks, and keeps the URLs that are still
 // pending. It counts blocks and not bytes, since a trap's URLs compress best.
-func (f *Frontier) sampleFlushed(j *job) (urls []string, err error) {
+func (f *Frontier) sampleFlushed(j *job, s *Sample) (err error) {
 	blocksOf := func(t table) int { return int(t.index.length / indexEntryBytes) }
 	blocks := 0
 	for _, r := range f.trees[queueTree] {
@@ -64,13 +83,15 @@ func (f *Frontier) sampleFlushed(j *job) (urls []string, err error) {
 			c.reset(j, queueTree, run{tables: []table{t}, floor: r.floor})
 			for ; next < blocksOf(t); next += stride {
 				if items, err = appendBlockItems(items, &c, next); err != nil {
-					return nil, err
+					return err
 				}
+				s.blocks++
 			}
 			next -= blocksOf(t)
 		}
 	}
-	return f.stillPending(j, items)
+	s.Flushed, err = f.stillPending(j, items)
+	return err
 }
 
 // appendBlockItems reads one block of a cursor's only table.

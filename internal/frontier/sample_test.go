@@ -2,7 +2,6 @@ package frontier
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -48,24 +47,25 @@ func TestSampleHoldsOnlyPendingURLsInTheirProportions(t *testing.T) {
 			if err != nil || s.Pending != int64(pages+pages/2-len(done)) || len(done) == 0 {
 				t.Fatalf("%d pending after %d were done: %v", s.Pending, len(done), err)
 			}
-			trapped := func(urls []string) (n float64) {
+			count := func(urls []string, word string) (n int) {
 				for _, url := range urls {
-					if done[url] {
-						t.Fatalf("%s is done", url)
-					} else if strings.Contains(url, "calendar") {
+					if strings.Contains(url, word) {
 						n++
 					}
 				}
 				return n
 			}
-			estimate, tolerance := trapped(s.Young), 0.0
-			if spilled := pages > 300; spilled {
-				estimate += trapped(s.Flushed) / float64(len(s.Flushed)) * float64(int(s.Pending)-len(s.Young))
-				tolerance = 0.05 * float64(s.Pending)
+			if slices.ContainsFunc(slices.Concat(s.Young, s.Flushed), func(url string) bool { return done[url] }) || len(s.Flushed) > pages/4 {
+				t.Errorf("the sample of %d holds URLs that are done, or is too large", len(s.Flushed))
 			}
-			t.Logf("%d young and %d flushed of %d pending; %.0f trapped of %d", len(s.Young), len(s.Flushed), s.Pending, estimate, pages/2)
-			if !(math.Abs(estimate-float64(pages/2)) <= tolerance) || len(s.Flushed) > pages/4 {
-				t.Error("the sample is too far off, or too large")
+			// Where hosts fall in the queue is left to chance, so a pattern for a few
+			// small ones would rightly miss its bounds now and then.
+			for word, want := range map[string]int64{"calendar": int64(pages / 2), "articles": int64(pages - len(done)), "nowhere": 0} {
+				e := s.Estimate(count(s.Young, word), count(s.Flushed, word))
+				t.Logf("%s: %+v for %d, from %d of %d", word, e, want, len(s.Young)+len(s.Flushed), s.Pending)
+				if spilled := pages > 300; e.Least > want || e.Most < want || e.Most-e.Least > s.Pending/4 || !spilled && e.Least != e.Most {
+					t.Error("the estimate is wrong, or too wide")
+				}
 			}
 		})
 	}

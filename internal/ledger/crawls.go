@@ -21,6 +21,7 @@ type Crawl struct {
 	Head          *wire.Head
 	Files         []*wire.SealedFile // in the archive's order
 	Worker        string             // the holder's name; empty if no live lease holds it
+	Recovering    bool               // it has saved no page since it lost a holder
 	QueuePosition int                // from 1 while it is queued
 }
 
@@ -32,7 +33,7 @@ func (s *state) describe(id string) (Crawl, error) {
 	if c == nil {
 		return s.absent(id)
 	}
-	result := Crawl{ID: id, Record: c.record, Spec: s.boundSpec(c), Head: c.head, Files: s.files[id]}
+	result := Crawl{ID: id, Record: c.record, Spec: s.boundSpec(c), Head: c.head, Files: s.files[id], Recovering: c.recovery != nil}
 	if lease := s.leases[c.head.Holder]; lease != nil {
 		result.Worker = lease.Lease.Name
 	}

@@ -105,6 +105,7 @@ func read[T any](ctx context.Context, l *Ledger, look func(*state) (T, error)) (
 type Stats struct {
 	Revision                   int64
 	Crawls                     map[crawl.State]int
+	Paused                     map[string]int // by reason
 	Workers, Slots, MaxRunning int
 	Keys                       int
 	Unsealed                   int64 // bytes of all archives
@@ -123,7 +124,7 @@ type LaneStats struct {
 // Stats never waits, so it also works without a quorum.
 func (l *Ledger) Stats() Stats {
 	stats := Stats{
-		Crawls: map[crawl.State]int{}, Lanes: map[string]LaneStats{},
+		Crawls: map[crawl.State]int{}, Paused: map[string]int{}, Lanes: map[string]LaneStats{},
 		Expired: l.expired.Load(), Rejected: l.rejected.Load(), Refused: l.refused.Load(),
 	}
 	for name, lane := range map[string]*lane{"renewals": l.renewals, "commits": l.commits, "control": l.control} {
@@ -135,6 +136,9 @@ func (l *Ledger) Stats() Stats {
 		stats.Keys = len(s.stamps)
 		for _, c := range s.logged {
 			stats.Unsealed += c.head.Position.ArchiveBytes - c.head.SealedBytes
+		}
+		for _, id := range s.lists[listKey{"", crawl.Paused}] {
+			stats.Paused[s.crawls[id].record.Reason]++
 		}
 		for _, state := range []crawl.State{crawl.Queued, crawl.Running, crawl.Suspended, crawl.Paused, crawl.Finished, crawl.Cancelled} {
 			stats.Crawls[state] = s.count("", state)

@@ -185,6 +185,8 @@ type PreviewReply struct {
 	Examined      int64                  `protobuf:"varint,2,opt,name=examined,proto3" json:"examined,omitempty"` // if that is not all, matching is an estimate
 	Matching      int64                  `protobuf:"varint,3,opt,name=matching,proto3" json:"matching,omitempty"`
 	Examples      []string               `protobuf:"bytes,4,rep,name=examples,proto3" json:"examples,omitempty"`
+	Least         int64                  `protobuf:"varint,5,opt,name=least,proto3" json:"least,omitempty"` // bounds on matching
+	Most          int64                  `protobuf:"varint,6,opt,name=most,proto3" json:"most,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +249,20 @@ func (x *PreviewReply) GetExamples() []string {
 	return nil
 }
 
+func (x *PreviewReply) GetLeast() int64 {
+	if x != nil {
+		return x.Least
+	}
+	return 0
+}
+
+func (x *PreviewReply) GetMost() int64 {
+	if x != nil {
+		return x.Most
+	}
+	return 0
+}
+
 var File_inspect_proto protoreflect.FileDescriptor
 
 const file_inspect_proto_rawDesc = "" +
@@ -262,12 +278,14 @@ const file_inspect_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"[\n" +
 	"\x0ePreviewRequest\x12/\n" +
 	"\bposition\x18\x01 \x01(\v2\x13.fairshare.PositionR\bposition\x12\x18\n" +
-	"\apattern\x18\x02 \x01(\tR\apattern\"|\n" +
+	"\apattern\x18\x02 \x01(\tR\apattern\"\xa6\x01\n" +
 	"\fPreviewReply\x12\x18\n" +
 	"\apending\x18\x01 \x01(\x03R\apending\x12\x1a\n" +
 	"\bexamined\x18\x02 \x01(\x03R\bexamined\x12\x1a\n" +
 	"\bmatching\x18\x03 \x01(\x03R\bmatching\x12\x1a\n" +
-	"\bexamples\x18\x04 \x03(\tR\bexamplesB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\bexamples\x18\x04 \x03(\tR\bexamples\x12\x14\n" +
+	"\x05least\x18\x05 \x01(\x03R\x05least\x12\x12\n" +
+	"\x04most\x18\x06 \x01(\x03R\x04mostB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_inspect_proto_rawDescOnce sync.Once

@@ -3,7 +3,6 @@ package worker
 import (
 	"bytes"
 	"context"
-	"math"
 	"regexp"
 	"runtime"
 	"runtime/pprof"
@@ -69,7 +68,7 @@ func (i inspector) Preview(ctx context.Context, request *wire.PreviewRequest) (*
 	deadline := time.Now().Add(matchingTime)
 	urls := slices.Concat(sample.Young, sample.Flushed)
 	var matches []string
-	var flushed float64
+	flushed := 0
 	for n, url := range urls {
 		if time.Now().After(deadline) {
 			return nil, status.Error(codes.InvalidArgument, "it takes too long to match, and would slow the crawl; simplify it")
@@ -80,11 +79,8 @@ func (i inspector) Preview(ctx context.Context, request *wire.PreviewRequest) (*
 			}
 		}
 	}
-	weight := float64(sample.Pending-int64(len(sample.Young))) / float64(max(1, len(sample.Flushed)))
-	reply := &wire.PreviewReply{
-		Pending: sample.Pending, Examined: int64(len(urls)),
-		Matching: int64(math.Round(float64(len(matches)) + flushed*(weight-1))),
-	}
+	e := sample.Estimate(len(matches)-flushed, flushed)
+	reply := &wire.PreviewReply{Pending: sample.Pending, Examined: int64(len(urls)), Matching: e.Likely, Least: e.Least, Most: e.Most}
 	// Examples from all over the queue show best whether a pattern takes too much.
 	for n, count := 0, min(len(matches), previewExamples); n < count; n++ {
 		reply.Examples = append(reply.Examples, matches[n*len(matches)/count])

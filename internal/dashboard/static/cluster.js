@@ -12,7 +12,7 @@ const naturally = new Intl.Collator(undefined, { numeric: true }).compare;
 
 export function clusterPage(main, { query, signal }) {
   let order = Object.hasOwn(orders, query.get("order")) ? query.get("order") : "share";
-  const [top, promises, racks] = [h("div", { class: "stack" }), h("div", { class: "stack" }), h("div", { class: "stack" })];
+  const [top, promises, racks] = [h("div", { class: "stack" }), h("div", { class: "stack" }), h("div", { class: "columns" })];
   render(main, heading("Cluster"), top, promises, racks);
   poll({
     url: () => "/v1/cluster",

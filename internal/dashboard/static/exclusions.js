@@ -60,7 +60,7 @@ export function exclusionCard(url, changed, signal) {
   return [card("Exclusions", list, alert, excludeForm), show];
 }
 
-function describe({ pending, examined, matching, examples }) {
+function describe({ pending, examined, matching, at_least: least, at_most: most, examples }) {
   const queued = format.plural(pending, "queued URL");
   const sampled = examined < pending;
   let verdict = `It would remove ${sampled ? `about ${format.roughly(matching)}` : format.count(matching)} of ${queued}.`;
@@ -69,7 +69,8 @@ function describe({ pending, examined, matching, examples }) {
   else if (matching === pending) verdict = `It would remove ${sampled ? "about " : ""}all ${queued}, and so end the crawl.`;
   return [
     h("p", { class: matching > 0 && matching === pending && "notice" }, h("strong", {}, verdict)),
-    sampled && h("p", { class: "hint" }, `Estimated from ${format.count(examined)} of them. A pattern that matches only a few in a hundred may be missed.`),
+    sampled && h("p", { class: "hint" },
+      `This is estimated from ${format.count(examined)} of them. The true number is probably between ${format.roughly(least)} and ${format.roughly(most)}.`),
     h("ul", { class: "patterns entries" }, examples.map((example) => h("li", {}, h("code", { title: example }, example)))),
   ];
 }

@@ -39,7 +39,7 @@ export const scopes = {
   any: "Any host",
 };
 
-export const limit = (code) => (code ? `limited by ${code.replace("_", " ")}` : "not limited");
+export const limit = (code) => (code === "recovery" ? "recovering" : code ? `limited by ${code.replace("_", " ")}` : "not limited");
 
 const skips = {
   out_of_scope: "Links out of scope",
