@@ -34,7 +34,7 @@ var (
 	ErrNoRoom    = errors.New("this coordinator has no disk to spare for the output; its operator can raise --export-disk")
 )
 
-// DefaultDiskBytes lets one tenant export about 60 million URLs.
+// DefaultDiskBytes lets one tenant export 60 million URLs, which take about 11 GiB, with room to spare.
 const DefaultDiskBytes = 48 << 30
 
 // Config bounds an Exporter.

@@ -18,7 +18,7 @@ import (
 )
 
 // BenchmarkNeighbourDuringExports times a tenant's writes to the ledger while four
-// others have their first index made. Run it with -cpu 2 -benchtime 1x.
+// others have their first index made. Run it with GOMAXPROCS=2 and -benchtime 1x.
 func BenchmarkNeighbourDuringExports(b *testing.B) {
 	if _, err := os.Stat(manualDir); err != nil {
 		b.Skip("needs python3.11-doc")
