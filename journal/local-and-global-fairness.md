@@ -38,7 +38,7 @@ it runs, and a waiting visit ties up a connection. A crawl with one connection, 
 - **A holder short of CPU** gives up slots, since lending a page costs it less than fetching one: 837 pages a
   second against 440 in the model of `-run HolderShort`.
 - **Placement must be sticky.** Two giants on one holder swapped workers when one's loan shrank to nothing,
-  and the slow one sat on all the slots for a minute. A crawl that already runs at home now counts as a third
+  and the slow one took all the slots. A crawl that already runs at home now counts as a third
   of its size.
 
 ## Where it falls short
@@ -54,3 +54,8 @@ ten uneven crawls and three new ones a minute for each worker, and a change of l
 | workers, crawls | worst 5 min | crawls under 95%, under 90% | worst 30 s | crawls under 90% | busy | start p99 | stretch p99 |
 |---|---|---|---|---|---|---|---|
 | 100, 1,000 | 0.907 | 4, 0 | 0.840 | 8 | 97.9% | 30 ms | 0.94 |
+| 1,000, 10,000 | 0.777 | 47, 7 | 0.488 | 99 | 97.9% | 38 ms | 0.94 |
+
+The larger run made 91 million requests, with 20,727 aborts, 470 moves and 1,333 loans at its end; a plan took
+13 ms, and the run 11 minutes. **Seven crawls in 10,000 broke the promise of 90%.** The worst had 132 polite
+connections to sites that answer in 20 ms. We have not yet found out why it went short.
