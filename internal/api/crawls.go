@@ -205,6 +205,8 @@ func whyNotFaster(c Crawl) string {
 		return "Its own max_pages limit: the last pages are on their way."
 	case "memory":
 		return "It finds pages and links faster than its worker's memory takes them, so it is being slowed."
+	case "cpu":
+		return "Its pages, or its patterns, take more than its part of a worker's CPU, so it is being slowed."
 	case "disk":
 		return "Its worker's disk is short of room, so its large files or its links wait. Nothing is lost."
 	case "trial":

@@ -55,6 +55,9 @@ func (p *Planner) measure(now time.Time, elapsed float64) {
 		a.slack += (a.unused() - a.slack) * smoothing
 		a.dropUnusedLoans(now)
 		a.reviseWant(now)
+		if p.level > 0 && a.stalled() {
+			a.want = min(a.want, 1.25*max(a.busy, a.inUse)+0.1)
+		}
 	}
 	for _, w := range p.workers {
 		w.reviseOverhead(elapsed)
@@ -80,6 +83,13 @@ func (a *account) unused() float64 {
 		}
 	}
 	return min(slots, a.share-a.inUse)
+}
+
+// stalled reports whether the crawl has used up a budget of its holder. While slots
+// are short it is owed little more than it uses: what is booked for it and lies idle
+// goes to whoever happens to be near, and not by weight.
+func (a *account) stalled() bool {
+	return a.demand.Limit == "cpu" || a.demand.Limit == "memory"
 }
 
 // backlogged reports whether the crawl had requests waiting wherever it may.

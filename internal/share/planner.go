@@ -278,7 +278,7 @@ func (p *Planner) Standing(crawl string) (Standing, bool) {
 		return Standing{}, false
 	}
 	s := Standing{Demand: a.demand.Slots, Share: a.share, InUse: a.inUse, Limit: a.demand.Limit}
-	if a.share < a.want {
+	if a.share < a.want && !a.stalled() {
 		s.Limit = "share"
 	}
 	return s, true

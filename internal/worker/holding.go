@@ -287,6 +287,8 @@ func (h *holding) demand(now time.Time, period time.Duration) (d *wire.Demand) {
 	d.CpuLoad = float64(h.busy.Swap(0)) / float64(period) / float64(runtime.GOMAXPROCS(0))
 	if h.tenure.disk.delays(h.flow.crawl) {
 		d.Limit = "disk"
+	} else if h.flow.uncaptured.Load() >= maxUncaptured {
+		d.Limit = "cpu"
 	} else if !h.flow.account.mayFetch() {
 		d.Limit = "memory"
 		if failing, _ := h.tenure.store.failing(); failing > time.Second {
