@@ -77,7 +77,6 @@ func (l *lane) overrun(n int) {
 
 func (l *lane) run() {
 	pprof.SetGoroutineLabels(context.Background()) // it is not the work of the crawl that started it
-	var polite time.Time
 	for q, job := l.next(nil, 0); job != nil; {
 		start := time.Now()
 		watch := time.AfterFunc(overrunTime, func() { l.overrun(1) })
@@ -86,14 +85,7 @@ func (l *lane) run() {
 			l.overrun(-1)
 		}
 		took := time.Since(start)
-		// Requests and replies come before the next page. But a job that overruns
-		// keeps the CPU for long when it is given it, and then we take as much.
-		if now := time.Now(); now.After(polite) {
-			runtime.Gosched()
-			if waited := time.Since(now); waited > overrunTime/2 {
-				polite = time.Now().Add(min(waited, overrunTime))
-			}
-		}
+		runtime.Gosched() // requests and replies come before the next page
 		q, job = l.next(q, took)
 	}
 }
