@@ -40,3 +40,14 @@ from `/metrics` and `/proc`.
 
 The ledger is not flat there. It gains one key for each crawl, the idempotency key, and ten minutes
 are not 24 hours.
+
+With `--set 'cluster.flags=[--keep-keys=1m]'`, so that keys expire within the run,
+it is flat, and every check held again:
+
+| After | 2.5 min | 5 min | 7 min | 9 min |
+|---|---|---|---|---|
+| Keys in the ledger | 11,555 | 11,437 | 11,229 | 11,528 |
+| Coordinator: resident MiB | 120 | 123 | 127 | 122 |
+
+The difference is about 1 KB of resident memory for each key. At that rate a full day of them costs each
+coordinator some 500 MB, which we have not run. An operator who cannot spare that should keep them for less.
