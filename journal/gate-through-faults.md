@@ -62,7 +62,7 @@ The last two need a double fault at the right moment, so a single run on real pr
 
 ## What stays
 
-- A new gate grants nothing while one live lease is unheard. Hosts on loan go on. `Gate.Unheard` names the lease, and
-  ending it is the only safe way forward.
+- A new gate grants nothing while one live lease is unheard. Hosts on loan go on. Ending that lease is the only safe
+  way forward, and the leader does so after 5 s ([seeded-fault-tests.md](seeded-fault-tests.md)).
 - A `Retry-After` reaches other crawls only through the gate. If its worker dies or is cut off first, they do not hear it.
 - The storms do not change a crawl's politeness or the operator's settings while they run. Those have single tests only.
