@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -49,7 +50,9 @@ type shipment struct {
 }
 
 func newShipper(t *tenure) *shipper {
-	return &shipper{tenure: t, shared: make(chan struct{}, maxSharedPacks), rounds: rounds{origin: t.started, interval: t.cfg.CommitInterval}}
+	// Workers that start together must not commit together.
+	origin := time.Now().Add(-rand.N(max(longestRound, t.cfg.CommitInterval)))
+	return &shipper{tenure: t, shared: make(chan struct{}, maxSharedPacks), rounds: rounds{origin: origin, interval: t.cfg.CommitInterval}}
 }
 
 // ship has write add about size bytes to a pack, and returns when that is stored

@@ -222,7 +222,6 @@ type Worker struct {
 	light        *lane          // the CPU
 	lanes        [weights]*lane // memory for large pages
 	cells        chan struct{}  // a token for each
-	started      time.Time
 
 	tenure atomic.Pointer[tenure]
 	// outOfTouch is set while the leader does not answer. A lease that begins then
@@ -260,7 +259,6 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		disk:         newDisk(spoolBytes),
 		robots:       partition.NewRobotsPool(cfg.MemoryBytes / 100 * robotsPercent),
 		cells:        make(chan struct{}, maxCells),
-		started:      time.Now(),
 	}
 	rpc.RegisterLenderServer(parts.Server, lender{w})
 	rpc.RegisterInspectorServer(parts.Server, inspector{w, make(chan struct{}, 1)})
