@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -55,6 +56,18 @@ func upkeepFlags(p *upkeep.Policy) *pflag.FlagSet {
 	return flags
 }
 
+// tuneForCoordinator suits Go's runtime to a small heap and many tiny calls, unless
+// the environment says otherwise. Cores beyond a few are spent on looking for work.
+func tuneForCoordinator() {
+	const cores, gcPercent = 4, 300
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > cores {
+		runtime.GOMAXPROCS(cores)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+}
+
 func coordinatorCommand() *cobra.Command {
 	var cfg coordinator.Config
 	var logs logFlags
@@ -69,6 +82,7 @@ func coordinatorCommand() *cobra.Command {
 			if _, ok := cfg.Peers[cfg.Name]; !ok && len(cfg.Peers) > 0 {
 				return usageError("--peers must list every coordinator, this one (%s) included", cfg.Name)
 			}
+			tuneForCoordinator()
 			cfg.Log = logs.logger().With("node", cfg.Name)
 			return stopped(cmd.Context(), coordinator.Run(cmd.Context(), cfg))
 		},
