@@ -19,6 +19,9 @@ const (
 	LeaseTTL = 3 * time.Second
 	// watchWait leaves time to answer within the second that a Watch may last.
 	watchWait = 900 * time.Millisecond
+	// commitsPerSecond is what all crawls together are asked to keep to, so that the
+	// ledger's cost stops growing with their number.
+	commitsPerSecond = 4000
 	// noNewsLife is for how long one barrier lets Watch say that there is no news.
 	noNewsLife = 250 * time.Millisecond
 )
@@ -58,6 +61,7 @@ func (l *Ledger) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.R
 	l.mirror.view(func(s *state) {
 		reply.LeaderAddress, reply.LeaderEpoch = s.leader.GetAddress(), s.stamps[keyLeader].revision
 		reply.Generation = max(1, s.generations.GetCurrent())
+		reply.RoundMs = int64(1000 * s.count("", crawl.Running) / commitsPerSecond)
 	})
 	return reply, nil
 }

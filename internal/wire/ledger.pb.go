@@ -379,6 +379,7 @@ type RenewReply struct {
 	LeaderEpoch   int64                  `protobuf:"varint,4,opt,name=leader_epoch,json=leaderEpoch,proto3" json:"leader_epoch,omitempty"`      // at least that of any leader chosen before the lease was created
 	Generation    int64                  `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`                           // for the names of new objects; see CommitRequest
 	GenerationMs  int64                  `protobuf:"varint,10,opt,name=generation_ms,json=generationMs,proto3" json:"generation_ms,omitempty"`  // the least time for which a generation is current
+	RoundMs       int64                  `protobuf:"varint,11,opt,name=round_ms,json=roundMs,proto3" json:"round_ms,omitempty"`                 // the time between a crawl's commits that the ledger can afford
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +452,13 @@ func (x *RenewReply) GetGeneration() int64 {
 func (x *RenewReply) GetGenerationMs() int64 {
 	if x != nil {
 		return x.GenerationMs
+	}
+	return 0
+}
+
+func (x *RenewReply) GetRoundMs() int64 {
+	if x != nil {
+		return x.RoundMs
 	}
 	return 0
 }
@@ -1085,7 +1093,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\vAccuseReply\"L\n" +
 	"\fRenewRequest\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.fairshare.LeaseR\x05lease\x12\x14\n" +
-	"\x05first\x18\x02 \x01(\bR\x05first\"\xcc\x01\n" +
+	"\x05first\x18\x02 \x01(\bR\x05first\"\xe7\x01\n" +
 	"\n" +
 	"RenewReply\x12\x18\n" +
 	"\aexpired\x18\x01 \x01(\bR\aexpired\x12\x15\n" +
@@ -1096,7 +1104,8 @@ const file_ledger_proto_rawDesc = "" +
 	"generation\x18\x05 \x01(\x03R\n" +
 	"generation\x12#\n" +
 	"\rgeneration_ms\x18\n" +
-	" \x01(\x03R\fgenerationMs\"$\n" +
+	" \x01(\x03R\fgenerationMs\x12\x19\n" +
+	"\bround_ms\x18\v \x01(\x03R\aroundMs\"$\n" +
 	"\fLeaveRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"\f\n" +
 	"\n" +

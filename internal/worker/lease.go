@@ -89,6 +89,7 @@ func (t *tenure) renewAt(ch *choice, first bool, outcomes chan<- renewal) {
 func (t *tenure) renewed(r renewal) {
 	t.generation.Store(max(t.generation.Load(), r.reply.Generation))
 	t.generationMS.Store(r.reply.GenerationMs)
+	t.shipper.rounds.advise(time.Duration(r.reply.RoundMs) * time.Millisecond)
 	t.leader.learn(r.reply.LeaderAddress, r.reply.LeaderEpoch)
 	// The reaper counts from when it saw this renewal, which is after it was sent.
 	if lapsed := t.permit.set(r.sent.Add(time.Duration(r.reply.TtlMs)*time.Millisecond - leaseMargin)); lapsed {

@@ -7,7 +7,8 @@ import (
 
 const (
 	// A round lasts at least roundsPerAnswer times as long as the ledger takes to
-	// answer a commit, but no longer than longestRound for that reason.
+	// answer a commit, and as long as it advises, but no longer than longestRound for
+	// those reasons.
 	roundsPerAnswer = 10
 	longestRound    = 5 * time.Second
 )
@@ -16,15 +17,22 @@ const (
 // is what lets them share a pack.
 //
 // A commit costs the ledger the same however many pages it holds, so a ledger that
-// is slow gets fewer. That also leaves gaps for a user's change to a crawl, which
-// must be decided again whenever a commit gets in before it.
+// is slow, or has very many crawls, gets fewer. That also leaves gaps for a user's
+// change to a crawl, which is decided again whenever a commit gets in before it.
 type rounds struct {
 	origin   time.Time
 	interval time.Duration
 
 	mu         sync.Mutex
+	advised    time.Duration
 	lastAnswer time.Time
 	took       [2]time.Duration // the last commit, and the one before
+}
+
+func (r *rounds) advise(length time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.advised = length
 }
 
 // answered notes how long a commit took. Commits that overlap count as one, so an
@@ -41,10 +49,10 @@ func (r *rounds) answered(sent, now time.Time) {
 func (r *rounds) next(now time.Time) time.Time {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	stretched := min(roundsPerAnswer*min(r.took[0], r.took[1]), longestRound)
-	if now.Sub(r.lastAnswer) > 2*longestRound {
-		stretched = 0 // a worker that only borrows would never learn better
+	wanted := r.advised
+	if now.Sub(r.lastAnswer) < 2*longestRound { // or a worker that only borrows would never learn better
+		wanted = max(wanted, roundsPerAnswer*min(r.took[0], r.took[1]))
 	}
-	length := max(r.interval, stretched.Truncate(r.interval))
+	length := max(r.interval, min(wanted, longestRound).Truncate(r.interval))
 	return r.origin.Add(now.Sub(r.origin).Truncate(length) + length)
 }

@@ -29,3 +29,15 @@ func TestRoundsLengthenOnlyWhileTheLedgerStaysSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestRoundsFollowTheLedgersAdviceInWholeIntervals(t *testing.T) {
+	for advised, want := range map[time.Duration]time.Duration{
+		0: time.Second, 2500 * time.Millisecond: 2 * time.Second, time.Minute: longestRound,
+	} {
+		r := rounds{origin: time.Unix(1, 0), interval: time.Second}
+		r.advise(advised)
+		if got := r.next(r.origin).Sub(r.origin); got != want {
+			t.Errorf("advised %v: a round lasts %v, want %v", advised, got, want)
+		}
+	}
+}
