@@ -29,6 +29,7 @@ type backlog struct {
 	recent []key
 
 	awaited bool // a host may be idle for want of these links
+	hurried bool // the caller is waiting for their count
 }
 
 // A block is a series of entries. Each is a seed, or a page followed by its links.
@@ -88,6 +89,16 @@ func (b *backlog) clearRecent(fingerprints []key) {
 			fingerprints[i] = key{}
 		}
 		*slot = fingerprint
+	}
+}
+
+// Hurry makes the sieve check the present backlog with hardly a rest.
+func (f *Frontier) Hurry() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.backlog.links > 0 && !f.backlog.hurried {
+		f.backlog.hurried = true
+		f.siever.poke()
 	}
 }
 

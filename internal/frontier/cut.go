@@ -165,7 +165,7 @@ func (c *Cut) Finish(ctx context.Context) ([]byte, error) {
 		c.data = c.compress(c.encode(j.pace), j.pace)
 		return 0, nil
 	})
-	if errors.Is(err, errPanic) {
+	if errors.Is(err, ErrPanic) {
 		c.f.locked(func() { c.f.fail(err) })
 	}
 	return c.data, err

@@ -55,8 +55,8 @@ type Stats struct {
 	DownloadedBytes int64
 	BackgroundTime  time.Duration
 
-	// Err ends the frontier's background work. Unless it is ErrDamaged, the
-	// last commit is sound and can be opened again.
+	// Err ends the frontier's background work. It is ErrDamaged, ErrPanic or ErrLost,
+	// and after the last the frontier should be opened again from its last commit.
 	Err error
 }
 

@@ -62,7 +62,7 @@ func FuzzOpen(f *testing.F) {
 					}
 				}
 			}
-			if err := h.Stats().Err; errors.Is(err, errPanic) {
+			if err := h.Stats().Err; errors.Is(err, ErrPanic) {
 				t.Fatal(err)
 			}
 			h.Cut(true).Finish(context.Background())

@@ -103,14 +103,15 @@ func (j *job) acquire(semaphore chan struct{}) error {
 // which it can be repeated.
 type step func(*job) (wait time.Duration, err error)
 
-var errPanic = errors.New("frontier panicked")
+// ErrPanic means that background work panicked, which trying again would only repeat.
+var ErrPanic = errors.New("frontier panicked")
 
 // do runs a step in the job's turn, and contains a panic.
 func (j *job) do(s step) (wait time.Duration, err error) {
 	j.beginTurn()
 	defer func() {
 		if r := recover(); r != nil {
-			err = fmt.Errorf("%w: %v\n%s", errPanic, r, debug.Stack())
+			err = fmt.Errorf("%w: %v\n%s", ErrPanic, r, debug.Stack())
 		}
 		j.closeFiles()
 		j.endTurn()
@@ -155,7 +156,7 @@ func (j *job) report(err error) (changed bool) {
 	j.reading, j.trouble = nil, ""
 	switch {
 	case err == nil:
-	case errors.Is(err, ErrDamaged), errors.Is(err, ErrLost), errors.Is(err, errPanic):
+	case errors.Is(err, ErrDamaged), errors.Is(err, ErrLost), errors.Is(err, ErrPanic):
 		f.fail(err)
 		return true
 	case errors.Is(err, errDisk):

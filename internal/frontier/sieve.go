@@ -90,6 +90,8 @@ func (s *sieve) due(now time.Time) time.Duration {
 		return s.calmUntil.Sub(now)
 	case s.backlog.links >= s.budget.batchLinks():
 		return 0
+	case s.backlog.hurried:
+		rest = s.cost
 	case s.backlog.awaited:
 		rest = max(restFactor*s.cost, awaitedRest)
 	}
@@ -104,7 +106,7 @@ func (s *sieve) nextBatch() []*block {
 		blocks++
 	}
 	if blocks == len(s.backlog.blocks) {
-		s.backlog.awaited = false
+		s.backlog.awaited, s.backlog.hurried = false, false
 	}
 	s.scratchBytes = int64(links) * probeBytes
 	return slices.Clone(s.backlog.blocks[:blocks])

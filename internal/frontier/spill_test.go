@@ -267,7 +267,7 @@ func TestPanicInTheBackgroundStopsOnlyItsOwnCrawl(t *testing.T) {
 	withGiant(t, 256<<10, 2000, 3, func(t *testing.T, g giant) {
 		g.objects.SetHook(func(storetest.Call) storetest.Fault { panic("a bug") })
 		g.reopen()
-		if rest(); !errors.Is(g.Stats().Err, errPanic) {
+		if rest(); !errors.Is(g.Stats().Err, ErrPanic) {
 			t.Errorf("%+v", g.Stats())
 		}
 		if _, err := g.Cut(true).Finish(context.Background()); err == nil {

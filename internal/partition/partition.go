@@ -58,6 +58,9 @@ const (
 	handOverGrace = 8 * time.Second
 )
 
+// sieveGrace is how much longer a suspended crawl is held while its links are counted.
+const sieveGrace = 5 * time.Second
+
 // A Partition is safe for concurrent use, but makes one Cut at a time.
 type Partition struct {
 	cfg   Config
@@ -223,7 +226,7 @@ func (p *Partition) HandOver(now time.Time, successor string) {
 func (p *Partition) due() (wire.Ending, string) {
 	stats, limits := p.frontier.Stats(), p.spec.Limits
 	switch {
-	case !p.run:
+	case !p.run, p.leaving && stats.Unsieved > 0: // the next holder finishes the count, and then judges
 		return wire.Ending_RELEASE, ""
 	case limits.MaxPages != nil && p.counts.Saved >= *limits.MaxPages:
 		return wire.Ending_FINISH, crawl.ReasonMaxPages
@@ -243,6 +246,7 @@ func (p *Partition) review(now time.Time) (woundDown bool) {
 		return false
 	}
 	ending, _ := p.due()
+	unsieved := p.urgeSieve(ending)
 	if ending == wire.Ending_KEEP {
 		if !p.stopBy.IsZero() {
 			p.stopBy = time.Time{}
@@ -258,10 +262,25 @@ func (p *Partition) review(now time.Time) (woundDown bool) {
 		p.recallAll()
 	}
 	woundDown = ending == wire.Ending_FINISH || p.queue.lent == 0 || !now.Before(p.stopBy)
+	if unsieved && !p.leaving {
+		// Nobody will sieve after this commit, so its count of URLs has to be whole.
+		// Only a user who suspends is waiting for it.
+		woundDown = !p.run && !now.Before(p.stopBy.Add(sieveGrace))
+	}
 	if woundDown {
 		p.cfg.Urge()
 	}
 	return woundDown
+}
+
+// urgeSieve reports whether links are unsieved, and hurries them if the crawl is
+// ending, or if they could take it past max_frontier.
+func (p *Partition) urgeSieve(ending wire.Ending) (unsieved bool) {
+	stats, limit := p.frontier.Stats(), p.spec.Limits.MaxFrontier
+	if stats.Unsieved > 0 && (ending != wire.Ending_KEEP && !p.leaving || limit != nil && stats.Pending+stats.Unsieved > *limit) {
+		p.frontier.Hurry()
+	}
+	return stats.Unsieved > 0
 }
 
 // A Round is what the holder must do after Tend.
@@ -287,8 +306,12 @@ func (p *Partition) Tend(now time.Time) (Round, error) {
 	}
 	p.robots.trim()
 	round.Next = earliest(round.Next, p.refresh(now))
-	if !p.review(now) {
-		round.Next = earliest(round.Next, p.stopBy)
+	if !p.review(now) && !p.stopBy.IsZero() {
+		for _, deadline := range []time.Time{p.stopBy, p.stopBy.Add(sieveGrace)} {
+			if deadline.After(now) {
+				round.Next = earliest(round.Next, deadline)
+			}
+		}
 	}
 	round.Recalled = p.local.takeRecalled()
 	return round, nil

@@ -285,3 +285,48 @@ func TestDamagedLogIsReportedAsDamage(t *testing.T) {
 		}
 	})
 }
+
+// A spilled frontier counts links some time after their page, and nothing counts
+// them once the partition has been given up.
+func TestLastCommitOfASpilledCrawlCountsEveryLink(t *testing.T) {
+	const linksEach, pages = 1000, 40
+	for name, configure := range map[string]func(*crawl.Limits){
+		"max_pages":    func(l *crawl.Limits) { l.MaxPages = new(int64(pages)) },
+		"max_frontier": func(l *crawl.Limits) { l.MaxFrontier = new(int64(pages * linksEach)) },
+		"suspend":      nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBench(t, func(s *crawl.Spec) {
+					if s.Politeness.Robots = crawl.RobotsIgnore; configure != nil {
+						configure(&s.Limits)
+					}
+				})
+				b.site = func(task *wire.Task) *wire.Result {
+					urls := make([]string, linksEach)
+					for i := range urls {
+						urls[i] = fmt.Sprintf("http://h0.test/%d-%d", task.Id, i)
+					}
+					return linking(crawl.HopLink, urls...)
+				}
+				// The sieve's clock stands still, so it runs only when it is hurried.
+				for b.ending == nil {
+					if configure == nil && b.p.run && b.p.counts.Saved >= pages {
+						a := b.assignment()
+						if a.Run = false; b.p.Update(b.now, a) != nil {
+							t.Fatal("cannot suspend")
+						}
+					}
+					b.advance(time.Second)
+					b.visit()
+					b.commit()
+					synctest.Wait()
+				}
+				got := b.head.Position
+				if !b.p.frontier.Stats().Spilled || got.Discovered != 1+got.Saved*linksEach || got.Saved > pages+4 {
+					t.Errorf("saved %d pages and discovered %d URLs: %+v", got.Saved, got.Discovered, b.p.frontier.Stats())
+				}
+			})
+		})
+	}
+}

@@ -225,7 +225,7 @@ func (s *story) checkComplete(saved *refSet) {
 		}
 	}
 	counts := s.knownAt(s.final.Sent)
-	exact := whole || s.auditor.Workload.Judge.Frontier
+	exact := s.Last().State == record.Finished || s.Reason == "max_frontier" || s.auditor.Workload.Judge.Frontier
 	if counts.Discovered > implied.size || exact && counts.Discovered != implied.size {
 		s.breach(NothingLost, "discovered %d URLs, but its saved pages imply %d", counts.Discovered, implied.size)
 	}
