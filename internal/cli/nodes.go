@@ -97,7 +97,8 @@ func coordinatorCommand() *cobra.Command {
 	flags.StringVar(&cfg.StoreURL, "store", "", storeUsage)
 	flags.IntVar(&cfg.MaxRunning, "max-running", 0, maxRunningUsage)
 	flags.AddFlagSet(upkeepFlags(&cfg.Upkeep))
-	cfg.ExportDiskBytes = export.DefaultDiskBytes
+	cfg.WarmRate, cfg.ExportDiskBytes = coordinator.DefaultWarmRate, export.DefaultDiskBytes
+	flags.Var((*byteSize)(&cfg.WarmRate), "warm-rate", "how much all workers together may read each second to cache the frontiers that they take over")
 	flags.Var((*byteSize)(&cfg.ExportDiskBytes), "export-disk", "the most disk that indexes, logs and reports may take under --data; one tenant gets half")
 	flags.StringVar(&cfg.TLSCert, "tls-cert", "", "serve the API over HTTPS with this certificate `file`")
 	flags.StringVar(&cfg.TLSKey, "tls-key", "", "the `file` with that certificate's key")

@@ -37,7 +37,8 @@ type Parts struct {
 	Names      map[string]string // of the coordinators, by their Address
 	Store      store.Store
 	Network    rpc.Network
-	MaxRunning int // zero: derived from the live slots
+	MaxRunning int   // zero: derived from the live slots
+	WarmRate   int64 // zero: DefaultWarmRate
 	Upkeep     upkeep.Policy
 	// Identity returns the identity that the cluster's store bears, or nothing while
 	// that is unknown. If it is nil, any store is taken for the cluster's.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -63,7 +64,7 @@ func (c *Coordinator) lead(ctx context.Context) error {
 	leases, _ := c.ledger.Leases()
 	l := &leader{
 		ledger: c.ledger, term: term, log: log, leases: map[string]*wire.LeaseRecord{},
-		shares: newShares(), gate: newGatekeeper(c.ledger, term, leases),
+		shares: newShares(cmp.Or(c.parts.WarmRate, DefaultWarmRate)), gate: newGatekeeper(c.ledger, term, leases),
 		upkeep: upkeep.New(upkeep.Config{
 			Policy: c.parts.Upkeep, Ledger: c.ledger, Term: term, Store: c.parts.Store, CheckStore: c.checkStore, Log: log,
 		}),

@@ -39,6 +39,7 @@ type Config struct {
 	Replaces          string            // the address at which this name was before, if it has moved
 	StoreURL, Secret  string
 	MaxRunning        int    // zero: derived from the live slots
+	WarmRate          int64  // zero: DefaultWarmRate
 	ExportDiskBytes   int64  // zero: export.DefaultDiskBytes
 	TLSCert, TLSKey   string // files, if the API is to serve TLS
 	Upkeep            upkeep.Policy
@@ -75,7 +76,7 @@ func Run(ctx context.Context, cfg Config) error {
 	var identity atomic.Pointer[string]
 	identity.Store(new(""))
 	c := New(Parts{
-		Address: address, Names: names(cfg), Store: objects, Network: pool, MaxRunning: cfg.MaxRunning,
+		Address: address, Names: names(cfg), Store: objects, Network: pool, MaxRunning: cfg.MaxRunning, WarmRate: cfg.WarmRate,
 		Upkeep: cfg.Upkeep, Identity: func() string { return *identity.Load() }, Log: cfg.Log,
 	})
 	nodeServer := security.NewServer()

@@ -14,10 +14,14 @@ import (
 
 const planInterval = 500 * time.Millisecond
 
+// DefaultWarmRate is in bytes a second, and lets a few workers warm at their full speed.
+const DefaultWarmRate = 256 << 20
+
 // shares is the leader's planner, and the last report of each worker.
 type shares struct {
 	mu      sync.Mutex
 	planner *share.Planner
+	warm    *share.WarmBudget
 	workers map[string]*reporter // by lease
 	starts  []*rpc.Start         // not older than startsLife, after the next standings
 }
@@ -31,8 +35,8 @@ type reporter struct {
 	storeExcused, touchExcused time.Time
 }
 
-func newShares() *shares {
-	return &shares{planner: share.NewPlanner(), workers: map[string]*reporter{}}
+func newShares(warmBytesPerSecond int64) *shares {
+	return &shares{planner: share.NewPlanner(), warm: share.NewWarmBudget(warmBytesPerSecond), workers: map[string]*reporter{}}
 }
 
 func (s *shares) join(record *wire.LeaseRecord) {
@@ -69,7 +73,11 @@ func (s *shares) report(usage *wire.Usage) *wire.Grants {
 		}
 	}
 	s.planner.Report(time.Now(), usage)
-	return s.planner.Grants(usage.Lease)
+	grants := s.planner.Grants(usage.Lease)
+	if grants != nil {
+		grants.WarmBytesPerS = s.warm.Report(time.Now(), usage.Lease, usage.Warming, len(s.workers))
+	}
+	return grants
 }
 
 func (s *shares) plan() error {

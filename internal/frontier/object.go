@@ -63,6 +63,7 @@ func (j *job) upload(o *object, data []byte) error {
 
 // download copies o into the cache, at the pool's rate.
 func (j *job) download(o *object) error {
+	j.pool.downloads.Add(1)
 	j.pool.warming.Add(1)
 	defer j.pool.warming.Add(-1)
 	j.f.warming.Add(1)

@@ -12,7 +12,7 @@ import (
 
 const (
 	defaultDiskBytes = 4 << 30
-	defaultWarmRate  = 64 << 20 // bytes a second
+	maxWarmRate      = 64 << 20 // bytes a second
 	warmQuantumBytes = 256 << 10
 
 	// maxBlockBytes bounds what any stored bytes may expand to.
@@ -34,14 +34,15 @@ type Pool struct {
 	usedBytes  atomic.Int64
 	large      atomic.Int64 // frontiers that use enough to count in a fair division
 
-	turn    chan time.Duration // the right to compute, and how long it was used since its last rest
-	merging chan struct{}      // bounds the tables being built by merges
-	warm    *rate.Limiter
-	warming atomic.Int64
-	cache   *cache
-	encoder *zstd.Encoder // for cuts
-	decoder *zstd.Decoder
-	running sync.WaitGroup
+	turn      chan time.Duration // the right to compute, and how long it was used since its last rest
+	merging   chan struct{}      // bounds the tables being built by merges
+	warm      *rate.Limiter
+	warming   atomic.Int64
+	downloads atomic.Int64
+	cache     *cache
+	encoder   *zstd.Encoder // for cuts
+	decoder   *zstd.Decoder
+	running   sync.WaitGroup
 }
 
 // NewPool returns a pool that caches in dir, and whose frontiers together keep
@@ -64,7 +65,7 @@ func NewPool(dir string, memoryBytes int64) (*Pool, error) {
 		limitBytes: max(memoryBytes, 4<<10),
 		turn:       make(chan time.Duration, 1),
 		merging:    make(chan struct{}, 2),
-		warm:       rate.NewLimiter(defaultWarmRate, warmQuantumBytes),
+		warm:       rate.NewLimiter(maxWarmRate, warmQuantumBytes),
 		cache:      cache,
 		encoder:    encoder,
 		decoder:    decoder,
@@ -76,14 +77,17 @@ func NewPool(dir string, memoryBytes int64) (*Pool, error) {
 // Load is the part of the pool's memory that is in use.
 func (p *Pool) Load() float64 { return float64(p.usedBytes.Load()) / float64(p.limitBytes) }
 
-// SetWarmRate bounds the bytes a second that the pool downloads into its cache.
-// The few blocks that a frontier needs to give out URLs do not count.
+// SetWarmRate bounds the bytes a second that the pool downloads into its cache, from
+// 256 KiB to 64 MiB. The few blocks that a frontier needs to give out URLs do not count.
 func (p *Pool) SetWarmRate(bytesPerSecond int64) {
-	p.warm.SetLimit(rate.Limit(max(bytesPerSecond, warmQuantumBytes)))
+	p.warm.SetLimit(rate.Limit(min(max(bytesPerSecond, warmQuantumBytes), maxWarmRate)))
 }
 
 // Warming is the number of downloads that are running or waiting for the rate.
 func (p *Pool) Warming() int { return int(p.warming.Load()) }
+
+// Downloads is the number that have begun so far.
+func (p *Pool) Downloads() int64 { return p.downloads.Load() }
 
 // SetDiskLimit bounds the cache, which is 4 GiB by default. To be sieved at
 // full speed, a crawl needs 16 bytes of it for each URL.

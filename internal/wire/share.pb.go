@@ -32,6 +32,7 @@ type Usage struct {
 	Flows          []*FlowUsage           `protobuf:"bytes,6,rep,name=flows,proto3" json:"flows,omitempty"`
 	StartedAgo     map[string]int64       `protobuf:"bytes,50,rep,name=started_ago,json=startedAgo,proto3" json:"started_ago,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // nanoseconds since a new crawl's first request, once
 	UnansweredMs   int64                  `protobuf:"varint,20,opt,name=unanswered_ms,json=unansweredMs,proto3" json:"unanswered_ms,omitempty"`                                                                     // since the first report after the last that was answered
+	Warming        bool                   `protobuf:"varint,40,opt,name=warming,proto3" json:"warming,omitempty"`                                                                                                   // it has been copying frontiers into its cache since its last report
 	StoreFull      bool                   `protobuf:"varint,30,opt,name=store_full,json=storeFull,proto3" json:"store_full,omitempty"`                                                                              // the store has lately refused an upload for want of room
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -121,6 +122,13 @@ func (x *Usage) GetUnansweredMs() int64 {
 		return x.UnansweredMs
 	}
 	return 0
+}
+
+func (x *Usage) GetWarming() bool {
+	if x != nil {
+		return x.Warming
+	}
+	return false
 }
 
 func (x *Usage) GetStoreFull() bool {
@@ -298,8 +306,9 @@ type Grants struct {
 	Epoch         int64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Grants        []*Grant               `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
 	Moves         []*Move                `protobuf:"bytes,3,rep,name=moves,proto3" json:"moves,omitempty"`
-	Level         float64                `protobuf:"fixed64,4,opt,name=level,proto3" json:"level,omitempty"`                               // slots owed to each unit of weight; 0 while there are enough for all
-	RestedSlots   int32                  `protobuf:"varint,5,opt,name=rested_slots,json=restedSlots,proto3" json:"rested_slots,omitempty"` // slots that only prompt crawls may use, because the worker needs its CPU for lending
+	Level         float64                `protobuf:"fixed64,4,opt,name=level,proto3" json:"level,omitempty"`                                         // slots owed to each unit of weight; 0 while there are enough for all
+	RestedSlots   int32                  `protobuf:"varint,5,opt,name=rested_slots,json=restedSlots,proto3" json:"rested_slots,omitempty"`           // slots that only prompt crawls may use, because the worker needs its CPU for lending
+	WarmBytesPerS int64                  `protobuf:"varint,6,opt,name=warm_bytes_per_s,json=warmBytesPerS,proto3" json:"warm_bytes_per_s,omitempty"` // its part of the cluster's budget for copying frontiers into caches
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +374,13 @@ func (x *Grants) GetLevel() float64 {
 func (x *Grants) GetRestedSlots() int32 {
 	if x != nil {
 		return x.RestedSlots
+	}
+	return 0
+}
+
+func (x *Grants) GetWarmBytesPerS() int64 {
+	if x != nil {
+		return x.WarmBytesPerS
 	}
 	return 0
 }
@@ -532,7 +548,7 @@ var File_share_proto protoreflect.FileDescriptor
 
 const file_share_proto_rawDesc = "" +
 	"\n" +
-	"\vshare.proto\x12\tfairshare\"\xa2\x03\n" +
+	"\vshare.proto\x12\tfairshare\"\xbc\x03\n" +
 	"\x05Usage\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x19\n" +
 	"\bcpu_load\x18\x02 \x01(\x01R\acpuLoad\x12\x1f\n" +
@@ -543,7 +559,8 @@ const file_share_proto_rawDesc = "" +
 	"\x05flows\x18\x06 \x03(\v2\x14.fairshare.FlowUsageR\x05flows\x12A\n" +
 	"\vstarted_ago\x182 \x03(\v2 .fairshare.Usage.StartedAgoEntryR\n" +
 	"startedAgo\x12#\n" +
-	"\runanswered_ms\x18\x14 \x01(\x03R\funansweredMs\x12\x1d\n" +
+	"\runanswered_ms\x18\x14 \x01(\x03R\funansweredMs\x12\x18\n" +
+	"\awarming\x18( \x01(\bR\awarming\x12\x1d\n" +
 	"\n" +
 	"store_full\x18\x1e \x01(\bR\tstoreFull\x1a=\n" +
 	"\x0fStartedAgoEntry\x12\x10\n" +
@@ -561,13 +578,14 @@ const file_share_proto_rawDesc = "" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04busy\x18\x02 \x01(\x01R\x04busy\x12\x18\n" +
 	"\awaiting\x18\x03 \x01(\x01R\awaiting\x12\x18\n" +
-	"\agranted\x18\x04 \x01(\x01R\agranted\"\xa8\x01\n" +
+	"\agranted\x18\x04 \x01(\x01R\agranted\"\xd1\x01\n" +
 	"\x06Grants\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12(\n" +
 	"\x06grants\x18\x02 \x03(\v2\x10.fairshare.GrantR\x06grants\x12%\n" +
 	"\x05moves\x18\x03 \x03(\v2\x0f.fairshare.MoveR\x05moves\x12\x14\n" +
 	"\x05level\x18\x04 \x01(\x01R\x05level\x12!\n" +
-	"\frested_slots\x18\x05 \x01(\x05R\vrestedSlots\"\xe8\x01\n" +
+	"\frested_slots\x18\x05 \x01(\x05R\vrestedSlots\x12'\n" +
+	"\x10warm_bytes_per_s\x18\x06 \x01(\x03R\rwarmBytesPerS\"\xe8\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\x01R\x05slots\x12%\n" +

@@ -50,7 +50,8 @@ type flow struct {
 	permit    *permit
 	patience  time.Duration // how long the only waiting visit may wait for a slot; zero is for ever
 
-	unstarted bool // the crawl has never made a request; guarded by the slots' lock
+	takeover  *takeover // nil unless the crawl's partition was resumed here
+	unstarted bool      // the crawl has never made a request; guarded by the slots' lock
 	slots     *slotFlow
 	account   *account
 	light     laneQueue

@@ -49,6 +49,9 @@ func newHolding(t *tenure, a *wire.Assignment) *holding {
 	h.discovered.Store(a.Head.GetPosition().GetDiscovered())
 	h.flow = newFlow(ctx, t, a.Crawl, 1, h, t.permit)
 	h.flow.unstarted = a.Head.GetPosition().GetSequence() == 0
+	if !h.flow.unstarted {
+		h.flow.takeover = &takeover{Store: t.store, log: h.flow.log.With("discovered", h.discovered.Load()), began: time.Now()}
+	}
 	return h
 }
 
@@ -117,6 +120,9 @@ func (h *holding) load(ctx context.Context, a *wire.Assignment) (p *partition.Pa
 	cfg := partition.Config{
 		Store: t.store, Pool: t.pool, Robots: t.robots, Agent: t.agent, NewName: h.newName,
 		Wake: h.flow.wake.raise, Urge: h.urgent.raise,
+	}
+	if h.flow.takeover != nil {
+		cfg.Store = h.flow.takeover
 	}
 	err = persist(ctx, partition.Damaged, func() error {
 		if p, err = partition.Open(ctx, cfg, a, time.Now); err != nil && ctx.Err() == nil {
@@ -194,7 +200,10 @@ func (h *holding) exchange(request *wire.ExchangeRequest) (reply *wire.ExchangeR
 	defer contain(h.crashed)
 	start := time.Now()
 	defer func() { h.busy.Add(int64(time.Since(start))) }()
-	return h.partition.Load().Exchange(start, request, h.tenure.permit.left())
+	if reply = h.partition.Load().Exchange(start, request, h.tenure.permit.left()); len(reply.Visits) > 0 {
+		h.flow.takeover.fetching()
+	}
+	return reply
 }
 
 // commit makes the partition's commits, one at a time, and ends the holding with the last.
@@ -214,7 +223,9 @@ func (h *holding) commit(ctx context.Context, p *partition.Partition) {
 }
 
 func (h *holding) commitCut(ctx context.Context, p *partition.Partition, cut *partition.Cut) error {
-	final := func(err error) bool { return partition.Damaged(err) || errors.Is(err, frontier.ErrLost) }
+	final := func(err error) bool {
+		return partition.Damaged(err) || errors.Is(err, frontier.ErrLost) || errors.Is(err, frontier.ErrPanic)
+	}
 	if err := persist(ctx, final, func() error { return cut.Prepare(ctx) }); err != nil {
 		return err
 	}

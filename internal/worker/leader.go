@@ -123,11 +123,13 @@ func (t *tenure) listenToGate() {
 func (t *tenure) report() {
 	var grants *wire.Grants
 	var unanswered time.Time
-	last, lastCPU := time.Now(), cpuTime()
+	last, lastCPU, downloads := time.Now(), cpuTime(), t.pool.Downloads()
 	for sleep(t.ctx, reportInterval-time.Since(last)) {
 		now, cpu := time.Now(), cpuTime()
 		usage := t.usage(now, now.Sub(last), cpu-lastCPU)
 		last, lastCPU = now, cpu
+		begun := t.pool.Downloads()
+		usage.Warming, downloads = begun > downloads || t.pool.Warming() > 0, begun
 		t.cpuLoad.Store(new(usage.CpuLoad))
 		unanswered = earliest(unanswered, now)
 		usage.UnansweredMs = now.Sub(unanswered).Milliseconds()
@@ -137,6 +139,7 @@ func (t *tenure) report() {
 				grants, unanswered = reply, time.Time{}
 				t.slots.apply(grants)
 				t.move(grants.Moves)
+				t.pool.SetWarmRate(grants.WarmBytesPerS)
 			}
 			return err
 		})

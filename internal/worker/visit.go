@@ -127,6 +127,7 @@ func (v *visit) try(task *wire.Task) bool {
 	if task.Robots {
 		request.MaxBodyBytes = robots.MaxBytes // the crawl's own limit must not cut rules off
 	}
+	f.takeover.fetching()
 	start := time.Now()
 	x, err := f.tenure.fetcher.Do(v.ctx, request)
 	v.lastEnd = time.Now()
