@@ -10,12 +10,12 @@ often 24 or 96 KB, so frontiers spill, and garbage is collected every 3 or 5 s, 
 
 | test | runs | what strikes | what is asked, beyond the contract |
 |---|---|---|---|
-| storm | 1,000 | 5 to 25 of 27 kinds of fault in 45 s | all crawls finish afterwards |
+| storm | 1,000 | 5 to 25 of 26 kinds of fault in 45 s | all crawls finish afterwards |
 | timid crawls | 250 | cuts, crashes and elections, on slow sites | the same |
 | outage | 250 | the ledger, the leader or the store, for 4 to 30 s | no lease or partition is lost; retries are bounded |
 | grey failure | 250 | one that never ends | all crawls finish while it lasts |
 
-At 89d858d all 1,750 passed: 1.44 million requests, and 369,000 results from borrowers.
+At 89d858d all 1,750 passed, with 1.44 million requests and 369,000 results from borrowers, and again at 6cb39d6.
 
 **A seed is not a replay.** It fixes the workload and the plan of faults. Go still orders the goroutines that wake at
 one instant, and the nodes draw their own random numbers. Making that repeatable would take a scheduler of our own under
