@@ -24,6 +24,10 @@ const (
 	// latency, before it takes slots from those that have too many.
 	starvedWait = 2.0
 
+	// squatSeconds is how long, beyond its usual latency, a flow may hold more than
+	// its rate without ending a request while others wait.
+	squatSeconds = 3.0
+
 	// maxAborts is how often one URL may be aborted, so that slow pages finish.
 	maxAborts = 2
 
@@ -49,6 +53,11 @@ type warrant struct {
 // preempt picks a request to abort for a blocked candidate, if the time has
 // come, and says when to ask again.
 func (s *Slicer) preempt(c candidate) (victim *Request, again float64) {
+	if victim = s.squatter(c.flow); victim != nil {
+		victim.state = aborted
+		s.abortBudget--
+		return victim, s.now + recheckSeconds
+	}
 	if c.rank == rankSpare || c.rank != rankFresh && s.abortBudget < 1 {
 		return nil, s.now + reviewSeconds
 	}
@@ -68,6 +77,34 @@ func (s *Slicer) preempt(c candidate) (victim *Request, again float64) {
 		}
 	}
 	return victim, s.nextAbort
+}
+
+// squatter returns the youngest request of a flow that holds a whole slot too many,
+// and shows no sign of giving any back. Spread over its neighbours, the loss starves
+// none of them, but with a dozen such flows they all miss their shares.
+func (s *Slicer) squatter(waiting *Flow) *Request {
+	if s.now < s.nextEviction || s.abortBudget < 1 || waiting.sluggish(s.now) {
+		return nil
+	}
+	s.nextEviction = s.now + recheckSeconds
+	for _, f := range s.active {
+		// The end of a request that was evicted is no sign of anything.
+		stuck := s.now-f.progressed >= squatSeconds+f.meanLatency || f.evicted > 0 && s.now-f.evicted < squatSeconds
+		if !stuck || f.granted == 0 || float64(len(f.running)) < f.rate+1 {
+			continue
+		}
+		var youngest *Request
+		for _, r := range f.running {
+			if r.state == running && r.Aborts == 0 && (youngest == nil || r.since > youngest.since) {
+				youngest = r
+			}
+		}
+		if youngest != nil {
+			f.evicted = s.now
+			return youngest
+		}
+	}
+	return nil
 }
 
 // warrant returns what a candidate may abort, and from when.

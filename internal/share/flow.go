@@ -91,6 +91,7 @@ type Flow struct {
 	meanRunning float64 // over about meanSeconds
 	meanLatency float64
 	finished    int        // requests, counted only while they weigh on meanLatency
+	evicted     float64    // when it last lost a request as a squatter
 	progressed  float64    // when a request last ended, or one began with none running
 	shortSince  float64    // since when it has been asking for more while well short of its grant
 	served      float64    // when a request last left the queue

@@ -52,8 +52,9 @@ type Slicer struct {
 	stepped    float64
 	withheld   int // free slots that the last Step kept from waiting requests
 
-	abortBudget float64
-	nextAbort   float64
+	abortBudget  float64
+	nextAbort    float64
+	nextEviction float64 // when to look for a squatter again
 }
 
 // NewSlicer returns a Slicer that never runs more than slots requests at once.

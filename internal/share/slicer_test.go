@@ -147,3 +147,28 @@ func BenchmarkSlicerRequest(b *testing.B) {
 		running = append(running[1:], start...)
 	}
 }
+
+func TestTarpitCannotSitOnSlotsBeyondItsGrant(t *testing.T) {
+	now, s := time.Unix(0, 0), NewSlicer(64)
+	tarpit, quick := s.Open(now, "tarpit", 1), s.Open(now, "quick", 1)
+	for range 6 {
+		s.Request(now, tarpit, Options{})
+	}
+	s.Step(now)
+	s.Apply(now, &wire.Grants{Grants: []*wire.Grant{{Crawl: "tarpit", Slots: 2, Weight: 1}, {Crawl: "quick", Slots: 62, Weight: 1}}})
+	var ending []*Request
+	for range 100 {
+		now = now.Add(100 * time.Millisecond)
+		for _, r := range ending {
+			s.Release(now, r)
+		}
+		for quick.Waiting() < 70 {
+			s.Request(now, quick, Options{})
+		}
+		start, abort, _ := s.Step(now)
+		ending = append(start, abort...)
+	}
+	if tarpit.Running() != 2 {
+		t.Errorf("the tarpit holds %d slots, with a grant of 2", tarpit.Running())
+	}
+}
