@@ -29,7 +29,7 @@ var layers = []string{
 	"fetch pack rpc crash",
 	"store share gate links monitor",
 	"crawl robots warc wire",
-	"weburl",
+	"weburl deflate",
 }
 
 // owners names the only package that may import each of these.
@@ -40,7 +40,7 @@ var owners = map[string]string{
 }
 
 // deciders take time and events as arguments, and do no I/O.
-var deciders = strings.Fields("share gate monitor crawl weburl links robots warc wire")
+var deciders = strings.Fields("share gate monitor crawl weburl links robots warc deflate wire")
 
 // imports returns what each package's code imports, tests aside.
 func imports(t *testing.T) map[string][]string {

@@ -14,6 +14,8 @@ import (
 	"encoding/hex"
 	"strconv"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/deflate"
 )
 
 // The types of record that fairshare writes.
@@ -122,7 +124,7 @@ func Info(crawlID, filename string, created time.Time) []byte {
 	h.Add("WARC-Filename", filename)
 	h.Add("Content-Type", "application/warc-fields")
 	h.finish(int64(len(fields.text)), sha1.Sum(fields.text))
-	return appendStored(nil, bytes.Join([][]byte{h.text, fields.text, []byte(recordEnd)}, nil))
+	return deflate.AppendStored(nil, bytes.Join([][]byte{h.text, fields.text, []byte(recordEnd)}, nil))
 }
 
 // finish adds the fields that describe the block, and the empty line before it.

@@ -58,9 +58,6 @@ func TestBlocksOfAnySizeComeBack(t *testing.T) {
 		if err := w.Flush(); err != nil || gunzip(t, out.Bytes()) != string(h.Bytes())+string(block)+recordEnd {
 			t.Errorf("a block of %d bytes: %v", size, err)
 		}
-		if gunzip(t, appendStored(nil, block)) != string(block) {
-			t.Errorf("%d bytes stored", size)
-		}
 	}
 }
 

@@ -3,23 +3,21 @@ package warc
 import (
 	"bufio"
 	"crypto/sha1"
-	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"io"
-	"math"
 
 	"github.com/klauspost/compress/gzip"
+
+	"github.com/harborlight/fairshare/internal/deflate"
 )
 
 const (
 	recordEnd = "\r\n\r\n"
 
-	// The longer a text, the more a fast level loses against gzip's default.
-	// These keep the loss under 15% (journal/warc-compression-levels.md).
-	shortBlockBytes = 48 << 10
-	shortLevel      = 3
-	longLevel       = 5
+	// The longer a text, the more a fast search loses against gzip's default. Records
+	// above shortBytes get a thorough one, which keeps the loss under 15%.
+	shortBytes = deflate.MaxBytes
+	longLevel  = 5
 
 	// outputBytes lets the records of an ordinary page leave in one write.
 	outputBytes = 64 << 10
@@ -28,9 +26,10 @@ const (
 // A Writer compresses records. It holds a megabyte or two, so reuse it. An error
 // sticks until Reset, and Flush reports it.
 type Writer struct {
-	out         *bufio.Writer
-	compressors [longLevel + 1]*gzip.Writer // by level, made when first needed
-	err         error
+	out   *bufio.Writer
+	short deflate.Encoder
+	long  *gzip.Writer // made when first needed
+	err   error
 }
 
 // NewWriter returns a Writer that writes to w.
@@ -59,25 +58,31 @@ func (w *Writer) Stream(h *Header, size int64, digest Digest, copyBlock func(io.
 		return
 	}
 	h.finish(size, digest)
-	member := w.beginMember(size)
-	// The compressor's errors stick too: Close reports those of the writes.
-	member.Write(h.text)
-	if w.err = copyBlock(member); w.err == nil {
-		member.Write([]byte(recordEnd))
-		w.err = member.Close()
+	if int64(len(h.text)+len(recordEnd))+size <= shortBytes {
+		w.short.Reset()
+		if w.err = writeRecord(&w.short, h, copyBlock); w.err == nil {
+			_, w.err = w.out.Write(w.short.AppendMember(w.out.AvailableBuffer()))
+		}
+		return
+	}
+	if w.long == nil {
+		w.long, _ = gzip.NewWriterLevel(nil, longLevel) // It fails only for an unknown level.
+	}
+	w.long.Reset(w.out)
+	if w.err = writeRecord(w.long, h, copyBlock); w.err == nil {
+		w.err = w.long.Close()
 	}
 }
 
-func (w *Writer) beginMember(blockBytes int64) *gzip.Writer {
-	level := shortLevel
-	if blockBytes > shortBlockBytes {
-		level = longLevel
+func writeRecord(to io.Writer, h *Header, copyBlock func(io.Writer) error) error {
+	if _, err := to.Write(h.text); err != nil {
+		return err
 	}
-	if w.compressors[level] == nil {
-		w.compressors[level], _ = gzip.NewWriterLevel(nil, level) // It fails only for an unknown level.
+	if err := copyBlock(to); err != nil {
+		return err
 	}
-	w.compressors[level].Reset(w.out)
-	return w.compressors[level]
+	_, err := io.WriteString(to, recordEnd)
+	return err
 }
 
 // Flush writes out what is buffered, and returns the first error since Reset.
@@ -89,19 +94,4 @@ func (w *Writer) Flush() error {
 		return fmt.Errorf("write WARC record: %w", w.err)
 	}
 	return nil
-}
-
-// appendStored appends data as a gzip member that is not compressed.
-func appendStored(member, data []byte) []byte {
-	member = append(member, 0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff)
-	for rest, final := data, byte(0); final == 0; {
-		n := min(len(rest), math.MaxUint16)
-		if n == len(rest) {
-			final = 1
-		}
-		member = append(member, final, byte(n), byte(n>>8), ^byte(n), ^byte(n>>8))
-		member, rest = append(member, rest[:n]...), rest[n:]
-	}
-	member = binary.LittleEndian.AppendUint32(member, crc32.ChecksumIEEE(data))
-	return binary.LittleEndian.AppendUint32(member, uint32(len(data)))
 }
