@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,7 +25,7 @@ type bench struct {
 	pool  *frontier.Pool
 	gate  *gate.Gate
 	agent *gate.Agent
-	names int
+	names atomic.Int64 // the frontier takes them in the background
 
 	spec    crawl.Spec
 	version int64
@@ -55,8 +56,7 @@ func newBench(t *testing.T, configure func(*crawl.Spec)) *bench {
 }
 
 func (b *bench) newName() string {
-	b.names++
-	return pack.Name(int64(b.names), "object")
+	return pack.Name(b.names.Add(1), "object")
 }
 
 func (b *bench) assignment() *wire.Assignment {
