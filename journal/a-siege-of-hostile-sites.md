@@ -9,9 +9,10 @@ All runs were on a machine that was busy with other work, and each is a single r
 |---|---|---|---|---|
 | before (cd123e6), 512 MiB | 19 of 71 | none | 0%, 0% | 456 MiB |
 | after, 512 MiB | all | 1.2 | 72 to 83%, 87% | 460 MiB |
-| 256 MiB, before the last three changes | all | 1.3 | 73%, 80% | 239 MiB |
-| 128 MiB, likewise | all | 2.3 | 64%, 71% | **178 MiB** |
+| 256 MiB | all | 1.3 | 72%, 85% | 240 MiB |
+| 128 MiB, before the two changes to shares and `MatchReader` | all | 2.3 | 64%, 71% | **178 MiB** |
 
+`hostile` now passes, with shares of 92% at worst and 96% in the median, and 265 MiB.
 No lease was lost in the runs whose logs we read. **The siege still fails its bar of 90% for shares**, and at
 128 MiB its bar for memory.
 
