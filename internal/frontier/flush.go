@@ -1,7 +1,6 @@
 package frontier
 
 import (
-	"context"
 	"slices"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -53,12 +52,12 @@ func (f *Frontier) flush(j *job) error {
 func (f *Frontier) awaitMerges(j *job) error {
 	for {
 		f.mu.Lock()
-		crowded := slices.ContainsFunc(f.trees[:], func(t tree) bool { return len(t) >= maxRuns })
+		crowded := f.trees.longest() >= maxRuns
 		f.mu.Unlock()
 		if !crowded {
 			return nil
 		}
-		if err := j.wait(func(ctx context.Context) error { return sleep(ctx, minBackoff) }); err != nil {
+		if err := j.sleep(minBackoff); err != nil {
 			return err
 		}
 	}

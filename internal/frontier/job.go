@@ -86,6 +86,13 @@ func (j *job) wait(call func(context.Context) error) error {
 	return call(j.ctx)
 }
 
+func (j *job) sleep(d time.Duration) error {
+	return j.wait(func(ctx context.Context) error { return sleep(ctx, d) })
+}
+
+// computed is how long the job has had the turn, this one included.
+func (j *job) computed() time.Duration { return j.busy + time.Since(j.began) }
+
 // acquire takes a place in a semaphore.
 func (j *job) acquire(semaphore chan struct{}) error {
 	return j.wait(func(ctx context.Context) error {

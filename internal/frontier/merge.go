@@ -5,8 +5,10 @@ import (
 	"time"
 )
 
-// maxInputs are merged even if their sizes do not call for it.
-const maxInputs = 32
+const (
+	maxInputs       = 32 // are merged even if their sizes do not call for it
+	mergeRestFactor = 3  // times what a step computed
+)
 
 // mergeRatio says when a run is merged with all that are newer: once they are
 // that many times its size. A high ratio rewrites a record seldom and leaves
@@ -106,7 +108,13 @@ func (f *Frontier) mergeStep(j *job) (time.Duration, error) {
 	if !ok {
 		return idle, nil
 	}
-	return 0, f.advance(j, m)
+	before := j.computed()
+	if err := f.advance(j, m); err != nil || j.reading.longest() >= maxRuns/2 {
+		return 0, err
+	}
+	// Nothing waits for this merge yet, so spread it out.
+	f.locked(func() { j.reading = nil })
+	return 0, j.sleep(mergeRestFactor * (j.computed() - before))
 }
 
 // advance writes the next table of a merge.

@@ -60,12 +60,12 @@ func (s *sieve) step(j *job) (time.Duration, error) {
 		return wait, nil
 	}
 	defer s.locked(func() { s.scratchBytes = 0 })
-	busy := j.busy + time.Since(j.began)
+	before := j.computed()
 	isNew, err := s.check(j, batch)
 	if err != nil {
 		return 0, err
 	}
-	s.ended, s.cost = time.Now(), j.busy+time.Since(j.began)-busy
+	s.ended, s.cost = time.Now(), j.computed()-before
 	s.locked(func() { j.reading, s.scratchBytes = nil, int64(len(isNew)) })
 	return 0, s.admitBatch(j, batch, isNew)
 }

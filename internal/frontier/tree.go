@@ -52,6 +52,9 @@ func (t tree) bytes() (sum int64) {
 	return sum
 }
 
+// longest returns the most runs that any of the trees has.
+func (ts *trees) longest() int { return max(len(ts[seenTree]), len(ts[queueTree]), len(ts[hostsTree])) }
+
 // objects adds those that the trees need to a set.
 func (ts *trees) objects(set map[*object]bool) {
 	for _, t := range ts {
