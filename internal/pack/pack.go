@@ -7,21 +7,14 @@ package pack
 
 import (
 	"context"
-	"crypto/md5"
-	"crypto/sha1"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"path"
 	"sort"
 	"strconv"
 	"strings"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/warc"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -55,8 +48,7 @@ func Checksum(crc uint32, data []byte) uint32 {
 type Writer struct {
 	name   string
 	chunks [][]byte
-	ends   []int64   // ends[i] is the offset just past chunks[i]
-	warcs  []*Writer // one for each call of Records
+	ends   []int64 // ends[i] is the offset just past chunks[i]
 }
 
 // NewWriter starts a pack that will be stored under name.
@@ -82,16 +74,9 @@ func (w *Writer) Section(chunks ...[]byte) *wire.Ref {
 	return ref
 }
 
-// Records makes a WARC object of runs of whole records, none longer than SpanBytes,
-// and returns spans that have no place in an archive yet. The object goes up beside
-// the pack, which holds only logs, and is never copied.
+// Records adds runs of whole WARC records, none longer than SpanBytes, and
+// returns spans that have no place in an archive yet.
 func (w *Writer) Records(runs [][]byte) []*wire.Span {
-	if len(runs) == 0 {
-		return nil
-	}
-	own := NewWriter(fmt.Sprintf("%s-%d.warc.gz", w.name, len(w.warcs)))
-	own.Section(warc.Info("", path.Base(own.name), time.Now()))
-	w.warcs = append(w.warcs, own)
 	var spans []*wire.Span
 	for len(runs) > 0 {
 		n, size := 1, len(runs[0])
@@ -99,7 +84,7 @@ func (w *Writer) Records(runs [][]byte) []*wire.Span {
 			size += len(runs[n])
 			n++
 		}
-		spans = append(spans, &wire.Span{Ref: own.Section(runs[:n]...)})
+		spans = append(spans, &wire.Span{Ref: w.Section(runs[:n]...)})
 		runs = runs[n:]
 	}
 	return spans
@@ -121,21 +106,10 @@ func (w *Writer) ReadAt(p []byte, offset int64) (int, error) {
 
 // Upload stores the pack, unless it is empty. It may be repeated after an error.
 func (w *Writer) Upload(ctx context.Context, s store.Store) error {
-	var uploads errgroup.Group
-	if w.Size() > 0 {
-		uploads.Go(func() error { return s.Put(ctx, w.name, w, w.Size()) })
+	if w.Size() == 0 {
+		return nil
 	}
-	for _, own := range w.warcs {
-		uploads.Go(func() error {
-			// A listing of files needs these digests. This trial pays for them, but keeps none.
-			digests := io.MultiWriter(md5.New(), sha1.New())
-			for _, chunk := range own.chunks {
-				digests.Write(chunk)
-			}
-			return own.Upload(ctx, s)
-		})
-	}
-	return uploads.Wait()
+	return s.Put(ctx, w.name, w, w.Size())
 }
 
 // A Splitter checksums a stream too long for memory, SpanBytes at a time.

@@ -104,7 +104,7 @@ func (j *jobs) review(now time.Time, roots []ledger.Root) (done []string) {
 		switch {
 		case root.State.Ended() && c.unsealed() == 0:
 			done = append(done, root.Crawl)
-		case c.running || !now.After(c.restUntil) || !c.needsJob(now, j.cfg.Policy) || c.unsealed() > 0: // records are written once
+		case c.running || !now.After(c.restUntil) || !c.needsJob(now, j.cfg.Policy):
 			c.dueSince = time.Time{}
 		default:
 			c.dueSince = cmp.Or(c.dueSince, now)
