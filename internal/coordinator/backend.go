@@ -181,20 +181,29 @@ func (b backend) UpdateCrawl(ctx context.Context, caller api.Caller, id string, 
 	})
 }
 
+// steer is change, but answers with the crawl as it is if that has ended in one of the
+// given states. A user cannot help racing with a crawl's finish, so that is no mistake.
+func (b backend) steer(ctx context.Context, caller api.Caller, id string, do func(context.Context, string) (ledger.Crawl, error), moot ...crawl.State) (api.Crawl, error) {
+	c, err := b.change(ctx, caller, id, do)
+	if !errors.Is(err, api.ErrConflict) {
+		return c, err
+	}
+	if c, readErr := b.Crawl(ctx, caller, id); readErr != nil || slices.Contains(moot, c.State) {
+		return c, readErr
+	}
+	return c, err
+}
+
 func (b backend) SuspendCrawl(ctx context.Context, caller api.Caller, id string) (api.Crawl, error) {
-	return b.change(ctx, caller, id, b.ledger.Suspend)
+	return b.steer(ctx, caller, id, b.ledger.Suspend, crawl.Finished)
 }
 
 func (b backend) ResumeCrawl(ctx context.Context, caller api.Caller, id string) (api.Crawl, error) {
-	return b.change(ctx, caller, id, b.ledger.Resume)
+	return b.steer(ctx, caller, id, b.ledger.Resume, crawl.Finished)
 }
 
 func (b backend) CancelCrawl(ctx context.Context, caller api.Caller, id string) (api.Crawl, error) {
-	c, err := b.owned(ctx, caller, id)
-	if err == nil && crawl.State(c.Record.State) != crawl.Cancelled {
-		c, err = changeUnended(ctx, c, b.ledger.Cancel)
-	}
-	return b.answer(c, err)
+	return b.steer(ctx, caller, id, b.ledger.Cancel, crawl.Finished, crawl.Cancelled)
 }
 
 func (b backend) DeleteCrawl(ctx context.Context, caller api.Caller, id string) error {
