@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// unrecordedBackoff is how long a URL waits after a worker could not keep its response.
+	// unrecordedBackoff is how long a URL waits after a worker could not send its request,
+	// or keep its response.
 	unrecordedBackoff = 5 * time.Second
 
 	// maxAddedSeedBytes bounds the redirects that widen the scope: they ride in every
@@ -66,6 +67,8 @@ func (p *Partition) settle(now time.Time, t *task, result *wire.Result) {
 		}
 	case wire.Outcome_UNRECORDED:
 		p.unrecorded = now
+		fallthrough
+	case wire.Outcome_UNSENT:
 		p.queue.retry(t, now.Add(unrecordedBackoff))
 	case wire.Outcome_REFUSED:
 		p.fail(now, t, crawl.FailRefused, result.Error)

@@ -29,6 +29,7 @@ const (
 	Outcome_REFUSED    Outcome = 2 // the host's address is private
 	Outcome_UNRECORDED Outcome = 3 // the worker could not keep the response, which is no fault of the site
 	Outcome_UNREADABLE Outcome = 4 // the response broke our parser
+	Outcome_UNSENT     Outcome = 5 // the worker had no socket for the request, which is no fault of the site either
 )
 
 // Enum value maps for Outcome.
@@ -39,6 +40,7 @@ var (
 		2: "REFUSED",
 		3: "UNRECORDED",
 		4: "UNREADABLE",
+		5: "UNSENT",
 	}
 	Outcome_value = map[string]int32{
 		"CAPTURED":   0,
@@ -46,6 +48,7 @@ var (
 		"REFUSED":    2,
 		"UNRECORDED": 3,
 		"UNREADABLE": 4,
+		"UNSENT":     5,
 	}
 )
 
@@ -770,7 +773,7 @@ const file_visit_proto_rawDesc = "" +
 	"\x06visits\x18\x04 \x03(\v2\x10.fairshare.VisitR\x06visits\x12\x1a\n" +
 	"\brecalled\x18\x05 \x03(\x03R\brecalled\x12\x14\n" +
 	"\x05hurry\x18\x06 \x01(\bR\x05hurry\x12\x18\n" +
-	"\areceipt\x18\a \x01(\tR\areceipt*O\n" +
+	"\areceipt\x18\a \x01(\tR\areceipt*[\n" +
 	"\aOutcome\x12\f\n" +
 	"\bCAPTURED\x10\x00\x12\t\n" +
 	"\x05RETRY\x10\x01\x12\v\n" +
@@ -778,7 +781,9 @@ const file_visit_proto_rawDesc = "" +
 	"\n" +
 	"UNRECORDED\x10\x03\x12\x0e\n" +
 	"\n" +
-	"UNREADABLE\x10\x04B0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"UNREADABLE\x10\x04\x12\n" +
+	"\n" +
+	"\x06UNSENT\x10\x05B0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_visit_proto_rawDescOnce sync.Once

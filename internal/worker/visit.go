@@ -174,6 +174,8 @@ func failure(task *wire.Task, err error) *wire.Result {
 	switch {
 	case errors.Is(err, fetch.ErrRefused):
 		result.Outcome = wire.Outcome_REFUSED
+	case fetch.OutOfSockets(err):
+		result.Outcome = wire.Outcome_UNSENT
 	case errors.Is(err, fetch.ErrSpool):
 		result.Outcome = wire.Outcome_UNRECORDED
 	}

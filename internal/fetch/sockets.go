@@ -1,0 +1,22 @@
+package fetch
+
+import (
+	"errors"
+	"net"
+	"syscall"
+)
+
+// OutOfSockets reports whether a request failed because this machine had no port
+// or file descriptor left for it, which says nothing of the site.
+func OutOfSockets(err error) bool {
+	var dial *net.OpError
+	if !errors.As(err, &dial) || dial.Op != "dial" {
+		return false
+	}
+	if errors.Is(err, syscall.EADDRNOTAVAIL) {
+		// For IPv6 it may also mean that the machine has none, which will not pass.
+		site, ok := dial.Addr.(*net.TCPAddr)
+		return ok && site.IP.To4() != nil
+	}
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
