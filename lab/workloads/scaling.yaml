@@ -1,6 +1,6 @@
 about: a hundredth of the design target's crawls on ten workers, at a page rate that lets one machine carry a thousand
 # The series is --scale 1, 10, 30 and 100. Each worker has 10 crawls, gets 3 new ones a minute,
-# and saves about 8 pages a second.
+# and saves about 9 pages a second.
 warmup: 30s
 duration: 90s
 drain: 90s
