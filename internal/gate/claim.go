@@ -88,7 +88,10 @@ func (g *Gate) update(at instant, c *claim, weight int, l limits, r *wire.GateRe
 	c.want = int(r.Want) - len(c.offers)
 
 	used := time.Duration(r.Used)
-	c.tag += max(used-c.used, 0) / time.Duration(weight)
+	// A window can end just before a turn, and the lightest crawls have so few in one
+	// that this matters. They get a little extra, which heavier ones hardly miss.
+	const padding = 0.025
+	c.tag += time.Duration(float64(max(used-c.used, 0)) / (float64(weight) + padding))
 	c.used = used
 
 	c.ends = c.ends[:0]
