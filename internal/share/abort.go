@@ -119,7 +119,7 @@ func (s *Slicer) warrant(c candidate) (w warrant, due float64) {
 		return w, since + freshWait
 	}
 	due = s.now + reviewSeconds
-	if f.starving() && (f.prompt || s.behind(f)) {
+	if f.starving() && (f.prompt || s.clock()-f.paid > slipSlack) {
 		due = f.shortSince + starvedWait + f.meanLatency
 	}
 	if c.rank == rankPrompt && f.prompt && f.meanLatency <= slowSeconds {

@@ -28,6 +28,7 @@ const (
 	rankNone   rank = iota
 	rankSpare       // beyond its rate
 	rankDue         // within its rate
+	rankAhead       // prompt and within its rate, but content
 	rankPrompt      // within its rate, and prompt or about to lose credit
 	rankFresh       // a new crawl's first requests
 )
@@ -49,8 +50,11 @@ func (s *Slicer) Step(now time.Time) (start, abort []*Request, next time.Time) {
 	s.advance(now)
 	s.review()
 	s.chargeIdle()
-	reserve := s.reserve()
 	for {
+		var reserve reserve
+		if len(s.freed) > 0 && s.anyReady() {
+			reserve = s.reserve()
+		}
 		chosen, blocked, wake := s.choose(reserve)
 		if chosen.rank != rankNone {
 			start = append(start, s.start(chosen))
@@ -66,9 +70,6 @@ func (s *Slicer) Step(now time.Time) (start, abort []*Request, next time.Time) {
 			abort = []*Request{victim}
 		}
 		wake = min(wake, again)
-		for _, h := range s.holds {
-			wake = min(wake, h.until)
-		}
 		// Round up, or the caller could come back a moment too soon for ever.
 		return start, abort, s.origin.Add(time.Duration(wake*float64(time.Second)) + time.Microsecond)
 	}
@@ -116,10 +117,12 @@ func (s *Slicer) claim(f *Flow) candidate {
 	}
 	c := candidate{f, rankDue, f.turn(s.now)}
 	switch {
-	case c.turn > s.clock():
+	case c.turn > s.clock(), f.sluggish(s.now) && float64(len(f.running)) >= f.rate-min(0.03*f.rate, 0.25):
 		c.rank = rankSpare
+	case f.prompt && s.content(f):
+		c.rank = rankAhead
 	case f.prompt:
-		c.rank, c.turn = rankPrompt, f.deadline()
+		c.rank, c.turn = rankPrompt, s.deadline(f)
 	case s.behind(f) && float64(len(f.running)) < f.rate:
 		// It is about to lose credit, and so can no more afford to wait than they.
 		c.rank, c.turn = rankPrompt, max(f.waiting[0].since, f.served)+refillSeconds
@@ -127,48 +130,85 @@ func (s *Slicer) claim(f *Flow) candidate {
 	return c
 }
 
+// deadline is when the wait of a prompt flow's oldest request begins to hurt.
+func (s *Slicer) deadline(f *Flow) float64 { return f.waiting[0].due + s.allowance(f) }
+
+func (s *Slicer) anyReady() bool {
+	return slices.ContainsFunc(s.active, (*Flow).ready) || slices.ContainsFunc(s.queues[:], func(q flowHeap) bool { return len(q) > 0 })
+}
+
 // behind reports whether a flow is near its limit on credit.
 func (s *Slicer) behind(f *Flow) bool { return s.clock()-f.paid > 0.7*f.maxCredit() }
 
 // slotAt returns from when a candidate may take one of the slots that are free.
 func (s *Slicer) slotAt(c candidate, reserve reserve) float64 {
-	f, latency := c.flow, c.flow.latency(s.now)
-	slow := latency > slowSeconds
-	reserved := reserve.others
 	switch {
+	case len(s.freed) == 0:
+		return math.Inf(1)
 	case c.rank == rankFresh:
-		reserved = 0
-	case c.rank == rankPrompt && f.prompt && !slow:
-		reserved = reserve.prompt
-	case c.rank == rankPrompt && f.prompt:
-		// A slow flow would keep the headroom for long, so it gets some only when it
-		// has been going short, and has waited as long as it can afford.
-		short := f.meanRunning < (1-tolerableWait)*cmp.Or(f.granted, f.rate)
-		if short && len(s.freed) <= reserved && len(s.freed) > reserve.prompt {
+		return s.now
+	}
+	f, latency := c.flow, c.flow.latency(s.now)
+	until := s.now + latency
+	if c.rank == rankPrompt {
+		until = min(until, c.turn) // It gives way only to those that need a slot sooner.
+	}
+	if !reserve.spares(len(s.freed), until) {
+		return reserve.expires
+	}
+	if len(s.freed) == 1 && c.rank < rankPrompt && latency > maxDrought && reserve.lastFrom > s.now {
+		return reserve.lastFrom
+	}
+	headroom := s.headroomFrom(c, reserve)
+	if len(s.freed) <= headroom {
+		if s.goesShort(c) {
 			return c.turn
 		}
-	case c.rank == rankPrompt && !slow, c.rank == rankDue && latency < briefSeconds:
-		reserved = reserve.prompt + s.rested
-	case c.rank == rankDue && !slow, c.rank == rankPrompt && f.granted < float64(s.maxHeadroom()):
-		reserved = reserve.quick
-	}
-	if len(s.freed) <= reserved {
-		return math.Inf(1)
+		return reserve.expires
 	}
 	beyondRate := c.rank == rankSpare && float64(len(f.running)+1) > f.rate
 	if delay := patience * latency; beyondRate && delay >= minPatience {
-		return s.freed[reserved] + delay
+		return s.freed[headroom] + delay
 	}
 	return s.now
+}
+
+// headroomFrom returns how many free slots a candidate has to leave. The sooner
+// it would give one back, the fewer.
+func (s *Slicer) headroomFrom(c candidate, reserve reserve) int {
+	latency := c.flow.latency(s.now)
+	switch {
+	case c.rank == rankSpare || latency > slowSeconds:
+		return reserve.others
+	case c.rank == rankPrompt && c.flow.prompt:
+		return 0
+	case c.rank == rankPrompt || latency < briefSeconds:
+		return s.rested
+	}
+	return reserve.quick
+}
+
+// goesShort reports whether a slow flow needs even the headroom, which it would
+// keep for long, once it has waited as long as it can afford.
+func (s *Slicer) goesShort(c candidate) bool {
+	f := c.flow
+	if c.rank != rankPrompt {
+		return false
+	}
+	if f.prompt {
+		return f.meanRunning < (1-tolerableWait)*cmp.Or(f.granted, f.rate)
+	}
+	return f.granted < float64(s.maxHeadroom()) && len(s.freed) > s.rested
 }
 
 // start gives a slot to the oldest request of the candidate's flow.
 func (s *Slicer) start(c candidate) *Request {
 	f := c.flow
 	r := f.waiting[0]
-	if c.rank == rankPrompt && f.prompt && f.meanLatency <= slowSeconds {
+	if c.rank == rankPrompt && f.prompt && f.meanLatency <= slowSeconds && f.paid < s.clock()-slipSlack { // else its rate held it back
 		s.notePromptWait(f)
 	}
+	s.bookWait(f, r)
 	if !f.urgent() {
 		s.frontier = max(s.frontier, f.turn(s.now))
 	}

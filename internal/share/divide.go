@@ -67,6 +67,9 @@ func (p *Planner) divide() {
 		}
 	}
 	toll := min(overhead/max(hungry, minRate), maxRaise)
+	for _, w := range p.workers {
+		w.overhead *= toll * hungry / max(overhead, minRate) // Booking more would leave some crawl out.
+	}
 	for _, a := range p.accounts {
 		a.target = a.share + a.padding()*paddingScale
 		if a.paysOverhead() {
@@ -89,6 +92,8 @@ func (a *account) steered() bool {
 // paysOverhead leaves out those that cannot catch up, and fractional shares,
 // which need all their margin for the edges of windows.
 func (a *account) paysOverhead() bool { return !a.prompt && a.share >= 1 }
+
+func (pt *part) paysOverhead() bool { return pt.account.paysOverhead() }
 
 func (a *account) correction() float64 { return a.balance / a.repayTime() }
 

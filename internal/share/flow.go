@@ -3,6 +3,7 @@ package share
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 const (
@@ -45,8 +46,10 @@ const (
 
 // Options describe a request for a slot.
 type Options struct {
-	Aborts int // times that this URL was aborted before
-	Owner  any // for the caller; the Slicer does not look at it
+	Aborts   int           // times that this URL was aborted before
+	Rest     time.Duration // from its response until its connection may be used again
+	Overhead time.Duration // for which it will hold its slot without being open at the site
+	Owner    any           // for the caller; the Slicer does not look at it
 }
 
 // A Request waits for a slot, and then holds it until it is released.
@@ -55,7 +58,7 @@ type Request struct {
 	flow  *Flow
 	state requestState
 	since float64 // when it began to wait, or to run
-	held  bool    // a slot has been kept for it
+	due   float64 // since when its connection has been ready
 }
 
 type requestState uint8
@@ -76,6 +79,7 @@ type Flow struct {
 	granted  float64 // by the leader, in slots
 	rate     float64 // slots that it earns: the grant, or a prompt flow's ceiling
 	borrowed bool    // when it last had a grant
+	split    bool    // it has grants on several workers
 	prompt   bool
 	fresh    int // requests left that outrank all others
 
@@ -90,13 +94,19 @@ type Flow struct {
 
 	meanRunning float64 // over about meanSeconds
 	meanLatency float64
-	finished    int        // requests, counted only while they weigh on meanLatency
-	evicted     float64    // when it last lost a request as a squatter
-	progressed  float64    // when a request last ended, or one began with none running
-	shortSince  float64    // since when it has been asking for more while well short of its grant
-	served      float64    // when a request last left the queue
-	idleSince   float64    // when it was left with no request at all; negative if it has one
-	gaps        [2]float64 // from then to its next request, the last two times
+	deviation   float64 // of latencies from their mean
+	finished    int     // requests, counted only while they weigh on meanLatency
+	evicted     float64 // when it last lost a request as a squatter
+	progressed  float64 // when a request last ended, or one began with none running
+	shortSince  float64 // since when it has been asking for more while well short of its grant
+	served      float64 // when a request last left the queue
+
+	rest        float64   // of its latest request
+	returns     []float64 // when its resting connections are expected back, earliest first
+	announced   float64   // when it has said that it will ask
+	punctuality float64   // the part of those that lately came on time
+	leeway      float64   // waiting that it can still afford, over all its connections
+	unblocked   float64   // when a request last began after a wait
 
 	opened  float64
 	delayed float64 // for how long its requests have waited in all
@@ -154,24 +164,6 @@ func (f *Flow) turn(now float64) float64 {
 	return f.paid + max(minHorizon, 3*f.latency(now))*excess/f.rate
 }
 
-// deadline is when the wait of a prompt flow's oldest request begins to hurt.
-func (f *Flow) deadline() float64 {
-	if r := f.waiting[0]; !r.held {
-		return r.since + tolerableWait*(f.meanLatency+f.rest())
-	}
-	return math.Inf(-1)
-}
-
-// rest returns the time from the flow's last request ending to its next, if that
-// is regular, as with a single connection to a host of its own. Otherwise it
-// returns 0: the flow has several connections, or takes turns with other crawls.
-func (f *Flow) rest() float64 {
-	if math.Abs(f.gaps[0]-f.gaps[1]) > holdSeconds {
-		return 0
-	}
-	return min(f.gaps[0], f.gaps[1])
-}
-
 // maxCredit is how far paid may fall behind the clock.
 func (f *Flow) maxCredit() float64 {
 	return creditSeconds + min(maxCreditSeconds, max(creditSlotSeconds/f.rate, f.meanLatency-sluggishSeconds))
@@ -207,8 +199,13 @@ func (f *Flow) finish(now, clock float64, r *Request) {
 	}
 	f.paid = min(f.paid, clock+debtSeconds+min(inFlight, 2*max(now-r.since, f.latency(now)))/f.rate)
 	f.running = without(f.running, r)
+	refund := min(r.Overhead.Seconds(), (now-r.since)/10)
+	f.paid, f.busyMeter = f.paid-refund/f.rate, f.busyMeter-refund
 	if took := now - r.since; r.state != aborted || took > f.meanLatency {
 		f.finished = min(f.finished+1, 8)
+		if f.finished > 1 {
+			f.deviation += (math.Abs(took-f.meanLatency) - f.deviation) / float64(f.finished)
+		}
 		f.meanLatency += (max(took, 1e-4) - f.meanLatency) / float64(f.finished)
 	}
 	if r.state != aborted {

@@ -174,11 +174,11 @@ func (a *account) dropUnusedLoans(now time.Time) {
 func (w *worker) reviseOverhead(elapsed float64) {
 	const followSeconds, maxOverhead = 5, 0.25
 	lack := -w.overhead
-	if slices.ContainsFunc(w.parts, (*part).isHungry) {
+	if slices.ContainsFunc(w.parts, (*part).paysOverhead) {
 		lack = -w.lapsed
 	}
 	for _, pt := range w.parts {
-		if pt.isHungry() && (pt.waiting > 0.2 || pt.busy > pt.granted) {
+		if pt.paysOverhead() && (pt.waiting > 0.2 || pt.busy > pt.granted) {
 			lack += pt.granted - pt.busy
 		}
 	}

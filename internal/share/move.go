@@ -17,6 +17,10 @@ const (
 	clearGap    = 0.25
 	crowdedTime = 2 * time.Second
 
+	// maxArrears is how many seconds of their shares a worker's homebound crawls go
+	// without before other workers' crawls take a turn at going short.
+	maxArrears = 2.0
+
 	// A crawl stays with a holder for settleTime, by when most small ones have
 	// finished, or for urgentSettleTime if the holder is crowded.
 	settleTime       = 30 * time.Second
@@ -57,17 +61,22 @@ type home struct {
 }
 
 // planMoves relieves workers of crawls that would be better off elsewhere.
-func (p *Planner) planMoves(now time.Time) {
+func (p *Planner) planMoves(now time.Time, elapsed float64) {
 	homes := p.homes(now)
 	mean := float64(len(p.accounts)) / float64(max(len(p.workers), 1))
 	var meanCrowding float64
 	for _, w := range p.workers {
-		meanCrowding += w.crowding() / float64(len(p.workers))
+		crowding := w.crowding()
+		meanCrowding += crowding / float64(len(p.workers))
+		w.arrears = max(-maxArrears, min(w.arrears+(crowding-1)*elapsed, 2*maxArrears))
 	}
 	budget := maxMovesPerPlan
 	slices.SortStableFunc(homes, descending(func(h *home) float64 { return h.crowding }))
 	for _, from := range homes {
 		for now.Sub(from.crowdedSince) >= crowdedTime && budget > 0 && from.relieve(now, homes, meanCrowding) {
+			budget--
+		}
+		if budget > 0 && len(from.moves) == 0 && from.rotate(now, homes) {
 			budget--
 		}
 	}
@@ -125,6 +134,27 @@ func (from *home) relieve(now time.Time, homes []*home, mean float64) bool {
 		}
 		// Near the right size; and quick, since a hand-over cuts slow fetches off.
 		return math.Abs(math.Log(a.share/min(excess, gap/2))) + a.demand.LatencyS
+	})
+}
+
+// rotate passes a crowded worker's excess on when no move can end it, as with 13
+// crawls of one connection on three workers of four slots. Each then goes short
+// for a small part of a window.
+func (from *home) rotate(now time.Time, homes []*home) bool {
+	if from.arrears < maxArrears || from.crowding <= 1.01 {
+		return false
+	}
+	to := from.successor(homes, func(h *home) float64 { return h.crowding + h.arrears/windowSeconds })
+	if to == nil || to.crowding >= 1 || to.arrears >= maxArrears/2 {
+		return false
+	}
+	excess := (from.crowding - 1) * from.slots()
+	return from.give(now, to, urgentSettleTime, func(a *account) float64 {
+		if !a.homebound() || a.share < excess/2 || a.share > to.slots()/2 {
+			return math.Inf(1)
+		}
+		// Whichever moves goes short again, so it is the one that has stayed longest.
+		return math.Log(a.share/excess) + a.demand.LatencyS - now.Sub(a.since).Minutes()
 	})
 }
 

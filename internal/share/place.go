@@ -20,8 +20,9 @@ const (
 // place lays the targets out as grants. Every loan costs connections, calls and
 // pack sections, so it keeps those that exist and makes as few as it can.
 func (p *Planner) place(now time.Time) {
+	margin := p.margin()
 	for _, w := range p.workers {
-		w.bookHeld()
+		w.bookHeld(margin)
 	}
 	var lenders []*account
 	for _, a := range p.accounts {
@@ -56,10 +57,27 @@ func (p *Planner) place(now time.Time) {
 	}
 }
 
+// margin is the part of a worker that crawls which can borrow leave for the bursts of
+// those that cannot. While the cluster has slots to spare, no worker needs to be full.
+func (p *Planner) margin() float64 {
+	const maxMargin = 0.2
+	if p.level > 0 {
+		return 0
+	}
+	var used float64
+	for _, a := range p.accounts {
+		used += a.target
+	}
+	for _, w := range p.workers {
+		used += w.overhead
+	}
+	return max(0, min(maxMargin, 0.7*(1-used/max(p.capacity(), 1))))
+}
+
 // bookHeld gives a worker's slots to its own crawls. The pinned come first, and
 // go short by weight if they do not fit, until some have been moved. Those that
 // borrow best, the wide and the large, come last.
-func (w *worker) bookHeld() {
+func (w *worker) bookHeld(margin float64) {
 	w.room = w.slots() - math.Floor(w.rested)
 	width := func(a *account) int {
 		switch {
@@ -77,6 +95,9 @@ func (w *worker) bookHeld() {
 	slices.SortStableFunc(w.held, func(a, b *account) int {
 		return cmp.Or(cmp.Compare(width(a), width(b)), cmp.Compare(size(a), size(b)))
 	})
+	if len(w.held) == 0 || !w.held[0].homebound() {
+		margin = 0
+	}
 	pinned := 0
 	for pinned < len(w.held) && w.held[pinned].pinned() {
 		pinned++
@@ -89,9 +110,13 @@ func (w *worker) bookHeld() {
 	}
 	w.room = max(0, w.room-w.overhead)
 	for _, a := range w.held[pinned:] {
+		if !a.homebound() {
+			w.room, margin = max(0, w.room-margin*w.slots()), 0
+		}
 		a.unmet, a.home.booked = a.target, 0
 		a.home.book(a.unmet)
 	}
+	w.room = max(0, w.room-margin*w.slots())
 }
 
 // book adds up to slots to the part, as far as the crawl needs and the worker has them.

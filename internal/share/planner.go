@@ -48,6 +48,7 @@ type worker struct {
 	room     float64 // slots not yet booked, during a plan
 
 	crowdedSince time.Time // since when its homebound crawls have been too many
+	arrears      float64   // seconds of their shares that they have gone without
 	lastMove     time.Time
 	moves        []move
 }
@@ -220,7 +221,7 @@ func (p *Planner) Plan(now time.Time) {
 	p.correct(elapsed)
 	p.divide()
 	p.place(now)
-	p.planMoves(now)
+	p.planMoves(now, elapsed)
 }
 
 // hasLearned reports whether enough is known to replace the last leader's grants.

@@ -91,6 +91,30 @@ func TestSmallWorkersAreFairAndBusy(t *testing.T) {
 	}
 }
 
+func TestPoliteCrawlsKeepTheirPaceWhenSlotsComeFreeInBunches(t *testing.T) {
+	for name, c := range map[string]struct {
+		slots int
+		giant crawlSpec
+	}{
+		"slots to spare": {64, crawlSpec{weight: 20, connections: 150, latency: 1}},
+		"none to spare":  {32, giant(1, 0.5)},
+		"small workers":  {8, giant(1, 0.2)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, simConfig{workers: 3, slots: c.slots, exact: true}, func(t *testing.T, s *sim) {
+				holder := s.add(c.giant).holder
+				s.at(5, func() {
+					for range c.slots / 4 {
+						s.addOn(holder, crawlSpec{weight: 2, connections: 1, latency: s.logBetween(0.02, 0.2), delay: 0.1})
+					}
+				})
+				s.run(320)
+				s.judge(t, 10).mustBeFair(t)
+			})
+		})
+	}
+}
+
 func owedTenWorkers(t *testing.T, s *sim) verdict {
 	s.add(giant(1000, 0.3))
 	for range 20 {
@@ -110,6 +134,20 @@ func TestSlotsRotateAmongMoreCrawlsThanSlots(t *testing.T) {
 			simulate(t, simConfig{workers: 4, slots: 16}, func(t *testing.T, s *sim) {
 				for range 300 {
 					s.add(crawlSpec{weight: 1 + s.rand.IntN(10), connections: connections, latency: s.logBetween(0.05, 0.5)})
+				}
+				s.run(360)
+				s.judge(t, 10).mustBeFair(t)
+			})
+		})
+	}
+}
+
+func TestCrawlsThatCannotBeSpreadEvenlyTakeTurnsAtGoingShort(t *testing.T) {
+	for _, crawls := range []int{13, 14, 20, 80} {
+		t.Run(fmt.Sprint(crawls, " crawls"), func(t *testing.T) {
+			simulate(t, simConfig{workers: 3, slots: 4, exact: true}, func(t *testing.T, s *sim) {
+				for i := range crawls {
+					s.add(crawlSpec{weight: 1 + i/20, connections: 1 + 3*(i/75), latency: s.logBetween(0.05, 0.3)})
 				}
 				s.run(360)
 				s.judge(t, 10).mustBeFair(t)

@@ -23,6 +23,7 @@ const (
 type simConfig struct {
 	seed           uint64
 	workers, slots int
+	exact          bool                   // every request of a crawl takes the same time, so slots come free in bunches
 	noLeader       bool                   // each worker is fair on its own
 	step           func(*Slicer) stepFunc // replaces the Slicer's choice of requests
 }

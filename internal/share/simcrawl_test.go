@@ -149,6 +149,7 @@ func (c *simCrawl) take() (turn, bool) {
 		if again > 0 && (again < c.timer || c.timer <= c.sim.now) {
 			c.timer = again
 			c.sim.at(again, c.wake)
+			c.holder.slicer.Announce(c.sim.time(), c.flows[0].flow, simTime(again))
 		}
 		return t, false
 	}

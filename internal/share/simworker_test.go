@@ -264,7 +264,7 @@ func (v *visit) restUntil(when float64) {
 		v.end(0)
 		return
 	}
-	r := w.slicer.Request(w.time(), v.flow.flow, Options{Aborts: v.turn.aborts, Owner: v})
+	r := w.slicer.Request(w.time(), v.flow.flow, Options{Aborts: v.turn.aborts, Rest: duration(v.flow.crawl.delay), Owner: v})
 	v.request = r
 	w.queued = append(w.queued, r)
 }
@@ -284,6 +284,9 @@ func (v *visit) losePatience(r *Request, waited float64) {
 func (v *visit) fetch() {
 	w, c, r := v.flow.worker, v.flow.crawl, v.request
 	latency := c.latency * w.between(0.9, 1.1)
+	if w.exact {
+		latency = c.latency
+	}
 	v.setOpen(true)
 	w.requests++
 	c.started = min(c.started, w.now)

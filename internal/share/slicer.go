@@ -3,7 +3,6 @@ package share
 import (
 	"container/heap"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/wire"
@@ -44,11 +43,13 @@ type Slicer struct {
 	sluggishGranted   float64 // slots, to the flows that are sluggish
 
 	freed []float64 // freed[i] is since when more than i slots have been free
-	holds []hold
+
+	expected []*Flow // those with connections that are expected back
 
 	lastPrompt float64 // when a prompt flow last asked for a slot
 	pressure   float64 // slots of headroom that late prompt requests call for
 	idleBudget float64 // for headroom; 1 when full
+	idle       float64 // the part of the slots that was lately kept from waiting requests
 	stepped    float64
 	withheld   int // free slots that the last Step kept from waiting requests
 
@@ -79,7 +80,7 @@ func (s *Slicer) Open(now time.Time, crawl string, weight int) *Flow {
 	s.advance(now)
 	f := &Flow{
 		crawl: crawl, weight: max(weight, 1), rate: minRate,
-		paid: s.clock(), opened: s.now, settled: s.now, meanLatency: firstLatency, idleSince: -1,
+		paid: s.clock(), opened: s.now, settled: s.now, meanLatency: firstLatency, punctuality: 1,
 	}
 	s.flows = append(s.flows, f)
 	s.totalWeight += f.weight
@@ -107,7 +108,7 @@ func (s *Slicer) Close(now time.Time, f *Flow) {
 	s.requeue(f)
 }
 
-// SetWeight changes the weight that a flow is served by while it has no grant.
+// SetWeight changes the weight that a flow is served by until a grant takes it into account.
 func (s *Slicer) SetWeight(now time.Time, f *Flow, weight int) {
 	if f.closed {
 		return
@@ -148,11 +149,8 @@ func (s *Slicer) Request(now time.Time, f *Flow, options Options) *Request {
 		f.borrowed = false // It asks for more without a loan, so it has moved here.
 		s.regrant(f)
 	}
-	if f.idleSince >= 0 {
-		r.held = slices.ContainsFunc(s.holds, func(h hold) bool { return h.flow == f && h.parsing })
-		f.gaps = [2]float64{s.now - f.idleSince, f.gaps[0]}
-		f.idleSince = -1
-	}
+	f.rest = options.Rest.Seconds()
+	f.arrive(s.now, r)
 	if len(f.waiting) == 0 && s.now-f.served > refillSeconds {
 		f.shortSince = s.now
 	}
@@ -180,7 +178,9 @@ func (s *Slicer) Release(now time.Time, r *Request) {
 		}
 		if len(f.running) == 0 {
 			s.active = without(s.active, f)
-			s.holdFor(f)
+		}
+		if r.state == running {
+			s.expect(f)
 		}
 	}
 	r.state = released
@@ -197,7 +197,7 @@ func (s *Slicer) Usage(now time.Time) []*wire.FlowUsage {
 		f.settle(s.now, s.clock())
 		if f.busyMeter > 0 || f.waitMeter > 0 || f.borrowed {
 			usage = append(usage, &wire.FlowUsage{
-				Crawl: f.crawl, Busy: f.busyMeter / elapsed, Waiting: f.waitMeter / elapsed, Granted: f.granted,
+				Crawl: f.crawl, Busy: max(f.busyMeter, 0) / elapsed, Waiting: f.waitMeter / elapsed, Granted: f.granted,
 			})
 		}
 		f.busyMeter, f.waitMeter = 0, 0
@@ -226,11 +226,16 @@ func (s *Slicer) regrant(f *Flow) {
 	f.settle(s.now, s.clock())
 	switch g := s.grants[f.crawl]; {
 	case g != nil:
+		if f.prompt && g.Ceiling == 0 {
+			// Its credit was for bursts, and would put it ahead of its equals.
+			f.paid = max(f.paid, s.clock())
+		}
 		f.granted, f.prompt, f.borrowed = g.Slots, g.Ceiling > 0, g.Borrowed
+		f.split = g.Borrowed || g.MaxRequests > 0
 		if f.finished == 0 && g.LatencyS > 0 {
 			f.meanLatency = g.LatencyS
 		}
-		f.setRate(s.clock(), max(g.Slots, g.Ceiling))
+		f.setRate(s.clock(), s.reweigh(f, g))
 	case f.borrowed: // The loan is over, and what still runs has no claim to its slot.
 		f.granted, f.prompt = 0, false
 		f.setRate(s.clock(), 0)
@@ -239,6 +244,16 @@ func (s *Slicer) regrant(f *Flow) {
 		f.setRate(s.clock(), s.newcomerRate(f))
 	}
 	s.requeue(f)
+}
+
+// reweigh returns the rate that a grant gives. If the crawl's weight has been raised
+// since, it anticipates the leader's answer, which takes a second to get everywhere.
+func (s *Slicer) reweigh(f *Flow, g *wire.Grant) float64 {
+	rate := max(g.Slots, g.Ceiling)
+	if g.Weight == 0 || f.prompt {
+		return rate
+	}
+	return max(rate, min(rate*float64(f.weight)/float64(g.Weight), 0.75*float64(s.slots)))
 }
 
 // newcomerRate guesses the share of a crawl that the leader has not heard of.

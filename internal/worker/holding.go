@@ -172,6 +172,8 @@ func (h *holding) startVisits(p *partition.Partition) time.Time {
 		if v == nil {
 			if next.Equal(now) {
 				runtime.Gosched() // it is weeding, and has more to do
+			} else if !next.IsZero() {
+				h.tenure.slots.announce(h.flow.slots, next)
 			}
 			return next
 		}

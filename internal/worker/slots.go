@@ -9,6 +9,10 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
+// requestOverhead is about how much longer a request holds its slot than it is open
+// at a nearby site. Charged for that, a crawl of a 20 ms site would get 3% too little.
+const requestOverhead = 600 * time.Microsecond
+
 // slots runs the slicer on the real clock.
 type slots struct {
 	mu     sync.Mutex
@@ -87,6 +91,10 @@ func (s *slots) setWeight(f *slotFlow, weight int) {
 	s.change(func(now time.Time) { s.slicer.SetWeight(now, f.Flow, weight) })
 }
 
+func (s *slots) announce(f *slotFlow, at time.Time) {
+	s.change(func(now time.Time) { s.slicer.Announce(now, f.Flow, at) })
+}
+
 // swap gives up old, if it is not nil, and asks for a slot for the visit's
 // task, if that is not nil. Doing both at once lets a visit that does not rest
 // compete for the slot that it has just had.
@@ -98,7 +106,8 @@ func (s *slots) swap(old *claim, v *visit, task *wire.Task) (c *claim) {
 		}
 		if task != nil {
 			c = &claim{granted: make(chan struct{}), visit: v}
-			c.request = s.slicer.Request(now, v.flow.slots.Flow, share.Options{Aborts: int(task.Aborts), Owner: c})
+			options := share.Options{Aborts: int(task.Aborts), Rest: time.Duration(v.lent.DelayNs), Overhead: requestOverhead, Owner: c}
+			c.request = s.slicer.Request(now, v.flow.slots.Flow, options)
 			v.flow.waiting.Add(1)
 		}
 	})

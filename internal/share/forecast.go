@@ -1,0 +1,215 @@
+package share
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// A polite crawl's connection comes back a known rest after each response, and
+// the requests that run will end after about their usual time. So the Slicer can
+// tell whether filling a free slot now would keep such a connection waiting, and
+// leaves the slot idle only then. Schedulers of batch jobs call this backfilling.
+const (
+	// A flow may spend minLoss of its time waiting for slots. The more the worker
+	// idles for the sake of such flows, the more they bear too, up to maxLoss.
+	minLoss = 0.02
+	maxLoss = 0.08
+
+	// Each connection can save up maxLeeway of such waiting, or overdraw it by
+	// maxOverdraft. An overdrawn flow has its slots kept from earlier on, which
+	// makes up for whatever the forecast gets wrong.
+	maxLeeway    = 0.1
+	maxOverdraft = 0.5
+
+	// graceSeconds is how late a connection may be and still be expected.
+	graceSeconds = 0.01
+
+	// A wait at a shared host holds up all its crawls, so the slot is kept early.
+	announcedLead = 0.05
+
+	// These bound the work of a forecast.
+	maxReturns = 256
+	maxRounds  = 3
+)
+
+// Announce says that the flow will next ask for a slot at the given time. That
+// cannot be told from its rests where it takes turns at a host with other crawls.
+func (s *Slicer) Announce(now time.Time, f *Flow, at time.Time) {
+	s.advance(now)
+	f.announced = at.Sub(s.origin).Seconds()
+	s.await(f)
+}
+
+func (s *Slicer) await(f *Flow) {
+	if !slices.Contains(s.expected, f) {
+		s.expected = append(s.expected, f)
+	}
+}
+
+// expect notes that the connection of a request that has just ended will be back,
+// if the flow cannot afford to wait then.
+func (s *Slicer) expect(f *Flow) {
+	pressed := f.prompt || s.behind(f) || len(f.running) == 0 && f.rest == 0
+	backlogged := f.ready() && (!f.prompt || f.rest == 0)
+	if !pressed || backlogged || f.closed || f.turn(s.now) > s.clock() || len(f.returns) >= maxReturns {
+		return
+	}
+	s.await(f)
+	f.returns = append(f.returns, s.now+f.rest)
+}
+
+// arrive matches a new request with the connection that was expected first. A
+// worker takes no more visits while one waits, so that connection may have been
+// ready for some time.
+func (f *Flow) arrive(now float64, r *Request) {
+	f.giveUp(now)
+	r.due = now
+	if f.announced > 0 && f.announced <= now+graceSeconds {
+		f.announced = 0
+	}
+	if len(f.returns) == 0 || f.returns[0] > now+graceSeconds {
+		return
+	}
+	r.due = min(f.returns[0], now)
+	f.returns = f.returns[1:]
+	f.punctuality += (1 - f.punctuality) / 8
+}
+
+// giveUp stops expecting the connections that are late, and returns when the next will be.
+func (f *Flow) giveUp(now float64) float64 {
+	for len(f.returns) > 0 && !f.ready() {
+		if late := max(f.returns[0], f.unblocked) + graceSeconds; late > now {
+			return late
+		}
+		f.returns = f.returns[1:]
+		f.punctuality -= f.punctuality / 8
+	}
+	return math.Inf(1)
+}
+
+func (f *Flow) connections() float64 {
+	return float64(max(1, len(f.returns)+len(f.running)+len(f.waiting)))
+}
+
+// allowance is how long the flow's next request may wait. Below zero, its slot
+// should be free that long beforehand.
+func (s *Slicer) allowance(f *Flow) float64 {
+	return s.loss()*(f.meanLatency+f.rest) + f.leeway/f.connections()
+}
+
+func (s *Slicer) loss() float64 { return max(minLoss, min(s.idle, maxLoss)) }
+
+// bookWait charges a request that starts now for its wait.
+func (s *Slicer) bookWait(f *Flow, r *Request) {
+	if r.since < s.now {
+		f.unblocked = s.now
+	}
+	if !f.prompt {
+		f.leeway = 0 // Its waits are meant to be.
+		return
+	}
+	f.leeway += s.loss()*(f.meanLatency+f.rest) - (s.now - r.due)
+	f.leeway = max(-maxOverdraft*f.connections(), min(f.leeway, maxLeeway*f.connections()))
+}
+
+// end is when a running request is expected to. One that is overdue is taken to
+// be half done.
+func (f *Flow) end(now float64, r *Request) float64 {
+	end := r.since + f.meanLatency + f.deviation
+	if now > end+f.deviation+graceSeconds {
+		return 2*now - r.since
+	}
+	return max(end, now)
+}
+
+// A timeline counts by how much the need for slots changes at each moment ahead.
+// Its moments are the farther apart the later they are, and cover about 6 s.
+type timeline [256]int32
+
+const timelineScale = 100
+
+func (t *timeline) add(ahead float64, needed int32) {
+	if moment := timelineScale * math.Sqrt(max(ahead, 0)); moment < float64(len(t)) {
+		t[int(moment)] += needed
+	}
+}
+
+// A forecast says for how long the free slots can be spared.
+type forecast struct {
+	shortages []float64 // from shortages[i] on, more than i of them are needed
+	kept      int       // for overdrawn flows that are only finding their next page
+	tickets   int       // turns at shared hosts that are about to begin
+	expires   float64   // when a connection that it counts on will be late
+}
+
+// spares reports whether one of so many free slots can be taken until then.
+func (c forecast) spares(free int, until float64) bool {
+	return free > c.kept && (free > len(c.shortages) || c.shortages[free-1] >= until)
+}
+
+func (s *Slicer) forecast() forecast {
+	c := forecast{expires: math.Inf(1)}
+	s.expected = slices.DeleteFunc(s.expected, func(f *Flow) bool {
+		c.expires = min(c.expires, f.giveUp(s.now))
+		if late := f.announced + graceSeconds; f.announced > 0 && late > s.now {
+			c.expires = min(c.expires, late)
+		} else {
+			f.announced = 0
+		}
+		return len(f.returns) == 0 && f.announced == 0 || f.closed
+	})
+	var t timeline
+	for _, f := range s.expected {
+		if s.awaited(f) {
+			for _, due := range f.returns {
+				s.foresee(&t, f, due)
+			}
+			if f.rest == 0 && f.leeway < 0 {
+				c.kept += len(f.returns)
+			}
+		}
+		if f.announced > 0 && f.announced < s.now+announcedLead && f.punctuality <= 0.5 && f.prompt && !f.ready() && !s.content(f) {
+			c.tickets++
+		}
+	}
+	for _, f := range s.active {
+		returning := f.prompt && s.awaited(f)
+		for _, r := range f.running {
+			end := f.end(s.now, r)
+			if t.add(end-s.now, -1); returning {
+				s.foresee(&t, f, end+f.rest)
+			}
+		}
+	}
+	var needed int
+	for moment, change := range &t {
+		for needed += int(change); needed > len(c.shortages) && len(c.shortages) < len(s.freed); {
+			c.shortages = append(c.shortages, s.now+float64(moment*moment)/(timelineScale*timelineScale))
+		}
+	}
+	return c
+}
+
+// awaited reports whether slots are kept for the flow's connections. Those of a
+// crawl that takes turns at its hosts with others do not come back on time.
+func (s *Slicer) awaited(f *Flow) bool {
+	return f.punctuality > 0.5 && !f.ready() && !s.content(f) && f.paid <= s.clock()
+}
+
+// content reports whether a flow has nearly its grant running, and further
+// requests that are no burst: they could run elsewhere, or will always be there.
+func (s *Slicer) content(f *Flow) bool {
+	return (f.split || f.rest == 0) && float64(len(f.running)) >= max(0.9*f.granted, 1)
+}
+
+// foresee adds the next few requests of a connection, the first of them due then.
+func (s *Slicer) foresee(t *timeline, f *Flow, due float64) {
+	wait := max(s.allowance(f), -f.rest)
+	for range maxRounds {
+		start := max(due+max(wait, 0), s.now)
+		t.add(due+wait-s.now, 1)
+		t.add(start+f.meanLatency-s.now, -1)
+		due = start + f.meanLatency + f.rest
+	}
+}
