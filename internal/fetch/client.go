@@ -118,6 +118,9 @@ func (c *Client) exchange(ctx context.Context, req Request, x *Exchange) error {
 		}
 	}
 	conn, err := c.dialer.connect(ctx, req.URL, deadline)
+	if OutOfSockets(err) && c.idle.shed() { // Another crawl's idle connections must not keep this one waiting.
+		conn, err = c.dialer.connect(ctx, req.URL, deadline)
+	}
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,11 @@
 
 package fetch
 
+import "net"
+
+// Other systems may have no loopback address but 127.0.0.1.
+func fromOwnLoopbackAddress(d net.Dialer) net.Dialer { return d }
+
 // unacknowledgedBytes is not known here, so a request that crosses a site's
 // closing of the connection costs a try.
 func unacknowledgedBytes(int) int { return 0 }

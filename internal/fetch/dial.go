@@ -45,8 +45,7 @@ func newDialer(cfg Config) (*dialer, error) {
 		virtual: cfg.Dial != nil,
 	}
 	if !d.virtual {
-		// No connection lives long enough in silence to need TCP's keep-alive.
-		d.dial = (&net.Dialer{KeepAlive: -1}).DialContext
+		d.dial = systemDial()
 	}
 	for _, flag := range cfg.ConnectTo {
 		route, err := parseRoute(flag)

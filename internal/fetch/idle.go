@@ -94,6 +94,17 @@ func (p *idlePool) expire() {
 	p.timer = nil
 }
 
+// shed closes the older half of the connections, and reports whether there were any.
+func (p *idlePool) shed() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	had := p.byAge.Len()
+	for p.byAge.Len() > had/2 {
+		p.remove(p.byAge.Front().Value.(*conn)).close()
+	}
+	return had > 0
+}
+
 func (p *idlePool) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -3,7 +3,10 @@ package fetch_test
 import (
 	"context"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -36,5 +39,44 @@ func TestLackOfSocketsIsToldFromASitesFault(t *testing.T) {
 		if client.Close(); fetch.OutOfSockets(err) != c.want {
 			t.Errorf("OutOfSockets(%v) is not %v", err, c.want)
 		}
+	}
+}
+
+// A countedConn gives its descriptor back when it is closed.
+type countedConn struct {
+	net.Conn
+	open *atomic.Int32
+}
+
+func (c countedConn) Close() error {
+	c.open.Add(-1)
+	return c.Conn.Close()
+}
+
+func TestIdleConnectionsMakeWayWhenSocketsRunOut(t *testing.T) {
+	site := httptest.NewServer(http.NotFoundHandler())
+	defer site.Close()
+	var open atomic.Int32
+	client, err := fetch.NewClient(fetch.Config{
+		MaxIdle: 100,
+		Dial: func(_ context.Context, network, _ string) (net.Conn, error) {
+			if open.Load() == 2 {
+				return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.EMFILE}
+			}
+			open.Add(1)
+			conn, err := net.Dial(network, site.Listener.Addr().String())
+			return countedConn{conn, &open}, err
+		},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	for _, url := range []string{"http://giant1.test/", "http://giant2.test/", "http://small.test/"} {
+		x, err := client.Do(t.Context(), fetch.Request{URL: url, UserAgent: "test"})
+		if err != nil {
+			t.Fatalf("%s: %v", url, err)
+		}
+		x.Close()
 	}
 }

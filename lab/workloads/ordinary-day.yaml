@@ -3,7 +3,7 @@ about: 400 tenants, 2,000 crawls at once, 300 new ones a minute and 5,000 pages 
 warmup: 60s
 duration: 11m
 drain: 3m
-cluster: {coordinators: 3, workers: 300, racks: 4, env: [GOMAXPROCS=1]}
+cluster: {coordinators: 3, workers: 300, racks: 4}
 tenants: {count: 400}
 watch: {status: 2s, partitions: 30s, download: 5s}
 judge: {share_5m: 0.95}
