@@ -60,6 +60,8 @@ Three checks were replaced after they had failed.
 - The bound of 120 calls a second, meant to find retries, counted answered calls to the gate (133, 18 s after the fault
   had ended), and later a seal's first reads (281, 45 s after). It now leaves out only those two (57734a3, e19b931).
 
+Checked independently, all three had given up more than they had to, and were [tightened](checked-independently.md).
+
 ## Would they notice?
 
 `planted_test.go` compiles each bug in with `go test -overlay`, and stops at the first breach.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -72,6 +73,7 @@ type process struct {
 	drain   func()             // of a worker
 	backend api.Backend        // of a coordinator
 	kv      *ledgertest.Client // likewise
+	doubted atomic.Int64       // when one of its transactions last went unanswered, by the history's clock
 }
 
 func (p *process) dead() bool { return p.ctx.Err() != nil }

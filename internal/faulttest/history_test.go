@@ -58,13 +58,13 @@ func (h *history) observe(object string, call int64, e event) {
 
 // attempt records one sending of a commit. All its sendings are one operation,
 // which lasts from the first until one is answered. A rejection proves that it
-// has not landed only if nobody has repeated it: neither the worker nor, while the
-// ledger was troubled, the coordinator.
-func (h *history) attempt(lease string, commit *wire.Commit, call int64, result *wire.CommitResult, troubled bool) {
+// has not landed only if nobody has repeated it: neither the worker nor, after an
+// unanswered transaction, the coordinator.
+func (h *history) attempt(lease string, commit *wire.Commit, call int64, result *wire.CommitResult, doubted bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	op, repeated := h.commits[commit]
-	if !repeated && !troubled && result.GetRejected() {
+	if !repeated && !doubted && result.GetRejected() {
 		return
 	}
 	if !repeated {
@@ -90,10 +90,11 @@ type witness struct {
 type witnessedConn struct {
 	grpc.ClientConnInterface
 	witness
+	address string
 }
 
 func (w witness) Conn(address string) grpc.ClientConnInterface {
-	return witnessedConn{w.Network.Conn(address), w}
+	return witnessedConn{w.Network.Conn(address), w, address}
 }
 
 func (w witnessedConn) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
@@ -108,7 +109,7 @@ func (w witnessedConn) Invoke(ctx context.Context, method string, request, reply
 		}
 		return err
 	case *wire.CommitRequest:
-		w.committed(request, reply.(*wire.CommitReply), call, w.c.weather.ledgerTroubledSince(w.c.began.Add(sent)), err)
+		w.committed(request, reply.(*wire.CommitReply), call, w.c.process(nodeOf(w.address)).doubted.Load() > call, err)
 	case *wire.RenewRequest:
 		if err == nil {
 			w.renewed(request.Lease.Id, reply.(*wire.RenewReply), call, sent)
@@ -122,20 +123,21 @@ func (w witnessedConn) Invoke(ctx context.Context, method string, request, reply
 			h.observe(request.Lease, call, signOfLife{})
 		}
 	}
-	// A shared host costs calls to the gate for each request, so those that are answered are work.
-	if err != nil || method != rpc.Leader_Gate_FullMethodName && method != rpc.Leader_AwaitGate_FullMethodName {
+	if err == nil && (method == rpc.Leader_Gate_FullMethodName || method == rpc.Leader_AwaitGate_FullMethodName) {
+		h.count(w.node, "gate", sent)
+	} else {
 		h.count(w.node, "coordinators", sent)
 	}
 	return err
 }
 
-func (w witness) committed(request *wire.CommitRequest, reply *wire.CommitReply, call int64, troubled bool, err error) {
+func (w witness) committed(request *wire.CommitRequest, reply *wire.CommitReply, call int64, doubted bool, err error) {
 	for i, commit := range request.Commits {
 		var result *wire.CommitResult
 		if err == nil {
 			result = reply.Results[i]
 		}
-		w.c.history.attempt(request.Lease, commit, call, result, troubled)
+		w.c.history.attempt(request.Lease, commit, call, result, doubted)
 		if result != nil && !result.Rejected {
 			w.c.history.observe(request.Lease, call, signOfLife{})
 		}

@@ -21,6 +21,9 @@ func plantedBugs() map[string][]edit {
 		"commits are not fenced": {
 			{"ledger/commit.go", " || c.head.Holder != lease.Lease.Id || c.head.Token != commit.Token {", " {"},
 		},
+		"a worker calls the gate without a pause": {
+			{"worker/leader.go", "			t.gateHeard.raise()\n", "t.gateHeard.raise()\n sleep(t.ctx, 2*time.Millisecond)\n t.gateNews.raise()\n"},
+		},
 		"a late commit takes the head back": {
 			{"ledger/commit.go", `t.objection(c, commit); why != "" {`, `t.objection(c, commit); why != "" && commit.Position.Sequence > head.Position.GetSequence() {`},
 		},

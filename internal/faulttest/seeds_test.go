@@ -89,12 +89,29 @@ func TestOutageEvictsNobodyAndEndsWithoutAStorm(t *testing.T) {
 		if strings.Contains(r.trace.String(), "taking the partitions") {
 			r.breach("a healthy worker lost its partitions")
 		}
-		for l, calls := range r.history.calls {
-			if calls > maxCalls && isWorker(l.node) {
-				r.breach("%s made %d calls to the %s in second %d", l.node, calls, l.service, l.second)
-			}
-		}
+		r.judgeCalls()
 	})
+}
+
+// judgeCalls holds workers to maxCalls. A turn at a shared host costs calls to the gate,
+// so each request that the sites saw in the same second excuses two that were answered.
+func (r *run) judgeCalls() {
+	excused := map[int]int{}
+	for _, request := range r.web.requests() {
+		excused[int(request.start/second)] += 2
+	}
+	calls := map[load]int{}
+	for l, n := range r.history.calls {
+		if l.service == "gate" {
+			l.service, n = "coordinators", max(0, n-excused[l.second])
+		}
+		calls[l] += n
+	}
+	for l, n := range calls {
+		if n > maxCalls && isWorker(l.node) {
+			r.breach("%s made %d calls to the %s in second %d", l.node, n, l.service, l.second)
+		}
+	}
 }
 
 func TestCrawlsFinishWhileAGreyFailureLasts(t *testing.T) {

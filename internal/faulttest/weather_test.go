@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -37,13 +38,6 @@ const stepUpload, stepTransaction = "upload", "transaction"
 type weather struct {
 	mu         sync.Mutex
 	conditions []*condition
-	mended     time.Time // when a condition of the ledger was last lifted
-}
-
-func (w *weather) ledgerTroubledSince(t time.Time) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return !w.mended.Before(t) || slices.ContainsFunc(w.conditions, func(cond *condition) bool { return cond.ledger != nil })
 }
 
 func (w *weather) current() []*condition {
@@ -77,9 +71,6 @@ func (c *cluster) impose(cond condition) (lift func()) {
 	change(func(all []*condition) []*condition { return append(all, &cond) })
 	return func() {
 		change(func(all []*condition) []*condition {
-			if cond.ledger != nil {
-				c.weather.mended = time.Now()
-			}
 			return slices.DeleteFunc(all, func(other *condition) bool { return other == &cond })
 		})
 		if cond.lifted != nil {
@@ -130,7 +121,11 @@ type trippingKV struct {
 func (kv trippingKV) Apply(ctx context.Context, batch []ledger.Txn) ([]bool, int64, error) {
 	sent, alive := kv.c.step(kv.p, stepTransaction)
 	if alive {
-		return kv.KV.Apply(ctx, batch)
+		held, revision, err := kv.KV.Apply(ctx, batch)
+		if err != nil {
+			kv.p.doubted.Store(kv.c.history.tick())
+		}
+		return held, revision, err
 	}
 	if sent {
 		_, _, _ = kv.KV.Apply(kv.c.ctx, batch) // nobody is left to hear the answer
@@ -201,8 +196,9 @@ func (s storeView) Put(ctx context.Context, name string, data io.ReaderAt, size 
 func (s storeView) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	sent := s.c.now()
 	body, err := s.Store.Get(ctx, name, offset, length)
-	// Sealing reads each span, as fast as it can. Only a read that fails or is repeated may be a retry.
-	if _, repeated := s.reads.LoadOrStore(fmt.Sprint(name, "@", offset), nil); repeated || err != nil {
+	// Sealing reads each span, as fast as it can. Any other read may be part of a storm.
+	_, repeated := s.reads.LoadOrStore(fmt.Sprint(name, "@", offset), nil)
+	if repeated || err != nil || !bytes.Contains(debug.Stack(), []byte("internal/archive.")) {
 		s.c.history.count(s.p.node, "store", sent)
 	}
 	garbles := func(cond *condition) bool { return cond.garble != nil && cond.garble(s.p.node) }
