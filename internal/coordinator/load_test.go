@@ -17,6 +17,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator"
+	"github.com/harborlight/fairshare/internal/ports/portstest"
 	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -119,7 +120,7 @@ func (l *load) record(name string, began time.Time, ok bool) {
 }
 
 func (l *load) startCoordinators(b *testing.B) (pids []int) {
-	peers, storeURL := map[string]string{"a": freeAddress(b), "b": freeAddress(b), "c": freeAddress(b)}, "file://"+b.TempDir()
+	peers, storeURL := map[string]string{"a": portstest.Coordinator(b), "b": portstest.Coordinator(b), "c": portstest.Coordinator(b)}, "file://"+b.TempDir()
 	for name, address := range peers {
 		cfg := coordinator.Config{Name: name, Dir: b.TempDir(), Listen: address, Peers: peers, StoreURL: storeURL, Secret: secret}
 		process := exec.Command(os.Args[0])

@@ -3,11 +3,8 @@ package coordinator_test
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -16,30 +13,12 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ports/portstest"
 	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const secret = "a secret for the tests of this package"
-
-// freeAddress returns a loopback address whose port and the next three are free.
-// They lie below the range from which the system picks.
-func freeAddress(t testing.TB) string {
-	for range 100 {
-		base, free := 12000+4*rand.N(4000), 0
-		for port := base; port < base+4; port++ {
-			if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
-				l.Close()
-				free++
-			}
-		}
-		if free == 4 {
-			return fmt.Sprint("127.0.0.1:", base)
-		}
-	}
-	t.Fatal("no free ports")
-	return ""
-}
 
 // start runs a coordinator until the test ends or stop is called.
 func start(t testing.TB, cfg coordinator.Config) (stop func()) {
@@ -92,7 +71,7 @@ func await(t testing.TB, address, path string, status int, reply any) *http.Resp
 
 func TestCoordinatorWithoutItsPeersSaysTryLater(t *testing.T) {
 	t.Parallel()
-	peers := map[string]string{"a": freeAddress(t), "b": freeAddress(t), "c": freeAddress(t)}
+	peers := map[string]string{"a": portstest.Coordinator(t), "b": portstest.Coordinator(t), "c": portstest.Coordinator(t)}
 	start(t, coordinator.Config{Name: "a", Dir: t.TempDir(), Peers: peers, StoreURL: "file://" + t.TempDir()})
 	for _, path := range []string{"/healthz", "/v1/crawls"} {
 		if await(t, peers["a"], path, http.StatusServiceUnavailable, nil).Header.Get("Retry-After") == "" {
@@ -103,7 +82,7 @@ func TestCoordinatorWithoutItsPeersSaysTryLater(t *testing.T) {
 
 func TestCommitOverSocketsSurvivesARestart(t *testing.T) {
 	t.Parallel()
-	address := freeAddress(t)
+	address := portstest.Coordinator(t)
 	cfg := coordinator.Config{Name: "a", Dir: t.TempDir(), Peers: map[string]string{"a": address}, StoreURL: "file://" + t.TempDir()}
 	stop := start(t, cfg)
 	await(t, address, "/healthz", http.StatusOK, nil)

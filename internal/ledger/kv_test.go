@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"net"
 	"slices"
 	"testing"
 
@@ -15,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/ledger/member"
+	"github.com/harborlight/fairshare/internal/ports/portstest"
 	"github.com/harborlight/fairshare/internal/store"
 )
 
@@ -24,7 +23,7 @@ func TestMemoryKV(t *testing.T) {
 }
 
 func TestEtcdKV(t *testing.T) {
-	address := freeAddress(t)
+	address := portstest.Coordinator(t)
 	m := must(member.Start(t.Context(), member.Config{
 		Name: "a", Dir: t.TempDir(), Listen: address, Advertise: address, Peers: map[string]string{"a": address},
 		Secret: "a secret for the tests of this package", Store: must(store.Open(t.Context(), "file://"+t.TempDir())),
@@ -35,21 +34,6 @@ func TestEtcdKV(t *testing.T) {
 	testKV(t, kv, func() {
 		must(m.Client().Compact(t.Context(), must(kv.Revision(t.Context())), clientv3.WithCompactPhysical()))
 	})
-}
-
-// freeAddress returns an API address whose two ports for the member are free.
-func freeAddress(t *testing.T) string {
-	free := func(port int) bool {
-		l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
-		return err == nil && l.Close() == nil
-	}
-	for range 100 {
-		if base := 12000 + 4*rand.N(4000); free(base+2) && free(base+3) {
-			return fmt.Sprint("127.0.0.1:", base)
-		}
-	}
-	t.Fatal("no free ports")
-	return ""
 }
 
 func testKV(t *testing.T, kv ledger.KV, compact func()) {

@@ -26,7 +26,7 @@ var layers = []string{
 	"export",
 	"dashboard archive partition",
 	"frontier capture ledger",
-	"fetch pack rpc crash",
+	"fetch pack rpc crash ports",
 	"store share gate links monitor",
 	"crawl robots warc wire",
 	"weburl deflate",

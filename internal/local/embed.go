@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/harborlight/fairshare/internal/coordinator"
+	"github.com/harborlight/fairshare/internal/ports"
 	"github.com/harborlight/fairshare/internal/worker"
 )
 
@@ -32,12 +33,13 @@ func Embed(ctx context.Context, dir string, w worker.Config) (*Embedded, error) 
 	if err != nil {
 		return nil, err
 	}
-	host, port, err := choosePorts("127.0.0.1:0", portsPerCoordinator)
+	const host = "127.0.0.1"
+	reserved, err := ports.Reserve(host, portsPerCoordinator)
 	if err != nil {
 		return nil, err
 	}
-	address := net.JoinHostPort(host, strconv.Itoa(port))
-	e := &Embedded{URL: "http://" + address, Token: rand.Text()}
+	address := net.JoinHostPort(host, strconv.Itoa(reserved.First))
+	e := &Embedded{URL: "http://" + address, Token: rand.Text(), stops: []func(){reserved.Release}}
 	e.failed, e.fail = context.WithCancelCause(context.Background())
 
 	c := coordinator.Config{

@@ -25,6 +25,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/ports"
 )
 
 // How long each kind of node may take to stop before it is killed. Killing loses
@@ -56,6 +58,7 @@ type Config struct {
 type Cluster struct {
 	cfg          Config
 	lock         *os.File
+	ports        *ports.Reservation // nil if the user chose them
 	api          []string
 	coordinators []*node
 	workers      []*node
@@ -174,6 +177,7 @@ func (c *Cluster) Stop() {
 	}
 	stopAll(c.workers, workerGrace)
 	stopAll(c.coordinators, coordinatorGrace)
+	c.ports.Release()
 	c.lock.Close()
 }
 

@@ -1,9 +1,7 @@
 package local
 
 import (
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -11,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/harborlight/fairshare/internal/ports"
 )
 
 const portsPerCoordinator = 4
@@ -20,7 +20,7 @@ func (c *Cluster) plan() error {
 	if c.cfg.StoreURL == "" {
 		c.cfg.StoreURL = folderStore(c.cfg.Dir)
 	}
-	host, first, err := choosePorts(c.cfg.Listen, c.cfg.Coordinators*portsPerCoordinator)
+	host, first, err := c.choosePorts()
 	if err != nil {
 		return err
 	}
@@ -77,39 +77,23 @@ func (c *Cluster) newNode(role, name, rack string, flags []string) *node {
 
 // choosePorts returns the start of a run of free ports. Checking a run that the
 // user chose matters too: another cluster there would answer our health checks.
-func choosePorts(listen string, count int) (host string, first int, err error) {
-	host, port, err := net.SplitHostPort(listen)
+func (c *Cluster) choosePorts() (host string, first int, err error) {
+	host, port, err := net.SplitHostPort(c.cfg.Listen)
 	if err == nil {
 		first, err = strconv.Atoi(port)
 	}
 	if err != nil {
-		return "", 0, fmt.Errorf("%q is not an address like 127.0.0.1:7700", listen)
+		return "", 0, fmt.Errorf("%q is not an address like 127.0.0.1:7700", c.cfg.Listen)
 	}
+	count := c.cfg.Coordinators * portsPerCoordinator
 	if first != 0 {
-		if err := checkFree(host, first, count); err != nil {
+		if err := ports.Check(host, first, count); err != nil {
 			return "", 0, fmt.Errorf("ports %d to %d are needed; free them, or choose others with --listen: %w", first, first+count-1, err)
 		}
 		return host, first, nil
 	}
-	// Below the ports that systems hand to outgoing connections, any of which could
-	// take a coordinator's port while it restarts.
-	const low, high = 10_000, 32_000
-	for range 100 {
-		first = low + rand.N(high-low)
-		if err = checkFree(host, first, count); err == nil {
-			return host, first, nil
-		}
+	if c.ports, err = ports.Reserve(host, count); err != nil {
+		return "", 0, err
 	}
-	return "", 0, errors.Join(errors.New("found no free ports"), err)
-}
-
-func checkFree(host string, first, count int) error {
-	for port := first; port < first+count; port++ {
-		listener, err := net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(port)))
-		if err != nil {
-			return err
-		}
-		listener.Close()
-	}
-	return nil
+	return host, c.ports.First, nil
 }

@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"maps"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -23,6 +22,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/member"
+	"github.com/harborlight/fairshare/internal/ports/portstest"
 )
 
 // patience only turns a hang into a failure. No test is about speed.
@@ -70,7 +70,7 @@ func startCluster(t testing.TB, size int) *cluster {
 }
 
 func (c *cluster) newNode(name string) *node {
-	address := reservePorts(c.t)
+	address := portstest.Coordinator(c.t)
 	base := filepath.Join(c.dir, name+"-"+address[len("127.0.0.1:"):])
 	n := &node{childConfig: childConfig{
 		Member:   member.Config{Name: name, Dir: base, Listen: address, Advertise: address, Secret: secret},
@@ -83,33 +83,6 @@ func (c *cluster) newNode(name string) *node {
 		},
 	}}
 	return n
-}
-
-// reservePorts returns the first of four free ports, below those that the system
-// hands out. It holds that one, which a member does not use, to keep other tests off.
-func reservePorts(t testing.TB) string {
-	for range 1000 {
-		base := 12000 + 4*rand.IntN(2000)
-		var held []net.Listener
-		for port := base; port < base+4; port++ {
-			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
-			if err != nil {
-				break
-			}
-			held = append(held, listener)
-		}
-		for i, listener := range held {
-			if i > 0 || len(held) < 4 {
-				listener.Close()
-			}
-		}
-		if len(held) == 4 {
-			t.Cleanup(func() { held[0].Close() })
-			return held[0].Addr().String()
-		}
-	}
-	t.Fatal("no free ports")
-	return ""
 }
 
 // setPeers gives these nodes each other as --peers, from their next start.

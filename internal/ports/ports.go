@@ -1,0 +1,88 @@
+// Package ports finds TCP ports in a row for nodes that have yet to start.
+//
+// A port that is free now may not be when its node binds it, or binds it again after
+// a restart. Three things could take it, and each is kept off in its own way:
+//
+//   - An outgoing connection. The ports lie below those that systems hand out.
+//   - Another user of this package, in any process. A reservation holds the UDP ports
+//     of the same numbers, which the system frees however the process ends.
+//   - The check itself. A child that is forked while the trial listener is open keeps
+//     it until it executes, so a port counts as free only if it then refuses a connection.
+package ports
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"time"
+)
+
+const low, high = 10_000, 32_000
+
+// A Reservation is some ports in a row.
+type Reservation struct {
+	First int
+	held  []net.PacketConn
+}
+
+// Reserve finds count ports that are free on host. They are the caller's until Release.
+func Reserve(host string, count int) (r *Reservation, err error) {
+	for range 100 {
+		if r, err = reserveAt(host, low+rand.N(high-low), count); err == nil {
+			return r, nil
+		}
+	}
+	return nil, fmt.Errorf("found no %d free ports in a row: %w", count, err)
+}
+
+func reserveAt(host string, first, count int) (*Reservation, error) {
+	r := &Reservation{First: first}
+	for port := first; port < first+count; port++ {
+		if err := r.add(host, port); err != nil {
+			r.Release()
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+func (r *Reservation) add(host string, port int) error {
+	token, err := net.ListenPacket("udp", address("127.0.0.1", port))
+	if err != nil {
+		return err
+	}
+	r.held = append(r.held, token)
+	if err := Check(host, port, 1); err != nil {
+		return err
+	}
+	if conn, err := net.DialTimeout("tcp", address(host, port), time.Second); err == nil {
+		conn.Close()
+		return errors.New("a child process has inherited the port")
+	}
+	return nil
+}
+
+// Release lets others have the ports. It does nothing to a nil Reservation.
+func (r *Reservation) Release() {
+	if r != nil {
+		for _, token := range r.held {
+			token.Close()
+		}
+	}
+}
+
+// Check reports whether count ports from first are free at the moment.
+func Check(host string, first, count int) error {
+	for port := first; port < first+count; port++ {
+		listener, err := net.Listen("tcp", address(host, port))
+		if err != nil {
+			return err
+		}
+		listener.Close()
+	}
+	return nil
+}
+
+func address(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
