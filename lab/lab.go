@@ -8,6 +8,7 @@
 //	web       the synthetic sites, and their log
 //	load      the users
 //	fault     the harm, and the cost of each process
+//	meter     the count, and the limit, of requests to the store
 //	record    all that was seen
 //	audit     the verdict and the figures
 //
@@ -31,6 +32,7 @@ import (
 	"github.com/harborlight/fairshare/lab/audit"
 	"github.com/harborlight/fairshare/lab/fault"
 	"github.com/harborlight/fairshare/lab/load"
+	"github.com/harborlight/fairshare/lab/meter"
 	"github.com/harborlight/fairshare/lab/record"
 	"github.com/harborlight/fairshare/lab/web"
 	"github.com/harborlight/fairshare/lab/workload"
@@ -98,8 +100,9 @@ const (
 type Target struct {
 	// Cluster needs API and Token. Without Nodes, no fault is made and no cost measured.
 	Cluster  *fault.Cluster
-	Web      []string // addresses
-	StoreDir string   // if the store is a folder that can be measured
+	Web      []string     // addresses
+	StoreDir string       // if the store is a folder that can be measured
+	Meter    *meter.Meter // if there is one before the store
 }
 
 // Run starts a synthetic web and a cluster, drives the workload, and stops them again.
@@ -118,7 +121,7 @@ func Run(ctx context.Context, o Options) (*audit.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	run, err := Drive(ctx, o, Target{Cluster: cluster.Cluster, Web: []string{sites.Address()}, StoreDir: cluster.storeDir})
+	run, err := Drive(ctx, o, Target{Cluster: cluster.Cluster, Web: []string{sites.Address()}, StoreDir: cluster.storeDir, Meter: cluster.meter})
 	if err := errors.Join(err, cluster.stop()); err != nil {
 		return nil, fmt.Errorf("%w (the logs are in %s)", err, filepath.Join(o.Dir, LogDir))
 	}
@@ -158,6 +161,9 @@ func Drive(ctx context.Context, o Options, target Target) (*record.Run, error) {
 	}
 	usage := target.Cluster.Usage()
 	usage.StoreBytes = folderBytes(target.StoreDir)
+	if target.Meter != nil {
+		usage.StoreRequests = target.Meter.Requests(driver.Epoch())
+	}
 	s.announce("download the archives")
 	run, err := driver.Collect(ctx)
 	if err != nil {

@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -16,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/lab/fault"
+	"github.com/harborlight/fairshare/lab/meter"
 )
 
 // Build compiles the fairshare program into dir, from the module that the working directory is in.
@@ -35,6 +34,7 @@ type localCluster struct {
 	exited            chan struct{}
 	log               *os.File
 	dataDir, storeDir string
+	meter             *meter.Meter // or nil
 }
 
 func startCluster(ctx context.Context, o Options, sites string) (*localCluster, error) {
@@ -51,21 +51,23 @@ func startCluster(ctx context.Context, o Options, sites string) (*localCluster, 
 		o.Store = "file://" + c.storeDir
 	}
 	shape := o.Workload.Cluster
-	port, err := freePorts(4 * shape.Coordinators)
-	if err != nil {
-		return nil, err
-	}
 	if c.log, err = os.OpenFile(filepath.Join(dir, LogDir, "up.log"), os.O_CREATE|os.O_TRUNC|os.O_WRONLY|os.O_APPEND, 0o666); err != nil {
 		return nil, err
 	}
+	if s := o.Workload.Store; s.Metered || s.PerSecond > 0 {
+		if c.meter, err = meter.Start(o.Store, s.PerSecond); err != nil {
+			return nil, errors.Join(err, c.release())
+		}
+		o.Store = c.meter.URL()
+	}
 	c.up = exec.Command(o.Binary, append([]string{
-		"up", "--no-restart", "--data", c.dataDir, "--store", o.Store, "--listen", "127.0.0.1:" + strconv.Itoa(port),
+		"up", "--no-restart", "--data", c.dataDir, "--store", o.Store, "--listen", "127.0.0.1:0",
 		"--coordinators", strconv.Itoa(shape.Coordinators), "--workers", strconv.Itoa(shape.Workers), "--racks", strconv.Itoa(shape.Racks),
 		"--slots", strconv.Itoa(shape.Slots), "--worker-memory", fmt.Sprint(shape.MemoryMiB, "MiB"), "--connect-to", "*.test=" + sites,
 	}, shape.Flags...)...)
 	c.up.Env, c.up.Stdout, c.up.Stderr = append(os.Environ(), shape.Env...), c.log, c.log
 	if err := c.up.Start(); err != nil {
-		return nil, errors.Join(err, c.log.Close())
+		return nil, errors.Join(err, c.release())
 	}
 	go func() {
 		defer close(c.exited)
@@ -128,25 +130,12 @@ func (c *localCluster) stop() error {
 	for _, log := range logs {
 		err = errors.Join(err, os.Rename(log, filepath.Join(filepath.Dir(c.log.Name()), filepath.Base(log))))
 	}
-	return errors.Join(err, c.log.Close(), os.RemoveAll(c.dataDir))
+	return errors.Join(err, c.release())
 }
 
-// freePorts finds n ports in a row. They lie below those that the system hands out by
-// itself, so that no connection takes a coordinator's port while it is down.
-func freePorts(n int) (int, error) {
-	var err error
-	for range 100 {
-		first := 12_000 + rand.IntN(20_000)
-		err = nil
-		for port := first; err == nil && port < first+n; port++ {
-			var listener net.Listener
-			if listener, err = net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port)); err == nil {
-				listener.Close()
-			}
-		}
-		if err == nil {
-			return first, nil
-		}
+func (c *localCluster) release() (err error) {
+	if c.meter != nil {
+		err = c.meter.Close()
 	}
-	return 0, fmt.Errorf("find %d free ports: %w", n, err)
+	return errors.Join(err, c.log.Close(), os.RemoveAll(c.dataDir))
 }

@@ -110,20 +110,6 @@ func (s *story) addResumptions(waits *Sample) {
 	}
 }
 
-func (a *auditor) measureFault(f record.Fault, r *Report) Fault {
-	result := Fault{AtSeconds: f.At.Seconds(), Do: f.Do, Nodes: f.Nodes}
-	for _, s := range a.stories {
-		if wait, ok := s.recovery(f); ok {
-			result.Recovery.add(wait)
-			r.Recovery.add(wait)
-		}
-		if lease, hit := s.hitBy(f); hit && f.Do == workload.Freeze && s.replacedAt(lease) < f.Until {
-			r.Totals.Fenced++
-		}
-	}
-	return result
-}
-
 func (a *auditor) measureCost(r *Report) {
 	r.Cost = Cost{CPUSeconds: map[string]float64{}, PeakRSS: map[string]int64{}, StoreBytes: a.Usage.StoreBytes}
 	var total float64

@@ -70,14 +70,6 @@ type Waits struct {
 	StretchShared Sample `json:"stretch_shared"`
 }
 
-// A Fault is one fault, and the recovery of the crawls whose holders it hit.
-type Fault struct {
-	AtSeconds float64  `json:"at"`
-	Do        string   `json:"do"`
-	Nodes     []string `json:"nodes"`
-	Recovery  Sample   `json:"recovery"`
-}
-
 // Worst holds, for each crawl that could be judged, the least that it got of what it was owed.
 type Worst struct {
 	Fractions Sample  `json:"fractions"`
@@ -234,6 +226,7 @@ func (r *Report) printWaits(p *printer) {
 	if len(r.Faults) > 1 && len(r.Faults) <= 8 {
 		for _, f := range r.Faults {
 			p.sample(fmt.Sprintf("  %.0fs: %s %d", f.AtSeconds, f.Do, len(f.Nodes)), f.Recovery, showSeconds)
+			f.printAftermath(p)
 		}
 	}
 }

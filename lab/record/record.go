@@ -147,7 +147,23 @@ type Usage struct {
 	Processes  []Process
 	StoreBytes int64
 	Deaths     []string // nodes that ended without being told to
+	// StoreRequests is empty unless the workload meters the store.
+	StoreRequests []StoreRequest
 }
+
+// A StoreRequest arrived At, and then had to Wait for the store's limit.
+type StoreRequest struct {
+	At, Wait time.Duration
+	Kind     string
+	Bytes    int64 // of both bodies
+}
+
+// The kinds of StoreRequest.
+const (
+	StoreRead  = "read"
+	StoreWrite = "write"
+	StoreOther = "other" // listing and deleting
+)
 
 // A Process is the cost of a node over all its lives, or of a part of the store.
 type Process struct {

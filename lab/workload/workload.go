@@ -30,6 +30,7 @@ type Workload struct {
 	Settle time.Duration `yaml:"settle"`
 
 	Cluster Cluster `yaml:"cluster"`
+	Store   Store   `yaml:"store"`
 	Folder  string  `yaml:"folder"` // what sites of kind "folder" serve
 	Tenants Tenants `yaml:"tenants"`
 	Watch   Watch   `yaml:"watch"`
@@ -48,6 +49,12 @@ type Cluster struct {
 	MemoryMiB    int      `yaml:"memory_mib"`
 	Env          []string `yaml:"env"`   // such as GOMAXPROCS=1
 	Flags        []string `yaml:"flags"` // for `fairshare up`
+}
+
+// Store says what `lab run` puts between the cluster and its store. See package meter.
+type Store struct {
+	Metered   bool    `yaml:"metered"`    // count requests and bytes
+	PerSecond float64 `yaml:"per_second"` // and let only so many requests through
 }
 
 // Tenants own the crawls, a few of them most. With none, the operator does.
@@ -279,11 +286,12 @@ func (w *Workload) check() error {
 	return nil
 }
 
-// Scale multiplies the numbers of workers, tenants, crawls and shared sites.
+// Scale multiplies the numbers of workers, tenants, crawls and shared sites, and the store's limit.
 func (w *Workload) Scale(factor float64) {
 	scale := func(n *int) { *n = int(math.Ceil(float64(*n) * factor)) }
 	scale(&w.Cluster.Workers)
 	scale(&w.Tenants.Count)
+	w.Store.PerSecond *= factor
 	for i := range w.Groups {
 		scale(&w.Groups[i].Count)
 		scale(&w.Groups[i].Sites)

@@ -1,16 +1,19 @@
 about: 2,000 crawls on 300 workers lose one worker, and then a rack with its disks
 # It needs about 16 cores. --scale 0.1 fits a laptop.
+# With a slow store: --set store.per_second=1500
 warmup: 30s
 duration: 150s
 cluster: {coordinators: 3, workers: 300, racks: 4, env: [GOMAXPROCS=1]}
+store: {metered: true}
 tenants: {count: 400}
 watch: {status: 2s, partitions: 30s}
 
 groups:
+  # Each finds 30,000 URLs a second, so it has millions when the rack goes.
   - name: giant
     count: 12
     background: true
-    site: {hosts: 300, links: 300, latency_ms: 1000..2000}
+    site: {hosts: 300, links: 300, fresh: 150, latency_ms: 1000..2000}
     connections: 1
     weight: 10..100
   - name: steady
