@@ -37,7 +37,7 @@ func (s ledgerService) Renew(ctx context.Context, request *wire.RenewRequest) (*
 }
 
 func (s ledgerService) Leave(ctx context.Context, request *wire.LeaveRequest) (*wire.LeaveReply, error) {
-	return withStatus(&wire.LeaveReply{}, s.ledger.Leave(ctx, request.Lease))
+	return withStatus(s.ledger.Leave(ctx, request))
 }
 
 func (s ledgerService) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.WatchReply, error) {

@@ -74,6 +74,9 @@ type process struct {
 	backend api.Backend        // of a coordinator
 	kv      *ledgertest.Client // likewise
 	doubted atomic.Int64       // when one of its transactions last went unanswered, by the history's clock
+
+	lease       atomic.Value // a worker's latest
+	predecessor string       // its lease, if the disk has kept it
 }
 
 func (p *process) dead() bool { return p.ctx.Err() != nil }
@@ -146,7 +149,8 @@ func (c *cluster) process(node string) *process {
 	return c.processes[node]
 }
 
-// start gives a node a new process, with an empty disk, unless it is running.
+// start gives a node a new process, unless it is running. Its disk is empty, but
+// every other worker learns its predecessor's lease.
 func (c *cluster) start(node string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -158,6 +162,9 @@ func (c *cluster) start(node string) {
 	server := c.net.Listen(node + nodePort)
 	p := &process{node: node, id: fmt.Sprint(node, "#", c.started), ctx: ctx, done: make(chan struct{})}
 	p.kill = func() { cancel(); server.Stop() }
+	if old := c.processes[node]; old != nil && c.started%2 == 0 {
+		p.predecessor, _ = old.lease.Load().(string)
+	}
 	assemble := c.newCoordinator
 	if isWorker(node) {
 		assemble = c.newWorker
@@ -207,7 +214,8 @@ func (c *cluster) newWorker(p *process, server *rpctest.Server) (run func() erro
 		}
 		defer fetcher.Close()
 		network := witness{c.net.From(p.id), c, p.node}
-		w, err := worker.New(cfg, worker.Parts{Store: c.storeOf(p), Network: network, Server: server, Fetcher: fetcher})
+		succession := worker.Succession{Dead: p.predecessor, Note: func(lease string) { p.lease.Store(lease) }}
+		w, err := worker.New(cfg, worker.Parts{Store: c.storeOf(p), Network: network, Server: server, Fetcher: fetcher, Succession: succession})
 		if err == nil {
 			w.Serve(p.ctx, drain)
 		}

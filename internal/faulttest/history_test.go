@@ -115,7 +115,9 @@ func (w witnessedConn) Invoke(ctx context.Context, method string, request, reply
 			w.renewed(request.Lease.Id, reply.(*wire.RenewReply), call, sent)
 		}
 	case *wire.LeaveRequest:
-		h.observe(request.Lease, call, departure{})
+		if err != nil || !reply.(*wire.LeaveReply).Refused {
+			h.observe(request.Lease, call, departure{})
+		}
 	case *wire.WatchRequest:
 		for _, a := range reply.(*wire.WatchReply).Changed {
 			w.c.log.Info("assigned", "lease", request.Lease, "crawl", a.Crawl, "token", a.Head.Token, "run", a.Run)

@@ -56,6 +56,9 @@ func plantedBugs() map[string][]edit {
 		"a borrower outlasts its loan": {
 			{"worker/borrowing.go", "time.Duration(reply.ValidNs)", "time.Hour"},
 		},
+		"a successor forgets the borrowers": {
+			{"worker/succession.go", "time.Now().Before(until)", "false"},
+		},
 		"a worker outlasts its lease": {
 			{"worker/lease.go", "- leaseMargin)", "+ time.Hour)"},
 		},

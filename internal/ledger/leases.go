@@ -49,7 +49,7 @@ func (l *Ledger) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.R
 			if lease.Cell != nil {
 				t.enterCell(lease)
 			}
-		} else if !proto.Equal(known.Lease, lease) {
+		} else if lease.Lending >= known.Lease.Lending && !proto.Equal(known.Lease, lease) {
 			t.put(keyLease+lease.Id, &wire.LeaseRecord{Lease: lease, Serial: known.Serial, Barred: known.Barred})
 		}
 		t.touch(keyRenewal + lease.Id)
@@ -67,13 +67,17 @@ func (l *Ledger) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.R
 }
 
 // Leave ends a lease. The leader finds holders for whatever it still held.
-func (l *Ledger) Leave(ctx context.Context, lease string) error {
-	return l.update(ctx, l.control, func(t *tx) error {
-		if !t.hasEnded(lease) {
-			t.endLease(lease)
+func (l *Ledger) Leave(ctx context.Context, request *wire.LeaveRequest) (*wire.LeaveReply, error) {
+	reply := new(wire.LeaveReply)
+	err := l.update(ctx, l.control, func(t *tx) error {
+		known := t.lease(request.Lease)
+		reply.Refused = request.UnlessLending && known != nil && known.Lease.Lending%2 == 1
+		if !reply.Refused && !t.hasEnded(request.Lease) {
+			t.endLease(request.Lease)
 		}
 		return nil
 	})
+	return reply, err
 }
 
 func (t *tx) hasEnded(lease string) bool {

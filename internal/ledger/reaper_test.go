@@ -143,7 +143,7 @@ func TestOrphansAreSpreadAndGiantsKeptApart(t *testing.T) {
 		for i := range giants {
 			c.join(fmt.Sprint("w", i))
 		}
-		check(c.ledgers[1].Leave(c.ctx, doomed.id))
+		must(c.ledgers[1].Leave(c.ctx, &wire.LeaveRequest{Lease: doomed.id}))
 		settle()
 		for _, w := range c.workers() {
 			if w.Partitions < 35 || w.Partitions > 60 {
@@ -195,6 +195,23 @@ func TestUnfitWorkersGetNoCrawls(t *testing.T) {
 		}
 		if n := len(c.workers()); n != 5 {
 			c.Errorf("%d workers are listed for 5 names", n)
+		}
+	})
+}
+
+func TestSuccessorCannotEndALeaseThatMayHaveBorrowers(t *testing.T) {
+	simulate(t, options{}, func(c *cluster) {
+		for _, step := range []struct {
+			lending int64
+			refused bool
+		}{{3, true}, {2, true}, {4, false}} { // the second renewal has been overtaken
+			request := renewal("w1", true)
+			request.Lease.Lending = step.lending
+			must(c.ledgers[1].Renew(c.ctx, request))
+			reply := must(c.ledgers[2].Leave(c.ctx, &wire.LeaveRequest{Lease: "w1", UnlessLending: true}))
+			if alive := len(c.workers()) == 1; reply.Refused != step.refused || alive != step.refused {
+				c.Errorf("after lending=%d: refused %v, alive %v", step.lending, reply.Refused, alive)
+			}
 		}
 	})
 }

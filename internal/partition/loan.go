@@ -9,10 +9,11 @@ import (
 
 const (
 	// A borrower may keep requests open for loanValidity after it sent an exchange
-	// that was answered. The holder waits a little longer before it lends the
-	// hosts again, since the two clocks may run at slightly different rates.
+	// that was answered.
 	loanValidity = 2500 * time.Millisecond
-	loanSilence  = loanValidity + 250*time.Millisecond
+	// LoanSilence is how long after the last exchange a loan is certain to be over. It
+	// is a little longer, since the two clocks may run at slightly different rates.
+	LoanSilence = loanValidity + 250*time.Millisecond
 
 	maxVisitsPerExchange = 256
 )
@@ -62,7 +63,7 @@ func (p *Partition) Exchange(now time.Time, request *wire.ExchangeRequest, lease
 		return &wire.ExchangeReply{Gone: true}
 	}
 	defer p.cfg.Wake()
-	l.expires = now.Add(loanSilence)
+	l.expires = now.Add(LoanSilence)
 	if request.Sequence > l.sequence {
 		p.hear(now, l, request)
 		if request.Last || p.closed && len(l.visits) == 0 {

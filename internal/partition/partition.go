@@ -114,7 +114,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 		local:   newLoan(),
 		loans:   map[string]*loan{},
 		counts:  &wire.Position{Saved: position.GetSaved(), Failed: position.GetFailed(), Skips: map[string]int64{}},
-		resumed: position.GetSequence() > 0,
+		resumed: position.GetSequence() > 0 || a.Head.Token > 1,
 	}
 	p.countSkips(position.GetSkips())
 	stored, err := pack.ReadLog(ctx, cfg.Store, position)
@@ -142,7 +142,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 
 func (p *Partition) openFrontier(ctx context.Context, entries []*wire.LogEntry) (err error) {
 	cfg := frontier.Config{Pool: p.cfg.Pool, Store: p.cfg.Store, NewName: p.cfg.NewName, Wake: p.cfg.Wake}
-	if p.resumed {
+	if p.log.position.GetSequence() > 0 {
 		if len(entries) == 0 {
 			return fmt.Errorf("head names no log: %w", pack.ErrDamaged)
 		}

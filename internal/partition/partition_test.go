@@ -103,7 +103,7 @@ func TestEveryPageIsSavedOnceThroughLostLoansAndCrashes(t *testing.T) {
 
 func TestLateFirstRequestDoesNotReviveALoanThatHasEnded(t *testing.T) {
 	for name, end := range map[string]func(*bench){
-		"expiry":     func(b *bench) { b.advance(loanSilence) },
+		"expiry":     func(b *bench) { b.advance(LoanSilence) },
 		"new holder": func(b *bench) { b.takeOver() },
 	} {
 		t.Run(name, func(t *testing.T) {

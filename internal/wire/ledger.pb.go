@@ -78,14 +78,17 @@ func (Ending) EnumDescriptor() ([]byte, []int) {
 // Lease is a worker's right to commit. A process that loses its lease, or
 // starts again, takes a new one under a new id.
 type Lease struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Rack          string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
-	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"` // where it lends visits
-	Slots         int32                  `protobuf:"varint,5,opt,name=slots,proto3" json:"slots,omitempty"`
-	Draining      bool                   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"` // it takes no new partitions
-	Cell          *Cell                  `protobuf:"bytes,7,opt,name=cell,proto3" json:"cell,omitempty"`          // set for a process that runs one suspect by itself
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name     string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Rack     string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
+	Address  string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"` // where it lends visits
+	Slots    int32                  `protobuf:"varint,5,opt,name=slots,proto3" json:"slots,omitempty"`
+	Draining bool                   `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"` // it takes no new partitions
+	Cell     *Cell                  `protobuf:"bytes,7,opt,name=cell,proto3" json:"cell,omitempty"`          // set for a process that runs one suspect by itself
+	// Odd while borrowers may have requests of its partitions open. It only grows,
+	// so that a renewal which arrives late cannot take that back.
+	Lending       int64 `protobuf:"varint,20,opt,name=lending,proto3" json:"lending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +170,13 @@ func (x *Lease) GetCell() *Cell {
 		return x.Cell
 	}
 	return nil
+}
+
+func (x *Lease) GetLending() int64 {
+	if x != nil {
+		return x.Lending
+	}
+	return 0
 }
 
 // Cell names the partition that a new lease takes from the worker that started it.
@@ -468,6 +478,7 @@ func (x *RenewReply) GetRoundMs() int64 {
 type LeaveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         string                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	UnlessLending bool                   `protobuf:"varint,2,opt,name=unless_lending,json=unlessLending,proto3" json:"unless_lending,omitempty"` // a dead worker's successor cannot vouch for the loans
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,8 +520,16 @@ func (x *LeaveRequest) GetLease() string {
 	return ""
 }
 
+func (x *LeaveRequest) GetUnlessLending() bool {
+	if x != nil {
+		return x.UnlessLending
+	}
+	return false
+}
+
 type LeaveReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Refused       bool                   `protobuf:"varint,1,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,6 +562,13 @@ func (x *LeaveReply) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LeaveReply.ProtoReflect.Descriptor instead.
 func (*LeaveReply) Descriptor() ([]byte, []int) {
 	return file_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LeaveReply) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
 }
 
 // WatchRequest waits, for a second at most, until a worker's assignments differ
@@ -1074,7 +1100,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\tfairshare\x1a\n" +
-	"head.proto\"\xb0\x01\n" +
+	"head.proto\"\xca\x01\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1082,7 +1108,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05slots\x18\x05 \x01(\x05R\x05slots\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12#\n" +
-	"\x04cell\x18\a \x01(\v2\x0f.fairshare.CellR\x04cell\"2\n" +
+	"\x04cell\x18\a \x01(\v2\x0f.fairshare.CellR\x04cell\x12\x18\n" +
+	"\alending\x18\x14 \x01(\x03R\alending\"2\n" +
 	"\x04Cell\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x03R\x05token\"S\n" +
@@ -1105,11 +1132,13 @@ const file_ledger_proto_rawDesc = "" +
 	"generation\x12#\n" +
 	"\rgeneration_ms\x18\n" +
 	" \x01(\x03R\fgenerationMs\x12\x19\n" +
-	"\bround_ms\x18\v \x01(\x03R\aroundMs\"$\n" +
+	"\bround_ms\x18\v \x01(\x03R\aroundMs\"K\n" +
 	"\fLeaveRequest\x12\x14\n" +
-	"\x05lease\x18\x01 \x01(\tR\x05lease\"\f\n" +
+	"\x05lease\x18\x01 \x01(\tR\x05lease\x12%\n" +
+	"\x0eunless_lending\x18\x02 \x01(\bR\runlessLending\"&\n" +
 	"\n" +
-	"LeaveReply\"\xd2\x01\n" +
+	"LeaveReply\x12\x18\n" +
+	"\arefused\x18\x01 \x01(\bR\arefused\"\xd2\x01\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x128\n" +

@@ -202,7 +202,7 @@ func (h *holding) exchange(request *wire.ExchangeRequest) (reply *wire.ExchangeR
 	defer contain(h.crashed)
 	start := time.Now()
 	defer func() { h.busy.Add(int64(time.Since(start))) }()
-	if reply = h.partition.Load().Exchange(start, request, h.tenure.permit.left()); len(reply.Visits) > 0 {
+	if reply = h.partition.Load().Exchange(start, request, h.tenure.lendable(start)); len(reply.Visits) > 0 {
 		h.flow.takeover.fetching()
 	}
 	return reply

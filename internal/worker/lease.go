@@ -75,11 +75,14 @@ func (t *tenure) renewAt(ch *choice, first bool, outcomes chan<- renewal) {
 	defer cancel()
 	lease := &wire.Lease{
 		Id: t.lease, Name: t.cfg.Name, Rack: t.cfg.Rack, Address: t.cfg.Advertise,
-		Slots: int32(t.cfg.Slots), Cell: t.cfg.Cell,
+		Slots: int32(t.cfg.Slots), Cell: t.cfg.Cell, Lending: t.lending.declare(time.Now()),
 		Draining: t.draining.Load() || t.cfg.Cell != nil || t.beganOutOfTouch && t.outOfTouch.Load(),
 	}
 	r := renewal{choice: ch, sent: time.Now()}
 	r.reply, r.err = t.coordinators.client(ch).Renew(ctx, &wire.RenewRequest{Lease: lease, First: first})
+	if r.err == nil && !r.reply.Expired {
+		t.lending.acknowledged(lease.Lending)
+	}
 	select {
 	case outcomes <- r:
 	case <-t.ctx.Done():

@@ -41,6 +41,7 @@ type tenure struct {
 	agent   *gate.Agent
 	shipper *shipper
 	starts  starts
+	lending lending
 
 	joined       chan struct{}
 	renewNow     signal
@@ -95,6 +96,9 @@ func (t *tenure) run(drain <-chan struct{}) {
 	defer t.permit.set(time.Time{})
 	defer t.running.Wait()
 	defer t.end()
+	if note := t.succession.Note; note != nil {
+		note(t.lease)
+	}
 	t.running.Go(t.renew)
 	select {
 	case <-t.joined:
@@ -105,6 +109,10 @@ func (t *tenure) run(drain <-chan struct{}) {
 	}
 	for _, loop := range []func(){t.watch, t.report, t.speakToGate, t.listenToGate, t.probeStore} {
 		t.running.Go(loop)
+	}
+	if dead := t.succession.Dead; dead != "" {
+		t.succession.Dead = ""
+		t.running.Go(func() { t.bury(dead, t.born) })
 	}
 	for runner := int32(0); runner < jobRunners && t.cfg.Cell == nil; runner++ {
 		t.running.Go(func() { t.runJobs(runner) })

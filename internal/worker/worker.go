@@ -11,7 +11,8 @@
 // Crawls share a few things here, and each is divided fairly and has a bound:
 // slots, CPU, memory for pages on their way to the store (budget), the disk for
 // large ones, and the pools for frontiers and robots.txt. Everything else, goroutines and locks included, is per crawl.
-// Nothing on the worker's disk outlives the process, but the evidence of its death.
+// Nothing on the worker's disk outlives the process, but the evidence of its death,
+// and the name of its lease.
 package worker
 
 import (
@@ -83,6 +84,8 @@ type Parts struct {
 	Network rpc.Network
 	Server  grpc.ServiceRegistrar // at Config.Advertise
 	Fetcher *fetch.Client
+
+	Succession Succession
 }
 
 // Run is a worker process. When ctx ends it hands its partitions over and returns.
@@ -125,7 +128,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer network.Close()
 
 	server := security.NewServer()
-	w, err := New(cfg, Parts{Store: objects, Network: network, Server: server, Fetcher: fetcher})
+	w, err := New(cfg, Parts{Store: objects, Network: network, Server: server, Fetcher: fetcher, Succession: successionAt(lock)})
 	if err != nil {
 		return err
 	}
@@ -222,6 +225,8 @@ type Worker struct {
 	light        *lane          // the CPU
 	lanes        [weights]*lane // memory for large pages
 	cells        chan struct{}  // a token for each
+	succession   Succession
+	born         time.Time
 
 	tenure atomic.Pointer[tenure]
 	// outOfTouch is set while the leader does not answer. A lease that begins then
@@ -259,6 +264,8 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		disk:         newDisk(spoolBytes),
 		robots:       partition.NewRobotsPool(cfg.MemoryBytes / 100 * robotsPercent),
 		cells:        make(chan struct{}, maxCells),
+		succession:   parts.Succession,
+		born:         time.Now(),
 	}
 	rpc.RegisterLenderServer(parts.Server, lender{w})
 	rpc.RegisterInspectorServer(parts.Server, inspector{w, make(chan struct{}, 1)})
