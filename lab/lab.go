@@ -163,6 +163,7 @@ func Drive(ctx context.Context, o Options, target Target) (*record.Run, error) {
 	usage.StoreBytes = folderBytes(target.StoreDir)
 	if target.Meter != nil {
 		usage.StoreRequests = target.Meter.Requests(driver.Epoch())
+		target.Meter.Lift() // the downloads are the audit's, not the workload's
 	}
 	s.announce("download the archives")
 	run, err := driver.Collect(ctx)

@@ -110,5 +110,6 @@ func (f *folder) list(w io.Writer, query url.Values) error {
 			page.Contents = append(page.Contents, object{name, info.Size()})
 		}
 	}
-	return xml.NewEncoder(w).Encode(page)
+	xml.NewEncoder(w).Encode(page) // it fails only if the client has gone
+	return nil
 }

@@ -80,6 +80,9 @@ func backend(u *url.URL) (http.Handler, error) {
 // URL is the --store for the cluster.
 func (m *Meter) URL() string { return m.url }
 
+// Lift ends the limit.
+func (m *Meter) Lift() { m.limiter.SetLimit(rate.Inf) }
+
 // Close stops serving.
 func (m *Meter) Close() error { return m.server.Close() }
 

@@ -1,6 +1,7 @@
 about: 2,000 crawls on 300 workers lose one worker, and then a rack with its disks
 # It needs about 16 cores. --scale 0.1 fits a laptop.
 # With a slow store: --set store.per_second=1500
+# And with sealing under way when the rack goes: --set groups.ending.count=300
 warmup: 30s
 duration: 150s
 cluster: {coordinators: 3, workers: 300, racks: 4, env: [GOMAXPROCS=1]}
@@ -23,6 +24,13 @@ groups:
     site: {latency_ms: 50..500}
     delay_ms: 500
     weight: 1..10
+  - name: ending
+    count: 0
+    until: 1s
+    background: true
+    site: {latency_ms: 50..500}
+    delay_ms: 500
+    actions: [{after: 86s, do: cancel}]
   - name: small
     per_minute: 300
     at: 30s
