@@ -228,3 +228,32 @@ func TestAnotherTenantsCrawlIsLikeNone(t *testing.T) {
 		}
 	})
 }
+
+func TestUpkeepYieldsOnlyWhenManyCrawlsLoseTheirHolder(t *testing.T) {
+	for crawls, want := range map[int]bool{3: false, 60: true} {
+		simulate(t, func(c *cluster) {
+			ledger := rpc.NewLedgerClient(c.network.Conn(nodeAddress(1)))
+			silent := &wire.RenewRequest{Lease: &wire.Lease{Id: "w0", Name: "w0", Slots: 64}, First: true}
+			must(ledger.Renew(c.ctx, silent))
+			for range crawls {
+				c.submit()
+			}
+			_, _ = c.leaderClient().Report(c.ctx, &wire.Usage{Lease: "w0"}) // the first plan waits for it
+			commits := &wire.CommitRequest{Lease: "w0"} // or they would be moved as newcomers
+			for _, a := range must(ledger.Watch(c.ctx, &wire.WatchRequest{Lease: "w0"})).Changed {
+				commits.Commits = append(commits.Commits, &wire.Commit{Crawl: a.Crawl, Token: a.Head.Token, Position: &wire.Position{Sequence: 1}, Generation: 1})
+			}
+			must(ledger.Commit(c.ctx, commits))
+			c.join("w1")
+			for _, step := range []struct {
+				wait  time.Duration
+				yield bool
+			}{{2 * time.Second, want}, {6 * time.Second, false}} {
+				time.Sleep(step.wait)
+				if grants := must(c.leaderClient().Report(c.ctx, &wire.Usage{Lease: "w1"})); grants.YieldMs > 0 != step.yield {
+					c.Errorf("%d crawls, another %v later: yield for %d ms", crawls, step.wait, grants.YieldMs)
+				}
+			}
+		})
+	}
+}

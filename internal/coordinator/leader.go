@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/upkeep"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -28,6 +29,8 @@ type leader struct {
 	shares *shares
 	gate   *gatekeeper
 	upkeep *upkeep.Keeper
+	// background is upkeep's store. Workers' sealing yields whenever it does.
+	background *store.Yielding
 
 	mu     sync.Mutex
 	leases map[string]*wire.LeaseRecord // as the planner and the gate know them
@@ -62,11 +65,12 @@ func (c *Coordinator) lead(ctx context.Context) error {
 	log := c.parts.Log.With("epoch", term.Epoch)
 	tasks, ctx := errgroup.WithContext(ctx)
 	leases, _ := c.ledger.Leases()
+	background := &store.Yielding{Store: c.parts.Store}
 	l := &leader{
-		ledger: c.ledger, term: term, log: log, leases: map[string]*wire.LeaseRecord{},
+		ledger: c.ledger, term: term, log: log, background: background, leases: map[string]*wire.LeaseRecord{},
 		shares: newShares(cmp.Or(c.parts.WarmRate, DefaultWarmRate)), gate: newGatekeeper(c.ledger, term, leases),
 		upkeep: upkeep.New(upkeep.Config{
-			Policy: c.parts.Upkeep, Ledger: c.ledger, Term: term, Store: c.parts.Store, CheckStore: c.checkStore, Log: log,
+			Policy: c.parts.Upkeep, Ledger: c.ledger, Term: term, Store: background, CheckStore: c.checkStore, Log: log,
 		}),
 	}
 	for _, lease := range leases {
@@ -82,6 +86,7 @@ func (c *Coordinator) lead(ctx context.Context) error {
 	tasks.Go(func() error { return follow(ctx, l.updateLeases) })
 	tasks.Go(func() error { return l.gate.run(ctx) })
 	tasks.Go(func() error { return l.upkeep.Run(ctx) })
+	tasks.Go(func() error { return l.clearTheWay(ctx) })
 	tasks.Go(func() error { return every(ctx, planInterval, l.shares.plan) })
 	tasks.Go(func() error { return every(ctx, planInterval, func() error { return l.judgeWorkers(ctx) }) })
 	tasks.Go(func() error {

@@ -86,7 +86,7 @@ func (s leaderService) Report(ctx context.Context, usage *wire.Usage) (*wire.Gra
 	if grants == nil {
 		return nil, status.Error(codes.Unavailable, "the leader has no plan yet")
 	}
-	grants.Epoch = l.term.Epoch
+	grants.Epoch, grants.YieldMs = l.term.Epoch, l.background.Left().Milliseconds()
 	return grants, nil
 }
 

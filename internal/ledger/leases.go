@@ -197,6 +197,19 @@ func (l *Ledger) Leases() (leases []*wire.LeaseRecord, changed <-chan struct{}) 
 	return leases, changed
 }
 
+// HeldBySilent counts the partitions of workers that have probably died.
+func (l *Ledger) HeldBySilent() (n int) {
+	l.mirror.view(func(s *state) {
+		now := time.Now()
+		for id, lease := range s.leases {
+			if now.Sub(lease.heard) >= silence {
+				n += len(s.held(id))
+			}
+		}
+	})
+	return n
+}
+
 // LastLeave returns a time no earlier than the end of any lease that this
 // coordinator knows to have ended, or zero if none has for hours.
 func (l *Ledger) LastLeave() (at time.Time) {

@@ -28,8 +28,7 @@ func slowUpload(size int64) time.Duration { return time.Duration(size>>20) * tim
 func (t *tenure) runJobs(runner int32) {
 	// Hashing takes turns with the crawls' pages, as one more crawl would.
 	var turns laneQueue
-	// A long upload here must not look like a store that has stopped answering.
-	sealer := archive.Sealer{Store: t.store.Store, Compute: func(work func()) {
+	sealer := archive.Sealer{Store: t.background, Compute: func(work func()) {
 		done := make(chan struct{})
 		t.light.submit(&turns, func() { work(); close(done) })
 		<-done

@@ -139,6 +139,7 @@ func (t *tenure) report() {
 				grants, unanswered = reply, time.Time{}
 				t.slots.apply(grants)
 				t.move(grants.Moves)
+				t.background.Yield(time.Duration(grants.YieldMs) * time.Millisecond)
 				t.pool.SetWarmRate(grants.WarmBytesPerS)
 			}
 			return err

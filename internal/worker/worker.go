@@ -214,6 +214,7 @@ func hostTowards(coordinators []string) (string, error) {
 type Worker struct {
 	cfg          Config
 	store        *watchedStore
+	background   *store.Yielding // for sealing, whose long uploads must not look like a store that fails
 	network      rpc.Network
 	fetcher      *fetch.Client
 	coordinators *coordinators
@@ -253,6 +254,7 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 	w := &Worker{
 		cfg:          cfg,
 		store:        &watchedStore{Store: parts.Store},
+		background:   &store.Yielding{Store: parts.Store},
 		network:      parts.Network,
 		fetcher:      parts.Fetcher,
 		coordinators: coordinators,
