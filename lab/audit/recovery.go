@@ -120,6 +120,9 @@ func (f Fault) printAftermath(p *printer) {
 }
 
 func (o Orphan) String() string {
+	if o.Saved > never.Seconds()/2 {
+		return fmt.Sprintf("%s with %s URLs: not before the run ended", o.Crawl, humanize.Comma(o.Discovered))
+	}
 	return fmt.Sprintf("%s with %s URLs: asked at %.2f s, answered at %.2f s, saved by %.2f s", o.Crawl, humanize.Comma(o.Discovered), o.Asked, o.Answered, o.Saved)
 }
 
