@@ -3,47 +3,108 @@ package store
 import (
 	"context"
 	"io"
-	"sync/atomic"
+	"sync"
 	"time"
+)
+
+const (
+	// A call that takes this much longer than twice the quickest has stood in a queue.
+	queueing  = 50 * time.Millisecond
+	maxWindow = 64
 )
 
 // Yielding is the way to a store for work that can wait. S3 knows no priorities, so the
 // only way to let urgent requests go first is not to send the others. Reads and deletes
-// are held back, as they come in thousands.
+// come in thousands. Each that meets a queue halves the number that may be open, down
+// to one, and each that does not raises it a little.
 type Yielding struct {
 	Store
-	until atomic.Pointer[time.Time]
+
+	mu       sync.Mutex
+	until    time.Time
+	open     int
+	extra    float64       // calls that may be open, beyond one
+	quickest time.Duration // zero until a call has succeeded
+	ended    chan struct{} // closed when a call ends; nil if nobody waits
 }
 
-// Yield holds calls back for d from now, in place of any earlier wish.
-func (y *Yielding) Yield(d time.Duration) { y.until.Store(new(time.Now().Add(d))) }
+// Yield holds all calls back for d from now, in place of any earlier wish.
+func (y *Yielding) Yield(d time.Duration) {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	y.until = time.Now().Add(d)
+}
 
-// Left returns for how much longer calls are held back.
+// Left returns for how much longer all calls are held back.
 func (y *Yielding) Left() time.Duration {
-	if until := y.until.Load(); until != nil {
-		return max(0, time.Until(*until))
-	}
-	return 0
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	return max(0, time.Until(y.until))
 }
 
-// await leaves it to the call to notice that ctx has ended.
-func (y *Yielding) await(ctx context.Context) {
-	if left := y.Left(); left > 0 {
-		select {
-		case <-time.After(left):
-		case <-ctx.Done():
-		}
-	}
-}
-
-// Get implements Store.
-func (y *Yielding) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
-	y.await(ctx)
-	return y.Store.Get(ctx, name, offset, length)
+// Get implements Store. Only the wait for the first byte counts.
+func (y *Yielding) Get(ctx context.Context, name string, offset, length int64) (body io.ReadCloser, err error) {
+	err = y.do(ctx, func() (err error) {
+		body, err = y.Store.Get(ctx, name, offset, length)
+		return err
+	})
+	return body, err
 }
 
 // Delete implements Store.
 func (y *Yielding) Delete(ctx context.Context, name string) error {
-	y.await(ctx)
-	return y.Store.Delete(ctx, name)
+	return y.do(ctx, func() error { return y.Store.Delete(ctx, name) })
+}
+
+func (y *Yielding) do(ctx context.Context, call func() error) error {
+	for {
+		pause, ended, admitted := y.admit()
+		if admitted {
+			break
+		}
+		select {
+		case <-pause:
+		case <-ended:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	began := time.Now()
+	err := call()
+	y.end(time.Since(began), err)
+	return err
+}
+
+// admit opens a call, or says what to wait for.
+func (y *Yielding) admit() (pause <-chan time.Time, ended <-chan struct{}, admitted bool) {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	if left := time.Until(y.until); left > 0 {
+		return time.After(left), nil, false
+	}
+	if y.open <= int(y.extra) {
+		y.open++
+		return nil, nil, true
+	}
+	if y.ended == nil {
+		y.ended = make(chan struct{})
+	}
+	return nil, y.ended, false
+}
+
+func (y *Yielding) end(took time.Duration, err error) {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	if err == nil && (y.quickest == 0 || took < y.quickest) {
+		y.quickest = max(took, 1)
+	}
+	if took > 2*y.quickest+queueing {
+		y.extra /= 2
+	} else if y.open > int(y.extra) { // a window that is not used proves nothing
+		y.extra = min(y.extra+1/(1+y.extra), maxWindow-1)
+	}
+	if y.open--; y.ended != nil {
+		close(y.ended)
+		y.ended = nil
+	}
 }

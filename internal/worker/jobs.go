@@ -107,7 +107,8 @@ func (w *Worker) checkStore(ctx context.Context) error {
 	}
 	foreign := func(err error) bool { return errors.Is(err, store.ErrForeign) }
 	err = persist(ctx, foreign, func() error {
-		err := store.CheckOwner(ctx, w.store, identity.Cluster)
+		// This also shows sealing how quick the store is without a queue.
+		err := store.CheckOwner(ctx, w.background, identity.Cluster)
 		if err != nil && !foreign(err) {
 			w.cfg.Log.Warn("waiting for the store", "error", err)
 		}

@@ -1,0 +1,78 @@
+package store_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/harborlight/fairshare/internal/store"
+)
+
+// A queueingStore serves deletes in order of arrival, at a limited rate.
+type queueingStore struct {
+	store.Store
+	limiter *rate.Limiter
+	latency time.Duration
+	served  atomic.Int64
+}
+
+func (s *queueingStore) Delete(context.Context, string) error {
+	time.Sleep(s.limiter.Reserve().Delay() + s.latency)
+	s.served.Add(1)
+	return nil
+}
+
+// flood has ten nodes send all they can for a minute, after a quiet first call each.
+// It returns how long an urgent call then takes.
+func flood(t *testing.T, s *queueingStore) time.Duration {
+	ctx, stop := context.WithCancel(t.Context())
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer stop()
+	var nodes [10]*store.Yielding
+	for i := range nodes {
+		nodes[i] = &store.Yielding{Store: s}
+		_ = nodes[i].Delete(ctx, "first")
+	}
+	for _, y := range nodes {
+		for range 16 {
+			callers.Go(func() {
+				for ctx.Err() == nil {
+					_ = y.Delete(ctx, "garbage")
+				}
+			})
+		}
+	}
+	time.Sleep(time.Minute)
+	began := time.Now()
+	_ = s.Delete(ctx, "urgent")
+	return time.Since(began)
+}
+
+func TestYieldingWorkUsesTheStoreWithoutFillingItsQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		busy := &queueingStore{limiter: rate.NewLimiter(100, 1), latency: time.Millisecond}
+		if wait := flood(t, busy); wait > 300*time.Millisecond || busy.served.Load() < 5900 {
+			t.Errorf("a busy store served %d of 6000, and an urgent call in %v", busy.served.Load(), wait)
+		}
+		far := &queueingStore{limiter: rate.NewLimiter(rate.Inf, 1), latency: time.Second}
+		if flood(t, far); far.served.Load() < 7000 {
+			t.Errorf("a store that is only far away served %d of 9600", far.served.Load())
+		}
+	})
+}
+
+func TestYieldHoldsCallsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		y, began := &store.Yielding{Store: &queueingStore{limiter: rate.NewLimiter(rate.Inf, 1)}}, time.Now()
+		y.Yield(time.Second)
+		if err := y.Delete(t.Context(), "garbage"); err != nil || time.Since(began) != time.Second {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
