@@ -7,19 +7,15 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
 // Open returns the frontier that a checkpoint and the changes after it describe.
-// Empty changes are skipped. It downloads all the objects of a spilled frontier.
+// Empty changes are skipped. It reads nothing from the store: a small frontier's
+// URLs can be taken at once, and a spilled one calls Wake when it has its first.
 func Open(ctx context.Context, cfg Config, checkpoint []byte, changes [][]byte) (*Frontier, error) {
 	f, spilled, err := decode(ctx, cfg, checkpoint, changes)
 	if err != nil {
-		return nil, err
-	}
-	if err := f.downloadAll(ctx); err != nil {
 		return nil, err
 	}
 	f.resetDelta()
@@ -34,23 +30,6 @@ func Open(ctx context.Context, cfg Config, checkpoint []byte, changes [][]byte) 
 		}
 	})
 	return f, nil
-}
-
-// downloadAll copies every object into the cache, as fast as the store allows.
-func (f *Frontier) downloadAll(ctx context.Context) error {
-	downloads, ctx := errgroup.WithContext(ctx)
-	downloads.SetLimit(8)
-	for _, o := range f.objects {
-		downloads.Go(func() error {
-			body, err := f.cfg.Store.Get(ctx, o.name, 0, o.size)
-			if err != nil {
-				return err
-			}
-			defer body.Close()
-			return f.cfg.Pool.cache.add(o, body)
-		})
-	}
-	return downloads.Wait()
 }
 
 // decode returns a frontier that is neither charged to the pool nor running, and
