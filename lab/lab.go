@@ -80,8 +80,9 @@ type Options struct {
 	StorePIDs []int // processes whose CPU counts towards the cost
 
 	// For Run alone.
-	Binary string // the fairshare program
-	Store  string // a URL; by default a folder in Dir
+	Binary string   // the fairshare program
+	Store  string   // a URL; by default a folder in Dir
+	Web    []string // the sites' servers; by default one in this process
 
 	OnReady    func(api []string, token string) // the cluster is up
 	OnProgress func(load.Progress)              // twice a second while crawls run
@@ -108,20 +109,23 @@ type Target struct {
 // Run starts a synthetic web and a cluster, drives the workload, and stops them again.
 // The error is nil if the run could be judged, whatever the verdict.
 func Run(ctx context.Context, o Options) (*audit.Report, error) {
-	var folder fs.FS
-	if o.Workload.Folder != "" {
-		folder = os.DirFS(o.Workload.Folder)
+	if len(o.Web) == 0 {
+		var folder fs.FS
+		if o.Workload.Folder != "" {
+			folder = os.DirFS(o.Workload.Folder)
+		}
+		sites, err := web.Listen("127.0.0.1:0", folder)
+		if err != nil {
+			return nil, err
+		}
+		defer sites.Close()
+		o.Web = []string{sites.Address()}
 	}
-	sites, err := web.Listen("127.0.0.1:0", folder)
+	cluster, err := startCluster(ctx, o, strings.Join(o.Web, ","))
 	if err != nil {
 		return nil, err
 	}
-	defer sites.Close()
-	cluster, err := startCluster(ctx, o, sites.Address())
-	if err != nil {
-		return nil, err
-	}
-	run, err := Drive(ctx, o, Target{Cluster: cluster.Cluster, Web: []string{sites.Address()}, StoreDir: cluster.storeDir, Meter: cluster.meter})
+	run, err := Drive(ctx, o, Target{Cluster: cluster.Cluster, Web: o.Web, StoreDir: cluster.storeDir, Meter: cluster.meter})
 	if err := errors.Join(err, cluster.stop()); err != nil {
 		return nil, fmt.Errorf("%w (the logs are in %s)", err, filepath.Join(o.Dir, LogDir))
 	}

@@ -111,6 +111,12 @@ func runCommand() *cobra.Command {
 				}
 				defer os.Remove(f.Binary)
 			}
+			var sites siteProcesses
+			defer sites.stop()
+			if err := sites.start(f.Workload); err != nil {
+				return err
+			}
+			f.Web = sites.addresses
 			return conclude(lab.Run(c.Context(), f.Options))
 		},
 	}
