@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -16,7 +17,7 @@ func (a *auditor) measure() *Report {
 	a.measureShares(r)
 	for _, s := range a.stories {
 		s.addTotals(&r.Totals)
-		if !s.Plan.Background && s.Plan.At >= a.Workload.Warmup {
+		if s.timed() {
 			if r.Groups[s.Plan.Group] == nil {
 				r.Groups[s.Plan.Group] = new(Waits)
 			}
@@ -35,9 +36,25 @@ func (a *auditor) measure() *Report {
 			r.Calls[kind].Seconds.add(latency)
 		}
 	}
+	r.Slowest = a.slowestStarts()
 	a.measureCost(r)
 	r.Frontier = a.measureFrontier()
 	return r
+}
+
+// timed reports whether the crawl's waits count.
+func (s *story) timed() bool { return !s.Plan.Background && s.Plan.At >= s.auditor.Workload.Warmup }
+
+func (a *auditor) slowestStarts() (slowest Slowest) {
+	started := slices.DeleteFunc(slices.Clone(a.stories), func(s *story) bool { return !s.timed() || s.usage.shared || len(s.requests) == 0 })
+	wait := func(s *story) time.Duration { return s.requests[0].Start - s.Submit.Sent }
+	slices.SortFunc(started, func(a, b *story) int { return cmp.Compare(wait(b), wait(a)) })
+	for _, s := range started[:(len(started)+99)/100] {
+		answer := min(s.Submit.Received-s.Submit.Sent, wait(s))
+		slowest.Answer.add(answer)
+		slowest.Request.add(wait(s) - answer)
+	}
+	return slowest
 }
 
 func (s *story) addTotals(t *Totals) {

@@ -22,6 +22,7 @@ type Report struct {
 
 	Waits
 	Groups   map[string]*Waits `json:"groups"`
+	Slowest  Slowest           `json:"slowest_starts"`
 	Resume   Sample            `json:"resume"`
 	Recovery Sample            `json:"recovery"`
 	Faults   []Fault           `json:"faults"`
@@ -68,6 +69,13 @@ type Waits struct {
 	FirstPage     Sample `json:"first_page"`
 	Stretch       Sample `json:"stretch"`
 	StretchShared Sample `json:"stretch_shared"`
+}
+
+// Slowest divides the slowest hundredth of the starts on a crawl's own hosts at the moment
+// when its submission was answered.
+type Slowest struct {
+	Answer  Sample `json:"until_the_answer"`
+	Request Sample `json:"from_then_until_the_request"`
 }
 
 // Worst holds, for each crawl that could be judged, the least that it got of what it was owed.
@@ -197,7 +205,7 @@ func (r *Report) String() string {
 	if r.Busy > 0 {
 		p.row("usable slots busy", "%.1f%%", 100*r.Busy)
 	}
-	for _, kind := range []string{"status", "list"} {
+	for _, kind := range []string{"status", "list", "dashboard", "export"} {
 		if calls := r.Calls[kind]; calls != nil {
 			p.sample(kind+" calls", calls.Seconds, showSeconds)
 		}
@@ -218,6 +226,8 @@ func (r *Report) printWaits(p *printer) {
 			p.sample("  group "+name, r.Groups[name].Start, showSeconds)
 		}
 	}
+	p.sample("  slowest 1%: answer", r.Slowest.Answer, showSeconds)
+	p.sample("  and then request", r.Slowest.Request, showSeconds)
 	p.sample("first page", r.FirstPage, showSeconds)
 	p.sample("stretch", r.Stretch, showRatio)
 	p.sample("stretch, shared hosts", r.StretchShared, showRatio)
@@ -250,6 +260,7 @@ func (r *Report) printCost(p *printer) {
 		}
 		p.row("cost", "%.0f pages per CPU-second (%s)", c.PagesPerCPUSecond, strings.Join(cpu, ", "))
 		if memory != nil {
+			p.row("busiest coordinator", "%.2f cores", c.BusiestCoordinator)
 			p.row("peak memory", "%s", strings.Join(memory, ", "))
 		}
 	}

@@ -124,6 +124,12 @@ func (d *Driver) Crawl(ctx context.Context, calm <-chan struct{}) error {
 	if d.Workload.Watch.Download > 0 {
 		watchers.Go(func() { d.watchArchives(watching) })
 	}
+	for reader := range d.Workload.Watch.Dashboards {
+		watchers.Go(func() { d.watchDashboard(watching, reader) })
+	}
+	for range d.Workload.Watch.Exports {
+		watchers.Go(func() { d.export(watching) })
+	}
 	sleep(ctx, d.Workload.Duration-d.now())
 	await(ctx, calm)
 	draining, cancel := context.WithTimeout(ctx, d.Workload.Drain)

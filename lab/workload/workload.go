@@ -71,6 +71,8 @@ type Watch struct {
 	List       time.Duration `yaml:"list"`       // between listings, overall
 	Download   time.Duration `yaml:"download"`   // between downloads of running crawls, overall; zero is never
 	Sample     float64       `yaml:"sample"`     // the fraction of crawls whose archives are checked
+	Dashboards int           `yaml:"dashboards"` // pages that are open
+	Exports    int           `yaml:"exports"`    // clients that download WACZ files, indexes and logs of running crawls
 }
 
 // A Group is crawls of one sort: Count of them spread from At until Until, or
