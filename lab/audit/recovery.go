@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -24,6 +25,7 @@ type Fault struct {
 	Slowest   []Orphan  `json:"slowest"`
 	Largest   []Orphan  `json:"largest"`
 	Start     Sample    `json:"start"`
+	Elsewhere Sample    `json:"elsewhere"`       // see story.pace
 	Store     []Traffic `json:"store,omitempty"` // before the fault, and after it
 }
 
@@ -57,6 +59,9 @@ func (a *auditor) measureFault(f record.Fault, r *Report) Fault {
 		if lease, hit := s.hitBy(f); hit && f.Do == workload.Freeze && s.replacedAt(lease) < f.Until {
 			r.Totals.Fenced++
 		}
+		if pace, ok := s.pace(f); ok {
+			result.Elsewhere = append(result.Elsewhere, pace)
+		}
 		if since := s.Submit.Sent - f.At; since >= 0 && since < aftermath && !s.Plan.Background {
 			var w Waits
 			s.addWaits(&w)
@@ -69,6 +74,19 @@ func (a *auditor) measureFault(f record.Fault, r *Report) Fault {
 		result.Store = []Traffic{a.traffic(f.At - aftermath), a.traffic(f.At)}
 	}
 	return result
+}
+
+// pace divides the requests that a crawl made in a fault's aftermath by those in the same
+// time before it. It is for endless crawls that the fault did not hit.
+func (s *story) pace(f record.Fault) (float64, bool) {
+	if _, hit := s.hitBy(f); hit || s.Plan.MustEnd() || len(s.Plan.Actions) > 0 || s.Submit.Sent > f.At-2*aftermath || s.wantedUntil() < f.At+aftermath {
+		return 0, false
+	}
+	until := func(t time.Duration) int {
+		return sort.Search(len(s.requests), func(i int) bool { return s.requests[i].Start >= t })
+	}
+	before, after := until(f.At)-until(f.At-aftermath), until(f.At+aftermath)-until(f.At)
+	return float64(after) / float64(before), before > 0
 }
 
 func top(orphans []Orphan, by func(Orphan) float64) []Orphan {
@@ -115,6 +133,9 @@ func (f Fault) printAftermath(p *printer) {
 	p.row("    slowest", "%v", f.Slowest[0])
 	p.row("    largest", "%v", f.Largest[0])
 	p.sample("    new crawls start", f.Start, showSeconds)
+	if e := f.Elsewhere; len(e) > 0 {
+		p.row("    pace elsewhere", "least %.2f, p1 %.2f, p50 %.2f of what it was, of %d", e.Quantile(0), e.Quantile(0.01), e.Quantile(0.5), len(e))
+	}
 	p.row(fmt.Sprintf("    store, %v before", aftermath), "%v", f.Store[0])
 	p.row(fmt.Sprintf("    store, %v after", aftermath), "%v", f.Store[1])
 }
