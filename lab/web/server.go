@@ -31,6 +31,9 @@ type Server struct {
 	bomb     func() []byte
 	epoch    time.Time
 
+	descriptors uint64       // that the process may have
+	open        atomic.Int64 // connections
+
 	journal journal
 	serial  atomic.Uint32
 	sites   sync.Map // domain to *liveSite
@@ -46,12 +49,17 @@ func Listen(address string, folder fs.FS) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("make a certificate: %w", err)
 	}
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return nil, err
+	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Server{listener: listener, folder: folder, prose: newProse(), bomb: sync.OnceValue(newBomb), epoch: time.Now(), stop: stop}
+	s.descriptors = files.Cur
 	s.scratch.New = func() any { return new(scratch) }
 	s.tls = &tls.Config{
 		Certificates: []tls.Certificate{certificate},
@@ -87,6 +95,8 @@ func (s *Server) accept(ctx context.Context) {
 			continue
 		}
 		s.running.Go(func() {
+			s.open.Add(1)
+			defer s.open.Add(-1)
 			defer socket.Close()
 			defer context.AfterFunc(ctx, func() { socket.Close() })()
 			s.serve(socket.(*net.TCPConn))
@@ -96,6 +106,15 @@ func (s *Server) accept(ctx context.Context) {
 
 // idleTimeout closes unused connections, as real servers do.
 const idleTimeout = 30 * time.Second
+
+// keepAlive is short once half of the process's descriptors are in use. One server
+// stands for thousands, and the idle connections to them all must not keep new ones out.
+func (s *Server) keepAlive() time.Duration {
+	if uint64(s.open.Load()) > s.descriptors/2 {
+		return time.Second
+	}
+	return idleTimeout
+}
 
 func (s *Server) serve(socket *net.TCPConn) {
 	raw, err := socket.SyscallConn()
@@ -109,8 +128,8 @@ func (s *Server) serve(socket *net.TCPConn) {
 		c.Conn = tls.Server(socket, s.tls)
 	}
 	c.reader = bufio.NewReaderSize(c.Conn, 4096)
-	for {
-		socket.SetReadDeadline(time.Now().Add(idleTimeout))
+	for keepAlive := idleTimeout; ; keepAlive = s.keepAlive() {
+		socket.SetReadDeadline(time.Now().Add(keepAlive))
 		path, host, crawl, err := c.readRequest()
 		if err != nil {
 			return
