@@ -45,6 +45,12 @@ type hasher struct {
 	digest   [aes.BlockSize]byte
 	lastHost []byte
 	lastID   uint64
+
+	// Most links are to the host of the one before, and finding a URL's host costs
+	// as much as hashing it.
+	origin     []byte // of the last URL, up to and with the first slash of its path
+	originHost []byte
+	originBits uint64
 }
 
 func newHasher(s secret) *hasher {
@@ -75,13 +81,31 @@ func (h *hasher) hostID(name []byte) uint64 {
 	return h.lastID
 }
 
-func (h *hasher) hostOf(url []byte) uint64 { return h.hostID(weburl.HostBytes(url)) }
+func (h *hasher) hostOf(url []byte) uint64 {
+	h.locate(url)
+	return h.hostID(h.originHost)
+}
+
+// locate makes url's origin the current one.
+func (h *hasher) locate(url []byte) {
+	if len(h.origin) > 0 && bytes.HasPrefix(url, h.origin) {
+		return
+	}
+	host, _, path := weburl.Split(url)
+	h.origin = h.origin[:0]
+	if len(path) > 0 { // as that of every normalised URL is
+		h.origin = append(h.origin, url[:cap(url)-cap(path)+1]...)
+	}
+	h.originHost = append(h.originHost[:0], host...)
+	h.originBits = xxh3.HashSeed(h.originHost, h.seed)
+}
 
 // fingerprint returns a URL's key in the seen tree. Exactness does not rest on
 // the host's bits, so a fast hash will do for them.
 func (h *hasher) fingerprint(url []byte) key {
 	const urlMask = 1<<(64-hostBits) - 1
 	k := h.sum(url)
-	k.hi = xxh3.HashSeed(weburl.HostBytes(h.input), h.seed)&^urlMask | k.hi&urlMask
+	h.locate(h.input)
+	k.hi = h.originBits&^urlMask | k.hi&urlMask
 	return k
 }

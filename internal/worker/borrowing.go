@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/frontier"
 	"github.com/harborlight/fairshare/internal/pack"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/rpc"
@@ -31,6 +32,8 @@ const (
 
 	// maxResultBytes bounds the links in one exchange, beyond those of its first page.
 	maxResultBytes = 8 << 20
+	// maxThinnedBytes of links are checked for repeats in well under a turn of the CPU.
+	maxThinnedBytes = 64 << 10
 )
 
 // A borrowing is one loan of another worker's visits. Their records go into this
@@ -49,6 +52,7 @@ type borrowing struct {
 	hurry    bool
 	ends     []endedVisit
 	unstored []captured
+	repeats  *frontier.Repeats // among the links of unstored, which the holder hears in order
 	storing  bool
 	stored   []storedResults
 }
@@ -66,7 +70,7 @@ type storedResults struct {
 }
 
 func newBorrowing(t *tenure, grant *wire.Grant) *borrowing {
-	b := &borrowing{tenure: t, loan: t.unique(), address: grant.HolderAddress, grant: grant.Slots, urgent: newSignal()}
+	b := &borrowing{tenure: t, loan: t.unique(), address: grant.HolderAddress, grant: grant.Slots, urgent: newSignal(), repeats: frontier.NewRepeats()}
 	ctx, stop := context.WithCancelCause(t.ctx)
 	b.stop = stop
 	b.flow = newFlow(ctx, t, grant.Crawl, int(grant.Weight), b, newPermit(ctx))
@@ -104,12 +108,18 @@ func (b *borrowing) endVisit(end *wire.VisitEnd) {
 
 func (b *borrowing) deliver(c captured) {
 	pressed := b.flow.pressed()
+	var dropped int64
+	defer func() { b.flow.release(0, dropped) }()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(c.records) == 0 {
 		b.stored = append(b.stored, storedResults{results: []*wire.Result{c.result}, spans: c.spans, size: c.size()})
 		b.flow.wake.raise()
 		return
+	}
+	if found := c.found(); found <= maxThinnedBytes {
+		c.result.Links = b.repeats.Drop(c.result.Links)
+		dropped = found - c.found()
 	}
 	b.unstored = append(b.unstored, c)
 	if b.hurry || b.retired || pressed {
