@@ -298,10 +298,13 @@ func (f *Frontier) Stats() Stats {
 		WaitingHosts:    f.waitingHosts(),
 		MemoryBytes:     f.chargedBytes,
 		DownloadedBytes: f.downloadedBytes.Load(),
-		BackgroundTime:  time.Duration(f.backgroundNanos.Load()),
+		BackgroundTime:  f.BackgroundTime(),
 		Err:             f.err,
 	}
 }
+
+// BackgroundTime is Stats.BackgroundTime, for any goroutine at any time.
+func (f *Frontier) BackgroundTime() time.Duration { return time.Duration(f.backgroundNanos.Load()) }
 
 func (f *Frontier) throttled() string {
 	if !f.spilled {

@@ -352,6 +352,9 @@ func (p *Partition) Demand(now time.Time) *wire.Demand {
 	return proto.CloneOf(p.demand.Load())
 }
 
+// BackgroundTime is how long the frontier has computed by itself. It waits for no lock.
+func (p *Partition) BackgroundTime() time.Duration { return p.frontier.BackgroundTime() }
+
 func (p *Partition) measureDemand(now time.Time) *wire.Demand {
 	if p.closed {
 		return nil

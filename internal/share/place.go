@@ -114,7 +114,7 @@ func (w *worker) bookHeld(margin float64) {
 			w.room, margin = max(0, w.room-margin*w.slots()), 0
 		}
 		a.unmet, a.home.booked = a.target, 0
-		a.home.book(a.unmet)
+		a.home.book(min(a.unmet, a.homeLimit()))
 	}
 	w.room = max(0, w.room-margin*w.slots())
 }
@@ -242,6 +242,9 @@ func (w *worker) grant() {
 // while another could use them. Its smallest loan takes whatever is left.
 func (pt *part) maxRequests() int32 {
 	a := pt.account
+	if pt == a.home && a.shed > 0 && len(a.loans) > 0 {
+		return int32(max(1, math.Ceil(min(pt.granted, a.homeLimit()))))
+	}
 	if len(a.loans) == 0 || !a.narrow() || pt == a.loans[len(a.loans)-1] {
 		return 0
 	}

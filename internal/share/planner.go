@@ -77,6 +77,7 @@ type account struct {
 	balance float64 // slot-seconds that it is owed for the recent past
 	target  float64 // its share, corrected by the balance
 	unmet   float64 // of the target, not yet booked, during a plan
+	shed    float64 // slots of its holder that it leaves alone, to spare that worker's CPU
 	prompt  bool
 }
 
@@ -189,7 +190,7 @@ func (p *Planner) claim(now time.Time, w *worker, crawl string) *account {
 	case now.Sub(a.seen) < silenceTime && !a.holder.isMoving(a, w):
 		return nil
 	}
-	a.holder, a.since = w, now
+	a.holder, a.since, a.shed = w, now, 0
 	a.home = &part{account: a, worker: w}
 	a.loans = slices.DeleteFunc(a.loans, func(pt *part) bool { return pt.worker == w })
 	return a
@@ -218,6 +219,7 @@ func (p *Planner) Plan(now time.Time) {
 		w.held = slices.DeleteFunc(w.held, func(a *account) bool { return a.gone || a.holder != w })
 	}
 	p.measure(now, elapsed)
+	p.shed(elapsed)
 	p.correct(elapsed)
 	p.divide()
 	p.place(now)

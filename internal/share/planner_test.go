@@ -175,3 +175,28 @@ func BenchmarkPlannerRound(b *testing.B) {
 		}
 	}
 }
+
+func TestGiantLeavesItsFetchingToOthersWhileItsHolderIsHot(t *testing.T) {
+	p := plannerOf(64, "holder", "other")
+	var seconds float64
+	run := func(rounds int, cpu float64) (home, away *wire.Grant) {
+		for range rounds {
+			giant := wants("giant", 1, 32)
+			giant.CpuLoad = cpu
+			holder, other := holds("holder", giant), holds("other")
+			holder.CpuLoad = cpu
+			for _, u := range []*wire.Usage{holder, other} {
+				u.Flows = []*wire.FlowUsage{{Crawl: "giant", Busy: grantFor(p, u.Lease, "giant").GetSlots()}}
+			}
+			seconds += 0.5
+			round(p, seconds, holder, other)
+		}
+		return grantFor(p, "holder", "giant"), grantFor(p, "other", "giant")
+	}
+	if home, away := run(10, 0.95); home.MaxRequests != 1 || home.Slots+away.GetSlots() < 31.9 {
+		t.Errorf("on a hot holder it has %v, and elsewhere %v", home, away)
+	}
+	if home, away := run(100, 0.1); home.MaxRequests != 0 || away != nil {
+		t.Errorf("on a cool holder it has %v, and elsewhere %v", home, away)
+	}
+}

@@ -34,8 +34,9 @@ type holding struct {
 	partition  atomic.Pointer[partition.Partition] // nil until it is loaded
 	delivered  atomic.Int64                        // bytes of records that the next cut will take
 	found      atomic.Int64                        // and of links
-	busy       atomic.Int64                        // nanoseconds spent in the partition since the last report
+	busy       atomic.Int64                        // nanoseconds spent on borrowers
 	discovered atomic.Int64                        // URLs, as last committed
+	reported   time.Duration                       // of all its work for the CPU; belongs to the caller of demand
 
 	mu         sync.Mutex
 	assignment *wire.Assignment // the latest
@@ -185,9 +186,7 @@ func (h *holding) startVisits(p *partition.Partition) time.Time {
 func (h *holding) endVisit(end *wire.VisitEnd) { h.partition.Load().EndVisit(time.Now(), end) }
 
 func (h *holding) deliver(c captured) {
-	start := time.Now()
-	h.partition.Load().Deliver(start, c.result, c.records, c.spans)
-	h.busy.Add(int64(time.Since(start)))
+	h.partition.Load().Deliver(time.Now(), c.result, c.records, c.spans)
 	h.delivered.Add(int64(len(c.records)))
 	h.found.Add(c.found())
 	if h.flow.pressed() {
@@ -297,7 +296,9 @@ func (h *holding) demand(now time.Time, period time.Duration) (d *wire.Demand) {
 	if h.tenure.cfg.Cell != nil {
 		d.Slots, d.Limit = min(d.Slots, float64(h.tenure.cfg.Slots)), "trial"
 	}
-	d.CpuLoad = float64(h.busy.Swap(0)) / float64(period) / float64(runtime.GOMAXPROCS(0))
+	spent := time.Duration(h.busy.Load()+h.flow.light.spent.Load()) + p.BackgroundTime()
+	d.CpuLoad = min(1, float64(spent-h.reported)/float64(period)/float64(runtime.GOMAXPROCS(0)))
+	h.reported = spent
 	if h.tenure.disk.delays(h.flow.crawl) {
 		d.Limit = "disk"
 	} else if h.flow.uncaptured.Load() >= maxUncaptured {

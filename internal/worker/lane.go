@@ -6,6 +6,7 @@ import (
 	"runtime/pprof"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -38,6 +39,7 @@ type laneQueue struct {
 	jobs    []func()
 	running int
 	used    time.Duration
+	spent   atomic.Int64 // nanoseconds that its jobs have run, without the credit that used forfeits
 }
 
 func newLane(width, perCrawl, spare int) *lane {
@@ -98,6 +100,7 @@ func (l *lane) next(last *laneQueue, took time.Duration) (*laneQueue, func()) {
 	if last != nil {
 		last.running--
 		last.used += took
+		last.spent.Add(int64(took))
 	}
 	best := -1
 	for i, q := range l.queues {
