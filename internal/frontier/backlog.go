@@ -12,6 +12,9 @@ const (
 	blockBytes = 64 << 10
 )
 
+// maxInherited, in budgets, bounds the backlog of a crawl that keeps losing its holder.
+const maxInherited = 3
+
 // The backlog is the links that a spilled frontier has not checked yet, in the
 // order in which they came.
 type backlog struct {
@@ -19,6 +22,11 @@ type backlog struct {
 	open        block // the next block, still growing
 	links       int   // in all of them
 	memoryBytes int64
+
+	// inherited is room beyond the budget for the links that Open found. They cannot
+	// be sieved until the seen tree is downloaded, and must not stop the crawl till then.
+	// It shrinks at half the sieve's pace, which leaves the other half for new links.
+	inherited int
 
 	// Scratch space for a call of Add.
 	page         crawl.LinksBuilder
@@ -138,6 +146,7 @@ func (f *Frontier) dropBlock() {
 	first := b.blocks[0]
 	b.blocks[0], b.blocks = nil, b.blocks[1:]
 	b.links -= first.links
+	b.inherited = max(b.inherited-(first.links+1)/2, 0)
 	b.memoryBytes -= int64(len(first.plain))
 	first.plain = nil
 	if f.delta.keptBlocks > 0 {

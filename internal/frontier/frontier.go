@@ -315,7 +315,7 @@ func (f *Frontier) throttled() string {
 			return j.trouble
 		}
 	}
-	full := f.backlog.links > f.budget.backlogLinks()
+	full := f.backlog.links > f.budget.backlogLinks()+min(f.backlog.inherited, maxInherited*f.budget.backlogLinks())
 	switch {
 	case full && f.warming.Load() > 0:
 		return ThrottledStore

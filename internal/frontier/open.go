@@ -21,7 +21,7 @@ func Open(ctx context.Context, cfg Config, checkpoint []byte, changes [][]byte) 
 	f.resetDelta()
 	f.locked(func() {
 		if spilled {
-			f.calmUntil = time.Now().Add(calmPeriod)
+			f.calmUntil, f.backlog.inherited = time.Now().Add(calmPeriod), f.backlog.links
 			f.start()
 			return
 		}

@@ -91,6 +91,33 @@ func TestColdGiantGivesURLsAndCommitsAtOnce(t *testing.T) {
 	})
 }
 
+func TestGiantThatDiedWithAFullBacklogResumesAtOnce(t *testing.T) {
+	withGiant(t, 4<<20, 100_000, 500, func(t *testing.T, g giant) {
+		g.objects.SetHook(delayGets(time.Minute / 2)) // so that nothing is sieved
+		page := 100_000
+		for resumes := range maxInherited + 1 {
+			if g.reopen(); g.Stats().Throttled != "" {
+				t.Fatalf("resume %d: %+v", resumes, g.Stats())
+			}
+			for g.Stats().Throttled == "" {
+				for range 100 {
+					g.Add(crawl.Entry{}, linksOf(pageURL(page%500, page)))
+					page++
+				}
+				g.commit()
+			}
+		}
+		if g.reopen(); g.Stats().Throttled == "" {
+			t.Errorf("the backlog may grow without bound: %+v", g.Stats())
+		}
+		g.objects.SetHook(nil)
+		rest()
+		if g.commit(); g.discovered != int64(page) {
+			t.Errorf("discovered %d, want %d", g.discovered, page)
+		}
+	})
+}
+
 func TestOneHostNeverWaitsForTheSieve(t *testing.T) {
 	withGiant(t, 256<<10, 2000, 1, func(t *testing.T, g giant) {
 		g.drainCount()
