@@ -239,7 +239,7 @@ func TestUpkeepYieldsOnlyWhenManyCrawlsLoseTheirHolder(t *testing.T) {
 				c.submit()
 			}
 			_, _ = c.leaderClient().Report(c.ctx, &wire.Usage{Lease: "w0"}) // the first plan waits for it
-			commits := &wire.CommitRequest{Lease: "w0"} // or they would be moved as newcomers
+			commits := &wire.CommitRequest{Lease: "w0"}                     // or they would be moved as newcomers
 			for _, a := range must(ledger.Watch(c.ctx, &wire.WatchRequest{Lease: "w0"})).Changed {
 				commits.Commits = append(commits.Commits, &wire.Commit{Crawl: a.Crawl, Token: a.Head.Token, Position: &wire.Position{Sequence: 1}, Generation: 1})
 			}

@@ -114,14 +114,14 @@ func (w *worker) bookHeld(margin float64) {
 			w.room, margin = max(0, w.room-margin*w.slots()), 0
 		}
 		a.unmet, a.home.booked = a.target, 0
-		a.home.book(min(a.unmet, a.homeLimit()))
+		a.home.book(a.unmet)
 	}
 	w.room = max(0, w.room-margin*w.slots())
 }
 
 // book adds up to slots to the part, as far as the crawl needs and the worker has them.
 func (pt *part) book(slots float64) {
-	slots = max(0, min(slots, pt.account.unmet, pt.worker.room))
+	slots = max(0, min(slots, pt.account.unmet, pt.worker.room, pt.limit()-pt.booked))
 	pt.booked += slots
 	pt.account.unmet -= slots
 	pt.worker.room -= slots
@@ -243,7 +243,7 @@ func (w *worker) grant() {
 func (pt *part) maxRequests() int32 {
 	a := pt.account
 	if pt == a.home && a.shed > 0 && len(a.loans) > 0 {
-		return int32(max(1, math.Ceil(min(pt.granted, a.homeLimit()))))
+		return int32(max(1, math.Ceil(min(pt.granted, pt.limit()))))
 	}
 	if len(a.loans) == 0 || !a.narrow() || pt == a.loans[len(a.loans)-1] {
 		return 0

@@ -78,6 +78,7 @@ type account struct {
 	target  float64 // its share, corrected by the balance
 	unmet   float64 // of the target, not yet booked, during a plan
 	shed    float64 // slots of its holder that it leaves alone, to spare that worker's CPU
+	spread  float64 // over how many borrowers, while it does
 	prompt  bool
 }
 
