@@ -163,6 +163,10 @@ func (p *Planner) Report(now time.Time, usage *wire.Usage) {
 			if d.Limit != a.demand.GetLimit() && stalled(a.demand) {
 				a.trust = 1 // What it could use until now says nothing of what it can.
 			}
+			if a.trust < 1 && d.Slots > 0 && d.Slots < a.demand.GetSlots() {
+				// It loses demand that it could not use anyway, so its want stays.
+				a.trust = min(1, a.trust*a.demand.Slots/d.Slots)
+			}
 			a.demand, a.seen = d, now
 			w.held = append(w.held, a)
 		}

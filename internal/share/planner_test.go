@@ -200,3 +200,18 @@ func TestGiantLeavesItsFetchingToOthersWhileItsHolderIsHot(t *testing.T) {
 		t.Errorf("on a cool holder it has %v, and elsewhere %v", home, away)
 	}
 }
+
+func TestCrawlThatUsesLessThanItAsksKeepsThatAsItsDemandFalls(t *testing.T) {
+	p := plannerOf(64, "a")
+	for seconds, demand := 0.0, 10_000.0; demand > 100; seconds += 0.5 {
+		if seconds > 10 {
+			demand *= 0.8
+		}
+		usage := holds("a", wants("c", 1, demand))
+		usage.Flows = []*wire.FlowUsage{{Crawl: "c", Busy: 40}}
+		round(p, seconds, usage)
+		if got, _ := p.Standing("c"); got.Share < 39 {
+			t.Fatalf("at %v s it uses 40 slots, and has %+v", seconds, got)
+		}
+	}
+}
