@@ -254,13 +254,15 @@ func (b *borrowing) done() bool {
 	return b.retired && b.flow.work.Load() == 0 && len(b.unstored) == 0 && !b.storing
 }
 
-// want is how many visits to ask for: enough to fill the grant, and a few for any slots that are idle.
+// want is how many visits to ask for: enough to fill the grant, a few for any slots
+// that are idle, and as many as will end before the next exchange if that is like the last.
 func (b *borrowing) want() int32 {
 	f := b.flow
-	if b.retired || !f.hungry() {
+	ahead := f.reserve() + int32(max(0, len(b.ends)-1))
+	if b.retired || f.waiting.Load() > ahead || !f.mayFetch() {
 		return 0
 	}
-	want := max(0, int32(math.Ceil(b.grant))-f.running.Load()) + f.reserve() + 1 - f.waiting.Load()
+	want := max(0, int32(math.Ceil(b.grant))-f.running.Load()) + ahead + 1 - f.waiting.Load()
 	return max(0, min(want, f.claimsLeft()))
 }
 
