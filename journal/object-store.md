@@ -59,6 +59,11 @@ The budget also refills with time, so that an idle client can fail over. At firs
 in 2 s, and `TestAFailingStoreIsNotStormed` counted 232 requests for 200 calls, over its limit of
 225. From 1,000 workers that would be 500 more requests a second, so it is now one in 5 s.
 
+A rack lost under load later showed a gap. The pause used up the budget, no gateway had been overtaken, and
+so a third of the orphans' first reads waited on the dead one: recovery p99 was 18.7 s. A hedge is now free once
+another gateway has answered while the call's own stayed silent, which a pause cannot cause
+([the run](checked-independently.md)).
+
 **A limit.** Making a *new bucket* just after a Ceph host had died did not finish: the first PUT
 failed after 19 s, while writes to an existing bucket went on. The test suite, which makes a
 bucket for each test, also failed when started at that moment. The error is one that callers repeat.

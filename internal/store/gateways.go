@@ -4,7 +4,8 @@ package store
 // machine pauses as a whole, for up to ten seconds. A client cannot tell the two
 // apart. The first calls for asking elsewhere soon; the second for patience, and
 // for not tripling the load. So a slow try is hedged but left running, and every
-// try but a call's first is paid from a budget.
+// try but a call's first is paid from a budget. The exception is a call that waits
+// on a silent gateway while others answer, since that does tell the two apart.
 
 import (
 	"context"
@@ -40,6 +41,7 @@ type gateway struct {
 	// Guarded by gateways.mu.
 	avoid      time.Duration // zero while it is healthy
 	avoidUntil time.Time
+	answered   time.Time // any call, last
 }
 
 // gateways chooses where each try goes, and whether it may be made.
@@ -94,8 +96,21 @@ func (g *gateways) blame(gw *gateway) {
 func (g *gateways) praise(gw *gateway) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	gw.avoid, gw.avoidUntil = 0, time.Time{}
+	gw.avoid, gw.avoidUntil, gw.answered = 0, time.Time{}, time.Now()
 	g.budget = min(g.budget+budgetPerCall, maxBudget)
+}
+
+// stranded reports whether a gateway that a call has not used has answered since its
+// last try began, and long after any that it has used.
+func (g *gateways) stranded(used []*gateway, since time.Time) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, gw := range used {
+		if silent := gw.answered.Add(hedgeAfter); silent.After(since) {
+			since = silent
+		}
+	}
+	return slices.ContainsFunc(g.all, func(gw *gateway) bool { return gw.answered.After(since) })
 }
 
 // spend reports whether the budget allows one more try.
@@ -137,7 +152,9 @@ func call[T any](ctx context.Context, g *gateways, size int64, f func(try) (T, e
 	outcomes := make(chan outcome[T])
 	var used []*gateway
 	var running []int
+	var launched time.Time
 	launch := func() {
+		launched = time.Now()
 		i, gw := len(used), g.pick(used)
 		used, running = append(used, gw), append(running, i)
 		go func() {
@@ -161,7 +178,7 @@ func call[T any](ctx context.Context, g *gateways, size int64, f func(try) (T, e
 			return none, ctx.Err()
 		case <-timer.C:
 			wanted := len(running) == 0 || size <= maxHedgedBytes
-			if wanted && len(used) < maxTries && g.spend() {
+			if wanted && len(used) < maxTries && (len(running) > 0 && g.stranded(used, launched) || g.spend()) {
 				launch()
 			} else if len(running) == 0 {
 				return none, failure

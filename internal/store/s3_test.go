@@ -121,6 +121,33 @@ func TestAPauseOfTheWholeStoreIsRiddenOutWithoutAStorm(t *testing.T) {
 	})
 }
 
+// A machine takes a gateway with it, and pauses the store for long enough to use up the budget.
+func TestCallsLeaveADeadGatewayOnceTheOthersAnswerAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		end := time.Now().Add(6 * time.Second)
+		s, requests := scripted(t, func(r *http.Request) (*http.Response, error) {
+			if r.URL.Host == "g0" {
+				return hang(r)
+			}
+			time.Sleep(time.Until(end))
+			return accept()
+		})
+		var callers sync.WaitGroup
+		for range 200 {
+			callers.Go(func() {
+				if err := putSmall(t.Context(), s); err != nil || time.Since(end) > 2*hedgeAfter {
+					t.Errorf("a put ended %v after the pause: %v", time.Since(end), err)
+				}
+			})
+			time.Sleep(20 * time.Millisecond)
+		}
+		callers.Wait()
+		if requests.Load() > 225+200/3 {
+			t.Errorf("200 puts made %d requests", requests.Load())
+		}
+	})
+}
+
 func TestAFailingStoreIsNotStormed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, requests := scripted(t, func(*http.Request) (*http.Response, error) { return refuse(503, "SlowDown") })
