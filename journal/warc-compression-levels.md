@@ -1,5 +1,7 @@
 # Two compression levels, chosen by a record's size
 
+Records under 64 KiB have since got [an encoder of our own](a-deflate-for-short-records.md). Level 5 remains for the rest.
+
 Compression is the largest cost of a page: 60% of a profile of `capture.Page` on the standard page
 (digests 17%, links 17%). An archive may be at most 15% larger than gzip's default level makes it.
 So: the cheapest level that stays within that.
