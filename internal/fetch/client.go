@@ -129,7 +129,7 @@ func (c *Client) exchange(ctx context.Context, req Request, x *Exchange) error {
 
 // roundTrip uses conn, and then closes it or gives it to the pool.
 func (c *Client) roundTrip(ctx context.Context, conn *conn, deadline time.Time, req Request, x *Exchange) error {
-	stop := context.AfterFunc(ctx, conn.close)
+	stop := context.AfterFunc(ctx, conn.abort)
 	if req.Disk != nil {
 		x.meter(ctx, req.Disk, conn, deadline)
 	}
@@ -137,9 +137,12 @@ func (c *Client) roundTrip(ctx context.Context, conn *conn, deadline time.Time, 
 	if !stop() {
 		reusable, err = false, ctx.Err()
 	}
-	if reusable {
+	switch {
+	case reusable:
 		c.idle.put(conn, req.UserAgent)
-	} else {
+	case err != nil:
+		conn.abort()
+	default:
 		conn.close()
 	}
 	return err

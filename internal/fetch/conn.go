@@ -23,8 +23,27 @@ type conn struct {
 	place  *list.Element
 }
 
-// close skips TLS's farewell, which could block.
-func (c *conn) close() { c.socket.Close() }
+// close ends a connection that has nothing on its way. It skips TLS's farewell, which could block.
+func (c *conn) close() {
+	c.discardOnClose(false)
+	c.socket.Close()
+}
+
+// abort ends a connection, and takes back what the site has not received.
+func (c *conn) abort() { c.socket.Close() }
+
+// discardOnClose is set while a connection lives, so that it holds if the process dies too.
+// Otherwise the system goes on sending a request through a broken network, and delivers it
+// when that mends, long after the host has been given to someone else.
+func (c *conn) discardOnClose(discard bool) {
+	seconds := -1
+	if discard {
+		seconds = 0
+	}
+	if socket, ok := c.socket.(*net.TCPConn); ok {
+		_ = socket.SetLinger(seconds) // fails only if it is closed
+	}
+}
 
 // isQuiet reports whether the site has neither closed an idle connection nor sent anything on it.
 func (c *conn) isQuiet() bool {

@@ -87,6 +87,7 @@ func (d *dialer) connect(ctx context.Context, url string, deadline time.Time) (*
 		return nil, err
 	}
 	c := &conn{stream: socket, socket: socket, origin: origin}
+	c.discardOnClose(true)
 	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
 		c.ip = address.AddrPort().Addr().Unmap()
 	}

@@ -1,7 +1,10 @@
 package fetch_test
 
 import (
+	"bufio"
 	"context"
+	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -78,5 +81,46 @@ func TestIdleConnectionsMakeWayWhenSocketsRunOut(t *testing.T) {
 			t.Fatalf("%s: %v", url, err)
 		}
 		x.Close()
+	}
+}
+
+// A connection that is merely closed goes on sending what the site has not acknowledged.
+// Only a reset shows that the system has let go of the request.
+func TestARequestThatIsGivenUpIsNotLeftForTheSystemToDeliver(t *testing.T) {
+	for name, want := range map[string]error{"answered": nil, "cancelled": syscall.ECONNRESET, "timed out": syscall.ECONNRESET} {
+		site, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer site.Close()
+		client, err := fetch.NewClient(fetch.Config{ConnectTo: []string{"*.test=" + site.Addr().String()}, SpoolDir: t.TempDir()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go func() {
+			defer client.Close()
+			if x, err := client.Do(ctx, fetch.Request{URL: "http://a.test/", Timeout: time.Second}); err == nil {
+				x.Close()
+			}
+		}()
+		conn, err := site.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		if _, err := http.ReadRequest(bufio.NewReader(conn)); err != nil {
+			t.Fatal(err)
+		}
+		switch name {
+		case "answered":
+			io.WriteString(conn, "HTTP/1.1 204 No Content\r\n\r\n")
+		case "cancelled":
+			cancel()
+		}
+		if _, err := io.ReadAll(conn); !errors.Is(err, want) {
+			t.Errorf("%s: the site saw %v, not %v", name, err, want)
+		}
 	}
 }
