@@ -362,7 +362,7 @@ func (p *Partition) measureDemand(now time.Time) *wire.Demand {
 	slots, latency := p.table.Demand(now)
 	d := &wire.Demand{
 		Crawl: p.crawl, Weight: int32(p.spec.Weight), Slots: slots, LatencyS: latency.Seconds(),
-		Pending: p.frontier.Stats().Pending, Limit: "politeness",
+		RestS: p.spec.Politeness.Delay().Seconds(), Pending: p.frontier.Stats().Pending, Limit: "politeness",
 	}
 	if limit := p.spec.Limits.MaxSlots; limit != nil && slots >= float64(*limit) {
 		d.Slots, d.Limit = float64(*limit), "max_slots"

@@ -180,9 +180,9 @@ func (p *Planner) ceiling(pt *part) float64 {
 	ceiling := 2*pt.granted + 2
 	switch {
 	case pt.maxRequests() > 0:
-		ceiling = pt.granted // It may have a backlog here, and would use any more.
+		ceiling = pt.granted + pt.burst() // It may have a backlog here, and would use any more.
 	case len(a.loans) > 0:
-		ceiling = pt.granted + 0.03*a.target + 1.5 // What the other parts leave over.
+		ceiling = pt.granted + pt.burst() + 0.03*a.target + 1.5 // What the other parts leave over.
 	}
 	if p.level > 0 {
 		entitled := p.level * a.weight()

@@ -77,15 +77,19 @@ func (f *Flow) arrive(now float64, r *Request) {
 }
 
 // giveUp stops expecting the connections that are late, and returns when the next will be.
-func (f *Flow) giveUp(now float64) float64 {
+func (f *Flow) giveUp(now float64) (next float64) {
+	next = f.announced + graceSeconds
+	if f.announced == 0 || next <= now {
+		f.announced, next = 0, math.Inf(1)
+	}
 	for len(f.returns) > 0 && !f.ready() {
 		if late := max(f.returns[0], f.unblocked) + graceSeconds; late > now {
-			return late
+			return min(next, late)
 		}
 		f.returns = f.returns[1:]
 		f.punctuality -= f.punctuality / 8
 	}
-	return math.Inf(1)
+	return next
 }
 
 func (f *Flow) connections() float64 {
@@ -152,29 +156,41 @@ func (s *Slicer) forecast() forecast {
 	c := forecast{expires: math.Inf(1)}
 	s.expected = slices.DeleteFunc(s.expected, func(f *Flow) bool {
 		c.expires = min(c.expires, f.giveUp(s.now))
-		if late := f.announced + graceSeconds; f.announced > 0 && late > s.now {
-			c.expires = min(c.expires, late)
-		} else {
-			f.announced = 0
-		}
 		return len(f.returns) == 0 && f.announced == 0 || f.closed
 	})
+	var resting int
+	for _, f := range s.expected {
+		switch {
+		case !s.awaited(f):
+		case !f.punctual():
+			if f.prompt && f.announced > 0 && f.announced < s.now+announcedLead {
+				c.tickets++
+			}
+		case f.rest == 0 && f.leeway < 0:
+			c.kept += len(f.returns)
+			fallthrough
+		default:
+			resting += len(f.returns)
+		}
+	}
+	if resting >= len(s.freed) { // Those that run give a slot back before they need one.
+		c.shortages = s.shortages()
+	}
+	return c
+}
+
+// shortages returns from when on each of the free slots will be needed.
+func (s *Slicer) shortages() (from []float64) {
 	var t timeline
 	for _, f := range s.expected {
-		if s.awaited(f) {
+		if f.punctual() && s.awaited(f) {
 			for _, due := range f.returns {
 				s.foresee(&t, f, due)
 			}
-			if f.rest == 0 && f.leeway < 0 {
-				c.kept += len(f.returns)
-			}
-		}
-		if f.announced > 0 && f.announced < s.now+announcedLead && f.punctuality <= 0.5 && f.prompt && !f.ready() && !s.content(f) {
-			c.tickets++
 		}
 	}
 	for _, f := range s.active {
-		returning := f.prompt && s.awaited(f)
+		returning := f.prompt && f.punctual() && s.awaited(f)
 		for _, r := range f.running {
 			end := f.end(s.now, r)
 			if t.add(end-s.now, -1); returning {
@@ -184,18 +200,19 @@ func (s *Slicer) forecast() forecast {
 	}
 	var needed int
 	for moment, change := range &t {
-		for needed += int(change); needed > len(c.shortages) && len(c.shortages) < len(s.freed); {
-			c.shortages = append(c.shortages, s.now+float64(moment*moment)/(timelineScale*timelineScale))
+		for needed += int(change); needed > len(from) && len(from) < len(s.freed); {
+			from = append(from, s.now+float64(moment*moment)/(timelineScale*timelineScale))
 		}
 	}
-	return c
+	return from
 }
 
-// awaited reports whether slots are kept for the flow's connections. Those of a
-// crawl that takes turns at its hosts with others do not come back on time.
-func (s *Slicer) awaited(f *Flow) bool {
-	return f.punctuality > 0.5 && !f.ready() && !s.content(f) && f.paid <= s.clock()
-}
+// awaited reports whether slots are kept for the flow's connections.
+func (s *Slicer) awaited(f *Flow) bool { return !f.ready() && !s.content(f) && f.paid <= s.clock() }
+
+// punctual reports whether the flow's connections mostly come back when their rests
+// end. They do not where it takes turns at its hosts with other crawls.
+func (f *Flow) punctual() bool { return f.punctuality > 0.5 }
 
 // content reports whether a flow has nearly its grant running, and further
 // requests that are no burst: they could run elsewhere, or will always be there.

@@ -50,12 +50,20 @@ func (p *Planner) measure(now time.Time, elapsed float64) {
 		}
 		w.busy += (busy - w.busy) * smoothing
 	}
+	var short int
 	for _, a := range p.accounts {
+		if a.share < a.want {
+			short++
+		}
+	}
+	for _, a := range p.accounts {
+		// Taking unused slots from a crawl only slows its recovery unless another wants them.
+		rivalled := short > 1 || short == 1 && a.share >= a.want
 		a.busy += (a.inUse - a.busy) * smoothing
 		a.slack += (a.unused() - a.slack) * smoothing
 		a.dropUnusedLoans(now)
-		a.reviseWant(now)
-		if p.level > 0 && a.stalled() {
+		a.reviseWant(now, rivalled)
+		if rivalled && a.stalled() {
 			a.want = min(a.want, 1.25*max(a.busy, a.inUse)+0.1)
 		}
 	}
@@ -105,8 +113,8 @@ func (a *account) backlogged() bool {
 // reviseWant corrects the reported demand, which is an estimate, by what the
 // crawl does with its slots. Small demands are believed: they are too bursty to
 // measure, and the slicers absorb their errors.
-func (a *account) reviseWant(now time.Time) {
-	under := a.share >= 2 && a.slack > 0.15*a.share
+func (a *account) reviseWant(now time.Time, rivalled bool) {
+	under := (rivalled || stalled(a.demand)) && a.share >= 2 && a.slack > 0.15*a.share
 	// On workers that it fills, a crawl cannot show that it would use more, so a
 	// backlog has to be evidence enough to take back a cut.
 	enough := a.want + 1

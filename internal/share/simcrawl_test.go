@@ -198,7 +198,7 @@ func (c *simCrawl) release() {
 func (c *simCrawl) report() *wire.Demand {
 	d := &wire.Demand{
 		Crawl: c.name, Weight: int32(c.weight), Slots: c.source.demand() * cmp.Or(c.misreport, 1),
-		LatencyS: c.seenLatency, Pending: int64(c.known()), CpuLoad: c.cpuUsed / reportInterval,
+		LatencyS: c.seenLatency, RestS: c.delay, Pending: int64(c.known()), CpuLoad: c.cpuUsed / reportInterval,
 	}
 	c.cpuUsed = 0
 	return d

@@ -146,6 +146,7 @@ type Demand struct {
 	Slots         float64                `protobuf:"fixed64,3,opt,name=slots,proto3" json:"slots,omitempty"`                       // what it would keep busy alone, within max_slots
 	LatencyS      float64                `protobuf:"fixed64,4,opt,name=latency_s,json=latencyS,proto3" json:"latency_s,omitempty"` // of a typical fetch
 	Limit         string                 `protobuf:"bytes,5,opt,name=limit,proto3" json:"limit,omitempty"`                         // what holds it back apart from its share: "politeness", "max_slots", "max_pages", "cpu", "trial", "memory", "disk", "disk_full", "store", "sealing", or nothing
+	RestS         float64                `protobuf:"fixed64,8,opt,name=rest_s,json=restS,proto3" json:"rest_s,omitempty"`          // between a connection's requests
 	Pending       int64                  `protobuf:"varint,6,opt,name=pending,proto3" json:"pending,omitempty"`                    // URLs
 	CpuLoad       float64                `protobuf:"fixed64,7,opt,name=cpu_load,json=cpuLoad,proto3" json:"cpu_load,omitempty"`    // what it costs its holder, pages fetched there included, in the unit of Usage.cpu_load
 	unknownFields protoimpl.UnknownFields
@@ -215,6 +216,13 @@ func (x *Demand) GetLimit() string {
 		return x.Limit
 	}
 	return ""
+}
+
+func (x *Demand) GetRestS() float64 {
+	if x != nil {
+		return x.RestS
+	}
+	return 0
 }
 
 func (x *Demand) GetPending() int64 {
@@ -573,13 +581,14 @@ const file_share_proto_rawDesc = "" +
 	"store_full\x18\x1e \x01(\bR\tstoreFull\x1a=\n" +
 	"\x0fStartedAgoEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xb4\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xcb\x01\n" +
 	"\x06Demand\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x05R\x06weight\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\x01R\x05slots\x12\x1b\n" +
 	"\tlatency_s\x18\x04 \x01(\x01R\blatencyS\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\tR\x05limit\x12\x18\n" +
+	"\x05limit\x18\x05 \x01(\tR\x05limit\x12\x15\n" +
+	"\x06rest_s\x18\b \x01(\x01R\x05restS\x12\x18\n" +
 	"\apending\x18\x06 \x01(\x03R\apending\x12\x19\n" +
 	"\bcpu_load\x18\a \x01(\x01R\acpuLoad\"i\n" +
 	"\tFlowUsage\x12\x14\n" +
