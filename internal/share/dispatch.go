@@ -125,7 +125,7 @@ func (s *Slicer) claim(f *Flow) candidate {
 		c.rank, c.turn = rankPrompt, s.deadline(f)
 	case s.behind(f) && float64(len(f.running)) < f.rate:
 		// It is about to lose credit, and so can no more afford to wait than they.
-		c.rank, c.turn = rankPrompt, max(f.waiting[0].since, f.served)+refillSeconds
+		c.rank, c.turn = rankPrompt, max(f.waiting[0].since, f.served)+refillSeconds-s.lateness(f)
 	}
 	return c
 }
@@ -138,7 +138,10 @@ func (s *Slicer) anyReady() bool {
 }
 
 // behind reports whether a flow is near its limit on credit.
-func (s *Slicer) behind(f *Flow) bool { return s.clock()-f.paid > 0.7*f.maxCredit() }
+func (s *Slicer) behind(f *Flow) bool { return s.lateness(f) > 0 }
+
+// lateness is how far a flow is into the last part of its credit.
+func (s *Slicer) lateness(f *Flow) float64 { return s.clock() - f.paid - 0.7*f.maxCredit() }
 
 // slotAt returns from when a candidate may take one of the slots that are free.
 func (s *Slicer) slotAt(c candidate, reserve reserve) float64 {
