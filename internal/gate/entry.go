@@ -12,6 +12,8 @@ const (
 	linger = 3 * time.Second
 	// loanTurn is the length that a turn at a lent host aims for.
 	loanTurn = 3 * time.Second
+	// maxSharedTurn is the most that a turn on a ticket aims for.
+	maxSharedTurn = time.Second
 	// maxRequests bounds the requests of any turn.
 	maxRequests = 32
 	// ticketPatience is how long a ticket that is due waits for a call of Next.
@@ -57,10 +59,11 @@ type entry struct {
 
 // sharing is what an entry needs only at a host that other crawls want too.
 type sharing struct {
-	limits  limits // of all crawls together
-	weight  int    // likewise
-	tickets []instant
-	used    time.Duration
+	limits   limits // of all crawls together
+	weight   int    // likewise
+	tickets  []instant
+	used     time.Duration
+	slotWait time.Duration // by how much its turns have lately outlasted their requests and rests
 
 	// A table that wastes a ticket stops asking for more until Next shows, no
 	// sooner than awayUntil, that the crawl could use one.
@@ -248,7 +251,9 @@ func (e *entry) begin(at instant) *Turn {
 		turn.overdue = turn.begin + turnPatience<<s.strikes
 		// Resting within a turn would idle a host that others could use sooner.
 		if length = 0; l.delay <= s.limits.delay && l.delay < lead {
-			length = quantum
+			// Waiting for a slot idles the host too, so it must be a small part of the turn.
+			length = min(max(quantum, 20*s.slotWait), maxSharedTurn)
+			turn.overdue += length - quantum
 		}
 	}
 	turn.urls = e.requests(length, l)
@@ -284,6 +289,10 @@ func (e *entry) end(at instant, turn *Turn, end instant) {
 	}
 	if s := e.shared; s != nil && turn.overdue != never {
 		s.charge(at, turn, end)
+		if end != 0 {
+			usual := time.Duration(turn.urls)*(e.estimate()+turn.Delay) - turn.Delay
+			s.slotWait = blend(s.slotWait, max(end-turn.begin-usual, time.Microsecond), 4)
+		}
 	}
 	if !e.lent {
 		e.table.agent.post(e)

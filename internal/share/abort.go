@@ -17,7 +17,8 @@ const (
 	impatientWait = 0.02
 
 	// A new crawl that has waited for desperateWait may also take a slot from a
-	// flow within its rate, and from a URL that has been aborted maxAborts times.
+	// flow within its rate, from a URL that has been aborted maxAborts times, and
+	// from a request that is only half as slow.
 	desperateWait = 0.19
 
 	// starvedWait is how long a flow stays well short of its grant, beyond its own
@@ -35,10 +36,6 @@ const (
 	// per slot in abortRefillSeconds.
 	abortRefillSeconds = 30.0
 
-	// An idle slot is the lesser evil, so each abort for a young crawl adds this
-	// much to what the worker may spend on headroom.
-	abortSlotSeconds = 3.0
-
 	// recheckSeconds is how soon a flow that is left waiting is looked at again.
 	recheckSeconds = 0.1
 )
@@ -47,6 +44,7 @@ const (
 type warrant struct {
 	beneficiary *Flow
 	excess      float64 // slots that the victim's flow must hold beyond its rate
+	slow        float64 // latency below which a request is left to end
 	aborts      int     // that spare a URL
 }
 
@@ -73,7 +71,7 @@ func (s *Slicer) preempt(c candidate) (victim *Request, again float64) {
 			s.abortBudget--
 		}
 		if s.young(c.flow) {
-			s.idleBudget = min(1, s.idleBudget+abortSlotSeconds/(s.idleAllowance()*idleSeconds))
+			s.headroom = min(s.headroom+headroomPerAbort, float64(2+s.slots/16))
 		}
 	}
 	return victim, s.nextAbort
@@ -110,11 +108,11 @@ func (s *Slicer) squatter(waiting *Flow) *Request {
 // warrant returns what a candidate may abort, and from when.
 func (s *Slicer) warrant(c candidate) (w warrant, due float64) {
 	f := c.flow
-	w = warrant{beneficiary: f, aborts: maxAborts}
+	w = warrant{beneficiary: f, aborts: maxAborts, slow: slowSeconds}
 	since := f.waiting[0].since
 	if c.rank == rankFresh {
 		if s.now-since >= desperateWait {
-			w.excess, w.aborts = -float64(s.slots), 2*maxAborts
+			w.excess, w.aborts, w.slow = -float64(s.slots), 2*maxAborts, slowSeconds/2
 		}
 		return w, since + freshWait
 	}
@@ -125,7 +123,7 @@ func (s *Slicer) warrant(c candidate) (w warrant, due float64) {
 	if c.rank == rankPrompt && f.prompt && f.meanLatency <= slowSeconds {
 		wait := promptWait
 		if s.young(f) {
-			wait = max(impatientWait, youthDelay+tolerableWait*(s.now-f.opened)-f.delayed)
+			wait = max(impatientWait, youthDelay+minLoss*(s.now-f.opened)-f.delayed)
 		}
 		if since+wait < due {
 			return w, since + wait
@@ -148,9 +146,9 @@ func (s *Slicer) victim(w warrant) *Request {
 		if f == w.beneficiary || float64(len(f.running)) < f.rate+w.excess || f.prompt && f.paid <= s.clock() {
 			continue
 		}
-		slowFlow := f.latency(s.now) > slowSeconds
+		slowFlow := f.latency(s.now) > w.slow
 		for _, r := range f.running {
-			if r.state != running || r.Aborts >= w.aborts || !slowFlow && s.now-r.since <= slowSeconds {
+			if r.state != running || r.Aborts >= w.aborts || !slowFlow && s.now-r.since <= w.slow {
 				continue
 			}
 			if best == nil || r.Aborts < best.Aborts || r.Aborts == best.Aborts && r.since > best.since {

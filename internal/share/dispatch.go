@@ -1,7 +1,6 @@
 package share
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -49,13 +48,9 @@ func (c candidate) outranks(other candidate) bool {
 func (s *Slicer) Step(now time.Time) (start, abort []*Request, next time.Time) {
 	s.advance(now)
 	s.review()
-	s.chargeIdle()
+	s.noteIdle()
 	for {
-		var reserve reserve
-		if len(s.freed) > 0 && s.anyReady() {
-			reserve = s.reserve()
-		}
-		chosen, blocked, wake := s.choose(reserve)
+		chosen, blocked, wake := s.choose(s.reserve())
 		if chosen.rank != rankNone {
 			start = append(start, s.start(chosen))
 			continue
@@ -79,14 +74,8 @@ func (s *Slicer) Step(now time.Time) (start, abort []*Request, next time.Time) {
 // and when patience alone would change the answer.
 func (s *Slicer) choose(reserve reserve) (chosen, blocked candidate, wake float64) {
 	wake = math.Inf(1)
-	// Each sluggish flow keeps to its own rate, but many with fractions of a slot
-	// could still coincide, and squeeze the quick ones for a long time.
-	sated := float64(s.survey().sluggish) >= s.sluggishGranted
 	consider := func(f *Flow) {
 		c := s.claim(f)
-		if sated && c.rank == rankDue && f.sluggish(s.now) {
-			c.rank = rankSpare
-		}
 		at := s.slotAt(c, reserve)
 		best := &chosen
 		if at > s.now {
@@ -131,7 +120,12 @@ func (s *Slicer) claim(f *Flow) candidate {
 }
 
 // deadline is when the wait of a prompt flow's oldest request begins to hurt.
-func (s *Slicer) deadline(f *Flow) float64 { return f.waiting[0].due + s.allowance(f) }
+func (s *Slicer) deadline(f *Flow) float64 {
+	if r := f.waiting[0]; !r.kept {
+		return r.due + s.allowance(f)
+	}
+	return math.Inf(-1)
+}
 
 func (s *Slicer) anyReady() bool {
 	return slices.ContainsFunc(s.active, (*Flow).ready) || slices.ContainsFunc(s.queues[:], func(q flowHeap) bool { return len(q) > 0 })
@@ -140,77 +134,20 @@ func (s *Slicer) anyReady() bool {
 // behind reports whether a flow is near its limit on credit.
 func (s *Slicer) behind(f *Flow) bool { return s.lateness(f) > 0 }
 
-// lateness is how far a flow is into the last part of its credit.
-func (s *Slicer) lateness(f *Flow) float64 { return s.clock() - f.paid - 0.7*f.maxCredit() }
-
-// slotAt returns from when a candidate may take one of the slots that are free.
-func (s *Slicer) slotAt(c candidate, reserve reserve) float64 {
-	switch {
-	case len(s.freed) == 0:
-		return math.Inf(1)
-	case c.rank == rankFresh:
-		return s.now
+// lateness is how far a flow is into the last part of its credit. That part begins
+// sooner for those whose shares have to hold in windows of 30 seconds.
+func (s *Slicer) lateness(f *Flow) float64 {
+	easy := 0.7
+	if f.granted >= 1 && f.meanLatency < sluggishSeconds {
+		easy = 0.4
 	}
-	f, latency := c.flow, c.flow.latency(s.now)
-	until := s.now + latency
-	if c.rank == rankPrompt {
-		until = min(until, c.turn) // It gives way only to those that need a slot sooner.
-	}
-	if !reserve.spares(len(s.freed), until) {
-		return reserve.expires
-	}
-	if len(s.freed) == 1 && c.rank < rankPrompt && latency > maxDrought && reserve.lastFrom > s.now {
-		return reserve.lastFrom
-	}
-	headroom := s.headroomFrom(c, reserve)
-	if len(s.freed) <= headroom {
-		if s.goesShort(c) {
-			return c.turn
-		}
-		return reserve.expires
-	}
-	beyondRate := c.rank == rankSpare && float64(len(f.running)+1) > f.rate
-	if delay := patience * latency; beyondRate && delay >= minPatience {
-		return s.freed[headroom] + delay
-	}
-	return s.now
-}
-
-// headroomFrom returns how many free slots a candidate has to leave. The sooner
-// it would give one back, the fewer.
-func (s *Slicer) headroomFrom(c candidate, reserve reserve) int {
-	latency := c.flow.latency(s.now)
-	switch {
-	case c.rank == rankSpare || latency > slowSeconds:
-		return reserve.others
-	case c.rank == rankPrompt && c.flow.prompt:
-		return 0
-	case c.rank == rankPrompt || latency < briefSeconds:
-		return s.rested
-	}
-	return reserve.quick
-}
-
-// goesShort reports whether a slow flow needs even the headroom, which it would
-// keep for long, once it has waited as long as it can afford.
-func (s *Slicer) goesShort(c candidate) bool {
-	f := c.flow
-	if c.rank != rankPrompt {
-		return false
-	}
-	if f.prompt {
-		return f.meanRunning < (1-tolerableWait)*cmp.Or(f.granted, f.rate)
-	}
-	return f.granted < float64(s.maxHeadroom()) && len(s.freed) > s.rested
+	return s.clock() - f.paid - easy*f.maxCredit()
 }
 
 // start gives a slot to the oldest request of the candidate's flow.
 func (s *Slicer) start(c candidate) *Request {
 	f := c.flow
 	r := f.waiting[0]
-	if c.rank == rankPrompt && f.prompt && f.meanLatency <= slowSeconds && f.paid < s.clock()-slipSlack { // else its rate held it back
-		s.notePromptWait(f)
-	}
 	s.bookWait(f, r)
 	if !f.urgent() {
 		s.frontier = max(s.frontier, f.turn(s.now))
@@ -241,11 +178,11 @@ func (s *Slicer) review() {
 	s.slip += slip
 	s.reviewed, s.frontier = s.now, math.Inf(-1)
 	s.abortBudget = min(float64(s.slots), s.abortBudget+elapsed*float64(s.slots)/abortRefillSeconds)
-	s.sumGrants()
+	spareFractions := s.mostlyWholeSlots()
 	for _, f := range s.flows {
 		// Prompt flows are not asked to go short, nor fractional ones where there
 		// are enough others to do so.
-		if f.prompt || f.granted < 1 && s.hungryGranted > s.fractionalGranted {
+		if f.prompt || f.granted < 1 && spareFractions {
 			f.paid -= slip
 			s.regrant(f)
 		}
@@ -267,18 +204,18 @@ func (s *Slicer) lag() float64 {
 	return max(0, s.clock()-frontier-slipSlack)
 }
 
-func (s *Slicer) sumGrants() {
-	s.hungryGranted, s.fractionalGranted, s.sluggishGranted = 0, 0, 0
+// mostlyWholeSlots reports whether most of what hungry flows are granted goes to
+// those with a slot or more.
+func (s *Slicer) mostlyWholeSlots() bool {
+	var lead float64
 	for _, f := range s.flows {
 		switch {
 		case f.prompt:
 		case f.granted >= 1:
-			s.hungryGranted += f.granted
+			lead += f.granted
 		default:
-			s.fractionalGranted += f.granted
-		}
-		if f.sluggish(s.now) && len(f.waiting)+len(f.running) > 0 {
-			s.sluggishGranted += f.rate
+			lead -= f.granted
 		}
 	}
+	return lead > 0
 }

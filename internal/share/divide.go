@@ -68,7 +68,9 @@ func (p *Planner) divide() {
 	}
 	toll := min(overhead/max(hungry, minRate), maxRaise)
 	for _, w := range p.workers {
-		w.overhead *= toll * hungry / max(overhead, minRate) // Booking more would leave some crawl out.
+		if p.level > 0 {
+			w.overhead *= toll * hungry / max(overhead, minRate) // Booking more would leave some crawl out.
+		}
 	}
 	for _, a := range p.accounts {
 		a.target = a.share + a.padding()*paddingScale
@@ -92,8 +94,6 @@ func (a *account) steered() bool {
 // paysOverhead leaves out those that cannot catch up, and fractional shares,
 // which need all their margin for the edges of windows.
 func (a *account) paysOverhead() bool { return !a.prompt && a.share >= 1 }
-
-func (pt *part) paysOverhead() bool { return pt.account.paysOverhead() }
 
 func (a *account) correction() float64 { return a.balance / a.repayTime() }
 
@@ -147,7 +147,7 @@ func (a *account) padding() float64 {
 func (a *account) repayTime() float64 { return max(repaySeconds, 4*a.demand.LatencyS) }
 
 // correct books what the hungry crawls got against what they were owed. Spare
-// slots, headroom and rounding all favour some over others, and this evens them
+// slots, idle ones and rounding all favour some over others, and this evens them
 // out.
 func (p *Planner) correct(elapsed float64) {
 	var owed, got float64
@@ -177,10 +177,13 @@ func (p *Planner) ceiling(pt *part) float64 {
 	if !a.prompt {
 		return 0
 	}
+	if pt.maxRequests() > 0 && a.share >= a.want {
+		return max(1, math.Ceil(pt.granted-0.1)) // A connection that waited here would be lost to the others.
+	}
 	ceiling := 2*pt.granted + 2
 	switch {
 	case pt.maxRequests() > 0:
-		ceiling = pt.granted + pt.burst() // It may have a backlog here, and would use any more.
+		ceiling = pt.granted // It may have a backlog here, and would use any more.
 	case len(a.loans) > 0:
 		ceiling = pt.granted + pt.burst() + 0.03*a.target + 1.5 // What the other parts leave over.
 	}

@@ -19,13 +19,12 @@ const (
 	creditSlotSeconds = 3.0
 	maxCreditSeconds  = 30.0
 
-	// debtSeconds bounds what a flow owes for having used spare slots.
-	debtSeconds = 2.0
+	// debtSeconds bounds what a flow owes for having used spare slots. Repaying more
+	// would leave it short in the next 30-second window.
+	debtSeconds = 0.5
 
 	// minHorizon is the least time over which a deficit is made up.
-	minHorizon = 2.0
-
-	meanSeconds = 20.0
+	minHorizon = 1.0
 
 	// firstLatency is assumed until something is known of a flow's sites.
 	firstLatency = 0.5
@@ -33,7 +32,7 @@ const (
 	// slowSeconds is the latency beyond which a request counts as slow.
 	slowSeconds = 1.0
 
-	// Hungry flows with a latency beyond sluggishSeconds are capped as a class.
+	// A hungry flow with a latency beyond sluggishSeconds may not burst.
 	sluggishSeconds = 2.0
 
 	// freshRequests is how many of a new crawl's requests outrank all others:
@@ -58,6 +57,7 @@ type Request struct {
 	flow  *Flow
 	state requestState
 	since float64 // when it began to wait, or to run
+	kept  bool    // its connection has only just put a slot down
 	due   float64 // since when its connection has been ready
 }
 
@@ -92,7 +92,6 @@ type Flow struct {
 
 	waiting, running []*Request // oldest first
 
-	meanRunning float64 // over about meanSeconds
 	meanLatency float64
 	deviation   float64 // of latencies from their mean
 	finished    int     // requests, counted only while they weigh on meanLatency
@@ -106,6 +105,7 @@ type Flow struct {
 	announced   float64   // when it has said that it will ask
 	punctuality float64   // the part of those that lately came on time
 	leeway      float64   // waiting that it can still afford, over all its connections
+	booked      float64   // when leeway last changed
 	unblocked   float64   // when a request last began after a wait
 
 	opened  float64
@@ -129,7 +129,7 @@ func (f *Flow) ready() bool { return len(f.waiting) > 0 }
 
 // starving reports whether the flow has well below its grant running.
 func (f *Flow) starving() bool {
-	enough := 1 - maxIdle
+	enough := 0.975
 	if f.prompt {
 		enough = 0.9 // Its use swings about its grant.
 	}
@@ -149,8 +149,8 @@ func (f *Flow) latency(now float64) float64 {
 	return max(f.meanLatency, now-f.progressed)
 }
 
-// sluggish reports whether the flow belongs to the class that must not
-// overshoot, since any slots that it takes are gone for long.
+// sluggish reports whether the flow must not overshoot,
+// since any slots that it takes are gone for long.
 func (f *Flow) sluggish(now float64) bool {
 	return !f.urgent() && f.latency(now) > sluggishSeconds
 }
@@ -176,7 +176,6 @@ func (f *Flow) settle(now, clock float64) {
 	f.settled = now
 	f.paid = max(f.paid+used/f.rate, clock-f.maxCredit())
 	f.busyMeter += used
-	f.meanRunning += (float64(len(f.running)) - f.meanRunning) * elapsed / (elapsed + meanSeconds)
 	if f.ready() {
 		f.waitMeter += elapsed
 	}

@@ -20,7 +20,11 @@ const (
 	// maxOverdraft. An overdrawn flow has its slots kept from earlier on, which
 	// makes up for whatever the forecast gets wrong.
 	maxLeeway    = 0.1
-	maxOverdraft = 0.5
+	maxOverdraft = 1.0
+
+	// Overdrafts fade over forgiveSeconds. They then tell how much of its time each flow
+	// loses, and where some must wait, the one that loses most goes first.
+	forgiveSeconds = 15.0
 
 	// graceSeconds is how late a connection may be and still be expected.
 	graceSeconds = 0.01
@@ -29,8 +33,9 @@ const (
 	announcedLead = 0.05
 
 	// These bound the work of a forecast.
-	maxReturns = 256
-	maxRounds  = 3
+	maxReturns  = 1 << 14
+	maxForeseen = 128
+	maxRounds   = 3
 )
 
 // Announce says that the flow will next ask for a slot at the given time. That
@@ -71,7 +76,7 @@ func (f *Flow) arrive(now float64, r *Request) {
 	if len(f.returns) == 0 || f.returns[0] > now+graceSeconds {
 		return
 	}
-	r.due = min(f.returns[0], now)
+	r.due, r.kept = min(f.returns[0], now), f.rest == 0
 	f.returns = f.returns[1:]
 	f.punctuality += (1 - f.punctuality) / 8
 }
@@ -113,6 +118,10 @@ func (s *Slicer) bookWait(f *Flow, r *Request) {
 		f.leeway = 0 // Its waits are meant to be.
 		return
 	}
+	if f.leeway < 0 {
+		f.leeway *= forgiveSeconds / (forgiveSeconds + s.now - f.booked)
+	}
+	f.booked = s.now
 	f.leeway += s.loss()*(f.meanLatency+f.rest) - (s.now - r.due)
 	f.leeway = max(-maxOverdraft*f.connections(), min(f.leeway, maxLeeway*f.connections()))
 }
@@ -142,7 +151,7 @@ func (t *timeline) add(ahead float64, needed int32) {
 // A forecast says for how long the free slots can be spared.
 type forecast struct {
 	shortages []float64 // from shortages[i] on, more than i of them are needed
-	kept      int       // for overdrawn flows that are only finding their next page
+	kept      int       // for prompt flows that are only finding their next page
 	tickets   int       // turns at shared hosts that are about to begin
 	expires   float64   // when a connection that it counts on will be late
 }
@@ -166,13 +175,14 @@ func (s *Slicer) forecast() forecast {
 			if f.prompt && f.announced > 0 && f.announced < s.now+announcedLead {
 				c.tickets++
 			}
-		case f.rest == 0 && f.leeway < 0:
+		case f.rest == 0 && f.prompt:
 			c.kept += len(f.returns)
 			fallthrough
 		default:
 			resting += len(f.returns)
 		}
 	}
+	c.tickets = min(c.tickets, 1+s.slots/8)
 	if resting >= len(s.freed) { // Those that run give a slot back before they need one.
 		c.shortages = s.shortages()
 	}
@@ -184,7 +194,7 @@ func (s *Slicer) shortages() (from []float64) {
 	var t timeline
 	for _, f := range s.expected {
 		if f.punctual() && s.awaited(f) {
-			for _, due := range f.returns {
+			for _, due := range f.returns[:min(len(f.returns), maxForeseen)] {
 				s.foresee(&t, f, due)
 			}
 		}

@@ -62,6 +62,7 @@ func (p *Planner) measure(now time.Time, elapsed float64) {
 		a.busy += (a.inUse - a.busy) * smoothing
 		a.slack += (a.unused() - a.slack) * smoothing
 		a.dropUnusedLoans(now)
+		a.lacksConnections = a.isDrained()
 		a.reviseWant(now, rivalled)
 		if rivalled && a.stalled() {
 			a.want = min(a.want, 1.25*max(a.busy, a.inUse)+0.1)
@@ -98,6 +99,24 @@ func (a *account) unused() float64 {
 // goes to whoever happens to be near, and not by weight.
 func (a *account) stalled() bool {
 	return a.demand.Limit == "cpu" || a.demand.Limit == "memory"
+}
+
+// isDrained reports whether connections queue at the crawl's smallest borrower
+// while another worker has slots for them.
+func (a *account) isDrained() bool {
+	if len(a.loans) == 0 {
+		return false
+	}
+	last := a.loans[len(a.loans)-1]
+	if last.waiting < 0.3 && !a.lacksConnections {
+		return false
+	}
+	for pt := range a.parts {
+		if pt != last && pt.waiting < 0.3 && pt.busy < pt.granted-0.5-pt.burst() {
+			return true
+		}
+	}
+	return false
 }
 
 // backlogged reports whether the crawl had requests waiting wherever it may.
@@ -177,20 +196,25 @@ func (a *account) dropUnusedLoans(now time.Time) {
 	})
 }
 
-// reviseOverhead follows what the worker's hungry crawls lack of their grants.
+// reviseOverhead follows what the worker's large crawls lack of their grants.
 // Left unbooked, that would fall on the few that happen to be there.
 func (w *worker) reviseOverhead(elapsed float64) {
 	const followSeconds, maxOverhead = 5, 0.25
 	lack := -w.overhead
-	if slices.ContainsFunc(w.parts, (*part).paysOverhead) {
+	if slices.ContainsFunc(w.parts, (*part).makesWay) {
 		lack = -w.lapsed
 	}
 	for _, pt := range w.parts {
-		if pt.paysOverhead() && (pt.waiting > 0.2 || pt.busy > pt.granted) {
+		if pt.makesWay() && (pt.waiting > 0.2 || pt.busy > pt.granted) {
 			lack += pt.granted - pt.busy
 		}
 	}
 	w.overhead = max(0, min(w.overhead+lack*elapsed/followSeconds, maxOverhead*w.slots()))
+}
+
+// makesWay reports whether the part would be smaller if its worker had less room.
+func (pt *part) makesWay() bool {
+	return pt.account.paysOverhead() || !pt.account.homebound() && pt.waiting > 0.5
 }
 
 // rest takes slots off a holder whose CPU is what starves its borrowers. A page

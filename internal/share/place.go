@@ -239,13 +239,14 @@ func (w *worker) grant() {
 }
 
 // maxRequests keeps a narrow crawl's connections from queueing on one worker
-// while another could use them. Its smallest loan takes whatever is left.
+// while another could use them. Once the others have enough, its smallest loan
+// takes whatever is left.
 func (pt *part) maxRequests() int32 {
 	a := pt.account
 	if pt == a.home && a.shed > 0 && len(a.loans) > 0 {
 		return int32(max(1, math.Ceil(min(pt.granted, pt.limit()))))
 	}
-	if len(a.loans) == 0 || !a.narrow() || pt == a.loans[len(a.loans)-1] {
+	if len(a.loans) == 0 || !a.narrow() || pt == a.loans[len(a.loans)-1] && !a.lacksConnections {
 		return 0
 	}
 	return int32(max(1, math.Ceil(pt.granted+pt.burst()-0.1)))

@@ -43,7 +43,7 @@ type worker struct {
 	busy     float64 // slots in use, smoothed
 	lapsed   float64 // of them, those still held under loans that have ended
 	rested   float64 // slots left empty to spare its CPU
-	overhead float64 // slots that go to headroom, and to prompt crawls beyond their grants
+	overhead float64 // slots that are kept idle, or go to prompt crawls beyond their grants
 	level    float64 // as Planner.level, among its pinned crawls
 	room     float64 // slots not yet booked, during a plan
 
@@ -80,6 +80,8 @@ type account struct {
 	shed    float64 // slots of its holder that it leaves alone, to spare that worker's CPU
 	spread  float64 // over how many borrowers, while it does
 	prompt  bool
+
+	lacksConnections bool // on a worker other than its smallest borrower
 }
 
 // A part is a crawl's grant on one worker.

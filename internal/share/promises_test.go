@@ -176,7 +176,7 @@ func TestNewCrawlsStartAtOnceAmongGiants(t *testing.T) {
 	}{
 		{4, 64, 0.3, 0.95}, {8, 8, 0.2, 0.95}, {4, 64, 3, 0.95}, {4, 64, 30, 0.95},
 		// Here a quick start and 95% busy slots exclude each other, and the start wins.
-		{8, 16, 30, 0.9},
+		{8, 16, 30, 0.94},
 	} {
 		t.Run(fmt.Sprintf("%d slots, giants of %v s", c.slots, c.giantLatency), func(t *testing.T) {
 			simulate(t, simConfig{workers: c.workers, slots: c.slots}, func(t *testing.T, s *sim) {

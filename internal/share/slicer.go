@@ -38,20 +38,14 @@ type Slicer struct {
 	active []*Flow
 	queues [lanes]flowHeap
 
-	hungryGranted     float64 // slots, to the hungry flows with one or more
-	fractionalGranted float64 // to the other hungry flows
-	sluggishGranted   float64 // slots, to the flows that are sluggish
-
 	freed []float64 // freed[i] is since when more than i slots have been free
 
 	expected []*Flow // those with connections that are expected back
 
-	lastPrompt float64 // when a prompt flow last asked for a slot
-	pressure   float64 // slots of headroom that late prompt requests call for
-	idleBudget float64 // for headroom; 1 when full
-	idle       float64 // the part of the slots that was lately kept from waiting requests
-	stepped    float64
-	withheld   int // free slots that the last Step kept from waiting requests
+	idle     float64 // the part of the slots that was lately kept from waiting requests
+	headroom float64 // free slots that slow flows must leave
+	stepped  float64
+	withheld int // free slots that the last Step kept from waiting requests
 
 	abortBudget  float64
 	nextAbort    float64
@@ -63,9 +57,7 @@ func NewSlicer(slots int) *Slicer {
 	s := &Slicer{
 		slots:       slots,
 		frontier:    math.Inf(-1),
-		lastPrompt:  math.Inf(-1),
 		freed:       make([]float64, slots),
-		idleBudget:  1,
 		abortBudget: float64(slots),
 	}
 	for i := range s.freed {
@@ -134,7 +126,6 @@ func (s *Slicer) Apply(now time.Time, grants *wire.Grants) {
 	for _, f := range s.flows {
 		s.regrant(f)
 	}
-	s.sumGrants()
 }
 
 // Request joins the flow's queue for a slot. Every request must be released.
@@ -153,9 +144,6 @@ func (s *Slicer) Request(now time.Time, f *Flow, options Options) *Request {
 	f.arrive(s.now, r)
 	if len(f.waiting) == 0 && s.now-f.served > refillSeconds {
 		f.shortSince = s.now
-	}
-	if f.prompt && f.meanLatency <= slowSeconds {
-		s.lastPrompt = s.now
 	}
 	f.waiting = append(f.waiting, r)
 	s.requeue(f)

@@ -50,7 +50,7 @@ var plantedBugs = []plantedBug{
 		{"internal/partition/cut.go", "	p.cfg.Wake() // it may", "for _, add := range p.late { add() }\n p.late = nil\n p.cfg.Wake() // it may"},
 	}},
 	{"plain round robin", "uneven", []string{"shares"}, []edit{
-		{"internal/share/dispatch.go", "	s.chargeIdle()\n", `
+		{"internal/share/dispatch.go", "	s.noteIdle()\n", `
 			for len(s.freed) > 0 {
 				var next *Flow
 				for _, f := range s.flows {
@@ -66,7 +66,7 @@ var plantedBugs = []plantedBug{
 			if s != nil {
 				return start, nil, time.Time{}
 			}
-			s.chargeIdle()
+			s.noteIdle()
 		`},
 	}},
 }
