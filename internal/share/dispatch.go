@@ -27,7 +27,7 @@ const (
 	rankNone   rank = iota
 	rankSpare       // beyond its rate
 	rankDue         // within its rate
-	rankAhead       // prompt and within its rate, but content
+	rankAhead       // within its rate, and prompt but content, or quick and falling behind
 	rankPrompt      // within its rate, and prompt or about to lose credit
 	rankFresh       // a new crawl's first requests
 )
@@ -115,6 +115,9 @@ func (s *Slicer) claim(f *Flow) candidate {
 	case s.behind(f) && float64(len(f.running)) < f.rate:
 		// It is about to lose credit, and so can no more afford to wait than they.
 		c.rank, c.turn = rankPrompt, max(f.waiting[0].since, f.served)+refillSeconds-s.lateness(f)
+	case f.granted >= 1 && !f.sluggish(s.now) && float64(len(f.running)) < f.rate && s.clock()-f.paid > slipSlack:
+		// Its share has to hold in 30 seconds, so slow flows must wait to be repaid.
+		c.rank = rankAhead
 	}
 	return c
 }
@@ -134,15 +137,8 @@ func (s *Slicer) anyReady() bool {
 // behind reports whether a flow is near its limit on credit.
 func (s *Slicer) behind(f *Flow) bool { return s.lateness(f) > 0 }
 
-// lateness is how far a flow is into the last part of its credit. That part begins
-// sooner for those whose shares have to hold in windows of 30 seconds.
-func (s *Slicer) lateness(f *Flow) float64 {
-	easy := 0.7
-	if f.granted >= 1 && f.meanLatency < sluggishSeconds {
-		easy = 0.4
-	}
-	return s.clock() - f.paid - easy*f.maxCredit()
-}
+// lateness is how far a flow is into the last part of its credit.
+func (s *Slicer) lateness(f *Flow) float64 { return s.clock() - f.paid - 0.7*f.maxCredit() }
 
 // start gives a slot to the oldest request of the candidate's flow.
 func (s *Slicer) start(c candidate) *Request {

@@ -1,6 +1,7 @@
 package share
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -227,7 +228,8 @@ func (f *Flow) punctual() bool { return f.punctuality > 0.5 }
 // content reports whether a flow has nearly its grant running, and further
 // requests that are no burst: they could run elsewhere, or will always be there.
 func (s *Slicer) content(f *Flow) bool {
-	return (f.split || f.rest == 0) && float64(len(f.running)) >= max(0.9*f.granted, 1)
+	running := float64(len(f.running))
+	return running >= 0.9*cmp.Or(f.granted, f.rate) && (f.split || f.rest == 0 && running >= youthSlots)
 }
 
 // foresee adds the next few requests of a connection, the first of them due then.
