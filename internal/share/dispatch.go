@@ -115,7 +115,7 @@ func (s *Slicer) claim(f *Flow) candidate {
 	case s.behind(f) && float64(len(f.running)) < f.rate:
 		// It is about to lose credit, and so can no more afford to wait than they.
 		c.rank, c.turn = rankPrompt, max(f.waiting[0].since, f.served)+refillSeconds-s.lateness(f)
-	case f.granted >= 1 && !f.sluggish(s.now) && float64(len(f.running)) < f.rate && s.clock()-f.paid > slipSlack:
+	case f.granted >= 1 && !f.sluggish(s.now) && s.clock()-c.turn > slipSlack:
 		// Its share has to hold in 30 seconds, so slow flows must wait to be repaid.
 		c.rank = rankAhead
 	}
