@@ -183,7 +183,7 @@ func (b backend) UpdateCrawl(ctx context.Context, caller api.Caller, id string, 
 
 // steer is change, but answers with the crawl as it is if that has ended in one of the
 // given states. A user cannot help racing with a crawl's finish, so that is no mistake.
-func (b backend) steer(ctx context.Context, caller api.Caller, id string, do func(context.Context, string) (ledger.Crawl, error), moot ...crawl.State) (api.Crawl, error) {
+func (b backend) steer(ctx context.Context, caller api.Caller, id string, do steering, moot ...crawl.State) (api.Crawl, error) {
 	c, err := b.change(ctx, caller, id, do)
 	if !errors.Is(err, api.ErrConflict) {
 		return c, err
@@ -195,7 +195,7 @@ func (b backend) steer(ctx context.Context, caller api.Caller, id string, do fun
 }
 
 func (b backend) SuspendCrawl(ctx context.Context, caller api.Caller, id string) (api.Crawl, error) {
-	return b.steer(ctx, caller, id, b.ledger.Suspend, crawl.Finished)
+	return b.steer(ctx, caller, id, b.stopping(b.ledger.Suspend), crawl.Finished)
 }
 
 func (b backend) ResumeCrawl(ctx context.Context, caller api.Caller, id string) (api.Crawl, error) {
@@ -203,7 +203,7 @@ func (b backend) ResumeCrawl(ctx context.Context, caller api.Caller, id string) 
 }
 
 func (b backend) CancelCrawl(ctx context.Context, caller api.Caller, id string) (api.Crawl, error) {
-	return b.steer(ctx, caller, id, b.ledger.Cancel, crawl.Finished, crawl.Cancelled)
+	return b.steer(ctx, caller, id, b.stopping(b.ledger.Cancel), crawl.Finished, crawl.Cancelled)
 }
 
 func (b backend) DeleteCrawl(ctx context.Context, caller api.Caller, id string) error {

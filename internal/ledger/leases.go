@@ -197,6 +197,16 @@ func (l *Ledger) Leases() (leases []*wire.LeaseRecord, changed <-chan struct{}) 
 	return leases, changed
 }
 
+// HolderAddress says where a crawl's holder listens, as this coordinator knows it. It is empty if there is none.
+func (l *Ledger) HolderAddress(id string) (address string) {
+	l.mirror.view(func(s *state) {
+		if c := s.crawls[id]; c != nil && s.leases[c.head.GetHolder()] != nil {
+			address = s.leases[c.head.Holder].Lease.Address
+		}
+	})
+	return address
+}
+
 // HeldBySilent counts the partitions of workers that have probably died.
 func (l *Ledger) HeldBySilent() (n int) {
 	l.mirror.view(func(s *state) {

@@ -46,6 +46,18 @@ func (p *Partition) Lends(loanID string) bool {
 	return p.loans[loanID] != nil
 }
 
+// Stopped reports whether the crawl has been told to stop, and no borrower has a visit left.
+func (p *Partition) Stopped() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, l := range p.loans {
+		if len(l.visits) > 0 {
+			return false
+		}
+	}
+	return p.closed || !p.run
+}
+
 // Exchange takes a borrower's news and answers with visits. The holder's lease
 // is certain to last for leaseLeft, and no visit may outlast it.
 func (p *Partition) Exchange(now time.Time, request *wire.ExchangeRequest, leaseLeft time.Duration) *wire.ExchangeReply {

@@ -22,6 +22,86 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type AwaitStopRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitStopRequest) Reset() {
+	*x = AwaitStopRequest{}
+	mi := &file_services_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitStopRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitStopRequest) ProtoMessage() {}
+
+func (x *AwaitStopRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_services_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitStopRequest.ProtoReflect.Descriptor instead.
+func (*AwaitStopRequest) Descriptor() ([]byte, []int) {
+	return file_services_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *AwaitStopRequest) GetCrawl() string {
+	if x != nil {
+		return x.Crawl
+	}
+	return ""
+}
+
+type AwaitStopReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitStopReply) Reset() {
+	*x = AwaitStopReply{}
+	mi := &file_services_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitStopReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitStopReply) ProtoMessage() {}
+
+func (x *AwaitStopReply) ProtoReflect() protoreflect.Message {
+	mi := &file_services_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitStopReply.ProtoReflect.Descriptor instead.
+func (*AwaitStopReply) Descriptor() ([]byte, []int) {
+	return file_services_proto_rawDescGZIP(), []int{1}
+}
+
 type AwaitGateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         string                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -31,7 +111,7 @@ type AwaitGateRequest struct {
 
 func (x *AwaitGateRequest) Reset() {
 	*x = AwaitGateRequest{}
-	mi := &file_services_proto_msgTypes[0]
+	mi := &file_services_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +123,7 @@ func (x *AwaitGateRequest) String() string {
 func (*AwaitGateRequest) ProtoMessage() {}
 
 func (x *AwaitGateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_services_proto_msgTypes[0]
+	mi := &file_services_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +136,7 @@ func (x *AwaitGateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitGateRequest.ProtoReflect.Descriptor instead.
 func (*AwaitGateRequest) Descriptor() ([]byte, []int) {
-	return file_services_proto_rawDescGZIP(), []int{0}
+	return file_services_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AwaitGateRequest) GetLease() string {
@@ -75,7 +155,7 @@ type AwaitGateReply struct {
 
 func (x *AwaitGateReply) Reset() {
 	*x = AwaitGateReply{}
-	mi := &file_services_proto_msgTypes[1]
+	mi := &file_services_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -87,7 +167,7 @@ func (x *AwaitGateReply) String() string {
 func (*AwaitGateReply) ProtoMessage() {}
 
 func (x *AwaitGateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_services_proto_msgTypes[1]
+	mi := &file_services_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -100,7 +180,7 @@ func (x *AwaitGateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitGateReply.ProtoReflect.Descriptor instead.
 func (*AwaitGateReply) Descriptor() ([]byte, []int) {
-	return file_services_proto_rawDescGZIP(), []int{1}
+	return file_services_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AwaitGateReply) GetOrders() bool {
@@ -118,7 +198,7 @@ type StandingsRequest struct {
 
 func (x *StandingsRequest) Reset() {
 	*x = StandingsRequest{}
-	mi := &file_services_proto_msgTypes[2]
+	mi := &file_services_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -130,7 +210,7 @@ func (x *StandingsRequest) String() string {
 func (*StandingsRequest) ProtoMessage() {}
 
 func (x *StandingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_services_proto_msgTypes[2]
+	mi := &file_services_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -143,7 +223,7 @@ func (x *StandingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingsRequest.ProtoReflect.Descriptor instead.
 func (*StandingsRequest) Descriptor() ([]byte, []int) {
-	return file_services_proto_rawDescGZIP(), []int{2}
+	return file_services_proto_rawDescGZIP(), []int{4}
 }
 
 // StandingsReply is what the leader's last plan means for status and placement.
@@ -160,7 +240,7 @@ type StandingsReply struct {
 
 func (x *StandingsReply) Reset() {
 	*x = StandingsReply{}
-	mi := &file_services_proto_msgTypes[3]
+	mi := &file_services_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +252,7 @@ func (x *StandingsReply) String() string {
 func (*StandingsReply) ProtoMessage() {}
 
 func (x *StandingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_services_proto_msgTypes[3]
+	mi := &file_services_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +265,7 @@ func (x *StandingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingsReply.ProtoReflect.Descriptor instead.
 func (*StandingsReply) Descriptor() ([]byte, []int) {
-	return file_services_proto_rawDescGZIP(), []int{3}
+	return file_services_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StandingsReply) GetCrawls() map[string]*Standing {
@@ -236,7 +316,7 @@ type WorkerStanding struct {
 
 func (x *WorkerStanding) Reset() {
 	*x = WorkerStanding{}
-	mi := &file_services_proto_msgTypes[4]
+	mi := &file_services_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +328,7 @@ func (x *WorkerStanding) String() string {
 func (*WorkerStanding) ProtoMessage() {}
 
 func (x *WorkerStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_services_proto_msgTypes[4]
+	mi := &file_services_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +341,7 @@ func (x *WorkerStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStanding.ProtoReflect.Descriptor instead.
 func (*WorkerStanding) Descriptor() ([]byte, []int) {
-	return file_services_proto_rawDescGZIP(), []int{4}
+	return file_services_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WorkerStanding) GetInUse() float64 {
@@ -304,7 +384,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_services_proto_msgTypes[5]
+	mi := &file_services_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +396,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_services_proto_msgTypes[5]
+	mi := &file_services_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +409,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_services_proto_rawDescGZIP(), []int{5}
+	return file_services_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Start) GetCrawl() string {
@@ -366,7 +446,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_services_proto_msgTypes[6]
+	mi := &file_services_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +458,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_services_proto_msgTypes[6]
+	mi := &file_services_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +471,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_services_proto_rawDescGZIP(), []int{6}
+	return file_services_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Standing) GetDemand() float64 {
@@ -428,6 +508,9 @@ const file_services_proto_rawDesc = "" +
 	"\n" +
 	"\x0eservices.proto\x12\tfairshare\x1a\n" +
 	"gate.proto\x1a\rinspect.proto\x1a\fledger.proto\x1a\vshare.proto\x1a\fupkeep.proto\x1a\vvisit.proto\"(\n" +
+	"\x10AwaitStopRequest\x12\x14\n" +
+	"\x05crawl\x18\x01 \x01(\tR\x05crawl\"\x10\n" +
+	"\x0eAwaitStopReply\"(\n" +
 	"\x10AwaitGateRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"(\n" +
 	"\x0eAwaitGateReply\x12\x16\n" +
@@ -483,9 +566,10 @@ const file_services_proto_rawDesc = "" +
 	"\x04Gate\x12\x16.fairshare.GateRequest\x1a\x14.fairshare.GateReply\x12C\n" +
 	"\tAwaitGate\x12\x1b.fairshare.AwaitGateRequest\x1a\x19.fairshare.AwaitGateReply\x124\n" +
 	"\x04Work\x12\x16.fairshare.WorkRequest\x1a\x14.fairshare.WorkReply\x12C\n" +
-	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply2J\n" +
+	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply2\x8f\x01\n" +
 	"\x06Lender\x12@\n" +
-	"\bExchange\x12\x1a.fairshare.ExchangeRequest\x1a\x18.fairshare.ExchangeReply2\x89\x01\n" +
+	"\bExchange\x12\x1a.fairshare.ExchangeRequest\x1a\x18.fairshare.ExchangeReply\x12C\n" +
+	"\tAwaitStop\x12\x1b.fairshare.AwaitStopRequest\x1a\x19.fairshare.AwaitStopReply2\x89\x01\n" +
 	"\tInspector\x12=\n" +
 	"\aProfile\x12\x19.fairshare.ProfileRequest\x1a\x17.fairshare.ProfileReply\x12=\n" +
 	"\aPreview\x12\x19.fairshare.PreviewRequest\x1a\x17.fairshare.PreviewReplyB/Z-github.com/harborlight/fairshare/internal/rpcb\x06proto3"
@@ -502,90 +586,94 @@ func file_services_proto_rawDescGZIP() []byte {
 	return file_services_proto_rawDescData
 }
 
-var file_services_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_services_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_services_proto_goTypes = []any{
-	(*AwaitGateRequest)(nil),     // 0: fairshare.AwaitGateRequest
-	(*AwaitGateReply)(nil),       // 1: fairshare.AwaitGateReply
-	(*StandingsRequest)(nil),     // 2: fairshare.StandingsRequest
-	(*StandingsReply)(nil),       // 3: fairshare.StandingsReply
-	(*WorkerStanding)(nil),       // 4: fairshare.WorkerStanding
-	(*Start)(nil),                // 5: fairshare.Start
-	(*Standing)(nil),             // 6: fairshare.Standing
-	nil,                          // 7: fairshare.StandingsReply.CrawlsEntry
-	nil,                          // 8: fairshare.StandingsReply.LoadsEntry
-	nil,                          // 9: fairshare.StandingsReply.StoreFullEntry
-	nil,                          // 10: fairshare.StandingsReply.WorkersEntry
-	(*wire.RenewRequest)(nil),    // 11: fairshare.RenewRequest
-	(*wire.LeaveRequest)(nil),    // 12: fairshare.LeaveRequest
-	(*wire.WatchRequest)(nil),    // 13: fairshare.WatchRequest
-	(*wire.CommitRequest)(nil),   // 14: fairshare.CommitRequest
-	(*wire.AccuseRequest)(nil),   // 15: fairshare.AccuseRequest
-	(*wire.SealRequest)(nil),     // 16: fairshare.SealRequest
-	(*wire.SettleRequest)(nil),   // 17: fairshare.SettleRequest
-	(*wire.IdentifyRequest)(nil), // 18: fairshare.IdentifyRequest
-	(*wire.Usage)(nil),           // 19: fairshare.Usage
-	(*wire.GateRequest)(nil),     // 20: fairshare.GateRequest
-	(*wire.WorkRequest)(nil),     // 21: fairshare.WorkRequest
-	(*wire.ExchangeRequest)(nil), // 22: fairshare.ExchangeRequest
-	(*wire.ProfileRequest)(nil),  // 23: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),  // 24: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),      // 25: fairshare.RenewReply
-	(*wire.LeaveReply)(nil),      // 26: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),      // 27: fairshare.WatchReply
-	(*wire.CommitReply)(nil),     // 28: fairshare.CommitReply
-	(*wire.AccuseReply)(nil),     // 29: fairshare.AccuseReply
-	(*wire.SealReply)(nil),       // 30: fairshare.SealReply
-	(*wire.SettleReply)(nil),     // 31: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),   // 32: fairshare.IdentifyReply
-	(*wire.Grants)(nil),          // 33: fairshare.Grants
-	(*wire.GateReply)(nil),       // 34: fairshare.GateReply
-	(*wire.WorkReply)(nil),       // 35: fairshare.WorkReply
-	(*wire.ExchangeReply)(nil),   // 36: fairshare.ExchangeReply
-	(*wire.ProfileReply)(nil),    // 37: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),    // 38: fairshare.PreviewReply
+	(*AwaitStopRequest)(nil),     // 0: fairshare.AwaitStopRequest
+	(*AwaitStopReply)(nil),       // 1: fairshare.AwaitStopReply
+	(*AwaitGateRequest)(nil),     // 2: fairshare.AwaitGateRequest
+	(*AwaitGateReply)(nil),       // 3: fairshare.AwaitGateReply
+	(*StandingsRequest)(nil),     // 4: fairshare.StandingsRequest
+	(*StandingsReply)(nil),       // 5: fairshare.StandingsReply
+	(*WorkerStanding)(nil),       // 6: fairshare.WorkerStanding
+	(*Start)(nil),                // 7: fairshare.Start
+	(*Standing)(nil),             // 8: fairshare.Standing
+	nil,                          // 9: fairshare.StandingsReply.CrawlsEntry
+	nil,                          // 10: fairshare.StandingsReply.LoadsEntry
+	nil,                          // 11: fairshare.StandingsReply.StoreFullEntry
+	nil,                          // 12: fairshare.StandingsReply.WorkersEntry
+	(*wire.RenewRequest)(nil),    // 13: fairshare.RenewRequest
+	(*wire.LeaveRequest)(nil),    // 14: fairshare.LeaveRequest
+	(*wire.WatchRequest)(nil),    // 15: fairshare.WatchRequest
+	(*wire.CommitRequest)(nil),   // 16: fairshare.CommitRequest
+	(*wire.AccuseRequest)(nil),   // 17: fairshare.AccuseRequest
+	(*wire.SealRequest)(nil),     // 18: fairshare.SealRequest
+	(*wire.SettleRequest)(nil),   // 19: fairshare.SettleRequest
+	(*wire.IdentifyRequest)(nil), // 20: fairshare.IdentifyRequest
+	(*wire.Usage)(nil),           // 21: fairshare.Usage
+	(*wire.GateRequest)(nil),     // 22: fairshare.GateRequest
+	(*wire.WorkRequest)(nil),     // 23: fairshare.WorkRequest
+	(*wire.ExchangeRequest)(nil), // 24: fairshare.ExchangeRequest
+	(*wire.ProfileRequest)(nil),  // 25: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),  // 26: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),      // 27: fairshare.RenewReply
+	(*wire.LeaveReply)(nil),      // 28: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),      // 29: fairshare.WatchReply
+	(*wire.CommitReply)(nil),     // 30: fairshare.CommitReply
+	(*wire.AccuseReply)(nil),     // 31: fairshare.AccuseReply
+	(*wire.SealReply)(nil),       // 32: fairshare.SealReply
+	(*wire.SettleReply)(nil),     // 33: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),   // 34: fairshare.IdentifyReply
+	(*wire.Grants)(nil),          // 35: fairshare.Grants
+	(*wire.GateReply)(nil),       // 36: fairshare.GateReply
+	(*wire.WorkReply)(nil),       // 37: fairshare.WorkReply
+	(*wire.ExchangeReply)(nil),   // 38: fairshare.ExchangeReply
+	(*wire.ProfileReply)(nil),    // 39: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),    // 40: fairshare.PreviewReply
 }
 var file_services_proto_depIdxs = []int32{
-	7,  // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
-	8,  // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
-	9,  // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
-	10, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
-	5,  // 4: fairshare.StandingsReply.starts:type_name -> fairshare.Start
-	6,  // 5: fairshare.StandingsReply.CrawlsEntry.value:type_name -> fairshare.Standing
-	4,  // 6: fairshare.StandingsReply.WorkersEntry.value:type_name -> fairshare.WorkerStanding
-	11, // 7: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
-	12, // 8: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
-	13, // 9: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
-	14, // 10: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
-	15, // 11: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
-	16, // 12: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
-	17, // 13: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
-	18, // 14: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
-	19, // 15: fairshare.Leader.Report:input_type -> fairshare.Usage
-	20, // 16: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
-	0,  // 17: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	21, // 18: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
-	2,  // 19: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
-	22, // 20: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	23, // 21: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	24, // 22: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	25, // 23: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	26, // 24: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	27, // 25: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	28, // 26: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	29, // 27: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	30, // 28: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	31, // 29: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	32, // 30: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	33, // 31: fairshare.Leader.Report:output_type -> fairshare.Grants
-	34, // 32: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	1,  // 33: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	35, // 34: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	3,  // 35: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	36, // 36: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	37, // 37: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	38, // 38: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	23, // [23:39] is the sub-list for method output_type
-	7,  // [7:23] is the sub-list for method input_type
+	9,  // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
+	10, // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
+	11, // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
+	12, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
+	7,  // 4: fairshare.StandingsReply.starts:type_name -> fairshare.Start
+	8,  // 5: fairshare.StandingsReply.CrawlsEntry.value:type_name -> fairshare.Standing
+	6,  // 6: fairshare.StandingsReply.WorkersEntry.value:type_name -> fairshare.WorkerStanding
+	13, // 7: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
+	14, // 8: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
+	15, // 9: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
+	16, // 10: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
+	17, // 11: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
+	18, // 12: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
+	19, // 13: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
+	20, // 14: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
+	21, // 15: fairshare.Leader.Report:input_type -> fairshare.Usage
+	22, // 16: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
+	2,  // 17: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
+	23, // 18: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
+	4,  // 19: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	24, // 20: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	0,  // 21: fairshare.Lender.AwaitStop:input_type -> fairshare.AwaitStopRequest
+	25, // 22: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	26, // 23: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	27, // 24: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	28, // 25: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	29, // 26: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	30, // 27: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	31, // 28: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	32, // 29: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	33, // 30: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	34, // 31: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	35, // 32: fairshare.Leader.Report:output_type -> fairshare.Grants
+	36, // 33: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	3,  // 34: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	37, // 35: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	5,  // 36: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	38, // 37: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 38: fairshare.Lender.AwaitStop:output_type -> fairshare.AwaitStopReply
+	39, // 39: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	40, // 40: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	24, // [24:41] is the sub-list for method output_type
+	7,  // [7:24] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -602,7 +690,7 @@ func file_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_services_proto_rawDesc), len(file_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -652,7 +652,8 @@ var Leader_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Lender_Exchange_FullMethodName = "/fairshare.Lender/Exchange"
+	Lender_Exchange_FullMethodName  = "/fairshare.Lender/Exchange"
+	Lender_AwaitStop_FullMethodName = "/fairshare.Lender/AwaitStop"
 )
 
 // LenderClient is the client API for Lender service.
@@ -662,6 +663,8 @@ const (
 // Lender is served by every worker, for the partitions that it holds.
 type LenderClient interface {
 	Exchange(ctx context.Context, in *wire.ExchangeRequest, opts ...grpc.CallOption) (*wire.ExchangeReply, error)
+	// AwaitStop returns once neither the worker nor its borrowers will begin a request for a crawl.
+	AwaitStop(ctx context.Context, in *AwaitStopRequest, opts ...grpc.CallOption) (*AwaitStopReply, error)
 }
 
 type lenderClient struct {
@@ -682,6 +685,16 @@ func (c *lenderClient) Exchange(ctx context.Context, in *wire.ExchangeRequest, o
 	return out, nil
 }
 
+func (c *lenderClient) AwaitStop(ctx context.Context, in *AwaitStopRequest, opts ...grpc.CallOption) (*AwaitStopReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AwaitStopReply)
+	err := c.cc.Invoke(ctx, Lender_AwaitStop_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LenderServer is the server API for Lender service.
 // All implementations should embed UnimplementedLenderServer
 // for forward compatibility.
@@ -689,6 +702,8 @@ func (c *lenderClient) Exchange(ctx context.Context, in *wire.ExchangeRequest, o
 // Lender is served by every worker, for the partitions that it holds.
 type LenderServer interface {
 	Exchange(context.Context, *wire.ExchangeRequest) (*wire.ExchangeReply, error)
+	// AwaitStop returns once neither the worker nor its borrowers will begin a request for a crawl.
+	AwaitStop(context.Context, *AwaitStopRequest) (*AwaitStopReply, error)
 }
 
 // UnimplementedLenderServer should be embedded to have
@@ -700,6 +715,9 @@ type UnimplementedLenderServer struct{}
 
 func (UnimplementedLenderServer) Exchange(context.Context, *wire.ExchangeRequest) (*wire.ExchangeReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Exchange not implemented")
+}
+func (UnimplementedLenderServer) AwaitStop(context.Context, *AwaitStopRequest) (*AwaitStopReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method AwaitStop not implemented")
 }
 func (UnimplementedLenderServer) testEmbeddedByValue() {}
 
@@ -739,6 +757,24 @@ func _Lender_Exchange_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Lender_AwaitStop_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AwaitStopRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LenderServer).AwaitStop(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lender_AwaitStop_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LenderServer).AwaitStop(ctx, req.(*AwaitStopRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Lender_ServiceDesc is the grpc.ServiceDesc for Lender service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -749,6 +785,10 @@ var Lender_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Exchange",
 			Handler:    _Lender_Exchange_Handler,
+		},
+		{
+			MethodName: "AwaitStop",
+			Handler:    _Lender_AwaitStop_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
