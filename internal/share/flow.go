@@ -20,8 +20,10 @@ const (
 	maxCreditSeconds  = 30.0
 
 	// debtSeconds bounds what a flow owes for having used spare slots. Repaying more
-	// would leave it short in the next 30-second window.
-	debtSeconds = 0.5
+	// would leave it short in the next 30-second window. Fractional grants are
+	// promised only over five minutes, and if forgiven would take whatever is put down.
+	debtSeconds           = 0.5
+	fractionalDebtSeconds = 4.0
 
 	// minHorizon is the least time over which a deficit is made up.
 	minHorizon = 1.0
@@ -169,6 +171,14 @@ func (f *Flow) maxCredit() float64 {
 	return creditSeconds + min(maxCreditSeconds, max(creditSlotSeconds/f.rate, f.meanLatency-sluggishSeconds))
 }
 
+// maxDebt is how far paid may stay ahead of the clock.
+func (f *Flow) maxDebt() float64 {
+	if f.rate < 1 {
+		return fractionalDebtSeconds
+	}
+	return debtSeconds
+}
+
 // settle charges the flow for its running requests up to now.
 func (f *Flow) settle(now, clock float64) {
 	elapsed := now - f.settled
@@ -196,7 +206,7 @@ func (f *Flow) finish(now, clock float64, r *Request) {
 	for _, other := range f.running {
 		inFlight += now - other.since
 	}
-	f.paid = min(f.paid, clock+debtSeconds+min(inFlight, 2*max(now-r.since, f.latency(now)))/f.rate)
+	f.paid = min(f.paid, clock+f.maxDebt()+min(inFlight, 2*max(now-r.since, f.latency(now)))/f.rate)
 	f.running = without(f.running, r)
 	refund := min(r.Overhead.Seconds(), (now-r.since)/10)
 	f.paid, f.busyMeter = f.paid-refund/f.rate, f.busyMeter-refund

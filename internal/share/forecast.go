@@ -77,7 +77,7 @@ func (f *Flow) arrive(now float64, r *Request) {
 	if len(f.returns) == 0 || f.returns[0] > now+graceSeconds {
 		return
 	}
-	r.due, r.kept = min(f.returns[0], now), f.rest == 0
+	r.due, r.kept = min(f.returns[0], now), f.keepsSlots()
 	f.returns = f.returns[1:]
 	f.punctuality += (1 - f.punctuality) / 8
 }
@@ -152,7 +152,7 @@ func (t *timeline) add(ahead float64, needed int32) {
 // A forecast says for how long the free slots can be spared.
 type forecast struct {
 	shortages []float64 // from shortages[i] on, more than i of them are needed
-	kept      int       // for prompt flows that are only finding their next page
+	kept      int       // for overdrawn flows that are only finding their next page
 	tickets   int       // turns at shared hosts that are about to begin
 	expires   float64   // when a connection that it counts on will be late
 }
@@ -176,7 +176,7 @@ func (s *Slicer) forecast() forecast {
 			if f.prompt && f.announced > 0 && f.announced < s.now+announcedLead {
 				c.tickets++
 			}
-		case f.rest == 0 && f.prompt:
+		case f.keepsSlots():
 			c.kept += len(f.returns)
 			fallthrough
 		default:
@@ -221,6 +221,10 @@ func (s *Slicer) shortages() (from []float64) {
 // awaited reports whether slots are kept for the flow's connections.
 func (s *Slicer) awaited(f *Flow) bool { return !f.ready() && !s.content(f) && f.paid <= s.clock() }
 
+// keepsSlots reports whether a flow that does not rest has waited so much that it
+// goes straight on in the slots that it has.
+func (f *Flow) keepsSlots() bool { return f.rest == 0 && f.leeway < 0 }
+
 // punctual reports whether the flow's connections mostly come back when their rests
 // end. They do not where it takes turns at its hosts with other crawls.
 func (f *Flow) punctual() bool { return f.punctuality > 0.5 }
@@ -235,6 +239,10 @@ func (s *Slicer) content(f *Flow) bool {
 // foresee adds the next few requests of a connection, the first of them due then.
 func (s *Slicer) foresee(t *timeline, f *Flow, due float64) {
 	wait := max(s.allowance(f), -f.rest)
+	if f.rest == 0 { // It will want one slot or another for good.
+		t.add(due+wait-s.now, 1)
+		return
+	}
 	for range maxRounds {
 		start := max(due+max(wait, 0), s.now)
 		t.add(due+wait-s.now, 1)
