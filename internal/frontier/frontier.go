@@ -69,6 +69,7 @@ type Frontier struct {
 	backgroundNanos atomic.Int64
 	downloadedBytes atomic.Int64
 	warming         atomic.Int64
+	behind          atomic.Pointer[job] // the siever, while more than a batch waits for it
 
 	// mu is shared with the background jobs, which never hold it over I/O.
 	mu      sync.Mutex
@@ -360,6 +361,11 @@ func (f *Frontier) settle() {
 			f.start()
 		}
 		f.siever.poke()
+	}
+	if f.backlog.links > f.budget.batchLinks() {
+		f.behind.Store(f.siever)
+	} else if f.behind.Load() != nil {
+		f.behind.Store(nil)
 	}
 	if f.spilled && f.loadDue() {
 		f.loader.poke()

@@ -14,6 +14,8 @@ const (
 	// It must really sleep: with one processor, Go polls the network only when
 	// no goroutine is runnable, or else every 10 ms.
 	slice = 2 * time.Millisecond
+	// A sieve that has fallen behind sets its crawl's pace, and rests only this often.
+	longSlice = 8 * time.Millisecond
 
 	minBackoff = 50 * time.Millisecond
 	maxBackoff = 2 * time.Second
@@ -53,6 +55,13 @@ func (j *job) poke() {
 	}
 }
 
+func (j *job) slice() time.Duration {
+	if j.f.behind.Load() == j {
+		return longSlice
+	}
+	return slice
+}
+
 func (j *job) beginTurn() {
 	j.carried = <-j.pool.turn
 	j.began = time.Now()
@@ -63,8 +72,8 @@ func (j *job) endTurn() {
 	j.busy += elapsed
 	j.f.backgroundNanos.Add(int64(elapsed))
 	used := j.carried + elapsed
-	if used >= slice {
-		time.Sleep(min(used/2, slice))
+	if length := j.slice(); used >= length {
+		time.Sleep(min(used/(length/slice)/2, slice))
 		used = 0
 	}
 	j.pool.turn <- used
@@ -73,7 +82,7 @@ func (j *job) endTurn() {
 // pace ends the turn if its slice is used up. Call it at least every
 // millisecond, and never under the frontier's lock.
 func (j *job) pace() {
-	if j.carried+time.Since(j.began) >= slice {
+	if j.carried+time.Since(j.began) >= j.slice() {
 		j.endTurn()
 		j.beginTurn()
 	}
