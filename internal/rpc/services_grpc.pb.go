@@ -654,6 +654,7 @@ var Leader_ServiceDesc = grpc.ServiceDesc{
 const (
 	Lender_Exchange_FullMethodName  = "/fairshare.Lender/Exchange"
 	Lender_AwaitStop_FullMethodName = "/fairshare.Lender/AwaitStop"
+	Lender_Forward_FullMethodName   = "/fairshare.Lender/Forward"
 )
 
 // LenderClient is the client API for Lender service.
@@ -665,6 +666,7 @@ type LenderClient interface {
 	Exchange(ctx context.Context, in *wire.ExchangeRequest, opts ...grpc.CallOption) (*wire.ExchangeReply, error)
 	// AwaitStop returns once neither the worker nor its borrowers will begin a request for a crawl.
 	AwaitStop(ctx context.Context, in *AwaitStopRequest, opts ...grpc.CallOption) (*AwaitStopReply, error)
+	Forward(ctx context.Context, in *wire.Parcel, opts ...grpc.CallOption) (*wire.ParcelReply, error)
 }
 
 type lenderClient struct {
@@ -695,6 +697,16 @@ func (c *lenderClient) AwaitStop(ctx context.Context, in *AwaitStopRequest, opts
 	return out, nil
 }
 
+func (c *lenderClient) Forward(ctx context.Context, in *wire.Parcel, opts ...grpc.CallOption) (*wire.ParcelReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.ParcelReply)
+	err := c.cc.Invoke(ctx, Lender_Forward_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LenderServer is the server API for Lender service.
 // All implementations should embed UnimplementedLenderServer
 // for forward compatibility.
@@ -704,6 +716,7 @@ type LenderServer interface {
 	Exchange(context.Context, *wire.ExchangeRequest) (*wire.ExchangeReply, error)
 	// AwaitStop returns once neither the worker nor its borrowers will begin a request for a crawl.
 	AwaitStop(context.Context, *AwaitStopRequest) (*AwaitStopReply, error)
+	Forward(context.Context, *wire.Parcel) (*wire.ParcelReply, error)
 }
 
 // UnimplementedLenderServer should be embedded to have
@@ -718,6 +731,9 @@ func (UnimplementedLenderServer) Exchange(context.Context, *wire.ExchangeRequest
 }
 func (UnimplementedLenderServer) AwaitStop(context.Context, *AwaitStopRequest) (*AwaitStopReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method AwaitStop not implemented")
+}
+func (UnimplementedLenderServer) Forward(context.Context, *wire.Parcel) (*wire.ParcelReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Forward not implemented")
 }
 func (UnimplementedLenderServer) testEmbeddedByValue() {}
 
@@ -775,6 +791,24 @@ func _Lender_AwaitStop_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Lender_Forward_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.Parcel)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LenderServer).Forward(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lender_Forward_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LenderServer).Forward(ctx, req.(*wire.Parcel))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Lender_ServiceDesc is the grpc.ServiceDesc for Lender service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -789,6 +823,10 @@ var Lender_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AwaitStop",
 			Handler:    _Lender_AwaitStop_Handler,
+		},
+		{
+			MethodName: "Forward",
+			Handler:    _Lender_Forward_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

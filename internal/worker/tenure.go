@@ -50,8 +50,9 @@ type tenure struct {
 	flowEnded    signal
 	draining     atomic.Bool
 	generation   atomic.Int64
-	generationMS atomic.Int64            // the least time for which one is current
-	cpuLoad      atomic.Pointer[float64] // as last reported
+	generationMS atomic.Int64                      // the least time for which one is current
+	cpuLoad      atomic.Pointer[float64]           // as last reported
+	shards       atomic.Pointer[map[string]string] // their holders' addresses
 	names        atomic.Int64
 	running      sync.WaitGroup
 
