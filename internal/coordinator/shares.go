@@ -75,14 +75,6 @@ func (s *shares) report(usage *wire.Usage) *wire.Grants {
 	s.planner.Report(time.Now(), usage)
 	grants := s.planner.Grants(usage.Lease)
 	if grants != nil {
-		grants.Shards = map[string]string{}
-		for _, w := range s.workers {
-			for _, d := range w.usage.GetDemands() {
-				if d.Shard != "" {
-					grants.Shards[d.Shard] = w.record.Lease.Address
-				}
-			}
-		}
 		grants.WarmBytesPerS = s.warm.Report(time.Now(), usage.Lease, usage.Warming, len(s.workers))
 	}
 	return grants

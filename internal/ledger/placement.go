@@ -16,7 +16,7 @@ const (
 	giantWeight = 16
 	// Comparing two random workers evens the load without herding coordinators
 	// whose figures are equally stale. Giants are rare, and worth a longer search.
-	smallChoices = 32 // so that two shards never share a worker by chance
+	smallChoices = 2
 	giantChoices = 32
 )
 

@@ -23,9 +23,6 @@ type Cut struct {
 	frontier *frontier.Cut // nil if the position stays
 	keep     int           // pieces of the log
 
-	parcels, outbox []*wire.Parcel // the new ones; those that the entry holds
-	senders         []chan struct{}
-
 	data   []byte // the frontier's, from Prepare
 	pieces []piece
 	spans  []*wire.Span
@@ -59,9 +56,6 @@ func (p *Partition) Cut(now time.Time) *Cut {
 	c.changes, p.changes = p.changes, changes{}
 	if c.frontier.Checkpoint {
 		c.keep, c.changes.seeds, c.changes.robots = 0, slices.Clone(p.addedSeeds), p.robots.checkpoint()
-	}
-	if p.shard != nil {
-		p.shard.cut(c)
 	}
 	c.commit.Position = &wire.Position{
 		Sequence:   p.log.position.GetSequence() + 1,
@@ -112,7 +106,7 @@ func (c *Cut) Write(w *pack.Writer) *wire.Commit {
 
 	entry := &wire.LogEntry{
 		Sequence: position.Sequence, Frontier: c.data, Objects: c.frontier.Objects,
-		Spans: added, Seeds: c.changes.seeds, Robots: c.changes.robots, Outbox: c.outbox,
+		Spans: added, Seeds: c.changes.seeds, Robots: c.changes.robots,
 	}
 	if c.keep == 0 {
 		entry.Spans = c.spans
@@ -166,10 +160,4 @@ func (p *Partition) Committed(now time.Time, c *Cut, sealedBytes int64) {
 		p.cfg.Wake()
 	}
 	p.unsealed = len(l.spans)
-	if p.shard != nil {
-		p.shard.unsent = append(p.shard.unsent, c.parcels...)
-		for _, sender := range c.senders {
-			close(sender)
-		}
-	}
 }

@@ -59,8 +59,6 @@ func (p *Partition) throttled() string {
 	switch {
 	case p.changes.bytes > maxUncommittedBytes, p.changes.results > maxUncommittedResults:
 		return "store"
-	case p.shard != nil && p.shard.bytes > maxOutboxBytes:
-		return "outbox"
 	case p.unsealed > maxUnsealedSpans:
 		return "sealing"
 	default:

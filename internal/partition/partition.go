@@ -69,8 +69,6 @@ type Partition struct {
 	lease string // as records name it
 	log   *log   // belongs to whoever makes cuts
 
-	shard *shard // nil unless the crawl is split; its state is under mu
-
 	demand atomic.Pointer[wire.Demand] // the latest
 
 	mu       sync.Mutex
@@ -132,12 +130,6 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	if err := p.adopt(a); err != nil {
 		return nil, err
 	}
-	if p.shard = shardOf(p.spec); p.shard != nil {
-		for _, entry := range stored.Entries {
-			p.shard.unsent = append(p.shard.unsent, entry.Outbox...)
-		}
-		p.shard.hold(p.shard.unsent)
-	}
 	if err := p.openFrontier(ctx, stored.Entries); err != nil {
 		return nil, err
 	}
@@ -164,9 +156,7 @@ func (p *Partition) openFrontier(ctx context.Context, entries []*wire.LogEntry) 
 		if err != nil {
 			return fmt.Errorf("seed %d: %w: %w", i, pack.ErrDamaged, err)
 		}
-		if p.shard == nil || p.shard.owner([]byte(url)) == p.shard.index {
-			seeds = append(seeds, crawl.Entry{URL: url, Seed: uint32(i)})
-		}
+		seeds = append(seeds, crawl.Entry{URL: url, Seed: uint32(i)})
 	}
 	p.frontier = frontier.New(cfg)
 	p.frontier.Seed(seeds)
@@ -240,7 +230,7 @@ func (p *Partition) due() (wire.Ending, string) {
 		return wire.Ending_RELEASE, ""
 	case limits.MaxPages != nil && p.counts.Saved >= *limits.MaxPages:
 		return wire.Ending_FINISH, crawl.ReasonMaxPages
-	case stats.Exhausted && p.shard == nil: // a shard cannot tell whether more will come
+	case stats.Exhausted:
 		return wire.Ending_FINISH, ""
 	case limits.MaxFrontier != nil && stats.Pending > *limits.MaxFrontier:
 		return wire.Ending_PAUSE, crawl.ReasonMaxFrontier

@@ -99,11 +99,6 @@ func (p *Partition) save(t *task, result *wire.Result) {
 	if p.spec.Politeness.Robots == crawl.RobotsObey {
 		links = withoutRobotsFiles(links)
 	}
-	if p.shard != nil {
-		if links = p.shard.route(t.item.Entry, links); len(p.shard.open) > 0 && p.frontier.Stats().Pending < hungryURLs {
-			p.cfg.Urge()
-		}
-	}
 	p.frontier.Add(t.item.Entry, links)
 	p.frontier.Done(t.item)
 	p.queue.drop(t)

@@ -507,8 +507,7 @@ var File_services_proto protoreflect.FileDescriptor
 const file_services_proto_rawDesc = "" +
 	"\n" +
 	"\x0eservices.proto\x12\tfairshare\x1a\n" +
-	"gate.proto\x1a\n" +
-	"head.proto\x1a\rinspect.proto\x1a\fledger.proto\x1a\vshare.proto\x1a\fupkeep.proto\x1a\vvisit.proto\"(\n" +
+	"gate.proto\x1a\rinspect.proto\x1a\fledger.proto\x1a\vshare.proto\x1a\fupkeep.proto\x1a\vvisit.proto\"(\n" +
 	"\x10AwaitStopRequest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\"\x10\n" +
 	"\x0eAwaitStopReply\"(\n" +
@@ -567,11 +566,10 @@ const file_services_proto_rawDesc = "" +
 	"\x04Gate\x12\x16.fairshare.GateRequest\x1a\x14.fairshare.GateReply\x12C\n" +
 	"\tAwaitGate\x12\x1b.fairshare.AwaitGateRequest\x1a\x19.fairshare.AwaitGateReply\x124\n" +
 	"\x04Work\x12\x16.fairshare.WorkRequest\x1a\x14.fairshare.WorkReply\x12C\n" +
-	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply2\xc5\x01\n" +
+	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply2\x8f\x01\n" +
 	"\x06Lender\x12@\n" +
 	"\bExchange\x12\x1a.fairshare.ExchangeRequest\x1a\x18.fairshare.ExchangeReply\x12C\n" +
-	"\tAwaitStop\x12\x1b.fairshare.AwaitStopRequest\x1a\x19.fairshare.AwaitStopReply\x124\n" +
-	"\aForward\x12\x11.fairshare.Parcel\x1a\x16.fairshare.ParcelReply2\x89\x01\n" +
+	"\tAwaitStop\x12\x1b.fairshare.AwaitStopRequest\x1a\x19.fairshare.AwaitStopReply2\x89\x01\n" +
 	"\tInspector\x12=\n" +
 	"\aProfile\x12\x19.fairshare.ProfileRequest\x1a\x17.fairshare.ProfileReply\x12=\n" +
 	"\aPreview\x12\x19.fairshare.PreviewRequest\x1a\x17.fairshare.PreviewReplyB/Z-github.com/harborlight/fairshare/internal/rpcb\x06proto3"
@@ -615,24 +613,22 @@ var file_services_proto_goTypes = []any{
 	(*wire.GateRequest)(nil),     // 22: fairshare.GateRequest
 	(*wire.WorkRequest)(nil),     // 23: fairshare.WorkRequest
 	(*wire.ExchangeRequest)(nil), // 24: fairshare.ExchangeRequest
-	(*wire.Parcel)(nil),          // 25: fairshare.Parcel
-	(*wire.ProfileRequest)(nil),  // 26: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),  // 27: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),      // 28: fairshare.RenewReply
-	(*wire.LeaveReply)(nil),      // 29: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),      // 30: fairshare.WatchReply
-	(*wire.CommitReply)(nil),     // 31: fairshare.CommitReply
-	(*wire.AccuseReply)(nil),     // 32: fairshare.AccuseReply
-	(*wire.SealReply)(nil),       // 33: fairshare.SealReply
-	(*wire.SettleReply)(nil),     // 34: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),   // 35: fairshare.IdentifyReply
-	(*wire.Grants)(nil),          // 36: fairshare.Grants
-	(*wire.GateReply)(nil),       // 37: fairshare.GateReply
-	(*wire.WorkReply)(nil),       // 38: fairshare.WorkReply
-	(*wire.ExchangeReply)(nil),   // 39: fairshare.ExchangeReply
-	(*wire.ParcelReply)(nil),     // 40: fairshare.ParcelReply
-	(*wire.ProfileReply)(nil),    // 41: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),    // 42: fairshare.PreviewReply
+	(*wire.ProfileRequest)(nil),  // 25: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),  // 26: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),      // 27: fairshare.RenewReply
+	(*wire.LeaveReply)(nil),      // 28: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),      // 29: fairshare.WatchReply
+	(*wire.CommitReply)(nil),     // 30: fairshare.CommitReply
+	(*wire.AccuseReply)(nil),     // 31: fairshare.AccuseReply
+	(*wire.SealReply)(nil),       // 32: fairshare.SealReply
+	(*wire.SettleReply)(nil),     // 33: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),   // 34: fairshare.IdentifyReply
+	(*wire.Grants)(nil),          // 35: fairshare.Grants
+	(*wire.GateReply)(nil),       // 36: fairshare.GateReply
+	(*wire.WorkReply)(nil),       // 37: fairshare.WorkReply
+	(*wire.ExchangeReply)(nil),   // 38: fairshare.ExchangeReply
+	(*wire.ProfileReply)(nil),    // 39: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),    // 40: fairshare.PreviewReply
 }
 var file_services_proto_depIdxs = []int32{
 	9,  // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
@@ -657,29 +653,27 @@ var file_services_proto_depIdxs = []int32{
 	4,  // 19: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
 	24, // 20: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
 	0,  // 21: fairshare.Lender.AwaitStop:input_type -> fairshare.AwaitStopRequest
-	25, // 22: fairshare.Lender.Forward:input_type -> fairshare.Parcel
-	26, // 23: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	27, // 24: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	28, // 25: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	29, // 26: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	30, // 27: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	31, // 28: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	32, // 29: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	33, // 30: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	34, // 31: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	35, // 32: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	36, // 33: fairshare.Leader.Report:output_type -> fairshare.Grants
-	37, // 34: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	3,  // 35: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	38, // 36: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	5,  // 37: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	39, // 38: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 39: fairshare.Lender.AwaitStop:output_type -> fairshare.AwaitStopReply
-	40, // 40: fairshare.Lender.Forward:output_type -> fairshare.ParcelReply
-	41, // 41: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	42, // 42: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	25, // [25:43] is the sub-list for method output_type
-	7,  // [7:25] is the sub-list for method input_type
+	25, // 22: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	26, // 23: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	27, // 24: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	28, // 25: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	29, // 26: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	30, // 27: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	31, // 28: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	32, // 29: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	33, // 30: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	34, // 31: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	35, // 32: fairshare.Leader.Report:output_type -> fairshare.Grants
+	36, // 33: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	3,  // 34: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	37, // 35: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	5,  // 36: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	38, // 37: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 38: fairshare.Lender.AwaitStop:output_type -> fairshare.AwaitStopReply
+	39, // 39: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	40, // 40: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	24, // [24:41] is the sub-list for method output_type
+	7,  // [7:24] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name

@@ -654,7 +654,6 @@ var Leader_ServiceDesc = grpc.ServiceDesc{
 const (
 	Lender_Exchange_FullMethodName  = "/fairshare.Lender/Exchange"
 	Lender_AwaitStop_FullMethodName = "/fairshare.Lender/AwaitStop"
-	Lender_Forward_FullMethodName   = "/fairshare.Lender/Forward"
 )
 
 // LenderClient is the client API for Lender service.
@@ -666,7 +665,6 @@ type LenderClient interface {
 	Exchange(ctx context.Context, in *wire.ExchangeRequest, opts ...grpc.CallOption) (*wire.ExchangeReply, error)
 	// AwaitStop returns once neither the worker nor its borrowers will begin a request for a crawl.
 	AwaitStop(ctx context.Context, in *AwaitStopRequest, opts ...grpc.CallOption) (*AwaitStopReply, error)
-	Forward(ctx context.Context, in *wire.Parcel, opts ...grpc.CallOption) (*wire.ParcelReply, error)
 }
 
 type lenderClient struct {
@@ -697,16 +695,6 @@ func (c *lenderClient) AwaitStop(ctx context.Context, in *AwaitStopRequest, opts
 	return out, nil
 }
 
-func (c *lenderClient) Forward(ctx context.Context, in *wire.Parcel, opts ...grpc.CallOption) (*wire.ParcelReply, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(wire.ParcelReply)
-	err := c.cc.Invoke(ctx, Lender_Forward_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // LenderServer is the server API for Lender service.
 // All implementations should embed UnimplementedLenderServer
 // for forward compatibility.
@@ -716,7 +704,6 @@ type LenderServer interface {
 	Exchange(context.Context, *wire.ExchangeRequest) (*wire.ExchangeReply, error)
 	// AwaitStop returns once neither the worker nor its borrowers will begin a request for a crawl.
 	AwaitStop(context.Context, *AwaitStopRequest) (*AwaitStopReply, error)
-	Forward(context.Context, *wire.Parcel) (*wire.ParcelReply, error)
 }
 
 // UnimplementedLenderServer should be embedded to have
@@ -731,9 +718,6 @@ func (UnimplementedLenderServer) Exchange(context.Context, *wire.ExchangeRequest
 }
 func (UnimplementedLenderServer) AwaitStop(context.Context, *AwaitStopRequest) (*AwaitStopReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method AwaitStop not implemented")
-}
-func (UnimplementedLenderServer) Forward(context.Context, *wire.Parcel) (*wire.ParcelReply, error) {
-	return nil, status.Error(codes.Unimplemented, "method Forward not implemented")
 }
 func (UnimplementedLenderServer) testEmbeddedByValue() {}
 
@@ -791,24 +775,6 @@ func _Lender_AwaitStop_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Lender_Forward_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(wire.Parcel)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(LenderServer).Forward(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Lender_Forward_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(LenderServer).Forward(ctx, req.(*wire.Parcel))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // Lender_ServiceDesc is the grpc.ServiceDesc for Lender service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -823,10 +789,6 @@ var Lender_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AwaitStop",
 			Handler:    _Lender_AwaitStop_Handler,
-		},
-		{
-			MethodName: "Forward",
-			Handler:    _Lender_Forward_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

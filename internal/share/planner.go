@@ -343,7 +343,7 @@ func (a *account) homebound() bool {
 }
 
 // pinned reports whether the crawl has too few connections to be split at all.
-func (a *account) pinned() bool { return a.want < 4 || a.demand.Solitary }
+func (a *account) pinned() bool { return a.want < 4 }
 
 // parts yields the crawl's grant on its holder, and then its loans.
 func (a *account) parts(yield func(*part) bool) {

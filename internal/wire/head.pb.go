@@ -357,7 +357,6 @@ type LogEntry struct {
 	Spans         []*Span                `protobuf:"bytes,4,rep,name=spans,proto3" json:"spans,omitempty"`       // in the archive's order, without gaps
 	Seeds         []string               `protobuf:"bytes,5,rep,name=seeds,proto3" json:"seeds,omitempty"`       // targets of redirected seeds, which widen the scope
 	Robots        []*RobotsRules         `protobuf:"bytes,6,rep,name=robots,proto3" json:"robots,omitempty"`
-	Outbox        []*Parcel              `protobuf:"bytes,7,rep,name=outbox,proto3" json:"outbox,omitempty"` // a checkpoint has all that are not acknowledged
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,179 +433,6 @@ func (x *LogEntry) GetRobots() []*RobotsRules {
 	return nil
 }
 
-func (x *LogEntry) GetOutbox() []*Parcel {
-	if x != nil {
-		return x.Outbox
-	}
-	return nil
-}
-
-// Parcel is one commit's links for the hosts of another shard.
-type Parcel struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Pages         []*PageLinks           `protobuf:"bytes,2,rep,name=pages,proto3" json:"pages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Parcel) Reset() {
-	*x = Parcel{}
-	mi := &file_head_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Parcel) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Parcel) ProtoMessage() {}
-
-func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
-func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Parcel) GetShard() string {
-	if x != nil {
-		return x.Shard
-	}
-	return ""
-}
-
-func (x *Parcel) GetPages() []*PageLinks {
-	if x != nil {
-		return x.Pages
-	}
-	return nil
-}
-
-type PageLinks struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
-	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Depth         uint32                 `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"`
-	Seed          uint32                 `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`
-	Links         []byte                 `protobuf:"bytes,5,opt,name=links,proto3" json:"links,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PageLinks) Reset() {
-	*x = PageLinks{}
-	mi := &file_head_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PageLinks) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PageLinks) ProtoMessage() {}
-
-func (x *PageLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PageLinks.ProtoReflect.Descriptor instead.
-func (*PageLinks) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *PageLinks) GetUrl() string {
-	if x != nil {
-		return x.Url
-	}
-	return ""
-}
-
-func (x *PageLinks) GetPath() string {
-	if x != nil {
-		return x.Path
-	}
-	return ""
-}
-
-func (x *PageLinks) GetDepth() uint32 {
-	if x != nil {
-		return x.Depth
-	}
-	return 0
-}
-
-func (x *PageLinks) GetSeed() uint32 {
-	if x != nil {
-		return x.Seed
-	}
-	return 0
-}
-
-func (x *PageLinks) GetLinks() []byte {
-	if x != nil {
-		return x.Links
-	}
-	return nil
-}
-
-// ParcelReply says that the receiver has committed the links.
-type ParcelReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ParcelReply) Reset() {
-	*x = ParcelReply{}
-	mi := &file_head_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ParcelReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ParcelReply) ProtoMessage() {}
-
-func (x *ParcelReply) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ParcelReply.ProtoReflect.Descriptor instead.
-func (*ParcelReply) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{7}
-}
-
 // Span is a run of WARC records, and its place in the crawl's archive. It is
 // small enough to be checked in memory before any of it is used.
 type Span struct {
@@ -620,7 +446,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +458,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +471,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{8}
+	return file_head_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Span) GetStart() int64 {
@@ -681,7 +507,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +519,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +532,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{9}
+	return file_head_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -748,7 +574,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +586,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +599,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{10}
+	return file_head_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -871,25 +697,14 @@ const file_head_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"4\n" +
 	"\x03Log\x12-\n" +
-	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xf4\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xc9\x01\n" +
 	"\bLogEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\fR\bfrontier\x12\x18\n" +
 	"\aobjects\x18\x03 \x03(\tR\aobjects\x12%\n" +
 	"\x05spans\x18\x04 \x03(\v2\x0f.fairshare.SpanR\x05spans\x12\x14\n" +
 	"\x05seeds\x18\x05 \x03(\tR\x05seeds\x12.\n" +
-	"\x06robots\x18\x06 \x03(\v2\x16.fairshare.RobotsRulesR\x06robots\x12)\n" +
-	"\x06outbox\x18\a \x03(\v2\x11.fairshare.ParcelR\x06outbox\"J\n" +
-	"\x06Parcel\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\tR\x05shard\x12*\n" +
-	"\x05pages\x18\x02 \x03(\v2\x14.fairshare.PageLinksR\x05pages\"q\n" +
-	"\tPageLinks\x12\x10\n" +
-	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
-	"\x05depth\x18\x03 \x01(\rR\x05depth\x12\x12\n" +
-	"\x04seed\x18\x04 \x01(\rR\x04seed\x12\x14\n" +
-	"\x05links\x18\x05 \x01(\fR\x05links\"\r\n" +
-	"\vParcelReply\"\\\n" +
+	"\x06robots\x18\x06 \x03(\v2\x16.fairshare.RobotsRulesR\x06robots\"\\\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12 \n" +
 	"\x03ref\x18\x02 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\x1c\n" +
@@ -922,36 +737,31 @@ func file_head_proto_rawDescGZIP() []byte {
 	return file_head_proto_rawDescData
 }
 
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_head_proto_goTypes = []any{
 	(*Ref)(nil),         // 0: fairshare.Ref
 	(*Head)(nil),        // 1: fairshare.Head
 	(*Position)(nil),    // 2: fairshare.Position
 	(*Log)(nil),         // 3: fairshare.Log
 	(*LogEntry)(nil),    // 4: fairshare.LogEntry
-	(*Parcel)(nil),      // 5: fairshare.Parcel
-	(*PageLinks)(nil),   // 6: fairshare.PageLinks
-	(*ParcelReply)(nil), // 7: fairshare.ParcelReply
-	(*Span)(nil),        // 8: fairshare.Span
-	(*RobotsRules)(nil), // 9: fairshare.RobotsRules
-	(*SealedFile)(nil),  // 10: fairshare.SealedFile
-	nil,                 // 11: fairshare.Position.SkipsEntry
+	(*Span)(nil),        // 5: fairshare.Span
+	(*RobotsRules)(nil), // 6: fairshare.RobotsRules
+	(*SealedFile)(nil),  // 7: fairshare.SealedFile
+	nil,                 // 8: fairshare.Position.SkipsEntry
 }
 var file_head_proto_depIdxs = []int32{
-	2,  // 0: fairshare.Head.position:type_name -> fairshare.Position
-	11, // 1: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
-	0,  // 2: fairshare.Position.log:type_name -> fairshare.Ref
-	4,  // 3: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	8,  // 4: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	9,  // 5: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	5,  // 6: fairshare.LogEntry.outbox:type_name -> fairshare.Parcel
-	6,  // 7: fairshare.Parcel.pages:type_name -> fairshare.PageLinks
-	0,  // 8: fairshare.Span.ref:type_name -> fairshare.Ref
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	2, // 0: fairshare.Head.position:type_name -> fairshare.Position
+	8, // 1: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	0, // 2: fairshare.Position.log:type_name -> fairshare.Ref
+	4, // 3: fairshare.Log.entries:type_name -> fairshare.LogEntry
+	5, // 4: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	6, // 5: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	0, // 6: fairshare.Span.ref:type_name -> fairshare.Ref
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -965,7 +775,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

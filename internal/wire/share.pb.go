@@ -147,8 +147,6 @@ type Demand struct {
 	LatencyS      float64                `protobuf:"fixed64,4,opt,name=latency_s,json=latencyS,proto3" json:"latency_s,omitempty"` // of a typical fetch
 	Limit         string                 `protobuf:"bytes,5,opt,name=limit,proto3" json:"limit,omitempty"`                         // what holds it back apart from its share: "politeness", "max_slots", "max_pages", "cpu", "trial", "memory", "disk", "disk_full", "store", "sealing", or nothing
 	RestS         float64                `protobuf:"fixed64,8,opt,name=rest_s,json=restS,proto3" json:"rest_s,omitempty"`          // between a connection's requests
-	Shard         string                 `protobuf:"bytes,60,opt,name=shard,proto3" json:"shard,omitempty"`                        // of a split crawl
-	Solitary      bool                   `protobuf:"varint,61,opt,name=solitary,proto3" json:"solitary,omitempty"`                 // it lends nothing
 	Pending       int64                  `protobuf:"varint,6,opt,name=pending,proto3" json:"pending,omitempty"`                    // URLs
 	CpuLoad       float64                `protobuf:"fixed64,7,opt,name=cpu_load,json=cpuLoad,proto3" json:"cpu_load,omitempty"`    // what it costs its holder, pages fetched there included, in the unit of Usage.cpu_load
 	unknownFields protoimpl.UnknownFields
@@ -225,20 +223,6 @@ func (x *Demand) GetRestS() float64 {
 		return x.RestS
 	}
 	return 0
-}
-
-func (x *Demand) GetShard() string {
-	if x != nil {
-		return x.Shard
-	}
-	return ""
-}
-
-func (x *Demand) GetSolitary() bool {
-	if x != nil {
-		return x.Solitary
-	}
-	return false
 }
 
 func (x *Demand) GetPending() int64 {
@@ -330,11 +314,10 @@ type Grants struct {
 	Epoch         int64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Grants        []*Grant               `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
 	Moves         []*Move                `protobuf:"bytes,3,rep,name=moves,proto3" json:"moves,omitempty"`
-	Level         float64                `protobuf:"fixed64,4,opt,name=level,proto3" json:"level,omitempty"`                                                                            // slots owed to each unit of weight; 0 while there are enough for all
-	RestedSlots   int32                  `protobuf:"varint,5,opt,name=rested_slots,json=restedSlots,proto3" json:"rested_slots,omitempty"`                                              // slots that only prompt crawls may use, because the worker needs its CPU for lending
-	Shards        map[string]string      `protobuf:"bytes,60,rep,name=shards,proto3" json:"shards,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the address of each one's holder
-	WarmBytesPerS int64                  `protobuf:"varint,6,opt,name=warm_bytes_per_s,json=warmBytesPerS,proto3" json:"warm_bytes_per_s,omitempty"`                                    // its part of the cluster's budget for copying frontiers into caches
-	YieldMs       int64                  `protobuf:"varint,20,opt,name=yield_ms,json=yieldMs,proto3" json:"yield_ms,omitempty"`                                                         // sealing is to leave the store to recovering crawls for so long
+	Level         float64                `protobuf:"fixed64,4,opt,name=level,proto3" json:"level,omitempty"`                                         // slots owed to each unit of weight; 0 while there are enough for all
+	RestedSlots   int32                  `protobuf:"varint,5,opt,name=rested_slots,json=restedSlots,proto3" json:"rested_slots,omitempty"`           // slots that only prompt crawls may use, because the worker needs its CPU for lending
+	WarmBytesPerS int64                  `protobuf:"varint,6,opt,name=warm_bytes_per_s,json=warmBytesPerS,proto3" json:"warm_bytes_per_s,omitempty"` // its part of the cluster's budget for copying frontiers into caches
+	YieldMs       int64                  `protobuf:"varint,20,opt,name=yield_ms,json=yieldMs,proto3" json:"yield_ms,omitempty"`                      // sealing is to leave the store to recovering crawls for so long
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,13 +385,6 @@ func (x *Grants) GetRestedSlots() int32 {
 		return x.RestedSlots
 	}
 	return 0
-}
-
-func (x *Grants) GetShards() map[string]string {
-	if x != nil {
-		return x.Shards
-	}
-	return nil
 }
 
 func (x *Grants) GetWarmBytesPerS() int64 {
@@ -605,35 +581,29 @@ const file_share_proto_rawDesc = "" +
 	"store_full\x18\x1e \x01(\bR\tstoreFull\x1a=\n" +
 	"\x0fStartedAgoEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xfd\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xcb\x01\n" +
 	"\x06Demand\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x05R\x06weight\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\x01R\x05slots\x12\x1b\n" +
 	"\tlatency_s\x18\x04 \x01(\x01R\blatencyS\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\tR\x05limit\x12\x15\n" +
-	"\x06rest_s\x18\b \x01(\x01R\x05restS\x12\x14\n" +
-	"\x05shard\x18< \x01(\tR\x05shard\x12\x1a\n" +
-	"\bsolitary\x18= \x01(\bR\bsolitary\x12\x18\n" +
+	"\x06rest_s\x18\b \x01(\x01R\x05restS\x12\x18\n" +
 	"\apending\x18\x06 \x01(\x03R\apending\x12\x19\n" +
 	"\bcpu_load\x18\a \x01(\x01R\acpuLoad\"i\n" +
 	"\tFlowUsage\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04busy\x18\x02 \x01(\x01R\x04busy\x12\x18\n" +
 	"\awaiting\x18\x03 \x01(\x01R\awaiting\x12\x18\n" +
-	"\agranted\x18\x04 \x01(\x01R\agranted\"\xde\x02\n" +
+	"\agranted\x18\x04 \x01(\x01R\agranted\"\xec\x01\n" +
 	"\x06Grants\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12(\n" +
 	"\x06grants\x18\x02 \x03(\v2\x10.fairshare.GrantR\x06grants\x12%\n" +
 	"\x05moves\x18\x03 \x03(\v2\x0f.fairshare.MoveR\x05moves\x12\x14\n" +
 	"\x05level\x18\x04 \x01(\x01R\x05level\x12!\n" +
-	"\frested_slots\x18\x05 \x01(\x05R\vrestedSlots\x125\n" +
-	"\x06shards\x18< \x03(\v2\x1d.fairshare.Grants.ShardsEntryR\x06shards\x12'\n" +
+	"\frested_slots\x18\x05 \x01(\x05R\vrestedSlots\x12'\n" +
 	"\x10warm_bytes_per_s\x18\x06 \x01(\x03R\rwarmBytesPerS\x12\x19\n" +
-	"\byield_ms\x18\x14 \x01(\x03R\ayieldMs\x1a9\n" +
-	"\vShardsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe8\x01\n" +
+	"\byield_ms\x18\x14 \x01(\x03R\ayieldMs\"\xe8\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\x01R\x05slots\x12%\n" +
@@ -659,7 +629,7 @@ func file_share_proto_rawDescGZIP() []byte {
 	return file_share_proto_rawDescData
 }
 
-var file_share_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_share_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_share_proto_goTypes = []any{
 	(*Usage)(nil),     // 0: fairshare.Usage
 	(*Demand)(nil),    // 1: fairshare.Demand
@@ -668,7 +638,6 @@ var file_share_proto_goTypes = []any{
 	(*Grant)(nil),     // 4: fairshare.Grant
 	(*Move)(nil),      // 5: fairshare.Move
 	nil,               // 6: fairshare.Usage.StartedAgoEntry
-	nil,               // 7: fairshare.Grants.ShardsEntry
 }
 var file_share_proto_depIdxs = []int32{
 	1, // 0: fairshare.Usage.demands:type_name -> fairshare.Demand
@@ -676,12 +645,11 @@ var file_share_proto_depIdxs = []int32{
 	6, // 2: fairshare.Usage.started_ago:type_name -> fairshare.Usage.StartedAgoEntry
 	4, // 3: fairshare.Grants.grants:type_name -> fairshare.Grant
 	5, // 4: fairshare.Grants.moves:type_name -> fairshare.Move
-	7, // 5: fairshare.Grants.shards:type_name -> fairshare.Grants.ShardsEntry
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_share_proto_init() }
@@ -695,7 +663,7 @@ func file_share_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_share_proto_rawDesc), len(file_share_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -219,9 +219,6 @@ func (h *holding) commit(ctx context.Context, p *partition.Partition) {
 			}
 		}
 		h.flow.release(held, found)
-		for _, parcel := range p.Outbox() {
-			go h.forward(ctx, p, parcel)
-		}
 		sleep(ctx, minCommitGap-time.Since(start))
 	}
 }
@@ -295,10 +292,6 @@ func (h *holding) demand(now time.Time, period time.Duration) (d *wire.Demand) {
 	defer contain(h.crashed)
 	if d = p.Demand(now); d == nil {
 		return nil
-	}
-	shard, lends := p.Shard()
-	if d.Shard, d.Solitary = shard, !lends; !lends {
-		d.Slots, d.Limit = min(d.Slots, float64(h.tenure.cfg.Slots)), "max_slots"
 	}
 	if h.tenure.cfg.Cell != nil {
 		d.Slots, d.Limit = min(d.Slots, float64(h.tenure.cfg.Slots)), "trial"

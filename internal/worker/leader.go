@@ -140,7 +140,6 @@ func (t *tenure) report() {
 				t.slots.apply(grants)
 				t.move(grants.Moves)
 				t.background.Yield(time.Duration(grants.YieldMs) * time.Millisecond)
-				t.shards.Store(&grants.Shards)
 				t.pool.SetWarmRate(grants.WarmBytesPerS)
 			}
 			return err

@@ -50,9 +50,8 @@ type tenure struct {
 	flowEnded    signal
 	draining     atomic.Bool
 	generation   atomic.Int64
-	generationMS atomic.Int64                      // the least time for which one is current
-	cpuLoad      atomic.Pointer[float64]           // as last reported
-	shards       atomic.Pointer[map[string]string] // their holders' addresses
+	generationMS atomic.Int64            // the least time for which one is current
+	cpuLoad      atomic.Pointer[float64] // as last reported
 	names        atomic.Int64
 	running      sync.WaitGroup
 
