@@ -31,6 +31,7 @@ import (
 
 	"github.com/harborlight/fairshare/lab/audit"
 	"github.com/harborlight/fairshare/lab/fault"
+	"github.com/harborlight/fairshare/lab/internal/wait"
 	"github.com/harborlight/fairshare/lab/load"
 	"github.com/harborlight/fairshare/lab/meter"
 	"github.com/harborlight/fairshare/lab/record"
@@ -175,7 +176,7 @@ func Drive(ctx context.Context, o Options, target Target) (*record.Run, error) {
 		return nil, err
 	}
 	// Cancelled crawls have two seconds to stop, and the log should show whether they did.
-	sleep(ctx, run.End+3*time.Second-time.Since(run.Epoch))
+	wait.Sleep(ctx, run.End+3*time.Second-time.Since(run.Epoch))
 	log, err := web.FetchLogs(ctx, target.Web, run.Epoch)
 	if err != nil {
 		return nil, err
@@ -222,12 +223,12 @@ func (s *session) crawl(ctx context.Context) (faults []record.Fault, err error) 
 		stop(err)
 	}
 	<-calm
-	sleep(ctx, s.Workload.Settle)
+	wait.Sleep(ctx, s.Workload.Settle)
 	return faults, context.Cause(ctx)
 }
 
 func (s *session) watch(ctx context.Context) {
-	for sleep(ctx, 500*time.Millisecond) {
+	for wait.Sleep(ctx, 500*time.Millisecond) {
 		s.Cluster.Usage()
 		if s.OnProgress != nil {
 			s.callbacks.Lock()
@@ -235,15 +236,6 @@ func (s *session) watch(ctx context.Context) {
 			s.callbacks.Unlock()
 		}
 	}
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // folderBytes passes over files that are deleted under it. It is zero for "".

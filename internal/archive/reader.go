@@ -16,6 +16,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/pack"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -135,9 +136,7 @@ func (r *Reader) retry(attempt func(try int) error) error {
 		if err == nil || try == readTries-1 || errors.As(err, new(sourceError)) {
 			return err
 		}
-		select {
-		case <-time.After(retryPause<<try - retryPause):
-		case <-r.ctx.Done():
+		if !wait.Sleep(r.ctx, retryPause<<try-retryPause) {
 			return r.ctx.Err()
 		}
 	}

@@ -24,6 +24,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wait"
 )
 
 const (
@@ -141,12 +142,10 @@ func (c *Client) persist(ctx context.Context, attempt func(base string) (progres
 		if time.Now().After(deadline) {
 			return fmt.Errorf("%w: %w", ErrUnreachable, err)
 		}
-		select {
-		case <-time.After(pause/2 + mathrand.N(pause/2)):
-			pause = min(2*pause, longestPause)
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pause/2+mathrand.N(pause/2)) {
 			return ctx.Err()
 		}
+		pause = min(2*pause, longestPause)
 	}
 }
 
@@ -301,9 +300,7 @@ func (c *Client) Await(ctx context.Context, id string, observe func(api.Crawl)) 
 		if current.State.Ended() || current.State == crawl.Paused {
 			return current, nil
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pause) {
 			return current, ctx.Err()
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/wait"
 )
 
 // pollPace is the least time between barriers for which only polls wait. A round
@@ -98,7 +100,7 @@ func (m *mirror) awaitBarrier(ctx context.Context, ask chan<- struct{}) error {
 func (m *mirror) runBarriers(ctx context.Context) {
 	for ctx.Err() == nil {
 		due := time.Now().Add(pollPace)
-		for !m.passBarrier(ctx) && sleep(ctx, retryPause) {
+		for !m.passBarrier(ctx) && wait.Sleep(ctx, retryPause) {
 		}
 		select {
 		case <-m.wanted:

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/wait"
 )
 
 const (
@@ -86,7 +88,7 @@ func (l *lane) run(ctx context.Context) {
 			l.send(ctx, batch)
 		})
 		if len(l.waiting) < batchOperations/16 { // or the next batch is about full already
-			sleep(ctx, l.pace)
+			wait.Sleep(ctx, l.pace)
 		}
 	}
 }

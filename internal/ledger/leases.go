@@ -100,7 +100,7 @@ func (l *Ledger) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.W
 	timeout := time.NewTimer(watchWait)
 	defer timeout.Stop()
 	for waiting := true; waiting; {
-		var changed signal
+		var changed broadcast
 		var revision int64
 		l.mirror.view(func(s *state) {
 			changed, revision = s.leasesChanged, s.revision

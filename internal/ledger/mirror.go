@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/wait"
 )
 
 const (
@@ -28,7 +30,7 @@ type mirror struct {
 
 	mu       sync.RWMutex
 	state    *state
-	advanced signal
+	advanced broadcast
 
 	wanted    chan struct{} // someone waits for next
 	polled    chan struct{} // someone does who is in no hurry
@@ -40,7 +42,7 @@ type mirror struct {
 
 func newMirror(log *slog.Logger) *mirror {
 	return &mirror{
-		log: log, state: newState(), advanced: newSignal(), failing: time.Now(),
+		log: log, state: newState(), advanced: newBroadcast(), failing: time.Now(),
 		wanted: make(chan struct{}, 1), polled: make(chan struct{}, 1), next: &barrier{done: make(chan struct{})},
 	}
 }
@@ -74,7 +76,7 @@ func (m *mirror) follow(ctx context.Context) error {
 				}
 			})
 		}
-		if sleep(ctx, 5*retryPause) && !reported {
+		if wait.Sleep(ctx, 5*retryPause) && !reported {
 			reported = true
 			m.log.Warn("reloading the ledger", "error", err)
 		}
@@ -126,17 +128,4 @@ func (m *mirror) reach(ctx context.Context, revision int64) error {
 			return fmt.Errorf("%w: waiting for revision %d: %w", ErrUnavailable, revision, ctx.Err())
 		}
 	}
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		timer := time.NewTimer(d)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

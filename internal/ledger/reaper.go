@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wait"
 )
 
 const (
@@ -30,7 +31,7 @@ const (
 // only while its own pulse, a write in the lane of renewals, gets through.
 func (term *Term) reap(ctx context.Context) error {
 	var lastPulse, clocksStart time.Time
-	for sleep(ctx, time.Until(lastPulse.Add(pulseInterval))) {
+	for wait.Sleep(ctx, time.Until(lastPulse.Add(pulseInterval))) {
 		err := term.update(ctx, term.ledger.renewals, func(t *tx) { t.touch(keyPulse) })
 		if err == nil {
 			now := time.Now()
@@ -43,7 +44,7 @@ func (term *Term) reap(ctx context.Context) error {
 		if errors.Is(err, ErrDeposed) {
 			return err
 		} else if err != nil {
-			sleep(ctx, pulseInterval)
+			wait.Sleep(ctx, pulseInterval)
 		}
 	}
 	return ctx.Err()
@@ -105,7 +106,7 @@ func (t *tx) rescueNewcomers(from *leaseState) bool {
 
 // forgetEnded deletes the marks of leases that ended long ago.
 func (term *Term) forgetEnded(ctx context.Context) error {
-	for sleep(ctx, 10*time.Second) {
+	for wait.Sleep(ctx, 10*time.Second) {
 		err := term.update(ctx, term.ledger.control, func(t *tx) {
 			for id, at := range t.ended {
 				if t.now.Sub(at) > endedMemory && len(t.txn.Then) < leasesPerTxn {

@@ -46,7 +46,7 @@ type state struct {
 	tenantBytes map[string]int // see weigh
 	news        News
 
-	leasesChanged, hostsChanged, straysChanged, roomChanged signal
+	leasesChanged, hostsChanged, straysChanged, roomChanged broadcast
 }
 
 type stamp struct{ revision, version int64 }
@@ -80,7 +80,7 @@ type leaseState struct {
 	*wire.LeaseRecord
 	heard    time.Time // when this mirror saw the last renewal, which is after it was sent
 	replaced bool      // a newer lease has its name, so its process has probably died
-	assigned signal    // its assignments changed
+	assigned broadcast // its assignments changed
 }
 
 func (l *leaseState) usable() bool { return !l.Lease.Draining && !l.Barred && !l.replaced }
@@ -111,7 +111,7 @@ func newState() *state {
 		strays:      map[string]bool{},
 		logged:      map[string]*crawlState{},
 
-		leasesChanged: newSignal(), hostsChanged: newSignal(), straysChanged: newSignal(), roomChanged: newSignal(),
+		leasesChanged: newBroadcast(), hostsChanged: newBroadcast(), straysChanged: newBroadcast(), roomChanged: newBroadcast(),
 	}
 }
 
@@ -310,7 +310,7 @@ func (s *state) setLease(now time.Time, id string, record *wire.LeaseRecord) {
 		}
 		delete(s.leases, id)
 	case l == nil:
-		s.leases[id] = &leaseState{LeaseRecord: record, heard: now, assigned: newSignal()}
+		s.leases[id] = &leaseState{LeaseRecord: record, heard: now, assigned: newBroadcast()}
 	default:
 		l.LeaseRecord = record
 	}
@@ -385,20 +385,20 @@ func (s *state) retire() {
 	for _, l := range s.leases {
 		l.assigned.fire()
 	}
-	for _, changed := range []*signal{&s.leasesChanged, &s.hostsChanged, &s.straysChanged, &s.roomChanged} {
+	for _, changed := range []*broadcast{&s.leasesChanged, &s.hostsChanged, &s.straysChanged, &s.roomChanged} {
 		changed.fire()
 	}
 }
 
-// A signal is closed and replaced under the mirror's lock. Whoever copies it
+// A broadcast is closed and replaced under the mirror's lock. Whoever copies it
 // while reading the state misses no later change.
-type signal chan struct{}
+type broadcast chan struct{}
 
-func newSignal() signal { return make(signal) }
+func newBroadcast() broadcast { return make(broadcast) }
 
-func (s *signal) fire() {
+func (s *broadcast) fire() {
 	close(*s)
-	*s = newSignal()
+	*s = newBroadcast()
 }
 
 // sortedSet is a plain slice. Ids grow with time, so the long sets change near

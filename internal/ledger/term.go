@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -66,24 +67,24 @@ func (term *Term) Run(ctx context.Context) error {
 	duties.Go(func() error { return term.reap(ctx) })
 	duties.Go(func() error { return term.forgetEnded(ctx) })
 	duties.Go(func() error {
-		return term.attend(ctx, func(s *state) signal { return s.straysChanged }, term.adoptStrays)
+		return term.attend(ctx, func(s *state) broadcast { return s.straysChanged }, term.adoptStrays)
 	})
 	duties.Go(func() error {
-		return term.attend(ctx, func(s *state) signal { return s.roomChanged }, term.promote)
+		return term.attend(ctx, func(s *state) broadcast { return s.roomChanged }, term.promote)
 	})
 	return duties.Wait()
 }
 
-// attend does a duty now, whenever its signal fires, and again if it fails.
-func (term *Term) attend(ctx context.Context, cause func(*state) signal, duty func(context.Context) error) error {
+// attend does a duty now, whenever its broadcast fires, and again if it fails.
+func (term *Term) attend(ctx context.Context, cause func(*state) broadcast, duty func(context.Context) error) error {
 	for ctx.Err() == nil {
-		var changed signal
+		var changed broadcast
 		term.ledger.mirror.view(func(s *state) { changed = cause(s) })
 		switch err := duty(ctx); {
 		case errors.Is(err, ErrDeposed):
 			return err
 		case err != nil:
-			sleep(ctx, 5*retryPause)
+			wait.Sleep(ctx, 5*retryPause)
 		default:
 			select {
 			case <-changed:
@@ -95,7 +96,7 @@ func (term *Term) attend(ctx context.Context, cause func(*state) signal, duty fu
 }
 
 // promote starts a batch of queued crawls. If it starts any and more are queued,
-// that fires its own signal.
+// that fires its own broadcast.
 func (term *Term) promote(ctx context.Context) error {
 	return term.update(ctx, term.ledger.control, func(t *tx) { newAdmission(t).promote() })
 }

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harborlight/fairshare/internal/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func (l *Ledger) update(ctx context.Context, lane *lane, decide func(*tx) error)
 		if held {
 			return verdict
 		}
-		if err != nil && (!sleep(ctx, retryPause) || l.mirror.sync(ctx) != nil) {
+		if err != nil && (!wait.Sleep(ctx, retryPause) || l.mirror.sync(ctx) != nil) {
 			return err
 		}
 	}

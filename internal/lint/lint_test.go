@@ -29,7 +29,7 @@ var layers = []string{
 	"fetch pack rpc crash ports",
 	"store share gate links monitor",
 	"crawl robots warc wire",
-	"weburl deflate",
+	"weburl deflate wait",
 }
 
 // owners names the only package that may import each of these.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/client"
+	"github.com/harborlight/fairshare/internal/wait"
 )
 
 // probe learns through the public API when a cluster is ready.
@@ -43,9 +44,7 @@ func (p *probe) until(ctx context.Context, check func() error) error {
 			complained = time.Now()
 			p.log.Info("still starting", "waiting_for", err)
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pause) {
 			return ctx.Err()
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -60,9 +61,7 @@ func ReadInto(ctx context.Context, s store.Store, ref *wire.Ref, data []byte) er
 		} else if try == rereads {
 			return fmt.Errorf("%s at %d: %w", ref.Object, ref.Offset, ErrDamaged)
 		}
-		select {
-		case <-time.After(rereadPause << try):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, rereadPause<<try) {
 			return ctx.Err()
 		}
 	}

@@ -28,6 +28,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -118,9 +119,7 @@ func (k *Keeper) repeat(ctx context.Context, name string, rest time.Duration, du
 	var took time.Duration
 	var warned time.Time
 	for {
-		select {
-		case <-time.After(max(rest, min(took, time.Minute))):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, max(rest, min(took, time.Minute))) {
 			return ctx.Err()
 		}
 		start := time.Now()

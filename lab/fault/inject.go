@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/fairshare/lab/internal/wait"
 	"github.com/harborlight/fairshare/lab/record"
 	"github.com/harborlight/fairshare/lab/workload"
 )
@@ -51,8 +52,8 @@ func (c *Cluster) Inject(ctx context.Context, schedule []workload.Fault, seed ui
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		for i, f := range schedule {
-			if err := sleep(ctx, f.At-time.Since(o.Epoch())); err != nil {
-				return err
+			if !wait.Sleep(ctx, f.At-time.Since(o.Epoch())) {
+				return ctx.Err()
 			}
 			nodes, err := c.aim(ctx, f, o, random)
 			if err != nil {
@@ -78,7 +79,7 @@ func (c *Cluster) aim(ctx context.Context, f workload.Fault, o Observer, random 
 		if nodes := c.choose(f, holders, leader, random); len(nodes) > 0 {
 			return nodes, nil
 		}
-		if sleep(ctx, 200*time.Millisecond) != nil {
+		if !wait.Sleep(ctx, 200*time.Millisecond) {
 			return nil, errors.New("no healthy node fits")
 		}
 	}
@@ -142,8 +143,8 @@ func (c *Cluster) strike(ctx context.Context, f workload.Fault, nodes []*Node, o
 	if f.For == 0 && f.Do != workload.Snapshot {
 		return nil
 	}
-	if err := sleep(ctx, done.At+f.For-time.Since(o.Epoch())); err != nil {
-		return err
+	if !wait.Sleep(ctx, done.At+f.For-time.Since(o.Epoch())) {
+		return ctx.Err()
 	}
 	done.Until = time.Since(o.Epoch())
 	defer c.release(nodes)
@@ -179,14 +180,6 @@ func (n *Node) treatDisk(f workload.Fault) error {
 		return os.RemoveAll(n.Data)
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }
 
 // Read reads faults that were made by other means, one a line:

@@ -18,6 +18,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
+	"github.com/harborlight/fairshare/lab/internal/wait"
 	"github.com/harborlight/fairshare/lab/record"
 	"github.com/harborlight/fairshare/lab/web"
 )
@@ -185,7 +186,7 @@ func (c *crawl) downloadFinal(ctx context.Context) error {
 		return err
 	}
 	err := c.download(ctx, true)
-	for try := 1; err != nil && try < 6 && sleep(ctx, time.Duration(try-1)*500*time.Millisecond); try++ {
+	for try := 1; err != nil && try < 6 && wait.Sleep(ctx, time.Duration(try-1)*500*time.Millisecond); try++ {
 		err = c.download(ctx, true)
 	}
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborlight/fairshare/lab/internal/wait"
 	"github.com/harborlight/fairshare/lab/record"
 )
 
@@ -141,7 +142,7 @@ func (c *client) once(ctx context.Context, r request, result any) answer {
 func (c *client) persist(ctx context.Context, r request, result any) answer {
 	for {
 		a := c.once(ctx, r, result)
-		if !a.transient() || !sleep(ctx, a.pause()) {
+		if !a.transient() || !wait.Sleep(ctx, a.pause()) {
 			return a
 		}
 	}
@@ -179,13 +180,4 @@ func (c *client) complain(format string, args ...any) {
 	if len(c.surprises) < most {
 		c.surprises = append(c.surprises, fmt.Sprintf(format, args...))
 	}
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborlight/fairshare/lab/internal/wait"
 	"github.com/harborlight/fairshare/lab/record"
 	"github.com/harborlight/fairshare/lab/web"
 	"github.com/harborlight/fairshare/lab/workload"
@@ -71,7 +72,7 @@ func (c *crawl) observe(call record.Call, view crawlView) {
 func (c *crawl) live(ctx context.Context) {
 	defer close(c.settled)
 	d := c.driver
-	if !sleep(ctx, c.Plan.At-d.now()) || !c.submit(ctx) {
+	if !wait.Sleep(ctx, c.Plan.At-d.now()) || !c.submit(ctx) {
 		return
 	}
 	following, stop := context.WithCancel(ctx)
@@ -80,13 +81,13 @@ func (c *crawl) live(ctx context.Context) {
 	defer stop()
 	helpers.Go(func() {
 		for _, a := range c.Plan.Actions {
-			if sleep(following, c.Plan.At+a.After-d.now()) {
+			if wait.Sleep(following, c.Plan.At+a.After-d.now()) {
 				c.act(ctx, a)
 			}
 		}
 	})
 	helpers.Go(func() {
-		for sleep(following, jitter(d.Workload.Watch.Partitions)) {
+		for wait.Sleep(following, jitter(d.Workload.Watch.Partitions)) {
 			c.pollHolder(following)
 		}
 	})
@@ -141,7 +142,7 @@ func (c *crawl) submit(ctx context.Context) bool {
 		if a.status == 429 {
 			c.Refusals++
 		}
-		if !sleep(ctx, a.pause()) {
+		if !wait.Sleep(ctx, a.pause()) {
 			return false
 		}
 	}
@@ -241,7 +242,7 @@ func (c *crawl) pollPatiently(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for !c.poll(ctx) {
-		if !sleep(ctx, retryPause) {
+		if !wait.Sleep(ctx, retryPause) {
 			return fmt.Errorf("ask about %s: %w", c.Plan.Name, ctx.Err())
 		}
 	}

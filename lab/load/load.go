@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/fairshare/lab/internal/wait"
 	"github.com/harborlight/fairshare/lab/record"
 	"github.com/harborlight/fairshare/lab/workload"
 )
@@ -130,7 +131,7 @@ func (d *Driver) Crawl(ctx context.Context, calm <-chan struct{}) error {
 	for range d.Workload.Watch.Exports {
 		watchers.Go(func() { d.export(watching) })
 	}
-	sleep(ctx, d.Workload.Duration-d.now())
+	wait.Sleep(ctx, d.Workload.Duration-d.now())
 	await(ctx, calm)
 	draining, cancel := context.WithTimeout(ctx, d.Workload.Drain)
 	defer cancel()
@@ -188,7 +189,7 @@ func (d *Driver) clusterRequest() request {
 }
 
 func (d *Driver) watchCapacity(ctx context.Context) {
-	for ok := true; ok; ok = sleep(ctx, 500*time.Millisecond) {
+	for ok := true; ok; ok = wait.Sleep(ctx, 500*time.Millisecond) {
 		var view clusterView
 		if a := d.once(ctx, d.clusterRequest(), &view); a.status == 200 {
 			d.capacity = append(d.capacity, record.Capacity{Call: a.Call, Slots: view.Slots, Running: view.Running, MaxRunning: view.MaxRunning})
@@ -219,7 +220,7 @@ func listRequest(token, cursor string, limit int) request {
 
 // watchList pages through all crawls, over and over. Its answers count as statuses too.
 func (d *Driver) watchList(ctx context.Context) {
-	for cursor := ""; sleep(ctx, d.Workload.Watch.List); {
+	for cursor := ""; wait.Sleep(ctx, d.Workload.Watch.List); {
 		var list listView
 		a := d.once(ctx, listRequest(d.Token, cursor, 100), &list)
 		if a.status != 200 {
@@ -266,7 +267,7 @@ func (d *Driver) checkListing(ctx context.Context, tenant int) error {
 // watchArchives downloads running crawls at random. It leaves out big ones, which would soon be all that it did.
 func (d *Driver) watchArchives(ctx context.Context) {
 	const mostPages = 20_000
-	for sleep(ctx, d.Workload.Watch.Download) {
+	for wait.Sleep(ctx, d.Workload.Watch.Download) {
 		var running []*crawl
 		for _, c := range d.crawls {
 			if s := c.last(); c.Plan.Sampled && s.State != "" && !s.Ended() && s.Saved > 0 && s.Saved < mostPages {

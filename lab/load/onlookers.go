@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/harborlight/fairshare/lab/internal/wait"
 )
 
 // A glance is a call that a page of the dashboard repeats while it is open.
@@ -18,7 +20,7 @@ type glance struct {
 // watchDashboard keeps a page open, and turns to another every half minute. One reader in ten
 // is the operator. The others look at a running crawl, with its report.
 func (d *Driver) watchDashboard(ctx context.Context, reader int) {
-	for sleep(ctx, jitter(time.Second)) {
+	for wait.Sleep(ctx, jitter(time.Second)) {
 		token, page := d.Token, []glance{
 			{"/v1/cluster", 2 * time.Second}, {"/v1/cluster/promises", 2 * time.Second}, {"/v1/crawls?limit=50&brief=true", 2 * time.Second},
 		}
@@ -38,7 +40,7 @@ func (d *Driver) watchDashboard(ctx context.Context, reader int) {
 		for _, g := range page {
 			calls.Go(func() {
 				at := d.coordinators[reader%len(d.coordinators)]
-				for ok := true; ok; ok = sleep(open, g.every) {
+				for ok := true; ok; ok = wait.Sleep(open, g.every) {
 					d.skim(open, at, request{kind: "dashboard", method: http.MethodGet, path: g.path, token: token})
 				}
 			})
@@ -51,7 +53,7 @@ func (d *Driver) watchDashboard(ctx context.Context, reader int) {
 // export downloads what is derived from the archives of running crawls, one file after another.
 func (d *Driver) export(ctx context.Context) {
 	formats := []string{"/wacz", "/cdxj", "/log"}
-	for n := 0; sleep(ctx, jitter(time.Second)); n++ {
+	for n := 0; wait.Sleep(ctx, jitter(time.Second)); n++ {
 		if c := d.anyRunning(); c != nil {
 			d.skim(ctx, d.pick(), c.request("export", http.MethodGet, formats[n%len(formats)]))
 		}

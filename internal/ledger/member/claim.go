@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/wait"
 )
 
 const (
@@ -71,7 +72,7 @@ func (m *Member) claimStore(ctx context.Context, cluster string) error {
 			return err
 		}
 		m.cfg.Log.Warn("ledger: waiting for the store, to claim it", "error", err)
-		if !sleep(ctx, time.Second) {
+		if !wait.Sleep(ctx, time.Second) {
 			return context.Cause(ctx)
 		}
 	}

@@ -214,13 +214,3 @@ func (m *Member) publishRecord() {
 	r := m.disk.record
 	m.update(func(s *Status) { s.Promised, s.Cluster, s.Claimed = r.Promised, r.Epoch.Cluster, r.Claimed })
 }
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/wait"
 )
 
 // OverrideRisk is what an operator must be told before Override.
@@ -47,7 +48,7 @@ func Override(ctx context.Context, secret, address string, without []string) err
 	if err := c.call(ctx, address, waivePath, changeTimeout, without, nil); err != nil {
 		return fmt.Errorf("override at %s: %w", address, err)
 	}
-	for sleep(ctx, watchInterval) {
+	for wait.Sleep(ctx, watchInterval) {
 		status, err := c.status(ctx, address)
 		switch {
 		case err != nil:

@@ -21,6 +21,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/wait"
 )
 
 // raftNode is etcd running as one identity. It has no port for clients.
@@ -112,7 +113,7 @@ func (n *raftNode) underThisLeader(ctx context.Context) (context.Context, contex
 	leader := n.server.Lead()
 	go func() {
 		defer cancel()
-		for n.server.Lead() == leader && sleep(ctx, pollInterval) {
+		for n.server.Lead() == leader && wait.Sleep(ctx, pollInterval) {
 		}
 	}()
 	return ctx, cancel

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/wait"
 )
 
 const (
@@ -93,7 +95,7 @@ func (m *Member) takeSeat(ctx context.Context, node *raftNode) error {
 			loggedAt = time.Now()
 			m.cfg.Log.Warn("ledger: still catching up", "applied_index", node.server.AppliedIndex(), "because", err)
 		}
-		if !sleep(ctx, pollInterval/5) {
+		if !wait.Sleep(ctx, pollInterval/5) {
 			return context.Cause(ctx)
 		}
 	}

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/fairshare/internal/wait"
 )
 
 const (
@@ -63,7 +65,7 @@ func (m *Member) await(ctx context.Context) (identity, error) {
 			logged, loggedAt = err.Error(), time.Now()
 			m.cfg.Log.Warn("ledger: waiting", "because", logged)
 		}
-		if !sleep(ctx, pause) {
+		if !wait.Sleep(ctx, pause) {
 			return identity{}, context.Cause(ctx)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/wait"
 )
 
 // ErrInjected is an error for faults that need no particular one.
@@ -122,12 +123,7 @@ func (s *Store) do(ctx context.Context, call Call, effect func() error) error {
 	if hook != nil {
 		fault = hook(call)
 	}
-	if fault.Delay > 0 {
-		select {
-		case <-time.After(fault.Delay):
-		case <-ctx.Done():
-		}
-	}
+	wait.Sleep(ctx, fault.Delay)
 	err := errors.Join(ctx.Err(), fault.Err)
 	if err == nil || fault.Lands {
 		s.mu.Lock()
