@@ -1,32 +1,26 @@
 package e2e
 
 import (
-	"encoding/json"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/harborlight/fairshare/lab"
+	"github.com/harborlight/fairshare/lab/plant"
 )
-
-// An edit replaces text in a source file, for one build.
-type edit struct{ file, old, new string }
 
 // A plantedBug must make the audit of a workload fail in one of some checks.
 type plantedBug struct {
 	name, workload string
 	caughtBy       []string
-	edits          []edit
+	edits          []plant.Edit
 }
 
 var plantedBugs = []plantedBug{
 	{name: "no bug in crashes", workload: "crash"},
 	{name: "no bug in shares", workload: "uneven"},
-	{"no fence", "crash", []string{"fencing", "counts", "records stay", "exactly once"}, []edit{
-		{"internal/ledger/commit.go", "	lease := t.lease(leaseID)\n", `	lease := t.lease(leaseID)
+	{"no fence", "crash", []string{"fencing", "counts", "records stay", "exactly once"}, []plant.Edit{
+		plant.Replace("internal/ledger/commit.go", "	lease := t.lease(leaseID)\n", `	lease := t.lease(leaseID)
 			if lease == nil {
 				for i, commit := range commits {
 					head := copyHead(t.crawl(commit.Crawl).head)
@@ -35,22 +29,22 @@ var plantedBugs = []plantedBug{
 				}
 				return
 			}
-		`},
-		{"internal/worker/lease.go", "case r.reply.Expired:\n", "case r.reply.Expired:\n time.Sleep(time.Second)\n"},
-		{"internal/worker/tenure.go", "range reply.Removed {\n", "range reply.Removed {\n time.Sleep(time.Second)\n"},
+		`),
+		plant.Replace("internal/worker/lease.go", "case r.reply.Expired:\n", "case r.reply.Expired:\n time.Sleep(time.Second)\n"),
+		plant.Replace("internal/worker/tenure.go", "range reply.Removed {\n", "range reply.Removed {\n time.Sleep(time.Second)\n"),
 	}},
-	{"acknowledgement before the upload", "crash", []string{"answers", "counts", "nothing lost", "limits"}, []edit{
-		{"internal/worker/shipper.go", "return sh.pack.Upload(sh.ctx, t.store)",
-			"time.AfterFunc(1500*time.Millisecond, func() { sh.pack.Upload(t.ctx, t.store) }); return nil"},
+	{"acknowledgement before the upload", "crash", []string{"answers", "counts", "nothing lost", "limits"}, []plant.Edit{
+		plant.Replace("internal/worker/shipper.go", "return sh.pack.Upload(sh.ctx, t.store)",
+			"time.AfterFunc(1500*time.Millisecond, func() { sh.pack.Upload(t.ctx, t.store) }); return nil"),
 	}},
-	{"links committed apart from their page", "crash", []string{"nothing lost"}, []edit{
-		{"internal/partition/partition.go", "type Partition struct {", "type Partition struct {\n late []func()"},
-		{"internal/partition/partition.go", "case stats.Exhausted:", "case stats.Exhausted && len(p.late) == 0:"},
-		{"internal/partition/result.go", "p.frontier.Add(t.item.Entry, links)", "p.late = append(p.late, func() { p.frontier.Add(t.item.Entry, links) })"},
-		{"internal/partition/cut.go", "	p.cfg.Wake() // it may", "for _, add := range p.late { add() }\n p.late = nil\n p.cfg.Wake() // it may"},
+	{"links committed apart from their page", "crash", []string{"nothing lost"}, []plant.Edit{
+		plant.Replace("internal/partition/partition.go", "type Partition struct {", "type Partition struct {\n late []func()"),
+		plant.Replace("internal/partition/partition.go", "case stats.Exhausted:", "case stats.Exhausted && len(p.late) == 0:"),
+		plant.Replace("internal/partition/result.go", "p.frontier.Add(t.item.Entry, links)", "p.late = append(p.late, func() { p.frontier.Add(t.item.Entry, links) })"),
+		plant.Replace("internal/partition/cut.go", "	p.cfg.Wake() // it may", "for _, add := range p.late { add() }\n p.late = nil\n p.cfg.Wake() // it may"),
 	}},
-	{"plain round robin", "uneven", []string{"shares"}, []edit{
-		{"internal/share/dispatch.go", "	s.noteIdle()\n", `
+	{"plain round robin", "uneven", []string{"shares"}, []plant.Edit{
+		plant.Replace("internal/share/dispatch.go", "	s.noteIdle()\n", `
 			for len(s.freed) > 0 {
 				var next *Flow
 				for _, f := range s.flows {
@@ -67,38 +61,15 @@ var plantedBugs = []plantedBug{
 				return start, nil, time.Time{}
 			}
 			s.noteIdle()
-		`},
+		`),
 	}},
 }
 
-// build compiles the program with the bug in it, and leaves the tree as it is.
-func (b plantedBug) build(t *testing.T) string {
-	dir := t.TempDir()
-	replace := map[string]string{}
-	for _, e := range b.edits {
-		original, _ := filepath.Abs(filepath.Join("../..", e.file))
-		from := original
-		if edited, ok := replace[original]; ok {
-			from = edited
-		}
-		source, err := os.ReadFile(from)
-		if err != nil || strings.Count(string(source), e.old) != 1 {
-			t.Fatalf("%s does not have %q exactly once, so the bug needs planting anew (%v)", e.file, e.old, err)
-		}
-		replace[original] = filepath.Join(dir, strings.ReplaceAll(e.file, "/", "-"))
-		if err := os.WriteFile(replace[original], []byte(strings.Replace(string(source), e.old, e.new, 1)), 0o600); err != nil {
-			t.Fatal(err)
-		}
+func TestBugsCanStillBePlanted(t *testing.T) {
+	for _, bug := range plantedBugs {
+		plant.Lay(t, bug.edits...)
 	}
-	overlay, _ := json.Marshal(map[string]any{"Replace": replace})
-	overlayFile, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "fairshare")
-	if err := os.WriteFile(overlayFile, overlay, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if out, err := exec.Command("go", "build", "-overlay", overlayFile, "-o", binary, "../../cmd/fairshare").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
-	return binary
+	plant.Lay(t, poison()...)
 }
 
 func TestAuditCatchesPlantedBugs(t *testing.T) {
@@ -112,7 +83,7 @@ func TestAuditCatchesPlantedBugs(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			report, err := lab.Run(t.Context(), lab.Options{Workload: workload, Binary: bug.build(t), Dir: t.TempDir()})
+			report, err := lab.Run(t.Context(), lab.Options{Workload: workload, Binary: plant.Lay(t, bug.edits...).Program(t), Dir: t.TempDir()})
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -13,12 +13,15 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/lab/fault"
+	"github.com/harborlight/fairshare/lab/plant"
 	"github.com/harborlight/fairshare/lab/web"
 )
 
 // venom is laid over the source, so the real program has no way to be made to crash.
 // It acts on a site's name.
 const venom = `
+import "strings"
+
 var hoard [][]byte
 
 func recurse(n int) int { return recurse(n+1) + 1 }
@@ -40,40 +43,24 @@ func venom(url string) {
 }
 `
 
-func buildPoisoned(t *testing.T) string {
-	const anchor = "func (p *Partition) save(t *task, result *wire.Result) {"
-	const pageAnchor = "	held := x.Memory()"
-	dir, overlay := t.TempDir(), map[string]string{}
-	lay := func(path, text string) {
-		overlay[must(filepath.Abs(path))] = filepath.Join(dir, fmt.Sprint(len(overlay), ".go"))
-		check(os.WriteFile(overlay[must(filepath.Abs(path))], []byte(text), 0o666))
-	}
-	for pkg, edit := range map[string][3]string{
-		"partition": {"result.go", anchor, anchor + `if bytes.Contains([]byte(t.item.URL), []byte(".panic.")) { venom(t.item.URL) }`},
+func poison() []plant.Edit {
+	const save, page = "func (p *Partition) save(t *task, result *wire.Result) {", "	held := x.Memory()"
+	return []plant.Edit{
+		{File: "internal/partition/venom.go", New: "package partition\n" + venom},
+		plant.Replace("internal/partition/result.go", save,
+			save+`if bytes.Contains([]byte(t.item.URL), []byte(".panic.")) { venom(t.item.URL) }`),
 		// Here it strikes whoever fetched the page, holder or borrower.
-		"worker": {"capture.go", pageAnchor, `if !bytes.Contains([]byte(task.Url), []byte(".panic.")) { venom(task.Url) }` + "\n" + pageAnchor},
-	} {
-		path := filepath.Join("../../internal", pkg, edit[0])
-		source := string(must(os.ReadFile(path)))
-		if !strings.Contains(source, edit[1]) {
-			t.Fatalf("%s no longer has %q", path, edit[1])
-		}
-		lay(path, strings.Replace(source, edit[1], edit[2], 1))
-		lay(filepath.Join(filepath.Dir(path), "venom.go"), "package "+pkg+"\nimport \"strings\"\n"+venom)
+		{File: "internal/worker/venom.go", New: "package worker\n" + venom},
+		plant.Replace("internal/worker/capture.go", page,
+			`if !bytes.Contains([]byte(task.Url), []byte(".panic.")) { venom(task.Url) }`+"\n"+page),
 	}
-	list, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "fairshare")
-	check(os.WriteFile(list, must(json.Marshal(map[string]any{"Replace": overlay})), 0o666))
-	if output, err := exec.Command("go", "build", "-overlay", list, "-o", binary, "../../cmd/fairshare").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, output)
-	}
-	return binary
 }
 
 func TestPoison(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts clusters")
 	}
-	binary := buildPoisoned(t)
+	binary := plant.Lay(t, poison()...).Program(t)
 	scenario := func(name string, workers int, test func(*supervised)) {
 		t.Run(fmt.Sprint(name, " on ", workers), func(t *testing.T) {
 			t.Parallel()
