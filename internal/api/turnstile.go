@@ -11,18 +11,18 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// A lane is a kind of call. A tenant has a turnstile for each, so that neither
+// A tenant has a turnstile for each callKind, so that neither
 // its polling nor its downloads hold up its own new crawls.
-type lane int
+type callKind int
 
 const (
-	reads lane = iota
+	reads callKind = iota
 	writes
 	downloads
 	previews
 )
 
-func (rt route) lane() lane {
+func (rt route) kind() callKind {
 	switch {
 	case rt.download:
 		return downloads
@@ -34,7 +34,7 @@ func (rt route) lane() lane {
 	return writes
 }
 
-// bounds are what one tenant may ask of one coordinator in one lane.
+// bounds are what one tenant may ask of one coordinator for one kind of call.
 type bounds struct {
 	running   int
 	perSecond rate.Limit
@@ -43,8 +43,8 @@ type bounds struct {
 
 // The bounds lie well above honest use: 300 new crawls in a second, or thousands
 // of crawls polled every second.
-func (l lane) bounds() bounds {
-	switch l {
+func (k callKind) bounds() bounds {
+	switch k {
 	case reads:
 		return bounds{running: 32, perSecond: 5000, burst: 20_000}
 	case writes:
@@ -68,7 +68,7 @@ const bytesPerCall = 8 << 10
 
 var errTooManyCalls = fmt.Errorf("%w: this tenant is making too many calls at once", ErrRefused)
 
-// A turnstile bounds the calls of one tenant in one lane. Calls beyond the
+// A turnstile bounds one kind of call from one tenant. Calls beyond the
 // bounds wait behind that tenant's own, and so take nothing from anyone else.
 type turnstile struct {
 	pace    *rate.Limiter
@@ -114,14 +114,14 @@ type turnstiles struct{ byKey sync.Map }
 
 type turnstileKey struct {
 	tenant string
-	lane   lane
+	kind   callKind
 }
 
 func (ts *turnstiles) of(tenant string, rt route) *turnstile {
-	key := turnstileKey{tenant, rt.lane()}
+	key := turnstileKey{tenant, rt.kind()}
 	t, ok := ts.byKey.Load(key)
 	if !ok {
-		t, _ = ts.byKey.LoadOrStore(key, newTurnstile(key.lane.bounds()))
+		t, _ = ts.byKey.LoadOrStore(key, newTurnstile(key.kind.bounds()))
 	}
 	return t.(*turnstile)
 }

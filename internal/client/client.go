@@ -281,12 +281,6 @@ func (c *Client) DeleteCrawl(ctx context.Context, id string) error {
 	return c.remove(ctx, crawlPath(id))
 }
 
-// Partitions says which worker holds a crawl.
-func (c *Client) Partitions(ctx context.Context, id string) ([]api.Partition, error) {
-	list, err := get[api.PartitionList](ctx, c, crawlPath(id)+"/partitions")
-	return list.Partitions, err
-}
-
 // Await polls a crawl until it has ended or is paused, and shows each reading to
 // observe. It waits through a suspension, which some person means to lift.
 func (c *Client) Await(ctx context.Context, id string, observe func(api.Crawl)) (api.Crawl, error) {

@@ -124,19 +124,6 @@ func (g *Gate) Leave(now time.Time, lease string) {
 	g.settleTouched(at)
 }
 
-// Unheard lists the leases that the gate still has to hear from before it grants
-// anything. Ending a lease that stays on this list is the only way forward.
-func (g *Gate) Unheard() []string {
-	var leases []string
-	for lease, s := range g.sessions {
-		if s.unheard {
-			leases = append(leases, lease)
-		}
-	}
-	slices.Sort(leases)
-	return leases
-}
-
 // Handle takes an agent's reports and returns its orders.
 func (g *Gate) Handle(now time.Time, req *wire.GateRequest) *wire.GateReply {
 	reply := &wire.GateReply{Epoch: g.epoch}

@@ -197,12 +197,21 @@ func TestNewGateWaitsForEveryLease(t *testing.T) {
 	s.replaceLeader(0, 0)
 	c := s.crawl(Policy{1, 1, second})
 	s.run(5 * second)
-	if got := s.leader().gate.Unheard(); !slices.Equal(got, []string{s.workers[4].lease}) || s.start(c) != never {
+	if got := unheardLeases(s.leader().gate); !slices.Equal(got, []string{s.workers[4].lease}) || s.start(c) != never {
 		t.Errorf("unheard: %v; first request after %v", got, s.start(c))
 	}
 	if s.run(6 * second); s.start(c) == never {
 		t.Error("no request although every lease has been heard")
 	}
+}
+
+func unheardLeases(g *Gate) (leases []string) {
+	for lease, s := range g.sessions {
+		if s.unheard {
+			leases = append(leases, lease)
+		}
+	}
+	return leases
 }
 
 func TestDemandOfASharedHostFollowsTheWeights(t *testing.T) {

@@ -86,7 +86,7 @@ const (
 // An outbox lists the claims that the next messages must speak of, urgent ones
 // first. Each claim has a mark, which keeps it from being listed twice.
 type outbox[T any] struct {
-	lanes [urgent + 1][]posting[T]
+	lists [urgent + 1][]posting[T]
 	size  int
 }
 
@@ -101,7 +101,7 @@ func (o *outbox[T]) post(claim *T, mark *urgency, u urgency) {
 	}
 	if *mark < u {
 		*mark = u
-		o.lanes[u] = append(o.lanes[u], posting[T]{claim, mark})
+		o.lists[u] = append(o.lists[u], posting[T]{claim, mark})
 	}
 }
 
@@ -113,17 +113,17 @@ func (o *outbox[T]) take() []*T {
 }
 
 func (o *outbox[T]) drain(batch []*T, u urgency, limit int) []*T {
-	lane := o.lanes[u]
-	for ; len(lane) > 0 && len(batch) < limit; lane = lane[1:] {
-		if p := lane[0]; *p.mark == u {
+	list := o.lists[u]
+	for ; len(list) > 0 && len(batch) < limit; list = list[1:] {
+		if p := list[0]; *p.mark == u {
 			*p.mark = unposted
 			o.size--
 			batch = append(batch, p.claim)
 		}
 	}
-	if len(lane) == 0 {
-		lane = nil
+	if len(list) == 0 {
+		list = nil
 	}
-	o.lanes[u] = lane
+	o.lists[u] = list
 	return batch
 }
