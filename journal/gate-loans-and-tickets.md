@@ -34,7 +34,7 @@ Fifty crawls, one connection. The figure is how busy the host is, against one cr
 | when the rest is over (`lead = 0`) | 98.0% | 82.8% | 96.9% |
 | **50 ms before** | 98.6% | 90.4% | 100% |
 
-I expected the lead to hide the network altogether. It hides only the doorbell and the call. Nodes share no clock,
+I expected those 50 ms to hide the network altogether. It hides only the doorbell and the call. Nodes share no clock,
 so "this request ended 2 ms ago" and "begin in 40 ms" are each stretched by their own transit, and every rest at a
 shared host is one round trip too long. That is the side to err on, and it stays.
 

@@ -1,0 +1,101 @@
+# Journal
+
+One page for each decision: the problem, what was tried, the numbers with the commands that repeat them, and what we
+guessed wrong. A page tells how things stood when it was written; [docs/architecture.md](../docs/architecture.md) tells
+how they stand now, and explains the words.
+
+"The design" is the plan that we began with. It rested on four *spikes*, throwaway programs that are kept in the history:
+`git show 4718f21:spikes/ledger/RESULTS.md`, and likewise `frontier`, `objectstore` and `peers`. In commands, `lab` is
+`go run ./lab/cmd/lab`.
+
+## Start here
+1. [One pack, one commit](one-pack-one-commit.md): how a page is saved exactly once.
+2. [Leases and the reaper](leases-and-the-reaper.md): why a dead worker's crawls move, and a healthy one's do not.
+3. [Slot-time, not requests](slot-time-not-requests.md): what a fair share is.
+4. [Runs, not Pebble](frontier-runs-not-pebble.md): the largest departure from the design.
+5. [Judging from outside](judging-from-outside.md): why the results can be believed.
+
+## Saving pages
+| | decided |
+|---|---|
+| [One pack, one commit](one-pack-one-commit.md) | A worker uploads one object and runs one transaction for all its crawls, each fenced by itself |
+| [The commit interval](commit-interval.md) | One second, and up to five when the ledger is slow or has very many crawls |
+| [A log in four pieces](log-in-four-pieces.md) | Pieces merge by the ski-rental rule, so a resume is four reads at any age |
+| [Packs, or WARCs written once](packs-or-warcs-written-once.md) | Both were built. Packs stay, although every byte is written twice |
+| [Sealing](sealing.md) | Any worker copies records into WARC files, with no lease and no disk |
+| [Garbage collection](garbage-collection.md) | A floor on generations, which commits check, and not an object's age |
+| [Retention](retention.md) | Ended crawls move from the ledger to the store |
+| [The object store](object-store.md) | A folder or S3, tested against Ceph; uploads are signed whole, and hedged within a budget |
+
+## The ledger, and failures
+| | decided |
+|---|---|
+| [etcd as the ledger](etcd-as-the-ledger.md) | One etcd group, inside the coordinators, is enough |
+| [The mirror, and group commit](mirror-and-group-commit.md) | Coordinators decide on a copy in memory, and send etcd batches to check |
+| [The disk guard](the-disk-guard.md) | A coordinator never votes from a disk that might be old |
+| [Admission](admission.md) | Any coordinator admits a crawl in one transaction, and limits are still exact |
+| [Leases and the reaper](leases-and-the-reaper.md) | Plain keys, because etcd's own leases evicted healthy workers |
+| [Ending a dead lease](ending-a-dead-lease.md) | A restarted worker proves its predecessor dead, and does not wait out its lease |
+| [Answering a cancel](answering-a-cancel.md) | The answer waits until the holder has stopped |
+
+## Fair shares, and politeness
+| | decided |
+|---|---|
+| [Slot-time, not requests](slot-time-not-requests.md) | A crawl pays for the time that its requests are open |
+| [Local and global fairness](local-and-global-fairness.md) | The leader divides all slots; large crawls borrow other workers, and small ones move |
+| [Headroom and aborts](headroom-and-aborts.md) | A new crawl needs both a few idle slots and the right to abort a slow fetch |
+| [Loans and tickets](gate-loans-and-tickets.md) | A host that one crawl wants is lent to it; one that several want is given out turn by turn |
+| [Politeness through faults](gate-through-faults.md) | A new leader relearns who has which host, and assumes the worst of leases that were lost |
+
+## Keeping crawls apart
+| | decided |
+|---|---|
+| [A siege of hostile sites](a-siege-of-hostile-sites.md) | Slow pages take short turns at the CPU, and links, spool files and robots.txt have bounds |
+| [Poison and cells](poison-and-cells.md) | Only a dead worker's own evidence accuses a crawl, which is then tried in a child process |
+| [Bounds for each tenant](api-bounds-per-tenant.md) | A tenant's calls wait behind its own, and are charged by their size |
+
+## The frontier
+| | decided |
+|---|---|
+| [Runs, not Pebble](frontier-runs-not-pebble.md) | Sorted runs of our own in the store, since Pebble needed more than a worker's core |
+| [Queues and hosts](frontier-queue-and-hosts.md) | One queue sorted by host, and a record for each host in place of tombstones |
+| [Hash and compression](frontier-hash-and-compression.md) | Fingerprints by GMAC and AES; blocks by S2 |
+
+## The cost of a page
+| | decided |
+|---|---|
+| [Beside Heritrix and Wget](the-cost-of-a-page.md) | The comparison, where the CPU goes, and three savings not taken |
+| [The HTTP client](fetch-client.md) | Our own, for the bytes as they came and no hidden retries |
+| [Finding links](links-scanner.md) | A scanner and a resolver of our own, with the libraries as oracles |
+| [Compression levels](warc-compression-levels.md) | The cheapest level that stays within 15% of gzip's default, by a record's size |
+| [A deflate for short records](a-deflate-for-short-records.md) | An encoder of our own under 64 KiB, for a quarter less time |
+| [Wake-ups](wake-ups.md) | Coarser timers and fewer rounds of raft, and not fewer calls |
+
+## Scale
+| | decided |
+|---|---|
+| [The baseline](baseline.md) | The first working version, run alternately with a later one |
+| [A thousand workers](a-thousand-workers.md) | What it took to run them on one machine, and what still fails there |
+
+## Users and operators
+| | decided |
+|---|---|
+| [Exports on demand](exports-on-demand.md) | A coordinator makes indexes, logs and WACZ when asked, so that no page pays for them |
+| [Truncated records](warc-truncated-records.md) | They keep the site's bytes, even where a validator objects |
+| [Watching the promises](watching-the-promises.md) | Coordinators measure from their mirrors; workers have no metrics of their own |
+| [Supervising a local cluster](supervising-a-local-cluster.md) | Nodes outlive `up`, and the next `up` finds them by their locks |
+
+## Security
+| | decided |
+|---|---|
+| [Between nodes](node-security.md) | Mutual TLS with one key, derived from one secret |
+| [Validate what is decoded](validate-what-is-decoded.md) | A request is decoded once, so the handler gets what was checked |
+| [A dashboard without cookies](dashboard-without-cookies.md) | The token travels in a header, no text becomes markup, and downloads use tickets |
+| [Attacking the API](attacking-the-api.md) | Six ways to do harm, and their fixes |
+
+## Testing
+| | decided |
+|---|---|
+| [Judging from outside](judging-from-outside.md) | The lab imports none of the system, and judges by what clients and sites saw |
+| [Seeded fault tests](seeded-fault-tests.md) | Whole clusters on a simulated clock, what they found, and the bugs planted to test them |
+| [Ports for local clusters](ports-for-local-clusters.md) | A port is held by a token for as long as its cluster lives |
