@@ -19,7 +19,8 @@ faults. All of that flatters it. On the finite site its counts added up to exact
     TMPDIR=/dev/shm scripts/split.py ./fairshare ./labtool 6 many:lend many:split6 zipf:lend zipf:split6 ...
 
 Six workers with `GOMAXPROCS=1`, the sites and a folder store in memory on one 8-core VM. Three runs each,
-alternately, on two VMs; every run is shown. Endless sites are measured from the 10th second to the 25th.
+alternately, on two VMs, before the change to the sieve that is described below; every run is shown.
+Endless sites are measured from the 10th second to the 25th.
 
 | site | | lend | split in six |
 |---|---|---|---|
@@ -34,7 +35,7 @@ alternately, on two VMs; every run is shown. Endless sites are measured from the
 | | thousand URLs/s | 68, 76, 74 | 119, 121, 138 |
 
 Read pages beside URLs. Each page of `tiny` brings five URLs, so the lender's sieve was falling behind, and 22,000
-pages a second would not have lasted. Three partitions that also lend admitted 320,000 and 293,000 URLs a second on `dense`.
+pages a second would not have lasted. Three partitions that also lend admitted 320,000, 293,000 and 238,000 URLs a second on `dense`.
 
 ## The choice
 Lending stays. It meets both targets, the second seven times over. It is 2.6 times as fast on one huge host, which no
@@ -72,7 +73,7 @@ pages a second). None of that was in the idea.
 ## The holder's cost
 It was 52 µs a page, a third of it the sieve, a quarter taking links in, and a tenth just finding each link's host.
 Borrowers now drop links that they have lately reported, and a fingerprint reuses the host of the link before. That
-made it 46 µs, in one pair of profiles on a busy machine. The lab's pages link evenly to earlier ones, so few links
+made it 46 µs, in one pair of profiles on a busy machine; about half of that gain is the holder fetching less itself. The lab's pages link evenly to earlier ones, so few links
 repeat; menus would. We had expected encoding and calls to matter, and they are under a tenth.
 
 The real limit was elsewhere. The sieve rested after every 2 ms, and got a fifth of a core that was a third idle. Short
