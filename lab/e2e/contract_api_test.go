@@ -277,7 +277,7 @@ func patchingExclude(u user) {
 
 	// A long rest must not outlast the setting that asked for it.
 	j = u.submit(u.web.site("hastened.test", broad(3, 0)), `"politeness": {"delay_ms": 60000, "robots": "ignore"}`)
-	j.saves(1)
+	eventually(u.T, "the first page is saved", func() bool { return j.get("").number("progress.saved") == 1 })
 	j.patch("{" + hasty + "}")
 	j.finishes("hastened.test", "/ /1 /2 /3", 0)
 }
