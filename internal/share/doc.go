@@ -16,5 +16,7 @@
 // so a slot that it misses now can be made up later. A prompt crawl, typically
 // a small polite one, has a demand near or below its share: every moment that
 // it waits is lost for good. Prompt crawls therefore go first, up to a ceiling,
-// and hungry ones take turns at the rest.
+// and hungry ones take turns at the rest. Going first is worth nothing while every
+// slot is taken, so the Slicer also forecasts when their connections will be back
+// from their rests, and leaves a slot idle if filling it would keep one waiting.
 package share

@@ -231,7 +231,7 @@ func (w *worker) rest(elapsed float64) {
 }
 
 // starvesBorrowers reports whether the crawl has demand left, and borrowers
-// with CPU to spare that go short of visits.
+// with CPU to spare that go short of more slots than its holder has given up.
 func (a *account) starvesBorrowers() bool {
 	if a.busy > 0.85*a.demand.Slots {
 		return false
@@ -242,5 +242,5 @@ func (a *account) starvesBorrowers() bool {
 			short += pt.booked
 		}
 	}
-	return short > a.home.booked
+	return short > max(a.home.booked, a.holder.rested)
 }
