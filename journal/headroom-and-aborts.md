@@ -1,5 +1,7 @@
 # Headroom against aborting
 
+*Holds and headroom have since given way to [a forecast](keeping-slots-by-forecast.md). Aborts are as described here.*
+
 ## The problem
 Slots are a hard limit, and giants fill them. Going first in the queue is enough while slots come free every
 few milliseconds. When giants' fetches take 30 s, a new crawl, or a polite one back from its rest, needs a

@@ -41,7 +41,9 @@ it runs, and a waiting visit ties up a connection. A crawl with one connection, 
   and the slow one took all the slots. A crawl that already runs at home now counts as a third
   of its size.
 
-## Where it falls short
+## Where it fell short
+These figures are from before [the forecast](keeping-slots-by-forecast.md), which has the later ones.
+
 The targets are 95% in every five minutes, and 90% in every 30 seconds for crawls owed a slot or more with
 fetches under 2 s. The tests run seed 1, on which the constants were tuned most. With `FAIRSHARE_SEEDS=8`,
 12 checks miss a target: the worst five minutes are 0.929 and the worst 30 seconds 0.874. None breaks the

@@ -21,6 +21,9 @@ simulated**, from seed 1 at b913b00. Each is the part of its share that the wors
 The two losers kept 100% of the slots busy, against 98%, and fetched far less: slow sites had the slots.
 They stay in the tests, which fail if the judge ever finds them fair.
 
+On real processes, with the same round robin planted in the slicer, the worst 30 seconds were 21.6% against 96.8%,
+and in a later run 20.0% against 98.3% (`FAIRSHARE_TEST_LONG=1 go test -v -run Planted ./lab/e2e`).
+
 ## The design
 A flow earns slot-time at the rate of its grant and pays while its requests run. Its account is kept as the
 time by which it will have earned what it has used. That stands still while nothing runs, so flows that only
@@ -30,7 +33,8 @@ credit cannot be spent all at once on slots that then stay taken.
 
 ## What we got wrong on the way
 - **Fair to each slow crawl is not enough.** Many slow crawls with fractions of a slot can coincide, and a
-  quick one beside them is squeezed until they end. Crawls slower than 2 s are now capped as a class too.
+  quick one beside them is squeezed until they end. Crawls slower than 2 s were capped as a class, until
+  [a cap on each](keeping-slots-by-forecast.md) did as well.
 - **Strict priority for polite crawls starved small hungry ones**, down to nothing in five minutes, when a
   large crawl with a backlog counted as polite. Fewer crawls count as prompt now, and a flow that is about to
   lose credit competes with them.
