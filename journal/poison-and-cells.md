@@ -25,7 +25,7 @@ its own that is marked as draining, so the rules for placing and borrowing alrea
 5 minutes, doubles with each further strike, and is forgotten an hour later. Only a death in a cell pauses a
 crawl, so misleading evidence costs an innocent one some minutes of speed.
 
-    go test ./lab/e2e -run Poison -v
+    FAIRSHARE_TEST_LONG=1 go test ./lab/e2e -run Poison -v
 
 The triggers are laid over the source with `go build -overlay`. Five innocent crawls run beside each:
 

@@ -30,6 +30,14 @@ func need(t *testing.T, present bool, what string) {
 	}
 }
 
+// long leaves a test to CI, so that `go test ./...` takes a few minutes even on two cores.
+func long(t *testing.T) {
+	t.Helper()
+	if os.Getenv("FAIRSHARE_TEST_LONG") == "" || testing.Short() {
+		t.Skip("set FAIRSHARE_TEST_LONG=1")
+	}
+}
+
 // run fails the test unless the audit passes. It returns the report and the folder of results.
 func run(t *testing.T, o lab.Options, workload string, overrides ...string) (*audit.Report, string) {
 	t.Helper()
@@ -87,6 +95,7 @@ func TestNothingIsLostOrDoubledWhileNodesFailOnS3(t *testing.T) {
 }
 
 func TestDrainingWorkersRefetchNothing(t *testing.T) {
+	long(t)
 	run(t, lab.Options{}, "drain")
 }
 

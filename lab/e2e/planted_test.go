@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"os"
 	"slices"
 	"testing"
 
@@ -73,9 +72,7 @@ func TestBugsCanStillBePlanted(t *testing.T) {
 }
 
 func TestAuditCatchesPlantedBugs(t *testing.T) {
-	if os.Getenv("FAIRSHARE_TEST_LONG") == "" || testing.Short() {
-		t.Skip("builds the program once for each bug; set FAIRSHARE_TEST_LONG=1")
-	}
+	long(t) // it builds the program once for each bug
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()

@@ -63,6 +63,9 @@ func TestPoison(t *testing.T) {
 	binary := plant.Lay(t, poison()...).Program(t)
 	scenario := func(name string, workers int, test func(*supervised)) {
 		t.Run(fmt.Sprint(name, " on ", workers), func(t *testing.T) {
+			if workers == 3 { // each of these also runs on one worker
+				long(t)
+			}
 			t.Parallel()
 			test(supervise(t, binary, workers))
 		})
