@@ -50,7 +50,8 @@ func (s *server) schema(t reflect.Type) *huma.Schema {
 // a ticket or a token of its own: for "*", browsers add no credentials.
 func allowOtherOrigins(h http.Header) {
 	h.Set("Access-Control-Allow-Origin", "*")
-	h.Set("Access-Control-Expose-Headers", "Accept-Ranges, Content-Disposition, Content-Length, Content-Location, Content-Range, ETag, Location, Retry-After")
+	h.Set("Access-Control-Expose-Headers",
+		"Accept-Ranges, Content-Disposition, Content-Length, Content-Location, Content-Range, ETag, Location, Retry-After")
 }
 
 func answerPreflight(w http.ResponseWriter, _ *http.Request) {

@@ -156,10 +156,12 @@ func addFetchFlags(flags *pflag.FlagSet, cfg *worker.Config, memoryFlag string) 
 	cfg.MemoryBytes = 512 << 20
 	flags.IntVar(&cfg.Slots, "slots", 64, "requests that a worker has open at once")
 	flags.Var((*byteSize)(&cfg.MemoryBytes), memoryFlag, "a worker's memory")
-	flags.DurationVar(&cfg.CommitInterval, "commit-interval", worker.DefaultCommitInterval, "the time between a crawl's commits, and so the most work that a crash undoes")
+	flags.DurationVar(&cfg.CommitInterval, "commit-interval", worker.DefaultCommitInterval,
+		"the time between a crawl's commits, and so the most work that a crash undoes")
 	flags.StringVar(&cfg.Contact, "contact", "", "a `URL` or e-mail address for site owners, sent in the User-Agent")
 	flags.Var((*prefixes)(&cfg.AllowNets), "allow-net", "a loopback, private or link-local network that may be crawled (repeatable)")
-	flags.StringArrayVar(&cfg.ConnectTo, "connect-to", nil, "dial these addresses in place of DNS, by a `rule` like '*.test=HOST:PORT[,...]' (repeatable)")
+	flags.StringArrayVar(&cfg.ConnectTo, "connect-to", nil,
+		"dial these addresses in place of DNS, by a `rule` like '*.test=HOST:PORT[,...]' (repeatable)")
 }
 
 // fetchArguments is the inverse of addFetchFlags, for the worker command.

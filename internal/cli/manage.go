@@ -110,8 +110,10 @@ func showCrawl(w io.Writer, c api.Crawl) {
 		row(w, "exclude", pattern)
 	}
 	row(w, "weight", c.Weight)
-	row(w, "politeness", fmt.Sprintf("%s a host, %v rest, %s robots.txt", plural(c.Politeness.Connections, "connection"), c.Politeness.Delay(), c.Politeness.Robots))
-	row(w, "limits", fmt.Sprintf("pages %s, frontier %s, slots %s", orNone(c.Limits.MaxPages), orNone(c.Limits.MaxFrontier), orNone(c.Limits.MaxSlots)))
+	row(w, "politeness", fmt.Sprintf("%s a host, %v rest, %s robots.txt",
+		plural(c.Politeness.Connections, "connection"), c.Politeness.Delay(), c.Politeness.Robots))
+	row(w, "limits", fmt.Sprintf("pages %s, frontier %s, slots %s",
+		orNone(c.Limits.MaxPages), orNone(c.Limits.MaxFrontier), orNone(c.Limits.MaxSlots)))
 	row(w, "created", c.CreatedAt.Local().Format(time.DateTime))
 	if c.FinishedAt != nil {
 		row(w, "ended", c.FinishedAt.Local().Format(time.DateTime))

@@ -49,7 +49,8 @@ func upkeepFlags(p *upkeep.Policy) *pflag.FlagSet {
 	flags.Var((*byteSize)(&p.SealBytes), "seal-size", "seal a crawl's records into a WARC file once they have this `size`")
 	flags.DurationVar(&p.SealAge, "seal-age", p.SealAge, "and once they have this age")
 	flags.DurationVar(&p.CollectEvery, "gc-period", p.CollectEvery, "the time between garbage collections")
-	flags.DurationVar(&p.Grace, "gc-grace", p.Grace, "how long an upload may wait for its commit before its pages must be fetched again; even 0 loses nothing")
+	flags.DurationVar(&p.Grace, "gc-grace", p.Grace,
+		"how long an upload may wait for its commit before its pages must be fetched again; even 0 loses nothing")
 	flags.DurationVar(&p.KeepEnded, "keep-ended", p.KeepEnded, "move an ended crawl's record from the ledger to the store after this time")
 	flags.IntVar(&p.MaxEnded, "max-ended", p.MaxEnded, "and whenever the ledger has more ended crawls than this")
 	flags.DurationVar(&p.KeepKeys, "keep-keys", p.KeepKeys, "remember an Idempotency-Key for this long, unless there are 500,000 newer ones")
@@ -98,8 +99,10 @@ func coordinatorCommand() *cobra.Command {
 	flags.IntVar(&cfg.MaxRunning, "max-running", 0, maxRunningUsage)
 	flags.AddFlagSet(upkeepFlags(&cfg.Upkeep))
 	cfg.WarmRate, cfg.ExportDiskBytes = coordinator.DefaultWarmRate, export.DefaultDiskBytes
-	flags.Var((*byteSize)(&cfg.WarmRate), "warm-rate", "how much all workers together may read each second to cache the frontiers that they take over")
-	flags.Var((*byteSize)(&cfg.ExportDiskBytes), "export-disk", "the most disk that indexes, logs and reports may take under --data; one tenant gets half")
+	flags.Var((*byteSize)(&cfg.WarmRate), "warm-rate",
+		"how much all workers together may read each second to cache the frontiers that they take over")
+	flags.Var((*byteSize)(&cfg.ExportDiskBytes), "export-disk",
+		"the most disk that indexes, logs and reports may take under --data; one tenant gets half")
 	flags.StringVar(&cfg.TLSCert, "tls-cert", "", "serve the API over HTTPS with this certificate `file`")
 	flags.StringVar(&cfg.TLSKey, "tls-key", "", "the `file` with that certificate's key")
 	logs.add(flags)

@@ -14,7 +14,8 @@ const (
 	bytesPerCrawl  = 1 << 10 // apart from its spec and seeds
 )
 
-var errTenantFull = fmt.Errorf("%w: the tenant's crawls take all of its %d MiB of the ledger; delete some, or wait until those that have ended move to the store",
+var errTenantFull = fmt.Errorf("%w: the tenant's crawls take all of its %d MiB of the ledger; "+
+	"delete some, or wait until those that have ended move to the store",
 	ErrRefused, maxTenantBytes>>20)
 
 // weigh adds a crawl to its tenant's bytes, or with a sign of -1 takes it away.

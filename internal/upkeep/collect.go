@@ -105,7 +105,8 @@ func (c *collector) mark(ctx context.Context, roots []ledger.Root, floor int64) 
 			defer m.mu.Unlock()
 			if err != nil {
 				m.unknown = append(m.unknown, [2]int64{position.OldestGeneration, position.NewestGeneration})
-				return fmt.Errorf("keeping generations %d to %d for crawl %s: %w", position.OldestGeneration, position.NewestGeneration, root.Crawl, err)
+				return fmt.Errorf("keeping generations %d to %d for crawl %s: %w",
+					position.OldestGeneration, position.NewestGeneration, root.Crawl, err)
 			}
 			m.addLocked(needed)
 			if root.Head.Holder == "" {

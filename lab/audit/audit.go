@@ -195,7 +195,10 @@ func (s *story) prepare() {
 }
 
 func highest(a, b record.Progress) record.Progress {
-	return record.Progress{Saved: max(a.Saved, b.Saved), Failed: max(a.Failed, b.Failed), Discovered: max(a.Discovered, b.Discovered), Bytes: max(a.Bytes, b.Bytes)}
+	return record.Progress{
+		Saved: max(a.Saved, b.Saved), Failed: max(a.Failed, b.Failed),
+		Discovered: max(a.Discovered, b.Discovered), Bytes: max(a.Bytes, b.Bytes),
+	}
 }
 
 // knownAt returns the highest counts that clients had been told before t.

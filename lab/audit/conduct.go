@@ -146,7 +146,8 @@ func (s *story) checkRetryAfter() {
 		}
 		for j := i + 1; j < len(s.requests) && s.requests[j].Start < refusal.End+web.RetryAfter; j++ {
 			if r := s.requests[j]; r.Ref.Host() == refusal.Ref.Host() && r.Start > heard && !s.frozen(j) {
-				s.breach(Politeness, "was told to retry after %v at %s, and asked for %s at %s", web.RetryAfter, at(refusal.End), s.site.URL(r.Ref), at(r.Start))
+				s.breach(Politeness, "was told to retry after %v at %s, and asked for %s at %s",
+					web.RetryAfter, at(refusal.End), s.site.URL(r.Ref), at(r.Start))
 			}
 		}
 	}

@@ -79,7 +79,8 @@ func (a *auditor) measureFault(f record.Fault, r *Report) Fault {
 // pace divides the requests that a crawl made in a fault's aftermath by those in the same
 // time before it. It is for endless crawls that the fault did not hit.
 func (s *story) pace(f record.Fault) (float64, bool) {
-	if _, hit := s.hitBy(f); hit || s.Plan.MustEnd() || len(s.Plan.Actions) > 0 || s.Submit.Sent > f.At-2*aftermath || s.wantedUntil() < f.At+aftermath {
+	if _, hit := s.hitBy(f); hit || s.Plan.MustEnd() || len(s.Plan.Actions) > 0 ||
+		s.Submit.Sent > f.At-2*aftermath || s.wantedUntil() < f.At+aftermath {
 		return 0, false
 	}
 	until := func(t time.Duration) int {
@@ -144,7 +145,8 @@ func (o Orphan) String() string {
 	if o.Saved > never.Seconds()/2 {
 		return fmt.Sprintf("%s with %s URLs: not before the run ended", o.Crawl, humanize.Comma(o.Discovered))
 	}
-	return fmt.Sprintf("%s with %s URLs: asked at %.2f s, answered at %.2f s, saved by %.2f s", o.Crawl, humanize.Comma(o.Discovered), o.Asked, o.Answered, o.Saved)
+	return fmt.Sprintf("%s with %s URLs: asked at %.2f s, answered at %.2f s, saved by %.2f s",
+		o.Crawl, humanize.Comma(o.Discovered), o.Asked, o.Answered, o.Saved)
 }
 
 func (t Traffic) String() string {

@@ -193,7 +193,8 @@ func showRatio(r float64) string { return fmt.Sprintf("%.2f", r) }
 func (r *Report) String() string {
 	var p printer
 	t := r.Totals
-	p.row(r.Workload, "seed %d: %d crawls saved %s pages in %.0f s (%.0f a second)", r.Seed, t.Crawls, humanize.Comma(t.Saved), r.Seconds, float64(t.Saved)/r.Seconds)
+	p.row(r.Workload, "seed %d: %d crawls saved %s pages in %.0f s (%.0f a second)",
+		r.Seed, t.Crawls, humanize.Comma(t.Saved), r.Seconds, float64(t.Saved)/r.Seconds)
 	p.row("requests", "%s, of which %d aborted and %d refetched", humanize.Comma(int64(t.Requests)), t.Aborted, t.Refetched)
 	if t.Queued+t.Refused > 0 {
 		p.row("admission", "%d crawls queued, %d refused at first", t.Queued, t.Refused)
@@ -247,7 +248,8 @@ func (r *Report) printCost(p *printer) {
 		for _, g := range f.Growth {
 			rates = append(rates, fmt.Sprintf("%.0f", g.PerSecond/1000))
 		}
-		p.row("largest frontier", "%s URLs (%s implied); thousands a second: %s", humanize.Comma(f.Discovered), humanize.Comma(f.Implied), strings.Join(rates, " "))
+		p.row("largest frontier", "%s URLs (%s implied); thousands a second: %s",
+			humanize.Comma(f.Discovered), humanize.Comma(f.Implied), strings.Join(rates, " "))
 	}
 	c := r.Cost
 	if c.PagesPerCPUSecond > 0 {

@@ -151,7 +151,8 @@ func (s *story) checkNotAheadOfSite() {
 	for _, status := range s.Statuses {
 		possible := sort.Search(len(sent), func(i int) bool { return sent[i] > status.Received })
 		if status.Received < s.final.Sent && status.Saved > int64(possible) {
-			s.breach(Counts, "showed %d saved at %s, when only %d of its archive's pages had been served", status.Saved, at(status.Received), possible)
+			s.breach(Counts, "showed %d saved at %s, when only %d of its archive's pages had been served",
+				status.Saved, at(status.Received), possible)
 			return
 		}
 	}

@@ -86,7 +86,8 @@ func (d *Driver) createTenants(ctx context.Context, crawls int) error {
 	return inParallel(ctx, 8, settings.Count, func(ctx context.Context, i int) error {
 		var tenant struct{ Token string }
 		a := d.persist(ctx, request{kind: "tenant", method: http.MethodPost, path: "/v1/tenants", token: d.Token, body: map[string]any{
-			"name": d.prefix + strconv.Itoa(i), "max_running": orAll(settings.MaxRunning), "max_queued": orAll(settings.MaxQueued), "max_weight": 1000,
+			"name":        d.prefix + strconv.Itoa(i),
+			"max_running": orAll(settings.MaxRunning), "max_queued": orAll(settings.MaxQueued), "max_weight": 1000,
 		}}, &tenant)
 		if d.tenants[i] = tenant.Token; a.status != 201 {
 			return fmt.Errorf("create a tenant: status %d: %s", a.status, a.body)

@@ -34,7 +34,10 @@ const (
 )
 
 func (k Kind) known() bool {
-	return slices.Contains([]Kind{Ordinary, Folder, Tarpit, Endless, Drip, Bomb, Huge, Headers, Million, Swelling, Loop, Calendar, Params, Broken, BadTLS}, k)
+	return slices.Contains([]Kind{
+		Ordinary, Folder, Tarpit, Endless, Drip, Bomb, Huge,
+		Headers, Million, Swelling, Loop, Calendar, Params, Broken, BadTLS,
+	}, k)
 }
 
 // Hostile reports whether responses of this kind may be cut short or malformed.

@@ -156,7 +156,8 @@ func webCommand() *cobra.Command {
 				return err
 			}
 			defer server.Close()
-			fmt.Printf("crawl %s with --connect-to '*.test=%s'\n", web.Site{Name: "example", Pages: 200, LatencyMS: 20}.Graph().URL(web.Seed), server.Address())
+			fmt.Printf("crawl %s with --connect-to '*.test=%s'\n",
+				web.Site{Name: "example", Pages: 200, LatencyMS: 20}.Graph().URL(web.Seed), server.Address())
 			<-c.Context().Done()
 			return nil
 		},
@@ -173,7 +174,8 @@ func loadCommand() *cobra.Command {
 		clusterFile string
 	)
 	c := &cobra.Command{
-		Use: "load WORKLOAD", Short: "Run a workload on a cluster and sites that are already up, and record it for `lab audit`", Args: cobra.ExactArgs(1),
+		Use: "load WORKLOAD", Short: "Run a workload on a cluster and sites that are already up, and record it for `lab audit`",
+		Args: cobra.ExactArgs(1),
 		RunE: func(c *cobra.Command, args []string) (err error) {
 			if err := f.prepare(args[0]); err != nil {
 				return err
@@ -192,7 +194,8 @@ func loadCommand() *cobra.Command {
 	}
 	f.register(c)
 	c.Flags().StringSliceVar(&target.Cluster.API, "api", nil, "the coordinators' URLs; the operator's token is FAIRSHARE_TOKEN")
-	c.Flags().StringVar(&clusterFile, "cluster", "", "the cluster.json of `fairshare up --no-restart` on this machine, to make faults and measure cost")
+	c.Flags().StringVar(&clusterFile, "cluster", "",
+		"the cluster.json of `fairshare up --no-restart` on this machine, to make faults and measure cost")
 	c.Flags().StringSliceVar(&target.Web, "web", nil, "the addresses of all `lab web` servers")
 	c.MarkFlagRequired("web")
 	c.MarkFlagsOneRequired("api", "cluster")
@@ -229,7 +232,8 @@ func auditCommand() *cobra.Command {
 			return conclude(lab.Judge(run, args[0]))
 		},
 	}
-	c.Flags().StringVar(&faultsFile, "faults", "", "a file of faults made by other means, each line: UNIX-SECONDS WHAT NODE[,NODE...] [UNIX-SECONDS-UNDONE]")
+	c.Flags().StringVar(&faultsFile, "faults", "",
+		"a file of faults made by other means, each line: UNIX-SECONDS WHAT NODE[,NODE...] [UNIX-SECONDS-UNDONE]")
 	c.Flags().StringToIntVar(&cpuSeconds, "cpu-seconds", nil, "CPU measured by other means, as in workers=900,store=120")
 	return c
 }
