@@ -44,6 +44,7 @@ how they stand now, and explains the words.
 | [Slot-time, not requests](slot-time-not-requests.md) | A crawl pays for the time that its requests are open |
 | [Local and global fairness](local-and-global-fairness.md) | The leader divides all slots; large crawls borrow other workers, and small ones move |
 | [Headroom and aborts](headroom-and-aborts.md) | A new crawl needs both a few idle slots and the right to abort a slow fetch |
+| [Keeping slots by forecast](keeping-slots-by-forecast.md) | Steady sites free slots in bunches, so the slicer foresees when a polite crawl will be back; this replaced most of the headroom |
 | [Loans and tickets](gate-loans-and-tickets.md) | A host that one crawl wants is lent to it; one that several want is given out turn by turn |
 | [Politeness through faults](gate-through-faults.md) | A new leader relearns who has which host, and assumes the worst of leases that were lost |
 
