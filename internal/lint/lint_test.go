@@ -27,7 +27,7 @@ var layers = []string{
 	"dashboard archive partition",
 	"frontier capture ledger",
 	"fetch pack rpc crash ports",
-	"store share gate links monitor",
+	"store share gate links monitor bulkhead",
 	"crawl robots warc wire",
 	"weburl deflate wait",
 }

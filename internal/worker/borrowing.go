@@ -184,7 +184,7 @@ func (b *borrowing) storePages(ctx context.Context, pages []captured) error {
 	if err != nil {
 		return err
 	}
-	b.flow.account.charge(-size)
+	b.flow.account.Charge(-size)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.stored, b.storing = append(b.stored, batch), false

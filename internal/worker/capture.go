@@ -8,6 +8,7 @@ import (
 	"runtime/pprof"
 	"sync"
 
+	"github.com/harborlight/fairshare/internal/bulkhead"
 	"github.com/harborlight/fairshare/internal/capture"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/fetch"
@@ -23,7 +24,7 @@ const largeBytes = 1 << 20
 // report delivers an outcome that has no records. It takes its turn for the CPU
 // like any other, so that a visit never waits for the source's lock.
 func (f *flow) report(result *wire.Result) {
-	f.submit(f.tenure.light, &f.light, func() { f.deliver(captured{result: result}) })
+	f.submit(func() { f.deliver(captured{result: result}) })
 }
 
 // A response is a task's answer on its way to being captured.
@@ -31,31 +32,31 @@ type response struct {
 	*fetch.Exchange
 	task  *wire.Task
 	terms *partition.Terms
-	plot  *plot
+	plot  *bulkhead.Plot
 }
 
 // capture turns a response into records and links, when the crawl has its turn for the CPU.
-func (f *flow) capture(task *wire.Task, x *fetch.Exchange, terms *partition.Terms, plot *plot) {
+func (f *flow) capture(task *wire.Task, x *fetch.Exchange, terms *partition.Terms, plot *bulkhead.Plot) {
 	held := x.Memory()
-	f.account.charge(held)
+	f.account.Charge(held)
 	r := &response{Exchange: x, task: task, terms: terms, plot: plot}
 	record := func(slow bool) {
 		records := newRecordFile(spoolDir(f.tenure.cfg.Dir))
 		defer records.close()
-		defer plot.release() // its records take about as much
+		defer plot.Release() // its records take about as much
 		result := f.read(records, r, slow)
 		x.Close()
-		f.account.charge(-held)
+		f.account.Charge(-held)
 		if f.ctx.Err() == nil {
 			f.keep(result, records, slow)
 		}
 	}
-	f.submit(f.tenure.light, &f.light, func() {
+	f.submit(func() {
 		if !f.isSlow(r) { // even finding out has a cost
 			record(false)
 			return
 		}
-		f.account.charge(x.Memory() - held)
+		f.account.Charge(x.Memory() - held)
 		held = x.Memory()
 		f.beginCapture()
 		go func() {
@@ -70,13 +71,14 @@ func (f *flow) beginCapture() {
 	f.uncaptured.Add(1)
 }
 
-func (f *flow) submit(l *lane, q *laneQueue, job func()) {
+// submit runs step when the crawl has its turn for the CPU.
+func (f *flow) submit(step func()) {
 	f.beginCapture()
-	l.submit(q, func() {
+	f.tenure.cpu.Submit(&f.cpu, func() {
 		pprof.SetGoroutineLabels(f.ctx)
 		defer pprof.SetGoroutineLabels(f.tenure.ctx) // the goroutine goes on to other crawls
 		defer f.finishCapture()
-		job()
+		step()
 	})
 }
 
@@ -92,7 +94,7 @@ func (f *flow) finishCapture() {
 }
 
 func (f *flow) deliver(c captured) {
-	f.account.charge(c.size())
+	f.account.Charge(c.size())
 	f.links.Add(c.found())
 	f.source.deliver(c)
 }
@@ -111,9 +113,9 @@ func (f *flow) keep(result *wire.Result, records *recordFile, slow bool) {
 		}
 	}
 	if slow { // taking in its links is work too
-		cpu := &turn{lane: f.tenure.light, queue: &f.light}
-		cpu.begin()
-		defer cpu.end()
+		turn := f.tenure.cpu.Turn(&f.cpu)
+		turn.Begin()
+		defer turn.End()
 	}
 	f.deliver(c)
 }
@@ -166,9 +168,9 @@ func addFound(result *wire.Result, found capture.Found) {
 
 func (f *flow) readRobots(w io.Writer, r *response, from capture.Provenance, result *wire.Result, slow bool) error {
 	if slow { // robots.MaxBytes keeps it to one turn
-		cpu := &turn{lane: f.tenure.light, queue: &f.light}
-		cpu.begin()
-		defer cpu.end()
+		turn := f.tenure.cpu.Turn(&f.cpu)
+		turn.Begin()
+		defer turn.End()
 	}
 	file, err := capture.Robots(w, r.Exchange, from)
 	result.RobotsRedirect = file.Redirect
@@ -183,8 +185,8 @@ func (f *flow) readRobots(w io.Writer, r *response, from capture.Provenance, res
 func (f *flow) storeLarge(records *recordFile, found int64) []*wire.Span {
 	// The file takes no memory, but counting it bounds the crawl's use of the disk.
 	size := records.sums.Size()
-	held := min(size, maxAccountBytes/4)
-	f.account.charge(held + found)
+	held := min(size, bulkhead.MaxAccountBytes/4)
+	f.account.Charge(held + found)
 	f.links.Add(found)
 	defer f.release(held, found)
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/bulkhead"
 	"github.com/harborlight/fairshare/internal/crash"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -53,9 +54,9 @@ type flow struct {
 	takeover  *takeover // nil unless the crawl's partition was resumed here
 	unstarted bool      // the crawl has never made a request; guarded by the slots' lock
 	slots     *slotFlow
-	account   *account
-	light     laneQueue
-	lanes     [weights]laneQueue
+	account   *bulkhead.Account
+	cpu       bulkhead.Queue
+	lanes     [sizeClasses]bulkhead.Queue
 	searching chan struct{} // a token for the slow page that is being searched
 	links     atomic.Int64  // bytes of links that are found and not yet stored
 
@@ -84,7 +85,7 @@ func newFlow(ctx context.Context, t *tenure, crawl string, weight int, s source,
 		wake:      newSignal(),
 		visits:    map[int64]*visit{},
 	}
-	f.account = t.budget.open(f.resume)
+	f.account = t.budget.Open(f.resume)
 	return f
 }
 
@@ -101,7 +102,7 @@ func (f *flow) close() {
 	for f.work.Load() > 0 {
 		<-f.wake
 	}
-	f.account.close()
+	f.account.Close()
 	f.tenure.slots.close(f.crawl)
 }
 
@@ -155,16 +156,16 @@ func (f *flow) claimsLeft() int32 {
 }
 
 // pressed reports whether the crawl should store what it holds at once.
-func (f *flow) pressed() bool { return f.links.Load() > bulkyLinkBytes/2 || f.account.pressed() }
+func (f *flow) pressed() bool { return f.links.Load() > bulkyLinkBytes/2 || f.account.Pressed() }
 
 // release gives back the memory of records, and of links, that have been stored.
 func (f *flow) release(records, found int64) {
 	f.links.Add(-found)
-	f.account.charge(-records - found)
+	f.account.Charge(-records - found)
 }
 
 func (f *flow) mayFetch() bool {
-	return f.uncaptured.Load() < maxUncaptured && f.account.mayFetch()
+	return f.uncaptured.Load() < maxUncaptured && f.account.MayFetch()
 }
 
 // awaitRoom returns a channel that is closed when the flow may have room again.

@@ -296,14 +296,14 @@ func (h *holding) demand(now time.Time, period time.Duration) (d *wire.Demand) {
 	if h.tenure.cfg.Cell != nil {
 		d.Slots, d.Limit = min(d.Slots, float64(h.tenure.cfg.Slots)), "trial"
 	}
-	spent := time.Duration(h.busy.Load()+h.flow.light.spent.Load()) + p.BackgroundTime()
+	spent := time.Duration(h.busy.Load()) + h.flow.cpu.Spent() + p.BackgroundTime()
 	d.CpuLoad = min(1, float64(spent-h.reported)/float64(period)/float64(runtime.GOMAXPROCS(0)))
 	h.reported = spent
-	if h.tenure.disk.delays(h.flow.crawl) {
+	if h.tenure.disk.Delays(h.flow.crawl) {
 		d.Limit = "disk"
 	} else if h.flow.uncaptured.Load() >= maxUncaptured {
 		d.Limit = "cpu"
-	} else if !h.flow.account.mayFetch() {
+	} else if !h.flow.account.MayFetch() {
 		d.Limit = "memory"
 		if failing, _ := h.tenure.store.failing(); failing > time.Second {
 			d.Limit = "store"

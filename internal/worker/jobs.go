@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/bulkhead"
 	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -27,10 +28,10 @@ func slowUpload(size int64) time.Duration { return time.Duration(size>>20) * tim
 // runJobs seals and settles any crawl's output, as the leader asks.
 func (t *tenure) runJobs(runner int32) {
 	// Hashing takes turns with the crawls' pages, as one more crawl would.
-	var turns laneQueue
+	var queue bulkhead.Queue
 	sealer := archive.Sealer{Store: t.background, Compute: func(work func()) {
 		done := make(chan struct{})
-		t.light.submit(&turns, func() { work(); close(done) })
+		t.cpu.Submit(&queue, func() { work(); close(done) })
 		<-done
 	}}
 	for failure := ""; t.ctx.Err() == nil && !t.draining.Load(); {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/bulkhead"
 	"github.com/harborlight/fairshare/internal/capture"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/fetch"
@@ -28,28 +29,28 @@ func (f *flow) isSlow(r *response) bool {
 	return r.terms.Scope.HasPatterns() || f.links.Load() > bulkyLinkBytes || capture.Heavy(r.Exchange)
 }
 
-// A weight says how much memory a step of a slow page needs. Each but the first has
+// A sizeClass says how much memory a step of a slow page needs. Each but the first has
 // a lane of its own, so a page never waits for one that is many times as costly.
-type weight int
+type sizeClass int
 
 const (
-	weightless weight = iota // it lies in memory already
-	medium                   // up to mediumBytes
-	heavy                    // a document of up to links.MaxBytes, and its links
-	bulk                     // a larger file, which streams through a compressor
-	weights
+	small  sizeClass = iota // it lies in memory already
+	medium                  // up to mediumBytes
+	heavy                   // a document of up to links.MaxBytes, and its links
+	bulk                    // a larger file, which streams through a compressor
+	sizeClasses
 )
 
-func newLanes(memoryBytes int64) [weights]*lane {
-	return [weights]*lane{
-		medium: newLane(int(max(2, memoryBytes/memoryPerMediumPage)), 1, 0),
-		heavy:  newLane(int(max(1, memoryBytes/memoryPerHeavyPage)), 1, 0),
-		bulk:   newLane(2, 1, 0),
+func newLanes(memoryBytes int64) [sizeClasses]*bulkhead.Lane {
+	return [sizeClasses]*bulkhead.Lane{
+		medium: bulkhead.NewLane(int(max(2, memoryBytes/memoryPerMediumPage)), 1, 0),
+		heavy:  bulkhead.NewLane(int(max(1, memoryBytes/memoryPerHeavyPage)), 1, 0),
+		bulk:   bulkhead.NewLane(2, 1, 0),
 	}
 }
 
-// weigh returns the weights of searching a response, and of recording it.
-func weigh(x *fetch.Exchange) (search, record weight) {
+// classify returns the size classes of searching a response, and of recording it.
+func classify(x *fetch.Exchange) (search, record sizeClass) {
 	if x.Size() > mediumBytes {
 		record = bulk
 	} else if x.Size() > fetch.MemoryBytes {
@@ -57,7 +58,7 @@ func weigh(x *fetch.Exchange) (search, record weight) {
 	}
 	switch {
 	case !links.Searchable(x.Header("Content-Type")) || !capture.Heavy(x):
-		return weightless, record
+		return small, record
 	case x.ContentFits(mediumBytes):
 		return medium, record
 	}
@@ -68,31 +69,31 @@ func weigh(x *fetch.Exchange) (search, record weight) {
 // turns at the CPU. A step keeps its place in a lane no longer than the size of the
 // page explains, so a crawl's patterns hold up no other crawl's pages.
 func (f *flow) captureSlowly(r *response, records *recordFile, from capture.Provenance) (found capture.Found, err error) {
-	cpu := &turn{lane: f.tenure.light, queue: &f.light}
-	r.Pace(cpu.yield)
+	turn := f.tenure.cpu.Turn(&f.cpu)
+	r.Pace(turn.Yield)
 	proceed := func() bool {
-		cpu.yield()
+		turn.Yield()
 		return f.ctx.Err() == nil
 	}
-	run := func(w weight, step func()) {
-		if w != weightless {
-			place := &turn{lane: f.tenure.lanes[w], queue: &f.lanes[w]}
-			place.begin()
-			defer place.end()
+	run := func(class sizeClass, step func()) {
+		if class != small {
+			place := f.tenure.lanes[class].Turn(&f.lanes[class])
+			place.Begin()
+			defer place.End()
 		}
-		cpu.begin()
-		defer cpu.end()
+		turn.Begin()
+		defer turn.End()
 		if err = cmp.Or(err, f.ctx.Err()); err == nil {
 			step()
 		}
 	}
 
-	var search, record weight
+	var search, record sizeClass
 	f.oneSearch(func() crawl.Links {
-		run(weightless, func() { search, record = weigh(r.Exchange) })
+		run(small, func() { search, record = classify(r.Exchange) })
 		run(search, func() { found, err = capture.Search(r.Exchange, from.Entry, r.terms.Scope, proceed) })
 		if r.terms.Scope.HasPatterns() {
-			run(weightless, func() { found = capture.Sift(found, from.Entry, r.terms.Scope, proceed) })
+			run(small, func() { found = capture.Sift(found, from.Entry, r.terms.Scope, proceed) })
 		}
 		return found.Links
 	})

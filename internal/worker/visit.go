@@ -119,7 +119,7 @@ func (v *visit) awaitSlot() bool {
 // try makes one request, and reports whether the visit may go on.
 func (v *visit) try(task *wire.Task) bool {
 	f, limits := v.flow, v.terms.Spec.Limits
-	plot := &plot{disk: f.tenure.disk, crawl: f.crawl}
+	plot := f.tenure.disk.Plot(f.crawl)
 	request := fetch.Request{
 		URL: task.Url, UserAgent: f.userAgent, Referer: task.Via,
 		Timeout: limits.FetchTimeout(), MaxBodyBytes: limits.MaxBodyBytes, Disk: plot,
@@ -132,7 +132,7 @@ func (v *visit) try(task *wire.Task) bool {
 	x, err := f.tenure.fetcher.Do(v.ctx, request)
 	v.lastEnd = time.Now()
 	if err != nil {
-		plot.release()
+		plot.Release()
 	}
 	if err != nil && v.ctx.Err() != nil {
 		v.end.Aborted = true // our own doing, so it is not a try
@@ -154,7 +154,7 @@ func (v *visit) try(task *wire.Task) bool {
 	} else {
 		f.report(&wire.Result{Task: task.Id, Outcome: wire.Outcome_RETRY})
 		x.Close()
-		plot.release()
+		plot.Release()
 	}
 	return v.end.RetryAfterNs == 0
 }

@@ -4,13 +4,15 @@
 // flow, which runs visits: a holding takes them from a partition that the ledger
 // has assigned to this worker, and a borrowing takes them from another worker's.
 //
-// A page goes: rest; wait for a slot (slots); fetch; wait for the CPU (lane);
+// A page goes: rest; wait for a slot (slots); fetch; wait for the CPU;
 // write records and find links; into the partition, or into the borrower's next
 // shipment; into a pack with the other crawls' sections (shipper); commit.
 //
 // Crawls share a few things here, and each is divided fairly and has a bound:
-// slots, CPU, memory for pages on their way to the store (budget), the disk for
-// large ones, and the pools for frontiers and robots.txt. Everything else, goroutines and locks included, is per crawl.
+// slots (package share); the CPU, and the memory and disk for pages on their way to
+// the store (package bulkhead); and the pools for frontiers and robots.txt.
+// Everything else, goroutines and locks included, is per crawl.
+//
 // Nothing on the worker's disk outlives the process, but the evidence of its death,
 // and the name of its lease.
 package worker
@@ -32,6 +34,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/harborlight/fairshare/internal/bulkhead"
 	"github.com/harborlight/fairshare/internal/fetch"
 	"github.com/harborlight/fairshare/internal/frontier"
 	"github.com/harborlight/fairshare/internal/partition"
@@ -76,6 +79,13 @@ const (
 	programBytes = 40 << 20
 	// An idle TLS connection takes 40 KiB.
 	memoryPerIdleConn = 320 << 10
+)
+
+const (
+	// spoolBytes is the disk for responses that do not fit in memory.
+	spoolBytes = 4 << 30
+	// maxOverruns is how many steps may overrun their turn at the CPU without keeping others waiting.
+	maxOverruns = 4
 )
 
 // Parts are a worker's ways to the world.
@@ -220,12 +230,12 @@ type Worker struct {
 	coordinators *coordinators
 	pool         *frontier.Pool
 	slots        *slots
-	budget       *budget
-	disk         *disk
+	budget       *bulkhead.Budget
+	disk         *bulkhead.Disk
 	robots       *partition.RobotsPool
-	light        *lane          // the CPU
-	lanes        [weights]*lane // memory for large pages
-	cells        chan struct{}  // a token for each
+	cpu          *bulkhead.Lane
+	lanes        [sizeClasses]*bulkhead.Lane // memory for large pages
+	cells        chan struct{}               // a token for each
 	succession   Succession
 	born         time.Time
 
@@ -260,10 +270,10 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		coordinators: coordinators,
 		pool:         pool,
 		slots:        newSlots(cfg.Slots),
-		budget:       newBudget(cfg.MemoryBytes / 100 * budgetPercent),
-		light:        newLane(runtime.GOMAXPROCS(0), runtime.GOMAXPROCS(0), maxOverruns),
+		budget:       bulkhead.NewBudget(cfg.MemoryBytes / 100 * budgetPercent),
+		cpu:          bulkhead.NewLane(runtime.GOMAXPROCS(0), runtime.GOMAXPROCS(0), maxOverruns),
 		lanes:        newLanes(cfg.MemoryBytes),
-		disk:         newDisk(spoolBytes),
+		disk:         bulkhead.NewDisk(spoolBytes),
 		robots:       partition.NewRobotsPool(cfg.MemoryBytes / 100 * robotsPercent),
 		cells:        make(chan struct{}, maxCells),
 		succession:   parts.Succession,

@@ -1,4 +1,4 @@
-package worker
+package bulkhead
 
 import (
 	"context"
@@ -6,47 +6,50 @@ import (
 )
 
 const (
-	spoolBytes = 4 << 30
-	// A response may always grow to freeBytes. Slots and maxUncaptured bound how many do.
+	// A response may always grow to freeBytes. The caller bounds how many do.
 	freeBytes = 4 << 20
 	// maxOverdrafts is how many responses may go on when there is no room.
 	maxOverdrafts = 2
 )
 
-// A disk divides the space for responses that do not fit in memory, until their
+// A Disk divides the space for responses that do not fit in memory, until their
 // records are stored.
 //
 // A response waits to grow while the disk, or its crawl's quarter of it, is full.
 // Nothing is freed before a response is whole, so all could wait for ever. Hence
 // a few, of different crawls, get an overdraft: they may grow to their crawl's
 // max_body_bytes, and so make room for the next.
-type disk struct {
+type Disk struct {
 	limit int64
 
 	mu         sync.Mutex
 	used       int64
 	byCrawl    map[string]int64
 	waiting    map[string]int // responses, by crawl
-	overdrafts map[string]*plot
+	overdrafts map[string]*Plot
 	freed      chan struct{} // closed and replaced
 }
 
-// A plot is one response's part of a disk.
-type plot struct {
-	disk  *disk
+// A Plot is one response's part of a disk.
+type Plot struct {
+	disk  *Disk
 	crawl string
 	size  int64
 }
 
-func newDisk(limit int64) *disk {
-	return &disk{
+// NewDisk returns a disk of limit bytes.
+func NewDisk(limit int64) *Disk {
+	return &Disk{
 		limit: limit, byCrawl: map[string]int64{}, waiting: map[string]int{},
-		overdrafts: map[string]*plot{}, freed: make(chan struct{}),
+		overdrafts: map[string]*Plot{}, freed: make(chan struct{}),
 	}
 }
 
+// Plot returns an empty plot for a response of the crawl.
+func (d *Disk) Plot(crawl string) *Plot { return &Plot{disk: d, crawl: crawl} }
+
 // Grow implements fetch.Meter.
-func (p *plot) Grow(ctx context.Context, size int64) error {
+func (p *Plot) Grow(ctx context.Context, size int64) error {
 	d := p.disk
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -61,7 +64,7 @@ func (p *plot) Grow(ctx context.Context, size int64) error {
 	return nil
 }
 
-func (p *plot) mayGrow(size int64) bool {
+func (p *Plot) mayGrow(size int64) bool {
 	d := p.disk
 	if p.size+size <= freeBytes || d.used+size <= d.limit && d.byCrawl[p.crawl]+size <= d.limit/4 {
 		return true
@@ -73,7 +76,7 @@ func (p *plot) mayGrow(size int64) bool {
 }
 
 // awaitFreed gives up the lock meanwhile.
-func (d *disk) awaitFreed(ctx context.Context, crawl string) error {
+func (d *Disk) awaitFreed(ctx context.Context, crawl string) error {
 	freed := d.freed
 	d.waiting[crawl]++
 	d.mu.Unlock()
@@ -88,8 +91,8 @@ func (d *disk) awaitFreed(ctx context.Context, crawl string) error {
 	return ctx.Err()
 }
 
-// release may be called twice.
-func (p *plot) release() {
+// Release frees the plot. It may be called twice.
+func (p *Plot) Release() {
 	if p.size == 0 {
 		return
 	}
@@ -107,8 +110,8 @@ func (p *plot) release() {
 	d.freed = make(chan struct{})
 }
 
-// delays reports whether a response of the crawl is waiting for room.
-func (d *disk) delays(crawl string) bool {
+// Delays reports whether a response of the crawl is waiting for room.
+func (d *Disk) Delays(crawl string) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.waiting[crawl] > 0
