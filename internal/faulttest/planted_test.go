@@ -19,7 +19,7 @@ func plantedBugs() map[string][]plant.Edit {
 			plant.Replace("internal/ledger/commit.go", " || c.head.Holder != lease.Lease.Id || c.head.Token != commit.Token {", " {"),
 		},
 		"a worker calls the gate without a pause": {
-			plant.Replace("internal/worker/leader.go", "			t.gateHeard.raise()\n", "t.gateHeard.raise()\n sleep(t.ctx, 2*time.Millisecond)\n t.gateNews.raise()\n"),
+			plant.Replace("internal/worker/leader.go", "			t.gateHeard.raise()\n", "t.gateHeard.raise()\n wait.Sleep(t.ctx, 2*time.Millisecond)\n t.gateNews.raise()\n"),
 		},
 		"a late commit takes the head back": {
 			plant.Replace("internal/ledger/commit.go", `t.objection(c, commit); why != "" {`, `t.objection(c, commit); why != "" && commit.Position.Sequence > head.Position.GetSequence() {`),

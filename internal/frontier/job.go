@@ -7,6 +7,8 @@ import (
 	"os"
 	"runtime/debug"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/wait"
 )
 
 const (
@@ -96,7 +98,10 @@ func (j *job) wait(call func(context.Context) error) error {
 }
 
 func (j *job) sleep(d time.Duration) error {
-	return j.wait(func(ctx context.Context) error { return sleep(ctx, d) })
+	return j.wait(func(ctx context.Context) error {
+		wait.Sleep(ctx, d)
+		return ctx.Err()
+	})
 }
 
 // computed is how long the job has had the turn, this one included.
@@ -190,14 +195,5 @@ func (f *Frontier) fail(err error) {
 	}
 	if f.spilled {
 		f.stop()
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }

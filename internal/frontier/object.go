@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/wait"
 )
 
 const (
@@ -187,8 +188,8 @@ func (j *job) readStore(buffer []byte, o *object, extents []extent) error {
 			} else if try == readTries {
 				return j.f.unreadable(o, err)
 			}
-			if err := sleep(ctx, minBackoff<<try); err != nil {
-				return err
+			if !wait.Sleep(ctx, minBackoff<<try) {
+				return ctx.Err()
 			}
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -149,7 +150,7 @@ func (p *Partition) awaits(l *loan) bool {
 func (p *Partition) expireLoans(now time.Time) (next time.Time) {
 	for id, l := range p.loans {
 		if now.Before(l.expires) {
-			next = earliest(next, l.expires)
+			next = wait.Earliest(next, l.expires)
 		} else {
 			p.endLoan(now, id)
 		}

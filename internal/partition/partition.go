@@ -34,6 +34,7 @@ import (
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/pack"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/wait"
 	"github.com/harborlight/fairshare/internal/weburl"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -305,11 +306,11 @@ func (p *Partition) Tend(now time.Time) (Round, error) {
 		return round, err
 	}
 	p.robots.trim()
-	round.Next = earliest(round.Next, p.refresh(now))
+	round.Next = wait.Earliest(round.Next, p.refresh(now))
 	if !p.review(now) && !p.stopBy.IsZero() {
 		for _, deadline := range []time.Time{p.stopBy, p.stopBy.Add(sieveGrace)} {
 			if deadline.After(now) {
-				round.Next = earliest(round.Next, deadline)
+				round.Next = wait.Earliest(round.Next, deadline)
 			}
 		}
 	}
@@ -377,12 +378,4 @@ func (p *Partition) measureDemand(now time.Time) *wire.Demand {
 		d.Limit = why
 	}
 	return d
-}
-
-// earliest returns the sooner of two times, where zero means never.
-func earliest(a, b time.Time) time.Time {
-	if a.IsZero() || !b.IsZero() && b.Before(a) {
-		return b
-	}
-	return a
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/pack"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -146,7 +147,7 @@ func (b *borrowing) store(ctx context.Context) {
 			if err := b.storePages(ctx, pages); err != nil {
 				b.stop(err) // the holder will queue everything again
 			}
-			sleep(ctx, hurriedGap-time.Since(start))
+			wait.Sleep(ctx, hurriedGap-time.Since(start))
 		}
 	}
 }
@@ -222,7 +223,7 @@ func (b *borrowing) borrow(ctx context.Context) (err error) {
 			backoff = min(2*backoff, maxExchangeGap)
 		}
 		askAt = sent.Add(backoff)
-		if !sleep(ctx, time.Until(sent.Add(minExchangeGap))) || !b.awaitNews(ctx, askAt, sent.Add(maxExchangeGap)) {
+		if !wait.Sleep(ctx, time.Until(sent.Add(minExchangeGap))) || !b.awaitNews(ctx, askAt, sent.Add(maxExchangeGap)) {
 			return ctx.Err()
 		}
 	}

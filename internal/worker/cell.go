@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crash"
 	"github.com/harborlight/fairshare/internal/pack"
 	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -85,7 +86,7 @@ func (t *tenure) try(a *wire.Assignment) {
 			return
 		}
 		log.Warn("a cell has ended, through no fault of its crawl", "error", err)
-		sleep(ctx, failureRest)
+		wait.Sleep(ctx, failureRest)
 	case <-ctx.Done():
 	}
 	// If a cell did take the partition this is rejected, and the reaper sees to it.

@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/rpc/rpctest"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -27,7 +28,7 @@ type slowLedger struct {
 }
 
 func (l slowLedger) Renew(ctx context.Context, _ *wire.RenewRequest) (*wire.RenewReply, error) {
-	sleep(ctx, l.latency)
+	wait.Sleep(ctx, l.latency)
 	return &wire.RenewReply{TtlMs: 3000}, ctx.Err()
 }
 
@@ -39,7 +40,7 @@ func (l slowLedger) Commit(ctx context.Context, request *wire.CommitRequest) (*w
 		}
 		named[commit.Crawl], reply.Results = true, append(reply.Results, &wire.CommitResult{Rejected: commit.Crawl == "moved"})
 	}
-	sleep(ctx, l.latency)
+	wait.Sleep(ctx, l.latency)
 	return reply, ctx.Err()
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/frontier"
 	"github.com/harborlight/fairshare/internal/pack"
 	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -159,7 +160,7 @@ func (h *holding) feed(ctx context.Context, p *partition.Partition, applied *wir
 			f.abortAll()
 		}
 		f.recall(round.Recalled)
-		if !f.wake.await(ctx, earliest(round.Next, h.startVisits(p))) {
+		if !f.wake.await(ctx, wait.Earliest(round.Next, h.startVisits(p))) {
 			return nil
 		}
 	}
@@ -219,7 +220,7 @@ func (h *holding) commit(ctx context.Context, p *partition.Partition) {
 			}
 		}
 		h.flow.release(held, found)
-		sleep(ctx, minCommitGap-time.Since(start))
+		wait.Sleep(ctx, minCommitGap-time.Since(start))
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -34,7 +35,7 @@ func (inspector) Profile(ctx context.Context, request *wire.ProfileRequest) (*wi
 		if err := pprof.StartCPUProfile(&data); err != nil {
 			return nil, status.Error(codes.FailedPrecondition, err.Error())
 		}
-		sleep(ctx, time.Duration(request.DurationNs))
+		wait.Sleep(ctx, time.Duration(request.DurationNs))
 		pprof.StopCPUProfile()
 		return &wire.ProfileReply{Data: data.Bytes()}, nil
 	}

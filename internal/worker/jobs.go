@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/bulkhead"
 	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -41,7 +42,7 @@ func (t *tenure) runJobs(runner int32) {
 			reply, err = c.Work(ctx, request)
 			return err
 		}) {
-			sleep(t.ctx, reportInterval)
+			wait.Sleep(t.ctx, reportInterval)
 			continue
 		}
 		if failure = ""; reply.Job == nil {
@@ -49,7 +50,7 @@ func (t *tenure) runJobs(runner int32) {
 		}
 		if err := t.runJob(sealer, reply.Job); err != nil {
 			failure = describe(err)
-			sleep(t.ctx, failureRest)
+			wait.Sleep(t.ctx, failureRest)
 		}
 	}
 }

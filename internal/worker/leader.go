@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -77,7 +78,7 @@ func (t *tenure) speakToGate() {
 	for t.ctx.Err() == nil {
 		select {
 		case <-t.gateNews:
-		case <-after(t.agent.Tick(time.Now())):
+		case <-wait.Until(t.agent.Tick(time.Now())):
 			continue
 		case <-t.ctx.Done():
 			return
@@ -91,7 +92,7 @@ func (t *tenure) speakToGate() {
 		})
 		if ok {
 			t.gateHeard.raise()
-		} else if sleep(t.ctx, leaderRetry) {
+		} else if wait.Sleep(t.ctx, leaderRetry) {
 			t.gateNews.raise()
 		}
 	}
@@ -106,7 +107,7 @@ func (t *tenure) listenToGate() {
 			return err
 		})
 		if !ok {
-			sleep(t.ctx, 2*leaderRetry)
+			wait.Sleep(t.ctx, 2*leaderRetry)
 		} else if reply.Orders {
 			select {
 			case <-t.gateHeard: // of an earlier call
@@ -124,14 +125,14 @@ func (t *tenure) report() {
 	var grants *wire.Grants
 	var unanswered time.Time
 	last, lastCPU, downloads := time.Now(), cpuTime(), t.pool.Downloads()
-	for sleep(t.ctx, reportInterval-time.Since(last)) {
+	for wait.Sleep(t.ctx, reportInterval-time.Since(last)) {
 		now, cpu := time.Now(), cpuTime()
 		usage := t.usage(now, now.Sub(last), cpu-lastCPU)
 		last, lastCPU = now, cpu
 		begun := t.pool.Downloads()
 		usage.Warming, downloads = begun > downloads || t.pool.Warming() > 0, begun
 		t.cpuLoad.Store(new(usage.CpuLoad))
-		unanswered = earliest(unanswered, now)
+		unanswered = wait.Earliest(unanswered, now)
 		usage.UnansweredMs = now.Sub(unanswered).Milliseconds()
 		t.callLeader(leaderTimeout, func(ctx context.Context, c rpc.LeaderClient, current *term) error {
 			reply, err := c.Report(ctx, usage)

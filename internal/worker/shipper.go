@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/pack"
 	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -119,7 +120,7 @@ func (s *shipper) abandon(sh *shipment) {
 }
 
 func (s *shipper) sendShared(sh *shipment) {
-	sleep(sh.ctx, linger)
+	wait.Sleep(sh.ctx, linger)
 	select {
 	case s.shared <- struct{}{}:
 		defer func() { <-s.shared }()

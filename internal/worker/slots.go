@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/share"
+	"github.com/harborlight/fairshare/internal/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -60,7 +61,7 @@ func (s *slots) change(alter func(now time.Time)) {
 	for _, r := range abort {
 		r.Owner.(*claim).visit.abort()
 	}
-	if !next.IsZero() && earliest(s.due, next) != s.due {
+	if !next.IsZero() && wait.Earliest(s.due, next) != s.due {
 		s.due = next
 		s.timer.Reset(next.Sub(now))
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/fetch"
 	"github.com/harborlight/fairshare/internal/links"
+	"github.com/harborlight/fairshare/internal/wait"
 )
 
 const (
@@ -107,7 +108,7 @@ func (f *flow) captureSlowly(r *response, records *recordFile, from capture.Prov
 func (f *flow) oneSearch(search func() crawl.Links) {
 	f.searching <- struct{}{}
 	defer func() { <-f.searching }()
-	for f.links.Load() > bulkyLinkBytes && sleep(f.ctx, linksPoll) {
+	for f.links.Load() > bulkyLinkBytes && wait.Sleep(f.ctx, linksPoll) {
 	}
 	f.links.Add(int64(len(search())))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/wait"
 )
 
 // stopPoll is how often AwaitStop looks. It is seldom called, and seldom has to look twice.
@@ -14,7 +15,7 @@ const stopPoll = 5 * time.Millisecond
 // AwaitStop only reports. Orders come from the ledger alone.
 func (l lender) AwaitStop(ctx context.Context, request *rpc.AwaitStopRequest) (*rpc.AwaitStopReply, error) {
 	for t := l.w.tenure.Load(); t != nil && t.mayRequest(request.Crawl); {
-		if !sleep(ctx, stopPoll) {
+		if !wait.Sleep(ctx, stopPoll) {
 			return nil, ctx.Err()
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/wait"
 )
 
 // After storeDoubt without a success, a worker tests the store itself.
@@ -92,7 +93,7 @@ func (s *watchedStore) failing() (time.Duration, error) {
 // probe does not wait for the one before it, which may be stuck too.
 func (t *tenure) probeStore() {
 	var warned time.Time
-	for sleep(t.ctx, storeDoubt) {
+	for wait.Sleep(t.ctx, storeDoubt) {
 		failing, err := t.store.failing()
 		if failing <= storeDoubt {
 			continue

@@ -20,6 +20,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -57,7 +58,7 @@ func successionAt(lock *os.File) Succession {
 // bury ends the lease of a process that had died by a time.
 func (t *tenure) bury(lease string, died time.Time) {
 	request := &wire.LeaveRequest{Lease: lease}
-	for until := died.Add(leaseMargin); sleep(t.ctx, time.Until(until)); {
+	for until := died.Add(leaseMargin); wait.Sleep(t.ctx, time.Until(until)); {
 		until = died.Add(partition.LoanSilence + leaseMargin)
 		var reply *wire.LeaveReply
 		err := t.insist(func(ctx context.Context, c rpc.LedgerClient) (err error) {
