@@ -284,8 +284,8 @@ func (p *Partition) urgeSieve(ending wire.Ending) (unsieved bool) {
 	return stats.Unsieved > 0
 }
 
-// A Round is what the holder must do after Tend.
-type Round struct {
+// Chores are what the holder must do after Tend.
+type Chores struct {
 	Recalled []int64   // visits on this worker that must make no further request
 	Next     time.Time // when to call Tend again at the latest; zero if never
 	Closed   bool      // results are refused, so visits may as well be aborted
@@ -294,28 +294,28 @@ type Round struct {
 
 // Tend does what time and background work have made due. After an error the
 // partition must be closed.
-func (p *Partition) Tend(now time.Time) (Round, error) {
+func (p *Partition) Tend(now time.Time) (Chores, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	round := Round{Next: p.expireLoans(now)}
-	round.Closed, round.Visits = p.closed, len(p.queue.turns)
+	chores := Chores{Next: p.expireLoans(now)}
+	chores.Closed, chores.Visits = p.closed, len(p.queue.turns)
 	if p.closed {
-		return round, nil
+		return chores, nil
 	}
 	if err := p.frontier.Stats().Err; err != nil {
-		return round, err
+		return chores, err
 	}
 	p.robots.trim()
-	round.Next = wait.Earliest(round.Next, p.refresh(now))
+	chores.Next = wait.Earliest(chores.Next, p.refresh(now))
 	if !p.review(now) && !p.stopBy.IsZero() {
 		for _, deadline := range []time.Time{p.stopBy, p.stopBy.Add(sieveGrace)} {
 			if deadline.After(now) {
-				round.Next = wait.Earliest(round.Next, deadline)
+				chores.Next = wait.Earliest(chores.Next, deadline)
 			}
 		}
 	}
-	round.Recalled = p.local.takeRecalled()
-	return round, nil
+	chores.Recalled = p.local.takeRecalled()
+	return chores, nil
 }
 
 // Close stops the partition from lending and from taking results. Visits that

@@ -36,7 +36,7 @@ type Slicer struct {
 	// Turns move while requests run, so the flows that hold slots, of which there
 	// are few, are searched. The many that only wait are in the heaps.
 	active []*Flow
-	queues [lanes]flowHeap
+	queues [tiers]flowHeap
 
 	freed []float64 // freed[i] is since when more than i slots have been free
 
@@ -266,37 +266,37 @@ func (s *Slicer) requeue(f *Flow) {
 	if !f.urgent() {
 		f.queueTurn = f.turn(s.now)
 	}
-	heap.Push(&s.queues[laneOf(c)], f)
+	heap.Push(&s.queues[tierOf(c)], f)
 }
 
-// A lane is a heap of flows to which the same rules apply, so that the first
+// A tier is a heap of flows to which the same rules apply, so that the first
 // being held back never hides another that could start.
-type lane int
+type tier int
 
 const (
-	laneUrgent lane = iota
-	laneSlowPrompt
-	laneOverdrawn
-	laneQuick
-	laneSlow
-	laneSluggish
-	lanes
+	tierUrgent tier = iota
+	tierSlowPrompt
+	tierOverdrawn
+	tierQuick
+	tierSlow
+	tierSluggish
+	tiers
 )
 
-func laneOf(c candidate) lane {
+func tierOf(c candidate) tier {
 	switch f := c.flow; {
 	case c.rank == rankFresh:
-		return laneUrgent
+		return tierUrgent
 	case f.prompt && c.rank != rankPrompt:
-		return laneOverdrawn
+		return tierOverdrawn
 	case f.prompt && f.meanLatency <= slowSeconds:
-		return laneUrgent
+		return tierUrgent
 	case f.prompt:
-		return laneSlowPrompt
+		return tierSlowPrompt
 	case f.meanLatency <= slowSeconds:
-		return laneQuick
+		return tierQuick
 	case f.meanLatency <= sluggishSeconds:
-		return laneSlow
+		return tierSlow
 	}
-	return laneSluggish
+	return tierSluggish
 }

@@ -71,7 +71,10 @@ type storedResults struct {
 }
 
 func newBorrowing(t *tenure, grant *wire.Grant) *borrowing {
-	b := &borrowing{tenure: t, loan: t.unique(), address: grant.HolderAddress, grant: grant.Slots, urgent: newSignal(), repeats: frontier.NewRepeats()}
+	b := &borrowing{
+		tenure: t, loan: t.unique(), address: grant.HolderAddress, grant: grant.Slots,
+		urgent: newSignal(), repeats: frontier.NewRepeats(),
+	}
 	ctx, stop := context.WithCancelCause(t.ctx)
 	b.stop = stop
 	b.flow = newFlow(ctx, t, grant.Crawl, int(grant.Weight), b, newPermit(ctx))

@@ -152,15 +152,15 @@ func (h *holding) feed(ctx context.Context, p *partition.Partition, applied *wir
 			p.HandOver(time.Now(), *successor)
 			leaving = true
 		}
-		round, err := p.Tend(time.Now())
+		chores, err := p.Tend(time.Now())
 		if err != nil {
 			return err
 		}
-		if round.Closed {
+		if chores.Closed {
 			f.abortAll()
 		}
-		f.recall(round.Recalled)
-		if !f.wake.await(ctx, wait.Earliest(round.Next, h.startVisits(p))) {
+		f.recall(chores.Recalled)
+		if !f.wake.await(ctx, wait.Earliest(chores.Next, h.startVisits(p))) {
 			return nil
 		}
 	}
@@ -276,8 +276,8 @@ func (h *holding) free() {
 	}
 	defer contain(func(err error) { h.flow.log.Error("cannot free the partition", "error", err) })
 	for {
-		round, _ := p.Tend(time.Now()) // a closed partition has no errors
-		if round.Visits == 0 || round.Next.IsZero() || !h.flow.wake.await(h.tenure.ctx, round.Next) {
+		chores, _ := p.Tend(time.Now()) // a closed partition has no errors
+		if chores.Visits == 0 || chores.Next.IsZero() || !h.flow.wake.await(h.tenure.ctx, chores.Next) {
 			break
 		}
 	}

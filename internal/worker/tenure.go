@@ -220,7 +220,8 @@ func (t *tenure) assign(a *wire.Assignment, newToken bool) {
 	}
 	t.holdings[a.Crawl] = append(t.holdings[a.Crawl], h)
 	t.startFlow(h.run, func() {
-		if t.holdings[a.Crawl] = slices.DeleteFunc(t.holdings[a.Crawl], func(other *holding) bool { return other == h }); len(t.holdings[a.Crawl]) == 0 {
+		t.holdings[a.Crawl] = slices.DeleteFunc(t.holdings[a.Crawl], func(other *holding) bool { return other == h })
+		if len(t.holdings[a.Crawl]) == 0 {
 			delete(t.holdings, a.Crawl)
 		}
 	})
