@@ -76,6 +76,9 @@ how they stand now, and explains the words.
 | | decided |
 |---|---|
 | [The baseline](baseline.md) | The first working version, run alternately with a later one |
+| [Lending against splitting](lending-against-splitting.md) | Both were built. A giant has one holder, which lends its visits, and is not split by host |
+| [A giant on real processes](a-giant-on-real-processes.md) | Resuming at 86 million URLs, when an ending waits for the sieve, and what neighbours feel |
+| [Losing a rack](losing-a-rack.md) | Frontiers are read lazily, and sealing gives way while 500 crawls resume |
 | [A thousand workers](a-thousand-workers.md) | What it took to run them on one machine, and what still fails there |
 
 ## Users and operators
