@@ -46,7 +46,7 @@ so that sealing and collecting met every fault. Nodes were restarted a second af
 The leader also returned on an empty disk, clocks jumped by up to ten minutes, and one disk was held to 60 operations a second.
 That run failed its audit, for 1 and 4 above.
 
-At ebb68e2, with `--seed 202`, the leader's rack was lost again (12.5 s). Then came ten minutes with 36 faults drawn
+At ebb68e2, with `--seed 202`, the leader's rack was lost again (12.5 s). Then came 575 s with 34 faults drawn
 from those kinds, and by hand an old disk, a one-way cut and a power failure everywhere, which the draw had left out
 or had not aimed at the sites. Of 2,950 crawls and 569,918 pages, the audit found one breach, which is 4 above, so **it
 failed too**. Recovery from a cut or one rack's power failure took 10.4 s at most at p99, and no node died by itself.
