@@ -19,7 +19,8 @@ import (
 	"time"
 )
 
-const low, high = 10_000, 32_000
+// Linux hands out ports from 32,768 by default, and some VM images from 16,384.
+const low, high = 10_000, 16_000
 
 // A Reservation is some ports in a row.
 type Reservation struct {
