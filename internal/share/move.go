@@ -128,8 +128,10 @@ func (from *home) relieve(now time.Time, homes []*home, mean float64) bool {
 	}
 	excess := (from.crowding - maxCrowding) * from.slots()
 	gap := (from.crowding - to.crowding) * to.slots()
+	// A crumb is not worth moving, but a large excess does not make crumbs of more crawls.
+	crumb := min(excess, gap, (1-maxCrowding)*from.slots()) / 100
 	return from.give(now, to, urgentSettleTime, func(a *account) float64 {
-		if !a.homebound() || a.share > 0.8*gap || a.share < min(excess, gap)/100 || a.share > to.slots() {
+		if !a.homebound() || a.share > 0.8*gap || a.share < crumb || a.share > to.slots() {
 			return math.Inf(1)
 		}
 		// Near the right size; and quick, since a hand-over cuts slow fetches off.

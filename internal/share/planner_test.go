@@ -116,6 +116,21 @@ func TestCrawlReportedByTwoHoldersChangesHandsOnce(t *testing.T) {
 	}
 }
 
+func TestCrawlsLeaveAWorkerHoweverManyHavePiledUpOnIt(t *testing.T) {
+	p := plannerOf(64, "first", "a", "b", "c", "d", "e", "f", "g")
+	first := holds("first")
+	for i := range 300 {
+		first.Demands = append(first.Demands, wants(fmt.Sprint(i), 1, 0.8))
+	}
+	reports := []*wire.Usage{first, holds("a"), holds("b"), holds("c"), holds("d"), holds("e"), holds("f"), holds("g")}
+	for seconds := 0.0; seconds < settleTime.Seconds(); seconds += 0.5 {
+		if round(p, seconds, reports...); len(p.Grants("first").GetMoves()) > 0 {
+			return
+		}
+	}
+	t.Error("no crawl was moved promptly")
+}
+
 func TestSmallCrawlIsMovedAwayFromAHotGiant(t *testing.T) {
 	p := plannerOf(64, "hot", "cool")
 	giant := wants("giant", 1, 1000)
