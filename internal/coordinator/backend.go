@@ -176,9 +176,9 @@ func changeUnended(ctx context.Context, c ledger.Crawl, do func(context.Context,
 }
 
 func (b backend) UpdateCrawl(ctx context.Context, caller api.Caller, id string, edit func(*crawl.Spec) error) (api.Crawl, error) {
-	return b.change(ctx, caller, id, func(ctx context.Context, id string) (ledger.Crawl, error) {
+	return b.change(ctx, caller, id, b.obeyed(func(ctx context.Context, id string) (ledger.Crawl, error) {
 		return b.ledger.Edit(ctx, id, edit)
-	})
+	}))
 }
 
 // steer is change, but answers with the crawl as it is if that has ended in one of the
@@ -195,7 +195,7 @@ func (b backend) steer(ctx context.Context, caller api.Caller, id string, do ste
 }
 
 func (b backend) SuspendCrawl(ctx context.Context, caller api.Caller, id string) (api.Crawl, error) {
-	return b.steer(ctx, caller, id, b.stopping(b.ledger.Suspend), crawl.Finished)
+	return b.steer(ctx, caller, id, b.obeyed(b.ledger.Suspend), crawl.Finished)
 }
 
 func (b backend) ResumeCrawl(ctx context.Context, caller api.Caller, id string) (api.Crawl, error) {
@@ -203,7 +203,7 @@ func (b backend) ResumeCrawl(ctx context.Context, caller api.Caller, id string) 
 }
 
 func (b backend) CancelCrawl(ctx context.Context, caller api.Caller, id string) (api.Crawl, error) {
-	return b.steer(ctx, caller, id, b.stopping(b.ledger.Cancel), crawl.Finished, crawl.Cancelled)
+	return b.steer(ctx, caller, id, b.obeyed(b.ledger.Cancel), crawl.Finished, crawl.Cancelled)
 }
 
 func (b backend) DeleteCrawl(ctx context.Context, caller api.Caller, id string) error {

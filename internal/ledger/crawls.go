@@ -16,6 +16,7 @@ import (
 // that it points to may be changed.
 type Crawl struct {
 	ID            string
+	Version       int64 // of its assignment
 	Record        *wire.CrawlRecord
 	Spec          crawl.Spec // within the tenant's bounds
 	Head          *wire.Head
@@ -33,7 +34,7 @@ func (s *state) describe(id string) (Crawl, error) {
 	if c == nil {
 		return s.absent(id)
 	}
-	result := Crawl{ID: id, Record: c.record, Spec: s.boundSpec(c), Head: c.head, Files: s.files[id], Recovering: c.recovery != nil}
+	result := Crawl{ID: id, Version: s.version(c), Record: c.record, Spec: s.boundSpec(c), Head: c.head, Files: s.files[id], Recovering: c.recovery != nil}
 	if lease := s.leases[c.head.Holder]; lease != nil {
 		result.Worker = lease.Lease.Name
 	}

@@ -29,6 +29,7 @@ type loan struct {
 	receipt  string
 	expires  time.Time
 	sequence int64
+	terms    int64               // the version that the borrower has, and with it the recalls
 	reply    *wire.ExchangeReply // to that sequence, in case the borrower did not get it
 }
 
@@ -47,16 +48,17 @@ func (p *Partition) Lends(loanID string) bool {
 	return p.loans[loanID] != nil
 }
 
-// Stopped reports whether the crawl has been told to stop, and no borrower has a visit left.
-func (p *Partition) Stopped() bool {
+// Obeys reports whether every request from now on, a borrower's too, will be made
+// under the given version of the assignment or a later one.
+func (p *Partition) Obeys(version int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, l := range p.loans {
-		if len(l.visits) > 0 {
+		if len(l.visits) > 0 && (p.closed || l.terms < p.adopted) {
 			return false
 		}
 	}
-	return p.closed || !p.run
+	return p.closed || p.version >= version
 }
 
 // Exchange takes a borrower's news and answers with visits. The holder's lease
@@ -78,6 +80,7 @@ func (p *Partition) Exchange(now time.Time, request *wire.ExchangeRequest, lease
 	defer p.cfg.Wake()
 	l.expires = now.Add(LoanSilence)
 	if request.Sequence > l.sequence {
+		l.terms = request.TermsVersion
 		p.hear(now, l, request)
 		if request.Last || p.closed && len(l.visits) == 0 {
 			p.endLoan(now, request.Loan)

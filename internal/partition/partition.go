@@ -88,6 +88,7 @@ type Partition struct {
 	addedSeeds     []string
 	addedSeedBytes int
 	terms          *Terms
+	adopted        int64 // the version of the terms at the last Update
 
 	counts   *wire.Position // uncommitted work included
 	changes  changes
@@ -180,6 +181,7 @@ func (p *Partition) Update(now time.Time, a *wire.Assignment) error {
 	if err := p.adopt(a); err != nil {
 		return err
 	}
+	p.adopted = p.terms.Version
 	p.table.SetPolicy(now, p.policy())
 	p.recallAll() // they were made under the old limits, delay and exclusions
 	p.review(now)

@@ -22,27 +22,28 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type AwaitStopRequest struct {
+type AwaitOrdersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
+	Version       int64                  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // of the assignment that has the change
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AwaitStopRequest) Reset() {
-	*x = AwaitStopRequest{}
+func (x *AwaitOrdersRequest) Reset() {
+	*x = AwaitOrdersRequest{}
 	mi := &file_services_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AwaitStopRequest) String() string {
+func (x *AwaitOrdersRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AwaitStopRequest) ProtoMessage() {}
+func (*AwaitOrdersRequest) ProtoMessage() {}
 
-func (x *AwaitStopRequest) ProtoReflect() protoreflect.Message {
+func (x *AwaitOrdersRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_services_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -54,38 +55,45 @@ func (x *AwaitStopRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AwaitStopRequest.ProtoReflect.Descriptor instead.
-func (*AwaitStopRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use AwaitOrdersRequest.ProtoReflect.Descriptor instead.
+func (*AwaitOrdersRequest) Descriptor() ([]byte, []int) {
 	return file_services_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *AwaitStopRequest) GetCrawl() string {
+func (x *AwaitOrdersRequest) GetCrawl() string {
 	if x != nil {
 		return x.Crawl
 	}
 	return ""
 }
 
-type AwaitStopReply struct {
+func (x *AwaitOrdersRequest) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type AwaitOrdersReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AwaitStopReply) Reset() {
-	*x = AwaitStopReply{}
+func (x *AwaitOrdersReply) Reset() {
+	*x = AwaitOrdersReply{}
 	mi := &file_services_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AwaitStopReply) String() string {
+func (x *AwaitOrdersReply) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AwaitStopReply) ProtoMessage() {}
+func (*AwaitOrdersReply) ProtoMessage() {}
 
-func (x *AwaitStopReply) ProtoReflect() protoreflect.Message {
+func (x *AwaitOrdersReply) ProtoReflect() protoreflect.Message {
 	mi := &file_services_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -97,8 +105,8 @@ func (x *AwaitStopReply) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AwaitStopReply.ProtoReflect.Descriptor instead.
-func (*AwaitStopReply) Descriptor() ([]byte, []int) {
+// Deprecated: Use AwaitOrdersReply.ProtoReflect.Descriptor instead.
+func (*AwaitOrdersReply) Descriptor() ([]byte, []int) {
 	return file_services_proto_rawDescGZIP(), []int{1}
 }
 
@@ -507,10 +515,11 @@ var File_services_proto protoreflect.FileDescriptor
 const file_services_proto_rawDesc = "" +
 	"\n" +
 	"\x0eservices.proto\x12\tfairshare\x1a\n" +
-	"gate.proto\x1a\rinspect.proto\x1a\fledger.proto\x1a\vshare.proto\x1a\fupkeep.proto\x1a\vvisit.proto\"(\n" +
-	"\x10AwaitStopRequest\x12\x14\n" +
-	"\x05crawl\x18\x01 \x01(\tR\x05crawl\"\x10\n" +
-	"\x0eAwaitStopReply\"(\n" +
+	"gate.proto\x1a\rinspect.proto\x1a\fledger.proto\x1a\vshare.proto\x1a\fupkeep.proto\x1a\vvisit.proto\"D\n" +
+	"\x12AwaitOrdersRequest\x12\x14\n" +
+	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x03R\aversion\"\x12\n" +
+	"\x10AwaitOrdersReply\"(\n" +
 	"\x10AwaitGateRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"(\n" +
 	"\x0eAwaitGateReply\x12\x16\n" +
@@ -566,10 +575,10 @@ const file_services_proto_rawDesc = "" +
 	"\x04Gate\x12\x16.fairshare.GateRequest\x1a\x14.fairshare.GateReply\x12C\n" +
 	"\tAwaitGate\x12\x1b.fairshare.AwaitGateRequest\x1a\x19.fairshare.AwaitGateReply\x124\n" +
 	"\x04Work\x12\x16.fairshare.WorkRequest\x1a\x14.fairshare.WorkReply\x12C\n" +
-	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply2\x8f\x01\n" +
+	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply2\x95\x01\n" +
 	"\x06Lender\x12@\n" +
-	"\bExchange\x12\x1a.fairshare.ExchangeRequest\x1a\x18.fairshare.ExchangeReply\x12C\n" +
-	"\tAwaitStop\x12\x1b.fairshare.AwaitStopRequest\x1a\x19.fairshare.AwaitStopReply2\x89\x01\n" +
+	"\bExchange\x12\x1a.fairshare.ExchangeRequest\x1a\x18.fairshare.ExchangeReply\x12I\n" +
+	"\vAwaitOrders\x12\x1d.fairshare.AwaitOrdersRequest\x1a\x1b.fairshare.AwaitOrdersReply2\x89\x01\n" +
 	"\tInspector\x12=\n" +
 	"\aProfile\x12\x19.fairshare.ProfileRequest\x1a\x17.fairshare.ProfileReply\x12=\n" +
 	"\aPreview\x12\x19.fairshare.PreviewRequest\x1a\x17.fairshare.PreviewReplyB/Z-github.com/harborlight/fairshare/internal/rpcb\x06proto3"
@@ -588,8 +597,8 @@ func file_services_proto_rawDescGZIP() []byte {
 
 var file_services_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_services_proto_goTypes = []any{
-	(*AwaitStopRequest)(nil),     // 0: fairshare.AwaitStopRequest
-	(*AwaitStopReply)(nil),       // 1: fairshare.AwaitStopReply
+	(*AwaitOrdersRequest)(nil),   // 0: fairshare.AwaitOrdersRequest
+	(*AwaitOrdersReply)(nil),     // 1: fairshare.AwaitOrdersReply
 	(*AwaitGateRequest)(nil),     // 2: fairshare.AwaitGateRequest
 	(*AwaitGateReply)(nil),       // 3: fairshare.AwaitGateReply
 	(*StandingsRequest)(nil),     // 4: fairshare.StandingsRequest
@@ -652,7 +661,7 @@ var file_services_proto_depIdxs = []int32{
 	23, // 18: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
 	4,  // 19: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
 	24, // 20: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	0,  // 21: fairshare.Lender.AwaitStop:input_type -> fairshare.AwaitStopRequest
+	0,  // 21: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
 	25, // 22: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
 	26, // 23: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
 	27, // 24: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
@@ -669,7 +678,7 @@ var file_services_proto_depIdxs = []int32{
 	37, // 35: fairshare.Leader.Work:output_type -> fairshare.WorkReply
 	5,  // 36: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
 	38, // 37: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 38: fairshare.Lender.AwaitStop:output_type -> fairshare.AwaitStopReply
+	1,  // 38: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
 	39, // 39: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
 	40, // 40: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
 	24, // [24:41] is the sub-list for method output_type

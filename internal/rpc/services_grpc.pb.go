@@ -652,8 +652,8 @@ var Leader_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Lender_Exchange_FullMethodName  = "/fairshare.Lender/Exchange"
-	Lender_AwaitStop_FullMethodName = "/fairshare.Lender/AwaitStop"
+	Lender_Exchange_FullMethodName    = "/fairshare.Lender/Exchange"
+	Lender_AwaitOrders_FullMethodName = "/fairshare.Lender/AwaitOrders"
 )
 
 // LenderClient is the client API for Lender service.
@@ -663,8 +663,9 @@ const (
 // Lender is served by every worker, for the partitions that it holds.
 type LenderClient interface {
 	Exchange(ctx context.Context, in *wire.ExchangeRequest, opts ...grpc.CallOption) (*wire.ExchangeReply, error)
-	// AwaitStop returns once neither the worker nor its borrowers will begin a request for a crawl.
-	AwaitStop(ctx context.Context, in *AwaitStopRequest, opts ...grpc.CallOption) (*AwaitStopReply, error)
+	// AwaitOrders returns once neither the worker nor its borrowers will begin a
+	// request that a change to a crawl forbids.
+	AwaitOrders(ctx context.Context, in *AwaitOrdersRequest, opts ...grpc.CallOption) (*AwaitOrdersReply, error)
 }
 
 type lenderClient struct {
@@ -685,10 +686,10 @@ func (c *lenderClient) Exchange(ctx context.Context, in *wire.ExchangeRequest, o
 	return out, nil
 }
 
-func (c *lenderClient) AwaitStop(ctx context.Context, in *AwaitStopRequest, opts ...grpc.CallOption) (*AwaitStopReply, error) {
+func (c *lenderClient) AwaitOrders(ctx context.Context, in *AwaitOrdersRequest, opts ...grpc.CallOption) (*AwaitOrdersReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(AwaitStopReply)
-	err := c.cc.Invoke(ctx, Lender_AwaitStop_FullMethodName, in, out, cOpts...)
+	out := new(AwaitOrdersReply)
+	err := c.cc.Invoke(ctx, Lender_AwaitOrders_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -702,8 +703,9 @@ func (c *lenderClient) AwaitStop(ctx context.Context, in *AwaitStopRequest, opts
 // Lender is served by every worker, for the partitions that it holds.
 type LenderServer interface {
 	Exchange(context.Context, *wire.ExchangeRequest) (*wire.ExchangeReply, error)
-	// AwaitStop returns once neither the worker nor its borrowers will begin a request for a crawl.
-	AwaitStop(context.Context, *AwaitStopRequest) (*AwaitStopReply, error)
+	// AwaitOrders returns once neither the worker nor its borrowers will begin a
+	// request that a change to a crawl forbids.
+	AwaitOrders(context.Context, *AwaitOrdersRequest) (*AwaitOrdersReply, error)
 }
 
 // UnimplementedLenderServer should be embedded to have
@@ -716,8 +718,8 @@ type UnimplementedLenderServer struct{}
 func (UnimplementedLenderServer) Exchange(context.Context, *wire.ExchangeRequest) (*wire.ExchangeReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Exchange not implemented")
 }
-func (UnimplementedLenderServer) AwaitStop(context.Context, *AwaitStopRequest) (*AwaitStopReply, error) {
-	return nil, status.Error(codes.Unimplemented, "method AwaitStop not implemented")
+func (UnimplementedLenderServer) AwaitOrders(context.Context, *AwaitOrdersRequest) (*AwaitOrdersReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method AwaitOrders not implemented")
 }
 func (UnimplementedLenderServer) testEmbeddedByValue() {}
 
@@ -757,20 +759,20 @@ func _Lender_Exchange_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Lender_AwaitStop_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(AwaitStopRequest)
+func _Lender_AwaitOrders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AwaitOrdersRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(LenderServer).AwaitStop(ctx, in)
+		return srv.(LenderServer).AwaitOrders(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Lender_AwaitStop_FullMethodName,
+		FullMethod: Lender_AwaitOrders_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(LenderServer).AwaitStop(ctx, req.(*AwaitStopRequest))
+		return srv.(LenderServer).AwaitOrders(ctx, req.(*AwaitOrdersRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -787,8 +789,8 @@ var Lender_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Lender_Exchange_Handler,
 		},
 		{
-			MethodName: "AwaitStop",
-			Handler:    _Lender_AwaitStop_Handler,
+			MethodName: "AwaitOrders",
+			Handler:    _Lender_AwaitOrders_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -9,25 +9,25 @@ import (
 	"github.com/harborlight/fairshare/internal/wait"
 )
 
-// stopPoll is how often AwaitStop looks. It is seldom called, and seldom has to look twice.
-const stopPoll = 5 * time.Millisecond
+// ordersPoll is how often AwaitOrders looks. It is seldom called, and seldom has to look twice.
+const ordersPoll = 5 * time.Millisecond
 
-// AwaitStop only reports. Orders come from the ledger alone.
-func (l lender) AwaitStop(ctx context.Context, request *rpc.AwaitStopRequest) (*rpc.AwaitStopReply, error) {
-	for t := l.w.tenure.Load(); t != nil && t.mayRequest(request.Crawl); {
-		if !wait.Sleep(ctx, stopPoll) {
+// AwaitOrders only reports. Orders come from the ledger alone.
+func (l lender) AwaitOrders(ctx context.Context, request *rpc.AwaitOrdersRequest) (*rpc.AwaitOrdersReply, error) {
+	for t := l.w.tenure.Load(); t != nil && t.mayDisobey(request.Crawl, request.Version); {
+		if !wait.Sleep(ctx, ordersPoll) {
 			return nil, ctx.Err()
 		}
 	}
-	return &rpc.AwaitStopReply{}, nil
+	return &rpc.AwaitOrdersReply{}, nil
 }
 
-func (t *tenure) mayRequest(crawl string) bool {
+func (t *tenure) mayDisobey(crawl string, version int64) bool {
 	t.mu.Lock()
 	all := slices.Clone(t.holdings[crawl])
 	t.mu.Unlock()
 	return slices.ContainsFunc(all, func(h *holding) bool {
 		p := h.partition.Load()
-		return p == nil || !p.Stopped()
+		return p == nil || !p.Obeys(version)
 	})
 }
