@@ -175,6 +175,9 @@ func (u *user) judgeComplete(progress crawl.Progress, saved, failed map[string]b
 	if progress.Discovered != progress.Saved+progress.Failed {
 		u.c.breach("%s finished with URLs pending: %+v", u.id, progress)
 	}
+	if u.emptied {
+		return
+	}
 	for n := range u.site.pages {
 		url, kind := u.site.url(n), u.site.kind(n)
 		fails := kind == forbidden || kind == unreachable

@@ -2,22 +2,50 @@ package faulttest
 
 import (
 	"testing"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/rpc"
 )
 
-func TestCancelHoldsAlthoughNoWorkerHearsOfIt(t *testing.T) {
+func TestCancelHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
 	orderUnheard(t, (*user).cancel)
 }
 
-func TestPatchHoldsAlthoughNoWorkerHearsOfIt(t *testing.T) {
+func TestPatchHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
 	orderUnheard(t, func(u *user) {
+		u.locked(func() { u.emptied = true })
 		u.patch(func(s *crawl.Spec) { s.Scope.Exclude = []string{"."} })
 		u.locked(func() { u.quiet = append(u.quiet, interval{u.c.now(), never}) })
 		u.c.sleep(4 * second)
 		u.cancel()
 	})
+}
+
+// deafnesses are the ways in which an order can fail to reach those who fetch. Each
+// is imposed while give runs.
+func deafnesses() map[string]func(r *run, give func()) {
+	watches := dropCalls(func(_, _, method string) bool { return method == rpc.Ledger_Watch_FullMethodName }, true)
+	return map[string]func(*run, func()){
+		"workers are cut off": func(r *run, give func()) {
+			defer r.impose(watches)()
+			r.sleep(second) // until those that were open have been answered
+			defer r.impose(dropCalls(func(from, to, _ string) bool { return isWorker(from) != isWorker(to) }, true))()
+			give()
+			r.sleep(5 * second)
+		},
+		"borrowers are cut off": func(r *run, give func()) {
+			defer r.impose(dropCalls(func(from, to, _ string) bool { return isWorker(from) && isWorker(to) }, true))()
+			give()
+			r.sleep(5 * second)
+		},
+		"only watches fail": func(r *run, give func()) {
+			defer r.impose(watches)()
+			r.sleep(second)
+			give()
+			r.sleep(time.Minute)
+		},
+	}
 }
 
 // The cuts are not declared as faults, so the judge excuses no request for them.
@@ -27,15 +55,14 @@ func orderUnheard(t *testing.T, order func(*user)) {
 		r.users[0].plan, r.users[0].spec.Limits.MaxPages = nil, nil
 		r.web.sites[0].latency = 1100 * ms
 	}
-	forSeeds(t, seeds(t)/4, giantAlone, func(r *run, d *dice) {
-		r.sleep(d.between(15*second, 20*second))
-		mendWatches := r.impose(dropCalls(func(_, _, method string) bool { return method == rpc.Ledger_Watch_FullMethodName }, true))
-		r.sleep(second) // until those that were open have been answered
-		mendAll := r.impose(dropCalls(func(from, to, _ string) bool { return isWorker(from) != isWorker(to) }, true))
-		order(r.users[0])
-		r.sleep(5 * second)
-		mendWatches()
-		mendAll()
-		r.awaitCrawls()
-	})
+	t.Parallel()
+	for name, deafen := range deafnesses() {
+		t.Run(name, func(t *testing.T) {
+			forSeeds(t, seeds(t)/4, giantAlone, func(r *run, d *dice) {
+				r.sleep(d.between(15*second, 20*second))
+				deafen(r, func() { order(r.users[0]) })
+				r.awaitCrawls()
+			})
+		})
+	}
 }

@@ -56,6 +56,15 @@ func plantedBugs() map[string][]plant.Edit {
 		"a successor forgets the borrowers": {
 			plant.Replace("internal/worker/succession.go", "time.Now().Before(until)", "false"),
 		},
+		"a change is answered before the holder obeys it": {
+			plant.Replace("internal/coordinator/backend_orders.go", `err != nil || address == ""`, `err != nil || address == "" || true`),
+		},
+		"a holder does not wait for its borrowers to obey": {
+			plant.Replace("internal/partition/loan.go", "if len(l.visits) > 0 && (p.closed", "if false && (p.closed"),
+		},
+		"a holder that has missed a change goes on": {
+			plant.Replace("internal/partition/lend.go", " || p.version < p.expected", ""),
+		},
 		"a worker outlasts its lease": {
 			plant.Replace("internal/worker/lease.go", "- leaseMargin)", "+ time.Hour)"),
 		},

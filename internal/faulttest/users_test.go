@@ -34,6 +34,7 @@ type user struct {
 	ended     time.Duration  // when they heard that it had
 	cancelled bool           // or tried to
 	excluded  bool           // likewise
+	emptied   bool           // they have excluded every URL
 	quiet     []interval     // when the crawl was certainly suspended or cancelled
 	archive   []byte         // the longest download
 	downloads []download

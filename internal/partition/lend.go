@@ -93,7 +93,7 @@ func (p *Partition) visitSize(turn *gate.Turn) int {
 }
 
 func (p *Partition) lend(now time.Time, l *loan) (*wire.Visit, time.Time) {
-	if p.closed || !p.stopBy.IsZero() || p.throttled() != "" || p.room() == 0 {
+	if p.closed || !p.stopBy.IsZero() || p.version < p.expected || p.throttled() != "" || p.room() == 0 {
 		return nil, time.Time{}
 	}
 	defer p.review(now) // weeding may have emptied the frontier

@@ -48,6 +48,17 @@ func (p *Partition) Lends(loanID string) bool {
 	return p.loans[loanID] != nil
 }
 
+// Expect says that the ledger has the given version of the assignment. Until Update
+// brings it, no request is begun, as the user has been promised the new terms.
+func (p *Partition) Expect(version int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.closed && version > max(p.version, p.expected) {
+		p.expected = version
+		p.recallAll()
+	}
+}
+
 // Obeys reports whether every request from now on, a borrower's too, will be made
 // under the given version of the assignment or a later one.
 func (p *Partition) Obeys(version int64) bool {

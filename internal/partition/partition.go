@@ -89,6 +89,7 @@ type Partition struct {
 	addedSeedBytes int
 	terms          *Terms
 	adopted        int64 // the version of the terms at the last Update
+	expected       int64 // the highest version of the assignment that is known to exist
 
 	counts   *wire.Position // uncommitted work included
 	changes  changes

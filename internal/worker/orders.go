@@ -12,7 +12,8 @@ import (
 // ordersPoll is how often AwaitOrders looks. It is seldom called, and seldom has to look twice.
 const ordersPoll = 5 * time.Millisecond
 
-// AwaitOrders only reports. Orders come from the ledger alone.
+// AwaitOrders brings no orders, which come from the ledger alone. But a holder that
+// learns here that it has missed some stops until it has them.
 func (l lender) AwaitOrders(ctx context.Context, request *rpc.AwaitOrdersRequest) (*rpc.AwaitOrdersReply, error) {
 	for t := l.w.tenure.Load(); t != nil && t.mayDisobey(request.Crawl, request.Version); {
 		if !wait.Sleep(ctx, ordersPoll) {
@@ -28,6 +29,10 @@ func (t *tenure) mayDisobey(crawl string, version int64) bool {
 	t.mu.Unlock()
 	return slices.ContainsFunc(all, func(h *holding) bool {
 		p := h.partition.Load()
-		return p == nil || !p.Obeys(version)
+		if p == nil {
+			return true
+		}
+		p.Expect(version)
+		return !p.Obeys(version)
 	})
 }
