@@ -94,20 +94,22 @@ func TestOutageEvictsNobodyAndEndsWithoutAStorm(t *testing.T) {
 }
 
 // judgeCalls holds workers to maxCalls. A turn at a shared host costs calls to the gate,
-// so each request that the sites saw in the same second excuses two that were answered.
+// so each request that the sites saw in the same second excuses two that were answered,
+// among all workers together.
 func (r *run) judgeCalls() {
 	excused := map[int]int{}
 	for _, request := range r.web.requests() {
 		excused[int(request.start/second)] += 2
 	}
-	calls := map[load]int{}
 	for l, n := range r.history.calls {
 		if l.service == "gate" {
-			l.service, n = "coordinators", max(0, n-excused[l.second])
+			other := l
+			other.service = "coordinators"
+			n += r.history.calls[other]
+			if excused[l.second] -= max(0, n-maxCalls); excused[l.second] >= 0 {
+				continue
+			}
 		}
-		calls[l] += n
-	}
-	for l, n := range calls {
 		if n > maxCalls && isWorker(l.node) {
 			r.breach("%s made %d calls to the %s in second %d", l.node, n, l.service, l.second)
 		}
