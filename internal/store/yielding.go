@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// A call that takes this much longer than twice the quickest has stood in a queue.
+	// A call that takes this much longer than 1.25 times the quickest has stood in a queue.
+	// The factor is small because a node that begins in a flood has never seen the store idle.
 	queueing  = 50 * time.Millisecond
 	maxWindow = 64
 )
@@ -98,7 +99,7 @@ func (y *Yielding) end(took time.Duration, err error) {
 	if err == nil && (y.quickest == 0 || took < y.quickest) {
 		y.quickest = max(took, 1)
 	}
-	if took > 2*y.quickest+queueing {
+	if took > y.quickest+y.quickest/4+queueing {
 		y.extra /= 2
 	} else if y.open > int(y.extra) { // a window that is not used proves nothing
 		y.extra = min(y.extra+1/(1+y.extra), maxWindow-1)

@@ -27,19 +27,16 @@ func (s *queueingStore) Delete(context.Context, string) error {
 	return nil
 }
 
-// flood has ten nodes send all they can for a minute, after a quiet first call each.
-// It returns how long an urgent call then takes.
-func flood(t *testing.T, s *queueingStore) time.Duration {
+// flood has ten nodes, which begin a gap apart, send all they can for a minute. The later
+// ones never see the store idle. It returns how long an urgent call then takes.
+func flood(t *testing.T, s *queueingStore, gap time.Duration) time.Duration {
 	ctx, stop := context.WithCancel(t.Context())
 	var callers sync.WaitGroup
 	defer callers.Wait()
 	defer stop()
-	var nodes [10]*store.Yielding
-	for i := range nodes {
-		nodes[i] = &store.Yielding{Store: s}
-		_ = nodes[i].Delete(ctx, "first")
-	}
-	for _, y := range nodes {
+	end := time.Now().Add(time.Minute)
+	for range 10 {
+		y := &store.Yielding{Store: s}
 		for range 16 {
 			callers.Go(func() {
 				for ctx.Err() == nil {
@@ -47,8 +44,9 @@ func flood(t *testing.T, s *queueingStore) time.Duration {
 				}
 			})
 		}
+		time.Sleep(gap)
 	}
-	time.Sleep(time.Minute)
+	time.Sleep(time.Until(end))
 	began := time.Now()
 	_ = s.Delete(ctx, "urgent")
 	return time.Since(began)
@@ -56,12 +54,14 @@ func flood(t *testing.T, s *queueingStore) time.Duration {
 
 func TestYieldingWorkUsesTheStoreWithoutFillingItsQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		busy := &queueingStore{limiter: rate.NewLimiter(100, 1), latency: time.Millisecond}
-		if wait := flood(t, busy); wait > 300*time.Millisecond || busy.served.Load() < 5900 {
-			t.Errorf("a busy store served %d of 6000, and an urgent call in %v", busy.served.Load(), wait)
+		for _, gap := range []time.Duration{0, time.Millisecond, 100 * time.Millisecond, time.Second, 5 * time.Second} {
+			busy := &queueingStore{limiter: rate.NewLimiter(100, 1), latency: time.Millisecond}
+			if wait := flood(t, busy, gap); wait > 300*time.Millisecond || busy.served.Load() < 5900 {
+				t.Errorf("nodes %v apart: a busy store served %d of 6000, and an urgent call in %v", gap, busy.served.Load(), wait)
+			}
 		}
 		far := &queueingStore{limiter: rate.NewLimiter(rate.Inf, 1), latency: time.Second}
-		if flood(t, far); far.served.Load() < 7000 {
+		if flood(t, far, 0); far.served.Load() < 7000 {
 			t.Errorf("a store that is only far away served %d of 9600", far.served.Load())
 		}
 	})
