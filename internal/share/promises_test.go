@@ -3,6 +3,7 @@ package share
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -231,13 +232,22 @@ func TestSharesSurviveTheLossOfAWorkerAndTheLeader(t *testing.T) {
 		for range 40 {
 			s.add(s.anyCrawl(0.1, 2))
 		}
-		s.at(60, func() { s.kill(s.crawls[0].holder) })
+		s.run(60)
+		s.judge(t, 10).mustBeFair(t)
+		orphans := slices.Clone(s.crawls[0].holder.held)
+		s.kill(s.crawls[0].holder)
 		s.at(120, func() { s.killLeader(electionTime) })
 		s.run(340)
 		v := s.judge(t, 10)
 		v.mustBeFairOverFiveMinutes(t)
 		v.mustBeBusy(t)
-		s.judge(t, 70).mustBeFair(t)
+		// Only an orphan may go short, and only in windows that span its three seconds without a holder.
+		s.judge(t, 63).mustBeFair(t)
+		for _, c := range s.crawls {
+			if worst, at := c.worstWindow(10, 30, 1); worst < 0.9 && !slices.Contains(orphans, c) {
+				t.Errorf("%s kept its holder, but got %.3f of its share in 30 seconds from %d s", c.name, worst, at)
+			}
+		}
 	})
 }
 
