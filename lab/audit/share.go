@@ -35,10 +35,12 @@ func (u *usage) spread(series []float32, from, to time.Duration, slots float64) 
 }
 
 // modelled reports whether the crawl's demand can be worked out from its site's name: a site
-// without latency has no slot-time to speak of. Any other crawl is taken to want what it got,
-// and is not judged.
+// without latency has no slot-time to speak of, and a hostile one may be slowed. Any other crawl
+// is taken to want what it got, and is not judged.
 func (s *story) modelled() bool {
-	return s.site.Kind == web.Ordinary && s.site.RobotsKB == 0 && s.site.LatencyMS > 0
+	// A large robots.txt is lawful. It takes more of them than a worker has memory to make an attack.
+	const hostileRobotsKB = 512_000
+	return s.site.Kind == web.Ordinary && s.site.Hosts*s.site.RobotsKB < hostileRobotsKB && s.site.LatencyMS > 0
 }
 
 func (s *story) measureUsage() {

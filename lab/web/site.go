@@ -44,7 +44,7 @@ type Site struct {
 	Flaky     int // it answers 503 to each crawl's first try
 
 	CrawlDelayS int // in robots.txt
-	RobotsKB    int // of rules that forbid nothing which exists; it makes the site a hostile one
+	RobotsKB    int // of rules that forbid nothing which exists; on many hosts, it makes the site a hostile one
 	// A host answers 429 with Retry-After beyond this many connections, each resting so long.
 	LimitConnections int
 	LimitDelayMS     int
