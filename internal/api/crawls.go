@@ -218,7 +218,7 @@ func whyNotFaster(c Crawl) string {
 	case "sealing":
 		return "Its pages are saved faster than they can be copied into WARC files, so it waits for that."
 	case "store":
-		return "The object store is slow, so it waits for what it has fetched to be saved."
+		return "The object store is slow, unreachable or full, so it waits for what it has fetched to be saved."
 	}
 	return "Nothing but the speed of its sites."
 }

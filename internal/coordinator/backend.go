@@ -106,7 +106,10 @@ func (b backend) describe(c ledger.Crawl) api.Crawl {
 	if s := b.standings.Load().GetCrawls()[c.ID]; s != nil && result.State == crawl.Running {
 		result.Standing = api.Standing{Demand: s.Demand, Share: s.Share, InUse: s.InUse, Limit: s.Limit}
 	}
-	// This also covers a crawl that has no demand, as only its last commit is left.
+	// These also cover a crawl that has no demand, as only its last commit is left.
+	if storeFails(b.standings.Load().GetWorkers()[c.Head.Holder]) && result.State == crawl.Running {
+		result.Standing.Limit = "store"
+	}
 	if b.standings.Load().GetStoreFull()[c.Head.Holder] && result.State == crawl.Running {
 		result.Standing.Limit = "store_full"
 	}

@@ -94,6 +94,21 @@ func (c *cluster) partition(id string) api.Partition {
 	return must(c.backends[2].Partitions(c.ctx, library(), id))[0]
 }
 
+// A full Ceph does not say so. It stalls, while a polite crawl goes on fetching.
+func TestStatusBlamesAStoreThatTakesNothing(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		storeDown := c.join("w1")
+		id := c.submit()
+		for _, down := range []bool{true, false} {
+			storeDown.Store(down)
+			time.Sleep(8 * time.Second)
+			if got := must(c.backends[2].Crawl(c.ctx, library(), id)).Standing.Limit; (got == "store") != down {
+				c.Errorf("with the store down=%v, the crawl is limited by %q", down, got)
+			}
+		}
+	})
+}
+
 func TestStatusShowsTheLeadersStandingAndDoesWithout(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		c.join("w1")
