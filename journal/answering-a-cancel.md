@@ -21,7 +21,7 @@ excused that, as they judged this promise only when no fault was near.
 - **Let the one who cancels wait.** The coordinator asks the holder to say when it and its borrowers have stopped, and
   answers then, or after 2 s. Together with the contract's 2 s, that outlasts a lease and a loan. Chosen (ebb68e2).
 
-The same run then had no late request. `TestCancelHoldsAlthoughNoWorkerHearsOfIt` failed on four seeds of six without
+The same run then had no late request. `TestCancelHoldsAlthoughWorkersDoNotHearOfIt` failed on four seeds of six without
 the wait, and passes on 100 with it. The price: cancelling a crawl whose holder has just died takes 2 s.
 
 ## What is left
