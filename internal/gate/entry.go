@@ -14,6 +14,9 @@ const (
 	loanTurn = 3 * time.Second
 	// maxSharedTurn is the most that a turn on a ticket aims for.
 	maxSharedTurn = time.Second
+	// Nor does it aim for more than its crawl's part of the host over maxRound. The
+	// edge of a five-minute window can cost a crawl a whole turn.
+	maxRound = 10 * time.Second
 	// maxRequests bounds the requests of any turn.
 	maxRequests = 32
 	// ticketPatience is how long a ticket that is due waits for a call of Next.
@@ -250,10 +253,13 @@ func (e *entry) begin(at instant) *Turn {
 		s.tickets = s.tickets[1:]
 		turn.overdue = turn.begin + turnPatience<<s.strikes
 		// Resting within a turn would idle a host that others could use sooner.
-		if length = 0; l.delay <= s.limits.delay && l.delay < lead {
+		if length = 0; l.delay <= s.limits.delay {
 			// Waiting for a slot idles the host too, so it must be a small part of the turn.
-			length = min(max(quantum, 20*s.slotWait), maxSharedTurn)
-			turn.overdue += length - quantum
+			length = min(20*s.slotWait, s.longestTurn(e.table.weight))
+			turn.overdue += max(length-quantum, 0)
+			if l.delay < lead { // and so do the messages that pass it on
+				length = max(length, quantum)
+			}
 		}
 	}
 	turn.urls = e.requests(length, l)
@@ -263,6 +269,10 @@ func (e *entry) begin(at instant) *Turn {
 	e.turns = append(e.turns, turn)
 	e.table.active[e] = struct{}{}
 	return turn
+}
+
+func (s *sharing) longestTurn(weight int) time.Duration {
+	return min(maxRound*time.Duration(weight)/time.Duration(max(s.weight, 1)), maxSharedTurn)
 }
 
 // requests is how many fill a turn of the given length, while leaving URLs for

@@ -332,3 +332,38 @@ func BenchmarkSharedTurn(b *testing.B) {
 		})
 	}
 }
+
+func TestTurnsAtASharedHostGrowWhereSlotsAreSlowToCome(t *testing.T) {
+	const latency, delay = 50 * time.Millisecond, 50 * time.Millisecond
+	for _, c := range []struct {
+		wait        time.Duration
+		rivalWeight int
+		requests    int
+	}{
+		{0, 1, 1},
+		{100 * time.Millisecond, 1, 10},
+		{100 * time.Millisecond, 49, 2}, // Longer ones would be too few in a window.
+	} {
+		r := newRig()
+		table, rival := r.open("a", Policy{1, 1, delay}), r.open("b", Policy{c.rivalWeight, 1, delay})
+		r.want(table, 1, 1_000_000)
+		r.want(rival, 1, 1_000_000)
+		var requests int
+		for range 1000 {
+			r.pass(delay)
+			for _, table := range []*Table{rival, table} {
+				if turn := r.next(table); turn != nil {
+					r.pass(c.wait + time.Duration(turn.Requests)*(latency+delay) - delay)
+					r.finish(table, turn, latency)
+					r.sync()
+					if table != rival {
+						requests = turn.Requests
+					}
+				}
+			}
+		}
+		if requests != c.requests {
+			t.Errorf("waiting %v beside a weight of %d, turns have %d requests, want %d", c.wait, c.rivalWeight, requests, c.requests)
+		}
+	}
+}
