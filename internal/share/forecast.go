@@ -17,6 +17,12 @@ const (
 	minLoss = 0.02
 	maxLoss = 0.08
 
+	// Where it idles more than that, the other flows' shares are at stake. A flow then
+	// bears briefLoss for its first briefSeconds, which keeps it within 9% over five
+	// minutes, and is as long as most small crawls live.
+	briefLoss    = 0.25
+	briefSeconds = 15.0
+
 	// Each connection can save up maxLeeway of such waiting, or overdraw it by
 	// maxOverdraft. An overdrawn flow has its slots kept from earlier on, which
 	// makes up for whatever the forecast gets wrong.
@@ -105,10 +111,16 @@ func (f *Flow) connections() float64 {
 // allowance is how long the flow's next request may wait. Below zero, its slot
 // should be free that long beforehand.
 func (s *Slicer) allowance(f *Flow) float64 {
-	return s.loss()*(f.meanLatency+f.rest) + f.leeway/f.connections()
+	return s.loss(f)*(f.meanLatency+f.rest) + f.leeway/f.connections()
 }
 
-func (s *Slicer) loss() float64 { return max(minLoss, min(s.idle, maxLoss)) }
+// loss is the part of its time that a flow may spend waiting.
+func (s *Slicer) loss(f *Flow) float64 {
+	if s.idle > maxLoss && s.now-f.opened < briefSeconds && !f.borrowed {
+		return briefLoss
+	}
+	return max(minLoss, min(s.idle, maxLoss))
+}
 
 // bookWait charges a request that starts now for its wait.
 func (s *Slicer) bookWait(f *Flow, r *Request) {
@@ -123,7 +135,7 @@ func (s *Slicer) bookWait(f *Flow, r *Request) {
 		f.leeway *= forgiveSeconds / (forgiveSeconds + s.now - f.booked)
 	}
 	f.booked = s.now
-	f.leeway += s.loss()*(f.meanLatency+f.rest) - (s.now - r.due)
+	f.leeway += s.loss(f)*(f.meanLatency+f.rest) - (s.now - r.due)
 	f.leeway = max(-maxOverdraft*f.connections(), min(f.leeway, maxLeeway*f.connections()))
 }
 
