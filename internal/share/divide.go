@@ -33,7 +33,7 @@ func (p *Planner) divide() {
 	level := waterLevel(p.accounts, capacity, func(a *account) float64 { return a.want })
 	var padding float64
 	for _, a := range p.accounts {
-		a.share = min(a.want, level*a.weight())
+		a.share, a.dividedBy = min(a.want, level*a.weight()), a.demand.Weight
 		a.prompt = a.want <= promptRatio*a.share+min(promptMargin, a.share/2)
 		padding += a.padding()
 	}

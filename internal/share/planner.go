@@ -16,6 +16,10 @@ const (
 	// silenceTime is how long a holder may go unheard and still be believed over
 	// another worker that reports the same crawl.
 	silenceTime = time.Second
+
+	// A new worker or a raised weight is planned for at once, unless the last plan
+	// is younger than minPlanGap.
+	minPlanGap = 100 * time.Millisecond
 )
 
 // A Planner divides the cluster's slots among crawls and lays the shares out as
@@ -81,6 +85,10 @@ type account struct {
 	spread  float64 // over how many borrowers, while it does
 	prompt  bool
 
+	// The weight that share was computed from. A holder that knows of a higher one
+	// anticipates the next plan, and must not take this one for the answer.
+	dividedBy int32
+
 	lacksConnections bool // on a worker other than its smallest borrower
 }
 
@@ -143,7 +151,7 @@ func (p *Planner) Leave(id string) {
 }
 
 // Report takes in a worker's report, which must not change afterwards. Those of
-// workers that have not joined are ignored.
+// workers that have not joined are ignored. One with news may lead to a Plan.
 func (p *Planner) Report(now time.Time, usage *wire.Usage) {
 	w := p.byLease[usage.Lease]
 	if w == nil {
@@ -152,6 +160,7 @@ func (p *Planner) Report(now time.Time, usage *wire.Usage) {
 	if p.firstReport.IsZero() {
 		p.firstReport = now
 	}
+	news := w.usage == nil
 	w.heard, w.usage = now, usage
 	before := w.held
 	w.held = make([]*account, 0, len(usage.Demands))
@@ -162,6 +171,7 @@ func (p *Planner) Report(now time.Time, usage *wire.Usage) {
 	}
 	for _, d := range usage.Demands {
 		if a := p.claim(now, w, d.Crawl); a != nil {
+			news = news || a.demand != nil && d.Weight > a.demand.Weight
 			if d.Limit != a.demand.GetLimit() && stalled(a.demand) {
 				a.trust = 1 // What it could use until now says nothing of what it can.
 			}
@@ -177,6 +187,9 @@ func (p *Planner) Report(now time.Time, usage *wire.Usage) {
 		if a.holder == w && a.seen.IsZero() {
 			p.forget(a)
 		}
+	}
+	if news && now.Sub(p.planned) >= minPlanGap {
+		p.Plan(now)
 	}
 }
 
@@ -268,7 +281,7 @@ func (p *Planner) Grants(id string) *wire.Grants {
 			continue
 		}
 		grants.Grants = append(grants.Grants, &wire.Grant{
-			Crawl: a.demand.Crawl, Weight: a.demand.Weight, HolderAddress: a.holder.lease.Address,
+			Crawl: a.demand.Crawl, Weight: a.dividedBy, HolderAddress: a.holder.lease.Address,
 			Slots: pt.granted, Ceiling: p.ceiling(pt), Borrowed: borrowed,
 			LatencyS: a.demand.LatencyS, MaxRequests: pt.maxRequests(),
 		})

@@ -76,6 +76,31 @@ func TestNewPlannerWaitsForTheWorkersAndKeepsTheirLoans(t *testing.T) {
 	}
 }
 
+func TestNewWorkerAndRaisedWeightDoNotWaitForTheNextPlan(t *testing.T) {
+	p := plannerOf(10, "a")
+	rival := wants("rival", 1, 100)
+	round(p, 0, holds("a", wants("c", 1, 100), rival))
+	p.Report(simTime(0.2), holds("a", wants("c", 4, 100), rival))
+	if g := grantFor(p, "a", "c"); g.GetSlots() != 8 || g.Weight != 4 {
+		t.Errorf("with four times the weight, the grant is %v", g)
+	}
+	p.Join(&wire.Lease{Id: "b", Slots: 10})
+	p.Report(simTime(0.4), holds("b"))
+	if grantFor(p, "b", "c") == nil {
+		t.Error("the new worker is lent nothing")
+	}
+}
+
+func TestGrantNamesTheWeightThatItWasMadeFor(t *testing.T) {
+	p := plannerOf(10, "a")
+	rival := wants("rival", 1, 100)
+	round(p, 0, holds("a", wants("c", 1, 100), rival))
+	p.Report(simTime(0.01), holds("a", wants("c", 4, 100), rival))
+	if g := grantFor(p, "a", "c"); g.GetSlots() != 5 || g.Weight != 1 {
+		t.Errorf("before the next plan, the grant is %v", g)
+	}
+}
+
 func TestDrainingWorkerBorrowsNothing(t *testing.T) {
 	p := plannerOf(10, "a", "b")
 	reports := []*wire.Usage{holds("a", wants("giant", 1, 100)), holds("b", wants("own", 1, 1))}

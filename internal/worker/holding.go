@@ -142,8 +142,12 @@ func (h *holding) feed(ctx context.Context, p *partition.Partition, applied *wir
 	for leaving := false; ; {
 		a, successor := h.orders()
 		if a != applied {
+			weight := p.Terms().Spec.Weight
 			if err := p.Update(time.Now(), a); err != nil {
 				return err
+			}
+			if p.Terms().Spec.Weight > weight {
+				h.tenure.reportNow.raise()
 			}
 			h.tenure.slots.setWeight(f.slots, p.Terms().Spec.Weight)
 			applied = a

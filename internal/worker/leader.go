@@ -14,6 +14,7 @@ import (
 
 const (
 	reportInterval = 500 * time.Millisecond
+	minReportGap   = 100 * time.Millisecond // over less, use cannot be measured
 	leaderTimeout  = time.Second
 	awaitTimeout   = 7 * time.Second // the leader answers after five
 	leaderRetry    = 50 * time.Millisecond
@@ -125,7 +126,8 @@ func (t *tenure) report() {
 	var grants *wire.Grants
 	var unanswered time.Time
 	last, lastCPU, downloads := time.Now(), cpuTime(), t.pool.Downloads()
-	for wait.Sleep(t.ctx, reportInterval-time.Since(last)) {
+	t.reportNow.raise() // Until the leader has heard from it, a worker is lent nothing.
+	for wait.Sleep(t.ctx, minReportGap-time.Since(last)) && t.reportNow.await(t.ctx, last.Add(reportInterval)) {
 		now, cpu := time.Now(), cpuTime()
 		usage := t.usage(now, now.Sub(last), cpu-lastCPU)
 		last, lastCPU = now, cpu

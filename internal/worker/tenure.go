@@ -45,6 +45,7 @@ type tenure struct {
 
 	joined       chan struct{}
 	renewNow     signal
+	reportNow    signal // the leader should plan again
 	gateNews     signal // there is reason to call the gate
 	gateHeard    signal // a call has been answered
 	flowEnded    signal
@@ -65,7 +66,7 @@ type tenure struct {
 func newTenure(ctx context.Context, w *Worker) *tenure {
 	t := &tenure{
 		Worker: w, nonce: strings.ToLower(rand.Text()[:12]), joined: make(chan struct{}),
-		renewNow: newSignal(), gateNews: newSignal(), gateHeard: newSignal(), flowEnded: newSignal(),
+		renewNow: newSignal(), reportNow: newSignal(), gateNews: newSignal(), gateHeard: newSignal(), flowEnded: newSignal(),
 		holdings: map[string][]*holding{}, borrowings: map[string]*borrowing{},
 	}
 	t.lease, t.beganOutOfTouch = w.cfg.Name+"."+t.nonce, w.outOfTouch.Load()
