@@ -34,12 +34,17 @@ Before the last two steps the leader's profile was 37% gRPC, 18% etcd's applying
 would be to keep workers' renewals, watches and commits away from the leader. It was not built: moving
 them after an election would send some to the coordinator that has just died.
 
+## With giants
+`lab run thousand` has giants in every spare slot, and loses a quarter of its workers. Each worker now dials from a loopback address
+of its own, and the sites are 33 processes, since one may have only 20,000 descriptors. At 8181679 it passed the audit, at 4,860 pages
+a second and with the leader at 1.57 cores, so renewals stay where they are. [The results](../docs/results.md) have the figures and the misses.
+
 ## What failed
 - **Giants on one machine.** `design-target`, cut down to ten slots a worker, collapsed with 69% of the
   machine in the kernel, and crawls lost URLs. Its 200,000 hosts lie behind one address, for which a machine has 28,000 ports.
   With 30 workers and 800 ports (`unshare -n`, and a narrow `ip_local_port_range`) the loss came back:
   a worker's lack of ports counted as a try, so crawls finished without their seeds. Such a URL now waits,
-  and keeps its tries: nothing is lost, but small crawls still starve while giants hold the ports. The run with a thousand workers was not repeated.
+  and keeps its tries: nothing is lost, but small crawls still starve while giants hold the ports. That ended with the change above.
 - **Starved machines.** With 500 and 1,000 workers on 16 cores that others were using too, the audit found
   requests up to 4 s after a cancel, and up to six rests that were too short. The sites were starved as well, so
-  we do not know whose those were.
+  we did not know whose those were. [We can cause both](answering-a-cancel.md).

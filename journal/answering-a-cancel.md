@@ -31,5 +31,5 @@ the wait, and passes on 100 with it. The price: cancelling a crawl whose holder 
   request open, which the site was still able to answer 170 ms after the lease had ended, and the next holder counted its rest from
   about that end. A process that gets no CPU cannot close a socket, any more than a frozen one can. A wider margin would make
   that rarer and every recovery slower, so it stays.
-- Overload wastes work. Over 40% of those runs' requests were aborted, against 11 to 16% with CPU to spare, where most are
+- Overload wastes work. Over 40% of those runs' requests were aborted, against 9 to 16% with CPU to spare, where most are
   the giants' open requests at the end. We take it to be loans that were renewed too late, and did not check.
