@@ -103,4 +103,5 @@ how they stand now, and explains the words.
 | [Judging from outside](judging-from-outside.md) | The lab imports none of the system, and judges by what clients and sites saw |
 | [Seeded fault tests](seeded-fault-tests.md) | Whole clusters on a simulated clock, what they found, and the bugs planted to test them |
 | [Checked independently](checked-independently.md) | What broke when someone who wrote none of the system held it to its promises |
+| [Checked again](checked-again.md) | The same after the fixes, and whether the changes to fault tests left them as strict |
 | [Ports for local clusters](ports-for-local-clusters.md) | A port is held by a token for as long as its cluster lives |

@@ -25,9 +25,9 @@ The same run then had no late request. `TestCancelHoldsAlthoughWorkersDoNotHearO
 the wait, and passes on 100 with it. The price: cancelling a crawl whose holder has just died takes 2 s.
 
 ## What is left
-- A holder that keeps its lease, yet hears nothing of its assignments for over 4 s, is still late. So is one that is cut
-  off, if the cancel's first answer was lost: a repeated cancel is answered at once. (Since 829805f, a holder that learns
-  that it has missed a change stops. Since 0aa7704, a `PATCH` waits too.)
+- A holder that keeps its lease, yet hears nothing of its assignments for over 4 s, is late if the coordinator
+  [cannot call it either](checked-again.md). So is one that is cut off, if the cancel's first answer was lost: a repeated
+  cancel is answered at once. (Since 0aa7704, a `PATCH` waits too.)
 - **One rest in 159,000 requests was too short** in the second run, 610 ms for 752. The crawl's worker lost its lease with a
   request open, which the site was still able to answer 170 ms after the lease had ended, and the next holder counted its rest from
   about that end. A process that gets no CPU cannot close a socket, any more than a frozen one can. A wider margin would make

@@ -2,7 +2,7 @@
 
 Someone who wrote none of the system listed [its promises](../docs/promises.md) from the documents, and held the
 program to them with new tests, workloads and seeds. No run lost or doubled a saved page, or lowered a count.
-Six other things broke. Each figure is from a single run.
+Six other things broke. Each figure is from a single run. The two that were left were fixed later, and [checked again](checked-again.md).
 
 ## What broke
 1. **A request was delivered long after it had been given up.** A closed socket goes on sending. When a rack that had
@@ -12,11 +12,11 @@ Six other things broke. Each figure is from a single run.
    in network namespaces, the seed that had failed passed.
 2. **Orphans waited on a dead gateway.** In network namespaces a lost rack took 18.7 s at p99. Ceph's pause had used up the
    [budget for hedges](object-store.md). After the fix (4606ba4), four such losses took 11.1 to 13.5 s.
-3. **Crawls pile up on the first worker to return, and stay there. Not fixed.** After a power failure 257 of 304 crawls were
+3. **Crawls pile up on the first worker to return, and stay there.** After a power failure 257 of 304 crawls were
    on 2 of 14 workers. `lab run pile-up` puts 300 on one of eight: they got 62% of their share at worst and 71% in the median, in the
    five minutes from 25 s after the last worker was back. `share.relieve` moves no crawl that is owed less than a hundredth
    of the excess, so the worse the crowding, the fewer qualify. With that floor capped, a trial gave 96% and 98%.
-4. **A holder that is cut off cannot hear of a change. Not fixed.** It goes on under the old terms until just before its lease ends, which is
+4. **A holder that is cut off cannot hear of a change.** It goes on under the old terms until just before its lease ends, which is
    up to 2.85 s and not 2. Seen once in each run on VMs, 2.3 s after a `PATCH`; suspending and cancelling travel the same way. Stopping sooner would
    stall all crawls in more elections.
 5. **Suspending, resuming or cancelling a finished crawl was 409**, where the contract says 200 (c63cc35). Nothing else in
