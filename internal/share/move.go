@@ -37,6 +37,10 @@ const (
 	maxMovesPerWorker = 32
 	maxMovesPerPlan   = 64
 
+	// Polite crawls are gathered only off a worker that loses minGatherGain of its slots
+	// for their sake, and of which one slot is as much.
+	minGatherGain = 0.08
+
 	// giantCPU is the part of its holder's CPU that makes a crawl a hot giant.
 	giantCPU = 0.4
 )
@@ -76,7 +80,7 @@ func (p *Planner) planMoves(now time.Time, elapsed float64) {
 		for now.Sub(from.crowdedSince) >= crowdedTime && budget > 0 && from.relieve(now, homes, meanCrowding) {
 			budget--
 		}
-		if budget > 0 && len(from.moves) == 0 && from.rotate(now, homes) {
+		if budget > 0 && len(from.moves) == 0 && (from.rotate(now, homes) || p.level > 0 && from.gather(now, homes)) {
 			budget--
 		}
 	}
@@ -159,6 +163,44 @@ func (from *home) rotate(now time.Time, homes []*home) bool {
 		return math.Log(a.share/excess) + a.demand.LatencyS - now.Sub(a.since).Minutes()
 	})
 }
+
+// gather moves a polite crawl to a worker where it can use a slot in the rests of
+// others. Alone, it has a whole slot kept for it, since no slow fetch fits in its
+// rests. Crawls go only towards more of their kind, so none comes back.
+func (from *home) gather(now time.Time, homes []*home) bool {
+	if from.slots()*minGatherGain > 1 || from.overhead < minGatherGain*from.slots() {
+		return false
+	}
+	own := from.resting()
+	gap := func(h *home) float64 {
+		if h.resting() < 0.9*own || h.count-from.count > 2 { // or spread would undo it
+			return 0
+		}
+		return math.Ceil(h.resting()) - h.resting()
+	}
+	to := from.successor(homes, func(h *home) float64 { return -gap(h) })
+	if to == nil {
+		return false
+	}
+	return from.give(now, to, settleTime, func(a *account) float64 {
+		if !a.rests() || a.share > gap(to) || a.share < 0.2*own || to.crowding+a.share/to.slots() > maxCrowding {
+			return math.Inf(1)
+		}
+		return -a.share
+	})
+}
+
+// resting is the slots that are owed to the worker's small polite crawls.
+func (w *worker) resting() (slots float64) {
+	for _, a := range w.held {
+		if a.rests() {
+			slots += a.share
+		}
+	}
+	return slots
+}
+
+func (a *account) rests() bool { return a.pinned() && a.prompt && a.demand.RestS > 0 && a.share > 0 }
 
 // spread moves a small crawl away from a hot giant, or to a worker that has so
 // few partitions that chance is an unlikely cause.

@@ -175,6 +175,24 @@ func TestSmallCrawlIsMovedAwayFromAHotGiant(t *testing.T) {
 	}
 }
 
+func TestPoliteCrawlsAreGatheredToShareOneSlot(t *testing.T) {
+	p := plannerOf(4, "a", "b")
+	report := func(lease string) *wire.Usage {
+		polite := wants("polite-"+lease, 1, 0.3)
+		polite.LatencyS, polite.RestS = 0.03, 0.07
+		usage := holds(lease, polite, wants("giant-"+lease, 1, 100))
+		usage.Flows = []*wire.FlowUsage{{Crawl: polite.Crawl, Busy: 0.3}, {Crawl: "giant-" + lease, Busy: 3, Waiting: 1}}
+		return usage
+	}
+	for seconds := 0.0; seconds < 35; seconds += 0.5 {
+		round(p, seconds, report("a"), report("b"))
+		moves := append(p.Grants("a").GetMoves(), p.Grants("b").GetMoves()...)
+		if settled := seconds >= settleTime.Seconds(); !settled && len(moves) > 0 || settled && (len(moves) != 1 || moves[0].Crawl != "polite-a") {
+			t.Fatalf("after %v s, the moves are %v", seconds, moves)
+		}
+	}
+}
+
 func TestCrawlGetsItsShareBackAfterAStall(t *testing.T) {
 	p := plannerOf(64, "a")
 	stalled := wants("c", 1, 50)
