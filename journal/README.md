@@ -46,6 +46,7 @@ how they stand now, and explains the words.
 | [Local and global fairness](local-and-global-fairness.md) | The leader divides all slots; large crawls borrow other workers, and small ones move |
 | [Headroom and aborts](headroom-and-aborts.md) | A new crawl needs both a few idle slots and the right to abort a slow fetch |
 | [Keeping slots by forecast](keeping-slots-by-forecast.md) | Steady sites free slots in bunches, so the slicer foresees when a polite crawl will be back; this replaced most of the headroom |
+| [Shares on small workers](shares-on-small-workers.md) | Longer turns at shared hosts, polite crawls that share a kept slot, and a grant that named the wrong weight |
 | [Loans and tickets](gate-loans-and-tickets.md) | A host that one crawl wants is lent to it; one that several want is given out turn by turn |
 | [Politeness through faults](gate-through-faults.md) | A new leader relearns who has which host, and assumes the worst of leases that were lost |
 

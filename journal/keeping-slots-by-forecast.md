@@ -73,7 +73,9 @@ last few versions. A share is that of the worst crawl, in its worst 30 seconds u
 In the two bad runs of `hostile`, a worker that was busy with hostile pages had given up 19 and 32 slots to help a small
 crawl's one borrower. It now gives up no more than the borrowers lack. That does not arise in every run, so one good run proves little.
 
-## Where it falls short
+## Where it fell short
+[Shares on small workers](shares-on-small-workers.md) takes up the first three, and has the simulation at full scale.
+
 - **Few slots, slow giants and polite crawls together** (`no-room`). A slot kept for a polite crawl is a quarter of a worker, and no
   fetch of 900 ms fits in its rests. Small crawls keep start p99 under 225 ms and stretch under 0.95, but 89% to 91% of slots are busy
   and the giants get 87% to 90%. We chose the small crawl's wait.
