@@ -135,8 +135,11 @@ func (p *Partition) fill(now time.Time, h *host, turn *gate.Turn, weeded *int) [
 			size = 0
 		}
 	}
-	if len(tasks) == 0 && len(h.lookups) > 0 {
-		tasks, h.lookups = []*task{h.lookups[0]}, h.lookups[1:]
+	for len(tasks) == 0 && len(h.lookups) > 0 {
+		t := h.lookups[0]
+		if h.lookups = h.lookups[1:]; !p.callOff(now, t) {
+			tasks = []*task{t}
+		}
 	}
 	return tasks
 }

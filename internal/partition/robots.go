@@ -31,7 +31,8 @@ const (
 // A lookup is the search for one origin's rules, through any redirects.
 type lookup struct {
 	origin    string
-	host      *host // blocked meanwhile
+	page      string // for whose sake it began
+	host      *host  // blocked meanwhile
 	redirects int
 }
 
@@ -157,7 +158,7 @@ func (p *Partition) vetRobots(now time.Time, t *task) verdict {
 	e := p.robots.get(origin)
 	if e == nil || now.After(e.expires) {
 		t.host.blocked = true
-		p.look(&lookup{origin: origin, host: t.host}, origin+robotsPath)
+		p.look(&lookup{origin: origin, page: t.item.URL, host: t.host}, origin+robotsPath)
 		return postponed
 	}
 	p.obeyDelay(now, t.host, e.rules)
@@ -183,6 +184,19 @@ func (p *Partition) look(l *lookup, url string) *host {
 	t.lookup = l
 	p.queue.putBack(t)
 	return h
+}
+
+// callOff ends a lookup whose page has been excluded since it began, and reports whether
+// it did. If the host has other pages, the next of them begins a new one.
+func (p *Partition) callOff(now time.Time, t *task) bool {
+	l := t.lookup
+	if !p.terms.Scope.Excludes(l.page) {
+		return false
+	}
+	p.queue.drop(t)
+	l.host.blocked = false
+	p.announce(now, l.host)
+	return true
 }
 
 // answer continues a lookup with the response to one of its requests.
