@@ -242,6 +242,27 @@ func TestExclusionFailsQueuedURLs(t *testing.T) {
 	}
 }
 
+func TestRobotsFileIsNotAskedForAgainOnceItsPageIsExcluded(t *testing.T) {
+	b := newBench(t, func(*crawl.Spec) {})
+	b.advance(time.Second)
+	if reply := b.p.Exchange(b.now, &wire.ExchangeRequest{Loan: "lost", Sequence: 1, Want: 1}, time.Minute); len(reply.Visits) != 1 {
+		t.Fatalf("the lookup was not lent: %v", reply)
+	}
+	b.spec.Scope.Exclude = []string{"."}
+	if err := b.p.Update(b.now, b.assignment()); err != nil {
+		t.Fatal(err)
+	}
+	for range 10 {
+		if b.advance(LoanSilence); b.visit() {
+			t.Fatal("a request was made")
+		}
+	}
+	b.runToEnd()
+	if got := b.head.Position; got.Failed != 1 {
+		t.Errorf("position %v", got)
+	}
+}
+
 func TestLargeFrontierPausesAndDropsNothing(t *testing.T) {
 	b := newBench(t, func(s *crawl.Spec) { s.Limits.MaxFrontier = new(int64(10)) })
 	b.site = tree(100, 1)
