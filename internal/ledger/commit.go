@@ -75,7 +75,7 @@ func (t *tx) commit(lease *leaseState, commit *wire.Commit) *wire.CommitResult {
 		if why := t.objection(c, commit); why != "" {
 			head.Token++
 			t.put(keyHead+c.id, head)
-			return rejection(why)
+			return &wire.CommitResult{Rejected: true, Why: why, TooOld: commit.Generation < t.generations.GetFloor()}
 		}
 		head.Position = commit.Position
 	}

@@ -1040,6 +1040,7 @@ type CommitResult struct {
 	Rejected      bool   `protobuf:"varint,1,opt,name=rejected,proto3" json:"rejected,omitempty"`
 	Why           string `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
 	SealedBytes   int64  `protobuf:"varint,3,opt,name=sealed_bytes,json=sealedBytes,proto3" json:"sealed_bytes,omitempty"`
+	TooOld        bool   `protobuf:"varint,4,opt,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"` // it was rejected, and names an object below the collector's floor
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1093,6 +1094,13 @@ func (x *CommitResult) GetSealedBytes() int64 {
 		return x.SealedBytes
 	}
 	return 0
+}
+
+func (x *CommitResult) GetTooOld() bool {
+	if x != nil {
+		return x.TooOld
+	}
+	return false
 }
 
 var File_ledger_proto protoreflect.FileDescriptor
@@ -1178,11 +1186,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\aversion\x18\a \x01(\x03R\aversion\x12\x1c\n" +
 	"\tsuccessor\x18\b \x01(\tR\tsuccessor\"@\n" +
 	"\vCommitReply\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.fairshare.CommitResultR\aresults\"_\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.fairshare.CommitResultR\aresults\"x\n" +
 	"\fCommitResult\x12\x1a\n" +
 	"\brejected\x18\x01 \x01(\bR\brejected\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12!\n" +
-	"\fsealed_bytes\x18\x03 \x01(\x03R\vsealedBytes*6\n" +
+	"\fsealed_bytes\x18\x03 \x01(\x03R\vsealedBytes\x12\x17\n" +
+	"\atoo_old\x18\x04 \x01(\bR\x06tooOld*6\n" +
 	"\x06Ending\x12\b\n" +
 	"\x04KEEP\x10\x00\x12\v\n" +
 	"\aRELEASE\x10\x01\x12\n" +

@@ -239,6 +239,9 @@ func (h *holding) commitCut(ctx context.Context, p *partition.Partition, cut *pa
 	if err != nil {
 		return errLetGo
 	}
+	if result.TooOld {
+		h.tenure.headStart.Store(headStart)
+	}
 	if result.Rejected && !cut.Ends() {
 		h.flow.log.Warn("commit rejected", "token", h.token, "why", result.Why)
 	}

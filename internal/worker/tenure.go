@@ -52,6 +52,7 @@ type tenure struct {
 	draining     atomic.Bool
 	generation   atomic.Int64
 	generationMS atomic.Int64            // the least time for which one is current
+	headStart    atomic.Int64            // generations that are added to every name
 	cpuLoad      atomic.Pointer[float64] // as last reported
 	names        atomic.Int64
 	running      sync.WaitGroup
@@ -83,13 +84,17 @@ func newTenure(ctx context.Context, w *Worker) *tenure {
 
 func (t *tenure) unique() string { return t.nonce + "-" + strconv.FormatInt(t.names.Add(1), 36) }
 
+// headStart is by how many generations a worker names its objects ahead, once the floor has
+// overtaken one. Where commits are slow and grace is short, most would otherwise be too old.
+const headStart = 2
+
 // newName names a new object that a commit will soon name.
 func (t *tenure) newName() string { return t.nameAhead(0) }
 
 // nameAhead names a new object that may take long to be committed. It belongs to
 // a later generation, so the garbage collector's floor reaches it that much later.
 func (t *tenure) nameAhead(long time.Duration) string {
-	return pack.Name(t.generation.Load()+long.Milliseconds()/max(1, t.generationMS.Load()), t.unique())
+	return pack.Name(t.generation.Load()+t.headStart.Load()+long.Milliseconds()/max(1, t.generationMS.Load()), t.unique())
 }
 
 // run returns when the lease has expired or been given back, and all work under it has stopped.
