@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +13,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 )
 
 const (
@@ -126,6 +129,21 @@ func TestCrawlsFinishWhileAGreyFailureLasts(t *testing.T) {
 			pick(d, crashWorker, changeLeader, drainWorker)(r.cluster, d)
 			r.awaitCrawls()
 		})
+	})
+}
+
+// Most seeds collect without grace, so the floor is never more than seconds behind a slow commit.
+func TestCollectorSeldomOvertakesASlowLedger(t *testing.T) {
+	forSeeds(t, seeds(t)/4, nil, func(r *run, d *dice) {
+		r.during("the ledger is slow", func() {
+			defer r.impose(condition{ledger: func(_ string, f *ledgertest.Faults) { f.Delay = 400 * ms }})()
+			r.awaitCrawls()
+		})
+		// All of a worker's crawls may be caught once, before it has learnt.
+		tooOld := regexp.MustCompile(`commit rejected.*below the floor`)
+		if n := len(tooOld.FindAllString(r.trace.String(), -1)); n > 2*len(r.users) {
+			r.breach("%d commits were too old", n)
+		}
 	})
 }
 

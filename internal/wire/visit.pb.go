@@ -626,6 +626,7 @@ type ExchangeReply struct {
 	// Should a first request land late, it opens a loan again that has ended. The
 	// receipt tells the two apart, so that the old one's results are still refused.
 	Receipt       string `protobuf:"bytes,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	NameAhead     bool   `protobuf:"varint,8,opt,name=name_ahead,json=nameAhead,proto3" json:"name_ahead,omitempty"` // the holder has had a commit rejected as too old
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +710,13 @@ func (x *ExchangeReply) GetReceipt() string {
 	return ""
 }
 
+func (x *ExchangeReply) GetNameAhead() bool {
+	if x != nil {
+		return x.NameAhead
+	}
+	return false
+}
+
 var File_visit_proto protoreflect.FileDescriptor
 
 const file_visit_proto_rawDesc = "" +
@@ -765,7 +773,7 @@ const file_visit_proto_rawDesc = "" +
 	"\x05spans\x18\b \x03(\v2\x0f.fairshare.SpanR\x05spans\x12\x12\n" +
 	"\x04last\x18\t \x01(\bR\x04last\x12\x18\n" +
 	"\areceipt\x18\n" +
-	" \x01(\tR\areceipt\"\xdc\x01\n" +
+	" \x01(\tR\areceipt\"\xfb\x01\n" +
 	"\rExchangeReply\x12\x12\n" +
 	"\x04gone\x18\x01 \x01(\bR\x04gone\x12\x19\n" +
 	"\bvalid_ns\x18\x02 \x01(\x03R\avalidNs\x12&\n" +
@@ -773,7 +781,9 @@ const file_visit_proto_rawDesc = "" +
 	"\x06visits\x18\x04 \x03(\v2\x10.fairshare.VisitR\x06visits\x12\x1a\n" +
 	"\brecalled\x18\x05 \x03(\x03R\brecalled\x12\x14\n" +
 	"\x05hurry\x18\x06 \x01(\bR\x05hurry\x12\x18\n" +
-	"\areceipt\x18\a \x01(\tR\areceipt*[\n" +
+	"\areceipt\x18\a \x01(\tR\areceipt\x12\x1d\n" +
+	"\n" +
+	"name_ahead\x18\b \x01(\bR\tnameAhead*[\n" +
 	"\aOutcome\x12\f\n" +
 	"\bCAPTURED\x10\x00\x12\t\n" +
 	"\x05RETRY\x10\x01\x12\v\n" +

@@ -311,6 +311,9 @@ func (b *borrowing) call(ctx context.Context, request *wire.ExchangeRequest) (re
 func (b *borrowing) accept(reply *wire.ExchangeReply, sent time.Time, terms *partition.Terms) {
 	f := b.flow
 	f.permit.set(sent.Add(time.Duration(reply.ValidNs)))
+	if reply.NameAhead {
+		b.tenure.headStart.Store(headStart)
+	}
 	f.recall(reply.Recalled)
 	for _, v := range reply.Visits {
 		f.start(v, terms)

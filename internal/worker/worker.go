@@ -303,7 +303,9 @@ type lender struct{ w *Worker }
 func (l lender) Exchange(_ context.Context, request *wire.ExchangeRequest) (*wire.ExchangeReply, error) {
 	if t := l.w.tenure.Load(); t != nil && l.w.cfg.Cell == nil {
 		if h := t.lenderOf(request); h != nil {
-			return h.exchange(request), nil
+			reply := h.exchange(request)
+			reply.NameAhead = t.headStart.Load() > 0
+			return reply, nil
 		}
 	}
 	return &wire.ExchangeReply{Gone: true}, nil
