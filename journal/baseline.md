@@ -31,3 +31,20 @@ and 8103. The later version's lab judged both. Every run is shown, and all twelv
 
 Two things got worse. Coordinators hold more memory, and so did workers in two runs of `bench`. And `cost`
 takes longer, although it takes less CPU; we have not found out why.
+
+## Again, at 4e1e447
+The same way, with the seeds 41, 42 and 43. All six runs passed the audit.
+
+| `bench` | f51a815 | 4e1e447 |
+|---|---|---|
+| start p99, ms | 123; 120; 47 | 120; 99; 46 |
+| stretch p99 | 0.89; 0.88; 0.88 | 0.87; 0.86; 0.84 |
+| stretch p99 on shared hosts | 4.66; 1.62; 1.03 | 4.46; 1.45; 0.96 |
+| slowest recovery, s | 4.27; 4.52; 4.27 | 3.49; 4.04; 3.61 |
+| worst share in 30 seconds, % | 88.3; 95.9; 91.8 | 97.4; 96.0; 97.3 |
+| pages per CPU-second | 669; 775; 753 | 1,065; 1,085; 1,141 |
+| status p99, ms | 6; 7; 6 | 22; 23; 22 |
+| peak memory of a coordinator, MiB | 72; 70; 71 | 101; 102; 102 |
+
+Start times have not changed: they follow the seed. Status calls are slower, which is the price of
+[fewer rounds of raft](wake-ups.md).
