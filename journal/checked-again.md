@@ -2,22 +2,28 @@
 
 [The first independent check](checked-independently.md) left two defects. After their fixes (becdc50, 0aa7704) someone
 else, who had also written none of the system, repeated it, and read every change that authors had made to their own
-fault tests. That found two more defects. Each figure is from a single run.
+fault tests. That found four more defects. Each figure is from a single run.
 
 ## On one machine
-Each ran at c24aa43, and again at ce71939, after the fixes below. All passed both times. The figures are the second run's.
+All passed at c24aa43 and at ce71939. At 3e4f8ab three seeded runs **failed**, for 3 and 4 below, and so did `garbage`: the shell
+that had started it ended while a worker was frozen, and that worker got a signal and drained. An idle cluster does the same.
 
-| run | |
-|---|---|
-| `lab run pile-up`, with the seed that had failed | worst share in five minutes 97.7%, where it was 62% |
-| `lab run odd-mix` | worst share 97.7%, start p99 92 ms, 99.6% of slots busy |
-| `lab run odd-faults` | 66,759 pages; 28 crawls taken from frozen workers. The giant had 82% of its share across the faults |
-| `lab run garbage` | 59,377 pages, 1,158 downloads |
-| `FAIRSHARE_SEEDS=1000 go test ./internal/faulttest` | 3,250 runs |
-| `go test ./lab/e2e -run Contract` (the second at ffd5357) | |
+| last run, each of which passed | | commit |
+|---|---|---|
+| `lab run pile-up`, with the seed that had failed | worst share in five minutes 97.9%, where it was 62% | 7be422f |
+| `lab run odd-mix` | worst share 98.0% | 7be422f |
+| `lab run odd-faults`, `lab run garbage` | | 7be422f |
+| `FAIRSHARE_SEEDS=1000 go test ./internal/faulttest` | 3,500 runs | d5bc198 |
+| `go test ./lab/e2e -run Contract` | | d5bc198 |
 
 ## On separate VMs
-Not repeated. No run on VMs has passed its audit, and the fixes above are unproven there.
+As before, but with eight cores each, at 3e4f8ab and with `--seed 303`. To `machines` were added 70 crawls whose `delay_ms` was patched
+to 300 and back to 100 every 7 s. The leader's rack was lost, a rack was cut off one way, and all nodes died at once, the three racks by loss of power.
+Then came 590 s of random faults. Of 2,874 crawls and 663,927 pages, **the audit found no breach**, and no node died by itself.
+
+- Recovery took 11.5 s at p99 for the rack, and 17 to 24 s after power failures everywhere.
+- **Three cuts in a row, 5 s apart, stopped almost all saving for about 45 s.** We did not find out whether Ceph or fairshare was the cause.
+- Five-minute windows, which all span many faults, had 62% of a share at worst and 86% in the median.
 
 ## What broke
 1. **A holder that kept its lease, but whose watch failed, ignored a `PATCH` for as long as that lasted.** The test of
@@ -27,6 +33,10 @@ Not repeated. No run on VMs has passed its audit, and the fixes above are unprov
 2. **A node that had never seen the store idle did not back off enough.** It took the queue for the store's own latency, and
    allowed twice that. With ten such nodes an urgent call waited up to 460 ms, against the test's 300. A factor of 1.5 gave
    319 ms, and 1.25 gave 220 (aff8d4f). The store in that test is simulated, and `rack` was not run again.
+3. **A lookup of robots.txt outlived the exclusion of its page**, if it came back from an expired loan (432c7a3).
+4. **With a slow ledger and no grace, the collector's floor overtook a commit in nearly every generation**, and one crawl did not finish in
+   ten minutes. A worker that this has happened to now names its objects two generations ahead, and so do its borrowers (7be422f, fb7a2c4).
+   That seed's run takes 3.3 minutes, where it usually took 5.4 to 6.9.
 
 ## The changes to fault tests
 
@@ -44,5 +54,5 @@ Not repeated. No run on VMs has passed its audit, and the fixes above are unprov
 | The test of an unheard `PATCH` (0aa7704) | Yes, and it fails without its fix. It never reached a holder that answers, so two more cuts and three planted bugs were added, which found 1 above |
 
 With the new cuts a crawl that excludes every URL can finish before it is cancelled, and the judge called its pages lost.
-It now skips that one check for that one user. Nine planted bugs of leases, loans, fencing and calls were run again after these
-changes, and all were caught.
+It now skips that one check for that one user. It also excuses a `Retry-After` that only a cut-off borrower saw (d5bc198).
+**Nobody else has checked these two changes.** Nine planted bugs of leases, loans, fencing and calls were run again at dbeb143, and all were caught.
