@@ -56,3 +56,11 @@ Then came 590 s of random faults. Of 2,874 crawls and 663,927 pages, **the audit
 With the new cuts a crawl that excludes every URL can finish before it is cancelled, and the judge called its pages lost.
 It now skips that one check for that one user. It also excuses a `Retry-After` that only a cut-off borrower saw (d5bc198).
 **Nobody else has checked these two changes.** Nine planted bugs of leases, loans, fencing and calls were run again at dbeb143, and all were caught.
+
+## The two excuses, checked independently
+Neither weakened what the judge covered before, but both were wider than they had to be, and were narrowed. A user who
+excluded everything is now excused only the pages that are absent. A `Retry-After` is excused only during the cut, and
+only if another node made the next request.
+
+The second covers a real defect, which is not fixed. A `Retry-After` travels in the end of a visit, so it is lost with a loan that
+expires. In one of 60 runs, a holder asked a host again 2.66 s after its cut-off borrower had been told to wait 3 s.

@@ -175,11 +175,11 @@ func (u *user) judgeComplete(progress crawl.Progress, saved, failed map[string]b
 	if progress.Discovered != progress.Saved+progress.Failed {
 		u.c.breach("%s finished with URLs pending: %+v", u.id, progress)
 	}
-	if u.emptied {
-		return
-	}
 	for n := range u.site.pages {
 		url, kind := u.site.url(n), u.site.kind(n)
+		if u.emptied && !saved[url] && !failed[url] {
+			continue
+		}
 		fails := kind == forbidden || kind == unreachable
 		if excused := kind == optional && u.excluded; failed[url] != fails || saved[url] == fails && !excused {
 			u.c.breach("%s finished, and %s is saved: %v, failed: %v", u.id, url, saved[url], failed[url])
@@ -239,7 +239,7 @@ func (u *user) brokenRule(r request, recent []request, users []*user, calm func(
 		return i.from+stopWithin < r.start && r.start < i.to && calm(interval{i.from, r.start})
 	}
 	putOff := func(p request) bool {
-		unheard := u.unheard.from < p.end && p.end < u.unheard.to
+		unheard := p.node != r.node && u.unheard.from < p.end && p.end < u.unheard.to
 		return p.refused && p.answered && !unheard && forbids(interval{p.end, p.end + retryAfter})
 	}
 	switch {

@@ -40,6 +40,7 @@ func deafnesses() map[string]func(r *run, give func()) {
 			u.locked(func() { u.unheard = interval{r.now() - 250*ms, never} }) // since they last reported
 			give()
 			r.sleep(5 * second)
+			u.locked(func() { u.unheard.to = r.now() })
 		},
 		"only watches fail": func(r *run, give func()) {
 			defer r.impose(watches)()
