@@ -58,9 +58,9 @@ It now skips that one check for that one user. It also excuses a `Retry-After` t
 **Nobody else has checked these two changes.** Nine planted bugs of leases, loans, fencing and calls were run again at dbeb143, and all were caught.
 
 ## The two excuses, checked independently
-Neither weakened what the judge covered before, but both were wider than they had to be, and were narrowed. A user who
-excluded everything is now excused only the pages that are absent. A `Retry-After` is excused only during the cut, and
-only if another node made the next request.
+Both were wider than they had to be. A user who excluded everything is now excused only the pages that are absent.
 
-The second covers a real defect, which is not fixed. A `Retry-After` travels in the end of a visit, so it is lost with a loan that
-expires. In one of 60 runs, a holder asked a host again 2.66 s after its cut-off borrower had been told to wait 3 s.
+The excuse for `Retry-After` was removed, since it let a real defect pass, which is not fixed. A `Retry-After` travels in the end
+of a visit, so it is lost with a loan that expires. In one of 60 runs, a holder asked a host again 2.66 s after its cut-off borrower
+had been told to wait 3 s. **So the full run of the seeded tests can fail**, in the case "borrowers are cut off"; seed 155 did once. The
+remedy to try is for a borrower to tell the gate itself.

@@ -238,10 +238,6 @@ func (u *user) brokenRule(r request, recent []request, users []*user, calm func(
 	forbids := func(i interval) bool {
 		return i.from+stopWithin < r.start && r.start < i.to && calm(interval{i.from, r.start})
 	}
-	putOff := func(p request) bool {
-		unheard := p.node != r.node && u.unheard.from < p.end && p.end < u.unheard.to
-		return p.refused && p.answered && !unheard && forbids(interval{p.end, p.end + retryAfter})
-	}
 	switch {
 	case ownResting(own.Delay()) >= own.Connections:
 		return "its own politeness"
@@ -249,7 +245,7 @@ func (u *user) brokenRule(r request, recent []request, users []*user, calm func(
 		return "the politeness of the boldest crawl"
 	case r.page >= 0 && r.site.crawlDelay > 0 && ownResting(r.site.crawlDelay) > 0:
 		return "Crawl-delay"
-	case slices.ContainsFunc(recent, putOff):
+	case slices.ContainsFunc(recent, func(p request) bool { return p.refused && p.answered && forbids(interval{p.end, p.end + retryAfter}) }):
 		return "Retry-After"
 	case slices.ContainsFunc(u.quiet, forbids):
 		return "its user's wish that it stop"

@@ -36,11 +36,8 @@ func deafnesses() map[string]func(r *run, give func()) {
 		},
 		"borrowers are cut off": func(r *run, give func()) {
 			defer r.impose(dropCalls(func(from, to, _ string) bool { return isWorker(from) && isWorker(to) }, true))()
-			u := r.users[0]
-			u.locked(func() { u.unheard = interval{r.now() - 250*ms, never} }) // since they last reported
 			give()
 			r.sleep(5 * second)
-			u.locked(func() { u.unheard.to = r.now() })
 		},
 		"only watches fail": func(r *run, give func()) {
 			defer r.impose(watches)()

@@ -36,7 +36,6 @@ type user struct {
 	excluded  bool           // likewise
 	emptied   bool           // they have excluded every URL
 	quiet     []interval     // when the crawl was certainly suspended or cancelled
-	unheard   interval       // when its borrowers could not tell the holder of a Retry-After
 	archive   []byte         // the longest download
 	downloads []download
 }

@@ -78,7 +78,6 @@ func (s *site) url(n int) string {
 // A request is one line of the sites' log.
 type request struct {
 	serial     int
-	node       string
 	crawl      string
 	site       *site
 	host, url  string
@@ -168,7 +167,7 @@ func (w *web) serve(from *process, conn net.Conn, in *bufio.Reader) bool {
 	if err != nil {
 		return false
 	}
-	r := w.begin(from, asked)
+	r := w.begin(asked)
 	// Reading notices at once if the crawler hangs up. Setting a deadline fails only if it has.
 	_ = conn.SetReadDeadline(time.Now().Add(w.c.dice.between(r.site.latency/2, r.site.latency*3/2)))
 	if _, err = in.ReadByte(); errors.Is(err, os.ErrDeadlineExceeded) {
@@ -182,8 +181,8 @@ func (w *web) serve(from *process, conn net.Conn, in *bufio.Reader) bool {
 	return r.answered
 }
 
-func (w *web) begin(from *process, asked *http.Request) *request {
-	r := &request{node: fmt.Sprint(from.id), host: asked.Host, url: "http://" + asked.Host + asked.URL.Path, page: -1, end: never}
+func (w *web) begin(asked *http.Request) *request {
+	r := &request{host: asked.Host, url: "http://" + asked.Host + asked.URL.Path, page: -1, end: never}
 	_, r.crawl, _ = strings.Cut(asked.UserAgent(), "crawl/")
 	var host, index int
 	_, _ = fmt.Sscanf(r.host, "h%d.s%d.test", &host, &index) // the judge finds any URL that is wrong
