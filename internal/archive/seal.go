@@ -71,9 +71,9 @@ func (s Sealer) Seal(ctx context.Context, job *wire.Job) (*wire.SealRequest, err
 	if err != nil {
 		return nil, err
 	}
-	now, start := time.Now(), job.Head.SealedBytes
+	start := job.Head.SealedBytes
 	name := fileName(job.Crawl, start)
-	info := warc.Info(job.Crawl, path.Base(name), now)
+	info := warc.Info(job.Crawl, path.Base(name), time.Now())
 	d := &draft{ctx: ctx, sealer: s, info: info, spans: spans, md5: md5.New(), sha1: sha1.New()}
 	length := spanEnd(spans[len(spans)-1]) - start
 	d.size = int64(len(info)) + length
@@ -86,7 +86,7 @@ func (s Sealer) Seal(ctx context.Context, job *wire.Job) (*wire.SealRequest, err
 	}
 	return &wire.SealRequest{Crawl: job.Crawl, Spans: int64(len(spans)), File: &wire.SealedFile{
 		Object: name, Start: start, Length: length, HeaderBytes: int64(len(info)),
-		Md5: d.md5.Sum(nil), Sha1: d.sha1.Sum(nil), Crcs: d.blocks.Checksums(), SealedUnix: now.Unix(),
+		Md5: d.md5.Sum(nil), Sha1: d.sha1.Sum(nil), Crcs: d.blocks.Checksums(),
 	}}, nil
 }
 

@@ -34,7 +34,11 @@ func (l *Ledger) Seal(ctx context.Context, request *wire.SealRequest) (*wire.Sea
 			head.SealedBytes += file.Length
 			head.SealedSpans += request.Spans
 			t.put(keyHead+c.id, head)
-			t.put(fileKey(c.id, file.Start), file)
+			// It is dated here, so that whoever asks for the files sealed since they last
+			// looked also gets one that was being uploaded then.
+			dated := proto.CloneOf(file)
+			dated.SealedUnix = t.now.Unix()
+			t.put(fileKey(c.id, file.Start), dated)
 			reply.Useless = false
 		}
 		return nil

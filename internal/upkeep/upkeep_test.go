@@ -182,6 +182,26 @@ func TestSuspendedCrawlKeepsOnlyObjectsOfItsOwn(t *testing.T) {
 	})
 }
 
+// A backup that asks for the files sealed since its last visit would otherwise
+// never get one that was being uploaded during that visit.
+func TestFileIsDatedWhenItJoinsTheArchiveHoweverLongItsUploadTook(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{}, func(w *world) {
+		h := w.submit("library", "")
+		h.commit(0, wire.Ending_KEEP)
+		sealer := archive.Sealer{Store: w.store, Compute: func(work func()) { work() }}
+		request := must(sealer.Seal(w.ctx, &wire.Job{Crawl: h.id, Head: must(w.ledger.Crawl(w.ctx, h.id)).Head, FileBytes: 1}))
+		time.Sleep(10 * time.Minute)
+		visit := time.Now()
+		if files := must(w.ledger.Crawl(w.ctx, h.id)).Files; len(files) != 0 {
+			w.Fatalf("the visit should find nothing yet, and finds %v", files)
+		}
+		must(w.ledger.Seal(w.ctx, request))
+		if sealed := must(w.ledger.Crawl(w.ctx, h.id)).Files[0].SealedUnix; sealed < visit.Unix() {
+			w.Errorf("the file is dated %d s before a visit that did not find it", visit.Unix()-sealed)
+		}
+	})
+}
+
 func TestOnlyTheFirstOfTwoSealsCountsHoweverOftenItIsSent(t *testing.T) {
 	simulate(t, 1, upkeep.Policy{}, func(w *world) {
 		h := w.submit("library", "")
