@@ -169,7 +169,6 @@ func (r *Reader) fill(try int) error {
 		return nil
 	}
 	if try > 0 {
-		r.ahead, r.streak = nil, 0
 		if _, err := r.locate(); err != nil {
 			return err
 		}
@@ -179,6 +178,7 @@ func (r *Reader) fill(try int) error {
 	r.ahead = r.ahead[1:]
 	<-next.done
 	if next.err != nil {
+		r.ahead, r.streak = nil, 0 // they begin after this span, which has yet to be read
 		return next.err
 	}
 	r.current = next.data[at-next.span.Start:]
