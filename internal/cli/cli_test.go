@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -140,6 +141,30 @@ func TestInterruptedEmbeddedCrawlKeepsWhatItSaved(t *testing.T) {
 		t.Error("the archive has no pages")
 	}
 	sh.wantOnly("a.warc.gz")
+}
+
+func TestEmbeddedCrawlWhoseOutputCannotBeWrittenIsNotLost(t *testing.T) {
+	t.Parallel()
+	if _, err := os.Stat("/dev/full"); err != nil {
+		t.Skip("needs a disk that is always full")
+	}
+	sh := newShell(t)
+	if err := os.Symlink("/dev/full", filepath.Join(sh.dir, "full.warc.gz")); err != nil {
+		t.Fatal(err)
+	}
+	_, stderr := sh.run(1, "crawl", localtest.Seed("a.test", 25), "--connect-to", localtest.Site(t), "--delay", "0s", "-o", "full.warc.gz")
+	advice := regexp.MustCompile(`'fairshare up --data (\S+)'.*'fairshare download --cluster \S+ (\w+)'`).FindStringSubmatch(stderr)
+	if advice == nil {
+		t.Fatalf("no word of where the crawl is:\n%s", stderr)
+	}
+	if err := os.Rename(filepath.Join(sh.dir, advice[1]), filepath.Join(sh.dir, "c")); err != nil {
+		t.Fatal(err)
+	}
+	sh.up("--workers", "1")
+	sh.run(0, "download", "--cluster", "c", advice[2], "-o", "a.warc.gz")
+	if pages := localtest.Pages(t, sh.read("a.warc.gz")); pages != 25 {
+		t.Errorf("%d pages, want 25", pages)
+	}
 }
 
 func TestErrorsHaveACodeAndSayWhatToDo(t *testing.T) {

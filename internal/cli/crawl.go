@@ -163,38 +163,47 @@ func (j *crawlJob) runEmbedded(interrupt context.Context) error {
 			return err
 		}
 	}
-	defer os.RemoveAll(dir)
+	id, err := j.crawlIn(interrupt, dir)
+	if _, judged := errors.AsType[*failure](err); err == nil || judged || id == "" {
+		_ = os.RemoveAll(dir) // the user has all that it holds
+		return err
+	}
+	// A disk that fills at the very end must not cost the whole crawl.
+	return &failure{err, exitFailure, fmt.Sprintf("What the crawl saved is kept. To get it, run 'fairshare up --data %[1]s', "+
+		"and then 'fairshare download --cluster %[1]s %[2]s'.", dir, id)}
+}
+
+// crawlIn runs the crawl on a cluster in dir. It returns the crawl's id, if there is one by then.
+func (j *crawlJob) crawlIn(interrupt context.Context, dir string) (id string, err error) {
 	j.worker.Log = logFlags{level: slog.LevelError}.logger()
 	cluster, err := local.Embed(interrupt, dir, j.worker)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer cluster.Stop()
-
 	ctx, cancel := cluster.Bind(context.WithoutCancel(interrupt))
 	defer cancel()
-	err = j.crawlOn(ctx, interrupt, cluster)
-	if err != nil && ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return err
-}
-
-// crawlOn answers an interrupt by ending the crawl, since the embedded cluster
-// takes with it whatever has not been downloaded.
-func (j *crawlJob) crawlOn(ctx, interrupt context.Context, cluster *local.Embedded) error {
 	c, err := client.New(client.Config{URLs: []string{cluster.URL}, Token: cluster.Token})
 	if err != nil {
-		return err
+		return "", err
 	}
 	submitted, err := c.CreateCrawl(ctx, j.request)
-	if err != nil {
-		return err
+	if err == nil {
+		err = j.seeThrough(ctx, interrupt, c, submitted.ID)
 	}
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return submitted.ID, err
+}
+
+// seeThrough answers an interrupt by ending the crawl and downloading it, since the
+// embedded cluster ends with this command.
+func (j *crawlJob) seeThrough(ctx, interrupt context.Context, c *client.Client, id string) error {
 	defer context.AfterFunc(interrupt, func() {
-		_, _ = c.CancelCrawl(ctx, submitted.ID) // it fails if the crawl has just finished, which is as good
+		_, _ = c.CancelCrawl(ctx, id) // it fails if the crawl has just finished, which is as good
 	})()
-	last, err := follow(ctx, c, submitted.ID)
+	last, err := follow(ctx, c, id)
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,8 @@ type Node struct {
 
 func infoPath(dir string) string { return filepath.Join(dir, "cluster.json") }
 
+func nodeDir(dir, name string) string { return filepath.Join(dir, "nodes", name) }
+
 // ReadInfo reads the cluster.json in dir.
 func ReadInfo(dir string) (Info, error) {
 	var info Info

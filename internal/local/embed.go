@@ -27,7 +27,8 @@ type Embedded struct {
 }
 
 // Embed returns once the cluster accepts crawls. Of w it sets the names, places
-// and secret, and keeps the rest. The caller must call Stop, and may then remove dir.
+// and secret, and keeps the rest. The caller must call Stop, and may then remove dir,
+// or Start a cluster on it.
 func Embed(ctx context.Context, dir string, w worker.Config) (*Embedded, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
@@ -43,10 +44,10 @@ func Embed(ctx context.Context, dir string, w worker.Config) (*Embedded, error) 
 	e.failed, e.fail = context.WithCancelCause(context.Background())
 
 	c := coordinator.Config{
-		Name: "c0", Dir: filepath.Join(dir, "c0"), Listen: address, Advertise: address, Peers: map[string]string{"c0": address},
+		Name: "c0", Dir: nodeDir(dir, "c0"), Listen: address, Advertise: address, Peers: map[string]string{"c0": address},
 		StoreURL: folderStore(dir), Secret: e.Token, Log: w.Log,
 	}
-	w.Name, w.Dir, w.Listen, w.Join = "w0", filepath.Join(dir, "w0"), net.JoinHostPort(host, "0"), []string{address}
+	w.Name, w.Dir, w.Listen, w.Join = "w0", nodeDir(dir, "w0"), net.JoinHostPort(host, "0"), []string{address}
 	w.StoreURL, w.Secret = c.StoreURL, c.Secret
 
 	ctx, cancel := e.Bind(ctx)

@@ -64,7 +64,7 @@ func (c *Cluster) plan() error {
 }
 
 func (c *Cluster) newNode(role, name, rack string, flags []string) *node {
-	data := filepath.Join(c.cfg.Dir, "nodes", name)
+	data := nodeDir(c.cfg.Dir, name)
 	argv := append([]string{c.cfg.Program, role, "--name", name, "--data", data, "--store", c.cfg.StoreURL}, flags...)
 	return &node{
 		Node: Node{
