@@ -9,6 +9,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sys/unix"
+
+	"github.com/harborlight/fairshare/internal/scratch"
 )
 
 const (
@@ -273,22 +275,17 @@ func (f *fileSet) charge(bytes int64) {
 
 // create gives a spill its file.
 func (f *fileSet) create(s *spill) error {
-	if dir := f.cache.dir; dir != "" {
-		if err := os.MkdirAll(dir, 0o700); err != nil {
-			return err
-		}
-	}
-	file, err := os.CreateTemp(f.cache.dir, "export-")
+	file, err := scratch.File(f.cache.dir)
 	if err != nil {
 		return err
 	}
 	f.cache.mu.Lock()
+	defer f.cache.mu.Unlock()
 	if f.open == nil {
 		f.open = map[*spill]int64{}
 	}
 	s.file, f.open[s] = file, 0
-	f.cache.mu.Unlock()
-	return os.Remove(file.Name())
+	return nil
 }
 
 func (f *fileSet) close(s *spill) {

@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"sync"
+
+	"github.com/harborlight/fairshare/internal/scratch"
 )
 
 // MemoryBytes is the most that a response holds in memory. A larger one lies in a file.
@@ -51,22 +53,6 @@ func (s *storage) release(buffer []byte) {
 	}
 }
 
-// newFile returns a file without a name, so that not even a crash leaves it behind.
-func (s *storage) newFile() (*os.File, error) {
-	if s.dir != "" {
-		_ = os.MkdirAll(s.dir, 0o755) // it may be lost at any time; the next call says what is wrong
-	}
-	file, err := os.CreateTemp(s.dir, "response-")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		file.Close()
-		return nil, err
-	}
-	return file, nil
-}
-
 // A spool holds the bytes of a response: those in file, and then those in tail.
 // After finish, one of the two holds them all.
 type spool struct {
@@ -99,7 +85,7 @@ func (s *spool) flush() (err error) {
 		err = s.reserve(int64(len(s.tail)))
 	}
 	if err == nil && s.file == nil {
-		s.file, err = s.storage.newFile()
+		s.file, err = scratch.File(s.storage.dir)
 	}
 	if err == nil {
 		_, err = s.file.Write(s.tail)

@@ -29,7 +29,7 @@ var layers = []string{
 	"fetch pack rpc crash ports",
 	"store share gate links monitor bulkhead",
 	"crawl robots warc wire",
-	"weburl deflate wait",
+	"weburl deflate wait scratch",
 }
 
 // owners names the only package that may import each of these.

@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/fairshare/internal/fetch"
 	"github.com/harborlight/fairshare/internal/pack"
 	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/scratch"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -233,16 +234,10 @@ func (r *recordFile) Write(p []byte) (int, error) {
 }
 
 func (r *recordFile) spill() (err error) {
-	if err := os.MkdirAll(r.dir, 0o700); err != nil { // the directory may be lost at any time
-		return err
-	}
-	if r.file, err = os.CreateTemp(r.dir, "records-"); err != nil {
+	if r.file, err = scratch.File(r.dir); err != nil {
 		return err
 	}
 	r.toFile = bufio.NewWriterSize(io.MultiWriter(r.file, &r.sums), 64<<10)
-	if err := os.Remove(r.file.Name()); err != nil {
-		return err
-	}
 	_, err = r.memory.WriteTo(r.toFile)
 	return err
 }
