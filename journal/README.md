@@ -96,7 +96,7 @@ how they stand now, and explains the words.
 |---|---|
 | [Between nodes](node-security.md) | Mutual TLS with one key, derived from one secret |
 | [Validate what is decoded](validate-what-is-decoded.md) | A request is decoded once, so the handler gets what was checked |
-| [A dashboard without cookies](dashboard-without-cookies.md) | The token travels in a header, no text becomes markup, and downloads use tickets |
+| [A dashboard without cookies](dashboard-without-cookies.md) | The token travels in a header, no text becomes markup, and downloads use signed links |
 | [Attacking the API](attacking-the-api.md) | Six ways to do harm, and their fixes |
 
 ## Testing

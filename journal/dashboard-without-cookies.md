@@ -14,8 +14,8 @@ own files, and requires Trusted Types while permitting no policy, so the browser
 
 **Downloads.** A browser cannot add a header to a download that it streams to disk, and fetching an archive into a blob
 does not work for a large one. A token in the URL would end up in histories and proxies' logs. The page asks for a link
-with a ticket instead: an HMAC over the tenant, one crawl, and an expiry 15 minutes away. Any coordinator can check it
-and none stores it. At first that meant that revoking a token did not recall its tickets; now the HMAC covers the token's digest. An archive only grows at its
+with a signature instead: an HMAC over the tenant, one crawl, and an expiry 15 minutes away. Any coordinator can check it
+and none stores it. At first that meant that revoking a token did not recall its links; now the HMAC covers the token's digest. An archive only grows at its
 end, so its length is its ETag, and a client that resumes an earlier length gets the rest of that version.
 
 **What the screenshots showed** (`FAIRSHARE_SCREENSHOTS=DIR go test ./internal/dashboard`). Pending URLs divided by the

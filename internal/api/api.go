@@ -139,7 +139,7 @@ type route struct {
 
 	status   int // of success; zero: 200, or 204 without a body
 	access   access
-	download bool                      // it may last long, and a ticket will do for a token
+	download bool                      // it may last long, and a signature will do for a token
 	basic    bool                      // the token may come as WASAPI's clients send it
 	costly   bool                      // it takes a worker's time, and many reads from the store
 	replies  map[string]*huma.Response // for those that OpenAPI cannot derive

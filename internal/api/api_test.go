@@ -371,13 +371,13 @@ func TestDownloadLinkOpensOneArchiveAndNothingElse(t *testing.T) {
 	owner, stranger := operator.as(cluster.Tenant(t, "owner")), operator.as("")
 	path, other := owner.submit(endless), owner.submit(endless)
 	link := owner.want(200, "POST "+path+"/download-link", "").json["url"].(string)
-	_, ticket, _ := strings.Cut(link, "?")
+	_, signature, _ := strings.Cut(link, "?")
 
 	if a := stranger.want(200, "GET "+link, ""); !strings.HasPrefix(a.Header.Get("Content-Disposition"), "attachment") {
 		t.Errorf("a browser might show the archive: %v", a.Header)
 	}
 	stranger.want(401, "GET "+link+"x", "")
-	stranger.want(401, "GET "+other+"/warc?"+ticket, "")
-	stranger.want(401, "GET "+path+"?"+ticket, "")
-	stranger.want(401, "POST "+path+"/download-link?"+ticket, "")
+	stranger.want(401, "GET "+other+"/warc?"+signature, "")
+	stranger.want(401, "GET "+path+"?"+signature, "")
+	stranger.want(401, "POST "+path+"/download-link?"+signature, "")
 }

@@ -22,15 +22,15 @@ const (
 	anyone
 )
 
-// ticketLife is short because a ticket lies in a URL, where histories and
-// proxies keep it.
-const ticketLife = 15 * time.Minute
+// linkLife is short because a download link is a URL, which histories and
+// proxies keep.
+const linkLife = 15 * time.Minute
 
 // authorize returns who made a request, if they may use its route.
 func (s *server) authorize(r *http.Request, rt route) (Caller, error) {
 	if rt.download {
-		if ticket := r.URL.Query().Get("ticket"); ticket != "" {
-			return s.redeemTicket(r.Context(), ticket, r.PathValue("id"), time.Now())
+		if signature := r.URL.Query().Get("signature"); signature != "" {
+			return s.checkSignature(r.Context(), signature, r.PathValue("id"), time.Now())
 		}
 	}
 	caller, err := s.authenticate(r, tokenOf(r, rt))
@@ -78,12 +78,12 @@ func (s *server) operatorOnly(next http.Handler) http.Handler {
 	})
 }
 
-// issueTicket returns a proof that its bearer may download one crawl until a
+// signLink returns a proof that its bearer may download one crawl until a
 // time. A browser cannot add a header to a download that it streams to disk, and
-// a cookie would open every other call to forgery. The ticket is signed rather
-// than stored, so any coordinator honours it. The signature covers the tenant's
-// token, so replacing or revoking that recalls its tickets.
-func (s *server) issueTicket(ctx context.Context, tenant, crawlID string, expiry time.Time) (string, error) {
+// a cookie would open every other call to forgery. Nothing is stored, so
+// any coordinator honours it. It covers the tenant's token, so replacing or
+// revoking that recalls the tenant's links.
+func (s *server) signLink(ctx context.Context, tenant, crawlID string, expiry time.Time) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, backendTimeout)
 	defer cancel()
 	owner, err := s.backend.Tenant(ctx, tenant)
@@ -92,22 +92,22 @@ func (s *server) issueTicket(ctx context.Context, tenant, crawlID string, expiry
 	}
 	claim := base64.RawURLEncoding.EncodeToString([]byte(tenant)) + "." + strconv.FormatInt(expiry.Unix(), 10)
 	mac := hmac.New(sha256.New, []byte(s.secret))
-	fmt.Fprintf(mac, "download ticket\x00%s\x00%x\x00%s", claim, owner.TokenDigest, crawlID)
+	fmt.Fprintf(mac, "download link\x00%s\x00%x\x00%s", claim, owner.TokenDigest, crawlID)
 	return claim + "." + base64.RawURLEncoding.EncodeToString(mac.Sum(nil)), nil
 }
 
-func (s *server) redeemTicket(ctx context.Context, ticket, crawlID string, now time.Time) (Caller, error) {
-	// Parts that do not parse yield a different ticket below.
-	name, rest, _ := strings.Cut(ticket, ".")
+func (s *server) checkSignature(ctx context.Context, signature, crawlID string, now time.Time) (Caller, error) {
+	// Parts that do not parse yield a different signature below.
+	name, rest, _ := strings.Cut(signature, ".")
 	seconds, _, _ := strings.Cut(rest, ".")
 	tenant, _ := base64.RawURLEncoding.DecodeString(name)
 	unix, _ := strconv.ParseInt(seconds, 10, 64)
 	expiry := time.Unix(unix, 0)
-	genuine, err := s.issueTicket(ctx, string(tenant), crawlID, expiry)
+	genuine, err := s.signLink(ctx, string(tenant), crawlID, expiry)
 	if err != nil {
 		return Caller{}, err
 	}
-	if !hmac.Equal([]byte(ticket), []byte(genuine)) || !now.Before(expiry) {
+	if !hmac.Equal([]byte(signature), []byte(genuine)) || !now.Before(expiry) {
 		return Caller{}, fmt.Errorf("%w: this download link is wrong or has expired; ask for another", ErrUnauthorized)
 	}
 	return Caller{Tenant: string(tenant)}, nil

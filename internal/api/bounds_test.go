@@ -79,17 +79,17 @@ type noTenants struct{ Backend }
 
 func (noTenants) Tenant(context.Context, string) (Tenant, error) { return Tenant{}, ErrNotFound }
 
-func TestTicketExpiresAndCannotBeExtended(t *testing.T) {
+func TestDownloadLinkExpiresAndCannotBeExtended(t *testing.T) {
 	s, expiry := &server{secret: "secret", backend: noTenants{}}, time.Unix(1_800_000_000, 0)
-	ticket, _ := s.issueTicket(t.Context(), "a.b c", "crawl", expiry)
-	if caller, err := s.redeemTicket(t.Context(), ticket, "crawl", expiry.Add(-time.Second)); err != nil || caller != (Caller{Tenant: "a.b c"}) {
+	signature, _ := s.signLink(t.Context(), "a.b c", "crawl", expiry)
+	if caller, err := s.checkSignature(t.Context(), signature, "crawl", expiry.Add(-time.Second)); err != nil || caller != (Caller{Tenant: "a.b c"}) {
 		t.Errorf("in time: %v, %v", caller, err)
 	}
-	if _, err := s.redeemTicket(t.Context(), ticket, "crawl", expiry); !errors.Is(err, ErrUnauthorized) {
+	if _, err := s.checkSignature(t.Context(), signature, "crawl", expiry); !errors.Is(err, ErrUnauthorized) {
 		t.Errorf("late: %v", err)
 	}
-	forged, _ := (&server{secret: "guess", backend: noTenants{}}).issueTicket(t.Context(), "a.b c", "crawl", expiry.Add(time.Hour))
-	if _, err := s.redeemTicket(t.Context(), forged, "crawl", expiry); !errors.Is(err, ErrUnauthorized) {
+	forged, _ := (&server{secret: "guess", backend: noTenants{}}).signLink(t.Context(), "a.b c", "crawl", expiry.Add(time.Hour))
+	if _, err := s.checkSignature(t.Context(), forged, "crawl", expiry); !errors.Is(err, ErrUnauthorized) {
 		t.Errorf("forged: %v", err)
 	}
 }

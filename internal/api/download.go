@@ -47,7 +47,7 @@ func (s *server) schema(t reflect.Type) *huma.Schema {
 }
 
 // allowOtherOrigins lets a replay tool on any site read a download. It must bring
-// a ticket or a token of its own: for "*", browsers add no credentials.
+// a signature or a token of its own: for "*", browsers add no credentials.
 func allowOtherOrigins(h http.Header) {
 	h.Set("Access-Control-Allow-Origin", "*")
 	h.Set("Access-Control-Expose-Headers",
@@ -71,7 +71,7 @@ type RangeInput struct {
 type downloadInput struct {
 	CrawlPath
 	RangeInput
-	Ticket string `query:"ticket" doc:"From a download link, in place of a token."`
+	Signature string `query:"signature" doc:"From a download link, in place of a token."`
 }
 
 func (s *server) downloadWARC(ctx context.Context, caller Caller, in *downloadInput) (*huma.StreamResponse, error) {

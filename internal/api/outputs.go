@@ -66,9 +66,9 @@ func (s *server) outputReplies(mediaType string, schema *huma.Schema) map[string
 type OutputInput struct {
 	CrawlPath
 	RangeInput
-	Ticket  string `query:"ticket" doc:"From a download link, in place of a token."`
-	Version int64  `query:"version" minimum:"1" doc:"The output as it was when the WARC had this length, which begins its ETag. A reader that makes many requests while the crawl runs needs this."`
-	Prefer  string `header:"Prefer" doc:"With wait=SECONDS, an output that takes longer to prepare is answered with 202."`
+	Signature string `query:"signature" doc:"From a download link, in place of a token."`
+	Version   int64  `query:"version" minimum:"1" doc:"The output as it was when the WARC had this length, which begins its ETag. A reader that makes many requests while the crawl runs needs this."`
+	Prefer    string `header:"Prefer" doc:"With wait=SECONDS, an output that takes longer to prepare is answered with 202."`
 }
 
 // giveUp returns nil for a client that will wait however long it takes.
@@ -180,12 +180,12 @@ func (s *server) createDownloadLink(ctx context.Context, caller Caller, in *down
 	if err != nil {
 		return nil, err
 	}
-	expiry := time.Now().Add(ticketLife).Truncate(time.Second).UTC()
-	ticket, err := s.issueTicket(ctx, c.Tenant, c.ID, expiry)
+	expiry := time.Now().Add(linkLife).Truncate(time.Second).UTC()
+	signature, err := s.signLink(ctx, c.Tenant, c.ID, expiry)
 	if err != nil {
 		return nil, err
 	}
-	link := fmt.Sprintf("/v1/crawls/%s/%s?ticket=%s", url.PathEscape(c.ID), in.Format, ticket)
+	link := fmt.Sprintf("/v1/crawls/%s/%s?signature=%s", url.PathEscape(c.ID), in.Format, signature)
 	if in.Format != "warc" { // A replay tool reads a WACZ in hundreds of pieces, which must be of one version.
 		link += fmt.Sprintf("&version=%d", c.Version)
 	}
