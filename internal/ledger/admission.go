@@ -237,7 +237,7 @@ func (a *admission) account(tenant string) *account {
 		queue := a.queues[tenant]
 		acc := &account{limits: a.tenant(tenant).GetLimits(), room: a.tenantRoom(tenant), queued: len(queue), round: a.round}
 		if len(queue) > 0 {
-			acc.round = max(acc.round, a.crawlOfTicket(queue[len(queue)-1]).record.Round)
+			acc.round = max(acc.round, a.crawlInQueue(queue[len(queue)-1]).record.Round)
 		}
 		a.accounts[tenant] = acc
 	}
@@ -314,15 +314,15 @@ func (a *admission) promote() {
 	if n <= 0 {
 		return
 	}
-	var tickets []string
+	var keys []string
 	for tenant, queue := range a.queues {
 		if tenant != "" {
-			tickets = append(tickets, queue[:max(0, min(len(queue), n, a.tenantRoom(tenant)))]...)
+			keys = append(keys, queue[:max(0, min(len(queue), n, a.tenantRoom(tenant)))]...)
 		}
 	}
-	slices.Sort(tickets)
-	for _, ticket := range tickets[:min(n, len(tickets))] {
-		c := a.crawl(a.crawlOfTicket(ticket).id)
+	slices.Sort(keys)
+	for _, key := range keys[:min(n, len(keys))] {
+		c := a.crawl(a.crawlInQueue(key).id)
 		a.start(c.id, proto.CloneOf(c.record), copyHead(c.head))
 	}
 	a.guard()

@@ -39,7 +39,7 @@ func (s *state) describe(id string) (Crawl, error) {
 		result.Worker = lease.Lease.Name
 	}
 	if c.state() == crawl.Queued {
-		ahead, _ := slices.BinarySearch(s.queues[""], c.ticket())
+		ahead, _ := slices.BinarySearch(s.queues[""], c.queueKey())
 		result.QueuePosition = ahead + 1
 	}
 	return result, nil

@@ -95,7 +95,7 @@ func (m *mirror) load(entries []Entry, revision int64) error {
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.state.retire()
+	m.state.wakeAll()
 	m.state = fresh
 	m.advanced.fire()
 	return nil

@@ -35,7 +35,7 @@ type state struct {
 	// Indexes, so that no call and no change costs time for every crawl.
 	tokens   map[string]string      // a token's hash to its tenant
 	lists    sortedSets[listKey]    // of crawl ids
-	queues   sortedSets[string]     // of queue tickets: by tenant, and all under ""
+	queues   sortedSets[string]     // of queue keys: by tenant, and all under ""
 	round    int64                  // the latest that the queue has served
 	holdings map[string]*holding    // by lease, which may have ended
 	strays   map[string]bool        // crawls whose holder the leader must change
@@ -69,12 +69,12 @@ type crawlState struct {
 
 func (c *crawlState) state() crawl.State { return crawl.State(c.record.GetState()) }
 
-// ticket sorts as the crawl's place in the queue, and ends in its id.
-func (c *crawlState) ticket() string {
+// queueKey sorts as the crawl's place in the queue, and ends in its id.
+func (c *crawlState) queueKey() string {
 	return fmt.Sprintf("%016x%016x%s", c.record.Round, c.record.Queued, c.id)
 }
 
-func (s *state) crawlOfTicket(ticket string) *crawlState { return s.crawls[ticket[32:]] }
+func (s *state) crawlInQueue(key string) *crawlState { return s.crawls[key[32:]] }
 
 type leaseState struct {
 	*wire.LeaseRecord
@@ -230,7 +230,7 @@ func (s *state) list(c *crawlState, edit func(*sortedSet, string)) {
 		s.lists.edit(listKey{tenant, ""}, c.id, edit)
 		s.lists.edit(listKey{tenant, c.state()}, c.id, edit)
 		if c.state() == crawl.Queued {
-			s.queues.edit(tenant, c.ticket(), edit)
+			s.queues.edit(tenant, c.queueKey(), edit)
 		}
 	}
 }
@@ -380,8 +380,8 @@ func (s *state) count(tenant string, state crawl.State) int {
 	return len(s.lists[listKey{tenant, state}])
 }
 
-// retire wakes everyone who waits for a state that a fresh one has replaced.
-func (s *state) retire() {
+// wakeAll wakes everyone who waits for a state that a fresh one has replaced.
+func (s *state) wakeAll() {
 	for _, l := range s.leases {
 		l.assigned.fire()
 	}
