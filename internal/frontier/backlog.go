@@ -128,12 +128,12 @@ func (b *backlog) append(e *crawl.Entry, links crawl.Links, count int, limits bu
 	b.links += count
 	b.memoryBytes += int64(len(b.open.plain) - before)
 	if b.open.links >= min(blockLinks, limits.batchLinks()) || len(b.open.plain) >= blockBytes {
-		b.seal()
+		b.endBlock()
 	}
 }
 
-// seal ends the open block.
-func (b *backlog) seal() {
+// endBlock adds the open block to the others.
+func (b *backlog) endBlock() {
 	if b.open.links > 0 {
 		b.blocks = append(b.blocks, &block{links: b.open.links, plain: append([]byte(nil), b.open.plain...)})
 		b.open = block{plain: b.open.plain[:0]}

@@ -2,16 +2,16 @@ package frontier
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 	"math"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/pack"
 )
 
-func checksum(b []byte) uint32 { return crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)) }
+func checksum(b []byte) uint32 { return pack.Checksum(0, b) }
 
 // appendBlock appends plain, compressed for speed: a block is rewritten by
 // several merges, on the core that also fetches.

@@ -69,7 +69,7 @@ type Cut struct {
 func (f *Frontier) Cut(checkpoint bool) *Cut {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.backlog.seal()
+	f.backlog.endBlock()
 	f.cuts++
 	c := &Cut{
 		Discovered: int64(f.young.end()),

@@ -245,7 +245,7 @@ func (f *Frontier) Take(host string, n int) (items []Item, ready int) {
 		items[i] = f.take(h)
 	}
 	if h.untaken() == 0 {
-		f.retire(h)
+		f.deactivate(h)
 	} else {
 		f.supply(h)
 	}

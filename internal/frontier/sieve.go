@@ -99,7 +99,7 @@ func (s *sieve) due(now time.Time) time.Duration {
 }
 
 func (s *sieve) nextBatch() []*block {
-	s.backlog.seal()
+	s.backlog.endBlock()
 	blocks, links := 0, 0
 	for blocks < len(s.backlog.blocks) && links < s.budget.batchLinks() {
 		links += s.backlog.blocks[blocks].links

@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// While others wait, a host leaves the window after servedTenure if URLs were
-	// taken from it, and after stuckTenure even if none were.
-	servedTenure = 30 * time.Second
-	stuckTenure  = 2 * time.Minute
+	// While others wait, a host leaves the window after servedStay if URLs were
+	// taken from it, and after stuckStay even if none were.
+	servedStay   = 30 * time.Second
+	stuckStay    = 2 * time.Minute
 	tendInterval = time.Second
 
 	sweepInterval = 100 * time.Millisecond // lets room gather in a window that is half full or more
@@ -60,13 +60,13 @@ func (f *Frontier) tend(now time.Time) {
 		return
 	}
 	for _, h := range f.hosts {
-		tenure := now.Sub(h.entered)
+		stay := now.Sub(h.entered)
 		switch {
 		case !h.active:
 		case f.window.hosts > limit+limit/8:
-			f.retire(h)
-		case yield > 0 && (tenure >= stuckTenure || h.served && tenure >= servedTenure):
-			f.retire(h)
+			f.deactivate(h)
+		case yield > 0 && (stay >= stuckStay || h.served && stay >= servedStay):
+			f.deactivate(h)
 			yield--
 		default:
 			f.trim(h, depthBytes)

@@ -180,8 +180,8 @@ func (f *Frontier) trim(h *host, depthBytes int64) {
 	}
 }
 
-// retire takes h out of the window.
-func (f *Frontier) retire(h *host) {
+// deactivate takes h out of the window.
+func (f *Frontier) deactivate(h *host) {
 	f.shorten(h, 0)
 	h.active, h.ready = false, nil
 	f.window.hosts--
