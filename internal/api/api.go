@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -136,6 +137,7 @@ func humaConfig() huma.Config {
 // A route is one operation, and the terms on which it runs.
 type route struct {
 	id, method, path, summary string
+	details                   string // for OpenAPI: what is too long for a field's tag
 
 	status   int // of success; zero: 200, or 204 without a body
 	access   access
@@ -159,6 +161,7 @@ func add[I, O any](s *server, rt route, handler func(context.Context, Caller, *I
 		Method:        rt.method,
 		Path:          rt.path,
 		Summary:       rt.summary,
+		Description:   rt.details,
 		DefaultStatus: rt.status,
 		Responses:     rt.replies,
 		MaxBodyBytes:  maxBodyBytes,
@@ -174,7 +177,7 @@ func add[I, O any](s *server, rt route, handler func(context.Context, Caller, *I
 		s.mux.HandleFunc("OPTIONS "+rt.path, answerPreflight)
 	}
 	if rt.access == operator {
-		op.Description = "Only the operator may call this."
+		op.Description = strings.TrimSpace("Only the operator may call this. " + rt.details)
 	}
 	huma.Register(s.api, op, func(ctx context.Context, in *I) (*O, error) {
 		if !rt.download {

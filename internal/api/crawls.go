@@ -10,7 +10,8 @@ import (
 
 func (s *server) addCrawlRoutes() {
 	add(s, route{id: "create-crawl", method: http.MethodPost, path: "/v1/crawls", status: http.StatusCreated,
-		summary: "Submit a crawl. It is durable when this returns"}, s.createCrawl)
+		summary: "Submit a crawl. It is durable when this returns",
+		details: "If the tenant's min_delay_ms is above the default delay, that is the default."}, s.createCrawl)
 	add(s, route{id: "list-crawls", method: http.MethodGet, path: "/v1/crawls",
 		summary: "List crawls, newest first"}, s.listCrawls)
 	add(s, route{id: "get-crawl", method: http.MethodGet, path: "/v1/crawls/{id}",

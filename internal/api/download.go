@@ -21,10 +21,12 @@ const maxStall = 10 * time.Minute
 
 const warcType = "application/gzip"
 
+const resuming = "To resume, send Range with the ETag as If-Range. Any coordinator serves that version, although the crawl has moved on."
+
 func (s *server) addDownloadRoutes() {
 	add(s, route{id: "download-warc", method: http.MethodGet, path: "/v1/crawls/{id}/warc", download: true,
 		summary: "Download all that is saved so far as one .warc.gz, which only ever grows at its end",
-		replies: s.downloadReplies(warcType, nil)}, s.downloadWARC)
+		details: resuming, replies: s.downloadReplies(warcType, nil)}, s.downloadWARC)
 	add(s, route{id: "create-download-link", method: http.MethodPost, path: "/v1/crawls/{id}/download-link",
 		summary: "Make a link that downloads the archive, or another output, without a token for 15 minutes"}, s.createDownloadLink)
 }
@@ -65,7 +67,7 @@ func answerPreflight(w http.ResponseWriter, _ *http.Request) {
 // RangeInput is exported because huma reads only such embedded fields.
 type RangeInput struct {
 	Range   string `header:"Range" doc:"One range of bytes, to resume a download."`
-	IfRange string `header:"If-Range" doc:"The ETag of the version that is being resumed. Any coordinator serves it, although the crawl has moved on."`
+	IfRange string `header:"If-Range" doc:"The ETag of the version that is being resumed."`
 }
 
 type downloadInput struct {

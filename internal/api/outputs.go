@@ -35,22 +35,27 @@ func (s *server) addOutputRoutes() {
 		{export.FormatCDXJ, "text/x-cdxj", ".cdxj", "Download a sorted CDXJ index of the WARC"},
 		{export.FormatLog, "text/plain", ".log", "Download the crawl log, in Heritrix's twelve fields"},
 	} {
-		add(s, o.route(s.outputReplies(o.mediaType, nil)), func(ctx context.Context, caller Caller, in *OutputInput) (*huma.StreamResponse, error) {
+		rt := o.route(s.outputReplies(o.mediaType, nil))
+		add(s, rt, func(ctx context.Context, caller Caller, in *OutputInput) (*huma.StreamResponse, error) {
 			return s.downloadOutput(ctx, caller, o, in)
 		})
 	}
-	add(s, reportOutput().route(s.outputReplies("application/json", s.schema(reflect.TypeFor[export.Report]()))), s.report)
+	report := reportOutput().route(s.outputReplies("application/json", s.schema(reflect.TypeFor[export.Report]())))
+	report.details += " To poll, use ?top=. It answers within seconds, with what has been counted so far of the latest version."
+	add(s, report, s.report)
 	add(s, route{id: "get-activity", method: http.MethodGet, path: "/v1/crawls/{id}/activity",
 		summary: "Show the latest URLs, errors and busiest hosts. It is cheap to poll at any size"}, s.activity)
 }
 
 func reportOutput() output {
-	return output{export.FormatReport, "application/json", ".report.json", "Get totals by seed, host, status, MIME type, and reason for skipping"}
+	return output{export.FormatReport, "application/json", ".report.json",
+		"Get totals by seed, host, status, MIME type, and reason for skipping"}
 }
 
 func (o output) route(replies map[string]*huma.Response) route {
 	return route{id: "download-" + string(o.format), method: http.MethodGet, path: "/v1/crawls/{id}/" + string(o.format),
-		download: true, summary: o.summary, replies: replies}
+		download: true, summary: o.summary, replies: replies,
+		details: resuming + " A reader that makes many requests while the crawl runs needs ?version=, the number that begins the ETag."}
 }
 
 func (s *server) outputReplies(mediaType string, schema *huma.Schema) map[string]*huma.Response {
@@ -67,7 +72,7 @@ type OutputInput struct {
 	CrawlPath
 	RangeInput
 	Signature string `query:"signature" doc:"From a download link, in place of a token."`
-	Version   int64  `query:"version" minimum:"1" doc:"The output as it was when the WARC had this length, which begins its ETag. A reader that makes many requests while the crawl runs needs this."`
+	Version   int64  `query:"version" minimum:"1" doc:"The output as it was when the WARC had this length."`
 	Prefer    string `header:"Prefer" doc:"With wait=SECONDS, an output that takes longer to prepare is answered with 202."`
 }
 
@@ -142,7 +147,7 @@ func writeJSON(w http.ResponseWriter, status int, body any) {
 
 type reportInput struct {
 	OutputInput
-	Top int `query:"top" minimum:"1" maximum:"1000" doc:"Only so many rows of each table, busiest first, and always of the latest version. This is the way to poll: it answers within seconds, with what has been counted so far."`
+	Top int `query:"top" minimum:"1" maximum:"1000" doc:"Only so many rows of each table, busiest first."`
 }
 
 func (s *server) report(ctx context.Context, caller Caller, in *reportInput) (*huma.StreamResponse, error) {

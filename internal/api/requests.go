@@ -62,7 +62,7 @@ type LimitsRequest struct {
 
 // PolitenessRequest sets crawl.Politeness.
 type PolitenessRequest struct {
-	DelayMS     *int64  `json:"delay_ms,omitzero" minimum:"0" maximum:"86400000" doc:"A connection's rest after each response. Default 1,000, or the tenant's min_delay_ms if that is more."`
+	DelayMS     *int64  `json:"delay_ms,omitzero" minimum:"0" maximum:"86400000" doc:"The rest after each response. Default 1,000."`
 	Connections *int    `json:"connections,omitzero" minimum:"1" maximum:"64" doc:"Requests open to one host. Default 1."`
 	Robots      *string `json:"robots,omitzero" enum:"obey,ignore" nullable:"false" doc:"Default obey."`
 }
@@ -146,17 +146,15 @@ func overlay[T any](field, sent *T) {
 	}
 }
 
-// maxSeedBytes is the length at which the trap rules give up on any URL.
-const maxSeedBytes = 2048
-
 func checkSeeds(seeds []string) error {
 	for i, seed := range seeds {
 		url, err := weburl.Normalize(seed)
 		if err != nil {
-			return Invalid(fmt.Sprintf("body.seeds[%d]", i), "%.100q is not an absolute http or https URL, like https://example.org/", seed)
+			return Invalid(fmt.Sprintf("body.seeds[%d]", i),
+				"%.100q is not an absolute http or https URL, like https://example.org/", seed)
 		}
-		if len(url) > maxSeedBytes {
-			return Invalid(fmt.Sprintf("body.seeds[%d]", i), "longer than %d bytes", maxSeedBytes)
+		if len(url) > crawl.MaxURLBytes {
+			return Invalid(fmt.Sprintf("body.seeds[%d]", i), "longer than %d bytes", crawl.MaxURLBytes)
 		}
 	}
 	return nil

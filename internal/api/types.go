@@ -33,7 +33,7 @@ type Standing struct {
 	Demand float64 `json:"demand" doc:"The slots that it would keep busy if it had the cluster to itself."`
 	Share  float64 `json:"share" doc:"The slots that it is owed."`
 	InUse  float64 `json:"slots_in_use"`
-	Limit  string  `json:"limit" doc:"What holds it back: share, politeness, recovery, max_slots, max_pages, cpu, memory, disk, disk_full, store, store_full, sealing, trial, or nothing."`
+	Limit  string  `json:"limit" doc:"What holds it back, in a word, or empty. The crawl's limited_by explains it."`
 }
 
 // CrawlPage is one page of a list of crawls.

@@ -22,7 +22,8 @@ const wasapiPath = "/wasapi/v1/webdata"
 
 func (s *server) addWASAPIRoutes() {
 	add(s, route{id: "list-webdata", method: http.MethodGet, path: wasapiPath, basic: true, download: true,
-		summary: "WASAPI: list sealed WARC files, oldest first, with their checksums"}, s.listWebdata)
+		summary: "WASAPI: list sealed WARC files, oldest first, with their checksums",
+		details: "A time is in RFC 3339, or the start of that, such as 2027-01. After includes it, and before does not."}, s.listWebdata)
 	add(s, route{id: "download-webdata", method: http.MethodGet, path: wasapiPath + "/{id}/{filename}", basic: true, download: true,
 		summary: "WASAPI: download a sealed file", replies: s.downloadReplies(warcType, nil)}, s.downloadWebdata)
 }
@@ -56,7 +57,7 @@ type WebdataFile struct {
 	Collection string            `json:"collection" doc:"The crawl's name."`
 	Crawl      string            `json:"crawl"`
 	CrawlStart time.Time         `json:"crawl-start"`
-	CrawlTime  time.Time         `json:"crawl-time" doc:"When the file was sealed, so crawl-time-after finds what is new."`
+	CrawlTime  time.Time         `json:"crawl-time" doc:"When the file joined this list."`
 	Locations  []string          `json:"locations"`
 }
 
@@ -65,7 +66,7 @@ type webdataInput struct {
 	Filetype    string   `query:"filetype" doc:"All files are of the type warc."`
 	Collections []string `query:"collection,explode" maxItems:"100" doc:"Names of crawls."`
 	Crawl       string   `query:"crawl"`
-	TimeAfter   string   `query:"crawl-time-after" doc:"Like the next three: a time in RFC 3339 or the start of one, such as 2027-01. After includes it, and before does not."`
+	TimeAfter   string   `query:"crawl-time-after"`
 	TimeBefore  string   `query:"crawl-time-before"`
 	StartAfter  string   `query:"crawl-start-after"`
 	StartBefore string   `query:"crawl-start-before"`
@@ -86,7 +87,8 @@ func (in *webdataInput) Resolve(ctx huma.Context) (problems []error) {
 	parse := func(name, text string) time.Time {
 		t, ok := parseLooseTime(text)
 		if !ok {
-			problems = append(problems, &huma.ErrorDetail{Location: "query." + name, Message: "not a time like 2027-01-31T12:00:00Z or 2027-01-31"})
+			const message = "not a time like 2027-01-31T12:00:00Z or 2027-01-31"
+			problems = append(problems, &huma.ErrorDetail{Location: "query." + name, Message: message})
 		}
 		return t
 	}
