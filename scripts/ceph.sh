@@ -4,7 +4,7 @@
 #
 #   ceph.sh unpack               download and unpack (after apt-get update)
 #   ceph.sh start                one small host on loopback; unpacks if need be
-#   ceph.sh host I IP0,IP1,...   host I of several, with three copies of each object. Run it on
+#   ceph.sh host I IP0,IP1,...   host I of several, each with a disk and a gateway. Run it on
 #                                all at once, and again after a crash or on an empty disk
 #   ceph.sh stop                 stop what runs from CEPH_DIR; the data stays
 #   ceph.sh run COMMAND...       ceph -s, radosgw-admin and so on
@@ -15,6 +15,7 @@
 #   CEPH_DIR    this host's data and logs (.cache/ceph/data)
 #   CEPH_PORT   the first of 41 ports; S3 is on the last (6800)
 #   CEPH_BYTES  the size of this host's disk, a sparse file (8 GiB)
+#   CEPH_COPIES of each object (3, or as many as there are hosts)
 set -euo pipefail
 
 cache=$(realpath -m "$(dirname "$0")/../.cache/ceph")
@@ -81,6 +82,8 @@ await() {
 
 listening() { (: <"/dev/tcp/$me/$s3_port"); }
 
+all_disks_up() { (($(ceph osd dump | grep -c '^osd\.[0-9]* up') >= ${#hosts[@]})); }
+
 write_conf() {
 	cat >"$dir/ceph.conf" <<-END
 		[global]
@@ -122,6 +125,7 @@ write_conf() {
 		osd_pool_default_pg_num = 8
 		osd_pool_default_pg_autoscale_mode = off
 		rgw_dynamic_resharding = false
+		rgw_override_bucket_index_max_shards = $((${#hosts[@]} > 11 ? ${#hosts[@]} | 1 : 11))
 
 		# Free deleted objects in a minute, not in hours: the disks are small.
 		rgw_gc_obj_min_wait = 30
@@ -176,9 +180,13 @@ start_disk() {
 # Gateways that start together race to make the zone, so the first host does it for all.
 prepare_gateways() {
 	ceph config-key exists fairshare/ready && return
-	local pool
-	ceph osd pool create default.rgw.buckets.data $((copies == 1 ? 8 : 64))
-	for pool in .rgw.root default.rgw.{log,control,meta,buckets.index,buckets.non-ec}; do
+	await "all disks" all_disks_up
+	# The pool is full when its fullest disk is, so each disk needs many placement groups.
+	local pool groups=8
+	while ((copies > 1 && groups < 20 * ${#hosts[@]})); do ((groups *= 2)); done
+	ceph osd pool create default.rgw.buckets.data $groups
+	ceph osd pool create default.rgw.buckets.index $((groups > 64 ? groups / 8 : 8))
+	for pool in .rgw.root default.rgw.{log,control,meta,buckets.non-ec}; do
 		ceph osd pool create "$pool" 8
 	done
 	radosgw-admin user info --uid $key ||
@@ -191,7 +199,7 @@ start_host() {
 	index=$1
 	IFS=, read -ra hosts <<<"$2"
 	me=${hosts[index]:?no such host} monitors=("${hosts[@]:0:3}")
-	copies=${#monitors[@]}
+	copies=${CEPH_COPIES:-${#monitors[@]}}
 	use_root
 	mkdir -p "$dir/mgr"
 	write_conf

@@ -1,0 +1,147 @@
+#!/usr/bin/env bash
+# One machine's part in a run on separate machines. For tests only: the secrets are public.
+#
+#   fleet.sh FLEET ME start                    start what FLEET gives to the machine ME; again after a crash
+#   fleet.sh FLEET ME load WORKLOAD [FLAG...]  wait until all is up, and run `lab load` from here
+#   fleet.sh FLEET ME stop                     kill what was started here
+#   fleet.sh FLEET ME cpu FROM TO              CPU-seconds here between two Unix times, and peak MiB, by program
+#
+# FLEET is a file, the same on all machines, with a line for each job. A machine may have several.
+#
+#   coordinator 192.0.2.1
+#   ceph        192.0.2.2
+#   sites       192.0.2.3 4      so many processes
+#   workers     192.0.2.4 25 a   so many, in this rack. They are named a-LINE-1, a-LINE-2 and so on
+#
+#   FLEET_BIN    holds fairshare and lab (default: on the PATH)
+#   FLEET_DATA   the nodes' data (.cache/fleet/data)
+#   FLEET_LOGS   their logs, and the record of a load (.cache/fleet/logs)
+#   FLEET_FLAGS  more flags for the coordinators
+#
+# scripts/ceph.sh describes Ceph's settings.
+set -euo pipefail
+
+(($# >= 3)) || { sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 2; }
+fleet=$1 me=$2
+repository=$(realpath "$(dirname "$0")/..")
+data=${FLEET_DATA:-$repository/.cache/fleet/data}
+logs=${FLEET_LOGS:-$repository/.cache/fleet/logs}
+export PATH=${FLEET_BIN:+$FLEET_BIN:}$PATH
+export FAIRSHARE_TOKEN=0123456789abcdef0123456789abcdef AWS_ACCESS_KEY_ID=fairshare AWS_SECRET_ACCESS_KEY=fairshare-tests
+mkdir -p "$data" "$logs"
+
+commas() { local IFS=, && echo "$*"; }
+addresses() { awk -v job="$1" '$1 == job {print $2}' "$fleet"; }
+mapfile -t coordinators < <(addresses coordinator)
+mapfile -t cephs < <(addresses ceph)
+mapfile -t sites < <(awk '$1 == "sites" {for (i = 0; i < $3; i++) print $2 ":" 7800 + i}' "$fleet")
+
+# store N: the store's URL, with three of its gateways, beginning with the Nth.
+store() {
+	local i endpoints=
+	for ((i = 0; i < 3 && i < ${#cephs[@]}; i++)); do
+		endpoints+="&endpoint=http://${cephs[($1 + i) % ${#cephs[@]}]}:6840"
+	done
+	echo "s3://fairshare?${endpoints#&}"
+}
+
+# running NAME: whether its recorded pid is still the process that was started.
+running() { [[ -s $logs/$1.pid ]] && grep -qsa "FLEET_PROCESS=$1" "/proc/$(<"$logs/$1.pid")/environ"; }
+
+# spawn NAME COMMAND...
+spawn() {
+	running "$1" && return
+	FLEET_PROCESS=$1 "${@:2}" >>"$logs/$1.log" 2>&1 </dev/null &
+	echo $! >"$logs/$1.pid"
+}
+
+start_coordinator() {
+	local i name peers=()
+	for i in "${!coordinators[@]}"; do
+		peers+=("c$i=${coordinators[i]}:7700")
+		if [[ ${coordinators[i]} == "$me" ]]; then name=c$i; fi
+	done
+	# shellcheck disable=SC2086
+	spawn "$name" fairshare coordinator --name "$name" --data "$data/$name" --listen 0.0.0.0:7700 \
+		--peers "$(commas "${peers[@]}")" --store "$(store "${name#c}")" ${FLEET_FLAGS:-}
+}
+
+# start_workers LINE COUNT RACK
+start_workers() {
+	local i name
+	for ((i = 1; i <= $2; i++)); do
+		name=$3-$1-$i
+		GOMAXPROCS=1 spawn "$name" fairshare worker --name "$name" --rack "$3" --data "$data/$name" \
+			--join "$(commas "${coordinators[@]/%/:7700}")" --store "$(store $(($1 * $2 + i)))" \
+			--connect-to "*.test=$(commas "${sites[@]}")"
+	done
+}
+
+start_ceph() {
+	local i
+	for i in "${!cephs[@]}"; do
+		if [[ ${cephs[i]} == "$me" ]]; then
+			spawn ceph bash "$repository/scripts/ceph.sh" host "$i" "$(commas "${cephs[@]}")"
+		fi
+	done
+}
+
+start() {
+	local job address count rack i line=0
+	spawn meter bash "$0" "$fleet" "$me" meter
+	while read -r job address count rack; do
+		((++line))
+		[[ $address == "$me" ]] || continue
+		case $job in
+		coordinator) start_coordinator ;;
+		ceph) start_ceph ;;
+		workers) start_workers $line "$count" "$rack" ;;
+		sites) for ((i = 0; i < count; i++)); do GOMAXPROCS=2 spawn "sites$i" lab web --listen ":$((7800 + i))"; done ;;
+		esac
+	done <"$fleet"
+}
+
+# meter prints, every five seconds, lines of: Unix time, program, CPU ticks so far, most resident pages.
+meter() {
+	while :; do
+		{ head -1 /proc/stat && cat /proc/[0-9]*/stat || true; } 2>/dev/null | awk -v now="$EPOCHSECONDS" '
+			$1 == "cpu" {print now, "machine", $2 + $3 + $4 + $7 + $8, 0; print now, "stolen", $9, 0; next}
+			NF == 52 && $24 > 2000 {p = substr($2, 2, length($2) - 2); ticks[p] += $14 + $15; if ($24 > most[p]) most[p] = $24}
+			END {for (p in ticks) print now, p, ticks[p], most[p]}'
+		sleep 5
+	done
+}
+
+cpu() {
+	awk -v from="$1" -v to="$2" '$1 >= from && $1 <= to {
+			if ($2 in last && $3 > last[$2]) used[$2] += $3 - last[$2]
+			last[$2] = $3; if ($4 > most[$2]) most[$2] = $4
+		} END {for (p in used) printf "%s %d %d\n", p, used[p] / 100, most[p] / 256}' "$logs/meter.log"
+}
+
+all_up() {
+	local gateway workers
+	for gateway in "${cephs[@]}"; do curl -fsm 2 -o /dev/null "http://$gateway:6840" || return; done
+	workers=$(awk '$1 == "workers" {n += $3} END {print n}' "$fleet")
+	curl -fsm 2 -H "Authorization: Bearer $FAIRSHARE_TOKEN" "http://${coordinators[0]}:7700/v1/cluster" |
+		grep -Eq "\"slots\": ?$((64 * workers))\b"
+}
+
+load() {
+	local urls=("${coordinators[@]/#/http://}")
+	until all_up; do sleep 1; done
+	lab load "$@" --out "$logs/run" --api "$(commas "${urls[@]/%/:7700}")" --web "$(commas "${sites[@]}")"
+}
+
+stop() {
+	local file
+	for file in "$logs"/*.pid; do
+		if running "$(basename "$file" .pid)"; then kill -KILL "$(<"$file")"; fi
+	done
+	bash "$repository/scripts/ceph.sh" stop
+}
+
+case $3 in
+start | load | stop | meter | cpu) "$3" "${@:4}" ;;
+*) echo "fleet.sh: no command $3" >&2 && exit 2 ;;
+esac
