@@ -49,6 +49,7 @@ how they stand now, and explains the words.
 | [Shares on small workers](shares-on-small-workers.md) | Longer turns at shared hosts, polite crawls that share a kept slot, and a grant that named the wrong weight |
 | [Loans and tickets](gate-loans-and-tickets.md) | A host that one crawl wants is lent to it; one that several want is given out turn by turn |
 | [Politeness through faults](gate-through-faults.md) | A new leader relearns who has which host, and assumes the worst of leases that were lost |
+| [Passing on a Retry-After](passing-on-a-retry-after.md) | Whoever sees one tells the gate, through any coordinator and without a lease; and what no system could promise |
 
 ## Keeping crawls apart
 | | decided |

@@ -29,7 +29,7 @@ Then came 590 s of random faults. Of 2,874 crawls and 663,927 pages, **the audit
 1. **A holder that kept its lease, but whose watch failed, ignored a `PATCH` for as long as that lasted.** The test of
    unheard orders cut off everything, so the lease ended the matter. The coordinator's wait for the holder now also tells it
    that a newer version exists, and it begins no request until it has that (829805f). Still open: a holder that can
-   renew, and neither watch nor be called; and a cut-off holder when [the first answer to a cancel is lost](answering-a-cancel.md).
+   renew, and neither watch nor be called; and a cut-off holder when [the first answer to a cancel is lost](answering-a-cancel.md). (Both [were closed later](answering-a-cancel.md#two-holes-closed-later).)
 2. **A node that had never seen the store idle did not back off enough.** It took the queue for the store's own latency, and
    allowed twice that. With ten such nodes an urgent call waited up to 460 ms, against the test's 300. A factor of 1.5 gave
    319 ms, and 1.25 gave 220 (aff8d4f). The store in that test is simulated, and `rack` was not run again.
@@ -63,4 +63,4 @@ Both were wider than they had to be. A user who excluded everything is now excus
 The excuse for `Retry-After` was removed, since it let a real defect pass, which is not fixed. A `Retry-After` travels in the end
 of a visit, so it is lost with a loan that expires. In one of 60 runs, a holder asked a host again 2.66 s after its cut-off borrower
 had been told to wait 3 s. **So the full run of the seeded tests can fail**, in the case "borrowers are cut off"; seed 155 did once. The
-remedy to try is for a borrower to tell the gate itself.
+remedy to try is for a borrower to tell the gate itself. (It [does so now](passing-on-a-retry-after.md).)

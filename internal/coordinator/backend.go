@@ -192,6 +192,7 @@ func (b backend) steer(ctx context.Context, caller api.Caller, id string, do ste
 		return c, err
 	}
 	if c, readErr := b.Crawl(ctx, caller, id); readErr != nil || slices.Contains(moot, c.State) {
+		awaitStop(ctx, c)
 		return c, readErr
 	}
 	return c, err

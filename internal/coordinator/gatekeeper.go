@@ -34,6 +34,7 @@ type gatekeeper struct {
 	gate     *gate.Gate
 	bells    map[string]chan struct{} // by lease; closed when it has orders
 	policies map[string]*wire.HostRecord
+	saved    chan struct{} // closed once the notes that the gate has now are in the ledger
 }
 
 // newGatekeeper must be given leases that were read after the term began.
@@ -47,7 +48,7 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 		notes = append(notes, gate.Note{Host: host, CrawlDelay: time.Duration(n.CrawlDelay), Hold: timeOf(n.Hold), Expires: timeOf(n.Expires)})
 	}
 	k := &gatekeeper{
-		ledger: l, term: term, timer: time.NewTimer(0), ended: make(chan struct{}),
+		ledger: l, term: term, timer: time.NewTimer(0), ended: make(chan struct{}), saved: make(chan struct{}),
 		gate: gate.New(time.Now(), term.Epoch, ids, l.LastLeave()), bells: map[string]chan struct{}{},
 	}
 	k.updatePolicies()
@@ -90,6 +91,25 @@ func (k *gatekeeper) leave(lease string) {
 func (k *gatekeeper) handle(request *wire.GateRequest) (reply *wire.GateReply) {
 	k.do(func(now time.Time) { reply = k.gate.Handle(now, request) })
 	return reply
+}
+
+// hold puts Retry-Afters in force, and returns once they will outlive the term.
+func (k *gatekeeper) hold(ctx context.Context, holds map[string]int64) error {
+	var saved <-chan struct{}
+	k.do(func(now time.Time) {
+		for host, left := range holds {
+			k.gate.Hold(now, host, time.Duration(left))
+		}
+		saved = k.saved
+	})
+	select {
+	case <-saved:
+		return nil
+	case <-k.ended:
+		return ledger.ErrDeposed
+	case <-ctx.Done(): // also if that try at saving fails
+		return ctx.Err()
+	}
 }
 
 // await reports whether the gate has orders for a lease, and waits a while for some.
@@ -165,7 +185,8 @@ func (k *gatekeeper) keepNotes(ctx context.Context) error {
 			}
 		}
 		k.mu.Lock()
-		notes := k.gate.Notes()
+		notes, saved := k.gate.Notes(), k.saved
+		k.saved = make(chan struct{})
 		k.mu.Unlock()
 		for _, n := range notes {
 			unsaved[n.Host] = &wire.HostNote{CrawlDelay: int64(n.CrawlDelay), Hold: unixNano(n.Hold), Expires: unixNano(n.Expires)}
@@ -173,6 +194,7 @@ func (k *gatekeeper) keepNotes(ctx context.Context) error {
 		err := k.term.SaveNotes(ctx, unsaved)
 		if err == nil {
 			clear(unsaved)
+			close(saved)
 		} else if errors.Is(err, ledger.ErrUnavailable) {
 			return nil
 		}

@@ -65,6 +65,13 @@ func (s ledgerService) Identify(context.Context, *wire.IdentifyRequest) (*wire.I
 	return withStatus(&wire.IdentifyReply{Cluster: cluster}, err)
 }
 
+func (s ledgerService) Hold(ctx context.Context, request *wire.HoldRequest) (*wire.HoldReply, error) {
+	if address, _ := s.ledger.Leader(); address != "" && address != s.parts.Address {
+		return rpc.NewLeaderClient(s.parts.Network.Conn(address)).Hold(ctx, request)
+	}
+	return leaderService{s.Coordinator}.Hold(ctx, request)
+}
+
 // leaderService is rpc.LeaderServer.
 type leaderService struct{ c *Coordinator }
 
@@ -105,6 +112,14 @@ func (s leaderService) AwaitGate(ctx context.Context, request *rpc.AwaitGateRequ
 	}
 	orders, err := l.gate.await(ctx, request.Lease)
 	return withStatus(&rpc.AwaitGateReply{Orders: orders}, err)
+}
+
+func (s leaderService) Hold(ctx context.Context, request *wire.HoldRequest) (*wire.HoldReply, error) {
+	l := s.c.leader.Load()
+	if l == nil {
+		return nil, errNotLeader
+	}
+	return withStatus(&wire.HoldReply{}, l.gate.hold(ctx, request.Holds))
 }
 
 func (s leaderService) Work(ctx context.Context, request *wire.WorkRequest) (*wire.WorkReply, error) {

@@ -194,8 +194,7 @@ const (
 	wantSlack = 5 * second
 	// stopWithin is the contract's time for a suspension. It also serves for a
 	// Retry-After to reach everyone. Both are judged only when no fault is near.
-	stopWithin  = 2 * second
-	longestRest = max(retryAfter, second)
+	stopWithin = 2 * second
 )
 
 // judgePoliteness reads the sites' log. A request occupies a connection until its
@@ -212,6 +211,7 @@ func (c *cluster) judgePoliteness(users []*user, log []request, calm func(interv
 			c.breach("%s may not ask for %s", r.crawl, r.url)
 			continue
 		}
+		longestRest := max(r.site.retryAfter, second)
 		recent[r.host] = slices.DeleteFunc(recent[r.host], func(p request) bool { return p.end+longestRest < r.start })
 		if rule := u.brokenRule(r, recent[r.host], users, calm); rule != "" {
 			c.breach("%s asked for %s at %v, against %s", r.crawl, r.url, r.start, rule)
@@ -245,7 +245,9 @@ func (u *user) brokenRule(r request, recent []request, users []*user, calm func(
 		return "the politeness of the boldest crawl"
 	case r.page >= 0 && r.site.crawlDelay > 0 && ownResting(r.site.crawlDelay) > 0:
 		return "Crawl-delay"
-	case slices.ContainsFunc(recent, func(p request) bool { return p.refused && p.answered && forbids(interval{p.end, p.end + retryAfter}) }):
+	case slices.ContainsFunc(recent, func(p request) bool {
+		return p.refused && p.answered && forbids(interval{p.end, p.end + p.site.retryAfter})
+	}):
 		return "Retry-After"
 	case slices.ContainsFunc(u.quiet, forbids):
 		return "its user's wish that it stop"

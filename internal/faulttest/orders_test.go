@@ -1,15 +1,38 @@
 package faulttest
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/rpc"
 )
 
 func TestCancelHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
 	orderUnheard(t, (*user).cancel)
+}
+
+func TestRepeatedCancelHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
+	orderUnheard(t, func(u *user) {
+		u.locked(func() { u.cancelled = true })
+		_, _ = try(u.c, func(ctx context.Context, b api.Backend) (api.Crawl, error) {
+			ctx, hangUp := context.WithTimeout(ctx, 50*ms) // so the first answer is lost
+			defer hangUp()
+			return b.CancelCrawl(ctx, u.caller(), u.id)
+		})
+		u.cancel()
+	})
+}
+
+func TestSuspendHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
+	orderUnheard(t, func(u *user) {
+		u.change("suspend", api.Backend.SuspendCrawl)
+		u.locked(func() { u.quiet = append(u.quiet, interval{u.c.now(), never}) })
+		u.c.sleep(4 * second)
+		u.cancel()
+	})
 }
 
 func TestPatchHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
@@ -38,6 +61,13 @@ func deafnesses() map[string]func(r *run, give func()) {
 			defer r.impose(dropCalls(func(from, to, _ string) bool { return isWorker(from) && isWorker(to) }, true))()
 			give()
 			r.sleep(5 * second)
+		},
+		"workers can neither watch nor be called": func(r *run, give func()) {
+			defer r.impose(watches)()
+			defer r.impose(dropCalls(func(from, to, _ string) bool { return !isWorker(from) && isWorker(to) }, true))()
+			r.sleep(second)
+			give()
+			r.sleep(time.Minute)
 		},
 		"only watches fail": func(r *run, give func()) {
 			defer r.impose(watches)()

@@ -57,10 +57,26 @@ func plantedBugs() map[string][]plant.Edit {
 			plant.Replace("internal/worker/succession.go", "time.Now().Before(until)", "false"),
 		},
 		"a change is answered before the holder obeys it": {
-			plant.Replace("internal/coordinator/backend_orders.go", `err != nil || address == ""`, `err != nil || address == "" || true`),
+			plant.Replace("internal/coordinator/backend_orders.go", "if err != nil {", "if true {"),
+		},
+		"a repeated cancel is answered at once": {
+			plant.Replace("internal/coordinator/backend.go", "		awaitStop(ctx, c)\n", ""),
+		},
+		"a renewal covers outdated assignments": {
+			plant.Replace("internal/worker/lease.go", "stopOutdated(holdings, r.reply)", "_ = holdings"),
+		},
+		"a Retry-After goes only the holder's way": {
+			plant.Replace("internal/worker/holds.go", "len(h.until) < maxHolds", "false"),
+		},
+		"a Retry-After is sent only once": {
+			plant.Replace("internal/worker/holds.go", "Hold(ctx, request); err == nil {", "Hold(ctx, request); err == nil || true {"),
+		},
+		"a borrower begins requests on old news": {
+			plant.Replace("internal/worker/borrowing.go", "< newsLife", "< time.Hour"),
 		},
 		"a holder does not wait for its borrowers to obey": {
 			plant.Replace("internal/partition/loan.go", "if len(l.visits) > 0 && (p.closed", "if false && (p.closed"),
+			plant.Replace("internal/worker/borrowing.go", "< newsLife", "< time.Hour"),
 		},
 		"a holder that has missed a change goes on": {
 			plant.Replace("internal/partition/lend.go", " || p.version < p.expected", ""),

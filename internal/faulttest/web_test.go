@@ -17,10 +17,7 @@ import (
 	"time"
 )
 
-const (
-	retryAfter = 3 * second
-	largePage  = 1100 << 10 // enough to be uploaded by itself
-)
+const largePage = 1100 << 10 // enough to be uploaded by itself
 
 // A site is a tree of numbered pages, spread over some hosts. Only its parent
 // links to a page, so a link that is lost loses a page for good. Each page also
@@ -29,6 +26,7 @@ type site struct {
 	index, pages, hosts int
 	latency             time.Duration
 	crawlDelay          time.Duration
+	retryAfter          time.Duration
 	large               int // a page, or -1
 }
 
@@ -97,7 +95,7 @@ func (r *request) response() []byte {
 		header = "Content-Type: text/plain\r\n"
 		fmt.Fprintf(&body, "User-agent: *\nDisallow: /private\nCrawl-delay: %g\n", s.crawlDelay.Seconds())
 	case r.refused:
-		status, header = 503, fmt.Sprintf("Retry-After: %d\r\n", retryAfter/second)
+		status, header = 503, fmt.Sprintf("Retry-After: %d\r\n", s.retryAfter/second)
 	case s.kind(r.page) == missing:
 		status = 404
 	case s.kind(r.page) == moved:
@@ -123,6 +121,8 @@ func (r *request) response() []byte {
 type web struct {
 	c     *cluster
 	sites []*site
+	// refusing, unless nil, is told when a Retry-After is about to be sent.
+	refusing func(to *process, r *request)
 
 	mu      sync.Mutex
 	log     []*request      // in order of start
@@ -132,7 +132,7 @@ type web struct {
 func newWeb(c *cluster, d *dice) *web {
 	w := &web{c: c, refused: map[string]bool{}}
 	for i := range 4 {
-		s := &site{index: i, pages: 20 + d.below(60), hosts: pick(d, 1, 2, 5), latency: pick(d, 20*ms, 150*ms, 600*ms), large: -1}
+		s := &site{index: i, pages: 20 + d.below(60), hosts: pick(d, 1, 2, 5), latency: pick(d, 20*ms, 150*ms, 600*ms), retryAfter: 3 * second, large: -1}
 		switch i {
 		case 0: // a giant, which can use every slot
 			s.pages, s.hosts, s.latency = 400+d.below(400), pick(d, 6, 24), pick(d, 200*ms, 500*ms)
@@ -172,6 +172,9 @@ func (w *web) serve(from *process, conn net.Conn, in *bufio.Reader) bool {
 	_ = conn.SetReadDeadline(time.Now().Add(w.c.dice.between(r.site.latency/2, r.site.latency*3/2)))
 	if _, err = in.ReadByte(); errors.Is(err, os.ErrDeadlineExceeded) {
 		_ = conn.SetReadDeadline(time.Time{})
+		if r.refused && w.refusing != nil {
+			w.refusing(from, r)
+		}
 		_, err = conn.Write(r.response())
 	}
 	w.c.log.Info("request", "node", from.id, "crawl", r.crawl, "url", r.url, "began", r.start, "refused", r.refused, "error", err)

@@ -41,5 +41,6 @@
 // for a closed table, so the only rests that a new gate cannot relearn are those
 // of leases that are gone; for these it assumes a request to every host at the
 // moment of the last such loss. Rests too long for that assumption, Retry-After
-// and Crawl-delay, are kept in the ledger as a [Note].
+// and Crawl-delay, are kept in the ledger as a [Note]. A Retry-After also comes
+// by [Gate.Hold], from whoever saw it, since its table may never learn of it.
 package gate

@@ -120,10 +120,24 @@ func (g *Gate) learn(at instant, c *claim, r *wire.GateReport) {
 			g.note(h)
 		}
 	}
+	g.hold(at, h, time.Duration(r.Hold))
+}
+
+// Hold keeps every crawl away from a host for d, as Retry-After asks, and recalls
+// the turns there. It takes anybody's word: the table whose request was refused may
+// never hear of it.
+func (g *Gate) Hold(now time.Time, name string, d time.Duration) {
+	at, h := g.clock.instant(now), g.host(name)
+	g.hold(at, h, d)
+	g.touch(h)
+	g.settleTouched(at)
+}
+
+func (g *Gate) hold(at instant, h *host, d time.Duration) {
 	// The margin keeps a hold that is reported again, later by its time in
 	// transit, from counting as news.
-	if until := at + time.Duration(r.Hold); r.Hold > 0 && until > h.hold() {
-		h.slowdown().hold = until + lead
+	if d > 0 && at+d > h.hold() {
+		h.slowdown().hold = at + d + lead
 		h.stop = true
 		g.note(h)
 	}

@@ -62,8 +62,23 @@ func (l *Ledger) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.R
 		reply.LeaderAddress, reply.LeaderEpoch = s.leader.GetAddress(), s.stamps[keyLeader].revision
 		reply.Generation = max(1, s.generations.GetCurrent())
 		reply.RoundMs = int64(1000 * s.count("", crawl.Running) / commitsPerSecond)
+		reply.Removed, reply.Newer = s.outdated(lease.Id, request.Held)
 	})
 	return reply, nil
+}
+
+// outdated finds the assignments that a worker follows, and should not. The state must
+// be newer than the worker's request, as it is after the renewal has been written.
+func (s *state) outdated(lease string, followed map[string]*wire.AssignmentVersion) (removed []string, newer map[string]int64) {
+	held, newer := s.held(lease), map[string]int64{}
+	for id, known := range followed {
+		if c := held[id]; c == nil || c.head.Token != known.Token {
+			removed = append(removed, id)
+		} else if s.version(c) > known.Version {
+			newer[id] = s.version(c)
+		}
+	}
+	return removed, newer
 }
 
 // Leave ends a lease. The leader finds holders for whatever it still held.
@@ -197,14 +212,17 @@ func (l *Ledger) Leases() (leases []*wire.LeaseRecord, changed <-chan struct{}) 
 	return leases, changed
 }
 
-// HolderAddress says where a crawl's holder listens, as this coordinator knows it. It is empty if there is none.
-func (l *Ledger) HolderAddress(id string) (address string) {
+// Holder says where a crawl's holder listens, and the crawl's token, as this coordinator
+// knows them. The address is empty if there is no holder.
+func (l *Ledger) Holder(id string) (address string, token int64) {
 	l.mirror.view(func(s *state) {
-		if c := s.crawls[id]; c != nil && s.leases[c.head.GetHolder()] != nil {
-			address = s.leases[c.head.Holder].Lease.Address
+		if c := s.crawls[id]; c != nil {
+			if token = c.head.GetToken(); s.leases[c.head.GetHolder()] != nil {
+				address = s.leases[c.head.Holder].Lease.Address
+			}
 		}
 	})
-	return address
+	return address, token
 }
 
 // HeldBySilent counts the partitions of workers that have probably died.

@@ -560,7 +560,7 @@ const file_services_proto_rawDesc = "" +
 	"\x06demand\x18\x01 \x01(\x01R\x06demand\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x15\n" +
 	"\x06in_use\x18\x03 \x01(\x01R\x05inUse\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\tR\x05limit2\xdf\x03\n" +
+	"\x05limit\x18\x04 \x01(\tR\x05limit2\x95\x04\n" +
 	"\x06Ledger\x127\n" +
 	"\x05Renew\x12\x17.fairshare.RenewRequest\x1a\x15.fairshare.RenewReply\x127\n" +
 	"\x05Leave\x12\x17.fairshare.LeaveRequest\x1a\x15.fairshare.LeaveReply\x127\n" +
@@ -569,11 +569,13 @@ const file_services_proto_rawDesc = "" +
 	"\x06Accuse\x12\x18.fairshare.AccuseRequest\x1a\x16.fairshare.AccuseReply\x124\n" +
 	"\x04Seal\x12\x16.fairshare.SealRequest\x1a\x14.fairshare.SealReply\x12:\n" +
 	"\x06Settle\x12\x18.fairshare.SettleRequest\x1a\x16.fairshare.SettleReply\x12@\n" +
-	"\bIdentify\x12\x1a.fairshare.IdentifyRequest\x1a\x18.fairshare.IdentifyReply2\xad\x02\n" +
+	"\bIdentify\x12\x1a.fairshare.IdentifyRequest\x1a\x18.fairshare.IdentifyReply\x124\n" +
+	"\x04Hold\x12\x16.fairshare.HoldRequest\x1a\x14.fairshare.HoldReply2\xe3\x02\n" +
 	"\x06Leader\x12-\n" +
 	"\x06Report\x12\x10.fairshare.Usage\x1a\x11.fairshare.Grants\x124\n" +
 	"\x04Gate\x12\x16.fairshare.GateRequest\x1a\x14.fairshare.GateReply\x12C\n" +
 	"\tAwaitGate\x12\x1b.fairshare.AwaitGateRequest\x1a\x19.fairshare.AwaitGateReply\x124\n" +
+	"\x04Hold\x12\x16.fairshare.HoldRequest\x1a\x14.fairshare.HoldReply\x124\n" +
 	"\x04Work\x12\x16.fairshare.WorkRequest\x1a\x14.fairshare.WorkReply\x12C\n" +
 	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply2\x95\x01\n" +
 	"\x06Lender\x12@\n" +
@@ -618,26 +620,28 @@ var file_services_proto_goTypes = []any{
 	(*wire.SealRequest)(nil),     // 18: fairshare.SealRequest
 	(*wire.SettleRequest)(nil),   // 19: fairshare.SettleRequest
 	(*wire.IdentifyRequest)(nil), // 20: fairshare.IdentifyRequest
-	(*wire.Usage)(nil),           // 21: fairshare.Usage
-	(*wire.GateRequest)(nil),     // 22: fairshare.GateRequest
-	(*wire.WorkRequest)(nil),     // 23: fairshare.WorkRequest
-	(*wire.ExchangeRequest)(nil), // 24: fairshare.ExchangeRequest
-	(*wire.ProfileRequest)(nil),  // 25: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),  // 26: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),      // 27: fairshare.RenewReply
-	(*wire.LeaveReply)(nil),      // 28: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),      // 29: fairshare.WatchReply
-	(*wire.CommitReply)(nil),     // 30: fairshare.CommitReply
-	(*wire.AccuseReply)(nil),     // 31: fairshare.AccuseReply
-	(*wire.SealReply)(nil),       // 32: fairshare.SealReply
-	(*wire.SettleReply)(nil),     // 33: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),   // 34: fairshare.IdentifyReply
-	(*wire.Grants)(nil),          // 35: fairshare.Grants
-	(*wire.GateReply)(nil),       // 36: fairshare.GateReply
-	(*wire.WorkReply)(nil),       // 37: fairshare.WorkReply
-	(*wire.ExchangeReply)(nil),   // 38: fairshare.ExchangeReply
-	(*wire.ProfileReply)(nil),    // 39: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),    // 40: fairshare.PreviewReply
+	(*wire.HoldRequest)(nil),     // 21: fairshare.HoldRequest
+	(*wire.Usage)(nil),           // 22: fairshare.Usage
+	(*wire.GateRequest)(nil),     // 23: fairshare.GateRequest
+	(*wire.WorkRequest)(nil),     // 24: fairshare.WorkRequest
+	(*wire.ExchangeRequest)(nil), // 25: fairshare.ExchangeRequest
+	(*wire.ProfileRequest)(nil),  // 26: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),  // 27: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),      // 28: fairshare.RenewReply
+	(*wire.LeaveReply)(nil),      // 29: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),      // 30: fairshare.WatchReply
+	(*wire.CommitReply)(nil),     // 31: fairshare.CommitReply
+	(*wire.AccuseReply)(nil),     // 32: fairshare.AccuseReply
+	(*wire.SealReply)(nil),       // 33: fairshare.SealReply
+	(*wire.SettleReply)(nil),     // 34: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),   // 35: fairshare.IdentifyReply
+	(*wire.HoldReply)(nil),       // 36: fairshare.HoldReply
+	(*wire.Grants)(nil),          // 37: fairshare.Grants
+	(*wire.GateReply)(nil),       // 38: fairshare.GateReply
+	(*wire.WorkReply)(nil),       // 39: fairshare.WorkReply
+	(*wire.ExchangeReply)(nil),   // 40: fairshare.ExchangeReply
+	(*wire.ProfileReply)(nil),    // 41: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),    // 42: fairshare.PreviewReply
 }
 var file_services_proto_depIdxs = []int32{
 	9,  // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
@@ -655,34 +659,38 @@ var file_services_proto_depIdxs = []int32{
 	18, // 12: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
 	19, // 13: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
 	20, // 14: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
-	21, // 15: fairshare.Leader.Report:input_type -> fairshare.Usage
-	22, // 16: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
-	2,  // 17: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	23, // 18: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
-	4,  // 19: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
-	24, // 20: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	0,  // 21: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
-	25, // 22: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	26, // 23: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	27, // 24: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	28, // 25: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	29, // 26: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	30, // 27: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	31, // 28: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	32, // 29: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	33, // 30: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	34, // 31: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	35, // 32: fairshare.Leader.Report:output_type -> fairshare.Grants
-	36, // 33: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	3,  // 34: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	37, // 35: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	5,  // 36: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	38, // 37: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 38: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
-	39, // 39: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	40, // 40: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	24, // [24:41] is the sub-list for method output_type
-	7,  // [7:24] is the sub-list for method input_type
+	21, // 15: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
+	22, // 16: fairshare.Leader.Report:input_type -> fairshare.Usage
+	23, // 17: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
+	2,  // 18: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
+	21, // 19: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
+	24, // 20: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
+	4,  // 21: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	25, // 22: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	0,  // 23: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
+	26, // 24: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	27, // 25: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	28, // 26: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	29, // 27: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	30, // 28: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	31, // 29: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	32, // 30: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	33, // 31: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	34, // 32: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	35, // 33: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	36, // 34: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
+	37, // 35: fairshare.Leader.Report:output_type -> fairshare.Grants
+	38, // 36: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	3,  // 37: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	36, // 38: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
+	39, // 39: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	5,  // 40: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	40, // 41: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 42: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
+	41, // 43: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	42, // 44: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	26, // [26:45] is the sub-list for method output_type
+	7,  // [7:26] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name

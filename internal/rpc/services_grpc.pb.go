@@ -28,6 +28,7 @@ const (
 	Ledger_Seal_FullMethodName     = "/fairshare.Ledger/Seal"
 	Ledger_Settle_FullMethodName   = "/fairshare.Ledger/Settle"
 	Ledger_Identify_FullMethodName = "/fairshare.Ledger/Identify"
+	Ledger_Hold_FullMethodName     = "/fairshare.Ledger/Hold"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -44,6 +45,8 @@ type LedgerClient interface {
 	Seal(ctx context.Context, in *wire.SealRequest, opts ...grpc.CallOption) (*wire.SealReply, error)
 	Settle(ctx context.Context, in *wire.SettleRequest, opts ...grpc.CallOption) (*wire.SettleReply, error)
 	Identify(ctx context.Context, in *wire.IdentifyRequest, opts ...grpc.CallOption) (*wire.IdentifyReply, error)
+	// Hold is passed on to the leader, which the worker itself may not be able to reach.
+	Hold(ctx context.Context, in *wire.HoldRequest, opts ...grpc.CallOption) (*wire.HoldReply, error)
 }
 
 type ledgerClient struct {
@@ -134,6 +137,16 @@ func (c *ledgerClient) Identify(ctx context.Context, in *wire.IdentifyRequest, o
 	return out, nil
 }
 
+func (c *ledgerClient) Hold(ctx context.Context, in *wire.HoldRequest, opts ...grpc.CallOption) (*wire.HoldReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.HoldReply)
+	err := c.cc.Invoke(ctx, Ledger_Hold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LedgerServer is the server API for Ledger service.
 // All implementations should embed UnimplementedLedgerServer
 // for forward compatibility.
@@ -148,6 +161,8 @@ type LedgerServer interface {
 	Seal(context.Context, *wire.SealRequest) (*wire.SealReply, error)
 	Settle(context.Context, *wire.SettleRequest) (*wire.SettleReply, error)
 	Identify(context.Context, *wire.IdentifyRequest) (*wire.IdentifyReply, error)
+	// Hold is passed on to the leader, which the worker itself may not be able to reach.
+	Hold(context.Context, *wire.HoldRequest) (*wire.HoldReply, error)
 }
 
 // UnimplementedLedgerServer should be embedded to have
@@ -180,6 +195,9 @@ func (UnimplementedLedgerServer) Settle(context.Context, *wire.SettleRequest) (*
 }
 func (UnimplementedLedgerServer) Identify(context.Context, *wire.IdentifyRequest) (*wire.IdentifyReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Identify not implemented")
+}
+func (UnimplementedLedgerServer) Hold(context.Context, *wire.HoldRequest) (*wire.HoldReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Hold not implemented")
 }
 func (UnimplementedLedgerServer) testEmbeddedByValue() {}
 
@@ -345,6 +363,24 @@ func _Ledger_Identify_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_Hold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.HoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Hold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Hold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Hold(ctx, req.(*wire.HoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Ledger_ServiceDesc is the grpc.ServiceDesc for Ledger service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -384,6 +420,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "Identify",
 			Handler:    _Ledger_Identify_Handler,
 		},
+		{
+			MethodName: "Hold",
+			Handler:    _Ledger_Hold_Handler,
+		},
 	},
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "services.proto",
@@ -393,6 +433,7 @@ const (
 	Leader_Report_FullMethodName    = "/fairshare.Leader/Report"
 	Leader_Gate_FullMethodName      = "/fairshare.Leader/Gate"
 	Leader_AwaitGate_FullMethodName = "/fairshare.Leader/AwaitGate"
+	Leader_Hold_FullMethodName      = "/fairshare.Leader/Hold"
 	Leader_Work_FullMethodName      = "/fairshare.Leader/Work"
 	Leader_Standings_FullMethodName = "/fairshare.Leader/Standings"
 )
@@ -408,6 +449,7 @@ type LeaderClient interface {
 	Gate(ctx context.Context, in *wire.GateRequest, opts ...grpc.CallOption) (*wire.GateReply, error)
 	// AwaitGate returns when the gate has orders for the worker, or after five seconds.
 	AwaitGate(ctx context.Context, in *AwaitGateRequest, opts ...grpc.CallOption) (*AwaitGateReply, error)
+	Hold(ctx context.Context, in *wire.HoldRequest, opts ...grpc.CallOption) (*wire.HoldReply, error)
 	Work(ctx context.Context, in *wire.WorkRequest, opts ...grpc.CallOption) (*wire.WorkReply, error)
 	// Standings is for the other coordinators, which ask about once a second.
 	Standings(ctx context.Context, in *StandingsRequest, opts ...grpc.CallOption) (*StandingsReply, error)
@@ -451,6 +493,16 @@ func (c *leaderClient) AwaitGate(ctx context.Context, in *AwaitGateRequest, opts
 	return out, nil
 }
 
+func (c *leaderClient) Hold(ctx context.Context, in *wire.HoldRequest, opts ...grpc.CallOption) (*wire.HoldReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.HoldReply)
+	err := c.cc.Invoke(ctx, Leader_Hold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *leaderClient) Work(ctx context.Context, in *wire.WorkRequest, opts ...grpc.CallOption) (*wire.WorkReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.WorkReply)
@@ -482,6 +534,7 @@ type LeaderServer interface {
 	Gate(context.Context, *wire.GateRequest) (*wire.GateReply, error)
 	// AwaitGate returns when the gate has orders for the worker, or after five seconds.
 	AwaitGate(context.Context, *AwaitGateRequest) (*AwaitGateReply, error)
+	Hold(context.Context, *wire.HoldRequest) (*wire.HoldReply, error)
 	Work(context.Context, *wire.WorkRequest) (*wire.WorkReply, error)
 	// Standings is for the other coordinators, which ask about once a second.
 	Standings(context.Context, *StandingsRequest) (*StandingsReply, error)
@@ -502,6 +555,9 @@ func (UnimplementedLeaderServer) Gate(context.Context, *wire.GateRequest) (*wire
 }
 func (UnimplementedLeaderServer) AwaitGate(context.Context, *AwaitGateRequest) (*AwaitGateReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method AwaitGate not implemented")
+}
+func (UnimplementedLeaderServer) Hold(context.Context, *wire.HoldRequest) (*wire.HoldReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Hold not implemented")
 }
 func (UnimplementedLeaderServer) Work(context.Context, *wire.WorkRequest) (*wire.WorkReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Work not implemented")
@@ -583,6 +639,24 @@ func _Leader_AwaitGate_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Leader_Hold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.HoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LeaderServer).Hold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Leader_Hold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LeaderServer).Hold(ctx, req.(*wire.HoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Leader_Work_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(wire.WorkRequest)
 	if err := dec(in); err != nil {
@@ -637,6 +711,10 @@ var Leader_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AwaitGate",
 			Handler:    _Leader_AwaitGate_Handler,
+		},
+		{
+			MethodName: "Hold",
+			Handler:    _Leader_Hold_Handler,
 		},
 		{
 			MethodName: "Work",

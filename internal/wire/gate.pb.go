@@ -562,6 +562,89 @@ func (x *GateLimits) GetDelay() int64 {
 	return 0
 }
 
+// HoldRequest passes on the Retry-Afters that a worker has seen. It names no lease,
+// since a site's wish stands whoever heard it. Sending it again does no harm.
+type HoldRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holds         map[string]int64       `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // what remains of each, by host
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldRequest) Reset() {
+	*x = HoldRequest{}
+	mi := &file_gate_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldRequest) ProtoMessage() {}
+
+func (x *HoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_gate_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
+func (*HoldRequest) Descriptor() ([]byte, []int) {
+	return file_gate_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *HoldRequest) GetHolds() map[string]int64 {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+// HoldReply says that the gate has them, and so has the ledger.
+type HoldReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldReply) Reset() {
+	*x = HoldReply{}
+	mi := &file_gate_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldReply) ProtoMessage() {}
+
+func (x *HoldReply) ProtoReflect() protoreflect.Message {
+	mi := &file_gate_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldReply.ProtoReflect.Descriptor instead.
+func (*HoldReply) Descriptor() ([]byte, []int) {
+	return file_gate_proto_rawDescGZIP(), []int{7}
+}
+
 var File_gate_proto protoreflect.FileDescriptor
 
 const file_gate_proto_rawDesc = "" +
@@ -618,7 +701,14 @@ const file_gate_proto_rawDesc = "" +
 	"\n" +
 	"GateLimits\x12 \n" +
 	"\vconnections\x18\x01 \x01(\x05R\vconnections\x12\x14\n" +
-	"\x05delay\x18\x02 \x01(\x03R\x05delayB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\x05delay\x18\x02 \x01(\x03R\x05delay\"\x80\x01\n" +
+	"\vHoldRequest\x127\n" +
+	"\x05holds\x18\x01 \x03(\v2!.fairshare.HoldRequest.HoldsEntryR\x05holds\x1a8\n" +
+	"\n" +
+	"HoldsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\v\n" +
+	"\tHoldReplyB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_gate_proto_rawDescOnce sync.Once
@@ -632,7 +722,7 @@ func file_gate_proto_rawDescGZIP() []byte {
 	return file_gate_proto_rawDescData
 }
 
-var file_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_gate_proto_goTypes = []any{
 	(*GateRequest)(nil), // 0: fairshare.GateRequest
 	(*GateTable)(nil),   // 1: fairshare.GateTable
@@ -640,6 +730,9 @@ var file_gate_proto_goTypes = []any{
 	(*GateReply)(nil),   // 3: fairshare.GateReply
 	(*GateOrder)(nil),   // 4: fairshare.GateOrder
 	(*GateLimits)(nil),  // 5: fairshare.GateLimits
+	(*HoldRequest)(nil), // 6: fairshare.HoldRequest
+	(*HoldReply)(nil),   // 7: fairshare.HoldReply
+	nil,                 // 8: fairshare.HoldRequest.HoldsEntry
 }
 var file_gate_proto_depIdxs = []int32{
 	1, // 0: fairshare.GateRequest.tables:type_name -> fairshare.GateTable
@@ -647,11 +740,12 @@ var file_gate_proto_depIdxs = []int32{
 	4, // 2: fairshare.GateReply.orders:type_name -> fairshare.GateOrder
 	5, // 3: fairshare.GateOrder.cap:type_name -> fairshare.GateLimits
 	5, // 4: fairshare.GateOrder.shared:type_name -> fairshare.GateLimits
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8, // 5: fairshare.HoldRequest.holds:type_name -> fairshare.HoldRequest.HoldsEntry
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_gate_proto_init() }
@@ -665,7 +759,7 @@ func file_gate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gate_proto_rawDesc), len(file_gate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

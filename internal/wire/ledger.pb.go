@@ -330,9 +330,10 @@ func (*AccuseReply) Descriptor() ([]byte, []int) {
 }
 
 type RenewRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lease         *Lease                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
-	First         bool                   `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"` // create the lease; a worker never sets this once it has had an answer
+	state         protoimpl.MessageState        `protogen:"open.v1"`
+	Lease         *Lease                        `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	First         bool                          `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`                                                                        // create the lease; a worker never sets this once it has had an answer
+	Held          map[string]*AssignmentVersion `protobuf:"bytes,3,rep,name=held,proto3" json:"held,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the assignments under which it fetches, by crawl
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +382,13 @@ func (x *RenewRequest) GetFirst() bool {
 	return false
 }
 
+func (x *RenewRequest) GetHeld() map[string]*AssignmentVersion {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
 type RenewReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Expired       bool                   `protobuf:"varint,1,opt,name=expired,proto3" json:"expired,omitempty"` // the lease is gone for good
@@ -390,6 +398,9 @@ type RenewReply struct {
 	Generation    int64                  `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`                           // for the names of new objects; see CommitRequest
 	GenerationMs  int64                  `protobuf:"varint,10,opt,name=generation_ms,json=generationMs,proto3" json:"generation_ms,omitempty"`  // the least time for which a generation is current
 	RoundMs       int64                  `protobuf:"varint,11,opt,name=round_ms,json=roundMs,proto3" json:"round_ms,omitempty"`                 // the time between a crawl's commits that the ledger can afford
+	// The renewal does not cover these of the held assignments:
+	Removed       []string         `protobuf:"bytes,12,rep,name=removed,proto3" json:"removed,omitempty"`                                                                        // the lease does not hold them under that token
+	Newer         map[string]int64 `protobuf:"bytes,13,rep,name=newer,proto3" json:"newer,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // they have this later version
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +482,20 @@ func (x *RenewReply) GetRoundMs() int64 {
 		return x.RoundMs
 	}
 	return 0
+}
+
+func (x *RenewReply) GetRemoved() []string {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *RenewReply) GetNewer() map[string]int64 {
+	if x != nil {
+		return x.Newer
+	}
+	return nil
 }
 
 // LeaveRequest ends a lease early. The worker has no request open at any site,
@@ -1125,10 +1150,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05death\x18\x01 \x01(\tR\x05death\x12\x16\n" +
 	"\x06crawls\x18\x02 \x03(\tR\x06crawls\x12\x14\n" +
 	"\x05alone\x18\x03 \x01(\bR\x05alone\"\r\n" +
-	"\vAccuseReply\"L\n" +
+	"\vAccuseReply\"\xda\x01\n" +
 	"\fRenewRequest\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.fairshare.LeaseR\x05lease\x12\x14\n" +
-	"\x05first\x18\x02 \x01(\bR\x05first\"\xe7\x01\n" +
+	"\x05first\x18\x02 \x01(\bR\x05first\x125\n" +
+	"\x04held\x18\x03 \x03(\v2!.fairshare.RenewRequest.HeldEntryR\x04held\x1aU\n" +
+	"\tHeldEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x122\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.fairshare.AssignmentVersionR\x05value:\x028\x01\"\xf3\x02\n" +
 	"\n" +
 	"RenewReply\x12\x18\n" +
 	"\aexpired\x18\x01 \x01(\bR\aexpired\x12\x15\n" +
@@ -1140,7 +1169,13 @@ const file_ledger_proto_rawDesc = "" +
 	"generation\x12#\n" +
 	"\rgeneration_ms\x18\n" +
 	" \x01(\x03R\fgenerationMs\x12\x19\n" +
-	"\bround_ms\x18\v \x01(\x03R\aroundMs\"K\n" +
+	"\bround_ms\x18\v \x01(\x03R\aroundMs\x12\x18\n" +
+	"\aremoved\x18\f \x03(\tR\aremoved\x126\n" +
+	"\x05newer\x18\r \x03(\v2 .fairshare.RenewReply.NewerEntryR\x05newer\x1a8\n" +
+	"\n" +
+	"NewerEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"K\n" +
 	"\fLeaveRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12%\n" +
 	"\x0eunless_lending\x18\x02 \x01(\bR\runlessLending\"&\n" +
@@ -1212,7 +1247,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_ledger_proto_goTypes = []any{
 	(Ending)(0),               // 0: fairshare.Ending
 	(*Lease)(nil),             // 1: fairshare.Lease
@@ -1231,26 +1266,31 @@ var file_ledger_proto_goTypes = []any{
 	(*Commit)(nil),            // 14: fairshare.Commit
 	(*CommitReply)(nil),       // 15: fairshare.CommitReply
 	(*CommitResult)(nil),      // 16: fairshare.CommitResult
-	nil,                       // 17: fairshare.WatchRequest.KnownEntry
-	(*Head)(nil),              // 18: fairshare.Head
-	(*Position)(nil),          // 19: fairshare.Position
+	nil,                       // 17: fairshare.RenewRequest.HeldEntry
+	nil,                       // 18: fairshare.RenewReply.NewerEntry
+	nil,                       // 19: fairshare.WatchRequest.KnownEntry
+	(*Head)(nil),              // 20: fairshare.Head
+	(*Position)(nil),          // 21: fairshare.Position
 }
 var file_ledger_proto_depIdxs = []int32{
 	2,  // 0: fairshare.Lease.cell:type_name -> fairshare.Cell
 	1,  // 1: fairshare.RenewRequest.lease:type_name -> fairshare.Lease
-	17, // 2: fairshare.WatchRequest.known:type_name -> fairshare.WatchRequest.KnownEntry
-	12, // 3: fairshare.WatchReply.changed:type_name -> fairshare.Assignment
-	18, // 4: fairshare.Assignment.head:type_name -> fairshare.Head
-	14, // 5: fairshare.CommitRequest.commits:type_name -> fairshare.Commit
-	19, // 6: fairshare.Commit.position:type_name -> fairshare.Position
-	0,  // 7: fairshare.Commit.ending:type_name -> fairshare.Ending
-	16, // 8: fairshare.CommitReply.results:type_name -> fairshare.CommitResult
-	10, // 9: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	17, // 2: fairshare.RenewRequest.held:type_name -> fairshare.RenewRequest.HeldEntry
+	18, // 3: fairshare.RenewReply.newer:type_name -> fairshare.RenewReply.NewerEntry
+	19, // 4: fairshare.WatchRequest.known:type_name -> fairshare.WatchRequest.KnownEntry
+	12, // 5: fairshare.WatchReply.changed:type_name -> fairshare.Assignment
+	20, // 6: fairshare.Assignment.head:type_name -> fairshare.Head
+	14, // 7: fairshare.CommitRequest.commits:type_name -> fairshare.Commit
+	21, // 8: fairshare.Commit.position:type_name -> fairshare.Position
+	0,  // 9: fairshare.Commit.ending:type_name -> fairshare.Ending
+	16, // 10: fairshare.CommitReply.results:type_name -> fairshare.CommitResult
+	10, // 11: fairshare.RenewRequest.HeldEntry.value:type_name -> fairshare.AssignmentVersion
+	10, // 12: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -1265,7 +1305,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,6 +6,7 @@ import (
 	"math"
 	"runtime/pprof"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/frontier"
@@ -22,6 +23,9 @@ const (
 	minExchangeGap  = 10 * time.Millisecond
 	maxExchangeGap  = 250 * time.Millisecond
 	exchangeTimeout = time.Second
+	// newsLife is for how long after it asked for recalls a borrower begins requests. So
+	// one that is cut off obeys a Retry-After, which another has seen, within two seconds.
+	newsLife = 1500 * time.Millisecond
 	// After holderSilence the holder has ended the loan, if it is there at all.
 	holderSilence = 4 * time.Second
 
@@ -46,6 +50,7 @@ type borrowing struct {
 	address string // of the holder
 	stop    context.CancelCauseFunc
 	urgent  signal
+	asked   atomic.Pointer[time.Time] // when the latest exchange that was answered was first sent
 
 	mu       sync.Mutex
 	grant    float64
@@ -97,6 +102,8 @@ func (b *borrowing) retire() {
 	b.flow.wake.raise()
 	b.urgent.raise()
 }
+
+func (b *borrowing) informed() bool { return time.Since(*b.asked.Load()) < newsLife }
 
 func (b *borrowing) crashed(err error) {
 	b.flow.log.Error("giving up a loan", "error", err)
@@ -206,6 +213,7 @@ func (b *borrowing) borrow(ctx context.Context) (err error) {
 	for sequence := int64(1); ; sequence++ {
 		request, size := b.request(sequence, terms)
 		request.Receipt = receipt
+		asked := time.Now() // a repeat may be given the recalls of the first sending
 		reply, sent, err := b.call(ctx, request)
 		if err != nil || reply.Gone {
 			return err
@@ -218,7 +226,7 @@ func (b *borrowing) borrow(ctx context.Context) (err error) {
 			}
 			b.tenure.slots.setWeight(b.flow.slots, terms.Spec.Weight)
 		}
-		b.accept(reply, sent, terms)
+		b.accept(reply, asked, sent, terms)
 
 		if len(reply.Visits) > 0 {
 			backoff = minExchangeGap
@@ -308,13 +316,14 @@ func (b *borrowing) call(ctx context.Context, request *wire.ExchangeRequest) (re
 	return reply, sent, err
 }
 
-func (b *borrowing) accept(reply *wire.ExchangeReply, sent time.Time, terms *partition.Terms) {
+func (b *borrowing) accept(reply *wire.ExchangeReply, asked, sent time.Time, terms *partition.Terms) {
 	f := b.flow
 	f.permit.set(sent.Add(time.Duration(reply.ValidNs)))
 	if reply.NameAhead {
 		b.tenure.headStart.Store(headStart)
 	}
 	f.recall(reply.Recalled)
+	b.asked.Store(&asked)
 	for _, v := range reply.Visits {
 		f.start(v, terms)
 	}

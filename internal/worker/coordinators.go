@@ -65,9 +65,11 @@ func (c *coordinators) moveOn(ch *choice) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.current == ch {
-		c.current = &choice{(ch.index + 1) % len(c.addresses)}
+		c.current = c.after(ch)
 	}
 }
+
+func (c *coordinators) after(ch *choice) *choice { return &choice{(ch.index + 1) % len(c.addresses)} }
 
 // confirm cuts short the calls that are open elsewhere, once ch has answered
 // promptly. Moving on does not: if it is the ledger that is slow, all coordinators

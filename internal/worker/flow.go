@@ -23,6 +23,8 @@ const maxUncaptured = 48
 type source interface {
 	endVisit(*wire.VisitEnd)
 	deliver(captured)
+	// informed reports whether a recall would have been heard of in time.
+	informed() bool
 	// crashed is told of a panic in the crawl's work.
 	crashed(error)
 }

@@ -41,6 +41,7 @@ type holding struct {
 
 	mu         sync.Mutex
 	assignment *wire.Assignment // the latest
+	expected   int64            // the highest version of it that is known to exist
 	successor  *string          // set when the partition should be handed over
 }
 
@@ -57,16 +58,24 @@ func newHolding(t *tenure, a *wire.Assignment) *holding {
 	return h
 }
 
-func (h *holding) orders() (*wire.Assignment, *string) {
+func (h *holding) orders() (a *wire.Assignment, expected int64, successor *string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.assignment, h.successor
+	return h.assignment, h.expected, h.successor
 }
 
 func (h *holding) update(a *wire.Assignment) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.assignment = a
+	h.flow.wake.raise()
+}
+
+// expect keeps the crawl from making requests until its assignment has that version.
+func (h *holding) expect(version int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.expected = max(h.expected, version)
 	h.flow.wake.raise()
 }
 
@@ -83,6 +92,8 @@ func (h *holding) newName() string {
 	const slowMergePerURL = 20 * time.Microsecond
 	return h.tenure.nameAhead(time.Duration(h.discovered.Load()) * slowMergePerURL)
 }
+
+func (h *holding) informed() bool { return true }
 
 func (h *holding) crashed(err error) { h.stop(err) }
 
@@ -106,7 +117,7 @@ func (h *holding) run() {
 // serve returns when the holding is over, for a reason left in ctx.
 func (h *holding) serve(ctx context.Context, committer *sync.WaitGroup) {
 	defer contain(h.crashed)
-	a, _ := h.orders()
+	a, _, _ := h.orders()
 	p, err := h.load(ctx, a)
 	if err != nil {
 		h.stop(err)
@@ -140,7 +151,7 @@ func (h *holding) feed(ctx context.Context, p *partition.Partition, applied *wir
 	f := h.flow
 	h.tenure.slots.setWeight(f.slots, p.Terms().Spec.Weight)
 	for leaving := false; ; {
-		a, successor := h.orders()
+		a, expected, successor := h.orders()
 		if a != applied {
 			weight := p.Terms().Spec.Weight
 			if err := p.Update(time.Now(), a); err != nil {
@@ -151,6 +162,9 @@ func (h *holding) feed(ctx context.Context, p *partition.Partition, applied *wir
 			}
 			h.tenure.slots.setWeight(f.slots, p.Terms().Spec.Weight)
 			applied = a
+		}
+		if expected > applied.Version {
+			p.Expect(expected)
 		}
 		if successor != nil && !leaving {
 			p.HandOver(time.Now(), *successor)
@@ -256,7 +270,7 @@ func (h *holding) commitCut(ctx context.Context, p *partition.Partition, cut *pa
 // giveUp pauses a crawl whose state is broken. What it has committed stays as it is.
 // If only uncommitted work is lost, the next holder carries on without that.
 func (h *holding) giveUp(cause error) {
-	a, _ := h.orders()
+	a, _, _ := h.orders()
 	commit := &wire.Commit{Crawl: a.Crawl, Token: h.token, Version: a.Version, Ending: wire.Ending_PAUSE, Reason: crawl.ReasonPanic}
 	if partition.Damaged(cause) {
 		commit.Reason = crawl.ReasonDamaged

@@ -79,9 +79,11 @@ func (t *tenure) renewAt(ch *choice, first bool, outcomes chan<- renewal) {
 		Draining: t.draining.Load() || t.cfg.Cell != nil || t.beganOutOfTouch && t.outOfTouch.Load(),
 	}
 	r := renewal{choice: ch, sent: time.Now()}
-	r.reply, r.err = t.coordinators.client(ch).Renew(ctx, &wire.RenewRequest{Lease: lease, First: first})
+	holdings, held := t.followed()
+	r.reply, r.err = t.coordinators.client(ch).Renew(ctx, &wire.RenewRequest{Lease: lease, First: first, Held: held})
 	if r.err == nil && !r.reply.Expired {
 		t.lending.acknowledged(lease.Lending)
+		stopOutdated(holdings, r.reply)
 	}
 	select {
 	case outcomes <- r:

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/wait"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // ordersPoll is how often AwaitOrders looks. It is seldom called, and seldom has to look twice.
@@ -28,11 +29,34 @@ func (t *tenure) mayDisobey(crawl string, version int64) bool {
 	all := slices.Clone(t.holdings[crawl])
 	t.mu.Unlock()
 	return slices.ContainsFunc(all, func(h *holding) bool {
+		h.expect(version)
 		p := h.partition.Load()
-		if p == nil {
-			return true
-		}
-		p.Expect(version)
-		return !p.Obeys(version)
+		return p == nil || !p.Obeys(version)
 	})
+}
+
+// followed returns the holdings that may make requests, and their assignments, by crawl.
+func (t *tenure) followed() (map[string]*holding, map[string]*wire.AssignmentVersion) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	holdings := make(map[string]*holding, len(t.holdings))
+	versions := make(map[string]*wire.AssignmentVersion, len(t.holdings))
+	for crawl := range t.holdings {
+		if h := t.latestHolding(crawl); h != nil {
+			a, _, _ := h.orders()
+			holdings[crawl], versions[crawl] = h, &wire.AssignmentVersion{Token: h.token, Version: a.Version}
+		}
+	}
+	return holdings, versions
+}
+
+// stopOutdated stops the holdings that a renewal does not cover. So no order is disobeyed
+// for longer than a lease lasts, even by a worker that can do nothing but renew.
+func stopOutdated(holdings map[string]*holding, reply *wire.RenewReply) {
+	for _, crawl := range reply.Removed {
+		holdings[crawl].stop(errLetGo)
+	}
+	for crawl, version := range reply.Newer {
+		holdings[crawl].expect(version)
+	}
 }

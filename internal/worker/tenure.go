@@ -150,7 +150,8 @@ func (t *tenure) drain() {
 			return
 		}
 	}
-	for !t.agent.Settled() && t.gateHeard.await(ctx, time.Now().Add(leaderRetry)) && t.permit.left() > 0 {
+	settled := func() bool { return t.agent.Settled() && len(t.holds.untold()) == 0 }
+	for !settled() && t.gateHeard.await(ctx, time.Now().Add(leaderRetry)) && t.permit.left() > 0 {
 	}
 	t.end() // a draining worker starts no visit, so nothing is open now
 	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), commitTimeout)

@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/fetch"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/robots"
+	"github.com/harborlight/fairshare/internal/weburl"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -100,7 +101,7 @@ func (v *visit) wait(event <-chan struct{}, d time.Duration) bool {
 		case <-v.ctx.Done():
 		}
 	}
-	return v.ctx.Err() == nil && !isClosed(v.recalled) && v.flow.permit.left() > 0
+	return v.ctx.Err() == nil && !isClosed(v.recalled) && v.flow.permit.left() > 0 && v.flow.source.informed()
 }
 
 func (v *visit) awaitSlot() bool {
@@ -148,7 +149,9 @@ func (v *visit) try(task *wire.Task) bool {
 		f.capture(task, x, v.terms, plot)
 		return true
 	}
-	v.end.RetryAfterNs = int64(x.RetryAfter())
+	if v.end.RetryAfterNs = int64(x.RetryAfter()); v.end.RetryAfterNs > 0 {
+		f.tenure.holds.add(weburl.Host(task.Url), v.lastEnd.Add(time.Duration(v.end.RetryAfterNs)))
+	}
 	if task.LastTry {
 		f.capture(task, x, v.terms, plot)
 	} else {

@@ -28,6 +28,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -236,6 +237,7 @@ type Worker struct {
 	cpu          *bulkhead.Lane
 	lanes        [sizeClasses]*bulkhead.Lane // memory for large pages
 	cells        chan struct{}               // a token for each
+	holds        *holds
 	succession   Succession
 	born         time.Time
 
@@ -276,6 +278,7 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		disk:         bulkhead.NewDisk(spoolBytes),
 		robots:       partition.NewRobotsPool(cfg.MemoryBytes / 100 * robotsPercent),
 		cells:        make(chan struct{}, maxCells),
+		holds:        newHolds(),
 		succession:   parts.Succession,
 		born:         time.Now(),
 	}
@@ -288,6 +291,11 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 // over and returns. When ctx ends it stops dead, as if it had crashed.
 func (w *Worker) Serve(ctx context.Context, drain <-chan struct{}) {
 	defer w.pool.Close()
+	var teller sync.WaitGroup
+	defer teller.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	teller.Go(func() { w.tellHolds(ctx) })
 	for ctx.Err() == nil && !isClosed(drain) {
 		t := newTenure(ctx, w)
 		w.tenure.Store(t)
