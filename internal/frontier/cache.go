@@ -46,18 +46,6 @@ func newCache(dir string, limitBytes int64) (*cache, error) {
 	return &cache{dir: dir, limitBytes: limitBytes, files: map[*object]*list.Element{}}, err
 }
 
-func (c *cache) size() int64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.usedBytes
-}
-
-func (c *cache) setLimit(bytes int64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.limitBytes = bytes
-}
-
 // open returns the copy of o, or nil. It stays readable if it is evicted.
 func (c *cache) open(o *object) *os.File {
 	c.mu.Lock()

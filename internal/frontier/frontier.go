@@ -43,18 +43,12 @@ func (i *Item) bytes() int64 { return int64(itemBytes + len(i.URL) + len(i.Via) 
 
 // Stats is the state of a Frontier, committed or not.
 type Stats struct {
-	Pending      int64  // admitted and not Done
-	Unsieved     int64  // links in the backlog
-	Exhausted    bool   // nothing is queued, taken or unsieved
-	Dirty        bool   // a Cut would hold something
-	Throttled    string // why to take no more for now; cuts must go on
-	Spilled      bool
-	WaitingHosts int64 // hosts with URLs beyond the window: an estimate, but zero only if there are none
-
-	MemoryBytes     int64
-	DownloadedBytes int64
-	BackgroundTime  time.Duration
-
+	Pending   int64  // admitted and not Done
+	Unsieved  int64  // links in the backlog
+	Exhausted bool   // nothing is queued, taken or unsieved
+	Dirty     bool   // a Cut would hold something
+	Throttled string // why to take no more for now; cuts must go on
+	Spilled   bool
 	// Err ends the frontier's background work. It is ErrDamaged, ErrPanic or ErrLost,
 	// and after the last the frontier should be opened again from its last commit.
 	Err error
@@ -290,21 +284,17 @@ func (f *Frontier) Stats() Stats {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return Stats{
-		Pending:         f.pending,
-		Unsieved:        int64(f.backlog.links),
-		Exhausted:       f.pending == 0 && f.backlog.links == 0,
-		Dirty:           f.dirty(),
-		Throttled:       f.throttled(),
-		Spilled:         f.spilled,
-		WaitingHosts:    f.waitingHosts(),
-		MemoryBytes:     f.chargedBytes,
-		DownloadedBytes: f.downloadedBytes.Load(),
-		BackgroundTime:  f.BackgroundTime(),
-		Err:             f.err,
+		Pending:   f.pending,
+		Unsieved:  int64(f.backlog.links),
+		Exhausted: f.pending == 0 && f.backlog.links == 0,
+		Dirty:     f.dirty(),
+		Throttled: f.throttled(),
+		Spilled:   f.spilled,
+		Err:       f.err,
 	}
 }
 
-// BackgroundTime is Stats.BackgroundTime, for any goroutine at any time.
+// BackgroundTime is how long the jobs have computed. Any goroutine may ask, at any time.
 func (f *Frontier) BackgroundTime() time.Duration { return time.Duration(f.backgroundNanos.Load()) }
 
 func (f *Frontier) throttled() string {

@@ -48,7 +48,7 @@ func TestSmallCrawlNeedsNothingButALittleMemory(t *testing.T) {
 		all = append(all, h)
 	}
 	each := (heapBytes() - heap) / crawls
-	t.Logf("%d bytes of heap, %d charged, a checkpoint of %d", each, all[0].Stats().MemoryBytes, all[0].logBytes())
+	t.Logf("%d bytes of heap, %d charged, a checkpoint of %d", each, all[0].memoryUsed(), all[0].logBytes())
 	if each > 100<<10 || all[0].logBytes() > 6<<10 {
 		t.Errorf("a crawl of 300 URLs takes %d bytes of memory and %d of checkpoint", each, all[0].logBytes())
 	}
@@ -94,8 +94,8 @@ func TestClosedFrontiersLeaveThePoolEmpty(t *testing.T) {
 	}
 	h.Close()
 	pool.Close()
-	if pool.Load() != 0 || pool.large.Load() != 0 || pool.DiskBytes() != 0 {
-		t.Errorf("load %v, %d large frontiers, %d bytes cached", pool.Load(), pool.large.Load(), pool.DiskBytes())
+	if pool.Load() != 0 || pool.large.Load() != 0 || pool.diskUsed() != 0 {
+		t.Errorf("load %v, %d large frontiers, %d bytes cached", pool.Load(), pool.large.Load(), pool.diskUsed())
 	}
 }
 

@@ -65,7 +65,7 @@ func BenchmarkGrow(b *testing.B) {
 		fmt.Printf("%3dM URLs: flat out %6.0f new/s, %4.1f µs each | held %5.0f new/s on %2.0f%% of a core, timers late p99 %v, most unsieved %dk\n",
 			size/1e6, fast.rate, fast.cores/fast.rate*1e6, steady.rate, 100*steady.cores, steady.lateness, steady.unsieved/1000)
 		fmt.Printf("           peak RSS %s MB, heap %d MB (%d charged), cache %d MB, stored %d B/URL, uploaded %d B/URL in %d objects, largest log %d KB, runs %v\n",
-			peakMegabytes(), heapBytes()>>20, g.Stats().MemoryBytes>>20, pool.DiskBytes()>>20, stored/g.discovered, counted.putBytes.Load()/g.discovered, counted.puts.Load(), g.largestLog>>10, g.runs())
+			peakMegabytes(), heapBytes()>>20, g.memoryUsed()>>20, pool.diskUsed()>>20, stored/g.discovered, counted.putBytes.Load()/g.discovered, counted.puts.Load(), g.largestLog>>10, g.runs())
 		g.resume()
 		if size == *growURLs {
 			b.ReportMetric(steady.cores, "cores")

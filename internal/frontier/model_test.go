@@ -74,7 +74,7 @@ func TestBehavesLikeTheObviousFrontier(t *testing.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			pool := newPool(t, dir, rapid.SampledFrom([]int64{8 << 10, 32 << 10, 256 << 10, 64 << 20}).Draw(t, "memory"))
 			defer pool.Close()
-			pool.SetDiskLimit(rapid.SampledFrom([]int64{16 << 10, 1 << 30}).Draw(t, "disk"))
+			pool.setDiskLimit(rapid.SampledFrom([]int64{16 << 10, 1 << 30}).Draw(t, "disk"))
 			m := &machine{
 				t: t, dir: dir, objects: storetest.New(), takenAt: map[string]int{},
 				random:    rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),

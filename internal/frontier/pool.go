@@ -11,7 +11,9 @@ import (
 )
 
 const (
-	defaultDiskBytes = 4 << 30
+	// cacheBytes bounds the disk cache. To be sieved at full speed, a crawl needs 16 bytes of it for each URL.
+	cacheBytes = 4 << 30
+
 	maxWarmRate      = 64 << 20 // bytes a second
 	warmQuantumBytes = 256 << 10
 
@@ -48,7 +50,7 @@ type Pool struct {
 // NewPool returns a pool that caches in dir, and whose frontiers together keep
 // to about memoryBytes. What an earlier pool left in dir is removed.
 func NewPool(dir string, memoryBytes int64) (*Pool, error) {
-	cache, err := newCache(dir, defaultDiskBytes)
+	cache, err := newCache(dir, cacheBytes)
 	if err != nil {
 		return nil, fmt.Errorf("frontier cache: %w", err)
 	}
@@ -88,13 +90,6 @@ func (p *Pool) Warming() int { return int(p.warming.Load()) }
 
 // Downloads is the number that have begun so far.
 func (p *Pool) Downloads() int64 { return p.downloads.Load() }
-
-// SetDiskLimit bounds the cache, which is 4 GiB by default. To be sieved at
-// full speed, a crawl needs 16 bytes of it for each URL.
-func (p *Pool) SetDiskLimit(bytes int64) { p.cache.setLimit(bytes) }
-
-// DiskBytes is the size of the cache.
-func (p *Pool) DiskBytes() int64 { return p.cache.size() }
 
 // Close waits for background work to end. Close every frontier first.
 func (p *Pool) Close() {

@@ -157,9 +157,9 @@ func TestEveryHostGetsItsTurn(t *testing.T) {
 			withGiant(t, 256<<10, 10*hosts, hosts, func(t *testing.T, g giant) {
 				offered, page := map[string]bool{}, 10*hosts
 				for start := time.Now(); len(offered) < hosts; time.Sleep(5 * time.Second) {
-					stats, active := g.Stats(), g.hosts()
-					if time.Since(start) > time.Hour || len(active) > hosts/4 || stats.WaitingHosts < hosts/4 || stats.WaitingHosts > 3*hosts {
-						t.Fatalf("%d hosts offered, %d of them now: %+v", len(offered), len(active), stats)
+					waiting, active := g.hostsWaiting(), g.hosts()
+					if time.Since(start) > time.Hour || len(active) > hosts/4 || waiting < hosts/4 || waiting > 3*hosts {
+						t.Fatalf("%d hosts offered, %d of them now, and %d wait: %+v", len(offered), len(active), waiting, g.Stats())
 					}
 					for _, host := range active {
 						if offered[host] = true; endless {
@@ -182,7 +182,7 @@ func TestManyMediumCrawlsFitInThePoolAndItsDisk(t *testing.T) {
 		const crawls, urls, diskBytes = 20, 8000, 2 << 20
 		pool := newPool(t, t.TempDir(), 20<<20)
 		defer pool.Close()
-		pool.SetDiskLimit(diskBytes)
+		pool.setDiskLimit(diskBytes)
 		var all []*holder
 		for range crawls {
 			h := newHolder(t, pool, storetest.New())
@@ -191,8 +191,8 @@ func TestManyMediumCrawlsFitInThePoolAndItsDisk(t *testing.T) {
 		}
 		for first := 0; first < urls; first += 1000 {
 			for _, h := range all {
-				if h.grow(first, first+1000, 10); pool.Load() > 1 || pool.DiskBytes() > diskBytes {
-					t.Fatalf("load %.2f, %d bytes cached", pool.Load(), pool.DiskBytes())
+				if h.grow(first, first+1000, 10); pool.Load() > 1 || pool.diskUsed() > diskBytes {
+					t.Fatalf("load %.2f, %d bytes cached", pool.Load(), pool.diskUsed())
 				}
 			}
 		}

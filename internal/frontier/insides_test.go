@@ -1,0 +1,27 @@
+package frontier
+
+// What only tests need to see or set.
+
+func (p *Pool) setDiskLimit(bytes int64) {
+	p.cache.mu.Lock()
+	defer p.cache.mu.Unlock()
+	p.cache.limitBytes = bytes
+}
+
+func (p *Pool) diskUsed() int64 {
+	p.cache.mu.Lock()
+	defer p.cache.mu.Unlock()
+	return p.cache.usedBytes
+}
+
+func (f *Frontier) memoryUsed() int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.chargedBytes
+}
+
+func (f *Frontier) hostsWaiting() int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.waitingHosts()
+}
