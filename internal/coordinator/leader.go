@@ -129,6 +129,7 @@ func (l *leader) updateLeases() <-chan struct{} {
 		}
 	}
 	l.leases = leases
+	l.background.Reserve(len(leases) / workersPerCall)
 	return changed
 }
 

@@ -10,6 +10,9 @@ const (
 	manyOrphans = 50
 	// rightOfWay covers the rest of their holders' leases, and then their recovery.
 	rightOfWay = 6 * time.Second
+	// However busy the store is, upkeep may have a call open for so many workers. Each
+	// costs it a delete and a read of a log a second, and a call takes up to 50 ms.
+	workersPerCall = 10
 )
 
 // clearTheWay stops sealing and collecting when many crawls are about to lose their

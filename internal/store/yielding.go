@@ -24,7 +24,8 @@ type Yielding struct {
 	mu       sync.Mutex
 	until    time.Time
 	open     int
-	extra    float64       // calls that may be open, beyond one
+	reserve  int
+	extra    float64       // calls that may be open, beyond one and the reserve
 	quickest time.Duration // zero until a call has succeeded
 	ended    chan struct{} // closed when a call ends; nil if nobody waits
 }
@@ -34,6 +35,14 @@ func (y *Yielding) Yield(d time.Duration) {
 	y.mu.Lock()
 	defer y.mu.Unlock()
 	y.until = time.Now().Add(d)
+}
+
+// Reserve lets n more calls be open whatever the queue. It is for a node that must
+// keep up alone with what many others write.
+func (y *Yielding) Reserve(n int) {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	y.reserve = n
 }
 
 // Left returns for how much longer all calls are held back.
@@ -83,7 +92,7 @@ func (y *Yielding) admit() (pause <-chan time.Time, ended <-chan struct{}, admit
 	if left := time.Until(y.until); left > 0 {
 		return time.After(left), nil, false
 	}
-	if y.open <= int(y.extra) {
+	if y.open <= int(y.extra)+y.reserve {
 		y.open++
 		return nil, nil, true
 	}
@@ -101,7 +110,7 @@ func (y *Yielding) end(took time.Duration, err error) {
 	}
 	if took > y.quickest+y.quickest/4+queueing {
 		y.extra /= 2
-	} else if y.open > int(y.extra) { // a window that is not used proves nothing
+	} else if y.open > int(y.extra)+y.reserve { // a window that is not used proves nothing
 		y.extra = min(y.extra+1/(1+y.extra), maxWindow-1)
 	}
 	if y.open--; y.ended != nil {

@@ -76,3 +76,21 @@ func TestYieldHoldsCallsBack(t *testing.T) {
 		}
 	})
 }
+
+func TestReserveKeepsUpWithAStoreThatOthersKeepBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &queueingStore{limiter: rate.NewLimiter(rate.Inf, 1), latency: time.Millisecond}
+		y := &store.Yielding{Store: s}
+		y.Reserve(49)
+		_ = y.Delete(t.Context(), "while it was idle")
+		s.latency = 100 * time.Millisecond
+		began := time.Now()
+		var callers sync.WaitGroup
+		for range 500 {
+			callers.Go(func() { _ = y.Delete(t.Context(), "garbage") })
+		}
+		if callers.Wait(); time.Since(began) != time.Second {
+			t.Errorf("500 calls, 50 at a time, took %v", time.Since(began))
+		}
+	})
+}

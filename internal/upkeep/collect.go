@@ -23,8 +23,8 @@ const (
 	// Other passes list a generation again only when it has lost one in
 	// worthListing of its objects, so that listing costs a constant for each.
 	worthListing = 8
-	// logsPerPass is how many logs a pass reads, on average, at most. With more to
-	// read, some passes only begin a generation.
+	// logsPerPass is how many logs are read for each generation, on average, at most.
+	// With more to read, some generations have no pass.
 	logsPerPass = 2500
 	// unswept stands for the survivors of a generation that has to be listed.
 	unswept = math.MaxInt
@@ -32,14 +32,15 @@ const (
 
 // A collector deletes the objects under pack.Prefix that nothing needs.
 //
-// Age alone makes nothing garbage. A pass raises the floor, below which no commit
-// may name a new object. It then takes all heads at one revision, marks what their
+// Age alone makes nothing garbage. Each generation raises the floor, below which no
+// commit may name a new object. A pass takes all heads at one revision, marks what their
 // logs need, and deletes the rest of what lies below that revision's floor.
 type collector struct {
 	cfg         Config
 	seed        maphash.Seed
-	owedReads   atomic.Int64 // of logs, that no pass has made up for
-	owedListing int          // likewise of objects, in the last listing of all
+	advanced    chan struct{} // a generation has begun
+	owedReads   atomic.Int64  // of logs, that no generation has made up for
+	owedListing int           // likewise of objects, in the last listing of all
 
 	floor     int64                 // of the last pass
 	survivors map[int64]int         // by generation below it: objects marked when it was last swept
@@ -62,14 +63,16 @@ type marks struct {
 }
 
 func newCollector(cfg Config) *collector {
-	return &collector{cfg: cfg, seed: maphash.MakeSeed(), survivors: map[int64]int{}}
+	return &collector{cfg: cfg, seed: maphash.MakeSeed(), advanced: make(chan struct{}, 1), survivors: map[int64]int{}}
 }
 
 func (c *collector) markOf(name string) mark {
 	return mark{pack.Generation(name), maphash.String(c.seed, name)}
 }
 
-func (c *collector) pass(ctx context.Context) error {
+// advance begins a generation. It waits for no pass, or a slow one would lengthen the
+// grace, and so add to the garbage that made it slow.
+func (c *collector) advance(ctx context.Context) error {
 	// While the store is away the floor stays, and spares the uploads that wait for it.
 	if err := c.cfg.CheckStore(ctx); err != nil {
 		return err
@@ -78,9 +81,31 @@ func (c *collector) pass(ctx context.Context) error {
 	if err := c.cfg.Term.NextGeneration(ctx, int64(lag)); err != nil {
 		return err
 	}
-	if c.owedReads.Store(max(0, c.owedReads.Load()-logsPerPass)); c.owedReads.Load() > 0 {
-		return nil
+	if c.owedReads.Add(-logsPerPass) < 0 {
+		c.owedReads.Store(0)
 	}
+	select {
+	case c.advanced <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+// awaitPass returns when a pass is due, or false if ctx ends first.
+func (c *collector) awaitPass(ctx context.Context) bool {
+	for {
+		select {
+		case <-c.advanced:
+			if c.owedReads.Load() <= 0 {
+				return true
+			}
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+func (c *collector) pass(ctx context.Context) error {
 	roots, floor, err := c.cfg.Ledger.Roots(ctx)
 	if err != nil {
 		return err

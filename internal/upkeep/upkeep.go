@@ -82,7 +82,7 @@ type Config struct {
 
 const (
 	// storeCalls is how many calls to the store one duty has open.
-	storeCalls = 32
+	storeCalls = 64
 	// storeTimeout bounds one of them.
 	storeTimeout = time.Minute
 )
@@ -105,7 +105,9 @@ func (k *Keeper) Work(ctx context.Context, request *wire.WorkRequest) *wire.Job 
 func (k *Keeper) Run(ctx context.Context) error {
 	duties, ctx := errgroup.WithContext(ctx)
 	duties.Go(func() error { return k.repeat(ctx, "plan sealing", planInterval, k.jobs.plan) })
-	duties.Go(func() error { return k.repeat(ctx, "collect garbage", k.cfg.CollectEvery, newCollector(k.cfg).pass) })
+	collector := newCollector(k.cfg)
+	duties.Go(func() error { return k.repeat(ctx, "begin a generation", k.cfg.CollectEvery, collector.advance) })
+	duties.Go(func() error { return k.whenever(ctx, "collect garbage", collector.awaitPass, collector.pass) })
 	retirer := newRetirer(k.cfg)
 	duties.Go(func() error { return k.repeat(ctx, "retire ended crawls", retireInterval, retirer.retire) })
 	duties.Go(func() error { return k.repeat(ctx, "remove deleted crawls", retireInterval, retirer.purge) })
@@ -117,14 +119,18 @@ func (k *Keeper) Run(ctx context.Context) error {
 // took: however much there is to do, the leader has time for its other work.
 func (k *Keeper) repeat(ctx context.Context, name string, rest time.Duration, duty func(context.Context) error) error {
 	var took time.Duration
+	rested := func(ctx context.Context) bool { return wait.Sleep(ctx, max(rest, min(took, time.Minute))) }
+	return k.whenever(ctx, name, rested, func(ctx context.Context) error {
+		defer func(start time.Time) { took = time.Since(start) }(time.Now())
+		return duty(ctx)
+	})
+}
+
+// whenever does a duty each time that due returns, until that says that ctx has ended.
+func (k *Keeper) whenever(ctx context.Context, name string, due func(context.Context) bool, duty func(context.Context) error) error {
 	var warned time.Time
-	for {
-		if !wait.Sleep(ctx, max(rest, min(took, time.Minute))) {
-			return ctx.Err()
-		}
-		start := time.Now()
+	for due(ctx) {
 		err := duty(ctx)
-		took = time.Since(start)
 		if errors.Is(err, ledger.ErrDeposed) {
 			return err
 		}
@@ -133,6 +139,7 @@ func (k *Keeper) repeat(ctx context.Context, name string, rest time.Duration, du
 			k.cfg.Log.Warn("cannot "+name+" for now", "error", err)
 		}
 	}
+	return ctx.Err()
 }
 
 // storeGroup runs calls to the store side by side. One that fails stops no other.
