@@ -94,6 +94,9 @@ func plantedBugs() map[string][]plant.Edit {
 		"the collector forgets the frontier's objects": {
 			plant.Replace("internal/pack/read.go", "names = append(names, entry.Objects...)", "_ = entry"),
 		},
+		"records are moved to a pack that was never stored": {
+			plant.Replace("internal/worker/repack.go", "return w.Upload(ctx, t.background)", "return ctx.Err()"),
+		},
 		"a repeated seal deletes its own file": {
 			plant.Replace("internal/ledger/output.go", "reply.Useless = !slices.ContainsFunc(", "reply.Useless = true || !slices.ContainsFunc("),
 		},

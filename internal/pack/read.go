@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sort"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -134,8 +135,20 @@ func (l *Log) Spans(from int64) []*wire.Span {
 				spans = append(spans, span)
 			}
 		}
+		Move(spans, entry.Moved)
 	}
 	return spans
+}
+
+// Move puts copies in the places of their originals among spans, which are in order.
+// A copy counts only if its length and checksum are the original's.
+func Move(spans, copies []*wire.Span) {
+	for _, c := range copies {
+		i := sort.Search(len(spans), func(i int) bool { return spans[i].Start >= c.Start })
+		if i < len(spans) && spans[i].Start == c.Start && spans[i].Ref.Length == c.Ref.GetLength() && spans[i].Ref.Crc == c.Ref.GetCrc() {
+			spans[i] = &wire.Span{Start: c.Start, Ref: c.Ref, Continued: spans[i].Continued}
+		}
+	}
 }
 
 // Objects returns, with repeats, the objects that a head needs for as long as it

@@ -26,6 +26,13 @@ type Cut struct {
 	data   []byte // the frontier's, from Prepare
 	pieces []piece
 	spans  []*wire.Span
+	own    *Section
+}
+
+// A Section is the records that a commit stored itself, and the span that they became.
+type Section struct {
+	Span    *wire.Span
+	Records [][]byte
 }
 
 // Cut takes everything that is uncommitted, or returns nil if there is nothing
@@ -43,7 +50,7 @@ func (p *Partition) Cut(now time.Time) *Cut {
 		p.closed = true
 		p.cfg.Wake()
 	}
-	if p.changes.results == 0 && p.changes.bytes == 0 && !p.frontier.Stats().Dirty && !p.log.aged(now) {
+	if p.changes.results == 0 && p.changes.bytes == 0 && len(p.changes.moved) == 0 && !p.frontier.Stats().Dirty && !p.log.aged(now) {
 		// Only the answer to a commit tells a crawl that waits for sealing when it may go on.
 		if !p.closed && p.unsealed <= maxUnsealedSpans {
 			return nil
@@ -71,8 +78,15 @@ func (p *Partition) Cut(now time.Time) *Cut {
 // Ends reports whether the commit takes the partition from its holder.
 func (c *Cut) Ends() bool { return c.commit.Ending != wire.Ending_KEEP }
 
-// Discovered is the commit's count of URLs, or zero if the position stays.
-func (c *Cut) Discovered() int64 { return c.commit.Position.GetDiscovered() }
+// Section returns the records that Write added to its pack, if they made one span.
+func (c *Cut) Section() *Section { return c.own }
+
+// Move has the next commit put stored copies in the places of committed spans.
+func (p *Partition) Move(copies []*wire.Span) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.changes.moved = append(p.changes.moved, copies...)
+}
 
 // Prepare stores what the frontier needs stored. It may be repeated after an error.
 func (c *Cut) Prepare(ctx context.Context) (err error) {
@@ -95,21 +109,29 @@ func (c *Cut) Write(w *pack.Writer) *wire.Commit {
 	fresh := slices.Clone(c.frontier.Fresh)
 	position.ArchiveBytes = c.log.position.GetArchiveBytes()
 	var added []*wire.Span
-	for _, span := range slices.Concat(c.changes.spans, w.Records(c.changes.records)) {
+	own := w.Records(c.changes.records)
+	for _, span := range slices.Concat(c.changes.spans, own) {
 		added = append(added, &wire.Span{Start: position.ArchiveBytes, Ref: span.Ref, Continued: span.Continued})
 		position.ArchiveBytes += span.Ref.Length
 		fresh = append(fresh, span.Ref.Object)
 	}
 	position.Spans = c.log.position.GetSpans() + int64(len(added))
+	if len(own) == 1 {
+		c.own = &Section{added[len(added)-1], c.changes.records}
+	}
 	c.changes.records = nil
-	c.spans = append(slices.Clip(c.log.spans), added...)
+	c.spans = slices.Concat(c.log.spans, added)
+	pack.Move(c.spans, c.changes.moved)
+	for _, span := range c.changes.moved {
+		fresh = append(fresh, span.Ref.Object)
+	}
 
 	entry := &wire.LogEntry{
 		Sequence: position.Sequence, Frontier: c.data, Objects: c.frontier.Objects,
-		Spans: added, Seeds: c.changes.seeds, Robots: c.changes.robots,
+		Spans: added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.changes.robots,
 	}
 	if c.keep == 0 {
-		entry.Spans = c.spans
+		entry.Spans, entry.Moved = c.spans, nil
 	}
 	encoded, err := proto.Marshal(&wire.Log{Entries: []*wire.LogEntry{entry}})
 	if err != nil {
@@ -136,7 +158,11 @@ func (c *Cut) boundGenerations(entry *wire.LogEntry) {
 	if c.keep > 0 {
 		position.OldestGeneration, position.NewestGeneration = c.log.position.OldestGeneration, c.log.position.NewestGeneration
 	}
-	for _, name := range (&pack.Log{Entries: []*wire.LogEntry{entry}}).Objects(&wire.Head{Position: position}) {
+	names := (&pack.Log{Entries: []*wire.LogEntry{entry}}).Objects(&wire.Head{Position: position})
+	for _, span := range entry.Moved {
+		names = append(names, span.Ref.Object)
+	}
+	for _, name := range names {
 		generation := pack.Generation(name)
 		position.OldestGeneration = min(position.OldestGeneration, generation)
 		position.NewestGeneration = max(position.NewestGeneration, generation)

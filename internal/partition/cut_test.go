@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -56,5 +57,63 @@ func TestCrawlThatWaitsForSealingLearnsOfItWithNothingToCommit(t *testing.T) {
 	b.head.SealedBytes = b.head.Position.ArchiveBytes
 	if b.commit(); b.p.Demand(b.now).Limit == "sealing" {
 		t.Error("it still waits")
+	}
+}
+
+func TestMovedSpansLetTheirPacksGoThroughCheckpointsAndTakeovers(t *testing.T) {
+	b := newBench(t, func(*crawl.Spec) {})
+	b.site = tree(1000, 1)
+	spans := func() []*wire.Span {
+		log, err := pack.ReadLog(t.Context(), b.store, b.head.Position)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return log.Spans(0)
+	}
+	homes := map[int64]string{} // of the moved spans, by their starts
+	for i := range 200 {
+		b.advance(time.Second)
+		if i%10 < 9 {
+			b.visit()
+		} else { // with nothing else to commit, and named ahead
+			w := pack.NewWriter(pack.Name(b.names.Load()+50, "copies"))
+			for _, span := range spans()[len(homes):] {
+				data, err := pack.Read(t.Context(), b.store, span.Ref)
+				if err != nil {
+					t.Fatal(err)
+				}
+				ref := w.Section(data)
+				homes[span.Start] = ref.Object
+				b.p.Move([]*wire.Span{{Start: span.Start, Ref: ref}, {Start: span.Start, Ref: w.Section(bytes.ToUpper(data))}})
+			}
+			if err := w.Upload(t.Context(), b.store); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if b.commit(); i%70 == 69 {
+			b.takeOver()
+		}
+		b.generationsNeeded()
+		for _, span := range spans() {
+			if home, moved := homes[span.Start]; moved && span.Ref.Object != home {
+				t.Fatalf("after %d commits %v is not in %s", i+1, span, home)
+			}
+		}
+	}
+	if saved := len(b.archived()); len(homes) < 100 || int64(saved) != b.head.Position.Saved {
+		t.Errorf("%d spans were moved, and %d of %d pages are there", len(homes), saved, b.head.Position.Saved)
+	}
+}
+
+func TestCommitAnswersForTheAgeOfACopy(t *testing.T) {
+	b := newBench(t, func(*crawl.Spec) {})
+	b.names.Store(10)
+	b.p.Move([]*wire.Span{{Ref: &wire.Ref{Object: pack.Name(3, "copies"), Length: 1}}})
+	cut := b.p.Cut(b.now)
+	if err := cut.Prepare(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if commit := cut.Write(pack.NewWriter(b.newName())); commit.Generation != 3 {
+		t.Errorf("the floor would be compared with generation %d", commit.Generation)
 	}
 }

@@ -26,6 +26,7 @@ const (
 type changes struct {
 	records [][]byte     // runs of whole records, to be stored
 	spans   []*wire.Span // records that are stored already
+	moved   []*wire.Span // copies of committed spans
 	seeds   []string
 	robots  []*wire.RobotsRules
 

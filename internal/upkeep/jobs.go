@@ -17,6 +17,9 @@ const (
 	// sealSpans bounds the list of spans that each checkpoint repeats, and the
 	// store requests that a download costs.
 	sealSpans = 2000
+	// A fast crawl is not repacked, and keeps alive every pack that it shares. So after
+	// promptAge a file is sealed even if it has only one in promptPart of its size.
+	promptAge, promptPart = 2 * time.Minute, 10
 	// workWait is the longest that a runner waits for a job.
 	workWait = 5 * time.Second
 	// A crawl whose job has failed rests, twice as long each time.
@@ -136,8 +139,9 @@ func (c *tended) needsJob(now time.Time, p Policy) bool {
 	if head.Holder == "" && c.State != crawl.Running {
 		return c.unsealed() > 0 || head.SettledSequence != head.Position.Sequence
 	}
-	return c.unsealed() > 0 &&
-		(c.unsealed() >= p.SealBytes || head.Position.Spans-head.SealedSpans >= sealSpans || now.Sub(c.unsealedSince) >= p.SealAge)
+	size, age := c.unsealed(), now.Sub(c.unsealedSince)
+	return size > 0 && (size >= p.SealBytes || age >= p.SealAge || head.Position.Spans-head.SealedSpans >= sealSpans ||
+		size >= p.SealBytes/promptPart && age >= promptAge)
 }
 
 func (j *jobs) startLocked(r runner) *wire.Job {

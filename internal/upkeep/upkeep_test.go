@@ -370,3 +370,37 @@ func TestLargeStoreIsCollectedWithoutListingAllOfItEachTime(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowDeletesDoNotLengthenTheGrace(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{}, func(w *world) {
+		w.shaky.SetHook(func(call storetest.Call) storetest.Fault {
+			if call.Op == storetest.Delete {
+				time.Sleep(10 * time.Second)
+			}
+			return storetest.Fault{}
+		})
+		for i := range 1000 {
+			check(w.store.Put(w.ctx, pack.Name(1, fmt.Sprint("junk", i)), strings.NewReader(""), 0))
+		}
+		time.Sleep(20*w.policy.CollectEvery + time.Second)
+		if generation := w.generation(); generation < 20 {
+			w.Errorf("after 20 periods it is generation %d", generation)
+		}
+	})
+}
+
+func TestFastCrawlIsSealedLongBeforeASlowOne(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{SealBytes: 30_000, Grace: time.Minute}, func(w *world) {
+		fast, slow := w.submit("library", ""), w.submit("library", "")
+		slow.commit(0, wire.Ending_KEEP)
+		for must(w.ledger.Crawl(w.ctx, fast.id)).Head.Position.GetArchiveBytes() < 3000 {
+			fast.commit(0, wire.Ending_KEEP)
+		}
+		for _, want := range []int{0, 1} {
+			time.Sleep(90 * time.Second)
+			if files, _ := w.objects("warc/"); len(files) != want || want > 0 && !strings.HasPrefix(files[0], archive.Folder(fast.id)) {
+				w.Errorf("want %d files of %s, got %v", want, fast.id, files)
+			}
+		}
+	})
+}

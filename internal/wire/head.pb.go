@@ -357,6 +357,7 @@ type LogEntry struct {
 	Spans         []*Span                `protobuf:"bytes,4,rep,name=spans,proto3" json:"spans,omitempty"`       // in the archive's order, without gaps
 	Seeds         []string               `protobuf:"bytes,5,rep,name=seeds,proto3" json:"seeds,omitempty"`       // targets of redirected seeds, which widen the scope
 	Robots        []*RobotsRules         `protobuf:"bytes,6,rep,name=robots,proto3" json:"robots,omitempty"`
+	Moved         []*Span                `protobuf:"bytes,7,rep,name=moved,proto3" json:"moved,omitempty"` // copies of earlier spans, which take their places
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +430,13 @@ func (x *LogEntry) GetSeeds() []string {
 func (x *LogEntry) GetRobots() []*RobotsRules {
 	if x != nil {
 		return x.Robots
+	}
+	return nil
+}
+
+func (x *LogEntry) GetMoved() []*Span {
+	if x != nil {
+		return x.Moved
 	}
 	return nil
 }
@@ -697,14 +705,15 @@ const file_head_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"4\n" +
 	"\x03Log\x12-\n" +
-	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xc9\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xf0\x01\n" +
 	"\bLogEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\fR\bfrontier\x12\x18\n" +
 	"\aobjects\x18\x03 \x03(\tR\aobjects\x12%\n" +
 	"\x05spans\x18\x04 \x03(\v2\x0f.fairshare.SpanR\x05spans\x12\x14\n" +
 	"\x05seeds\x18\x05 \x03(\tR\x05seeds\x12.\n" +
-	"\x06robots\x18\x06 \x03(\v2\x16.fairshare.RobotsRulesR\x06robots\"\\\n" +
+	"\x06robots\x18\x06 \x03(\v2\x16.fairshare.RobotsRulesR\x06robots\x12%\n" +
+	"\x05moved\x18\a \x03(\v2\x0f.fairshare.SpanR\x05moved\"\\\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12 \n" +
 	"\x03ref\x18\x02 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\x1c\n" +
@@ -756,12 +765,13 @@ var file_head_proto_depIdxs = []int32{
 	4, // 3: fairshare.Log.entries:type_name -> fairshare.LogEntry
 	5, // 4: fairshare.LogEntry.spans:type_name -> fairshare.Span
 	6, // 5: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	0, // 6: fairshare.Span.ref:type_name -> fairshare.Ref
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 6: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	0, // 7: fairshare.Span.ref:type_name -> fairshare.Ref
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }

@@ -32,12 +32,11 @@ type holding struct {
 	stop   context.CancelCauseFunc
 	urgent signal
 
-	partition  atomic.Pointer[partition.Partition] // nil until it is loaded
-	delivered  atomic.Int64                        // bytes of records that the next cut will take
-	found      atomic.Int64                        // and of links
-	busy       atomic.Int64                        // nanoseconds spent on borrowers
-	discovered atomic.Int64                        // URLs, as last committed
-	reported   time.Duration                       // of all its work for the CPU; belongs to the caller of demand
+	partition atomic.Pointer[partition.Partition] // nil until it is loaded
+	delivered atomic.Int64                        // bytes of records that the next cut will take
+	found     atomic.Int64                        // and of links
+	busy      atomic.Int64                        // nanoseconds spent on borrowers
+	reported  time.Duration                       // of all its work for the CPU; belongs to the caller of demand
 
 	mu         sync.Mutex
 	assignment *wire.Assignment // the latest
@@ -49,11 +48,10 @@ func newHolding(t *tenure, a *wire.Assignment) *holding {
 	h := &holding{tenure: t, token: a.Head.Token, urgent: newSignal(), assignment: a}
 	ctx, stop := context.WithCancelCause(t.ctx)
 	h.stop = stop
-	h.discovered.Store(a.Head.GetPosition().GetDiscovered())
 	h.flow = newFlow(ctx, t, a.Crawl, 1, h, t.permit)
 	h.flow.unstarted = a.Head.GetPosition().GetSequence() == 0
 	if !h.flow.unstarted {
-		h.flow.takeover = &takeover{Store: t.store, log: h.flow.log.With("discovered", h.discovered.Load()), began: time.Now()}
+		h.flow.takeover = &takeover{Store: t.store, log: h.flow.log.With("discovered", a.Head.Position.Discovered), began: time.Now()}
 	}
 	return h
 }
@@ -84,13 +82,6 @@ func (h *holding) handOver(successor string) {
 	defer h.mu.Unlock()
 	h.successor = &successor
 	h.flow.wake.raise()
-}
-
-// newName names an object of the frontier. A commit names it only when the merge
-// that wrote it is over, which takes the longer the larger the crawl is.
-func (h *holding) newName() string {
-	const slowMergePerURL = 20 * time.Microsecond
-	return h.tenure.nameAhead(time.Duration(h.discovered.Load()) * slowMergePerURL)
 }
 
 func (h *holding) informed() bool { return true }
@@ -131,7 +122,7 @@ func (h *holding) serve(ctx context.Context, committer *sync.WaitGroup) {
 func (h *holding) load(ctx context.Context, a *wire.Assignment) (p *partition.Partition, err error) {
 	t := h.tenure
 	cfg := partition.Config{
-		Store: t.store, Pool: t.pool, Robots: t.robots, Agent: t.agent, NewName: h.newName,
+		Store: t.store, Pool: t.pool, Robots: t.robots, Agent: t.agent, NewName: t.newName,
 		Wake: h.flow.wake.raise, Urge: h.urgent.raise,
 	}
 	if h.flow.takeover != nil {
@@ -229,6 +220,7 @@ func (h *holding) exchange(request *wire.ExchangeRequest) (reply *wire.ExchangeR
 // commit makes the partition's commits, one at a time, and ends the holding with the last.
 func (h *holding) commit(ctx context.Context, p *partition.Partition) {
 	defer contain(h.crashed)
+	defer h.tenure.repacker.forget(p)
 	for h.urgent.await(ctx, h.tenure.shipper.rounds.next(time.Now())) {
 		start := time.Now()
 		held, found := h.delivered.Swap(0), h.found.Swap(0)
@@ -263,7 +255,9 @@ func (h *holding) commitCut(ctx context.Context, p *partition.Partition, cut *pa
 		return errLetGo
 	}
 	p.Committed(time.Now(), cut, result.SealedBytes)
-	h.discovered.Store(max(h.discovered.Load(), cut.Discovered()))
+	if section := cut.Section(); section != nil {
+		h.tenure.repacker.keep(time.Now(), p, *section, result.SealedBytes)
+	}
 	return nil
 }
 

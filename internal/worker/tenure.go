@@ -36,12 +36,13 @@ type tenure struct {
 	nonce           string // makes names unique
 	beganOutOfTouch bool
 
-	permit  *permit
-	leader  *leader
-	agent   *gate.Agent
-	shipper *shipper
-	starts  starts
-	lending lending
+	permit   *permit
+	leader   *leader
+	agent    *gate.Agent
+	shipper  *shipper
+	repacker *repacker
+	starts   starts
+	lending  lending
 
 	joined       chan struct{}
 	renewNow     signal
@@ -78,6 +79,7 @@ func newTenure(ctx context.Context, w *Worker) *tenure {
 	t.leader = newLeader(t.ctx, t.gateNews.raise)
 	t.agent = gate.NewAgent(t.lease, t.gateNews.raise)
 	t.shipper = newShipper(t)
+	t.repacker = newRepacker(w.cfg.MemoryBytes / 100 * repackPercent)
 	t.cpuLoad.Store(new(0.0))
 	return t
 }
@@ -113,7 +115,7 @@ func (t *tenure) run(drain <-chan struct{}) {
 	case <-t.ctx.Done():
 		return
 	}
-	for _, loop := range []func(){t.watch, t.report, t.speakToGate, t.listenToGate, t.probeStore} {
+	for _, loop := range []func(){t.watch, t.report, t.speakToGate, t.listenToGate, t.probeStore, t.runRepacker} {
 		t.running.Go(loop)
 	}
 	if dead := t.succession.Dead; dead != "" {

@@ -74,6 +74,7 @@ const (
 	frontierPercent = 40
 	budgetPercent   = 15
 	robotsPercent   = 5
+	repackPercent   = 4
 	heapPercent     = 85
 
 	// programBytes is the program itself, which the garbage collector does not count.
