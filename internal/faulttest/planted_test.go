@@ -80,6 +80,7 @@ func plantedBugs() map[string][]plant.Edit {
 		},
 		"a holder that has missed a change goes on": {
 			plant.Replace("internal/partition/lend.go", " || p.version < p.expected", ""),
+			plant.Replace("internal/worker/holding.go", " && h.expected.Load() <= h.obeyed.Load()", ""),
 		},
 		"a worker outlasts its lease": {
 			plant.Replace("internal/worker/lease.go", "- leaseMargin)", "+ time.Hour)"),

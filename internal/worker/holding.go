@@ -36,11 +36,12 @@ type holding struct {
 	delivered atomic.Int64                        // bytes of records that the next cut will take
 	found     atomic.Int64                        // and of links
 	busy      atomic.Int64                        // nanoseconds spent on borrowers
+	expected  atomic.Int64                        // the highest version of the assignment that is known to exist; written under mu
+	obeyed    atomic.Int64                        // the version that visits follow
 	reported  time.Duration                       // of all its work for the CPU; belongs to the caller of demand
 
 	mu         sync.Mutex
 	assignment *wire.Assignment // the latest
-	expected   int64            // the highest version of it that is known to exist
 	successor  *string          // set when the partition should be handed over
 }
 
@@ -56,10 +57,10 @@ func newHolding(t *tenure, a *wire.Assignment) *holding {
 	return h
 }
 
-func (h *holding) orders() (a *wire.Assignment, expected int64, successor *string) {
+func (h *holding) orders() (*wire.Assignment, *string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.assignment, h.expected, h.successor
+	return h.assignment, h.successor
 }
 
 func (h *holding) update(a *wire.Assignment) {
@@ -73,7 +74,7 @@ func (h *holding) update(a *wire.Assignment) {
 func (h *holding) expect(version int64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.expected = max(h.expected, version)
+	h.expected.Store(max(h.expected.Load(), version))
 	h.flow.wake.raise()
 }
 
@@ -84,7 +85,20 @@ func (h *holding) handOver(successor string) {
 	h.flow.wake.raise()
 }
 
-func (h *holding) informed() bool { return true }
+// informed is false from the moment that the worker learns of an order until feed has carried
+// it out. On a starved worker that can take seconds, which the renewed lease must not cover.
+func (h *holding) informed() bool {
+	return h.flow.ctx.Err() == nil && h.expected.Load() <= h.obeyed.Load()
+}
+
+// heed tells the partition of the orders that feed may not have got round to.
+func (h *holding) heed(p *partition.Partition) {
+	if h.flow.ctx.Err() != nil {
+		p.Close()
+	} else if !h.informed() {
+		p.Expect(h.expected.Load())
+	}
+}
 
 func (h *holding) crashed(err error) { h.stop(err) }
 
@@ -108,7 +122,7 @@ func (h *holding) run() {
 // serve returns when the holding is over, for a reason left in ctx.
 func (h *holding) serve(ctx context.Context, committer *sync.WaitGroup) {
 	defer contain(h.crashed)
-	a, _, _ := h.orders()
+	a, _ := h.orders()
 	p, err := h.load(ctx, a)
 	if err != nil {
 		h.stop(err)
@@ -142,7 +156,7 @@ func (h *holding) feed(ctx context.Context, p *partition.Partition, applied *wir
 	f := h.flow
 	h.tenure.slots.setWeight(f.slots, p.Terms().Spec.Weight)
 	for leaving := false; ; {
-		a, expected, successor := h.orders()
+		a, successor := h.orders()
 		if a != applied {
 			weight := p.Terms().Spec.Weight
 			if err := p.Update(time.Now(), a); err != nil {
@@ -154,9 +168,7 @@ func (h *holding) feed(ctx context.Context, p *partition.Partition, applied *wir
 			h.tenure.slots.setWeight(f.slots, p.Terms().Spec.Weight)
 			applied = a
 		}
-		if expected > applied.Version {
-			p.Expect(expected)
-		}
+		h.heed(p)
 		if successor != nil && !leaving {
 			p.HandOver(time.Now(), *successor)
 			leaving = true
@@ -169,6 +181,7 @@ func (h *holding) feed(ctx context.Context, p *partition.Partition, applied *wir
 			f.abortAll()
 		}
 		f.recall(chores.Recalled)
+		h.obeyed.Store(applied.Version)
 		if !f.wake.await(ctx, wait.Earliest(chores.Next, h.startVisits(p))) {
 			return nil
 		}
@@ -177,7 +190,7 @@ func (h *holding) feed(ctx context.Context, p *partition.Partition, applied *wir
 
 // startVisits returns when to try again if nothing wakes the flow before.
 func (h *holding) startVisits(p *partition.Partition) time.Time {
-	for h.flow.hungry() && h.tenure.permit.left() > 0 {
+	for h.flow.hungry() && h.tenure.permit.left() > 0 && h.informed() {
 		now := time.Now()
 		v, terms, next := p.Lend(now)
 		if v == nil {
@@ -211,7 +224,9 @@ func (h *holding) exchange(request *wire.ExchangeRequest) (reply *wire.ExchangeR
 	defer contain(h.crashed)
 	start := time.Now()
 	defer func() { h.busy.Add(int64(time.Since(start))) }()
-	if reply = h.partition.Load().Exchange(start, request, h.tenure.lendable(start)); len(reply.Visits) > 0 {
+	p, lendable := h.partition.Load(), h.tenure.lendable(start)
+	h.heed(p) // after the lease was read, since a renewal's orders are noted before its time
+	if reply = p.Exchange(start, request, lendable); len(reply.Visits) > 0 {
 		h.flow.takeover.fetching()
 	}
 	return reply
@@ -264,7 +279,7 @@ func (h *holding) commitCut(ctx context.Context, p *partition.Partition, cut *pa
 // giveUp pauses a crawl whose state is broken. What it has committed stays as it is.
 // If only uncommitted work is lost, the next holder carries on without that.
 func (h *holding) giveUp(cause error) {
-	a, _, _ := h.orders()
+	a, _ := h.orders()
 	commit := &wire.Commit{Crawl: a.Crawl, Token: h.token, Version: a.Version, Ending: wire.Ending_PAUSE, Reason: crawl.ReasonPanic}
 	if partition.Damaged(cause) {
 		commit.Reason = crawl.ReasonDamaged

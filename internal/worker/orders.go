@@ -43,7 +43,7 @@ func (t *tenure) followed() (map[string]*holding, map[string]*wire.AssignmentVer
 	versions := make(map[string]*wire.AssignmentVersion, len(t.holdings))
 	for crawl := range t.holdings {
 		if h := t.latestHolding(crawl); h != nil {
-			a, _, _ := h.orders()
+			a, _ := h.orders()
 			holdings[crawl], versions[crawl] = h, &wire.AssignmentVersion{Token: h.token, Version: a.Version}
 		}
 	}
