@@ -73,6 +73,21 @@ func TestWeightsHoldForCrawlsThatParseBetweenPages(t *testing.T) {
 	}
 }
 
+// The bold crawl's connections come free every 302 ms. If they did so all at once, the
+// heavy one, which is ready after 781 ms, would wait until 906.
+func TestCrawlWithALongerRestGetsItsTurns(t *testing.T) {
+	s := oneSite(t, simConfig{}, site{latency: 20 * ms})
+	bold, timid := Policy{1, 3, 282 * ms}, Policy{100, 3, 761 * ms}
+	s.crawl(bold)
+	s.run(2 * second)
+	c := s.crawl(timid)
+	s.run(time.Minute)
+	own, all := s.busy(c, timid, 5*second, s.now), s.busy(nil, bold, 5*second, s.now)
+	if t.Logf("it made %.3f of the requests that it may, and all %.3f", own, all); own < 0.93 || all < 0.98 {
+		t.Fail()
+	}
+}
+
 func TestLentHostCostsNoCalls(t *testing.T) {
 	s := oneSite(t, simConfig{}, site{latency: 20 * ms})
 	p := Policy{1, 4, 100 * ms}

@@ -23,6 +23,7 @@ const (
 type rotation struct {
 	ready   queue[claim] // those whose own rests allow a turn, by rank
 	clock   instant      // the highest tag that has been given a ticket
+	begun   instant      // when the latest ticket begins
 	limits  limits       // under which the tickets that are out were given
 	crowded bool         // it had several users when it was last settled
 	calmAt  instant      // when it may be lent again
@@ -110,7 +111,7 @@ func (g *Gate) offerTickets(at instant, h *host) instant {
 	r := h.rotation
 	l := r.limits
 	for {
-		begin := max(g.nextConnection(h, l), at)
+		begin := max(h.stagger(g.nextConnection(h, l)), at)
 		if len(r.ready) == 0 {
 			begin = max(begin, h.waiting.next())
 		}
@@ -134,12 +135,24 @@ func (g *Gate) offerTickets(at instant, h *host) instant {
 			h.waiting.put(&c.place, free)
 			continue
 		}
-		r.clock = max(r.clock, c.tag)
+		r.clock, r.begun = max(r.clock, c.tag), begin
 		c.want--
 		c.offers = append(c.offers, offer{begin, begin + offerPatience})
 		g.file(c)
 		g.post(c)
 	}
+}
+
+// stagger delays a connection that comes free right after another, where the users' limits
+// differ. Connections that keep step would make a crawl with a longer rest of its own wait
+// for up to a whole round each time. Once they are apart, this costs nothing.
+func (h *host) stagger(free instant) instant {
+	r := h.rotation
+	if len(h.asks) < 2 || r.limits.connections == 1 || free >= r.begun+r.limits.delay {
+		return free
+	}
+	gap := r.limits.delay / time.Duration(r.limits.connections)
+	return max(free, min(free, r.begun)+gap)
 }
 
 // nextConnection applies the rule to the host as a whole.
