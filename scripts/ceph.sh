@@ -183,7 +183,7 @@ prepare_gateways() {
 	await "all disks" all_disks_up
 	# The pool is full when its fullest disk is, so each disk needs many placement groups.
 	local pool groups=8
-	while ((copies > 1 && groups < 20 * ${#hosts[@]})); do ((groups *= 2)); done
+	while ((${#hosts[@]} > 1 && groups * copies < 60 * ${#hosts[@]})); do ((groups *= 2)); done
 	ceph osd pool create default.rgw.buckets.data $groups
 	ceph osd pool create default.rgw.buckets.index $((groups > 64 ? groups / 8 : 8))
 	for pool in .rgw.root default.rgw.{log,control,meta,buckets.non-ec}; do
