@@ -1,9 +1,7 @@
 package robots
 
 import (
-	"cmp"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,16 +11,20 @@ import (
 func Parse(body []byte) *Rules {
 	var p parser
 	text := strings.TrimPrefix(string(body), "\uFEFF")
-	for line := range strings.FieldsFuncSeq(text, func(c rune) bool { return c == '\n' || c == '\r' }) {
+	for line := range strings.SplitSeq(strings.ReplaceAll(text, "\r", "\n"), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		if key, value, ok := strings.Cut(line, ":"); ok {
-			p.record(strings.ToLower(strings.Trim(key, " \t")), strings.Trim(value, " \t"))
+			p.record(trimBlanks(key), trimBlanks(value))
 		}
 	}
 	if p.ours.named {
 		return p.ours.rules()
 	}
 	return p.everyones.rules()
+}
+
+func trimBlanks(text string) string {
+	return strings.TrimFunc(text, func(c rune) bool { return c == ' ' || c == '\t' })
 }
 
 type parser struct {
@@ -36,19 +38,20 @@ type audience struct {
 	named   bool // by any group
 	current bool // by the group being read
 	delayed bool // since that group's last Crawl-delay, so that the next one is meant for it
-	lines   []string
+	lines   []byte
 	delay   time.Duration
 }
 
 func (p *parser) record(key, value string) {
-	switch key {
-	case "user-agent":
+	is := func(name string) bool { return len(key) == len(name) && strings.EqualFold(key, name) }
+	switch {
+	case is("user-agent"):
 		p.userAgent(value)
-	case "allow":
+	case is("allow"):
 		p.rule(allowMark, value)
-	case "disallow":
+	case is("disallow"):
 		p.rule(disallowMark, value)
-	case "crawl-delay":
+	case is("crawl-delay"):
 		p.crawlDelay(value)
 	}
 }
@@ -68,11 +71,11 @@ func (p *parser) userAgent(agent string) {
 	}
 }
 
-func (p *parser) rule(mark rune, pattern string) {
+func (p *parser) rule(mark byte, pattern string) {
 	p.inRules = true
 	for _, a := range p.audiences() {
 		if a.current && pattern != "" {
-			a.lines = append(a.lines, string(mark)+canonicalPattern(pattern)+"\n")
+			a.lines = append(appendPattern(append(a.lines, mark), pattern), '\n')
 		}
 	}
 }
@@ -99,22 +102,13 @@ func productToken(agent string) string {
 	return agent[:len(agent)-len(rest)]
 }
 
-func canonicalPattern(pattern string) string {
+// appendPattern appends a pattern in its canonical form.
+func appendPattern(out []byte, pattern string) []byte {
 	pattern, anchored := strings.CutSuffix(pattern, "$")
-	pieces := strings.Split(pattern, "*")
-	for i, piece := range pieces {
-		pieces[i] = canonical(piece)
+	if out = appendCanonical(out, pattern, true); anchored {
+		out = append(out, '$')
 	}
-	if pattern = strings.Join(pieces, "*"); anchored {
-		pattern += "$"
-	}
-	return pattern
+	return out
 }
 
-// rules puts the longest pattern first, and allow before disallow among equals.
-func (a *audience) rules() *Rules {
-	slices.SortFunc(a.lines, func(x, y string) int {
-		return cmp.Or(cmp.Compare(len(y), len(x)), strings.Compare(x, y)) // allowMark < disallowMark
-	})
-	return &Rules{lines: strings.Join(slices.Compact(a.lines), ""), delay: a.delay}
-}
+func (a *audience) rules() *Rules { return &Rules{lines: string(a.lines), delay: a.delay} }

@@ -2,7 +2,7 @@
 // "fairshare", and also its Crawl-delay.
 //
 // A crawl holds rules for each of its hosts, so only the group that applies to
-// us is kept: as one string, in the order in which the rules take precedence.
+// us is kept: as one string, which takes a single pass to make and to search.
 package robots
 
 import (
@@ -27,7 +27,7 @@ const (
 
 // Rules are what one robots.txt asks of us. They never change.
 type Rules struct {
-	lines string // a mark, a canonical pattern and a newline each; the first that matches decides
+	lines string // a mark, a canonical pattern and a newline each
 	delay time.Duration
 }
 
@@ -43,12 +43,15 @@ func (r *Rules) Allows(requestURI string) bool {
 		return true
 	}
 	uri := canonical(requestURI)
+	// The longest pattern that matches decides, and allow wins a tie.
+	allowed, longest := true, 0
 	for line := range strings.Lines(r.lines) {
-		if matches(line[1:len(line)-1], uri) {
-			return line[0] == allowMark
+		allows := line[0] == allowMark
+		if (len(line) > longest || len(line) == longest && allows) && matches(line[1:len(line)-1], uri) {
+			allowed, longest = allows, len(line)
 		}
 	}
-	return true
+	return allowed
 }
 
 // CrawlDelay returns the rest that the site asks for between requests, at most a minute.
@@ -59,7 +62,7 @@ func (r *Rules) Size() int { return 32 + len(r.lines) }
 
 // Encode returns a robots.txt that Parse turns into the same rules.
 func (r *Rules) Encode() []byte {
-	text := []byte("user-agent:*\n")
+	text := append(make([]byte, 0, 64+len(r.lines)+len("disallow")*strings.Count(r.lines, "\n")), "user-agent:*\n"...)
 	if r.delay > 0 {
 		text = append(text, "crawl-delay:"...)
 		text = append(strconv.AppendFloat(text, r.delay.Seconds(), 'f', -1, 64), '\n')
@@ -93,14 +96,14 @@ func matches(pattern, uri string) bool {
 // URLs can be compared as bytes. It escapes '*' and '$', which leaves them free
 // to mean something in a pattern.
 func canonical(text string) string {
-	if !strings.ContainsFunc(text, func(c rune) bool { return c > '~' || !isPlain(byte(c)) }) {
-		return text
-	}
+	return string(appendCanonical(make([]byte, 0, 128), text, false))
+}
+
+func appendCanonical(out []byte, text string, keepStars bool) []byte {
 	const hex = "0123456789ABCDEF"
-	out := make([]byte, 0, len(text)+8)
 	for i := 0; i < len(text); i++ {
 		c := text[i]
-		plain := isPlain(c)
+		plain := c == '*' && keepStars || isPlain(c)
 		if c == '%' && i+2 < len(text) {
 			if n, err := strconv.ParseUint(text[i+1:i+3], 16, 8); err == nil {
 				c, i = byte(n), i+2
@@ -113,12 +116,14 @@ func canonical(text string) string {
 			out = append(out, '%', hex[c>>4], hex[c&15])
 		}
 	}
-	return string(out)
+	return out
 }
 
 // isPlain reports whether c needs no escape. The apostrophe is escaped because
 // a normalised query has it so.
-func isPlain(c byte) bool { return isUnreserved(c) || strings.IndexByte("/?&=:@!()+,;[]", c) >= 0 }
+func isPlain(c byte) bool {
+	return isUnreserved(c) || c == '/' || strings.IndexByte("?&=:@!()+,;[]", c) >= 0
+}
 
 func isUnreserved(c byte) bool {
 	return 'a' <= c|0x20 && c|0x20 <= 'z' || '0' <= c && c <= '9' || c == '-' || c == '.' || c == '_' || c == '~'

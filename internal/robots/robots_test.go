@@ -1,6 +1,7 @@
 package robots
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -79,10 +80,22 @@ func FuzzMatchesAgreesWithRegexp(f *testing.F) {
 	f.Add("/a*b*b$", "/abab")
 	f.Add(strings.Repeat("*a", 20)+"b", strings.Repeat("a", 100)) // A backtracking matcher would never return.
 	f.Fuzz(func(t *testing.T, pattern, uri string) {
-		pattern, uri = canonicalPattern(pattern), canonical(uri)
+		pattern, uri = string(appendPattern(nil, pattern)), canonical(uri)
 		expression := strings.NewReplacer(`\*`, ".*", `\$`, "$").Replace(regexp.QuoteMeta(pattern))
 		if want := regexp.MustCompile("^" + expression).MatchString(uri); matches(pattern, uri) != want {
 			t.Errorf("%q on %q is not %v", pattern, uri, want)
 		}
 	})
+}
+
+// A partition parses and searches rules under its lock, and cannot yield meanwhile.
+func BenchmarkLargestFile(b *testing.B) {
+	file := []byte("User-agent: *\n")
+	for i := 0; len(file) < MaxBytes; i++ {
+		file = fmt.Appendf(file, "Disallow: /*%x*none\n", i)
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		Parse(Parse(file).Encode()).Allows("/a/page.html")
+	}
 }
