@@ -24,7 +24,7 @@ func TestSpentBudgetStopsOnlyTheCrawlThatSpentIt(t *testing.T) {
 
 func TestCheapPageWaitsForOneCostlyPageAtMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := NewLane(1, 1, 0)
+		l := NewLane(1, 1, 0, nil)
 		var costly, cheap Queue
 		for range 20 {
 			l.Submit(&costly, func() { time.Sleep(time.Second) })
@@ -44,7 +44,7 @@ func TestCheapPageWaitsForOneCostlyPageAtMost(t *testing.T) {
 
 func TestStepThatNeverYieldsHoldsUpOnlyItsCrawl(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := NewLane(1, 1, 4)
+		l := NewLane(1, 1, 4, nil)
 		var stuck, cheap Queue
 		start, done := time.Now(), make(chan time.Duration)
 		l.Submit(&stuck, func() { time.Sleep(time.Hour) })
@@ -59,7 +59,7 @@ func TestStepThatNeverYieldsHoldsUpOnlyItsCrawl(t *testing.T) {
 func TestLargeResponsesAllFinishOnASmallDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limit, size, crawls, each = 400 << 20, 300 << 20, 8, 8
-		d := NewDisk(limit)
+		d := NewDisk(limit, nil)
 		var responses sync.WaitGroup
 		for i := range crawls * each {
 			responses.Go(func() {

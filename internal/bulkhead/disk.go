@@ -20,7 +20,8 @@ const (
 // a few, of different crawls, get an overdraft: they may grow to their crawl's
 // max_body_bytes, and so make room for the next.
 type Disk struct {
-	limit int64
+	limit  int64
+	poller *Poller
 
 	mu         sync.Mutex
 	used       int64
@@ -37,10 +38,11 @@ type Plot struct {
 	size  int64
 }
 
-// NewDisk returns a disk of limit bytes.
-func NewDisk(limit int64) *Disk {
+// NewDisk returns a disk of limit bytes. A response that grows yields to poller, since
+// a site that sends faster than we read never makes its reader wait.
+func NewDisk(limit int64, poller *Poller) *Disk {
 	return &Disk{
-		limit: limit, byCrawl: map[string]int64{}, waiting: map[string]int{},
+		limit: limit, poller: poller, byCrawl: map[string]int64{}, waiting: map[string]int{},
 		overdrafts: map[string]*Plot{}, freed: make(chan struct{}),
 	}
 }
@@ -51,6 +53,7 @@ func (d *Disk) Plot(crawl string) *Plot { return &Plot{disk: d, crawl: crawl} }
 // Grow implements fetch.Meter.
 func (p *Plot) Grow(ctx context.Context, size int64) error {
 	d := p.disk
+	d.poller.Yield()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for !p.mayGrow(size) {

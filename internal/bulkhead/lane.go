@@ -12,7 +12,7 @@ import (
 
 const (
 	// turnTime is how long slow work runs before it waits for its next turn.
-	turnTime = 2 * time.Millisecond
+	turnTime = pollInterval
 	// A step that has run for overrunTime no longer keeps other crawls' steps waiting.
 	// It may be in a pattern that cannot be interrupted, or waiting for its crawl's lock.
 	overrunTime = 25 * time.Millisecond
@@ -25,6 +25,7 @@ type Lane struct {
 	width    int // steps at once
 	perCrawl int // of those, for one crawl
 	spare    int // further steps, each in the place of one that has overrun
+	poller   *Poller
 
 	mu       sync.Mutex
 	running  int // goroutines
@@ -45,9 +46,9 @@ type Queue struct {
 func (q *Queue) Spent() time.Duration { return time.Duration(q.spent.Load()) }
 
 // NewLane returns a lane that runs width steps at once, perCrawl of them from one
-// queue, and up to spare more while others overrun.
-func NewLane(width, perCrawl, spare int) *Lane {
-	return &Lane{width: width, perCrawl: perCrawl, spare: spare}
+// queue, and up to spare more while others overrun. Between steps it yields to poller.
+func NewLane(width, perCrawl, spare int, poller *Poller) *Lane {
+	return &Lane{width: width, perCrawl: perCrawl, spare: spare, poller: poller}
 }
 
 // Submit runs step in its turn. The caller bounds how many it submits.
@@ -83,6 +84,7 @@ func (l *Lane) overrun(n int) {
 
 func (l *Lane) run() {
 	pprof.SetGoroutineLabels(context.Background()) // it is not the work of the crawl that started it
+	began := time.Now()
 	for q, step := l.next(nil, 0); step != nil; {
 		start := time.Now()
 		watch := time.AfterFunc(overrunTime, func() { l.overrun(1) })
@@ -92,6 +94,9 @@ func (l *Lane) run() {
 		}
 		took := time.Since(start)
 		runtime.Gosched() // requests and replies come before the next page
+		if time.Since(began) > pollInterval {
+			l.poller.Yield()
+		}
 		q, step = l.next(q, took)
 	}
 }

@@ -53,7 +53,7 @@ func objectName(n int64) string { return fmt.Sprintf("data/%08d", n) }
 
 func newPool(t failer, dir string, memoryBytes int64) *Pool {
 	t.Helper()
-	pool, err := NewPool(dir, memoryBytes)
+	pool, err := NewPool(dir, memoryBytes, func() {})
 	if err != nil {
 		t.Fatalf("%v", err)
 	}

@@ -13,8 +13,6 @@ import (
 
 const (
 	// Background work rests for half as long as it computed, after every slice.
-	// It must really sleep: with one processor, Go polls the network only when
-	// no goroutine is runnable, or else every 10 ms.
 	slice = 2 * time.Millisecond
 	// A sieve that has fallen behind sets its crawl's pace, and rests only this often.
 	longSlice = 8 * time.Millisecond
@@ -84,6 +82,9 @@ func (j *job) endTurn() {
 // pace ends the turn if its slice is used up. Call it at least every
 // millisecond, and never under the frontier's lock.
 func (j *job) pace() {
+	start := time.Now()
+	j.pool.yield()
+	j.began = j.began.Add(time.Since(start)) // that time was others'
 	if j.carried+time.Since(j.began) >= j.slice() {
 		j.endTurn()
 		j.beginTurn()

@@ -36,6 +36,7 @@ type Pool struct {
 	usedBytes  atomic.Int64
 	large      atomic.Int64 // frontiers that use enough to count in a fair division
 
+	yield     func()
 	turn      chan time.Duration // the right to compute, and how long it was used since its last rest
 	merging   chan struct{}      // bounds the tables being built by merges
 	warm      *rate.Limiter
@@ -48,8 +49,9 @@ type Pool struct {
 }
 
 // NewPool returns a pool that caches in dir, and whose frontiers together keep
-// to about memoryBytes. What an earlier pool left in dir is removed.
-func NewPool(dir string, memoryBytes int64) (*Pool, error) {
+// to about memoryBytes. What an earlier pool left in dir is removed. Background work
+// calls yield at least every millisecond.
+func NewPool(dir string, memoryBytes int64, yield func()) (*Pool, error) {
 	cache, err := newCache(dir, cacheBytes)
 	if err != nil {
 		return nil, fmt.Errorf("frontier cache: %w", err)
@@ -65,6 +67,7 @@ func NewPool(dir string, memoryBytes int64) (*Pool, error) {
 	}
 	p := &Pool{
 		limitBytes: max(memoryBytes, 4<<10),
+		yield:      yield,
 		turn:       make(chan time.Duration, 1),
 		merging:    make(chan struct{}, 2),
 		warm:       rate.NewLimiter(maxWarmRate, warmQuantumBytes),

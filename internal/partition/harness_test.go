@@ -38,7 +38,7 @@ type bench struct {
 }
 
 func newBench(t *testing.T, configure func(*crawl.Spec)) *bench {
-	pool, err := frontier.NewPool(t.TempDir(), 64<<20)
+	pool, err := frontier.NewPool(t.TempDir(), 64<<20, func() {})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -44,9 +44,9 @@ const (
 
 func newLanes(memoryBytes int64) [sizeClasses]*bulkhead.Lane {
 	return [sizeClasses]*bulkhead.Lane{
-		medium: bulkhead.NewLane(int(max(2, memoryBytes/memoryPerMediumPage)), 1, 0),
-		heavy:  bulkhead.NewLane(int(max(1, memoryBytes/memoryPerHeavyPage)), 1, 0),
-		bulk:   bulkhead.NewLane(2, 1, 0),
+		medium: bulkhead.NewLane(int(max(2, memoryBytes/memoryPerMediumPage)), 1, 0, nil),
+		heavy:  bulkhead.NewLane(int(max(1, memoryBytes/memoryPerHeavyPage)), 1, 0, nil),
+		bulk:   bulkhead.NewLane(2, 1, 0, nil),
 	}
 }
 

@@ -96,6 +96,7 @@ type Parts struct {
 	Network rpc.Network
 	Server  grpc.ServiceRegistrar // at Config.Advertise
 	Fetcher *fetch.Client
+	Poller  *bulkhead.Poller
 
 	Succession Succession
 }
@@ -136,11 +137,18 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer fetcher.Close()
+	poller, err := bulkhead.NewPoller()
+	if err != nil {
+		return err
+	}
+	defer poller.Close()
 	network := rpc.NewPool(security)
 	defer network.Close()
 
 	server := security.NewServer()
-	w, err := New(cfg, Parts{Store: objects, Network: network, Server: server, Fetcher: fetcher, Succession: successionAt(lock)})
+	w, err := New(cfg, Parts{
+		Store: objects, Network: network, Server: server, Fetcher: fetcher, Poller: poller, Succession: successionAt(lock),
+	})
 	if err != nil {
 		return err
 	}
@@ -260,7 +268,7 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 	if err := os.MkdirAll(spoolDir(cfg.Dir), 0o700); err != nil {
 		return nil, err
 	}
-	pool, err := frontier.NewPool(filepath.Join(cfg.Dir, "frontier"), cfg.MemoryBytes/100*frontierPercent)
+	pool, err := frontier.NewPool(filepath.Join(cfg.Dir, "frontier"), cfg.MemoryBytes/100*frontierPercent, parts.Poller.Yield)
 	if err != nil {
 		return nil, err
 	}
@@ -274,9 +282,9 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		pool:         pool,
 		slots:        newSlots(cfg.Slots),
 		budget:       bulkhead.NewBudget(cfg.MemoryBytes / 100 * budgetPercent),
-		cpu:          bulkhead.NewLane(runtime.GOMAXPROCS(0), runtime.GOMAXPROCS(0), maxOverruns),
+		cpu:          bulkhead.NewLane(runtime.GOMAXPROCS(0), runtime.GOMAXPROCS(0), maxOverruns, parts.Poller),
 		lanes:        newLanes(cfg.MemoryBytes),
-		disk:         bulkhead.NewDisk(spoolBytes),
+		disk:         bulkhead.NewDisk(spoolBytes, parts.Poller),
 		robots:       partition.NewRobotsPool(cfg.MemoryBytes / 100 * robotsPercent),
 		cells:        make(chan struct{}, maxCells),
 		holds:        newHolds(),

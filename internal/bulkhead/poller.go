@@ -1,0 +1,68 @@
+package bulkhead
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// pollInterval is the longest that computing should keep the network waiting.
+const pollInterval = time.Millisecond
+
+// A Poller makes computing give way to the network.
+//
+// Go asks which sockets are ready only when it has nothing else to run, or else
+// every 10 to 20 ms, and a goroutine that calls runtime.Gosched is something to run. So
+// on a busy core each response lies unread for that long, with its slot held. Whoever
+// calls Yield waits for a descriptor of its own instead: it goes on when all others
+// have run and the network has been polled, and no sooner, but leaves no time idle.
+//
+// A nil Poller is for simulations, which have no sockets.
+type Poller struct {
+	ready, bell *os.File // the ends of a pipe
+	raw         syscall.RawConn
+	born        time.Time
+	polled      atomic.Int64 // nanoseconds after born
+}
+
+// NewPoller returns a Poller, which holds two descriptors until Close.
+func NewPoller() (*Poller, error) {
+	ready, bell, err := os.Pipe()
+	if err != nil {
+		return nil, fmt.Errorf("poller: %w", err)
+	}
+	p := &Poller{ready: ready, bell: bell, born: time.Now()}
+	if p.raw, err = ready.SyscallConn(); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
+}
+
+// Close makes Yield return at once from now on.
+func (p *Poller) Close() error { return errors.Join(p.ready.Close(), p.bell.Close()) }
+
+// Yield lets the network go first, unless it has just had its turn. Long work
+// calls it at least every millisecond, and never under a lock that requests need.
+func (p *Poller) Yield() {
+	if p == nil || time.Since(p.born)-time.Duration(p.polled.Load()) < pollInterval {
+		return
+	}
+	var token [1]byte
+	rung := false
+	// The pipe is not read before the wait, or there would be none. It fails only once it is closed.
+	_ = p.raw.Read(func(fd uintptr) (done bool) {
+		if !rung {
+			_, err := p.bell.Write(token[:])
+			rung = true
+			return err != nil
+		}
+		_, _ = syscall.Read(int(fd), token[:])
+		return true
+	})
+	runtime.Gosched() // for those that the same poll has woken
+	p.polled.Store(int64(time.Since(p.born)))
+}
