@@ -76,7 +76,7 @@ type Worker struct {
 	// These are from its last report to the leader, and zero without one.
 	InUse        float64 `json:"slots_in_use"`
 	CPU          float64 `json:"cpu_load" doc:"Of the cores that it may use, from 0 to 1."`
-	StoreFailing bool    `json:"store_failing" doc:"Its uploads are not getting through."`
+	StoreFailing bool    `json:"store_failing" doc:"Its uploads are not getting through, or it has lost its crawls because its own disk is full."`
 }
 
 // Tenant is an institution that uses the cluster.

@@ -17,8 +17,8 @@ import (
 // to be the last: in an outage, moving partitions would throw away what they have
 // fetched and mend nothing.
 const (
-	// storePatience is how long a worker's calls to the store may fail before it
-	// loses its partitions. Ceph stalls for less when it loses a machine.
+	// storePatience is how long a worker's calls to the store, or its disk, may fail before
+	// it loses its partitions. Ceph stalls for less when it loses a machine.
 	storePatience = 10 * time.Second
 	// touchPatience is how long a worker may be out of touch with the leader, either
 	// way, before it loses its lease. Until then the gate can take no host back from
@@ -30,6 +30,11 @@ const (
 
 func (w *reporter) storeFailing() time.Duration {
 	return time.Duration(w.usage.GetStoreFailingMs()) * time.Millisecond
+}
+
+// cannotKeep is for how long the worker has had no place for what it fetches, in the store or on its disk.
+func (w *reporter) cannotKeep() time.Duration {
+	return max(w.storeFailing(), time.Duration(w.usage.GetDiskFailingMs())*time.Millisecond)
 }
 
 func (w *reporter) storeInDoubt() bool { return w.storeFailing() >= storePatience/4 }
@@ -58,12 +63,12 @@ type verdict struct {
 func (s *shares) verdicts() (verdicts []verdict) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	alone := s.mostAreWell(func(w *reporter) bool { return w.usage != nil && !w.storeInDoubt() })
+	alone := s.mostAreWell(func(w *reporter) bool { return w.usage != nil && w.cannotKeep() < storePatience/4 })
 	for _, w := range s.workers {
 		if !alone {
 			w.storeExcused = time.Now()
 		}
-		failing := w.storeFailing()
+		failing := w.cannotKeep()
 		if !w.record.Barred {
 			failing = min(failing, time.Since(w.storeExcused))
 		}
@@ -142,7 +147,7 @@ func (l *leader) updateBars(ctx context.Context) error {
 		case err != nil:
 			return err
 		case v.barred:
-			l.log.Warn("taking the partitions of a worker that cannot reach the store", "worker", v.lease.Name)
+			l.log.Warn("taking the partitions of a worker that cannot reach the store, or write to its disk", "worker", v.lease.Name)
 		default:
 			l.log.Info("a worker may hold partitions again", "worker", v.lease.Name)
 		}

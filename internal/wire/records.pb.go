@@ -461,7 +461,7 @@ func (x *TenantLimits) GetMayIgnoreRobots() bool {
 type LeaseRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         *Lease                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
-	Barred        bool                   `protobuf:"varint,2,opt,name=barred,proto3" json:"barred,omitempty"`       // by the leader: it may hold nothing, as it cannot reach the store
+	Barred        bool                   `protobuf:"varint,2,opt,name=barred,proto3" json:"barred,omitempty"`       // by the leader: it may hold nothing, as it cannot reach the store or write to its disk
 	Serial        int64                  `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`       // orders the leases of one worker's name
 	Dismissed     bool                   `protobuf:"varint,4,opt,name=dismissed,proto3" json:"dismissed,omitempty"` // by the leader, with which it is out of touch: nothing renews it any more
 	unknownFields protoimpl.UnknownFields

@@ -34,6 +34,7 @@ type Usage struct {
 	UnansweredMs   int64                  `protobuf:"varint,20,opt,name=unanswered_ms,json=unansweredMs,proto3" json:"unanswered_ms,omitempty"`                                                                     // since the first report after the last that was answered
 	Warming        bool                   `protobuf:"varint,40,opt,name=warming,proto3" json:"warming,omitempty"`                                                                                                   // it has been copying frontiers into its cache since its last report
 	StoreFull      bool                   `protobuf:"varint,30,opt,name=store_full,json=storeFull,proto3" json:"store_full,omitempty"`                                                                              // the store has lately refused an upload for want of room
+	DiskFailingMs  int64                  `protobuf:"varint,70,opt,name=disk_failing_ms,json=diskFailingMs,proto3" json:"disk_failing_ms,omitempty"`                                                                // for how long its own disk has been full or failing
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -136,6 +137,13 @@ func (x *Usage) GetStoreFull() bool {
 		return x.StoreFull
 	}
 	return false
+}
+
+func (x *Usage) GetDiskFailingMs() int64 {
+	if x != nil {
+		return x.DiskFailingMs
+	}
+	return 0
 }
 
 // Demand describes a crawl that the worker holds.
@@ -564,7 +572,7 @@ var File_share_proto protoreflect.FileDescriptor
 
 const file_share_proto_rawDesc = "" +
 	"\n" +
-	"\vshare.proto\x12\tfairshare\"\xbc\x03\n" +
+	"\vshare.proto\x12\tfairshare\"\xe4\x03\n" +
 	"\x05Usage\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x19\n" +
 	"\bcpu_load\x18\x02 \x01(\x01R\acpuLoad\x12\x1f\n" +
@@ -578,7 +586,8 @@ const file_share_proto_rawDesc = "" +
 	"\runanswered_ms\x18\x14 \x01(\x03R\funansweredMs\x12\x18\n" +
 	"\awarming\x18( \x01(\bR\awarming\x12\x1d\n" +
 	"\n" +
-	"store_full\x18\x1e \x01(\bR\tstoreFull\x1a=\n" +
+	"store_full\x18\x1e \x01(\bR\tstoreFull\x12&\n" +
+	"\x0fdisk_failing_ms\x18F \x01(\x03R\rdiskFailingMs\x1a=\n" +
 	"\x0fStartedAgoEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xcb\x01\n" +

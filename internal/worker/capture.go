@@ -95,6 +95,9 @@ func (f *flow) finishCapture() {
 }
 
 func (f *flow) deliver(c captured) {
+	if c.result.Outcome == wire.Outcome_UNRECORDED {
+		f.tenure.diskHealth.doubt.raise()
+	}
 	f.account.Charge(c.size())
 	f.links.Add(c.found())
 	f.source.deliver(c)

@@ -324,6 +324,9 @@ func (h *holding) demand(now time.Time, period time.Duration) (d *wire.Demand) {
 	if d = p.Demand(now); d == nil {
 		return nil
 	}
+	if d.Limit == frontier.ThrottledDisk {
+		h.tenure.diskHealth.doubt.raise()
+	}
 	if h.tenure.cfg.Cell != nil {
 		d.Slots, d.Limit = min(d.Slots, float64(h.tenure.cfg.Slots)), "trial"
 	}

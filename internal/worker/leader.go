@@ -161,6 +161,7 @@ func (t *tenure) usage(now time.Time, period, cpu time.Duration) *wire.Usage {
 		CpuLoad:        cpu.Seconds() / period.Seconds() / float64(runtime.GOMAXPROCS(0)),
 		MemoryLoad:     t.pool.Load(),
 		StoreFailingMs: failing.Milliseconds(),
+		DiskFailingMs:  t.diskHealth.failing().Milliseconds(),
 		StartedAgo:     t.starts.take(),
 		StoreFull:      t.store.full(),
 	}

@@ -115,7 +115,7 @@ func (t *tenure) run(drain <-chan struct{}) {
 	case <-t.ctx.Done():
 		return
 	}
-	for _, loop := range []func(){t.watch, t.report, t.speakToGate, t.listenToGate, t.probeStore, t.runRepacker} {
+	for _, loop := range []func(){t.watch, t.report, t.speakToGate, t.listenToGate, t.probeStore, t.watchDisk, t.runRepacker} {
 		t.running.Go(loop)
 	}
 	if dead := t.succession.Dead; dead != "" {

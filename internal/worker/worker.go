@@ -242,6 +242,7 @@ type Worker struct {
 	slots        *slots
 	budget       *bulkhead.Budget
 	disk         *bulkhead.Disk
+	diskHealth   diskHealth
 	robots       *partition.RobotsPool
 	cpu          *bulkhead.Lane
 	lanes        [sizeClasses]*bulkhead.Lane // memory for large pages
@@ -285,6 +286,7 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		cpu:          bulkhead.NewLane(runtime.GOMAXPROCS(0), runtime.GOMAXPROCS(0), maxOverruns, parts.Poller),
 		lanes:        newLanes(cfg.MemoryBytes),
 		disk:         bulkhead.NewDisk(spoolBytes, parts.Poller),
+		diskHealth:   diskHealth{doubt: newSignal()},
 		robots:       partition.NewRobotsPool(cfg.MemoryBytes / 100 * robotsPercent),
 		cells:        make(chan struct{}, maxCells),
 		holds:        newHolds(),
