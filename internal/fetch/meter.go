@@ -26,8 +26,8 @@ func (x *Exchange) meter(ctx context.Context, m Meter, conn *conn, deadline time
 	}
 }
 
-// Pace has yield called before each read of a response that lies in a file, so
-// that whoever works through a large one can let others run.
+// Pace has yield called before each read of the response, so that
+// whoever works through a large one can let others run.
 func (x *Exchange) Pace(yield func()) { x.wire.yield = yield }
 
 // Memory returns how many bytes the response holds until Close.

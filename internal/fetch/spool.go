@@ -62,7 +62,7 @@ type spool struct {
 	tail      []byte
 
 	reserve func(size int64) error // if set, asked before the file grows
-	yield   func()                 // if set, called before the file is read
+	yield   func()                 // if set, called before each read of a finished spool
 }
 
 // fill reads once from r, and returns what that added to the end of tail.
@@ -113,11 +113,27 @@ func (s *spool) finish(surplus int) error {
 func (s *spool) size() int64 { return s.fileBytes + int64(len(s.tail)) }
 
 // from reads a finished spool from offset on.
-func (s *spool) from(offset int64) io.Reader {
+func (s *spool) from(offset int64) (r io.Reader) {
 	if s.file == nil {
-		return bytes.NewReader(s.tail[offset:])
+		r = bytes.NewReader(s.tail[offset:])
+	} else {
+		r = io.NewSectionReader(spoolFile{s.file}, offset, s.fileBytes-offset)
 	}
-	return io.NewSectionReader(spoolFile{s.file, s.yield}, offset, s.fileBytes-offset)
+	if s.yield != nil {
+		return pacedReader{r, s.yield}
+	}
+	return r
+}
+
+// A pacedReader yields before each read, and keeps reads short.
+type pacedReader struct {
+	r     io.Reader
+	yield func()
+}
+
+func (p pacedReader) Read(b []byte) (int, error) {
+	p.yield()
+	return p.r.Read(b[:min(len(b), smallBytes)])
 }
 
 func (s *spool) close() {
@@ -130,15 +146,9 @@ func (s *spool) close() {
 
 // A spoolFile marks its errors, so that they can be told from a body's own
 // faults after passing through a decompressor.
-type spoolFile struct {
-	file  *os.File
-	yield func()
-}
+type spoolFile struct{ file *os.File }
 
 func (f spoolFile) ReadAt(p []byte, offset int64) (int, error) {
-	if f.yield != nil {
-		f.yield()
-	}
 	n, err := f.file.ReadAt(p, offset)
 	if err != nil { // Even EOF: nothing asks for more than was written.
 		err = fmt.Errorf("%w: %v", ErrSpool, err)

@@ -25,7 +25,7 @@ const largeBytes = 1 << 20
 // report delivers an outcome that has no records. It takes its turn for the CPU
 // like any other, so that a visit never waits for the source's lock.
 func (f *flow) report(result *wire.Result) {
-	f.submit(func() { f.deliver(captured{result: result}) })
+	f.submit(1, func() { f.deliver(captured{result: result}) })
 }
 
 // A response is a task's answer on its way to being captured.
@@ -39,6 +39,7 @@ type response struct {
 // capture turns a response into records and links, when the crawl has its turn for the CPU.
 func (f *flow) capture(task *wire.Task, x *fetch.Exchange, terms *partition.Terms, plot *bulkhead.Plot) {
 	held := x.Memory()
+	count := countOf(x.Size())
 	f.account.Charge(held)
 	r := &response{Exchange: x, task: task, terms: terms, plot: plot}
 	record := func(slow bool) {
@@ -52,43 +53,43 @@ func (f *flow) capture(task *wire.Task, x *fetch.Exchange, terms *partition.Term
 			f.keep(result, records, slow)
 		}
 	}
-	f.submit(func() {
+	f.submit(count, func() {
 		if !f.isSlow(r) { // even finding out has a cost
 			record(false)
 			return
 		}
 		f.account.Charge(x.Memory() - held)
 		held = x.Memory()
-		f.beginCapture()
+		f.beginCapture(count)
 		go func() {
-			defer f.finishCapture()
+			defer f.finishCapture(count)
 			record(true)
 		}()
 	})
 }
 
-func (f *flow) beginCapture() {
+func (f *flow) beginCapture(count int32) {
 	f.work.Add(1)
-	f.uncaptured.Add(1)
+	f.uncaptured.Add(count)
 }
 
 // submit runs step when the crawl has its turn for the CPU.
-func (f *flow) submit(step func()) {
-	f.beginCapture()
+func (f *flow) submit(count int32, step func()) {
+	f.beginCapture(count)
 	f.tenure.cpu.Submit(&f.cpu, func() {
 		pprof.SetGoroutineLabels(f.ctx)
 		defer pprof.SetGoroutineLabels(f.tenure.ctx) // the goroutine goes on to other crawls
-		defer f.finishCapture()
+		defer f.finishCapture(count)
 		step()
 	})
 }
 
 // finishCapture must be deferred.
-func (f *flow) finishCapture() {
+func (f *flow) finishCapture(count int32) {
 	if cause := recover(); cause != nil {
 		f.source.crashed(panicError(cause))
 	}
-	if f.uncaptured.Add(-1) == maxUncaptured-1 {
+	if left := f.uncaptured.Add(-count); left < maxUncaptured && left+count >= maxUncaptured {
 		f.resume()
 	}
 	f.finishWork()
@@ -171,8 +172,9 @@ func addFound(result *wire.Result, found capture.Found) {
 }
 
 func (f *flow) readRobots(w io.Writer, r *response, from capture.Provenance, result *wire.Result, slow bool) error {
-	if slow { // robots.MaxBytes keeps it to one turn
+	if slow {
 		turn := f.tenure.cpu.Turn(&f.cpu)
+		r.Pace(turn.Yield)
 		turn.Begin()
 		defer turn.End()
 	}

@@ -14,9 +14,17 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// maxUncaptured is how many of a crawl's responses may wait for the CPU before
-// the crawl stops fetching.
-const maxUncaptured = 48
+const (
+	// maxUncaptured is how many of a crawl's responses may wait for the CPU before the
+	// crawl stops fetching. A large one counts once more for each uncapturedBytes, up to
+	// maxCount times: fetching seconds ahead of the CPU only takes slots and memory from others.
+	maxUncaptured   = 48
+	uncapturedBytes = 96 << 10
+	maxCount        = 8
+)
+
+// countOf is how many times a response of that size counts towards maxUncaptured.
+func countOf(size int64) int32 { return int32(min(1+size/uncapturedBytes, maxCount)) }
 
 // A source is where a flow's visits come from, and their outcomes go back to.
 // Its methods are called from many goroutines.

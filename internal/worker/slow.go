@@ -17,6 +17,8 @@ const (
 	// before its next page waits to be searched. One page can have four times that.
 	bulkyLinkBytes = 4 << 20
 
+	// quickBytes take about one turn to search and record.
+	quickBytes  = 128 << 10
 	mediumBytes = 3 << 20
 	// How much of a worker's memory earns it a place in a lane. A heavy page takes up to 60 MiB.
 	memoryPerMediumPage = 128 << 20
@@ -27,7 +29,14 @@ const (
 
 // isSlow reports whether a page cannot be trusted to take a moment and little memory.
 func (f *flow) isSlow(r *response) bool {
-	return r.terms.Scope.HasPatterns() || f.links.Load() > bulkyLinkBytes || capture.Heavy(r.Exchange)
+	if r.terms.Scope.HasPatterns() || f.links.Load() > bulkyLinkBytes || r.Size() > quickBytes {
+		return true
+	}
+	if !r.task.Robots && !links.Searchable(r.Header("Content-Type")) {
+		return false
+	}
+	content, fits := r.SmallContent()
+	return !fits || len(content) > quickBytes
 }
 
 // A sizeClass says how much memory a step of a slow page needs. Each but the first has
