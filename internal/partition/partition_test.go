@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/pack"
+	"github.com/harborlight/fairshare/internal/robots"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -181,7 +182,7 @@ func TestRobotsRulesAreFoundThroughRedirectsAndSurviveACrash(t *testing.T) {
 		case "http://h0.test/robots.txt":
 			return &wire.Result{RobotsRedirect: "http://other.test/rules"}
 		case "http://other.test/rules":
-			return &wire.Result{RobotsRules: []byte("User-agent: *\nDisallow: /private")}
+			return &wire.Result{RobotsRules: robots.Parse([]byte("User-agent: *\nDisallow: /private")).Encode()}
 		}
 		return linking(crawl.HopLink, "http://h0.test/private", "http://h0.test/robots.txt", "http://h0.test/open")
 	}

@@ -145,9 +145,9 @@ func (c *robotsCache) checkpoint() []*wire.RobotsRules {
 
 func (c *robotsCache) restore(logged []*wire.RobotsRules) {
 	for _, r := range logged {
-		c.put(&robotsEntry{
-			origin: r.Origin, rules: robots.Parse(r.Rules), expires: time.Unix(r.ExpiresUnix, 0), why: crawl.FailRobots,
-		})
+		if rules, ok := robots.Decode(r.Rules); ok { // or they are fetched again
+			c.put(&robotsEntry{origin: r.Origin, rules: rules, expires: time.Unix(r.ExpiresUnix, 0), why: crawl.FailRobots})
+		}
 	}
 }
 
@@ -205,6 +205,14 @@ func (p *Partition) answer(now time.Time, t *task, result *wire.Result) {
 		p.unanswered(now, t, crawl.FailRobots, http.StatusText(int(result.Status)))
 		return
 	}
+	rules, ok := robots.AllowAll(), true // for too many redirects
+	if len(result.RobotsRules) > 0 {
+		rules, ok = robots.Decode(result.RobotsRules)
+	}
+	if !ok {
+		p.unanswered(now, t, crawl.FailRobots, "a worker sent rules that cannot be read")
+		return
+	}
 	p.queue.drop(t)
 	l := t.lookup
 	if result.RobotsRedirect != "" && l.redirects < robotsRedirects {
@@ -212,7 +220,7 @@ func (p *Partition) answer(now time.Time, t *task, result *wire.Result) {
 		p.announce(now, p.look(l, result.RobotsRedirect))
 		return
 	}
-	e := &robotsEntry{origin: l.origin, rules: robots.Parse(result.RobotsRules), expires: now.Add(robotsLifetime), why: crawl.FailRobots}
+	e := &robotsEntry{origin: l.origin, rules: rules, expires: now.Add(robotsLifetime), why: crawl.FailRobots}
 	p.conclude(now, l, e)
 	if p.robots.bytes <= robotsLoggedBytes {
 		p.changes.robots = append(p.changes.robots, e.encode())

@@ -60,20 +60,22 @@ func (r *Rules) CrawlDelay() time.Duration { return r.delay }
 // Size returns roughly how many bytes of memory r holds.
 func (r *Rules) Size() int { return 32 + len(r.lines) }
 
-// Encode returns a robots.txt that Parse turns into the same rules.
+// Encode returns the rules in a form that costs next to nothing to read again: a
+// line with the delay in milliseconds, and then the rules as they are held.
 func (r *Rules) Encode() []byte {
-	text := append(make([]byte, 0, 64+len(r.lines)+len("disallow")*strings.Count(r.lines, "\n")), "user-agent:*\n"...)
-	if r.delay > 0 {
-		text = append(text, "crawl-delay:"...)
-		text = append(strconv.AppendFloat(text, r.delay.Seconds(), 'f', -1, 64), '\n')
+	text := strconv.AppendInt(make([]byte, 0, 8+len(r.lines)), r.delay.Milliseconds(), 10)
+	return append(append(text, '\n'), r.lines...)
+}
+
+// Decode reverses Encode. It reports false for anything that Encode cannot have made.
+func Decode(encoded []byte) (*Rules, bool) {
+	text := string(encoded)
+	first, lines, _ := strings.Cut(text, "\n")
+	milliseconds, err := strconv.ParseUint(first, 10, 32)
+	if err != nil || !strings.HasSuffix(text, "\n") || strings.Contains(text, "\n\n") {
+		return nil, false
 	}
-	for line := range strings.Lines(r.lines) {
-		if line[0] == disallowMark {
-			text = append(text, "dis"...)
-		}
-		text = append(append(text, "allow:"...), line[1:]...)
-	}
-	return text
+	return &Rules{lines: lines, delay: time.Duration(milliseconds) * time.Millisecond}, true
 }
 
 // matches reports whether a canonical pattern matches the start of uri. Taking

@@ -43,7 +43,7 @@ func TestRulesFollowRFC9309(t *testing.T) {
 			}
 		}
 	}
-	if !AllowAll().Allows("/a") || Parse(DenyAll().Encode()).Allows("/a") {
+	if !AllowAll().Allows("/a") || DenyAll().Allows("/a") {
 		t.Error("AllowAll or DenyAll does not")
 	}
 }
@@ -70,8 +70,11 @@ func FuzzEncodeKeepsTheRules(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, file []byte) {
 		rules := Parse(file)
-		if again := Parse(rules.Encode()); *again != *rules {
+		if again, ok := Decode(rules.Encode()); !ok || *again != *rules {
 			t.Errorf("%+v became %+v", rules, again)
+		}
+		if odd, ok := Decode(file); ok {
+			odd.Allows("/") // it must not panic
 		}
 	})
 }
@@ -88,7 +91,7 @@ func FuzzMatchesAgreesWithRegexp(f *testing.F) {
 	})
 }
 
-// A partition parses and searches rules under its lock, and cannot yield meanwhile.
+// None of this can yield to the network.
 func BenchmarkLargestFile(b *testing.B) {
 	file := []byte("User-agent: *\n")
 	for i := 0; len(file) < MaxBytes; i++ {
@@ -96,6 +99,7 @@ func BenchmarkLargestFile(b *testing.B) {
 	}
 	b.ReportAllocs()
 	for b.Loop() {
-		Parse(Parse(file).Encode()).Allows("/a/page.html")
+		rules, _ := Decode(Parse(file).Encode())
+		rules.Allows("/a/page.html")
 	}
 }
