@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime/pprof"
 	"sync"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/bulkhead"
 	"github.com/harborlight/fairshare/internal/capture"
@@ -90,6 +91,7 @@ func (f *flow) finishCapture(count int32) {
 		f.source.crashed(panicError(cause))
 	}
 	if left := f.uncaptured.Add(-count); left < maxUncaptured && left+count >= maxUncaptured {
+		f.caughtUp.Store(new(time.Now()))
 		f.resume()
 	}
 	f.finishWork()

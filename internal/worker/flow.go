@@ -21,6 +21,9 @@ const (
 	maxUncaptured   = 48
 	uncapturedBytes = 96 << 10
 	maxCount        = 8
+
+	// outrunMemory is how long a crawl that was stopped so counts as limited by the CPU.
+	outrunMemory = 2 * time.Second
 )
 
 // countOf is how many times a response of that size counts towards maxUncaptured.
@@ -74,7 +77,8 @@ type flow struct {
 	wake             signal
 	waiting, running atomic.Int32 // claims
 	uncaptured       atomic.Int32
-	work             atomic.Int32 // visits, and tasks whose outcome is on its way to the source
+	caughtUp         atomic.Pointer[time.Time] // when uncaptured last fell below its limit
+	work             atomic.Int32              // visits, and tasks whose outcome is on its way to the source
 
 	mu     sync.Mutex
 	visits map[int64]*visit
@@ -135,7 +139,7 @@ func (f *flow) started() {
 func (f *flow) released(c *claim) {
 	if isClosed(c.granted) {
 		f.running.Add(-1)
-		if f.slots.maxClaims.Load() > 0 {
+		if f.maxClaims() > 0 {
 			f.wake.raise()
 		}
 	} else {
@@ -159,10 +163,27 @@ func (f *flow) hungry() bool {
 
 // claimsLeft is how many more claims the flow's grant allows.
 func (f *flow) claimsLeft() int32 {
-	if limit := f.slots.maxClaims.Load(); limit > 0 {
+	if limit := f.maxClaims(); limit > 0 {
 		return limit - f.running.Load() - f.waiting.Load()
 	}
 	return math.MaxInt32
+}
+
+// maxClaims is 0 for no limit. A crawl that outruns the CPU earns credit for slots each
+// time that it is stopped. Spending that in a burst would only stop it again, and
+// keep its neighbours waiting meanwhile.
+func (f *flow) maxClaims() int32 {
+	limit, entitled := f.slots.maxClaims.Load(), f.slots.entitled.Load()
+	if entitled > 0 && (limit == 0 || entitled < limit) && f.outrunsCPU() {
+		return entitled
+	}
+	return limit
+}
+
+// outrunsCPU reports whether the crawl is stopped for want of the CPU, or lately was.
+func (f *flow) outrunsCPU() bool {
+	at := f.caughtUp.Load()
+	return f.uncaptured.Load() >= maxUncaptured || at != nil && time.Since(*at) < outrunMemory
 }
 
 // pressed reports whether the crawl should store what it holds at once.

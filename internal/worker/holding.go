@@ -335,7 +335,7 @@ func (h *holding) demand(now time.Time, period time.Duration) (d *wire.Demand) {
 	h.reported = spent
 	if h.tenure.disk.Delays(h.flow.crawl) {
 		d.Limit = "disk"
-	} else if h.flow.uncaptured.Load() >= maxUncaptured {
+	} else if h.flow.outrunsCPU() {
 		d.Limit = "cpu"
 	} else if !h.flow.account.MayFetch() {
 		d.Limit = "memory"

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,8 @@ type slotFlow struct {
 	// maxClaims, unless 0, is how many claims may run or wait before the flow
 	// leaves further visits to other workers.
 	maxClaims atomic.Int32
+	// entitled, unless 0, is the slots that the crawl's weight is worth while they are short.
+	entitled atomic.Int32
 }
 
 // A claim is one request's wait for a slot, and then the slot.
@@ -118,14 +121,16 @@ func (s *slots) swap(old *claim, v *visit, task *wire.Task) (c *claim) {
 func (s *slots) release(c *claim) { s.swap(c, nil, nil) }
 
 func (s *slots) apply(grants *wire.Grants) {
-	maxClaims := map[string]int32{}
+	byCrawl := map[string]*wire.Grant{}
 	for _, g := range grants.Grants {
-		maxClaims[g.Crawl] = g.MaxRequests
+		byCrawl[g.Crawl] = g
 	}
 	s.change(func(now time.Time) {
 		s.slicer.Apply(now, grants)
 		for crawl, f := range s.flows {
-			f.maxClaims.Store(maxClaims[crawl])
+			g := byCrawl[crawl]
+			f.maxClaims.Store(g.GetMaxRequests())
+			f.entitled.Store(int32(min(math.Ceil(grants.Level*float64(g.GetWeight())), math.MaxInt32)))
 		}
 	})
 }
