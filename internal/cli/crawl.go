@@ -97,6 +97,9 @@ func (j *crawlJob) run(ctx context.Context, seeds []string) error {
 	if j.detach {
 		return usageError("--detach needs a cluster that outlives this command: set FAIRSHARE_URL, or use --cluster DIR")
 	}
+	if err := j.worker.Check(); err != nil {
+		return usageError("%w", err)
+	}
 	return j.runEmbedded(ctx)
 }
 

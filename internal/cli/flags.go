@@ -155,7 +155,7 @@ func must(err error) {
 func addFetchFlags(flags *pflag.FlagSet, cfg *worker.Config, memoryFlag string) {
 	cfg.MemoryBytes = 512 << 20
 	flags.IntVar(&cfg.Slots, "slots", 64, "requests that a worker has open at once")
-	flags.Var((*byteSize)(&cfg.MemoryBytes), memoryFlag, "a worker's memory")
+	flags.Var((*byteSize)(&cfg.MemoryBytes), memoryFlag, "a worker's memory: at least 116MiB, and 512KiB for each slot")
 	flags.DurationVar(&cfg.CommitInterval, "commit-interval", worker.DefaultCommitInterval,
 		"the time between a crawl's commits, and so the most work that a crash undoes")
 	flags.StringVar(&cfg.Contact, "contact", "", "a `URL` or e-mail address for site owners, sent in the User-Agent")

@@ -122,8 +122,8 @@ func workerCommand() *cobra.Command {
 			if cfg.Secret, err = clusterSecret(); err != nil {
 				return err
 			}
-			if cfg.Slots < 1 {
-				return usageError("--slots must be at least 1")
+			if err := cfg.Check(); err != nil {
+				return usageError("%w", err)
 			}
 			program, err := os.Executable()
 			if err != nil {
@@ -179,6 +179,9 @@ While it accepts crawls, DIR/cluster.json holds its URLs, its token, and every
 node's pid and command line. Other commands read that with --cluster DIR.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if err := workers.Check(); err != nil {
+				return usageError("%w", err)
+			}
 			if cfg.Program, err = os.Executable(); err != nil {
 				return err
 			}

@@ -30,6 +30,24 @@ func (x *Exchange) meter(ctx context.Context, m Meter, conn *conn, deadline time
 // whoever works through a large one can let others run.
 func (x *Exchange) Pace(yield func()) { x.wire.yield = yield }
 
+// Spill moves a response that takes a large buffer to a file, for a long wait. It
+// stays in memory if the disk fails.
+func (x *Exchange) Spill() {
+	x.wire.storage.release(x.decoded.buffer)
+	x.decoded = decoded{}
+	if cap(x.wire.tail) <= smallBytes {
+		return
+	}
+	x.wire.reserve = nil // it is too small to be asked about
+	if x.wire.flush() == nil {
+		x.wire.storage.release(x.wire.tail)
+		x.wire.tail = nil
+	} else if x.wire.file != nil {
+		x.wire.file.Close()
+		x.wire.file = nil
+	}
+}
+
 // Memory returns how many bytes the response holds until Close.
 func (x *Exchange) Memory() int64 {
 	return int64(len(x.head) + cap(x.wire.tail) + cap(x.decoded.buffer))

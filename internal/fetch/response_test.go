@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -231,4 +232,17 @@ func FuzzContent(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestASpilledResponseKeepsItsBytesAndAFailingDiskLosesNone(t *testing.T) {
+	body := strings.Repeat("large ", MemoryBytes/12)
+	for dir, spills := range map[string]bool{t.TempDir(): true, os.DevNull + "/spool": false} {
+		x := mustParse(t, ok+"\r\n"+body)
+		x.wire.storage.dir = dir
+		x.Spill()
+		content, err := x.Content(MemoryBytes)
+		if err != nil || string(content) != body || text(x.Response()) != ok+"\r\n"+body || (x.Memory() < smallBytes) != spills {
+			t.Errorf("in %s: %d of %d bytes, in %d of memory: %v", dir, len(content), len(body), x.Memory(), err)
+		}
+	}
 }

@@ -31,6 +31,7 @@ type backlog struct {
 	// Scratch space for a call of Add.
 	page         crawl.LinksBuilder
 	fingerprints []key
+	repeats      []bool
 
 	// recent holds fingerprints that are in the seen-set or the backlog, each in
 	// the one place that its bits choose. Its length is a power of two.
@@ -51,14 +52,15 @@ type block struct {
 // addToBacklog keeps a page's links for the sieve, but for those that came by recently.
 func (f *Frontier) addToBacklog(from *crawl.Entry, links crawl.Links) {
 	b := &f.backlog
-	fingerprints := b.fingerprints[:0]
+	repeats := b.repeats[:0]
 	for url := range links.All() {
-		fingerprints = append(fingerprints, f.hasher.fingerprint(url))
+		if b.fingerprints = append(b.fingerprints, f.hasher.fingerprint(url)); len(b.fingerprints) == blockLinks {
+			repeats = b.checkRecent(repeats)
+		}
 	}
-	if cap(fingerprints) <= blockLinks {
-		b.fingerprints = fingerprints
+	if repeats = b.checkRecent(repeats); cap(repeats) <= blockLinks {
+		b.repeats = repeats
 	}
-	b.clearRecent(fingerprints)
 
 	before, wasAwaited, kept := b.links, b.awaited, 0
 	endPage := func() {
@@ -67,8 +69,8 @@ func (f *Frontier) addToBacklog(from *crawl.Entry, links crawl.Links) {
 		kept = 0
 	}
 	for url, hop := range links.All() {
-		recent := fingerprints[0] == key{}
-		if fingerprints = fingerprints[1:]; recent {
+		recent := repeats[0]
+		if repeats = repeats[1:]; recent {
 			continue
 		}
 		if !b.awaited && f.window.waiting == 0 {
@@ -88,16 +90,16 @@ func (f *Frontier) addToBacklog(from *crawl.Entry, links crawl.Links) {
 	}
 }
 
-// clearRecent zeroes the fingerprints that are recent, and makes the others so.
-// In a loop of their own the processor's cache misses overlap.
-func (b *backlog) clearRecent(fingerprints []key) {
-	for i, fingerprint := range fingerprints {
+// checkRecent empties b.fingerprints. It appends whether each was recent, and makes
+// it so. In a loop of their own the processor's cache misses overlap.
+func (b *backlog) checkRecent(repeats []bool) []bool {
+	for _, fingerprint := range b.fingerprints {
 		slot := &b.recent[fingerprint.lo&uint64(len(b.recent)-1)]
-		if *slot == fingerprint {
-			fingerprints[i] = key{}
-		}
+		repeats = append(repeats, *slot == fingerprint)
 		*slot = fingerprint
 	}
+	b.fingerprints = b.fingerprints[:0]
+	return repeats
 }
 
 // Hurry makes the sieve check the present backlog with hardly a rest.

@@ -102,7 +102,11 @@ func (s *htmlScanner) element(name []byte, t *tag) {
 }
 
 func (s *htmlScanner) add(at span, syntax syntax) {
-	if at.present() {
+	switch {
+	case !at.present():
+	case s.follow != nil:
+		s.follow(ref{at, syntax})
+	case len(s.refs) < maxRefs:
 		s.refs = append(s.refs, ref{at, syntax})
 	}
 }

@@ -14,6 +14,9 @@ type ref struct {
 	syntax syntax
 }
 
+// maxRefs take 768 KiB.
+const maxRefs = 64 << 10
+
 type syntax byte
 
 const (
@@ -32,7 +35,9 @@ type htmlScanner struct {
 	text    []byte
 	foreign int // how many svg and math elements are open
 
-	refs    []ref
+	follow func(ref) // if set, it takes the refs as they are found
+
+	refs    []ref  // or else the first maxRefs are kept
 	base    span   // of the first base element that has an href
 	charset string // as first declared
 }

@@ -109,25 +109,34 @@ func (f *Finder) findInHTML(body []byte, xml bool) {
 	if s.base.present() {
 		f.setBase(f.attribute(s.base))
 	}
-	for _, ref := range s.refs {
-		switch ref.syntax {
-		case linkURL:
-			f.report(f.attribute(ref.span), crawl.HopLink)
-		case embedURL:
-			f.reportEmbed(f.attribute(ref.span))
-		case sourceSet:
-			for url := range sourceSetURLs(f.attribute(ref.span)) {
-				f.reportEmbed(url)
-			}
-		case refresh:
-			if url := refreshURL(f.attribute(ref.span)); len(url) > 0 {
-				f.report(url, crawl.HopLink)
-			}
-		case styleAttribute:
-			f.findInCSS(f.attribute(ref.span))
-		case styleElement:
-			f.findInCSS(f.charset.toUTF8(ref.in(body)))
+	if len(s.refs) == maxRefs { // A second scan costs less than the memory for them all.
+		*s = htmlScanner{follow: f.follow}
+		s.scan(body, xml)
+	}
+	for _, r := range s.refs {
+		f.follow(r)
+	}
+}
+
+// follow reports the URLs in r. The base and the charset, which may come after it, must be known.
+func (f *Finder) follow(r ref) {
+	switch r.syntax {
+	case linkURL:
+		f.report(f.attribute(r.span), crawl.HopLink)
+	case embedURL:
+		f.reportEmbed(f.attribute(r.span))
+	case sourceSet:
+		for url := range sourceSetURLs(f.attribute(r.span)) {
+			f.reportEmbed(url)
 		}
+	case refresh:
+		if url := refreshURL(f.attribute(r.span)); len(url) > 0 {
+			f.report(url, crawl.HopLink)
+		}
+	case styleAttribute:
+		f.findInCSS(f.attribute(r.span))
+	case styleElement:
+		f.findInCSS(f.charset.toUTF8(r.in(f.scanner.text)))
 	}
 }
 

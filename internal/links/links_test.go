@@ -21,6 +21,15 @@ func find(contentType, body string) string {
 	return strings.Join(found, " ")
 }
 
+func TestLinksBeyondWhatIsKeptAreFoundOnceUnderALateBase(t *testing.T) {
+	for _, n := range []int{maxRefs - 1, maxRefs, maxRefs + 1} {
+		got := find("text/html", strings.Repeat("<a href=a>", n)+"<base href=b/>")
+		if want := strings.Repeat(" L:b/a", n)[1:]; got != want {
+			t.Errorf("of %d links, found %d: %.40s", n, strings.Count(got, "L:"), got)
+		}
+	}
+}
+
 func htmlExamples() [][2]string {
 	return [][2]string{
 		// What is followed.

@@ -35,6 +35,13 @@ type response struct {
 	task  *wire.Task
 	terms *partition.Terms
 	plot  *bulkhead.Plot
+	place *bulkhead.Turn // in a lane, if it keeps one until it is delivered
+}
+
+func (r *response) leaveLane() {
+	if r.place != nil {
+		r.place.End()
+	}
 }
 
 // capture turns a response into records and links, when the crawl has its turn for the CPU.
@@ -46,6 +53,7 @@ func (f *flow) capture(task *wire.Task, x *fetch.Exchange, terms *partition.Term
 	record := func(slow bool) {
 		records := newRecordFile(spoolDir(f.tenure.cfg.Dir))
 		defer records.close()
+		defer r.leaveLane()
 		defer plot.Release() // its records take about as much
 		result := f.read(records, r, slow)
 		x.Close()
@@ -58,6 +66,9 @@ func (f *flow) capture(task *wire.Task, x *fetch.Exchange, terms *partition.Term
 		if !f.isSlow(r) { // even finding out has a cost
 			record(false)
 			return
+		}
+		if f.account.Pressed() {
+			x.Spill()
 		}
 		f.account.Charge(x.Memory() - held)
 		held = x.Memory()
@@ -175,6 +186,7 @@ func addFound(result *wire.Result, found capture.Found) {
 
 func (f *flow) readRobots(w io.Writer, r *response, from capture.Provenance, result *wire.Result, slow bool) error {
 	if slow {
+		defer f.enterLane(medium).End()
 		turn := f.tenure.cpu.Turn(&f.cpu)
 		r.Pace(turn.Yield)
 		turn.Begin()

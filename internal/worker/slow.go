@@ -20,7 +20,7 @@ const (
 	// quickBytes take about one turn to search and record.
 	quickBytes  = 128 << 10
 	mediumBytes = 3 << 20
-	// How much of a worker's memory earns it a place in a lane. A heavy page takes up to 60 MiB.
+	// How much of a worker's memory earns it a place in a lane.
 	memoryPerMediumPage = 128 << 20
 	memoryPerHeavyPage  = 256 << 20
 
@@ -44,7 +44,7 @@ func (f *flow) isSlow(r *response) bool {
 type sizeClass int
 
 const (
-	small  sizeClass = iota // it lies in memory already
+	small  sizeClass = iota // it lies in memory already, or is recorded in one turn
 	medium                  // up to mediumBytes
 	heavy                   // a document of up to links.MaxBytes, and its links
 	bulk                    // a larger file, which streams through a compressor
@@ -63,7 +63,7 @@ func newLanes(memoryBytes int64) [sizeClasses]*bulkhead.Lane {
 func classify(x *fetch.Exchange) (search, record sizeClass) {
 	if x.Size() > mediumBytes {
 		record = bulk
-	} else if x.Size() > fetch.MemoryBytes {
+	} else if x.Size() > quickBytes {
 		record = medium
 	}
 	switch {
@@ -73,6 +73,13 @@ func classify(x *fetch.Exchange) (search, record sizeClass) {
 		return medium, record
 	}
 	return heavy, record
+}
+
+// enterLane waits for the memory that a step of the class needs.
+func (f *flow) enterLane(class sizeClass) *bulkhead.Turn {
+	place := f.tenure.lanes[class].Turn(&f.lanes[class])
+	place.Begin()
+	return place
 }
 
 // captureSlowly does the work of capture.Page on a goroutine of its own, in short
@@ -87,9 +94,7 @@ func (f *flow) captureSlowly(r *response, records *recordFile, from capture.Prov
 	}
 	run := func(class sizeClass, step func()) {
 		if class != small {
-			place := f.tenure.lanes[class].Turn(&f.lanes[class])
-			place.Begin()
-			defer place.End()
+			defer f.enterLane(class).End()
 		}
 		turn.Begin()
 		defer turn.End()
@@ -101,6 +106,10 @@ func (f *flow) captureSlowly(r *response, records *recordFile, from capture.Prov
 	var search, record sizeClass
 	f.oneSearch(func() crawl.Links {
 		run(small, func() { search, record = classify(r.Exchange) })
+		if search == heavy && !r.terms.Scope.HasPatterns() {
+			// Its links are as large as the document, so the place is theirs until they are delivered.
+			r.place, search = f.enterLane(heavy), small
+		}
 		run(search, func() { found, err = capture.Search(r.Exchange, from.Entry, r.terms.Scope, proceed) })
 		if r.terms.Scope.HasPatterns() {
 			run(small, func() { found = capture.Sift(found, from.Entry, r.terms.Scope, proceed) })
@@ -108,6 +117,9 @@ func (f *flow) captureSlowly(r *response, records *recordFile, from capture.Prov
 		return found.Links
 	})
 	defer f.links.Add(-int64(len(found.Links)))
+	if record == small {
+		r.Pace(nil) // outside a lane, any number of pages could wait with a compressor each
+	}
 	run(record, func() { err = capture.Record(records, r.Exchange, from) })
 	return found, cmp.Or(err, f.ctx.Err())
 }

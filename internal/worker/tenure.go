@@ -79,7 +79,7 @@ func newTenure(ctx context.Context, w *Worker) *tenure {
 	t.leader = newLeader(t.ctx, t.gateNews.raise)
 	t.agent = gate.NewAgent(t.lease, t.gateNews.raise)
 	t.shipper = newShipper(t)
-	t.repacker = newRepacker(w.cfg.MemoryBytes / 100 * repackPercent)
+	t.repacker = newRepacker(w.divisible / 100 * repackPercent)
 	t.cpuLoad.Store(new(0.0))
 	return t
 }

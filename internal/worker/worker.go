@@ -68,21 +68,6 @@ type Config struct {
 // DefaultCommitInterval is weighed in journal/commit-interval.md.
 const DefaultCommitInterval = time.Second
 
-// How a worker's memory is divided, in percent. What is left is for connections,
-// fetches in flight, and the garbage collector's slack.
-const (
-	frontierPercent = 40
-	budgetPercent   = 15
-	robotsPercent   = 5
-	repackPercent   = 4
-	heapPercent     = 85
-
-	// programBytes is the program itself, which the garbage collector does not count.
-	programBytes = 40 << 20
-	// An idle TLS connection takes 40 KiB.
-	memoryPerIdleConn = 320 << 10
-)
-
 const (
 	// spoolBytes is the disk for responses that do not fit in memory.
 	spoolBytes = 4 << 30
@@ -98,12 +83,16 @@ type Parts struct {
 	Fetcher *fetch.Client
 	Poller  *bulkhead.Poller
 
-	Succession Succession
+	Succession    Succession
+	ReservedBytes int64 // of Config.MemoryBytes, for the process itself and its fetches
 }
 
 // Run is a worker process. When ctx ends it hands its partitions over and returns.
 func Run(ctx context.Context, cfg Config) error {
-	debug.SetMemoryLimit(max(cfg.MemoryBytes/2, min(cfg.MemoryBytes/100*heapPercent, cfg.MemoryBytes-programBytes)))
+	if err := cfg.Check(); err != nil {
+		return err
+	}
+	debug.SetMemoryLimit(heapLimit(cfg.MemoryBytes))
 	lock, err := claimDir(cfg.Dir)
 	if err != nil {
 		return err
@@ -131,7 +120,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	fetcher, err := fetch.NewClient(fetch.Config{
 		AllowNets: cfg.AllowNets, ConnectTo: cfg.ConnectTo, SpoolDir: spoolDir(cfg.Dir),
-		MaxIdle: min(24*cfg.Slots, int(cfg.MemoryBytes/memoryPerIdleConn)),
+		MaxIdle: min(24*cfg.Slots, int(divisible(cfg.MemoryBytes, cfg.reservedBytes())/memoryPerIdleConn)),
 	})
 	if err != nil {
 		return err
@@ -147,7 +136,8 @@ func Run(ctx context.Context, cfg Config) error {
 
 	server := security.NewServer()
 	w, err := New(cfg, Parts{
-		Store: objects, Network: network, Server: server, Fetcher: fetcher, Poller: poller, Succession: successionAt(lock),
+		Store: objects, Network: network, Server: server, Fetcher: fetcher, Poller: poller,
+		Succession: successionAt(lock), ReservedBytes: cfg.reservedBytes(),
 	})
 	if err != nil {
 		return err
@@ -233,6 +223,7 @@ func hostTowards(coordinators []string) (string, error) {
 // A Worker holds what outlasts a lease.
 type Worker struct {
 	cfg          Config
+	divisible    int64 // bytes of memory
 	store        *watchedStore
 	background   *store.Yielding // for sealing, whose long uploads must not look like a store that fails
 	network      rpc.Network
@@ -269,12 +260,14 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 	if err := os.MkdirAll(spoolDir(cfg.Dir), 0o700); err != nil {
 		return nil, err
 	}
-	pool, err := frontier.NewPool(filepath.Join(cfg.Dir, "frontier"), cfg.MemoryBytes/100*frontierPercent, parts.Poller.Yield)
+	memory := divisible(cfg.MemoryBytes, parts.ReservedBytes)
+	pool, err := frontier.NewPool(filepath.Join(cfg.Dir, "frontier"), memory/100*frontierPercent, parts.Poller.Yield)
 	if err != nil {
 		return nil, err
 	}
 	w := &Worker{
 		cfg:          cfg,
+		divisible:    memory,
 		store:        &watchedStore{Store: parts.Store},
 		background:   &store.Yielding{Store: parts.Store},
 		network:      parts.Network,
@@ -282,12 +275,12 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		coordinators: coordinators,
 		pool:         pool,
 		slots:        newSlots(cfg.Slots),
-		budget:       bulkhead.NewBudget(cfg.MemoryBytes / 100 * budgetPercent),
+		budget:       bulkhead.NewBudget(memory / 100 * budgetPercent),
 		cpu:          bulkhead.NewLane(runtime.GOMAXPROCS(0), runtime.GOMAXPROCS(0), maxOverruns, parts.Poller),
 		lanes:        newLanes(cfg.MemoryBytes),
 		disk:         bulkhead.NewDisk(spoolBytes, parts.Poller),
 		diskHealth:   diskHealth{doubt: newSignal()},
-		robots:       partition.NewRobotsPool(cfg.MemoryBytes / 100 * robotsPercent),
+		robots:       partition.NewRobotsPool(memory / 100 * robotsPercent),
 		cells:        make(chan struct{}, maxCells),
 		holds:        newHolds(),
 		succession:   parts.Succession,

@@ -1,0 +1,58 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/harborlight/fairshare/internal/fetch"
+)
+
+// How a worker's memory is divided, in percent. What is left is for connections,
+// fetches in flight, and the garbage collector's slack.
+const (
+	frontierPercent = 40
+	budgetPercent   = 15
+	robotsPercent   = 5
+	repackPercent   = 4
+	heapPercent     = 85
+)
+
+const (
+	// programBytes is the program itself, which the garbage collector does not count.
+	programBytes = 40 << 20
+	// heavyPageBytes is the largest document that is searched, its links, and the compressors.
+	heavyPageBytes = 44 << 20
+	// minSpareBytes is the least that is worth dividing among crawls.
+	minSpareBytes = 32 << 20
+
+	// An idle TLS connection takes 40 KiB.
+	memoryPerIdleConn = 320 << 10
+)
+
+// reservedBytes is what sites can make a worker use, however little it has.
+func (c Config) reservedBytes() int64 {
+	return programBytes + heavyPageBytes + int64(c.Slots)*fetch.MemoryBytes
+}
+
+// Check refuses settings that a worker could not keep to.
+func (c Config) Check() error {
+	if c.Slots < 1 {
+		return errors.New("--slots must be at least 1")
+	}
+	if least := c.reservedBytes() + minSpareBytes; c.MemoryBytes < least {
+		return fmt.Errorf("a worker of %d slots needs %d MiB of memory for the largest pages: give it more, or fewer --slots",
+			c.Slots, (least+1<<20-1)>>20)
+	}
+	return nil
+}
+
+// divisible is what the percentages are taken of. A small worker has less than
+// its memory to divide, since what is reserved does not shrink with it.
+func divisible(memoryBytes, reservedBytes int64) int64 {
+	return min(memoryBytes, (memoryBytes-reservedBytes)*4/3)
+}
+
+// heapLimit is what the garbage collector aims for.
+func heapLimit(memoryBytes int64) int64 {
+	return min(memoryBytes/100*heapPercent, memoryBytes-programBytes)
+}
