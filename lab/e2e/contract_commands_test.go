@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -162,8 +161,7 @@ func clusterQueue(s shell) {
 func brokenDownloads(s shell) {
 	store := s.TempDir()
 	u := s.up("--workers", "1", "--store", "file://"+store)
-	noise := func(w http.ResponseWriter, _ *http.Request) { io.CopyN(w, rand.Reader, 1<<20) }
-	j := u.submit(s.web.site("noise.test", routes{"/": linksTo(numbered("/%d", 40)), "*": noise}), hasty)
+	j := u.submit(s.web.site("noise.test", routes{"/": linksTo(numbered("/%d", 40)), "*": noise(1 << 20)}), hasty)
 	j.until("finished")
 	eventually(s.T, "it is sealed", func() bool { return u.call(200, "GET", "/wasapi/v1/webdata", "").number("files.#") > 0 })
 	whole := j.get("/warc").body

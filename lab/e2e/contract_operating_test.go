@@ -26,7 +26,7 @@ func TestContractOfOperating(t *testing.T) {
 	together(t, func(t *testing.T) *installation { return plan(t, binary) }, map[string]func(*installation){
 		"a coordinator moves": coordinatorMoves, "override": override, "backup": backup, "the operator's token": tokenChanges,
 		"upgrade": upgrade, "TLS for the API": apiOverTLS, "TLS between nodes": nodesOverTLS,
-		"another cluster's store": anothersStore, "metrics": metrics,
+		"another cluster's store": anothersStore, "metrics": metrics, "exit codes": exitCodes,
 	})
 }
 
@@ -377,4 +377,22 @@ func metrics(in *installation) {
 			same(in.T, name+" exists", strings.Contains(page, "\n"+name), true)
 		}
 	}
+}
+
+func exitCodes(in *installation) {
+	exits := func(want int, args ...string) {
+		in.Helper()
+		output, code := in.cli(args...)
+		same(in.T, fmt.Sprint("the exit code of ", args, " after ", output), code, want)
+	}
+	in.open()
+	exits(0, "cluster")
+	exits(2, "cluster", "--nonsense")
+	exits(4, "status", "unknown")
+	in.web.site("paused.test", broad(9, 0))
+	exits(6, "crawl", "http://paused.test/", "--delay", "0s", "--max-frontier", "1", "-o", in.path("a.warc.gz"))
+	in.env = []string{"FAIRSHARE_TOKEN=" + rand.Text()}
+	exits(3, "list")
+	in.signal(coordinators, syscall.SIGKILL)
+	exits(5, "list")
 }
