@@ -52,16 +52,15 @@ type borrowing struct {
 	urgent  signal
 	asked   atomic.Pointer[time.Time] // when the latest exchange that was answered was first sent
 
-	mu        sync.Mutex
-	grant     float64
-	retired   bool // it asks for no more visits, and ends when all is reported
-	hurry     bool
-	restUntil time.Time // it asks for no visits before, as its requests are being wasted
-	ends      []endedVisit
-	unstored  []captured
-	repeats   *frontier.Repeats // among the links of unstored, which the holder hears in order
-	storing   bool
-	stored    []storedResults
+	mu       sync.Mutex
+	grant    float64
+	retired  bool // it asks for no more visits, and ends when all is reported
+	hurry    bool
+	ends     []endedVisit
+	unstored []captured
+	repeats  *frontier.Repeats // among the links of unstored, which the holder hears in order
+	storing  bool
+	stored   []storedResults
 }
 
 type endedVisit struct {
@@ -272,7 +271,7 @@ func (b *borrowing) done() bool {
 func (b *borrowing) want() int32 {
 	f := b.flow
 	ahead := f.reserve() + int32(max(0, len(b.ends)-1))
-	if b.retired || time.Now().Before(b.restUntil) || f.waiting.Load() > ahead || !f.mayFetch() {
+	if b.retired || f.waiting.Load() > ahead || !f.mayFetch() {
 		return 0
 	}
 	want := max(0, int32(math.Ceil(b.grant))-f.running.Load()) + ahead + 1 - f.waiting.Load()
@@ -319,7 +318,7 @@ func (b *borrowing) call(ctx context.Context, request *wire.ExchangeRequest) (re
 
 func (b *borrowing) accept(reply *wire.ExchangeReply, asked, sent time.Time, terms *partition.Terms) {
 	f := b.flow
-	lapsed := f.permit.set(sent.Add(time.Duration(reply.ValidNs)))
+	f.permit.set(sent.Add(time.Duration(reply.ValidNs)))
 	if reply.NameAhead {
 		b.tenure.headStart.Store(headStart)
 	}
@@ -332,9 +331,6 @@ func (b *borrowing) accept(reply *wire.ExchangeReply, asked, sent time.Time, ter
 	defer b.mu.Unlock()
 	if b.retired {
 		f.recallAll()
-	}
-	if lapsed {
-		b.restUntil = time.Now().Add(f.waste.backoff(b.grant))
 	}
 	if b.hurry = reply.Hurry; b.hurry && len(b.unstored) > 0 {
 		b.urgent.raise()

@@ -71,8 +71,7 @@ type flow struct {
 	cpu       bulkhead.Queue
 	lanes     [sizeClasses]bulkhead.Queue
 	searching chan struct{} // a token for the slow page that is being searched
-	waste     waste
-	links     atomic.Int64 // bytes of links that are found and not yet stored
+	links     atomic.Int64  // bytes of links that are found and not yet stored
 
 	// wake tells the source's loop that the flow may want a visit, or has run out of work.
 	wake             signal
@@ -222,8 +221,8 @@ func (f *flow) resume() {
 
 // start runs a visit. It counts as waiting from the moment that start returns.
 func (f *flow) start(lent *wire.Visit, terms *partition.Terms) {
-	v := &visit{flow: f, lent: lent, terms: terms, permitted: f.permit.context(), recalled: make(chan struct{})}
-	v.ctx, v.abort = context.WithCancel(v.permitted)
+	v := &visit{flow: f, lent: lent, terms: terms, recalled: make(chan struct{})}
+	v.ctx, v.abort = context.WithCancel(f.permit.context())
 	f.work.Add(1)
 	f.mu.Lock()
 	f.visits[lent.Id] = v

@@ -26,10 +26,9 @@ type visit struct {
 	lent  *wire.Visit
 	terms *partition.Terms
 
-	permitted context.Context    // ends when the permit lapses
-	ctx       context.Context    // and so does this
-	abort     context.CancelFunc // also cuts the open request short
-	recalled  chan struct{}
+	ctx      context.Context
+	abort    context.CancelFunc // also cuts the open request short
+	recalled chan struct{}
 
 	claim   *claim
 	end     wire.VisitEnd
@@ -137,13 +136,9 @@ func (v *visit) try(task *wire.Task) bool {
 		plot.Release()
 	}
 	if err != nil && v.ctx.Err() != nil {
-		if v.permitted.Err() != nil {
-			f.waste.add(1)
-		}
 		v.end.Aborted = true // our own doing, so it is not a try
 		return false
 	}
-	f.waste.add(-1)
 	v.end.Tried++
 	v.busy += v.lastEnd.Sub(start)
 	if err != nil {
