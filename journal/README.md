@@ -38,6 +38,7 @@ how they stand now, and explains the words.
 | [Leases and the reaper](leases-and-the-reaper.md) | Plain keys, because etcd's own leases evicted healthy workers |
 | [Ending a dead lease](ending-a-dead-lease.md) | A restarted worker proves its predecessor dead, and does not wait out its lease |
 | [Answering a cancel](answering-a-cancel.md) | The answer waits until the holder has stopped |
+| [Aborts under starvation](aborts-under-starvation.md) | Lapsed loans cut slow requests short; two remedies gained too little |
 
 ## Fair shares, and politeness
 | | decided |
@@ -50,6 +51,7 @@ how they stand now, and explains the words.
 | [Loans and tickets](gate-loans-and-tickets.md) | A host that one crawl wants is lent to it; one that several want is given out turn by turn |
 | [Politeness through faults](gate-through-faults.md) | A new leader relearns who has which host, and assumes the worst of leases that were lost |
 | [Passing on a Retry-After](passing-on-a-retry-after.md) | Whoever sees one tells the gate, through any coordinator and without a lease; and what no system could promise |
+| [Waiting at a shared host](waiting-at-a-shared-host.md) | Connections are staggered where limits differ, and turns grow where messages are slow |
 
 ## Keeping crawls apart
 | | decided |

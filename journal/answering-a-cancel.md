@@ -33,7 +33,7 @@ the wait, and passes on 100 with it. The price: cancelling a crawl whose holder 
   about that end. A process that gets no CPU cannot close a socket, any more than a frozen one can. A wider margin would make
   that rarer and every recovery slower, so it stays.
 - Overload wastes work. Over 40% of those runs' requests were aborted, against 9 to 16% with CPU to spare, where most are
-  the giants' open requests at the end. We take it to be loans that were renewed too late, and did not check.
+  the giants' open requests at the end. We take it to be loans that were renewed too late, and did not check. ([They are](aborts-under-starvation.md).)
 
 ## Two holes, closed later
 The argument above was that 2 s of waiting and the contract's 2 s outlast a lease. It had two gaps.

@@ -37,6 +37,9 @@ type Agent struct {
 	untold   int      // entries that this epoch's gate may not know
 	complete bool     // this epoch's gate is known to have heard of every entry
 	retryAt  instant
+
+	sentAt    instant       // of the latest request
+	roundTrip time.Duration // a moving mean
 }
 
 // NewAgent returns the agent of a lease. It calls notify when it has something
@@ -68,7 +71,7 @@ func (a *Agent) Request(now time.Time, leaderEpoch int64) *wire.GateRequest {
 	a.resend()
 	a.follow(leaderEpoch)
 	a.sequence++
-	a.retryAt = never
+	a.retryAt, a.sentAt = never, at
 	a.inFlight = a.outbox.take()
 
 	req := &wire.GateRequest{Lease: a.lease, Epoch: a.epoch, Sequence: a.sequence, Answered: a.answered}
@@ -105,6 +108,7 @@ func (a *Agent) Deliver(now time.Time, reply *wire.GateReply) {
 		return
 	}
 	a.answered, a.complete = a.sequence, a.untold == 0
+	a.roundTrip = blend(a.roundTrip, at-a.sentAt, 4)
 	for _, e := range a.inFlight {
 		if e.gone && e.posted == unposted {
 			e.table.forget(e)

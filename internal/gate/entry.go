@@ -254,10 +254,11 @@ func (e *entry) begin(at instant) *Turn {
 		turn.overdue = turn.begin + turnPatience<<s.strikes
 		// Resting within a turn would idle a host that others could use sooner.
 		if length = 0; l.delay <= s.limits.delay {
-			// Waiting for a slot idles the host too, so it must be a small part of the turn.
-			length = min(20*s.slotWait, s.longestTurn(e.table.weight))
+			// The wait for a slot, and the round trip that passes the host on, idle it too.
+			// So they must be a small part of the turn.
+			length = min(20*(s.slotWait+e.table.agent.roundTrip), s.longestTurn(e.table.weight))
 			turn.overdue += max(length-quantum, 0)
-			if l.delay < lead { // and so do the messages that pass it on
+			if l.delay < lead { // the doorbell and the call have no rest to hide in
 				length = max(length, quantum)
 			}
 		}

@@ -83,8 +83,35 @@ func TestCrawlWithALongerRestGetsItsTurns(t *testing.T) {
 	c := s.crawl(timid)
 	s.run(time.Minute)
 	own, all := s.busy(c, timid, 5*second, s.now), s.busy(nil, bold, 5*second, s.now)
-	if t.Logf("it made %.3f of the requests that it may, and all %.3f", own, all); own < 0.93 || all < 0.98 {
-		t.Fail()
+	t.Logf("it made %.3f of the requests that it may, and all %.3f", own, all)
+	if own < 0.93 || all < 0.98 {
+		t.Error("too few")
+	}
+}
+
+// These crawls need two thirds of the host's time. A round trip for each request would take the rest.
+func TestSlowMessagesDoNotSwampAPopularHost(t *testing.T) {
+	for _, oneWay := range []time.Duration{ms, 25 * ms, 50 * ms} {
+		s := oneSite(t, simConfig{seed: 1, oneWay: oneWay}, site{latency: 72 * ms})
+		for i := range 1000 {
+			c := simCrawl{Policy: Policy{1 + i%10, 1, 100 * ms}, hosts: []string{"a"}, pages: 7}
+			s.after(s.between(0, 1760*second), func() { s.add(c) })
+		}
+		s.run(time.Hour)
+		done := map[string]time.Duration{}
+		for _, r := range s.log {
+			done[r.crawl] = r.end
+		}
+		var starts, lives []time.Duration
+		for _, c := range s.crawls {
+			starts, lives = append(starts, s.start(c)), append(lives, done[c.name]-c.arrived)
+		}
+		slices.Sort(starts)
+		slices.Sort(lives)
+		t.Logf("messages of up to %v: start p99 %v; finished after p50 %v, p99 %v", oneWay, starts[989], lives[500], lives[989])
+		if starts[989] > 2*second || lives[500] > 5*second {
+			t.Error("too slow")
+		}
 	}
 }
 
