@@ -2,8 +2,8 @@
 //
 // A crawl's archive is one stream of WARC records that only ever grows: first
 // the part that has been sealed into ordinary WARC files, then the spans that
-// still lie in packs. Sealing moves bytes without changing their offsets, so a
-// reader whose pack has been collected just looks the offset up again.
+// still lie in packs. Sealing and repacking move bytes without changing their
+// offsets, so a reader whose pack has been collected just looks the offset up again.
 package archive
 
 import (
@@ -115,7 +115,7 @@ func (m Manifest) spans(ctx context.Context, s store.Store) ([]*wire.Span, error
 		if err != nil {
 			return nil, err
 		}
-		spans = append(spans, log.Spans(m.Head.SealedBytes)...)
+		spans = append(spans, pack.Join(log.Spans(m.Head.SealedBytes))...)
 	}
 	var end int64
 	for _, span := range spans {

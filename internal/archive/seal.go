@@ -26,10 +26,10 @@ import (
 
 const (
 	// A file of up to wholeBytes is read once and held in memory, however often the
-	// store asks for it. A larger one passes through a window of one span's size.
+	// store asks for it. A larger one passes through two windows of one span's size.
 	wholeBytes = 16 << 20
 	// parallelReads is how many spans a sealer reads at once.
-	parallelReads = 8
+	parallelReads = 32
 	// digestBytes is the most that is hashed in one turn at the CPU: half a millisecond.
 	digestBytes = 256 << 10
 )
@@ -71,10 +71,12 @@ func (s Sealer) Seal(ctx context.Context, job *wire.Job) (*wire.SealRequest, err
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithCancel(ctx) // ends any reading ahead
+	defer cancel()
 	start := job.Head.SealedBytes
 	name := fileName(job.Crawl, start)
 	info := warc.Info(job.Crawl, path.Base(name), time.Now())
-	d := &draft{ctx: ctx, sealer: s, info: info, spans: spans, md5: md5.New(), sha1: sha1.New()}
+	d := &draft{ctx: ctx, sealer: s, info: info, spans: pack.Join(spans), md5: md5.New(), sha1: sha1.New()}
 	length := spanEnd(spans[len(spans)-1]) - start
 	d.size = int64(len(info)) + length
 	if err := s.Store.Put(ctx, name, d, d.size); err != nil {
@@ -133,12 +135,11 @@ type draft struct {
 	spans  []*wire.Span
 	size   int64
 
-	mu          sync.Mutex
-	window      []byte // whole spans
-	windowStart int64  // in the archive
-	digested    int64  // bytes of the file
-	md5, sha1   hash.Hash
-	blocks      pack.Splitter
+	mu            sync.Mutex
+	current, next *window // the next is read while the current one is sent
+	digested      int64   // bytes of the file
+	md5, sha1     hash.Hash
+	blocks        pack.Splitter
 }
 
 // ReadAt implements io.ReaderAt.
@@ -168,16 +169,48 @@ func (d *draft) from(offset int64) ([]byte, error) {
 		return d.info[offset:], nil
 	}
 	at := d.spans[0].Start + offset - int64(len(d.info))
-	if at < d.windowStart || at >= d.windowStart+int64(len(d.window)) {
+	if !d.current.holds(at) {
 		if err := d.moveWindow(at); err != nil {
 			return nil, err
 		}
 	}
-	data := d.window[at-d.windowStart:]
+	data := d.current.data[at-d.current.start:]
 	return data[:min(len(data), digestBytes)], nil
 }
 
+// A window is a run of whole spans. Its data and err may be used once it is done.
+type window struct {
+	start int64 // in the archive
+	data  []byte
+	done  chan struct{}
+	err   error
+}
+
+func (w *window) end() int64 { return w.start + int64(len(w.data)) }
+
+func (w *window) holds(at int64) bool { return w != nil && w.start <= at && at < w.end() }
+
 func (d *draft) moveWindow(at int64) error {
+	var spare []byte
+	if d.current != nil {
+		spare = d.current.data
+	}
+	w := d.next
+	if !w.holds(at) {
+		w, spare = d.read(at, spare), nil
+	}
+	d.current, d.next = nil, nil
+	if <-w.done; w.err != nil {
+		return w.err
+	}
+	if d.current = w; w.end() < spanEnd(d.spans[len(d.spans)-1]) {
+		d.next = d.read(w.end(), spare)
+	}
+	return nil
+}
+
+// read starts filling a window, in buffer's memory, from the span that holds at.
+func (d *draft) read(at int64, buffer []byte) *window {
 	spans := d.spans
 	if d.size > wholeBytes {
 		spans = spans[sort.Search(len(spans), func(i int) bool { return spanEnd(spans[i]) > at }):]
@@ -185,21 +218,19 @@ func (d *draft) moveWindow(at int64) error {
 	}
 	start := spans[0].Start
 	length := int(spanEnd(spans[len(spans)-1]) - start)
-	window := slices.Grow(d.window[:0], length)[:length]
-	d.window = nil
-
-	reads, ctx := errgroup.WithContext(d.ctx)
-	reads.SetLimit(parallelReads)
-	for _, span := range spans {
-		reads.Go(func() error {
-			return pack.ReadInto(ctx, d.sealer.Store, span.Ref, window[span.Start-start:spanEnd(span)-start])
-		})
-	}
-	if err := reads.Wait(); err != nil {
-		return err
-	}
-	d.window, d.windowStart = window, start
-	return nil
+	w := &window{start: start, data: slices.Grow(buffer[:0], length)[:length], done: make(chan struct{})}
+	go func() {
+		defer close(w.done)
+		reads, ctx := errgroup.WithContext(d.ctx)
+		reads.SetLimit(parallelReads)
+		for _, span := range spans {
+			reads.Go(func() error {
+				return pack.ReadInto(ctx, d.sealer.Store, span.Ref, w.data[span.Start-start:spanEnd(span)-start])
+			})
+		}
+		w.err = reads.Wait()
+	}()
+	return w
 }
 
 // digest takes the file's next bytes, which lie all in its warcinfo record or all after it.

@@ -9,8 +9,11 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -38,13 +41,17 @@ func commitRuns(t testing.TB, s store.Store, sizes ...int) (*wire.Head, []byte) 
 		}
 		all = append(all, run...)
 	}
+	return commitLog(t, s, entry, len(all)), all
+}
+
+func commitLog(t testing.TB, s store.Store, entry *wire.LogEntry, archiveBytes int) *wire.Head {
 	log, err := proto.Marshal(&wire.Log{Entries: []*wire.LogEntry{entry}})
 	w := pack.NewWriter(pack.Name(1, "log"))
-	position := &wire.Position{Sequence: 1, ArchiveBytes: int64(len(all)), Log: []*wire.Ref{w.Section(log)}}
+	position := &wire.Position{Sequence: 1, ArchiveBytes: int64(archiveBytes), Log: []*wire.Ref{w.Section(log)}}
 	if err = errors.Join(err, w.Upload(t.Context(), s)); err != nil {
 		t.Fatal(err)
 	}
-	return &wire.Head{Position: position}, all
+	return &wire.Head{Position: position}
 }
 
 func plainSealer(s store.Store) Sealer {
@@ -121,4 +128,75 @@ func BenchmarkSeal(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+// commitPages stores spans of one size, so many side by side in each object.
+func commitPages(t testing.TB, s store.Store, objects, spans, size int) (*wire.Head, []byte) {
+	all, entry := make([]byte, objects*spans*size), &wire.LogEntry{Sequence: 1}
+	rand.NewChaCha8([32]byte{}).Read(all)
+	for object := range objects {
+		w := pack.NewWriter(pack.Name(1, fmt.Sprint(object)))
+		for range spans {
+			start := len(entry.Spans) * size
+			entry.Spans = append(entry.Spans, &wire.Span{Start: int64(start), Ref: w.Section(all[start : start+size])})
+		}
+		if err := w.Upload(t.Context(), s); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return commitLog(t, s, entry, len(all)), all
+}
+
+// A distantStore takes a while over each read.
+type distantStore struct {
+	store.Store
+	latency time.Duration
+	reads   atomic.Int64
+}
+
+func (s *distantStore) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	s.reads.Add(1)
+	time.Sleep(s.latency)
+	return s.Store.Get(ctx, name, offset, length)
+}
+
+func TestSpansThatLieSideBySideCostOneRead(t *testing.T) {
+	s := &distantStore{Store: storetest.New()}
+	head, want := commitPages(t, s, 3, 30, 200_001) // each object is too large for one read
+	reader, err := Open(t.Context(), s, func(context.Context) (Manifest, error) { return Manifest{Head: head}, nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	if got, err := io.ReadAll(reader); err != nil || !bytes.HasSuffix(got, want) || s.reads.Swap(0) != 1+6 {
+		t.Errorf("the download differs, or took too many reads: %v", err)
+	}
+	request, err := plainSealer(s).Seal(t.Context(), &wire.Job{Crawl: "c", Head: head, FileBytes: 1 << 30})
+	if err != nil || request.Spans != 90 || request.File.Crcs[0] != pack.Checksum(0, want[:pack.SpanBytes]) || s.reads.Load() != 1+6 {
+		t.Errorf("after %d reads: %v, %v", s.reads.Load(), request, err)
+	}
+}
+
+// BenchmarkSealGiant seals sections of 200 KB, each from a pack of its own, with
+// 15 ms added to every read. It needs Ceph: see scripts/ceph.sh.
+func BenchmarkSealGiant(b *testing.B) {
+	location := os.Getenv("FAIRSHARE_TEST_S3")
+	if location == "" {
+		b.Skip("set FAIRSHARE_TEST_S3")
+	}
+	s, err := store.Open(b.Context(), location)
+	if err != nil {
+		b.Fatal(err)
+	}
+	head, all := commitPages(b, s, 1000, 1, 200_000)
+	distant := &distantStore{Store: s, latency: 15 * time.Millisecond}
+	sealer := plainSealer(&store.Yielding{Store: distant})
+	b.SetBytes(int64(len(all)))
+	for b.Loop() {
+		request, err := sealer.Seal(b.Context(), &wire.Job{Crawl: "c", Head: head, FileBytes: 1 << 30})
+		if err = errors.Join(err, s.Delete(b.Context(), request.GetFile().GetObject())); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(distant.reads.Load())/float64(b.N), "reads/op")
 }

@@ -28,8 +28,11 @@ const (
 	maxRequestBytes = 4 << 30
 	// A larger upload is repeated if it stalls, but never sent twice at once.
 	maxHedgedBytes = 16 << 20
-	listPage       = 1000
-	openTimeout    = 2 * time.Second
+	// A larger one is signed chunk by chunk as it is sent, which costs the gateway more
+	// but reads it only once. A file that is being sealed is read from this same store.
+	maxPrehashedBytes = 16 << 20
+	listPage          = 1000
+	openTimeout       = 2 * time.Second
 )
 
 // s3 keeps objects in a bucket, which any of several gateways serves.
@@ -110,7 +113,7 @@ func (s *s3) makeBucket(t try) error {
 // part is a range of an object, and its digest, which the store checks.
 type part struct {
 	offset, size int64
-	digest       string
+	digest       string // empty if the part is signed as it is sent
 }
 
 func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
@@ -137,6 +140,9 @@ func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64)
 
 // digest divides an object into parts, most often one, and hashes each.
 func (s *s3) digest(ctx context.Context, data io.ReaderAt, size int64) ([]part, error) {
+	if size > maxPrehashedBytes && size <= s.partBytes {
+		return []part{{size: size}}, nil
+	}
 	buffer := s.buffers.Get().(*[copyBytes]byte)
 	defer s.buffers.Put(buffer)
 	var parts []part
@@ -157,9 +163,12 @@ func (s *s3) digest(ctx context.Context, data io.ReaderAt, size int64) ([]part, 
 func (s *s3) upload(t try, name string, data io.ReaderAt, parts []part) (err error) {
 	body := func(p part) io.Reader { return progressReader{io.NewSectionReader(data, p.offset, p.size), t.progress} }
 	// The option only stops the library from hashing a second time.
-	options := minio.PutObjectOptions{DisableContentSha256: true}
+	options := minio.PutObjectOptions{DisableContentSha256: parts[0].digest != ""}
 	if p := parts[0]; len(parts) == 1 {
 		_, err := t.client.PutObject(t.ctx, s.bucket, name, body(p), p.size, "", p.digest, options)
+		if p.digest == "" && errorCode(err) == minio.SignatureDoesNotMatch {
+			return fmt.Errorf("a chunk was damaged on its way, or the keys are wrong: %v", err) // and so not final
+		}
 		return err
 	}
 	id, err := t.client.NewMultipartUpload(t.ctx, s.bucket, name, options)

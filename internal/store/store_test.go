@@ -263,18 +263,23 @@ func TestS3OpenedWhileDownMakesItsBucketLater(t *testing.T) {
 
 func TestS3NeverStoresAnUploadDamagedOnItsWay(t *testing.T) {
 	var damaged atomic.Bool
+	var at atomic.Int64 // from the end, if negative
 	s := open(t, viaProxy(t, func(r *http.Request) bool {
 		if r.ContentLength > 1000 && !damaged.Swap(true) {
 			body, _ := io.ReadAll(r.Body)
-			body[500] ^= 1
+			body[(len(body)+int(at.Load()))%len(body)] ^= 1
 			r.Body = io.NopCloser(bytes.NewReader(body))
 		}
 		return true
 	}))
-	data := content(100_000)
-	put(t, s, "a", data)
-	if got, err := get(t.Context(), s, "a", 0, -1); err != nil || !bytes.Equal(got, data) || !damaged.Load() {
-		t.Errorf("read back other bytes, or %v", err)
+	for _, damage := range []struct{ size, at int }{{100_000, 500}, {17 << 20, 500}, {17 << 20, 9 << 20}, {17<<20 + 999, -500}} {
+		at.Store(int64(damage.at))
+		damaged.Store(false)
+		name, data := fmt.Sprintf("%d_%d", damage.size, damage.at), content(damage.size)
+		put(t, s, name, data)
+		if got, err := get(t.Context(), s, name, 0, -1); err != nil || !bytes.Equal(got, data) || !damaged.Load() {
+			t.Errorf("%+v: read back other bytes, or %v", damage, err)
+		}
 	}
 }
 
