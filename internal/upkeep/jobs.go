@@ -3,6 +3,7 @@ package upkeep
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -18,7 +19,7 @@ const (
 	// store requests that a download costs.
 	sealSpans = 2000
 	// A fast crawl is not repacked, and keeps alive every pack that it shares. So after
-	// promptAge a file is sealed even if it has only one in promptPart of its size.
+	// about promptAge a file is sealed even if it has only one in promptPart of its size.
 	promptAge, promptPart = 2 * time.Minute, 10
 	// workWait is the longest that a runner waits for a job.
 	workWait = 5 * time.Second
@@ -53,7 +54,8 @@ type waiter struct {
 // tended is what the leader has noticed about one root.
 type tended struct {
 	ledger.Root
-	unsealedSince time.Time // when this term first saw what is unsealed now
+	unsealedSince time.Time     // when this term first saw what is unsealed now
+	promptAge     time.Duration // scattered, so that crawls which start together are not sealed together
 	dueSince      time.Time
 	running       bool
 	restUntil     time.Time // no plan that began before this may give it a job
@@ -127,7 +129,7 @@ func (j *jobs) review(now time.Time, roots []ledger.Root) (done []string) {
 
 func (c *tended) observe(now time.Time, root ledger.Root) {
 	if c.Head == nil || c.unsealed() == 0 || c.Head.SealedBytes != root.Head.SealedBytes {
-		c.unsealedSince = now
+		c.unsealedSince, c.promptAge = now, promptAge/2+rand.N(promptAge)
 	}
 	c.Root = root
 }
@@ -141,7 +143,7 @@ func (c *tended) needsJob(now time.Time, p Policy) bool {
 	}
 	size, age := c.unsealed(), now.Sub(c.unsealedSince)
 	return size > 0 && (size >= p.SealBytes || age >= p.SealAge || head.Position.Spans-head.SealedSpans >= sealSpans ||
-		size >= p.SealBytes/promptPart && age >= promptAge)
+		size >= p.SealBytes/promptPart && age >= c.promptAge)
 }
 
 func (j *jobs) startLocked(r runner) *wire.Job {

@@ -396,8 +396,8 @@ func TestFastCrawlIsSealedLongBeforeASlowOne(t *testing.T) {
 		for must(w.ledger.Crawl(w.ctx, fast.id)).Head.Position.GetArchiveBytes() < 3000 {
 			fast.commit(0, wire.Ending_KEEP)
 		}
-		for _, want := range []int{0, 1} {
-			time.Sleep(90 * time.Second)
+		for want, after := range []time.Duration{55 * time.Second, 130 * time.Second} {
+			time.Sleep(after)
 			if files, _ := w.objects("warc/"); len(files) != want || want > 0 && !strings.HasPrefix(files[0], archive.Folder(fast.id)) {
 				w.Errorf("want %d files of %s, got %v", want, fast.id, files)
 			}

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -14,8 +15,8 @@ import (
 )
 
 const (
-	// repackGenerations is how often a worker repacks: each minute by default, which
-	// is before the collector's floor reaches the packs that it leaves behind.
+	// repackGenerations is how often a worker repacks, on average: each minute by default,
+	// which is before the collector's floor reaches the packs that it leaves behind.
 	repackGenerations = 4
 	// A crawl is slow while its archive grows by no more than this in a second.
 	// Faster ones would cost too much to copy, and are soon sealed.
@@ -135,14 +136,18 @@ func (r *repacker) repack(now time.Time, w *pack.Writer, upload func() error) er
 	return nil
 }
 
+// awaitRepack returns when a repack is due, or false if the lease ends first.
+func (t *tenure) awaitRepack() bool {
+	generation := max(time.Second, time.Duration(t.generationMS.Load())*time.Millisecond)
+	// Workers that start together must not repack together.
+	period := repackGenerations * generation
+	due := time.Now().Add(period/2 + rand.N(period))
+	// Less than a generation of records would not repay its copying, however short memory is.
+	return wait.Sleep(t.ctx, generation) && t.repacker.crowded.await(t.ctx, due) && wait.Sleep(t.ctx, t.background.Left())
+}
+
 func (t *tenure) runRepacker() {
-	for {
-		// A shorter run of records would not repay its copying, however short memory is.
-		generation := max(time.Second, time.Duration(t.generationMS.Load())*time.Millisecond)
-		if !wait.Sleep(t.ctx, generation) || !t.repacker.crowded.await(t.ctx, time.Now().Add((repackGenerations-1)*generation)) ||
-			!wait.Sleep(t.ctx, t.background.Left()) {
-			return
-		}
+	for t.awaitRepack() {
 		// It is named ahead, since a commit that found it too old would lose its pages.
 		w := pack.NewWriter(t.nameAhead(2 * repackTimeout))
 		err := t.repacker.repack(time.Now(), w, func() error {
