@@ -209,6 +209,9 @@ func TestASecondCrashDuringARejoinDoesNotWedge(t *testing.T) {
 func TestEmptyMembersNeverFoundASecondCluster(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
+	// The operator will give up a and c. A write without a shows that b's disk has everything.
+	c.kill(c.nodes[0])
+	c.write(c.nodes[1], 1)
 	c.kill(c.nodes...)
 	restore := c.backup(c.nodes[1])
 	c.wipe(c.nodes...)
