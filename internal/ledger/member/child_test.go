@@ -57,6 +57,9 @@ func runChild(encoded string) error {
 		os.Stdin.Read(make([]byte, 1))
 		os.Exit(1)
 	}()
+	// If the shell that put the test in the background ends, a frozen child is hung up on.
+	// The others would then wait for it, as they should, until the test gave up.
+	signal.Ignore(syscall.SIGHUP)
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
 	if cfg.Unguarded {
