@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/pack"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -26,6 +28,9 @@ const (
 	// logsPerPass is how many logs are read for each generation, on average, at most.
 	// With more to read, some generations have no pass.
 	logsPerPass = 2500
+	// logsPerSecond spreads those reads out. All at once, they would take every core
+	// of the leader for seconds, and every call to the ledger would wait for that.
+	logsPerSecond, logsAtOnce = 1000, 100
 	// unswept stands for the survivors of a generation that has to be listed.
 	unswept = math.MaxInt
 )
@@ -38,6 +43,7 @@ const (
 type collector struct {
 	cfg         Config
 	seed        maphash.Seed
+	pace        *rate.Limiter // of reading logs
 	advanced    chan struct{} // a generation has begun
 	owedReads   atomic.Int64  // of logs, that no generation has made up for
 	owedListing int           // likewise of objects, in the last listing of all
@@ -63,7 +69,10 @@ type marks struct {
 }
 
 func newCollector(cfg Config) *collector {
-	return &collector{cfg: cfg, seed: maphash.MakeSeed(), advanced: make(chan struct{}, 1), survivors: map[int64]int{}}
+	return &collector{
+		cfg: cfg, seed: maphash.MakeSeed(), pace: rate.NewLimiter(logsPerSecond, logsAtOnce),
+		advanced: make(chan struct{}, 1), survivors: map[int64]int{},
+	}
 }
 
 func (c *collector) markOf(name string) mark {
@@ -150,6 +159,9 @@ func (c *collector) needs(ctx context.Context, head *wire.Head) ([]mark, error) 
 		return needed, nil
 	}
 	c.owedReads.Add(1)
+	if err := c.pace.Wait(ctx); err != nil {
+		return nil, err
+	}
 	log, err := pack.ReadLog(ctx, c.cfg.Store, head.Position)
 	if err != nil {
 		return nil, err

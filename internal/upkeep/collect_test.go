@@ -3,7 +3,10 @@ package upkeep
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -12,33 +15,51 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
+func TestMarkingManyLogsLeavesTheLeaderTimeForOtherWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := storetest.New()
+		roots, floor := oldCrawls(t, s, 10_000, 15)
+		began := time.Now()
+		if _, err := newCollector(Config{Store: s}).mark(t.Context(), roots, floor); err != nil {
+			t.Fatal(err)
+		}
+		if took := time.Since(began); took < 9*time.Second || took > DefaultPolicy().CollectEvery {
+			t.Errorf("10,000 logs were read in %v, want them spread over part of a period", took)
+		}
+	})
+}
+
 // BenchmarkMark is the design target at its worst: every one of 10,000 crawls is
 // old, and halfway to being sealed. Ten share each of a million packs.
 func BenchmarkMark(b *testing.B) {
-	const crawls, spans = 10_000, 1000
 	s := storetest.New()
-	var roots []ledger.Root
+	roots, floor := oldCrawls(b, s, 10_000, 1000)
+	c := newCollector(Config{Store: s})
+	c.pace.SetLimit(rate.Inf)
+	for b.Loop() {
+		if _, err := c.mark(b.Context(), roots, floor); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(s.Stats().GetBytes)/1e6/float64(b.N), "MB-read/op")
+}
+
+func oldCrawls(t testing.TB, s *storetest.Store, crawls int, spans int64) (roots []ledger.Root, floor int64) {
 	for worker := range crawls / 10 {
 		entry := &wire.LogEntry{Sequence: 1}
-		for i := range int64(spans) {
+		for i := range spans {
 			ref := &wire.Ref{Object: pack.Name(1+i/15, fmt.Sprintf("%012d-%d", worker, i)), Length: 7000, Crc: 1}
 			entry.Spans = append(entry.Spans, &wire.Span{Start: i * ref.Length, Ref: ref})
 		}
 		log, _ := proto.Marshal(&wire.Log{Entries: []*wire.LogEntry{entry}})
 		w := pack.NewWriter(pack.Name(spans/15+1, fmt.Sprint(worker)))
 		position := &wire.Position{Sequence: 1, ArchiveBytes: spans * 7000, OldestGeneration: 1, Log: []*wire.Ref{w.Section(log)}}
-		if err := w.Upload(b.Context(), s); err != nil {
-			b.Fatal(err)
+		if err := w.Upload(t.Context(), s); err != nil {
+			t.Fatal(err)
 		}
 		for range 10 {
 			roots = append(roots, ledger.Root{Head: &wire.Head{Holder: "worker", Position: position}})
 		}
 	}
-	c := newCollector(Config{Store: s})
-	for b.Loop() {
-		if _, err := c.mark(b.Context(), roots, spans/15); err != nil {
-			b.Fatal(err)
-		}
-	}
-	b.ReportMetric(float64(s.Stats().GetBytes)/1e6/float64(b.N), "MB-read/op")
+	return roots, spans/15 + 1
 }
