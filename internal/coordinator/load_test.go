@@ -9,17 +9,22 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator"
 	"github.com/harborlight/fairshare/internal/ports/portstest"
-	"github.com/harborlight/fairshare/internal/rpc"
-	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/upkeep"
 )
 
 // configVariable makes the test binary a coordinator, so that each has a process
@@ -37,43 +42,49 @@ func TestMain(m *testing.M) {
 }
 
 // BenchmarkDesignTarget puts the design target's calls on three coordinator
-// processes: 1,000 workers that hold 10,000 crawls, 50 new crawls a second, one
-// burst of 300, and users who poll. The workers fetch nothing. Run it with
-// -benchtime 1x.
+// processes for a minute: 1,000 workers that hold 10,000 crawls, of which 100 are
+// giants that borrow every spare slot; 50 new crawls a second, and one burst of 300;
+// and 2,000 tenants who poll each crawl every 5 s. The workers fetch nothing. Run it
+// with -benchtime 1x.
 func BenchmarkDesignTarget(b *testing.B) {
-	const workers, crawls, span = 1000, 10_000, 20 * time.Second
+	const workers, tenants, crawls, giants, span = 1000, 2000, 10_000, 100, time.Minute
 	ctx, cancel := context.WithCancel(b.Context())
 	l := &load{ctx: ctx, samples: map[string][]time.Duration{}}
 	defer func() { cancel(); l.tasks.Wait() }()
+	defer debug.SetGCPercent(debug.SetGCPercent(4000)) // or our own pauses would count as theirs
 	pids := l.startCoordinators(b)
 	for i := range workers {
 		l.startWorker(i)
 	}
-	ids := make([]string, crawls)
-	var filling sync.WaitGroup
-	for part := range slices.Chunk(ids, crawls/20) {
-		filling.Go(func() {
-			for i := range part {
-				part[i] = l.submit("")
-			}
-		})
+	tokens := fill(tenants, l.addTenant)
+	ids := fill(crawls, func(i int) string {
+		if i%(crawls/giants) == 0 {
+			return l.submit(tokens[i%tenants], "giant")
+		}
+		return l.submit(tokens[i%tenants], "steady")
+	})
+	l.offer(20*time.Millisecond, func() { l.submit(tokens[rand.N(tenants)], "start") })
+	l.offer(200*time.Millisecond, func() { l.get("list", secret, "/v1/crawls?limit=100") })
+	for i, id := range ids {
+		l.repeat(5*time.Second, func() { l.get("status", tokens[i%tenants], "/v1/crawls/"+id) })
 	}
-	filling.Wait()
-	time.Sleep(3 * time.Second)
+	time.Sleep(20 * time.Second)
 
+	runtime.GC()
+	b.Log("measuring at", l.apis)
 	l.measure(true)
 	before := cpuSeconds(pids)
-	l.offer(20*time.Millisecond, func() { l.submit("start") })
-	l.offer(2*time.Millisecond, func() { l.get("status", "/v1/crawls/"+ids[rand.N(crawls)]) })
-	l.offer(100*time.Millisecond, func() { l.get("list", "/v1/crawls?state=running&limit=100") })
 	time.Sleep(span / 2)
 	for range 300 {
-		l.tasks.Go(func() { l.submit("burst") })
+		l.tasks.Go(func() { l.submit(tokens[0], "burst") })
 		time.Sleep(time.Second / 400)
 	}
 	time.Sleep(span/2 - 750*time.Millisecond)
 	cores := cpuSeconds(pids)
 	l.measure(false)
+	for _, pid := range pids { // before they complain that the workers have gone
+		check(syscall.Kill(pid, syscall.SIGKILL))
+	}
 
 	for i := range cores {
 		cores[i] = (cores[i] - before[i]) / span.Seconds()
@@ -91,11 +102,24 @@ func BenchmarkDesignTarget(b *testing.B) {
 	fmt.Println(strings.Join(lines, "\n"))
 }
 
+// fill returns the results of n calls, of which 20 run at once.
+func fill(n int, call func(i int) string) []string {
+	results := make([]string, n)
+	var calls errgroup.Group
+	calls.SetLimit(20)
+	for i := range results {
+		calls.Go(func() error { results[i] = call(i); return nil })
+	}
+	check(calls.Wait())
+	return results
+}
+
 type load struct {
 	ctx   context.Context
 	tasks sync.WaitGroup
 	apis  []string
-	pool  *rpc.Pool
+	store store.Store
+	logs  sync.Map // see position
 
 	mu        sync.Mutex
 	measuring bool
@@ -121,10 +145,12 @@ func (l *load) record(name string, began time.Time, ok bool) {
 
 func (l *load) startCoordinators(b *testing.B) (pids []int) {
 	peers, storeURL := map[string]string{"a": portstest.Coordinator(b), "b": portstest.Coordinator(b), "c": portstest.Coordinator(b)}, "file://"+b.TempDir()
+	policy := upkeep.DefaultPolicy()
+	policy.Grace = 0 // so that every log is old enough to be read by the collector
 	for name, address := range peers {
-		cfg := coordinator.Config{Name: name, Dir: b.TempDir(), Listen: address, Peers: peers, StoreURL: storeURL, Secret: secret}
+		cfg := coordinator.Config{Name: name, Dir: b.TempDir(), Listen: address, Peers: peers, StoreURL: storeURL, Secret: secret, Upkeep: policy}
 		process := exec.Command(os.Args[0])
-		process.Env = append(os.Environ(), configVariable+"="+string(must(json.Marshal(cfg))), "GOMAXPROCS=4")
+		process.Env = append([]string{configVariable + "=" + string(must(json.Marshal(cfg))), "GOMAXPROCS=8", "GOGC=300"}, os.Environ()...)
 		process.Stderr = os.Stderr
 		check(process.Start())
 		b.Cleanup(func() { _, _ = process.Process.Kill(), process.Wait() })
@@ -133,9 +159,9 @@ func (l *load) startCoordinators(b *testing.B) (pids []int) {
 	for _, address := range l.apis {
 		await(b, address, "/healthz", http.StatusOK, nil)
 	}
-	l.pool = rpc.NewPool(must(rpc.NewSecurity(secret)))
-	b.Cleanup(l.pool.Close)
-	http.DefaultTransport.(*http.Transport).MaxIdleConnsPerHost = 64
+	l.store = must(store.Open(l.ctx, storeURL))
+	http.DefaultTransport.(*http.Transport).MaxIdleConnsPerHost = 1024
+	http.DefaultTransport.(*http.Transport).MaxIdleConns = 0
 	return pids
 }
 
@@ -164,104 +190,24 @@ func (l *load) repeat(interval time.Duration, do func()) {
 	})
 }
 
-// submit names a crawl after its series and the time, for its holder to measure.
-func (l *load) submit(series string) string {
+func (l *load) addTenant(i int) (token string) {
+	var created api.Credentials
+	must(call(l.apis[i%3], "POST", "/v1/tenants", fmt.Sprintf(`{"name": "t%d"}`, i), &created))
+	return created.Token
+}
+
+// submit names a crawl after the time and its series, for its holder to measure.
+func (l *load) submit(token, series string) string {
 	var created api.Crawl
 	began := time.Now()
 	body := fmt.Sprintf(`{"name": "%d %s", "seeds": ["http://news.test/"]}`, began.UnixNano(), series)
-	_, _ = call(l.apis[rand.N(3)], "POST", "/v1/crawls", body, &created)
+	_, _ = callAs(token, l.apis[rand.N(3)], "POST", "/v1/crawls", body, &created)
 	l.record("submit", began, created.ID != "")
 	return created.ID
 }
 
-func (l *load) get(name, path string) {
+func (l *load) get(name, token, path string) {
 	began := time.Now()
-	response, err := call(l.apis[rand.N(3)], "GET", path, "", nil)
+	response, err := callAs(token, l.apis[rand.N(3)], "GET", path, "", nil)
 	l.record(name, began, err == nil && response.StatusCode == http.StatusOK)
-}
-
-// holder makes a worker's calls.
-type holder struct {
-	*load
-	lease  *wire.Lease
-	ledger rpc.LedgerClient
-
-	mu     sync.Mutex
-	leader string
-	held   map[string]*wire.Assignment
-}
-
-func (l *load) startWorker(i int) {
-	name := fmt.Sprint("worker-", i)
-	h := &holder{
-		load: l, lease: &wire.Lease{Id: name, Name: name, Slots: 64}, held: map[string]*wire.Assignment{},
-		ledger: rpc.NewLedgerClient(l.pool.Conn(must(rpc.NodeAddress(l.apis[i%3])))),
-	}
-	l.repeat(500*time.Millisecond, h.renew)
-	l.repeat(500*time.Millisecond, h.report)
-	l.repeat(time.Second, h.commit)
-	l.repeat(time.Millisecond, h.watch)
-}
-
-func (h *holder) renew() {
-	began := time.Now()
-	reply, err := h.ledger.Renew(h.ctx, &wire.RenewRequest{Lease: h.lease, First: true})
-	h.record("renew", began, err == nil && !reply.Expired)
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.leader = reply.GetLeaderAddress()
-}
-
-func (h *holder) report() {
-	usage := &wire.Usage{Lease: h.lease.Id}
-	h.mu.Lock()
-	leader := h.leader
-	for id := range h.held {
-		usage.Demands = append(usage.Demands, &wire.Demand{Crawl: id, Weight: 1, Slots: 2, LatencyS: 0.2})
-	}
-	h.mu.Unlock()
-	if began := time.Now(); leader != "" {
-		_, err := rpc.NewLeaderClient(h.pool.Conn(leader)).Report(h.ctx, usage)
-		h.record("report", began, err == nil)
-	}
-}
-
-func (h *holder) commit() {
-	request := &wire.CommitRequest{Lease: h.lease.Id}
-	h.mu.Lock()
-	for id, a := range h.held {
-		n := a.Head.Position.Sequence + 1
-		piece := &wire.Ref{Object: fmt.Sprintf("data/00000001/%032d", n), Offset: n << 10, Length: 4096, Crc: 1}
-		a.Head.Position = &wire.Position{Sequence: n, Saved: 5 * n, Discovered: 25 * n, ArchiveBytes: n << 15, Log: []*wire.Ref{piece, piece, piece}}
-		request.Commits = append(request.Commits, &wire.Commit{Crawl: id, Token: a.Head.Token, Position: a.Head.Position, Generation: 1})
-	}
-	h.mu.Unlock()
-	began := time.Now()
-	reply, err := h.ledger.Commit(h.ctx, request)
-	h.record("commit", began, err == nil && !slices.ContainsFunc(reply.Results, (*wire.CommitResult).GetRejected))
-}
-
-func (h *holder) watch() {
-	request := &wire.WatchRequest{Lease: h.lease.Id, Known: map[string]*wire.AssignmentVersion{}}
-	h.mu.Lock()
-	for id, a := range h.held {
-		request.Known[id] = &wire.AssignmentVersion{Token: a.Head.Token, Version: a.Version}
-	}
-	h.mu.Unlock()
-	reply, _ := h.ledger.Watch(h.ctx, request)
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for _, id := range reply.GetRemoved() {
-		delete(h.held, id)
-	}
-	for _, a := range reply.GetChanged() {
-		h.held[a.Crawl] = a
-		var spec struct{ Name string }
-		check(json.Unmarshal(a.Spec, &spec))
-		var sent int64
-		var series string
-		if _, err := fmt.Sscan(spec.Name, &sent, &series); err == nil {
-			h.record(series, time.Unix(0, sent), true)
-		}
-	}
 }

@@ -38,11 +38,15 @@ func start(t testing.TB, cfg coordinator.Config) (stop func()) {
 
 // call makes an operator's request, and decodes a successful answer into reply.
 func call(address, method, path, body string, reply any) (*http.Response, error) {
+	return callAs(secret, address, method, path, body, reply)
+}
+
+func callAs(token, address, method, path, body string, reply any) (*http.Response, error) {
 	request, err := http.NewRequest(method, "http://"+address+path, strings.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+secret)
+	request.Header.Set("Authorization", "Bearer "+token)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return nil, err
