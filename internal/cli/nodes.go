@@ -58,9 +58,10 @@ func upkeepFlags(p *upkeep.Policy) *pflag.FlagSet {
 }
 
 // tuneForCoordinator suits Go's runtime to a small heap and many tiny calls, unless
-// the environment says otherwise. Cores beyond a few are spent on looking for work.
+// the environment says otherwise. Cores beyond a few are spent on looking for work. Yet
+// a collection takes two or three beyond the usual, and every call waits if they are lacking.
 func tuneForCoordinator() {
-	const cores, gcPercent = 4, 300
+	const cores, gcPercent = 8, 300
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > cores {
 		runtime.GOMAXPROCS(cores)
 	}
