@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// The clock is reviewed every reviewSeconds. It slips, by at most maxSlip of
-	// the time, when even the best-served flow is more than slipSlack behind it.
+	// The clock is reviewed every reviewSeconds. It slips when even the best-served
+	// flow is more than slipSlack behind it: by at most maxSlip of the time if hungry
+	// flows have all the slots, and less the fewer they are to bear the loss.
 	reviewSeconds = 1.0
 	maxSlip       = 0.2
 	slipSlack     = 1.0
@@ -95,6 +96,11 @@ func (s *Slicer) choose(reserve reserve) (chosen, blocked candidate, wake float6
 			consider(queue[0])
 		}
 	}
+	// A slow flow may need several free slots before it can take one. They would never add
+	// up if a quick flow, which fits in any gap, took each as a spare.
+	if f := chosen.flow; chosen.rank == rankSpare && blocked.rank > rankSpare && float64(len(f.running)) >= f.rate+1 {
+		chosen = candidate{}
+	}
 	return chosen, blocked, wake
 }
 
@@ -107,6 +113,8 @@ func (s *Slicer) claim(f *Flow) candidate {
 	c := candidate{f, rankDue, f.turn(s.now)}
 	switch {
 	case c.turn > s.clock(), f.sluggish(s.now) && float64(len(f.running)) >= f.rate-min(0.03*f.rate, 0.25):
+		c.rank = rankSpare
+	case f.sluggish(s.now) && f.inStep(s.now):
 		c.rank = rankSpare
 	case f.prompt && s.content(f):
 		c.rank = rankAhead
@@ -122,9 +130,10 @@ func (s *Slicer) claim(f *Flow) candidate {
 	return c
 }
 
-// deadline is when the wait of a prompt flow's oldest request begins to hurt.
+// deadline is when the wait of a prompt flow's oldest request begins to hurt. Only
+// a small flow keeps its slot whatever happens: a large one would never yield any.
 func (s *Slicer) deadline(f *Flow) float64 {
-	if r := f.waiting[0]; !r.kept {
+	if r := f.waiting[0]; !r.kept || len(f.running) >= youthSlots {
 		return r.due + s.allowance(f)
 	}
 	return math.Inf(-1)
@@ -170,18 +179,18 @@ func (s *Slicer) review() {
 	if elapsed < reviewSeconds {
 		return
 	}
-	slip := min(s.lag(), maxSlip*elapsed)
+	whole, fractional := s.hungryGrants()
+	slip := min(s.lag(), maxSlip*elapsed*(whole+fractional)/float64(s.slots))
 	s.slip += slip
 	s.reviewed, s.frontier = s.now, math.Inf(-1)
 	s.abortBudget = min(float64(s.slots), s.abortBudget+elapsed*float64(s.slots)/abortRefillSeconds)
-	spareFractions := s.mostlyWholeSlots()
 	for _, f := range s.flows {
 		// Prompt flows are not asked to go short, nor fractional ones where there
 		// are enough others to do so.
-		if f.prompt || f.granted < 1 && spareFractions {
+		if f.prompt || f.granted < 1 && whole > fractional {
 			f.paid -= slip
-			s.regrant(f)
 		}
+		s.regrant(f) // It may have fallen behind while it waited, and so belong in another heap.
 	}
 }
 
@@ -200,18 +209,16 @@ func (s *Slicer) lag() float64 {
 	return max(0, s.clock()-frontier-slipSlack)
 }
 
-// mostlyWholeSlots reports whether most of what hungry flows are granted goes to
-// those with a slot or more.
-func (s *Slicer) mostlyWholeSlots() bool {
-	var lead float64
+// hungryGrants sums the grants of hungry flows: those of a slot or more, and the others.
+func (s *Slicer) hungryGrants() (whole, fractional float64) {
 	for _, f := range s.flows {
 		switch {
 		case f.prompt:
 		case f.granted >= 1:
-			lead += f.granted
+			whole += f.granted
 		default:
-			lead -= f.granted
+			fractional += f.granted
 		}
 	}
-	return lead > 0
+	return whole, fractional
 }

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// A crawl is prompt while its demand is less than promptRatio times its share,
-	// plus promptMargin slots.
-	promptRatio  = 1.05
+	// A crawl is prompt while its demand exceeds its share by less than promptPart
+	// of that, plus promptMargin slots.
+	promptPart   = 0.05
 	promptMargin = 0.5
 
 	// A hungry crawl's balance is repaid over repaySeconds, or longer if its
@@ -18,6 +18,12 @@ const (
 	repaySeconds = 10.0
 	maxRaise     = 0.25
 	maxCut       = 0.03
+
+	// A crawl that gets enough of its share is owed nothing, however much others get.
+	enough = 0.99
+
+	// A borrower's slot may stand empty for exchangeSeconds while it gets the next visit.
+	exchangeSeconds = 0.04
 
 	// windowSeconds is the window over which shares are promised.
 	windowSeconds = 300.0
@@ -34,7 +40,7 @@ func (p *Planner) divide() {
 	var padding float64
 	for _, a := range p.accounts {
 		a.share, a.dividedBy = min(a.want, level*a.weight()), a.demand.Weight
-		a.prompt = a.want <= promptRatio*a.share+min(promptMargin, a.share/2)
+		a.classify()
 		padding += a.padding()
 	}
 	p.level = level
@@ -46,9 +52,9 @@ func (p *Planner) divide() {
 	// the large. Unbounded, one crawl that cannot be helped would drain the rest.
 	var raises, cuts, levied float64
 	for _, a := range p.accounts {
-		raises += max(0, a.correction())
-		cuts -= min(0, a.correction())
 		if a.steered() {
+			raises += max(0, a.correction())
+			cuts -= min(0, a.correction())
 			levied += a.share
 		}
 	}
@@ -84,12 +90,33 @@ func (p *Planner) divide() {
 	}
 }
 
+// classify decides what kind of crawl it is. Demand and share both waver, and each change
+// of kind costs the crawl its credit or its neighbours their places, so the limits are
+// wider for one that is within them.
+func (a *account) classify() {
+	margin, limit := promptPart*a.share+min(promptMargin, a.share/2), 1.0
+	if a.prompt {
+		margin *= 1.3
+	}
+	if a.whole {
+		limit = 1.1
+	}
+	a.prompt = a.want <= a.share+margin
+	a.whole = a.want < limit*a.narrowWant() && a.share <= limit*0.75*a.holder.slots()
+}
+
 // steered reports whether the crawl's target follows its balance. One that is
 // on a single worker with less than a slot is left to its slicer, which knows
 // its account exactly.
 func (a *account) steered() bool {
-	return a.share < a.want && !a.pinned() && (a.share >= 1 || len(a.loans) > 0)
+	return !a.pushed() && a.share < a.want && !a.pinned() && (a.share >= 1 || len(a.loans) > 0)
 }
+
+// pushed reports whether the crawl's loans follow its balance instead. A borrower asks for
+// as many visits as would fill its grant, and by the time that they come, other requests
+// have ended. A prompt crawl cannot make that up later, so its borrowers are granted more
+// than is booked for them. Its demand keeps it from taking more than its share.
+func (a *account) pushed() bool { return a.prompt && len(a.loans) > 0 }
 
 // paysOverhead leaves out those that cannot catch up, and fractional shares,
 // which need all their margin for the edges of windows.
@@ -146,9 +173,8 @@ func (a *account) padding() float64 {
 
 func (a *account) repayTime() float64 { return max(repaySeconds, 4*a.demand.LatencyS) }
 
-// correct books what the hungry crawls got against what they were owed. Spare
-// slots, idle ones and rounding all favour some over others, and this evens them
-// out.
+// correct books what the crawls got against what they were owed. Spare slots, idle
+// ones and rounding all favour some over others, and this evens them out.
 func (p *Planner) correct(elapsed float64) {
 	var owed, got float64
 	for _, a := range p.accounts {
@@ -157,16 +183,26 @@ func (p *Planner) correct(elapsed float64) {
 			got += a.inUse
 		}
 	}
+	// What they all lack, no correction can move. What a few have over must not put the
+	// rest in arrears, or the raises would be spread too thin to help any.
+	due := min(got/max(owed, negligible), enough)
 	for _, a := range p.accounts {
-		if !a.steered() || owed == 0 {
+		switch {
+		case a.pushed():
+			a.repay(0.98, elapsed, 0, min(maxRaise, exchangeSeconds/max(a.demand.LatencyS, negligible)))
+		case a.steered():
+			a.repay(due, elapsed, -maxCut, maxRaise)
+		default:
 			a.balance = 0
-			continue
 		}
-		// What they all lack, or all have over, no correction can move.
-		a.balance += (a.share*got/owed - a.inUse) * elapsed
-		scale := a.share * a.repayTime()
-		a.balance = max(-maxCut*scale, min(maxRaise*scale, a.balance))
 	}
+}
+
+// repay adds what the crawl lacks of a part of its share to its balance, as far as
+// that keeps the correction between two other parts.
+func (a *account) repay(due, elapsed, least, most float64) {
+	scale := a.share * a.repayTime()
+	a.balance = max(least*scale, min(a.balance+(due*a.share-a.inUse)*elapsed, most*scale))
 }
 
 // ceiling returns up to how many slots a part goes first; 0 for a hungry crawl.

@@ -157,6 +157,15 @@ func (f *Flow) sluggish(now float64) bool {
 	return !f.urgent() && f.latency(now) > sluggishSeconds
 }
 
+// inStep reports whether the flow would take the fraction of a slot at the top of its
+// rate too soon after its last request began. Slow requests that begin together end
+// together, and the flow would be above its rate, and then below, for minutes on end.
+func (f *Flow) inStep(now float64) bool {
+	const spacing = 0.8 // of an even one
+	n := len(f.running)
+	return f.rate >= 1 && float64(n+1) > f.rate && now-f.running[n-1].since < spacing*f.meanLatency/f.rate
+}
+
 // turn is the time on the Slicer's clock at which the flow is due another slot.
 // It counts the requests in flight as well as the slot-time used: a flow that
 // was judged by its past alone would take every slot while it had credit, and
@@ -173,7 +182,7 @@ func (f *Flow) maxCredit() float64 {
 
 // maxDebt is how far paid may stay ahead of the clock.
 func (f *Flow) maxDebt() float64 {
-	if f.rate < 1 {
+	if f.rate < 0.9 { // The grant for a share of one slot is often a little less.
 		return fractionalDebtSeconds
 	}
 	return debtSeconds

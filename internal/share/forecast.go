@@ -243,8 +243,13 @@ func (f *Flow) punctual() bool { return f.punctuality > 0.5 }
 
 // content reports whether a flow has nearly its grant running, and further
 // requests that are no burst: they could run elsewhere, or will always be there.
+// For a large part of a split crawl, half is enough. Its queue is nearly always older
+// than a small crawl's request, and one slot means little to it.
 func (s *Slicer) content(f *Flow) bool {
 	running := float64(len(f.running))
+	if f.split && running >= max(2*youthSlots, f.granted/2) {
+		return true
+	}
 	return running >= 0.9*cmp.Or(f.granted, f.rate) && (f.split || f.rest == 0 && running >= youthSlots)
 }
 

@@ -133,14 +133,14 @@ func (a *account) backlogged() bool {
 // crawl does with its slots. Small demands are believed: they are too bursty to
 // measure, and the slicers absorb their errors.
 func (a *account) reviseWant(now time.Time, rivalled bool) {
-	under := (rivalled || stalled(a.demand)) && a.share >= 2 && a.slack > 0.15*a.share
-	// On workers that it fills, a crawl cannot show that it would use more, so a
-	// backlog has to be evidence enough to take back a cut.
-	enough := a.want + 1
-	if a.trust < 1 {
-		enough = 0.9 * a.want
+	tooMuch, plenty := 0.15*a.share, a.want+1
+	if a.trust != 1 {
+		// A want that is only our guess is given up more readily. On workers that it
+		// fills, a crawl cannot show that it would use more, so a backlog has to do.
+		tooMuch, plenty = 0.08*a.share, 0.9*a.want
 	}
-	over := a.share >= max(a.want, 1) && (a.busy > max(2, 1.1*a.want) || a.busy > enough && a.backlogged())
+	under := (rivalled || stalled(a.demand)) && a.share >= 2 && a.slack > tooMuch
+	over := a.share >= max(a.want, 1) && (a.busy > max(2, 1.1*a.want) || a.busy > plenty && a.backlogged())
 	// A slow crawl's use swings slowly.
 	doubt := now.Sub(a.doubted) - time.Duration(2*a.demand.LatencyS*float64(time.Second))
 	switch {
@@ -205,8 +205,12 @@ func (w *worker) reviseOverhead(elapsed float64) {
 		lack = -w.lapsed
 	}
 	for _, pt := range w.parts {
+		due := pt.granted
+		if pt.account.pushed() {
+			due = pt.booked
+		}
 		if pt.makesWay() && (pt.waiting > 0.2 || pt.busy > pt.granted) {
-			lack += pt.granted - pt.busy
+			lack += due - pt.busy
 		}
 	}
 	w.overhead = max(0, min(w.overhead+lack*elapsed/followSeconds, maxOverhead*w.slots()))

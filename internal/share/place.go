@@ -90,7 +90,7 @@ func (w *worker) bookHeld(margin float64) {
 	}
 	// A crawl that runs here counts as smaller, so that two of a size never swap.
 	size := func(a *account) float64 {
-		return a.target / (1 + 2*min(1, a.home.booked/max(min(a.target, w.slots()), minRate)))
+		return a.target * a.portability() / (1 + 2*min(1, a.home.booked/max(min(a.target, w.slots()), minRate)))
 	}
 	slices.SortStableFunc(w.held, func(a, b *account) int {
 		return cmp.Or(cmp.Compare(width(a), width(b)), cmp.Compare(size(a), size(b)))
@@ -117,6 +117,16 @@ func (w *worker) bookHeld(margin float64) {
 		a.home.book(a.unmet)
 	}
 	w.room = max(0, w.room-margin*w.slots())
+}
+
+// portability is below 1 for a crawl that loses by being lent. A prompt one loses the time
+// of an exchange from every request, which counts the more the quicker they are. A sluggish
+// one holds a whole slot, for long, wherever it is granted a fraction of one.
+func (a *account) portability() float64 {
+	if a.prompt {
+		return max(0.02, min(a.demand.LatencyS, 1))
+	}
+	return 1 / max(1, min(a.demand.LatencyS/sluggishSeconds, 4))
 }
 
 // book adds up to slots to the part, as far as the crawl needs and the worker has them.
@@ -231,9 +241,12 @@ func (w *worker) grant() {
 	}
 	for _, pt := range w.parts {
 		pt.granted = pt.booked
-		if pt.isHungry() {
+		switch a := pt.account; {
+		case pt.isHungry():
 			spare := w.room * (pt.booked + minRate) / hungry
-			pt.granted += min(spare, (pt.account.want-pt.account.target)/float64(1+len(pt.account.loans)))
+			pt.granted += min(spare, (a.want-a.target)/float64(1+len(a.loans)))
+		case a.pushed() && pt != a.home:
+			pt.granted *= 1 + max(0, min(a.correction()/max(a.target-a.home.booked, minRate), 1))
 		}
 	}
 }

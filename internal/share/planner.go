@@ -84,6 +84,7 @@ type account struct {
 	shed    float64 // slots of its holder that it leaves alone, to spare that worker's CPU
 	spread  float64 // over how many borrowers, while it does
 	prompt  bool
+	whole   bool // it is narrow, and fits on its holder
 
 	// The weight that share was computed from. A holder that knows of a higher one
 	// anticipates the next plan, and must not take this one for the answer.
@@ -230,7 +231,7 @@ func (p *Planner) Plan(now time.Time) {
 		if !p.hasLearned(now) {
 			return
 		}
-		p.adoptLoans(now)
+		p.adoptGrants(now)
 		p.planned = now
 	}
 	elapsed := min(now.Sub(p.planned).Seconds(), 2)
@@ -255,11 +256,15 @@ func (p *Planner) hasLearned(now time.Time) bool {
 		!slices.ContainsFunc(p.workers, func(w *worker) bool { return w.usage == nil })
 }
 
-// adoptLoans carries on with the last leader's choice of borrowers.
-func (p *Planner) adoptLoans(now time.Time) {
+// adoptGrants carries on with the last leader's choice of where each crawl runs.
+func (p *Planner) adoptGrants(now time.Time) {
 	for _, w := range p.workers {
 		for _, u := range w.usage.GetFlows() {
-			if a := p.byCrawl[u.Crawl]; a != nil && a.holder != w && u.Granted > 0 {
+			switch a := p.byCrawl[u.Crawl]; {
+			case a == nil || u.Granted <= 0:
+			case a.holder == w:
+				a.home.booked = u.Granted
+			default:
 				a.loans = append(a.loans, &part{account: a, worker: w, booked: u.Granted, usedAt: now})
 			}
 		}
@@ -348,12 +353,12 @@ func (a *account) weight() float64 { return float64(max(a.demand.Weight, 1)) }
 // narrow reports whether the crawl has few connections beyond its share. Every
 // worker that runs a crawl keeps a visit waiting, and with it a connection, so a
 // narrow crawl loses by being split.
-func (a *account) narrow() bool { return a.want < 1.1*a.share+4 }
+func (a *account) narrow() bool { return a.want < a.narrowWant() }
 
-// homebound reports whether the crawl is narrow, and small enough to run whole.
-func (a *account) homebound() bool {
-	return a.pinned() || a.narrow() && a.share <= 0.75*a.holder.slots()
-}
+func (a *account) narrowWant() float64 { return 1.1*a.share + 4 }
+
+// homebound reports whether the crawl is narrow and small enough to run whole.
+func (a *account) homebound() bool { return a.pinned() || a.whole }
 
 // pinned reports whether the crawl has too few connections to be split at all.
 func (a *account) pinned() bool { return a.want < 4 }

@@ -76,6 +76,29 @@ func TestNewPlannerWaitsForTheWorkersAndKeepsTheirLoans(t *testing.T) {
 	}
 }
 
+func TestNewPlannerLeavesAtHomeTheCrawlThatRunsThere(t *testing.T) {
+	p := plannerOf(10, "a", "b")
+	holder := holds("a", wants("lent", 9, 100), wants("at home", 11, 100))
+	holder.Flows = []*wire.FlowUsage{{Crawl: "at home", Busy: 10, Granted: 10}}
+	round(p, 0, holder, holds("b"))
+	if g := grantFor(p, "a", "at home"); g.GetSlots() != 10 {
+		t.Errorf("on its holder it is now granted %v", g)
+	}
+}
+
+func TestWaveringDemandDoesNotChangeACrawlsKind(t *testing.T) {
+	p := plannerOf(64, "a", "b")
+	for i := range 10 {
+		waver := 1 + 0.02*float64(i%2)
+		round(p, float64(i)/2,
+			holds("a", wants("polite", 1000, 47.5*waver), wants("neighbour", 60, 1000)),
+			holds("b", wants("small", 1, 1.5*waver), wants("giant", 21, 1000)))
+		if grantFor(p, "b", "polite") != nil || grantFor(p, "b", "small").GetCeiling() == 0 {
+			t.Fatalf("in round %d, b has %v", i, p.Grants("b"))
+		}
+	}
+}
+
 func TestNewWorkerAndRaisedWeightDoNotWaitForTheNextPlan(t *testing.T) {
 	p := plannerOf(10, "a")
 	rival := wants("rival", 1, 100)

@@ -226,6 +226,44 @@ func TestTarpitGivesWayToALaterCrawl(t *testing.T) {
 	})
 }
 
+func TestQuickCrawlsKeepTheirSharesBesideTarpitsOnSmallWorkers(t *testing.T) {
+	simulate(t, simConfig{workers: 2, slots: 8, exact: true}, func(t *testing.T, s *sim) {
+		for _, w := range s.workers {
+			s.addOn(w, giant(1, 0.02))
+			tarpit := s.addOn(w, giant(1, 0.02))
+			s.at(2, func() { tarpit.latency = s.between(10, 50) })
+		}
+		s.add(crawlSpec{weight: 1, connections: 1, latency: 0.02})
+		s.run(325)
+		s.judge(t, 10).mustBeFair(t)
+	})
+}
+
+func TestQuickPoliteCrawlGetsItsShareOnBorrowedSlots(t *testing.T) {
+	simulate(t, simConfig{workers: 6, slots: 32}, func(t *testing.T, s *sim) {
+		s.add(crawlSpec{weight: 100, connections: 1000, latency: 0.1, delay: 1})
+		s.add(giant(1, 2))
+		s.run(80)
+		// It cannot catch up, so what it lacks in 30 seconds it lacks in five minutes.
+		if v := s.judge(t, 30); v.short < 0.95 {
+			t.Errorf("%.3f of its share in 30 seconds, want 0.95: %s", v.short, v.shortVictim)
+		}
+	})
+}
+
+func TestFractionsOfASlotAreServedBesideALargePoliteCrawl(t *testing.T) {
+	simulate(t, simConfig{workers: 2, slots: 64}, func(t *testing.T, s *sim) {
+		s.addOn(s.workers[0], crawlSpec{weight: 430, connections: 500, latency: 0.3, delay: 1})
+		s.addOn(s.workers[1], giant(30, 0.5))
+		for i, latency := range []float64{0.08, 0.11, 0.7} {
+			s.addOn(s.workers[0], giant(min(i+1, 2), latency))
+			s.addOn(s.workers[0], crawlSpec{weight: 10, connections: 1, latency: 2 * latency, delay: 1})
+		}
+		s.run(340)
+		s.judge(t, 30).mustBeFairOverFiveMinutes(t)
+	})
+}
+
 func TestSharesSurviveTheLossOfAWorkerAndTheLeader(t *testing.T) {
 	simulate(t, simConfig{workers: 6, slots: 32}, func(t *testing.T, s *sim) {
 		s.add(giant(300, 0.3))

@@ -263,7 +263,7 @@ func (s *Slicer) requeue(f *Flow) {
 	}
 	c := s.claim(f)
 	f.queueTurn = c.turn
-	if !f.urgent() {
+	if !f.urgent() && c.rank != rankPrompt {
 		f.queueTurn = f.turn(s.now)
 	}
 	heap.Push(&s.queues[tierOf(c)], f)
@@ -277,6 +277,7 @@ const (
 	tierUrgent tier = iota
 	tierSlowPrompt
 	tierOverdrawn
+	tierBehind
 	tierQuick
 	tierSlow
 	tierSluggish
@@ -293,6 +294,8 @@ func tierOf(c candidate) tier {
 		return tierUrgent
 	case f.prompt:
 		return tierSlowPrompt
+	case c.rank == rankPrompt:
+		return tierBehind
 	case f.meanLatency <= slowSeconds:
 		return tierQuick
 	case f.meanLatency <= sluggishSeconds:

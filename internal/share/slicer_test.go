@@ -148,6 +148,34 @@ func BenchmarkSlicerRequest(b *testing.B) {
 	}
 }
 
+func TestSpareSlotsOfAQuickFlowDoNotShutOutASlowOne(t *testing.T) {
+	now, s := simTime(0), NewSlicer(16)
+	s.Apply(now, &wire.Grants{Grants: []*wire.Grant{
+		{Crawl: "slow", Slots: 12, LatencyS: 20}, {Crawl: "quick", Slots: 4, LatencyS: 0.1},
+	}})
+	slow, quick := s.Open(now, "slow", 1), s.Open(now, "quick", 1)
+	for range 1000 {
+		s.Request(now, quick, Options{})
+	}
+	running, _, _ := s.Step(now)
+	for range 12 {
+		s.Request(now, slow, Options{})
+	}
+	s.headroom = 3
+	for range 100 {
+		now = now.Add(10 * time.Millisecond)
+		if len(running) > 0 {
+			s.Release(now, running[0])
+			running = running[1:]
+		}
+		start, _, _ := s.Step(now)
+		running = append(running, slices.DeleteFunc(start, func(r *Request) bool { return r.flow == slow })...)
+	}
+	if slow.Running() < 8 {
+		t.Errorf("after a second the slow flow has %d of its 12 slots, and the quick one %d of its 4", slow.Running(), quick.Running())
+	}
+}
+
 func TestTarpitCannotSitOnSlotsBeyondItsGrant(t *testing.T) {
 	now, s := time.Unix(0, 0), NewSlicer(64)
 	tarpit, quick := s.Open(now, "tarpit", 1), s.Open(now, "quick", 1)
