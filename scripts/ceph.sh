@@ -16,6 +16,7 @@
 #   CEPH_PORT   the first of 41 ports; S3 is on the last (6800)
 #   CEPH_BYTES  the size of this host's disk, a sparse file (8 GiB)
 #   CEPH_COPIES of each object (3, or as many as there are hosts)
+#   CEPH_GRACE  the seconds of silence after which a disk counts as lost (3)
 set -euo pipefail
 
 cache=$(realpath -m "$(dirname "$0")/../.cache/ceph")
@@ -125,7 +126,13 @@ write_conf() {
 		osd_pool_default_pg_num = 8
 		osd_pool_default_pg_autoscale_mode = off
 		rgw_dynamic_resharding = false
-		rgw_override_bucket_index_max_shards = $((${#hosts[@]} > 11 ? ${#hosts[@]} | 1 : 11))
+		# Every write visits the bucket's index twice, so its shards must lie evenly on the disks.
+		rgw_override_bucket_index_max_shards = $((${#hosts[@]} > 3 ? 8 * ${#hosts[@]} + 1 : 11))
+
+		# A file on a virtual disk passes for a spinning one, which gets a single queue.
+		bluestore_debug_enforce_settings = ssd
+		osd_op_num_shards = 4
+		osd_op_num_threads_per_shard = 2
 
 		# Free deleted objects in a minute, not in hours: the disks are small.
 		rgw_gc_obj_min_wait = 30
@@ -133,7 +140,7 @@ write_conf() {
 
 		# With these, losing a machine stalls writes for about 5 s.
 		osd_heartbeat_interval = 1
-		osd_heartbeat_grace = 3
+		osd_heartbeat_grace = ${CEPH_GRACE:-3}
 		osd_mon_report_interval = 1
 		mon_osd_adjust_heartbeat_grace = false
 		mon_osd_adjust_down_out_interval = false
@@ -182,13 +189,15 @@ prepare_gateways() {
 	ceph config-key exists fairshare/ready && return
 	await "all disks" all_disks_up
 	# The pool is full when its fullest disk is, so each disk needs many placement groups.
+	# Beyond 1,024 they would be made by splitting, during the test.
 	local pool groups=8
-	while ((${#hosts[@]} > 1 && groups * copies < 60 * ${#hosts[@]})); do ((groups *= 2)); done
+	while ((${#hosts[@]} > 1 && groups * copies < 50 * ${#hosts[@]} && groups < 1024)); do ((groups *= 2)); done
 	ceph osd pool create default.rgw.buckets.data $groups
-	ceph osd pool create default.rgw.buckets.index $((groups > 64 ? groups / 8 : 8))
+	ceph osd pool create default.rgw.buckets.index $((groups > 64 ? groups / 4 : 8))
 	for pool in .rgw.root default.rgw.{log,control,meta,buckets.non-ec}; do
 		ceph osd pool create "$pool" 8
 	done
+	ceph osd set noscrub
 	radosgw-admin user info --uid $key ||
 		radosgw-admin user create --uid $key --display-name $key --access-key $key --secret $secret
 	ceph config-key set fairshare/ready 1
