@@ -41,7 +41,8 @@ The triggers are laid over the source with `go build -overlay`. Five innocent cr
 Six signals in a row at the holder of a lone crawl, on one worker and on three, accused nobody.
 
 ## What it does not do
-- A worker that is never restarted on the same directory reports nothing.
+- A worker that is never restarted on the same directory reports nothing, and nor does one that is killed before it
+  can write. [Deaths without evidence](deaths-without-evidence.md) deals with those.
 - The allocation in the test is ended by the worker itself, 512 MiB beyond its limit. The kernel's OOM killer
   leaves the same note, but was not used.
 - Up to four cells come on top of a worker's slots and memory.

@@ -212,6 +212,8 @@ func whyNotFaster(c Crawl) string {
 		return "Its worker's disk is short of room, so its large files or its links wait. Nothing is lost."
 	case "trial":
 		return "Workers have crashed while working on it, so for some minutes it runs by itself, on a few slots."
+	case "quarantine":
+		return "One worker after another has died within seconds of taking it, so it waits a while before it tries again."
 	case "disk_full":
 		return "A worker's disk is full or failing, so large pages cannot be kept. They are tried again until there is room."
 	case "store_full":

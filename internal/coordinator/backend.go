@@ -116,6 +116,9 @@ func (b backend) describe(c ledger.Crawl) api.Crawl {
 	if c.Recovering && result.State == crawl.Running && slices.Contains([]string{"", "politeness", "share"}, result.Standing.Limit) {
 		result.Standing.Limit = "recovery"
 	}
+	if ledger.QuarantineLeft(c.Head, time.Now()) > 0 && result.State == crawl.Running {
+		result.Standing.Limit = "quarantine"
+	}
 	return result
 }
 

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -78,6 +79,9 @@ func (t *tx) commit(lease *leaseState, commit *wire.Commit) *wire.CommitResult {
 			return &wire.CommitResult{Rejected: true, Why: why, TooOld: commit.Generation < t.generations.GetFloor()}
 		}
 		head.Position = commit.Position
+		if t.now.Sub(time.Unix(0, head.Losses.GetSince())) > lossMemory {
+			head.Losses = nil
+		}
 	}
 	if commit.Ending != wire.Ending_KEEP {
 		t.endHolding(c, head, lease, commit)

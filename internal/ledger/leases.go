@@ -63,6 +63,7 @@ func (l *Ledger) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.R
 		reply.Generation = max(1, s.generations.GetCurrent())
 		reply.RoundMs = int64(1000 * s.count("", crawl.Running) / commitsPerSecond)
 		reply.Removed, reply.Newer = s.outdated(lease.Id, request.Held)
+		reply.Replaced = s.leases[lease.Id] != nil && s.leases[lease.Id].replaced
 	})
 	return reply, nil
 }
@@ -158,7 +159,8 @@ func (l *Ledger) assignments(ctx context.Context, request *wire.WatchRequest) (*
 			specs = append(specs, s.boundSpec(c))
 			reply.Changed = append(reply.Changed, &wire.Assignment{
 				Crawl: c.id, Version: s.version(c), Run: c.state() == crawl.Running, Head: c.head,
-				TrialMs: max(0, time.Until(trialEnd(c.record.Suspicion)).Milliseconds()),
+				TrialMs:      max(0, time.Until(trialEnd(c.record.Suspicion)).Milliseconds()),
+				QuarantineMs: QuarantineLeft(c.head, time.Now()).Milliseconds(),
 			})
 		}
 		return reply, nil

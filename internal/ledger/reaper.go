@@ -19,6 +19,8 @@ const (
 	grace = time.Second
 	// leasesPerTxn bounds one transaction of the reaper.
 	leasesPerTxn = 256
+	// After maxRescues a newcomer may be what kills its holders, and is judged with their other crawls.
+	maxRescues = 3
 	// endedMemory is how long the end of a lease is remembered.
 	endedMemory = 6 * time.Hour
 )
@@ -87,7 +89,7 @@ func (term *Term) sweep(ctx context.Context, clocksStart, pulse time.Time) error
 // reports whether the transaction can take more.
 func (t *tx) rescueNewcomers(from *leaseState) bool {
 	for id, c := range t.held(from.Lease.Id) {
-		if c.state() != crawl.Running || c.head.Position.GetSequence() > 0 {
+		if c.state() != crawl.Running || c.head.Position.GetSequence() > 0 || c.head.Token > maxRescues {
 			continue
 		}
 		if len(t.txn.Then) == headsPerTxn {

@@ -16,6 +16,18 @@ func (c *cluster) workers() []ledger.Worker { return must(c.ledgers[2].Cluster(c
 // outlastGrace waits until the first leader's clocks run.
 func outlastGrace() { time.Sleep(2 * time.Second) }
 
+func TestOlderOfTwoWorkersWithOneNameIsTold(t *testing.T) {
+	simulate(t, options{}, func(c *cluster) {
+		older, newer := renewal("w1", true), renewal("twin", true)
+		newer.Lease.Name = older.Lease.Name
+		for i, request := range []*wire.RenewRequest{older, newer, older} {
+			if got := must(c.ledgers[1].Renew(c.ctx, request)).Replaced; got != (i == 2) {
+				c.Errorf("renewal %d: replaced is %v", i, got)
+			}
+		}
+	})
+}
+
 func TestSilentWorkerLosesItsPartitionAfterTheTTLAndIsFenced(t *testing.T) {
 	withHolder(t, func(w *worker, a *wire.Assignment) {
 		heir := w.join("w2")

@@ -64,7 +64,8 @@ type crawlState struct {
 	seeds  []string
 	head   *wire.Head
 
-	recovery *Recovery // from the loss of its holder until its next saved page
+	recovery *Recovery    // from the loss of its holder until its next saved page
+	verdict  *wire.Losses // on the loss of the holder that its head still names
 }
 
 func (c *crawlState) state() crawl.State { return crawl.State(c.record.GetState()) }
@@ -247,6 +248,7 @@ func (s *state) setHead(c *crawlState, head *wire.Head) {
 	if sameHolding && isGiant(old) == isGiant(head) {
 		return // an ordinary commit
 	}
+	c.verdict = nil
 	if h := s.holdings[old.GetHolder()]; h != nil {
 		delete(h.crawls, c.id)
 		if isGiant(old) {
@@ -307,6 +309,7 @@ func (s *state) setLease(now time.Time, id string, record *wire.LeaseRecord) {
 	case record == nil:
 		if l != nil {
 			s.noteLoss(l)
+			s.judge(l)
 		}
 		delete(s.leases, id)
 	case l == nil:

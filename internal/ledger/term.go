@@ -133,7 +133,10 @@ func (t *tx) adopt(c *crawlState) {
 	}
 	if next != nil || c.head.Holder != "" {
 		head := copyHead(c.head)
-		handOver(head, next)
+		head.Losses = cmp.Or(c.verdict, head.Losses)
+		if handOver(head, next); next != nil {
+			startClock(head, t.now)
+		}
 		t.put(keyHead+c.id, head)
 	}
 }

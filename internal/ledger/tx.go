@@ -103,11 +103,11 @@ func (t *tx) putCrawl(id string, record *wire.CrawlRecord, head *wire.Head) {
 	t.put(keyHead+id, head)
 }
 
-// copyHead returns a head that may be changed. It shares its position.
+// copyHead returns a head that may be changed. It shares its position and its losses.
 func copyHead(h *wire.Head) *wire.Head {
 	return &wire.Head{
 		Partition: h.Partition, Holder: h.Holder, Token: h.Token, Position: h.Position,
-		SealedBytes: h.SealedBytes, SealedSpans: h.SealedSpans, SettledSequence: h.SettledSequence,
+		SealedBytes: h.SealedBytes, SealedSpans: h.SealedSpans, SettledSequence: h.SettledSequence, Losses: h.Losses,
 	}
 }
 

@@ -103,13 +103,13 @@ func (p *Partition) lend(now time.Time, l *loan) (*wire.Visit, time.Time) {
 			return nil, next
 		}
 		h := p.queue.host(turn.Host)
-		tasks := p.fill(now, h, turn, &weeded)
+		tasks := p.fill(now, h, turn, l == p.local, &weeded)
 		p.announce(now, h)
 		if len(tasks) > 0 {
 			return p.start(l, turn, tasks), now
 		}
 		p.table.End(now, turn, time.Time{})
-		if p.queue.tasks >= maxTasks {
+		if p.queue.tasks >= maxTasks || l != p.local && len(h.kept) > 0 {
 			return nil, now.Add(retryBackoff)
 		}
 	}
@@ -118,10 +118,10 @@ func (p *Partition) lend(now time.Time, l *loan) (*wire.Visit, time.Time) {
 
 // fill chooses the tasks of a turn, and gives up those on the way that the
 // crawl may not fetch.
-func (p *Partition) fill(now time.Time, h *host, turn *gate.Turn, weeded *int) []*task {
+func (p *Partition) fill(now time.Time, h *host, turn *gate.Turn, local bool, weeded *int) []*task {
 	var tasks []*task
 	for size := p.visitSize(turn); len(tasks) < size && len(h.lookups) == 0 && *weeded < maxWeeded; {
-		t := p.nextPage(h, size-len(tasks))
+		t := p.nextPage(h, local, size-len(tasks))
 		if t == nil {
 			break
 		}
@@ -145,9 +145,14 @@ func (p *Partition) fill(now time.Time, h *host, turn *gate.Turn, weeded *int) [
 }
 
 // nextPage takes the host's next page, and more from the frontier if it must.
-func (p *Partition) nextPage(h *host, more int) *task {
+func (p *Partition) nextPage(h *host, local bool, more int) *task {
 	if h.blocked {
 		return nil
+	}
+	if local && len(h.kept) > 0 {
+		t := h.kept[0]
+		h.kept[0], h.kept = nil, h.kept[1:]
+		return t
 	}
 	if len(h.pages) == 0 && h.ready > 0 && h.retrying < maxHostRetries && p.queue.tasks < maxTasks {
 		items, ready := p.frontier.Take(h.name, more)

@@ -165,9 +165,12 @@ func (p *Partition) expireLoans(now time.Time) (next time.Time) {
 	for id, l := range p.loans {
 		if now.Before(l.expires) {
 			next = wait.Earliest(next, l.expires)
-		} else {
-			p.endLoan(now, id)
+			continue
 		}
+		for _, t := range l.tasks {
+			t.lost++
+		}
+		p.endLoan(now, id)
 	}
 	return next
 }

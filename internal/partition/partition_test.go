@@ -124,6 +124,21 @@ func TestLateFirstRequestDoesNotReviveALoanThatHasEnded(t *testing.T) {
 	}
 }
 
+func TestPageThatTwoBorrowersDiedWithIsLeftToTheHolder(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsIgnore })
+	for i, want := range []int{1, 1, 0, 0} {
+		for range 2 {
+			b.advance(LoanSilence)
+		}
+		if reply := b.p.Exchange(b.now, &wire.ExchangeRequest{Loan: fmt.Sprint(i), Sequence: 1, Want: 1}, time.Minute); len(reply.Visits) != want {
+			t.Fatalf("borrower %d was lent %d visits, want %d", i, len(reply.Visits), want)
+		}
+	}
+	if b.runToEnd(); b.head.Position.Saved != 1 {
+		t.Errorf("position %v", b.head.Position)
+	}
+}
+
 func TestSmallCrawlResumesInFourReadsAndLittleMemory(t *testing.T) {
 	b := newBench(t, func(*crawl.Spec) {})
 	b.site = tree(300, 1)

@@ -13,6 +13,10 @@ const (
 	maxTries     = 3
 	retryBackoff = time.Second // doubles with each try
 
+	// A page that was lost with this many borrowers may be what killed them, and is lent no
+	// more. If it kills the holder too, the ledger sees that, and quarantines the crawl.
+	maxLostLoans = 2
+
 	// A host gets no new URL while this many of its own wait for a retry, and the
 	// crawl gets none while it has this many in hand. Both wait in the frontier.
 	maxHostRetries = 64
@@ -26,6 +30,7 @@ type task struct {
 	host   *host
 	tries  int // that ended badly
 	aborts int32
+	lost   int       // loans that expired with it
 	due    time.Time // of a retry
 	vetted bool      // robots.txt allows it
 
@@ -44,6 +49,7 @@ type host struct {
 	name    string
 	ready   int     // URLs that the frontier can give at once
 	pages   []*task // came back untried, or are due a retry; they go first
+	kept    []*task // likewise, but only for the holder
 	lookups []*task
 	tasks   int // alive, wherever they are
 
@@ -58,9 +64,9 @@ func (h *host) waiting() int {
 	case h.blocked:
 		return len(h.lookups)
 	case h.retrying >= maxHostRetries:
-		return len(h.lookups) + len(h.pages)
+		return len(h.lookups) + len(h.kept) + len(h.pages)
 	}
-	return len(h.lookups) + len(h.pages) + h.ready
+	return len(h.lookups) + len(h.kept) + len(h.pages) + h.ready
 }
 
 // queue is the partition's work between the frontier and the loans.
@@ -96,9 +102,12 @@ func (q *queue) drop(t *task) {
 
 // putBack makes a task wait for its host's next turn.
 func (q *queue) putBack(t *task) {
-	if t.lookup != nil {
+	switch {
+	case t.lookup != nil:
 		t.host.lookups = append(t.host.lookups, t)
-	} else {
+	case t.lost >= maxLostLoans:
+		t.host.kept = append(t.host.kept, t)
+	default:
 		t.host.pages = append(t.host.pages, t)
 	}
 }

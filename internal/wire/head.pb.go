@@ -100,6 +100,7 @@ type Head struct {
 	SealedBytes     int64                  `protobuf:"varint,5,opt,name=sealed_bytes,json=sealedBytes,proto3" json:"sealed_bytes,omitempty"` // how much of the archive lies in sealed files
 	SealedSpans     int64                  `protobuf:"varint,10,opt,name=sealed_spans,json=sealedSpans,proto3" json:"sealed_spans,omitempty"`
 	SettledSequence int64                  `protobuf:"varint,11,opt,name=settled_sequence,json=settledSequence,proto3" json:"settled_sequence,omitempty"` // the position whose log was last moved out of shared packs
+	Losses          *Losses                `protobuf:"bytes,20,opt,name=losses,proto3" json:"losses,omitempty"`                                           // absent unless it has lately lost a holder
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -183,6 +184,90 @@ func (x *Head) GetSettledSequence() int64 {
 	return 0
 }
 
+func (x *Head) GetLosses() *Losses {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+// Losses is what a crawl's recent losses of its holder have earned it.
+type Losses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Points        int32                  `protobuf:"varint,1,opt,name=points,proto3" json:"points,omitempty"`
+	Doublings     int32                  `protobuf:"varint,2,opt,name=doublings,proto3" json:"doublings,omitempty"`                           // of its next quarantine
+	QuarantineNs  int64                  `protobuf:"varint,3,opt,name=quarantine_ns,json=quarantineNs,proto3" json:"quarantine_ns,omitempty"` // for how long it does nothing under its next holder
+	Since         int64                  `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`                                   // when that ends, or it began to run; zero while it has no holder
+	Saved         int64                  `protobuf:"varint,5,opt,name=saved,proto3" json:"saved,omitempty"`                                   // by then
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Losses) Reset() {
+	*x = Losses{}
+	mi := &file_head_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Losses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Losses) ProtoMessage() {}
+
+func (x *Losses) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Losses.ProtoReflect.Descriptor instead.
+func (*Losses) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Losses) GetPoints() int32 {
+	if x != nil {
+		return x.Points
+	}
+	return 0
+}
+
+func (x *Losses) GetDoublings() int32 {
+	if x != nil {
+		return x.Doublings
+	}
+	return 0
+}
+
+func (x *Losses) GetQuarantineNs() int64 {
+	if x != nil {
+		return x.QuarantineNs
+	}
+	return 0
+}
+
+func (x *Losses) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Losses) GetSaved() int64 {
+	if x != nil {
+		return x.Saved
+	}
+	return 0
+}
+
 // Position is the part of a head that a commit replaces.
 type Position struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -203,7 +288,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_head_proto_msgTypes[2]
+	mi := &file_head_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +300,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[2]
+	mi := &file_head_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +313,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{2}
+	return file_head_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Position) GetSequence() int64 {
@@ -312,7 +397,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_head_proto_msgTypes[3]
+	mi := &file_head_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +409,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[3]
+	mi := &file_head_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +422,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{3}
+	return file_head_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Log) GetEntries() []*LogEntry {
@@ -364,7 +449,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_head_proto_msgTypes[4]
+	mi := &file_head_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +461,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[4]
+	mi := &file_head_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +474,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{4}
+	return file_head_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogEntry) GetSequence() int64 {
@@ -454,7 +539,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[5]
+	mi := &file_head_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +551,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[5]
+	mi := &file_head_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +564,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{5}
+	return file_head_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Span) GetStart() int64 {
@@ -515,7 +600,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +612,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +625,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{6}
+	return file_head_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -582,7 +667,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +679,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +692,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{7}
+	return file_head_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -676,7 +761,7 @@ const file_head_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x10\n" +
-	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xf4\x01\n" +
+	"\x03crc\x18\x04 \x01(\aR\x03crc\"\x9f\x02\n" +
 	"\x04Head\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -685,7 +770,14 @@ const file_head_proto_rawDesc = "" +
 	"\fsealed_bytes\x18\x05 \x01(\x03R\vsealedBytes\x12!\n" +
 	"\fsealed_spans\x18\n" +
 	" \x01(\x03R\vsealedSpans\x12)\n" +
-	"\x10settled_sequence\x18\v \x01(\x03R\x0fsettledSequence\"\x9b\x03\n" +
+	"\x10settled_sequence\x18\v \x01(\x03R\x0fsettledSequence\x12)\n" +
+	"\x06losses\x18\x14 \x01(\v2\x11.fairshare.LossesR\x06losses\"\x8f\x01\n" +
+	"\x06Losses\x12\x16\n" +
+	"\x06points\x18\x01 \x01(\x05R\x06points\x12\x1c\n" +
+	"\tdoublings\x18\x02 \x01(\x05R\tdoublings\x12#\n" +
+	"\rquarantine_ns\x18\x03 \x01(\x03R\fquarantineNs\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\x12\x14\n" +
+	"\x05saved\x18\x05 \x01(\x03R\x05saved\"\x9b\x03\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -746,32 +838,34 @@ func file_head_proto_rawDescGZIP() []byte {
 	return file_head_proto_rawDescData
 }
 
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_head_proto_goTypes = []any{
 	(*Ref)(nil),         // 0: fairshare.Ref
 	(*Head)(nil),        // 1: fairshare.Head
-	(*Position)(nil),    // 2: fairshare.Position
-	(*Log)(nil),         // 3: fairshare.Log
-	(*LogEntry)(nil),    // 4: fairshare.LogEntry
-	(*Span)(nil),        // 5: fairshare.Span
-	(*RobotsRules)(nil), // 6: fairshare.RobotsRules
-	(*SealedFile)(nil),  // 7: fairshare.SealedFile
-	nil,                 // 8: fairshare.Position.SkipsEntry
+	(*Losses)(nil),      // 2: fairshare.Losses
+	(*Position)(nil),    // 3: fairshare.Position
+	(*Log)(nil),         // 4: fairshare.Log
+	(*LogEntry)(nil),    // 5: fairshare.LogEntry
+	(*Span)(nil),        // 6: fairshare.Span
+	(*RobotsRules)(nil), // 7: fairshare.RobotsRules
+	(*SealedFile)(nil),  // 8: fairshare.SealedFile
+	nil,                 // 9: fairshare.Position.SkipsEntry
 }
 var file_head_proto_depIdxs = []int32{
-	2, // 0: fairshare.Head.position:type_name -> fairshare.Position
-	8, // 1: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
-	0, // 2: fairshare.Position.log:type_name -> fairshare.Ref
-	4, // 3: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	5, // 4: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	6, // 5: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	5, // 6: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	0, // 7: fairshare.Span.ref:type_name -> fairshare.Ref
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3, // 0: fairshare.Head.position:type_name -> fairshare.Position
+	2, // 1: fairshare.Head.losses:type_name -> fairshare.Losses
+	9, // 2: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	0, // 3: fairshare.Position.log:type_name -> fairshare.Ref
+	5, // 4: fairshare.Log.entries:type_name -> fairshare.LogEntry
+	6, // 5: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	7, // 6: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	6, // 7: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	0, // 8: fairshare.Span.ref:type_name -> fairshare.Ref
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -785,7 +879,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

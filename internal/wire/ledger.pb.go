@@ -401,6 +401,7 @@ type RenewReply struct {
 	// The renewal does not cover these of the held assignments:
 	Removed       []string         `protobuf:"bytes,12,rep,name=removed,proto3" json:"removed,omitempty"`                                                                        // the lease does not hold them under that token
 	Newer         map[string]int64 `protobuf:"bytes,13,rep,name=newer,proto3" json:"newer,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // they have this later version
+	Replaced      bool             `protobuf:"varint,20,opt,name=replaced,proto3" json:"replaced,omitempty"`                                                                     // a newer lease has the same name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +497,13 @@ func (x *RenewReply) GetNewer() map[string]int64 {
 		return x.Newer
 	}
 	return nil
+}
+
+func (x *RenewReply) GetReplaced() bool {
+	if x != nil {
+		return x.Replaced
+	}
+	return false
 }
 
 // LeaveRequest ends a lease early. The worker has no request open at any site,
@@ -778,7 +786,8 @@ type Assignment struct {
 	Spec          []byte                 `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`        // crawl.Spec as JSON, within the tenant's bounds
 	Run           bool                   `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`         // false: commit what was fetched, and release the partition
 	Head          *Head                  `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
-	TrialMs       int64                  `protobuf:"varint,6,opt,name=trial_ms,json=trialMs,proto3" json:"trial_ms,omitempty"` // for how much longer it must run in a cell
+	TrialMs       int64                  `protobuf:"varint,6,opt,name=trial_ms,json=trialMs,proto3" json:"trial_ms,omitempty"`                // for how much longer it must run in a cell
+	QuarantineMs  int64                  `protobuf:"varint,7,opt,name=quarantine_ms,json=quarantineMs,proto3" json:"quarantine_ms,omitempty"` // and do nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +860,13 @@ func (x *Assignment) GetHead() *Head {
 func (x *Assignment) GetTrialMs() int64 {
 	if x != nil {
 		return x.TrialMs
+	}
+	return 0
+}
+
+func (x *Assignment) GetQuarantineMs() int64 {
+	if x != nil {
+		return x.QuarantineMs
 	}
 	return 0
 }
@@ -1157,7 +1173,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x03(\v2!.fairshare.RenewRequest.HeldEntryR\x04held\x1aU\n" +
 	"\tHeldEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.fairshare.AssignmentVersionR\x05value:\x028\x01\"\xf3\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.fairshare.AssignmentVersionR\x05value:\x028\x01\"\x8f\x03\n" +
 	"\n" +
 	"RenewReply\x12\x18\n" +
 	"\aexpired\x18\x01 \x01(\bR\aexpired\x12\x15\n" +
@@ -1171,7 +1187,8 @@ const file_ledger_proto_rawDesc = "" +
 	" \x01(\x03R\fgenerationMs\x12\x19\n" +
 	"\bround_ms\x18\v \x01(\x03R\aroundMs\x12\x18\n" +
 	"\aremoved\x18\f \x03(\tR\aremoved\x126\n" +
-	"\x05newer\x18\r \x03(\v2 .fairshare.RenewReply.NewerEntryR\x05newer\x1a8\n" +
+	"\x05newer\x18\r \x03(\v2 .fairshare.RenewReply.NewerEntryR\x05newer\x12\x1a\n" +
+	"\breplaced\x18\x14 \x01(\bR\breplaced\x1a8\n" +
 	"\n" +
 	"NewerEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1197,7 +1214,7 @@ const file_ledger_proto_rawDesc = "" +
 	"WatchReply\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12/\n" +
 	"\achanged\x18\x02 \x03(\v2\x15.fairshare.AssignmentR\achanged\x12\x18\n" +
-	"\aremoved\x18\x03 \x03(\tR\aremoved\"\xa2\x01\n" +
+	"\aremoved\x18\x03 \x03(\tR\aremoved\"\xc7\x01\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x18\n" +
@@ -1205,7 +1222,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04spec\x18\x03 \x01(\fR\x04spec\x12\x10\n" +
 	"\x03run\x18\x04 \x01(\bR\x03run\x12#\n" +
 	"\x04head\x18\x05 \x01(\v2\x0f.fairshare.HeadR\x04head\x12\x19\n" +
-	"\btrial_ms\x18\x06 \x01(\x03R\atrialMs\"R\n" +
+	"\btrial_ms\x18\x06 \x01(\x03R\atrialMs\x12#\n" +
+	"\rquarantine_ms\x18\a \x01(\x03R\fquarantineMs\"R\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12+\n" +
 	"\acommits\x18\x02 \x03(\v2\x11.fairshare.CommitR\acommits\"\x80\x02\n" +

@@ -122,7 +122,7 @@ func (h *holding) run() {
 // serve returns when the holding is over, for a reason left in ctx.
 func (h *holding) serve(ctx context.Context, committer *sync.WaitGroup) {
 	defer contain(h.crashed)
-	a, _ := h.orders()
+	a := h.sitOut(ctx)
 	p, err := h.load(ctx, a)
 	if err != nil {
 		h.stop(err)
@@ -131,6 +131,20 @@ func (h *holding) serve(ctx context.Context, committer *sync.WaitGroup) {
 	h.partition.Store(p)
 	committer.Go(func() { h.commit(ctx, p) })
 	h.stop(h.feed(ctx, p, a))
+}
+
+// sitOut waits while the crawl is in quarantine, unless it is to be released, and returns
+// the latest assignment. The partition stays unopened, so it wants no hosts and no slots.
+func (h *holding) sitOut(ctx context.Context) *wire.Assignment {
+	a, successor := h.orders()
+	length := time.Duration(a.QuarantineMs) * time.Millisecond
+	if length > 0 {
+		h.flow.log.Warn("keeping a crawl in quarantine, as its holders keep dying", "for", length)
+	}
+	for until := time.Now().Add(length); a.Run && successor == nil && time.Now().Before(until) && h.flow.wake.await(ctx, until); {
+		a, successor = h.orders()
+	}
+	return a
 }
 
 func (h *holding) load(ctx context.Context, a *wire.Assignment) (p *partition.Partition, err error) {

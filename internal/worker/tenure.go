@@ -188,6 +188,9 @@ func (t *tenure) watch() {
 			delete(request.Known, crawl)
 			t.letGo(crawl)
 		}
+		if slices.ContainsFunc(reply.Changed, func(a *wire.Assignment) bool { return a.Head.Losses != nil }) {
+			t.renewNow.raise() // should one of them kill this worker, the ledger must know that it lived to take them
+		}
 		for _, a := range reply.Changed {
 			t.assign(a, request.Known[a.Crawl].GetToken() != a.Head.Token)
 			request.Known[a.Crawl] = &wire.AssignmentVersion{Token: a.Head.Token, Version: a.Version}

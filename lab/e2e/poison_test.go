@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -123,6 +124,52 @@ func TestPoison(t *testing.T) {
 			if s.wantProgress(only); s.logged("last process died") > 0 {
 				s.Error("a worker blamed its own work")
 			}
+		})
+	}
+}
+
+// TestSiteThatHasItsHolderKilled needs nothing laid over the program, and leaves no evidence.
+func TestSiteThatHasItsHolderKilled(t *testing.T) {
+	long(t)
+	binary := program(t)
+	for _, workers := range []string{"1", "3"} {
+		t.Run("on "+workers, func(t *testing.T) {
+			t.Parallel()
+			s := shell{t, binary, newInternet(t), t.TempDir()}
+			u := s.up("--workers", workers)
+			var innocents []job
+			for i := range 6 {
+				innocents = append(innocents, u.submit(s.web.site(fmt.Sprint("i", i, ".test"), broad(5000, 100*time.Millisecond)), hasty))
+				innocents[i].saves(1)
+			}
+			asked := make(chan struct{}, 100)
+			culprit := u.submit(s.web.site("deadly.test", routes{"/": linksTo("/p"), "/p": func(_ http.ResponseWriter, r *http.Request) {
+				asked <- struct{}{}
+				<-r.Context().Done()
+			}}), hasty)
+			const peace, maxDeaths = 15 * time.Second, 15
+			deaths, began := 0, time.Now()
+			for quiet := false; !quiet; {
+				select {
+				case <-asked:
+					holder := culprit.get("/partitions").text("partitions.0.worker")
+					u.read()
+					u.kill(slices.DeleteFunc(slices.Clone(u.Nodes), func(n node) bool { return n.Name != holder })...)
+					if deaths++; deaths > maxDeaths {
+						t.Fatalf("%d workers have died in %v", deaths, time.Since(began))
+					}
+				case <-time.After(peace):
+					quiet = culprit.get("").at("standing.limit") == "quarantine" || deaths == 0
+				}
+			}
+			t.Logf("%d deaths, the last after %.0f s", deaths, (time.Since(began) - peace).Seconds())
+			culprit.get("").has(t, "state", "running", "standing.limit", "quarantine")
+			for _, j := range innocents {
+				t.Log("an innocent crawl has saved", j.get("").at("progress.saved"))
+				j.saves(1)
+			}
+			culprit.do("suspend")
+			eventually(t, "it is released", func() bool { return culprit.get("/partitions").at("partitions.0.worker") == nil })
 		})
 	}
 }

@@ -1,0 +1,136 @@
+package ledger
+
+// A worker that is killed outright, as by the kernel for want of memory, leaves no
+// evidence. All that is known is which crawls it held, and for how long it had held
+// them. A crawl whose holders keep dying within seconds is quarantined: it has a
+// holder, but does nothing for a while. If it was the cause, the deaths stop until it
+// returns, and the next quarantine is longer. If they go on, it is cleared.
+//
+// That needs no second worker, and never pauses a crawl, which would take proof.
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// Each loss of a holder is a point, and each pointsHalfLife under one halves them.
+	// A loss within suddenLoss, with no page saved, is suddenPoints. So quarantine takes
+	// four of those, or sixteen quick ones of a crawl that is getting on.
+	pointsHalfLife   = 5 * time.Second
+	suddenLoss       = 2 * time.Second
+	suddenPoints     = 4
+	quarantinePoints = 16
+
+	// A quarantine doubles whenever its crawl returns and is the only suspect again, and twice
+	// after a sudden loss.
+	firstQuarantine   = 3 * time.Second
+	longestQuarantine = 10 * time.Minute
+
+	// After lossMemory under one holder no point is left, and the head drops the record.
+	lossMemory = time.Minute
+)
+
+// A casualty is a crawl that was at work when its holder was lost.
+type casualty struct {
+	losses   *wire.Losses  // with this one
+	ran      time.Duration // under that holder
+	points   int32         // for this loss
+	returned bool          // it had come out of quarantine
+}
+
+// judge weighs the crawls of a lease that has ended against each other, while their heads
+// still name it. The leader writes each verdict when it finds the crawl a new holder.
+func (s *state) judge(lease *leaseState) {
+	var suspects []casualty
+	var absent []*wire.Losses
+	sudden := false
+	for _, c := range s.held(lease.Lease.Id) {
+		old, ran := c.head.Losses, lossMemory
+		if old != nil {
+			ran = lease.heard.Sub(time.Unix(0, old.Since))
+		}
+		c.verdict = &wire.Losses{Points: old.GetPoints(), Doublings: old.GetDoublings()}
+		switch quarantined := old.GetQuarantineNs() > 0; {
+		case c.state() != crawl.Running:
+		case !quarantined && ran < 0: // it was given to a dead worker, since a live one renews at once
+		case ran < -silence: // any later, and the worker may have lived to see it return
+			c.verdict.QuarantineNs = min(old.QuarantineNs, int64(-ran))
+			absent = append(absent, c.verdict)
+		default:
+			v := charge(c.verdict, max(0, ran), c.head.Position.GetSaved() > old.GetSaved())
+			v.returned, sudden = quarantined, sudden || v.points == suddenPoints
+			if v.losses.Points >= quarantinePoints {
+				suspects = append(suspects, v)
+			}
+		}
+	}
+	// Quarantine is an alibi, unless this looks like the work of a second culprit. Two
+	// would otherwise clear each other for ever.
+	for _, losses := range absent {
+		if !sudden {
+			losses.Reset()
+		}
+	}
+	if len(suspects) > 0 {
+		quarantine(suspects)
+	}
+}
+
+func charge(losses *wire.Losses, ran time.Duration, saved bool) casualty {
+	v := casualty{losses: losses, ran: ran, points: 1}
+	if ran < suddenLoss && !saved {
+		v.points = suddenPoints
+	}
+	halvings := ran / pointsHalfLife
+	losses.Points = losses.Points>>halvings + v.points
+	losses.Doublings >>= halvings
+	return v
+}
+
+// quarantine picks the suspect whose loss was most sudden, and that has most points. Where
+// several are alike it takes half of them, so that each further death halves the suspects.
+func quarantine(suspects []casualty) {
+	byPoints := func(a, b casualty) int {
+		return cmp.Or(cmp.Compare(b.points, a.points), cmp.Compare(b.losses.Points, a.losses.Points))
+	}
+	slices.SortFunc(suspects, func(a, b casualty) int { return cmp.Or(byPoints(a, b), cmp.Compare(a.ran, b.ran)) })
+	first, alike := suspects[0], 1
+	for alike < len(suspects) && byPoints(first, suspects[alike]) == 0 && suspects[alike].ran-first.ran < silence {
+		alike++
+	}
+	// It must outlast the time that another culprit would need, or it proves nothing.
+	length := float64(max(firstQuarantine, 2*min(first.ran, pointsHalfLife)))
+	if alike == 1 {
+		if first.returned {
+			first.losses.Doublings += min(first.points, 2)
+		}
+		length = math.Ldexp(length, int(first.losses.Doublings))
+	}
+	// Without chance, an innocent crawl could keep returning in step with a culprit.
+	length = min(length, float64(longestQuarantine)) * (1 + rand.Float64()/2)
+	for _, v := range suspects[:(alike+1)/2] {
+		v.losses.QuarantineNs = int64(length)
+	}
+}
+
+// startClock notes that a crawl has a holder again after a loss. Any quarantine begins now.
+func startClock(head *wire.Head, now time.Time) {
+	if head.Losses != nil && head.Losses.Since == 0 {
+		head.Losses = proto.CloneOf(head.Losses)
+		head.Losses.Since, head.Losses.Saved = now.UnixNano()+head.Losses.QuarantineNs, head.Position.GetSaved()
+	}
+}
+
+// QuarantineLeft returns for how much longer a crawl must do nothing.
+func QuarantineLeft(head *wire.Head, now time.Time) time.Duration {
+	return time.Duration(max(0, min(head.GetLosses().GetQuarantineNs(), head.GetLosses().GetSince()-now.UnixNano())))
+}
