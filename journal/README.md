@@ -58,6 +58,7 @@ how they stand now, and explains the words.
 |---|---|
 | [A siege of hostile sites](a-siege-of-hostile-sites.md) | Slow pages take short turns at the CPU, and links, spool files and robots.txt have bounds |
 | [Poison and cells](poison-and-cells.md) | Only a dead worker's own evidence accuses a crawl, which is then tried in a child process |
+| [Deaths without evidence](deaths-without-evidence.md) | A crawl whose holders keep dying sits out ever longer, and is never paused for it |
 | [Bounds for each tenant](api-bounds-per-tenant.md) | A tenant's calls wait behind its own, and are charged by their size |
 
 ## The frontier
@@ -98,6 +99,7 @@ how they stand now, and explains the words.
 | | decided |
 |---|---|
 | [Between nodes](node-security.md) | Mutual TLS with one key, derived from one secret |
+| [Mixed versions](mixed-versions.md) | A rolling upgrade lost saved pages, so nodes whose formats differ cannot connect |
 | [Validate what is decoded](validate-what-is-decoded.md) | A request is decoded once, so the handler gets what was checked |
 | [A dashboard without cookies](dashboard-without-cookies.md) | The token travels in a header, no text becomes markup, and downloads use signed links |
 | [Attacking the API](attacking-the-api.md) | Six ways to do harm, and their fixes |

@@ -119,6 +119,18 @@ func TestAClientRefusesAnImpostor(t *testing.T) {
 	}
 }
 
+func TestAnotherSecretIsToldFromNoAnswer(t *testing.T) {
+	_, pool := newPair(t)
+	other := serve(t, security(t, "guess").NewServer(), "127.0.0.1:0")
+	gone := serve(t, security(t, "secret").NewServer(), "127.0.0.1:0")
+	gone.Stop()
+	for address, want := range map[string]bool{other.address: true, gone.address: false} {
+		if _, err := NewLeaderClient(pool.Conn(address)).AwaitGate(t.Context(), &AwaitGateRequest{}); err == nil || KeyRefused(err) != want {
+			t.Errorf("KeyRefused(%v) is not %v", err, want)
+		}
+	}
+}
+
 func TestClocksDoNotMatter(t *testing.T) {
 	past, future := security(t, "secret").TLS(), security(t, "secret").TLS()
 	past.Time = func() time.Time { return time.Unix(0, 0) }

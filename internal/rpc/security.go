@@ -12,11 +12,17 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"strings"
 	"time"
 )
 
 // ServerName is the name in every node's certificate. Addresses play no part in trust.
 const ServerName = "node.fairshare.invalid"
+
+// formats must be raised with any change, to a message or to what is stored, that an older
+// node would get wrong by ignoring it. It goes into the key, so nodes that differ in it
+// cannot connect at all: no call has to remember to check, and etcd's peers are covered too.
+const formats = 2
 
 // Security is the credential that the nodes of one cluster share.
 type Security struct {
@@ -30,7 +36,7 @@ func NewSecurity(secret string) (*Security, error) {
 	if secret == "" {
 		return nil, errors.New("the cluster's secret is empty: set FAIRSHARE_TOKEN")
 	}
-	seed, err := hkdf.Key(sha256.New, []byte(secret), nil, "fairshare node key 1", ed25519.SeedSize)
+	seed, err := hkdf.Key(sha256.New, []byte(secret), nil, fmt.Sprint("fairshare node key ", formats), ed25519.SeedSize)
 	if err != nil {
 		return nil, fmt.Errorf("derive node key: %w", err)
 	}
@@ -71,6 +77,12 @@ func (s *Security) TLS() *tls.Config {
 		ClientAuth:             tls.RequireAndVerifyClientCert,
 		SessionTicketsDisabled: true,
 	}
+}
+
+// KeyRefused reports whether a call failed because the other node has another secret, or other formats.
+// gRPC passes on nothing of a handshake's error but its text.
+func KeyRefused(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "tls: failed to verify certificate")
 }
 
 // PEM returns the certificate and its key, for etcd, which reads them from files.

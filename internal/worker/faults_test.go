@@ -110,6 +110,47 @@ func TestOnlyDamageToACrawlThatIsStillHeldIsAnError(t *testing.T) {
 	}
 }
 
+func TestWorkerThatCannotJoinSaysSoNowAndThen(t *testing.T) {
+	for name, join := range map[string]func(context.Context, *Worker){
+		"at its start": func(ctx context.Context, w *Worker) { _ = w.checkStore(ctx) },
+		"later":        func(ctx context.Context, w *Worker) { newTenure(ctx, w).renew() },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			network := rpctest.New()
+			defer network.Close()
+			var log strings.Builder
+			cfg := Config{Dir: t.TempDir(), Slots: 1, Join: []string{"nobody:1"}, Log: slog.New(slog.NewTextHandler(&log, nil))}
+			w, err := New(cfg, Parts{Store: storetest.New(), Network: network.From("w"), Server: network.Listen("w:1")})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer w.pool.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), 3*complaintInterval)
+			defer cancel()
+			join(ctx, w)
+			if n := strings.Count(log.String(), "check --join"); n < 2 || n > 3 {
+				t.Errorf("%s, its log:\n%s", name, &log)
+			}
+		})
+	}
+}
+
+func TestQuarantineEndsOnTimeOrWhenTheCrawlMustLeave(t *testing.T) {
+	for want, after := range map[time.Duration]func(*holding){
+		10 * time.Second: func(h *holding) { h.update(&wire.Assignment{Run: true, QuarantineMs: 9000}) },
+		time.Second:      func(h *holding) { h.update(&wire.Assignment{}) },
+		2 * time.Second:  func(h *holding) { time.Sleep(time.Second); h.handOver("") },
+	} {
+		withTenure(t, [3]time.Duration{}, func(t *testing.T, tenure *tenure, _ *storetest.Store) {
+			h, start := newHolding(tenure, &wire.Assignment{Run: true, QuarantineMs: 10_000, Head: &wire.Head{}}), time.Now()
+			time.AfterFunc(time.Second, func() { after(h) })
+			if h.sitOut(tenure.ctx); time.Since(start) != want {
+				t.Errorf("it sat out %v, want %v", time.Since(start), want)
+			}
+		})
+	}
+}
+
 func TestCommitsGetThroughALedgerSlowerThanTheRenewals(t *testing.T) {
 	const slow = renewInterval * 3 / 2
 	withTenure(t, [3]time.Duration{slow, slow, slow}, func(t *testing.T, tenure *tenure, _ *storetest.Store) {

@@ -98,11 +98,18 @@ func (t *tenure) insist(attempt func(context.Context, rpc.LedgerClient) error) e
 // any other would commit packs that nobody else can read.
 func (w *Worker) checkStore(ctx context.Context) error {
 	var identity *wire.IdentifyReply
+	complainAt := time.Now().Add(renewTimeout)
 	err := persist(ctx, nil, func() error {
-		return w.coordinators.call(ctx, commitTimeout, func(ctx context.Context, c rpc.LedgerClient) (err error) {
+		ch := w.coordinators.choice()
+		err := w.coordinators.call(ctx, commitTimeout, func(ctx context.Context, c rpc.LedgerClient) (err error) {
 			identity, err = c.Identify(ctx, &wire.IdentifyRequest{})
 			return err
 		})
+		if err != nil && ctx.Err() == nil && time.Now().After(complainAt) {
+			w.cannotJoin(ch, err)
+			complainAt = time.Now().Add(complaintInterval)
+		}
+		return err
 	})
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -12,6 +13,9 @@ const (
 	renewTimeout  = 2500 * time.Millisecond
 	// renewRetry follows a refusal, which unlike silence is known at once.
 	renewRetry = 100 * time.Millisecond
+
+	// complaintInterval is how often a worker says what keeps it from working.
+	complaintInterval = 10 * time.Second
 
 	// leaseMargin is how long before the reaper could act that requests are
 	// stopped. It allows for timers that fire late, and clocks that run apart.
@@ -37,6 +41,7 @@ func (t *tenure) renew() {
 	defer timer.Stop()
 	var unanswered *choice
 	var renewed time.Time
+	complainAt := time.Now().Add(renewTimeout)
 	for {
 		select {
 		case <-t.ctx.Done():
@@ -51,6 +56,9 @@ func (t *tenure) renew() {
 			go t.renewAt(unanswered, renewed.IsZero(), outcomes)
 			timer.Reset(renewInterval)
 		case r := <-outcomes:
+			if time.Now().After(complainAt) && t.complain(r) {
+				complainAt = time.Now().Add(complaintInterval)
+			}
 			switch {
 			case r.err != nil:
 				if r.choice == unanswered {
@@ -68,6 +76,27 @@ func (t *tenure) renew() {
 			}
 		}
 	}
+}
+
+// complain logs a renewal that shows trouble which an operator may have to mend, if r is one.
+func (t *tenure) complain(r renewal) bool {
+	switch {
+	case r.err != nil && t.permit.left() == 0:
+		t.cannotJoin(r.choice, r.err)
+	case r.reply.GetReplaced():
+		t.log.Warn("a newer worker has the same --name, so this one is not listed, and is given no more crawls")
+	default:
+		return false
+	}
+	return true
+}
+
+func (w *Worker) cannotJoin(ch *choice, err error) {
+	because := "the coordinator does not answer: check --join, and that the coordinators are up"
+	if rpc.KeyRefused(err) {
+		because = "the coordinator has another key: check FAIRSHARE_TOKEN, and that it runs the same release"
+	}
+	w.cfg.Log.Warn("waiting to join the cluster", "because", because, "coordinator", w.cfg.Join[ch.index], "error", err)
 }
 
 func (t *tenure) renewAt(ch *choice, first bool, outcomes chan<- renewal) {

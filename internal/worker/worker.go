@@ -142,10 +142,10 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	w.accuse(ctx, evidence.Suspects, false) // before it can be given them again
 	if err := w.checkStore(ctx); err != nil {
 		return err
 	}
+	w.accuse(ctx, evidence.Suspects, false) // before it can be given them again
 	go server.Serve(listener) // it ends with Stop, and borrowers cope if it ends sooner
 	defer server.Stop()
 	w.Serve(life, ctx.Done())
