@@ -24,7 +24,8 @@ how they stand now, and explains the words.
 | [Packs, or WARCs written once](packs-or-warcs-written-once.md) | Both were built. Packs stay, although every byte is written twice |
 | [Sealing](sealing.md) | Any worker copies records into WARC files, with no lease and no disk |
 | [Garbage collection](garbage-collection.md) | A floor on generations, which commits check, and not an object's age |
-| [The store needs slack](the-store-needs-slack.md) | Three long runs filled their disks: running crawls take about twice their archives |
+| [The store needs slack](the-store-needs-slack.md) | Three long runs filled their disks: running crawls took about twice their archives |
+| [Repacking](repacking.md) | Holders store each minute of their slow crawls again, which frees the packs and saves most reads |
 | [Retention](retention.md) | Ended crawls move from the ledger to the store |
 | [The object store](object-store.md) | A folder or S3, tested against Ceph; uploads are signed whole, and hedged within a budget |
 

@@ -5,8 +5,8 @@ At the design target a thousand packs are written each second. An unreferenced o
 its commit may be on its way from a worker that is frozen. No age tells the two apart.
 
 ## The rule
-Every name carries a generation. A pass begins a new one and raises a floor, and the ledger rejects a
-commit that newly names anything below the floor. The pass then takes the floor and all heads from one
+Every name carries a generation. Each period begins a new one and raises a floor, and the ledger rejects a
+commit that newly names anything below the floor. A pass then takes the floor and all heads from one
 revision, marks what their logs need, and deletes the rest below that floor. What it finds to be
 garbage stays garbage, so deleting needs no fence, and a leader that thaws may carry on.
 
@@ -14,11 +14,12 @@ The grace (90 s, in periods of 15 s) is therefore about waste alone: a rejected 
 fetched again. While the store does not answer, the floor stays where it is.
 
 ## Slow uploads
-With a fixed grace, a 1 GiB page on a poor link, or a long merge of a giant's frontier, would be
+With a fixed grace, a 1 GiB page on a poor link would be
 rejected, repeated and rejected again for ever. Workers could report the oldest name that they are
 still working on, but an abandoned name then holds the floor for the whole cluster. Instead such an
-object is named into a *future* generation: a second for each MiB, or 20 µs for each URL of the crawl.
-That keeps no state, and delays the collection of that object alone. The two rates are estimates.
+object is named into a *future* generation: a second for each MiB.
+That keeps no state, and delays the collection of that object alone. The rate is an estimate.
+Frontiers were named ahead too, [needlessly](repacking.md).
 
 ## A log that cannot be read
 Each commit records in the head the oldest and the newest generation that its log can name. If the

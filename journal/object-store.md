@@ -35,7 +35,8 @@ machine whose CPU has SHA instructions:
 | **SHA-256 of the whole, in the signature** | 3.9-4.1 | 15 | 70 KB | refused, and repeated |
 
 The cheapest checks nothing, which only the test with the flipped bit showed. Without SHA
-instructions MD5 would probably win; that was not measured.
+instructions MD5 would probably win; that was not measured. Objects over 16 MiB go up in signed chunks after all,
+since [a file that is being sealed](repacking.md) would otherwise be read twice.
 
 An object goes up in one request up to 4 GiB, so a crash leaves no parts behind. One of 4,200 MiB
 went up in two parts and came back intact, in a process that peaked at 17 MB

@@ -48,7 +48,7 @@ We expected packs to win on Ceph by a multiple, since they need a tenth of the u
 fifth of its CPU at most. Sealing reads each crawl's section of each pack by itself, so the rival's 10,000 uploads come
 back as 10,000 reads, which are cheaper and no fewer. **For polite crawls, those reads are now
 most of the store's requests.** Sealing all the crawls of a run of packs together, or from a copy on the worker
-that wrote them, would remove them. Neither is built.
+that wrote them, would remove them. [Repacking](repacking.md) has since done it in a third way.
 
-On S3, a file over 16 MiB also has its spans read twice ([sealing](sealing.md)), which is why
+On S3, a file over 16 MiB also had its spans read twice ([sealing](sealing.md)), which is why
 600 MB were read to seal 310.

@@ -33,6 +33,7 @@ The price: the S3 client reads an object twice, to sign it and to send it. Files
 covers small and polite crawls, stay in memory between the two. Larger ones read their spans twice.
 We have not measured that against a spool. Adjacent ranges are not merged: a crawl has two spans side
 by side in a pack only when the first is about 4 MiB already.
+[Since then](repacking.md), large files are read once, and repacked spans are merged.
 
 Hashing runs 256 KiB at a time in the lane that parses pages, where it counts as one more crawl.
 
@@ -44,7 +45,7 @@ Hashing runs 256 KiB at a time in the lane that parses pages, where it counts as
 
 ## When
 At 1 GB, at 2,000 spans (each checkpoint repeats the list), after 30 minutes, and as soon as a crawl
-has stopped and been released. A suspended crawl's log is then copied to an object of its own, and an
+has stopped and been released; [fast crawls sooner](repacking.md). A suspended crawl's log is then copied to an object of its own, and an
 idle running one writes a checkpoint every ten minutes, so neither keeps old packs alive.
 
 A crawl with 50,000 unsealed spans stops fetching. It learns of sealing from the answers to its

@@ -37,5 +37,4 @@ This is from the code and from listing the store. We did not measure the parts.
   that a slow merge can still commit. At 70 M URLs that is 23 minutes, for every object, and the frontier uploads 900 bytes for
   each new URL. Most of it is garbage long before it may be collected.
 
-Both are bounded by time and not by the archive's size, so they matter to small stores. Neither was changed. The next things to try:
-name only merges ahead, and keep the sections of fast crawls out of the packs of slow ones.
+Both are bounded by time and not by the archive's size, so they matter to small stores. Both have been [mended since](repacking.md).

@@ -47,7 +47,7 @@ func upkeepFlags(p *upkeep.Policy) *pflag.FlagSet {
 	*p = upkeep.DefaultPolicy()
 	flags := pflag.NewFlagSet("upkeep", pflag.ContinueOnError)
 	flags.Var((*byteSize)(&p.SealBytes), "seal-size", "seal a crawl's records into a WARC file once they have this `size`")
-	flags.DurationVar(&p.SealAge, "seal-age", p.SealAge, "and once they have this age")
+	flags.DurationVar(&p.SealAge, "seal-age", p.SealAge, "and once they have this age, or after about two minutes with a tenth of that size")
 	flags.DurationVar(&p.CollectEvery, "gc-period", p.CollectEvery, "the time between garbage collections")
 	flags.DurationVar(&p.Grace, "gc-grace", p.Grace,
 		"how long an upload may wait for its commit before its pages must be fetched again; even 0 loses nothing")
