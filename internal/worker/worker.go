@@ -146,7 +146,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	w.accuse(ctx, evidence.Suspects, false) // before it can be given them again
-	go server.Serve(listener) // it ends with Stop, and borrowers cope if it ends sooner
+	go server.Serve(listener)               // it ends with Stop, and borrowers cope if it ends sooner
 	defer server.Stop()
 	w.Serve(life, ctx.Done())
 	return nil
