@@ -64,7 +64,7 @@ func (p *Planner) measure(now time.Time, elapsed float64) {
 		a.dropUnusedLoans(now)
 		a.lacksConnections = a.isDrained()
 		a.reviseWant(now, rivalled)
-		if rivalled && a.stalled() {
+		if rivalled && a.overBudget() {
 			a.want = min(a.want, 1.25*max(a.busy, a.inUse)+0.1)
 		}
 	}
@@ -94,10 +94,10 @@ func (a *account) unused() float64 {
 	return min(slots, a.share-a.inUse)
 }
 
-// stalled reports whether the crawl has used up a budget of its holder. While slots
+// overBudget reports whether the crawl has used up a budget of its holder. While slots
 // are short it is owed little more than it uses: what is booked for it and lies idle
 // goes to whoever happens to be near, and not by weight.
-func (a *account) stalled() bool {
+func (a *account) overBudget() bool {
 	return a.demand.Limit == "cpu" || a.demand.Limit == "memory"
 }
 

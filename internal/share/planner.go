@@ -194,6 +194,7 @@ func (p *Planner) Report(now time.Time, usage *wire.Usage) {
 	}
 }
 
+// stalled reports whether the crawl waits for what it has fetched to be stored.
 func stalled(d *wire.Demand) bool { return d.GetLimit() == "memory" || d.GetLimit() == "store" }
 
 // claim returns the account of a crawl that w says it holds, or nil if another
@@ -306,7 +307,7 @@ func (p *Planner) Standing(crawl string) (Standing, bool) {
 		return Standing{}, false
 	}
 	s := Standing{Demand: a.demand.Slots, Share: a.share, InUse: a.inUse, Limit: a.demand.Limit}
-	if a.share < a.want && !a.stalled() {
+	if a.share < a.want && !a.overBudget() {
 		s.Limit = "share"
 	}
 	return s, true
