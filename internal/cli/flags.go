@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"net/netip"
@@ -16,6 +17,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/worker"
 )
 
@@ -204,8 +206,9 @@ func (l logFlags) logger() *slog.Logger {
 }
 
 func version() string {
+	release := "(unknown)"
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+		release = info.Main.Version
 	}
-	return "(unknown)"
+	return fmt.Sprintf("%s, format %d", release, wire.Format)
 }

@@ -47,7 +47,7 @@ func ledgerStatusCommand() *cobra.Command {
 				err = showMembers(statuses)
 			}
 			if silent != nil {
-				return &failure{silent, exitTryLater, "Check that they run, and that FAIRSHARE_TOKEN is the cluster's secret."}
+				return &failure{silent, exitTryLater, "Check that they run, that FAIRSHARE_TOKEN is the cluster's secret, and that `fairshare --version` shows the same format here as there."}
 			}
 			return err
 		},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sort"
 	"time"
 
@@ -19,7 +20,10 @@ import (
 // ErrDamaged means that stored bytes are not what was written, however often they are read.
 var ErrDamaged = errors.New("damaged")
 
-var errGarbled = errors.New("each read brings other bytes")
+var (
+	errGarbled = errors.New("each read brings other bytes")
+	errNewer   = errors.New("the log has fields that only a newer release knows")
+)
 
 const (
 	// maxSectionBytes keeps a corrupt length from becoming an allocation.
@@ -86,6 +90,10 @@ type Log struct {
 
 // ReadLog reads the pieces of a log side by side, and checks that they lead up
 // to position without a gap.
+//
+// It refuses a log that it does not wholly understand, in case wire.Format was not
+// raised: whoever rewrote that, or collected by it, could lose saved pages. That is
+// no damage, so the crawl waits, with all its objects, for the newer release.
 func ReadLog(ctx context.Context, s store.Store, position *wire.Position) (*Log, error) {
 	pieces := make([][]byte, len(position.GetLog()))
 	group, ctx := errgroup.WithContext(ctx)
@@ -108,6 +116,9 @@ func decodeLog(pieces [][]byte, position *wire.Position) (*Log, error) {
 			return nil, fmt.Errorf("log: %w: %w", ErrDamaged, err)
 		}
 	}
+	if hasUnknown(&log) {
+		return nil, errNewer
+	}
 	end := int64(-1) // of the archive; unknown until a span says
 	for i, entry := range log.Entries {
 		if want := position.GetSequence() - int64(len(log.Entries)-1-i); entry.Sequence != want {
@@ -124,6 +135,15 @@ func decodeLog(pieces [][]byte, position *wire.Position) (*Log, error) {
 		return nil, fmt.Errorf("log ends at %d, archive at %d: %w", end, position.GetArchiveBytes(), ErrDamaged)
 	}
 	return &Log{Pieces: pieces, Entries: log.Entries}, nil
+}
+
+func hasUnknown(log *wire.Log) bool {
+	unknown := func(m proto.Message) bool { return len(m.ProtoReflect().GetUnknown()) > 0 }
+	inSpan := func(s *wire.Span) bool { return unknown(s) || unknown(s.Ref) }
+	return unknown(log) || slices.ContainsFunc(log.Entries, func(e *wire.LogEntry) bool {
+		return unknown(e) || slices.ContainsFunc(e.Spans, inSpan) || slices.ContainsFunc(e.Moved, inSpan) ||
+			slices.ContainsFunc(e.Robots, func(r *wire.RobotsRules) bool { return unknown(r) })
+	})
 }
 
 // Spans returns the part of the archive that begins at from, a span's start.

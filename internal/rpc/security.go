@@ -14,15 +14,12 @@ import (
 	"math/big"
 	"strings"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // ServerName is the name in every node's certificate. Addresses play no part in trust.
 const ServerName = "node.fairshare.invalid"
-
-// formats must be raised with any change, to a message or to what is stored, that an older
-// node would get wrong by ignoring it. It goes into the key, so nodes that differ in it
-// cannot connect at all: no call has to remember to check, and etcd's peers are covered too.
-const formats = 2
 
 // Security is the credential that the nodes of one cluster share.
 type Security struct {
@@ -32,11 +29,14 @@ type Security struct {
 
 // NewSecurity derives the credential from the cluster's secret. The secret is
 // also the operator's bearer token, which the key does not give away.
+//
+// wire.Format goes into the key too, so nodes that differ in it cannot connect at
+// all: no call has to remember to check, and etcd's peers are covered as well.
 func NewSecurity(secret string) (*Security, error) {
 	if secret == "" {
 		return nil, errors.New("the cluster's secret is empty: set FAIRSHARE_TOKEN")
 	}
-	seed, err := hkdf.Key(sha256.New, []byte(secret), nil, fmt.Sprint("fairshare node key ", formats), ed25519.SeedSize)
+	seed, err := hkdf.Key(sha256.New, []byte(secret), nil, fmt.Sprint("fairshare node key ", wire.Format), ed25519.SeedSize)
 	if err != nil {
 		return nil, fmt.Errorf("derive node key: %w", err)
 	}
@@ -79,7 +79,7 @@ func (s *Security) TLS() *tls.Config {
 	}
 }
 
-// KeyRefused reports whether a call failed because the other node has another secret, or other formats.
+// KeyRefused reports whether a call failed because the other node has another secret, or another wire.Format.
 // gRPC passes on nothing of a handshake's error but its text.
 func KeyRefused(err error) bool {
 	return err != nil && strings.Contains(err.Error(), "tls: failed to verify certificate")

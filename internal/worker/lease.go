@@ -94,7 +94,7 @@ func (t *tenure) complain(r renewal) bool {
 func (w *Worker) cannotJoin(ch *choice, err error) {
 	because := "the coordinator does not answer: check --join, and that the coordinators are up"
 	if rpc.KeyRefused(err) {
-		because = "the coordinator has another key: check FAIRSHARE_TOKEN, and that it runs the same release"
+		because = "the coordinator has another key: check FAIRSHARE_TOKEN, and that `fairshare --version` shows the same format there"
 	}
 	w.cfg.Log.Warn("waiting to join the cluster", "because", because, "coordinator", w.cfg.Join[ch.index], "error", err)
 }

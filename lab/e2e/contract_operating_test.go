@@ -25,7 +25,8 @@ func TestContractOfOperating(t *testing.T) {
 	binary := program(t)
 	together(t, func(t *testing.T) *installation { return plan(t, binary) }, map[string]func(*installation){
 		"a coordinator moves": coordinatorMoves, "override": override, "backup": backup, "the operator's token": tokenChanges,
-		"upgrade": upgrade, "TLS for the API": apiOverTLS, "TLS between nodes": nodesOverTLS,
+		"upgrade in turn": upgradeInTurn, "upgrade at once": upgradeAtOnce,
+		"TLS for the API": apiOverTLS, "TLS between nodes": nodesOverTLS,
 		"another cluster's store": anothersStore, "metrics": metrics, "exit codes": exitCodes,
 	})
 }
@@ -252,8 +253,24 @@ func tokenChanges(in *installation) {
 	finish()
 }
 
-// upgrade starts with the program at FAIRSHARE_TEST_OLD, if there is one.
-func upgrade(in *installation) {
+func upgradeInTurn(in *installation) {
+	if old := os.Getenv("FAIRSHARE_TEST_OLD"); old != "" && formatOf(in.T, old) != formatOf(in.T, in.binary) {
+		in.Skip("releases of different formats cannot run side by side")
+	}
+	upgrade(in, strings.Fields(coordinators+" "+workers))
+}
+
+func upgradeAtOnce(in *installation) { upgrade(in, []string{everything}) }
+
+func formatOf(t *testing.T, binary string) string {
+	output, err := exec.Command(binary, "--version").Output()
+	noError(t, err)
+	_, format, _ := strings.Cut(string(output), "format")
+	return format
+}
+
+// upgrade restarts one group of nodes after another. It starts with the program at FAIRSHARE_TEST_OLD, if there is one.
+func upgrade(in *installation, groups []string) {
 	current := in.binary
 	in.binary = cmp.Or(os.Getenv("FAIRSHARE_TEST_OLD"), current)
 	in.start(coordinators)
@@ -264,12 +281,18 @@ func upgrade(in *installation) {
 	seed := in.web.site("busy.test", broad(20000, 50*time.Millisecond))
 	const bold = `"politeness": {"delay_ms": 0, "connections": 4}`
 	busy := []job{in.submit(seed, bold), in.submit(seed, bold, `"weight": 9`)}
+	busy[0].saves(1)
 	in.binary = current
-	for name := range strings.FieldsSeq(coordinators + " " + workers) {
-		if in.signal(name, syscall.SIGTERM); name[0] == 'w' {
-			in.start(name, "--slots", "2")
-		} else {
-			in.start(name)
+	for _, group := range groups {
+		for name := range strings.FieldsSeq(group) {
+			in.signal(name, syscall.SIGTERM)
+		}
+		for name := range strings.FieldsSeq(group) {
+			if name[0] == 'w' {
+				in.start(name, "--slots", "2")
+			} else {
+				in.start(name)
+			}
 		}
 		in.awaitService()
 		j.saves(1)

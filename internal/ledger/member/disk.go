@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
 	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // Within DIR/ledger.
@@ -44,6 +45,9 @@ type record struct {
 	identity
 	Promised uint64 `json:"promised"`
 	Claimed  bool   `json:"claimed"`
+	// Format is the wire.Format that last saved it. No member runs raft before it has saved,
+	// so whatever a newer release has written, here or to the store, is behind its number.
+	Format int `json:"format"`
 }
 
 // disk is a member's directory. Member.diskMu guards it.
@@ -69,6 +73,11 @@ func openDisk(parent string, security *rpc.Security, log *slog.Logger) (*disk, e
 		log.Error("ledger: the guard's record is damaged, so this disk counts as empty", "file", d.path(recordFile))
 		d.record = record{}
 	}
+	if d.record.Format > wire.Format {
+		d.close()
+		return nil, fmt.Errorf("%s has data of format %d, and this release knows only up to %d; run the newer release, as this one could lose saved pages",
+			parent, d.record.Format, wire.Format)
+	}
 	certificate, key := security.PEM()
 	err = errors.Join(err, os.WriteFile(d.path(certificateFile), certificate, 0o600), os.WriteFile(d.path(keyFile), key, 0o600))
 	if err != nil {
@@ -88,6 +97,7 @@ func (d *disk) dataDir(id uint64) string { return d.path(fmt.Sprintf("%s%016x", 
 // save replaces the record, atomically and durably. After an error either may be
 // on the disk, so the data of both must be kept.
 func (d *disk) save(r record) error {
+	r.Format = wire.Format
 	data, err := json.MarshalIndent(r, "", "  ")
 	if err != nil {
 		return err
@@ -108,7 +118,7 @@ func (d *disk) save(r record) error {
 
 // adopt makes an identity, whose data is durable, the current one.
 func (d *disk) adopt(id identity, claimed bool) error {
-	if err := d.save(record{id, max(d.record.Promised, id.Epoch.Number), claimed}); err != nil {
+	if err := d.save(record{identity: id, Promised: max(d.record.Promised, id.Epoch.Number), Claimed: claimed}); err != nil {
 		return err
 	}
 	d.tidy()

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -16,6 +18,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/member"
 	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // inProcess returns configurations for members that run in the test's process.
@@ -126,4 +129,42 @@ func TestBothPortsNeedTheSecret(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestADirectoryOfAnOlderFormatIsOpenedAndOneOfANewerIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	cfg := inProcess(t, 1)[0]
+	m := startAll(t, cfg)[0]
+	if _, err := m.Client().Put(t.Context(), "k", "kept"); err != nil {
+		t.Fatal(err)
+	}
+	m.Close()
+	relabel := func(from, to int) {
+		t.Helper()
+		path, label := filepath.Join(cfg.Dir, "ledger", "guard.json"), `"format": %d`
+		data, err := os.ReadFile(path)
+		before, after, found := strings.Cut(string(data), fmt.Sprintf(label, from))
+		if err != nil || !found {
+			t.Fatalf("the record is not of format %d: %s, %v", from, data, err)
+		}
+		if err := os.WriteFile(path, []byte(before+fmt.Sprintf(label, to)+after), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+
+	relabel(wire.Format, wire.Format+1)
+	if m, err := member.Start(t.Context(), cfg); err == nil {
+		m.Close()
+		t.Fatal("it started on a newer release's data")
+	} else if !strings.Contains(err.Error(), "run the newer release") {
+		t.Errorf("it does not say what to do: %v", err)
+	}
+
+	relabel(wire.Format+1, wire.Format-1)
+	m = startAll(t, cfg)[0]
+	if got, err := m.Client().Get(t.Context(), "k"); err != nil || got.Count != 1 {
+		t.Errorf("of the older release's data it has %v, %v", got, err)
+	}
+	m.Close()
+	relabel(wire.Format, wire.Format) // the older release would now refuse it
 }

@@ -86,6 +86,7 @@ func (s survey) convener(roster []string) (Status, error) {
 	waived := s.waived()
 	if absent := s.absent(roster, waived); len(absent) > 0 {
 		return Status{}, fmt.Errorf("there is no quorum, so every coordinator must be here before the ledger goes on; no answer from %s. "+
+			"If running: it may have another FAIRSHARE_TOKEN, or be a release of another format. "+
 			"If lost for good: start an empty one in its place, or see `fairshare ledger override`", strings.Join(absent, ", "))
 	}
 	var best, claimed Status
