@@ -65,7 +65,7 @@ func (p *Planner) measure(now time.Time, elapsed float64) {
 		a.lacksConnections = a.isDrained()
 		a.reviseWant(now, rivalled)
 		if rivalled && a.overBudget() {
-			a.want = min(a.want, 1.25*max(a.busy, a.inUse)+0.1)
+			a.want = min(a.want, a.busy+0.02) // It is prompt, so its ceiling leaves it room to recover.
 		}
 	}
 	for _, w := range p.workers {

@@ -60,6 +60,19 @@ func TestSharesAreWeightedMaxMin(t *testing.T) {
 	}
 }
 
+// What is booked and lies idle goes to the quickest crawl nearby, and not by weight.
+func TestCrawlThatWaitsForTheCPUIsBookedOnlyWhatItUses(t *testing.T) {
+	p := plannerOf(64, "a")
+	for i := range 40 {
+		usage := holds("a", &wire.Demand{Crawl: "costly", Weight: 1, Slots: 500, Limit: "cpu"}, wants("plain", 1, 500))
+		usage.Flows = []*wire.FlowUsage{{Crawl: "costly", Busy: 8}, {Crawl: "plain", Busy: 56, Waiting: 1}}
+		round(p, float64(i)/2, usage)
+	}
+	if g := grantFor(p, "a", "costly"); math.Abs(g.Slots-8) > 0.1 || g.Ceiling < 16 {
+		t.Errorf("a crawl that uses 8 slots, and may soon use more, has %v", g)
+	}
+}
+
 func TestNewPlannerWaitsForTheWorkersAndKeepsTheirLoans(t *testing.T) {
 	p := plannerOf(10, "holder", "idle", "borrower", "silent")
 	borrower := &wire.Usage{Lease: "borrower", Flows: []*wire.FlowUsage{{Crawl: "c", Busy: 8, Granted: 8}}}
