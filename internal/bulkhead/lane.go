@@ -12,7 +12,8 @@ import (
 
 const (
 	// turnTime is how long slow work runs before it waits for its next turn.
-	turnTime = pollInterval
+	// Shorter turns cost more, since each finds the processor's caches cold.
+	turnTime = 4 * time.Millisecond
 	// A step that has run for overrunTime no longer keeps other crawls' steps waiting.
 	// It may be in a pattern that cannot be interrupted, or waiting for its crawl's lock.
 	overrunTime = 25 * time.Millisecond
@@ -156,8 +157,9 @@ func (t *Turn) Begin() {
 // End lets the next step run.
 func (t *Turn) End() { close(t.over) }
 
-// Yield lets others go first if the turn has lasted long enough.
+// Yield lets the network go first, and other crawls too if the turn has lasted long enough.
 func (t *Turn) Yield() {
+	t.lane.poller.Yield()
 	if time.Since(t.began) > turnTime {
 		t.End()
 		t.Begin()

@@ -67,7 +67,7 @@ func (f *flow) capture(task *wire.Task, x *fetch.Exchange, terms *partition.Term
 			record(false)
 			return
 		}
-		if f.account.Pressed() {
+		if f.tenure.isSmall() && f.account.Pressed() {
 			x.Spill()
 		}
 		f.account.Charge(x.Memory() - held)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/harborlight/fairshare/internal/fetch"
+	"github.com/harborlight/fairshare/internal/links"
 )
 
 // How a worker's memory is divided, in percent. What is left is for connections,
@@ -52,7 +53,12 @@ func divisible(memoryBytes, reservedBytes int64) int64 {
 	return min(memoryBytes, (memoryBytes-reservedBytes)*4/3)
 }
 
-// heapLimit is what the garbage collector aims for.
+// isSmall reports whether the worker lacks the slack for a budget that is overdrawn. It then
+// keeps waiting responses on its disk, which adds a tenth to their cost.
+func (w *Worker) isSmall() bool { return w.divisible < w.cfg.MemoryBytes }
+
+// heapLimit is what the garbage collector aims for. A whole document may be
+// allocated while a collection is under way.
 func heapLimit(memoryBytes int64) int64 {
-	return min(memoryBytes/100*heapPercent, memoryBytes-programBytes)
+	return min(memoryBytes/100*heapPercent, memoryBytes-programBytes-links.MaxBytes)
 }

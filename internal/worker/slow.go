@@ -17,7 +17,7 @@ const (
 	// before its next page waits to be searched. One page can have four times that.
 	bulkyLinkBytes = 4 << 20
 
-	// quickBytes take about one turn to search and record.
+	// quickBytes take about a millisecond or two to search and record.
 	quickBytes  = 128 << 10
 	mediumBytes = 3 << 20
 	// How much of a worker's memory earns it a place in a lane.
