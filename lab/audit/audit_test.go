@@ -268,6 +268,22 @@ func TestSharesAreWeightedMaxMinOfCapacity(t *testing.T) {
 	}
 }
 
+func TestStandstillCountsAgainstSharesAndIsAlsoShownApart(t *testing.T) {
+	m := newModel(4, 6*time.Minute)
+	m.Workload.Warmup, m.Workload.Judge.Share5m = 10*time.Second, 0.9
+	m.submit(workload.Crawl{Site: web.Site{Name: "one", LatencyMS: 100}, Terms: workload.Terms{Connections: 4}, IgnoreRobots: true, Background: true})
+	var page int64
+	m.occupy(4, 0, 2*time.Minute, &page)
+	m.occupy(4, 3*time.Minute, m.End+time.Second, &page)
+	report := Judge(&m.Run)
+	near(t, "standstill", report.StandstillSeconds, 60, 0.6)
+	near(t, "share", report.Share5m.Least, 0.8, 1e-3)
+	near(t, "share while running", report.Share5mRunning.Least, 1, 1e-3)
+	if !slices.Equal(report.Broken(), []string{Shares}) {
+		t.Errorf("want only shares broken:\n%v", report)
+	}
+}
+
 func TestRestsAndSharedHostsLowerDemand(t *testing.T) {
 	for _, test := range []struct {
 		heavyTurns int // of every four

@@ -32,6 +32,11 @@ type Report struct {
 	Turns    Worst   `json:"turns"`
 	Busy     float64 `json:"busy"` // the fraction of usable slots in use
 
+	// In a standstill no site has a request open. Shares are judged with those; the
+	// figure without them only tells an outage from an unfair division.
+	StandstillSeconds float64 `json:"standstill_seconds"`
+	Share5mRunning    Worst   `json:"share_5m_running"`
+
 	Calls    map[string]*Calls `json:"calls"`
 	Cost     Cost              `json:"cost"`
 	Frontier *Frontier         `json:"frontier,omitempty"`
@@ -201,6 +206,9 @@ func (r *Report) String() string {
 	}
 	r.printWaits(&p)
 	p.worst("share in 5 minutes", r.Share5m)
+	if r.StandstillSeconds > 0 {
+		p.worst(fmt.Sprintf("  less %.0f s standstill", r.StandstillSeconds), r.Share5mRunning)
+	}
 	p.worst("share in 30 seconds", r.Share30s)
 	p.worst("turns at shared hosts", r.Turns)
 	if r.Busy > 0 {

@@ -243,8 +243,13 @@ func (a *auditor) measureShares(r *Report) {
 		}
 	}
 	var busy, usable float64
+	standstill := map[int]bool{} // ticks in which slots were owed, and no site had any request open
 	eachTick(a.stories, func(n int, claims []claim) {
 		divide(claims, a.slotsAt(timeOf(n)+tick/2))
+		if timeOf(n) >= a.Workload.Warmup && slices.ContainsFunc(claims, func(c claim) bool { return c.part >= 1 }) &&
+			!slices.ContainsFunc(claims, func(c claim) bool { return c.story.usage.got[c.i] > 0 }) {
+			standstill[n] = true
+		}
 		measured := timeOf(n) >= a.Workload.Warmup && timeOf(n+1) <= a.Workload.Duration
 		for _, c := range claims {
 			if c.story.usage.owed[c.i] = float32(c.part); measured && c.story.modelled() {
@@ -255,12 +260,26 @@ func (a *auditor) measureShares(r *Report) {
 	if usable > 0 {
 		r.Busy = busy / usable
 	}
+	r.StandstillSeconds = timeOf(len(standstill)).Seconds()
+	always := func(time.Duration, float64) bool { return true }
 	for _, s := range a.stories {
 		if s.modelled() {
-			s.slideWindow(5*time.Minute, &r.Share5m, func(time.Duration, float64) bool { return true })
-			s.slideWindow(shortWindow, &r.Share30s, s.judgedBriefly())
+			s.slideWindow(5*time.Minute, s.usage.owed, &r.Share5m, always)
+			s.slideWindow(shortWindow, s.usage.owed, &r.Share30s, s.judgedBriefly())
+			s.slideWindow(5*time.Minute, s.usage.owedOutside(standstill), &r.Share5mRunning, always)
 		}
 	}
+}
+
+// owedOutside is what the crawl was owed if nothing was in the given ticks.
+func (u *usage) owedOutside(ticks map[int]bool) []float32 {
+	owed := slices.Clone(u.owed)
+	for n := range ticks {
+		if u.covers(n) {
+			owed[n-u.first] = 0
+		}
+	}
+	return owed
 }
 
 const shortWindow = 30 * time.Second
@@ -278,7 +297,7 @@ func (s *story) judgedBriefly() func(from time.Duration, owedSlots float64) bool
 }
 
 // slideWindow finds the crawl's worst window among those in which it had work throughout.
-func (s *story) slideWindow(window time.Duration, worst *Worst, judged func(from time.Duration, owedSlots float64) bool) {
+func (s *story) slideWindow(window time.Duration, due []float32, worst *Worst, judged func(from time.Duration, owedSlots float64) bool) {
 	var (
 		u, ticks  = &s.usage, tickOf(window)
 		got, owed float64
@@ -291,9 +310,9 @@ func (s *story) slideWindow(window time.Duration, worst *Worst, judged func(from
 			got, owed, length = 0, 0, 0
 			continue
 		}
-		got, owed, length = got+float64(u.got[i]), owed+float64(u.owed[i]), length+1
+		got, owed, length = got+float64(u.got[i]), owed+float64(due[i]), length+1
 		if length > ticks {
-			got, owed = got-float64(u.got[i-ticks]), owed-float64(u.owed[i-ticks])
+			got, owed = got-float64(u.got[i-ticks]), owed-float64(due[i-ticks])
 		}
 		from := timeOf(u.first + i + 1 - ticks)
 		if length >= ticks && owed > 0 && got/owed < least && judged(from, owed/float64(ticks)) {
