@@ -124,7 +124,9 @@ func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64)
 	if err != nil {
 		return fmt.Errorf("put %s: %w", name, err)
 	}
-	source := &fence{data: data}
+	ctx, abandon := context.WithCancelCause(ctx)
+	defer abandon(nil)
+	source := &fence{data: data, abandon: abandon}
 	defer source.close()
 	_, err = call(ctx, s.gateways, size, func(t try) (struct{}, error) {
 		err := s.upload(t, name, source, parts)
@@ -135,6 +137,9 @@ func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64)
 		}
 		return struct{}{}, err
 	})
+	if cause, ok := context.Cause(ctx).(sourceError); ok && err != nil {
+		return fmt.Errorf("put %s: %w", name, cause.error)
+	}
 	return s3Error("put", name, err)
 }
 
@@ -193,9 +198,13 @@ func (s *s3) upload(t try, name string, data io.ReaderAt, parts []part) (err err
 
 // fence keeps abandoned tries away from the caller's data once Put has returned.
 type fence struct {
-	mu   sync.RWMutex
-	data io.ReaderAt
+	mu      sync.RWMutex
+	data    io.ReaderAt
+	abandon context.CancelCauseFunc // the whole call
 }
+
+// sourceError is a failure of the caller's data, which is no gateway's fault and worth no further try.
+type sourceError struct{ error }
 
 func (f *fence) ReadAt(p []byte, offset int64) (int, error) {
 	f.mu.RLock()
@@ -203,7 +212,14 @@ func (f *fence) ReadAt(p []byte, offset int64) (int, error) {
 	if f.data == nil {
 		return 0, os.ErrClosed
 	}
-	return f.data.ReadAt(p, offset)
+	n, err := f.data.ReadAt(p, offset)
+	if n < len(p) {
+		if err == io.EOF {
+			err = io.ErrUnexpectedEOF
+		}
+		f.abandon(sourceError{err})
+	}
+	return n, err
 }
 
 func (f *fence) close() {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -265,4 +266,31 @@ func TestOnlyTheStoresOwnWordMeansFullLostOrShort(t *testing.T) {
 			}
 		})
 	}
+}
+
+type readerAtFunc func([]byte, int64) (int, error)
+
+func (f readerAtFunc) ReadAt(p []byte, offset int64) (int, error) { return f(p, offset) }
+
+// A large upload is first read as it is sent, and a sealer's may fail for one crawl's damage.
+func TestAnUploadWhoseDataFailsCountsAgainstNoGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, requests := scripted(t, func(r *http.Request) (*http.Response, error) {
+			if _, err := io.Copy(io.Discard, r.Body); err != nil {
+				return nil, err
+			}
+			return accept()
+		})
+		damaged := errors.New("damaged")
+		err := s.Put(t.Context(), "a", readerAtFunc(func(p []byte, offset int64) (int, error) {
+			if offset > 1<<20 {
+				return 0, damaged
+			}
+			return len(p), nil
+		}), maxPrehashedBytes+1)
+		blamed := slices.ContainsFunc(s.gateways.all, func(g *gateway) bool { return g.avoid > 0 })
+		if !errors.Is(err, damaged) || requests.Load() != 1 || blamed {
+			t.Errorf("%d requests; a gateway is avoided: %v; %v", requests.Load(), blamed, err)
+		}
+	})
 }

@@ -209,8 +209,10 @@ func TestAFailedPutLeavesNothing(t *testing.T) {
 		if err := s.Put(cancelled, "cancelled", strings.NewReader("x"), 1); !errors.Is(err, context.Canceled) {
 			t.Errorf("cancelled: %v", err)
 		}
-		if err := s.Put(t.Context(), "short", bytes.NewReader(content(300<<10)), 400<<10); !errors.Is(err, io.ErrUnexpectedEOF) {
-			t.Errorf("short of data: %v", err)
+		for has, size := range map[int]int64{300 << 10: 400 << 10, 17 << 20: 17<<20 + 1} {
+			if err := s.Put(t.Context(), "short", bytes.NewReader(content(has)), size); !errors.Is(err, io.ErrUnexpectedEOF) {
+				t.Errorf("short of data for %d bytes: %v", size, err)
+			}
 		}
 		for _, name := range []string{"", "/a", "a/", "a//b", "../a", "a/../b", ".tmp/a"} {
 			if err := s.Put(t.Context(), name, strings.NewReader("x"), 1); !errors.Is(err, fs.ErrInvalid) {
