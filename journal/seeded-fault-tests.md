@@ -87,3 +87,9 @@ added for that. Several bugs need hundreds of runs, so the default 44 are no sub
 - A worker whose reads are garbled for ever keeps the partitions that it cannot load.
 - A fault that garbles the same bytes each time looks like damage, and pauses the crawl.
 - Users here never change a crawl's politeness, and never delete a crawl.
+
+## Found later: a large page that a borrower cannot store
+One of about 7,250 runs (`TestCrawlsFinishWhileAGreyFailureLasts`, seed 40) left a crawl one page short for ten minutes. A borrower had fetched a page of over
+1 MiB just as its calls to the store began to hang. Small pages end the loan after 15 s of that, but a large one is uploaded by itself, and that was tried for ever, while
+the exchanges kept the loan alive. Such an upload now has 15 s too, beyond what its size may need. The seed passed twelve more times without the fix, so
+`TestBorrowerThatCannotStoreALargePageGivesTheLoanUp` makes the case directly.

@@ -105,6 +105,13 @@ func (b *borrowing) retire() {
 
 func (b *borrowing) informed() bool { return time.Since(*b.asked.Load()) < newsLife }
 
+// uploading gives the loan up if a large page is not stored in time. Nothing else would:
+// the exchanges go on, so the holder would wait for that page for ever.
+func (b *borrowing) uploading(d time.Duration) func() {
+	timer := time.AfterFunc(storePatience+d, func() { b.stop(errors.New("a large page cannot be stored")) })
+	return func() { timer.Stop() }
+}
+
 func (b *borrowing) crashed(err error) {
 	b.flow.log.Error("giving up a loan", "error", err)
 	b.stop(err)

@@ -210,6 +210,7 @@ func (f *flow) storeLarge(records *recordFile, found int64) []*wire.Span {
 	f.links.Add(found)
 	defer f.release(held, found)
 
+	defer f.source.uploading(slowUpload(size))()
 	var name string
 	err := persist(f.ctx, nil, func() error {
 		name = f.tenure.nameAhead(slowUpload(size))

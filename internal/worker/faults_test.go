@@ -189,3 +189,18 @@ func TestWorkerThatCannotReadSaysSoUntilItCan(t *testing.T) {
 		}
 	})
 }
+
+func TestBorrowerThatCannotStoreALargePageGivesTheLoanUp(t *testing.T) {
+	withTenure(t, [3]time.Duration{}, func(t *testing.T, tenure *tenure, objects *storetest.Store) {
+		objects.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Err: storetest.ErrInjected} })
+		records := newRecordFile(t.TempDir())
+		defer records.close()
+		if _, err := records.Write(make([]byte, 2*largeBytes)); err != nil || records.flush() != nil {
+			t.Fatal(err)
+		}
+		b, start := newBorrowing(tenure, &wire.Grant{Crawl: "c"}), time.Now()
+		if b.flow.storeLarge(records, 0); b.flow.ctx.Err() == nil || time.Since(start) > 2*storePatience {
+			t.Errorf("it kept the loan for %v", time.Since(start))
+		}
+	})
+}

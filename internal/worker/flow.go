@@ -34,6 +34,8 @@ func countOf(size int64) int32 { return int32(min(1+size/uncapturedBytes, maxCou
 type source interface {
 	endVisit(*wire.VisitEnd)
 	deliver(captured)
+	// uploading is told of an upload that may need d, and done of its end.
+	uploading(d time.Duration) (done func())
 	// informed reports whether a recall would have been heard of in time.
 	informed() bool
 	// crashed is told of a panic in the crawl's work.

@@ -100,6 +100,9 @@ func (h *holding) heed(p *partition.Partition) {
 	}
 }
 
+// uploading sets no limit. If only this worker cannot reach the store, the leader moves the partition.
+func (h *holding) uploading(time.Duration) func() { return func() {} }
+
 func (h *holding) crashed(err error) { h.stop(err) }
 
 func (h *holding) run() {
