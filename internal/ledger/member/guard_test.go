@@ -3,6 +3,7 @@ package member_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -142,6 +143,30 @@ func TestALoneCoordinatorTrustsItsDisk(t *testing.T) {
 		c.kill(c.nodes...)
 		c.start(c.nodes...)
 		c.check(c.nodes...)
+	}
+}
+
+// A member that dies young has a log and no database yet. Replaying that log must not
+// meet the prompt to campaign, which is a matter of microseconds: hence the repeats.
+func TestALoneCoordinatorRestartsFromItsLogAlone(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	n := c.nodes[0]
+	c.write(n, 150)
+	c.kill(n)
+	files, _ := filepath.Glob(n.Member.Dir + "/ledger/etcd-*/member/snap/db")
+	c.must(os.Remove(files[0]))
+	restore, acked := c.backup(n), maps.Clone(c.acked)
+	for range 5 {
+		c.start(n)
+		c.eventually("it to serve", func() bool { return !n.alive() || n.status().Serving })
+		if !n.alive() {
+			t.Fatal("it ended by itself")
+		}
+		c.check(n)
+		c.kill(n)
+		restore()
+		c.acked = maps.Clone(acked)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harborlight/fairshare/internal/rpc"
@@ -29,6 +30,7 @@ type raftNode struct {
 	id      identity
 	server  *etcdserver.EtcdServer
 	handler http.Handler // for the other members
+	replays bool         // it began with a log and no database
 }
 
 func startRaft(cfg Config, d *disk, id identity) (*raftNode, error) {
@@ -70,13 +72,14 @@ func startRaft(cfg Config, d *disk, id identity) (*raftNode, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
+	inDatabase, _ := schema.ReadConsistentIndex(server.Backend().ReadTx())
 	server.Start()
 	// etcd may have just made its database, and syncs the file but not its name.
 	if err := syncDir(datadir.ToSnapDir(d.dataDir(id.ID))); err != nil {
 		server.HardStop()
 		return nil, err
 	}
-	return &raftNode{id, server, etcdhttp.NewPeerHandler(log, server)}, nil
+	return &raftNode{id, server, etcdhttp.NewPeerHandler(log, server), inDatabase == 0 && id.Epoch.Number > 1}, nil
 }
 
 // member returns the seat as etcd records it. etcd allows no two members the
@@ -132,9 +135,11 @@ func (n *raftNode) hasLeader() bool { return n.server.Lead() != 0 }
 func (n *raftNode) leads() bool { return n.server.Lead() == n.id.ID }
 
 // campaignIfAlone spares a lone member the election timeout. Raft ignores the
-// prompt while it has changes of membership to apply.
+// prompt while it has changes of membership to apply. But etcd drops the first
+// entry of a long log before it tells raft that it has applied any, and a prompt
+// in between makes raft panic.
 func (n *raftNode) campaignIfAlone(ctx context.Context) {
-	if len(n.id.Epoch.Roster) == 1 {
+	if len(n.id.Epoch.Roster) == 1 && !n.replays {
 		prompt := &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &n.id.ID, To: &n.id.ID}
 		_ = n.server.Process(ctx, prompt) // the timeout remains
 	}
