@@ -87,6 +87,7 @@ how they stand now, and explains the words.
 | [A giant on real processes](a-giant-on-real-processes.md) | Resuming at 86 million URLs, when an ending waits for the sieve, and what neighbours feel |
 | [Losing a rack](losing-a-rack.md) | Frontiers are read lazily, and sealing gives way while 500 crawls resume |
 | [A thousand workers](a-thousand-workers.md) | What it took to run them on one machine, and what still fails there |
+| [The leader's slow moments](the-leaders-slow-moments.md) | Calls wait while it collects its heap, so it may use eight cores; logs are read at a pace |
 
 ## Users and operators
 | | decided |
@@ -112,4 +113,5 @@ how they stand now, and explains the words.
 | [Seeded fault tests](seeded-fault-tests.md) | Whole clusters on a simulated clock, what they found, and the bugs planted to test them |
 | [Checked independently](checked-independently.md) | What broke when someone who wrote none of the system held it to its promises |
 | [Checked again](checked-again.md) | The same after the fixes, and whether the changes to fault tests left them as strict |
+| [Three cuts in a row](three-cuts-in-a-row.md) | The stall of 45 s was the store's, and our client is back as soon as a plain one |
 | [Ports for local clusters](ports-for-local-clusters.md) | A port is held by a token for as long as its cluster lives |

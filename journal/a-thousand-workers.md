@@ -15,7 +15,7 @@ store was a folder in memory. One run for each row, with a `duration` of 80 s fo
   thousand workers that were waiting for them. `up` runs workers under `nice` when they outnumber the cores.
 - **Garbage collection** was 15% of the leader. Collecting less often raised its peak memory from 660 MiB to 1 GiB.
 - **Four cores** keep the leader under two, as idle ones spin. The tails were worse in that run, although
-  the machine's host also held it up seven times as long. `GOMAXPROCS` lifts the limit.
+  the machine's host also held it up seven times as long. It is [now eight](the-leaders-slow-moments.md).
 
 The series, at ebbdf28 (10 and 100 ran side by side):
 

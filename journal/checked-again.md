@@ -22,7 +22,7 @@ to 300 and back to 100 every 7 s. The leader's rack was lost, a rack was cut off
 Then came 590 s of random faults. Of 2,874 crawls and 663,927 pages, **the audit found no breach**, and no node died by itself.
 
 - Recovery took 11.5 s at p99 for the rack, and 17 to 24 s after power failures everywhere.
-- **Three cuts in a row, 5 s apart, stopped almost all saving for about 45 s.** We did not find out whether Ceph or fairshare was the cause.
+- **Three cuts in a row, 5 s apart, stopped almost all saving for about 45 s.** The logs later showed that [the store had stalled](three-cuts-in-a-row.md).
 - Five-minute windows, which all span many faults, had 62% of a share at worst and 86% in the median.
 
 ## What broke

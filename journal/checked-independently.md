@@ -61,7 +61,7 @@ Beside that, one VM ran `fairshare up` with the folder store under `one-machine`
   removed, that damaged crawls, so it does drop writes. Seven minutes of 34 random faults passed, at eb69415.
 - A worker whose disk is full reports `disk_full`, and loses nothing, but keeps its crawls: those with large pages stalled for all of the 20 s.
 - A clock that is a day off makes S3 refuse that node. Its crawls stalled until it was set right, after 12 s.
-- The [disk guard's](the-disk-guard.md) run that once hung did not recur, in four more seeds or in any run above. Its cause stays unproven.
+- The [disk guard's](the-disk-guard.md) run that once hung did not recur, in four more seeds or in any run above. Its cause was found later.
 
 ## What this did not see
 Ceph's own disks were never lost, and it shared the machines, so its pauses are in every figure. The audit times a

@@ -29,7 +29,7 @@ numbers let a pass skip every crawl that is younger than the floor.
 ## Cost
 `go test -run - -bench Mark -cpu 1 ./internal/upkeep` is the worst case: 10,000 old crawls with 1,000
 unsealed spans each. Marking took 8.0 s and read 486 MB. That is too much for every 15 s, so passes
-read 2,500 logs each on average, and there only every fourth marks. The marks of crawls without a
+read 2,500 logs each on average, and there only every fourth marks, [at a pace](the-leaders-slow-moments.md). The marks of crawls without a
 holder are remembered. A generation is listed once, and again when it has lost an eighth of its
 objects.
 

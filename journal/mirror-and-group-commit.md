@@ -37,7 +37,7 @@ ones is missing. Users add 50 crawls, 500 status calls and 10 lists a second, an
 | **batched** | tmpfs | 1.61, 1.20 | 9.4 / 25 | 4.5 / 31 | 18 |
 | **batched** | tmpfs | 1.73, 1.31 | 8.9 / 19 | 3.8 / 20 | 10 |
 
-For the first two rows, at 28e3bef (batches have since been [spaced further apart](wake-ups.md)):
+The benchmark has [since grown](the-leaders-slow-moments.md). For the first two rows, at 28e3bef (batches have since been [spaced further apart](wake-ups.md)):
 
     sed -i 's/batchOperations = 2048/batchOperations = 1/' internal/ledger/lane.go
     sed -i 's/(m, 4, 10\*time/(m, 1000, 0*time/' internal/ledger/ledger.go

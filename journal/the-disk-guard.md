@@ -73,7 +73,16 @@ They do not cut the network or the power. Bugs planted by hand, one at a time:
   restart makes another member stop.
 - **Half a second in each rejoin** was a learner asking for a read index before it had the log: no
   answer came, and etcd asks again after 500 ms. It now waits for its own entry first.
-- **One run of seed 0 failed**, on bb4a706, and the cause is not proven. The others waited, rightly,
-  for a member that never answered again. Their logs show its sockets closing while it was frozen by
-  SIGSTOP, so it was killed from outside, in the second in which the shell that had put the test in the
-  background ended. The test now records how each process ends.
+- **One run of seed 0 hung**, on bb4a706. The others waited, rightly, for a member that had died while it was frozen, in the
+  second in which the shell that had put the test in the background ended. Ending a shell at such a moment repeats it: the frozen
+  process gets SIGHUP, and two of four seeds hung. The tests' processes now ignore that signal, and all four passed.
+
+## Under stress
+The package's tests were then run 71 times, two at once on two or four cores of a busy machine. Two runs failed.
+
+- **A lone coordinator could panic as it started**, if it had been killed so young that it had over 100 entries and no database yet.
+  etcd drops the first entry before it tells raft that it has applied any, and our prompt to campaign could fall in between.
+  Such a member now waits for its election timeout. `TestALoneCoordinatorRestartsFromItsLogAlone`
+  failed in 20 of 150 runs before, and in none after.
+- **A test demanded too much.** `TestEmptyMembersNeverFoundASecondCluster` restores one disk of three and has the operator give up
+  the others, and that disk lacked the last write. The test now first makes a write that needs that disk, and still allows no loss.
