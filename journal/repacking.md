@@ -84,9 +84,19 @@ This is from the code, not from a run of that size. It has some 750 deletes and 
 `store.Yielding` left it one open call: 20 to 50 a second. It now keeps one for every ten workers. And a generation began only between
 passes, so slow passes lengthened the grace, which left more garbage. Generations now keep their own time.
 
+## Checked independently
+Someone else read these changes against sealing, downloads, the floor, takeovers and lost answers, and found no way to lose a page. They found two other things.
+
+- **The seeded tests hardly collected near a copy.** Each of 24 storms moved 10 to 110 spans, but a copy is named a minute ahead, and most crawls were
+  sealed by then. A collector that ignored moves survived 176 runs. Crawls that last for minutes did not show it either, since their next checkpoint came
+  first. With one that also waits out a long `Retry-After`, 8 seeds of 12 did. The real code passes 60
+  (`FAIRSHARE_SEEDS=240 go test ./internal/faulttest -run MinutesOfRepacking`).
+- **One crawl's damage counted against the gateways.** A large file is now first read as it is sent, so a seal that met a bad span was tried at three
+  gateways, and had them avoided. An error of the upload's own data now ends the call at once.
+
 ## Limits
 - A crawl between 64 KiB and about 1 MB a second still keeps its worker's packs until it has 100 MB: up to 26 minutes.
 - A slow crawl's pages stay in their packs if a borrower fetched them, if their holder died within the minute, or if the
   4% of a worker's memory that this may use was full.
 - A repacked object lives until all its crawls are sealed, so slow crawls' pages can still be there twice for `--seal-age`.
-- A release from before this change does not know of moved spans, and its collector would delete them.
+- A release from before this change does not know of moved spans, and [lost pages](mixed-versions.md) beside a newer one. They now refuse each other.

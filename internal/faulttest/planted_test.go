@@ -98,6 +98,15 @@ func plantedBugs() map[string][]plant.Edit {
 		"records are moved to a pack that was never stored": {
 			plant.Replace("internal/worker/repack.go", "return w.Upload(ctx, t.background)", "return ctx.Err()"),
 		},
+		"a checkpoint forgets that records were moved": {
+			plant.Replace("internal/partition/cut.go", "	pack.Move(c.spans, c.changes.moved)\n", ""),
+		},
+		"a new holder forgets that records were moved": {
+			plant.Replace("internal/partition/log.go", "	l := &log{", "for _, e := range stored.Entries { e.Moved = nil }\n l := &log{"),
+		},
+		"the collector forgets that records were moved": {
+			plant.Replace("internal/upkeep/collect.go", "	var needed []mark\n", "for _, e := range log.Entries { e.Moved = nil }\n var needed []mark\n"),
+		},
 		"a repeated seal deletes its own file": {
 			plant.Replace("internal/ledger/output.go", "reply.Useless = !slices.ContainsFunc(", "reply.Useless = true || !slices.ContainsFunc("),
 		},

@@ -61,6 +61,27 @@ func TestTimidCrawlsStayPoliteWhenLendersAndLeadersFail(t *testing.T) {
 	})
 }
 
+// A repacked copy is named a minute ahead. Only crawls that stay unsealed for longer
+// see the floor pass it, and then have nothing but their logs to keep it alive.
+func TestSlowCrawlsKeepTheirPagesThroughMinutesOfRepacking(t *testing.T) {
+	slowDown := func(r *run) {
+		for _, s := range r.web.sites {
+			s.pages, s.hosts, s.latency = 80, 5, 2*second
+		}
+		// A crawl that waits makes no checkpoint, so its moves stay in the log's tail.
+		r.web.sites[0].hosts, r.web.sites[0].retryAfter = 1, 100*second
+		for _, u := range r.users {
+			u.spec.Seeds, u.spec.Scope.MaxDepth, u.spec.Limits.MaxSlots = []string{u.site.url(0)}, u.site.pages, new(1)
+		}
+	}
+	forSeeds(t, seeds(t)/4, slowDown, func(r *run, d *dice) {
+		r.upkeep.SealBytes, r.upkeep.SealAge = 1<<30, pick(d, 2*time.Minute, time.Hour)
+		r.during("the coordinators restart with that policy", func() { r.crash(d, r.coordinators...) })
+		r.sleep(80 * second)
+		r.storm(d, stormFaults())
+	})
+}
+
 func (r *run) storm(d *dice, menu []fault) {
 	var storm sync.WaitGroup
 	for range pick(d, 5, 12, 25) {
