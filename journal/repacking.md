@@ -81,7 +81,7 @@ Over HTTPS the library signs no chunks, and TLS alone protects them on their way
 
 ## Could the collector keep up?
 This is from the code, not from a run of that size. It has some 750 deletes and 670 reads to make each second. On a store that queues,
-`store.Yielding` left it one open call: 20 to 50 a second. It now keeps one for every ten workers. And a generation began only between
+`store.Yielding` left it one open call: 20 to 50 a second. It now keeps one for every ten workers ([later](fifty-thousand-pages-a-second.md), four). And a generation began only between
 passes, so slow passes lengthened the grace, which left more garbage. Generations now keep their own time.
 
 ## Checked independently

@@ -11,8 +11,8 @@ const (
 	// rightOfWay covers the rest of their holders' leases, and then their recovery.
 	rightOfWay = 6 * time.Second
 	// However busy the store is, upkeep may have a call open for so many workers. Each
-	// costs it a delete and a read of a log a second, and a call takes up to 50 ms.
-	workersPerCall = 10
+	// costs it a delete and a read of a log a second, and a call to a busy Ceph takes over 100 ms.
+	workersPerCall = 4
 )
 
 // clearTheWay stops sealing and collecting when many crawls are about to lose their

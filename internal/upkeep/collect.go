@@ -10,7 +10,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -31,6 +33,10 @@ const (
 	// logsPerSecond spreads those reads out. All at once, they would take every core
 	// of the leader for seconds, and every call to the ledger would wait for that.
 	logsPerSecond, logsAtOnce = 1000, 100
+	// sweptAtOnce is how many generations are swept side by side.
+	sweptAtOnce = 6
+	// slowPass is how long a pass may take before the operator is told.
+	slowPass = 30 * time.Second
 	// unswept stands for the survivors of a generation that has to be listed.
 	unswept = math.MaxInt
 )
@@ -46,6 +52,7 @@ type collector struct {
 	pace        *rate.Limiter // of reading logs
 	advanced    chan struct{} // a generation has begun
 	owedReads   atomic.Int64  // of logs, that no generation has made up for
+	deleted     atomic.Int64  // objects, or attempts at them
 	owedListing int           // likewise of objects, in the last listing of all
 
 	floor     int64                 // of the last pass
@@ -119,8 +126,15 @@ func (c *collector) pass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	began, deleted := time.Now(), c.deleted.Load()
 	m, unread := c.mark(ctx, roots, floor)
-	return errors.Join(unread, c.sweep(ctx, m))
+	marking := time.Since(began)
+	err = c.sweep(ctx, m)
+	if took := time.Since(began); took > slowPass {
+		c.cfg.Log.Info("collecting garbage took long", "took", took.Round(time.Second), "marking", marking.Round(time.Second),
+			"deleted", c.deleted.Load()-deleted)
+	}
+	return errors.Join(unread, err)
 }
 
 // mark's result is safe to sweep by even if it also returns an error.
@@ -202,19 +216,31 @@ func (c *collector) sweep(ctx context.Context, m *marks) error {
 	}
 	c.floor = m.floor
 
-	var failure error
-	for _, generation := range slices.Sorted(maps.Keys(c.survivors)) {
+	// One at a time, listing and deleting take turns, and fall behind a thousand workers.
+	var sweeps errgroup.Group
+	sweeps.SetLimit(sweptAtOnce)
+	generations := slices.Sorted(maps.Keys(c.survivors))
+	swept := make([]bool, len(generations))
+	for i, generation := range generations {
 		before, now := c.survivors[generation], len(m.objects[generation])
-		if !m.complete(generation) || before-now <= before/worthListing {
+		if m.complete(generation) && before-now > before/worthListing {
+			sweeps.Go(func() error {
+				err := c.sweepGeneration(ctx, generation, m.objects[generation])
+				swept[i] = err == nil
+				return err
+			})
+		}
+	}
+	err := sweeps.Wait()
+	for i, generation := range generations {
+		if !swept[i] {
 			continue
 		}
-		if err := c.sweepGeneration(ctx, generation, m.objects[generation]); err != nil {
-			failure = err
-		} else if c.survivors[generation] = now; now == 0 {
+		if c.survivors[generation] = len(m.objects[generation]); c.survivors[generation] == 0 {
 			delete(c.survivors, generation)
 		}
 	}
-	return failure
+	return err
 }
 
 // survey counts the objects of every generation below the floor.
@@ -247,6 +273,7 @@ func (c *collector) sweepGeneration(ctx context.Context, generation int64, neede
 			return errors.Join(err, deletes.wait())
 		}
 		if _, ok := needed[c.markOf(object.Name).hash]; !ok {
+			c.deleted.Add(1)
 			deletes.do(func(ctx context.Context) error { return c.cfg.Store.Delete(ctx, object.Name) })
 		}
 	}
