@@ -36,10 +36,10 @@ mapfile -t coordinators < <(addresses coordinator)
 mapfile -t cephs < <(addresses ceph)
 mapfile -t sites < <(awk '$1 == "sites" {for (i = 0; i < $3; i++) print $2 ":" 7800 + i}' "$fleet")
 
-# store N: the store's URL, with three of its gateways, beginning with the Nth.
+# store N COUNT: the store's URL, with so many of its gateways, beginning with the Nth.
 store() {
 	local i endpoints=
-	for ((i = 0; i < 3 && i < ${#cephs[@]}; i++)); do
+	for ((i = 0; i < $2 && i < ${#cephs[@]}; i++)); do
 		endpoints+="&endpoint=http://${cephs[($1 + i) % ${#cephs[@]}]}:6840"
 	done
 	echo "s3://fairshare?${endpoints#&}"
@@ -63,7 +63,7 @@ start_coordinator() {
 	done
 	# shellcheck disable=SC2086
 	spawn "$name" fairshare coordinator --name "$name" --data "$data/$name" --listen 0.0.0.0:7700 \
-		--peers "$(commas "${peers[@]}")" --store "$(store "${name#c}")" ${FLEET_FLAGS:-}
+		--peers "$(commas "${peers[@]}")" --store "$(store 0 ${#cephs[@]})" ${FLEET_FLAGS:-}
 }
 
 # start_workers LINE COUNT RACK. They yield, since all of them wait for a disk that shares their machine.
@@ -72,7 +72,7 @@ start_workers() {
 	for ((i = 1; i <= $2; i++)); do
 		name=$3-$1-$i
 		GOMAXPROCS=1 spawn "$name" nice fairshare worker --name "$name" --rack "$3" --data "$data/$name" \
-			--join "$(commas "${coordinators[@]/%/:7700}")" --store "$(store $(($1 * $2 + i)))" \
+			--join "$(commas "${coordinators[@]/%/:7700}")" --store "$(store $(($1 * $2 + i)) 4)" \
 			--connect-to "*.test=$(commas "${sites[@]}")"
 	done
 }

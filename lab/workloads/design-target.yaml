@@ -35,7 +35,7 @@ groups:
     per_minute: 300
     at: 60s
     sites: 500
-    site: {pages: 10..30, latency_ms: 20..100}
+    site: {pages: 3..10, latency_ms: 20..100} # any more, and the favourite site could not serve its crawls politely
     delay_ms: 100
     weight: 1..10
 
