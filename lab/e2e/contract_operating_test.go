@@ -354,8 +354,7 @@ func nodesOverTLS(in *installation) {
 	in.start("w2")
 	_, code := in.cli("ledger", "override", in.address["c1"], "--without", "c2,c3", "--accept-data-loss")
 	same(in.T, "an override with another token is obeyed", code == 0, false)
-	j, _ := in.lasting("guarded.test")
-	j.saves(5) // which gives w2 time to try
+	eventually(in.T, "a worker with another token says so", func() bool { return strings.Contains(in.log("w2"), "another key") })
 	in.call(200, "GET", "/v1/cluster", "").has(in.T, "workers.#", 1)
 }
 
