@@ -114,4 +114,5 @@ how they stand now, and explains the words.
 | [Checked independently](checked-independently.md) | What broke when someone who wrote none of the system held it to its promises |
 | [Checked again](checked-again.md) | The same after the fixes, and whether the changes to fault tests left them as strict |
 | [Three cuts in a row](three-cuts-in-a-row.md) | The stall of 45 s was the store's, and our client is back as soon as a plain one |
+| [Checked by the guide](checked-by-the-guide.md) | The operator's procedures on real processes, an upgrade that lost pages, and shares that small workers miss |
 | [Ports for local clusters](ports-for-local-clusters.md) | A port is held by a token for as long as its cluster lives |
