@@ -18,8 +18,9 @@ const (
 	maxUncommittedResults = 500_000
 	maxUnsealedSpans      = 50_000
 
-	// abortMargin is how long a site may take to notice that we hung up.
-	abortMargin = 100 * time.Millisecond
+	// abortMargin is how long a site may take to notice that we hung up. The packet that
+	// tells it may be lost, and TCP repeats it after 200 ms, and after 400 more.
+	abortMargin = 700 * time.Millisecond
 )
 
 // A visit is a turn at a host that is running on some loan.

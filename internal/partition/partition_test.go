@@ -139,6 +139,22 @@ func TestPageThatTwoBorrowersDiedWithIsLeftToTheHolder(t *testing.T) {
 	}
 }
 
+func TestHostRestsAfterAnAbortUntilTheSiteMustHaveHeardOfIt(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) {
+		s.Politeness.Robots, s.Politeness.DelayMS, s.Politeness.Connections = crawl.RobotsIgnore, 0, 1
+	})
+	b.advance(time.Millisecond)
+	v, _, _ := b.p.Lend(b.now)
+	b.p.EndVisit(b.now, &wire.VisitEnd{Visit: v.Id, Aborted: true})
+	const twoLostPackets = 600 * time.Millisecond
+	if b.advance(twoLostPackets); b.visit() {
+		t.Error("the host was asked again while it may have had the first request open")
+	}
+	if b.advance(abortMargin); !b.visit() {
+		t.Error("the host was not asked again")
+	}
+}
+
 func TestSmallCrawlResumesInFourReadsAndLittleMemory(t *testing.T) {
 	b := newBench(t, func(*crawl.Spec) {})
 	b.site = tree(300, 1)
