@@ -66,12 +66,12 @@ start_coordinator() {
 		--peers "$(commas "${peers[@]}")" --store "$(store 0 ${#cephs[@]})" ${FLEET_FLAGS:-}
 }
 
-# start_workers LINE COUNT RACK. They yield, since all of them wait for a disk that shares their machine.
+# start_workers LINE COUNT RACK
 start_workers() {
 	local i name
 	for ((i = 1; i <= $2; i++)); do
 		name=$3-$1-$i
-		GOMAXPROCS=1 spawn "$name" nice fairshare worker --name "$name" --rack "$3" --data "$data/$name" \
+		GOMAXPROCS=1 spawn "$name" fairshare worker --name "$name" --rack "$3" --data "$data/$name" \
 			--join "$(commas "${coordinators[@]/%/:7700}")" --store "$(store $(($1 * $2 + i)) 4)" \
 			--connect-to "*.test=$(commas "${sites[@]}")"
 	done
