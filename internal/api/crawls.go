@@ -193,34 +193,34 @@ func whyPaused(reason *string) string {
 
 func whyNotFaster(c Crawl) string {
 	switch c.Standing.Limit {
-	case "share":
+	case crawl.ByShare:
 		return fmt.Sprintf("Its share of a busy cluster: it could use %.1f slots, and is owed %.1f. A higher weight would get more.",
 			c.Standing.Demand, c.Standing.Share)
-	case "politeness":
+	case crawl.ByPoliteness:
 		return "Politeness: its hosts get their rest between requests, and other crawls get their turn at them."
-	case "recovery":
+	case crawl.ByRecovery:
 		return "It lost its worker, and has saved no page since. Another takes over from the last commit, so nothing saved is lost."
-	case "max_slots":
+	case crawl.ByMaxSlots:
 		return "Its own max_slots limit."
-	case "max_pages":
+	case crawl.ByMaxPages:
 		return "Its own max_pages limit: the last pages are on their way."
-	case "memory":
+	case crawl.ByMemory:
 		return "It finds pages and links faster than its worker's memory takes them, so it is being slowed."
-	case "cpu":
+	case crawl.ByCPU:
 		return "Its pages, or its patterns, take more than its part of a worker's CPU, so it is being slowed."
-	case "disk":
+	case crawl.ByDisk:
 		return "Its worker's disk is short of room, so its large files or its links wait. Nothing is lost."
-	case "trial":
+	case crawl.ByTrial:
 		return "Workers have crashed while working on it, so for some minutes it runs by itself, on a few slots."
-	case "quarantine":
+	case crawl.ByQuarantine:
 		return "One worker after another has died within seconds of taking it, so it waits a while before it tries again."
-	case "disk_full":
+	case crawl.ByDiskFull:
 		return "A worker's disk is full or failing, so large pages cannot be kept. They are tried again until there is room."
-	case "store_full":
+	case crawl.ByStoreFull:
 		return "The object store is full. Nothing saved is lost, and it carries on once there is room; deleting a crawl makes some."
-	case "sealing":
+	case crawl.BySealing:
 		return "Its pages are saved faster than they can be copied into WARC files, so it waits for that."
-	case "store":
+	case crawl.ByStore:
 		return "The object store is slow, unreachable or full, so it waits for what it has fetched to be saved."
 	}
 	return "Nothing but the speed of its sites."

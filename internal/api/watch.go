@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/monitor"
 )
 
@@ -50,11 +51,11 @@ type Promises struct {
 // CrawlShare is what a crawl was owed and got: on average over five minutes, and over time.
 type CrawlShare struct {
 	monitor.Balance
-	Title   string          `json:"title" doc:"Its name, or its first seed."`
-	Tenant  string          `json:"tenant"`
-	Weight  int             `json:"weight"`
-	Limit   string          `json:"limit" doc:"As in its standing."`
-	History []monitor.Point `json:"history" nullable:"false"`
+	Title   string           `json:"title" doc:"Its name, or its first seed."`
+	Tenant  string           `json:"tenant"`
+	Weight  int              `json:"weight"`
+	Limit   crawl.Bottleneck `json:"limit" doc:"As in its standing."`
+	History []monitor.Point  `json:"history" nullable:"false"`
 }
 
 func (s *server) addWatchRoutes() {

@@ -104,20 +104,20 @@ func (b backend) describe(c ledger.Crawl) api.Crawl {
 		result.Skips[crawl.Skip(skip)] = n
 	}
 	if s := b.standings.Load().GetCrawls()[c.ID]; s != nil && result.State == crawl.Running {
-		result.Standing = api.Standing{Demand: s.Demand, Share: s.Share, InUse: s.InUse, Limit: s.Limit}
+		result.Standing = api.Standing{Demand: s.Demand, Share: s.Share, InUse: s.InUse, Limit: crawl.Bottleneck(s.Limit)}
 	}
 	// These also cover a crawl that has no demand, as only its last commit is left.
 	if storeFails(b.standings.Load().GetWorkers()[c.Head.Holder]) && result.State == crawl.Running {
-		result.Standing.Limit = "store"
+		result.Standing.Limit = crawl.ByStore
 	}
 	if b.standings.Load().GetStoreFull()[c.Head.Holder] && result.State == crawl.Running {
-		result.Standing.Limit = "store_full"
+		result.Standing.Limit = crawl.ByStoreFull
 	}
-	if c.Recovering && result.State == crawl.Running && slices.Contains([]string{"", "politeness", "share"}, result.Standing.Limit) {
-		result.Standing.Limit = "recovery"
+	if c.Recovering && result.State == crawl.Running && slices.Contains([]crawl.Bottleneck{"", crawl.ByPoliteness, crawl.ByShare}, result.Standing.Limit) {
+		result.Standing.Limit = crawl.ByRecovery
 	}
 	if ledger.QuarantineLeft(c.Head, time.Now()) > 0 && result.State == crawl.Running {
-		result.Standing.Limit = "quarantine"
+		result.Standing.Limit = crawl.ByQuarantine
 	}
 	return result
 }

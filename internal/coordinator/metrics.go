@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/prometheus/client_golang/prometheus"
 )
 
@@ -55,7 +56,7 @@ func (c *Coordinator) ledgerMetrics(emit emitter) {
 }
 
 func (c *Coordinator) shareMetrics(emit emitter) {
-	limited := map[string]int{"share": 0}
+	limited := map[string]int{string(crawl.ByShare): 0}
 	var leads, demand, share, inUse float64
 	if c.leader.Load() != nil {
 		leads = 1

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -73,7 +74,7 @@ func (o *observer) observe(now time.Time, standings *rpc.StandingsReply) {
 		s := standings.GetCrawls()[c.Crawl]
 		readings[i] = monitor.Reading{
 			Crawl: c.Crawl, Done: c.Position.GetSaved() + c.Position.GetFailed(), Discovered: c.Position.GetDiscovered(),
-			Planned: s != nil, Share: s.GetShare(), InUse: s.GetInUse(), Contended: s.GetLimit() == "share",
+			Planned: s != nil, Share: s.GetShare(), InUse: s.GetInUse(), Contended: crawl.Bottleneck(s.GetLimit()) == crawl.ByShare,
 		}
 	}
 	o.Read(now, readings, news.Saved+news.Failed, o.ledger.Stats().Slots)

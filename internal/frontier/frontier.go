@@ -16,13 +16,6 @@ import (
 // ErrDamaged means that the crawl's committed state cannot be read back.
 var ErrDamaged = errors.New("damaged frontier")
 
-// The values of Stats.Throttled.
-const (
-	ThrottledMemory = "memory"
-	ThrottledDisk   = "disk"
-	ThrottledStore  = "store"
-)
-
 // Config is what a Frontier needs from its partition. Both functions are called
 // from any goroutine, and may still be running when Close returns.
 type Config struct {
@@ -43,11 +36,11 @@ func (i *Item) bytes() int64 { return int64(itemBytes + len(i.URL) + len(i.Via) 
 
 // Stats is the state of a Frontier, committed or not.
 type Stats struct {
-	Pending   int64  // admitted and not Done
-	Unsieved  int64  // links in the backlog
-	Exhausted bool   // nothing is queued, taken or unsieved
-	Dirty     bool   // a Cut would hold something
-	Throttled string // why to take no more for now; cuts must go on
+	Pending   int64            // admitted and not Done
+	Unsieved  int64            // links in the backlog
+	Exhausted bool             // nothing is queued, taken or unsieved
+	Dirty     bool             // a Cut would hold something
+	Throttled crawl.Bottleneck // why to take no more for now; cuts must go on
 	Spilled   bool
 	// Err ends the frontier's background work. It is ErrDamaged, ErrPanic or ErrLost,
 	// and after the last the frontier should be opened again from its last commit.
@@ -297,7 +290,7 @@ func (f *Frontier) Stats() Stats {
 // BackgroundTime is how long the jobs have computed. Any goroutine may ask, at any time.
 func (f *Frontier) BackgroundTime() time.Duration { return time.Duration(f.backgroundNanos.Load()) }
 
-func (f *Frontier) throttled() string {
+func (f *Frontier) throttled() crawl.Bottleneck {
 	if !f.spilled {
 		return ""
 	}
@@ -309,9 +302,9 @@ func (f *Frontier) throttled() string {
 	full := f.backlog.links > f.budget.backlogLinks()+min(f.backlog.inherited, maxInherited*f.budget.backlogLinks())
 	switch {
 	case full && f.warming.Load() > 0:
-		return ThrottledStore
+		return crawl.ByStore
 	case full, f.backlog.memoryBytes > f.budget.backlogBytes(), f.unflushedBytes() > 4*maxYoungBytes:
-		return ThrottledMemory
+		return crawl.ByMemory
 	}
 	return ""
 }

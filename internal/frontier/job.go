@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wait"
 )
 
@@ -39,8 +40,8 @@ type job struct {
 	pokes   chan struct{}
 
 	// Guarded by the frontier's lock.
-	reading *trees // cuts go on naming these, even if a merge has replaced them
-	trouble string // why its last step failed
+	reading *trees           // cuts go on naming these, even if a merge has replaced them
+	trouble crawl.Bottleneck // why its last step failed
 }
 
 func (f *Frontier) newJob(ctx context.Context, bulk bool) *job {
@@ -182,9 +183,9 @@ func (j *job) report(err error) (changed bool) {
 		f.fail(err)
 		return true
 	case errors.Is(err, errDisk):
-		j.trouble = ThrottledDisk
+		j.trouble = crawl.ByDisk
 	default:
-		j.trouble = ThrottledStore
+		j.trouble = crawl.ByStore
 	}
 	return j.trouble != before
 }

@@ -205,25 +205,25 @@ func TestManyMediumCrawlsFitInThePoolAndItsDisk(t *testing.T) {
 }
 
 func TestFaultsThrottleAndMend(t *testing.T) {
-	faults := map[string]func(giant) (mend func()){
-		ThrottledStore: func(g giant) func() {
+	faults := map[crawl.Bottleneck]func(giant) (mend func()){
+		crawl.ByStore: func(g giant) func() {
 			g.objects.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Err: store.ErrFull} })
 			return func() { g.objects.SetHook(nil) }
 		},
-		ThrottledDisk: func(g giant) func() {
+		crawl.ByDisk: func(g giant) func() {
 			// Nothing can be created below a file, not even by root.
 			if err := errors.Join(os.RemoveAll(g.dir), os.WriteFile(g.dir, nil, 0o600)); err != nil {
 				t.Error(err)
 			}
 			return func() { os.Remove(g.dir) }
 		},
-		ThrottledMemory: func(g giant) func() {
+		crawl.ByMemory: func(g giant) func() {
 			g.objects.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Delay: 15 * time.Second} })
 			return func() { g.objects.SetHook(nil) }
 		},
 	}
 	for reason, begin := range faults {
-		t.Run(reason, func(t *testing.T) {
+		t.Run(string(reason), func(t *testing.T) {
 			withGiant(t, 256<<10, 2000, 3, func(t *testing.T, g giant) {
 				mend := begin(g)
 				for page := 2000; page < 4000; page++ {

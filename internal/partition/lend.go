@@ -56,12 +56,12 @@ func (p *Partition) Lend(now time.Time) (*wire.Visit, *Terms, time.Time) {
 }
 
 // throttled names the budget that the crawl has used up, if any.
-func (p *Partition) throttled() string {
+func (p *Partition) throttled() crawl.Bottleneck {
 	switch {
 	case p.changes.bytes > maxUncommittedBytes, p.changes.results > maxUncommittedResults:
-		return "store"
+		return crawl.ByStore
 	case p.unsealed > maxUnsealedSpans:
-		return "sealing"
+		return crawl.BySealing
 	default:
 		return p.frontier.Stats().Throttled
 	}

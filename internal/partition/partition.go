@@ -18,6 +18,7 @@
 package partition
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -366,19 +367,18 @@ func (p *Partition) measureDemand(now time.Time) *wire.Demand {
 	slots, latency := p.table.Demand(now)
 	d := &wire.Demand{
 		Crawl: p.crawl, Weight: int32(p.spec.Weight), Slots: slots, LatencyS: latency.Seconds(),
-		RestS: p.spec.Politeness.Delay().Seconds(), Pending: p.frontier.Stats().Pending, Limit: "politeness",
+		RestS: p.spec.Politeness.Delay().Seconds(), Pending: p.frontier.Stats().Pending,
 	}
+	why := crawl.ByPoliteness
 	if limit := p.spec.Limits.MaxSlots; limit != nil && slots >= float64(*limit) {
-		d.Slots, d.Limit = float64(*limit), "max_slots"
+		d.Slots, why = float64(*limit), crawl.ByMaxSlots
 	}
 	if limit := p.spec.Limits.MaxPages; limit != nil && d.Slots > float64(*limit-p.counts.Saved) {
-		d.Slots, d.Limit = float64(max(0, *limit-p.counts.Saved)), "max_pages"
+		d.Slots, why = float64(max(0, *limit-p.counts.Saved)), crawl.ByMaxPages
 	}
 	if now.Sub(p.unrecorded) < 2*unrecordedBackoff {
-		d.Limit = "disk_full"
+		why = crawl.ByDiskFull
 	}
-	if why := p.throttled(); why != "" {
-		d.Limit = why
-	}
+	d.Limit = string(cmp.Or(p.throttled(), why))
 	return d
 }

@@ -3,6 +3,8 @@ package share
 import (
 	"slices"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
 )
 
 const (
@@ -98,7 +100,7 @@ func (a *account) unused() float64 {
 // are short it is owed little more than it uses: what is booked for it and lies idle
 // goes to whoever happens to be near, and not by weight.
 func (a *account) overBudget() bool {
-	return a.demand.Limit == "cpu" || a.demand.Limit == "memory"
+	return bottleneck(a.demand) == crawl.ByCPU || bottleneck(a.demand) == crawl.ByMemory
 }
 
 // isDrained reports whether connections queue at the crawl's smallest borrower
@@ -162,7 +164,7 @@ func (a *account) reviseWant(now time.Time, rivalled bool) {
 		a.trust = min(a.trust, max(1, a.busy, a.inUse)/a.demand.Slots)
 		a.doubted, a.slack = now, 0
 	}
-	if a.trust > 1 && (a.demand.Limit == "max_slots" || a.busy < a.demand.Slots) {
+	if a.trust > 1 && (bottleneck(a.demand) == crawl.ByMaxSlots || a.busy < a.demand.Slots) {
 		a.trust = 1
 	}
 	// One NaN would spread to every share.

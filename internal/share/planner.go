@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -113,8 +114,8 @@ type shun struct {
 // Standing is a crawl's place in the division of slots.
 type Standing struct {
 	Demand, Share, InUse float64 // slots
-	// Limit is what holds the crawl back: "share", or what its holder reported.
-	Limit string
+	// Limit is what holds the crawl back: its share, or what its holder reported.
+	Limit crawl.Bottleneck
 }
 
 // NewPlanner returns a Planner that knows of no workers.
@@ -195,7 +196,11 @@ func (p *Planner) Report(now time.Time, usage *wire.Usage) {
 }
 
 // stalled reports whether the crawl waits for what it has fetched to be stored.
-func stalled(d *wire.Demand) bool { return d.GetLimit() == "memory" || d.GetLimit() == "store" }
+func stalled(d *wire.Demand) bool {
+	return bottleneck(d) == crawl.ByMemory || bottleneck(d) == crawl.ByStore
+}
+
+func bottleneck(d *wire.Demand) crawl.Bottleneck { return crawl.Bottleneck(d.GetLimit()) }
 
 // claim returns the account of a crawl that w says it holds, or nil if another
 // worker has the better claim. Reports cross during a move, and flipping
@@ -301,14 +306,14 @@ func (p *Planner) Grants(id string) *wire.Grants {
 }
 
 // Standing describes a crawl as of the last plan, if a worker has reported it.
-func (p *Planner) Standing(crawl string) (Standing, bool) {
-	a := p.byCrawl[crawl]
+func (p *Planner) Standing(id string) (Standing, bool) {
+	a := p.byCrawl[id]
 	if a == nil {
 		return Standing{}, false
 	}
-	s := Standing{Demand: a.demand.Slots, Share: a.share, InUse: a.inUse, Limit: a.demand.Limit}
+	s := Standing{Demand: a.demand.Slots, Share: a.share, InUse: a.inUse, Limit: bottleneck(a.demand)}
 	if a.share < a.want && !a.overBudget() {
-		s.Limit = "share"
+		s.Limit = crawl.ByShare
 	}
 	return s, true
 }

@@ -341,24 +341,26 @@ func (h *holding) demand(now time.Time, period time.Duration) (d *wire.Demand) {
 	if d = p.Demand(now); d == nil {
 		return nil
 	}
-	if d.Limit == frontier.ThrottledDisk {
+	why := crawl.Bottleneck(d.Limit)
+	if why == crawl.ByDisk {
 		h.tenure.diskHealth.doubt.raise()
 	}
 	if h.tenure.cfg.Cell != nil {
-		d.Slots, d.Limit = min(d.Slots, float64(h.tenure.cfg.Slots)), "trial"
+		d.Slots, why = min(d.Slots, float64(h.tenure.cfg.Slots)), crawl.ByTrial
 	}
 	spent := time.Duration(h.busy.Load()) + h.flow.cpu.Spent() + p.BackgroundTime()
 	d.CpuLoad = min(1, float64(spent-h.reported)/float64(period)/float64(runtime.GOMAXPROCS(0)))
 	h.reported = spent
 	if h.tenure.disk.Delays(h.flow.crawl) {
-		d.Limit = "disk"
+		why = crawl.ByDisk
 	} else if h.flow.outrunsCPU() {
-		d.Limit = "cpu"
+		why = crawl.ByCPU
 	} else if !h.flow.account.MayFetch() {
-		d.Limit = "memory"
+		why = crawl.ByMemory
 		if failing, _ := h.tenure.store.failing(); failing > time.Second {
-			d.Limit = "store"
+			why = crawl.ByStore
 		}
 	}
+	d.Limit = string(why)
 	return d
 }
