@@ -80,6 +80,9 @@ The counts include runs of all four tests, in whatever order they were scheduled
 ignores the end of its loan: its requests were over before the holder lent the host again. The test with slow sites was
 added for that. Several bugs need hundreds of runs, so the default 44 are no substitute for the full run.
 
+There are now 34 bugs, and all were caught at cd44cd3 or 5e05570. With 24 seeds, 31 showed. One needed [a new scenario](repacking.md#checked-independently), and two
+the usual 400 seeds: no fence (6 runs), and a successor that forgets the borrowers (627, where it once took 28, so it is only weakly guarded).
+
 ## What stays
 
 - Frozen workers and skewed clocks cannot be simulated here. Neither can etcd itself.
