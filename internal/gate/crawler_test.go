@@ -133,9 +133,8 @@ func (h *holding) pump() {
 	for _, turn := range h.table.Recalled() {
 		h.recall(h.visits[slices.IndexFunc(h.visits, func(v *visit) bool { return v.turn == turn })])
 	}
-	ahead := pick(h.sim, 0, 20*ms)
 	for !h.closing && !h.crawl.throttled {
-		turn, next := h.table.Next(h.time(), ahead)
+		turn, next := h.table.Next(h.time())
 		if turn == nil {
 			if !next.IsZero() {
 				h.set(&h.alarm, next.Sub(h.time()), h.pump)
@@ -150,9 +149,9 @@ func (h *holding) begin(turn *Turn) {
 	v := &visit{turn: turn, remote: h.chance(h.remote)}
 	h.visits = append(h.visits, v)
 	h.onTurns[turn.Host] += turn.Requests
-	wait := turn.NotBefore.Sub(h.time())
+	var wait time.Duration
 	if v.remote {
-		wait += h.between(0, 700*ms)
+		wait = h.between(0, 700*ms)
 	}
 	if d := h.crawlDelay[turn.Host]; d > turn.Delay { // the table had forgotten the host
 		h.table.SetCrawlDelay(h.time(), turn.Host, d)

@@ -246,7 +246,7 @@ func (e *entry) begin(at instant) *Turn {
 		return nil
 	}
 	l := e.limits()
-	turn := &Turn{Host: e.host, Delay: l.delay, entry: e, begin: max(e.place.key, at), overdue: never}
+	turn := &Turn{Host: e.host, Delay: l.delay, entry: e, begin: at, overdue: never}
 	length := loanTurn
 	if !e.lent {
 		s := e.shared
@@ -264,7 +264,7 @@ func (e *entry) begin(at instant) *Turn {
 		}
 	}
 	turn.urls = e.requests(length, l)
-	turn.Requests, turn.NotBefore = turn.urls, e.table.agent.clock.time(turn.begin)
+	turn.Requests = turn.urls
 	e.urls -= turn.urls
 	e.since = at
 	e.turns = append(e.turns, turn)

@@ -30,14 +30,13 @@ type Policy struct {
 // A Turn is the use of one connection to a host. It must be ended with
 // [Table.End], whether or not it made a request.
 type Turn struct {
-	Host      string
-	NotBefore time.Time     // of its first request
-	Delay     time.Duration // from each response to its next request
-	Requests  int           // the most that it should make
+	Host     string
+	Delay    time.Duration // from each response to its next request
+	Requests int           // the most that it should make
 
 	entry    *entry
 	urls     int     // Requests, which the caller may change
-	begin    instant // NotBefore, likewise
+	begin    instant // when Next returned it
 	overdue  instant // when a turn on a ticket is recalled; never on a loan
 	recalled bool
 }
@@ -105,19 +104,19 @@ func (t *Table) Want(now time.Time, host string, urls int) {
 	e.settle(at)
 }
 
-// Next returns a turn that may begin by now+ahead. Otherwise it returns when to
-// ask again with the same ahead, or the zero time to wait for wake.
-func (t *Table) Next(now time.Time, ahead time.Duration) (turn *Turn, next time.Time) {
+// Next returns a turn that may begin now. Otherwise it returns when to ask again,
+// or the zero time to wait for wake.
+func (t *Table) Next(now time.Time) (turn *Turn, next time.Time) {
 	at := t.agent.lock(now)
 	defer t.agent.mu.Unlock()
 	t.agent.runTimers(at) // Tick's caller may be stuck in a call, and a stale ticket must not be used
 	for {
-		q := t.choose(at, at+ahead)
+		q := t.choose(at)
 		if q.next() == never {
 			return nil, time.Time{}
 		}
-		if q.next() > at+ahead {
-			return nil, t.agent.clock.time(q.next() - ahead)
+		if q.next() > at {
+			return nil, t.agent.clock.time(q.next())
 		}
 		if q == &t.cold && t.idle >= maxIdle {
 			return nil, now.Add(maxTick)
@@ -131,15 +130,15 @@ func (t *Table) Next(now time.Time, ahead time.Duration) (turn *Turn, next time.
 	}
 }
 
-// choose returns the queue to serve next. Tickets come first, since other
-// crawls wait behind them. A host that is ready goes before one that soon will be.
-func (t *Table) choose(at, horizon instant) *queue[entry] {
+// choose returns the queue to serve now or, if none is ready, the first that will
+// be. Tickets come first, since other crawls wait behind them.
+func (t *Table) choose(at instant) *queue[entry] {
 	for t.warm.next() <= at && !t.warm.first().warm(at) {
 		t.cold.put(&t.warm.first().place, t.warm.next())
 	}
 	ticketed, warm, cold := t.ticketed.next(), t.warm.next(), t.cold.next()
 	switch {
-	case ticketed <= max(horizon, min(warm, cold)):
+	case ticketed <= max(at, min(warm, cold)):
 		return &t.ticketed
 	case warm <= at && (t.warmRun < coldEvery-1 || t.idle >= maxIdle), warm <= cold && cold > at:
 		return &t.warm

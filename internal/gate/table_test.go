@@ -52,7 +52,7 @@ func (r *rig) want(t *Table, hosts, urls int) {
 }
 
 func (r *rig) next(t *Table) *Turn {
-	turn, _ := t.Next(r.now, 0)
+	turn, _ := t.Next(r.now)
 	return turn
 }
 
@@ -84,11 +84,15 @@ func TestNextSaysWhenTheRestIsOver(t *testing.T) {
 	r.want(table, 1, 9)
 	r.sync()
 	r.finish(table, r.next(table), 10*ms)
-	if turn, next := table.Next(r.now, 300*ms); turn != nil || next.Sub(r.now) != 700*ms {
+	r.pass(300 * ms)
+	if turn, next := table.Next(r.now); turn != nil || next.Sub(r.now) != 700*ms {
 		t.Errorf("got %v, ask again in %v", turn, next.Sub(r.now))
 	}
-	if turn, _ := table.Next(r.now, second); turn == nil || turn.NotBefore.Sub(r.now) != second {
-		t.Errorf("got %+v, want a turn a second from now", turn)
+	if r.pass(700*ms - 1); r.next(table) != nil {
+		t.Error("got a turn before the rest was over")
+	}
+	if r.pass(1); r.next(table) == nil {
+		t.Error("got no turn once the rest was over")
 	}
 }
 
@@ -106,7 +110,7 @@ func TestStricterPolicyRecallsTurnsAndLengthensRests(t *testing.T) {
 		r.pass(second)
 		r.finish(table, turn, second)
 	}
-	if turn, next := table.Next(r.now, 0); turn != nil || next.Sub(r.now) != time.Minute {
+	if turn, next := table.Next(r.now); turn != nil || next.Sub(r.now) != time.Minute {
 		t.Errorf("got %v, ask again in %v", turn, next.Sub(r.now))
 	}
 }

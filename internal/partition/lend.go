@@ -99,7 +99,7 @@ func (p *Partition) lend(now time.Time, l *loan) (*wire.Visit, time.Time) {
 	}
 	defer p.review(now) // weeding may have emptied the frontier
 	for weeded := 0; weeded < maxWeeded; weeded++ {
-		turn, next := p.table.Next(now, 0)
+		turn, next := p.table.Next(now)
 		if turn == nil {
 			return nil, next
 		}

@@ -151,7 +151,7 @@ func duration(seconds float64) time.Duration { return time.Duration(seconds * fl
 
 func (h *sharedHost) next() (turn, bool, float64) {
 	h.table.Want(h.time(), h.crawl.host.name, 1000)
-	t, again := h.table.Next(h.time(), 0)
+	t, again := h.table.Next(h.time())
 	h.tickAgent(h.agent)
 	if t == nil {
 		return turn{}, false, max(0, simSeconds(again))
@@ -163,7 +163,7 @@ func (h *sharedHost) next() (turn, bool, float64) {
 		}
 		return h.recalled[t]
 	}
-	return turn{notBefore: simSeconds(t.NotBefore), requests: t.Requests, recalled: recalled, gateTurn: t}, true, 0
+	return turn{notBefore: simSeconds(h.time()), requests: t.Requests, recalled: recalled, gateTurn: t}, true, 0
 }
 
 func (h *sharedHost) end(t turn, lastEnd float64) {
