@@ -2,7 +2,7 @@
 
 One page for each decision: the problem, what was tried, the numbers with the commands that repeat them, and what we
 guessed wrong. A page tells how things stood when it was written; [docs/architecture.md](../docs/architecture.md) tells
-how they stand now, and explains the words.
+how they stand now, and explains the words. Two were renamed: the gate's *loan* of a host is now a *charter*, and a `Retry-After`'s *hold* an *embargo*.
 
 "The design" is the plan that we began with. It rested on four *spikes*, throwaway programs that are kept in the history:
 `git show 4718f21:spikes/ledger/RESULTS.md`, and likewise `frontier`, `objectstore` and `peers`. In commands, `lab` is
@@ -49,7 +49,7 @@ how they stand now, and explains the words.
 | [Headroom and aborts](headroom-and-aborts.md) | A new crawl needs both a few idle slots and the right to abort a slow fetch |
 | [Keeping slots by forecast](keeping-slots-by-forecast.md) | Steady sites free slots in bunches, so the slicer foresees when a polite crawl will be back; this replaced most of the headroom |
 | [Shares on small workers](shares-on-small-workers.md) | Longer turns at shared hosts, polite crawls that share a kept slot, and a grant that named the wrong weight |
-| [Loans and tickets](gate-loans-and-tickets.md) | A host that one crawl wants is lent to it; one that several want is given out turn by turn |
+| [Loans and tickets](gate-loans-and-tickets.md) | A host that one crawl wants is chartered to it; one that several want is given out turn by turn |
 | [Politeness through faults](gate-through-faults.md) | A new leader relearns who has which host, and assumes the worst of leases that were lost |
 | [Passing on a Retry-After](passing-on-a-retry-after.md) | Whoever sees one tells the gate, through any coordinator and without a lease; and what no system could promise |
 | [Waiting at a shared host](waiting-at-a-shared-host.md) | Connections are staggered where limits differ, and turns grow where messages are slow |

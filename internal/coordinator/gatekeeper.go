@@ -45,7 +45,7 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 	}
 	var notes []gate.Note
 	for host, n := range term.Notes() {
-		notes = append(notes, gate.Note{Host: host, CrawlDelay: time.Duration(n.CrawlDelay), Hold: timeOf(n.Hold), Expires: timeOf(n.Expires)})
+		notes = append(notes, gate.Note{Host: host, CrawlDelay: time.Duration(n.CrawlDelay), Embargo: timeOf(n.Embargo), Expires: timeOf(n.Expires)})
 	}
 	k := &gatekeeper{
 		ledger: l, term: term, timer: time.NewTimer(0), ended: make(chan struct{}), saved: make(chan struct{}),
@@ -93,12 +93,12 @@ func (k *gatekeeper) handle(request *wire.GateRequest) (reply *wire.GateReply) {
 	return reply
 }
 
-// hold puts Retry-Afters in force, and returns once they will outlive the term.
-func (k *gatekeeper) hold(ctx context.Context, holds map[string]int64) error {
+// embargo puts Retry-Afters in force, and returns once they will outlive the term.
+func (k *gatekeeper) embargo(ctx context.Context, embargoes map[string]int64) error {
 	var saved <-chan struct{}
 	k.do(func(now time.Time) {
-		for host, left := range holds {
-			k.gate.Hold(now, host, time.Duration(left))
+		for host, left := range embargoes {
+			k.gate.Embargo(now, host, time.Duration(left))
 		}
 		saved = k.saved
 	})
@@ -189,7 +189,7 @@ func (k *gatekeeper) keepNotes(ctx context.Context) error {
 		k.saved = make(chan struct{})
 		k.mu.Unlock()
 		for _, n := range notes {
-			unsaved[n.Host] = &wire.HostNote{CrawlDelay: int64(n.CrawlDelay), Hold: unixNano(n.Hold), Expires: unixNano(n.Expires)}
+			unsaved[n.Host] = &wire.HostNote{CrawlDelay: int64(n.CrawlDelay), Embargo: unixNano(n.Embargo), Expires: unixNano(n.Expires)}
 		}
 		err := k.term.SaveNotes(ctx, unsaved)
 		if err == nil {

@@ -66,10 +66,10 @@ func plantedBugs() map[string][]plant.Edit {
 			plant.Replace("internal/worker/lease.go", "stopOutdated(holdings, r.reply)", "_ = holdings"),
 		},
 		"a Retry-After goes only the holder's way": {
-			plant.Replace("internal/worker/holds.go", "len(h.until) < maxHolds", "false"),
+			plant.Replace("internal/worker/embargoes.go", "len(e.until) < maxEmbargoes", "false"),
 		},
 		"a Retry-After is sent only once": {
-			plant.Replace("internal/worker/holds.go", "Hold(ctx, request); err == nil {", "Hold(ctx, request); err == nil || true {"),
+			plant.Replace("internal/worker/embargoes.go", "Hold(ctx, request); err == nil {", "Hold(ctx, request); err == nil || true {"),
 		},
 		"a borrower begins requests on old news": {
 			plant.Replace("internal/worker/borrowing.go", "< newsLife", "< time.Hour"),

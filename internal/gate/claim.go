@@ -31,23 +31,23 @@ type claim struct {
 	offers []offer // tickets that its agent has yet to collect
 	tag    instant // the host's time that it has had, divided by its weight
 
-	lending bool // the gate means it to have the host on loan
-	lent    bool // the table may believe that it has
-	stop    bool // its next order recalls its turns
-	counted bool // it is among the host's users
-	learned bool // its crawl has read a Crawl-delay
-	asking  bool // its limits are among the host's asks
-	parked  bool // its agent is silent, so it gets no tickets and emboldens nobody
-	posted  urgency
+	chartering bool // the gate means it to have the host on charter
+	chartered  bool // the table may believe that it has
+	stop       bool // its next order recalls its turns
+	counted    bool // it is among the host's users
+	learned    bool // its crawl has read a Crawl-delay
+	asking     bool // its limits are among the host's asks
+	parked     bool // its agent is silent, so it gets no tickets and emboldens nobody
+	posted     urgency
 }
 
 // An offer is a ticket that can still be withdrawn.
 type offer struct{ begin, lapses instant }
 
-// out is the number of connections that the claim may be using, loans apart.
+// out is the number of connections that the claim may be using, charters apart.
 func (c *claim) out() int { return c.open + len(c.offers) }
 
-func (c *claim) busy() bool { return c.lending || c.lent || c.out() > 0 }
+func (c *claim) busy() bool { return c.chartering || c.chartered || c.out() > 0 }
 
 // served reports whether the claim has had the host, or a chance at it.
 func (c *claim) served() bool { return len(c.ends) > 0 || c.used > 0 }
@@ -61,15 +61,15 @@ func (c *claim) withdraw() {
 func (g *Gate) newClaim(t *holder, l limits, r *wire.GateReport) *claim {
 	h := g.host(r.Host)
 	g.arrivals++
-	c := &claim{holder: t, host: h, arrival: g.arrivals, limits: l, used: time.Duration(r.Used), lending: r.Lent}
+	c := &claim{holder: t, host: h, arrival: g.arrivals, limits: l, used: time.Duration(r.Used), chartering: r.Chartered}
 	c.place.owner = c
 	if h.rotation != nil {
 		c.tag = h.rotation.clock
 	}
 	t.claims[h.name] = c
 	h.claims++
-	// A loan from an earlier gate needs an order only if its cap may have changed.
-	if r.Lent && r.Capped {
+	// A charter from an earlier gate needs an order only if its cap may have changed.
+	if r.Chartered && r.Capped {
 		h.recap = true
 	}
 	return c
@@ -79,11 +79,11 @@ func (g *Gate) newClaim(t *holder, l limits, r *wire.GateReport) *claim {
 func (g *Gate) update(at instant, c *claim, weight int, l limits, r *wire.GateReport) {
 	h := c.host
 	h.uncount(c)
-	if c.lending && l != c.limits {
-		h.recap = true // the wait that came with the loan depends on the delay
+	if c.chartering && l != c.limits {
+		h.recap = true // the wait that came with the charter depends on the delay
 	}
 	c.limits, c.weight, c.latency = l, weight, time.Duration(r.Latency)
-	c.lent, c.lending = r.Lent, c.lending && r.Lent
+	c.chartered, c.chartering = r.Chartered, c.chartering && r.Chartered
 	c.open, c.offers = int(r.Open), c.offers[:min(len(c.offers), int(r.Want))]
 	c.want = int(r.Want) - len(c.offers)
 
@@ -107,7 +107,7 @@ func (g *Gate) update(at instant, c *claim, weight int, l limits, r *wire.GateRe
 // connection it could have had open closed just now.
 func (g *Gate) orphan(at instant, c *claim) {
 	unknown := c.open
-	if c.lent {
+	if c.chartered {
 		unknown = maxConnections // it may have grown bolder than we were told
 	}
 	if unknown > 0 {
@@ -132,7 +132,7 @@ func (g *Gate) release(c *claim) {
 }
 
 func (c *claim) clear() {
-	c.want, c.open, c.offers, c.lending, c.lent = 0, 0, nil, false, false
+	c.want, c.open, c.offers, c.chartering, c.chartered = 0, 0, nil, false, false
 }
 
 // changed takes note of a change to a claim from outside its host's settling.
@@ -161,7 +161,7 @@ func (g *Gate) file(c *claim) {
 }
 
 func (g *Gate) enqueue(c *claim) {
-	if c.want == 0 || c.lending || c.lent || c.parked {
+	if c.want == 0 || c.chartering || c.chartered || c.parked {
 		c.place.leave()
 		return
 	}
@@ -219,11 +219,11 @@ func (c *claim) rank(r *rotation, delay time.Duration) instant {
 func (g *Gate) order(at instant, c *claim) *wire.GateOrder {
 	h := c.host
 	o := &wire.GateOrder{
-		Table: c.holder.id, Host: h.name, Lent: c.lending, Stop: c.stop,
-		Hold: int64(max(h.hold()-at, 0)), Cap: g.cap(h).encode(),
+		Table: c.holder.id, Host: h.name, Chartered: c.chartering, Stop: c.stop,
+		Embargo: int64(max(h.embargo()-at, 0)), Cap: g.cap(h).encode(),
 	}
-	if c.lending {
-		o.Wait = int64(max(g.loanBegins(c)-at, 0))
+	if c.chartering {
+		o.Wait = int64(max(g.charterBegins(c)-at, 0))
 	} else {
 		o.Shared, o.Weight = g.limits(h).encode(), int64(h.weight)
 	}
@@ -231,6 +231,6 @@ func (g *Gate) order(at instant, c *claim) *wire.GateOrder {
 		o.Tickets = append(o.Tickets, int64(max(offer.begin-at, 0)))
 	}
 	c.open, c.offers = c.out(), nil
-	c.lent, c.stop = c.lent || c.lending, false
+	c.chartered, c.stop = c.chartered || c.chartering, false
 	return o
 }

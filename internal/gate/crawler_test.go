@@ -198,7 +198,7 @@ func (h *holding) fetch(v *visit) {
 		}
 		if h.chance(site.refuses) {
 			r.retryAfter, v.recalled = site.retryAfter, true
-			h.table.Hold(h.time(), host, h.time().Add(site.retryAfter))
+			h.table.Embargo(h.time(), host, h.time().Add(site.retryAfter))
 		}
 		if v.recalled || v.made == v.turn.Requests {
 			h.end(v)

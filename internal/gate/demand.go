@@ -48,7 +48,7 @@ func (e *entry) hung(at instant) time.Duration {
 
 func (e *entry) demandAt(at instant, latency time.Duration) microslots {
 	l, urls := e.limits(), e.urls
-	if e.heldUntil > at {
+	if e.embargo > at {
 		return 0
 	}
 	for _, turn := range e.turns {

@@ -14,11 +14,11 @@
 // the largest connections and smallest delay among the crawls that want it.
 // The operator's settings and Crawl-delay cap both.
 //
-// # Loans and tickets
+// # Charters and tickets
 //
-// A host that one crawl wants is lent to it. Its table then applies the rule
+// A host that one crawl wants is chartered to it. Its table then applies the rule
 // alone, and the gate hears no more until the host falls idle. When a second
-// crawl wants the host, the loan is recalled; the table reports its open turns
+// crawl wants the host, the charter is recalled; the table reports its open turns
 // and its rests, and from then on the gate applies the rule, handing out one
 // ticket for each turn. Tickets go to newcomers first, and then to whoever has
 // had least of the host's time for its weight. They are given shortly before a
@@ -41,6 +41,7 @@
 // for a closed table, so the only rests that a new gate cannot relearn are those
 // of leases that are gone; for these it assumes a request to every host at the
 // moment of the last such loss. Rests too long for that assumption, Retry-After
-// and Crawl-delay, are kept in the ledger as a [Note]. A Retry-After also comes
-// by [Gate.Hold], from whoever saw it, since its table may never learn of it.
+// and Crawl-delay, are kept in the ledger as a [Note]. A Retry-After puts the host
+// under an embargo for every crawl. That also comes by [Gate.Embargo], from
+// whoever saw it, since its table may never learn of it.
 package gate

@@ -10,8 +10,8 @@ import (
 const (
 	// linger is how long a claim outlasts its last URL, in case more turn up.
 	linger = 3 * time.Second
-	// loanTurn is the length that a turn at a lent host aims for.
-	loanTurn = 3 * time.Second
+	// charterTurn is the length that a turn at a chartered host aims for.
+	charterTurn = 3 * time.Second
 	// maxSharedTurn is the most that a turn on a ticket aims for.
 	maxSharedTurn = time.Second
 	// Nor does it aim for more than its crawl's part of the host over maxRound. The
@@ -46,18 +46,18 @@ type entry struct {
 	demand  microslots
 
 	crawlDelay time.Duration
-	hold       instant // from a Retry-After that its own crawl got
-	heldUntil  instant // the same, or from another crawl's
+	ownEmbargo instant // from a Retry-After that its own crawl got
+	embargo    instant // the same, or from another crawl's
 	cap        limits
-	notBefore  instant  // the rests that came with the loan
+	notBefore  instant  // the rests that came with the charter
 	shared     *sharing // nil unless the gate has rotated the host
 
-	lent     bool
-	idle     bool // it has neither URLs nor turns
-	gone     bool // it is to be forgotten once the gate knows
-	untold   bool // see Agent.untold
-	posted   urgency
-	toldWant uint8 // what the gate takes want to be
+	chartered bool
+	idle      bool // it has neither URLs nor turns
+	gone      bool // it is to be forgotten once the gate knows
+	untold    bool // see Agent.untold
+	posted    urgency
+	toldWant  uint8 // what the gate takes want to be
 }
 
 // sharing is what an entry needs only at a host that other crawls want too.
@@ -81,7 +81,7 @@ func (e *entry) limits() limits {
 
 // free is when the crawl's own politeness allows another turn.
 func (e *entry) free() instant {
-	return max(e.ends.free(e.limits(), len(e.turns)), e.heldUntil)
+	return max(e.ends.free(e.limits(), len(e.turns)), e.embargo)
 }
 
 func (e *entry) warm(at instant) bool { return e.ends.latest()+warmFor > at }
@@ -115,16 +115,16 @@ func (e *entry) urgency() urgency {
 func (e *entry) settle(at instant) {
 	t := e.table
 	timer := min(e.expireTickets(at), e.expireTurns(at), e.expire(at))
-	if e.heldUntil > at {
-		timer = min(timer, e.heldUntil)
+	if e.embargo > at {
+		timer = min(timer, e.embargo)
 	}
 	t.agent.timers.put(&e.timer, timer)
 
-	if e.lent && t.closed {
-		e.lent = false
+	if e.chartered && t.closed {
+		e.chartered = false
 		t.agent.post(e)
 	}
-	if want, told := e.want(), int(e.toldWant); !e.lent && (want > told || want == 0 && told > 0) {
+	if want, told := e.want(), int(e.toldWant); !e.chartered && (want > told || want == 0 && told > 0) {
 		t.agent.post(e)
 	}
 
@@ -139,7 +139,7 @@ func (e *entry) enqueue(at instant) {
 	q, key := &t.cold, never
 	switch {
 	case e.urls == 0:
-	case e.lent:
+	case e.chartered:
 		key = max(e.free(), e.notBefore, e.since)
 		if e.warm(max(key, at)) {
 			q = &t.warm
@@ -170,10 +170,10 @@ func (e *entry) expire(at instant) instant {
 	}
 	over := never
 	if e.idle {
-		over = max(e.since+linger, e.ends.latest()+e.limits().delay, e.hold)
+		over = max(e.since+linger, e.ends.latest()+e.limits().delay, e.ownEmbargo)
 	}
 	if gone := over <= at; gone != e.gone {
-		e.gone, e.lent = gone, false
+		e.gone, e.chartered = gone, false
 		t.agent.post(e)
 	}
 	if e.gone {
@@ -241,14 +241,14 @@ func (e *entry) stop() {
 // the entry has to ask for a ticket first.
 func (e *entry) begin(at instant) *Turn {
 	defer e.settle(at)
-	if !e.lent && len(e.tickets()) == 0 {
+	if !e.chartered && len(e.tickets()) == 0 {
 		e.shared.away = false
 		return nil
 	}
 	l := e.limits()
 	turn := &Turn{Host: e.host, Delay: l.delay, entry: e, begin: at, overdue: never}
-	length := loanTurn
-	if !e.lent {
+	length := charterTurn
+	if !e.chartered {
 		s := e.shared
 		s.tickets = s.tickets[1:]
 		turn.overdue = turn.begin + turnPatience<<s.strikes
@@ -305,7 +305,7 @@ func (e *entry) end(at instant, turn *Turn, end instant) {
 			s.slotWait = blend(s.slotWait, max(end-turn.begin-usual, time.Microsecond), 4)
 		}
 	}
-	if !e.lent {
+	if !e.chartered {
 		e.table.agent.post(e)
 	}
 	e.settle(at)
@@ -332,8 +332,8 @@ func (e *entry) report(at instant) *wire.GateReport {
 		return &wire.GateReport{Host: e.host, Gone: true}
 	}
 	r := &wire.GateReport{
-		Host: e.host, Lent: e.lent, Want: int32(e.want()), Open: int32(len(e.turns) + len(e.tickets())),
-		Latency: int64(e.latency), CrawlDelay: int64(e.crawlDelay), Hold: int64(max(e.hold-at, 0)),
+		Host: e.host, Chartered: e.chartered, Want: int32(e.want()), Open: int32(len(e.turns) + len(e.tickets())),
+		Latency: int64(e.latency), CrawlDelay: int64(e.crawlDelay), Embargo: int64(max(e.ownEmbargo-at, 0)),
 		Capped: e.cap != unlimited(),
 	}
 	for _, end := range e.ends.resting(at, e.limits().delay, 1) {
@@ -351,10 +351,10 @@ func (e *entry) obey(at instant, o *wire.GateOrder) {
 	}
 	old := e.limits()
 	e.cap = decodeLimits(o.Cap)
-	if o.Hold > 0 {
-		e.heldUntil = max(e.heldUntil, at+time.Duration(o.Hold))
+	if o.Embargo > 0 {
+		e.embargo = max(e.embargo, at+time.Duration(o.Embargo))
 	}
-	if e.lent = o.Lent; e.lent {
+	if e.chartered = o.Chartered; e.chartered {
 		e.shared, e.notBefore = nil, at+time.Duration(o.Wait)
 	} else if e.shared == nil {
 		e.shared = &sharing{}

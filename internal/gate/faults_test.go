@@ -116,15 +116,15 @@ func TestAuditCatchesPlantedBugs(t *testing.T) {
 		}}
 	}
 	for name, b := range map[string]bug{
-		"a new gate does not relearn":       {skipRelearning: true},
-		"a new gate ignores lost leases":    {forgetLastLeave: true},
-		"a new gate ignores the notes":      {dropNotes: true},
-		"rests are not reported":            reports(func(r *wire.GateReport) { r.EndedAgo = nil }),
-		"open turns do not carry over":      reports(func(r *wire.GateReport) { r.Open = 0 }),
-		"Retry-After stays with its crawl":  reports(func(r *wire.GateReport) { r.Hold = 0 }),
-		"Crawl-delay stays with its crawl":  reports(func(r *wire.GateReport) { r.CrawlDelay = 0 }),
-		"a loan does not wait for the rest": orders(func(o *wire.GateOrder) { o.Wait = 0 }),
-		"loans are not capped":              orders(func(o *wire.GateOrder) { o.Cap = nil }),
+		"a new gate does not relearn":          {skipRelearning: true},
+		"a new gate ignores lost leases":       {forgetLastLeave: true},
+		"a new gate ignores the notes":         {dropNotes: true},
+		"rests are not reported":               reports(func(r *wire.GateReport) { r.EndedAgo = nil }),
+		"open turns do not carry over":         reports(func(r *wire.GateReport) { r.Open = 0 }),
+		"Retry-After stays with its crawl":     reports(func(r *wire.GateReport) { r.Embargo = 0 }),
+		"Crawl-delay stays with its crawl":     reports(func(r *wire.GateReport) { r.CrawlDelay = 0 }),
+		"a charter does not wait for the rest": orders(func(o *wire.GateOrder) { o.Wait = 0 }),
+		"charters are not capped":              orders(func(o *wire.GateOrder) { o.Cap = nil }),
 	} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(200) {

@@ -204,7 +204,7 @@ func (g *Gate) post(c *claim) {
 		return
 	}
 	u := urgent
-	if c.lending && !c.stop && len(c.holder.claims) > smallTable {
+	if c.chartering && !c.stop && len(c.holder.claims) > smallTable {
 		u = bulk
 	}
 	s.outbox.post(c, &c.posted, u)

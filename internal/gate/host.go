@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// calm is how long a host must have had a single user before it is lent again.
+	// calm is how long a host must have had a single user before it is chartered again.
 	calm = 2 * time.Second
 	// maxLostRest bounds the rest that is assumed for another crawl's request which
 	// the gate knows nothing of.
@@ -121,11 +121,11 @@ func (g *Gate) limits(h *host) limits {
 // earliest is when the host may be used at all, as far as Retry-After and the
 // requests of lost leases go.
 func (g *Gate) earliest(h *host, delay time.Duration) instant {
-	return max(h.hold(), g.lastLoss+max(min(delay, maxLostRest), g.cap(h).delay))
+	return max(h.embargo(), g.lastLoss+max(min(delay, maxLostRest), g.cap(h).delay))
 }
 
-// loanBegins is when every rest is over that c's table does not know of.
-func (g *Gate) loanBegins(c *claim) instant {
+// charterBegins is when every rest is over that c's table does not know of.
+func (g *Gate) charterBegins(c *claim) instant {
 	h := c.host
 	floor := g.cap(h).delay
 	begin := max(g.earliest(h, c.limits.delay), g.afterLoss(c))
@@ -167,7 +167,7 @@ func (g *Gate) settle(at instant, h *host) {
 	g.pruneRests(at, h)
 	switch c := h.soleUser(at); {
 	case c != nil:
-		g.lend(c)
+		g.charter(c)
 	case h.users > 0:
 		next = min(next, g.rotate(at, h))
 	case h.claims == 0 && h.slow == nil:
@@ -184,7 +184,7 @@ func (g *Gate) settle(at instant, h *host) {
 	g.timers.put(&h.timer, next)
 }
 
-// interrupt passes a new cap or hold on to those that may be using the host.
+// interrupt passes a new cap or embargo on to those that may be using the host.
 func (g *Gate) interrupt(h *host) {
 	if !h.stop && !h.recap {
 		return
@@ -201,7 +201,7 @@ func (g *Gate) interrupt(h *host) {
 // recall ends a claim's turns and withdraws its offers.
 func (g *Gate) recall(c *claim) {
 	c.withdraw()
-	if c.lent || c.open > 0 {
+	if c.chartered || c.open > 0 {
 		c.stop = true
 		g.post(c)
 	}
@@ -234,14 +234,14 @@ func fold(rests []rest) rest {
 	return all
 }
 
-// soleUser returns the claim that should have the host on loan, if any.
+// soleUser returns the claim that should have the host on charter, if any.
 func (h *host) soleUser(at instant) *claim {
 	r := h.rotation
 	switch {
 	case h.users != 1 || r != nil && (r.crowded || at < r.calmAt):
 		return nil
 	case len(h.busy) > 0:
-		if c := h.busy[0]; c.lending || !c.lent { // else its answer to a recall is on the way
+		if c := h.busy[0]; c.chartering || !c.chartered { // else its answer to a recall is on the way
 			return c
 		}
 	case len(h.waiting) > 0:
@@ -252,12 +252,12 @@ func (h *host) soleUser(at instant) *claim {
 	return nil
 }
 
-func (g *Gate) lend(c *claim) {
-	if c.lending {
+func (g *Gate) charter(c *claim) {
+	if c.chartering {
 		return
 	}
 	c.withdraw()
-	c.lending = true
+	c.chartering = true
 	g.file(c)
 	g.post(c)
 	c.host.rotation = nil

@@ -23,10 +23,10 @@ type HostPolicy struct {
 
 // A Note is what a site has asked for, in the form that outlives a leader.
 type Note struct {
-	Host       string        `json:"host"`
-	CrawlDelay time.Duration `json:"crawl_delay,omitzero"`
-	Hold       time.Time     `json:"hold,omitzero"` // Retry-After
-	Expires    time.Time     `json:"expires"`       // after this the note can be deleted
+	Host       string
+	CrawlDelay time.Duration
+	Embargo    time.Time // Retry-After
+	Expires    time.Time // after this the note can be deleted
 }
 
 // A slowdown is a Note in force.
@@ -34,10 +34,10 @@ type slowdown struct {
 	crawlDelay time.Duration
 	delayUntil instant
 	readers    int // claims whose crawls have read the Crawl-delay themselves
-	hold       instant
+	embargo    instant
 }
 
-// SetHostPolicy caps a host, also if it is on loan. The zero policy lifts the cap.
+// SetHostPolicy caps a host, also if it is on charter. The zero policy lifts the cap.
 func (g *Gate) SetHostPolicy(now time.Time, name string, p HostPolicy) {
 	l := newLimits(cmp.Or(p.Connections, maxConnections), p.Delay)
 	if g.policies[name] = l; l == unlimited() {
@@ -67,8 +67,8 @@ func (g *Gate) Restore(now time.Time, notes []Note) {
 		}
 		h := g.host(n.Host)
 		s := h.slowdown()
-		if n.Hold.After(now) {
-			s.hold = max(s.hold, g.clock.instant(n.Hold))
+		if n.Embargo.After(now) {
+			s.embargo = max(s.embargo, g.clock.instant(n.Embargo))
 		}
 		if n.CrawlDelay > s.crawlDelay {
 			s.crawlDelay, s.delayUntil = n.CrawlDelay, g.clock.instant(n.Expires)
@@ -86,11 +86,11 @@ func (h *host) slowdown() *slowdown {
 	return h.slow
 }
 
-func (h *host) hold() instant {
+func (h *host) embargo() instant {
 	if h.slow == nil {
 		return 0
 	}
-	return h.slow.hold
+	return h.slow.embargo
 }
 
 // cap is what the operator and the site's Crawl-delay allow.
@@ -120,24 +120,24 @@ func (g *Gate) learn(at instant, c *claim, r *wire.GateReport) {
 			g.note(h)
 		}
 	}
-	g.hold(at, h, time.Duration(r.Hold))
+	g.embargo(at, h, time.Duration(r.Embargo))
 }
 
-// Hold keeps every crawl away from a host for d, as Retry-After asks, and recalls
+// Embargo keeps every crawl away from a host for d, as Retry-After asks, and recalls
 // the turns there. It takes anybody's word: the table whose request was refused may
 // never hear of it.
-func (g *Gate) Hold(now time.Time, name string, d time.Duration) {
+func (g *Gate) Embargo(now time.Time, name string, d time.Duration) {
 	at, h := g.clock.instant(now), g.host(name)
-	g.hold(at, h, d)
+	g.embargo(at, h, d)
 	g.touch(h)
 	g.settleTouched(at)
 }
 
-func (g *Gate) hold(at instant, h *host, d time.Duration) {
-	// The margin keeps a hold that is reported again, later by its time in
+func (g *Gate) embargo(at instant, h *host, d time.Duration) {
+	// The margin keeps an embargo that is reported again, later by its time in
 	// transit, from counting as news.
-	if d > 0 && at+d > h.hold() {
-		h.slowdown().hold = at + d + lead
+	if d > 0 && at+d > h.embargo() {
+		h.slowdown().embargo = at + d + lead
 		h.stop = true
 		g.note(h)
 	}
@@ -145,9 +145,9 @@ func (g *Gate) hold(at instant, h *host, d time.Duration) {
 
 func (g *Gate) note(h *host) {
 	s := h.slow
-	n := Note{Host: h.name, CrawlDelay: s.crawlDelay, Expires: g.clock.time(max(s.hold, s.delayUntil))}
-	if s.hold > 0 {
-		n.Hold = g.clock.time(s.hold)
+	n := Note{Host: h.name, CrawlDelay: s.crawlDelay, Expires: g.clock.time(max(s.embargo, s.delayUntil))}
+	if s.embargo > 0 {
+		n.Embargo = g.clock.time(s.embargo)
 	}
 	g.notes[h.name] = n
 }
@@ -171,8 +171,8 @@ func (g *Gate) remember(at instant, h *host) instant {
 	if s.crawlDelay > 0 {
 		s.crawlDelay, h.recap = 0, true
 	}
-	if s.hold > at {
-		return s.hold
+	if s.embargo > at {
+		return s.embargo
 	}
 	h.slow = nil
 	return never

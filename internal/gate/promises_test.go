@@ -179,7 +179,7 @@ func TestNobodyKeepsAHostFromOthers(t *testing.T) {
 	}
 }
 
-func TestOperatorCapsAHostOnLoan(t *testing.T) {
+func TestOperatorCapsAHostOnCharter(t *testing.T) {
 	s := oneSite(t, simConfig{}, site{latency: 100 * ms})
 	bold, capped := Policy{1, 8, 0}, Policy{1, 2, 400 * ms}
 	c := s.crawl(bold)
@@ -207,7 +207,7 @@ func TestLongRestsOutliveWorkerAndLeader(t *testing.T) {
 	s.crawl(Policy{1, 1, 0})
 	s.run(10 * time.Minute)
 	if len(s.log) != 2 {
-		t.Errorf("%d requests, want one before the hold and one after", len(s.log))
+		t.Errorf("%d requests, want one before the embargo and one after", len(s.log))
 	}
 }
 

@@ -79,7 +79,7 @@ type urgency uint8
 
 const (
 	unposted urgency = iota
-	bulk             // a large table taking and returning loans
+	bulk             // a large table taking and returning charters
 	urgent           // somebody is waiting: a small crawl, or others at a shared host
 )
 

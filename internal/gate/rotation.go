@@ -26,7 +26,7 @@ type rotation struct {
 	begun   instant      // when the latest ticket begins
 	limits  limits       // under which the tickets that are out were given
 	crowded bool         // it had several users when it was last settled
-	calmAt  instant      // when it may be lent again
+	calmAt  instant      // when it may be chartered again
 
 	announced  division
 	announceAt instant
@@ -34,9 +34,9 @@ type rotation struct {
 
 // division is what a shared host's users need to know to estimate their demand.
 type division struct {
-	limits limits
-	weight int
-	hold   instant
+	limits  limits
+	weight  int
+	embargo instant
 }
 
 // rotate gives out the tickets that are due, and returns when to look again.
@@ -67,11 +67,11 @@ func (g *Gate) rotate(at instant, h *host) instant {
 	return next
 }
 
-// review ends a shared host's loan, and deals with an agent that stays silent.
+// review ends a shared host's charter, and deals with an agent that stays silent.
 func (g *Gate) review(at instant, c *claim) {
 	s := c.holder.session
-	if c.lending {
-		c.lending = false
+	if c.chartering {
+		c.chartering = false
 		g.recall(c)
 	}
 	if len(c.offers) > 0 && c.offers[0].lapses <= at {
@@ -159,7 +159,7 @@ func (h *host) stagger(free instant) instant {
 func (g *Gate) nextConnection(h *host, l limits) instant {
 	spare := l.connections
 	for _, c := range h.busy {
-		if c.lent {
+		if c.chartered {
 			return never
 		}
 		spare -= c.out()
@@ -182,8 +182,8 @@ func (g *Gate) nextConnection(h *host, l limits) instant {
 // enough to matter. It returns when to look again.
 func (g *Gate) announce(at instant, h *host) instant {
 	r := h.rotation
-	old, current := r.announced, division{r.limits, h.weight, h.hold()}
-	if old.limits == current.limits && old.hold == current.hold && 10*max(old.weight, current.weight) <= 11*min(old.weight, current.weight) {
+	old, current := r.announced, division{r.limits, h.weight, h.embargo()}
+	if old.limits == current.limits && old.embargo == current.embargo && 10*max(old.weight, current.weight) <= 11*min(old.weight, current.weight) {
 		return never
 	}
 	if at < r.announceAt {

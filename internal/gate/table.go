@@ -37,7 +37,7 @@ type Turn struct {
 	entry    *entry
 	urls     int     // Requests, which the caller may change
 	begin    instant // when Next returned it
-	overdue  instant // when a turn on a ticket is recalled; never on a loan
+	overdue  instant // when a turn on a ticket is recalled; never on a charter
 	recalled bool
 }
 
@@ -57,7 +57,7 @@ type Table struct {
 	active   map[*entry]struct{} // those with a turn open
 	idle     int                 // those with neither URLs nor turns
 	ticketed queue[entry]        // shared hosts, by their first ticket
-	warm     queue[entry]        // lent hosts used lately, by when they are ready
+	warm     queue[entry]        // chartered hosts used lately, by when they are ready
 	cold     queue[entry]        // the other hosts that have URLs, likewise
 	warmRun  int                 // turns since the last cold one
 	recalled []*Turn             // not yet returned by Recalled
@@ -81,7 +81,7 @@ func (t *Table) SetPolicy(now time.Time, p Policy) {
 		if l != old {
 			e.stop()
 		}
-		if l != old || !e.lent {
+		if l != old || !e.chartered {
 			t.agent.post(e)
 		}
 		e.settle(at)
@@ -209,17 +209,17 @@ func (t *Table) SetCrawlDelay(now time.Time, host string, d time.Duration) {
 	e.settle(at)
 }
 
-// Hold keeps every crawl away from host until then, as Retry-After asks, and
+// Embargo keeps every crawl away from host until then, as Retry-After asks, and
 // recalls the turns there.
-func (t *Table) Hold(now time.Time, host string, until time.Time) {
+func (t *Table) Embargo(now time.Time, host string, until time.Time) {
 	at := t.agent.lock(now)
 	defer t.agent.mu.Unlock()
 	if t.closed || !until.After(now) {
 		return
 	}
 	e := t.entry(host)
-	e.hold = max(e.hold, t.agent.clock.instant(until))
-	e.heldUntil = max(e.heldUntil, e.hold)
+	e.ownEmbargo = max(e.ownEmbargo, t.agent.clock.instant(until))
+	e.embargo = max(e.embargo, e.ownEmbargo)
 	e.stop()
 	t.agent.post(e)
 	e.settle(at)

@@ -185,7 +185,7 @@ func TestDemand(t *testing.T) {
 	r.pass(30 * second)
 	expect("its request hangs", 30.0/31)
 	table.Want(r.now, "a", 100)
-	table.Hold(r.now, "a", r.now.Add(time.Minute))
+	table.Embargo(r.now, "a", r.now.Add(time.Minute))
 	r.finish(table, turn, second)
 	expect("Retry-After", 0)
 	r.pass(time.Minute)
@@ -272,7 +272,7 @@ func heapBytes() float64 {
 	return float64(m.HeapAlloc)
 }
 
-// BenchmarkClaim lends 50,000 hosts to a giant, and visits each once.
+// BenchmarkClaim charters 50,000 hosts to a giant, and visits each once.
 func BenchmarkClaim(b *testing.B) {
 	const hosts = 50_000
 	build := func() *rig {

@@ -261,7 +261,7 @@ func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 		lastEnd = now.Add(-time.Duration(end.QuietNs))
 	}
 	if end.RetryAfterNs > 0 {
-		p.table.Hold(now, h.name, lastEnd.Add(time.Duration(end.RetryAfterNs)))
+		p.table.Embargo(now, h.name, lastEnd.Add(time.Duration(end.RetryAfterNs)))
 	}
 	if end.Aborted {
 		lastEnd = lastEnd.Add(abortMargin)

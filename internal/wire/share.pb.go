@@ -153,7 +153,7 @@ type Demand struct {
 	Weight        int32                  `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
 	Slots         float64                `protobuf:"fixed64,3,opt,name=slots,proto3" json:"slots,omitempty"`                       // what it would keep busy alone, within max_slots
 	LatencyS      float64                `protobuf:"fixed64,4,opt,name=latency_s,json=latencyS,proto3" json:"latency_s,omitempty"` // of a typical fetch
-	Limit         string                 `protobuf:"bytes,5,opt,name=limit,proto3" json:"limit,omitempty"`                         // what holds it back apart from its share: "politeness", "max_slots", "max_pages", "cpu", "trial", "memory", "disk", "disk_full", "store", "sealing", or nothing
+	Limit         string                 `protobuf:"bytes,5,opt,name=limit,proto3" json:"limit,omitempty"`                         // what holds it back apart from its share: a crawl.Bottleneck
 	RestS         float64                `protobuf:"fixed64,8,opt,name=rest_s,json=restS,proto3" json:"rest_s,omitempty"`          // between a connection's requests
 	Pending       int64                  `protobuf:"varint,6,opt,name=pending,proto3" json:"pending,omitempty"`                    // URLs
 	CpuLoad       float64                `protobuf:"fixed64,7,opt,name=cpu_load,json=cpuLoad,proto3" json:"cpu_load,omitempty"`    // what it costs its holder, pages fetched there included, in the unit of Usage.cpu_load

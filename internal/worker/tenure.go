@@ -152,7 +152,7 @@ func (t *tenure) drain() {
 			return
 		}
 	}
-	settled := func() bool { return t.agent.Settled() && len(t.holds.untold()) == 0 }
+	settled := func() bool { return t.agent.Settled() && len(t.embargoes.untold()) == 0 }
 	for !settled() && t.gateHeard.await(ctx, time.Now().Add(leaderRetry)) && t.permit.left() > 0 {
 	}
 	t.end() // a draining worker starts no visit, so nothing is open now

@@ -150,7 +150,7 @@ func (v *visit) try(task *wire.Task) bool {
 		return true
 	}
 	if v.end.RetryAfterNs = int64(x.RetryAfter()); v.end.RetryAfterNs > 0 {
-		f.tenure.holds.add(weburl.Host(task.Url), v.lastEnd.Add(time.Duration(v.end.RetryAfterNs)))
+		f.tenure.embargoes.add(weburl.Host(task.Url), v.lastEnd.Add(time.Duration(v.end.RetryAfterNs)))
 	}
 	if task.LastTry {
 		f.capture(task, x, v.terms, plot)

@@ -238,7 +238,7 @@ type Worker struct {
 	cpu          *bulkhead.Lane
 	lanes        [sizeClasses]*bulkhead.Lane // memory for large pages
 	cells        chan struct{}               // a token for each
-	holds        *holds
+	embargoes    *embargoes
 	succession   Succession
 	born         time.Time
 
@@ -282,7 +282,7 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		diskHealth:   diskHealth{doubt: newSignal()},
 		robots:       partition.NewRobotsPool(memory / 100 * robotsPercent),
 		cells:        make(chan struct{}, maxCells),
-		holds:        newHolds(),
+		embargoes:    newEmbargoes(),
 		succession:   parts.Succession,
 		born:         time.Now(),
 	}
@@ -299,7 +299,7 @@ func (w *Worker) Serve(ctx context.Context, drain <-chan struct{}) {
 	defer teller.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	teller.Go(func() { w.tellHolds(ctx) })
+	teller.Go(func() { w.tellEmbargoes(ctx) })
 	for ctx.Err() == nil && !isClosed(drain) {
 		t := newTenure(ctx, w)
 		w.tenure.Store(t)
