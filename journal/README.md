@@ -58,6 +58,7 @@ how they stand now, and explains the words. Two were renamed: the gate's *loan* 
 | | decided |
 |---|---|
 | [A siege of hostile sites](a-siege-of-hostile-sites.md) | Slow pages take short turns at the CPU, and links, spool files and robots.txt have bounds |
+| [Where the neighbours' time went](where-the-neighbours-time-went.md) | Computing waits for a real poll of the network; `--memory` has a floor; a worker with a full disk loses its crawls |
 | [Poison and cells](poison-and-cells.md) | Only a dead worker's own evidence accuses a crawl, which is then tried in a child process |
 | [Deaths without evidence](deaths-without-evidence.md) | A crawl whose holders keep dying sits out ever longer, and is never paused for it |
 | [Bounds for each tenant](api-bounds-per-tenant.md) | A tenant's calls wait behind its own, and are charged by their size |

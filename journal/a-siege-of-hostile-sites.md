@@ -38,6 +38,8 @@ No lease was lost in the runs whose logs we read. **The siege still fails its ba
   removed) the worst share was 83%. Evicting one request every 3 s gave 80%; evicting all the excess, 89%.
 
 ## What is left
+The causes were found and mended [later](where-the-neighbours-time-went.md); this is what we knew then.
+
 Without hostile crawls neighbours get 97%. Two dripping crawls alone made that 93% (before evictions), bombs and
 huge files alone 92%, and link floods, robots.txt and headers together 85%. In the last two the workers' CPU is
 full, and they count 62 of 64 slots as busy while the sites see fewer: we take the difference to be time that a

@@ -59,7 +59,7 @@ Beside that, one VM ran `fairshare up` with the folder store under `one-machine`
 - `lab run odd-faults`, with overlapping faults on five coordinators: passed.
 - Network namespaces, with Ceph and an ext4 disk each, which lost power by `EXT4_IOC_SHUTDOWN`. With the folder store's fsync
   removed, that damaged crawls, so it does drop writes. Seven minutes of 34 random faults passed, at eb69415.
-- A worker whose disk is full reports `disk_full`, and loses nothing, but keeps its crawls: those with large pages stalled for all of the 20 s.
+- A worker whose disk is full reports `disk_full`, and loses nothing, but keeps its crawls: those with large pages stalled for all of the 20 s. They are [now moved](where-the-neighbours-time-went.md#a-full-disk).
 - A clock that is a day off makes S3 refuse that node. Its crawls stalled until it was set right, after 12 s.
 - The [disk guard's](the-disk-guard.md) run that once hung did not recur, in four more seeds or in any run above. Its cause was found later.
 

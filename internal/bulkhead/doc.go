@@ -3,5 +3,6 @@
 //
 // A [Lane] runs the work on pages, least served crawl first. A [Budget] bounds the
 // memory of pages on their way to the store, and a [Disk] the space for those that
-// are too large for memory. Slots are divided by package share.
+// are too large for memory. A [Poller] keeps all that work from delaying requests.
+// Slots are divided by package share.
 package bulkhead
