@@ -27,6 +27,7 @@ how they stand now, and explains the words. Two were renamed: the gate's *loan* 
 | [The store needs slack](the-store-needs-slack.md) | Three long runs filled their disks: running crawls took about twice their archives |
 | [Repacking](repacking.md) | Holders store each minute of their slow crawls again, which frees the packs and saves most reads |
 | [Retention](retention.md) | Ended crawls move from the ledger to the store |
+| [Lists without the store](lists-without-the-store.md) | Each coordinator recalls the crawls that it saw retired, which costs less than keeping them in the ledger |
 | [The object store](object-store.md) | A folder or S3, tested against Ceph; uploads are signed whole, and hedged within a budget |
 
 ## The ledger, and failures

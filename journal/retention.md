@@ -12,7 +12,8 @@ We considered one object for each thousand records, which costs fewer writes. Bu
 would mean rewriting an object, and the store's names have one content only. So a crawl is two objects,
 its record and an empty entry under its tenant, named so that a listing yields the newest first. A page
 of retired crawls costs one read for each. The ledger remembers the newest retired id: a status or a
-page above it never touches the store.
+page above it never touches the store. That was too slow at the design target, so coordinators now also
+[recall the latest that were retired](lists-without-the-store.md).
 
 Deleting writes only to the ledger, so it works when the store is full. The mark that it leaves hides
 the record at once. The leader removes the crawl's objects within seconds, and again after an hour, in

@@ -53,6 +53,7 @@ func upkeepFlags(p *upkeep.Policy) *pflag.FlagSet {
 		"how long an upload may wait for its commit before its pages must be fetched again; even 0 loses nothing")
 	flags.DurationVar(&p.KeepEnded, "keep-ended", p.KeepEnded, "move an ended crawl's record from the ledger to the store after this time")
 	flags.IntVar(&p.MaxEnded, "max-ended", p.MaxEnded, "and whenever the ledger has more ended crawls than this")
+	flags.Var((*byteSize)(&p.RecallBytes), "recall-ended", "keep the latest of the moved records in memory, up to this `size`, so that lists need no store")
 	flags.DurationVar(&p.KeepKeys, "keep-keys", p.KeepKeys, "remember an Idempotency-Key for this long, unless there are 500,000 newer ones")
 	return flags
 }

@@ -58,7 +58,7 @@ type Coordinator struct {
 // New returns a Coordinator that is yet to Run.
 func New(parts Parts) *Coordinator {
 	parts.Upkeep = parts.Upkeep.WithDefaults()
-	l := ledger.New(ledger.Config{MaxRunning: parts.MaxRunning, Log: parts.Log})
+	l := ledger.New(ledger.Config{MaxRunning: parts.MaxRunning, RecallBytes: parts.Upkeep.RecallBytes, Log: parts.Log})
 	return &Coordinator{parts: parts, ledger: l, observer: newObserver(l)}
 }
 

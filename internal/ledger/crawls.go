@@ -67,13 +67,9 @@ type Query struct {
 // Crawls returns the newest that match, and whether there are more.
 func (l *Ledger) Crawls(ctx context.Context, query Query) (crawls []Crawl, more bool, err error) {
 	crawls, err = read(ctx, l, func(s *state) ([]Crawl, error) {
-		ids := s.lists[listKey{query.Tenant, query.State}]
-		if query.Before != "" {
-			end, _ := slices.BinarySearch(ids, query.Before)
-			ids = ids[:end]
-		}
+		ids := s.lists[listKey{query.Tenant, query.State}].last(query.Limit+1, query.Before)
 		if more = len(ids) > query.Limit; more {
-			ids = ids[len(ids)-query.Limit:]
+			ids = ids[1:]
 		}
 		page := make([]Crawl, 0, len(ids))
 		for _, id := range slices.Backward(ids) {

@@ -43,7 +43,9 @@ type Config struct {
 	// MaxRunning bounds the running crawls; zero derives the bound from the live
 	// slots. All coordinators should agree on it.
 	MaxRunning int
-	Log        *slog.Logger
+	// RecallBytes bounds the memory for crawls that have been retired.
+	RecallBytes int64
+	Log         *slog.Logger
 }
 
 // Ledger is one coordinator's access to the ledger. It is safe for concurrent
@@ -62,7 +64,7 @@ type Ledger struct {
 
 // New returns a Ledger that is unavailable until it is Run.
 func New(config Config) *Ledger {
-	m := newMirror(config.Log)
+	m := newMirror(config)
 	l := &Ledger{
 		config:     config,
 		mirror:     m,

@@ -25,8 +25,9 @@ var errNoQuorum = fmt.Errorf("%w: no quorum", ErrUnavailable)
 
 // mirror follows the KV, and holds its state in memory.
 type mirror struct {
-	kv  KV
-	log *slog.Logger
+	kv          KV
+	log         *slog.Logger
+	recallBytes int64
 
 	mu       sync.RWMutex
 	state    *state
@@ -40,9 +41,9 @@ type mirror struct {
 	failing   time.Time // since when no barrier has passed; zero if the last did
 }
 
-func newMirror(log *slog.Logger) *mirror {
+func newMirror(config Config) *mirror {
 	return &mirror{
-		log: log, state: newState(), advanced: newBroadcast(), failing: time.Now(),
+		log: config.Log, recallBytes: config.RecallBytes, state: newState(config.RecallBytes), advanced: newBroadcast(), failing: time.Now(),
 		wanted: make(chan struct{}, 1), polled: make(chan struct{}, 1), next: &barrier{done: make(chan struct{})},
 	}
 }
@@ -89,9 +90,9 @@ func (m *mirror) load(entries []Entry, revision int64) error {
 	if err != nil {
 		return err
 	}
-	fresh := newState()
+	fresh := newState(m.recallBytes)
 	fresh.apply(time.Now(), changes)
-	fresh.revision = revision
+	fresh.revision, fresh.recall.unseen = revision, fresh.retired.GetNewest()
 
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -21,17 +21,10 @@ var ErrRetired = fmt.Errorf("%w", ErrNoCrawl)
 
 // absent describes a crawl that the ledger does not hold.
 func (s *state) absent(id string) (Crawl, error) {
-	if id <= s.retired.GetNewest() && s.deleted[id] == nil {
+	if (s.recall.crawls[id] != nil || id <= s.recall.floor(listKey{})) && s.deleted[id] == nil {
 		return Crawl{ID: id}, ErrRetired
 	}
 	return Crawl{}, ErrNoCrawl
-}
-
-// Retired returns an id above which no crawl has been retired, or nothing if none
-// has. It is as new as this coordinator's last read.
-func (l *Ledger) Retired() (newest string) {
-	l.mirror.view(func(s *state) { newest = s.retired.GetNewest() })
-	return newest
 }
 
 // IsDeleted reports whether a crawl has been deleted so lately that the store may
@@ -44,6 +37,10 @@ func (l *Ledger) IsDeleted(id string) (deleted bool) {
 func (t *tx) isDeleted(id string) bool {
 	t.depend(keyDeleted + id)
 	return t.deleted[id] != nil
+}
+
+func (s *state) retiredCrawl(c *crawlState) *wire.RetiredCrawl {
+	return &wire.RetiredCrawl{Record: c.record, Seeds: c.seeds, Head: c.head, Files: s.files[c.id]}
 }
 
 // Retirable returns, by id, the oldest (at most limit) of the ended and sealed
@@ -62,7 +59,7 @@ func (l *Ledger) Retirable(ctx context.Context, before time.Time, keep, limit in
 			if i == limit || len(ended)-i <= keep && c.record.Finished >= before.UnixNano() {
 				break
 			}
-			due[c.id] = &wire.RetiredCrawl{Record: c.record, Seeds: c.seeds, Head: c.head, Files: s.files[c.id]}
+			due[c.id] = s.retiredCrawl(c)
 		}
 		return due, nil
 	})

@@ -31,6 +31,7 @@ type state struct {
 	generations *wire.Generations
 	retired     *wire.Retirement
 	deleted     map[string]*wire.Deletion
+	recall      *recall
 
 	// Indexes, so that no call and no change costs time for every crawl.
 	tokens   map[string]string      // a token's hash to its tenant
@@ -55,6 +56,11 @@ type stamp struct{ revision, version int64 }
 type listKey struct {
 	tenant string
 	state  crawl.State
+}
+
+// wider returns the keys of all the lists that hold a crawl of this tenant and state.
+func (k listKey) wider() [4]listKey {
+	return [4]listKey{k, {k.tenant, ""}, {"", k.state}, {}}
 }
 
 type crawlState struct {
@@ -92,8 +98,9 @@ type holding struct {
 	giants int
 }
 
-func newState() *state {
+func newState(recallBytes int64) *state {
 	return &state{
+		recall:      newRecall(recallBytes),
 		stamps:      map[string]stamp{},
 		crawls:      map[string]*crawlState{},
 		files:       map[string][]*wire.SealedFile{},
@@ -136,6 +143,9 @@ func (s *state) apply(now time.Time, changes []change) {
 }
 
 func (s *state) applyOne(now time.Time, c *change) {
+	if c.Version == 0 && (c.kind == keyCrawl || c.kind == keyHead) {
+		s.noteLeaving(c.name)
+	}
 	switch c.kind {
 	case keyRenewal:
 		if l := s.leases[c.name]; l != nil {
@@ -173,6 +183,7 @@ func (s *state) applyOne(now time.Time, c *change) {
 		s.retired = as[wire.Retirement](c)
 	case keyDeleted:
 		setOrDelete(s.deleted, c.name, as[wire.Deletion](c))
+		s.recall.remove(c.name)
 	case keyLeader:
 		s.leader = as[wire.LeaderRecord](c)
 	case keyGenerations:
@@ -415,9 +426,22 @@ func (s *sortedSet) add(member string) {
 }
 
 func (s *sortedSet) remove(member string) {
-	if i, found := slices.BinarySearch(*s, member); found {
+	switch i, found := slices.BinarySearch(*s, member); {
+	case found && i < len(*s)/2:
+		copy((*s)[1:], (*s)[:i])
+		(*s)[0], *s = "", (*s)[1:]
+	case found:
 		*s = slices.Delete(*s, i, i+1)
 	}
+}
+
+// last returns at most n members, the last of those that sort below before, if that is given.
+func (s sortedSet) last(n int, before string) sortedSet {
+	end := len(s)
+	if before != "" {
+		end, _ = slices.BinarySearch(s, before)
+	}
+	return s[max(0, end-n):end]
 }
 
 // sortedSets holds no empty set.

@@ -23,7 +23,8 @@ import (
 )
 
 // A Catalog finds crawls wherever their records are: in the ledger, or retired to
-// the store. It asks the store only about ids old enough to have been retired.
+// the store. It asks the store only about ids so old that this coordinator may not
+// recall their retirement.
 //
 // A retired crawl is two objects, whose names list newest first:
 //
@@ -97,12 +98,22 @@ func (c Catalog) get(ctx context.Context, id string, state crawl.State) (ledger.
 	if err != nil {
 		return ledger.Crawl{}, err
 	}
+	n := len(data) - 4
+	if n < 0 || pack.Checksum(0, data[:n]) != binary.LittleEndian.Uint32(data[n:]) {
+		return ledger.Crawl{}, errDamaged(id)
+	}
+	return decode(id, data[:n])
+}
+
+func errDamaged(id string) error {
+	return fmt.Errorf("the record of crawl %s: %w", id, pack.ErrDamaged)
+}
+
+func decode(id string, data []byte) (ledger.Crawl, error) {
 	var retired wire.RetiredCrawl
 	var spec crawl.Spec
-	n := len(data) - 4
-	if n < 0 || pack.Checksum(0, data[:n]) != binary.LittleEndian.Uint32(data[n:]) ||
-		proto.Unmarshal(data[:n], &retired) != nil || json.Unmarshal(retired.Record.GetSpec(), &spec) != nil {
-		return ledger.Crawl{}, fmt.Errorf("the record of crawl %s: %w", id, pack.ErrDamaged)
+	if proto.Unmarshal(data, &retired) != nil || json.Unmarshal(retired.Record.GetSpec(), &spec) != nil {
+		return ledger.Crawl{}, errDamaged(id)
 	}
 	spec.Seeds = retired.Seeds
 	return ledger.Crawl{ID: id, Record: retired.Record, Spec: spec, Head: retired.Head, Files: retired.Files}, nil
@@ -114,6 +125,9 @@ func (c Catalog) Crawl(ctx context.Context, id string) (ledger.Crawl, error) {
 	if !errors.Is(err, ledger.ErrRetired) || !isID(id) {
 		return found, err
 	}
+	if data := c.Ledger.Recall(id); data != nil {
+		return decode(id, data)
+	}
 	for _, state := range endedStates() {
 		if found, err = c.get(ctx, id, state); !errors.Is(err, ledger.ErrNoCrawl) {
 			break
@@ -123,24 +137,25 @@ func (c Catalog) Crawl(ctx context.Context, id string) (ledger.Crawl, error) {
 }
 
 // Crawls returns the newest that match, and a value for Query.Before if there may be more.
+// It looks in the order in which a crawl moves, so it may find one twice, but never misses it.
 func (c Catalog) Crawls(ctx context.Context, query ledger.Query) (page []ledger.Crawl, next string, err error) {
 	live, more, err := c.Ledger.Crawls(ctx, query)
 	if err != nil {
 		return nil, "", err
 	}
-	retired := map[string]crawl.State{}
-	if newest := c.Ledger.Retired(); newest != "" && (!more || live[len(live)-1].ID <= newest) {
-		if retired, err = c.list(ctx, query); err != nil {
-			return nil, "", err
-		}
-	}
 	known := make(map[string]ledger.Crawl, len(live))
 	for _, found := range live {
 		known[found.ID] = found
-		delete(retired, found.ID)
 	}
-	ids := slices.AppendSeq(slices.Collect(maps.Keys(known)), maps.Keys(retired))
-	slices.SortFunc(ids, func(a, b string) int { return strings.Compare(b, a) })
+	recalled, floor := c.Ledger.RecallPage(query)
+	ids := newestFirst(slices.AppendSeq(slices.Collect(maps.Keys(known)), maps.Keys(recalled)))
+	var stored map[string]crawl.State
+	if full := more || len(ids) > query.Limit; floor != "" && (!full || ids[query.Limit-1] <= floor) {
+		if stored, err = c.list(ctx, query); err != nil {
+			return nil, "", err
+		}
+		ids = newestFirst(slices.AppendSeq(ids, maps.Keys(stored)))
+	}
 	if more || len(ids) > query.Limit {
 		ids = ids[:query.Limit]
 		next = ids[len(ids)-1]
@@ -149,9 +164,16 @@ func (c Catalog) Crawls(ctx context.Context, query ledger.Query) (page []ledger.
 	page = make([]ledger.Crawl, len(ids))
 	reads := newStoreGroup(ctx)
 	for i, id := range ids {
-		if page[i] = known[id]; page[i].ID == "" {
+		switch found, ok := known[id]; {
+		case ok:
+			page[i] = found
+		case recalled[id] != nil:
+			if page[i], err = decode(id, recalled[id]); err != nil {
+				return nil, "", errors.Join(err, reads.wait())
+			}
+		default:
 			reads.do(func(ctx context.Context) (err error) {
-				if page[i], err = c.get(ctx, id, retired[id]); errors.Is(err, ledger.ErrNoCrawl) {
+				if page[i], err = c.get(ctx, id, stored[id]); errors.Is(err, ledger.ErrNoCrawl) {
 					return nil // deleted meanwhile
 				}
 				return err
@@ -164,28 +186,51 @@ func (c Catalog) Crawls(ctx context.Context, query ledger.Query) (page []ledger.
 	return slices.DeleteFunc(page, func(found ledger.Crawl) bool { return found.ID == "" }), next, nil
 }
 
-// list returns the newest retired crawls that match: of each state, one more than a page.
+func newestFirst(ids []string) []string {
+	slices.SortFunc(ids, func(a, b string) int { return strings.Compare(b, a) })
+	return slices.Compact(ids)
+}
+
+// list returns the newest crawls in the store that match: of each state, one more than a page.
 func (c Catalog) list(ctx context.Context, query ledger.Query) (map[string]crawl.State, error) {
+	states := endedStates()
+	shelves := make([][]string, len(states))
+	lists := newStoreGroup(ctx)
+	for i, state := range states {
+		if (query.State == "" || query.State == state) && (query.Before == "" || isID(query.Before)) {
+			lists.do(func(ctx context.Context) (err error) {
+				shelves[i], err = c.listShelf(ctx, shelf(query.Tenant, state), query.Before, query.Limit+1)
+				return err
+			})
+		}
+	}
+	if err := lists.wait(); err != nil {
+		return nil, err
+	}
 	found := map[string]crawl.State{}
-	for _, state := range endedStates() {
-		if query.State != "" && query.State != state || query.Before != "" && !isID(query.Before) {
-			continue
-		}
-		prefix, after, enough := shelf(query.Tenant, state), "", len(found)+query.Limit+1
-		if query.Before != "" {
-			after = prefix + keyOf(query.Before)
-		}
-		for object, err := range c.Store.List(ctx, prefix, after) {
-			if err != nil {
-				return nil, err
-			}
-			if key := strings.Replace(object.Name[len(prefix):], "/", "", 1); isID(key) && !c.Ledger.IsDeleted(invert(key)) {
-				found[invert(key)] = state
-			}
-			if len(found) == enough {
-				break
-			}
+	for i, ids := range shelves {
+		for _, id := range ids {
+			found[id] = states[i]
 		}
 	}
 	return found, nil
+}
+
+func (c Catalog) listShelf(ctx context.Context, prefix, before string, enough int) (ids []string, err error) {
+	after := ""
+	if before != "" {
+		after = prefix + keyOf(before)
+	}
+	for object, err := range c.Store.List(ctx, prefix, after) {
+		if err != nil {
+			return nil, err
+		}
+		if key := strings.Replace(object.Name[len(prefix):], "/", "", 1); isID(key) && !c.Ledger.IsDeleted(invert(key)) {
+			ids = append(ids, invert(key))
+		}
+		if len(ids) == enough {
+			break
+		}
+	}
+	return ids, nil
 }

@@ -45,6 +45,8 @@ type Policy struct {
 	// An ended crawl's record leaves the ledger at either of these.
 	KeepEnded time.Duration
 	MaxEnded  int
+	// Each coordinator then recalls it, until newer ones take this much memory.
+	RecallBytes int64
 	// An idempotency key lasts this long from its first use, and while its crawl is in the ledger.
 	KeepKeys time.Duration
 }
@@ -54,7 +56,7 @@ func DefaultPolicy() Policy {
 	return Policy{
 		SealBytes: 1_000_000_000, SealAge: 30 * time.Minute,
 		CollectEvery: 15 * time.Second, Grace: 90 * time.Second,
-		KeepEnded: time.Hour, MaxEnded: 2000, KeepKeys: 24 * time.Hour,
+		KeepEnded: time.Hour, MaxEnded: 2000, RecallBytes: 64 << 20, KeepKeys: 24 * time.Hour,
 	}
 }
 
@@ -65,6 +67,7 @@ func (p Policy) WithDefaults() Policy {
 	p = cmp.Or(p, defaults)
 	p.SealBytes, p.SealAge = cmp.Or(p.SealBytes, defaults.SealBytes), cmp.Or(p.SealAge, defaults.SealAge)
 	p.CollectEvery, p.KeepKeys = cmp.Or(p.CollectEvery, defaults.CollectEvery), cmp.Or(p.KeepKeys, defaults.KeepKeys)
+	p.RecallBytes = cmp.Or(p.RecallBytes, defaults.RecallBytes)
 	return p
 }
 
