@@ -20,23 +20,24 @@ It is `internal/ledger/quarantine.go`, and a small record in the head of a crawl
 - That lasts 3 s, or twice as long as the holder lasted. It doubles when the crawl returns and is the only suspect again, and twice if that
   death was worth four points. It stops at 10 minutes, and is stretched at random by up to a half.
 - If its holder dies while it sits out, it is cleared and starts at once, unless another crawl there has just earned four points.
+  Even then, a death in its first 2 s takes back its last doubling, unless it has very few or many.
 - The ledger does not know who borrows. So a page that was out with two borrowers that fell silent is left to the holder.
 
 ## Measured
 The real ledger on a simulated clock, with workers that restart in 0.2 s, and 30 innocent crawls, half of which take 20 s to save a page.
-A *deadly* crawl kills in 50 ms; an *insidious* one saves a page, and kills after 3 s. Median (worst) of 36 runs:
+A *deadly* crawl kills in 50 ms; an *insidious* one saves a page, and kills after 3 s. Median (worst) of 60 runs:
 
-    go test ./internal/ledger -run Quarantine -v -count 36
+    go test ./internal/ledger -run Quarantine -v -count 60
 
 | culprits | workers | deaths in the first minute | in ten | longest that an innocent crawl sat out, in all |
 |---|---|---|---|---|
-| deadly | 1 | 12 (12) | 14 (14) | 11 s (19) |
-| deadly | 3 | 8 (9) | 10 (11) | 3 s (8) |
-| deadly | 10 | 7 (7) | 9 (9) | 0 |
-| two deadly | 1 | 53 (134) | 57 (170) | 19 s (38) |
-| two deadly | 3 | 17 (36) | 21 (40) | 8 s (20) |
-| insidious | 1 | 16 (17) | 27 (27) | 18 s (30) |
-| insidious | 3 | 16 (16) | 22 (24) | 0 s (17) |
+| deadly | 1 | 12 (13) | 14 (15) | 11 s (16) |
+| deadly | 3 | 8 (12) | 10 (14) | 3 s (10) |
+| deadly | 10 | 8 (8) | 10 (10) | 0 |
+| two deadly | 1 | 59 (124) | 63 (152) | 22 s (39) |
+| two deadly | 3 | 17 (27) | 21 (31) | 8 s (25) |
+| insidious | 1 | 17 (17) | 26 (27) | 17 s (34) |
+| insidious | 3 | 16 (17) | 22 (23) | 0 s (7) |
 
 Nobody sat out at all, on one worker or three, when a crawl's holder was killed 12 times a second apart or 100 times 6 s apart, when 100
 random workers were, or when all were killed 12 times, 3 s apart.
@@ -45,8 +46,8 @@ The check's own attack, on real processes (`FAIRSHARE_TEST_LONG=1 go test ./lab/
 
 | workers | deaths before the first 15 s of peace | the last of them after | pages that the six innocent crawls had by then |
 |---|---|---|---|
-| 3 | 10 | 12 s | 244 to 315 |
-| 1 | 8 | 23 s | 177 to 241 |
+| 3 (three runs) | 7 or 8 | 6 to 20 s | 205 to 373 |
+| 1 (six runs) | 9 | 21 to 29 s | 150 to 256 |
 
 ## Wrong guesses
 - **Equal quarantines.** With two culprits, an innocent crawl sat out for 4 minutes. It seemed to return in step with one of them, so lengths
@@ -56,9 +57,15 @@ The check's own attack, on real processes (`FAIRSHARE_TEST_LONG=1 go test ./lab/
   deadly crawl on one worker cost 43 deaths instead of 14.
 - **Charging whoever the head named.** When all workers die, crawls are handed to leases that are dead but not yet known to be, and that
   looked like a sudden loss. Now a worker renews its lease as it takes such a crawl, and one that was not heard since counts for nothing.
+- **Not waiting for that renewal.** It passed on a busy machine. On a quiet one the kill came first, no loss counted, and five runs of six
+  on one worker never ended. A crawl with two points or more now starts only once a renewal is answered; an ordinary recovery does not wait.
+- **36 runs are enough.** In 75 more with two culprits on two workers, an innocent crawl sat out for over a minute four times: it had returned
+  just before a culprit, with more points. Doubling only when nobody else is as sudden cured that, but the culprits then doubled too seldom
+  (up to 381 deaths). Now a later return stops the doubling, and deaths that go on take it back.
 
 ## What it does not do
 - A crawl that needs more than 5 s to kill is never caught. Its neighbours work for that long between restarts.
 - Two culprits that both save pages, or need more than 2 s, can clear each other.
+- With two culprits, 1 of 900 runs on one to three workers still had an innocent crawl sit out for 98 s, and so failed the test, which allows 60.
 - The culprit is never paused, so it costs a restart every 10 to 15 minutes until someone suspends it.
 - Whoever kills a crawl's holder 16 times in a row, each within 5 s, or 4 times before it can save a page, has it sit out.

@@ -34,6 +34,10 @@ const (
 	// after a sudden loss.
 	firstQuarantine   = 3 * time.Second
 	longestQuarantine = 10 * time.Minute
+	// Doublings between these two are taken back if the deaths go on. Fewer must stand, or two
+	// culprits could never be told from the rest; more are not earned by chance.
+	keptDoublings   = 2
+	provenDoublings = 4
 
 	// After lossMemory under one holder no point is left, and the head drops the record.
 	lossMemory = time.Minute
@@ -61,9 +65,17 @@ func (s *state) judge(lease *leaseState) {
 		c.verdict = &wire.Losses{Points: old.GetPoints(), Doublings: old.GetDoublings()}
 		switch quarantined := old.GetQuarantineNs() > 0; {
 		case c.state() != crawl.Running:
-		case !quarantined && ran < 0: // it was given to a dead worker, since a live one renews at once
+		case !quarantined && ran < 0:
+			// From its second point on, no worker starts it without renewing first. So this one
+			// was dead already, or else the crawl now gets that point.
+			c.verdict.Points = max(old.Points, min(old.Points+1, 2))
 		case ran < -silence: // any later, and the worker may have lived to see it return
 			c.verdict.QuarantineNs = min(old.QuarantineNs, int64(-ran))
+			if time.Duration(old.QuarantineNs)+ran < suddenLoss && old.Doublings > keptDoublings && old.Doublings <= provenDoublings {
+				// Keeping it out has not helped even for a moment, so its last blame is taken back.
+				c.verdict.Doublings -= 2
+				c.verdict.QuarantineNs /= 4
+			}
 			absent = append(absent, c.verdict)
 		default:
 			v := charge(c.verdict, max(0, ran), c.head.Position.GetSaved() > old.GetSaved())
@@ -107,18 +119,21 @@ func quarantine(suspects []casualty) {
 	for alike < len(suspects) && byPoints(first, suspects[alike]) == 0 && suspects[alike].ran-first.ran < silence {
 		alike++
 	}
-	// It must outlast the time that another culprit would need, or it proves nothing.
-	length := float64(max(firstQuarantine, 2*min(first.ran, pointsHalfLife)))
-	if alike == 1 {
-		if first.returned {
-			first.losses.Doublings += min(first.points, 2)
-		}
-		length = math.Ldexp(length, int(first.losses.Doublings))
+	// Old points may put it first although another returned after it, and is the likelier cause.
+	later := func(v casualty) bool { return v.returned && v.points == first.points && v.ran < first.ran }
+	if alike == 1 && first.returned && !slices.ContainsFunc(suspects, later) {
+		first.losses.Doublings += min(first.points, 2)
 	}
+	// It must outlast the time that another culprit would need, or it proves nothing.
+	least := float64(max(firstQuarantine, 2*min(first.ran, pointsHalfLife)))
 	// Without chance, an innocent crawl could keep returning in step with a culprit.
-	length = min(length, float64(longestQuarantine)) * (1 + rand.Float64()/2)
+	stretch := 1 + rand.Float64()/2
 	for _, v := range suspects[:(alike+1)/2] {
-		v.losses.QuarantineNs = int64(length)
+		length := least
+		if alike == 1 || v.losses.Doublings > provenDoublings {
+			length = min(math.Ldexp(least, int(v.losses.Doublings)), float64(longestQuarantine))
+		}
+		v.losses.QuarantineNs = int64(length * stretch)
 	}
 }
 

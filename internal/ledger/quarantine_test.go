@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -85,7 +86,7 @@ func (w *ward) watch(ctx context.Context, worker int, lease string, kill func())
 	request := &wire.WatchRequest{Lease: lease, Known: map[string]*wire.AssignmentVersion{}}
 	for wait.Sleep(ctx, 10*time.Millisecond) {
 		reply, _ := w.ledgers[1].Watch(ctx, request)
-		if len(reply.GetChanged()) > 0 {
+		if slices.ContainsFunc(reply.GetChanged(), func(a *wire.Assignment) bool { return a.Head.Losses.GetPoints() > 1 }) {
 			_, _ = w.ledgers[1].Renew(ctx, renewalOf(worker, lease))
 		}
 		for _, a := range reply.GetChanged() {

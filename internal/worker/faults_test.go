@@ -151,6 +151,18 @@ func TestQuarantineEndsOnTimeOrWhenTheCrawlMustLeave(t *testing.T) {
 	}
 }
 
+func TestCrawlThatKeepsLosingHoldersStartsOnlyAfterARenewal(t *testing.T) {
+	for points, waits := range map[int32]bool{1: false, 2: true} {
+		withTenure(t, [3]time.Duration{}, func(t *testing.T, tenure *tenure, _ *storetest.Store) {
+			time.Sleep(renewInterval / 2)
+			h := newHolding(tenure, &wire.Assignment{Run: true, Head: &wire.Head{Losses: &wire.Losses{Points: points}}})
+			if h.sitOut(tenure.ctx); tenure.renewedAt.Load().After(h.began) != waits {
+				t.Errorf("with %d points it started after %v", points, time.Since(h.began))
+			}
+		})
+	}
+}
+
 func TestCommitsGetThroughALedgerSlowerThanTheRenewals(t *testing.T) {
 	const slow = renewInterval * 3 / 2
 	withTenure(t, [3]time.Duration{slow, slow, slow}, func(t *testing.T, tenure *tenure, _ *storetest.Store) {

@@ -29,6 +29,7 @@ type holding struct {
 	tenure *tenure
 	flow   *flow
 	token  int64
+	began  time.Time
 	stop   context.CancelCauseFunc
 	urgent signal
 
@@ -46,7 +47,7 @@ type holding struct {
 }
 
 func newHolding(t *tenure, a *wire.Assignment) *holding {
-	h := &holding{tenure: t, token: a.Head.Token, urgent: newSignal(), assignment: a}
+	h := &holding{tenure: t, token: a.Head.Token, began: time.Now(), urgent: newSignal(), assignment: a}
 	ctx, stop := context.WithCancelCause(t.ctx)
 	h.stop = stop
 	h.flow = newFlow(ctx, t, a.Crawl, 1, h, t.permit)
@@ -136,15 +137,20 @@ func (h *holding) serve(ctx context.Context, committer *sync.WaitGroup) {
 	h.stop(h.feed(ctx, p, a))
 }
 
+func keepsLosingHolders(a *wire.Assignment) bool { return a.Head.GetLosses().GetPoints() > 1 }
+
 // sitOut waits while the crawl is in quarantine, unless it is to be released, and returns
 // the latest assignment. The partition stays unopened, so it wants no hosts and no slots.
 func (h *holding) sitOut(ctx context.Context) *wire.Assignment {
 	a, successor := h.orders()
+	// Should the crawl kill this worker, the ledger must know that the worker lived to take it.
+	for keepsLosingHolders(a) && h.tenure.renewedAt.Load().Before(h.began) && wait.Sleep(ctx, ordersPoll) {
+	}
 	length := time.Duration(a.QuarantineMs) * time.Millisecond
 	if length > 0 {
 		h.flow.log.Warn("keeping a crawl in quarantine, as its holders keep dying", "for", length)
 	}
-	for until := time.Now().Add(length); a.Run && successor == nil && time.Now().Before(until) && h.flow.wake.await(ctx, until); {
+	for until := h.began.Add(length); a.Run && successor == nil && time.Now().Before(until) && h.flow.wake.await(ctx, until); {
 		a, successor = h.orders()
 	}
 	return a

@@ -121,6 +121,7 @@ func (t *tenure) renewAt(ch *choice, first bool, outcomes chan<- renewal) {
 }
 
 func (t *tenure) renewed(r renewal) {
+	t.renewedAt.Store(&r.sent)
 	t.generation.Store(max(t.generation.Load(), r.reply.Generation))
 	t.generationMS.Store(r.reply.GenerationMs)
 	t.shipper.rounds.advise(time.Duration(r.reply.RoundMs) * time.Millisecond)

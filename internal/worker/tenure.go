@@ -56,6 +56,7 @@ type tenure struct {
 	headStart    atomic.Int64            // generations that are added to every name
 	cpuLoad      atomic.Pointer[float64] // as last reported
 	names        atomic.Int64
+	renewedAt    atomic.Pointer[time.Time] // when the latest renewal that was answered was sent
 	running      sync.WaitGroup
 
 	mu sync.Mutex
@@ -81,6 +82,7 @@ func newTenure(ctx context.Context, w *Worker) *tenure {
 	t.shipper = newShipper(t)
 	t.repacker = newRepacker(w.divisible / 100 * repackPercent)
 	t.cpuLoad.Store(new(0.0))
+	t.renewedAt.Store(new(time.Time))
 	return t
 }
 
@@ -188,12 +190,12 @@ func (t *tenure) watch() {
 			delete(request.Known, crawl)
 			t.letGo(crawl)
 		}
-		if slices.ContainsFunc(reply.Changed, func(a *wire.Assignment) bool { return a.Head.Losses != nil }) {
-			t.renewNow.raise() // should one of them kill this worker, the ledger must know that it lived to take them
-		}
 		for _, a := range reply.Changed {
 			t.assign(a, request.Known[a.Crawl].GetToken() != a.Head.Token)
 			request.Known[a.Crawl] = &wire.AssignmentVersion{Token: a.Head.Token, Version: a.Version}
+		}
+		if slices.ContainsFunc(reply.Changed, keepsLosingHolders) {
+			t.renewNow.raise()
 		}
 		if t.cfg.Cell != nil && len(request.Known) == 0 {
 			t.retreat()
