@@ -3,6 +3,7 @@
 One page for each decision: the problem, what was tried, the numbers with the commands that repeat them, and what we
 guessed wrong. A page tells how things stood when it was written; [docs/architecture.md](../docs/architecture.md) tells
 how they stand now, and explains the words. Two were renamed: the gate's *loan* of a host is now a *charter*, and a `Retry-After`'s *hold* an *embargo*.
+The `.proto` files keep the old names.
 
 "The design" is the plan that we began with. It rested on four *spikes*, throwaway programs that are kept in the history:
 `git show 4718f21:spikes/ledger/RESULTS.md`, and likewise `frontier`, `objectstore` and `peers`. In commands, `lab` is

@@ -45,7 +45,7 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 	}
 	var notes []gate.Note
 	for host, n := range term.Notes() {
-		notes = append(notes, gate.Note{Host: host, CrawlDelay: time.Duration(n.CrawlDelay), Embargo: timeOf(n.Embargo), Expires: timeOf(n.Expires)})
+		notes = append(notes, gate.Note{Host: host, CrawlDelay: time.Duration(n.CrawlDelay), Embargo: timeOf(n.Hold), Expires: timeOf(n.Expires)})
 	}
 	k := &gatekeeper{
 		ledger: l, term: term, timer: time.NewTimer(0), ended: make(chan struct{}), saved: make(chan struct{}),
@@ -189,7 +189,7 @@ func (k *gatekeeper) keepNotes(ctx context.Context) error {
 		k.saved = make(chan struct{})
 		k.mu.Unlock()
 		for _, n := range notes {
-			unsaved[n.Host] = &wire.HostNote{CrawlDelay: int64(n.CrawlDelay), Embargo: unixNano(n.Embargo), Expires: unixNano(n.Expires)}
+			unsaved[n.Host] = &wire.HostNote{CrawlDelay: int64(n.CrawlDelay), Hold: unixNano(n.Embargo), Expires: unixNano(n.Expires)}
 		}
 		err := k.term.SaveNotes(ctx, unsaved)
 		if err == nil {

@@ -119,7 +119,7 @@ func (s leaderService) Hold(ctx context.Context, request *wire.HoldRequest) (*wi
 	if l == nil {
 		return nil, errNotLeader
 	}
-	return withStatus(&wire.HoldReply{}, l.gate.embargo(ctx, request.Embargoes))
+	return withStatus(&wire.HoldReply{}, l.gate.embargo(ctx, request.Holds))
 }
 
 func (s leaderService) Work(ctx context.Context, request *wire.WorkRequest) (*wire.WorkReply, error) {

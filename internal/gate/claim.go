@@ -61,7 +61,7 @@ func (c *claim) withdraw() {
 func (g *Gate) newClaim(t *holder, l limits, r *wire.GateReport) *claim {
 	h := g.host(r.Host)
 	g.arrivals++
-	c := &claim{holder: t, host: h, arrival: g.arrivals, limits: l, used: time.Duration(r.Used), chartering: r.Chartered}
+	c := &claim{holder: t, host: h, arrival: g.arrivals, limits: l, used: time.Duration(r.Used), chartering: r.Lent}
 	c.place.owner = c
 	if h.rotation != nil {
 		c.tag = h.rotation.clock
@@ -69,7 +69,7 @@ func (g *Gate) newClaim(t *holder, l limits, r *wire.GateReport) *claim {
 	t.claims[h.name] = c
 	h.claims++
 	// A charter from an earlier gate needs an order only if its cap may have changed.
-	if r.Chartered && r.Capped {
+	if r.Lent && r.Capped {
 		h.recap = true
 	}
 	return c
@@ -83,7 +83,7 @@ func (g *Gate) update(at instant, c *claim, weight int, l limits, r *wire.GateRe
 		h.recap = true // the wait that came with the charter depends on the delay
 	}
 	c.limits, c.weight, c.latency = l, weight, time.Duration(r.Latency)
-	c.chartered, c.chartering = r.Chartered, c.chartering && r.Chartered
+	c.chartered, c.chartering = r.Lent, c.chartering && r.Lent
 	c.open, c.offers = int(r.Open), c.offers[:min(len(c.offers), int(r.Want))]
 	c.want = int(r.Want) - len(c.offers)
 
@@ -219,8 +219,8 @@ func (c *claim) rank(r *rotation, delay time.Duration) instant {
 func (g *Gate) order(at instant, c *claim) *wire.GateOrder {
 	h := c.host
 	o := &wire.GateOrder{
-		Table: c.holder.id, Host: h.name, Chartered: c.chartering, Stop: c.stop,
-		Embargo: int64(max(h.embargo()-at, 0)), Cap: g.cap(h).encode(),
+		Table: c.holder.id, Host: h.name, Lent: c.chartering, Stop: c.stop,
+		Hold: int64(max(h.embargo()-at, 0)), Cap: g.cap(h).encode(),
 	}
 	if c.chartering {
 		o.Wait = int64(max(g.charterBegins(c)-at, 0))

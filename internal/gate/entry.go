@@ -332,8 +332,8 @@ func (e *entry) report(at instant) *wire.GateReport {
 		return &wire.GateReport{Host: e.host, Gone: true}
 	}
 	r := &wire.GateReport{
-		Host: e.host, Chartered: e.chartered, Want: int32(e.want()), Open: int32(len(e.turns) + len(e.tickets())),
-		Latency: int64(e.latency), CrawlDelay: int64(e.crawlDelay), Embargo: int64(max(e.ownEmbargo-at, 0)),
+		Host: e.host, Lent: e.chartered, Want: int32(e.want()), Open: int32(len(e.turns) + len(e.tickets())),
+		Latency: int64(e.latency), CrawlDelay: int64(e.crawlDelay), Hold: int64(max(e.ownEmbargo-at, 0)),
 		Capped: e.cap != unlimited(),
 	}
 	for _, end := range e.ends.resting(at, e.limits().delay, 1) {
@@ -351,10 +351,10 @@ func (e *entry) obey(at instant, o *wire.GateOrder) {
 	}
 	old := e.limits()
 	e.cap = decodeLimits(o.Cap)
-	if o.Embargo > 0 {
-		e.embargo = max(e.embargo, at+time.Duration(o.Embargo))
+	if o.Hold > 0 {
+		e.embargo = max(e.embargo, at+time.Duration(o.Hold))
 	}
-	if e.chartered = o.Chartered; e.chartered {
+	if e.chartered = o.Lent; e.chartered {
 		e.shared, e.notBefore = nil, at+time.Duration(o.Wait)
 	} else if e.shared == nil {
 		e.shared = &sharing{}

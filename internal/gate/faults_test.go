@@ -121,7 +121,7 @@ func TestAuditCatchesPlantedBugs(t *testing.T) {
 		"a new gate ignores the notes":         {dropNotes: true},
 		"rests are not reported":               reports(func(r *wire.GateReport) { r.EndedAgo = nil }),
 		"open turns do not carry over":         reports(func(r *wire.GateReport) { r.Open = 0 }),
-		"Retry-After stays with its crawl":     reports(func(r *wire.GateReport) { r.Embargo = 0 }),
+		"Retry-After stays with its crawl":     reports(func(r *wire.GateReport) { r.Hold = 0 }),
 		"Crawl-delay stays with its crawl":     reports(func(r *wire.GateReport) { r.CrawlDelay = 0 }),
 		"a charter does not wait for the rest": orders(func(o *wire.GateOrder) { o.Wait = 0 }),
 		"charters are not capped":              orders(func(o *wire.GateOrder) { o.Cap = nil }),

@@ -120,7 +120,7 @@ func (g *Gate) learn(at instant, c *claim, r *wire.GateReport) {
 			g.note(h)
 		}
 	}
-	g.embargo(at, h, time.Duration(r.Embargo))
+	g.embargo(at, h, time.Duration(r.Hold))
 }
 
 // Embargo keeps every crawl away from a host for d, as Retry-After asks, and recalls

@@ -45,8 +45,7 @@ type LedgerClient interface {
 	Seal(ctx context.Context, in *wire.SealRequest, opts ...grpc.CallOption) (*wire.SealReply, error)
 	Settle(ctx context.Context, in *wire.SettleRequest, opts ...grpc.CallOption) (*wire.SettleReply, error)
 	Identify(ctx context.Context, in *wire.IdentifyRequest, opts ...grpc.CallOption) (*wire.IdentifyReply, error)
-	// Hold tells of embargoes; it keeps its older name because that is on the wire. It is
-	// passed on to the leader, which the worker itself may not be able to reach.
+	// Hold tells of embargoes. It is passed on to the leader, which the worker itself may not be able to reach.
 	Hold(ctx context.Context, in *wire.HoldRequest, opts ...grpc.CallOption) (*wire.HoldReply, error)
 }
 
@@ -162,8 +161,7 @@ type LedgerServer interface {
 	Seal(context.Context, *wire.SealRequest) (*wire.SealReply, error)
 	Settle(context.Context, *wire.SettleRequest) (*wire.SettleReply, error)
 	Identify(context.Context, *wire.IdentifyRequest) (*wire.IdentifyReply, error)
-	// Hold tells of embargoes; it keeps its older name because that is on the wire. It is
-	// passed on to the leader, which the worker itself may not be able to reach.
+	// Hold tells of embargoes. It is passed on to the leader, which the worker itself may not be able to reach.
 	Hold(context.Context, *wire.HoldRequest) (*wire.HoldReply, error)
 }
 

@@ -204,14 +204,14 @@ type GateReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
 	Gone          bool                   `protobuf:"varint,2,opt,name=gone,proto3" json:"gone,omitempty"`                                  // the claim is over, and so are its rests
-	Chartered     bool                   `protobuf:"varint,3,opt,name=chartered,proto3" json:"chartered,omitempty"`                        // the table uses the host without asking; want and open go stale
+	Lent          bool                   `protobuf:"varint,3,opt,name=lent,proto3" json:"lent,omitempty"`                                  // the table has a charter, so want and open go stale
 	Want          int32                  `protobuf:"varint,4,opt,name=want,proto3" json:"want,omitempty"`                                  // further tickets that it could use
 	Open          int32                  `protobuf:"varint,5,opt,name=open,proto3" json:"open,omitempty"`                                  // turns running, and tickets not yet used
 	EndedAgo      []int64                `protobuf:"zigzag64,6,rep,packed,name=ended_ago,json=endedAgo,proto3" json:"ended_ago,omitempty"` // its latest requests, newest first
 	Used          int64                  `protobuf:"varint,7,opt,name=used,proto3" json:"used,omitempty"`                                  // the host's time spent on its tickets so far
 	Latency       int64                  `protobuf:"varint,8,opt,name=latency,proto3" json:"latency,omitempty"`
 	CrawlDelay    int64                  `protobuf:"varint,9,opt,name=crawl_delay,json=crawlDelay,proto3" json:"crawl_delay,omitempty"` // as its own crawl read it in robots.txt
-	Embargo       int64                  `protobuf:"varint,10,opt,name=embargo,proto3" json:"embargo,omitempty"`                        // what remains of a Retry-After
+	Hold          int64                  `protobuf:"varint,10,opt,name=hold,proto3" json:"hold,omitempty"`                              // what remains of an embargo
 	Capped        bool                   `protobuf:"varint,11,opt,name=capped,proto3" json:"capped,omitempty"`                          // it obeys a cap from an earlier order
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -261,9 +261,9 @@ func (x *GateReport) GetGone() bool {
 	return false
 }
 
-func (x *GateReport) GetChartered() bool {
+func (x *GateReport) GetLent() bool {
 	if x != nil {
-		return x.Chartered
+		return x.Lent
 	}
 	return false
 }
@@ -310,9 +310,9 @@ func (x *GateReport) GetCrawlDelay() int64 {
 	return 0
 }
 
-func (x *GateReport) GetEmbargo() int64 {
+func (x *GateReport) GetHold() int64 {
 	if x != nil {
-		return x.Embargo
+		return x.Hold
 	}
 	return 0
 }
@@ -398,14 +398,14 @@ type GateOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         int64                  `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
 	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
-	Chartered     bool                   `protobuf:"varint,3,opt,name=chartered,proto3" json:"chartered,omitempty"`    // use the host without asking,
+	Lent          bool                   `protobuf:"varint,3,opt,name=lent,proto3" json:"lent,omitempty"`              // a charter: use the host without asking,
 	Wait          int64                  `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`              // once the rests of its earlier users are over
 	Stop          bool                   `protobuf:"varint,5,opt,name=stop,proto3" json:"stop,omitempty"`              // recall every turn, drop older tickets, and report
 	Tickets       []int64                `protobuf:"varint,6,rep,packed,name=tickets,proto3" json:"tickets,omitempty"` // one turn each, to begin after this long
-	Embargo       int64                  `protobuf:"varint,7,opt,name=embargo,proto3" json:"embargo,omitempty"`
-	Cap           *GateLimits            `protobuf:"bytes,8,opt,name=cap,proto3" json:"cap,omitempty"`         // from the operator and from Crawl-delay
-	Shared        *GateLimits            `protobuf:"bytes,9,opt,name=shared,proto3" json:"shared,omitempty"`   // for all crawls together, unless chartered
-	Weight        int64                  `protobuf:"varint,10,opt,name=weight,proto3" json:"weight,omitempty"` // of all crawls that want the host, unless chartered
+	Hold          int64                  `protobuf:"varint,7,opt,name=hold,proto3" json:"hold,omitempty"`              // what remains of an embargo
+	Cap           *GateLimits            `protobuf:"bytes,8,opt,name=cap,proto3" json:"cap,omitempty"`                 // from the operator and from Crawl-delay
+	Shared        *GateLimits            `protobuf:"bytes,9,opt,name=shared,proto3" json:"shared,omitempty"`           // for all crawls together, unless chartered
+	Weight        int64                  `protobuf:"varint,10,opt,name=weight,proto3" json:"weight,omitempty"`         // of all crawls that want the host, unless chartered
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,9 +454,9 @@ func (x *GateOrder) GetHost() string {
 	return ""
 }
 
-func (x *GateOrder) GetChartered() bool {
+func (x *GateOrder) GetLent() bool {
 	if x != nil {
-		return x.Chartered
+		return x.Lent
 	}
 	return false
 }
@@ -482,9 +482,9 @@ func (x *GateOrder) GetTickets() []int64 {
 	return nil
 }
 
-func (x *GateOrder) GetEmbargo() int64 {
+func (x *GateOrder) GetHold() int64 {
 	if x != nil {
-		return x.Embargo
+		return x.Hold
 	}
 	return 0
 }
@@ -566,7 +566,7 @@ func (x *GateLimits) GetDelay() int64 {
 // since a site's wish stands whoever heard it. Sending it again does no harm.
 type HoldRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Embargoes     map[string]int64       `protobuf:"bytes,1,rep,name=embargoes,proto3" json:"embargoes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // what remains of each, by host
+	Holds         map[string]int64       `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // what remains of each, by host
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,9 +601,9 @@ func (*HoldRequest) Descriptor() ([]byte, []int) {
 	return file_gate_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *HoldRequest) GetEmbargoes() map[string]int64 {
+func (x *HoldRequest) GetHolds() map[string]int64 {
 	if x != nil {
-		return x.Embargoes
+		return x.Holds
 	}
 	return nil
 }
@@ -665,35 +665,35 @@ const file_gate_proto_rawDesc = "" +
 	"\x06weight\x18\x04 \x01(\x05R\x06weight\x12 \n" +
 	"\vconnections\x18\x05 \x01(\x05R\vconnections\x12\x14\n" +
 	"\x05delay\x18\x06 \x01(\x03R\x05delay\x12/\n" +
-	"\areports\x18\a \x03(\v2\x15.fairshare.GateReportR\areports\"\x98\x02\n" +
+	"\areports\x18\a \x03(\v2\x15.fairshare.GateReportR\areports\"\x88\x02\n" +
 	"\n" +
 	"GateReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
-	"\x04gone\x18\x02 \x01(\bR\x04gone\x12\x1c\n" +
-	"\tchartered\x18\x03 \x01(\bR\tchartered\x12\x12\n" +
+	"\x04gone\x18\x02 \x01(\bR\x04gone\x12\x12\n" +
+	"\x04lent\x18\x03 \x01(\bR\x04lent\x12\x12\n" +
 	"\x04want\x18\x04 \x01(\x05R\x04want\x12\x12\n" +
 	"\x04open\x18\x05 \x01(\x05R\x04open\x12\x1b\n" +
 	"\tended_ago\x18\x06 \x03(\x12R\bendedAgo\x12\x12\n" +
 	"\x04used\x18\a \x01(\x03R\x04used\x12\x18\n" +
 	"\alatency\x18\b \x01(\x03R\alatency\x12\x1f\n" +
 	"\vcrawl_delay\x18\t \x01(\x03R\n" +
-	"crawlDelay\x12\x18\n" +
-	"\aembargo\x18\n" +
-	" \x01(\x03R\aembargo\x12\x16\n" +
+	"crawlDelay\x12\x12\n" +
+	"\x04hold\x18\n" +
+	" \x01(\x03R\x04hold\x12\x16\n" +
 	"\x06capped\x18\v \x01(\bR\x06capped\"\x7f\n" +
 	"\tGateReply\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x03R\bsequence\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12,\n" +
-	"\x06orders\x18\x04 \x03(\v2\x14.fairshare.GateOrderR\x06orders\"\x9f\x02\n" +
+	"\x06orders\x18\x04 \x03(\v2\x14.fairshare.GateOrderR\x06orders\"\x8f\x02\n" +
 	"\tGateOrder\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x03R\x05table\x12\x12\n" +
-	"\x04host\x18\x02 \x01(\tR\x04host\x12\x1c\n" +
-	"\tchartered\x18\x03 \x01(\bR\tchartered\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12\x12\n" +
+	"\x04lent\x18\x03 \x01(\bR\x04lent\x12\x12\n" +
 	"\x04wait\x18\x04 \x01(\x03R\x04wait\x12\x12\n" +
 	"\x04stop\x18\x05 \x01(\bR\x04stop\x12\x18\n" +
-	"\atickets\x18\x06 \x03(\x03R\atickets\x12\x18\n" +
-	"\aembargo\x18\a \x01(\x03R\aembargo\x12'\n" +
+	"\atickets\x18\x06 \x03(\x03R\atickets\x12\x12\n" +
+	"\x04hold\x18\a \x01(\x03R\x04hold\x12'\n" +
 	"\x03cap\x18\b \x01(\v2\x15.fairshare.GateLimitsR\x03cap\x12-\n" +
 	"\x06shared\x18\t \x01(\v2\x15.fairshare.GateLimitsR\x06shared\x12\x16\n" +
 	"\x06weight\x18\n" +
@@ -701,10 +701,11 @@ const file_gate_proto_rawDesc = "" +
 	"\n" +
 	"GateLimits\x12 \n" +
 	"\vconnections\x18\x01 \x01(\x05R\vconnections\x12\x14\n" +
-	"\x05delay\x18\x02 \x01(\x03R\x05delay\"\x90\x01\n" +
-	"\vHoldRequest\x12C\n" +
-	"\tembargoes\x18\x01 \x03(\v2%.fairshare.HoldRequest.EmbargoesEntryR\tembargoes\x1a<\n" +
-	"\x0eEmbargoesEntry\x12\x10\n" +
+	"\x05delay\x18\x02 \x01(\x03R\x05delay\"\x80\x01\n" +
+	"\vHoldRequest\x127\n" +
+	"\x05holds\x18\x01 \x03(\v2!.fairshare.HoldRequest.HoldsEntryR\x05holds\x1a8\n" +
+	"\n" +
+	"HoldsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\v\n" +
 	"\tHoldReplyB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
@@ -731,7 +732,7 @@ var file_gate_proto_goTypes = []any{
 	(*GateLimits)(nil),  // 5: fairshare.GateLimits
 	(*HoldRequest)(nil), // 6: fairshare.HoldRequest
 	(*HoldReply)(nil),   // 7: fairshare.HoldReply
-	nil,                 // 8: fairshare.HoldRequest.EmbargoesEntry
+	nil,                 // 8: fairshare.HoldRequest.HoldsEntry
 }
 var file_gate_proto_depIdxs = []int32{
 	1, // 0: fairshare.GateRequest.tables:type_name -> fairshare.GateTable
@@ -739,7 +740,7 @@ var file_gate_proto_depIdxs = []int32{
 	4, // 2: fairshare.GateReply.orders:type_name -> fairshare.GateOrder
 	5, // 3: fairshare.GateOrder.cap:type_name -> fairshare.GateLimits
 	5, // 4: fairshare.GateOrder.shared:type_name -> fairshare.GateLimits
-	8, // 5: fairshare.HoldRequest.embargoes:type_name -> fairshare.HoldRequest.EmbargoesEntry
+	8, // 5: fairshare.HoldRequest.holds:type_name -> fairshare.HoldRequest.HoldsEntry
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name

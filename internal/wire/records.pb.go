@@ -682,7 +682,7 @@ func (x *HostRecord) GetConnections() int64 {
 type HostNote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CrawlDelay    int64                  `protobuf:"varint,1,opt,name=crawl_delay,json=crawlDelay,proto3" json:"crawl_delay,omitempty"` // in nanoseconds
-	Embargo       int64                  `protobuf:"varint,2,opt,name=embargo,proto3" json:"embargo,omitempty"`                         // until when, after a Retry-After
+	Hold          int64                  `protobuf:"varint,2,opt,name=hold,proto3" json:"hold,omitempty"`                               // when its embargo ends
 	Expires       int64                  `protobuf:"varint,3,opt,name=expires,proto3" json:"expires,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -725,9 +725,9 @@ func (x *HostNote) GetCrawlDelay() int64 {
 	return 0
 }
 
-func (x *HostNote) GetEmbargo() int64 {
+func (x *HostNote) GetHold() int64 {
 	if x != nil {
-		return x.Embargo
+		return x.Hold
 	}
 	return 0
 }
@@ -968,11 +968,11 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"HostRecord\x12\x19\n" +
 	"\bdelay_ms\x18\x01 \x01(\x03R\adelayMs\x12 \n" +
-	"\vconnections\x18\x02 \x01(\x03R\vconnections\"_\n" +
+	"\vconnections\x18\x02 \x01(\x03R\vconnections\"Y\n" +
 	"\bHostNote\x12\x1f\n" +
 	"\vcrawl_delay\x18\x01 \x01(\x03R\n" +
-	"crawlDelay\x12\x18\n" +
-	"\aembargo\x18\x02 \x01(\x03R\aembargo\x12\x18\n" +
+	"crawlDelay\x12\x12\n" +
+	"\x04hold\x18\x02 \x01(\x03R\x04hold\x12\x18\n" +
 	"\aexpires\x18\x03 \x01(\x03R\aexpires\"$\n" +
 	"\n" +
 	"Retirement\x12\x16\n" +

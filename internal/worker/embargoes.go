@@ -78,9 +78,9 @@ func (w *Worker) tellEmbargoes(ctx context.Context) {
 func (w *Worker) tellEmbargoesAt(ctx context.Context, ch *choice, untold map[string]time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, embargoTimeout)
 	defer cancel()
-	request := &wire.HoldRequest{Embargoes: make(map[string]int64, len(untold))}
+	request := &wire.HoldRequest{Holds: make(map[string]int64, len(untold))}
 	for host, until := range untold {
-		request.Embargoes[host] = int64(time.Until(until))
+		request.Holds[host] = int64(time.Until(until))
 	}
 	if _, err := w.coordinators.client(ch).Hold(ctx, request); err == nil {
 		w.embargoes.forget(untold)
