@@ -63,9 +63,13 @@ A worker whose disk was full kept its crawls, and their large pages waited for r
 It is then lent nothing either, although it could still fetch small pages: one rule for both was worth more to us than its slots.
 `TestCrawlsLeaveAWorkerWhoseDiskTakesNothing` breaks the spool directory in a simulated cluster; a disk that is really full was not tried again.
 
+## A giant's own share
+It was once 78%, when its holder's core was full. With its fetching [spread](a-giant-on-real-processes.md#neighbours), the command given there
+now shows 99.1% in 5 minutes, at 31,000 URLs a second. That run ends at 11 million URLs; the one to 80 million was not repeated.
+
 ## What is left
 - The margin is one or two points. In the 5 s after 39 hostile crawls arrive at once, neighbours have 77 to 85%: newcomers start
-  with credit at the old level, and the lab's sites, which are building million-link pages, see requests late. After that they have 92 to 98%.
+  with credit at the old level, and about ten slots are held but not open at the sites, perhaps because those are building million-link pages. After that they have 92 to 98%.
 - Near the least memory, shares **miss** 90%. With 64 slots the budget for uncommitted pages is then 6 MiB, one page's links overdraw it, and
   neighbours are stopped for moments too.
 - The floor is measured, not proved. Each crawl with patterns may still hold one page's links, up to 16 MiB, while it matches them.
