@@ -45,7 +45,9 @@ type claim struct {
 
 func newSlots(n int) *slots {
 	s := &slots{slicer: share.NewSlicer(n), flows: map[string]*slotFlow{}}
-	s.timer = time.AfterFunc(0, func() { s.change(func(time.Time) { s.due = time.Time{} }) })
+	// Not 0: under testing/synctest, Go 1.26's race detector can crash when several
+	// goroutines start a timer that is already due, as a simulated cluster's workers would.
+	s.timer = time.AfterFunc(time.Nanosecond, func() { s.change(func(time.Time) { s.due = time.Time{} }) })
 	return s
 }
 
