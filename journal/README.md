@@ -51,6 +51,7 @@ The `.proto` files keep the old names.
 | [Headroom and aborts](headroom-and-aborts.md) | A new crawl needs both a few idle slots and the right to abort a slow fetch |
 | [Keeping slots by forecast](keeping-slots-by-forecast.md) | Steady sites free slots in bunches, so the slicer foresees when a polite crawl will be back; this replaced most of the headroom |
 | [Shares on small workers](shares-on-small-workers.md) | Longer turns at shared hosts, polite crawls that share a kept slot, and a grant that named the wrong weight |
+| [Misses among ten thousand](misses-among-ten-thousand.md) | Seven causes of shares under 90%; slow crawls are not lent in fractions; what outages leave of the promise |
 | [Loans and tickets](gate-loans-and-tickets.md) | A host that one crawl wants is chartered to it; one that several want is given out turn by turn |
 | [Politeness through faults](gate-through-faults.md) | A new leader relearns who has which host, and assumes the worst of leases that were lost |
 | [Passing on a Retry-After](passing-on-a-retry-after.md) | Whoever sees one tells the gate, through any coordinator and without a lease; and what no system could promise |

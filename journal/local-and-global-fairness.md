@@ -60,4 +60,4 @@ ten uneven crawls and three new ones a minute for each worker, and a change of l
 
 The larger run made 91 million requests, with 20,727 aborts, 470 moves and 1,333 loans at its end; a plan took
 13 ms, and the run 11 minutes. **Seven crawls in 10,000 broke the promise of 90%.** The worst had 132 polite
-connections to sites that answer in 20 ms. We have not yet found out why it went short.
+connections to sites that answer in 20 ms. [The causes](misses-among-ten-thousand.md) were found later.

@@ -55,6 +55,8 @@ Two runs of `hostile` before these changes gave 95.0% and 93.0%. An old run of `
 three fixes for ports and descriptors that run out (ae7ee88, 2a53166, 12380cb), and its archive is gone, so that cause is only likely. A new run saved 517,000 pages and lost none.
 
 ## Where it still falls short
+The last two are taken up in [Misses among ten thousand](misses-among-ten-thousand.md).
+
 - **95% on workers of four slots.** `no-room` and `shared-and-giant` keep the promise of 90% in five minutes, the second by a point. Giants in `no-room` get 87% to 90% in their worst 30 s.
 - **Polite crawls whose rests differ** share a slot badly: three of them on twelve slots leave everyone 93%, gathered or not.
 - **`tarpits` in 30 s** misses now and then: 86.4% and 95.4% before, 93.0% and 89.9% after, and 78.4% with the dropped variants. We have not found out why.
