@@ -29,8 +29,25 @@ func (c *conn) close() {
 	c.socket.Close()
 }
 
-// abort ends a connection, and takes back what the site has not received.
-func (c *conn) abort() { c.socket.Close() }
+// abort ends a connection, and takes back what the site has not received. That takes a
+// reset, which is sent only once: a site that misses it goes on working for nobody. So a
+// site that has the whole request gets an ordinary close, which is repeated until it arrives.
+func (c *conn) abort() {
+	if c.delivered() {
+		c.discardOnClose(false)
+	}
+	c.socket.Close()
+}
+
+// delivered ends the sending, and reports whether the site is known to have all that was sent.
+func (c *conn) delivered() (all bool) {
+	socket, ok := c.socket.(*net.TCPConn)
+	if !ok || !countsUnacknowledged || c.raw == nil || socket.CloseWrite() != nil {
+		return false
+	}
+	err := c.raw.Control(func(fd uintptr) { all = unacknowledgedBytes(int(fd)) <= 1 }) // the FIN counts as one
+	return all && err == nil
+}
 
 // discardOnClose is set while a connection lives, so that it holds if the process dies too.
 // Otherwise the system goes on sending a request through a broken network, and delivers it

@@ -22,6 +22,8 @@ func fromOwnLoopbackAddress(d net.Dialer) net.Dialer {
 	return d
 }
 
+const countsUnacknowledged = true
+
 func unacknowledgedBytes(fd int) int {
 	n, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
 	if err != nil {

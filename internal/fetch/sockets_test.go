@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"runtime"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -87,40 +89,72 @@ func TestIdleConnectionsMakeWayWhenSocketsRunOut(t *testing.T) {
 // A connection that is merely closed goes on sending what the site has not acknowledged.
 // Only a reset shows that the system has let go of the request.
 func TestARequestThatIsGivenUpIsNotLeftForTheSystemToDeliver(t *testing.T) {
-	for name, want := range map[string]error{"answered": nil, "cancelled": syscall.ECONNRESET, "timed out": syscall.ECONNRESET} {
-		site, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer site.Close()
-		client, err := fetch.NewClient(fetch.Config{ConnectTo: []string{"*.test=" + site.Addr().String()}, SpoolDir: t.TempDir()})
-		if err != nil {
-			t.Fatal(err)
-		}
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		go func() {
-			defer client.Close()
-			if x, err := client.Do(ctx, fetch.Request{URL: "http://a.test/", Timeout: time.Second}); err == nil {
-				x.Close()
-			}
-		}()
-		conn, err := site.Accept()
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer conn.Close()
-		if _, err := http.ReadRequest(bufio.NewReader(conn)); err != nil {
-			t.Fatal(err)
-		}
-		switch name {
-		case "answered":
-			io.WriteString(conn, "HTTP/1.1 204 No Content\r\n\r\n")
-		case "cancelled":
-			cancel()
-		}
-		if _, err := io.ReadAll(conn); !errors.Is(err, want) {
-			t.Errorf("%s: the site saw %v, not %v", name, err, want)
+	// The site reads nothing until the fetch has ended, so it cannot take all of this.
+	long := strings.Repeat("x", 1<<20)
+	for _, how := range []string{"cancelled", "timed out"} {
+		conn := fetchOnce(t, how, long, func(net.Conn) {})
+		if got, err := io.ReadAll(conn); !errors.Is(err, syscall.ECONNRESET) || len(got) >= len(long) {
+			t.Errorf("%s: the site got %d bytes and then %v, not a reset", how, len(got), err)
 		}
 	}
+}
+
+// A reset that is lost is not sent again, so the site would go on with the request.
+func TestASiteThatHasTheRequestIsToldReliablyThatItWasGivenUp(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells what a site has acknowledged")
+	}
+	for _, how := range []string{"answered", "cancelled", "timed out"} {
+		conn := fetchOnce(t, how, "short", func(conn net.Conn) {
+			if _, err := http.ReadRequest(bufio.NewReader(conn)); err != nil {
+				t.Fatal(err)
+			} else if how == "answered" {
+				io.WriteString(conn, "HTTP/1.1 204 No Content\r\n\r\n")
+			}
+		})
+		// After a reset, even the first write fails.
+		if _, err := io.ReadAll(conn); err != nil {
+			t.Errorf("%s: the site saw %v, not a close", how, err)
+		} else if _, err := conn.Write([]byte("H")); err != nil {
+			t.Errorf("%s: the close was followed by %v", how, err)
+		}
+	}
+}
+
+// fetchOnce returns the site's end of a connection whose fetch has ended, and whose client is closed.
+func fetchOnce(t *testing.T, how, userAgent string, meanwhile func(net.Conn)) net.Conn {
+	site, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer site.Close()
+	client, err := fetch.NewClient(fetch.Config{ConnectTo: []string{"*.test=" + site.Addr().String()}, SpoolDir: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	ctx, request := t.Context(), fetch.Request{URL: "http://a.test/", UserAgent: userAgent, Timeout: time.Second}
+	if how == "cancelled" {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, request.Timeout)
+		defer cancel()
+		request.Timeout = time.Minute
+	}
+	ended := make(chan error, 1)
+	go func() {
+		x, err := client.Do(ctx, request)
+		if err == nil {
+			x.Close()
+		}
+		ended <- err
+	}()
+	conn, err := site.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	if meanwhile(conn); (<-ended == nil) != (how == "answered") {
+		t.Fatalf("%s: the fetch ended otherwise", how)
+	}
+	return conn
 }
