@@ -42,6 +42,19 @@ a week has the lowest id of all just when its owner asks about it.
 plain list after every step, through deletions, restarts, reloads and changes of leader. We made nine faults by hand, and it or the
 test beside it found eight. The ninth needs a deletion's mark to arrive before the keys that it replaces, which neither KV does.
 
+## The soak
+`go run ./lab/cmd/lab run soak --set watch.list=200ms --set 'cluster.flags=[--keep-keys=1m]'`, on one machine with a folder for a store:
+20,150 crawls, and every check held. Lists took 7 ms at the median and 28 ms at p99, and statuses 12 and 22 ms. But a folder is quick:
+with `--recall-ended=1MiB`, for six minutes, lists took 10 and 30 ms. So these runs show right answers and the cost in memory, and not the gain.
+
+| resident MiB of the three coordinators, after | 3 min | 4 min | 5 min | 6 min | 9 min |
+|---|---|---|---|---|---|
+| 64 MiB, never full | 162 to 211 | 170 to 229 | 179 to 234 | 186 to 242 | 209 to 265 |
+| 1 MiB, full within two minutes | 156 to 206 | 158 to 213 | 162 to 209 | 165 to 198 | |
+
+So a coordinator's memory is no longer flat in ten minutes. It gains about 4 KB for each crawl, four times the heap as `GOGC` is 300, until
+the bound is reached. At the default that should be some 260 MiB more than before, which we have not run.
+
 ## What is left
 - A coordinator that has restarted, or reloaded its mirror, asks the store about all that was retired before. Having no floor for
   each tenant from that time, it does so for the last page of every tenant's list.

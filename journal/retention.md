@@ -52,3 +52,5 @@ it is flat, and every check held again:
 
 The difference is about 1 KB of resident memory for each key. At that rate a full day of them costs each
 coordinator some 500 MB, which we have not run. An operator who cannot spare that should keep them for less.
+
+These runs were made before coordinators [recalled retired crawls](lists-without-the-store.md#the-soak), whose memory also grows until it reaches its bound.
