@@ -54,9 +54,9 @@ The simulation showed no gain from that second rule, but on real processes the s
 | before | 75.8%, 86.3%, 81.7% | 93.4%, 94.1%, 93.0% |
 | after | 89.2%, 90.2%, 90.6% | 94.7%, 94.6%, 94.6% |
 
-On the quiet machine, seeds 1 to 4 then gave 94.2%, **89.8%**, 90.5% and 90.1%, so one still **failed**. In five minutes they gave 96.3% or more.
-
-Little more is to be had. While both slow crawls have four slots, the quick ones have 93% of their shares, and a site of 20 ms sees about 97% of the time for which its slot is held.
+On the quiet machine, seeds 1 to 4 then gave 94.2%, **89.8%**, 90.5% and 90.1%, so one still **failed**. While both slow crawls have four slots, the quick ones have 93% of their shares, and a site
+of 20 ms sees about 97% of the time for which its slot is held. So a slow crawl now pauses before it refills its last slot, even when it has credit. The same seeds gave **93.4%, 92.8%, 94.0%
+and 94.2%**, and 96.6% or more in five minutes. `fairness` gave 96.3% and 93.3%, and the 6,000 simulated crawls 0.930 at worst, with five under 95%. The full scale was not run again.
 
 ## Across outages
 Windows with many faults had 62% to 79% on VMs. `lab run outages` has twelve faults in 330 s. Its worst crawl got 82.1%, and the median one 84.8%.
@@ -70,10 +70,10 @@ The rest is mostly the three or four seconds that a crawl stands still each time
 So a window holds 90% while a crawl stands still for less than about 25 s of it. That allows one lost rack with Ceph's pause, and hardly two. We did not repeat the runs on VMs.
 
 ## What is left
-- **The aim of 95%, and 90% in 30 s, are still missed** by a few simulated crawls, so `-run DesignTarget` fails. Most of the first are split crawls
-  with no connection to spare, whose visits spend time between workers. The second are mostly owed under two slots.
+- **The aim of 95%, and 90% in 30 s, are still missed** by a few simulated crawls, so `-run DesignTarget` fails. The six worst at full scale are all split crawls
+  whose share is their demand, so that any wait is lost; the worst waited on a holder with another bursty crawl. Those that miss in 30 s are mostly owed only a few slots.
 - **Workers of four slots** are as they were: `no-room` 93.7% against 93.6%, `shared-and-giant` 91.9% against 89.2%, `kept-slots` 94.1% against 95.0%, one run each on that
   machine. There a slot kept for a polite crawl is a quarter of a worker, and we still prefer the small crawl's wait.
 - **A starved machine** holds slots for longer than sites see them, and the slicer cannot tell. With three to five times as many threads to run as cores, `fairness`
   **failed** before and after, side by side: its quickest crawl got 81.9% and 85.3%.
-- With `FAIRSHARE_SEEDS=4`, two other checks miss: 0.950 in five minutes as before, and 0.843 in the 30 s just after two crawls turn into tarpits.
+- With `FAIRSHARE_SEEDS=4`, two other checks missed at c386fa6: 0.950 in five minutes as before, and 0.843 in the 30 s just after two crawls turn into tarpits.

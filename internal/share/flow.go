@@ -158,12 +158,17 @@ func (f *Flow) sluggish(now float64) bool {
 }
 
 // inStep reports whether the flow would take the fraction of a slot at the top of its
-// rate too soon after its last request began. Slow requests that begin together end
+// rate too soon after a request began or ended. Slow requests that begin together end
 // together, and the flow would be above its rate, and then below, for minutes on end.
 func (f *Flow) inStep(now float64) bool {
 	const spacing = 0.8 // of an even one
 	n := len(f.running)
-	return f.rate >= 1 && float64(n+1) > f.rate && now-f.running[n-1].since < spacing*f.meanLatency/f.rate
+	if f.rate < 1 || float64(n+1) <= f.rate {
+		return false
+	}
+	// Even a flow with credit keeps half of the pause that would hold it to its rate.
+	pause := f.meanLatency * min(float64(n+1)-f.rate, 0.5) / f.rate / 2
+	return now-f.running[n-1].since < spacing*f.meanLatency/f.rate || now-f.progressed < pause
 }
 
 // turn is the time on the Slicer's clock at which the flow is due another slot.
