@@ -124,6 +124,38 @@ func TestLateFirstRequestDoesNotReviveALoanThatHasEnded(t *testing.T) {
 	}
 }
 
+// A borrower also stops by itself once its news is old, which hides this from the fault tests.
+func TestAnOrderIsNotObeyedUntilTheBorrowersHaveIt(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsIgnore })
+	b.advance(time.Millisecond)
+	reply := b.p.Exchange(b.now, &wire.ExchangeRequest{Loan: "l", Sequence: 1, Want: 1}, time.Minute)
+	sequence := int64(1)
+	confirm := func() {
+		sequence++
+		request := &wire.ExchangeRequest{Loan: "l", Sequence: sequence, Receipt: reply.Receipt, TermsVersion: reply.Terms.Version}
+		if next := b.p.Exchange(b.now, request, time.Minute); next.Terms != nil {
+			reply = next
+		}
+	}
+	obeys := func(when string, want bool) {
+		t.Helper()
+		if got := b.p.Obeys(b.version); got != want {
+			t.Errorf("%s: obeys is %v", when, got)
+		}
+	}
+	confirm()
+	if err := b.p.Update(b.now, b.assignment()); err != nil {
+		t.Fatal(err)
+	}
+	obeys("before the borrower has called", false)
+	confirm()
+	obeys("while the new terms are on their way", false)
+	confirm()
+	obeys("once the borrower has them", true)
+	b.p.Close()
+	obeys("closed, with a visit still lent", false)
+}
+
 func TestPageThatTwoBorrowersDiedWithIsLeftToTheHolder(t *testing.T) {
 	b := newBench(t, func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsIgnore })
 	for i, want := range []int{1, 1, 0, 0} {
