@@ -119,4 +119,5 @@ The `.proto` files keep the old names.
 | [Checked again](checked-again.md) | The same after the fixes, and whether the changes to fault tests left them as strict |
 | [Three cuts in a row](three-cuts-in-a-row.md) | The stall of 45 s was the store's, and our client is back as soon as a plain one |
 | [Checked by the guide](checked-by-the-guide.md) | The operator's procedures on real processes, an upgrade that lost pages, and shares that small workers miss |
+| [The last check](checked-last.md) | Everything on one machine again with new seeds, a review of the changed tests, and a flaw in the audit |
 | [Ports for local clusters](ports-for-local-clusters.md) | A port is held by a token for as long as its cluster lives |

@@ -20,7 +20,7 @@ The alternative, not built, is to keep a connection idle until a crawl that is b
 
 **With `--seed 2` that workload fails**, before and after, at 42 and 44%. Most of that is the audit's mistake. One crawl there has the most connections and another the
 shortest delay, so the host carries more than any one crawl's demand, and the audit scales everybody's due up with it. A crawl that made all 48 requests that its own
-delay allows is said to have got 56%. The audit has not been changed. Some of it is real: the worst crawl, with a delay of 115 ms, reaches only 80% of its own limit, since
+delay allows is said to have got 56%. The audit [has since been mended](checked-last.md), and gives a run with that seed 88.6%. Some of it is real: the worst crawl, with a delay of 115 ms, reaches only 80% of its own limit, since
 each time it is ready it waits for a connection.
 
 ## A stretch of 26

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"encoding/json"
 	"math"
 	"slices"
@@ -304,6 +305,31 @@ func TestRestsAndSharedHostsLowerDemand(t *testing.T) {
 		near(t, "turns", report.Turns.Least, test.want, 0.01)
 		near(t, "share", report.Share5m.Least, test.want, 0.01)
 		if report.Passed() != (test.want == 1) {
+			t.Error(report)
+		}
+	}
+}
+
+// One crawl has the most connections and another the shortest delay, so the host has room
+// for more than either would ask alone. That gives neither a claim beyond its own limits.
+func TestNoCrawlIsDueMoreTurnsThanItsOwnDelayAllows(t *testing.T) {
+	for _, test := range []struct {
+		period time.Duration // of the crawl that may ask every 200 ms
+		passes bool
+	}{{200 * ms, true}, {300 * ms, false}} {
+		m := newModel(100, 6*time.Minute)
+		m.Workload.Judge.Turns = 0.9
+		site, periods := web.Site{Name: "one", LatencyMS: 100}, []time.Duration{test.period, 250 * ms}
+		for n, terms := range []workload.Terms{{Connections: 1, Delay: 100 * ms}, {Connections: 4, Delay: 900 * ms}} {
+			m.submit(workload.Crawl{Site: site, Terms: terms, IgnoreRobots: true, Background: true})
+			for page := int64(0); time.Duration(page)*periods[n] < m.End; page++ {
+				m.serve(n, web.NewRef(web.Page, 0, page), time.Duration(page)*periods[n])
+			}
+		}
+		slices.SortFunc(m.Log.Requests, func(a, b web.Request) int { return cmp.Compare(a.Start, b.Start) })
+		report := Judge(&m.Run)
+		near(t, "share", report.Share5m.Least, float64(200*ms)/float64(test.period), 0.01)
+		if report.Passed() != test.passes {
 			t.Error(report)
 		}
 	}

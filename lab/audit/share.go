@@ -106,11 +106,7 @@ func (s *story) replayDemand(now, end time.Duration) {
 		for to = min(to, end); now < to; {
 			next, terms := min(to, timeOf(tickOf(now)+1)), s.termsAt(now)
 			b.setConnections(terms.Connections)
-			slots := float64(b.usable)
-			if rest := s.rest(terms.Delay); rest > 0 {
-				latency := s.site.Latency(now - s.usage.siteBorn)
-				slots *= float64(latency) / float64(latency+rest)
-			}
+			slots := float64(b.usable) * s.duty(now)
 			if terms.MaxSlots > 0 {
 				slots = min(slots, float64(terms.MaxSlots))
 			}
@@ -137,6 +133,16 @@ func (s *story) replayDemand(now, end time.Duration) {
 		}
 	}
 	advance(end)
+}
+
+// duty is the part of the time for which one of the crawl's connections may have a request open.
+func (s *story) duty(t time.Duration) float64 {
+	rest := s.rest(s.termsAt(t).Delay)
+	if rest == 0 || !s.modelled() {
+		return 1
+	}
+	latency := s.site.Latency(t - s.usage.siteBorn)
+	return float64(latency) / float64(latency+rest)
 }
 
 // rest is what the crawl's delay comes to, given the site's robots.txt.
@@ -188,23 +194,37 @@ func eachTick(stories []*story, do func(n int, claims []claim)) {
 	}
 }
 
+// siteCapacity is the slots that a site may see in use: the most connections among those
+// that want it, with the shortest rest. The two need not be the same crawl's.
+func siteCapacity(claims []claim, t time.Duration) float64 {
+	var connections, duty float64
+	for _, c := range claims {
+		if c.demand > 0 {
+			own := c.story.duty(t)
+			connections, duty = max(connections, c.demand/own), max(duty, own)
+		}
+	}
+	return connections * duty
+}
+
 // divideSite lowers the demands of a site's crawls to their parts of it. It also notes how the
 // slot-time that the site did see compares with a division by weight.
 func (a *auditor) divideSite(crawls []*story, turns *Worst) {
 	type account struct{ got, due float64 }
 	accounts := map[*story]account{}
 	eachTick(crawls, func(n int, claims []claim) {
-		var boldest, delivered float64
+		var wanted, delivered float64
 		for _, c := range claims {
-			boldest, delivered = max(boldest, c.demand), delivered+float64(c.story.usage.got[c.i])
+			wanted, delivered = wanted+c.demand, delivered+float64(c.story.usage.got[c.i])
 		}
-		divide(claims, boldest)
+		capacity := min(wanted, siteCapacity(claims, timeOf(n)))
+		divide(claims, capacity)
 		for _, c := range claims {
 			c.story.usage.demand[c.i] = float32(c.part)
 			c.story.usage.shared = c.story.usage.shared || len(claims) > 1
-			if len(claims) > 1 && boldest > 0 && timeOf(n) >= a.Workload.Warmup {
+			if len(claims) > 1 && capacity > 0 && timeOf(n) >= a.Workload.Warmup {
 				sum := accounts[c.story]
-				accounts[c.story] = account{sum.got + float64(c.story.usage.got[c.i]), sum.due + delivered*c.part/boldest}
+				accounts[c.story] = account{sum.got + float64(c.story.usage.got[c.i]), sum.due + delivered*c.part/capacity}
 			}
 		}
 	})
