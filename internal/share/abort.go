@@ -32,6 +32,10 @@ const (
 	// maxAborts is how often one URL may be aborted, so that slow pages finish.
 	maxAborts = 2
 
+	// A flow that has lost a request finishes respiteRequests before it loses another
+	// to a crawl that merely waits, unless that is in its first briefSeconds.
+	respiteRequests = 4
+
 	// Apart from those that start new crawls, a worker aborts at most one request
 	// per slot in abortRefillSeconds.
 	abortRefillSeconds = 30.0
@@ -46,6 +50,7 @@ type warrant struct {
 	excess      float64 // slots that the victim's flow must hold beyond its rate
 	slow        float64 // latency below which a request is left to end
 	aborts      int     // that spare a URL
+	respites    bool    // whether they are honoured
 }
 
 // preempt picks a request to abort for a blocked candidate, if the time has
@@ -126,6 +131,7 @@ func (s *Slicer) warrant(c candidate) (w warrant, due float64) {
 			wait = max(impatientWait, youthDelay+minLoss*(s.now-f.opened)-f.delayed)
 		}
 		if since+wait < due {
+			w.respites = s.now-f.opened > briefSeconds
 			return w, since + wait
 		}
 	}
@@ -143,7 +149,8 @@ func (s *Slicer) victim(w warrant) *Request {
 	var best *Request
 	for _, f := range s.active {
 		f.settle(s.now, s.clock())
-		if f == w.beneficiary || float64(len(f.running)) < f.rate+w.excess || f.prompt && f.paid <= s.clock() {
+		spared := f == w.beneficiary || w.respites && f.respite > 0 || f.prompt && f.paid <= s.clock()
+		if spared || float64(len(f.running)) < f.rate+w.excess {
 			continue
 		}
 		slowFlow := f.latency(s.now) > w.slow

@@ -123,20 +123,21 @@ func (s *Slicer) claim(f *Flow) candidate {
 	case s.behind(f) && float64(len(f.running)) < f.rate:
 		// It is about to lose credit, and so can no more afford to wait than they.
 		c.rank, c.turn = rankPrompt, max(f.waiting[0].since, f.served)+refillSeconds-s.lateness(f)
-	case f.granted >= 1 && !f.sluggish(s.now) && s.clock()-c.turn > slipSlack:
+	case f.rate >= 1 && !f.sluggish(s.now) && s.clock()-c.turn > slipSlack:
 		// Its share has to hold in 30 seconds, so slow flows must wait to be repaid.
 		c.rank = rankAhead
 	}
 	return c
 }
 
-// deadline is when the wait of a prompt flow's oldest request begins to hurt. Only
-// a small flow keeps its slot whatever happens: a large one would never yield any.
+// deadline is when the wait of a prompt flow's oldest request begins to hurt. A small flow
+// keeps its slot unless another has lost clearly more. A large one would never yield any.
 func (s *Slicer) deadline(f *Flow) float64 {
-	if r := f.waiting[0]; !r.kept || len(f.running) >= youthSlots {
-		return r.due + s.allowance(f)
+	r := f.waiting[0]
+	if r.kept && len(f.running) < youthSlots && s.overdraft <= f.overdraft()+clearOverdraft {
+		return math.Inf(-1)
 	}
-	return math.Inf(-1)
+	return r.due + s.allowance(f)
 }
 
 func (s *Slicer) anyReady() bool {
@@ -182,13 +183,18 @@ func (s *Slicer) review() {
 	whole, fractional := s.hungryGrants()
 	slip := min(s.lag(), maxSlip*elapsed*(whole+fractional)/float64(s.slots))
 	s.slip += slip
-	s.reviewed, s.frontier = s.now, math.Inf(-1)
+	s.reviewed, s.frontier, s.overdraft, s.slowest = s.now, math.Inf(-1), 0, 0
 	s.abortBudget = min(float64(s.slots), s.abortBudget+elapsed*float64(s.slots)/abortRefillSeconds)
 	for _, f := range s.flows {
 		// Prompt flows are not asked to go short, nor fractional ones where there
 		// are enough others to do so.
 		if f.prompt || f.granted < 1 && whole > fractional {
 			f.paid -= slip
+		}
+		if f.prompt {
+			s.overdraft = max(s.overdraft, f.overdraft())
+		} else {
+			s.slowest = max(s.slowest, f.meanLatency)
 		}
 		s.regrant(f) // It may have fallen behind while it waited, and so belong in another heap.
 	}

@@ -12,12 +12,15 @@ const (
 	promptPart   = 0.05
 	promptMargin = 0.5
 
-	// A hungry crawl's balance is repaid over repaySeconds, or longer if its
-	// requests are slow, by at most maxRaise of its share. Far less is taken back,
+	// A crawl's balance is repaid over repaySeconds, or longer if its
+	// requests are slow or rare, by at most maxRaise of its share. Far less is taken back,
 	// since a surplus in one window is no excuse for a shortfall in the next.
 	repaySeconds = 10.0
 	maxRaise     = 0.25
 	maxCut       = 0.03
+
+	// maxRareSeconds is the longest time for repaying a crawl because its requests are rare.
+	maxRareSeconds = 60.0
 
 	// A crawl that gets enough of its share is owed nothing, however much others get.
 	enough = 0.99
@@ -62,31 +65,35 @@ func (p *Planner) divide() {
 	raiseScale := min(1, (cuts+maxLevy*levied)/max(raises, minRate))
 	levy := (padding*paddingScale + raises*raiseScale - cuts) / max(levied, minRate)
 
-	// The workers' overhead is spread over the whole cluster.
-	var overhead, hungry float64
+	p.spreadOverhead()
+	for _, a := range p.accounts {
+		a.target = a.share + a.padding()*paddingScale
+		if a.steered() {
+			a.target += min(a.correction(), a.correction()*raiseScale) - (levy+p.toll)*a.share
+		}
+		a.target = min(a.target, a.want)
+	}
+}
+
+// spreadOverhead turns the workers' overhead into a toll on the steered crawls. The
+// others have nothing to spare in their grants, so the slicers take it from them in waiting.
+func (p *Planner) spreadOverhead() {
+	if p.level == 0 {
+		p.toll = 0
+		return
+	}
+	var overhead, tolled float64
 	for _, w := range p.workers {
 		overhead += w.overhead
 	}
 	for _, a := range p.accounts {
-		if a.paysOverhead() {
-			hungry += a.share
-		}
-	}
-	toll := min(overhead/max(hungry, minRate), maxRaise)
-	for _, w := range p.workers {
-		if p.level > 0 {
-			w.overhead *= toll * hungry / max(overhead, minRate) // Booking more would leave some crawl out.
-		}
-	}
-	for _, a := range p.accounts {
-		a.target = a.share + a.padding()*paddingScale
-		if a.paysOverhead() {
-			a.target -= toll * a.share
-		}
 		if a.steered() {
-			a.target += min(a.correction(), a.correction()*raiseScale) - levy*a.share
+			tolled += a.share
 		}
-		a.target = min(a.target, a.want)
+	}
+	p.toll = min(overhead/max(tolled, minRate), maxRaise)
+	for _, w := range p.workers {
+		w.overhead *= p.toll * tolled / max(overhead, minRate) // Booking more would leave some crawl out.
 	}
 }
 
@@ -105,12 +112,9 @@ func (a *account) classify() {
 	a.whole = a.want < limit*a.narrowWant() && a.share <= limit*0.75*a.holder.slots()
 }
 
-// steered reports whether the crawl's target follows its balance. One that is
-// on a single worker with less than a slot is left to its slicer, which knows
-// its account exactly.
-func (a *account) steered() bool {
-	return !a.pushed() && a.share < a.want && !a.pinned() && (a.share >= 1 || len(a.loans) > 0)
-}
+// steered reports whether the crawl's target follows its balance. A slicer cannot be
+// left to even things out: it does not know how crawls fare on other workers.
+func (a *account) steered() bool { return !a.pushed() && a.share < a.want }
 
 // pushed reports whether the crawl's loans follow its balance instead. A borrower asks for
 // as many visits as would fill its grant, and by the time that they come, other requests
@@ -118,11 +122,9 @@ func (a *account) steered() bool {
 // than is booked for them. Its demand keeps it from taking more than its share.
 func (a *account) pushed() bool { return a.prompt && len(a.loans) > 0 }
 
-// paysOverhead leaves out those that cannot catch up, and fractional shares,
-// which need all their margin for the edges of windows.
-func (a *account) paysOverhead() bool { return !a.prompt && a.share >= 1 }
-
-func (a *account) correction() float64 { return a.balance / a.repayTime() }
+func (a *account) correction() float64 {
+	return max(-maxCut*a.share, min(a.balance/a.repayTime(), maxRaise*a.share))
+}
 
 // capacity counts the slots that grants can be made on.
 func (p *Planner) capacity() float64 {
@@ -171,7 +173,11 @@ func (a *account) padding() float64 {
 	return max(0, min(request-tolerated*a.share, a.share, a.want-a.share))
 }
 
-func (a *account) repayTime() float64 { return max(repaySeconds, 4*a.demand.LatencyS) }
+// repayTime covers a few requests, and the gaps between them if the share is a fraction of a slot.
+func (a *account) repayTime() float64 {
+	requests := 4 * a.demand.LatencyS
+	return max(repaySeconds, requests, min(requests/max(a.share, minRate), maxRareSeconds))
+}
 
 // correct books what the crawls got against what they were owed. Spare slots, idle
 // ones and rounding all favour some over others, and this evens them out.
@@ -189,9 +195,10 @@ func (p *Planner) correct(elapsed float64) {
 	for _, a := range p.accounts {
 		switch {
 		case a.pushed():
-			a.repay(0.98, elapsed, 0, min(maxRaise, exchangeSeconds/max(a.demand.LatencyS, negligible)))
+			a.repay(0.98, elapsed, 0, min(maxRaise, exchangeSeconds/max(a.demand.LatencyS, negligible)), 0)
 		case a.steered():
-			a.repay(due, elapsed, -maxCut, maxRaise)
+			// Each request swings the balance by its length, and none of that must be forgiven.
+			a.repay(due, elapsed, -maxCut, maxRaise, a.demand.LatencyS)
 		default:
 			a.balance = 0
 		}
@@ -199,10 +206,10 @@ func (p *Planner) correct(elapsed float64) {
 }
 
 // repay adds what the crawl lacks of a part of its share to its balance, as far as
-// that keeps the correction between two other parts.
-func (a *account) repay(due, elapsed, least, most float64) {
+// that keeps the correction between two other parts, give or take swing slot-seconds.
+func (a *account) repay(due, elapsed, least, most, swing float64) {
 	scale := a.share * a.repayTime()
-	a.balance = max(least*scale, min(a.balance+(due*a.share-a.inUse)*elapsed, most*scale))
+	a.balance = max(least*scale-swing, min(a.balance+(due*a.share-a.inUse)*elapsed, most*scale+swing))
 }
 
 // ceiling returns up to how many slots a part goes first; 0 for a hungry crawl.
@@ -225,13 +232,19 @@ func (p *Planner) ceiling(pt *part) float64 {
 	}
 	if p.level > 0 {
 		entitled := p.level * a.weight()
-		if len(a.loans) > 0 {
+		switch {
+		case a.steered():
+			entitled = a.target
+		case len(a.loans) > 0:
 			entitled *= pt.granted / max(a.target, minRate)
 		}
 		ceiling = min(ceiling, entitled)
 	}
 	if a.pinned() {
 		ceiling = min(ceiling, pt.worker.level*a.weight())
+	}
+	if a.pushed() && a.narrow() && pt == a.home {
+		ceiling = max(ceiling, 1) // Its holder keeps a connection waiting, however little is booked there.
 	}
 	return max(ceiling, pt.granted, minRate)
 }

@@ -83,7 +83,8 @@ type Flow struct {
 	borrowed bool    // when it last had a grant
 	split    bool    // it has grants on several workers
 	prompt   bool
-	fresh    int // requests left that outrank all others
+	held     bool // its ceiling is no more than its grant
+	fresh    int  // requests left that outrank all others
 
 	// paid is the time on the Slicer's clock by which the flow will have earned
 	// the slot-time that it has used. Behind the clock it has credit, ahead of it
@@ -98,6 +99,7 @@ type Flow struct {
 	deviation   float64 // of latencies from their mean
 	finished    int     // requests, counted only while they weigh on meanLatency
 	evicted     float64 // when it last lost a request as a squatter
+	respite     int     // requests that it may finish before it loses another
 	progressed  float64 // when a request last ended, or one began with none running
 	shortSince  float64 // since when it has been asking for more while well short of its grant
 	served      float64 // when a request last left the queue
@@ -231,8 +233,10 @@ func (f *Flow) finish(now, clock float64, r *Request) {
 		}
 		f.meanLatency += (max(took, 1e-4) - f.meanLatency) / float64(f.finished)
 	}
-	if r.state != aborted {
-		f.progressed = now
+	if r.state == aborted {
+		f.respite = respiteRequests
+	} else {
+		f.progressed, f.respite = now, max(f.respite-1, 0)
 	}
 }
 

@@ -17,17 +17,29 @@ const (
 	minLoss = 0.02
 	maxLoss = 0.08
 
+	// It also bears the toll that other crawls pay, up to maxTolledLoss. They pay less for that.
+	maxTolledLoss = 0.13
+
 	// Where it idles more than that, the other flows' shares are at stake. A flow then
 	// bears briefLoss for its first briefSeconds, which keeps it within 9% over five
 	// minutes, and is as long as most small crawls live.
 	briefLoss    = 0.25
 	briefSeconds = 15.0
 
-	// Each connection can save up maxLeeway of such waiting, or overdraw it by
-	// maxOverdraft. An overdrawn flow has its slots kept from earlier on, which
-	// makes up for whatever the forecast gets wrong.
-	maxLeeway    = 0.1
+	// Each connection can save up minLeeway of such waiting. Beside sluggish flows it can save
+	// maxLeeway, since only a long wait lets one of their requests in.
+	minLeeway = 0.1
+	maxLeeway = 1.0
+
+	// It can also overdraw by maxOverdraft. An overdrawn flow has its slots kept from
+	// earlier on, which makes up for whatever the forecast gets wrong.
 	maxOverdraft = 1.0
+
+	// A flow that its grant holds back is meant to wait, and can overdraw only this much.
+	heldOverdraft = 0.25
+
+	// Overdrafts that differ by less than clearOverdraft count as alike.
+	clearOverdraft = 0.15
 
 	// Overdrafts fade over forgiveSeconds. They then tell how much of its time each flow
 	// loses, and where some must wait, the one that loses most goes first.
@@ -108,6 +120,9 @@ func (f *Flow) connections() float64 {
 	return float64(max(1, len(f.returns)+len(f.running)+len(f.waiting)))
 }
 
+// overdraft is for how long each of the flow's connections has lately waited beyond what it can afford.
+func (f *Flow) overdraft() float64 { return max(0, -f.leeway/f.connections()) }
+
 // allowance is how long the flow's next request may wait. Below zero, its slot
 // should be free that long beforehand.
 func (s *Slicer) allowance(f *Flow) float64 {
@@ -119,7 +134,7 @@ func (s *Slicer) loss(f *Flow) float64 {
 	if s.idle > maxLoss && s.now-f.opened < briefSeconds && !f.borrowed {
 		return briefLoss
 	}
-	return max(minLoss, min(s.idle, maxLoss))
+	return max(minLoss, min(s.idle, maxLoss), min(s.toll, maxTolledLoss))
 }
 
 // bookWait charges a request that starts now for its wait.
@@ -136,7 +151,15 @@ func (s *Slicer) bookWait(f *Flow, r *Request) {
 	}
 	f.booked = s.now
 	f.leeway += s.loss(f)*(f.meanLatency+f.rest) - (s.now - r.due)
-	f.leeway = max(-maxOverdraft*f.connections(), min(f.leeway, maxLeeway*f.connections()))
+	overdraft := maxOverdraft
+	if f.held {
+		overdraft = heldOverdraft
+	}
+	savings := minLeeway
+	if s.slowest > sluggishSeconds {
+		savings = maxLeeway
+	}
+	f.leeway = max(-overdraft*f.connections(), min(f.leeway, savings*f.connections()))
 }
 
 // end is when a running request is expected to. One that is overdue is taken to

@@ -168,9 +168,18 @@ func (a *account) reviseWant(now time.Time, rivalled bool) {
 		a.trust = 1
 	}
 	// One NaN would spread to every share.
-	if a.want = a.demand.Slots * a.trust; !(a.want > 0) {
+	if a.want = a.steadyDemand() * a.trust; !(a.want > 0) {
 		a.want = 0
 	}
+}
+
+// steadyDemand believes a sharp fall only when it is reported twice. One report may
+// catch a host between two URLs, and its worker would seem to have room for a move.
+func (a *account) steadyDemand() float64 {
+	if a.demand.Slots < 0.9*a.earlier {
+		return a.earlier
+	}
+	return a.demand.Slots
 }
 
 // dropUnusedLoans ends loans that lie idle while the crawl runs, or queues, elsewhere.
@@ -198,7 +207,7 @@ func (a *account) dropUnusedLoans(now time.Time) {
 	})
 }
 
-// reviseOverhead follows what the worker's large crawls lack of their grants.
+// reviseOverhead follows what the worker's crawls lack of their grants.
 // Left unbooked, that would fall on the few that happen to be there.
 func (w *worker) reviseOverhead(elapsed float64) {
 	const followSeconds, maxOverhead = 5, 0.25
@@ -211,7 +220,8 @@ func (w *worker) reviseOverhead(elapsed float64) {
 		if pt.account.pushed() {
 			due = pt.booked
 		}
-		if pt.makesWay() && (pt.waiting > 0.2 || pt.busy > pt.granted) {
+		// A crawl of few connections does not wait while they rest, and lacks its grant all the same.
+		if pt.makesWay() && (pt.waiting > 0.2 || pt.busy > pt.granted || pt.account.pinned()) {
 			lack += due - pt.busy
 		}
 	}
@@ -220,7 +230,7 @@ func (w *worker) reviseOverhead(elapsed float64) {
 
 // makesWay reports whether the part would be smaller if its worker had less room.
 func (pt *part) makesWay() bool {
-	return pt.account.paysOverhead() || !pt.account.homebound() && pt.waiting > 0.5
+	return pt.account.steered() || !pt.account.homebound() && pt.waiting > 0.5
 }
 
 // rest takes slots off a holder whose CPU is what starves its borrowers. A page

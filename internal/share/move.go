@@ -12,9 +12,10 @@ const (
 	// maxCrowding of its slots for crowdedTime.
 	// That is below 1 because polite crawls come in bursts, and need hungry ones
 	// beside them to give way. Until they do not fit at all, a move has to be to a
-	// worker with clearGap less.
+	// worker with clearGap less, or as they near that point, with minGap less.
 	maxCrowding = 0.7
 	clearGap    = 0.25
+	minGap      = 0.05
 	crowdedTime = 2 * time.Second
 
 	// maxArrears is how many seconds of their shares a worker's homebound crawls go
@@ -127,7 +128,8 @@ func (from *home) relieve(now time.Time, homes []*home, mean float64) bool {
 		return false
 	}
 	to := from.successor(homes, func(h *home) float64 { return h.crowding })
-	if to == nil || to.crowding >= mean || from.crowding <= 1.01 && from.crowding-to.crowding < clearGap {
+	worthwhile := min(clearGap, minGap+1-from.crowding)
+	if to == nil || to.crowding >= mean || from.crowding <= 1.01 && from.crowding-to.crowding < worthwhile {
 		return false
 	}
 	excess := (from.crowding - maxCrowding) * from.slots()

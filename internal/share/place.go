@@ -13,6 +13,9 @@ const (
 	// target, so a shortfall that lasts is made good.
 	tolerance = 0.02
 
+	// sliver is the part of a slot below which a loan does a sluggish crawl little good.
+	sliver = 0.3
+
 	// negligible is a number of slots that is only rounding.
 	negligible = 1e-6
 )
@@ -174,7 +177,7 @@ func (p *Planner) addLoans(now time.Time, lenders []*account) {
 	for _, a := range lenders {
 		for i := 0; i < len(roomy) && a.unmet > tolerance*a.target+negligible; {
 			w := roomy[i]
-			if !a.mayUse(w) {
+			if !a.mayUse(w) || a.scorns(w.room) {
 				i++
 				continue
 			}
@@ -186,6 +189,13 @@ func (p *Planner) addLoans(now time.Time, lenders []*account) {
 			}
 		}
 	}
+}
+
+// scorns reports whether a sluggish crawl would rather go a little short than borrow so
+// little. It would hold a whole slot there, for long, and be aborted for it.
+// Once it is well in arrears, it takes what there is.
+func (a *account) scorns(room float64) bool {
+	return a.demand.LatencyS > sluggishSeconds && room < sliver && max(a.unmet, 2*a.correction()) < maxRaise*a.target
 }
 
 // mayUse reports whether the crawl could take a new loan from w.

@@ -35,6 +35,7 @@ type Planner struct {
 	firstReport time.Time
 	planned     time.Time // zero while it is still learning
 	level       float64   // slots owed to a unit of weight; 0 if all demand is met
+	toll        float64   // the part of the shares that the workers' overhead costs
 }
 
 // A worker is a live lease.
@@ -60,11 +61,12 @@ type worker struct {
 
 // An account is a running crawl.
 type account struct {
-	demand *wire.Demand
-	holder *worker
-	since  time.Time // when this holder first reported it
-	seen   time.Time // when it last did
-	gone   bool
+	demand  *wire.Demand
+	earlier float64 // slots, in the report before that
+	holder  *worker
+	since   time.Time // when this holder first reported it
+	seen    time.Time // when it last did
+	gone    bool
 
 	home  *part
 	loans []*part
@@ -181,6 +183,7 @@ func (p *Planner) Report(now time.Time, usage *wire.Usage) {
 				// It loses demand that it could not use anyway, so its want stays.
 				a.trust = min(1, a.trust*a.demand.Slots/d.Slots)
 			}
+			a.earlier = a.demand.GetSlots()
 			a.demand, a.seen = d, now
 			w.held = append(w.held, a)
 		}
@@ -284,7 +287,7 @@ func (p *Planner) Grants(id string) *wire.Grants {
 	if w == nil || w.usage == nil || p.planned.IsZero() {
 		return nil
 	}
-	grants := &wire.Grants{Level: p.level, RestedSlots: int32(w.rested)}
+	grants := &wire.Grants{Level: p.level, Toll: p.toll, RestedSlots: int32(w.rested)}
 	for _, pt := range w.parts {
 		a := pt.account
 		borrowed := a.holder != w

@@ -15,7 +15,8 @@ type crawlSpec struct {
 	latency     float64
 	delay       float64
 	pages       int      // 0 for a crawl that never ends
-	serial      bool     // each page has to be parsed to find the next
+	serial      bool     // each page has to be parsed to find the next for its connection
+	flickers    bool     // a report may come while a connection has no URL, and leave it out
 	misreport   float64  // the factor by which its reported demand is off, if any
 	host        *simHost // that it shares with others, through the real gate
 
@@ -34,6 +35,7 @@ type simCrawl struct {
 
 	taken, done int // pages
 	aborted     []int
+	aborts      int
 	seenLatency float64
 	cpuUsed     float64
 
@@ -125,7 +127,9 @@ func (c *simCrawl) usableConnections() int {
 // known returns how many URLs the crawl could put on visits.
 func (c *simCrawl) known() int {
 	switch {
-	case c.serial || c.pages > 0 && c.done < freshRequests:
+	case c.serial:
+		return c.connections + c.done - c.taken
+	case c.pages > 0 && c.done < freshRequests:
 		return 1 + c.done - c.taken
 	case c.pages > 0:
 		return c.pages - c.taken
@@ -199,6 +203,9 @@ func (c *simCrawl) report() *wire.Demand {
 	d := &wire.Demand{
 		Crawl: c.name, Weight: int32(c.weight), Slots: c.source.demand() * cmp.Or(c.misreport, 1),
 		LatencyS: c.seenLatency, RestS: c.delay, Pending: int64(c.known()), CpuLoad: c.cpuUsed / reportInterval,
+	}
+	if c.flickers && c.sim.rand.Float64() < 0.005*float64(c.connections) {
+		d.Slots *= 1 - 1/float64(c.connections)
 	}
 	c.cpuUsed = 0
 	return d

@@ -329,6 +329,7 @@ func (v *visit) setOpen(open bool) {
 func (v *visit) abort(r *Request) {
 	if w := v.flow.worker; !v.ended && v.open && v.request == r {
 		w.aborts++
+		v.flow.crawl.aborts++
 		v.turn.aborts++
 		v.end(0)
 		w.step()

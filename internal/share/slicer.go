@@ -29,7 +29,7 @@ type Slicer struct {
 	flows       []*Flow
 	totalWeight int
 	grants      map[string]*wire.Grant
-	level       float64
+	level, toll float64
 	rested      int
 	reported    float64
 
@@ -40,7 +40,9 @@ type Slicer struct {
 
 	freed []float64 // freed[i] is since when more than i slots have been free
 
-	expected []*Flow // those with connections that are expected back
+	expected  []*Flow // those with connections that are expected back
+	overdraft float64 // the largest of a prompt flow when last reviewed
+	slowest   float64 // the largest latency of a hungry flow, likewise
 
 	idle     float64 // the part of the slots that was lately kept from waiting requests
 	headroom float64 // free slots that slow flows must leave
@@ -77,7 +79,9 @@ func (s *Slicer) Open(now time.Time, crawl string, weight int) *Flow {
 	s.flows = append(s.flows, f)
 	s.totalWeight += f.weight
 	s.regrant(f)
-	if !f.borrowed {
+	if f.borrowed {
+		f.paid -= slipSlack / 2 // The loan was owed from the plan on, and took that long to get here.
+	} else {
 		f.fresh = freshRequests
 		f.paid -= f.maxCredit() / 2
 	}
@@ -106,9 +110,14 @@ func (s *Slicer) SetWeight(now time.Time, f *Flow, weight int) {
 		return
 	}
 	s.advance(now)
+	raised := weight > f.weight
 	s.totalWeight += max(weight, 1) - f.weight
 	f.weight = max(weight, 1)
 	s.regrant(f)
+	if raised { // It is owed more at once, so it must not queue behind others' credit.
+		f.paid = min(f.paid, s.clock()-slipSlack)
+		s.requeue(f)
+	}
 }
 
 // Apply replaces the standing grants, also for flows that are opened later.
@@ -118,7 +127,7 @@ func (s *Slicer) Apply(now time.Time, grants *wire.Grants) {
 		return
 	}
 	s.advance(now)
-	s.level, s.rested = grants.Level, min(int(grants.RestedSlots), s.slots-1)
+	s.level, s.toll, s.rested = grants.Level, grants.Toll, min(int(grants.RestedSlots), s.slots-1)
 	s.grants = make(map[string]*wire.Grant, len(grants.Grants))
 	for _, g := range grants.Grants {
 		s.grants[g.Crawl] = g
@@ -219,6 +228,7 @@ func (s *Slicer) regrant(f *Flow) {
 			f.paid = max(f.paid, s.clock())
 		}
 		f.granted, f.prompt, f.borrowed = g.Slots, g.Ceiling > 0, g.Borrowed
+		f.held = math.Abs(g.Ceiling-g.Slots) < negligible
 		f.split = g.Borrowed || g.MaxRequests > 0
 		if f.finished == 0 && g.LatencyS > 0 {
 			f.meanLatency = g.LatencyS

@@ -200,3 +200,21 @@ func TestTarpitCannotSitOnSlotsBeyondItsGrant(t *testing.T) {
 		t.Errorf("the tarpit holds %d slots, with a grant of 2", tarpit.Running())
 	}
 }
+
+func TestRaisedCrawlGoesBeforeOthersCredit(t *testing.T) {
+	s := NewSlicer(4)
+	s.Apply(simTime(0), &wire.Grants{Level: 0.2, Grants: []*wire.Grant{
+		{Crawl: "small", Slots: 0.2, Weight: 1, Borrowed: true},
+		{Crawl: "raised", Slots: 0.2, Weight: 1, Borrowed: true},
+	}})
+	small := s.Open(simTime(0), "small", 1)
+	raised := s.Open(simTime(5), "raised", 1)
+	s.Request(simTime(5), raised, Options{})
+	s.Step(simTime(5))
+	s.Request(simTime(5), small, Options{})
+	s.SetWeight(simTime(5), raised, 10)
+	s.Request(simTime(5), raised, Options{})
+	if start, _, _ := s.Step(simTime(5)); len(start) == 0 || start[0].flow != raised {
+		t.Error("the raised crawl did not get the first slot")
+	}
+}

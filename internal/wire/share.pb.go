@@ -325,6 +325,7 @@ type Grants struct {
 	Level         float64                `protobuf:"fixed64,4,opt,name=level,proto3" json:"level,omitempty"`                                         // slots owed to each unit of weight; 0 while there are enough for all
 	RestedSlots   int32                  `protobuf:"varint,5,opt,name=rested_slots,json=restedSlots,proto3" json:"rested_slots,omitempty"`           // slots that only prompt crawls may use, because the worker needs its CPU for lending
 	WarmBytesPerS int64                  `protobuf:"varint,6,opt,name=warm_bytes_per_s,json=warmBytesPerS,proto3" json:"warm_bytes_per_s,omitempty"` // its part of the cluster's budget for copying frontiers into caches
+	Toll          float64                `protobuf:"fixed64,7,opt,name=toll,proto3" json:"toll,omitempty"`                                           // the part of its share that every crawl gives up, since not all slots can be kept busy
 	YieldMs       int64                  `protobuf:"varint,20,opt,name=yield_ms,json=yieldMs,proto3" json:"yield_ms,omitempty"`                      // sealing is to leave the store to recovering crawls for so long
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -398,6 +399,13 @@ func (x *Grants) GetRestedSlots() int32 {
 func (x *Grants) GetWarmBytesPerS() int64 {
 	if x != nil {
 		return x.WarmBytesPerS
+	}
+	return 0
+}
+
+func (x *Grants) GetToll() float64 {
+	if x != nil {
+		return x.Toll
 	}
 	return 0
 }
@@ -604,14 +612,15 @@ const file_share_proto_rawDesc = "" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04busy\x18\x02 \x01(\x01R\x04busy\x12\x18\n" +
 	"\awaiting\x18\x03 \x01(\x01R\awaiting\x12\x18\n" +
-	"\agranted\x18\x04 \x01(\x01R\agranted\"\xec\x01\n" +
+	"\agranted\x18\x04 \x01(\x01R\agranted\"\x80\x02\n" +
 	"\x06Grants\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12(\n" +
 	"\x06grants\x18\x02 \x03(\v2\x10.fairshare.GrantR\x06grants\x12%\n" +
 	"\x05moves\x18\x03 \x03(\v2\x0f.fairshare.MoveR\x05moves\x12\x14\n" +
 	"\x05level\x18\x04 \x01(\x01R\x05level\x12!\n" +
 	"\frested_slots\x18\x05 \x01(\x05R\vrestedSlots\x12'\n" +
-	"\x10warm_bytes_per_s\x18\x06 \x01(\x03R\rwarmBytesPerS\x12\x19\n" +
+	"\x10warm_bytes_per_s\x18\x06 \x01(\x03R\rwarmBytesPerS\x12\x12\n" +
+	"\x04toll\x18\a \x01(\x01R\x04toll\x12\x19\n" +
 	"\byield_ms\x18\x14 \x01(\x03R\ayieldMs\"\xe8\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
