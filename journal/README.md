@@ -121,3 +121,4 @@ The `.proto` files keep the old names.
 | [Checked by the guide](checked-by-the-guide.md) | The operator's procedures on real processes, an upgrade that lost pages, and shares that small workers miss |
 | [The last check](checked-last.md) | Everything on one machine again with new seeds, a review of the changed tests, and a flaw in the audit |
 | [Ports for local clusters](ports-for-local-clusters.md) | A port is held by a token for as long as its cluster lives |
+| [Who pays for idle slots](who-pays-for-idle-slots.md) | Every crawl alike, which mends shares on workers of eight slots, and not on smaller ones |

@@ -10,7 +10,7 @@ It ran on one machine, which was otherwise so busy that later runs of the lab we
    alone passed. [Such versions now refuse each other](mixed-versions.md).
 2. **A crawl whose page had its holder killed was never set apart.** In 40 s, 22 workers died, and the three crawls that moved with it saved 7% to 23% of
    what they should. With [the quarantine](deaths-without-evidence.md) 11 died, and all six neighbours saved 89% or more. On a single worker, neighbours still save about a third in the first minute.
-3. **Shares are missed on small workers, without any fault.** This is not mended. In `lab run tight`, polite crawls are owed nearly all that they can use, beside
+3. **Shares are missed on small workers, without any fault.** It has since been [mended for eight slots and more](who-pays-for-idle-slots.md). In `lab run tight`, polite crawls are owed nearly all that they can use, beside
    crawls whose pages take 11 to 20 s. On three slots, most of the latter's requests are aborted.
 
    | workers × slots | worst five minutes | crawls under 90%, of 57 | slots busy | commit |

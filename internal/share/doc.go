@@ -19,4 +19,6 @@
 // and hungry ones take turns at the rest. Going first is worth nothing while every
 // slot is taken, so the Slicer also forecasts when their connections will be back
 // from their rests, and leaves a slot idle if filling it would keep one waiting.
+// What that costs is a toll, which hungry crawls pay in their grants and prompt
+// ones in waiting, so that all go short alike.
 package share

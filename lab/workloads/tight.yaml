@@ -1,5 +1,5 @@
 about: polite crawls that are owed nearly all they can use, beside slow ones, on workers of three slots
-# It misses its bar: see journal/checked-by-the-guide.md. Try also --set cluster.workers=4 --set cluster.slots=8
+# It misses its bar: see journal/who-pays-for-idle-slots.md. Try also --set cluster.workers=4 --set cluster.slots=8
 warmup: 15s
 duration: 325s
 seed: 5
