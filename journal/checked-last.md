@@ -26,3 +26,10 @@ Every change to a fault test, a judge or a workload was read. Those that only ad
 may be two crawls'. The audit took the largest demand of any one crawl, found "122% of usable slots busy", and scaled every crawl's due
 up beyond what its own delay allows. It now uses the contract's limit. Where one crawl is the boldest in both, nothing changes; elsewhere crawls are owed
 more slot-time than before, and no more turns than they may take. The same record, judged again, gives 88.6% against the bar of 85%.
+
+### The race detector crashed
+At 0dd0886, `.ci/run` **failed** in its last step: `go test -race -short ./internal/faulttest` died of a segmentation fault in
+`runtime.(*timer).maybeRunChan`, with no race and no breach reported. The fault is Go's (1.26.8). All timers of a `synctest` bubble
+share one context of the detector, and a timer that is already due is fired by whichever thread reads its channel. Eight goroutines in a bubble
+that each do `time.Sleep(2*time.Millisecond); <-ticker.C`, on tickers of 1 ms, crashed in three runs of three on eight threads, and in none of three on one.
+So that package now runs under the detector with `-cpu 1`, with the same seeds. Other packages use smaller bubbles and could meet it too; none has here.
