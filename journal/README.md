@@ -92,6 +92,7 @@ The `.proto` files keep the old names.
 | [Losing a rack](losing-a-rack.md) | Frontiers are read lazily, and sealing gives way while 500 crawls resume |
 | [A thousand workers](a-thousand-workers.md) | What it took to run them on one machine, and what still fails there |
 | [The leader's slow moments](the-leaders-slow-moments.md) | Calls wait while it collects its heap, so it may use eight cores; logs are read at a pace |
+| [Fifty thousand pages a second](fifty-thousand-pages-a-second.md) | The design target on 32 VMs: Ceph's index, a collector that fell behind, and a reset that is sent only once |
 
 ## Users and operators
 | | decided |

@@ -32,4 +32,4 @@ At 0dd0886, `.ci/run` **failed** in its last step: `go test -race -short ./inter
 `runtime.(*timer).maybeRunChan`, with no race and no breach reported. The fault is Go's (1.26.8). All timers of a `synctest` bubble
 share one context of the detector, and a timer that is already due is fired by whichever thread reads its channel. Eight goroutines in a bubble
 that each do `time.Sleep(2*time.Millisecond); <-ticker.C`, on tickers of 1 ms, crashed in three runs of three on eight threads, and in none of three on one.
-So that package now runs under the detector with `-cpu 1`, with the same seeds. Other packages use smaller bubbles and could meet it too; none has here.
+So that package now runs under the detector with `-cpu 1`, with the same seeds. So does every other that uses `synctest`, since 27698ff.
