@@ -9,7 +9,7 @@ judge: {memory: true}
 
 groups:
   - {name: giant, count: 1, background: true, site: {hosts: 300, links: 200, latency_ms: 500, kb: 40}, weight: 60}
-  - {name: trickle, count: 60, until: 20s, site: {pages: 60..90, latency_ms: 50..400, flaky: 23, kb: 5}, delay_ms: 1500..2200, weight: 10}
+  - {name: trickle, count: 60, until: 20s, site: {pages: 130..160, latency_ms: 50..400, flaky: 23, kb: 5}, delay_ms: 1500..2200, weight: 10}
   - {name: large, per_minute: 3, site: {hosts: 30, latency_ms: 300, links: 20, kb: 1300}, weight: 400, max_pages: 30..60}
   - {name: small, per_minute: 70, site: {pages: zipf 2..30, latency_ms: 10..100, redirects: 5, private: 8, images: 3, kb: 4}, delay_ms: 20..150, weight: 10}
   - {name: shared, per_minute: 20, sites: 2, site: {pages: 10, latency_ms: 30, flaky: 6, kb: 2}, connections: 1..3, delay_ms: 30..200, weight: 1..9}
