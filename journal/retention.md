@@ -54,3 +54,11 @@ The difference is about 1 KB of resident memory for each key. At that rate a ful
 coordinator some 500 MB, which we have not run. An operator who cannot spare that should keep them for less.
 
 These runs were made before coordinators [recalled retired crawls](lists-without-the-store.md#the-soak), whose memory also grows until it reaches its bound.
+
+## A file that lands after retirement
+Retiring a crawl lists its folder once, and deletes the files that lost the race to be sealed. The [last check](checked-last.md) saw the collection
+test fail 3 times in about 235: a frozen sealer's upload had landed after that, and stayed. It costs room only, as no archive names it.
+
+Listing every folder twice would mend that, but 50 crawls end each second at the design target, and a listing asks every shard of Ceph's index.
+So the second look, 30 s later, is only for crawls that had a job fail, or are older than the leader's term. The test then passed 240 times of 240.
+An upload that lands later still, or a change of leader in those 30 s, leaves the file until its crawl is deleted.

@@ -3,6 +3,7 @@ package upkeep
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -25,6 +26,8 @@ const (
 	workWait = 5 * time.Second
 	// A crawl whose job has failed rests, twice as long each time.
 	minRest, maxRest = time.Second, time.Minute
+	// failureMemory is how long the upload of a job that failed may be expected to land.
+	failureMemory = 10 * time.Minute
 )
 
 // jobs decides which crawls need sealing or settling, and lets the least busy
@@ -37,7 +40,8 @@ type jobs struct {
 	crawls  map[string]*tended
 	due     []*tended // the longest waiting first
 	running map[runner]*tended
-	idle    []*waiter // empty unless due is
+	idle    []*waiter            // empty unless due is
+	failed  map[string]time.Time // by crawl: when a job last did
 }
 
 type runner struct {
@@ -63,7 +67,13 @@ type tended struct {
 }
 
 func newJobs(cfg Config) *jobs {
-	return &jobs{cfg: cfg, crawls: map[string]*tended{}, running: map[runner]*tended{}}
+	return &jobs{cfg: cfg, crawls: map[string]*tended{}, running: map[runner]*tended{}, failed: map[string]time.Time{}}
+}
+
+func (j *jobs) failedLately(crawl string) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return !j.failed[crawl].IsZero()
 }
 
 func (j *jobs) plan(ctx context.Context) error {
@@ -117,6 +127,7 @@ func (j *jobs) review(now time.Time, roots []ledger.Root) (done []string) {
 		}
 	}
 	j.crawls = crawls
+	maps.DeleteFunc(j.failed, func(_ string, at time.Time) bool { return now.Sub(at) > failureMemory })
 
 	slices.SortFunc(j.due, func(a, b *tended) int { return a.dueSince.Compare(b.dueSince) })
 	slices.SortStableFunc(j.idle, func(a, b *waiter) int { return cmp.Compare(a.load, b.load) })
@@ -163,7 +174,7 @@ func (j *jobs) endLocked(r runner, failure string) {
 	if failure == "" {
 		c.rest = 0
 	} else {
-		c.rest = min(max(2*c.rest, minRest), maxRest)
+		c.rest, j.failed[c.Crawl] = min(max(2*c.rest, minRest), maxRest), time.Now()
 		j.cfg.Log.Warn("sealing failed, and will be tried again", "crawl", c.Crawl, "lease", r.lease, "after", c.rest, "error", failure)
 	}
 	c.running, c.restUntil = false, time.Now().Add(c.rest)

@@ -3,6 +3,7 @@ package upkeep
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"time"
 
@@ -17,6 +18,10 @@ const (
 	// are removed at once, and again at the end, for uploads that were on their way.
 	deletionLife = time.Hour
 
+	// strayPatience is how long after a crawl's retirement its files are looked at again,
+	// if an upload that nobody waits for may have been on its way.
+	strayPatience = 30 * time.Second
+
 	// maxRequests cuts Policy.KeepKeys short, as the ledger is held in memory.
 	maxRequests    = 500_000
 	expireInterval = time.Minute
@@ -27,10 +32,23 @@ type retirer struct {
 	cfg     Config
 	catalog Catalog
 	purged  map[string]bool // deleted crawls whose objects this term has removed
+
+	began   time.Time
+	doubted func(crawl string) bool // whether a job of this term ended without success
+	strays  map[string]stray
 }
 
-func newRetirer(cfg Config) *retirer {
-	return &retirer{cfg: cfg, catalog: Catalog{Ledger: cfg.Ledger, Store: cfg.Store}}
+// A stray is a retired crawl whose folder may yet gain a file that is no part of it.
+type stray struct {
+	manifest archive.Manifest
+	due      time.Time
+}
+
+func newRetirer(cfg Config, doubted func(crawl string) bool) *retirer {
+	return &retirer{
+		cfg: cfg, catalog: Catalog{Ledger: cfg.Ledger, Store: cfg.Store},
+		began: time.Now(), doubted: doubted, strays: map[string]stray{},
+	}
 }
 
 // retire moves the records of ended crawls to the store. A record is stored before
@@ -46,7 +64,27 @@ func (r *retirer) retire(ctx context.Context) error {
 		}
 		return r.deleteFiles(ctx, id, archive.Manifest{Crawl: id, Files: c.Files}.Orphaned)
 	})
-	return errors.Join(err, r.cfg.Term.Retire(ctx, stored), r.cfg.Term.DropFiles(ctx))
+	for _, id := range stored {
+		// Listing is the store's dearest call, so most crawls are spared a second one.
+		// What became of the jobs of earlier terms is not known.
+		if c := due[id]; r.doubted(id) || c.Record.Created <= r.began.UnixNano() {
+			r.strays[id] = stray{archive.Manifest{Crawl: id, Files: c.Files}, time.Now().Add(strayPatience)}
+		}
+	}
+	return errors.Join(err, r.cfg.Term.Retire(ctx, stored), r.cfg.Term.DropFiles(ctx), r.removeStrays(ctx))
+}
+
+// removeStrays deletes the files that landed after their crawl was retired.
+func (r *retirer) removeStrays(ctx context.Context) error {
+	due := maps.Clone(r.strays)
+	maps.DeleteFunc(due, func(_ string, s stray) bool { return time.Now().Before(s.due) })
+	done, err := forEach(ctx, r.cfg, due, func(ctx context.Context, id string, s stray) error {
+		return r.deleteFiles(ctx, id, s.manifest.Orphaned)
+	})
+	for _, id := range done {
+		delete(r.strays, id)
+	}
+	return err
 }
 
 // purge removes the objects of deleted crawls, apart from packs, which are collected.

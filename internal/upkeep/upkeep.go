@@ -111,7 +111,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	collector := newCollector(k.cfg)
 	duties.Go(func() error { return k.repeat(ctx, "begin a generation", k.cfg.CollectEvery, collector.advance) })
 	duties.Go(func() error { return k.whenever(ctx, "collect garbage", collector.awaitPass, collector.pass) })
-	retirer := newRetirer(k.cfg)
+	retirer := newRetirer(k.cfg, k.jobs.failedLately)
 	duties.Go(func() error { return k.repeat(ctx, "retire ended crawls", retireInterval, retirer.retire) })
 	duties.Go(func() error { return k.repeat(ctx, "remove deleted crawls", retireInterval, retirer.purge) })
 	duties.Go(func() error { return k.repeat(ctx, "expire idempotency keys", expireInterval, retirer.expireRequests) })

@@ -87,6 +87,38 @@ func (h *holder) act() {
 	}
 }
 
+func TestFileThatLandsAfterItsCrawlWasRetiredIsRemoved(t *testing.T) {
+	for _, cause := range []string{"its job failed", "the leader changed"} {
+		simulate(t, 1, noGrace(), func(w *world) {
+			time.Sleep(time.Second)
+			h := w.submit("library", "")
+			h.commit(0, wire.Ending_KEEP)
+			var failed atomic.Bool
+			if cause == "the leader changed" {
+				w.elect()
+			} else {
+				w.shaky.SetHook(func(call storetest.Call) (fault storetest.Fault) {
+					if strings.HasSuffix(call.Name, ".warc.gz") && failed.CompareAndSwap(false, true) {
+						fault.Err = storetest.ErrInjected
+					}
+					return fault
+				})
+			}
+			must(w.ledger.Cancel(w.ctx, h.id))
+			time.Sleep(25 * time.Second)
+			if _, err := w.ledger.Crawl(w.ctx, h.id); err == nil {
+				w.Fatal("the crawl has not been retired")
+			}
+			want, _ := w.objects("warc/")
+			check(w.store.Put(w.ctx, archive.Folder(h.id)+h.id+"-000000000000000-late.warc.gz", strings.NewReader("?"), 1))
+			time.Sleep(time.Minute)
+			if files, _ := w.objects("warc/"); len(want) != 1 || !slices.Equal(files, want) {
+				w.Errorf("%s: the store has %v, want %v", cause, files, want)
+			}
+		})
+	}
+}
+
 func TestCollectionWithoutGraceRemovesNothingNeededAndAllTheRest(t *testing.T) {
 	for seed := range uint64(20) {
 		simulate(t, seed, noGrace(), func(w *world) {
