@@ -76,7 +76,7 @@ disk has to do with its speed. All eighteen runs passed the audit.
 | in memory: pages per CPU-second | 2,437; 2,425; 2,486 | 2,165; 2,652; 2,853 |
 | in memory: pages a second | 9,183; 6,198; 8,244 | 7,450; 8,830; 10,012 |
 
-`cost` is no longer slower: it was faster in five pairs of the six. In the round of the sixth, the machine's cores waited 36 s
+`cost` is no longer slower: it was faster in five pairs of the six. In the round of the other pair, the machine's cores waited 36 s
 for their host, against 5 s in the baseline's. The baseline's slowest run came in a round in which they waited 30 s. In the other three rounds it was under 4 s.
 
 Why 02815db was slower is still not known, but this rate is a poor measure. It counts until the last crawl ends, and
