@@ -92,7 +92,9 @@ func TestFileThatLandsAfterItsCrawlWasRetiredIsRemoved(t *testing.T) {
 		simulate(t, 1, noGrace(), func(w *world) {
 			time.Sleep(time.Second)
 			h := w.submit("library", "")
-			h.commit(0, wire.Ending_KEEP)
+			for must(w.ledger.Crawl(w.ctx, h.id)).Head.Position.GetArchiveBytes() == 0 {
+				h.commit(0, wire.Ending_KEEP) // without grace, a rising floor may turn one down
+			}
 			var failed atomic.Bool
 			if cause == "the leader changed" {
 				w.elect()
