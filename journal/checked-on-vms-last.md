@@ -15,9 +15,9 @@ clients and four workers. Whatever exits is restarted after a second, and noted.
 | commit | settings | faults | crawls | pages | audit |
 |---|---|---|---|---|---|
 | 60ee1d9 | `--seed 1 --set duration=150s` | a rehearsal of four | 701 | 90,078 | passed |
-| 27698ff | | the script below, then 19 at random | 4,836 | 789,366 | passed |
-| 27698ff | `--seed 9203 --set duration=11m` | 33 at random | 2,359 | 369,581 | **failed**: four rests were too short |
-| 1d89f79 | `--set duration=19m` | two clock jumps and an empty disk, the script, the same 19 | 3,999 | 629,690 | passed |
+| 27698ff | | the script below, then 20 at random | 4,836 | 789,366 | passed |
+| 27698ff | `--seed 9203 --set duration=11m` | 30 at random | 2,359 | 369,581 | **failed**: four rests were too short |
+| 1d89f79 | `--set duration=19m` | two clock jumps and an empty disk, the script, the same 20 | 3,999 | 629,690 | passed |
 
 No node died by itself. The random faults were power failures, cuts of every shape, frozen racks, rolling restarts, old and empty disks and,
 with seed 9203, slow disks, clock jumps and 6% loss.
