@@ -94,6 +94,9 @@ func (f *folder) write(ctx context.Context, path string, data io.ReaderAt, size 
 func moveInto(from, to string) error {
 	err := os.Rename(from, to)
 	for try := 0; try < 100 && errors.Is(err, fs.ErrNotExist); try++ {
+		if _, err := os.Lstat(from); err != nil {
+			return err // the whole store may have gone, and must not be made again
+		}
 		err = os.MkdirAll(filepath.Dir(to), 0o755)
 		if err == nil || errors.Is(err, fs.ErrExist) {
 			err = os.Rename(from, to)

@@ -132,3 +132,11 @@ func TestAnUnmountedFolderTakesNoWritesAndDoesNotPassForLostObjects(t *testing.T
 		t.Errorf("once it is back: %v", err)
 	}
 }
+
+func TestFolderThatVanishesDuringAPutIsNotMadeAgain(t *testing.T) {
+	root := filepath.Join(t.TempDir(), "gone")
+	err := moveInto(filepath.Join(root, "upload"), filepath.Join(root, "data", "object"))
+	if _, statErr := os.Stat(root); err == nil || statErr == nil {
+		t.Errorf("the move gave %v, and the folder %v", err, statErr)
+	}
+}
