@@ -199,6 +199,9 @@ func (g *Gate) afterLoss(c *claim) instant {
 	if c.holder.token <= 1 {
 		return 0
 	}
+	if l, ok := g.losses[c.holder.crawl]; ok && l.delay < c.limits.delay {
+		return max(g.lastLoss+c.limits.delay, l.at+min(c.limits.delay, maxLostRest))
+	}
 	return g.lastLoss + c.limits.delay
 }
 

@@ -20,6 +20,7 @@ type Gate struct {
 	crawls   map[string][]*holder // more than one around a hand-over
 	hosts    map[string]*host
 	policies map[string]limits // the operator's
+	losses   map[string]loss   // by crawl, for at least maxLostRest
 
 	timers  queue[host]
 	ghosts  queue[holder] // tables of ended leases, by when their rests are over
@@ -30,6 +31,12 @@ type Gate struct {
 	unheard  int     // leases that may hold something that the gate does not know of
 	lastLoss instant // a request that it knows nothing of may have ended this late
 	arrivals int64   // claims so far, to order newcomers
+}
+
+// A loss is the end of a lease that had a table of some crawl.
+type loss struct {
+	at    instant
+	delay time.Duration // as the table last reported it; it may have been lengthened since
 }
 
 // A session is the gate's side of its talk with one agent.
@@ -76,6 +83,7 @@ func New(now time.Time, epoch int64, leases []string, lastLeave time.Time) *Gate
 		crawls:   map[string][]*holder{},
 		hosts:    map[string]*host{},
 		policies: map[string]limits{},
+		losses:   map[string]loss{},
 		notes:    map[string]Note{},
 	}
 	at := g.clock.instant(now)
@@ -111,12 +119,14 @@ func (g *Gate) Leave(now time.Time, lease string) {
 		g.lastLoss = at
 		g.unheard--
 	}
+	maps.DeleteFunc(g.losses, func(_ string, l loss) bool { return l.at+maxLostRest < at })
 	for _, id := range slices.Sorted(maps.Keys(s.holders)) {
 		t := s.holders[id]
 		t.session = nil
 		over := at
 		for _, c := range t.sorted() {
 			g.orphan(at, c)
+			g.losses[t.crawl] = loss{at, c.limits.delay}
 			over = max(over, c.ends.latest()+c.limits.delay)
 		}
 		g.ghosts.put(&t.expiry, over)

@@ -371,3 +371,26 @@ func TestTurnsAtASharedHostGrowWhereSlotsAreSlowToCome(t *testing.T) {
 		}
 	}
 }
+
+func TestNextHolderRestsByADelayThatTheLostOneCouldNotReport(t *testing.T) {
+	r := newRig()
+	old := r.open("c", Policy{1, 1, 0})
+	r.want(old, 1, 9)
+	r.sync()
+	r.next(old)
+	old.SetPolicy(r.now, Policy{1, 1, 2 * second}) // the gate never hears of this
+	r.gate.Leave(r.now, "lease")
+	r.gate.Tick(r.now)
+
+	r.agent = NewAgent("lease", func() {})
+	r.gate.Join(r.now, "lease")
+	table := r.agent.Open("c", 2, Policy{1, 1, 2 * second}, func() {})
+	r.want(table, 1, 9)
+	r.sync()
+	if r.pass(2*second - ms); r.next(table) != nil {
+		t.Fatal("the new holder did not rest")
+	}
+	if r.pass(2 * ms); r.next(table) == nil {
+		t.Error("the new holder still rests")
+	}
+}
