@@ -1,6 +1,49 @@
 # The last check, on one machine
 
 Checked independently, by someone who wrote none of the system.
+The verdicts are in [the promises](../docs/promises.md), and [another page](checked-on-vms-last.md) has the runs on separate VMs.
+
+## The runs
+Each is `lab run WORKLOAD --seed N`, with N = 8100 + the number given at 27698ff, and 8200 + it at 1d89f79. The first thirteen ran side by side on 30 cores,
+at a load of about 20 and once 33. Figures are the worst crawl's share in five minutes. Every run is listed, and none was repeated to get a pass.
+
+| | workload | 27698ff | 1d89f79 |
+|---|---|---|---|
+| 1 | `bad-week` | 95.2% | 94.2% |
+| 2 | `tides` | 94.7% | 92.1% |
+| 3 | `tight` | **failed:** 84.8%, 11 of 57 crawls | **failed:** 87.7%, 23 crawls |
+| 4 | `odd-mix` | 97.6% | 97.9% |
+| 5 | `odd-faults`, which has no bar for shares | 87.6% | 75.9% |
+| 6 | `pile-up` | 97.6% | 97.6% |
+| 7 | `garbage` | passed | passed |
+| 8 | `musical-chairs`, new | 92.4% | 93.5% |
+| 9 | `outages`, no bar | 81.4% | 81.9% |
+| 10 | `tight` on 4 workers of 8 slots | 91.5% | **failed:** 89.7%, one crawl |
+| 11 | `tight` on 2 of 16 | 92.5% | 94.1% |
+| 12 | `repacked`, new, on Ceph; no bar | not judged (below); then 91.2% | 90.4% |
+| 13 | `shared-host`: turns | **failed:** 73.6% | 91.3% |
+| 14 | `siege`: 30 s | 90.0% | 93.7% |
+| 15 | the same in 148 MiB | 92.9% | 92.2% |
+| 16 | `hostile`: 30 s | 94.1% | 96.7% |
+| 17 | `bad-week`, begun on cd44cd3's program, which is replaced after 25 s | 94.7% | |
+| | the Contract tests: long, patient, and upgrading from 3023e40 and cd44cd3 | passed | *folders vanish* **failed** |
+| | `FAIRSHARE_SEEDS=1000`, which are not new seeds | 7,500 runs passed | the same |
+| | an ordinary user with empty caches, on 2 cores | the demo 91 s, the tests 6.4 min | 94 s, 6.4 min |
+| | on 32 | the demo 39 s; one test **failed** | one test **failed** |
+| | `.ci/run` | stopped when the commit changed | two tests **failed**, so no race detector |
+
+Both new workloads had also passed at 0dd0886, with seed 41. No lab run failed any check but shares and turns.
+
+## What broke
+- **Unequal delays at a shared host** ([open](waiting-at-a-shared-host.md#still-open-unequal-delays)). 3023e40 gives 72.4% with that seed, so it is old. Run for 315 s without
+  faults, the crawl gets 72.0% of its share in five minutes.
+- **Eight slots are on the edge** of the promise of 90%.
+- **A file that landed after its crawl was retired** stayed, and failed a test of `upkeep` 3 times in about 235. After [the fix](retention.md#a-file-that-lands-after-retirement) it passed 100 of 100.
+- **That fix's own test** failed 23 times in 300, as its one commit could be turned down. It now commits until there is something to seal (963a3d7), and passed 1,000 times.
+- **A `Put` made a vanished folder again**, empty, if that went between its write and its rename. The `Put` still failed. It showed twice on a busy disk; 01a2466 is the fix.
+- **`TestNodesOfAKilledUpDoNotWedgeTheNext` found a port taken**, once, while three suites and the seeds shared the machine. The cause was not found.
+- **`repacked` could not be judged** at first: its slow crawls had finished, and a fault found no holder. They are now longer (d4f4a2a), and the seed is the same.
+- **The audit's recovery can be far too long.** It said 96 s in `garbage` for a crawl that kept its lease through a freeze of 2 s, since it waits for a page under the next one.
 
 ## The tests that changed since 3023e40
 Every change to a fault test, a judge or a workload was read. Those that only add cases, or follow a new name, are left out here.
@@ -19,6 +62,7 @@ Every change to a fault test, a judge or a workload was read. Those that only ad
 | cd44cd3: *upgrade* became *in turn* and *at once*; the first skips if the formats differ | Yes, but only because [the promise was narrowed](mixed-versions.md) | For the new promise. Without `FAIRSHARE_TEST_OLD` both restart one and the same program |
 | 6ee155e: the model of a worker renews at once only for a crawl that keeps losing holders | Yes. That is what the worker does | Stricter |
 | 4f0009f: an early seal must come between 55 and 185 s, not 90 and 180 | Yes. Those seals are now scattered on purpose | Wider by that scatter. It is not a fault test |
+| 60ee1d9: a simulated serial crawl has a chain for each connection | Yes | Yes. The one older such crawl has one connection |
 | 8cd9b98: a worker with another token must say so | Yes | Stricter |
 
 ### The audit of shared hosts was wrong
