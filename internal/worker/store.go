@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -15,6 +16,8 @@ import (
 
 // After storeDoubt without a success, a worker tests the store itself.
 const storeDoubt = 2 * time.Second
+
+var errNoAnswer = errors.New("no answer yet")
 
 // watchedStore notices when uploads or reads stop getting through. Reads count
 // too, since a worker that cannot load its partitions has nothing to upload.
@@ -100,7 +103,7 @@ func (t *tenure) probeStore() {
 		}
 		if time.Since(warned) > storePatience {
 			warned = time.Now()
-			t.log.Warn("calls to the store are not getting through", "for", failing.Round(time.Second), "error", err)
+			t.log.Warn("calls to the store are not getting through", "for", failing.Round(time.Second), "error", cmp.Or(err, errNoAnswer))
 		}
 		t.running.Go(t.probe)
 	}
