@@ -60,5 +60,5 @@ reset. The longer rest then makes sense, and stays. Seed 26 had no such request,
   scheduler 10%, the API 7%, Go's collector 5%, the planner 3%. Next would be to keep workers' renewals and commits away from it.
 - **A store that is slow for some makes the leader move crawls.** In the first run it took the partitions of workers that "cannot reach the store"
   776 times, and each move is more reads. Its rule looks for a minority that fails, and so mistakes full gateways for cut cables. Nothing was lost; what
-  it cost was not measured. It did not happen in seed 24; we did not look in the others.
+  it cost was not measured. It did not happen in seed 24; we did not look in the others. [Mended since](a-swamped-store-is-not-a-cut.md).
 - After the loss the rate is 42,500, as the giants have a quarter fewer slots. We did not try for 50,000 without them.

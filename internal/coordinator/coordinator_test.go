@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -207,6 +209,59 @@ func TestWorkerLosesItsPartitionsOnlyIfItAloneCannotReachTheStore(t *testing.T) 
 			if n == 50 {
 				c.Fatal("w1 gets no partitions after its store has mended")
 			}
+		}
+	})
+}
+
+// Full gateways keep a few workers waiting at any moment, and each for longer than a cut would be borne.
+func TestSwampedStoreIsNotMistakenForCutsAndDoesNotHideOne(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const workers = 20
+		var stores []*atomic.Bool
+		for i := range workers {
+			stores = append(stores, c.join(fmt.Sprint("w", i)))
+		}
+		var ids []string
+		for range 2 * workers {
+			ids = append(ids, c.submit())
+		}
+		tokens := func() (sum int64) {
+			for _, id := range ids {
+				sum += c.partition(id).Token
+			}
+			return sum
+		}
+		random, turn := rand.New(rand.NewPCG(1, 1)), 0
+		swamp := func(d time.Duration) {
+			for range d / (4 * time.Second) {
+				store := stores[1+turn%(workers-1)]
+				store.Store(true)
+				time.AfterFunc(6*time.Second+time.Duration(random.Int64N(int64(12*time.Second))), func() { store.Store(false) })
+				turn++
+				time.Sleep(4 * time.Second)
+			}
+		}
+		barred := func() bool {
+			return !slices.ContainsFunc(ids, func(id string) bool { return *c.partition(id).Worker == "w0" })
+		}
+		swamp(time.Minute)
+		before := tokens()
+		swamp(5 * time.Minute)
+		if moves := tokens() - before; moves > 0 {
+			c.Errorf("%d partitions moved, after %d in the first minute", moves, before-int64(len(ids)))
+		}
+		stores[0].Store(true)
+		if swamp(40 * time.Second); !barred() {
+			c.Error("a worker that is cut off keeps its partitions while the store is swamped")
+		}
+
+		time.Sleep(2 * time.Minute)
+		was := c.partition(ids[0])
+		var holder int
+		must(fmt.Sscanf(*was.Worker, "w%d", &holder))
+		stores[holder].Store(true)
+		if time.Sleep(12 * time.Second); c.partition(ids[0]).Token == was.Token {
+			c.Error("the leader stays patient after the store has mended")
 		}
 	})
 }

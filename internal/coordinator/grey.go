@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -20,6 +21,8 @@ const (
 	// storePatience is how long a worker's calls to the store, or its disk, may fail before
 	// it loses its partitions. Ceph stalls for less when it loses a machine.
 	storePatience = 10 * time.Second
+	// maxStorePatience replaces it, at the most, for a while after the store was seen to be swamped.
+	maxStorePatience = time.Minute
 	// touchPatience is how long a worker may be out of touch with the leader, either
 	// way, before it loses its lease. Until then the gate can take no host back from
 	// it, and a new gate grants none to anyone.
@@ -32,9 +35,46 @@ func (w *reporter) storeFailing() time.Duration {
 	return time.Duration(w.usage.GetStoreFailingMs()) * time.Millisecond
 }
 
+func (w *reporter) diskFailing() time.Duration {
+	return time.Duration(w.usage.GetDiskFailingMs()) * time.Millisecond
+}
+
 // cannotKeep is for how long the worker has had no place for what it fetches, in the store or on its disk.
-func (w *reporter) cannotKeep() time.Duration {
-	return max(w.storeFailing(), time.Duration(w.usage.GetDiskFailingMs())*time.Millisecond)
+func (w *reporter) cannotKeep() time.Duration { return max(w.storeFailing(), w.diskFailing()) }
+
+// A stall is a long wait for the store that ended by itself.
+type stall struct{ began, ended time.Time }
+
+// hear takes in a report.
+func (w *reporter) hear(usage *wire.Usage) {
+	was, heard := w.storeFailing(), w.heard
+	w.usage, w.heard = usage, time.Now()
+	if was >= storePatience/2 && w.storeFailing() < was {
+		w.stall = stall{heard.Add(-was), heard}
+	}
+}
+
+// patience is how long a worker may wait for the store just now. A swamped store keeps
+// a few waiting at any moment, which looks like a cut, but then serves them and keeps
+// others. Moving their partitions would only add reads. So it is told by the stalls of
+// different workers at different times, which one cut or one outage does not cause.
+func (s *shares) patience() time.Duration {
+	var lastBegan, firstEnded time.Time
+	var longest time.Duration
+	for _, w := range s.workers {
+		if time.Since(w.stall.ended) > maxStorePatience {
+			continue
+		}
+		if w.stall.began.After(lastBegan) {
+			lastBegan = w.stall.began
+		}
+		firstEnded = wait.Earliest(firstEnded, w.stall.ended)
+		longest = max(longest, w.stall.ended.Sub(w.stall.began))
+	}
+	if !lastBegan.After(firstEnded) {
+		return storePatience
+	}
+	return min(2*longest, maxStorePatience)
 }
 
 func (w *reporter) storeInDoubt() bool { return w.storeFailing() >= storePatience/4 }
@@ -64,15 +104,16 @@ func (s *shares) verdicts() (verdicts []verdict) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	alone := s.mostAreWell(func(w *reporter) bool { return w.usage != nil && w.cannotKeep() < storePatience/4 })
+	patience := s.patience()
 	for _, w := range s.workers {
 		if !alone {
 			w.storeExcused = time.Now()
 		}
-		failing := w.cannotKeep()
+		failing := w.cannotKeep() >= storePatience
 		if !w.record.Barred {
-			failing = min(failing, time.Since(w.storeExcused))
+			failing = (w.storeFailing() >= patience || w.diskFailing() >= storePatience) && time.Since(w.storeExcused) >= storePatience
 		}
-		if barred := alone && failing >= storePatience; w.usage != nil && barred != w.record.Barred {
+		if barred := alone && failing; w.usage != nil && barred != w.record.Barred {
 			verdicts = append(verdicts, verdict{w.record.Lease, barred})
 		}
 	}

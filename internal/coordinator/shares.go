@@ -30,6 +30,7 @@ type reporter struct {
 	record *wire.LeaseRecord
 	usage  *wire.Usage // nil before its first report
 	heard  time.Time   // its last report, or its joining
+	stall  stall       // its latest
 
 	// When a failure of either kind could last have been the cluster's, not its own.
 	storeExcused, touchExcused time.Time
@@ -67,7 +68,7 @@ func (s *shares) report(usage *wire.Usage) *wire.Grants {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if w := s.workers[usage.Lease]; w != nil {
-		w.usage, w.heard = usage, time.Now()
+		w.hear(usage)
 		for crawl, ago := range usage.StartedAgo {
 			s.starts = append(s.starts, &rpc.Start{Crawl: crawl, Worker: w.record.Lease.Name, At: time.Now().UnixNano() - ago})
 		}
