@@ -2,18 +2,24 @@ package cli_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/client"
 	"github.com/harborlight/fairshare/internal/local"
 	"github.com/harborlight/fairshare/internal/local/localtest"
+	"github.com/harborlight/fairshare/internal/ports"
+	"github.com/harborlight/fairshare/internal/wait"
 )
 
 // startLogged starts a process in a group that ends with the test, however that goes.
@@ -169,6 +175,32 @@ func TestNodesOfAKilledUpDoNotWedgeTheNext(t *testing.T) {
 	if got := second.liveWorkers(); len(got) != 2 {
 		t.Errorf("live: %v, want the two new workers", got)
 	}
+}
+
+func TestPortsPassFromAKilledUpToTheNextWithoutAGap(t *testing.T) {
+	t.Parallel()
+	sh := newShell(t)
+	first := sh.up("--workers", "0")
+	first.signal(first.cmd.Process.Pid, syscall.SIGKILL)
+	_ = first.cmd.Wait()
+
+	address := netip.MustParseAddrPort(strings.TrimPrefix(first.API[0], "http://"))
+	ctx, stop := context.WithCancel(t.Context())
+	var neighbour sync.WaitGroup
+	defer neighbour.Wait()
+	defer stop()
+	neighbour.Go(func() { // does what ports.Reserve would, if it always drew this port
+		for port := int(address.Port()); wait.Sleep(ctx, time.Millisecond); {
+			if held, err := ports.Hold(ctx, port, 1); err == nil {
+				if ports.Check("127.0.0.1", port, 1) == nil {
+					t.Error("a neighbour could have had the port")
+					stop()
+				}
+				held.Release()
+			}
+		}
+	})
+	sh.up("--workers", "0", "--listen", address.String())
 }
 
 func TestArgvStartsANodeAgainFromAnywhere(t *testing.T) {

@@ -122,8 +122,8 @@ func lockFile(ctx context.Context, path string, patience time.Duration) (*os.Fil
 	}
 }
 
-// claimDir makes dir ours alone, with no node of an earlier run alive in it.
-func claimDir(ctx context.Context, dir string, log *slog.Logger) (*os.File, error) {
+// claimDir keeps other supervisors out of dir. Nodes of an earlier run may still be alive in it.
+func claimDir(ctx context.Context, dir string) (*os.File, error) {
 	for _, sub := range []string{"nodes", "logs", "run"} {
 		if err := os.MkdirAll(filepath.Join(dir, sub), 0o700); err != nil {
 			return nil, err
@@ -136,10 +136,7 @@ func claimDir(ctx context.Context, dir string, log *slog.Logger) (*os.File, erro
 	if err != nil {
 		return nil, err
 	}
-	if err = os.Remove(infoPath(dir)); err == nil || errors.Is(err, os.ErrNotExist) {
-		err = endLeftovers(ctx, filepath.Join(dir, "run"), log)
-	}
-	if err != nil {
+	if err := os.Remove(infoPath(dir)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		lock.Close()
 		return nil, err
 	}

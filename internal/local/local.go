@@ -58,7 +58,7 @@ type Config struct {
 type Cluster struct {
 	cfg          Config
 	lock         *os.File
-	ports        *ports.Reservation // nil if the user chose them
+	ports        *ports.Reservation
 	api          []string
 	coordinators []*node
 	workers      []*node
@@ -80,7 +80,7 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{cfg: cfg, changed: make(chan struct{}, 1), failed: make(chan error, 1), stopped: make(chan struct{})}
-	if c.lock, err = claimDir(ctx, cfg.Dir, cfg.Log); err != nil {
+	if c.lock, err = claimDir(ctx, cfg.Dir); err != nil {
 		return nil, err
 	}
 	if err := c.start(ctx); err != nil {
@@ -94,9 +94,11 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := settleIdentity(&c.cfg); err != nil {
 		return err
 	}
-	if err := c.plan(); err != nil {
+	host, err := c.claimPorts(ctx)
+	if err != nil {
 		return err
 	}
+	c.plan(host, c.ports.First)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {

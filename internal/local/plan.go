@@ -1,6 +1,7 @@
 package local
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os"
@@ -9,20 +10,21 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/ports"
 )
 
-const portsPerCoordinator = 4
+const (
+	portsPerCoordinator = 4
+	// Ports that another process holds for this long are in its use.
+	portsPatience = 5 * time.Second
+)
 
 // plan decides every node's name, address and command line.
-func (c *Cluster) plan() error {
+func (c *Cluster) plan(host string, first int) {
 	if c.cfg.StoreURL == "" {
 		c.cfg.StoreURL = folderStore(c.cfg.Dir)
-	}
-	host, first, err := c.choosePorts()
-	if err != nil {
-		return err
 	}
 	reachable := host
 	if host == "" || net.ParseIP(host).IsUnspecified() {
@@ -60,7 +62,6 @@ func (c *Cluster) plan() error {
 		n.yields = c.cfg.Workers > runtime.NumCPU()
 		c.workers = append(c.workers, n)
 	}
-	return nil
 }
 
 func (c *Cluster) newNode(role, name, rack string, flags []string) *node {
@@ -75,25 +76,40 @@ func (c *Cluster) newNode(role, name, rack string, flags []string) *node {
 	}
 }
 
-// choosePorts returns the start of a run of free ports. Checking a run that the
-// user chose matters too: another cluster there would answer our health checks.
-func (c *Cluster) choosePorts() (host string, first int, err error) {
+// claimPorts makes a run of free ports the cluster's. The nodes of an earlier run may be
+// on them, and are ended only once the ports are held, or a neighbour could slip in between.
+func (c *Cluster) claimPorts(ctx context.Context) (host string, err error) {
 	host, port, err := net.SplitHostPort(c.cfg.Listen)
+	first := 0
 	if err == nil {
 		first, err = strconv.Atoi(port)
 	}
 	if err != nil {
-		return "", 0, fmt.Errorf("%q is not an address like 127.0.0.1:7700", c.cfg.Listen)
+		return "", fmt.Errorf("%q is not an address like 127.0.0.1:7700", c.cfg.Listen)
 	}
 	count := c.cfg.Coordinators * portsPerCoordinator
+	taken := func(err error) error {
+		return fmt.Errorf("ports %d to %d are needed; free them, or choose others with --listen: %w", first, first+count-1, err)
+	}
+	if first == 0 {
+		if c.ports, err = ports.Reserve(host, count); err != nil {
+			return "", err
+		}
+	} else {
+		patience, cancel := context.WithTimeout(ctx, portsPatience)
+		defer cancel()
+		if c.ports, err = ports.Hold(patience, first, count); err != nil {
+			return "", taken(err)
+		}
+	}
+	if err := endLeftovers(ctx, filepath.Join(c.cfg.Dir, "run"), c.cfg.Log); err != nil {
+		return "", err
+	}
+	// Another cluster on ports that the user chose would answer our health checks.
 	if first != 0 {
 		if err := ports.Check(host, first, count); err != nil {
-			return "", 0, fmt.Errorf("ports %d to %d are needed; free them, or choose others with --listen: %w", first, first+count-1, err)
+			return "", taken(err)
 		}
-		return host, first, nil
 	}
-	if c.ports, err = ports.Reserve(host, count); err != nil {
-		return "", 0, err
-	}
-	return host, c.ports.First, nil
+	return host, nil
 }

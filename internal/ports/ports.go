@@ -11,12 +11,15 @@
 package ports
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"strconv"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/wait"
 )
 
 // Linux hands out ports from 32,768 by default, and some VM images from 16,384.
@@ -31,7 +34,7 @@ type Reservation struct {
 // Reserve finds count ports that are free on host. They are the caller's until Release.
 func Reserve(host string, count int) (r *Reservation, err error) {
 	for range 100 {
-		if r, err = reserveAt(host, low+rand.N(high-low), count); err == nil {
+		if r, err = reserveAt(host, low+rand.N(high-low-count), count); err == nil {
 			return r, nil
 		}
 	}
@@ -49,12 +52,33 @@ func reserveAt(host string, first, count int) (*Reservation, error) {
 	return r, nil
 }
 
-func (r *Reservation) add(host string, port int) error {
+// Hold keeps Reserve off ports that the caller has chosen, whether or not they are free yet.
+// It waits until ctx ends, since a Reserve that merely tries a port has it for a moment.
+func Hold(ctx context.Context, first, count int) (*Reservation, error) {
+	r := &Reservation{First: first}
+	for port := max(first, low); port < first+count && port < high; port++ {
+		for err := r.takeToken(port); err != nil; err = r.takeToken(port) {
+			if !wait.Sleep(ctx, time.Millisecond) {
+				r.Release()
+				return nil, err
+			}
+		}
+	}
+	return r, nil
+}
+
+func (r *Reservation) takeToken(port int) error {
 	token, err := net.ListenPacket("udp", address("127.0.0.1", port))
-	if err != nil {
+	if err == nil {
+		r.held = append(r.held, token)
+	}
+	return err
+}
+
+func (r *Reservation) add(host string, port int) error {
+	if err := r.takeToken(port); err != nil {
 		return err
 	}
-	r.held = append(r.held, token)
 	if err := Check(host, port, 1); err != nil {
 		return err
 	}
