@@ -23,6 +23,7 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/weburl"
@@ -129,7 +130,9 @@ func (c *Client) exchange(ctx context.Context, req Request, x *Exchange) error {
 
 // roundTrip uses conn, and then closes it or gives it to the pool.
 func (c *Client) roundTrip(ctx context.Context, conn *conn, deadline time.Time, req Request, x *Exchange) error {
-	stop := context.AfterFunc(ctx, conn.abort)
+	// Once, so that the call below waits for one that ctx has begun: a second Close would not.
+	abort := sync.OnceFunc(conn.abort)
+	stop := context.AfterFunc(ctx, abort)
 	if req.Disk != nil {
 		x.meter(ctx, req.Disk, conn, deadline)
 	}
@@ -141,7 +144,7 @@ func (c *Client) roundTrip(ctx context.Context, conn *conn, deadline time.Time, 
 	case reusable:
 		c.idle.put(conn, req.UserAgent)
 	case err != nil:
-		conn.abort()
+		abort()
 	default:
 		conn.close()
 	}

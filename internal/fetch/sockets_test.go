@@ -99,6 +99,41 @@ func TestARequestThatIsGivenUpIsNotLeftForTheSystemToDeliver(t *testing.T) {
 	}
 }
 
+// A slowCloser stands for a thread that loses its core in the middle of a close.
+// As with a socket, readers wake at once, and a second close does not wait for the first.
+type slowCloser struct {
+	net.Conn
+	closing, closed atomic.Bool
+}
+
+func (c *slowCloser) Close() error {
+	if c.closing.Swap(true) {
+		return net.ErrClosed
+	}
+	defer c.closed.Store(true)
+	defer time.Sleep(50 * time.Millisecond)
+	return c.Conn.Close()
+}
+
+// Whoever has the host next must not find the last request still on its way.
+func TestACancelledFetchEndsOnlyOnceItsSocketIsClosed(t *testing.T) {
+	ours, sites := net.Pipe()
+	socket := &slowCloser{Conn: ours}
+	client, err := fetch.NewClient(fetch.Config{Dial: func(context.Context, string, string) (net.Conn, error) { return socket, nil }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		defer cancel()
+		_, _ = http.ReadRequest(bufio.NewReader(sites))
+	}()
+	if _, err := client.Do(ctx, fetch.Request{URL: "http://a.test/", UserAgent: "test"}); !errors.Is(err, context.Canceled) || !socket.closed.Load() {
+		t.Errorf("the fetch ended with %v; its socket is closed: %v", err, socket.closed.Load())
+	}
+}
+
 // A reset that is lost is not sent again, so the site would go on with the request.
 func TestASiteThatHasTheRequestIsToldReliablyThatItWasGivenUp(t *testing.T) {
 	if runtime.GOOS != "linux" {
