@@ -19,7 +19,7 @@ const (
 	// maxTrust is how many times its reported demand a crawl can come to be given.
 	maxTrust = 4.0
 
-	// shunTime is how long a crawl stays off a borrower that could not serve it.
+	// shunTime is how long a crawl prefers any other borrower to one that could not serve it.
 	shunTime = 30 * time.Second
 
 	// A worker is short of CPU above hotCPU, and has enough again below coolCPU.
@@ -65,7 +65,7 @@ func (p *Planner) measure(now time.Time, elapsed float64) {
 		a.slack += (a.unused() - a.slack) * smoothing
 		a.dropUnusedLoans(now)
 		a.lacksConnections = a.isDrained()
-		a.reviseWant(now, rivalled)
+		a.reviseWant(now, elapsed, rivalled)
 		if rivalled && a.overBudget() {
 			a.want = min(a.want, a.busy+0.02) // It is prompt, so its ceiling leaves it room to recover.
 		}
@@ -85,11 +85,12 @@ func (a *account) partOn(w *worker) *part {
 	return nil
 }
 
-// unused returns the granted slots for which the crawl had no request.
+// unused returns the granted slots for which the crawl had no request. A borrower that
+// gets none at all while they queue at the holder is cut off, which says nothing of demand.
 func (a *account) unused() float64 {
 	var slots float64
 	for pt := range a.parts {
-		if pt.waiting < 0.3 {
+		if pt.waiting < 0.3 && (pt.busy > 0 || a.home.waiting < 0.7) {
 			slots += max(0, pt.booked-pt.busy)
 		}
 	}
@@ -134,7 +135,7 @@ func (a *account) backlogged() bool {
 // reviseWant corrects the reported demand, which is an estimate, by what the
 // crawl does with its slots. Small demands are believed: they are too bursty to
 // measure, and the slicers absorb their errors.
-func (a *account) reviseWant(now time.Time, rivalled bool) {
+func (a *account) reviseWant(now time.Time, elapsed float64, rivalled bool) {
 	tooMuch, plenty := 0.15*a.share, a.want+1
 	if a.trust != 1 {
 		// A want that is only our guess is given up more readily. On workers that it
@@ -143,12 +144,12 @@ func (a *account) reviseWant(now time.Time, rivalled bool) {
 	}
 	under := (rivalled || stalled(a.demand)) && a.share >= 2 && a.slack > tooMuch
 	over := a.share >= max(a.want, 1) && (a.busy > max(2, 1.1*a.want) || a.busy > plenty && a.backlogged())
-	// A slow crawl's use swings slowly.
-	doubt := now.Sub(a.doubted) - time.Duration(2*a.demand.LatencyS*float64(time.Second))
+	a.doubt += elapsed
+	doubt := a.doubt - 2*a.demand.LatencyS // A slow crawl's use swings slowly.
 	switch {
 	case !under && !over || now.Sub(a.since) < doubtTime || a.demand.Slots <= 0:
-		a.doubted = now
-	case over && doubt >= doubtTime/2:
+		a.doubt = 0
+	case over && doubt >= doubtTime.Seconds()/2:
 		// It may be owed these slots, so give them ever faster, but stop to check
 		// at the demand that it reports.
 		limit := maxTrust
@@ -159,10 +160,10 @@ func (a *account) reviseWant(now time.Time, rivalled bool) {
 			a.growth = 1.1
 		}
 		a.trust = min(limit, a.growth*max(a.inUse, a.want)/a.demand.Slots)
-		a.doubted, a.raised, a.growth = now, now, min(a.growth*a.growth, 8)
-	case under && doubt >= doubtTime:
+		a.doubt, a.raised, a.growth = 0, now, min(a.growth*a.growth, 8)
+	case under && doubt >= doubtTime.Seconds():
 		a.trust = min(a.trust, max(1, a.busy, a.inUse)/a.demand.Slots)
-		a.doubted, a.slack = now, 0
+		a.doubt, a.slack = 0, 0
 	}
 	if a.trust > 1 && (bottleneck(a.demand) == crawl.ByMaxSlots || a.busy < a.demand.Slots) {
 		a.trust = 1

@@ -172,23 +172,36 @@ func (p *Planner) addLoans(now time.Time, lenders []*account) {
 			roomy = append(roomy, w)
 		}
 	}
-	byRoom := descending(func(w *worker) float64 { return w.room })
 	slices.SortStableFunc(roomy, byRoom)
 	for _, a := range lenders {
-		for i := 0; i < len(roomy) && a.unmet > tolerance*a.target+negligible; {
-			w := roomy[i]
-			if !a.mayUse(w) || a.scorns(w.room) {
-				i++
-				continue
-			}
-			a.lend(now, w).book(a.unmet)
-			roomy = slices.Delete(roomy, i, i+1)
-			if w.room > negligible {
-				at, _ := slices.BinarySearchFunc(roomy, w, byRoom)
-				roomy = slices.Insert(roomy, at, w)
-			}
+		roomy = a.borrow(now, roomy, a.mayUse)
+		// A shun is only a preference. A few seconds in which the holder cannot be reached
+		// make all its borrowers look bad, and the crawl must not be left without any.
+		if len(a.shuns) > 0 {
+			roomy = a.borrow(now, roomy, func(w *worker) bool { return a.partOn(w) == nil })
 		}
 	}
+}
+
+func byRoom(a, b *worker) int { return cmp.Compare(b.room, a.room) }
+
+// borrow takes loans from those of the roomy workers that suit, and returns the
+// ones that have room left, still in order.
+func (a *account) borrow(now time.Time, roomy []*worker, suits func(*worker) bool) []*worker {
+	for i := 0; i < len(roomy) && a.unmet > tolerance*a.target+negligible; {
+		w := roomy[i]
+		if !suits(w) || a.scorns(w.room) {
+			i++
+			continue
+		}
+		a.lend(now, w).book(a.unmet)
+		roomy = slices.Delete(roomy, i, i+1)
+		if w.room > negligible {
+			at, _ := slices.BinarySearchFunc(roomy, w, byRoom)
+			roomy = slices.Insert(roomy, at, w)
+		}
+	}
+	return roomy
 }
 
 // scorns reports whether a sluggish crawl would rather go a little short than borrow so

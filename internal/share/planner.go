@@ -21,6 +21,10 @@ const (
 	// A new worker or a raised weight is planned for at once, unless the last plan
 	// is younger than minPlanGap.
 	minPlanGap = 100 * time.Millisecond
+
+	// One round of reports stands for at most maxElapsed seconds. After a longer pause it
+	// shows a cluster that is only just starting up again.
+	maxElapsed = 1.0
 )
 
 // A Planner divides the cluster's slots among crawls and lays the shares out as
@@ -79,7 +83,7 @@ type account struct {
 	trust   float64   // want as a multiple of demand
 	growth  float64   // of trust, if the crawl again uses more than it was thought to want
 	raised  time.Time // when trust last grew
-	doubted time.Time // since when its use has contradicted want
+	doubt   float64   // seconds for which its use has been seen to contradict want
 	share   float64
 	balance float64 // slot-seconds that it is owed for the recent past
 	target  float64 // its share, corrected by the balance
@@ -107,7 +111,7 @@ type part struct {
 	usedAt        time.Time
 }
 
-// A shun keeps a crawl off a borrower that could not use its grant.
+// A shun makes a borrower that could not use its grant the crawl's last choice.
 type shun struct {
 	worker *worker
 	until  time.Time
@@ -243,7 +247,7 @@ func (p *Planner) Plan(now time.Time) {
 		p.adoptGrants(now)
 		p.planned = now
 	}
-	elapsed := min(now.Sub(p.planned).Seconds(), 2)
+	elapsed := min(now.Sub(p.planned).Seconds(), maxElapsed)
 	p.planned = now
 	for _, w := range p.workers {
 		w.held = slices.DeleteFunc(w.held, func(a *account) bool { return a.gone || a.holder != w })
