@@ -28,8 +28,9 @@ type claim struct {
 	used    time.Duration
 	latency time.Duration
 
-	offers []offer // tickets that its agent has yet to collect
-	tag    instant // the host's time that it has had, divided by its weight
+	offers  []offer // tickets that its agent has yet to collect
+	tag     instant // the host's time that it has had, divided by its weight
+	account account
 
 	chartering bool // the gate means it to have the host on charter
 	chartered  bool // the table may believe that it has
@@ -84,6 +85,7 @@ func (g *Gate) update(at instant, c *claim, weight int, l limits, r *wire.GateRe
 	}
 	c.limits, c.weight, c.latency = l, weight, time.Duration(r.Latency)
 	c.chartered, c.chartering = r.Lent, c.chartering && r.Lent
+	ended := c.open - int(r.Open)
 	c.open, c.offers = int(r.Open), c.offers[:min(len(c.offers), int(r.Want))]
 	c.want = int(r.Want) - len(c.offers)
 
@@ -92,6 +94,9 @@ func (g *Gate) update(at instant, c *claim, weight int, l limits, r *wire.GateRe
 	// that this matters. They get a little extra, which heavier ones hardly miss.
 	const padding = 0.025
 	c.tag += time.Duration(float64(max(used-c.used, 0)) / (float64(weight) + padding))
+	if used > c.used {
+		c.account.charge(at, used-c.used, ended)
+	}
 	c.used = used
 
 	c.ends = c.ends[:0]

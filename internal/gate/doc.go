@@ -22,7 +22,9 @@
 // and its rests, and from then on the gate applies the rule, handing out one
 // ticket for each turn. Tickets go to newcomers first, and then to whoever has
 // had least of the host's time for its weight. They are given shortly before a
-// rest ends, so that the messages travel during the rest.
+// rest ends, so that the messages travel during the rest. Where the crawls' limits
+// differ, a connection may also be kept idle for one that is short of its part of
+// the host, if that costs only one that has had nearly all of its own.
 //
 // # Messages
 //

@@ -28,6 +28,8 @@ type rotation struct {
 	crowded bool         // it had several users when it was last settled
 	calmAt  instant      // when it may be chartered again
 
+	divideAt instant // when the parts are next worked out
+
 	announced  division
 	announceAt instant
 }
@@ -59,6 +61,9 @@ func (g *Gate) rotate(at instant, h *host) instant {
 		for _, c := range slices.Clone(h.busy) {
 			g.recall(c)
 		}
+	}
+	if len(h.asks) > 1 {
+		h.divide(at)
 	}
 	next := min(g.offerTickets(at, h), g.announce(at, h))
 	for _, c := range h.busy {
@@ -126,14 +131,17 @@ func (g *Gate) offerTickets(at instant, h *host) instant {
 			r.ready.put(&c.place, c.rank(r, l.delay))
 		}
 		c := r.ready.first()
-		if c.holder.session.silent {
-			g.park(c)
-			return at // the limits may have changed
-		}
 		// It may have been found ready for a connection that comes free later.
 		if free := g.free(c); free > begin {
 			h.waiting.put(&c.place, free)
 			continue
+		}
+		if c, begin = g.giveWay(c, begin); begin > at+lead {
+			return begin - lead
+		}
+		if c.holder.session.silent {
+			g.park(c)
+			return at // the limits may have changed
 		}
 		r.clock, r.begun = max(r.clock, c.tag), begin
 		c.want--
