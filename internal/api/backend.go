@@ -99,6 +99,8 @@ const OperatorTenant = "operator"
 type Caller struct {
 	Tenant   string `json:"tenant"`
 	Operator bool   `json:"operator" doc:"The operator sees every crawl, and has no tenant limits."`
+	// Order, unless empty, names the change to a crawl that is asked for. It is made only once.
+	Order string `json:"-"`
 }
 
 // Owns reports whether the caller may see and change a tenant's crawls.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 
@@ -21,9 +22,9 @@ func (s *server) addCrawlRoutes() {
 	add(s, route{id: "delete-crawl", method: http.MethodDelete, path: "/v1/crawls/{id}",
 		summary: "Delete a crawl that has ended, and its archive"}, s.deleteCrawl)
 	add(s, route{id: "suspend-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/suspend",
-		summary: "Stop fetching until the crawl is resumed"}, onCrawl(s.backend.SuspendCrawl))
+		summary: "Stop fetching until the crawl is resumed"}, onOrder("suspend", s.backend.SuspendCrawl))
 	add(s, route{id: "resume-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/resume",
-		summary: "Carry on with a suspended or paused crawl"}, onCrawl(s.backend.ResumeCrawl))
+		summary: "Carry on with a suspended or paused crawl"}, onOrder("resume", s.backend.ResumeCrawl))
 	add(s, route{id: "cancel-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/cancel",
 		summary: "End a crawl, and keep what it has saved"}, onCrawl(s.backend.CancelCrawl))
 	add(s, route{id: "list-partitions", method: http.MethodGet, path: "/v1/crawls/{id}/partitions",
@@ -39,6 +40,26 @@ func onCrawl(call func(context.Context, Caller, string) (Crawl, error)) func(con
 	return func(ctx context.Context, caller Caller, in *CrawlPath) (*reply[Crawl], error) {
 		c, err := call(ctx, caller, in.ID)
 		return replyWith(present(c), err)
+	}
+}
+
+// OrderInput is what the changes to a crawl that a later one can undo have in common.
+type OrderInput struct {
+	CrawlPath
+	Key string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a change with its key returns the crawl as it is, so a try that arrives late undoes nothing."`
+}
+
+// by names the change. Its content counts too, so that a key that is used again by mistake loses no change.
+func (in OrderInput) by(caller Caller, content string) Caller {
+	if in.Key != "" {
+		caller.Order = in.Key + "\x00" + content
+	}
+	return caller
+}
+
+func onOrder(verb string, call func(context.Context, Caller, string) (Crawl, error)) func(context.Context, Caller, *OrderInput) (*reply[Crawl], error) {
+	return func(ctx context.Context, caller Caller, in *OrderInput) (*reply[Crawl], error) {
+		return onCrawl(call)(ctx, in.by(caller, verb), &in.CrawlPath)
 	}
 }
 
@@ -113,7 +134,7 @@ func textBytes(lists ...[]string) (n int) {
 }
 
 type updateCrawlInput struct {
-	CrawlPath
+	OrderInput
 	Body CrawlPatch
 }
 
@@ -121,7 +142,11 @@ func (s *server) updateCrawl(ctx context.Context, caller Caller, in *updateCrawl
 	if err := in.Body.check(); err != nil {
 		return nil, err
 	}
-	c, err := s.backend.UpdateCrawl(ctx, caller, in.ID, func(spec *crawl.Spec) error {
+	content, err := json.Marshal(in.Body)
+	if err != nil {
+		return nil, err
+	}
+	c, err := s.backend.UpdateCrawl(ctx, in.by(caller, string(content)), in.ID, func(spec *crawl.Spec) error {
 		in.Body.applyTo(spec)
 		return nil
 	})

@@ -2,7 +2,7 @@
 //
 // Any coordinator answers any request, so a call that gets no answer, or a 503,
 // is made again at the next one. That is safe because every call is idempotent:
-// a new crawl carries an Idempotency-Key that is chosen once for all its tries.
+// a new crawl, or a change to one, carries an Idempotency-Key that is chosen once for all its tries.
 // A refusal (429) is an answer, and is left to the caller.
 package client
 
@@ -222,6 +222,8 @@ func crawlPath(id string) string    { return "/v1/crawls/" + url.PathEscape(id) 
 func tenantPath(name string) string { return "/v1/tenants/" + url.PathEscape(name) }
 func hostPath(host string) string   { return "/v1/hosts/" + url.PathEscape(host) }
 
+func newKey() http.Header { return http.Header{"Idempotency-Key": {rand.Text()}} }
+
 // Health returns nil once a coordinator can serve.
 func (c *Client) Health(ctx context.Context) error {
 	_, err := get[api.Health](ctx, c, "/healthz")
@@ -235,8 +237,7 @@ func (c *Client) Cluster(ctx context.Context) (api.Cluster, error) {
 
 // CreateCrawl submits one crawl, however many tries that takes.
 func (c *Client) CreateCrawl(ctx context.Context, r api.CrawlRequest) (api.Crawl, error) {
-	header := http.Header{"Idempotency-Key": {rand.Text()}}
-	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: "/v1/crawls", header: header, body: r})
+	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: "/v1/crawls", header: newKey(), body: r})
 }
 
 // Crawl returns a crawl and its progress.
@@ -257,17 +258,17 @@ func (c *Client) ListCrawls(ctx context.Context, q api.CrawlQuery) (api.CrawlPag
 
 // UpdateCrawl changes a crawl, also while it runs.
 func (c *Client) UpdateCrawl(ctx context.Context, id string, patch api.CrawlPatch) (api.Crawl, error) {
-	return call[api.Crawl](ctx, c, request{method: http.MethodPatch, path: crawlPath(id), body: patch})
+	return call[api.Crawl](ctx, c, request{method: http.MethodPatch, path: crawlPath(id), header: newKey(), body: patch})
 }
 
 // SuspendCrawl stops a crawl's fetching until it is resumed.
 func (c *Client) SuspendCrawl(ctx context.Context, id string) (api.Crawl, error) {
-	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/suspend"})
+	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/suspend", header: newKey()})
 }
 
 // ResumeCrawl carries on with a suspended or paused crawl.
 func (c *Client) ResumeCrawl(ctx context.Context, id string) (api.Crawl, error) {
-	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/resume"})
+	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/resume", header: newKey()})
 }
 
 // CancelCrawl ends a crawl, and keeps what it has saved.

@@ -168,7 +168,7 @@ func (b backend) ListCrawls(ctx context.Context, caller api.Caller, query api.Cr
 func (b backend) change(ctx context.Context, caller api.Caller, id string, do func(context.Context, string) (ledger.Crawl, error)) (api.Crawl, error) {
 	c, err := b.owned(ctx, caller, id)
 	if err == nil {
-		c, err = changeUnended(ctx, c, do)
+		c, err = changeUnended(ledger.Once(ctx, caller.Order), c, do)
 	}
 	return b.answer(c, err)
 }

@@ -104,10 +104,18 @@ func (s *submission) decide(a *admission) error {
 func (l *Ledger) Resume(ctx context.Context, id string) (Crawl, error) {
 	err := l.apply(ctx, &applicant{subject: id, decide: func(a *admission) error {
 		c, err := a.unended(id)
-		if err != nil || c.state() == crawl.Running || c.state() == crawl.Queued {
+		if err != nil {
 			return err
 		}
-		return a.enter(id, proto.CloneOf(c.record), copyHead(c.head))
+		stopped := c.state() != crawl.Running && c.state() != crawl.Queued
+		switch record := c.order(ctx, stopped); {
+		case record == nil:
+		case stopped:
+			return a.enter(id, record, copyHead(c.head))
+		default:
+			a.putCrawl(id, record, c.head)
+		}
+		return nil
 	}})
 	if err != nil {
 		return Crawl{}, err

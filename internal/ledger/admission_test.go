@@ -153,6 +153,26 @@ func TestIdempotencyKeyMakesOneCrawl(t *testing.T) {
 	})
 }
 
+func TestChangeWithAKeyIsMadeOnceAndTheKeysAreBounded(t *testing.T) {
+	simulate(t, options{maxRunning: 100}, func(c *cluster) {
+		id := must(c.ledgers[0].Submit(c.ctx, "library", newSpec(), "")).ID
+		c.setFaults(ledgertest.Faults{Delay: 5 * time.Millisecond, LostRate: 0.2})
+		const changes = 100
+		for change := range changes {
+			var tries sync.WaitGroup
+			for _, l := range c.ledgers {
+				tries.Go(func() {
+					must(l.Edit(ledger.Once(c.ctx, fmt.Sprint(change)), id, func(s *crawl.Spec) error { s.Weight++; return nil }))
+				})
+			}
+			tries.Wait()
+		}
+		if got := must(c.ledgers[0].Crawl(c.ctx, id)); got.Spec.Weight != newSpec().Weight+changes || len(got.Record.Orders) != 64 {
+			c.Errorf("weight %d, with %d keys", got.Spec.Weight, len(got.Record.Orders))
+		}
+	})
+}
+
 func TestNewBoundsReachRunningCrawls(t *testing.T) {
 	simulate(t, options{}, func(c *cluster) {
 		w := c.join("w1")

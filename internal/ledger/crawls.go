@@ -111,6 +111,10 @@ func (l *Ledger) Edit(ctx context.Context, id string, edit func(*crawl.Spec) err
 		if err != nil {
 			return err
 		}
+		record := c.order(ctx, true)
+		if record == nil {
+			return nil
+		}
 		var spec crawl.Spec // a deep copy
 		if err := json.Unmarshal(c.record.Spec, &spec); err != nil {
 			return err
@@ -127,7 +131,6 @@ func (l *Ledger) Edit(ctx context.Context, id string, edit func(*crawl.Spec) err
 		if saved := c.head.Position.GetSaved(); spec.Limits.MaxPages != nil && *spec.Limits.MaxPages < saved {
 			return &BoundError{"limits.max_pages", fmt.Sprintf("%d pages are saved already", saved)}
 		}
-		record := proto.CloneOf(c.record)
 		record.Spec = t.encodeSpec(spec)
 		if err := t.checkRoom(record.Tenant); err != nil && len(record.Spec) > len(c.record.Spec) {
 			return err
@@ -151,12 +154,13 @@ func (t *tx) encodeSpec(spec crawl.Spec) []byte {
 func (l *Ledger) Suspend(ctx context.Context, id string) (Crawl, error) {
 	return l.updateCrawl(ctx, id, func(t *tx) error {
 		c, err := t.unended(id)
-		if err != nil || c.state() == crawl.Suspended {
+		if err != nil {
 			return err
 		}
-		record := proto.CloneOf(c.record)
-		record.State, record.Reason = string(crawl.Suspended), ""
-		t.putCrawl(id, record, c.head)
+		if record := c.order(ctx, c.state() != crawl.Suspended); record != nil {
+			record.State, record.Reason = string(crawl.Suspended), ""
+			t.putCrawl(id, record, c.head)
+		}
 		return nil
 	})
 }

@@ -34,7 +34,8 @@ type CrawlRecord struct {
 	Finished      int64                  `protobuf:"varint,8,opt,name=finished,proto3" json:"finished,omitempty"`
 	Round         int64                  `protobuf:"varint,9,opt,name=round,proto3" json:"round,omitempty"` // of the queue, in which each tenant has one crawl a round
 	Queued        int64                  `protobuf:"varint,10,opt,name=queued,proto3" json:"queued,omitempty"`
-	Request       string                 `protobuf:"bytes,11,opt,name=request,proto3" json:"request,omitempty"` // the digest of its idempotency key, if it had one
+	Request       string                 `protobuf:"bytes,11,opt,name=request,proto3" json:"request,omitempty"`        // the digest of its idempotency key, if it had one
+	Orders        []uint64               `protobuf:"fixed64,12,rep,packed,name=orders,proto3" json:"orders,omitempty"` // digests of the idempotency keys of its latest changes
 	Suspicion     *Suspicion             `protobuf:"bytes,20,opt,name=suspicion,proto3" json:"suspicion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -145,6 +146,13 @@ func (x *CrawlRecord) GetRequest() string {
 		return x.Request
 	}
 	return ""
+}
+
+func (x *CrawlRecord) GetOrders() []uint64 {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
 }
 
 func (x *CrawlRecord) GetSuspicion() *Suspicion {
@@ -911,7 +919,7 @@ var File_records_proto protoreflect.FileDescriptor
 const file_records_proto_rawDesc = "" +
 	"\n" +
 	"\rrecords.proto\x12\tfairshare\x1a\n" +
-	"head.proto\x1a\fledger.proto\"\xcd\x02\n" +
+	"head.proto\x1a\fledger.proto\"\xe5\x02\n" +
 	"\vCrawlRecord\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -924,7 +932,8 @@ const file_records_proto_rawDesc = "" +
 	"\x05round\x18\t \x01(\x03R\x05round\x12\x16\n" +
 	"\x06queued\x18\n" +
 	" \x01(\x03R\x06queued\x12\x18\n" +
-	"\arequest\x18\v \x01(\tR\arequest\x122\n" +
+	"\arequest\x18\v \x01(\tR\arequest\x12\x16\n" +
+	"\x06orders\x18\f \x03(\x06R\x06orders\x122\n" +
 	"\tsuspicion\x18\x14 \x01(\v2\x14.fairshare.SuspicionR\tsuspicion\"K\n" +
 	"\tSuspicion\x12\x18\n" +
 	"\astrikes\x18\x01 \x01(\x05R\astrikes\x12\x0e\n" +

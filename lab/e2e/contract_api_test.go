@@ -17,7 +17,7 @@ func TestContractOfTheAPI(t *testing.T) {
 	t.Parallel()
 	d := deploy(t, program(t), t.TempDir(), newInternet(t), "--coordinators", "3", "--workers", "2")
 	together(t, d.operator, map[string]func(user){
-		"tokens": tokens, "defaults": defaults, "invalid requests": invalidRequests, "idempotency": idempotency,
+		"tokens": tokens, "defaults": defaults, "invalid requests": invalidRequests, "idempotency": idempotency, "late orders": lateOrders,
 		"other tenants": otherTenants, "listing": listing, "queue": queue, "tenant limits": tenantLimits,
 		"suspend, resume, cancel": steering, "patch": patching, "patch exclude": patchingExclude,
 		"max_pages": maxPages, "max_frontier": maxFrontier, "max_slots": maxSlots, "host settings": hostSettings, "outputs": outputs,
@@ -122,6 +122,27 @@ func idempotency(u user) {
 	owner.call(201, "POST", "/v1/crawls", body, "Idempotency-Key", "k").has(u.T, "id", j.id, "state", "finished")
 	owner.call(200, "GET", "/v1/crawls", "").has(u.T, "crawls.#", 1)
 	u.tenant("namesake", "").call(201, "POST", "/v1/crawls", body, "Idempotency-Key", "k").has(u.T, "tenant", "namesake")
+}
+
+// A try that was given up arrives after later orders.
+func lateOrders(u user) {
+	j, finish := u.lasting("late-orders.test")
+	defer finish()
+	order := func(method, suffix, body, key string) reply {
+		return u.call(200, method, "/v1/crawls/"+j.id+suffix, body, "Idempotency-Key", key)
+	}
+	order("PATCH", "", `{"weight": 2}`, "a").has(u.T, "weight", 2)
+	order("PATCH", "", `{"weight": 3}`, "b").has(u.T, "weight", 3)
+	order("PATCH", "", `{"weight": 2}`, "a").has(u.T, "weight", 3)
+	order("PATCH", "", `{"weight": 4}`, "a").has(u.T, "weight", 4) // another change, whatever its key
+
+	order("POST", "/resume", "", "c").has(u.T, "state", "running") // it had nothing to do
+	order("POST", "/suspend", "", "d").has(u.T, "state", "suspended")
+	order("POST", "/resume", "", "c").has(u.T, "state", "suspended")
+	order("POST", "/suspend", "", "e").has(u.T, "state", "suspended")
+	order("POST", "/resume", "", "f").has(u.T, "state", "running")
+	order("POST", "/suspend", "", "d").has(u.T, "state", "running")
+	order("POST", "/suspend", "", "e").has(u.T, "state", "running")
 }
 
 func otherTenants(u user) {

@@ -287,6 +287,7 @@ func (c *crawl) act(ctx context.Context, action workload.Action) bool {
 		r = c.request(action.Do, http.MethodPatch, "")
 		r.body = patchOf(action)
 	}
+	r.key = fmt.Sprint(rand.Uint64()) // or a try that we gave up could arrive late, and undo the next action
 	var view crawlView
 	sent := c.driver.now()
 	a := c.driver.persist(ctx, r, &view)
