@@ -110,7 +110,7 @@ func (w *Workload) Plan() ([]Crawl, error) {
 			if g.Sites > 0 {
 				siteNumber = popular(random, g.Sites)
 			}
-			siteName := fmt.Sprintf("%s%d-%d", g.Name, siteNumber, w.Seed)
+			siteName := fmt.Sprintf("%s%d-%d", cmp.Or(g.Pool, g.Name), siteNumber, w.Seed)
 			c := g.crawl(random)
 			c.Name, c.At = fmt.Sprintf("%s-%d", g.Name, i), at
 			c.Site = g.Site.draw(siteName, w.random("site "+siteName))

@@ -87,8 +87,10 @@ type Group struct {
 	Background bool `yaml:"background"`
 	// Sites, if set, is the size of a pool that the crawls choose from by Zipf's law.
 	// Otherwise each has a site of its own.
-	Sites int  `yaml:"sites"`
-	Site  Site `yaml:"site"`
+	Sites int `yaml:"sites"`
+	// Pool, if set, names another group, whose sites it crawls. Both must give the same Site.
+	Pool string `yaml:"pool"`
+	Site Site   `yaml:"site"`
 
 	Weight         Range `yaml:"weight"`
 	Connections    Range `yaml:"connections"`
