@@ -2,15 +2,11 @@ package gate
 
 import (
 	"iter"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/wire"
 )
-
-// creditTurns is how many turns a crawl may make up for after an absence.
-const creditTurns = 4
 
 // A claim is the gate's view of one table's interest in one host.
 type claim struct {
@@ -62,11 +58,8 @@ func (c *claim) withdraw() {
 func (g *Gate) newClaim(t *holder, l limits, r *wire.GateReport) *claim {
 	h := g.host(r.Host)
 	g.arrivals++
-	c := &claim{holder: t, host: h, arrival: g.arrivals, limits: l, used: time.Duration(r.Used), chartering: r.Lent}
+	c := &claim{holder: t, host: h, arrival: g.arrivals, limits: l, used: time.Duration(r.Used), tag: h.clock, chartering: r.Lent}
 	c.place.owner = c
-	if h.rotation != nil {
-		c.tag = h.rotation.clock
-	}
 	t.claims[h.name] = c
 	h.claims++
 	// A charter from an earlier gate needs an order only if its cap may have changed.
@@ -89,15 +82,11 @@ func (g *Gate) update(at instant, c *claim, weight int, l limits, r *wire.GateRe
 	c.open, c.offers = int(r.Open), c.offers[:min(len(c.offers), int(r.Want))]
 	c.want = int(r.Want) - len(c.offers)
 
-	used := time.Duration(r.Used)
-	// A window can end just before a turn, and the lightest crawls have so few in one
-	// that this matters. They get a little extra, which heavier ones hardly miss.
-	const padding = 0.025
-	c.tag += time.Duration(float64(max(used-c.used, 0)) / (float64(weight) + padding))
-	if used > c.used {
-		c.account.charge(at, used-c.used, ended)
+	if used := time.Duration(r.Used) - c.used; used > 0 {
+		c.account.charge(at, used, ended)
+		c.charge(used, len(c.ends) == 0 && len(r.EndedAgo) > 0)
 	}
-	c.used = used
+	c.used = time.Duration(r.Used)
 
 	c.ends = c.ends[:0]
 	for _, ago := range r.EndedAgo {
@@ -208,19 +197,6 @@ func (g *Gate) afterLoss(c *claim) instant {
 		return max(g.lastLoss+c.limits.delay, l.at+min(c.limits.delay, maxLostRest))
 	}
 	return g.lastLoss + c.limits.delay
-}
-
-// rank orders the claims that are ready for a ticket: newcomers as they came,
-// and then the rest by where the middle of their next turn would fall on the
-// host's weighted clock. Ranking by its start would favour light crawls whenever
-// a rotation begins, and by its end heavy ones.
-func (c *claim) rank(r *rotation, delay time.Duration) instant {
-	turn := max(c.latency+delay, quantum) / time.Duration(c.weight)
-	c.tag = max(c.tag, r.clock-creditTurns*turn)
-	if !c.served() && c.out() == 0 {
-		return math.MinInt64 + instant(c.arrival)
-	}
-	return c.tag + time.Duration(c.out())*turn + turn/2
 }
 
 // order says what the gate wants of a claim, and counts its offers as given.

@@ -31,9 +31,10 @@ type request struct {
 
 type simCrawl struct {
 	Policy
-	hosts []string
-	pages int  // at each host
-	chain bool // each page reveals only the next
+	hosts  []string
+	pages  int  // at each host
+	chain  bool // each page reveals only the next
+	seeded bool // the page after robots.txt reveals all the others
 
 	throttled bool // it wants its hosts but takes no turn
 	starved   bool // it takes turns but gets no slot
@@ -118,7 +119,7 @@ func (h *holding) stopped() bool   { return h.worker.dead || h.closed }
 
 func (h *holding) announce(host string) {
 	urls := h.crawl.pages - h.crawl.fetched[host]
-	if _, read := h.crawlDelay[host]; h.crawl.chain || !read {
+	if _, read := h.crawlDelay[host]; h.crawl.chain || !read || h.crawl.seeded && h.crawl.fetched[host] < 2 {
 		urls = min(urls, 1)
 	}
 	if !h.stopped() {
@@ -152,6 +153,8 @@ func (h *holding) begin(turn *Turn) {
 	var wait time.Duration
 	if v.remote {
 		wait = h.between(0, 700*ms)
+	} else if h.late > 0 {
+		wait = h.between(0, h.late)
 	}
 	if d := h.crawlDelay[turn.Host]; d > turn.Delay { // the table had forgotten the host
 		h.table.SetCrawlDelay(h.time(), turn.Host, d)
@@ -216,7 +219,7 @@ func (h *holding) end(v *visit) {
 	host := v.turn.Host
 	h.visits = without(h.visits, v)
 	h.onTurns[host] -= v.turn.Requests - v.made
-	if h.crawl.chain {
+	if h.crawl.chain || h.crawl.seeded && h.crawl.fetched[host] == 2 {
 		h.after(parseTime, func() { h.announce(host) })
 	} else {
 		h.announce(host)

@@ -26,6 +26,8 @@ const (
 	// that a crawl with a tiny share still gets its turn in the end.
 	turnPatience = 500 * time.Millisecond
 	maxStrikes   = 3
+	// briskDelay is the longest delay beside which the wait for a slot matters.
+	briskDelay = 2 * time.Second
 	// penalty is how many times longer than it kept a host idle a table then stays away.
 	penalty = 4
 )
@@ -54,6 +56,7 @@ type entry struct {
 
 	chartered bool
 	idle      bool // it has neither URLs nor turns
+	inLine    bool // see Table.InLine
 	gone      bool // it is to be forgotten once the gate knows
 	untold    bool // see Agent.untold
 	posted    urgency
@@ -131,7 +134,26 @@ func (e *entry) settle(at instant) {
 	demand := e.demandAt(at, e.estimate())
 	t.demand += demand - e.demand
 	e.demand = demand
+	e.noteInLine(at)
 	e.enqueue(at)
+}
+
+func (e *entry) noteInLine(at instant) {
+	t := e.table
+	// One that is idle may only be parsing its last page.
+	inLine := !e.chartered && !e.gone && !t.closed && e.embargo <= at && e.limits().delay <= briskDelay
+	if inLine == e.inLine {
+		return
+	}
+	before := t.inLine > 0
+	if e.inLine = inLine; inLine {
+		t.inLine++
+	} else {
+		t.inLine--
+	}
+	if before != (t.inLine > 0) {
+		t.wake()
+	}
 }
 
 func (e *entry) enqueue(at instant) {
@@ -254,9 +276,7 @@ func (e *entry) begin(at instant) *Turn {
 		turn.overdue = turn.begin + turnPatience<<s.strikes
 		// Resting within a turn would idle a host that others could use sooner.
 		if length = 0; l.delay <= s.limits.delay {
-			// The wait for a slot, and the round trip that passes the host on, idle it too.
-			// So they must be a small part of the turn.
-			length = min(20*(s.slotWait+e.table.agent.roundTrip), s.longestTurn(e.table.weight))
+			length = e.sharedTurn(l)
 			turn.overdue += max(length-quantum, 0)
 			if l.delay < lead { // the doorbell and the call have no rest to hide in
 				length = max(length, quantum)
@@ -272,8 +292,17 @@ func (e *entry) begin(at instant) *Turn {
 	return turn
 }
 
-func (s *sharing) longestTurn(weight int) time.Duration {
-	return min(maxRound*time.Duration(weight)/time.Duration(max(s.weight, 1)), maxSharedTurn)
+// sharedTurn is the length that a turn on a ticket aims for. The wait for a slot, and the
+// round trip that passes the host on, idle the host, so they must be a small part of it.
+func (e *entry) sharedTurn(l limits) time.Duration {
+	s := e.shared
+	length := min(20*(s.slotWait+e.table.agent.roundTrip), maxSharedTurn)
+	// A crawl that has hardly begun, and may well finish, has no window to think of. If a
+	// queue shortened its turns too, the host would lose most time when it has least.
+	if s.used < maxSharedTurn && time.Duration(e.urls)*(e.estimate()+l.delay) <= length {
+		return length
+	}
+	return min(length, maxRound*time.Duration(e.table.weight)/time.Duration(max(s.weight, 1)))
 }
 
 // requests is how many fill a turn of the given length, while leaving URLs for

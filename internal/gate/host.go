@@ -26,6 +26,7 @@ type host struct {
 	busy    []*claim     // those that may be using it
 	waiting queue[claim] // those that want a ticket, by when their own rests allow one
 	rests   []rest
+	clock   instant // the highest tag that has been given a ticket; like the tags, it outlasts a rotation
 
 	rotation *rotation // nil unless it is shared
 	slow     *slowdown // nil unless the site has asked for one

@@ -22,7 +22,7 @@ const (
 // A rotation hands out the tickets of a shared host.
 type rotation struct {
 	ready   queue[claim] // those whose own rests allow a turn, by rank
-	clock   instant      // the highest tag that has been given a ticket
+	fair    instant      // the tag that all would have if the host could be divided without turns
 	begun   instant      // when the latest ticket begins
 	limits  limits       // under which the tickets that are out were given
 	crowded bool         // it had several users when it was last settled
@@ -128,7 +128,7 @@ func (g *Gate) offerTickets(at instant, h *host) instant {
 		}
 		for h.waiting.next() <= begin {
 			c := h.waiting.first()
-			r.ready.put(&c.place, c.rank(r, l.delay))
+			r.ready.put(&c.place, c.rank(l.delay))
 		}
 		c := r.ready.first()
 		// It may have been found ready for a connection that comes free later.
@@ -143,7 +143,7 @@ func (g *Gate) offerTickets(at instant, h *host) instant {
 			g.park(c)
 			return at // the limits may have changed
 		}
-		r.clock, r.begun = max(r.clock, c.tag), begin
+		h.clock, r.begun = max(h.clock, c.tag), begin
 		c.want--
 		c.offers = append(c.offers, offer{begin, begin + offerPatience})
 		g.file(c)
@@ -200,6 +200,12 @@ func (g *Gate) announce(at instant, h *host) instant {
 	r.announced, r.announceAt = current, at+announceEvery
 	for _, p := range slices.Concat(h.waiting, r.ready) {
 		g.post(p.owner)
+		if current.weight > old.weight {
+			p.owner.relieve(float64(old.weight) / float64(current.weight))
+			if p.in == &r.ready {
+				r.ready.put(p, p.owner.rank(r.limits.delay))
+			}
+		}
 	}
 	return never
 }

@@ -30,6 +30,7 @@ type simConfig struct {
 	oneWay  time.Duration // the longest that a message takes; default 1 ms
 	loss    float64       // of requests, replies and doorbells; as many requests are handled late
 	remote  float64       // the part of all turns that wait for a slot and hear late of a recall
+	late    time.Duration // the longest that any other turn takes to get its first request out
 	bug     bug
 }
 

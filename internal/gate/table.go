@@ -56,6 +56,7 @@ type Table struct {
 	entries  map[string]*entry
 	active   map[*entry]struct{} // those with a turn open
 	idle     int                 // those with neither URLs nor turns
+	inLine   int                 // those for which InLine is true
 	ticketed queue[entry]        // shared hosts, by their first ticket
 	warm     queue[entry]        // chartered hosts used lately, by when they are ready
 	cold     queue[entry]        // the other hosts that have URLs, likewise
@@ -128,6 +129,14 @@ func (t *Table) Next(now time.Time) (turn *Turn, next time.Time) {
 			return turn, time.Time{}
 		}
 	}
+}
+
+// InLine reports whether the crawl may be given a ticket at any moment. Every crawl
+// of that host then waits until this one has a slot, so one should be kept ready.
+func (t *Table) InLine() bool {
+	t.agent.mu.Lock()
+	defer t.agent.mu.Unlock()
+	return t.inLine > 0
 }
 
 // choose returns the queue to serve now or, if none is ready, the first that will

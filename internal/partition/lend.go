@@ -55,6 +55,9 @@ func (p *Partition) Lend(now time.Time) (*wire.Visit, *Terms, time.Time) {
 	return v, p.terms, next
 }
 
+// InLine reports whether the crawl waits for a turn at a host that others want too.
+func (p *Partition) InLine() bool { return p.table.InLine() }
+
 // throttled names the budget that the crawl has used up, if any.
 func (p *Partition) throttled() crawl.Bottleneck {
 	switch {

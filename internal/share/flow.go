@@ -107,6 +107,7 @@ type Flow struct {
 	rest        float64   // of its latest request
 	returns     []float64 // when its resting connections are expected back, earliest first
 	announced   float64   // when it has said that it will ask
+	standby     bool      // it may ask at any moment
 	punctuality float64   // the part of those that lately came on time
 	leeway      float64   // waiting that it can still afford, over all its connections
 	booked      float64   // when leeway last changed

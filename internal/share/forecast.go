@@ -65,6 +65,15 @@ func (s *Slicer) Announce(now time.Time, f *Flow, at time.Time) {
 	s.await(f)
 }
 
+// StandBy says whether the flow is in line at a shared host. Its turn comes at too short
+// notice for a slot to fall free, and the host idles until one does. So one slot is
+// kept for all such flows, on workers that are large enough to afford it.
+func (s *Slicer) StandBy(f *Flow, on bool) {
+	if f.standby = on && maxIdle*float64(s.slots) >= 1; f.standby {
+		s.await(f)
+	}
+}
+
 func (s *Slicer) await(f *Flow) {
 	if !slices.Contains(s.expected, f) {
 		s.expected = append(s.expected, f)
@@ -189,6 +198,7 @@ type forecast struct {
 	shortages []float64 // from shortages[i] on, more than i of them are needed
 	kept      int       // for overdrawn flows that are only finding their next page
 	tickets   int       // turns at shared hosts that are about to begin
+	standby   int       // 1 if some flow is in line at a shared host
 	expires   float64   // when a connection that it counts on will be late
 }
 
@@ -201,10 +211,13 @@ func (s *Slicer) forecast() forecast {
 	c := forecast{expires: math.Inf(1)}
 	s.expected = slices.DeleteFunc(s.expected, func(f *Flow) bool {
 		c.expires = min(c.expires, f.giveUp(s.now))
-		return len(f.returns) == 0 && f.announced == 0 || f.closed
+		return len(f.returns) == 0 && f.announced == 0 && !f.standby || f.closed
 	})
 	var resting int
 	for _, f := range s.expected {
+		if f.standby && f.prompt && len(f.running) == 0 {
+			c.standby = 1
+		}
 		switch {
 		case !s.awaited(f):
 		case !f.punctual():
@@ -219,7 +232,7 @@ func (s *Slicer) forecast() forecast {
 		}
 	}
 	c.tickets = min(c.tickets, 1+s.slots/8)
-	if resting >= len(s.freed) { // Those that run give a slot back before they need one.
+	if resting+c.standby >= len(s.freed) { // Those that run give a slot back before they need one.
 		c.shortages = s.shortages()
 	}
 	return c

@@ -312,6 +312,28 @@ func TestCrawlsOfOneHostTakeTurnsByWeightAmongGiants(t *testing.T) {
 	})
 }
 
+// A worker has a slot come free four times a second, and a ticket comes at 50 ms' notice.
+func TestSharedHostDoesNotWaitForSlotsAmongSlowGiants(t *testing.T) {
+	simulate(t, simConfig{workers: 12, slots: 64}, func(t *testing.T, s *sim) {
+		s.add(giant(10, 16))
+		s.run(60)
+		host := &simHost{name: "popular.test", connections: 1, delay: 0.1}
+		var crawls []*simCrawl
+		for i := range 12 {
+			crawls = append(crawls, s.addOnHost(host, 1+i%4, 0.042))
+		}
+		s.run(380)
+		var requests int
+		for _, c := range crawls {
+			requests += c.done
+		}
+		if busy := float64(requests) * 0.142 / 320; busy < 0.93 || host.breaches > 0 {
+			t.Errorf("the host was %.1f%% busy, with %d breaches of politeness", 100*busy, host.breaches)
+		}
+		s.judge(t, 70).mustBeFair(t)
+	})
+}
+
 func TestWorkersCarryOnWithoutALeader(t *testing.T) {
 	simulate(t, simConfig{workers: 4, slots: 32}, func(t *testing.T, s *sim) {
 		s.add(giant(3, 0.3))

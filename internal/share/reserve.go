@@ -78,9 +78,13 @@ func (s *Slicer) slotAt(c candidate, reserve reserve) float64 {
 	if c.rank < rankPrompt && latency > slowSeconds {
 		leave = max(leave, int(s.headroom))
 	}
+	free := len(s.freed)
+	if !f.prompt {
+		free -= reserve.standby
+	}
 	beyondRate := c.rank == rankSpare && float64(len(f.running)+1) > f.rate
 	switch {
-	case len(s.freed) <= leave || !reserve.spares(len(s.freed), until):
+	case free <= leave || !reserve.spares(free, until):
 		return reserve.expires
 	case c.rank < rankPrompt && latency > maxDrought && reserve.lastFrom > s.now:
 		return reserve.lastFrom

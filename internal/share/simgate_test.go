@@ -153,6 +153,7 @@ func (h *sharedHost) next() (turn, bool, float64) {
 	h.table.Want(h.time(), h.crawl.host.name, 1000)
 	t, again := h.table.Next(h.time())
 	h.tickAgent(h.agent)
+	h.crawl.holder.slicer.StandBy(h.crawl.flows[0].flow, h.table.InLine())
 	if t == nil {
 		return turn{}, false, max(0, simSeconds(again))
 	}

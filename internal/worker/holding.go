@@ -213,6 +213,7 @@ func (h *holding) feed(ctx context.Context, p *partition.Partition, applied *wir
 
 // startVisits returns when to try again if nothing wakes the flow before.
 func (h *holding) startVisits(p *partition.Partition) time.Time {
+	h.tenure.slots.standBy(h.flow.slots, p.InLine())
 	for h.flow.hungry() && h.tenure.permit.left() > 0 && h.informed() {
 		now := time.Now()
 		v, terms, next := p.Lend(now)

@@ -34,6 +34,7 @@ type slotFlow struct {
 	maxClaims atomic.Int32
 	// entitled, unless 0, is the slots that the crawl's weight is worth while they are short.
 	entitled atomic.Int32
+	standby  atomic.Bool // as the slicer was last told
 }
 
 // A claim is one request's wait for a slot, and then the slot.
@@ -99,6 +100,12 @@ func (s *slots) setWeight(f *slotFlow, weight int) {
 
 func (s *slots) announce(f *slotFlow, at time.Time) {
 	s.change(func(now time.Time) { s.slicer.Announce(now, f.Flow, at) })
+}
+
+func (s *slots) standBy(f *slotFlow, on bool) {
+	if f.standby.Swap(on) != on {
+		s.change(func(time.Time) { s.slicer.StandBy(f.Flow, f.standby.Load()) })
+	}
 }
 
 // swap gives up old, if it is not nil, and asks for a slot for the visit's
