@@ -117,7 +117,7 @@ func (s *server) listCrawls(ctx context.Context, caller Caller, in *listCrawlsIn
 		}
 		shown, size = append(shown, c), size+textBytes(c.Seeds, c.Scope.Include, c.Scope.Exclude)
 	}
-	return replyWith(CrawlPage{Crawls: shown, Next: page.Next}, err)
+	return replyWith(CrawlPage{Crawls: shown, Next: page.Next, Damaged: page.Damaged}, err)
 }
 
 // maxPageBytes ends a page early. A reply is encoded in memory, and 1,000 crawls

@@ -12,6 +12,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/harborlight/fairshare/internal/export"
+	"github.com/harborlight/fairshare/internal/pack"
 )
 
 const (
@@ -61,6 +62,9 @@ func (s *server) problemFor(operation string, err error) *huma.ErrorModel {
 		return newProblem(http.StatusInsufficientStorage, err.Error())
 	case errors.Is(err, ErrUnavailable):
 		return newProblem(http.StatusServiceUnavailable, err.Error())
+	case errors.Is(err, pack.ErrDamaged):
+		s.log.Warn("an API call met damaged data", "operation", operation, "error", err)
+		return newProblem(http.StatusServiceUnavailable, "some of this crawl's data in the store is damaged; tell the operator")
 	case !errors.Is(err, context.Canceled):
 		s.log.Warn("an API call failed", "operation", operation, "error", err)
 	}

@@ -38,8 +38,9 @@ type Standing struct {
 
 // CrawlPage is one page of a list of crawls.
 type CrawlPage struct {
-	Crawls []Crawl `json:"crawls" nullable:"false"`
-	Next   *string `json:"next" doc:"The cursor of the next page, or null after the last."`
+	Crawls  []Crawl  `json:"crawls" nullable:"false"`
+	Next    *string  `json:"next" doc:"The cursor of the next page, or null after the last."`
+	Damaged []string `json:"damaged,omitzero" doc:"The ids of crawls that belong on this page, but whose records in the store cannot be read."`
 }
 
 // Partition says who holds a crawl's frontier.

@@ -36,6 +36,7 @@ func listCommand() *cobra.Command {
 			}
 			page, err := c.ListCrawls(ctx, query)
 			all.Crawls, all.Next = append(all.Crawls, page.Crawls...), page.Next
+			all.Damaged = append(all.Damaged, page.Damaged...)
 			if err != nil || page.Next == nil || most != 0 && len(all.Crawls) >= most {
 				return all, err
 			}
@@ -43,6 +44,9 @@ func listCommand() *cobra.Command {
 		}
 	}, func(w io.Writer, page api.CrawlPage) {
 		showCrawls(w, page.Crawls)
+		for _, id := range page.Damaged {
+			fmt.Fprintf(w, "The record of %s is damaged. Tell the operator.\n", id)
+		}
 		if page.Next != nil {
 			row(w, "There are more; --limit 0 lists all.")
 		}

@@ -158,11 +158,23 @@ func (b backend) ListCrawls(ctx context.Context, caller api.Caller, query api.Cr
 		query.Tenant = caller.Tenant
 	}
 	crawls, next, err := b.catalog().Crawls(ctx, ledger.Query{Tenant: query.Tenant, State: query.State, Before: query.Cursor, Limit: query.Limit})
-	page := api.CrawlPage{Crawls: make([]api.Crawl, len(crawls)), Next: optional(next)}
-	for i, c := range crawls {
-		page.Crawls[i] = b.describe(c)
+	page := api.CrawlPage{Crawls: make([]api.Crawl, 0, len(crawls)), Next: optional(next)}
+	for _, c := range crawls {
+		if b.damaged(c) {
+			page.Damaged = append(page.Damaged, c.ID)
+		} else {
+			page.Crawls = append(page.Crawls, b.describe(c))
+		}
 	}
 	return page, public(err)
+}
+
+// damaged tells the operator of a listed crawl of which only the id is known.
+func (b backend) damaged(c ledger.Crawl) bool {
+	if c.Record == nil {
+		b.parts.Log.Warn("a list lacks an ended crawl, as its record in the store is damaged", "crawl", c.ID)
+	}
+	return c.Record == nil
 }
 
 func (b backend) change(ctx context.Context, caller api.Caller, id string, do func(context.Context, string) (ledger.Crawl, error)) (api.Crawl, error) {

@@ -49,7 +49,9 @@ func (b backend) SealedFiles(ctx context.Context, caller api.Caller, id string) 
 	for {
 		crawls, next, err := b.catalog().Crawls(ctx, query)
 		for _, c := range crawls {
-			add(c)
+			if !b.damaged(c) {
+				add(c)
+			}
 		}
 		if query.Before = next; err != nil || next == "" {
 			return files, public(err)

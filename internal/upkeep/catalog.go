@@ -115,6 +115,9 @@ func decode(id string, data []byte) (ledger.Crawl, error) {
 	if proto.Unmarshal(data, &retired) != nil || json.Unmarshal(retired.Record.GetSpec(), &spec) != nil {
 		return ledger.Crawl{}, errDamaged(id)
 	}
+	if retired.Head.GetPartition() != id { // a sound record under another's name
+		return ledger.Crawl{}, errDamaged(id)
+	}
 	spec.Seeds = retired.Seeds
 	return ledger.Crawl{ID: id, Record: retired.Record, Spec: spec, Head: retired.Head, Files: retired.Files}, nil
 }
@@ -138,6 +141,7 @@ func (c Catalog) Crawl(ctx context.Context, id string) (ledger.Crawl, error) {
 
 // Crawls returns the newest that match, and a value for Query.Before if there may be more.
 // It looks in the order in which a crawl moves, so it may find one twice, but never misses it.
+// Of a crawl whose record is damaged it returns only the ID, so that one cannot hide all others.
 func (c Catalog) Crawls(ctx context.Context, query ledger.Query) (page []ledger.Crawl, next string, err error) {
 	live, more, err := c.Ledger.Crawls(ctx, query)
 	if err != nil {
@@ -173,8 +177,12 @@ func (c Catalog) Crawls(ctx context.Context, query ledger.Query) (page []ledger.
 			}
 		default:
 			reads.do(func(ctx context.Context) (err error) {
-				if page[i], err = c.get(ctx, id, stored[id]); errors.Is(err, ledger.ErrNoCrawl) {
+				switch page[i], err = c.get(ctx, id, stored[id]); {
+				case errors.Is(err, ledger.ErrNoCrawl):
 					return nil // deleted meanwhile
+				case errors.Is(err, pack.ErrDamaged):
+					page[i].ID = id
+					return nil
 				}
 				return err
 			})
