@@ -20,6 +20,12 @@ more for a minute. If two of them do not overlap, its patience is twice the long
 The figures are from a simulated clock, with 20 workers, 40 crawls, and a wait of 6 to 18 s beginning somewhere every 4 s:
 `go test ./internal/coordinator -run Swamped`. We did not swamp a real Ceph again to confirm them.
 
+## One worker whose store is very slow
+The check on separate VMs found the opposite case. Two workers' calls took 12 s each. They were barred after 10.5 s, rightly, and trusted again 2 s later, as
+their first calls ended. Being empty, one was given 19 crawls of healthy workers, which it could not read, and lost them 11 s later.
+Probation at the leader would not do: a barred worker has no calls to make, and so looks well. So the worker does not count a call of 8 s or more as a
+success, and goes on probing until one is quick.
+
 ## What it costs
 The first waits still cause moves, before the pattern shows. A worker that is really cut off from a swamped store keeps its partitions for up to a
 minute, and not 10 s. So does one whose cut follows two other, separate cuts within a minute. That costs its crawls time, and no page.

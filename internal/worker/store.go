@@ -14,8 +14,13 @@ import (
 	"github.com/harborlight/fairshare/internal/wait"
 )
 
-// After storeDoubt without a success, a worker tests the store itself.
-const storeDoubt = 2 * time.Second
+const (
+	// After storeDoubt without a success, a worker tests the store itself.
+	storeDoubt = 2 * time.Second
+	// A call that took tooSlow, a little less than the leader bears, is no sign of health. Or a worker
+	// that lost its crawls for one such call would get others after it, and lose them to the next.
+	tooSlow = 8 * time.Second
+)
 
 var errNoAnswer = errors.New("no answer yet")
 
@@ -27,7 +32,7 @@ type watchedStore struct {
 	fullAt         atomic.Pointer[time.Time] // when an upload last found no room
 }
 
-// A streak is the calls of one kind since the last that succeeded.
+// A streak is the calls of one kind since the last that succeeded in good time.
 type streak struct {
 	mu      sync.Mutex
 	since   time.Time // of the first
@@ -35,9 +40,10 @@ type streak struct {
 }
 
 func (s *streak) watch(ctx context.Context, call func() error) error {
+	began := time.Now()
 	s.mu.Lock()
 	if s.since.IsZero() {
-		s.since = time.Now()
+		s.since = began
 	}
 	s.mu.Unlock()
 
@@ -45,9 +51,10 @@ func (s *streak) watch(ctx context.Context, call func() error) error {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err == nil || errors.Is(err, store.ErrNotFound) {
+	switch answered := err == nil || errors.Is(err, store.ErrNotFound); {
+	case answered && time.Since(began) < tooSlow:
 		s.since, s.lastErr = time.Time{}, nil
-	} else if ctx.Err() == nil {
+	case !answered && ctx.Err() == nil:
 		s.lastErr = err
 	}
 	return err
