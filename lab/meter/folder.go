@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"net/http/httputil"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -34,7 +35,7 @@ func (f *folder) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case name == "" || r.URL.RawQuery != "":
 		fail(w, http.StatusNotImplemented, "NotImplemented")
 	case r.Method == http.MethodPut:
-		err = f.put(path, r.Body)
+		err = f.put(path, contentOf(r))
 	case r.Method == http.MethodDelete:
 		if err = os.Remove(path); err == nil || errors.Is(err, fs.ErrNotExist) {
 			w.WriteHeader(http.StatusNoContent)
@@ -53,6 +54,14 @@ func (f *folder) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func fail(w http.ResponseWriter, status int, code string) {
 	w.WriteHeader(status)
 	io.WriteString(w, "<Error><Code>"+code+"</Code></Error>")
+}
+
+// contentOf undoes the signed chunks in which S3 clients send large objects. They are framed like HTTP's.
+func contentOf(r *http.Request) io.Reader {
+	if strings.HasPrefix(r.Header.Get("X-Amz-Content-Sha256"), "STREAMING-") {
+		return httputil.NewChunkedReader(r.Body)
+	}
+	return r.Body
 }
 
 func (f *folder) put(path string, content io.Reader) error {

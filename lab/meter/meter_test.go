@@ -55,6 +55,17 @@ func TestEveryRequestIsServedAndCounted(t *testing.T) {
 	}
 }
 
+func TestUploadInSignedChunksIsStoredWithoutThem(t *testing.T) {
+	m := start(t, "file://"+t.TempDir())
+	chunks := "3;chunk-signature=aa\r\nabc\r\n2;chunk-signature=bb\r\nde\r\n0;chunk-signature=cc\r\n\r\n"
+	put, got := httptest.NewRequest("PUT", "/folder/large", strings.NewReader(chunks)), httptest.NewRecorder()
+	put.Header.Set("X-Amz-Content-Sha256", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD")
+	m.serve(httptest.NewRecorder(), put)
+	if m.serve(got, httptest.NewRequest("GET", "/folder/large", nil)); got.Body.String() != "abcde" {
+		t.Errorf("stored %q", got.Body)
+	}
+}
+
 func TestRequestsBeyondTheLimitQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &Meter{store: http.NotFoundHandler(), limiter: rate.NewLimiter(100, 1), began: time.Now()}
