@@ -156,7 +156,7 @@ func (a *account) reviseWant(now time.Time, elapsed float64, rivalled bool) {
 		if a.trust < 1 {
 			limit = 1
 		}
-		if now.Sub(a.raised) > 2*doubtTime {
+		if now.Sub(a.raised).Seconds() > 2*(doubtTime.Seconds()+2*a.demand.LatencyS) {
 			a.growth = 1.1
 		}
 		a.trust = min(limit, a.growth*max(a.inUse, a.want)/a.demand.Slots)

@@ -229,6 +229,30 @@ func TestPoliteCrawlsAreGatheredToShareOneSlot(t *testing.T) {
 	}
 }
 
+func TestCrawlOfSlowSitesWinsBackItsDemandEverFaster(t *testing.T) {
+	p, now := plannerOf(600, "a"), 0.0
+	use := func(seconds, most float64) float64 {
+		c, _ := p.Standing("c")
+		rival, _ := p.Standing("rival")
+		for end := now + seconds; now < end; now += reportInterval {
+			slow := wants("c", 1, 300)
+			slow.LatencyS = 2.5
+			usage := holds("a", slow, wants("rival", 1, 1000))
+			usage.Flows = []*wire.FlowUsage{{Crawl: "c", Busy: min(most, c.Share), Waiting: min(1, most/300)}, {Crawl: "rival", Busy: rival.Share, Waiting: 1}}
+			round(p, now, usage)
+			c, _ = p.Standing("c")
+			rival, _ = p.Standing("rival")
+		}
+		return c.Share
+	}
+	if share := use(60, 15); share > 20 {
+		t.Fatalf("using 15 slots, it has a share of %.0f", share)
+	}
+	if share := use(60, 300); share < 290 {
+		t.Errorf("a minute after it could use 300 slots again, it has %.0f", share)
+	}
+}
+
 func TestCrawlGetsItsShareBackAfterAStall(t *testing.T) {
 	p := plannerOf(64, "a")
 	stalled := wants("c", 1, 50)
