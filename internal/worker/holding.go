@@ -178,6 +178,7 @@ func (h *holding) load(ctx context.Context, a *wire.Assignment) (p *partition.Pa
 func (h *holding) feed(ctx context.Context, p *partition.Partition, applied *wire.Assignment) error {
 	f := h.flow
 	h.tenure.slots.setWeight(f.slots, p.Terms().Spec.Weight)
+	defer h.tenure.slots.standBy(f.slots, false) // a borrowing may go on with the same flow
 	for leaving := false; ; {
 		a, successor := h.orders()
 		if a != applied {
