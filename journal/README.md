@@ -56,6 +56,7 @@ The `.proto` files keep the old names.
 | [Politeness through faults](gate-through-faults.md) | A new leader relearns who has which host, and assumes the worst of leases that were lost |
 | [Passing on a Retry-After](passing-on-a-retry-after.md) | Whoever sees one tells the gate, through any coordinator and without a lease; and what no system could promise |
 | [Waiting at a shared host](waiting-at-a-shared-host.md) | Connections are staggered where limits differ, and turns grow where messages are slow |
+| [Shares at a shared host](shares-at-a-shared-host.md) | A crawl that is ahead gives way to one with a longer delay; a slot is kept for the next turn; three ways in which one crawl starved |
 
 ## Keeping crawls apart
 | | decided |

@@ -35,7 +35,7 @@ at a load of about 20 and once 33. Figures are the worst crawl's share in five m
 Both new workloads had also passed at 0dd0886, with seed 41. No lab run failed any check but shares and turns.
 
 ## What broke
-- **Unequal delays at a shared host** ([open](waiting-at-a-shared-host.md#still-open-unequal-delays)). 3023e40 gives 72.4% with that seed, so it is old. Run for 315 s without
+- **Unequal delays at a shared host** ([since mended](shares-at-a-shared-host.md), as far as it can be). 3023e40 gives 72.4% with that seed, so it is old. Run for 315 s without
   faults, the crawl gets 72.0% of its share in five minutes.
 - **Eight slots are on the edge** of the promise of 90%.
 - **A file that landed after its crawl was retired** stayed, and failed a test of `upkeep` 3 times in about 235. After [the fix](retention.md#a-file-that-lands-after-retirement) it passed 100 of 100.

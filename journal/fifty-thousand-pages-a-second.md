@@ -55,7 +55,7 @@ reset. The longer rest then makes sense, and stays. Seed 26 had no such request,
 ## What is left
 - **A host that is nearly full overflows.** The favourite site of seed 26 was wanted by 255 crawls, for 86% of its time. Passing it from one
   crawl to the next took 156 ms on average, where the rest is 100. That makes over 100%, so its queue grew: stretch at shared hosts was 80
-  at p99, and a crawl of weight 1 got ten requests of 42 ms in five minutes, half its share. Longer turns would help the queue and delay newcomers.
+  at p99, and a crawl of weight 1 got ten requests of 42 ms in five minutes, half its share. [The causes were found later](shares-at-a-shared-host.md#a-nearly-full-host), and mostly mended.
 - **The leader uses 2.01 cores**, and the other coordinators 1.05. Its profile is flat: serving calls 27%, applying 10%, the store 10%, the
   scheduler 10%, the API 7%, Go's collector 5%, the planner 3%. Next would be to keep workers' renewals and commits away from it.
 - **A store that is slow for some makes the leader move crawls.** In the first run it took the partitions of workers that "cannot reach the store"

@@ -45,7 +45,7 @@ For a thousand such crawls, on simulated time:
 
 The price is that a newcomer waits for a longer turn to end, but only where messages are slow. `thousand` was not run again for this page.
 
-## Still open: unequal delays
+## Unequal delays
 The [last check](checked-last.md) ran `shared-host --seed 8113`, and it **failed**. At a host with two connections, a crawl of weight 3 with a delay of 67 ms made
-1,218 requests in 80 s, which is 74% of its due, and one of weight 2 with 22 ms made 1,598. The gate never leaves a connection idle, so the bolder crawl takes it
-just before the other is ready. Keeping it for the crawl that is behind, as the slicer does with slots, should mend that at a cost in the host's rate. It has not been built.
+1,218 requests in 80 s, which is 74% of its due, and one of weight 2 with 22 ms made 1,598. The gate never left a connection idle, so the bolder crawl took it
+just before the other was ready. It is [now kept](shares-at-a-shared-host.md) for the crawl that is behind, as the slicer does with slots.
