@@ -1,5 +1,5 @@
 about: crawls whose delay is lengthened again and again, for cuts between their holders and the leader that are made by other means
-# It fails for now: see ../../journal/checked-on-vms-last.md. End the last cut 10 s before the run ends.
+# See ../../journal/checked-on-vms-last.md. End the last cut 10 s before the run ends.
 seed: 311
 duration: 150s
 drain: 30s
