@@ -41,7 +41,7 @@ Both new workloads had also passed at 0dd0886, with seed 41. No lab run failed a
 - **A file that landed after its crawl was retired** stayed, and failed a test of `upkeep` 3 times in about 235. After [the fix](retention.md#a-file-that-lands-after-retirement) it passed 100 of 100.
 - **That fix's own test** failed 23 times in 300, as its one commit could be turned down. It now commits until there is something to seal (963a3d7), and passed 1,000 times.
 - **A `Put` made a vanished folder again**, empty, if that went between its write and its rename. The `Put` still failed. It showed twice on a busy disk; 01a2466 is the fix.
-- **`TestNodesOfAKilledUpDoNotWedgeTheNext` found a port taken**, once, while three suites and the seeds shared the machine. The cause was not found.
+- **`TestNodesOfAKilledUpDoNotWedgeTheNext` found a port taken**, once, while three suites and the seeds shared the machine. The cause was not found then; [a gap was found and closed later](ports-for-local-clusters.md#ports-that-the-user-chose-had-no-token).
 - **`repacked` could not be judged** at first: its slow crawls had finished, and a fault found no holder. They are now longer (d4f4a2a), and the seed is the same.
 - **The audit's recovery can be far too long.** It said 96 s in `garbage` for a crawl that kept its lease through a freeze of 2 s, since it waits for a page under the next one.
 

@@ -17,15 +17,17 @@ Only the last was built.
 It is `internal/ledger/quarantine.go`, and a small record in the head of a crawl that has lost a holder within the last minute.
 - A lost holder is one point, or four if it died within 2 s and no page was saved. Every 5 s under one holder halves the points.
 - From 16 points a crawl is a suspect. Of one worker's suspects only the worst sits out; of several that are alike, half.
-- That lasts 3 s, or twice as long as the holder lasted. It doubles when the crawl returns and is the only suspect again, and twice if that
-  death was worth four points. It stops at 10 minutes, and is stretched at random by up to a half.
+  The worst has the longest *streak* of four-point losses, or else most points. A holder that lasts 2 s ends a streak.
+- That lasts 3 s, or twice as long as the holder lasted. It doubles when the crawl returns alone and is the worst suspect again, and twice
+  if that death was worth four points. It stops at 10 minutes, and is stretched at random by up to a half.
+  It is then put off until no other quarantine of that worker ends within 3 s of it.
 - If its holder dies while it sits out, it is cleared and starts at once, unless another crawl there has just earned four points.
-  Even then, a death in its first 2 s takes back its last doubling, unless it has very few or many.
 - The ledger does not know who borrows. So a page that was out with two borrowers that fell silent is left to the holder.
 
 ## Measured
 The real ledger on a simulated clock, with workers that restart in 0.2 s, and 30 innocent crawls, half of which take 20 s to save a page.
-A *deadly* crawl kills in 50 ms; an *insidious* one saves a page, and kills after 3 s. Median (worst) of 60 runs:
+A *deadly* crawl kills in 50 ms; an *insidious* one saves a page, and kills after 3 s. Median (worst) of 60 runs,
+under the first rule, which had no streak and no spacing ([what changed](#several-culprits)):
 
     go test ./internal/ledger -run Quarantine -v -count 60
 
@@ -61,11 +63,44 @@ The check's own attack, on real processes (`FAIRSHARE_TEST_LONG=1 go test ./lab/
   on one worker never ended. A crawl with two points or more now starts only once a renewal is answered; an ordinary recovery does not wait.
 - **36 runs are enough.** In 75 more with two culprits on two workers, an innocent crawl sat out for over a minute four times: it had returned
   just before a culprit, with more points. Doubling only when nobody else is as sudden cured that, but the culprits then doubled too seldom
-  (up to 381 deaths). Now a later return stops the doubling, and deaths that go on take it back.
+  (up to 381 deaths). Then a later return stopped the doubling, and deaths that went on took it back. That only thinned the tail.
+
+## Several culprits
+With two culprits the test still failed now and then (3 of 2,160 runs on one worker): an innocent crawl sat out for over a minute.
+A trace of every verdict showed that the halving forgot its results.
+- A culprit that had sat out had *fewer* points than the innocent crawls that had been there for the other's deaths. So they all had to be
+  sent out, one or two to a death, before its turn came.
+- They then all returned within the same second as the culprits, so the next death told nothing, and it began again.
+- Living through a quiet spell took no points away.
+
+The search ended only by luck. Now the streak ranks, which a quiet spell ends, and the halves return 3 s apart. That is how a shared channel
+resolves collisions by splitting, and its cost is bounded. The taking back of doublings, and its two thresholds, could go.
+
+The same test with more habits put in its table, on one worker. Median (worst) of 40 runs, or of over 900 where there is a star:
+
+| culprits | deaths in ten minutes, before | after | an innocent crawl sat out, before | after |
+|---|---|---|---|---|
+| deadly | 13 (15) | 13 (14) | 11 s (20) | 14 s (21) |
+| two deadly | 61 (334)* | 21 (23)* | 19 s (80)* | 26 s (39)* |
+| two deadly, the second 7 s later | 76 (230) | 26 (29) | 24 s (46) | 40 s (50) |
+| three deadly | 147 (792) | 29 (32)* | 32 s (229) | 38 s (62)* |
+| five deadly | 616 (1,096) | 42 (47) | 290 s (381) | 60 s (81) |
+| two that kill after 1.5 s | 31 (216) | 21 (28) | 18 s (80) | 20 s (39) |
+| one that saves a page, and kills at 0.2 s | 963 (991) | 47 (65) | 233 s (243) | 9 s (32) |
+| a deadly and an insidious one | 1,227 (1,297) | 214 (230) | 206 s (215) | 316 s (426) |
+
+So the usual wait of the unluckiest crawl is a little longer, and the others work meanwhile. With two culprits on one to three workers
+none of 12,210 runs failed. Three variants lost:
+- **Ending a streak when a page is saved.** On real processes the culprit sometimes gets its one other page in, and the search began again:
+  up to 13 deaths in 36 runs.
+- **No alibi for a crawl with a streak, while there are other suspects.** It ends the deaths of the last row (46), but innocent crawls then
+  earn doublings: one sat out for 454 s, and the row above it went from 9 s to 67.
+- **Counting as a rival whoever began up to 2 s earlier.** Two culprits that kill after 1.5 s then kept each other from doubling (5 runs of 40).
 
 ## What it does not do
 - A crawl that needs more than 5 s to kill is never caught. Its neighbours work for that long between restarts.
-- Two culprits that both save pages, or need more than 2 s, can clear each other.
-- With two culprits, 1 of 900 runs on one to three workers still had an innocent crawl sit out for 98 s, and so failed the test, which allows 60.
+  This was looked at again, and stays. The ledger sees exactly the same when someone kills an innocent crawl's holder every 6 s. Only sending
+  the crawl out would tell them apart, and `TestKillsFromOutsideQuarantineNobody` forbids that. A longer half-life would only move the line.
+- A culprit that saves pages, or needs more than 2 s, clears any other culprit that sits out on its worker. With two, the deaths may then not end.
 - The culprit is never paused, so it costs a restart every 10 to 15 minutes until someone suspends it.
 - Whoever kills a crawl's holder 16 times in a row, each within 5 s, or 4 times before it can save a page, has it sit out.

@@ -6,6 +6,9 @@ package ledger
 // holder, but does nothing for a while. If it was the cause, the deaths stop until it
 // returns, and the next quarantine is longer. If they go on, it is cleared.
 //
+// Among many suspects the culprits are found by halving. Halves return one at a time, so
+// that each either ends in a sudden loss and is halved again, or lives and is done with.
+//
 // That needs no second worker, and never pauses a crawl, which would take proof.
 
 import (
@@ -30,14 +33,12 @@ const (
 	suddenPoints     = 4
 	quarantinePoints = 16
 
-	// A quarantine doubles whenever its crawl returns and is the only suspect again, and twice
-	// after a sudden loss.
+	// A quarantine doubles whenever its crawl returns alone and is the worst suspect again,
+	// and twice after a sudden loss.
 	firstQuarantine   = 3 * time.Second
 	longestQuarantine = 10 * time.Minute
-	// Doublings between these two are taken back if the deaths go on. Fewer must stand, or two
-	// culprits could never be told from the rest; more are not earned by chance.
-	keptDoublings   = 2
-	provenDoublings = 4
+	// Returns that lie this far apart cannot both be taken for the cause of a sudden loss.
+	returnGap = suddenLoss + silence
 
 	// After lossMemory under one holder no point is left, and the head drops the record.
 	lossMemory = time.Minute
@@ -47,7 +48,7 @@ const (
 type casualty struct {
 	losses   *wire.Losses  // with this one
 	ran      time.Duration // under that holder
-	points   int32         // for this loss
+	streak   int32         // zero unless this loss was sudden
 	returned bool          // it had come out of quarantine
 }
 
@@ -62,7 +63,7 @@ func (s *state) judge(lease *leaseState) {
 		if old != nil {
 			ran = lease.heard.Sub(time.Unix(0, old.Since))
 		}
-		c.verdict = &wire.Losses{Points: old.GetPoints(), Doublings: old.GetDoublings()}
+		c.verdict = &wire.Losses{Points: old.GetPoints(), Streak: old.GetStreak(), Doublings: old.GetDoublings()}
 		switch quarantined := old.GetQuarantineNs() > 0; {
 		case c.state() != crawl.Running:
 		case !quarantined && ran < 0:
@@ -71,15 +72,10 @@ func (s *state) judge(lease *leaseState) {
 			c.verdict.Points = max(old.Points, min(old.Points+1, 2))
 		case ran < -silence: // any later, and the worker may have lived to see it return
 			c.verdict.QuarantineNs = min(old.QuarantineNs, int64(-ran))
-			if time.Duration(old.QuarantineNs)+ran < suddenLoss && old.Doublings > keptDoublings && old.Doublings <= provenDoublings {
-				// Keeping it out has not helped even for a moment, so its last blame is taken back.
-				c.verdict.Doublings -= 2
-				c.verdict.QuarantineNs /= 4
-			}
 			absent = append(absent, c.verdict)
 		default:
 			v := charge(c.verdict, max(0, ran), c.head.Position.GetSaved() > old.GetSaved())
-			v.returned, sudden = quarantined, sudden || v.points == suddenPoints
+			v.returned, sudden = quarantined, sudden || v.streak > 0
 			if v.losses.Points >= quarantinePoints {
 				suspects = append(suspects, v)
 			}
@@ -93,47 +89,61 @@ func (s *state) judge(lease *leaseState) {
 		}
 	}
 	if len(suspects) > 0 {
-		quarantine(suspects)
+		quarantine(suspects, absent)
 	}
 }
 
 func charge(losses *wire.Losses, ran time.Duration, saved bool) casualty {
-	v := casualty{losses: losses, ran: ran, points: 1}
-	if ran < suddenLoss && !saved {
-		v.points = suddenPoints
-	}
 	halvings := ran / pointsHalfLife
-	losses.Points = losses.Points>>halvings + v.points
+	losses.Points >>= halvings
 	losses.Doublings >>= halvings
-	return v
+	if ran < suddenLoss && !saved {
+		losses.Points += suddenPoints
+		losses.Streak++
+		return casualty{losses: losses, ran: ran, streak: losses.Streak}
+	}
+	losses.Points++
+	if ran >= suddenLoss { // a page does not end a streak: a culprit may get one in
+		losses.Streak = 0
+	}
+	return casualty{losses: losses, ran: ran}
 }
 
-// quarantine picks the suspect whose loss was most sudden, and that has most points. Where
-// several are alike it takes half of them, so that each further death halves the suspects.
-func quarantine(suspects []casualty) {
-	byPoints := func(a, b casualty) int {
-		return cmp.Or(cmp.Compare(b.points, a.points), cmp.Compare(b.losses.Points, a.losses.Points))
+// bySuspicion puts the longest streak first. Points decide only where there is none: in a
+// storm they measure who was there, and a culprit that sat out has fewer than its neighbours.
+func bySuspicion(a, b casualty) int {
+	if a.streak > 0 || b.streak > 0 {
+		return cmp.Compare(b.streak, a.streak)
 	}
-	slices.SortFunc(suspects, func(a, b casualty) int { return cmp.Or(byPoints(a, b), cmp.Compare(a.ran, b.ran)) })
+	return cmp.Compare(b.losses.Points, a.losses.Points)
+}
+
+// quarantine picks the worst suspect. Where several are alike it takes half of them, so that
+// each further death halves the suspects. They return apart from those that are absent already.
+func quarantine(suspects []casualty, absent []*wire.Losses) {
+	slices.SortFunc(suspects, func(a, b casualty) int { return cmp.Or(bySuspicion(a, b), cmp.Compare(a.ran, b.ran)) })
 	first, alike := suspects[0], 1
-	for alike < len(suspects) && byPoints(first, suspects[alike]) == 0 && suspects[alike].ran-first.ran < silence {
+	for alike < len(suspects) && bySuspicion(first, suspects[alike]) == 0 && suspects[alike].ran-first.ran < silence {
 		alike++
 	}
-	// Old points may put it first although another returned after it, and is the likelier cause.
-	later := func(v casualty) bool { return v.returned && v.points == first.points && v.ran < first.ran }
-	if alike == 1 && first.returned && !slices.ContainsFunc(suspects, later) {
-		first.losses.Doublings += min(first.points, 2)
+	// Only a crawl that began alone is shown to be the cause.
+	rival := func(v casualty) bool { return v.streak > 0 || v.ran-first.ran < silence }
+	if first.returned && !slices.ContainsFunc(suspects[1:], rival) {
+		first.losses.Doublings += 1 + min(first.streak, 1)
 	}
 	// It must outlast the time that another culprit would need, or it proves nothing.
 	least := float64(max(firstQuarantine, 2*min(first.ran, pointsHalfLife)))
 	// Without chance, an innocent crawl could keep returning in step with a culprit.
 	stretch := 1 + rand.Float64()/2
+	slices.SortFunc(absent, func(a, b *wire.Losses) int { return cmp.Compare(a.QuarantineNs, b.QuarantineNs) })
 	for _, v := range suspects[:(alike+1)/2] {
-		length := least
-		if alike == 1 || v.losses.Doublings > provenDoublings {
-			length = min(math.Ldexp(least, int(v.losses.Doublings)), float64(longestQuarantine))
+		length := time.Duration(min(math.Ldexp(least, int(v.losses.Doublings)), float64(longestQuarantine)) * stretch)
+		for _, other := range absent {
+			if end := time.Duration(other.QuarantineNs); (length - end).Abs() < returnGap {
+				length = end + returnGap
+			}
 		}
-		v.losses.QuarantineNs = int64(length * stretch)
+		v.losses.QuarantineNs = int64(length)
 	}
 }
 

@@ -155,6 +155,22 @@ func TestCrawlThatKillsWithoutEvidenceEndsUpInQuarantineAlone(t *testing.T) {
 	}
 }
 
+// Five deaths make suspects of all. Each culprit then costs at most six to be singled out of
+// 33 crawls, and five returns in ten minutes. A search that forgets its results takes hundreds.
+func TestSeveralCulpritsAreFoundByHalving(t *testing.T) {
+	simulate(t, options{maxRunning: 100}, func(c *cluster) {
+		w := newWard(c, 1)
+		w.admit(brisk, 15)
+		w.admit(sluggish, 15)
+		time.Sleep(30 * time.Second)
+		guilty := w.admit(deadly, 3)
+		time.Sleep(10 * time.Minute)
+		if deaths, _ := w.toll(nil); deaths > 5+len(guilty)*(6+5) {
+			c.Errorf("%d deaths", deaths)
+		}
+	})
+}
+
 func TestKillsFromOutsideQuarantineNobody(t *testing.T) {
 	for name, storm := range map[string]struct {
 		kills   int

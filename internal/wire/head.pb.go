@@ -199,6 +199,7 @@ type Losses struct {
 	QuarantineNs  int64                  `protobuf:"varint,3,opt,name=quarantine_ns,json=quarantineNs,proto3" json:"quarantine_ns,omitempty"` // for how long it does nothing under its next holder
 	Since         int64                  `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`                                   // when that ends, or it began to run; zero while it has no holder
 	Saved         int64                  `protobuf:"varint,5,opt,name=saved,proto3" json:"saved,omitempty"`                                   // by then
+	Streak        int32                  `protobuf:"varint,6,opt,name=streak,proto3" json:"streak,omitempty"`                                 // sudden losses since a holder last lived for a while with it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +265,13 @@ func (x *Losses) GetSince() int64 {
 func (x *Losses) GetSaved() int64 {
 	if x != nil {
 		return x.Saved
+	}
+	return 0
+}
+
+func (x *Losses) GetStreak() int32 {
+	if x != nil {
+		return x.Streak
 	}
 	return 0
 }
@@ -771,13 +779,14 @@ const file_head_proto_rawDesc = "" +
 	"\fsealed_spans\x18\n" +
 	" \x01(\x03R\vsealedSpans\x12)\n" +
 	"\x10settled_sequence\x18\v \x01(\x03R\x0fsettledSequence\x12)\n" +
-	"\x06losses\x18\x14 \x01(\v2\x11.fairshare.LossesR\x06losses\"\x8f\x01\n" +
+	"\x06losses\x18\x14 \x01(\v2\x11.fairshare.LossesR\x06losses\"\xa7\x01\n" +
 	"\x06Losses\x12\x16\n" +
 	"\x06points\x18\x01 \x01(\x05R\x06points\x12\x1c\n" +
 	"\tdoublings\x18\x02 \x01(\x05R\tdoublings\x12#\n" +
 	"\rquarantine_ns\x18\x03 \x01(\x03R\fquarantineNs\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x03R\x05since\x12\x14\n" +
-	"\x05saved\x18\x05 \x01(\x03R\x05saved\"\x9b\x03\n" +
+	"\x05saved\x18\x05 \x01(\x03R\x05saved\x12\x16\n" +
+	"\x06streak\x18\x06 \x01(\x05R\x06streak\"\x9b\x03\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
