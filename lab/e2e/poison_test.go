@@ -149,6 +149,7 @@ func TestSiteThatHasItsHolderKilled(t *testing.T) {
 			}}), hasty)
 			const peace, maxDeaths = 15 * time.Second, 15
 			deaths, began := 0, time.Now()
+			var status reply // read once: the quarantine may end a moment later
 			for quiet := false; !quiet; {
 				select {
 				case <-asked:
@@ -159,11 +160,12 @@ func TestSiteThatHasItsHolderKilled(t *testing.T) {
 						t.Fatalf("%d workers have died in %v", deaths, time.Since(began))
 					}
 				case <-time.After(peace):
-					quiet = culprit.get("").at("standing.limit") == "quarantine" || deaths == 0
+					status = culprit.get("")
+					quiet = status.at("standing.limit") == "quarantine" || deaths == 0
 				}
 			}
 			t.Logf("%d deaths, the last after %.0f s", deaths, (time.Since(began) - peace).Seconds())
-			culprit.get("").has(t, "state", "running", "standing.limit", "quarantine")
+			status.has(t, "state", "running", "standing.limit", "quarantine")
 			for _, j := range innocents {
 				t.Log("an innocent crawl has saved", j.get("").at("progress.saved"))
 				j.saves(1)
