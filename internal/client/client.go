@@ -32,6 +32,11 @@ const (
 	// ledger, so only one that is frozen or cut off runs into it.
 	attemptTimeout = 15 * time.Second
 
+	// A new crawl should start within 2 s, so it waits only hedgeAfter for such a coordinator,
+	// unless it has so many seeds that sending them may be what takes the time.
+	hedgeAfter     = 500 * time.Millisecond
+	maxHedgedSeeds = 1000
+
 	defaultPatience = 30 * time.Second
 	firstPause      = 50 * time.Millisecond
 	longestPause    = 2 * time.Second
@@ -118,11 +123,16 @@ func worthRepeating(err error) bool {
 	return false
 }
 
-// persist calls attempt with one coordinator after another, and pauses after
-// each round. An attempt that made progress before it failed renews the patience.
+// persist is persistFrom the coordinator that answered last.
 func (c *Client) persist(ctx context.Context, attempt func(base string) (progressed bool, err error)) error {
+	return c.persistFrom(ctx, int(c.preferred.Load()), attempt)
+}
+
+// persistFrom calls attempt with one coordinator after another, and pauses after
+// each round. An attempt that made progress before it failed renews the patience.
+func (c *Client) persistFrom(ctx context.Context, first int, attempt func(base string) (progressed bool, err error)) error {
 	deadline, pause := time.Now().Add(c.cfg.Patience), firstPause
-	first, count := int(c.preferred.Load()), len(c.cfg.URLs)
+	count := len(c.cfg.URLs)
 	for try := 0; ; try++ {
 		index := (first + try) % count
 		progressed, err := attempt(c.cfg.URLs[index])
@@ -188,8 +198,12 @@ func (c *Client) send(ctx context.Context, base string, r request) (*http.Respon
 }
 
 func call[T any](ctx context.Context, c *Client, r request) (T, error) {
+	return callFrom[T](ctx, c, int(c.preferred.Load()), r)
+}
+
+func callFrom[T any](ctx context.Context, c *Client, first int, r request) (T, error) {
 	var out T
-	err := c.persist(ctx, func(base string) (bool, error) {
+	err := c.persistFrom(ctx, first, func(base string) (bool, error) {
 		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
 		resp, err := c.send(ctx, base, r)
@@ -207,6 +221,36 @@ func call[T any](ctx context.Context, c *Client, r request) (T, error) {
 		return false, nil
 	})
 	return out, err
+}
+
+// hedge is call, but begins again at the next coordinator whenever the calls so far are
+// slow. The first success counts. A failure waits for the others, as one may yet succeed.
+func hedge[T any](ctx context.Context, c *Client, r request) (T, error) {
+	type outcome struct {
+		out T
+		err error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes, next := make(chan outcome, len(c.cfg.URLs)), time.After(0)
+	first, begun, ended := int(c.preferred.Load()), 0, 0
+	for {
+		select {
+		case <-next:
+			from := first + begun
+			go func() {
+				out, err := callFrom[T](ctx, c, from, r)
+				outcomes <- outcome{out, err}
+			}()
+			if begun++; begun < len(c.cfg.URLs) {
+				next = time.After(hedgeAfter)
+			}
+		case o := <-outcomes:
+			if ended++; o.err == nil || ended == begun {
+				return o.out, o.err
+			}
+		}
+	}
 }
 
 func get[T any](ctx context.Context, c *Client, path string) (T, error) {
@@ -237,7 +281,11 @@ func (c *Client) Cluster(ctx context.Context) (api.Cluster, error) {
 
 // CreateCrawl submits one crawl, however many tries that takes.
 func (c *Client) CreateCrawl(ctx context.Context, r api.CrawlRequest) (api.Crawl, error) {
-	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: "/v1/crawls", header: newKey(), body: r})
+	post := request{method: http.MethodPost, path: "/v1/crawls", header: newKey(), body: r}
+	if len(r.Seeds) > maxHedgedSeeds {
+		return call[api.Crawl](ctx, c, post)
+	}
+	return hedge[api.Crawl](ctx, c, post)
 }
 
 // Crawl returns a crawl and its progress.
