@@ -17,6 +17,9 @@ const (
 	blindness = time.Second
 	// grace is added to fresh clocks, for workers to find a coordinator again.
 	grace = time.Second
+	// rescueGrace is all that a newcomer waits for that: one renewal's interval. To move
+	// it needlessly costs a page or two.
+	rescueGrace = 500 * time.Millisecond
 	// leasesPerTxn bounds one transaction of the reaper.
 	leasesPerTxn = 256
 	// After maxRescues a newcomer may be what kills its holders, and is judged with their other crawls.
@@ -32,16 +35,16 @@ const (
 // renewal being the last. It avoids mass evictions because it counts silence
 // only while its own pulse, a write in the lane of renewals, gets through.
 func (term *Term) reap(ctx context.Context) error {
-	var lastPulse, clocksStart time.Time
+	var lastPulse, sighted time.Time
 	for wait.Sleep(ctx, time.Until(lastPulse.Add(pulseInterval))) {
 		err := term.update(ctx, term.ledger.renewals, func(t *tx) { t.touch(keyPulse) })
 		if err == nil {
 			now := time.Now()
 			if now.Sub(lastPulse) > blindness {
-				clocksStart = now.Add(grace)
+				sighted = now
 			}
 			lastPulse = now
-			err = term.sweep(ctx, clocksStart, now)
+			err = term.sweep(ctx, sighted, now)
 		}
 		if errors.Is(err, ErrDeposed) {
 			return err
@@ -53,10 +56,11 @@ func (term *Term) reap(ctx context.Context) error {
 }
 
 // sweep acts on the silence up to pulse. It does not read the clock again, so a
-// freeze or an outage in its middle is not held against anyone.
-func (term *Term) sweep(ctx context.Context, clocksStart, pulse time.Time) error {
+// freeze or an outage in its middle is not held against anyone. The pulses have
+// been getting through since sighted.
+func (term *Term) sweep(ctx context.Context, sighted, pulse time.Time) error {
 	l := term.ledger
-	silentFor := func(lease *leaseState) time.Duration { return min(pulse.Sub(lease.heard), pulse.Sub(clocksStart)) }
+	silentFor := func(lease *leaseState) time.Duration { return min(pulse.Sub(lease.heard), pulse.Sub(sighted)-grace) }
 	var names []string
 	err := term.update(ctx, l.control, func(t *tx) {
 		names = nil
@@ -75,9 +79,12 @@ func (term *Term) sweep(ctx context.Context, clocksStart, pulse time.Time) error
 		l.expired.Add(int64(len(names)))
 		l.config.Log.Warn("leases expired", "workers", names)
 	}
+	if pulse.Sub(sighted) < rescueGrace {
+		return nil
+	}
 	return term.update(ctx, l.control, func(t *tx) {
 		for _, lease := range t.leases {
-			if silentFor(lease) >= silence && !t.rescueNewcomers(lease) {
+			if pulse.Sub(lease.heard) >= silence && !t.rescueNewcomers(lease) {
 				return
 			}
 		}

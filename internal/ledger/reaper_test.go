@@ -188,6 +188,28 @@ func TestNewcomerDoesNotWaitForADeadWorkersLease(t *testing.T) {
 	})
 }
 
+func TestNewLeaderSoonMovesNewcomersOffTheDeadAndOnlyThose(t *testing.T) {
+	simulate(t, options{}, func(c *cluster) {
+		dead := c.join("dead")
+		c.join("well")
+		var newcomers []ledger.Crawl
+		for range 10 {
+			newcomers = append(newcomers, c.submit("library"))
+		}
+		dead.kill()
+		c.setFaults(ledgertest.Faults{Cut: true})
+		time.Sleep(1100 * time.Millisecond)
+		c.setFaults(ledgertest.Faults{})
+		c.lead(2)
+		time.Sleep(700 * time.Millisecond)
+		for _, was := range newcomers {
+			if is := c.crawl(was.ID); is.Worker != "well" || was.Worker == "well" && is.Head.Token != was.Head.Token {
+				c.Errorf("a newcomer of %s is on %s, with token %d", was.Worker, is.Worker, is.Head.Token)
+			}
+		}
+	})
+}
+
 func TestUnfitWorkersGetNoCrawls(t *testing.T) {
 	simulate(t, options{}, func(c *cluster) {
 		c.join("silent").kill()
