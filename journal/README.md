@@ -54,6 +54,7 @@ The `.proto` files keep the old names.
 | [Misses among ten thousand](misses-among-ten-thousand.md) | Seven causes of shares under 90%; slow crawls are not lent in fractions; what outages leave of the promise |
 | [Loans and tickets](gate-loans-and-tickets.md) | A host that one crawl wants is chartered to it; one that several want is given out turn by turn |
 | [Politeness through faults](gate-through-faults.md) | A new leader relearns who has which host, and assumes the worst of leases that were lost |
+| [Starts through faults](starts-through-faults.md) | A gate lists hosts in the ledger before it gives them out, so that the next need not wait for dead workers to grant the others |
 | [Passing on a Retry-After](passing-on-a-retry-after.md) | Whoever sees one tells the gate, through any coordinator and without a lease; and what no system could promise |
 | [Waiting at a shared host](waiting-at-a-shared-host.md) | Connections are staggered where limits differ, and turns grow where messages are slow |
 | [Shares at a shared host](shares-at-a-shared-host.md) | A crawl that is ahead gives way to one with a longer delay; a slot is kept for the next turn; three ways in which one crawl starved |

@@ -63,7 +63,8 @@ The last two need a double fault at the right moment, so a single run on real pr
 ## What stays
 
 - A new gate grants nothing while one live lease is unheard. Hosts on loan go on. Ending that lease is the only safe
-  way forward, and the leader does so after 5 s ([seeded-fault-tests.md](seeded-fault-tests.md)).
+  way forward, and the leader does so after 5 s ([seeded-fault-tests.md](seeded-fault-tests.md)). (Since then, [only hosts
+  that were in use wait](starts-through-faults.md).)
 - A `Retry-After` reaches other crawls only through the gate. If its worker dies or is cut off first, they do not hear it.
   Nor does the crawl itself, if a borrower saw it and its loan ended before it could say so. (Since then, [whoever sees one tells the
   gate](passing-on-a-retry-after.md), lease or no lease.)

@@ -3,6 +3,7 @@
 // Any coordinator answers any request, so a call that gets no answer, or a 503,
 // is made again at the next one. That is safe because every call is idempotent:
 // a new crawl, or a change to one, carries an Idempotency-Key that is chosen once for all its tries.
+// A new crawl does not even wait for silence to end before it tries the next.
 // A refusal (429) is an answer, and is left to the caller.
 package client
 

@@ -155,7 +155,11 @@ func (c *cluster) claim(lease string, report *wire.GateReport) *wire.GateOrder {
 	request := &wire.GateRequest{Lease: lease}
 	request.Epoch, request.Sequence, request.Complete = must(c.leaderClient().Gate(c.ctx, request)).Epoch, 1, true
 	request.Tables = []*wire.GateTable{{Id: 1, Crawl: lease, Token: 1, Weight: 1, Connections: 8, Reports: []*wire.GateReport{report}}}
-	return must(c.leaderClient().Gate(c.ctx, request)).Orders[0]
+	if orders := must(c.leaderClient().Gate(c.ctx, request)).Orders; len(orders) > 0 {
+		return orders[0]
+	}
+	must(c.leaderClient().AwaitGate(c.ctx, &rpc.AwaitGateRequest{Lease: lease})) // the host was not in the inventory
+	return must(c.leaderClient().Gate(c.ctx, &wire.GateRequest{Lease: lease, Epoch: request.Epoch, Sequence: 2, Answered: 1})).Orders[0]
 }
 
 func TestNewLeadersGateKnowsLongRestsAndTheOperatorsSettings(t *testing.T) {

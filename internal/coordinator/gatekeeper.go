@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -20,6 +21,9 @@ const (
 	// be forgotten only if the leader and the worker that read it both died.
 	noteInterval  = 100 * time.Millisecond
 	purgeInterval = time.Minute
+	// inventoryPace is the least time between two writes of the inventory. It also bounds
+	// the parts, which a fresh one deletes in one transaction.
+	inventoryPace = 10 * time.Millisecond
 )
 
 // gatekeeper gives the leader's gate a clock, a lock, bells for the workers that
@@ -29,6 +33,7 @@ type gatekeeper struct {
 	term   *ledger.Term
 	timer  *time.Timer
 	ended  chan struct{} // closed with the term
+	stock  chan struct{} // the inventory may be due
 
 	mu       sync.Mutex
 	gate     *gate.Gate
@@ -50,6 +55,10 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 	k := &gatekeeper{
 		ledger: l, term: term, timer: time.NewTimer(0), ended: make(chan struct{}), saved: make(chan struct{}),
 		gate: gate.New(time.Now(), term.Epoch, ids, l.LastLeave()), bells: map[string]chan struct{}{},
+		stock: make(chan struct{}, 1),
+	}
+	if hosts, ok := term.Inherited(); ok {
+		k.gate.Inherit(hosts)
 	}
 	k.updatePolicies()
 	k.do(func(now time.Time) { k.gate.Restore(now, notes) })
@@ -67,6 +76,12 @@ func (k *gatekeeper) do(change func(now time.Time)) {
 	}
 	for _, lease := range k.gate.Ringing() {
 		k.ringLocked(lease)
+	}
+	if k.gate.InventoryDue() {
+		select {
+		case k.stock <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -142,6 +157,7 @@ func (k *gatekeeper) run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return follow(ctx, k.updatePolicies) })
 	tasks.Go(func() error { return k.keepNotes(ctx) })
+	tasks.Go(func() error { return k.keepInventory(ctx) })
 	for {
 		select {
 		case <-k.timer.C:
@@ -200,6 +216,33 @@ func (k *gatekeeper) keepNotes(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// keepInventory writes the gate's inventory, for which the first grant of each host waits.
+func (k *gatekeeper) keepInventory(ctx context.Context) error {
+	for serial := 0; ; serial++ {
+		select {
+		case <-k.stock:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		k.mu.Lock()
+		change, due := k.gate.InventoryChange(time.Now())
+		k.mu.Unlock()
+		if !due {
+			continue
+		}
+		next := time.Now().Add(inventoryPace)
+		err := k.term.SaveInventory(ctx, serial, change.Hosts, change.Fresh)
+		for errors.Is(err, ledger.ErrUnavailable) && wait.Sleep(ctx, noteInterval) {
+			err = k.term.SaveInventory(ctx, serial, change.Hosts, change.Fresh)
+		}
+		if err != nil {
+			return err
+		}
+		k.do(k.gate.InventorySaved)
+		wait.Sleep(ctx, time.Until(next))
+	}
 }
 
 func unixNano(t time.Time) int64 {

@@ -25,7 +25,7 @@ const (
 	maxStorePatience = time.Minute
 	// touchPatience is how long a worker may be out of touch with the leader, either
 	// way, before it loses its lease. Until then the gate can take no host back from
-	// it, and a new gate grants none to anyone.
+	// it, and a new gate grants nobody the hosts that were in use.
 	touchPatience = 5 * time.Second
 
 	probeName = "probe"

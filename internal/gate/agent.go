@@ -183,7 +183,7 @@ func (a *Agent) retell(e *entry) {
 }
 
 // follow turns to a newer gate, which must hear of every entry. Charters and
-// tickets stay valid: that gate grants nothing until it knows of them.
+// tickets stay valid: that gate grants none of their hosts until it knows of them.
 func (a *Agent) follow(epoch int64) {
 	if epoch <= a.epoch {
 		return

@@ -38,8 +38,11 @@
 // # Failures
 //
 // When a lease ends, the gate assumes that whatever it was allowed to have open
-// ended just then. A new gate grants nothing until each lease has reported all
-// its claims or has ended. Agents keep a claim until its rests are over, even
+// ended just then. A gate gives out a host only once its inventory in the ledger
+// lists it. The next gate grants none of those hosts until each lease has reported
+// all its claims or has ended; other hosts do not wait for that.
+//
+// Agents keep a claim until its rests are over, even
 // for a closed table, so the only rests that a new gate cannot relearn are those
 // of leases that are gone; for these it assumes a request to every host at the
 // moment of the last such loss. Rests too long for that assumption, Retry-After

@@ -14,7 +14,10 @@ import (
 
 // storm runs random crawls of a few random sites through a minute of faults.
 func storm(seed uint64, b bug) *sim {
-	s := newSim(simConfig{seed: seed, workers: 4, bug: b})
+	return newSim(simConfig{seed: seed, workers: 4, bug: b}).storm()
+}
+
+func (s *sim) storm() *sim {
 	s.loss, s.remote, s.oneWay = pick(s, 0, 0.01, 0.05), pick(s, 0, 0.3), pick(s, ms, 10*ms)
 	var hosts []string
 	for i := range 6 {
@@ -69,13 +72,17 @@ func (s *sim) strike() {
 
 // FAIRSHARE_GATE_SEEDS sets the number of storms.
 func TestPolitenessHoldsThroughFaults(t *testing.T) {
+	judgeStorms(t, func(seed uint64) *sim { return storm(seed, bug{}) })
+}
+
+func judgeStorms(t *testing.T, storm func(seed uint64) *sim) {
 	seeds, err := strconv.ParseUint(cmp.Or(os.Getenv("FAIRSHARE_GATE_SEEDS"), "40"), 10, 64)
 	if err != nil {
 		t.Fatal(err)
 	}
 	requests := 0
 	for seed := range seeds {
-		s := storm(seed, bug{})
+		s := storm(seed)
 		requests += len(s.log)
 		if err := s.audit(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)

@@ -28,6 +28,8 @@ type Gate struct {
 	ringing []*session
 	notes   map[string]Note // changed, and not yet collected
 
+	inventory inventory
+
 	unheard  int     // leases that may hold something that the gate does not know of
 	lastLoss instant // a request that it knows nothing of may have ended this late
 	arrivals int64   // claims so far, to order newcomers
@@ -75,7 +77,7 @@ type holder struct {
 // that is not among them: zero if there never was one, and now if that is not
 // known, which delays each first grant by one rest from now.
 //
-// Give the gate the ledger's notes and host policies before its first request.
+// Give the gate the ledger's inventory, notes and host policies before its first request.
 func New(now time.Time, epoch int64, leases []string, lastLeave time.Time) *Gate {
 	g := &Gate{
 		epoch:    epoch,
@@ -85,6 +87,8 @@ func New(now time.Time, epoch int64, leases []string, lastLeave time.Time) *Gate
 		policies: map[string]limits{},
 		losses:   map[string]loss{},
 		notes:    map[string]Note{},
+
+		inventory: newInventory(),
 	}
 	at := g.clock.instant(now)
 	if !lastLeave.IsZero() {

@@ -34,6 +34,7 @@ type host struct {
 	stop    bool // the turns that are out must be recalled
 	recap   bool // its users must be told its cap
 	touched bool
+	listed  bool // in the inventory, so it may be given out
 }
 
 // An ask counts the users that have the same limits. Few differ.
@@ -58,7 +59,7 @@ func (r rest) over(delay, floor time.Duration) instant {
 func (g *Gate) host(name string) *host {
 	h := g.hosts[name]
 	if h == nil {
-		h = &host{name: name}
+		h = &host{name: name, listed: g.inventory.lists(name)}
 		h.timer.owner = h
 		g.hosts[name] = h
 		_, h.recap = g.policies[name]
@@ -148,15 +149,15 @@ func (g *Gate) touch(h *host) {
 	}
 }
 
-// settleTouched decides about the hosts that have changed, unless a lease may
-// still hold something that the gate has not heard of.
+// settleTouched decides about the hosts that have changed, but for those that have to wait.
 func (g *Gate) settleTouched(at instant) {
-	if g.unheard > 0 {
-		return
+	if v := &g.inventory; g.unheard == 0 && v.contested != nil {
+		g.touched, v.contested = append(v.contested, g.touched...), nil
 	}
 	for _, h := range g.touched {
-		h.touched = false
-		g.settle(at, h)
+		if h.touched = g.putOff(h); !h.touched {
+			g.settle(at, h)
+		}
 	}
 	g.touched = nil
 }

@@ -32,11 +32,15 @@ type simConfig struct {
 	remote  float64       // the part of all turns that wait for a slot and hear late of a recall
 	late    time.Duration // the longest that any other turn takes to get its first request out
 	bug     bug
+
+	inventories bool // gates keep them, and inherit them
 }
 
 // A bug breaks the protocol from outside, to show that the audit would notice.
 type bug struct {
 	skipRelearning, forgetLastLeave, dropNotes bool
+
+	grantUnsaved, dropInherited, skipTerms, unfenced bool // of inventories
 
 	request func(*wire.GateRequest)
 	reply   func(*wire.GateReply)
@@ -84,6 +88,9 @@ type leader struct {
 	gate  *Gate
 	dead  bool
 	alarm alarm
+
+	inventory []uint32 // as it is in the ledger; nil before the first write
+	saving    bool
 }
 
 func newSim(cfg simConfig) *sim {
@@ -203,6 +210,7 @@ func (s *sim) tickGate(l *leader) {
 	if l.dead {
 		return
 	}
+	s.saveInventory(l)
 	if next := l.gate.Tick(s.time()); !next.IsZero() {
 		s.set(&l.alarm, next.Sub(s.time()), func() { s.tickGate(l) })
 	}
@@ -233,6 +241,7 @@ func (s *sim) elect() {
 		listed = nil
 	}
 	g := New(s.time(), int64(len(s.leaders)+1), listed, lastLeave)
+	s.inherit(g)
 	for _, lease := range leases {
 		g.Join(s.time(), lease)
 	}

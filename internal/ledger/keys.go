@@ -35,6 +35,8 @@ const (
 	keyGenerations = "generations/" // wire.Generations
 	keyRetired     = "retired/"     // wire.Retirement
 
+	keyInventory = "inventory/" // + term's number/serial: digests of hosts, four bytes each
+
 	// These are empty. What matters is that they were written.
 	keyAdmissions = "admissions/" // + tenant, or nothing for the cluster: by each batch that admits or queues
 	keyPulse      = "pulse/"      // by the leader, to learn that writes work

@@ -93,6 +93,7 @@ func (m *mirror) load(entries []Entry, revision int64) error {
 	fresh := newState(m.recallBytes)
 	fresh.apply(time.Now(), changes)
 	fresh.revision, fresh.recall.unseen = revision, fresh.retired.GetNewest()
+	fresh.loaded = revision
 
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -16,6 +16,7 @@ import (
 // in it are replaced but never changed, so they may be used outside the lock.
 type state struct {
 	revision int64
+	loaded   int64            // the revision since which it has followed every change
 	stamps   map[string]stamp // of every key
 
 	crawls      map[string]*crawlState
@@ -24,6 +25,7 @@ type state struct {
 	tenants     map[string]*wire.TenantRecord
 	hosts       map[string]*wire.HostRecord
 	notes       map[string]*wire.HostNote
+	inventory   map[string][]byte // its parts, by name
 	leases      map[string]*leaseState
 	ended       map[string]time.Time // when this mirror learned of each lease's end
 	lastLeave   time.Time            // the latest of those
@@ -108,6 +110,7 @@ func newState(recallBytes int64) *state {
 		tenants:     map[string]*wire.TenantRecord{},
 		hosts:       map[string]*wire.HostRecord{},
 		notes:       map[string]*wire.HostNote{},
+		inventory:   map[string][]byte{},
 		leases:      map[string]*leaseState{},
 		ended:       map[string]time.Time{},
 		deleted:     map[string]*wire.Deletion{},
@@ -174,6 +177,10 @@ func (s *state) applyOne(now time.Time, c *change) {
 		s.hostsChanged.fire()
 	case keyNote:
 		setOrDelete(s.notes, c.name, as[wire.HostNote](c))
+	case keyInventory:
+		if delete(s.inventory, c.name); c.Version > 0 {
+			s.inventory[c.name] = c.Value
+		}
 	case keyEnded:
 		delete(s.ended, c.name)
 		if c.Version > 0 {

@@ -17,7 +17,10 @@ import (
 type Term struct {
 	// Epoch is larger for each new term, and fences its transactions.
 	Epoch  int64
-	ledger *Ledger
+	number int64 // one more than the last term's
+	// follows is set if this coordinator saw an earlier leader at work. If not, the ledger may have been put back.
+	follows bool
+	ledger  *Ledger
 }
 
 // Lead begins a term, and ends whichever was before it. Workers are told to
@@ -34,11 +37,12 @@ func (l *Ledger) Lead(ctx context.Context, address string) (*Term, error) {
 		return nil, err
 	}
 	var written stamp
-	l.mirror.view(func(s *state) { written = s.stamps[keyLeader] })
+	var follows bool
+	l.mirror.view(func(s *state) { written, follows = s.stamps[keyLeader], s.stamps[keyPulse].revision > s.loaded })
 	if written.version != version {
 		return nil, ErrDeposed
 	}
-	return &Term{Epoch: written.revision, ledger: l}, nil
+	return &Term{Epoch: written.revision, number: version, follows: follows, ledger: l}, nil
 }
 
 // Leader returns the latest leader that this coordinator knows of, if any.

@@ -1,0 +1,37 @@
+package faulttest
+
+import (
+	"slices"
+	"testing"
+)
+
+// Some of the crawls are placed on the dead worker, and the new gate never hears from it.
+func TestCrawlsStartInTimeWhenAWorkerIsLostWithTheLeader(t *testing.T) {
+	const lostAt, election, startWithin = 10 * second, 700 * ms, 2 * second
+	arriveMeanwhile := func(r *run) {
+		r.users = r.users[:4]
+		for i, u := range r.users {
+			u.site, u.plan, u.arrival = r.web.sites[i], nil, lostAt+r.dice.between(ms, second)
+			u.site.pages, u.site.latency = min(u.site.pages, 20), 20*ms
+			u.spec.Seeds = []string{u.site.url(0)}
+		}
+	}
+	forSeeds(t, seeds(t)/4, arriveMeanwhile, func(r *run, d *dice) {
+		r.sleep(lostAt)
+		r.during("a worker is lost with the leader", func() {
+			r.process(pick(d, r.workers...)).kill()
+			r.lead()
+			r.endure(election, cutLedger(everyone))
+			r.lead("c1")
+		})
+		r.awaitCrawls()
+		log := r.web.requests()
+		for _, u := range r.users {
+			if i := slices.IndexFunc(log, func(q request) bool { return q.site == u.site }); i < 0 {
+				r.breach("%s's crawl made no request", u.name)
+			} else if start := log[i].start - u.arrival; start > startWithin {
+				r.breach("%s's crawl, submitted at %v, started after %v", u.name, u.arrival, start)
+			}
+		}
+	})
+}

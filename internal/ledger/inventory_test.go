@@ -1,0 +1,56 @@
+package ledger_test
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+)
+
+func TestTermInheritsTheInventoryOfTheOneJustBeforeIt(t *testing.T) {
+	simulate(t, options{}, func(c *cluster) {
+		settle()
+		old := c.term
+		check(old.SaveInventory(c.ctx, 0, []uint32{1, 2}, true))
+		check(old.SaveInventory(c.ctx, 1, []uint32{2, 3}, true))
+		check(old.SaveInventory(c.ctx, 1, []uint32{2, 3}, true)) // as after an error
+		check(old.SaveInventory(c.ctx, 2, []uint32{1 << 31}, false))
+		c.lead(1)
+		if err := old.SaveInventory(c.ctx, 3, []uint32{4}, false); !errors.Is(err, ledger.ErrDeposed) {
+			c.Errorf("a deposed leader's write: %v", err)
+		}
+		hosts, ok := c.term.Inherited()
+		if slices.Sort(hosts); !ok || !slices.Equal(hosts, []uint32{2, 3, 1 << 31}) {
+			c.Errorf("inherited %v, %v", hosts, ok)
+		}
+		c.lead(2)
+		if hosts, ok := c.term.Inherited(); ok {
+			c.Errorf("inherited %v from a term that wrote nothing", hosts)
+		}
+		check(c.term.SaveInventory(c.ctx, 0, nil, true))
+		c.lead(0)
+		if hosts, ok := c.term.Inherited(); !ok || len(hosts) > 0 {
+			c.Errorf("inherited %v, %v from an idle term", hosts, ok)
+		}
+	})
+}
+
+// After a restore or an override, hosts have been given out that the ledger no longer lists.
+func TestCoordinatorThatSawNoLeaderAtWorkInheritsNothing(t *testing.T) {
+	simulate(t, options{}, func(c *cluster) {
+		settle()
+		check(c.term.SaveInventory(c.ctx, 0, []uint32{1}, true))
+		c.setFaults(ledgertest.Faults{Cut: true})
+		settle()
+		client, restored := c.kv.Client(99), ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
+		c.clients = append(c.clients, client)
+		c.tasks.Go(func() { _ = restored.Run(c.ctx, client) })
+		settle()
+		if hosts, ok := must(restored.Lead(c.ctx, "restored")).Inherited(); ok {
+			c.Errorf("inherited %v", hosts)
+		}
+	})
+}
