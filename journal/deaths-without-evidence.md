@@ -80,17 +80,18 @@ The same test with more habits put in its table, on one worker. Median (worst) o
 
 | culprits | deaths in ten minutes, before | after | an innocent crawl sat out, before | after |
 |---|---|---|---|---|
-| deadly | 13 (15) | 13 (14) | 11 s (20) | 14 s (21) |
-| two deadly | 61 (334)* | 21 (23)* | 19 s (80)* | 26 s (39)* |
-| two deadly, the second 7 s later | 76 (230) | 26 (29) | 24 s (46) | 40 s (50) |
-| three deadly | 147 (792) | 29 (32)* | 32 s (229) | 38 s (62)* |
-| five deadly | 616 (1,096) | 42 (47) | 290 s (381) | 60 s (81) |
-| two that kill after 1.5 s | 31 (216) | 21 (28) | 18 s (80) | 20 s (39) |
-| one that saves a page, and kills at 0.2 s | 963 (991) | 47 (65) | 233 s (243) | 9 s (32) |
-| a deadly and an insidious one | 1,227 (1,297) | 214 (230) | 206 s (215) | 316 s (426) |
+| deadly | 13 (15) | 14 (14) | 11 s (20) | 17 s (19) |
+| two deadly | 61 (334)* | 21 (23)* | 19 s (80)* | 26 s (40)* |
+| two deadly, the second 7 s later | 76 (230) | 29 (33) | 24 s (46) | 47 s (60) |
+| three deadly | 147 (792) | 29 (32)* | 32 s (229) | 38 s (59)* |
+| five deadly | 616 (1,096) | 43 (47) | 290 s (381) | 62 s (78) |
+| two that kill after 1.5 s | 31 (216) | 20 (29) | 18 s (80) | 19 s (41) |
+| one that saves a page, and kills at 0.2 s | 963 (991) | 46 (65) | 233 s (243) | 9 s (26) |
+| a deadly and an insidious one | 1,227 (1,297) | 219 (229) | 206 s (215) | 322 s (407) |
 
-So the usual wait of the unluckiest crawl is a little longer, and the others work meanwhile. With two culprits on one to three workers
-none of 12,210 runs failed. Three variants lost:
+So the price of taking turns is that the unluckiest crawl usually waits longer; the others work meanwhile. With two culprits on one to three
+workers none of 3,000 runs failed, nor any of 12,210 under the first variant below. The attack on real processes, on one worker, cost 9 to 11
+deaths in 36 runs (9 or 10 in eight runs before). Three variants lost:
 - **Ending a streak when a page is saved.** On real processes the culprit sometimes gets its one other page in, and the search began again:
   up to 13 deaths in 36 runs.
 - **No alibi for a crawl with a streak, while there are other suspects.** It ends the deaths of the last row (46), but innocent crawls then
