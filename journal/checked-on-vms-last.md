@@ -44,7 +44,7 @@ with seed 9203, slow disks, clock jumps and 6% loss.
 | `Retry-After`s, all kept | 2,602 | 2,062 |
 | crawls taken from frozen workers; downloads; sealed files | 75; 7,780; 7,522 | 76; 6,326; 5,853 |
 
-So two known misses stand: starts during faults, and shares in windows that span several outages. The longest stalls came when one fault followed another within
+So two known misses stand: starts during faults (since [partly mended](starts-through-faults.md)), and shares in windows that span several outages. The longest stalls came when one fault followed another within
 seconds. Crawls on other racks then waited as long, and at 27698ff Ceph's monitors were seen to hold elections meanwhile.
 
 The audit's own *recovery* line for these runs says up to 436 s, and is no guide. It waits for a page under a new lease, and a crawl may keep its

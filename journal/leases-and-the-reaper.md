@@ -30,7 +30,7 @@ have no condition. No setting that we tried prevented it.
 - Renewals write a key of their own. Commits depend on the lease's key, so renewals and commits never
   conflict with each other.
 - A partition that has never committed is moved after one second of silence. It has nothing to lose,
-  and its user is waiting for the start.
+  and its user is waiting for the start. (Since then, it [does not wait for the leases' grace](starts-through-faults.md).)
 
 It costs ten writes a second on an idle cluster. A worker that dies together with the leader is
 expired an election and 4 s later, instead of 3 s.
