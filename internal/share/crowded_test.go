@@ -3,6 +3,8 @@ package share
 import (
 	"fmt"
 	"testing"
+
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // These are the lab's workloads `tight` and `tides`. Most slots are owed to crawls
@@ -101,4 +103,71 @@ func TestCrawlsOwedMostOfTheirConnectionsLeaveOthersTheirShares(t *testing.T) {
 			t.Errorf("%d of %d crawls got less than 0.95 of their shares", v.longMisses, len(s.crawls))
 		}
 	})
+}
+
+// Each worker that runs such a crawl can keep one of its connections waiting, and it has none to spare.
+func TestCrawlOwedAllItsConnectionsGetsThemOnSeveralWorkers(t *testing.T) {
+	for name, c := range map[string]struct {
+		slots        int
+		heavy        crawlSpec
+		giantLatency float64
+	}{
+		"giants take no slot between its visits": {16, crawlSpec{connections: 41, latency: 0.28, delay: 0.13}, 2},
+		"it leaves small crawls a slot":          {4, crawlSpec{connections: 9, latency: 1.5, delay: 0.45}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, simConfig{workers: 4, slots: c.slots, exact: true}, func(t *testing.T, s *sim) {
+				c.heavy.weight = 100
+				s.addOn(s.workers[0], c.heavy)
+				s.addOn(s.workers[1], giant(6, c.giantLatency))
+				s.addOn(s.workers[2], giant(9, c.giantLatency))
+				for i := range c.slots {
+					s.addOn(s.workers[i%4], crawlSpec{weight: 2, connections: 1, latency: 0.13 + 0.05*float64(i), delay: 1})
+				}
+				s.run(325)
+				s.judge(t, 15).mustKeepThePromise(t)
+			})
+		})
+	}
+}
+
+// steady has the Planner hear the same reports for a minute.
+func steady(p *Planner, reports ...*wire.Usage) {
+	for i := range 120 {
+		round(p, float64(i)/2, reports...)
+	}
+}
+
+func TestGiantMakesWayWherePoliteCrawlsWaitTooLong(t *testing.T) {
+	p := plannerOf(4, "a", "b")
+	a, b := holds("a", wants("giant", 1, 100), wants("polite", 50, 2)), holds("b")
+	a.Flows = []*wire.FlowUsage{{Crawl: "giant", Busy: 2, Waiting: 1}, {Crawl: "polite", Busy: 1.7, ExcessWait: 0.05}}
+	b.Flows = []*wire.FlowUsage{{Crawl: "giant", Busy: 4, Waiting: 1}}
+	steady(p, a, b)
+	if g := grantFor(p, "a", "giant"); g.GetSlots() > 1.7 {
+		t.Errorf("beside a polite crawl that loses 15%%, the giant is granted %.2f of the 2 other slots", g.GetSlots())
+	}
+}
+
+func TestPaddingIsNotTakenBackAsASurplus(t *testing.T) {
+	p := plannerOf(10, "a")
+	crumb := wants("crumb", 1, 0.7)
+	crumb.LatencyS = 3
+	a := holds("a", crumb, wants("giant", 39, 100))
+	a.Flows = []*wire.FlowUsage{{Crawl: "crumb", Busy: 0.257}, {Crawl: "giant", Busy: 9.743, Waiting: 1}}
+	steady(p, a)
+	if g := grantFor(p, "a", "crumb"); g.GetSlots() < 0.264 {
+		t.Errorf("a share of 0.25 slots, of which one request is 4%% in five minutes, is granted %.3f", g.GetSlots())
+	}
+}
+
+func TestRaiseCanCancelTheTollThatOthersWinBack(t *testing.T) {
+	p := plannerOf(10, "a", "b")
+	a, b := holds("a", wants("unlucky", 1, 100), wants("lucky", 1, 100)), holds("b", wants("third", 2, 100))
+	a.Flows = []*wire.FlowUsage{{Crawl: "unlucky", Busy: 3.5, Waiting: 1}, {Crawl: "lucky", Busy: 4.5, Waiting: 1}}
+	b.Flows = []*wire.FlowUsage{{Crawl: "third", Busy: 9, Waiting: 1}}
+	steady(p, a, b)
+	if got := p.byCrawl["unlucky"].target; got < 5.3 {
+		t.Errorf("with a toll of %.2f, a crawl that has long had 3.5 of its 5 slots is to get only %.2f", p.toll, got)
+	}
 }

@@ -185,6 +185,7 @@ func (s *Slicer) review() {
 	s.slip += slip
 	s.reviewed, s.frontier, s.overdraft, s.slowest = s.now, math.Inf(-1), 0, 0
 	s.abortBudget = min(float64(s.slots), s.abortBudget+elapsed*float64(s.slots)/abortRefillSeconds)
+	s.splits = s.splits[:0]
 	for _, f := range s.flows {
 		// Prompt flows are not asked to go short, nor fractional ones where there
 		// are enough others to do so.
@@ -195,6 +196,9 @@ func (s *Slicer) review() {
 			s.overdraft = max(s.overdraft, f.overdraft())
 		} else {
 			s.slowest = max(s.slowest, f.meanLatency)
+		}
+		if f.prompt && f.split {
+			s.splits = append(s.splits, f)
 		}
 		s.regrant(f) // It may have fallen behind while it waited, and so belong in another heap.
 	}

@@ -53,6 +53,7 @@ func (p *Planner) divide() {
 
 	// Raises and padding are paid for by cuts, and beyond that by a small levy on
 	// the large. Unbounded, one crawl that cannot be helped would drain the rest.
+	// The levy grows with the toll, since some win that back from spare slots and others cannot.
 	var raises, cuts, levied float64
 	for _, a := range p.accounts {
 		if a.steered() {
@@ -62,7 +63,7 @@ func (p *Planner) divide() {
 		}
 	}
 	paddingScale := min(1, maxLevy*levied/max(padding, minRate))
-	raiseScale := min(1, (cuts+maxLevy*levied)/max(raises, minRate))
+	raiseScale := min(1, (cuts+(maxLevy+p.toll)*levied)/max(raises, minRate))
 	levy := (padding*paddingScale + raises*raiseScale - cuts) / max(levied, minRate)
 
 	p.spreadOverhead()
@@ -193,23 +194,24 @@ func (p *Planner) correct(elapsed float64) {
 	// rest in arrears, or the raises would be spread too thin to help any.
 	due := min(got/max(owed, negligible), enough)
 	for _, a := range p.accounts {
+		a.missed = max(0, a.missed-catchUpPart*elapsed)
+		scale := a.share * a.repayTime() // the balance that would double its target
 		switch {
 		case a.pushed():
-			a.repay(0.98, elapsed, 0, min(maxRaise, exchangeSeconds/max(a.demand.LatencyS, negligible)), 0)
+			a.repay(0.98*a.share, elapsed, 0, scale*min(maxRaise, exchangeSeconds/max(a.demand.LatencyS, negligible)))
 		case a.steered():
 			// Each request swings the balance by its length, and none of that must be forgiven.
-			a.repay(due, elapsed, -maxCut, maxRaise, a.demand.LatencyS)
+			swing := a.demand.LatencyS
+			a.repay(due*(a.share+a.padding()), elapsed, -maxCut*scale-swing, maxRaise*scale+swing)
 		default:
 			a.balance = 0
 		}
 	}
 }
 
-// repay adds what the crawl lacks of a part of its share to its balance, as far as
-// that keeps the correction between two other parts, give or take swing slot-seconds.
-func (a *account) repay(due, elapsed, least, most, swing float64) {
-	scale := a.share * a.repayTime()
-	a.balance = max(least*scale-swing, min(a.balance+(due*a.share-a.inUse)*elapsed, most*scale+swing))
+// repay adds what the crawl lacks of the slots that are due to its balance, within limits.
+func (a *account) repay(due, elapsed, least, most float64) {
+	a.balance = max(least, min(a.balance+(due-a.inUse)*elapsed, most))
 }
 
 // ceiling returns up to how many slots a part goes first; 0 for a hungry crawl.

@@ -30,6 +30,28 @@ func TestGiantsHaveTheirBorrowersBackSoonAfterABriefPartition(t *testing.T) {
 	}
 }
 
+func TestCrawlCatchesUpAfterLosingItsHolder(t *testing.T) {
+	p := plannerOf(50, "a", "lost", "b")
+	orphan, rival := wants("orphan", 1, 1000), wants("rival", 1, 1000)
+	round(p, 0, holds("a", rival), holds("lost", orphan), holds("b"))
+	p.Leave("lost")
+	a, b := holds("a", rival), holds("b", orphan)
+	a.Flows = []*wire.FlowUsage{{Crawl: "rival", Busy: 50, Waiting: 1}}
+	b.Flows = []*wire.FlowUsage{{Crawl: "orphan", Busy: 50, Waiting: 1}}
+	var extra float64 // slot-seconds
+	for i := range 600 {
+		round(p, 4+float64(i)/2, a, b)
+		got, _ := p.Standing("orphan")
+		other, _ := p.Standing("rival")
+		if extra += (got.Share - other.Share) / 2; other.Share < 49 {
+			t.Fatalf("the rival is owed only %.1f of its 50 slots", other.Share)
+		}
+	}
+	if extra < 180 || extra > 220 {
+		t.Errorf("after 4 s without its 50 slots, it was owed %.0f slot-seconds more than its rival", extra)
+	}
+}
+
 // The first reports after the ledger has stood still show no request anywhere.
 func TestLeaderThatWasPausedDoesNotJudgeDemandByOneReport(t *testing.T) {
 	p := plannerOf(10, "a")

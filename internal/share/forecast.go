@@ -29,11 +29,11 @@ const (
 	// Each connection can save up minLeeway of such waiting. Beside sluggish flows it can save
 	// maxLeeway, since only a long wait lets one of their requests in.
 	minLeeway = 0.1
-	maxLeeway = 1.0
+	maxLeeway = 2.0
 
 	// It can also overdraw by maxOverdraft. An overdrawn flow has its slots kept from
 	// earlier on, which makes up for whatever the forecast gets wrong.
-	maxOverdraft = 1.0
+	maxOverdraft = 2.0
 
 	// A flow that its grant holds back is meant to wait, and can overdraw only this much.
 	heldOverdraft = 0.25

@@ -44,7 +44,7 @@ func (p *Planner) measure(now time.Time, elapsed float64) {
 			if a := p.byCrawl[u.Crawl]; a != nil {
 				a.inUse += u.Busy
 				if pt := a.partOn(w); pt != nil {
-					pt.busy, pt.waiting = u.Busy, u.Waiting
+					pt.busy, pt.waiting, pt.excessWait = u.Busy, u.Waiting, u.ExcessWait
 				} else {
 					w.lapsed += u.Busy
 				}
@@ -208,12 +208,17 @@ func (a *account) dropUnusedLoans(now time.Time) {
 	})
 }
 
-// reviseOverhead follows what the worker's crawls lack of their grants.
+// reviseOverhead follows what the worker's crawls lack of their grants, or lose by waiting.
 // Left unbooked, that would fall on the few that happen to be there.
 func (w *worker) reviseOverhead(elapsed float64) {
-	const followSeconds, maxOverhead = 5, 0.25
+	const (
+		followSeconds, maxOverhead = 5, 0.25
+		// It takes several slots of room to spare prompt crawls one slot's worth of waiting.
+		waitGain = 6
+	)
 	lack := -w.overhead
-	if slices.ContainsFunc(w.parts, (*part).makesWay) {
+	yields := slices.ContainsFunc(w.parts, (*part).makesWay)
+	if yields {
 		lack = -w.lapsed
 	}
 	for _, pt := range w.parts {
@@ -224,6 +229,9 @@ func (w *worker) reviseOverhead(elapsed float64) {
 		// A crawl of few connections does not wait while they rest, and lacks its grant all the same.
 		if pt.makesWay() && (pt.waiting > 0.2 || pt.busy > pt.granted || pt.account.pinned()) {
 			lack += due - pt.busy
+		}
+		if yields && !pt.account.steered() {
+			lack += waitGain * pt.excessWait * pt.busy
 		}
 	}
 	w.overhead = max(0, min(w.overhead+lack*elapsed/followSeconds, maxOverhead*w.slots()))

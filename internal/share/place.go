@@ -285,7 +285,7 @@ func (pt *part) maxRequests() int32 {
 	if len(a.loans) == 0 || !a.narrow() || pt == a.loans[len(a.loans)-1] && !a.lacksConnections {
 		return 0
 	}
-	return int32(max(1, math.Ceil(pt.granted+pt.burst()-0.1)))
+	return int32(max(1, math.Ceil(pt.granted-0.1)))
 }
 
 // burst is by how many slots a part's use swings about its mean, because its

@@ -2,6 +2,7 @@ package share
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,6 +18,10 @@ const (
 	// silenceTime is how long a holder may go unheard and still be believed over
 	// another worker that reports the same crawl.
 	silenceTime = time.Second
+
+	// Others have a crawl's slots while it has no holder. It catches up by weighing
+	// catchUpPart more, which is little enough that they keep their shares meanwhile.
+	catchUpPart = 0.025
 
 	// A new worker or a raised weight is planned for at once, unless the last plan
 	// is younger than minPlanGap.
@@ -35,6 +40,7 @@ type Planner struct {
 	byLease  map[string]*worker
 	accounts []*account
 	byCrawl  map[string]*account
+	orphans  map[string]*account // those that lately lost their holders, as they were then
 
 	firstReport time.Time
 	planned     time.Time // zero while it is still learning
@@ -86,6 +92,7 @@ type account struct {
 	doubt   float64   // seconds for which its use has been seen to contradict want
 	share   float64
 	balance float64 // slot-seconds that it is owed for the recent past
+	missed  float64 // seconds that it was without a holder, and has yet to make up
 	target  float64 // its share, corrected by the balance
 	unmet   float64 // of the target, not yet booked, during a plan
 	shed    float64 // slots of its holder that it leaves alone, to spare that worker's CPU
@@ -107,8 +114,8 @@ type part struct {
 	booked  float64 // slots
 	granted float64 // the same, with its cut of the slots that nobody booked
 
-	busy, waiting float64 // as last reported
-	usedAt        time.Time
+	busy, waiting, excessWait float64 // as last reported
+	usedAt                    time.Time
 }
 
 // A shun makes a borrower that could not use its grant the crawl's last choice.
@@ -126,7 +133,7 @@ type Standing struct {
 
 // NewPlanner returns a Planner that knows of no workers.
 func NewPlanner() *Planner {
-	return &Planner{byLease: map[string]*worker{}, byCrawl: map[string]*account{}}
+	return &Planner{byLease: map[string]*worker{}, byCrawl: map[string]*account{}, orphans: map[string]*account{}}
 }
 
 // Join adds a worker, or records a change to its lease.
@@ -140,7 +147,7 @@ func (p *Planner) Join(lease *wire.Lease) {
 	w.lease = lease
 }
 
-// Leave forgets a worker, and the crawls that it held until others report them.
+// Leave forgets a worker. The crawls that it held get nothing until others report them.
 func (p *Planner) Leave(id string) {
 	w := p.byLease[id]
 	if w == nil {
@@ -149,6 +156,7 @@ func (p *Planner) Leave(id string) {
 	for _, a := range w.held {
 		if a.holder == w {
 			p.forget(a)
+			p.orphans[a.demand.Crawl] = a
 		}
 	}
 	for _, pt := range w.parts {
@@ -217,6 +225,10 @@ func (p *Planner) claim(now time.Time, w *worker, crawl string) *account {
 	switch {
 	case a == nil:
 		a = &account{trust: 1}
+		if old := p.orphans[crawl]; old != nil {
+			a.missed = min(old.missed+now.Sub(old.seen).Seconds(), catchUpPart*windowSeconds)
+			delete(p.orphans, crawl)
+		}
 		p.byCrawl[crawl] = a
 		p.accounts = append(p.accounts, a)
 	case a.holder == w:
@@ -240,6 +252,7 @@ func (p *Planner) forget(a *account) {
 // Plan recomputes the shares and the grants from the latest reports.
 func (p *Planner) Plan(now time.Time) {
 	p.accounts = slices.DeleteFunc(p.accounts, func(a *account) bool { return a.gone })
+	maps.DeleteFunc(p.orphans, func(_ string, a *account) bool { return now.Sub(a.seen).Seconds() > windowSeconds })
 	if p.planned.IsZero() {
 		if !p.hasLearned(now) {
 			return
@@ -361,7 +374,13 @@ func (w *worker) crowding() float64 {
 // mayBorrow reports whether the worker can be given other workers' crawls.
 func (w *worker) mayBorrow() bool { return w.usage != nil && !w.lease.Draining }
 
-func (a *account) weight() float64 { return float64(max(a.demand.Weight, 1)) }
+func (a *account) weight() float64 {
+	weight := float64(max(a.demand.Weight, 1))
+	if a.missed > 0 {
+		return weight * (1 + catchUpPart)
+	}
+	return weight
+}
 
 // narrow reports whether the crawl has few connections beyond its share. Every
 // worker that runs a crawl keeps a visit waiting, and with it a connection, so a

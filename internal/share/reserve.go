@@ -30,17 +30,30 @@ const (
 type reserve struct {
 	forecast
 	lastFrom float64 // when the last of them may be filled for long
+	unfilled int     // of the grants of split prompt flows
 }
 
 func (s *Slicer) reserve() reserve {
 	if len(s.freed) == 0 || !s.anyReady() {
 		return reserve{}
 	}
-	r := reserve{forecast: s.forecast()}
+	r := reserve{forecast: s.forecast(), unfilled: s.unfilled()}
 	if len(s.freed) == 1 && s.idle < maxIdle {
 		r.lastFrom = s.droughtEnds()
 	}
 	return r
+}
+
+// unfilled counts the slots that split prompt flows are granted, and have no request for
+// just now. No forecast can tell when their next visits come. If such slots went as spares,
+// those visits would wait, and each would keep a connection from the other workers too.
+func (s *Slicer) unfilled() (slots int) {
+	for _, f := range s.splits {
+		if !f.closed && !f.ready() {
+			slots += max(0, int(f.granted)-len(f.running))
+		}
+	}
+	return min(slots, 1+s.slots/8)
 }
 
 // droughtEnds returns from when the next slot to come free is near enough.
@@ -77,6 +90,9 @@ func (s *Slicer) slotAt(c candidate, reserve reserve) float64 {
 	}
 	if c.rank < rankPrompt && latency > slowSeconds {
 		leave = max(leave, int(s.headroom))
+	}
+	if c.rank == rankSpare && !f.prompt && latency > maxDrought {
+		leave = max(leave, reserve.unfilled)
 	}
 	free := len(s.freed)
 	if !f.prompt {

@@ -41,6 +41,7 @@ type Slicer struct {
 	freed []float64 // freed[i] is since when more than i slots have been free
 
 	expected  []*Flow // those with connections that are expected back
+	splits    []*Flow // the prompt ones that were split when last reviewed
 	overdraft float64 // the largest of a prompt flow when last reviewed
 	slowest   float64 // the largest latency of a hungry flow, likewise
 
@@ -195,6 +196,7 @@ func (s *Slicer) Usage(now time.Time) []*wire.FlowUsage {
 		if f.busyMeter > 0 || f.waitMeter > 0 || f.borrowed {
 			usage = append(usage, &wire.FlowUsage{
 				Crawl: f.crawl, Busy: max(f.busyMeter, 0) / elapsed, Waiting: f.waitMeter / elapsed, Granted: f.granted,
+				ExcessWait: f.overdraft() / forgiveSeconds,
 			})
 		}
 		f.busyMeter, f.waitMeter = 0, 0

@@ -251,9 +251,10 @@ func (x *Demand) GetCpuLoad() float64 {
 type FlowUsage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
-	Busy          float64                `protobuf:"fixed64,2,opt,name=busy,proto3" json:"busy,omitempty"`       // slots in use, on average
-	Waiting       float64                `protobuf:"fixed64,3,opt,name=waiting,proto3" json:"waiting,omitempty"` // the part of the time in which it waited for a slot
-	Granted       float64                `protobuf:"fixed64,4,opt,name=granted,proto3" json:"granted,omitempty"` // its standing grant, from which a new leader carries on
+	Busy          float64                `protobuf:"fixed64,2,opt,name=busy,proto3" json:"busy,omitempty"`                               // slots in use, on average
+	Waiting       float64                `protobuf:"fixed64,3,opt,name=waiting,proto3" json:"waiting,omitempty"`                         // the part of the time in which it waited for a slot
+	Granted       float64                `protobuf:"fixed64,4,opt,name=granted,proto3" json:"granted,omitempty"`                         // its standing grant, from which a new leader carries on
+	ExcessWait    float64                `protobuf:"fixed64,5,opt,name=excess_wait,json=excessWait,proto3" json:"excess_wait,omitempty"` // the part of its time that a prompt crawl has lately waited, beyond what it should bear
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +313,13 @@ func (x *FlowUsage) GetWaiting() float64 {
 func (x *FlowUsage) GetGranted() float64 {
 	if x != nil {
 		return x.Granted
+	}
+	return 0
+}
+
+func (x *FlowUsage) GetExcessWait() float64 {
+	if x != nil {
+		return x.ExcessWait
 	}
 	return 0
 }
@@ -607,12 +615,14 @@ const file_share_proto_rawDesc = "" +
 	"\x05limit\x18\x05 \x01(\tR\x05limit\x12\x15\n" +
 	"\x06rest_s\x18\b \x01(\x01R\x05restS\x12\x18\n" +
 	"\apending\x18\x06 \x01(\x03R\apending\x12\x19\n" +
-	"\bcpu_load\x18\a \x01(\x01R\acpuLoad\"i\n" +
+	"\bcpu_load\x18\a \x01(\x01R\acpuLoad\"\x8a\x01\n" +
 	"\tFlowUsage\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04busy\x18\x02 \x01(\x01R\x04busy\x12\x18\n" +
 	"\awaiting\x18\x03 \x01(\x01R\awaiting\x12\x18\n" +
-	"\agranted\x18\x04 \x01(\x01R\agranted\"\x80\x02\n" +
+	"\agranted\x18\x04 \x01(\x01R\agranted\x12\x1f\n" +
+	"\vexcess_wait\x18\x05 \x01(\x01R\n" +
+	"excessWait\"\x80\x02\n" +
 	"\x06Grants\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12(\n" +
 	"\x06grants\x18\x02 \x03(\v2\x10.fairshare.GrantR\x06grants\x12%\n" +
