@@ -127,6 +127,7 @@ The `.proto` files keep the old names.
 | [The last check](checked-last.md) | Everything on one machine again with new seeds, a review of the changed tests, and a flaw in the audit |
 | [Checked on separate VMs, a last time](checked-on-vms-last.md) | Faults under load with Ceph, a lost rack with 300 workers, and a rest that a new holder cuts short |
 | [Checked on separate VMs, after the last fix](checked-on-vms-after-the-last-fix.md) | Orders that go unheard or arrive late, slow and full disks, a slow store, and the whole check on the final code |
+| [Checking what was unproven](checked-the-unproven.md) | Damaged objects, bad gateways, a full store, the ends of each allowance, and orders that race faults |
 | [Ports for local clusters](ports-for-local-clusters.md) | A port is held by a token for as long as its cluster lives |
 | [Tests that fail by chance](tests-that-fail-by-chance.md) | Every test run over and over on crowded cores, and the defects behind the failures |
 | [Who pays for idle slots](who-pays-for-idle-slots.md) | Every crawl alike, which mends shares on workers of eight slots, and not on smaller ones |

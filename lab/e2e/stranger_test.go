@@ -90,7 +90,15 @@ func deploy(t *testing.T, binary, dir string, web *internet, flags ...string) *d
 	d.up = exec.Command(binary, append([]string{"up", "--data", dir, "--listen", "127.0.0.1:0", "--connect-to", web.rule()}, flags...)...)
 	d.up.Env = environment()
 	noError(t, d.up.Start())
-	t.Cleanup(func() { d.stop(syscall.SIGTERM) })
+	t.Cleanup(func() {
+		d.stop(syscall.SIGTERM)
+		logs, _ := filepath.Glob(filepath.Join(dir, "logs", "*.log"))
+		for _, name := range logs {
+			if log, _ := os.ReadFile(name); t.Failed() {
+				t.Logf("the end of %s:\n%s", filepath.Base(name), log[max(0, len(log)-2000):])
+			}
+		}
+	})
 	eventually(t, "cluster.json is written", d.read)
 	return d
 }
