@@ -22,3 +22,12 @@ every time without the change.
 The long `TestSiteThatHasItsHolderKilled` failed once in about 100 runs, and its message was not kept. It saw the culprit in quarantine after
 15 s of peace, and then asked again in order to assert that. The quarantine lasts 12 to 18 s, so it can end in between. That is the likely
 cause, not a proven one. It now asserts on the reading that it has.
+
+## A test that did not wait for its premise
+`TestTermInheritsTheInventoryOfTheOneJustBeforeIt` failed in 80 of 3,000 runs with `-cpu 4`. A new leader inherits only if it saw a pulse of
+the old one. The first pulse can come before a coordinator has loaded the ledger, the second comes after 100 ms, and the test changed
+leaders after 50. The system was right to inherit nothing. The test now lets a simulated second pass, and asserts the same.
+
+## What is left
+`TestALargeTransactionFits` once met etcd's own timeout of 6 s. That was at a low priority, on a machine with a load of 100 on 32 cores, where
+the test took 16 s instead of its usual 0.3. It passed 300 runs afterwards, and is unchanged. Tests with a real etcd cannot pass at any slowness.

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
@@ -12,7 +13,7 @@ import (
 
 func TestTermInheritsTheInventoryOfTheOneJustBeforeIt(t *testing.T) {
 	simulate(t, options{}, func(c *cluster) {
-		settle()
+		time.Sleep(time.Second) // for all to see the leader at work: its first pulse may precede their start
 		old := c.term
 		check(old.SaveInventory(c.ctx, 0, []uint32{1, 2}, true))
 		check(old.SaveInventory(c.ctx, 1, []uint32{2, 3}, true))
