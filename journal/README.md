@@ -68,6 +68,7 @@ The `.proto` files keep the old names.
 | [Deaths without evidence](deaths-without-evidence.md) | A crawl whose holders keep dying sits out ever longer, and is never paused for it |
 | [A swamped store is not a cut](a-swamped-store-is-not-a-cut.md) | Long waits that end by themselves, here and there, make the leader more patient |
 | [Orders that arrive late](orders-that-arrive-late.md) | A crawl remembers the keys of its last changes, so an abandoned try cannot undo a newer one |
+| [Tries across holders](tries-across-holders.md) | The head carries the failed tries of a few URLs, so that a crawl that moves does not begin them again |
 | [Bounds for each tenant](api-bounds-per-tenant.md) | A tenant's calls wait behind its own, and are charged by their size |
 
 ## The frontier

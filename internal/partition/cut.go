@@ -70,6 +70,7 @@ func (p *Partition) Cut(now time.Time) *Cut {
 		Failed:     p.counts.Failed,
 		Discovered: c.frontier.Discovered,
 		Skips:      maps.Clone(p.counts.Skips),
+		Tries:      maps.Clone(p.queue.tried),
 	}
 	p.cfg.Wake() // it may have been throttled
 	return c

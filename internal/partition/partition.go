@@ -113,7 +113,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 		crawl:   a.Crawl,
 		token:   a.Head.Token,
 		lease:   fmt.Sprintf("%s/%d", a.Head.Partition, a.Head.Token),
-		queue:   newQueue(),
+		queue:   newQueue(position.GetTries()),
 		robots:  newRobotsCache(cfg.Robots),
 		local:   newLoan(),
 		loans:   map[string]*loan{},

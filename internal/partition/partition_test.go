@@ -236,6 +236,26 @@ func TestFailingURLGetsThreeTries(t *testing.T) {
 	}
 }
 
+func TestCommittedTriesCountUnderTheNextHolder(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsIgnore })
+	var lastTry []bool
+	b.site = func(task *wire.Task) *wire.Result {
+		lastTry = append(lastTry, task.LastTry)
+		return &wire.Result{Outcome: wire.Outcome_RETRY}
+	}
+	for holders := 1; holders <= 10 && b.head.GetPosition().GetFailed() == 0; holders++ {
+		for len(lastTry) < holders {
+			b.advance(time.Second)
+			b.visit()
+		}
+		b.commit()
+		b.takeOver()
+	}
+	if got := b.head.Position; !slices.Equal(lastTry, []bool{false, false, true}) || got.Failed != 1 || len(got.Tries) != 0 {
+		t.Errorf("tries marked as last: %v; position %v", lastTry, got)
+	}
+}
+
 func TestRobotsRulesAreFoundThroughRedirectsAndSurviveACrash(t *testing.T) {
 	b := newBench(t, func(*crawl.Spec) {})
 	var asked []string

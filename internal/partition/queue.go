@@ -2,6 +2,7 @@ package partition
 
 import (
 	"container/heap"
+	"maps"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/frontier"
@@ -74,11 +75,16 @@ type queue struct {
 	hosts   map[string]*host
 	turns   map[*gate.Turn]*visit // running, on all loans
 	retries retryHeap
+	tried   tried
 	tasks   int // alive
 	lent    int // tasks on loans
 }
 
-func newQueue() queue { return queue{hosts: map[string]*host{}, turns: map[*gate.Turn]*visit{}} }
+func newQueue(tries map[uint64]int32) queue {
+	q := queue{hosts: map[string]*host{}, turns: map[*gate.Turn]*visit{}, tried: tried{}}
+	maps.Copy(q.tried, tries)
+	return q
+}
 
 func (q *queue) host(name string) *host {
 	h := q.hosts[name]
@@ -92,12 +98,13 @@ func (q *queue) host(name string) *host {
 func (q *queue) newTask(h *host, item frontier.Item) *task {
 	h.tasks++
 	q.tasks++
-	return &task{item: item, host: h}
+	return &task{item: item, host: h, tries: q.tried.of(item.URL)}
 }
 
 func (q *queue) drop(t *task) {
 	t.host.tasks--
 	q.tasks--
+	q.tried.forget(t)
 }
 
 // putBack makes a task wait for its host's next turn.

@@ -75,6 +75,7 @@ func (p *Partition) settle(now time.Time, t *task, result *wire.Result) {
 		p.fail(now, t, crawl.FailRefused, result.Error)
 	case wire.Outcome_RETRY:
 		if t.tries++; t.tries < maxTries {
+			p.queue.tried.note(t)
 			p.queue.retry(t, now.Add(retryBackoff<<(t.tries-1)))
 			break
 		}

@@ -288,8 +288,9 @@ type Position struct {
 	Log          []*Ref                 `protobuf:"bytes,7,rep,name=log,proto3" json:"log,omitempty"`                                                                                // at most four pieces, which make one Log when joined
 	Spans        int64                  `protobuf:"varint,10,opt,name=spans,proto3" json:"spans,omitempty"`                                                                          // ever added to the archive
 	// Every object that the log lies in, or names, is of these generations or between them.
-	OldestGeneration int64 `protobuf:"varint,11,opt,name=oldest_generation,json=oldestGeneration,proto3" json:"oldest_generation,omitempty"`
-	NewestGeneration int64 `protobuf:"varint,12,opt,name=newest_generation,json=newestGeneration,proto3" json:"newest_generation,omitempty"`
+	OldestGeneration int64            `protobuf:"varint,11,opt,name=oldest_generation,json=oldestGeneration,proto3" json:"oldest_generation,omitempty"`
+	NewestGeneration int64            `protobuf:"varint,12,opt,name=newest_generation,json=newestGeneration,proto3" json:"newest_generation,omitempty"`
+	Tries            map[uint64]int32 `protobuf:"bytes,13,rep,name=tries,proto3" json:"tries,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // that have failed, by the digests of a few pending URLs
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -392,6 +393,13 @@ func (x *Position) GetNewestGeneration() int64 {
 		return x.NewestGeneration
 	}
 	return 0
+}
+
+func (x *Position) GetTries() map[uint64]int32 {
+	if x != nil {
+		return x.Tries
+	}
+	return nil
 }
 
 // Log is a partition's state: a checkpoint and the commits since. Joining the
@@ -786,7 +794,7 @@ const file_head_proto_rawDesc = "" +
 	"\rquarantine_ns\x18\x03 \x01(\x03R\fquarantineNs\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05saved\x18\x05 \x01(\x03R\x05saved\x12\x16\n" +
-	"\x06streak\x18\x06 \x01(\x05R\x06streak\"\x9b\x03\n" +
+	"\x06streak\x18\x06 \x01(\x05R\x06streak\"\x8b\x04\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -800,11 +808,16 @@ const file_head_proto_rawDesc = "" +
 	"\x05spans\x18\n" +
 	" \x01(\x03R\x05spans\x12+\n" +
 	"\x11oldest_generation\x18\v \x01(\x03R\x10oldestGeneration\x12+\n" +
-	"\x11newest_generation\x18\f \x01(\x03R\x10newestGeneration\x1a8\n" +
+	"\x11newest_generation\x18\f \x01(\x03R\x10newestGeneration\x124\n" +
+	"\x05tries\x18\r \x03(\v2\x1e.fairshare.Position.TriesEntryR\x05tries\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"4\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a8\n" +
+	"\n" +
+	"TriesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"4\n" +
 	"\x03Log\x12-\n" +
 	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xf0\x01\n" +
 	"\bLogEntry\x12\x1a\n" +
@@ -847,7 +860,7 @@ func file_head_proto_rawDescGZIP() []byte {
 	return file_head_proto_rawDescData
 }
 
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_head_proto_goTypes = []any{
 	(*Ref)(nil),         // 0: fairshare.Ref
 	(*Head)(nil),        // 1: fairshare.Head
@@ -859,22 +872,24 @@ var file_head_proto_goTypes = []any{
 	(*RobotsRules)(nil), // 7: fairshare.RobotsRules
 	(*SealedFile)(nil),  // 8: fairshare.SealedFile
 	nil,                 // 9: fairshare.Position.SkipsEntry
+	nil,                 // 10: fairshare.Position.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
-	3, // 0: fairshare.Head.position:type_name -> fairshare.Position
-	2, // 1: fairshare.Head.losses:type_name -> fairshare.Losses
-	9, // 2: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
-	0, // 3: fairshare.Position.log:type_name -> fairshare.Ref
-	5, // 4: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	6, // 5: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	7, // 6: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	6, // 7: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	0, // 8: fairshare.Span.ref:type_name -> fairshare.Ref
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	3,  // 0: fairshare.Head.position:type_name -> fairshare.Position
+	2,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
+	9,  // 2: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	0,  // 3: fairshare.Position.log:type_name -> fairshare.Ref
+	10, // 4: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	5,  // 5: fairshare.Log.entries:type_name -> fairshare.LogEntry
+	6,  // 6: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	7,  // 7: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	6,  // 8: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	0,  // 9: fairshare.Span.ref:type_name -> fairshare.Ref
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -888,7 +903,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

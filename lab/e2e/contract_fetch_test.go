@@ -19,7 +19,7 @@ func TestContractOfFetching(t *testing.T) {
 	together(t, d.operator, map[string]func(user){
 		"scope kinds": scopeKinds, "include and exclude": includeAndExclude, "depth": depth,
 		"links and embeds": linksAndEmbeds, "normalisation": normalisation, "redirects": redirects, "traps": traps,
-		"retries": retries, "Retry-After": retryAfter, "truncation": truncation, "bytes as they came": wireBytes,
+		"retries": retries, "retries across holders": retriesAcrossHolders, "Retry-After": retryAfter, "truncation": truncation, "bytes as they came": wireBytes,
 		"links in 16 MiB": linksInLargeBodies, "private addresses": privateAddresses,
 		"robots rules": robotsRules, "robots statuses": robotsStatuses, "Crawl-delay": crawlDelay,
 		"politeness": politeness, "politeness of all together": sharedPoliteness,
@@ -123,6 +123,20 @@ func traps(u user) {
 	j := u.submit(u.web.site(host, site), hasty)
 	j.finishes(host, "/ /hop0 "+numbered("/hop%d", 20)+allowed, 0)
 	j.get("/report").has(u.T, "skips", "map[trap_path_segments:1 trap_redirects_and_embeds:1 trap_repeated_segment:1 trap_url_length:1]")
+}
+
+func retriesAcrossHolders(u user) {
+	const host = "retried.test"
+	busy := func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }
+	j := u.submit(u.web.site(host, routes{"/": busy}), hasty)
+	for try := 1; try <= 2; try++ {
+		eventually(u.T, "it is tried", func() bool { return len(u.web.requests(host, "/")) >= try })
+		j.do("suspend")
+		j.awaitRelease()
+		j.do("resume")
+	}
+	j.finishes(host, "/", 0)
+	same(u.T, "tries", len(u.web.requests(host, "/")), 3)
 }
 
 func retries(u user) {
