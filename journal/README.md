@@ -132,3 +132,4 @@ The `.proto` files keep the old names.
 | [Ports for local clusters](ports-for-local-clusters.md) | A port is held by a token for as long as its cluster lives |
 | [Tests that fail by chance](tests-that-fail-by-chance.md) | Every test run over and over on crowded cores, and the defects behind the failures |
 | [Who pays for idle slots](who-pays-for-idle-slots.md) | Every crawl alike, which mends shares on workers of eight slots, and not on smaller ones |
+| [Catching up](catching-up.md) | A giant that lost its borrowers to a pause, a crawl that is owed all its connections, and how little of an outage can be repaid |

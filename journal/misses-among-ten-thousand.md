@@ -68,6 +68,7 @@ The rest is mostly the three or four seconds that a crawl stands still each time
 - **Nothing can be made up.** A polite crawl is already at its limit. A hungry one could only take from others that lost the same seconds.
 
 So a window holds 90% while a crawl stands still for less than about 25 s of it. That allows one lost rack with Ceph's pause, and hardly two. We did not repeat the runs on VMs.
+[Later](catching-up.md) we did find a little to make up, and some idleness to avoid.
 
 ## What is left
 - **The aim of 95%, and 90% in 30 s, are still missed** by a few simulated crawls, so `-run DesignTarget` fails. The six worst at full scale are all split crawls

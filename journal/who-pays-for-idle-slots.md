@@ -59,6 +59,8 @@ On three slots, aborts now waste 8% of the slow crawls' slot-time, where they wa
 - **No gain:** counting polite crawls' waits as overhead, slowing hungry crawls while a polite one is overdrawn, counting bursts as crowding, and larger raises.
 
 ## What is left
+[Catching up](catching-up.md) has later figures.
+
 - **Workers of three and four slots still break the promise** in `tight`: 33 and 10 of its 57 crawls are under 90%. On eight it holds by one to three points. The aim of 95% is missed at every size.
 - Of 16 simulated random mixes on four workers, the worst gave 85% with four slots, and 88% with eight. A slow crawl that is owed nearly all its connections, and is split, loses one that waits at each borrower.
 - Beside giants of 30 s on 16 slots, the simulated stretch p99 rose from 0.99 to 1.03. In `-run SpreadEvenly/80`, loans are made 180 times where they were made 7 times.

@@ -1,4 +1,4 @@
-about: a giant that borrows every worker, through pauses that are too short to cost anyone a lease
+about: a giant that borrows every worker, through pauses of a few seconds
 duration: 130s
 cluster: {coordinators: 3, workers: 6, racks: 3, slots: 24}
 watch: {status: 1s, partitions: 500ms}
