@@ -28,6 +28,13 @@ cause, not a proven one. It now asserts on the reading that it has.
 the old one. The first pulse can come before a coordinator has loaded the ledger, the second comes after 100 ms, and the test changed
 leaders after 50. The system was right to inherit nothing. The test now lets a simulated second pass, and asserts the same.
 
+## A restart beside tests that start processes
+`TestAClientOutlivesItsMembersIdentity` hung once in about 30 runs of its package. The stacks showed two members where there should be three:
+one `Start` had failed, and the test waited for the other, which needs it, before it looked at the error. So the error itself was lost.
+Beside goroutines that start processes, a like restart failed with "file already locked" in 1 of 32 runs: a child keeps a copy of
+the lock until it executes. A coordinator starts no processes, so only tests can meet this. Those that restart a member inside the test's
+process now run before the parallel ones, and a failed `Start` is reported at once.
+
 ## What is left
 `TestALargeTransactionFits` once met etcd's own timeout of 6 s. That was at a low priority, on a machine with a load of 100 on 32 cores, where
 the test took 16 s instead of its usual 0.3. It passed 300 runs afterwards, and is unchanged. Tests with a real etcd cannot pass at any slowness.

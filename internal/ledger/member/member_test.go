@@ -22,6 +22,9 @@ import (
 )
 
 // inProcess returns configurations for members that run in the test's process.
+//
+// A test that restarts one must not be parallel. The others start processes, and until such a
+// child executes it has a copy of the closed member's lock and listeners.
 func inProcess(t *testing.T, size int) []member.Config {
 	var configs []member.Config
 	objects := storetest.New()
@@ -34,10 +37,10 @@ func inProcess(t *testing.T, size int) []member.Config {
 
 func startAll(t *testing.T, configs ...member.Config) []*member.Member {
 	members := make([]*member.Member, len(configs))
-	var group errgroup.Group
+	group, ctx := errgroup.WithContext(t.Context()) // or the rest would wait for ever for one that fails
 	for i, cfg := range configs {
 		group.Go(func() (err error) {
-			if members[i], err = member.Start(t.Context(), cfg); err == nil {
+			if members[i], err = member.Start(ctx, cfg); err == nil {
 				t.Cleanup(members[i].Close)
 			}
 			return err
@@ -50,7 +53,6 @@ func startAll(t *testing.T, configs ...member.Config) []*member.Member {
 }
 
 func TestAClientOutlivesItsMembersIdentity(t *testing.T) {
-	t.Parallel()
 	configs := inProcess(t, 3)
 	members := startAll(t, configs...)
 	client := members[0].Client()
@@ -91,7 +93,6 @@ func TestALargeTransactionFits(t *testing.T) {
 }
 
 func TestARestartNeedsNoStore(t *testing.T) {
-	t.Parallel()
 	cfg := inProcess(t, 1)[0]
 	startAll(t, cfg)[0].Close()
 	cfg.Store = storetest.New().View(func(storetest.Call) storetest.Fault { return storetest.Fault{Delay: 10 * patience} })
@@ -99,7 +100,6 @@ func TestARestartNeedsNoStore(t *testing.T) {
 }
 
 func TestMembersListenOnOneAddressAndAreKnownByAnother(t *testing.T) {
-	t.Parallel()
 	configs := inProcess(t, 3)
 	for i, cfg := range configs {
 		_, port, _ := net.SplitHostPort(cfg.Listen)
@@ -132,7 +132,6 @@ func TestBothPortsNeedTheSecret(t *testing.T) {
 }
 
 func TestADirectoryOfAnOlderFormatIsOpenedAndOneOfANewerIsLeftAlone(t *testing.T) {
-	t.Parallel()
 	cfg := inProcess(t, 1)[0]
 	m := startAll(t, cfg)[0]
 	if _, err := m.Client().Put(t.Context(), "k", "kept"); err != nil {
