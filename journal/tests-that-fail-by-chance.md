@@ -38,3 +38,6 @@ process now run before the parallel ones, and a failed `Start` is reported at on
 ## What is left
 `TestALargeTransactionFits` once met etcd's own timeout of 6 s. That was at a low priority, on a machine with a load of 100 on 32 cores, where
 the test took 16 s instead of its usual 0.3. It passed 300 runs afterwards, and is unchanged. Tests with a real etcd cannot pass at any slowness.
+
+`lab/e2e` failed in 1 of 16 runs, while its two cores were also running loops that start processes without pause. Its output was
+deleted unread, so neither the test nor the cause is known. Six runs on two cores afterwards passed.
