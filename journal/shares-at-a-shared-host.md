@@ -90,6 +90,24 @@ Starts are much as before. **The median short crawl pays**, with what it used to
 the light crawls of `popular-host` got about 120% of their turns. Rounds of 20 s for 10, with turns twice as long, drained the queue less than the single turn does. Not charging a crawl for
 its first 2 s of waiting for slots made no clear difference. Without the bound of eight turns, and with an earlier form of the third remedy, a short crawl had as little as 7% of its turns.
 
+### Who sat in the kept slot
+An independent run of `popular-host`, with seed 9118, still gave a crawl 64.8%, and the host idled for a quarter of the time. We guessed that a crawl in a long line stops counting as
+prompt, and then that a later change to the slicer had done it. Both were wrong. A trace of each late request showed that it was prompt, and that no slot was free.
+Only giants had to leave the kept slot, so polite crawls sat in it, for up to 2 s each time. The simulation had had none of those.
+
+Now a polite crawl leaves it too, for as long as it can afford to wait, unless it is in its first minute. Four seeds, side by side on a busy machine:
+
+| `lab run popular-host`, seeds 9118, 9218, 9318, 1 | f7b401c | now |
+|---|---|---|
+| worst share in five minutes, % | **78.5**, **83.6**, 96.3, 94.9 | 95.6, 95.0, 95.5, 95.7 |
+| median share, % | 97.6 to 97.8 | 97.1 to 97.3 |
+| stretch at shared hosts, p50 | 6.2, 8.0, 3.7, 4.4 | 2.2, 2.3, 1.7, 2.3 |
+| the same, p99 | 33, 42, 24, 31 | 14, 15, 11, 16 |
+| start p99, s | 0.92 to 1.05 | 0.71 to 0.87 |
+| slots busy, % | 98.3 to 98.6 | 98.1 to 98.4 |
+
+In simulation the worst share goes from 75% to between 93% and 95%, which keeps the promise and misses our aim of 95%: `go test ./internal/share -run LeaveTheSlot -v`.
+
 ## What is left
 - **Delays that do not fit together**: 79% at worst in the 400 mixes, and no order of turns can promise over 85%. Slow messages leave nobody ahead, so nobody gives way.
 - **A handover that stays slow.** At 56 ms a host whose turns are 142 ms cannot carry what its crawls are owed, and in its busy spells a crawl that stays gets about 70%. Workers of

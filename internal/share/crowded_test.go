@@ -47,6 +47,30 @@ func (v verdict) mustKeepThePromise(t *testing.T) {
 	}
 }
 
+func TestPoliteCrawlsLeaveTheSlotThatIsKeptForASharedHost(t *testing.T) {
+	simulate(t, simConfig{workers: 12, slots: 64}, func(t *testing.T, s *sim) {
+		s.add(giant(10, 16))
+		for i := range 120 {
+			s.add(crawlSpec{weight: 5, connections: 1, latency: 0.2 + 0.015*float64(i), delay: 4 + float64(i%5)})
+		}
+		s.run(60)
+		host := &simHost{name: "popular.test", connections: 1, delay: 0.1}
+		var crawls []*simCrawl
+		for i := range 12 {
+			crawls = append(crawls, s.addOnHost(host, 1+i%4, 0.042))
+		}
+		s.run(380)
+		var requests int
+		for _, c := range crawls {
+			requests += c.done
+		}
+		if busy := float64(requests) * 0.142 / 320; busy < 0.93 {
+			t.Errorf("the host was %.1f%% busy", 100*busy)
+		}
+		s.judge(t, 70).mustKeepThePromise(t)
+	})
+}
+
 func TestSlowCrawlsDoNotPayAloneForSlotsKeptIdle(t *testing.T) {
 	for _, slots := range []int{8, 16} {
 		t.Run(fmt.Sprint(slots, " slots"), func(t *testing.T) {

@@ -72,6 +72,7 @@ func (s *Slicer) StandBy(f *Flow, on bool) {
 	if f.standby = on && maxIdle*float64(s.slots) >= 1; f.standby {
 		s.await(f)
 	}
+	s.requeue(f)
 }
 
 func (s *Slicer) await(f *Flow) {

@@ -97,6 +97,8 @@ func (s *Slicer) slotAt(c candidate, reserve reserve) float64 {
 	free := len(s.freed)
 	if !f.prompt {
 		free -= reserve.standby
+	} else if until := s.sparesStandby(c); free <= reserve.standby && until > s.now {
+		return until
 	}
 	beyondRate := c.rank == rankSpare && float64(len(f.running)+1) > f.rate
 	switch {
@@ -106,6 +108,15 @@ func (s *Slicer) slotAt(c candidate, reserve reserve) float64 {
 		return reserve.lastFrom
 	case beyondRate && patience*latency >= minPatience:
 		return s.freed[leave] + patience*latency
+	}
+	return s.now
+}
+
+// sparesStandby returns until when a prompt candidate leaves the slot that is kept for shared
+// hosts. Polite crawls would otherwise sit in it for much of the time, though they can afford to wait.
+func (s *Slicer) sparesStandby(c candidate) float64 {
+	if f := c.flow; c.rank == rankPrompt && !f.standby && !s.young(f) && f.meanLatency > maxDrought {
+		return c.turn
 	}
 	return s.now
 }

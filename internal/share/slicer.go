@@ -287,6 +287,7 @@ type tier int
 
 const (
 	tierUrgent tier = iota
+	tierStandby
 	tierSlowPrompt
 	tierOverdrawn
 	tierBehind
@@ -302,6 +303,8 @@ func tierOf(c candidate) tier {
 		return tierUrgent
 	case f.prompt && c.rank != rankPrompt:
 		return tierOverdrawn
+	case f.prompt && f.standby:
+		return tierStandby
 	case f.prompt && f.meanLatency <= slowSeconds:
 		return tierUrgent
 	case f.prompt:
