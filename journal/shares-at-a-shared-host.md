@@ -112,5 +112,6 @@ In simulation the worst share goes from 75% to between 93% and 95%, which keeps 
 - **Delays that do not fit together**: 79% at worst in the 400 mixes, and no order of turns can promise over 85%. Slow messages leave nobody ahead, so nobody gives way.
 - **A handover that stays slow.** At 56 ms a host whose turns are 142 ms cannot carry what its crawls are owed, and in its busy spells a crawl that stays gets about 70%. Workers of
   under 40 slots keep none, so they have this beside slow giants. Putting such crawls first would keep their promise by making every short one wait, and we did not.
+- In one of those eight runs, on f7b401c, two newcomers of 492 started after 7 and 15 s. The host idled for 0.6 s as each arrived, so they seem to have missed their first turn, which counts as had.
 - Behind turns of a second, a short crawl can still wait long enough to get only a third of its turns.
 - Neither `thousand` nor the design target was run for this page. We do not know how much of the 56 ms there was for slots.
