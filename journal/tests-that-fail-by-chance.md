@@ -41,3 +41,9 @@ the test took 16 s instead of its usual 0.3. It passed 300 runs afterwards, and 
 
 `lab/e2e` failed in 1 of 16 runs, while its two cores were also running loops that start processes without pause. Its output was
 deleted unread, so neither the test nor the cause is known. Six runs on two cores afterwards passed.
+
+## A planted bug that did not act
+`TestAuditCatchesPlantedBugs/no_fence` failed once in the last check: the audit passed a program without fencing. A print in the planted commit showed why. A worker that
+freezes just after a commit has nothing left to commit when it wakes, so the bug never acts, and the audit is right. With the freeze moved through a second in steps of 11 ms,
+that happened in 6 runs of 90, and the audit caught the other 84. The planted program now waits 250 ms between a cut and its commit, so it always has pages in hand: 90 of 90.
+The workload and the assertion are as they were.

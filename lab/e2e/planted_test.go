@@ -29,8 +29,10 @@ var plantedBugs = []plantedBug{
 				return
 			}
 		`),
-		plant.Replace("internal/worker/lease.go", "case r.reply.Expired:\n", "case r.reply.Expired:\n time.Sleep(time.Second)\n"),
-		plant.Replace("internal/worker/tenure.go", "range reply.Removed {\n", "range reply.Removed {\n time.Sleep(time.Second)\n"),
+		plant.Replace("internal/worker/lease.go", "case r.reply.Expired:\n", "case r.reply.Expired:\n time.Sleep(1500 * time.Millisecond)\n"),
+		plant.Replace("internal/worker/tenure.go", "range reply.Removed {\n", "range reply.Removed {\n time.Sleep(1500 * time.Millisecond)\n"),
+		// Pages arrive meanwhile. Or a worker that froze just after a commit would have no other to make, and the bug would not act.
+		plant.Replace("internal/worker/holding.go", "			if err := h.commitCut(", "time.Sleep(250 * time.Millisecond)\n if err := h.commitCut("),
 	}},
 	{"acknowledgement before the upload", "crash", []string{"answers", "counts", "nothing lost", "limits"}, []plant.Edit{
 		plant.Replace("internal/worker/shipper.go", "return sh.pack.Upload(sh.ctx, t.store)",
