@@ -58,7 +58,8 @@ The price, in `lab run start`, five pairs of runs side by side:
 | after | 19 to 25 | 233 to 280 | 595 to 629 |
 | after, with writes 2 ms apart instead of 10 (two runs; not kept) | 17, 21 | 236, 240 | 621, 580 |
 
-It has not been measured with hundreds of workers, or on separate VMs, where a write takes longer.
+[With 300 workers](../docs/results.md#what-the-later-fixes-cost), in three pairs of runs that include other fixes, start p50 went from 9 to 11 ms to 11 to 14, and p99 from 147 to 200 ms
+to 178 to 212. With 1,000 the difference was less than that between runs. The price has not been measured on separate VMs, where a write takes longer.
 
 **Politeness** held in 3,000 simulated storms with inventories, and in 3,000 runs in which timid crawls come to a new host just as leaders change: 1.8 million requests.
 Four planted bugs each show by the second seed: granting before the write, an unfenced write, not passing on what was inherited, and believing an older term's list.
