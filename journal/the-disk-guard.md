@@ -86,3 +86,12 @@ The package's tests were then run 71 times, two at once on two or four cores of 
   failed in 20 of 150 runs before, and in none after.
 - **A test demanded too much.** `TestEmptyMembersNeverFoundASecondCluster` restores one disk of three and has the operator give up
   the others, and that disk lacked the last write. The test now first makes a write that needs that disk, and still allows no loss.
+
+## When no good disk is left
+The guard compares the members' disks with each other, and with nothing else. In [a run on separate VMs](checked-on-vms-after-the-last-fix.md), a mistake in the
+fault script emptied two disks of three. The ledger stopped, rightly, and asked for an override for six minutes. The script then put copies that were
+14 minutes old on the last good disk and on one of the empty ones. With two old disks and an empty one, **the ledger went on by itself**: the saved
+pages fell from 334,350 to 73,602, and 215 crawls were paused as damaged.
+
+No ledger could have kept those commits, as every copy of them was gone. But it should have refused to answer, and left the store alone until an operator had
+copied it. The store could tell it so, since it holds packs of generations that an old ledger has not yet given out. That is not built.
