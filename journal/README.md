@@ -127,6 +127,7 @@ The `.proto` files keep the old names.
 | [Checked by the guide](checked-by-the-guide.md) | The operator's procedures on real processes, an upgrade that lost pages, and shares that small workers miss |
 | [The last check](checked-last.md) | Everything on one machine again with new seeds, a review of the changed tests, and a flaw in the audit |
 | [Checked on separate VMs, a last time](checked-on-vms-last.md) | Faults under load with Ceph, a lost rack with 300 workers, and a rest that a new holder cuts short |
+| [Checked on one machine, after the last fix](checked-after-the-last-fix.md) | The whole check twice with new seeds, a popular host that idled, an attack on the gate's inventory, and a review of the changed tests |
 | [Checked on separate VMs, after the last fix](checked-on-vms-after-the-last-fix.md) | Orders that go unheard or arrive late, slow and full disks, a slow store, and the whole check on the final code |
 | [Checking what was unproven](checked-the-unproven.md) | Damaged objects, bad gateways, a full store, the ends of each allowance, and orders that race faults |
 | [Ports for local clusters](ports-for-local-clusters.md) | A port is held by a token for as long as its cluster lives |
