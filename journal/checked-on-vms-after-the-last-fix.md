@@ -43,8 +43,26 @@ It ran at f7b401c, except for the rack, for which we were refused the VMs, and a
 | | e67d5b3, 6052 | 3,243 | 1,525,526 | passed |
 | `calm-then-storm` | f7b401c, 4301 | 4,901 | 790,217 | passed |
 | | e67d5b3, 4302 | | | **failed**, and left no record |
+| with the script mended, `--set duration=1000s` | e67d5b3, 4302 | 3,685 | 574,077 | passed |
+| its first calm, on other VMs, `--set duration=360s` | e67d5b3, 4302 | 1,398 | 228,312 | passed |
 
 No node died by itself, except coordinators whose disks were full, as the guide says. An operator's setting for a host was mostly obeyed at once, and after up to 7.7 s during cuts and changes of leader.
+
+### The storm
+| the script of the check before; the longest time without a new page | f7b401c | e67d5b3 |
+|---|---|---|
+| the leader's rack is lost | 11.5 s | 11.1 |
+| three cuts | 10.7 to 12.3 | 9.3 to 12.0 |
+| the power fails everywhere | 23.5 | 26.2 |
+| a frozen, old or empty leader, clock jumps, four workers' full disk, 3% loss | no lease ended | the same |
+| four minutes of random faults | 17.9 | 23.9 |
+| worst share in five minutes: before the faults; after them | 96.0%; 96.1% | 96.3%; 96.2% |
+| across them; the median | **76.6%**; 87.7% | **64.7%**; 81.5% |
+| start p99: in the calm; over the run | 0.18 s; **7.0 s** | 0.20 s; **10.2 s** |
+| `Retry-After`s, all kept | 2,393 | 2,130 |
+
+So shares across many outages, and starts during them, are still missed. At e67d5b3 seven of the random one-way cuts each stopped the saving on all racks for 14 s or more. We did not establish why.
+Turns at shared hosts are only a figure here, as those crawls are short: the median was 93% to 95%, and the worst 64% in the calm and 19% across the faults.
 
 ### The lost rack
 300 workers and six Ceph hosts ran on seven VMs this time. They lost 75 workers, the leader and a Ceph host; only those leases ended. Recovery took **13.3 s** at p99 (10.7 in the median, 13.8 at worst) when the rack returned
@@ -75,4 +93,4 @@ The worst shares in five minutes were **75.9%** and **76.9%**, and the medians 8
 The script empties the leader's disk, and finds the leader by asking each VM. At e67d5b3 the next leader took over in 0.24 s, answered late, and was emptied too. The promise is for a minority.
 The ledger stopped, as it should, and for six minutes logged that two members had lost their data and that it needed `ledger override`. The random faults then put copies that were a quarter of an hour old on the last good disk, and on an empty one.
 **With two old disks of three, the ledger went on from them, without an override or a warning.** The pages counted as saved fell from 334,350 to 73,602, and 215 crawls were paused as damaged. So never put old copies back on a majority.
-The script now lets every VM answer before one acts.
+The script now lets every VM answer before one acts. That change was checked independently, and the run was made again with the same seeds and faults.
