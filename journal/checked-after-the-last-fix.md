@@ -70,6 +70,7 @@ Last, e67d5b3 had the machine to itself, with a folder store in memory. A tenth 
 | | pages | start p99 | worst share | slots busy | audit |
 |---|---|---|---|---|---|
 | `thousand --seed 9401` | 2,164,615 | 245 ms | 92.0% | 98.7% | passed. After 250 workers were lost, recovery p99 was 13.2 s, and the slowest 26.3 s |
+| `ordinary-day --seed 9402 --set watch.sample=0.1` | 3,714,701 | 176 ms | 96.7% | 98.8% | passed |
 
 ## What broke
 - **A popular host idled for a quarter of the time**, and a crawl that stayed there got 64.8%. Its turns were divided fairly, but a fifth of the short crawls' requests began 50 to 780 ms late.
