@@ -35,6 +35,14 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
+require github.com/miekg/dns v1.1.73
+
+require github.com/tdewolff/parse/v2 v2.8.20
+
+require github.com/robfig/cron/v3 v3.0.1
+
+require github.com/standard-webhooks/standard-webhooks/libraries v1.3.0
+
 require (
 	github.com/anishathalye/porcupine v1.3.1
 	github.com/beorn7/perks v1.0.1 // indirect

@@ -2,7 +2,8 @@
 # One machine's part in a run on separate machines. For tests only: the secrets are public.
 #
 #   fleet.sh FLEET ME start                    start what FLEET gives to the machine ME; again after a crash
-#   fleet.sh FLEET ME load WORKLOAD [FLAG...]  wait until all is up, and run `lab load` from here
+#   fleet.sh FLEET ME await                    wait until all is up
+#   fleet.sh FLEET ME load WORKLOAD [FLAG...]  do that, and run `lab load` from here
 #   fleet.sh FLEET ME stop                     kill what was started here
 #   fleet.sh FLEET ME cpu FROM TO              CPU-seconds here between two Unix times, and peak MiB, by program
 #
@@ -12,11 +13,15 @@
 #   ceph        192.0.2.2
 #   sites       192.0.2.3 4      so many processes
 #   workers     192.0.2.4 25 a   so many, in this rack. They are named a-LINE-1, a-LINE-2 and so on
+#   renderer    192.0.2.4 3      with so many browsers. It is named rLINE
 #
 #   FLEET_BIN    holds fairshare and lab (default: on the PATH)
 #   FLEET_DATA   the nodes' data (.cache/fleet/data)
 #   FLEET_LOGS   their logs, and the record of a load (.cache/fleet/logs)
 #   FLEET_FLAGS  more flags for the coordinators
+#   FLEET_DNS    if set, workers look the sites up, as a workload with "dns: true" expects. That needs root
+#                and iptables, and leaves a route and rules for 240.0.0.0/4 on the workers' machines.
+#                The first machine with sites then serves the third parties, and the others all else
 #
 # scripts/ceph.sh describes Ceph's settings.
 set -euo pipefail
@@ -66,14 +71,29 @@ start_coordinator() {
 		--peers "$(commas "${peers[@]}")" --store "$(store 0 ${#cephs[@]})" ${FLEET_FLAGS:-}
 }
 
+# route_sites sends each block of the sites' addresses to the server that has it. See web.ListenAmong.
+route_sites() {
+	local i
+	ip route replace 240.0.0.0/4 dev lo src "$me"
+	{
+		printf '%s\n' '*nat' ':LAB -' '-I OUTPUT -d 240.0.0.0/4 -j LAB'
+		for i in "${!sites[@]}"; do
+			echo "-A LAB -p tcp -d $((240 + i / 16)).$((i % 16 * 16)).0.0/12 -j DNAT --to-destination ${sites[i]}"
+		done
+		printf '%s\n' COMMIT '*filter' '-I OUTPUT -d 240.0.0.0/4 -j DROP' COMMIT
+	} | iptables-restore --noflush
+}
+
 # start_workers LINE COUNT RACK
 start_workers() {
-	local i name
+	local i name resolvers reach=(--connect-to "*.test=$(commas "${sites[@]}")")
+	mapfile -t resolvers < <(printf '%s\n' "${sites[@]}" | grep "^$me:" || printf '%s\n' "${sites[@]}")
+	if [[ ${FLEET_DNS:-} ]]; then route_sites; fi
 	for ((i = 1; i <= $2; i++)); do
 		name=$3-$1-$i
+		if [[ ${FLEET_DNS:-} ]]; then reach=(--allow-net 240.0.0.0/4 --resolver "${resolvers[($1 * $2 + i) % ${#resolvers[@]}]}"); fi
 		GOMAXPROCS=1 spawn "$name" fairshare worker --name "$name" --rack "$3" --data "$data/$name" \
-			--join "$(commas "${coordinators[@]/%/:7700}")" --store "$(store $(($1 * $2 + i)) 4)" \
-			--connect-to "*.test=$(commas "${sites[@]}")"
+			--join "$(commas "${coordinators[@]/%/:7700}")" --store "$(store $(($1 * $2 + i)) 4)" "${reach[@]}"
 	done
 }
 
@@ -86,8 +106,16 @@ start_ceph() {
 	done
 }
 
+start_sites() {
+	local i
+	for ((i = 0; i < $1; i++)); do
+		# They stand for other people's machines, so they should not wait for our workers.
+		GOMAXPROCS=4 GOGC=300 spawn "sites$i" nice -n -10 lab web --listen "$me:$((7800 + i))" ${FLEET_DNS:+--dns "$(commas "${sites[@]}")"}
+	done
+}
+
 start() {
-	local job address count rack i line=0
+	local job address count rack line=0
 	spawn meter bash "$0" "$fleet" "$me" meter
 	while read -r job address count rack; do
 		((++line))
@@ -95,8 +123,12 @@ start() {
 		case $job in
 		coordinator) start_coordinator ;;
 		ceph) start_ceph ;;
+		renderer)
+			spawn "r$line" fairshare renderer --name "r$line" --data "$data/r$line" --browsers "$count" \
+				--join "$(commas "${coordinators[@]/%/:7700}")" --store "$(store $line 4)"
+			;;
 		workers) start_workers $line "$count" "$rack" ;;
-		sites) for ((i = 0; i < count; i++)); do GOMAXPROCS=2 spawn "sites$i" lab web --listen ":$((7800 + i))"; done ;;
+		sites) start_sites "$count" ;;
 		esac
 	done <"$fleet"
 }
@@ -120,16 +152,19 @@ cpu() {
 }
 
 all_up() {
-	local gateway workers
+	local gateway workers view
 	for gateway in "${cephs[@]}"; do curl -fsm 2 -o /dev/null "http://$gateway:6840" || return; done
 	workers=$(awk '$1 == "workers" {n += $3} END {print n}' "$fleet")
-	curl -fsm 2 -H "Authorization: Bearer $FAIRSHARE_TOKEN" "http://${coordinators[0]}:7700/v1/cluster" |
-		grep -Eq "\"slots\": ?$((64 * workers))\b"
+	view=$(curl -fsm 2 -H "Authorization: Bearer $FAIRSHARE_TOKEN" "http://${coordinators[0]}:7700/v1/cluster") &&
+		grep -Eq "\"slots\": ?$((64 * workers))\b" <<<"$view" &&
+		(($(grep -Eo '"name": ?"r[0-9]+"' <<<"$view" | wc -l) == $(addresses renderer | wc -l)))
 }
+
+await() { until all_up; do sleep 1; done; }
 
 load() {
 	local urls=("${coordinators[@]/#/http://}")
-	until all_up; do sleep 1; done
+	await
 	lab load "$@" --out "$logs/run" --api "$(commas "${urls[@]/%/:7700}")" --web "$(commas "${sites[@]}")"
 }
 
@@ -142,6 +177,6 @@ stop() {
 }
 
 case $3 in
-start | load | stop | meter | cpu) "$3" "${@:4}" ;;
+start | await | load | stop | meter | cpu) "$3" "${@:4}" ;;
 *) echo "fleet.sh: no command $3" >&2 && exit 2 ;;
 esac

@@ -24,6 +24,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -39,27 +40,29 @@ import (
 	"github.com/harborlight/fairshare/lab/workload"
 )
 
-//go:embed workloads/*.yaml
+//go:embed workloads/*/*.yaml
 var builtIn embed.FS
 
-// Workloads names the workloads that are built in.
+// Workloads names the workloads that are built in, each with its folder.
 func Workloads() []string {
-	files, _ := builtIn.ReadDir("workloads") // it is embedded
-	var names []string
-	for _, file := range files {
-		names = append(names, strings.TrimSuffix(file.Name(), ".yaml"))
+	names, _ := fs.Glob(builtIn, "workloads/*/*.yaml") // the pattern is valid
+	for i, name := range names {
+		names[i] = strings.TrimSuffix(strings.TrimPrefix(name, "workloads/"), ".yaml")
 	}
 	return names
 }
 
-// Workload reads a built-in workload, or else a file. See workload.Parse for the overrides.
+// Workload reads a built-in workload, with or without its folder, or else a file. See workload.Parse for the overrides.
 func Workload(name string, overrides ...string) (*workload.Workload, error) {
-	data, err := builtIn.ReadFile("workloads/" + name + ".yaml")
-	if err != nil {
-		data, err = os.ReadFile(name)
+	read, file := os.ReadFile, name
+	for _, known := range Workloads() {
+		if name == known || name == path.Base(known) {
+			read, file = builtIn.ReadFile, "workloads/"+known+".yaml"
+		}
 	}
+	data, err := read(file)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%q is neither a file nor one of: %s", name, strings.Join(Workloads(), ", "))
+		return nil, fmt.Errorf("%q is neither a file nor one of the workloads that `lab list` shows", name)
 	} else if err != nil {
 		return nil, err
 	}
@@ -110,23 +113,16 @@ type Target struct {
 // Run starts a synthetic web and a cluster, drives the workload, and stops them again.
 // The error is nil if the run could be judged, whatever the verdict.
 func Run(ctx context.Context, o Options) (*audit.Report, error) {
-	if len(o.Web) == 0 {
-		var folder fs.FS
-		if o.Workload.Folder != "" {
-			folder = os.DirFS(o.Workload.Folder)
-		}
-		sites, err := web.Listen("127.0.0.1:0", folder)
-		if err != nil {
-			return nil, err
-		}
-		defer sites.Close()
-		o.Web = []string{sites.Address()}
-	}
-	cluster, err := startCluster(ctx, o, strings.Join(o.Web, ","))
+	sites, err := startWeb(o)
 	if err != nil {
 		return nil, err
 	}
-	run, err := Drive(ctx, o, Target{Cluster: cluster.Cluster, Web: o.Web, StoreDir: cluster.storeDir, Meter: cluster.meter})
+	defer sites.stop()
+	cluster, err := startCluster(ctx, o, sites)
+	if err != nil {
+		return nil, err
+	}
+	run, err := Drive(ctx, o, Target{Cluster: cluster.Cluster, Web: sites.addresses, StoreDir: cluster.storeDir, Meter: cluster.meter})
 	if err := errors.Join(err, cluster.stop()); err != nil {
 		return nil, fmt.Errorf("%w (the logs are in %s)", err, filepath.Join(o.Dir, LogDir))
 	}
@@ -165,9 +161,17 @@ func Drive(ctx context.Context, o Options, target Target) (*record.Run, error) {
 		return nil, err
 	}
 	usage := target.Cluster.Usage()
-	usage.StoreBytes = folderBytes(target.StoreDir)
+	for _, size := range folderFiles(target.StoreDir) {
+		usage.StoreBytes += size
+	}
+	usage.Collected = s.collected
 	if target.Meter != nil {
 		usage.StoreRequests = target.Meter.Requests(driver.Epoch())
+		for _, r := range usage.StoreRequests {
+			if r.Kind == record.StoreCollect {
+				usage.Collected = append(usage.Collected, r.At)
+			}
+		}
 		target.Meter.Lift() // the downloads are the audit's, not the workload's
 	}
 	s.announce("download the archives")
@@ -191,6 +195,7 @@ type session struct {
 	Target
 	driver    *load.Driver
 	callbacks sync.Mutex
+	collected []time.Duration
 }
 
 func (s *session) announce(what string) {
@@ -209,6 +214,9 @@ func (s *session) crawl(ctx context.Context) (faults []record.Fault, err error) 
 	defer stop(nil)
 	s.Cluster.StartMeter(s.StorePIDs)
 	helpers.Go(func() { s.watch(ctx) })
+	if s.Workload.Judge.Collected && s.Meter == nil {
+		helpers.Go(func() { s.watchCollection(ctx) })
+	}
 	calm := make(chan struct{})
 	go func() {
 		defer close(calm)
@@ -238,13 +246,28 @@ func (s *session) watch(ctx context.Context) {
 	}
 }
 
-// folderBytes passes over files that are deleted under it. It is zero for "".
-func folderBytes(dir string) (total int64) {
-	filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+// watchCollection notes when crawls' data vanish from a store that is a folder.
+func (s *session) watchCollection(ctx context.Context) {
+	var before map[string]int64
+	for wait.Sleep(ctx, 2*time.Second) {
+		now := folderFiles(s.StoreDir)
+		for name := range before {
+			if _, stays := now[name]; !stays && record.IsCrawlData(name) {
+				s.collected = append(s.collected, time.Since(s.driver.Epoch()))
+			}
+		}
+		before = now
+	}
+}
+
+// folderFiles returns the size of each file under dir. It passes over those that are deleted meanwhile.
+func folderFiles(dir string) map[string]int64 {
+	sizes := map[string]int64{}
+	filepath.Walk(dir, func(file string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode().IsRegular() {
-			total += info.Size()
+			sizes[strings.TrimPrefix(file, dir+"/")] = info.Size()
 		}
 		return nil
 	})
-	return total
+	return sizes
 }

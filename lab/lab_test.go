@@ -2,13 +2,19 @@ package lab
 
 import (
 	"os/exec"
+	"path"
 	"strings"
 	"testing"
 )
 
 func TestEveryWorkloadCanBePlanned(t *testing.T) {
+	seen := map[string]bool{}
 	for _, name := range Workloads() {
-		w, err := Workload(name)
+		if seen[path.Base(name)] {
+			t.Errorf("two workloads are called %s", path.Base(name))
+		}
+		seen[path.Base(name)] = true
+		w, err := Workload(path.Base(name))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -1,20 +1,28 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/harborlight/fairshare/lab/fault"
+	"github.com/harborlight/fairshare/lab/internal/link"
 	"github.com/harborlight/fairshare/lab/meter"
+	"github.com/harborlight/fairshare/lab/record"
+	"github.com/harborlight/fairshare/lab/web"
+	"github.com/harborlight/fairshare/lab/workload"
 )
 
 // Build compiles the fairshare program into dir, from the module that the working directory is in.
@@ -27,6 +35,43 @@ func Build(ctx context.Context, dir string) (string, error) {
 	return binary, nil
 }
 
+// A localWeb is the sites of a run, and the network flags with which a cluster reaches them.
+type localWeb struct {
+	addresses, flags []string
+	stop             func()
+	server           *web.Server   // if they are in this process, and reached by --connect-to
+	resolver         *web.Resolver // if they are reached by DNS
+}
+
+func startWeb(o Options) (*localWeb, error) {
+	if o.Workload.DNS {
+		resolver, err := web.ListenWithDNS()
+		if err != nil {
+			return nil, err
+		}
+		o.Workload.Port = resolver.Port
+		return &localWeb{
+			addresses: []string{fmt.Sprint("127.0.0.1:", resolver.Port)},
+			flags:     []string{"--resolver", resolver.Address(), "--allow-net", "127.0.0.0/8"},
+			stop:      resolver.Close, resolver: resolver,
+		}, nil
+	}
+	sites := &localWeb{addresses: o.Web, stop: func() {}}
+	if len(o.Web) == 0 {
+		var folder fs.FS
+		if o.Workload.Folder != "" {
+			folder = os.DirFS(o.Workload.Folder)
+		}
+		server, err := web.Listen("127.0.0.1:0", folder)
+		if err != nil {
+			return nil, err
+		}
+		sites = &localWeb{addresses: []string{server.Address()}, stop: server.Close, server: server}
+	}
+	sites.flags = []string{"--connect-to", "*.test=" + strings.Join(sites.addresses, ",")}
+	return sites, nil
+}
+
 // A localCluster is `fairshare up` and its nodes.
 type localCluster struct {
 	*fault.Cluster
@@ -37,7 +82,7 @@ type localCluster struct {
 	meter             *meter.Meter // or nil
 }
 
-func startCluster(ctx context.Context, o Options, sites string) (*localCluster, error) {
+func startCluster(ctx context.Context, o Options, sites *localWeb) (*localCluster, error) {
 	dir, err := filepath.Abs(o.Dir)
 	if err != nil {
 		return nil, err
@@ -54,18 +99,22 @@ func startCluster(ctx context.Context, o Options, sites string) (*localCluster, 
 	if c.log, err = os.OpenFile(filepath.Join(dir, LogDir, "up.log"), os.O_CREATE|os.O_TRUNC|os.O_WRONLY|os.O_APPEND, 0o666); err != nil {
 		return nil, err
 	}
-	if s := o.Workload.Store; s.Metered || s.PerSecond > 0 {
+	// Only a meter can take the store away, or see what is deleted from a bucket.
+	watchBucket := o.Workload.Judge.Collected && c.storeDir == ""
+	if s := o.Workload.Store; s.Metered || s.PerSecond > 0 || o.Workload.Cuts(workload.TheStore) || watchBucket {
 		if c.meter, err = meter.Start(o.Store, s.PerSecond); err != nil {
 			return nil, errors.Join(err, c.release())
 		}
 		o.Store = c.meter.URL()
 	}
-	c.up = exec.Command(o.Binary, append([]string{
+	c.up = exec.Command(o.Binary, slices.Concat([]string{
 		"up", "--no-restart", "--data", c.dataDir, "--store", o.Store, "--listen", "127.0.0.1:0",
 		"--coordinators", strconv.Itoa(shape.Coordinators), "--workers", strconv.Itoa(shape.Workers), "--racks", strconv.Itoa(shape.Racks),
-		"--slots", strconv.Itoa(shape.Slots), "--worker-memory", fmt.Sprint(shape.MemoryMiB, "MiB"), "--connect-to", "*.test=" + sites,
-	}, shape.Flags...)...)
-	c.up.Env, c.up.Stdout, c.up.Stderr = append(os.Environ(), shape.Env...), c.log, c.log
+		"--slots", strconv.Itoa(shape.Slots), "--worker-memory", fmt.Sprint(shape.MemoryMiB, "MiB"),
+	}, sites.flags, shape.Flags)...)
+	// A run has a renderer only if it asks for one, whether or not Chromium is installed.
+	c.up.Env = slices.Concat([]string{"FAIRSHARE_BROWSER=off"}, os.Environ(), shape.Env)
+	c.up.Stdout, c.up.Stderr = c.log, c.log
 	if err := c.up.Start(); err != nil {
 		return nil, errors.Join(err, c.release())
 	}
@@ -73,22 +122,78 @@ func startCluster(ctx context.Context, o Options, sites string) (*localCluster, 
 		defer close(c.exited)
 		c.up.Wait()
 	}()
-	if err := c.awaitReady(ctx, shape.Workers); err != nil {
+	if err := c.prepare(ctx, o.Workload, sites); err != nil {
 		return nil, errors.Join(fmt.Errorf("start the cluster: %w (the logs are in %s)", err, filepath.Dir(c.log.Name())), c.stop())
 	}
-	c.Env, c.LogDir = shape.Env, filepath.Dir(c.log.Name())
 	return c, nil
 }
 
-// awaitReady waits for every worker, so that the run begins with the capacity that it describes.
-func (c *localCluster) awaitReady(ctx context.Context, workers int) error {
+// prepare waits for the cluster, and gives it the links that the workload's faults cut.
+func (c *localCluster) prepare(ctx context.Context, w *workload.Workload, sites *localWeb) error {
+	if err := c.awaitReady(ctx, w.Cluster.Workers); err != nil {
+		return err
+	}
+	c.Env, c.LogDir, c.Links = w.Cluster.Env, filepath.Dir(c.log.Name()), map[string]fault.Link{}
+	if c.meter != nil {
+		c.Links[workload.TheStore] = c.meter.Link
+	}
+	if sites.resolver != nil {
+		c.Links[workload.TheResolver] = sites.resolver
+	}
+	if err := c.startRenderers(ctx, w.Cluster); err != nil {
+		return err
+	}
+	if !w.Cuts(record.Worker) {
+		return nil
+	}
+	if sites.server == nil {
+		return errors.New("workers can be cut off only in a small cluster without DNS")
+	}
+	for _, n := range c.Nodes {
+		if n.Role != record.Worker {
+			continue
+		}
+		own, err := link.Listen()
+		if err != nil {
+			return err
+		}
+		sites.server.Serve(own)
+		c.Links[n.Name] = own
+		if err := c.Reroute(n, sites.server.Address(), own.Addr().String()); err != nil {
+			return err
+		}
+	}
+	return c.awaitReady(ctx, w.Cluster.Workers+w.Cluster.Renderers)
+}
+
+// startRenderers has them join where a worker does.
+func (c *localCluster) startRenderers(ctx context.Context, shape workload.Cluster) error {
+	worker := c.Nodes[slices.IndexFunc(c.Nodes, func(n *fault.Node) bool { return n.Role == record.Worker })].Argv
+	valueOf := func(flag string) string { return worker[slices.Index(worker, flag)+1] }
+	for i := range shape.Renderers {
+		n := &fault.Node{Name: fmt.Sprint("r", i), Role: record.Renderer, Data: filepath.Join(c.dataDir, fmt.Sprint("r", i))}
+		n.Argv = []string{
+			worker[0], "renderer", "--name", n.Name, "--data", n.Data, "--join", valueOf("--join"), "--store", valueOf("--store"),
+			"--listen", "127.0.0.1:0", "--browser", "auto", "--browsers", strconv.Itoa(shape.Browsers),
+		}
+		if err := c.Add(n); err != nil {
+			return err
+		}
+	}
+	return c.awaitReady(ctx, shape.Workers+shape.Renderers)
+}
+
+// awaitReady waits for so many workers and renderers, so that the run begins with the capacity that it describes.
+func (c *localCluster) awaitReady(ctx context.Context, nodes int) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	for {
-		if cluster, err := fault.Open(filepath.Join(c.dataDir, "cluster.json")); err == nil {
-			if c.Cluster = cluster; liveWorkers(ctx, cluster) >= workers {
-				return nil
-			}
+		if c.API == nil {
+			cluster, _ := fault.Open(filepath.Join(c.dataDir, "cluster.json")) // it may not be written yet
+			c.Cluster = cmp.Or(cluster, c.Cluster)
+		}
+		if c.API != nil && liveNodes(ctx, c.Cluster) >= nodes {
+			return nil
 		}
 		select {
 		case <-c.exited:
@@ -100,7 +205,7 @@ func (c *localCluster) awaitReady(ctx context.Context, workers int) error {
 	}
 }
 
-func liveWorkers(ctx context.Context, c *fault.Cluster) int {
+func liveNodes(ctx context.Context, c *fault.Cluster) int {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.API[0]+"/v1/cluster", nil)
 	if err != nil {
 		return 0
@@ -112,9 +217,9 @@ func liveWorkers(ctx context.Context, c *fault.Cluster) int {
 		return 0
 	}
 	defer response.Body.Close()
-	var view struct{ Workers []struct{} }
+	var view struct{ Workers, Renderers []struct{} }
 	json.NewDecoder(response.Body).Decode(&view) // an error document has no workers
-	return len(view.Workers)
+	return len(view.Workers) + len(view.Renderers)
 }
 
 // stop ends every process and removes the cluster's data, all but the logs.

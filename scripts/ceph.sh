@@ -142,6 +142,10 @@ write_conf() {
 		osd_heartbeat_interval = 1
 		osd_heartbeat_grace = ${CEPH_GRACE:-3}
 		osd_mon_report_interval = 1
+		# Of three hosts, only one misses another when the link between the two is cut.
+		mon_osd_min_down_reporters = 1
+		# The two then take turns at being marked down, and by default would give up after five.
+		osd_max_markdown_count = 1000
 		mon_osd_adjust_heartbeat_grace = false
 		mon_osd_adjust_down_out_interval = false
 		mon_osd_down_out_interval = 30

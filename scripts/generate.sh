@@ -5,7 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 PATH=$PATH:$(go env GOPATH)/bin
 module=$(go list -m)
-protoc -I internal/wire -I internal/rpc \
+protoc -I internal/wire -I internal/wire/rpc \
 	--go_out=. --go_opt=module="$module" \
 	--go-grpc_out=. --go-grpc_opt=module="$module",require_unimplemented_servers=false \
-	internal/wire/*.proto internal/rpc/*.proto
+	internal/wire/*.proto internal/wire/rpc/*.proto

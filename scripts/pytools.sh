@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the Python tools that judge our outputs and our API, and prints their folder:
-#   FAIRSHARE_PYTOOLS=$(scripts/pytools.sh) go test ./internal/export/interop
+#   FAIRSHARE_PYTOOLS=$(scripts/pytools.sh) go test ./internal/archive/export/interop
 set -euo pipefail
 scripts=$(cd "$(dirname "$0")" && pwd)
 venv=$(dirname "$scripts")/.cache/pytools

@@ -74,6 +74,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} workers cannot upload to the store."
+      - alert: FairshareWebFailing
+        expr: max by (job) (fairshare_workers_web_failing) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} workers reach no site. Check their route to the web and their resolver."
       - alert: FairshareNothingSaved
         expr: max by (job) (rate(fairshare_pages_saved_total[10m])) == 0 and max by (job) (fairshare_slots_demanded) > 1
         for: 5m

@@ -2,15 +2,11 @@ package api
 
 import (
 	"encoding/json"
-	"fmt"
 	"reflect"
-	"regexp/syntax"
-	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/weburl"
 )
 
 // Every field of a request is a pointer, a slice or a Nullable, so that a zero
@@ -21,11 +17,23 @@ import (
 // CrawlRequest asks for a new crawl.
 type CrawlRequest struct {
 	Name       *string           `json:"name,omitzero" maxLength:"1000"`
-	Seeds      []string          `json:"seeds" minItems:"1" nullable:"false" doc:"Absolute http or https URLs." example:"[\"http://news.test/\"]"`
+	Seeds      []string          `json:"seeds,omitzero" minItems:"1" nullable:"false" doc:"Absolute http or https URLs. Give either these or seed_list." example:"[\"http://news.test/\"]"`
+	SeedList   string            `json:"seed_list,omitzero" maxLength:"256" doc:"The id of a list from POST /v1/seed-lists."`
 	Weight     *int              `json:"weight,omitzero" minimum:"1" maximum:"1000" doc:"Its claim on busy slots, against other crawls. Default 1."`
 	Scope      ScopeRequest      `json:"scope,omitzero"`
 	Limits     LimitsRequest     `json:"limits,omitzero"`
 	Politeness PolitenessRequest `json:"politeness,omitzero"`
+	Render     *string           `json:"render,omitzero" enum:"auto,all,off" nullable:"false" doc:"Which pages a browser runs, to find what their scripts load: those where it may find something, all that have scripts, or none. Default auto."`
+	UserAgent  *string           `json:"user_agent,omitzero" maxLength:"512" pattern:"^[ -~]*$" patternDescription:"printable ASCII" doc:"Replaces the start of the User-Agent header, which still ends in crawl/ID."`
+	Headers    crawl.Headers     `json:"headers,omitzero" doc:"Added to requests at the seeds' hosts, and nowhere else. Their values are never shown or archived."`
+
+	DedupAgainst string `json:"dedup_against,omitzero" maxLength:"256" doc:"The id of one of your crawls. A response whose payload that has at the same URL is stored as a revisit record. That crawl cannot be deleted before this one."`
+}
+
+// SeedsRequest adds seeds to a crawl. It has one of its fields.
+type SeedsRequest struct {
+	Seeds    []string `json:"seeds,omitzero" nullable:"false" doc:"Absolute http or https URLs."`
+	SeedList string   `json:"seed_list,omitzero" doc:"The id of a list from POST /v1/seed-lists."`
 }
 
 // CrawlPatch changes a crawl, also while it runs. What it leaves out stays.
@@ -39,11 +47,12 @@ type CrawlPatch struct {
 
 // ScopeRequest sets crawl.ScopeRules.
 type ScopeRequest struct {
-	Kind     *string  `json:"kind,omitzero" enum:"page,prefix,host,domain,any" nullable:"false" doc:"Default host."`
-	Include  []string `json:"include,omitzero" maxItems:"1000" doc:"RE2 patterns, searched in the whole URL, that widen the scope."`
-	Exclude  []string `json:"exclude,omitzero" maxItems:"1000" doc:"RE2 patterns that narrow the scope. They win over the rest."`
-	MaxDepth *int     `json:"max_depth,omitzero" minimum:"0" maximum:"1000000000" doc:"Links away from a seed. Default 20."`
-	Embeds   *bool    `json:"embeds,omitzero" doc:"Fetch images, styles and scripts from any host. Default true."`
+	Kind      *string  `json:"kind,omitzero" enum:"page,prefix,host,domain,any" nullable:"false" doc:"Default host."`
+	Include   []string `json:"include,omitzero" maxItems:"1000" doc:"RE2 patterns, searched in the whole URL, that widen the scope."`
+	Exclude   []string `json:"exclude,omitzero" maxItems:"1000" doc:"RE2 patterns that narrow the scope. They win over the rest."`
+	MaxDepth  *int     `json:"max_depth,omitzero" minimum:"0" maximum:"1000000000" doc:"Links away from a seed. Default 20."`
+	Embeds    *bool    `json:"embeds,omitzero" doc:"Fetch images, styles and scripts from any host. Default true."`
+	SkipTraps *bool    `json:"skip_traps,omitzero" doc:"Leave out well-known traps, such as wikis' diffs and edit forms, and reply links. Default true."`
 }
 
 // ScopePatch is the part of a scope that can change.
@@ -56,8 +65,15 @@ type LimitsRequest struct {
 	MaxPages       Nullable[int64] `json:"max_pages,omitzero" minimum:"1" maximum:"1e15" doc:"Finish with exactly this many saved. Null: no limit."`
 	MaxFrontier    Nullable[int64] `json:"max_frontier,omitzero" minimum:"1" maximum:"1e15" doc:"Pause when more URLs are pending. Null: no limit."`
 	MaxSlots       Nullable[int]   `json:"max_slots,omitzero" minimum:"1" maximum:"1000000000" doc:"Requests open at once. Null: no limit."`
-	FetchTimeoutMS *int64          `json:"fetch_timeout_ms,omitzero" minimum:"1" maximum:"86400000" doc:"Default 60,000."`
+	FetchTimeoutMS Nullable[int64] `json:"fetch_timeout_ms,omitzero" minimum:"1" maximum:"86400000" doc:"Cut a fetch short after this long. Null, the default: after 60 s of silence, or once it has run a minute and averages under 16 KiB a second."`
 	MaxBodyBytes   *int64          `json:"max_body_bytes,omitzero" minimum:"1" maximum:"1099511627776" doc:"Default 1 GiB."`
+	HostPatienceS  *int64          `json:"host_patience_s,omitzero" minimum:"1" maximum:"2592000" doc:"How long a host may stay in trouble before its URLs can be given up. Default 3,600."`
+	EmbedWaitS     Nullable[int64] `json:"embed_wait_s,omitzero" minimum:"0" maximum:"2592000" doc:"How long it waits for embeds at other sites' hosts, once nothing else is left. Default 600. Null: no bound."`
+
+	MaxBytes        Nullable[int64] `json:"max_bytes,omitzero" minimum:"1" maximum:"1e18" doc:"Follow no further link once the archive is this large. Null: no limit."`
+	MaxSeconds      Nullable[int64] `json:"max_seconds,omitzero" minimum:"1" maximum:"1000000000" doc:"Follow no further link after running this long. Null: no limit."`
+	MaxPagesPerHost Nullable[int64] `json:"max_pages_per_host,omitzero" minimum:"1" maximum:"1e15" doc:"Save at most this many URLs of each host, apart from embeds. Null: no limit."`
+	MaxBytesPerHost Nullable[int64] `json:"max_bytes_per_host,omitzero" minimum:"1" maximum:"1e18" doc:"Follow no further link to a host that has this much of the archive. Null: no limit."`
 }
 
 // PolitenessRequest sets crawl.Politeness.
@@ -75,9 +91,11 @@ type TenantRequest struct {
 
 // TenantPatch sets TenantLimits. Null removes a bound.
 type TenantPatch struct {
-	MaxRunning      Nullable[int]   `json:"max_running,omitzero" minimum:"0" maximum:"1000000000" doc:"Further crawls are queued."`
-	MaxQueued       Nullable[int]   `json:"max_queued,omitzero" minimum:"0" maximum:"1000000000" doc:"Further crawls are refused."`
+	MaxRunning      Nullable[int]   `json:"max_running,omitzero" minimum:"0" maximum:"1000000000" doc:"Further crawls are queued. A new tenant has 100."`
+	MaxQueued       Nullable[int]   `json:"max_queued,omitzero" minimum:"0" maximum:"1000000000" doc:"Further crawls are refused. A new tenant has 1,000."`
 	MaxWeight       Nullable[int]   `json:"max_weight,omitzero" minimum:"1" maximum:"1000"`
+	TotalWeight     Nullable[int]   `json:"total_weight,omitzero" minimum:"1" maximum:"1000000000" doc:"Its crawls together get no more slots, or turns at a host, than one crawl of this weight. A new tenant has 10."`
+	MaxBytes        Nullable[int64] `json:"max_bytes,omitzero" minimum:"0" maximum:"1e18" doc:"Once its archives, seed lists and frontiers take this much, its crawls are paused."`
 	MinDelayMS      Nullable[int64] `json:"min_delay_ms,omitzero" minimum:"0" maximum:"86400000"`
 	MaxConnections  Nullable[int]   `json:"max_connections,omitzero" minimum:"1" maximum:"64"`
 	MayIgnoreRobots *bool           `json:"may_ignore_robots,omitzero" doc:"Default true."`
@@ -86,36 +104,30 @@ type TenantPatch struct {
 // HostRequest sets a HostPolicy.
 type HostRequest struct {
 	DelayMS     int64 `json:"delay_ms" minimum:"0" maximum:"86400000"`
-	Connections int   `json:"connections" minimum:"1" maximum:"64"`
+	Connections int   `json:"connections" minimum:"1" maximum:"4096" doc:"At most 64 without widen."`
+	Widen       bool  `json:"widen,omitzero" doc:"Let all crawls together use up to that many connections while the host answers well, even if none asks for as many."`
 }
 
-// spec checks what a schema cannot, and fills in the defaults.
-func (r CrawlRequest) spec() (crawl.Spec, error) {
-	if err := checkSeeds(r.Seeds); err != nil {
-		return crawl.Spec{}, err
-	}
-	if err := checkPatterns("body.scope.include", r.Scope.Include); err != nil {
-		return crawl.Spec{}, err
-	}
-	patch := CrawlPatch{r.Name, r.Weight, ScopePatch{r.Scope.Exclude}, r.Limits, r.Politeness}
-	if err := patch.check(); err != nil {
-		return crawl.Spec{}, err
-	}
+// Spec fills in the defaults. It checks nothing.
+func (r CrawlRequest) Spec() crawl.Spec {
 	spec := crawl.DefaultSpec()
-	spec.Seeds = r.Seeds
+	spec.Seeds, spec.SeedList = r.Seeds, r.SeedList
 	if r.Scope.Include != nil {
 		spec.Scope.Include = r.Scope.Include
 	}
+	spec.Headers, spec.DedupAgainst = r.Headers, r.DedupAgainst
+	overlay(&spec.Render, r.Render)
+	overlay(&spec.UserAgent, r.UserAgent)
 	overlay(&spec.Scope.Kind, r.Scope.Kind)
 	overlay(&spec.Scope.MaxDepth, r.Scope.MaxDepth)
 	overlay(&spec.Scope.Embeds, r.Scope.Embeds)
-	patch.applyTo(&spec)
-	return spec, nil
+	overlay(&spec.Scope.SkipTraps, r.Scope.SkipTraps)
+	CrawlPatch{r.Name, r.Weight, ScopePatch{r.Scope.Exclude}, r.Limits, r.Politeness}.ApplyTo(&spec)
+	return spec
 }
 
-func (p CrawlPatch) check() error { return checkPatterns("body.scope.exclude", p.Scope.Exclude) }
-
-func (p CrawlPatch) applyTo(spec *crawl.Spec) {
+// ApplyTo sets the fields that were sent.
+func (p CrawlPatch) ApplyTo(spec *crawl.Spec) {
 	overlay(&spec.Name, p.Name)
 	overlay(&spec.Weight, p.Weight)
 	if p.Scope.Exclude != nil {
@@ -124,17 +136,26 @@ func (p CrawlPatch) applyTo(spec *crawl.Spec) {
 	p.Limits.MaxPages.applyTo(&spec.Limits.MaxPages)
 	p.Limits.MaxFrontier.applyTo(&spec.Limits.MaxFrontier)
 	p.Limits.MaxSlots.applyTo(&spec.Limits.MaxSlots)
-	overlay(&spec.Limits.FetchTimeoutMS, p.Limits.FetchTimeoutMS)
+	p.Limits.FetchTimeoutMS.applyTo(&spec.Limits.FetchTimeoutMS)
 	overlay(&spec.Limits.MaxBodyBytes, p.Limits.MaxBodyBytes)
+	overlay(&spec.Limits.HostPatienceS, p.Limits.HostPatienceS)
+	p.Limits.EmbedWaitS.applyTo(&spec.Limits.EmbedWaitS)
+	p.Limits.MaxBytes.applyTo(&spec.Limits.MaxBytes)
+	p.Limits.MaxSeconds.applyTo(&spec.Limits.MaxSeconds)
+	p.Limits.MaxPagesPerHost.applyTo(&spec.Limits.MaxPagesPerHost)
+	p.Limits.MaxBytesPerHost.applyTo(&spec.Limits.MaxBytesPerHost)
 	overlay(&spec.Politeness.DelayMS, p.Politeness.DelayMS)
 	overlay(&spec.Politeness.Connections, p.Politeness.Connections)
 	overlay(&spec.Politeness.Robots, p.Politeness.Robots)
 }
 
-func (p TenantPatch) applyTo(limits *TenantLimits) {
+// ApplyTo sets the fields that were sent.
+func (p TenantPatch) ApplyTo(limits *TenantLimits) {
 	p.MaxRunning.applyTo(&limits.MaxRunning)
 	p.MaxQueued.applyTo(&limits.MaxQueued)
 	p.MaxWeight.applyTo(&limits.MaxWeight)
+	p.TotalWeight.applyTo(&limits.TotalWeight)
+	p.MaxBytes.applyTo(&limits.MaxBytes)
 	p.MinDelayMS.applyTo(&limits.MinDelayMS)
 	p.MaxConnections.applyTo(&limits.MaxConnections)
 	overlay(&limits.MayIgnoreRobots, p.MayIgnoreRobots)
@@ -144,75 +165,6 @@ func overlay[T any](field, sent *T) {
 	if sent != nil {
 		*field = *sent
 	}
-}
-
-func checkSeeds(seeds []string) error {
-	for i, seed := range seeds {
-		url, err := weburl.Normalize(seed)
-		if err != nil {
-			return Invalid(fmt.Sprintf("body.seeds[%d]", i),
-				"%.100q is not an absolute http or https URL, like https://example.org/", seed)
-		}
-		if len(url) > crawl.MaxURLBytes {
-			return Invalid(fmt.Sprintf("body.seeds[%d]", i), "longer than %d bytes", crawl.MaxURLBytes)
-		}
-	}
-	return nil
-}
-
-// A list of patterns is run against every link on a worker that other crawls
-// share, and a few bytes like x{1000} compile to a large program. So the bound
-// is on the programs, and the one on text only keeps this check itself cheap.
-const (
-	maxPatternBytes        = 4096
-	maxPatternInstructions = 50_000
-)
-
-func checkPatterns(location string, patterns []string) (err error) {
-	room := maxPatternInstructions
-	for i, pattern := range patterns {
-		if room, err = checkPattern(fmt.Sprintf("%s[%d]", location, i), pattern, room); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// checkPattern returns what a pattern leaves of the room for instructions.
-func checkPattern(location, pattern string, room int) (int, error) {
-	if len(pattern) > maxPatternBytes {
-		return 0, Invalid(location, "longer than %d bytes", maxPatternBytes)
-	}
-	parsed, err := syntax.Parse(pattern, syntax.Perl)
-	if err != nil {
-		return 0, Invalid(location, "%v", err)
-	}
-	if leastInstructions(parsed) <= room {
-		program, err := syntax.Compile(parsed.Simplify())
-		if err != nil {
-			return 0, Invalid(location, "%v", err)
-		}
-		if len(program.Inst) <= room {
-			return room - len(program.Inst), nil
-		}
-	}
-	return 0, Invalid(location, "the patterns are too complex; use fewer, or smaller repeat counts")
-}
-
-// leastInstructions spares compiling what is far too large: 4 KB of repeats can
-// take hundreds of megabytes.
-func leastInstructions(re *syntax.Regexp) int {
-	n := 0
-	for _, sub := range re.Sub {
-		n += leastInstructions(sub)
-	}
-	switch re.Op {
-	case syntax.OpLiteral:
-		return len(re.Rune)
-	case syntax.OpRepeat:
-		return n * max(re.Min, re.Max)
-	}
-	return max(n, 1)
 }
 
 // Nullable is a number for which null ("no limit") differs from being left out.
@@ -239,40 +191,4 @@ func (n Nullable[T]) applyTo(field **T) {
 	if n.Sent {
 		*field = n.Value
 	}
-}
-
-// unmarshalAsValidated decodes a body so that a handler gets exactly what was
-// validated. Huma validates a generic decoding, and then decodes the bytes again
-// into a struct, where encoding/json merges repeated keys and ignores their case.
-// {"weight": 1, "Weight": -1} would pass as 1, and arrive as -1.
-func unmarshalAsValidated(data []byte, v any) error {
-	if generic, ok := v.(*any); ok {
-		if err := json.Unmarshal(data, generic); err != nil {
-			return err
-		}
-		return checkKeys(*generic)
-	}
-	var generic any
-	if err := json.Unmarshal(data, &generic); err != nil {
-		return err
-	}
-	plain, err := json.Marshal(generic)
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(plain, v)
-}
-
-// checkKeys refuses keys that could be mistaken for ours, which are all in lower-case ASCII.
-func checkKeys(value any) error {
-	object, _ := value.(map[string]any)
-	for key, member := range object {
-		if strings.ContainsFunc(key, func(r rune) bool { return r > '~' || 'A' <= r && r <= 'Z' }) {
-			return fmt.Errorf("unexpected property %.100q", key)
-		}
-		if err := checkKeys(member); err != nil {
-			return err
-		}
-	}
-	return nil
 }

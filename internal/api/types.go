@@ -1,3 +1,8 @@
+// Package api holds the types of the public HTTP API: what clients send, and what they
+// get back. Package client calls the API, and package coordinator/server serves it.
+//
+// The server validates requests and writes the OpenAPI document from the tags on these
+// types, so the two cannot drift apart. Fields may be added, but never renamed or removed.
 package api
 
 import (
@@ -19,12 +24,44 @@ type Crawl struct {
 	FinishedAt    *time.Time           `json:"finished_at"`
 	Progress      crawl.Progress       `json:"progress"`
 	Skips         map[crawl.Skip]int64 `json:"skips" doc:"Links not followed and URLs given up, by reason."`
+	OutsideHosts  []OutsideHost        `json:"outside_hosts,omitzero" doc:"Up to 16 of the hosts out of scope that most pages link to, commonest first. Not in brief lists."`
+	SeedSaved     bool                 `json:"seed_saved" doc:"Some seed, or the target of its redirects, is saved with a 2xx status."`
+	Warnings      []Warning            `json:"warnings" nullable:"false" doc:"What the archive lacks. There is at most one for each code."`
 	Standing      Standing             `json:"standing"`
+	SeedCount     int                  `json:"seed_count" doc:"All that it has been given, those in lists and those added later included."`
+	Pending       int64                `json:"pending" doc:"URLs discovered but neither saved nor failed."`
+	LimitedBy     string               `json:"limited_by" doc:"What holds the crawl back now, in words; empty once it has ended."`
 
-	// The API derives these from the rest. A Backend leaves them alone.
-	SeedCount int    `json:"seed_count"`
-	Pending   int64  `json:"pending" doc:"URLs discovered but neither saved nor failed."`
-	LimitedBy string `json:"limited_by" doc:"What holds the crawl back now, in words; empty once it has ended."`
+	Schedule     string     `json:"schedule,omitzero" doc:"The schedule that made it, if any."`
+	ScheduledFor *time.Time `json:"scheduled_for,omitzero" doc:"When that run was due."`
+}
+
+// OutsideHost is a host that a crawl's pages link to, but its scope leaves out.
+type OutsideHost struct {
+	URL   string `json:"url" doc:"Its front page, which as a seed would bring it in."`
+	Pages int64  `json:"pages" doc:"At least so many saved pages link to it."`
+}
+
+// SeedList is an uploaded list of seeds, which crawls can name.
+type SeedList struct {
+	ID        string    `json:"id"`
+	Seeds     int64     `json:"seeds" doc:"How many it has, repeats included."`
+	Bytes     int64     `json:"bytes" doc:"What it takes in the store, which counts against the tenant's max_bytes."`
+	ExpiresAt time.Time `json:"expires_at" doc:"No further crawl can name it after that."`
+}
+
+// SeedLists is a tenant's lists, oldest first.
+type SeedLists struct {
+	Lists []SeedList `json:"seed_lists" nullable:"false"`
+}
+
+// Warning tells of one kind of hole in a crawl's archive.
+type Warning struct {
+	Code    crawl.WarningCode `json:"code" doc:"Such as seed_failed, seed_blocked, url_failed, url_blocked, address_refused, truncated, needs_browser, not_rendered, render_incomplete, not_captured, trap_suspected, host_given_up, embeds_given_up, host_limit_reached, crawl_limit_reached or damaged. More may be added."`
+	Count   int64             `json:"count" doc:"How many URLs or links it concerns."`
+	Example string            `json:"example" doc:"The first of them, cut to 512 bytes."`
+	Advice  string            `json:"advice" doc:"What it means and what to do, for people."`
+	Exclude string            `json:"exclude,omitzero" doc:"For trap_suspected: a pattern for scope.exclude that would keep the trap out."`
 }
 
 // Standing is a running crawl's place in the latest division of slots. Unlike
@@ -34,6 +71,15 @@ type Standing struct {
 	Share  float64          `json:"share" doc:"The slots that it is owed."`
 	InUse  float64          `json:"slots_in_use"`
 	Limit  crawl.Bottleneck `json:"limit" doc:"What holds it back, in a word, or empty. The crawl's limited_by explains it."`
+}
+
+// CrawlQuery selects a page of the crawls that a caller owns.
+type CrawlQuery struct {
+	State  crawl.State `query:"state" enum:"queued,running,suspended,paused,finished,cancelled"`
+	Tenant string      `query:"tenant" doc:"For the operator: only this tenant's crawls."`
+	Limit  int         `query:"limit" minimum:"1" maximum:"1000" default:"100"`
+	Cursor string      `query:"cursor" maxLength:"256"`
+	Brief  bool        `query:"brief" doc:"Return only the first seed of each crawl."`
 }
 
 // CrawlPage is one page of a list of crawls.
@@ -55,15 +101,31 @@ type PartitionList struct {
 	Partitions []Partition `json:"partitions" nullable:"false"`
 }
 
+// Health is the answer of a coordinator that can serve.
+type Health struct {
+	Status string `json:"status" enum:"ok"`
+}
+
 // Cluster is the capacity that crawls share.
 type Cluster struct {
-	Slots      int      `json:"slots"`
-	MaxRunning int      `json:"max_running"`
-	Running    int      `json:"running"`
-	Queued     int      `json:"queued"`
-	LeaseTTLMS int64    `json:"lease_ttl_ms"`
-	Leader     string   `json:"leader" doc:"The coordinator that last took the lead. Empty if none has."`
-	Workers    []Worker `json:"workers" nullable:"false"`
+	Slots      int        `json:"slots"`
+	MaxRunning int        `json:"max_running"`
+	Running    int        `json:"running"`
+	Queued     int        `json:"queued"`
+	LeaseTTLMS int64      `json:"lease_ttl_ms"`
+	Leader     string     `json:"leader" doc:"The coordinator that last took the lead. Empty if none has."`
+	Workers    []Worker   `json:"workers" nullable:"false"`
+	Renderers  []Renderer `json:"renderers" nullable:"false"`
+}
+
+// Renderer is a renderer that the leader has lately heard from.
+type Renderer struct {
+	Name     string  `json:"name"`
+	Browsers int     `json:"browsers"`
+	Busy     int     `json:"busy" doc:"Browsers that are at work."`
+	Waiting  int     `json:"waiting" doc:"Pages that wait for one."`
+	Renders  int64   `json:"renders" doc:"Since it started. A page may take several."`
+	CPUS     float64 `json:"cpu_s" doc:"What its browsers have spent on those."`
 }
 
 // Worker is a worker with a live lease.
@@ -78,18 +140,23 @@ type Worker struct {
 	InUse        float64 `json:"slots_in_use"`
 	CPU          float64 `json:"cpu_load" doc:"Of the cores that it may use, from 0 to 1."`
 	StoreFailing bool    `json:"store_failing" doc:"Its uploads are not getting through, or it has lost its crawls because its own disk is full."`
+	WebFailing   bool    `json:"web_failing" doc:"It reaches no site. If other workers do, it is given no crawls until it can."`
 }
 
 // Tenant is an institution that uses the cluster.
 type Tenant struct {
 	Name string `json:"name"`
 	TenantLimits
+	TenantUse
 	Revoked   bool      `json:"revoked" doc:"It has no token."`
-	Running   int       `json:"running"`
-	Queued    int       `json:"queued"`
 	CreatedAt time.Time `json:"created_at"`
+}
 
-	TokenDigest []byte `json:"-"` // changes with its token
+// TenantUse is how much of its limits a tenant has taken.
+type TenantUse struct {
+	Running int   `json:"running"`
+	Queued  int   `json:"queued"`
+	Bytes   int64 `json:"bytes" doc:"The archives of all its crawls that are not deleted."`
 }
 
 // TenantList is every tenant.
@@ -103,6 +170,8 @@ type TenantLimits struct {
 	MaxRunning      *int   `json:"max_running"`
 	MaxQueued       *int   `json:"max_queued"`
 	MaxWeight       *int   `json:"max_weight"`
+	TotalWeight     *int   `json:"total_weight"`
+	MaxBytes        *int64 `json:"max_bytes"`
 	MinDelayMS      *int64 `json:"min_delay_ms"`
 	MaxConnections  *int   `json:"max_connections"`
 	MayIgnoreRobots bool   `json:"may_ignore_robots"`
@@ -114,10 +183,18 @@ type Credentials struct {
 	Token string `json:"token"`
 }
 
+// OperatorTenant is the tenant of the operator's own crawls. No other tenant
+// can have this name.
+const OperatorTenant = "operator"
+
 // Identity tells a caller who they are.
 type Identity struct {
-	Caller
-	Limits TenantLimits `json:"limits"`
+	Tenant   string       `json:"tenant"`
+	Operator bool         `json:"operator" doc:"The operator sees every crawl, and has no tenant limits."`
+	Limits   TenantLimits `json:"limits"`
+	Use      *TenantUse   `json:"use,omitzero" doc:"Absent for the operator."`
+
+	ReplayURL string `json:"replay_url,omitzero" doc:"The copy of ReplayWeb.page that the operator has chosen. Give it a replay link as ?source=."`
 }
 
 // HostPolicy is the most that all crawls together may ask of one host.
@@ -125,6 +202,7 @@ type HostPolicy struct {
 	Host        string `json:"host"`
 	DelayMS     int64  `json:"delay_ms"`
 	Connections int    `json:"connections"`
+	Widen       bool   `json:"widen,omitzero"`
 }
 
 // HostList is every HostPolicy.

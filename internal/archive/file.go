@@ -6,18 +6,19 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"path"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/warc"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // Size is the number of bytes that a Reader yields at this manifest.
 func (m Manifest) Size() int64 { return int64(len(m.info())) + m.Head.GetPosition().GetArchiveBytes() }
 
-func (m Manifest) info() []byte { return warc.Info(m.Crawl, m.Crawl+".warc.gz", m.Created) }
+func (m Manifest) info() []byte { return warc.Info(m.Crawl, m.Crawl+".warc.gz", m.Created, m.Info) }
 
 // OpenFile starts reading one sealed file, exactly as it lies in the store.
 func OpenFile(ctx context.Context, s store.Store, file *wire.SealedFile) (*Reader, error) {
@@ -26,22 +27,22 @@ func OpenFile(ctx context.Context, s store.Store, file *wire.SealedFile) (*Reade
 	alone.Start = 0
 	head := &wire.Head{SealedBytes: file.Length, Position: &wire.Position{ArchiveBytes: file.Length}}
 	r, err := Open(ctx, s, func(context.Context) (Manifest, error) {
-		return Manifest{Head: head, Files: []*wire.SealedFile{alone}}, nil
+		return Manifest{Crawl: path.Base(path.Dir(file.Object)), Head: head, Files: []*wire.SealedFile{alone}}, nil
 	})
 	if err != nil {
 		return nil, err
 	}
 	r.info, r.size = make([]byte, file.HeaderBytes), file.HeaderBytes+file.Length
-	if err := r.retry(func(int) error { return readMember(ctx, s, file.Object, r.info) }); err != nil {
+	if err := retry(r.ctx, func(int) error { return readMember(ctx, s, file.Object, 0, r.info) }); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("header of %s: %w", file.Object, err)
 	}
 	return r, nil
 }
 
-// readMember fills data with the gzip member that begins an object, and checks it.
-func readMember(ctx context.Context, s store.Store, object string, data []byte) error {
-	body, err := s.Get(ctx, object, 0, int64(len(data)))
+// readMember fills data with a gzip member of an object, and checks it.
+func readMember(ctx context.Context, s store.Store, object string, offset int64, data []byte) error {
+	body, err := s.Get(ctx, object, offset, int64(len(data)))
 	if err != nil {
 		return err
 	}

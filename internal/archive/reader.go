@@ -4,6 +4,12 @@
 // the part that has been sealed into ordinary WARC files, then the spans that
 // still lie in packs. Sealing and repacking move bytes without changing their
 // offsets, so a reader whose pack has been collected just looks the offset up again.
+//
+// Sealing passes over records that are damaged, and leaves a gap: see gap.go.
+//
+// Every span has the index's entries for its records right behind it, and sealing sorts those into
+// a table beside the file. Files are then merged into volumes (volume.go). An [Index] puts
+// tables and spans together, to find a URL (lookup.go) or to read everything in order (view.go).
 package archive
 
 import (
@@ -14,9 +20,9 @@ import (
 	"sort"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/pack"
 	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/wait"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -24,8 +30,19 @@ import (
 type Manifest struct {
 	Crawl   string
 	Created time.Time
+	Info    []byte // further fields of its warcinfo record
 	Head    *wire.Head
-	Files   []*wire.SealedFile // in order
+	Files   []*wire.SealedFile // and volumes, in order
+}
+
+// Proto returns the manifest as it is sent between nodes.
+func (m Manifest) Proto() *wire.Manifest {
+	return &wire.Manifest{Crawl: m.Crawl, Created: m.Created.UnixNano(), Info: m.Info, Head: m.Head, Files: m.Files}
+}
+
+// ManifestOf is the inverse of Manifest.Proto.
+func ManifestOf(p *wire.Manifest) Manifest {
+	return Manifest{Crawl: p.Crawl, Created: time.Unix(0, p.Created), Info: p.Info, Head: p.Head, Files: p.Files}
 }
 
 // A Source reads a crawl's manifest. Each answer is at least as new as the call.
@@ -49,10 +66,13 @@ type Reader struct {
 	store  store.Store
 	source Source
 
+	crawl  string
 	info   []byte
 	size   int64
 	offset int64
-	spans  []*wire.Span
+	files  []*wire.SealedFile
+	tail   []*wire.Span // all that are unsealed
+	spans  []*wire.Span // those of one file, or some of the tail, without a gap
 
 	current []byte  // the bytes from offset on, as far as they are at hand
 	ahead   []*read // spans being fetched, in order, from the one after current
@@ -71,7 +91,7 @@ func Open(ctx context.Context, s store.Store, source Source) (*Reader, error) {
 	r := &Reader{store: s, source: source}
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	var manifest Manifest
-	err := r.retry(func(int) (err error) {
+	err := retry(r.ctx, func(int) (err error) {
 		manifest, err = r.locate()
 		return err
 	})
@@ -79,65 +99,76 @@ func Open(ctx context.Context, s store.Store, source Source) (*Reader, error) {
 		r.cancel()
 		return nil, err
 	}
-	r.info, r.size = manifest.info(), manifest.Size()
+	r.crawl, r.info, r.size = manifest.Crawl, manifest.info(), manifest.Size()
 	return r, nil
 }
 
-// sourceError marks a failure of the Source, which has done its own retrying.
-type sourceError struct{ error }
+// A finalError is not worth another try, like that of a Source, which has done its own retrying.
+type finalError struct{ error }
 
-func (e sourceError) Unwrap() error { return e.error }
+func (e finalError) Unwrap() error { return e.error }
 
 // locate finds out where the archive's bytes lie now.
 func (r *Reader) locate() (Manifest, error) {
-	manifest, err := r.source(r.ctx)
+	m, err := r.source(r.ctx)
 	if err != nil {
-		return manifest, sourceError{err}
+		return m, finalError{err}
 	}
-	spans, err := manifest.spans(r.ctx, r.store)
-	if err == nil {
-		r.spans = spans
-	}
-	return manifest, err
-}
-
-func (m Manifest) spans(ctx context.Context, s store.Store) ([]*wire.Span, error) {
-	var spans []*wire.Span
-	for _, file := range m.Files {
-		for _, span := range pack.Split(file.Object, file.HeaderBytes, file.Length, file.Crcs) {
-			span.Start += file.Start
-			spans = append(spans, span)
-		}
-	}
-	position := m.Head.GetPosition()
-	if m.Head.GetSealedBytes() < position.GetArchiveBytes() {
-		log, err := pack.ReadLog(ctx, s, position)
+	var tail []*wire.Span
+	if !pack.AllSealed(m.Head) {
+		log, err := pack.ReadLog(r.ctx, r.store, m.Head.Position)
 		if err != nil {
-			return nil, err
+			return m, err
 		}
-		spans = append(spans, pack.Join(log.Spans(m.Head.SealedBytes))...)
+		tail = pack.Join(log.Unsealed(m.Head))
 	}
-	var end int64
-	for _, span := range spans {
-		if span.Start != end {
-			break
-		}
-		end += span.Ref.Length
-	}
-	if end != position.GetArchiveBytes() {
-		return nil, fmt.Errorf("archive of %s has a gap at %d: %w", m.Crawl, end, pack.ErrDamaged)
-	}
-	return spans, nil
+	r.files, r.tail, r.spans, r.ahead = m.Files, tail, nil, nil
+	return m, nil
 }
 
-func (r *Reader) retry(attempt func(try int) error) error {
+// findSpans makes sure that r.spans holds an offset of the archive.
+func (r *Reader) findSpans(at int64) error {
+	if len(r.spans) > 0 && r.spans[0].Start <= at && at < spanEnd(r.spans[len(r.spans)-1]) {
+		return nil
+	}
+	file, err := FileAt(r.ctx, r.store, r.files, at)
+	if file != nil || err != nil {
+		r.spans = fileSpans(file)
+		return err
+	}
+	first := sort.Search(len(r.tail), func(i int) bool { return spanEnd(r.tail[i]) > at })
+	if first == len(r.tail) || r.tail[first].Start > at {
+		return errMissingSpans(r.crawl, at)
+	}
+	end := first + 1
+	for end < len(r.tail) && r.tail[end].Start == spanEnd(r.tail[end-1]) {
+		end++
+	}
+	r.spans = r.tail[first:end]
+	return nil
+}
+
+func errMissingSpans(crawl string, at int64) error {
+	return fmt.Errorf("archive of %s has a gap at %d: %w", crawl, at, pack.ErrDamaged)
+}
+
+func fileSpans(file *wire.SealedFile) []*wire.Span {
+	spans := pack.Split(file.GetObject(), file.GetHeaderBytes(), file.GetLength(), file.GetCrcs())
+	for _, span := range spans {
+		span.Start += file.Start
+	}
+	return spans
+}
+
+func retry(ctx context.Context, attempt func(try int) error) error {
 	for try := 0; ; try++ {
 		err := attempt(try)
-		if err == nil || try == readTries-1 || errors.As(err, new(sourceError)) {
+		if err == nil || try == readTries-1 || errors.As(err, new(finalError)) {
 			return err
 		}
-		if !wait.Sleep(r.ctx, retryPause<<try-retryPause) {
-			return r.ctx.Err()
+		// The first repeat comes at once, since most often the bytes have merely moved.
+		if !wait.Sleep(ctx, wait.Backoff(try, retryPause, time.Minute)-retryPause) {
+			return ctx.Err()
 		}
 	}
 }
@@ -151,7 +182,10 @@ func (r *Reader) Read(p []byte) (int, error) {
 		return 0, io.EOF
 	}
 	if len(r.current) == 0 {
-		if err := r.retry(r.fill); err != nil {
+		if err := retry(r.ctx, r.fill); err != nil {
+			if isDamage(err) {
+				_ = store.Write(r.ctx, r.store, damageMark(r.crawl), nil) // or else the next to notice will
+			}
 			return 0, fmt.Errorf("archive at %d: %w", r.offset, err)
 		}
 	}
@@ -172,6 +206,9 @@ func (r *Reader) fill(try int) error {
 		if _, err := r.locate(); err != nil {
 			return err
 		}
+	}
+	if err := r.findSpans(at); err != nil {
+		return err
 	}
 	r.fetchAhead(at)
 	next := r.ahead[0]

@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"crypto/rand"
 	"crypto/sha1"
+	"errors"
 	"fmt"
 	"hash"
 	"io"
@@ -18,9 +19,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborlight/fairshare/internal/pack"
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/warc"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -32,29 +34,27 @@ const (
 	parallelReads = 32
 	// digestBytes is the most that is hashed in one turn at the CPU: half a millisecond.
 	digestBytes = 256 << 10
+	// A file ends once its records have this many bytes of entries, about 50,000 of them. They are sorted in memory.
+	MaxEntryBytes = 8 << 20
 )
 
 // Folder begins the names of a crawl's sealed files. An object whose name begins
 // with that of a sealed file, such as its index, lives as long as the file does.
 func Folder(crawl string) string { return "warc/" + crawl + "/" }
 
-// fileName is unique, since two workers that seal from the same start may not
-// end at the same place.
-func fileName(crawl string, start int64) string {
-	return fmt.Sprintf("%s%s-%015d-%s.warc.gz", Folder(crawl), crawl, start, strings.ToLower(rand.Text()[:8]))
+// uniqueName is needed since two workers that seal from the same start may not end at the same place.
+func uniqueName(prefix string, start int64) string {
+	return fmt.Sprintf("%s%015d-%s", prefix, start, strings.ToLower(rand.Text()[:8]))
 }
 
-// Orphaned reports whether an object in a crawl's Folder belongs to a file that
-// is not part of the archive and never can be, because another has taken its place.
-func (m Manifest) Orphaned(object string) bool {
-	rest, ok := strings.CutPrefix(object, Folder(m.Crawl)+m.Crawl+"-")
+func filePrefix(crawl string) string { return Folder(crawl) + crawl + "-" }
+
+// StartOf returns where in a crawl's archive the file begins to which an object belongs.
+func StartOf(crawl, object string) (start int64, ok bool) {
+	rest, ok := strings.CutPrefix(object, filePrefix(crawl))
 	digits, _, _ := strings.Cut(rest, "-")
 	start, err := strconv.ParseInt(digits, 10, 64)
-	if !ok || err != nil {
-		return false
-	}
-	i := sort.Search(len(m.Files), func(i int) bool { return m.Files[i].Start >= start })
-	return i < len(m.Files) && m.Files[i].Start == start && !strings.HasPrefix(object, m.Files[i].Object)
+	return start, ok && err == nil
 }
 
 // A Sealer moves what crawls have committed out of shared packs.
@@ -64,32 +64,102 @@ type Sealer struct {
 	Compute func(work func())
 }
 
-// Seal stores the next file of an archive, which counts only once the ledger has
-// accepted the request that it returns. It uses no disk.
+// BytesToSeal is the most that a job may have to copy. If it is zero, the job is to Settle.
+func BytesToSeal(job *wire.Job) int64 {
+	if n := len(job.Merge); n > 0 {
+		return fileEnd(job.Merge[n-1]) - job.Merge[0].Start
+	}
+	if job.Gap != nil {
+		return job.Gap.Length
+	}
+	return job.Head.Position.GetArchiveBytes() - job.Head.SealedBytes
+}
+
+// Seal stores the next file of an archive, or a volume, or finds that a gap must come first. None
+// counts until the ledger has accepted the request that it returns. It uses no disk.
 func (s Sealer) Seal(ctx context.Context, job *wire.Job) (*wire.SealRequest, error) {
+	if len(job.Merge) > 0 {
+		return s.merge(ctx, job)
+	}
 	spans, err := s.nextSpans(ctx, job)
 	if err != nil {
 		return nil, err
 	}
+	for run := spans; ; {
+		request, err := s.writeFile(ctx, job, run)
+		damage, damaged := errors.AsType[damageError](err)
+		if !damaged || job.Gap != nil || len(job.Head.Gaps) >= maxGaps {
+			return request, err
+		}
+		from, first := s.findDamage(ctx, run, damage.start)
+		if first == len(run) {
+			return nil, err // it has healed since
+		}
+		if from == 0 {
+			return s.leaveGap(ctx, job, spans, first), nil
+		}
+		run = run[:from]
+	}
+}
+
+func (s Sealer) writeFile(ctx context.Context, job *wire.Job, spans []*wire.Span) (*wire.SealRequest, error) {
 	ctx, cancel := context.WithCancel(ctx) // ends any reading ahead
 	defer cancel()
-	start := job.Head.SealedBytes
-	name := fileName(job.Crawl, start)
-	info := warc.Info(job.Crawl, path.Base(name), time.Now())
-	d := &draft{ctx: ctx, sealer: s, info: info, spans: pack.Join(spans), md5: md5.New(), sha1: sha1.New()}
-	length := spanEnd(spans[len(spans)-1]) - start
-	d.size = int64(len(info)) + length
-	if err := s.Store.Put(ctx, name, d, d.size); err != nil {
+	start := spans[0].Start
+	file := &wire.SealedFile{Object: uniqueName(filePrefix(job.Crawl), start) + ".warc.gz", Start: start, Length: spanEnd(spans[len(spans)-1]) - start}
+	d := &draft{ctx: ctx, sealer: s, spans: pack.Join(spans), md5: md5.New(), sha1: sha1.New()}
+	d.info = warc.Info(job.Crawl, path.Base(file.Object), time.Now(), job.Info)
+	d.size = int64(len(d.info)) + file.Length
+
+	opening := Manifest{Crawl: job.Crawl, Created: time.Unix(0, job.Created), Info: job.Info}.info()
+	var err error
+	if start == 0 {
+		d.whole, _ = newDigester(nil)
+		d.whole.add(opening)
+	} else if job.Digests != nil {
+		d.whole, err = newDigester(job.Digests)
+	}
+	if err == nil {
+		err = d.store(file)
+	}
+	if err == nil {
+		file.Index, err = d.storeIndex(file.Object+".index", int64(len(opening)))
+	}
+	if err != nil {
 		return nil, err
+	}
+	return &wire.SealRequest{Crawl: job.Crawl, Epoch: job.Epoch, Spans: int64(len(spans)), File: file}, nil
+}
+
+// store uploads the draft, and fills in what it learns of the file on the way.
+func (d *draft) store(file *wire.SealedFile) error {
+	if err := d.sealer.Store.Put(d.ctx, file.Object, d, d.size); err != nil {
+		return err
 	}
 	// A store that read out of order has left some bytes unhashed.
 	if _, err := io.Copy(io.Discard, io.NewSectionReader(d, d.digested, d.size-d.digested)); err != nil {
-		return nil, err
+		return err
 	}
-	return &wire.SealRequest{Crawl: job.Crawl, Spans: int64(len(spans)), File: &wire.SealedFile{
-		Object: name, Start: start, Length: length, HeaderBytes: int64(len(info)),
-		Md5: d.md5.Sum(nil), Sha1: d.sha1.Sum(nil), Crcs: d.blocks.Checksums(),
-	}}, nil
+	file.HeaderBytes, file.Md5, file.Sha1, file.Crcs = int64(len(d.info)), d.md5.Sum(nil), d.sha1.Sum(nil), d.blocks.Checksums()
+	if d.whole != nil {
+		file.Digests = d.whole.state()
+	}
+	return nil
+}
+
+// storeIndex returns nil if any entries are missing or damaged. Whoever needs the index then makes it from the file.
+func (d *draft) storeIndex(name string, base int64) (*wire.Ref, error) {
+	batch := index.NewBatch(base + d.spans[0].Start)
+	for _, run := range wholeRuns(d.spans) {
+		entries, ok := d.entries.LoadAndDelete(run[len(run)-1])
+		if ok {
+			d.sealer.Compute(func() { ok = addRun(batch, base, run, entries.([]byte)) == nil })
+		}
+		if !ok {
+			return nil, nil
+		}
+	}
+	return index.NewWriter(d.ctx, d.sealer.Store, name, d.sealer.Compute).Write(batch.AllRows()...)
 }
 
 func spanEnd(span *wire.Span) int64 { return span.Start + span.Ref.Length }
@@ -100,13 +170,19 @@ func (s Sealer) nextSpans(ctx context.Context, job *wire.Job) ([]*wire.Span, err
 	if err != nil {
 		return nil, err
 	}
-	start := job.Head.SealedBytes
-	spans := log.Spans(start)
+	start, fileBytes := job.Head.SealedBytes, job.FileBytes
+	if job.Gap != nil {
+		start, fileBytes = job.Gap.Start, job.Gap.Length
+	}
+	spans := slices.DeleteFunc(log.Unsealed(job.Head), func(span *wire.Span) bool { return span.Start < start })
+	var entryBytes int64
 	for i, span := range spans {
 		if spans[0].Start != start || span.Ref.Length > pack.SpanBytes {
 			break
 		}
-		if !span.Continued && (i == len(spans)-1 || spanEnd(span)-start >= job.FileBytes) {
+		entryBytes += span.Entries.GetLength()
+		full := spanEnd(span)-start >= fileBytes || entryBytes >= MaxEntryBytes && job.Gap == nil
+		if !span.Continued && (full || i == len(spans)-1) {
 			return spans[:i+1], nil
 		}
 	}
@@ -121,7 +197,7 @@ func (s Sealer) Settle(ctx context.Context, job *wire.Job, name string) (*wire.S
 		return nil, err
 	}
 	w := pack.NewWriter(name)
-	request := &wire.SettleRequest{Crawl: job.Crawl, Sequence: job.Head.Position.GetSequence(), Log: w.Section(log.Pieces...)}
+	request := &wire.SettleRequest{Crawl: job.Crawl, Epoch: job.Epoch, Sequence: job.Head.Position.GetSequence(), Log: w.Section(log.Pieces...)}
 	return request, w.Upload(ctx, s.Store)
 }
 
@@ -135,11 +211,14 @@ type draft struct {
 	spans  []*wire.Span
 	size   int64
 
+	entries sync.Map // by span, once it has been read
+
 	mu            sync.Mutex
 	current, next *window // the next is read while the current one is sent
 	digested      int64   // bytes of the file
 	md5, sha1     hash.Hash
 	blocks        pack.Splitter
+	whole         *digester // of the crawl's WARC; nil if its state at the file's start is not known
 }
 
 // ReadAt implements io.ReaderAt.
@@ -225,12 +304,38 @@ func (d *draft) read(at int64, buffer []byte) *window {
 		reads.SetLimit(parallelReads)
 		for _, span := range spans {
 			reads.Go(func() error {
-				return pack.ReadInto(ctx, d.sealer.Store, span.Ref, w.data[span.Start-start:spanEnd(span)-start])
+				err := d.readSpan(ctx, span, w.data[span.Start-start:spanEnd(span)-start])
+				if isDamage(err) {
+					return damageError{err, span.Start}
+				}
+				return err
 			})
 		}
 		w.err = reads.Wait()
 	}()
 	return w
+}
+
+// readSpan reads a span's records into data, and keeps its entries unless they are damaged. One read nearly always gets both.
+func (d *draft) readSpan(ctx context.Context, span *wire.Span, data []byte) error {
+	s, ref := d.sealer.Store, pack.Entries(span)
+	if ref == nil {
+		return pack.ReadInto(ctx, s, span.Ref, data)
+	}
+	entries := make([]byte, ref.Length)
+	var err error
+	if pack.Adjoin(span.Ref, ref) {
+		err = pack.ReadInto(ctx, s, pack.JoinRefs(span.Ref, ref), data, entries)
+	} else {
+		err = errors.Join(pack.ReadInto(ctx, s, span.Ref, data), pack.ReadInto(ctx, s, ref, entries))
+	}
+	if errors.Is(err, pack.ErrDamaged) {
+		return pack.ReadInto(ctx, s, span.Ref, data)
+	}
+	if err == nil {
+		d.entries.Store(span, entries)
+	}
+	return err
 }
 
 // digest takes the file's next bytes, which lie all in its warcinfo record or all after it.
@@ -240,6 +345,9 @@ func (d *draft) digest(data []byte) {
 		d.sha1.Write(data)
 		if d.digested >= int64(len(d.info)) {
 			d.blocks.Write(data)
+			if d.whole != nil {
+				d.whole.add(data)
+			}
 		}
 	})
 	d.digested += int64(len(data))

@@ -17,8 +17,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/harborlight/fairshare/internal/pack"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -98,14 +98,26 @@ func TestSealedFilesEndBetweenRecordsAndMatchTheirDigests(t *testing.T) {
 	}
 }
 
-func TestDamagedSpanIsNeverSealed(t *testing.T) {
+func TestDamagedRecordsAreNeverSealedAndTheOthersAre(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		const large = 2*pack.SpanBytes + 1
 		s := storetest.New()
-		head, _ := commitRuns(t, s, 100, 100)
-		s.Corrupt(pack.Name(1, "1"), 50)
+		head, _ := commitRuns(t, s, 100, large, 200, 300)
+		s.Corrupt(pack.Name(1, "1"), pack.SpanBytes) // in the middle of a record
+		s.Corrupt(pack.Name(1, "2"), 50)
+		for _, want := range []struct{ file, gap int64 }{{file: 100}, {gap: large + 200}, {file: 300}} {
+			request, err := plainSealer(s).Seal(t.Context(), &wire.Job{Crawl: "c", Head: head, FileBytes: 1 << 30})
+			if err != nil || request.File.GetLength() != want.file || request.Gap.GetLength() != want.gap {
+				t.Fatalf("want %+v, got %v, %v", want, request, err)
+			}
+			if head.SealedBytes += want.file + want.gap; request.Gap != nil {
+				head.Gaps = append(head.Gaps, request.Gap)
+			}
+		}
 		before := len(s.Objects())
-		if _, err := plainSealer(s).Seal(t.Context(), &wire.Job{Crawl: "c", Head: head, FileBytes: 1000}); !errors.Is(err, pack.ErrDamaged) || len(s.Objects()) != before {
-			t.Errorf("got %v, and %v", err, s.Objects())
+		_, err := plainSealer(s).Seal(t.Context(), &wire.Job{Crawl: "c", Head: head, Gap: head.Gaps[0]})
+		if !errors.Is(err, pack.ErrDamaged) || len(s.Objects()) != before || before != 7 {
+			t.Errorf("sealing the gap gave %v, and the store has %v", err, s.Objects())
 		}
 	})
 }

@@ -17,7 +17,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborlight/fairshare/internal/client"
+	"github.com/harborlight/fairshare/internal/api/client"
 )
 
 const (
@@ -38,16 +38,19 @@ const about = `A web crawler that many institutions share fairly.
 
 Environment:
   FAIRSHARE_URL    the coordinators' URLs, separated by commas
-  FAIRSHARE_TOKEN  your token; for nodes and the operator, the cluster's secret
+  FAIRSHARE_TOKEN  your token. For coordinators and the operator it is the cluster's
+                   secret, and for workers and renderers what 'fairshare token worker' prints
+  FAIRSHARE_BROWSER  auto, off, or the path of Chromium, unless --browser is given
 
 Exit codes:
   1 failure   2 bad arguments   3 token refused   4 not found
-  5 refused or unreachable: try later   6 the crawl is incomplete   130 interrupted`
+  5 refused or unreachable: try later   6 the crawl did not finish, or saved no seed
+  130 interrupted`
 
 // Main runs a command line, and returns its exit code.
 func Main(args []string) int {
 	if len(args) > 0 && (args[0] == "worker" || args[0] == "coordinator") {
-		slackenTimers() // before signals are caught, since it would drop one
+		raiseTimerSlack() // before signals are caught, since it would drop one
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), stopSignals()...)
 	defer stop()
@@ -94,10 +97,10 @@ func newRoot() *cobra.Command {
 		}
 		root.AddCommand(commands...)
 	}
-	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), setCommand(), downloadCommand(), reportCommand(),
-		suspendCommand(), resumeCommand(), cancelCommand(), deleteCommand())
-	group("Running a cluster:", demoCommand(), upCommand(), coordinatorCommand(), workerCommand(), cellCommand())
-	group("For its operator:", clusterCommand(), tenantCommand(), hostCommand(), ledgerCommand(), profileCommand())
+	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), addSeedsCommand(), setCommand(), downloadCommand(), reportCommand(),
+		suspendCommand(), resumeCommand(), cancelCommand(), retryCommand(), deleteCommand(), scheduleCommand(), webhookCommand())
+	group("Running a cluster:", demoCommand(), upCommand(), coordinatorCommand(), workerCommand(), rendererCommand(), cellCommand())
+	group("For its operator:", clusterCommand(), tenantCommand(), hostCommand(), tokenCommand(), ledgerCommand(), profileCommand())
 	return root
 }
 
@@ -132,7 +135,7 @@ func explain(err error) *failure {
 	case http.StatusForbidden:
 		return &failure{err, exitDenied, "Set FAIRSHARE_TOKEN to the cluster's secret."}
 	case http.StatusNotFound:
-		return &failure{err, exitNotFound, "'fairshare list', 'fairshare tenant list' and 'fairshare host list' show what there is."}
+		return &failure{err, exitNotFound, "'fairshare list', 'fairshare schedule list', 'fairshare tenant list' and 'fairshare host list' show what there is."}
 	case http.StatusTooManyRequests:
 		return &failure{err, exitTryLater, "Try again later, or ask the operator to raise your limits."}
 	}

@@ -3,16 +3,19 @@ package cli_test
 import (
 	"bytes"
 	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/cli"
-	"github.com/harborlight/fairshare/internal/local/localtest"
+	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 )
 
 // With this variable set the test binary is the fairshare program, for the tests
@@ -34,7 +37,7 @@ type shell struct {
 }
 
 func newShell(t *testing.T, env ...string) shell {
-	return shell{t, t.TempDir(), append(env, beProgram+"=1", "GORACE=atexit_sleep_ms=0")}
+	return shell{t, t.TempDir(), append(env, beProgram+"=1", "GORACE=atexit_sleep_ms=0", "FAIRSHARE_BROWSER=off")}
 }
 
 func (s shell) command(args ...string) *exec.Cmd {
@@ -101,6 +104,20 @@ func TestCrawlNeedsNoClusterAndLeavesOnlyTheArchive(t *testing.T) {
 		t.Errorf("terminal controls in a pipe: %q", stderr)
 	}
 	sh.wantOnly("a.warc.gz")
+}
+
+func TestASeedWithoutASchemeIsHTTPS(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t)
+	sh := newShell(t, "FAIRSHARE_URL="+cluster.URL, "FAIRSHARE_TOKEN="+cluster.Token)
+	sh.write("seeds", []byte("c.test/news?from=http://d.test/\nhttp://e.test/\n"))
+	seeds := strings.Join(sh.crawl("crawl", "--detach", "a.test", "b.test:8443/x", "--seeds", "seeds").Seeds, " ")
+	if want := "https://a.test/ https://b.test:8443/x https://c.test/news?from=http://d.test/ http://e.test/"; seeds != want {
+		t.Errorf("the seeds are %s, want %s", seeds, want)
+	}
+	for _, slip := range []string{"news", "./seeds.txt", "me@a.test", "ftp://a.test/"} {
+		sh.run(2, "crawl", "--detach", slip)
+	}
 }
 
 func TestTheOutputsNameChoosesItsFormat(t *testing.T) {
@@ -192,7 +209,7 @@ func TestErrorsHaveACodeAndSayWhatToDo(t *testing.T) {
 		{stranger, "list", "FAIRSHARE_TOKEN", 3},
 		{tenant, "cluster", "only the operator", 3},
 		{tenant, "status nothing", "fairshare list", 4},
-		{tenant, "crawl a.test", "https://example.org/", 2},
+		{tenant, "crawl ftp://a.test/", "https://example.org/", 2},
 	} {
 		if _, stderr := c.sh.run(c.code, strings.Fields(c.args)...); !strings.Contains(stderr, c.says) || strings.Contains(stderr, "wrong-secret") {
 			t.Errorf("fairshare %s should mention %s, and no token:\n%s", c.args, c.says, stderr)
@@ -235,4 +252,58 @@ func TestCrawlFromSubmissionToDeletion(t *testing.T) {
 	}
 	sh.run(0, "delete", id)
 	sh.run(4, "status", id)
+}
+
+func TestLongFileOfSeedsIsUploadedAndMoreCanBeAdded(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t)
+	sh := newShell(t, "FAIRSHARE_URL="+cluster.URL, "FAIRSHARE_TOKEN="+cluster.Token)
+	seeds := strings.Repeat(localtest.Seed("a.test", 10)+"\n", 60_000) + localtest.Seed("b.test", 10) + "\n"
+	sh.write("seeds.txt", []byte(seeds+"ftp://c.test/\n"))
+	if _, stderr := sh.run(2, "crawl", "--seeds", "seeds.txt"); !strings.Contains(stderr, "seeds.txt: line 60002") {
+		t.Errorf("of a bad line it says %q", stderr)
+	}
+	sh.write("seeds.txt", []byte(seeds))
+	id := sh.crawl("crawl", "--seeds", "seeds.txt", "--detach", "--delay", "1h", "--max-pages-per-host", "4").ID
+	sh.run(0, "add-seeds", id, localtest.Seed("c.test", 10))
+	sh.run(0, "set", id, "--delay", "0s")
+	_, stderr := sh.run(0, "download", "--wait", id, "-o", "a.warc.gz")
+	if pages := localtest.Pages(t, sh.read("a.warc.gz")); pages != 12 || !strings.Contains(stderr, "host_limit_reached") {
+		t.Errorf("%d pages, want 12 and a warning:\n%s", pages, stderr)
+	}
+}
+
+func TestScheduleFromCreationToDeletion(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t)
+	sh := newShell(t, "FAIRSHARE_URL="+cluster.URL, "FAIRSHARE_TOKEN="+cluster.Token)
+	sh.run(2, "schedule", "create", "--cron", "weekly", "http://a.test/")
+	made, _ := sh.run(0, "schedule", "create", "--cron", "0 3 * * MON", "--timezone", "Asia/Tokyo", "--dedup", "--name", "Gazette", "http://a.test/")
+	id := strings.Fields(made)[1]
+	if list, _ := sh.run(0, "schedule", "list"); !strings.Contains(list, "03:00 JST") || !strings.Contains(list, "Gazette") || !strings.Contains(list, id) {
+		t.Errorf("the list is\n%s", list)
+	}
+	sh.run(0, "schedule", "delete", id)
+	sh.run(4, "schedule", "show", id)
+}
+
+func TestWebhookReachesLoopbackIfUpAllowsIt(t *testing.T) {
+	t.Parallel()
+	var events atomic.Int32
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Webhook-Signature") != "" {
+			events.Add(1)
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	sh := newShell(t)
+	sh.up("--workers", "1", "--allow-net", "127.0.0.0/8")
+	made, _ := sh.run(0, "webhook", "create", "--cluster", "c", "--event", "finished", receiver.URL)
+	sh.run(0, "crawl", "--cluster", "c", "--detach", "--delay", "0s", receiver.URL)
+	localtest.Eventually(t, "an event has come", func() bool { return events.Load() > 0 })
+	id := strings.Fields(made)[1]
+	if list, _ := sh.run(0, "webhook", "list", "--cluster", "c"); !strings.Contains(made, "whsec_") || !strings.Contains(list, id) {
+		t.Errorf("it printed\n%s\nand\n%s", made, list)
+	}
+	sh.run(0, "webhook", "delete", "--cluster", "c", id)
 }

@@ -1,21 +1,23 @@
 package cli
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/fairshare/internal/api"
-	"github.com/harborlight/fairshare/internal/client"
+	"github.com/harborlight/fairshare/internal/api/client"
+	"github.com/harborlight/fairshare/internal/cli/local"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/local"
+	"github.com/harborlight/fairshare/internal/renderer"
 	"github.com/harborlight/fairshare/internal/worker"
 )
 
@@ -24,9 +26,13 @@ type crawlJob struct {
 	remote
 	request   api.CrawlRequest
 	seedsFile string
+	seedText  []byte // see readSeeds
+	headers   []string
 	output    string
+	originals bool
 	detach    bool
 	worker    worker.Config // of the embedded cluster
+	browser   browserFlags  // likewise
 }
 
 func crawlCommand() *cobra.Command {
@@ -36,32 +42,48 @@ func crawlCommand() *cobra.Command {
 		Short: "Submit a crawl, show its progress, and download it",
 		Long: `Submit a crawl, show its progress, and download it.
 
+A URL without a scheme, such as example.org, is taken for https.
+
 It runs on the cluster at FAIRSHARE_URL, --url or --cluster, where it carries on
 if you press Ctrl-C. Otherwise it runs on a cluster inside this process, which
-takes --slots, --memory, --contact, --allow-net and --connect-to; Ctrl-C then
-ends the crawl and writes what it has saved.`,
+takes --slots, --memory, --contact, --browser, --allow-net, --connect-to and
+--resolver; Ctrl-C then ends the crawl and writes what it has saved.`,
 		Example: `  fairshare crawl https://example.org/ -o example.warc.gz
   fairshare crawl --seeds seeds.txt --scope page --detach
   fairshare crawl http://localhost:8000/ --allow-net 127.0.0.0/8 --delay 0s --connections 8`,
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE:              func(cmd *cobra.Command, args []string) error { return job.run(cmd.Context(), args) },
 	}
-	flags, r := cmd.Flags(), &job.request
+	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringVarP(&job.output, "output", "o", "", outputUsage)
-	flags.StringVar(&job.seedsFile, "seeds", "", "read more URLs from this `file`, one a line; - is standard input")
+	flags.StringVar(&job.request.DedupAgainst, "dedup-against", "", "store what the crawl with this `id` has already as revisit records")
+	flags.BoolVar(&job.originals, "originals", false, originalsUsage)
 	flags.BoolVarP(&job.detach, "detach", "d", false, "print the crawl's id, and do not wait for it")
+	job.addRequestFlags(cmd)
+	job.addFlags(cmd)
+	addFetchFlags(flags, &job.worker, "memory")
+	job.browser.add(flags, localBrowsers())
+	cmd.MarkFlagsMutuallyExclusive("detach", "output")
+	return cmd
+}
+
+// addRequestFlags adds those that say what to crawl.
+func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
+	flags, r := cmd.Flags(), &j.request
+	flags.StringVar(&j.seedsFile, "seeds", "", seedsUsage)
 	flags.Var(optionalString(&r.Scope.Kind), "scope", "page, prefix, host, domain or any (default host)")
 	flags.StringArrayVar(&r.Scope.Include, "include", nil, "also follow URLs that match this RE2 `pattern` (repeatable)")
 	flags.StringArrayVar(&r.Scope.Exclude, "exclude", nil, "leave out URLs that match this RE2 `pattern` (repeatable)")
 	flags.Var(optionalInt(&r.Scope.MaxDepth), "max-depth", "links away from a seed (default 20)")
 	optionalBool(flags, &r.Scope.Embeds, "embeds", "fetch images, styles and scripts from any host (default true)")
+	optionalBool(flags, &r.Scope.SkipTraps, "skip-traps", "leave out wikis' diffs and edit forms, reply links and the like (default true)")
+	flags.Var(optionalString(&r.Render), "render", "run pages' scripts in a browser, to find what they load: auto, all or off (default auto)")
+	flags.Var(optionalString(&r.UserAgent), "user-agent", "the start of the User-Agent header, which still ends in crawl/ID")
+	flags.StringArrayVarP(&j.headers, "header", "H", nil, "send this `'Name: value'` to the seeds' hosts; @FILE reads such lines from a file (repeatable)")
 	addPaceFlags(cmd, &r.Name, &r.Weight, &r.Limits, &r.Politeness)
-	job.addFlags(cmd)
-	addFetchFlags(flags, &job.worker, "memory")
+	choices(cmd, "render", crawl.RenderAuto, crawl.RenderAll, crawl.RenderOff)
 	choices(cmd, "scope", crawl.ScopePage, crawl.ScopePrefix, crawl.ScopeHost, crawl.ScopeDomain, crawl.ScopeAny)
-	cmd.MarkFlagsMutuallyExclusive("detach", "output")
-	return cmd
 }
 
 // addPaceFlags adds the settings that a running crawl can change too.
@@ -70,32 +92,49 @@ func addPaceFlags(cmd *cobra.Command, name **string, weight **int, limits *api.L
 	flags.Var(optionalMillis(&politeness.DelayMS), "delay", "a connection's rest after each response (a new crawl's: 1s)")
 	flags.Var(optionalInt(&politeness.Connections), "connections", "requests open to one host, up to 64 (a new crawl's: 1)")
 	flags.Var(optionalString(&politeness.Robots), "robots", "obey or ignore robots.txt (a new crawl's: obey)")
-	flags.Var(limit[int64]{&limits.MaxPages}, "max-pages", "finish with this many saved, or none")
-	flags.Var(limit[int64]{&limits.MaxFrontier}, "max-frontier", "pause when more URLs are pending, or none")
-	flags.Var(limit[int]{&limits.MaxSlots}, "max-slots", "requests open at once, or none")
-	flags.Var(optionalMillis(&limits.FetchTimeoutMS), "fetch-timeout", "cut a fetch short after this long (a new crawl's: 1m)")
+	flags.Var(countLimit(&limits.MaxPages), "max-pages", "finish with this many saved, or none")
+	flags.Var(sizeLimit(&limits.MaxBytes), "max-bytes", "follow no further link once the archive is this large, or none")
+	flags.Var(secondsLimit(&limits.MaxSeconds), "max-time", "follow no further link after running this long, or none")
+	flags.Var(countLimit(&limits.MaxPagesPerHost), "max-pages-per-host", "save at most this many of each host, apart from embeds, or none")
+	flags.Var(sizeLimit(&limits.MaxBytesPerHost), "max-bytes-per-host", "follow no further link to a host that has this much of the archive, or none")
+	flags.Var(countLimit(&limits.MaxFrontier), "max-frontier", "pause when more URLs are pending, or none")
+	flags.Var(countLimit(&limits.MaxSlots), "max-slots", "requests open at once, or none")
+	flags.Var(millisLimit(&limits.FetchTimeoutMS), "fetch-timeout", "cut a fetch short after this long, or none: only when the site stalls")
 	flags.Var(optionalBytes(&limits.MaxBodyBytes), "max-body", "cut a body short at this size (a new crawl's: 1GiB)")
+	flags.Var(optionalSeconds(&limits.HostPatienceS), "host-patience", "how long to wait for a host that is in trouble (a new crawl's: 1h)")
+	flags.Var(secondsLimit(&limits.EmbedWaitS), "embed-wait", "how long to wait at the end for other sites' embeds, or none (a new crawl's: 10m)")
 	flags.Var(optionalInt(weight), "weight", "its claim on a busy cluster, up to 1000 (a new crawl's: 1)")
 	flags.Var(optionalString(name), "name", "a name for people")
 	choices(cmd, "robots", crawl.RobotsObey, crawl.RobotsIgnore)
 }
 
-func (j *crawlJob) run(ctx context.Context, seeds []string) error {
-	more, err := readSeeds(j.seedsFile)
+// readRequest completes the request with its seeds and headers.
+func (j *crawlJob) readRequest(seeds []string) (err error) {
+	j.request.Seeds, j.seedText, err = readSeeds(seeds, j.seedsFile)
 	if err != nil {
-		return usageError("%w", err)
+		return err
 	}
-	if j.request.Seeds = append(seeds, more...); len(j.request.Seeds) == 0 {
-		return usageError("give at least one URL, or a file of them with --seeds")
+	if err := j.readHeaders(); err != nil {
+		return usageError("--header: %w", err)
+	}
+	return nil
+}
+
+func (j *crawlJob) run(ctx context.Context, seeds []string) error {
+	if err := j.readRequest(seeds); err != nil {
+		return err
 	}
 	if err := j.checkOutput(); err != nil {
 		return err
 	}
-	if j.named() {
+	if j.hasCluster() {
 		return j.runRemote(ctx)
 	}
 	if j.detach {
 		return usageError("--detach needs a cluster that outlives this command: set FAIRSHARE_URL, or use --cluster DIR")
+	}
+	if j.request.DedupAgainst != "" {
+		return usageError("--dedup-against needs the cluster that has that crawl: set FAIRSHARE_URL, or use --cluster DIR")
 	}
 	if err := j.worker.Check(); err != nil {
 		return usageError("%w", err)
@@ -103,27 +142,41 @@ func (j *crawlJob) run(ctx context.Context, seeds []string) error {
 	return j.runEmbedded(ctx)
 }
 
-func readSeeds(path string) ([]string, error) {
-	if path == "" {
-		return nil, nil
-	}
-	file := os.Stdin
-	if path != "-" {
-		var err error
-		if file, err = os.Open(path); err != nil {
-			return nil, err
+// readHeaders puts the --header flags into the request. A file keeps secrets out of the list of processes.
+func (j *crawlJob) readHeaders() error {
+	for _, text := range j.headers {
+		if name, ok := strings.CutPrefix(text, "@"); ok {
+			content, err := os.ReadFile(name)
+			if err != nil {
+				return err
+			}
+			text = strings.TrimSpace(string(content))
 		}
-		defer file.Close()
-	}
-	var seeds []string
-	lines := bufio.NewScanner(file)
-	for lines.Scan() {
-		// Spreadsheets begin their exports with a byte order mark.
-		if line := strings.TrimSpace(strings.TrimPrefix(lines.Text(), "\ufeff")); line != "" && line[0] != '#' {
-			seeds = append(seeds, line)
+		for line := range strings.Lines(text) {
+			name, value, ok := strings.Cut(line, ":")
+			if !ok {
+				return errors.New("write it as 'Name: value'")
+			}
+			if j.request.Headers == nil {
+				j.request.Headers = crawl.Headers{}
+			}
+			j.request.Headers[name] = strings.TrimSpace(value)
 		}
 	}
-	return seeds, lines.Err()
+	return nil
+}
+
+// withSeeds calls submit with the job's request, and first uploads its seeds if they are many.
+func withSeeds[T any](ctx context.Context, c *client.Client, j *crawlJob, submit func(context.Context, api.CrawlRequest) (T, error)) (T, error) {
+	if j.request.Seeds == nil {
+		list, err := c.CreateSeedList(ctx, j.seedText)
+		if err != nil {
+			return *new(T), err
+		}
+		defer c.DeleteSeedList(ctx, list.ID) // if that fails, the list expires
+		j.request.SeedList, j.seedText = list.ID, nil
+	}
+	return submit(ctx, j.request)
 }
 
 func (j *crawlJob) runRemote(ctx context.Context) error {
@@ -131,7 +184,7 @@ func (j *crawlJob) runRemote(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	submitted, err := c.CreateCrawl(ctx, j.request)
+	submitted, err := withSeeds(ctx, c, j, c.CreateCrawl)
 	if err != nil {
 		return err
 	}
@@ -142,7 +195,8 @@ func (j *crawlJob) runRemote(ctx context.Context) error {
 		_, err := fmt.Println(submitted.ID)
 		return err
 	}
-	if c, err = j.connect(followPatience); err != nil {
+	c, err = j.connect(followTimeout)
+	if err != nil {
 		return err
 	}
 	last, err := follow(ctx, c, submitted.ID)
@@ -162,12 +216,13 @@ func (j *crawlJob) runEmbedded(interrupt context.Context) error {
 	// room. The system's temporary directory is often memory.
 	dir, err := os.MkdirTemp(filepath.Dir(j.output), ".fairshare-")
 	if err != nil {
-		if dir, err = os.MkdirTemp("", "fairshare-"); err != nil {
+		dir, err = os.MkdirTemp("", "fairshare-")
+		if err != nil {
 			return err
 		}
 	}
 	id, err := j.crawlIn(interrupt, dir)
-	if _, judged := errors.AsType[*failure](err); err == nil || judged || id == "" {
+	if _, explained := errors.AsType[*failure](err); err == nil || explained || id == "" {
 		_ = os.RemoveAll(dir) // the user has all that it holds
 		return err
 	}
@@ -179,7 +234,13 @@ func (j *crawlJob) runEmbedded(interrupt context.Context) error {
 // crawlIn runs the crawl on a cluster in dir. It returns the crawl's id, if there is one by then.
 func (j *crawlJob) crawlIn(interrupt context.Context, dir string) (id string, err error) {
 	j.worker.Log = logFlags{level: slog.LevelError}.logger()
-	cluster, err := local.Embed(interrupt, dir, j.worker)
+	r := renderer.Config{Browsers: j.browser.count}
+	if j.request.Spec().Render != crawl.RenderOff {
+		if r.Program, err = j.browser.findUsable(interrupt); err != nil {
+			return "", err
+		}
+	}
+	cluster, err := local.Embed(interrupt, dir, j.worker, r)
 	if err != nil {
 		return "", err
 	}
@@ -190,9 +251,9 @@ func (j *crawlJob) crawlIn(interrupt context.Context, dir string) (id string, er
 	if err != nil {
 		return "", err
 	}
-	submitted, err := c.CreateCrawl(ctx, j.request)
+	submitted, err := withSeeds(ctx, c, j, c.CreateCrawl)
 	if err == nil {
-		err = j.seeThrough(ctx, interrupt, c, submitted.ID)
+		err = j.finishEmbedded(ctx, interrupt, c, submitted.ID)
 	}
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
@@ -200,9 +261,9 @@ func (j *crawlJob) crawlIn(interrupt context.Context, dir string) (id string, er
 	return submitted.ID, err
 }
 
-// seeThrough answers an interrupt by ending the crawl and downloading it, since the
-// embedded cluster ends with this command.
-func (j *crawlJob) seeThrough(ctx, interrupt context.Context, c *client.Client, id string) error {
+// finishEmbedded waits for the crawl and downloads it. An interrupt cancels the crawl but not
+// the download, since the embedded cluster ends with this command.
+func (j *crawlJob) finishEmbedded(ctx, interrupt context.Context, c *client.Client, id string) error {
 	defer context.AfterFunc(interrupt, func() {
 		_, _ = c.CancelCrawl(ctx, id) // it fails if the crawl has just finished, which is as good
 	})()
@@ -225,10 +286,11 @@ func follow(ctx context.Context, c *client.Client, id string) (api.Crawl, error)
 	return c.Await(ctx, id, meter.showCrawl)
 }
 
-// deliver downloads a crawl that has stopped, and judges how it went.
+// deliver downloads a crawl that has stopped, and returns an error unless it went well.
 func (j *crawlJob) deliver(ctx context.Context, c *client.Client, last api.Crawl) error {
 	fmt.Fprintf(os.Stderr, "%s: %s\n", stateOf(last), counts(last))
-	saved, err := save(ctx, c, last.ID, j.output)
+	printWarnings(os.Stderr, last.Warnings)
+	saved, err := j.save(ctx, c, last.ID)
 	if err != nil {
 		return err
 	}
@@ -240,23 +302,29 @@ func (j *crawlJob) deliver(ctx context.Context, c *client.Client, last api.Crawl
 	} else {
 		err = saved.announce()
 	}
-	return errors.Join(err, judge(last))
+	return errors.Join(err, checkOutcome(last))
 }
 
-// judge returns an error unless a crawl has done what a script would assume.
-func judge(c api.Crawl) error {
+// checkOutcome returns an error unless a crawl has done what a script would assume.
+func checkOutcome(c api.Crawl) error {
 	if c.State != crawl.Finished {
 		return &failure{fmt.Errorf("the crawl is %s, so the archive is incomplete", stateOf(c)), exitIncomplete, c.LimitedBy}
 	}
-	if c.Progress.Saved > 0 {
-		return nil
+	if !c.SeedSaved {
+		return &failure{errors.New("no seed was saved with a 2xx status"), exitIncomplete, "The warnings above say why."}
 	}
-	advice := "Check the URLs, and that this machine or the cluster can reach them."
-	switch {
-	case c.Skips[crawl.FailRefused] > 0:
-		advice = "Workers refuse loopback and private addresses unless they are started with --allow-net, such as --allow-net 127.0.0.0/8."
-	case c.Skips[crawl.FailRobots] > 0:
-		advice = "The site's robots.txt forbids it, or could not be fetched."
+	return nil
+}
+
+func printWarnings(w io.Writer, warnings []api.Warning) {
+	for _, warning := range warnings {
+		fmt.Fprintf(w, "warning: %s\n  %s\n", summary(warning), warning.Advice)
 	}
-	return &failure{errors.New("the crawl saved nothing"), exitIncomplete, advice}
+}
+
+func summary(w api.Warning) string {
+	if w.Count == 1 {
+		return fmt.Sprintf("%s: %s", w.Code, w.Example)
+	}
+	return fmt.Sprintf("%s: %s and %s more", w.Code, w.Example, humanize.Comma(w.Count-1))
 }

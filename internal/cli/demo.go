@@ -60,7 +60,8 @@ func runDemo(ctx context.Context, w *workload.Workload, dir string) error {
 		return err
 	}
 	if dir == "" {
-		if dir, err = os.MkdirTemp("", "fairshare-demo-"); err != nil {
+		dir, err = os.MkdirTemp("", "fairshare-demo-")
+		if err != nil {
 			return err
 		}
 	}

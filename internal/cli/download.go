@@ -13,10 +13,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborlight/fairshare/internal/client"
+	"github.com/harborlight/fairshare/internal/api/client"
 )
 
 const outputUsage = "the `file` to write: a .warc.gz, .wacz, .cdxj, .log or .json (the report), or - for a WARC on standard output (default ID.warc.gz)"
+
+const originalsUsage = "add to a deduplicated crawl's download the records that its revisits refer to, so that it stands alone"
 
 func downloadCommand() *cobra.Command {
 	var job crawlJob
@@ -31,6 +33,7 @@ func downloadCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVarP(&job.output, "output", "o", "", outputUsage)
+	cmd.Flags().BoolVar(&job.originals, "originals", false, originalsUsage)
 	cmd.Flags().BoolVar(&wait, "wait", false, "first wait for the crawl to end, and show its progress")
 	job.addFlags(cmd)
 	return cmd
@@ -47,7 +50,8 @@ func (j *crawlJob) download(ctx context.Context, id string, wait bool) error {
 	if _, err := c.Crawl(ctx, id); err != nil { // fail soon, and before making a file
 		return err
 	}
-	if c, err = j.connect(followPatience); err != nil {
+	c, err = j.connect(followTimeout)
+	if err != nil {
 		return err
 	}
 	if wait {
@@ -57,7 +61,7 @@ func (j *crawlJob) download(ctx context.Context, id string, wait bool) error {
 		}
 		return j.deliver(ctx, c, last)
 	}
-	saved, err := save(ctx, c, id, j.output)
+	saved, err := j.save(ctx, c, id)
 	if err != nil {
 		return err
 	}
@@ -67,7 +71,7 @@ func (j *crawlJob) download(ctx context.Context, id string, wait bool) error {
 	return saved.announce()
 }
 
-// checkOutput finds a mistake before a crawl is spent on it.
+// checkOutput rejects an unusable --output before the crawl begins.
 func (j *crawlJob) checkOutput() error {
 	if j.output == "-" && j.json {
 		return usageError("--json and --output - both need standard output")
@@ -108,13 +112,16 @@ func formatOf(path string) string {
 }
 
 // save downloads a crawl. The file gets its name only when it is whole; until then
-// it bears the crawl's id, so that a later run takes up the right one.
-func save(ctx context.Context, c *client.Client, id, path string) (savedFile, error) {
-	path = cmp.Or(path, url.PathEscape(id)+".warc.gz")
+// it bears the crawl's id, so that a later run resumes the right download.
+func (j *crawlJob) save(ctx context.Context, c *client.Client, id string) (savedFile, error) {
+	path := cmp.Or(j.output, url.PathEscape(id)+".warc.gz")
 	meter := newMeter(os.Stderr)
 	defer meter.clear()
-	d := client.Download{Crawl: id, Format: formatOf(path), Progress: meter.showDownload, Preparing: meter.showPreparation}
+	d := client.Download{Crawl: id, Format: formatOf(path), Originals: j.originals, Progress: meter.showDownload, Preparing: meter.showPreparation}
 
+	if d.Originals {
+		id += "-originals" // or a later run without them would resume it
+	}
 	file, whole, err := openOutput(path, id)
 	if err != nil {
 		return savedFile{}, err
@@ -125,7 +132,7 @@ func save(ctx context.Context, c *client.Client, id, path string) (savedFile, er
 		n, err := c.Download(ctx, d)
 		return savedFile{path, n}, err
 	}
-	if d.Format == "warc" {
+	if d.Format == "warc" && !d.Originals {
 		d.Offset, err = file.Seek(0, io.SeekEnd)
 	} else {
 		err = file.Truncate(0)

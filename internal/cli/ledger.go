@@ -14,7 +14,7 @@ import (
 
 func ledgerCommand() *cobra.Command {
 	cmd := parent("ledger", "See what the coordinators wait for, and get them going without a quorum",
-		ledgerStatusCommand(), ledgerOverrideCommand())
+		ledgerStatusCommand(), ledgerRestoreCommand(), ledgerOverrideCommand())
 	cmd.Long = `These commands call the coordinators directly, with the cluster's secret in
 FAIRSHARE_TOKEN, and so work while the API says 503. HOST:PORT is as in --peers.
 
@@ -74,12 +74,37 @@ func showMembers(statuses []member.Status) error {
 	return table.Flush()
 }
 
+func ledgerRestoreCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "restore HOST:PORT",
+		Short: "Bring a cluster back from its store, after all coordinators have lost their disks",
+		Long: `Coordinators that all start with an empty --data, on a store that has a cluster, wait
+for this command. Start all of them, and give it the address of any one. They become
+that cluster, with its tenants, its crawls and every page that was shown as saved.
+
+If the cluster's old coordinators are still running somewhere, they lose the store.
+Coordinators on old copies of their disks need no command: they catch up by themselves.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			secret, err := clusterSecret()
+			if err != nil {
+				return err
+			}
+			if err := member.Restore(cmd.Context(), secret, args[0]); err != nil {
+				return err
+			}
+			fmt.Println("The coordinators are reading the ledger from the store. They are done when /healthz answers 200.")
+			return nil
+		},
+	}
+}
+
 func ledgerOverrideCommand() *cobra.Command {
 	var without []string
 	var accepted bool
 	cmd := &cobra.Command{
 		Use:   "override HOST:PORT --without NAME,... --accept-data-loss",
-		Short: "Go on without coordinators that are gone for good. This can lose saved pages",
+		Short: "Go on without coordinators that are gone for good. This can lose recent changes",
 		Long: `Once the coordinators have lost their quorum to restarts, they wait until all are
 back, since any one may be alone in holding the latest writes. This tells those
 that are here, through any one of them, to stop waiting for the others' disks.
@@ -97,7 +122,7 @@ that are here, through any one of them, to stop waiting for the others' disks.
 			if err := member.Override(cmd.Context(), secret, args[0], without); err != nil {
 				return err
 			}
-			fmt.Printf("The ledger goes on without the disks of %s. Now restart every worker.\n", strings.Join(without, ", "))
+			fmt.Printf("The ledger goes on without the disks of %s.\n", strings.Join(without, ", "))
 			return nil
 		},
 	}

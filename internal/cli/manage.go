@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/fairshare/internal/api"
-	"github.com/harborlight/fairshare/internal/client"
+	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
@@ -27,7 +27,7 @@ func listCommand() *cobra.Command {
 	cmd.Flags().StringVar(&query.Tenant, "tenant", "", "for the operator: only this tenant's crawls")
 	cmd.Flags().IntVarP(&most, "limit", "n", 50, "the most to list; 0 for all")
 	choices(cmd, "state", "queued", "running", "suspended", "paused", "finished", "cancelled")
-	return calling(cmd, func(ctx context.Context, c *client.Client, _ []string) (api.CrawlPage, error) {
+	return withCall(cmd, func(ctx context.Context, c *client.Client, _ []string) (api.CrawlPage, error) {
 		all := api.CrawlPage{Crawls: []api.Crawl{}}
 		for {
 			query.Limit = pageSize
@@ -75,7 +75,7 @@ func stateOf(c api.Crawl) string {
 
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status ID", Short: "Show a crawl's progress, and what limits it now", Args: cobra.ExactArgs(1)}
-	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
+	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
 		return c.Crawl(ctx, args[0])
 	}, showCrawl)
 }
@@ -91,6 +91,12 @@ func showCrawl(w io.Writer, c api.Crawl) {
 		seeds += " and " + humanize.Comma(int64(c.SeedCount-1)) + " more"
 	}
 	row(w, "seeds", seeds)
+	if c.IsRetry() {
+		row(w, "retries", c.Retry.Of[len(c.Retry.Of)-1])
+	}
+	if c.DedupAgainst != "" {
+		row(w, "deduplicated against", c.DedupAgainst)
+	}
 	row(w, "state", stateOf(c))
 	if c.LimitedBy != "" {
 		row(w, "limited by", c.LimitedBy)
@@ -98,6 +104,10 @@ func showCrawl(w io.Writer, c api.Crawl) {
 	row(w, "progress", counts(c))
 	if c.State == crawl.Running {
 		row(w, "slots", fmt.Sprintf("%.1f in use, %.1f owed, %.1f wanted", c.Standing.InUse, c.Standing.Share, c.Standing.Demand))
+	}
+	for _, warning := range c.Warnings {
+		row(w, "warning", summary(warning))
+		row(w, "", warning.Advice)
 	}
 	for i, why := range slices.Sorted(maps.Keys(c.Skips)) {
 		label := ""
@@ -118,6 +128,8 @@ func showCrawl(w io.Writer, c api.Crawl) {
 		plural(c.Politeness.Connections, "connection"), c.Politeness.Delay(), c.Politeness.Robots))
 	row(w, "limits", fmt.Sprintf("pages %s, frontier %s, slots %s",
 		orNone(c.Limits.MaxPages), orNone(c.Limits.MaxFrontier), orNone(c.Limits.MaxSlots)))
+	row(w, "links stop at", fmt.Sprintf("bytes %s, seconds %s; for each host: pages %s, bytes %s",
+		orNone(c.Limits.MaxBytes), orNone(c.Limits.MaxSeconds), orNone(c.Limits.MaxPagesPerHost), orNone(c.Limits.MaxBytesPerHost)))
 	row(w, "created", c.CreatedAt.Local().Format(time.DateTime))
 	if c.FinishedAt != nil {
 		row(w, "ended", c.FinishedAt.Local().Format(time.DateTime))
@@ -139,7 +151,7 @@ func setCommand() *cobra.Command {
 	addPaceFlags(cmd, &patch.Name, &patch.Weight, &patch.Limits, &patch.Politeness)
 	cmd.Flags().StringArrayVar(&exclude, "exclude", nil, "also leave out URLs that match this RE2 `pattern` (repeatable)")
 	cmd.Flags().StringArrayVar(&unexclude, "unexclude", nil, "remove this `pattern` from the exclusions (repeatable)")
-	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
+	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
 		if len(exclude)+len(unexclude) > 0 {
 			current, err := c.Crawl(ctx, args[0])
 			if err != nil {
@@ -151,6 +163,22 @@ func setCommand() *cobra.Command {
 		}
 		return c.UpdateCrawl(ctx, args[0], patch)
 	}, showCrawl)
+}
+
+func retryCommand() *cobra.Command {
+	var patch api.CrawlPatch
+	cmd := &cobra.Command{
+		Use: "retry ID", Short: "Make a new crawl of the URLs that failed, were cut short or got a 5xx or a 429", Args: cobra.ExactArgs(1),
+		Long: `Make a new crawl of the URLs of an ended one that failed, were cut short or got a 5xx or a 429.
+
+It also fetches the pages that only those link to. It has the old crawl's settings,
+apart from those given here. 'fairshare download --wait' follows it.`,
+		Example: "  fairshare retry ID --max-body 4GiB",
+	}
+	addPaceFlags(cmd, &patch.Name, &patch.Weight, &patch.Limits, &patch.Politeness)
+	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
+		return c.RetryCrawl(ctx, args[0], patch)
+	}, func(w io.Writer, c api.Crawl) { row(w, c.ID) })
 }
 
 func suspendCommand() *cobra.Command {
@@ -167,7 +195,7 @@ func cancelCommand() *cobra.Command {
 
 func stateCommand(verb, short string, change func(*client.Client, context.Context, string) (api.Crawl, error)) *cobra.Command {
 	cmd := &cobra.Command{Use: verb + " ID", Short: short, Args: cobra.ExactArgs(1)}
-	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
+	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
 		return change(c, ctx, args[0])
 	}, func(w io.Writer, c api.Crawl) {
 		row(w, fmt.Sprintf("%s is %s: %s", c.ID, stateOf(c), counts(c)))
@@ -185,7 +213,7 @@ type removal struct {
 }
 
 func removing(cmd *cobra.Command, remove func(*client.Client, context.Context, string) error, format string) *cobra.Command {
-	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) (removal, error) {
+	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (removal, error) {
 		return removal{args[0]}, remove(c, ctx, args[0])
 	}, func(w io.Writer, r removal) { row(w, fmt.Sprintf(format, r.Removed)) })
 }

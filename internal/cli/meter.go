@@ -68,6 +68,8 @@ func (m *meter) showCrawl(c api.Crawl) {
 	text := counts(c)
 	if rate := m.rate(time.Now(), done); c.State != crawl.Running {
 		text = stateOf(c) + ": " + text
+	} else if c.Standing.Limit == crawl.ByHost {
+		text += ", waiting for a host"
 	} else if rate > 0 {
 		// "At least", because pending pages will find more.
 		text += fmt.Sprintf(", %.1f/s, at least %v left", rate, timeLeft(total-done, rate))
@@ -130,7 +132,7 @@ func (m *meter) show(summary gauge, details ...gauge) {
 		}
 		return
 	}
-	frame := m.erasure() // in the same write, or it flickers
+	frame := m.eraseSequence() // in the same write, or it flickers
 	for _, g := range append([]gauge{summary}, details...) {
 		frame += clip(g.String(), columns-1) + "\n" // a line that wrapped would not be erased
 		m.drawn++
@@ -140,9 +142,9 @@ func (m *meter) show(summary gauge, details ...gauge) {
 }
 
 // clear makes room for ordinary output.
-func (m *meter) clear() { fmt.Fprint(m.out, m.erasure()) }
+func (m *meter) clear() { fmt.Fprint(m.out, m.eraseSequence()) }
 
-func (m *meter) erasure() string {
+func (m *meter) eraseSequence() string {
 	if m.drawn == 0 {
 		return ""
 	}

@@ -13,28 +13,32 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/harborlight/fairshare/internal/cli/local"
 	"github.com/harborlight/fairshare/internal/coordinator"
-	"github.com/harborlight/fairshare/internal/export"
-	"github.com/harborlight/fairshare/internal/local"
-	"github.com/harborlight/fairshare/internal/upkeep"
+	"github.com/harborlight/fairshare/internal/coordinator/leader"
+	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/worker"
 )
 
 const (
 	storeUsage      = "the object store's `URL`: file:///DIR, or s3://BUCKET?endpoint=URL with the usual AWS_* variables"
+	capacityUsage   = "the store's room for archives; beyond 90% of it, tenants with more than an equal part are paused (default: found out for a folder)"
 	maxRunningUsage = "crawls that run at once, beyond which they are queued (default: as many as the workers can hold)"
+	maxWidthUsage   = "the most `connections` to a host that many sites embed, or to an address that many hosts share; 1 widens none"
 )
 
 func clusterSecret() (string, error) {
 	secret := os.Getenv("FAIRSHARE_TOKEN")
 	if secret == "" {
 		return "", &failure{errors.New("FAIRSHARE_TOKEN is not set"), exitUsage,
-			"Give every node the same long, random secret, such as the output of 'openssl rand -hex 24'."}
+			"Give every coordinator the same long, random secret, such as the output of 'openssl rand -hex 24', and workers that of 'fairshare token worker'."}
 	}
 	return secret, nil
 }
 
-// stopped makes a success of a node that ended because it was asked to.
+// stopped returns nil for a node that ended because it was asked to, and otherwise its error.
 func stopped(ctx context.Context, err error) error {
 	if ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(ctx))) {
 		return nil
@@ -53,14 +57,33 @@ func upkeepFlags(p *upkeep.Policy) *pflag.FlagSet {
 		"how long an upload may wait for its commit before its pages must be fetched again; even 0 loses nothing")
 	flags.DurationVar(&p.KeepEnded, "keep-ended", p.KeepEnded, "move an ended crawl's record from the ledger to the store after this time")
 	flags.IntVar(&p.MaxEnded, "max-ended", p.MaxEnded, "and whenever the ledger has more ended crawls than this")
-	flags.Var((*byteSize)(&p.RecallBytes), "recall-ended", "keep the latest of the moved records in memory, up to this `size`, so that lists need no store")
+	flags.Var((*byteSize)(&p.CacheBytes), "recall-ended", "keep the latest of the moved records in memory, up to this `size`, so that lists need no store")
 	flags.DurationVar(&p.KeepKeys, "keep-keys", p.KeepKeys, "remember an Idempotency-Key for this long, unless there are 500,000 newer ones")
 	return flags
 }
 
-// tuneForCoordinator suits Go's runtime to a small heap and many tiny calls, unless
-// the environment says otherwise. Cores beyond a few are spent on looking for work. Yet
-// a collection takes two or three beyond the usual, and every call waits if they are lacking.
+// A webAddress is an http or https URL, or empty.
+type webAddress string
+
+func (a *webAddress) String() string { return string(*a) }
+func (a *webAddress) Type() string   { return "URL" }
+
+func (a *webAddress) Set(text string) error {
+	*a = webAddress(text)
+	if _, err := weburl.Normalize(text); err != nil && text != "" {
+		return errors.New("it must begin with https:// or http://")
+	}
+	return nil
+}
+
+func addReplayFlag(flags *pflag.FlagSet, url *string) {
+	*url = "https://replayweb.page/"
+	flags.Var((*webAddress)(url), "replay-url", "the copy of ReplayWeb.page in which the dashboard's View opens a crawl; '' for none")
+}
+
+// tuneForCoordinator sets Go's runtime up for a small heap and many tiny calls, unless the
+// environment says otherwise. With many cores, the scheduler wastes CPU looking for work. With
+// too few, every call waits while the garbage collector takes two or three of them.
 func tuneForCoordinator() {
 	const cores, gcPercent = 8, 300
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > cores {
@@ -79,7 +102,8 @@ func coordinatorCommand() *cobra.Command {
 		Short: "Run a coordinator: the API, the ledger and the dashboard",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if cfg.Secret, err = clusterSecret(); err != nil {
+			cfg.Secret, err = clusterSecret()
+			if err != nil {
 				return err
 			}
 			if _, ok := cfg.Peers[cfg.Name]; !ok && len(cfg.Peers) > 0 {
@@ -98,13 +122,17 @@ func coordinatorCommand() *cobra.Command {
 	flags.StringToStringVar(&cfg.Peers, "peers", nil, "every coordinator, as `NAME=HOST:PORT,...` (default: this one alone)")
 	flags.StringVar(&cfg.Replaces, "replaces", "", "take over --name from the coordinator at this `address`; then correct the others' --peers")
 	flags.StringVar(&cfg.StoreURL, "store", "", storeUsage)
+	flags.Var((*byteSize)(&cfg.StoreCapacity), "store-capacity", capacityUsage)
 	flags.IntVar(&cfg.MaxRunning, "max-running", 0, maxRunningUsage)
+	flags.IntVar(&cfg.MaxWidth, "max-width", gate.DefaultMaxWidth, maxWidthUsage)
 	flags.AddFlagSet(upkeepFlags(&cfg.Upkeep))
-	cfg.WarmRate, cfg.ExportDiskBytes = coordinator.DefaultWarmRate, export.DefaultDiskBytes
+	addReplayFlag(flags, &cfg.ReplayURL)
+	cfg.WarmRate = leader.DefaultWarmRate
 	flags.Var((*byteSize)(&cfg.WarmRate), "warm-rate",
 		"how much all workers together may read each second to cache the frontiers that they take over")
-	flags.Var((*byteSize)(&cfg.ExportDiskBytes), "export-disk",
-		"the most disk that indexes, logs and reports may take under --data; one tenant gets half")
+	flags.Var(new(byteSize), "export-disk", "")
+	_ = flags.MarkDeprecated("export-disk", "outputs no longer take any disk") // it fails only for an unknown flag
+	addNetworkFlags(flags, &cfg.AllowNets, &cfg.ConnectTo, &cfg.Resolver)
 	flags.StringVar(&cfg.TLSCert, "tls-cert", "", "serve the API over HTTPS with this certificate `file`")
 	flags.StringVar(&cfg.TLSKey, "tls-key", "", "the `file` with that certificate's key")
 	logs.add(flags)
@@ -121,7 +149,8 @@ func workerCommand() *cobra.Command {
 		Short: "Run a worker, which fetches. On SIGTERM it hands its crawls over",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if cfg.Secret, err = clusterSecret(); err != nil {
+			cfg.Secret, err = clusterSecret()
+			if err != nil {
 				return err
 			}
 			if err := cfg.Check(); err != nil {
@@ -170,6 +199,7 @@ func upCommand() *cobra.Command {
 	var workers worker.Config
 	var logs logFlags
 	var maxRunning int
+	var browsers browserFlags
 	forCoordinators := upkeepFlags(new(upkeep.Policy))
 	cmd := &cobra.Command{
 		Use:   "up --data DIR",
@@ -184,12 +214,21 @@ node's pid and command line. Other commands read that with --cluster DIR.`,
 			if err := workers.Check(); err != nil {
 				return usageError("%w", err)
 			}
-			if cfg.Program, err = os.Executable(); err != nil {
+			cfg.Program, err = os.Executable()
+			if err != nil {
 				return err
 			}
 			cfg.Token, cfg.Log = os.Getenv("FAIRSHARE_TOKEN"), logs.logger()
 			cfg.WorkerFlags = append(fetchArguments(workers), logs.arguments()...)
+			chromium, err := browsers.findUsable(cmd.Context())
+			if err != nil {
+				return stopped(cmd.Context(), err)
+			}
+			if chromium != "" {
+				cfg.RendererFlags = append(logs.arguments(), "--browser", chromium, "--browsers", strconv.Itoa(browsers.count))
+			}
 			cfg.CoordinatorFlags = append(logs.arguments(), "--max-running", strconv.Itoa(maxRunning))
+			cfg.CoordinatorFlags = append(cfg.CoordinatorFlags, networkArguments(workers)...)
 			forCoordinators.VisitAll(func(f *pflag.Flag) {
 				if f.Changed {
 					cfg.CoordinatorFlags = append(cfg.CoordinatorFlags, "--"+f.Name+"="+f.Value.String())
@@ -207,8 +246,12 @@ node's pid and command line. Other commands read that with --cluster DIR.`,
 	flags.StringVar(&cfg.StoreURL, "store", "", storeUsage+" (default DIR/store)")
 	flags.BoolVar(&cfg.NoRestart, "no-restart", false, "leave nodes dead when they die")
 	flags.IntVar(&maxRunning, "max-running", 0, maxRunningUsage)
+	forCoordinators.Var(new(byteSize), "store-capacity", capacityUsage)
+	forCoordinators.Int("max-width", gate.DefaultMaxWidth, maxWidthUsage)
+	addReplayFlag(forCoordinators, new(string))
 	flags.AddFlagSet(forCoordinators)
 	addFetchFlags(flags, &workers, "worker-memory")
+	browsers.add(flags, localBrowsers())
 	logs.add(flags)
 	required(cmd, "data")
 	return cmd
@@ -220,6 +263,10 @@ func runCluster(ctx context.Context, cfg local.Config) error {
 		return err
 	}
 	defer cluster.Stop()
+	nodes := plural(cfg.Workers, "worker")
+	if cfg.RendererFlags != nil {
+		nodes += " and a renderer"
+	}
 	fmt.Printf(`The cluster is up, with %s.
 
   dashboard  %s/
@@ -228,7 +275,7 @@ func runCluster(ctx context.Context, cfg local.Config) error {
   try        fairshare crawl --cluster %s https://example.org/
 
 Ctrl-C stops it.
-`, plural(cfg.Workers, "worker"), cluster.Info().API[0], filepath.Join(cfg.Dir, "cluster.json"), filepath.Join(cfg.Dir, "logs"), cfg.Dir)
+`, nodes, cluster.Info().API[0], filepath.Join(cfg.Dir, "cluster.json"), filepath.Join(cfg.Dir, "logs"), cfg.Dir)
 	<-ctx.Done()
 	cfg.Log.Info("stopping: first the workers, then the coordinators")
 	return nil

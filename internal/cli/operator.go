@@ -9,12 +9,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/fairshare/internal/api"
-	"github.com/harborlight/fairshare/internal/client"
+	"github.com/harborlight/fairshare/internal/api/client"
 )
 
 func clusterCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "cluster", Short: "Show the cluster's capacity and its live workers", Args: cobra.NoArgs}
-	return calling(cmd, func(ctx context.Context, c *client.Client, _ []string) (api.Cluster, error) {
+	cmd := &cobra.Command{Use: "cluster", Short: "Show the cluster's capacity and its live workers and renderers", Args: cobra.NoArgs}
+	return withCall(cmd, func(ctx context.Context, c *client.Client, _ []string) (api.Cluster, error) {
 		return c.Cluster(ctx)
 	}, func(w io.Writer, c api.Cluster) {
 		fmt.Fprintf(w, "%s with %s; %s running of at most %d, and %d queued\n\n",
@@ -26,6 +26,13 @@ func clusterCommand() *cobra.Command {
 				state = "draining"
 			}
 			row(w, worker.Name, worker.Rack, worker.Slots, worker.Partitions, state)
+		}
+		if len(c.Renderers) > 0 {
+			fmt.Fprintln(w)
+			row(w, "RENDERER", "BROWSERS", "BUSY", "WAITING", "RENDERS")
+		}
+		for _, r := range c.Renderers {
+			row(w, r.Name, r.Browsers, r.Busy, r.Waiting, r.Renders)
 		}
 	})
 }
@@ -41,15 +48,15 @@ func parent(use, short string, children ...*cobra.Command) *cobra.Command {
 func tenantCommand() *cobra.Command {
 	list := &cobra.Command{Use: "list", Short: "List tenants and their limits", Args: cobra.NoArgs}
 	rotate := &cobra.Command{Use: "rotate NAME", Short: "Replace a tenant's token, and print the new one", Args: cobra.ExactArgs(1)}
-	revoke := &cobra.Command{Use: "revoke NAME", Short: "Leave a tenant without a token. Its crawls carry on", Args: cobra.ExactArgs(1)}
+	revoke := &cobra.Command{Use: "revoke NAME", Short: "Leave a tenant without a token. Its crawls carry on, but its schedules and webhooks stop until it has one", Args: cobra.ExactArgs(1)}
 	return parent("tenant", "Add tenants, bound them, and manage their tokens",
 		tenantCreateCommand(),
 		tenantSetCommand(),
-		calling(list, func(ctx context.Context, c *client.Client, _ []string) (api.TenantList, error) {
+		withCall(list, func(ctx context.Context, c *client.Client, _ []string) (api.TenantList, error) {
 			tenants, err := c.ListTenants(ctx)
 			return api.TenantList{Tenants: tenants}, err
 		}, func(w io.Writer, list api.TenantList) { showTenants(w, list.Tenants...) }),
-		calling(rotate, func(ctx context.Context, c *client.Client, args []string) (api.Credentials, error) {
+		withCall(rotate, func(ctx context.Context, c *client.Client, args []string) (api.Credentials, error) {
 			return c.RotateToken(ctx, args[0])
 		}, showCredentials),
 		removing(revoke, (*client.Client).RevokeToken, "%s has no token now; 'fairshare tenant rotate' makes a new one"),
@@ -60,7 +67,7 @@ func tenantCreateCommand() *cobra.Command {
 	var request api.TenantRequest
 	cmd := &cobra.Command{Use: "create NAME", Aliases: []string{"add"}, Short: "Add a tenant, and print its token", Args: cobra.ExactArgs(1)}
 	addTenantFlags(cmd, &request.TenantPatch)
-	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Credentials, error) {
+	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Credentials, error) {
 		request.Name = args[0]
 		return c.CreateTenant(ctx, request)
 	}, showCredentials)
@@ -70,18 +77,20 @@ func tenantSetCommand() *cobra.Command {
 	var patch api.TenantPatch
 	cmd := &cobra.Command{Use: "set NAME", Short: "Change a tenant's limits; \"none\" removes one", Args: cobra.ExactArgs(1)}
 	addTenantFlags(cmd, &patch)
-	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Tenant, error) {
+	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Tenant, error) {
 		return c.UpdateTenant(ctx, args[0], patch)
 	}, func(w io.Writer, t api.Tenant) { showTenants(w, t) })
 }
 
 func addTenantFlags(cmd *cobra.Command, p *api.TenantPatch) {
 	flags := cmd.Flags()
-	flags.Var(limit[int]{&p.MaxRunning}, "max-running", "crawls at once; more are queued")
-	flags.Var(limit[int]{&p.MaxQueued}, "max-queued", "queued crawls; more are refused")
-	flags.Var(limit[int]{&p.MaxWeight}, "max-weight", "the highest weight that it may give a crawl")
-	flags.Var(limit[int64]{&p.MinDelayMS}, "min-delay-ms", "the shortest rest that it may ask for")
-	flags.Var(limit[int]{&p.MaxConnections}, "max-connections", "the most connections to a host that it may ask for")
+	flags.Var(countLimit(&p.MaxRunning), "max-running", "crawls at once; more are queued (a new tenant has 100)")
+	flags.Var(countLimit(&p.MaxQueued), "max-queued", "queued crawls; more are refused (a new tenant has 1000)")
+	flags.Var(countLimit(&p.MaxWeight), "max-weight", "the highest weight that it may give a crawl")
+	flags.Var(countLimit(&p.TotalWeight), "total-weight", "its crawls together get no more than one crawl of this weight (a new tenant has 10)")
+	flags.Var(sizeLimit(&p.MaxBytes), "max-bytes", "the most that its archives may take; beyond it, its crawls are paused")
+	flags.Var(countLimit(&p.MinDelayMS), "min-delay-ms", "the shortest rest that it may ask for")
+	flags.Var(countLimit(&p.MaxConnections), "max-connections", "the most connections to a host that it may ask for")
 	optionalBool(flags, &p.MayIgnoreRobots, "may-ignore-robots", "whether it may ignore robots.txt; a new tenant may")
 }
 
@@ -92,9 +101,10 @@ func showCredentials(w io.Writer, c api.Credentials) {
 }
 
 func showTenants(w io.Writer, tenants ...api.Tenant) {
-	row(w, "NAME", "RUNNING", "QUEUED", "MAX RUNNING", "MAX QUEUED", "MAX WEIGHT", "MIN DELAY MS", "MAX CONNECTIONS", "MAY IGNORE ROBOTS", "REVOKED")
+	row(w, "NAME", "RUNNING", "QUEUED", "BYTES", "MAX RUNNING", "MAX QUEUED", "MAX BYTES", "MAX WEIGHT", "TOTAL WEIGHT",
+		"MIN DELAY MS", "MAX CONNECTIONS", "MAY IGNORE ROBOTS", "REVOKED")
 	for _, t := range tenants {
-		row(w, t.Name, t.Running, t.Queued, orNone(t.MaxRunning), orNone(t.MaxQueued), orNone(t.MaxWeight),
+		row(w, t.Name, t.Running, t.Queued, t.Bytes, orNone(t.MaxRunning), orNone(t.MaxQueued), orNone(t.MaxBytes), orNone(t.MaxWeight), orNone(t.TotalWeight),
 			orNone(t.MinDelayMS), orNone(t.MaxConnections), t.MayIgnoreRobots, t.Revoked)
 	}
 }
@@ -104,7 +114,7 @@ func hostCommand() *cobra.Command {
 	remove := &cobra.Command{Use: "delete HOST", Short: "Leave a host's politeness to the crawls again", Args: cobra.ExactArgs(1)}
 	return parent("host", "Set the most that all crawls together may ask of a host",
 		hostSetCommand(),
-		calling(list, func(ctx context.Context, c *client.Client, _ []string) (api.HostList, error) {
+		withCall(list, func(ctx context.Context, c *client.Client, _ []string) (api.HostList, error) {
 			hosts, err := c.ListHostPolicies(ctx)
 			return api.HostList{Hosts: hosts}, err
 		}, func(w io.Writer, list api.HostList) { showHosts(w, list.Hosts...) }),
@@ -114,19 +124,23 @@ func hostCommand() *cobra.Command {
 
 func hostSetCommand() *cobra.Command {
 	var delayMS *int64
-	var connections int
-	cmd := &cobra.Command{Use: "set HOST --delay DURATION", Short: "Set a host's own politeness", Args: cobra.ExactArgs(1)}
+	var request api.HostRequest
+	cmd := &cobra.Command{Use: "set HOST {--delay DURATION | --widen} [--connections N]", Short: "Slow a host down, or widen it", Args: cobra.ExactArgs(1)}
 	cmd.Flags().Var(optionalMillis(&delayMS), "delay", "each connection's rest after a response")
-	cmd.Flags().IntVar(&connections, "connections", 1, "requests open at once")
-	required(cmd, "delay")
-	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) (api.HostPolicy, error) {
-		return c.SetHostPolicy(ctx, args[0], api.HostRequest{DelayMS: *delayMS, Connections: connections})
+	cmd.Flags().IntVar(&request.Connections, "connections", 1, "requests open at once")
+	cmd.Flags().BoolVar(&request.Widen, "widen", false, "use up to --connections while the host answers well, even if no crawl asks for as many")
+	cmd.MarkFlagsOneRequired("delay", "widen")
+	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.HostPolicy, error) {
+		if delayMS != nil {
+			request.DelayMS = *delayMS
+		}
+		return c.SetHostPolicy(ctx, args[0], request)
 	}, func(w io.Writer, p api.HostPolicy) { showHosts(w, p) })
 }
 
 func showHosts(w io.Writer, policies ...api.HostPolicy) {
-	row(w, "HOST", "CONNECTIONS", "DELAY")
+	row(w, "HOST", "CONNECTIONS", "DELAY", "WIDEN")
 	for _, p := range policies {
-		row(w, p.Host, p.Connections, millis(p.DelayMS))
+		row(w, p.Host, p.Connections, millis(p.DelayMS), p.Widen)
 	}
 }

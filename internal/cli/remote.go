@@ -17,8 +17,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/fairshare/internal/api"
-	"github.com/harborlight/fairshare/internal/client"
-	"github.com/harborlight/fairshare/internal/local"
+	"github.com/harborlight/fairshare/internal/api/client"
+	"github.com/harborlight/fairshare/internal/cli/local"
 )
 
 const (
@@ -26,8 +26,8 @@ const (
 
 	// patience outlasts an election or a coordinator's restart, and is about as long
 	// as a person waits for a command. Following a crawl or a download is worth more.
-	patience       = 8 * time.Second
-	followPatience = 2 * time.Minute
+	patience      = 8 * time.Second
+	followTimeout = 2 * time.Minute
 )
 
 // remote is the flags of every command that calls a cluster.
@@ -45,8 +45,8 @@ func (r *remote) addFlags(cmd *cobra.Command) {
 	must(cmd.MarkFlagDirname("cluster"))
 }
 
-// named reports whether the user has said where a cluster is.
-func (r *remote) named() bool { return cmp.Or(r.url, r.dir, os.Getenv("FAIRSHARE_URL")) != "" }
+// hasCluster reports whether the user has said where a cluster is.
+func (r *remote) hasCluster() bool { return cmp.Or(r.url, r.dir, os.Getenv("FAIRSHARE_URL")) != "" }
 
 // flags returns what a later command needs in order to reach the same cluster.
 func (r *remote) flags() string {
@@ -83,9 +83,9 @@ func (r *remote) connect(patience time.Duration) (*client.Client, error) {
 	return c, nil
 }
 
-// calling completes a command that makes a call and prints its result: with show
+// withCall completes a command that makes a call and prints its result: with show
 // for people, or as JSON.
-func calling[T any](cmd *cobra.Command, call func(context.Context, *client.Client, []string) (T, error), show func(io.Writer, T)) *cobra.Command {
+func withCall[T any](cmd *cobra.Command, call func(context.Context, *client.Client, []string) (T, error), show func(io.Writer, T)) *cobra.Command {
 	r := new(remote)
 	r.addFlags(cmd)
 	if strings.Contains(cmd.Use, " ID") {

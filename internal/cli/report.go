@@ -11,8 +11,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/harborlight/fairshare/internal/client"
-	"github.com/harborlight/fairshare/internal/export"
+	"github.com/harborlight/fairshare/internal/api/client"
+	"github.com/harborlight/fairshare/internal/archive/export"
+	"github.com/harborlight/fairshare/internal/archive/index"
 )
 
 func reportCommand() *cobra.Command {
@@ -26,7 +27,7 @@ This shows the busiest rows. 'fairshare download ID -o report.json' has them all
 		Args: cobra.ExactArgs(1),
 	}
 	cmd.Flags().IntVarP(&top, "top", "n", 10, "rows of each table, up to 1000")
-	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) (export.Report, error) {
+	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (export.Report, error) {
 		meter := newMeter(os.Stderr)
 		defer meter.clear()
 		return c.Report(ctx, args[0], top, meter.showPreparation)
@@ -35,7 +36,7 @@ This shows the busiest rows. 'fairshare download ID -o report.json' has them all
 
 func showReport(w io.Writer, r export.Report) {
 	heading := func(name string) { row(w, name, "SAVED", "ERRORS", "FAILED", "SIZE") }
-	counts := func(name string, c export.Counts) {
+	counts := func(name string, c index.Counts) {
 		row(w, clip(name, 70), humanize.Comma(c.Saved), humanize.Comma(c.Errors), humanize.Comma(c.Failed), size(c.Bytes))
 	}
 	table := func(name string, rows []export.Row) {
@@ -50,6 +51,9 @@ func showReport(w io.Writer, r export.Report) {
 		counts(seed.Name, seed.Counts)
 	}
 	counts("all", r.Total)
+	if r.Total.Revisits > 0 {
+		row(w, "of those, revisits", humanize.Comma(r.Total.Revisits))
+	}
 	table("HOST", r.Hosts)
 	table("STATUS", r.Statuses)
 	table("MIME TYPE", r.MIMETypes)

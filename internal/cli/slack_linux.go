@@ -13,11 +13,11 @@ import (
 // no finer than this.
 const timerSlack = time.Millisecond
 
-// slackenTimers keeps Go's monitor thread from waking every 70 µs whenever a mostly
-// idle process does anything (journal/wake-ups.md). A thread can set only its own
+// raiseTimerSlack keeps Go's monitor thread from waking every 70 µs whenever a mostly
+// idle process does anything (journal/17-the-cost-of-a-page.md). A thread can set only its own
 // slack, which new threads inherit, so the program starts again, as the same process.
 // If that cannot be done, it carries on as it is.
-func slackenTimers() {
+func raiseTimerSlack() {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	slackened := func() bool {

@@ -2,4 +2,4 @@
 
 package cli
 
-func slackenTimers() {}
+func raiseTimerSlack() {}

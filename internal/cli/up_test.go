@@ -15,11 +15,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/client"
-	"github.com/harborlight/fairshare/internal/local"
-	"github.com/harborlight/fairshare/internal/local/localtest"
-	"github.com/harborlight/fairshare/internal/ports"
-	"github.com/harborlight/fairshare/internal/wait"
+	"github.com/harborlight/fairshare/internal/api/client"
+	"github.com/harborlight/fairshare/internal/cli/local"
+	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/sys/ports"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
 // startLogged starts a process in a group that ends with the test, however that goes.

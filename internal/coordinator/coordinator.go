@@ -1,10 +1,12 @@
-// Package coordinator is the node that users and workers talk to. It wires the
-// ledger to the public API (backend.go) and to the workers' calls (services.go).
+// Package coordinator is the node that users and workers talk to. It puts these parts
+// together around one ledger, and none of them knows of it:
 //
-// The coordinator whose etcd member leads is also the cluster's leader, and then
-// hosts the planner and the gate. Those keep only soft state, which the next
-// leader relearns from the workers. No call of the API needs the leader: every
-// coordinator keeps a copy of its standings, and does without when there is none.
+//   - server answers the public API, and dashboard serves the pages that use it;
+//   - catalog finds crawls, whether they are in the ledger or have moved to the store;
+//   - monitor says how crawls and workers are doing;
+//   - leader, in one coordinator at a time, divides slots and hosts, and runs health, upkeep and courier.
+//
+// Workers' calls to the ledger pass through services.go.
 //
 // Run makes a process of it, with sockets and etcd. New assembles one from parts,
 // so that tests can run whole clusters on a simulated clock.
@@ -13,16 +15,26 @@ package coordinator
 import (
 	"context"
 	"log/slog"
-	"sync/atomic"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"github.com/harborlight/fairshare/internal/archive/export"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/coordinator/leader"
+	"github.com/harborlight/fairshare/internal/coordinator/monitor"
+	"github.com/harborlight/fairshare/internal/coordinator/server"
+	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/witness"
 	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/upkeep"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 const (
@@ -33,13 +45,19 @@ const (
 
 // Parts are what a Coordinator is made of, apart from what Run is given.
 type Parts struct {
-	Address    string            // where other nodes reach the services of Register
-	Names      map[string]string // of the coordinators, by their Address
-	Store      store.Store
-	Network    rpc.Network
-	MaxRunning int   // zero: derived from the live slots
-	WarmRate   int64 // zero: DefaultWarmRate
-	Upkeep     upkeep.Policy
+	Address       string            // where other nodes reach the services of Register
+	Names         map[string]string // of the coordinators, by their Address
+	Store         store.Store
+	Network       rpc.Network
+	Dialer        *fetch.Dialer // to webhooks; it is used only if there are any
+	Poller        *wait.Poller
+	MaxRunning    int   // zero: derived from the live slots
+	MaxWidth      int   // zero: gate.DefaultMaxWidth
+	StoreCapacity int64 // zero: what a folder's disk has room for, or else no bound
+	WarmRate      int64 // zero: leader.DefaultWarmRate
+	Upkeep        upkeep.Policy
+	ReplayURL     string
+	Secret        string // the operator's token
 	// Identity returns the identity that the cluster's store bears, or nothing while
 	// that is unknown. If it is nil, any store is taken for the cluster's.
 	Identity func() string
@@ -48,33 +66,51 @@ type Parts struct {
 
 // Coordinator answers that it is unavailable unless Run is running.
 type Coordinator struct {
-	parts     Parts
-	ledger    *ledger.Ledger
-	observer  *observer
-	leader    atomic.Pointer[leader] // nil unless it leads
-	standings atomic.Pointer[rpc.StandingsReply]
+	parts    Parts
+	ledger   *ledger.Ledger
+	leader   *leader.Service
+	observer *monitor.Observer
+	server   *server.Server
 }
 
 // New returns a Coordinator that is yet to Run.
 func New(parts Parts) *Coordinator {
 	parts.Upkeep = parts.Upkeep.WithDefaults()
-	l := ledger.New(ledger.Config{MaxRunning: parts.MaxRunning, RecallBytes: parts.Upkeep.RecallBytes, Log: parts.Log})
-	return &Coordinator{parts: parts, ledger: l, observer: newObserver(l)}
+	c := &Coordinator{parts: parts}
+	retired := catalog.NewCache(parts.Upkeep.CacheBytes)
+	c.ledger = ledger.New(ledger.Config{MaxRunning: parts.MaxRunning, Retirements: retired, Log: parts.Log})
+	others := slices.DeleteFunc(slices.Sorted(maps.Keys(parts.Names)), func(address string) bool { return address == parts.Address })
+	c.leader = leader.New(leader.Config{
+		Address: parts.Address, Others: others, Network: parts.Network, Ledger: c.ledger, Store: parts.Store, CheckStore: c.checkStore,
+		MaxWidth: parts.MaxWidth, WarmRate: parts.WarmRate, Upkeep: parts.Upkeep, Dialer: parts.Dialer, Secrets: ledger.Cipher(parts.Secret), Log: parts.Log,
+	})
+	c.observer = monitor.NewObserver(c.ledger, c.leader.Leads)
+	c.server = server.New(server.Config{
+		Ledger: c.ledger, Catalog: catalog.Catalog{Ledger: c.ledger, Cache: retired, Store: parts.Store}, Store: parts.Store, Network: parts.Network,
+		Observer: c.observer, Exports: export.New(parts.Store), Poller: parts.Poller, Names: parts.Names, Secret: parts.Secret, Log: parts.Log,
+		ReplayURL: parts.ReplayURL, Dialer: parts.Dialer,
+	})
+	return c
 }
+
+// Server returns the coordinator's public API.
+func (c *Coordinator) Server() *server.Server { return c.server }
 
 // Register serves the calls of other nodes.
-func (c *Coordinator) Register(server grpc.ServiceRegistrar) {
-	rpc.RegisterLedgerServer(server, ledgerService{c})
-	rpc.RegisterLeaderServer(server, leaderService{c})
+func (c *Coordinator) Register(services grpc.ServiceRegistrar) {
+	rpc.RegisterLedgerServer(services, ledgerService{c})
+	rpc.RegisterLeaderServer(services, c.leader)
 }
 
-// Run works on kv, and leads whenever isLeader says so, until ctx ends or the
-// ledger proves unreadable. It may be called once.
-func (c *Coordinator) Run(ctx context.Context, kv ledger.KV, isLeader func() bool) error {
+// Run works on data, and leads whenever isLeader says so, until ctx ends, the ledger
+// proves unreadable, or it fails with kv.ErrSuperseded. It may be called once.
+func (c *Coordinator) Run(ctx context.Context, data kv.KV, isLeader func() bool) error {
+	witnessed := witness.New(witness.Config{KV: data, Store: c.parts.Store, CheckStore: c.checkStore, Log: c.parts.Log})
 	loops, ctx := errgroup.WithContext(ctx)
-	loops.Go(func() error { return c.ledger.Run(ctx, kv) })
-	loops.Go(func() error { return c.campaign(ctx, isLeader) })
+	loops.Go(func() error { return c.ledger.Run(ctx, witnessed) })
+	loops.Go(func() error { return c.leader.Run(ctx, isLeader) })
 	loops.Go(func() error { return c.followStandings(ctx) })
+	loops.Go(func() error { return c.followCapacity(ctx) })
 	return loops.Wait()
 }
 
@@ -97,47 +133,48 @@ func (c *Coordinator) checkStore(ctx context.Context) error {
 	return store.CheckOwner(ctx, c.parts.Store, cluster)
 }
 
-func (c *Coordinator) followStandings(ctx context.Context) error {
-	var fetched time.Time
-	return every(ctx, standingsInterval, func() error {
-		standings, err := c.fetchStandings(ctx)
-		if err == nil {
-			fetched = time.Now()
+// followCapacity tells the ledger how much the store can hold. A folder's disk may be used for other things
+// too, so it is asked again and again. Records that are not sealed yet will need their room a second time.
+func (c *Coordinator) followCapacity(ctx context.Context) error {
+	c.ledger.SetStoreCapacity(c.parts.StoreCapacity)
+	if c.parts.StoreCapacity > 0 {
+		return nil
+	}
+	return wait.Every(ctx, standingsInterval, func() error {
+		if free, known := store.FreeBytes(c.parts.Store); known {
+			c.ledger.SetStoreCapacity(max(c.ledger.SealedBytes()+free, 1))
 		}
-		if err == nil || time.Since(fetched) > standingsLife {
-			c.standings.Store(standings)
-			c.ledger.SetLoads(standings.GetLoads())
-		}
-		c.observer.observe(time.Now(), c.standings.Load())
 		return nil
 	})
 }
 
-func (c *Coordinator) fetchStandings(ctx context.Context) (*rpc.StandingsReply, error) {
-	if l := c.leader.Load(); l != nil {
-		return l.shares.standings(), nil
+// followStandings keeps a copy of the leader's standings, so that no call of the API needs the leader.
+func (c *Coordinator) followStandings(ctx context.Context) error {
+	var believed *rpc.StandingsReply
+	var fetched time.Time
+	return wait.Every(ctx, standingsInterval, func() error {
+		if latest := c.fetchStandings(ctx); latest != nil {
+			believed, fetched = latest, time.Now()
+		} else if time.Since(fetched) > standingsLife {
+			believed = nil
+		}
+		c.ledger.SetLoads(believed.GetLoads())
+		c.observer.Observe(time.Now(), believed)
+		return nil
+	})
+}
+
+// fetchStandings returns nil if no leader answers.
+func (c *Coordinator) fetchStandings(ctx context.Context) *rpc.StandingsReply {
+	if own := c.leader.RefreshStandings(); own != nil {
+		return own
 	}
 	address, _ := c.ledger.Leader()
 	if address == "" || address == c.parts.Address {
-		return nil, errNotLeader
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, standingsInterval)
 	defer cancel()
-	return rpc.NewLeaderClient(c.parts.Network.Conn(address)).Standings(ctx, &rpc.StandingsRequest{})
-}
-
-// every calls step at an interval, until it fails or ctx ends.
-func every(ctx context.Context, interval time.Duration, step func() error) error {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			if err := step(); err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
+	standings, _ := rpc.NewLeaderClient(c.parts.Network.Conn(address)).Standings(ctx, &rpc.StandingsRequest{})
+	return standings
 }

@@ -2,12 +2,15 @@ package coordinator_test
 
 import (
 	"context"
-	"errors"
+	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,14 +20,17 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator"
+	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
-	"github.com/harborlight/fairshare/internal/rpc"
-	"github.com/harborlight/fairshare/internal/rpc/rpctest"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
+	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
 )
 
 // cluster is three coordinators on a simulated clock and network.
@@ -33,7 +39,8 @@ type cluster struct {
 	ctx      context.Context
 	tasks    sync.WaitGroup
 	network  rpc.Network
-	backends []api.Backend
+	servers  []*server.Server
+	handlers []http.Handler
 	leader   atomic.Int64 // an index, or -1 for none
 }
 
@@ -47,9 +54,10 @@ func simulate(t *testing.T, test func(*cluster)) {
 		defer func() { cancel(); c.tasks.Wait(); net.Close() }()
 		for i := range int64(3) {
 			address := nodeAddress(i)
-			node := coordinator.New(coordinator.Parts{Address: address, Store: objects, Network: net.From(address), Log: slog.New(slog.DiscardHandler)})
+			node := coordinator.New(coordinator.Parts{Address: address, Store: objects, Network: net.From(address), Secret: secret, Log: slog.New(slog.DiscardHandler)})
 			node.Register(net.Listen(address))
-			c.backends = append(c.backends, node.Backend())
+			c.servers = append(c.servers, node.Server())
+			c.handlers = append(c.handlers, node.Server().Handler(prometheus.NewRegistry()))
 			c.tasks.Go(func() { _ = node.Run(ctx, kv.Client(0), func() bool { return c.leader.Load() == i }) })
 		}
 		time.Sleep(100 * time.Millisecond)
@@ -84,16 +92,28 @@ func (c *cluster) join(name string) *atomic.Bool {
 	return storeDown
 }
 
-func library() api.Caller { return api.Caller{Tenant: "library"} }
+// operate makes a call of the operator's at one coordinator.
+func operate[T any](c *cluster, coordinator int, method, path, body string) (answer T) {
+	request, reply := httptest.NewRequestWithContext(c.ctx, method, path, strings.NewReader(body)), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+secret)
+	c.handlers[coordinator].ServeHTTP(reply, request)
+	if reply.Code != http.StatusOK {
+		c.Fatalf("%s %s: %s", method, path, reply.Body)
+	}
+	check(json.Unmarshal(reply.Body.Bytes(), &answer))
+	return answer
+}
+
+func library() server.Caller { return server.Caller{Tenant: "library"} }
 
 func (c *cluster) submit() string {
 	spec := crawl.DefaultSpec()
 	spec.Seeds = []string{"http://news.test/"}
-	return must(c.backends[1].CreateCrawl(c.ctx, library(), spec, "")).ID
+	return must(c.servers[1].CreateCrawl(c.ctx, library(), spec, "")).ID
 }
 
 func (c *cluster) partition(id string) api.Partition {
-	return must(c.backends[2].Partitions(c.ctx, library(), id))[0]
+	return must(c.servers[2].Partitions(c.ctx, library(), id))[0]
 }
 
 // A full Ceph does not say so. It stalls, while a polite crawl goes on fetching.
@@ -104,7 +124,7 @@ func TestStatusBlamesAStoreThatTakesNothing(t *testing.T) {
 		for _, down := range []bool{true, false} {
 			storeDown.Store(down)
 			time.Sleep(8 * time.Second)
-			if got := must(c.backends[2].Crawl(c.ctx, library(), id)).Standing.Limit; (got == "store") != down {
+			if got := must(c.servers[2].Crawl(c.ctx, library(), id)).Standing.Limit; (got == "store") != down {
 				c.Errorf("with the store down=%v, the crawl is limited by %q", down, got)
 			}
 		}
@@ -121,7 +141,7 @@ func TestStatusShowsTheLeadersStandingAndDoesWithout(t *testing.T) {
 		}{{0, 3}, {-1, 0}, {1, 3}, {2, 3}} {
 			c.leader.Store(step.leader)
 			time.Sleep(8 * time.Second)
-			if got := must(c.backends[2].Crawl(c.ctx, library(), id)); got.Standing.Demand != step.demand || got.State != crawl.Running {
+			if got := must(c.servers[2].Crawl(c.ctx, library(), id)); got.Standing.Demand != step.demand || got.State != crawl.Running {
 				c.Errorf("with leader %d: %s, %+v", step.leader, got.State, got.Standing)
 			}
 		}
@@ -165,7 +185,7 @@ func (c *cluster) claim(lease string, report *wire.GateReport) *wire.GateOrder {
 func TestNewLeadersGateKnowsLongRestsAndTheOperatorsSettings(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		c.join("w1")
-		check(c.backends[1].SetHostPolicy(c.ctx, api.HostPolicy{Host: "news.test", Connections: 2}))
+		operate[api.HostPolicy](c, 1, "PUT", "/v1/hosts/news.test", `{"delay_ms": 0, "connections": 2}`)
 		time.Sleep(time.Second)
 		if order := c.claim("w1", &wire.GateReport{Host: "news.test", Want: 1}); order.Cap.GetConnections() != 2 {
 			c.Errorf("the first leader's order: %v", order)
@@ -272,7 +292,7 @@ func TestSwampedStoreIsNotMistakenForCutsAndDoesNotHideOne(t *testing.T) {
 
 func TestAnotherTenantsCrawlIsLikeNone(t *testing.T) {
 	simulate(t, func(c *cluster) {
-		id, b, stranger := c.submit(), c.backends[0], api.Caller{Tenant: "museum"}
+		id, b, stranger := c.submit(), c.servers[0], server.Caller{Tenant: "museum"}
 		errorOf := func(_ any, err error) error { return err }
 		attempts := func(id string) []error {
 			return []error{
@@ -288,7 +308,7 @@ func TestAnotherTenantsCrawlIsLikeNone(t *testing.T) {
 		}
 		missing := attempts("missing")
 		for i, err := range attempts(id) {
-			if !errors.Is(err, api.ErrNotFound) || err.Error() != missing[i].Error() {
+			if server.Status(err) != http.StatusNotFound || err.Error() != missing[i].Error() {
 				c.Errorf("call %d: %v, against %v", i, err, missing[i])
 			}
 		}

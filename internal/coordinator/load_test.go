@@ -22,9 +22,9 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator"
-	"github.com/harborlight/fairshare/internal/ports/portstest"
+	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/upkeep"
+	"github.com/harborlight/fairshare/internal/sys/ports/portstest"
 )
 
 // configVariable makes the test binary a coordinator, so that each has a process

@@ -11,9 +11,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/harborlight/fairshare/internal/pack"
-	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 const (
@@ -102,7 +102,7 @@ func (h *holder) report(leader rpc.LeaderClient) {
 		usage.Demands = append(usage.Demands, demand)
 	}
 	for _, g := range h.grants {
-		usage.Flows = append(usage.Flows, &wire.FlowUsage{Crawl: g.Crawl, Busy: g.Slots, Granted: g.Slots, Waiting: min(1, g.Slots/10)})
+		usage.Flows = append(usage.Flows, &wire.FlowUsage{Crawl: g.Crawl, Busy: g.Slots, Earned: g.Slots, Granted: g.Slots})
 	}
 	h.mu.Unlock()
 	began := time.Now()

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
-	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 func TestEveryCoordinatorTimesStartsAndRecoveriesAcrossLeaders(t *testing.T) {
@@ -30,10 +30,10 @@ func TestEveryCoordinatorTimesStartsAndRecoveriesAcrossLeaders(t *testing.T) {
 		time.Sleep(6 * time.Second)
 
 		commit("heir", id, &wire.Position{Sequence: 2, Saved: 1, Failed: 1, Discovered: 9})
-		if p := must(c.backends[0].Promises(c.ctx, api.PromisesQuery{})); p.Recovering != 1 {
+		if p := operate[api.Promises](c, 0, "GET", "/v1/cluster/promises", ""); p.Recovering != 1 {
 			c.Errorf("before a page is saved, %d crawls are recovering", p.Recovering)
 		}
-		if limit := must(c.backends[2].Crawl(c.ctx, library(), id)).Standing.Limit; limit != "recovery" {
+		if limit := must(c.servers[2].Crawl(c.ctx, library(), id)).Standing.Limit; limit != "recovery" {
 			c.Errorf("its owner is told that it is limited by %q", limit)
 		}
 		time.Sleep(time.Second)
@@ -42,8 +42,8 @@ func TestEveryCoordinatorTimesStartsAndRecoveriesAcrossLeaders(t *testing.T) {
 		time.Sleep(4 * time.Second)
 
 		near := func(got, want float64) bool { return want-0.05 < got && got < want+0.05 }
-		for i, backend := range c.backends {
-			p := must(backend.Promises(c.ctx, api.PromisesQuery{Limit: 1}))
+		for i := range c.servers {
+			p := operate[api.Promises](c, i, "GET", "/v1/cluster/promises?limit=1", "")
 			if p.Starts.Count != 1 || !near(p.Starts.Max, 0.3) {
 				c.Errorf("coordinator %d: starts %+v, want one of 0.3 s", i, p.Starts)
 			}

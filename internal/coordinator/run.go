@@ -9,7 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"path/filepath"
+	"net/netip"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -19,13 +19,13 @@ import (
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborlight/fairshare/internal/api"
-	"github.com/harborlight/fairshare/internal/export"
-	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/member"
-	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/upkeep"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 // minSecretBytes of random letters and digits are about 100 bits.
@@ -39,11 +39,18 @@ type Config struct {
 	Replaces          string            // the address at which this name was before, if it has moved
 	StoreURL, Secret  string
 	MaxRunning        int    // zero: derived from the live slots
-	WarmRate          int64  // zero: DefaultWarmRate
-	ExportDiskBytes   int64  // zero: export.DefaultDiskBytes
+	MaxWidth          int    // zero: gate.DefaultMaxWidth
+	StoreCapacity     int64  // zero: what a folder's disk has room for, or else no bound
+	WarmRate          int64  // zero: leader.DefaultWarmRate
 	TLSCert, TLSKey   string // files, if the API is to serve TLS
+	ReplayURL         string // of a copy of ReplayWeb.page, if there is one to link to
 	Upkeep            upkeep.Policy
 	Log               *slog.Logger
+
+	// Where the receivers of webhooks may be, as in fetch.Config.
+	AllowNets []netip.Prefix
+	ConnectTo []string
+	Resolver  string
 }
 
 // Run is a coordinator process. It returns nil after ctx has ended, or the error
@@ -52,6 +59,9 @@ type Config struct {
 func Run(ctx context.Context, cfg Config) error {
 	cfg.Advertise = cmp.Or(cfg.Advertise, cfg.Peers[cfg.Name], cfg.Listen)
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	if cfg.Secret == rpc.WorkerToken(cfg.Secret) {
+		return rpc.ErrWorkerToken // before the API could take it for the operator's
+	}
 	security, err := rpc.NewSecurity(cfg.Secret)
 	if err != nil {
 		return err
@@ -63,10 +73,19 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	dialer, err := fetch.NewDialer(fetch.Config{AllowNets: cfg.AllowNets, ConnectTo: cfg.ConnectTo, Resolver: cfg.Resolver})
+	if err != nil {
+		return err
+	}
 	objects, err := store.Open(ctx, cfg.StoreURL)
 	if err != nil {
 		return err
 	}
+	poller, err := wait.NewPoller()
+	if err != nil {
+		return err
+	}
+	defer poller.Close()
 	apiListener, nodeListener, err := listen(cfg)
 	if err != nil {
 		return err
@@ -76,8 +95,8 @@ func Run(ctx context.Context, cfg Config) error {
 	var identity atomic.Pointer[string]
 	identity.Store(new(""))
 	c := New(Parts{
-		Address: address, Names: names(cfg), Store: objects, Network: pool, MaxRunning: cfg.MaxRunning, WarmRate: cfg.WarmRate,
-		Upkeep: cfg.Upkeep, Identity: func() string { return *identity.Load() }, Log: cfg.Log,
+		Address: address, Names: names(cfg), Store: objects, Network: pool, Poller: poller, MaxRunning: cfg.MaxRunning, MaxWidth: cfg.MaxWidth, WarmRate: cfg.WarmRate,
+		StoreCapacity: cfg.StoreCapacity, Dialer: dialer, Upkeep: cfg.Upkeep, ReplayURL: cfg.ReplayURL, Secret: cfg.Secret, Identity: func() string { return *identity.Load() }, Log: cfg.Log,
 	})
 	nodeServer := security.NewServer()
 	c.Register(nodeServer)
@@ -86,7 +105,15 @@ func Run(ctx context.Context, cfg Config) error {
 	context.AfterFunc(running, nodeServer.Stop)
 	tasks.Go(func() error { return nodeServer.Serve(nodeListener) })
 	tasks.Go(func() error { return serveAPI(running, cfg, c, apiListener) })
-	tasks.Go(func() error { return runOnMember(running, cfg, c, &identity) })
+	tasks.Go(func() error {
+		err := runOnMember(running, cfg, c, &identity)
+		if errors.Is(err, kv.ErrSuperseded) {
+			// If it ended, a supervisor would restart it, and the two sets would take turns.
+			cfg.Log.Error("this coordinator will do nothing more; restart it only if the other set is gone", "because", err)
+			return nil
+		}
+		return err
+	})
 	if err := tasks.Wait(); ctx.Err() == nil {
 		return err
 	}
@@ -121,10 +148,12 @@ func listen(cfg Config) (apiListener, nodeListener net.Listener, err error) {
 		}
 		secure = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}
 	}
-	if apiListener, err = net.Listen("tcp", cfg.Listen); err != nil {
+	apiListener, err = net.Listen("tcp", cfg.Listen)
+	if err != nil {
 		return nil, nil, err
 	}
-	if nodeListener, err = net.Listen("tcp", nodeAddress); err != nil {
+	nodeListener, err = net.Listen("tcp", nodeAddress)
+	if err != nil {
 		return nil, nil, errors.Join(err, apiListener.Close())
 	}
 	apiListener = netutil.LimitListener(apiListener, maxAPIConnections())
@@ -144,11 +173,9 @@ func maxAPIConnections() int {
 
 func serveAPI(ctx context.Context, cfg Config, c *Coordinator, listener net.Listener) error {
 	metrics := prometheus.NewRegistry()
-	metrics.MustRegister(c.Metrics(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	exports := export.New(export.Config{Dir: filepath.Join(cfg.Dir, "exports"), DiskBytes: cfg.ExportDiskBytes})
-	defer exports.Close()
+	metrics.MustRegister(c.observer.Metrics(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	server := &http.Server{
-		Handler:           markPolls(api.NewHandler(api.Config{Backend: c.Backend(), Exports: exports, Secret: cfg.Secret, Metrics: metrics, Log: cfg.Log})),
+		Handler:           c.server.Handler(metrics),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
@@ -158,16 +185,6 @@ func serveAPI(ctx context.Context, cfg Config, c *Coordinator, listener net.List
 	// anyway, and a download could last for hours.
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	return server.Serve(listener)
-}
-
-// markPolls lets the ledger serve requests that change nothing more cheaply.
-func markPolls(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodGet {
-			r = r.WithContext(ledger.Polling(r.Context()))
-		}
-		next.ServeHTTP(w, r)
-	})
 }
 
 func runOnMember(ctx context.Context, cfg Config, c *Coordinator, identity *atomic.Pointer[string]) error {
@@ -183,7 +200,7 @@ func runOnMember(ctx context.Context, cfg Config, c *Coordinator, identity *atom
 	cfg.Log.Info("serving", "api", cfg.Advertise)
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return c.Run(ctx, ledger.Etcd{Client: m.Client()}, m.IsLeader) })
+	tasks.Go(func() error { return c.Run(ctx, &kv.Etcd{Client: m.Client()}, m.IsLeader) })
 	tasks.Go(func() error {
 		select {
 		case <-m.Done():

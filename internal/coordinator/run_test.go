@@ -13,9 +13,9 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/ports/portstest"
-	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/sys/ports/portstest"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 const secret = "a secret for the tests of this package"

@@ -7,12 +7,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
-
-var errNotLeader = status.Error(codes.Unavailable, "this coordinator does not lead")
 
 // withStatus tells a worker whether trying again can help.
 func withStatus[T any](reply *T, err error) (*T, error) {
@@ -25,7 +24,7 @@ func withStatus[T any](reply *T, err error) (*T, error) {
 	return nil, status.Error(codes.Unavailable, err.Error())
 }
 
-// ledgerService is rpc.LedgerServer.
+// ledgerService answers the calls that workers may make to any coordinator. It is rpc.LedgerServer.
 type ledgerService struct{ *Coordinator }
 
 func (s ledgerService) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.RenewReply, error) {
@@ -65,77 +64,30 @@ func (s ledgerService) Identify(context.Context, *wire.IdentifyRequest) (*wire.I
 	return withStatus(&wire.IdentifyReply{Cluster: cluster}, err)
 }
 
+// Hold passes a Retry-After on to the leader, for a worker that may not be able to reach it.
 func (s ledgerService) Hold(ctx context.Context, request *wire.HoldRequest) (*wire.HoldReply, error) {
 	if address, _ := s.ledger.Leader(); address != "" && address != s.parts.Address {
 		return rpc.NewLeaderClient(s.parts.Network.Conn(address)).Hold(ctx, request)
 	}
-	return leaderService{s.Coordinator}.Hold(ctx, request)
+	return s.leader.Hold(ctx, request)
 }
 
-// leaderService is rpc.LeaderServer.
-type leaderService struct{ c *Coordinator }
-
-// leaderFor returns the leader, once it knows of the caller's lease.
-func (s leaderService) leaderFor(ctx context.Context, lease string) (*leader, error) {
-	l := s.c.leader.Load()
-	if l == nil {
-		return nil, errNotLeader
+// Announce passes a renderer's report on to the leader.
+func (s ledgerService) Announce(ctx context.Context, report *wire.RendererReport) (*wire.AnnounceReply, error) {
+	if address, _ := s.ledger.Leader(); address != "" && address != s.parts.Address {
+		return rpc.NewLeaderClient(s.parts.Network.Conn(address)).Announce(ctx, report)
 	}
-	return withStatus(l, l.meet(ctx, lease))
+	return s.leader.Announce(ctx, report)
 }
 
-func (s leaderService) Report(ctx context.Context, usage *wire.Usage) (*wire.Grants, error) {
-	l, err := s.leaderFor(ctx, usage.Lease)
-	if err != nil {
-		return nil, err
+func (s ledgerService) Locate(ctx context.Context, request *wire.ManifestRequest) (*wire.Manifest, error) {
+	manifest, err := s.server.Manifests(server.Caller{Operator: true}, request.Crawl)(ctx)
+	if errors.Is(err, ledger.ErrNotFound) {
+		return nil, status.Error(codes.NotFound, err.Error())
 	}
-	grants := l.shares.report(usage)
-	if grants == nil {
-		return nil, status.Error(codes.Unavailable, "the leader has no plan yet")
-	}
-	grants.Epoch, grants.YieldMs = l.term.Epoch, l.background.Left().Milliseconds()
-	return grants, nil
+	return withStatus(manifest.Proto(), err)
 }
 
-func (s leaderService) Gate(ctx context.Context, request *wire.GateRequest) (*wire.GateReply, error) {
-	l, err := s.leaderFor(ctx, request.Lease)
-	if err != nil {
-		return nil, err
-	}
-	return l.gate.handle(request), nil
-}
-
-func (s leaderService) AwaitGate(ctx context.Context, request *rpc.AwaitGateRequest) (*rpc.AwaitGateReply, error) {
-	l, err := s.leaderFor(ctx, request.Lease)
-	if err != nil {
-		return nil, err
-	}
-	orders, err := l.gate.await(ctx, request.Lease)
-	return withStatus(&rpc.AwaitGateReply{Orders: orders}, err)
-}
-
-func (s leaderService) Hold(ctx context.Context, request *wire.HoldRequest) (*wire.HoldReply, error) {
-	l := s.c.leader.Load()
-	if l == nil {
-		return nil, errNotLeader
-	}
-	return withStatus(&wire.HoldReply{}, l.gate.embargo(ctx, request.Holds))
-}
-
-func (s leaderService) Work(ctx context.Context, request *wire.WorkRequest) (*wire.WorkReply, error) {
-	l, err := s.leaderFor(ctx, request.Lease)
-	if err != nil {
-		return nil, err
-	}
-	return &wire.WorkReply{Job: l.upkeep.Work(ctx, request)}, nil
-}
-
-func (s leaderService) Standings(context.Context, *rpc.StandingsRequest) (*rpc.StandingsReply, error) {
-	if s.c.leader.Load() == nil {
-		return nil, errNotLeader
-	}
-	if standings := s.c.standings.Load(); standings != nil {
-		return standings, nil
-	}
-	return &rpc.StandingsReply{}, nil
+func (s ledgerService) Collect(ctx context.Context, _ *rpc.CollectRequest) (*rpc.CollectReply, error) {
+	return withStatus(&rpc.CollectReply{}, s.leader.Collect(ctx))
 }

@@ -6,22 +6,28 @@ type Bottleneck string
 
 // What the crawl's holder reports.
 const (
-	ByPoliteness Bottleneck = "politeness"
-	ByMaxSlots   Bottleneck = "max_slots"
-	ByMaxPages   Bottleneck = "max_pages"
-	ByCPU        Bottleneck = "cpu"
-	ByMemory     Bottleneck = "memory"
-	ByDisk       Bottleneck = "disk"      // it waits for room
-	ByDiskFull   Bottleneck = "disk_full" // pages could not be kept, and are tried again
-	ByStore      Bottleneck = "store"     // a coordinator may conclude this too
-	BySealing    Bottleneck = "sealing"
-	ByTrial      Bottleneck = "trial"
+	ByPoliteness  Bottleneck = "politeness"
+	ByHost        Bottleneck = "host" // its hosts are in trouble, or have yet to answer
+	ByMaxSlots    Bottleneck = "max_slots"
+	ByMaxPages    Bottleneck = "max_pages"
+	ByMaxFrontier Bottleneck = "max_frontier" // it is close to that, and waits for its links to be counted
+	ByCPU         Bottleneck = "cpu"
+	ByMemory      Bottleneck = "memory"
+	ByDisk        Bottleneck = "disk"      // it waits for room
+	ByDiskFull    Bottleneck = "disk_full" // pages could not be kept, and are tried again
+	ByStore       Bottleneck = "store"     // a coordinator may conclude this too
+	BySealing     Bottleneck = "sealing"
+	ByRenderer    Bottleneck = "renderer" // it has nothing to fetch until more pages have been rendered
+	ByTrial       Bottleneck = "trial"
 )
 
 // What only coordinators can know.
 const (
-	ByShare      Bottleneck = "share"
-	ByStoreFull  Bottleneck = "store_full"
-	ByRecovery   Bottleneck = "recovery"
-	ByQuarantine Bottleneck = "quarantine"
+	ByShare     Bottleneck = "share"
+	ByTenant    Bottleneck = "total_weight"
+	ByStoreFull Bottleneck = "store_full"
+	ByRecovery  Bottleneck = "recovery"
 )
+
+// IsShare reports whether the crawl could use more slots than it is owed.
+func (b Bottleneck) IsShare() bool { return b == ByShare || b == ByTenant }

@@ -16,6 +16,9 @@ const (
 	Cancelled State = "cancelled"
 )
 
+// States returns all of them.
+func States() []State { return []State{Queued, Running, Suspended, Paused, Finished, Cancelled} }
+
 // Ended reports whether the crawl can never run again.
 func (s State) Ended() bool { return s == Finished || s == Cancelled }
 
@@ -23,6 +26,7 @@ func (s State) Ended() bool { return s == Finished || s == Cancelled }
 const (
 	ReasonMaxPages    = "max_pages"
 	ReasonMaxFrontier = "max_frontier"
+	ReasonQuota       = "quota"
 	ReasonDamaged     = "damaged_state"
 	ReasonPanic       = "internal_error"
 	ReasonCrashed     = "crashed_worker"
@@ -44,17 +48,31 @@ const (
 	SkipScope     Skip = "out_of_scope"
 	SkipExcluded  Skip = "excluded"
 	SkipDepth     Skip = "too_deep"
+	SkipNofollow  Skip = "nofollow"
+	SkipKnownTrap Skip = "known_trap"
 	SkipLength    Skip = "trap_url_length"
 	SkipSegments  Skip = "trap_path_segments"
 	SkipRepeats   Skip = "trap_repeated_segment"
 	SkipHops      Skip = "trap_redirects_and_embeds"
 	SkipPageLinks Skip = "too_many_links_on_page"
+	SkipRetried   Skip = "in_retried_crawl"
 )
 
 // URLs that were in the frontier and count as failed.
 const (
-	FailRobots   Skip = "robots"
-	FailExcluded Skip = "excluded_while_queued"
-	FailRefused  Skip = "address_refused"
-	FailFetch    Skip = "fetch_failed"
+	FailRobots    Skip = "robots"
+	FailExcluded  Skip = "excluded_while_queued"
+	FailRefused   Skip = "address_refused"
+	FailFetch     Skip = "fetch_failed"
+	FailHost      Skip = "host_given_up"
+	FailEmbedWait Skip = "embeds_given_up"
+	FailHostPages Skip = "max_pages_per_host"
+	FailHostBytes Skip = "max_bytes_per_host"
+)
+
+// Links that were in the frontier when the whole crawl reached a limit, which is also its reason for
+// finishing. Like the URLs that max_pages leaves, they count as neither saved nor failed.
+const (
+	StopBytes   Skip = "max_bytes"
+	StopSeconds Skip = "max_seconds"
 )

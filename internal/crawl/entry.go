@@ -16,6 +16,13 @@ const (
 	HopRedirect Hop = 'R'
 )
 
+// In a crawl with seed lists only the frontier knows the whole scope. A link that it has yet to
+// check against those seeds has its hop in lower case.
+const unchecked = 'a' - 'A'
+
+// Unchecked reports whether the link is in scope only if a seed in the crawl's lists covers it.
+func (h Hop) Unchecked() bool { return h&unchecked != 0 }
+
 // maxPathHops bounds Entry.Path. It exceeds the longest run of redirects and
 // embeds that the trap rules allow, so that a run can always be counted.
 const maxPathHops = 24
@@ -26,11 +33,12 @@ type Entry struct {
 	Via   string // the page that it was first found on; empty for a seed
 	Path  string // the latest hops from the seed, oldest first
 	Depth uint32
-	Seed  uint32 // index into Spec.Seeds
+	Seed  uint32 // the number of the seed that led here, in the order in which the crawl got them
 }
 
 // Child returns the entry for a URL found on e.
 func (e Entry) Child(url string, hop Hop) Entry {
+	hop &^= unchecked
 	child := Entry{URL: url, Via: e.URL, Path: e.Path + string(rune(hop)), Depth: e.Depth, Seed: e.Seed}
 	if len(child.Path) > maxPathHops {
 		child.Path = child.Path[1:]
@@ -46,6 +54,19 @@ func (e Entry) IsSeed() bool { return strings.TrimRight(e.Path, "R") == "" }
 
 // IsEmbed reports whether e is an embed, or was reached from one by redirects alone.
 func (e Entry) IsEmbed() bool { return strings.HasSuffix(strings.TrimRight(e.Path, "R"), "E") }
+
+// embeds reports whether a hop from e leads to an embed.
+func (e Entry) embeds(hop Hop) bool { return hop == HopEmbed || hop == HopRedirect && e.IsEmbed() }
+
+// SplitRoute separates a URL from its fragment, and returns that too if it is a route: one
+// such as #/a or #!a, by which a script tells the pages that it shows in one document apart.
+func SplitRoute(url string) (document, route string) {
+	document, fragment, _ := strings.Cut(url, "#")
+	if strings.IndexAny(fragment, "/!") == 0 {
+		route = url[len(document):]
+	}
+	return document, route
+}
 
 // Links are the in-scope URLs found on one page. Each is stored as what it
 // adds to the one before, so that they cross the network as they are, cost no

@@ -6,16 +6,14 @@ import (
 	"maps"
 	"strings"
 
-	"github.com/harborlight/fairshare/internal/weburl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
-// The trap rules. A URL beyond any of these is out of scope.
-const (
-	MaxURLBytes        = 2048
-	maxSegments        = 20
-	maxSegmentRepeats  = 3
-	maxHopsWithoutLink = 20
-)
+// maxHostBytes is the longest name that DNS allows. It bounds what an unchecked link can cost.
+const maxHostBytes = 253
+
+// MaxOutsideHosts is how many of the hosts out of scope a page reports, and a crawl remembers.
+const MaxOutsideHosts = 16
 
 // maxRecentSeeds bounds what each Widen copies.
 const maxRecentSeeds = 128
@@ -28,35 +26,33 @@ const maxRecentSeeds = 128
 // in either scheme: sites move to https without becoming other sites.
 type Scope struct {
 	rules            ScopeRules
-	include, exclude []pattern
-	yield            func() // see Paced
+	include, exclude Patterns
+	matcher          Matcher
 
 	// What the kind keeps of each seed. Those that Widen added lately lie
 	// apart, so that it need not copy them all.
 	seeds, recent map[string]bool
+
+	nofollow bool   // see ObeyingNofollow
+	listed   bool   // see WithLists
+	retry    *Retry // see ForRetry
+	page     string // what the kind keeps of the page that was given to At
 }
 
-// NewScope compiles rules for a crawl with these seeds.
+// NewScope returns the scope of a crawl with these seeds. CheckPatterns must have accepted the patterns.
 func NewScope(rules ScopeRules, seeds []string) (*Scope, error) {
 	switch rules.Kind {
 	case ScopePage, ScopePrefix, ScopeHost, ScopeDomain, ScopeAny:
 	default:
 		return nil, fmt.Errorf("scope.kind: %q is not page, prefix, host, domain or any", rules.Kind)
 	}
-	s := &Scope{rules: rules, seeds: make(map[string]bool)}
-	var err error
-	if s.include, err = compilePatterns("scope.include", rules.Include); err != nil {
-		return nil, err
-	}
-	if s.exclude, err = compilePatterns("scope.exclude", rules.Exclude); err != nil {
-		return nil, err
-	}
+	s := &Scope{rules: rules, include: NewPatterns(rules.Include), exclude: NewPatterns(rules.Exclude), seeds: make(map[string]bool)}
 	for i, seed := range seeds {
 		url, err := weburl.Normalize(seed)
 		if err != nil {
 			return nil, fmt.Errorf("seeds[%d]: %w", i, err)
 		}
-		s.seeds[s.seedKey(url)] = true
+		s.seeds[s.SeedKey(url)] = true
 	}
 	return s, nil
 }
@@ -68,7 +64,7 @@ func (s *Scope) Widen(seed string) *Scope {
 		return s
 	}
 	wider := *s
-	wider.recent = map[string]bool{s.seedKey(seed): true}
+	wider.recent = map[string]bool{s.SeedKey(seed): true}
 	maps.Copy(wider.recent, s.recent)
 	if len(wider.recent) > maxRecentSeeds {
 		maps.Copy(wider.recent, s.seeds)
@@ -77,7 +73,53 @@ func (s *Scope) Widen(seed string) *Scope {
 	return &wider
 }
 
-func (s *Scope) seedKey(url string) string {
+// WithLists returns the scope of a crawl that has further seeds, in lists which are too long to keep
+// here. Check then lets the links pass that those might cover, and marks them as unchecked.
+func (s *Scope) WithLists() *Scope {
+	other := *s
+	other.listed = true
+	return &other
+}
+
+// ForRetry returns the scope of a retry, which must have been made from its GivenSeeds. Those lack the
+// seeds of lists and the targets of redirects, so At also takes in all that a page would as a seed.
+func (s *Scope) ForRetry(retry *Retry) *Scope {
+	other := *s
+	other.retry = retry
+	return &other
+}
+
+// ObeyingNofollow returns the scope without the links of pages that ask crawlers not to follow them.
+// Only whoever reads a page can know that, so Check does not.
+func (s *Scope) ObeyingNofollow() *Scope {
+	other := *s
+	other.nofollow = true
+	return &other
+}
+
+// ObeysNofollow reports whether the scope was made by ObeyingNofollow.
+func (s *Scope) ObeysNofollow() bool { return s.nofollow }
+
+// Listed reports whether the scope was made by WithLists.
+func (s *Scope) Listed() bool { return s.listed }
+
+// At returns the scope for the links of one page, which leaves fewer of them unchecked. If some
+// seed covers the page, it also covers all that the page would as a seed, which is most of its links.
+func (s *Scope) At(page Entry) *Scope {
+	if !s.listed && s.retry == nil || s.retry != nil && s.retry.IsGuest(page) {
+		return s
+	}
+	linked := s.retry != nil || strings.HasSuffix(page.Path, string(HopLink))
+	if !page.IsSeed() && (!linked || s.matcher.Match(s.include, []byte(page.URL))) {
+		return s // Something else than a seed may have let it in.
+	}
+	other := *s
+	other.page = s.SeedKey(page.URL)
+	return &other
+}
+
+// SeedKey returns what the scope's kind keeps of a seed: its URL, folder or host, or nothing.
+func (s *Scope) SeedKey(url string) string {
 	host, hostAndPath, _ := weburl.Split([]byte(url))
 	switch s.rules.Kind {
 	case ScopePage:
@@ -90,54 +132,81 @@ func (s *Scope) seedKey(url string) string {
 	return string(host)
 }
 
-// Excludes reports whether an exclude pattern matches url.
-func (s *Scope) Excludes(url string) bool {
-	for _, pattern := range s.exclude {
-		if pattern.MatchString(url) {
-			return true
-		}
-	}
-	return false
+// CoversHost reports whether the scope's kind takes in the whole of a host, as one of the crawl's own.
+func (s *Scope) CoversHost(host string) bool {
+	return (s.rules.Kind == ScopeHost || s.rules.Kind == ScopeDomain) && s.covers([]byte("http://"+host+"/"))
 }
 
-// Check returns why the normalised url, found on from, is not to be fetched,
-// or "" if it is.
-func (s *Scope) Check(from Entry, url []byte, hop Hop) Skip {
+// Exclusions returns the patterns that narrow the scope.
+func (s *Scope) Exclusions() Patterns { return s.exclude }
+
+// HasPatterns reports whether Check runs a user's patterns, which can take a second over one URL.
+func (s *Scope) HasPatterns() bool { return len(s.rules.Include)+len(s.rules.Exclude) > 0 }
+
+// MatchingWith returns the same scope, but its Check runs the patterns with m.
+func (s *Scope) MatchingWith(m Matcher) *Scope {
+	other := *s
+	other.matcher = m
+	return &other
+}
+
+// Check returns why the normalised url, found on from, is not to be fetched. If it
+// is, Check returns "", and the hop with which to pass it on.
+func (s *Scope) Check(from Entry, url []byte, hop Hop) (Hop, Skip) {
 	switch {
 	case len(url) > MaxURLBytes: // First, so that no pattern runs over a huge URL.
-		return SkipLength
-	case s.matchesAny(s.exclude, url):
-		return SkipExcluded
-	case !s.reaches(from, url, hop):
-		return SkipScope
+		return hop, SkipLength
+	case s.matcher.Match(s.exclude, url):
+		return hop, SkipExcluded
+	case s.reaches(from, url, hop):
+		return hop, s.checkWay(from, url, hop)
+	case s.listed && !from.embeds(hop) && len(weburl.HostBytes(url)) <= maxHostBytes && s.checkWay(from, url, hop) == "":
+		return hop | unchecked, ""
+	case s.TakesAsEmbed(hop):
+		return HopEmbed, s.checkWay(from, url, HopEmbed)
+	}
+	return hop, SkipScope
+}
+
+// TakesAsEmbed reports whether a URL that is out of scope is fetched as an embed if this hop leads
+// to it. A redirect's target is, because sites often keep their downloads on another host.
+func (s *Scope) TakesAsEmbed(hop Hop) bool { return hop&^unchecked == HopRedirect && s.rules.Embeds }
+
+// checkWay applies max_depth and the trap rules.
+func (s *Scope) checkWay(from Entry, url []byte, hop Hop) Skip {
+	switch {
 	case hop == HopLink && int64(from.Depth) >= int64(s.rules.MaxDepth):
 		return SkipDepth
 	case hop != HopLink && len(from.Path)-len(strings.TrimRight(from.Path, "RE")) >= maxHopsWithoutLink:
 		return SkipHops
+	case hop == HopLink && s.rules.SkipTraps && isKnownTrap(url):
+		return SkipKnownTrap
 	}
 	return checkPath(url)
 }
 
 func (s *Scope) reaches(from Entry, url []byte, hop Hop) bool {
 	switch {
-	case hop == HopEmbed, hop == HopRedirect && from.IsEmbed():
+	case from.embeds(hop):
 		return s.rules.Embeds
-	case hop == HopRedirect && from.IsSeed():
+	case hop == HopRedirect && from.IsSeed() && (s.retry == nil || s.retry.WasSeed(from) || s.retry.WasEmbed(from)): // A retried link's is judged as a link's.
 		return true
 	}
-	return s.covers(url) || s.matchesAny(s.include, url)
+	return s.covers(url) || s.matcher.Match(s.include, url)
 }
 
-// covers reports whether the kind, applied to some seed, takes in url.
-func (s *Scope) covers(url []byte) bool {
+func (s *Scope) covers(url []byte) bool { return s.CoveredBy(url, s.hasSeed) }
+
+// CoveredBy reports whether the kind, applied to some seed, takes in url. It asks hasSeed about each SeedKey that would.
+func (s *Scope) CoveredBy(url []byte, hasSeed func(key []byte) bool) bool {
 	switch s.rules.Kind {
 	case ScopePage:
-		return s.hasSeed(url)
+		return hasSeed(url)
 	case ScopeHost:
-		return s.hasSeed(weburl.HostBytes(url))
+		return hasSeed(weburl.HostBytes(url))
 	case ScopeDomain:
 		for name, more := weburl.HostBytes(url), true; more; _, name, more = bytes.Cut(name, []byte(".")) {
-			if s.hasSeed(name) {
+			if hasSeed(name) {
 				return true
 			}
 		}
@@ -145,7 +214,7 @@ func (s *Scope) covers(url []byte) bool {
 	case ScopePrefix:
 		_, hostAndPath, _ := weburl.Split(url)
 		for i, c := range hostAndPath {
-			if c == '/' && s.hasSeed(hostAndPath[:i+1]) {
+			if c == '/' && hasSeed(hostAndPath[:i+1]) {
 				return true
 			}
 		}
@@ -154,33 +223,6 @@ func (s *Scope) covers(url []byte) bool {
 	return true
 }
 
-func (s *Scope) hasSeed(key []byte) bool { return s.seeds[string(key)] || s.recent[string(key)] }
-
-// checkPath applies the trap rules for path segments. A trailing slash begins no segment.
-func checkPath(url []byte) Skip {
-	slash := []byte("/")
-	if bytes.Count(url, slash) <= len("//")+maxSegmentRepeats {
-		return ""
-	}
-	_, _, path := weburl.Split(url)
-	path = bytes.TrimSuffix(path, slash)
-	count := bytes.Count(path, slash)
-	if count > maxSegments {
-		return SkipSegments
-	}
-	var segments [maxSegments][]byte
-	_, path, _ = bytes.Cut(path, slash)
-	for i := range count {
-		segments[i], path, _ = bytes.Cut(path, slash)
-		times := 1
-		for _, earlier := range segments[:i] {
-			if bytes.Equal(earlier, segments[i]) {
-				times++
-			}
-		}
-		if times > maxSegmentRepeats {
-			return SkipRepeats
-		}
-	}
-	return ""
+func (s *Scope) hasSeed(key []byte) bool {
+	return s.seeds[string(key)] || s.recent[string(key)] || len(key) > 0 && s.page == string(key)
 }

@@ -35,7 +35,7 @@ func TestEachKindTakesInMoreThanTheLast(t *testing.T) {
 		scope := newScope(t, ofKind(outer.kind))
 		for j, ring := range rings {
 			for _, url := range ring.adds {
-				if got := scope.Check(Entry{}, []byte(url), HopLink); (got == "") != (j <= i) {
+				if _, got := scope.Check(Entry{}, []byte(url), HopLink); (got == "") != (j <= i) {
 					t.Errorf("%s, %s: %q", outer.kind, url, got)
 				}
 			}
@@ -61,7 +61,7 @@ func TestScopeRules(t *testing.T) {
 		{"LL", HopEmbed, away, ""},
 		{"LL", HopEmbed, away + "a.iso", SkipExcluded},
 		{"E", HopLink, away, SkipScope},
-		{"L", HopRedirect, away, SkipScope},
+		{"L", HopRedirect, away, ""},
 		{"LER", HopRedirect, away, ""},
 		{"R", HopRedirect, away, ""},
 		{"R", HopRedirect, away + "a.iso", SkipExcluded},
@@ -78,14 +78,14 @@ func TestScopeRules(t *testing.T) {
 		{"", HopRedirect, home + "a/a/a/a", SkipRepeats},
 	} {
 		from := Entry{Path: c.path, Depth: uint32(strings.Count(c.path, "L"))}
-		if got := scope.Check(from, []byte(c.url), c.hop); got != c.want {
+		if _, got := scope.Check(from, []byte(c.url), c.hop); got != c.want {
 			t.Errorf("%s, then %c to %.80s: got %q, want %q", c.path, c.hop, c.url, got, c.want)
 		}
 	}
-	if !scope.Excludes(home+"a.iso") || scope.Excludes(away) {
-		t.Error("Excludes does not follow the patterns")
+	if hop, _ := scope.Check(Entry{Path: "L"}, []byte(away), HopRedirect); hop != HopEmbed {
+		t.Errorf("a redirect out of scope is passed on as %c", hop)
 	}
-	if newScope(t, func(r *ScopeRules) { r.Embeds = false }).Check(Entry{}, []byte(home), HopEmbed) != SkipScope {
+	if _, got := newScope(t, func(r *ScopeRules) { r.Embeds = false }).Check(Entry{}, []byte(home), HopEmbed); got != SkipScope {
 		t.Error("an embed is fetched although embeds are off")
 	}
 }
@@ -98,7 +98,7 @@ func TestWidenKeepsEverySeedAndChangesNoOlderScope(t *testing.T) {
 	}
 	for seeds, scope := range scopes {
 		for i := range 3 * maxRecentSeeds {
-			if got := scope.Check(Entry{}, []byte(url(i)), HopLink); (got == "") != (i < seeds) {
+			if _, got := scope.Check(Entry{}, []byte(url(i)), HopLink); (got == "") != (i < seeds) {
 				t.Fatalf("after %d seeds, %s: %q", seeds, url(i), got)
 			}
 		}
@@ -110,10 +110,8 @@ func TestWidenKeepsEverySeedAndChangesNoOlderScope(t *testing.T) {
 
 func TestNewScopeNamesTheBadField(t *testing.T) {
 	for field, rules := range map[string]ScopeRules{
-		"scope.kind":       {Kind: "site"},
-		"scope.include[0]": {Kind: ScopeAny, Include: []string{"("}},
-		"scope.exclude[1]": {Kind: ScopeAny, Exclude: []string{"a", "(?=b)"}},
-		"seeds[0]":         {Kind: ScopeAny},
+		"scope.kind": {Kind: "site"},
+		"seeds[0]":   {Kind: ScopeAny},
 	} {
 		if _, err := NewScope(rules, []string{"site.test"}); err == nil || !strings.HasPrefix(err.Error(), field) {
 			t.Errorf("%s: %v", field, err)
@@ -146,7 +144,7 @@ func TestCostlyPatternYieldsAndStillMatches(t *testing.T) {
 	}
 	for last, want := range map[string]Skip{"y": "", "z": SkipExcluded} {
 		yields, url := 0, "http://a.test/"+strings.Repeat("x", 1000)+last
-		if got := scope.Paced(func() { yields++ }).Check(Entry{}, []byte(url), HopLink); got != want || yields < 20 {
+		if _, got := scope.MatchingWith(Matcher{Yield: func() { yields++ }}).Check(Entry{}, []byte(url), HopLink); got != want || yields < 20 {
 			t.Errorf("ending in %s: %q after %d yields", last, got, yields)
 		}
 	}

@@ -1,24 +1,49 @@
 package crawl
 
-import "time"
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
 
 // Spec is a crawl request with every default filled in.
 type Spec struct {
 	Name       string     `json:"name"`
-	Seeds      []string   `json:"seeds"`
+	Seeds      []string   `json:"seeds" doc:"Those that it began with. Of a seed list, or of more than 1,000, only the first."`
+	SeedList   string     `json:"seed_list,omitzero"`
 	Weight     int        `json:"weight"`
 	Scope      ScopeRules `json:"scope"`
 	Limits     Limits     `json:"limits"`
 	Politeness Politeness `json:"politeness"`
+	Render     string     `json:"render,omitzero" doc:"Absent in crawls from before this field, which render nothing."`
+	UserAgent  string     `json:"user_agent,omitzero"`
+	Headers    Headers    `json:"headers,omitempty" doc:"Their values are never shown."`
+
+	DedupAgainst string `json:"dedup_against,omitzero"`
+	Retry        Retry  `json:"retry,omitzero" doc:"Only in a crawl that retries another."`
 }
+
+// The values of Spec.Render.
+const (
+	RenderAuto = "auto"
+	RenderAll  = "all"
+	RenderOff  = "off"
+)
+
+// MaxInlineSeeds is the most seeds that a new crawl keeps in its Spec, and so in the ledger and
+// on each worker that fetches for it. More than that go into a list in the store.
+const MaxInlineSeeds = 1000
 
 // ScopeRules say which URLs belong to a crawl. Exclude wins over the rest.
 type ScopeRules struct {
-	Kind     string   `json:"kind"`
-	Include  []string `json:"include"`
-	Exclude  []string `json:"exclude"`
-	MaxDepth int      `json:"max_depth"`
-	Embeds   bool     `json:"embeds"`
+	Kind      string   `json:"kind"`
+	Include   []string `json:"include"`
+	Exclude   []string `json:"exclude"`
+	MaxDepth  int      `json:"max_depth"`
+	Embeds    bool     `json:"embeds"`
+	SkipTraps bool     `json:"skip_traps"`
 }
 
 // The values of ScopeRules.Kind.
@@ -35,13 +60,33 @@ type Limits struct {
 	MaxPages       *int64 `json:"max_pages"`
 	MaxFrontier    *int64 `json:"max_frontier"`
 	MaxSlots       *int   `json:"max_slots"`
-	FetchTimeoutMS int64  `json:"fetch_timeout_ms"`
+	FetchTimeoutMS *int64 `json:"fetch_timeout_ms"`
 	MaxBodyBytes   int64  `json:"max_body_bytes"`
+	HostPatienceS  int64  `json:"host_patience_s,omitzero"`
+	EmbedWaitS     *int64 `json:"embed_wait_s"`
+
+	// These stop further links. The embeds of saved pages are still fetched.
+	MaxBytes        *int64 `json:"max_bytes"`
+	MaxSeconds      *int64 `json:"max_seconds"`
+	MaxPagesPerHost *int64 `json:"max_pages_per_host"`
+	MaxBytesPerHost *int64 `json:"max_bytes_per_host"`
 }
 
-// FetchTimeout is how long one fetch may last, body included.
+// defaultHostPatienceS also applies to crawls from before the limit, whose specs lack it.
+const defaultHostPatienceS = 3600
+
+// HostPatience is how long a host that has answered may stay in trouble before it can be given up.
+func (l Limits) HostPatience() time.Duration {
+	return time.Duration(cmp.Or(l.HostPatienceS, defaultHostPatienceS)) * time.Second
+}
+
+// FetchTimeout is how long one fetch may last, body included. Zero means that
+// it goes on for as long as the site keeps sending.
 func (l Limits) FetchTimeout() time.Duration {
-	return time.Duration(l.FetchTimeoutMS) * time.Millisecond
+	if l.FetchTimeoutMS == nil {
+		return 0
+	}
+	return time.Duration(*l.FetchTimeoutMS) * time.Millisecond
 }
 
 // Politeness is the most that a crawl asks of any one host name.
@@ -64,8 +109,24 @@ func (p Politeness) Delay() time.Duration { return time.Duration(p.DelayMS) * ti
 func DefaultSpec() Spec {
 	return Spec{
 		Weight:     1,
-		Scope:      ScopeRules{Kind: ScopeHost, Include: []string{}, Exclude: []string{}, MaxDepth: 20, Embeds: true},
-		Limits:     Limits{FetchTimeoutMS: 60_000, MaxBodyBytes: 1 << 30},
+		Scope:      ScopeRules{Kind: ScopeHost, Include: []string{}, Exclude: []string{}, MaxDepth: 20, Embeds: true, SkipTraps: true},
+		Limits:     Limits{MaxBodyBytes: 1 << 30, HostPatienceS: defaultHostPatienceS, EmbedWaitS: new(int64(600))},
 		Politeness: Politeness{DelayMS: 1000, Connections: 1, Robots: RobotsObey},
+		Render:     RenderAuto,
 	}
+}
+
+// ErrLongSeed is ParseSeed's error for a URL that the trap rules would not let in.
+var ErrLongSeed = fmt.Errorf("longer than %d bytes", MaxURLBytes)
+
+// ParseSeed normalises a seed. Its errors are written for the user who gave it.
+func ParseSeed(seed string) (string, error) {
+	url, err := weburl.Normalize(seed)
+	if err != nil {
+		return "", fmt.Errorf("%.100q is not an absolute http or https URL, like https://example.org/", seed)
+	}
+	if len(url) > MaxURLBytes {
+		return "", ErrLongSeed
+	}
+	return url, nil
 }

@@ -15,14 +15,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator"
-	"github.com/harborlight/fairshare/internal/fetch"
+	"github.com/harborlight/fairshare/internal/coordinator/server"
+	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
-	"github.com/harborlight/fairshare/internal/rpc/rpctest"
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/upkeep"
+	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
 	"github.com/harborlight/fairshare/internal/worker"
+	"github.com/harborlight/fairshare/internal/worker/hold"
 )
 
 const (
@@ -48,10 +49,15 @@ type cluster struct {
 	weather weather
 	web     *web
 	history *history
+	heads   *heads
+
+	receivers receivers
 
 	coordinators, workers []string
+	renderers             []string
 	slots                 int
 	memoryBytes           int64
+	nap                   hold.Nap // nil unless a scenario runs short of CPU
 	upkeep                upkeep.Policy
 	dir                   string
 
@@ -71,7 +77,7 @@ type process struct {
 	done chan struct{}
 
 	drain   func()             // of a worker
-	backend api.Backend        // of a coordinator
+	api     *server.Server     // of a coordinator
 	kv      *ledgertest.Client // likewise
 	doubted atomic.Int64       // when one of its transactions last went unanswered, by the history's clock
 
@@ -101,6 +107,7 @@ func newCluster(ctx context.Context, t *testing.T, d *dice) *cluster {
 	c.log = slog.New(slog.NewTextHandler(&c.trace, &slog.HandlerOptions{ReplaceAttr: c.rewriteLog}))
 	c.web = newWeb(c, d.split())
 	c.net.SetHook(c.callFault)
+	c.heads = followHeads(c)
 	for i := range pick(d, 3, 4, 5) {
 		c.workers = append(c.workers, fmt.Sprint("w", i))
 	}
@@ -121,7 +128,7 @@ func drawUpkeep(d *dice) upkeep.Policy {
 	}
 }
 
-func (c *cluster) nodes() []string { return slices.Concat(c.coordinators, c.workers) }
+func (c *cluster) nodes() []string { return slices.Concat(c.coordinators, c.workers, c.renderers) }
 
 func (c *cluster) now() time.Duration { return time.Since(c.began) }
 
@@ -168,6 +175,8 @@ func (c *cluster) start(node string) {
 	assemble := c.newCoordinator
 	if isWorker(node) {
 		assemble = c.newWorker
+	} else if slices.Contains(c.renderers, node) {
+		assemble = c.newRenderer
 	}
 	run := assemble(p, server)
 	c.processes[node] = p
@@ -181,12 +190,16 @@ func (c *cluster) start(node string) {
 }
 
 func (c *cluster) newCoordinator(p *process, server *rpctest.Server) (run func() error) {
+	names := map[string]string{}
+	for _, name := range c.coordinators {
+		names[name+nodePort] = name
+	}
 	node := coordinator.New(coordinator.Parts{
-		Address: p.node + nodePort, Store: c.storeOf(p), Network: c.net.From(p.id),
+		Address: p.node + nodePort, Names: names, Store: c.storeOf(p), Network: c.net.From(p.id), Dialer: c.dialerOf(p),
 		MaxRunning: 5, Upkeep: c.upkeep, Log: c.log.With("node", p.id),
 	})
 	node.Register(server)
-	p.backend, p.kv = node.Backend(), c.kv.Client(uint64(c.started))
+	p.api, p.kv = node.Server(), c.kv.Client(uint64(c.started))
 	p.kv.SetFaults(c.weather.ledgerFaults(p.node))
 	return func() error {
 		defer p.kv.Settle()
@@ -202,12 +215,12 @@ func (c *cluster) newWorker(p *process, server *rpctest.Server) (run func() erro
 	for _, node := range c.coordinators {
 		cfg.Join = append(cfg.Join, node+apiPort)
 	}
-	drain := make(chan struct{})
+	drain, nap := make(chan struct{}), c.nap
 	p.drain = sync.OnceFunc(func() { close(drain) })
 	return func() error {
 		fetcher, err := fetch.NewClient(fetch.Config{
 			SpoolDir: cfg.Dir,
-			Dial:     func(_ context.Context, _, address string) (net.Conn, error) { return c.web.dial(p, address) },
+			Dial:     func(ctx context.Context, _, address string) (net.Conn, error) { return c.web.dial(ctx, p, address) },
 		})
 		if err != nil {
 			return err
@@ -215,7 +228,7 @@ func (c *cluster) newWorker(p *process, server *rpctest.Server) (run func() erro
 		defer fetcher.Close()
 		network := witness{c.net.From(p.id), c, p.node}
 		succession := worker.Succession{Dead: p.predecessor, Note: func(lease string) { p.lease.Store(lease) }}
-		w, err := worker.New(cfg, worker.Parts{Store: c.storeOf(p), Network: network, Server: server, Fetcher: fetcher, Succession: succession})
+		w, err := worker.New(cfg, worker.Parts{Store: c.storeOf(p), Network: network, Server: server, Fetcher: fetcher, Succession: succession, Nap: nap})
 		if err == nil {
 			w.Serve(p.ctx, drain)
 		}

@@ -10,6 +10,7 @@
 //	go test ./internal/faulttest                                   # a few dozen seeds
 //	FAIRSHARE_SEEDS=1000 go test ./internal/faulttest -timeout 2h  # the full run
 //	FAIRSHARE_PLANT=1 go test ./internal/faulttest -run Planted -v -timeout 2h
+//	FAIRSHARE_DAYS=21 go test ./internal/faulttest -run Weeks -v -timeout 2h  # memory
 //
 // A seed fixes the web, the crawls, what users do, and which faults strike whom
 // and when. It does not fix the order of goroutines that wake at the same instant,

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 // A mishap strikes a worker just as it is given a Retry-After.

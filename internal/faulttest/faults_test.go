@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
-	"github.com/harborlight/fairshare/internal/rpc"
-	"github.com/harborlight/fairshare/internal/rpc/rpctest"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
+	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
 )
 
 // A fault strikes, and returns when all that it broke has been mended.

@@ -1,9 +1,12 @@
 package faulttest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,8 +15,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 // unanswered is the return time of a call that may take effect at any time.
@@ -54,6 +57,13 @@ func (h *history) observe(object string, call int64, e event) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.objects[object] = append(h.objects[object], &porcupine.Operation{Input: e, Call: call, Return: h.tick()})
+}
+
+// known returns the crawls and leases that have events.
+func (h *history) known() []string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Collect(maps.Keys(h.objects))
 }
 
 // attempt records one sending of a commit. All its sendings are one operation,
@@ -171,6 +181,8 @@ type state struct {
 	holder   string // empty while it is not known
 	released bool   // under this token
 	at       position
+	shown    position // the last that the store has witnessed
+	pinned   int64    // the last token at that position, if the head has moved on from it
 
 	ended, leaving bool
 	promised       time.Duration // the lease stands until then at least
@@ -208,13 +220,50 @@ func (s state) heldBy(lease string, token int64) (state, bool) {
 	return s, ok
 }
 
+// A progressRead must show exactly the position that was last witnessed.
 type progressRead struct{ progress crawl.Progress }
 
-func (e progressRead) apply(s state) []state { return provided(e.progress == s.at.progress, s) }
+func (e progressRead) apply(s state) []state { return provided(e.progress == s.shown.progress, s) }
 
+// A headWrite is a new position in the ledger, which must be that of the last commit.
+type headWrite struct {
+	at          position
+	tokenBefore int64
+}
+
+func (e headWrite) apply(s state) []state {
+	s.pinned = cmp.Or(s.pinned, e.tokenBefore)
+	return provided(e.at == s.at, s)
+}
+
+// A witnessing is the ledger's note that the store holds an earlier headWrite.
+type witnessing struct {
+	at     position
+	pinned int64
+}
+
+func (e witnessing) apply(s state) []state {
+	rises := e.at.sequence > s.shown.sequence || e.at == s.shown
+	s.shown, s.pinned = e.at, e.pinned
+	return provided(rises, s)
+}
+
+// A reopening is the start of an epoch, which may have lost whatever was not witnessed.
+type reopening struct{ at position }
+
+func (e reopening) apply(s state) []state {
+	keeps := e.at.sequence > s.shown.sequence || e.at == s.shown
+	s.at, s.pinned, s.ended, s.promised = e.at, 0, false, 0
+	return provided(keeps, s)
+}
+
+// A tokenRead shows the present token, unless that would run ahead of the progress that is shown.
 type tokenRead struct{ token int64 }
 
 func (e tokenRead) apply(s state) []state {
+	if s.pinned > 0 {
+		return provided(e.token == s.pinned, s)
+	}
 	s, ok := s.under(e.token)
 	return provided(ok, s)
 }

@@ -16,9 +16,10 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/pack"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
 )
 
 // A record is one record of a download, read without the system's own code.
@@ -98,7 +99,7 @@ func (u *user) judgeCrawl(log []request) {
 		}
 	}
 	progress := final.Progress
-	if progress.Saved != int64(len(saved)) || progress.Failed != int64(len(failed))+final.Skips[crawl.FailExcluded] {
+	if progress.Saved != int64(len(saved)) || progress.Failed != int64(len(failed))+final.Skips[crawl.FailExcluded]+final.Skips[crawl.FailHostPages] {
 		c.breach("%s counts %+v, but its archive has %d pages and %d failures", u.id, progress, len(saved), len(failed))
 	}
 	limit := final.Limits.MaxPages
@@ -110,7 +111,10 @@ func (u *user) judgeCrawl(log []request) {
 	case final.State == crawl.Finished && final.Reason == nil:
 		u.judgeComplete(progress, saved, failed)
 	}
-	page, err := insist(c, func(ctx context.Context, b api.Backend) (api.CrawlPage, error) {
+	if u.judgeMore != nil {
+		u.judgeMore(final, saved, failed)
+	}
+	page, err := insist(c, func(ctx context.Context, b *server.Server) (api.CrawlPage, error) {
 		return b.ListCrawls(ctx, u.caller(), api.CrawlQuery{Limit: 10})
 	})
 	if len(page.Crawls) != 1 {
@@ -167,7 +171,7 @@ func (u *user) wasGiven(r record, log []request) bool {
 		return false
 	}
 	asked := log[serial]
-	return asked.crawl == u.id && asked.url == r.url() && !asked.refused && bytes.Equal(asked.response(), r.block)
+	return asked.crawl == u.id && asked.url == r.url() && !asked.refused && asked.outage == nil && bytes.Equal(asked.response(), r.block)
 }
 
 // judgeComplete checks that a crawl which ran to its end has missed nothing.

@@ -6,8 +6,9 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 func TestCancelHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
@@ -17,7 +18,7 @@ func TestCancelHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
 func TestRepeatedCancelHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
 	orderUnheard(t, func(u *user) {
 		u.locked(func() { u.cancelled = true })
-		_, _ = try(u.c, func(ctx context.Context, b api.Backend) (api.Crawl, error) {
+		_, _ = try(u.c, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
 			ctx, hangUp := context.WithTimeout(ctx, 50*ms) // so the first answer is lost
 			defer hangUp()
 			return b.CancelCrawl(ctx, u.caller(), u.id)
@@ -28,7 +29,7 @@ func TestRepeatedCancelHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
 
 func TestSuspendHoldsAlthoughWorkersDoNotHearOfIt(t *testing.T) {
 	orderUnheard(t, func(u *user) {
-		u.change("suspend", api.Backend.SuspendCrawl)
+		u.change("suspend", (*server.Server).SuspendCrawl)
 		u.locked(func() { u.quiet = append(u.quiet, interval{u.c.now(), never}) })
 		u.c.sleep(4 * second)
 		u.cancel()

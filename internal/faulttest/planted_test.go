@@ -16,129 +16,182 @@ import (
 func plantedBugs() map[string][]plant.Edit {
 	return map[string][]plant.Edit{
 		"commits are not fenced": {
-			plant.Replace("internal/ledger/commit.go", " || c.head.Holder != lease.Lease.Id || c.head.Token != commit.Token {", " {"),
+			plant.Replace("internal/ledger/rules/commit.go", " || c.head.Holder != lease.Lease.Id || c.head.Token != commit.Token {", " {"),
 		},
 		"a worker calls the gate without a pause": {
-			plant.Replace("internal/worker/leader.go", "			t.gateHeard.raise()\n", "t.gateHeard.raise()\n wait.Sleep(t.ctx, 2*time.Millisecond)\n t.gateNews.raise()\n"),
+			plant.Replace("internal/worker/session/gate.go", "			g.answered.Raise()\n", "g.answered.Raise()\n wait.Sleep(ctx, 2*time.Millisecond)\n g.news.Raise()\n"),
 		},
 		"a late commit takes the head back": {
-			plant.Replace("internal/ledger/commit.go", `t.objection(c, commit); why != "" {`, `t.objection(c, commit); why != "" && commit.Position.Sequence > head.Position.GetSequence() {`),
+			plant.Replace("internal/ledger/rules/commit.go", `t.whyRejected(c, commit); why != "" {`, `t.whyRejected(c, commit); why != "" && commit.Position.Sequence > head.Position.GetSequence() {`),
 		},
 		"the commit does not wait for the upload": {
-			plant.Replace("internal/worker/shipper.go", "sh.err = persist(sh.ctx, nil, func() error { return sh.pack.Upload(sh.ctx, t.store) })",
-				"go persist(t.ctx, nil, func() error { return sh.pack.Upload(t.ctx, t.store) })"),
+			plant.Replace("internal/worker/ship/shipper.go", "sh.err = wait.Retry(sh.ctx, nil, func() error { return sh.pack.Upload(sh.ctx, s.store) })",
+				"go wait.Retry(s.ctx, nil, func() error { return sh.pack.Upload(s.ctx, s.store) })"),
 		},
 		"an upload that can be read counts as acknowledged": {
-			plant.Replace("internal/worker/shipper.go", "return sh.pack.Upload(sh.ctx, t.store) })", `err := sh.pack.Upload(sh.ctx, t.store)
-				if err != nil { _, err = t.store.Get(sh.ctx, sh.pack.Section().Object, 0, 0) }
+			plant.Replace("internal/worker/ship/shipper.go", "return sh.pack.Upload(sh.ctx, s.store) })", `err := sh.pack.Upload(sh.ctx, s.store)
+				if err != nil { _, err = s.store.Get(sh.ctx, sh.pack.Section().Object, 0, 0) }
 				return err })`),
 		},
 		"links are committed after their page": {
 			plant.Replace("internal/partition/partition.go", "	changes  changes\n", "	changes changes\n later []func()\n"),
-			plant.Replace("internal/partition/partition.go", "case stats.Exhausted:", "case stats.Exhausted && len(p.later) == 0:"),
-			plant.Replace("internal/partition/result.go", "p.frontier.Add(t.item.Entry, links)", "p.later = append(p.later, func() { p.frontier.Add(t.item.Entry, links) })"),
-			plant.Replace("internal/partition/cut.go", "c.frontier = p.frontier.Cut(c.keep == 0)", `flush := func() { for _, add := range p.later { add() }; p.later = nil }
+			plant.Replace("internal/partition/partition.go", "case stats.Exhausted &&", "case stats.Exhausted && len(p.later) == 0 &&"),
+			plant.Replace("internal/partition/result.go", "p.chargeLimits(t, result, p.frontier.Add(t.item.Entry, links))",
+				"p.later = append(p.later, func() { p.chargeLimits(t, result, p.frontier.Add(t.item.Entry, links)) })"),
+			plant.Replace("internal/partition/commit.go", "c.frontier = p.frontier.BeginCommit(c.keep == 0)", `flush := func() { for _, add := range p.later { add() }; p.later = nil }
 				if p.closed { flush() }
-				c.frontier = p.frontier.Cut(c.keep == 0)
+				c.frontier = p.frontier.BeginCommit(c.keep == 0)
 				flush()`),
 		},
+		"a new holder forgets the pages that were open": {
+			plant.Replace("internal/partition/renders.go", "if r.pages[digest(page.Url)] == page {",
+				"if r.pages[digest(page.Url)] == page && page.Rounds > 0 { delete(r.pages, digest(page.Url)) } else if r.pages[digest(page.Url)] == page {"),
+		},
 		"a borrower reports before it has stored": {
-			plant.Replace("internal/worker/borrowing.go", "	_, err := b.tenure.shipper.ship(ctx, b.flow.crawl, size,", "	var err error\n _, _ = b.tenure.shipper.add(b.flow.crawl, size,"),
+			{File: "internal/worker/ship/planted.go", New: "package ship\n func (s *Shipper) Add(crawl string, size int64, write WriteFunc) { s.add(crawl, size, write) }"},
+			plant.Replace("internal/worker/hold/borrower.go", "	_, err := b.cfg.Shipper.Ship(ctx, b.crawl, size,", "	var err error\n _ = ctx\n b.cfg.Shipper.Add(b.crawl, size,"),
 		},
 		"records are taken from a loan that has expired": {
 			plant.Replace("internal/partition/loan.go", "	l := p.loans[request.Loan]\n", `l := p.loans[request.Loan]
 				if l == nil && !p.closed { p.changes.spans = append(p.changes.spans, request.Spans...) }
 				`),
 		},
+		"memory is given back after its account has closed": {
+			plant.Replace("internal/worker/bulkhead/budget.go", "if a.closed {", "if false {"),
+		},
+		"a URL is tried again before its host has answered another": {
+			plant.Replace("internal/partition/trouble.go", "t.tries > 0 && !probe && !blameless", "t.tries > 0"),
+			plant.Replace("internal/partition/pace.go", "max(p.passed-1, 0)", "0"),
+		},
 		"a borrower outlasts its loan": {
-			plant.Replace("internal/worker/borrowing.go", "time.Duration(reply.ValidNs)", "time.Hour"),
+			plant.Replace("internal/worker/hold/borrower.go", "time.Duration(reply.ValidNs)", "time.Hour"),
 		},
 		"a successor forgets the borrowers": {
-			plant.Replace("internal/worker/succession.go", "time.Now().Before(until)", "false"),
+			plant.Replace("internal/worker/session/ledger.go", "time.Now().Before(loansOver)", "false"),
 		},
 		"a change is answered before the holder obeys it": {
-			plant.Replace("internal/coordinator/backend_orders.go", "if err != nil {", "if true {"),
+			plant.Replace("internal/coordinator/server/changes.go", "c, err := do(ctx, id, key)\n\t\tif err != nil {", "c, err := do(ctx, id, key)\nif true {"),
 		},
 		"a repeated cancel is answered at once": {
-			plant.Replace("internal/coordinator/backend.go", "		awaitStop(ctx, c)\n", ""),
+			plant.Replace("internal/coordinator/server/changes.go", "	awaitStop(ctx, c)\n", ""),
 		},
 		"a renewal covers outdated assignments": {
-			plant.Replace("internal/worker/lease.go", "stopOutdated(holdings, r.reply)", "_ = holdings"),
+			plant.Replace("internal/worker/session/renew.go", "held.StopOutdated(request.Held, r.reply)", ""),
 		},
 		"a Retry-After goes only the holder's way": {
-			plant.Replace("internal/worker/embargoes.go", "len(e.until) < maxEmbargoes", "false"),
+			plant.Replace("internal/worker/session/retryafter.go", "len(r.until) < maxRetryAfters", "false"),
 		},
 		"a Retry-After is sent only once": {
-			plant.Replace("internal/worker/embargoes.go", "Hold(ctx, request); err == nil {", "Hold(ctx, request); err == nil || true {"),
+			plant.Replace("internal/worker/session/retryafter.go", "Hold(ctx, request); err == nil {", "Hold(ctx, request); err == nil || true {"),
 		},
 		"a borrower begins requests on old news": {
-			plant.Replace("internal/worker/borrowing.go", "< newsLife", "< time.Hour"),
+			plant.Replace("internal/worker/hold/borrower.go", "< timing.BorrowerStopsAfter", "< time.Hour"),
 		},
 		"a holder does not wait for its borrowers to obey": {
 			plant.Replace("internal/partition/loan.go", "if len(l.visits) > 0 && (p.closed", "if false && (p.closed"),
-			plant.Replace("internal/worker/borrowing.go", "< newsLife", "< time.Hour"),
+			plant.Replace("internal/worker/hold/borrower.go", "< timing.BorrowerStopsAfter", "< time.Hour"),
 		},
 		"a holder that has missed a change goes on": {
-			plant.Replace("internal/partition/lend.go", " || p.version < p.expected", ""),
-			plant.Replace("internal/worker/holding.go", " && h.expected.Load() <= h.obeyed.Load()", ""),
+			plant.Replace("internal/partition/lend.go", " && p.version >= p.expected", ""),
+			plant.Replace("internal/worker/hold/holder.go", " && h.knownVersion.Load() <= h.followedVersion.Load()", ""),
 		},
 		"a worker outlasts its lease": {
-			plant.Replace("internal/worker/lease.go", "- leaseMargin)", "+ time.Hour)"),
+			plant.Replace("internal/worker/session/renew.go", "- timing.ClockMargin)", "+ time.Hour)"),
 		},
 		"max_pages is not reserved for loans": {
 			plant.Replace("internal/partition/lend.go", "p.counts.Saved - p.reserved", "p.counts.Saved"),
-			plant.Replace("internal/ledger/commit.go", "case maxPages != nil &&", "case maxPages != nil && false &&"),
+			plant.Replace("internal/ledger/rules/commit.go", "case maxPages != nil &&", "case maxPages != nil && false &&"),
 		},
 		"commits may name objects below the collector's floor": {
-			plant.Replace("internal/ledger/commit.go", "case commit.Generation < t.generations.GetFloor():", "case false:"),
+			plant.Replace("internal/ledger/rules/commit.go", "case commit.Generation < t.generations.GetFloor():", "case false:"),
 		},
 		"the collector forgets the frontier's objects": {
-			plant.Replace("internal/pack/read.go", "names = append(names, entry.Objects...)", "_ = entry"),
+			plant.Replace("internal/store/pack/read.go", "names = append(names, entry.Objects...)", "_ = entry"),
 		},
 		"records are moved to a pack that was never stored": {
-			plant.Replace("internal/worker/repack.go", "return w.Upload(ctx, t.background)", "return ctx.Err()"),
+			plant.Replace("internal/worker/ship/repack.go", "return w.Upload(ctx, objects)", "return ctx.Err()"),
 		},
 		"a checkpoint forgets that records were moved": {
-			plant.Replace("internal/partition/cut.go", "	pack.Move(c.spans, c.changes.moved)\n", ""),
+			plant.Replace("internal/partition/commit.go", "	pack.Move(c.spans, c.changes.moved)\n", ""),
 		},
 		"a new holder forgets that records were moved": {
 			plant.Replace("internal/partition/log.go", "	l := &log{", "for _, e := range stored.Entries { e.Moved = nil }\n l := &log{"),
 		},
 		"the collector forgets that records were moved": {
-			plant.Replace("internal/upkeep/collect.go", "	var needed []mark\n", "for _, e := range log.Entries { e.Moved = nil }\n var needed []mark\n"),
+			plant.Replace("internal/coordinator/upkeep/collect.go", "	var needed []mark\n", "for _, e := range log.Entries { e.Moved = nil }\n var needed []mark\n"),
 		},
 		"a repeated seal deletes its own file": {
-			plant.Replace("internal/ledger/output.go", "reply.Useless = !slices.ContainsFunc(", "reply.Useless = true || !slices.ContainsFunc("),
+			plant.Replace("internal/ledger/rules/output.go", "return !slices.ContainsFunc(t.files", "return true || !slices.ContainsFunc(t.files"),
+		},
+		"a commit drops its spans' entries": {
+			plant.Replace("internal/partition/commit.go", "Entries: span.Entries, ", ""),
+		},
+		"a repacked span keeps the old place of its entries": {
+			plant.Replace("internal/store/pack/read.go", "Entries: c.Entries", "Entries: spans[i].Entries"),
+		},
+		"a volume leaves out one part's rows": {
+			plant.Replace("internal/archive/volume.go", "index.Merge(sources...)", "index.Merge(sources[1:]...)"),
 		},
 		"checksums are not checked": {
-			plant.Replace("internal/pack/read.go", "crc == ref.Crc {", "true {"),
+			plant.Replace("internal/store/pack/read.go", "crc == ref.Crc {", "true {"),
 		},
 		"coordinators answer from a stale mirror": {
-			plant.Replace("internal/ledger/ledger.go", "if err = l.Sync(ctx); err == nil {", "if err == nil {"),
+			plant.Replace("internal/ledger/ledger.go", "error { return l.mirror.Sync(ctx) }", "error { return l.mirror.CheckQuorum() }"),
+		},
+		"the ledger is not compared with the store": {
+			plant.Replace("internal/ledger/witness/open.go", "case len(stored) == 0:", "case true:"),
+		},
+		"progress is shown before the store has witnessed it": {
+			plant.Replace("internal/ledger/rules/witnessed.go", "if witnessed.Head == c.head {", "if true {"),
+		},
+		"a new holder is shown before the last one's pages": {
+			plant.Replace("internal/ledger/rules/crawls.go", "witnessed.last.Token", "c.head.Token"),
+		},
+		"garbage is collected before the store has witnessed why": {
+			plant.Replace("internal/ledger/upkeep.go", "return deposed || s.HasWitnessed(revision)", "return revision >= 0"),
+		},
+		"tokens stay as they were when the coordinators convene": {
+			plant.Replace("internal/ledger/rules/witnessed.go", "next.Token = max(head.Token+1, (epoch-1)*tokensPerEpoch)", ""),
+		},
+		"revisions fall when the coordinators return on old disks": {
+			plant.Replace("internal/ledger/rules/witnessed.go", "revisionsPerEpoch = 1 << 40", "revisionsPerEpoch = 0"),
 		},
 		"leases expire early": {
-			plant.Replace("internal/ledger/reaper.go", "silentFor(lease) >= LeaseTTL", "silentFor(lease) >= LeaseTTL/2"),
+			plant.Replace("internal/ledger/rules/leader.go", "silent >= timing.LeaseTTL", "silent >= timing.LeaseTTL/2"),
 		},
 		"the reaper counts an outage as silence": {
-			plant.Replace("internal/ledger/reaper.go", "if now.Sub(lastPulse) > blindness {", "if false {"),
+			plant.Replace("internal/ledger/term.go", "if now.Sub(lastPulse) > maxPulseGap {", "if false {"),
 		},
 		"retries do not back off": {
-			plant.Replace("internal/worker/wait.go", "pause = min(2*pause, time.Second)", "pause = time.Millisecond"),
+			plant.Replace("internal/sys/wait/retry.go", "Backoff(failures, 20*time.Millisecond, time.Second)", "time.Millisecond"),
 		},
 		"a new gate does not wait to relearn": {
-			plant.Replace("internal/gate/gate.go", "		s.unheard = true\n		g.unheard++\n", "_ = s\n"),
+			plant.Replace("internal/gate/gate.go", "		g.sessions[lease].unheard = true\n	}\n	g.unheard = len(g.sessions)\n", "}\n"),
+		},
+		"a worker that reaches no site keeps its crawls": {
+			plant.Replace("internal/coordinator/health/health.go", "case w.web >= timing.BarAfter:", "case false:"),
+		},
+		"an outage of the web is held against the sites": {
+			plant.Replace("internal/worker/health/web.go", "return w.down.Load()", "return false"),
+		},
+		"dead hosts are taken for a cut": {
+			plant.Replace("internal/worker/health/web.go", "reached.Store(true)", ""),
 		},
 		"a worker that is out of touch keeps its lease": {
-			plant.Replace("internal/ledger/leases.go", "known != nil && known.Dismissed", "false"),
+			plant.Replace("internal/ledger/rules/leases.go", "case known.Dismissed:", "case false:"),
 		},
 	}
 }
 
 func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
 	if err != nil {
 		panic(err)
 	}
-	return value
 }
 
 // Without FAIRSHARE_PLANT=1 this checks only that each bug can still be planted.

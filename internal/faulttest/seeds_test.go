@@ -10,11 +10,13 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 const (
@@ -117,6 +119,29 @@ func TestOutageEvictsNobodyAndEndsWithoutAStorm(t *testing.T) {
 	})
 }
 
+func TestWorkerThatIsStoppedWhileTheLedgerStallsStillHandsOver(t *testing.T) {
+	forSeeds(t, 2, nil, func(r *run, d *dice) {
+		r.sleep(15 * second)
+		r.during("the ledger stalls for longer than a lease", func() {
+			var stall sync.WaitGroup
+			defer stall.Wait()
+			stall.Go(func() { r.endure(6*second, cutLedger(everyone)) })
+			r.sleep(4 * second)
+			for _, worker := range r.workers {
+				r.process(worker).drain()
+			}
+			for _, worker := range r.workers {
+				<-r.process(worker).done
+				r.start(worker)
+			}
+		})
+		r.awaitCrawls()
+		if strings.Contains(r.trace.String(), "could not hand everything over") {
+			r.breach("a worker threw away the pages that it had fetched")
+		}
+	})
+}
+
 // judgeCalls holds workers to maxCalls. A turn at a shared host costs calls to the gate,
 // so each request that the sites saw in the same second excuses two that were answered,
 // among all workers together.
@@ -164,6 +189,22 @@ func TestCollectorSeldomOvertakesASlowLedger(t *testing.T) {
 		tooOld := regexp.MustCompile(`commit rejected.*below the floor`)
 		if n := len(tooOld.FindAllString(r.trace.String(), -1)); n > 2*len(r.users) {
 			r.breach("%d commits were too old", n)
+		}
+	})
+}
+
+func TestGarbageIsCollectedAlthoughTheOtherCoordinatorsDoNotAnswerTheLeader(t *testing.T) {
+	forSeeds(t, seeds(t)/4, nil, func(r *run, _ *dice) {
+		var asked atomic.Bool
+		defer r.impose(dropCalls(func(_, _, method string) bool {
+			collects := method == rpc.Ledger_Collect_FullMethodName
+			asked.CompareAndSwap(false, collects)
+			return collects
+		}, true))()
+		r.awaitCrawls()
+		r.judgeGarbage()
+		if !asked.Load() {
+			r.breach("the leader asked no other coordinator")
 		}
 	})
 }
@@ -297,8 +338,10 @@ func (r *run) judge() {
 	for _, u := range r.users {
 		u.judgeCrawl(log)
 	}
-	r.judgePoliteness(r.users, log, r.calm)
+	r.judgeIndexes()
+	r.judgePoliteness(r.users, r.heads.chargeLostCrawls(r.users, log), r.calm)
 	r.judgeLeaks(r.users)
+	r.heads.judgeDelays(r.calm)
 }
 
 // report must be deferred: synctest panics if a goroutine is left behind.

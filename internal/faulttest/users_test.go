@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"reflect"
+	"net/http"
 	"sync"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
 )
 
 const never = time.Duration(math.MaxInt64 / 2)
@@ -25,6 +27,8 @@ type user struct {
 	site *site
 	spec crawl.Spec
 	plan []wish
+	// judgeMore, unless nil, checks what a scenario of its own promises of the crawl that has ended.
+	judgeMore func(final api.Crawl, saved, failed map[string]bool)
 
 	arrival time.Duration
 	id      string
@@ -83,22 +87,22 @@ func (u *user) drawWish(d *dice) func() {
 	return pick(d, suspend, suspend, suspend, suspend, reweigh, reweigh, u.cancel, u.exclude, func() { u.limit(pages) })
 }
 
-func (u *user) caller() api.Caller { return api.Caller{Tenant: u.name} }
+func (u *user) caller() server.Caller { return server.Caller{Tenant: u.name} }
 
 // try makes one call to any coordinator.
-func try[T any](c *cluster, call func(context.Context, api.Backend) (T, error)) (T, error) {
+func try[T any](c *cluster, call func(context.Context, *server.Server) (T, error)) (T, error) {
 	p := c.process(pick(c.dice, c.coordinators...))
 	ctx, cancel := context.WithTimeout(p.ctx, 45*second)
 	defer cancel()
-	answer, err := call(ctx, p.backend)
+	answer, err := call(ctx, p.api)
 	if p.dead() {
-		err = api.ErrUnavailable
+		err = ledger.ErrUnavailable
 	}
 	return answer, err
 }
 
 // insist repeats a call for as long as the cluster cannot answer it, or until the run ends.
-func insist[T any](c *cluster, call func(context.Context, api.Backend) (T, error)) (T, error) {
+func insist[T any](c *cluster, call func(context.Context, *server.Server) (T, error)) (T, error) {
 	for {
 		answer, err := try(c, call)
 		if isAnswer(err) || !c.sleep(200*ms) {
@@ -109,16 +113,17 @@ func insist[T any](c *cluster, call func(context.Context, api.Backend) (T, error
 
 // isAnswer reports whether the API would send err, or nil, as anything but a 503.
 func isAnswer(err error) bool {
-	return err == nil || errors.Is(err, api.ErrNotFound) || errors.Is(err, api.ErrConflict) || errors.Is(err, api.ErrRefused) ||
-		reflect.TypeOf(err) == reflect.TypeOf(api.Invalid("", ""))
+	return err == nil || server.Status(err) != http.StatusServiceUnavailable
 }
 
 // run returns when the user has done all that they meant to, and the crawl has ended.
 func (u *user) run() {
-	created, err := insist(u.c, func(ctx context.Context, b api.Backend) (api.Crawl, error) {
+	created, err := insist(u.c, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
+		defer b.Confirm(ctx)
 		return b.CreateCrawl(ctx, u.caller(), u.spec, "key")
 	})
-	if u.id = created.ID; err != nil {
+	u.locked(func() { u.id = created.ID })
+	if err != nil {
 		u.c.breach("%s cannot submit a crawl: %v", u.name, err)
 		return
 	}
@@ -148,12 +153,18 @@ func (u *user) locked(f func()) {
 	f()
 }
 
+// crawlID is empty until the crawl has been submitted.
+func (u *user) crawlID() (id string) {
+	u.locked(func() { id = u.id })
+	return id
+}
+
 func (u *user) hasEnded() (ended bool) {
 	u.locked(func() { ended = u.ended < never })
 	return ended
 }
 
-func (u *user) status(ctx context.Context, b api.Backend) (api.Crawl, error) {
+func (u *user) status(ctx context.Context, b *server.Server) (api.Crawl, error) {
 	return b.Crawl(ctx, u.caller(), u.id)
 }
 
@@ -162,7 +173,7 @@ func (u *user) poll() {
 	u.locked(func() { before = u.seen })
 	call := u.c.history.tick()
 	got, err := try(u.c, u.status)
-	if errors.Is(err, api.ErrNotFound) {
+	if errors.Is(err, ledger.ErrNotFound) {
 		u.c.breach("%s has vanished", u.id)
 	}
 	if err != nil {
@@ -191,7 +202,7 @@ func (u *user) poll() {
 
 func (u *user) pollPartition() {
 	call := u.c.history.tick()
-	partitions, err := try(u.c, func(ctx context.Context, b api.Backend) ([]api.Partition, error) {
+	partitions, err := try(u.c, func(ctx context.Context, b *server.Server) ([]api.Partition, error) {
 		return b.Partitions(ctx, u.caller(), u.id)
 	})
 	if err == nil {
@@ -203,7 +214,7 @@ func (u *user) pollPartition() {
 func (u *user) download() error {
 	var after crawl.Progress
 	u.locked(func() { after = u.seen })
-	data, err := try(u.c, func(ctx context.Context, b api.Backend) ([]byte, error) {
+	data, err := try(u.c, func(ctx context.Context, b *server.Server) ([]byte, error) {
 		archive, err := b.OpenArchive(ctx, u.caller(), u.id)
 		if err != nil {
 			return nil, err
@@ -226,30 +237,33 @@ func (u *user) download() error {
 }
 
 // change reports whether the crawl was changed. It is not if it has ended.
-func (u *user) change(what string, do func(api.Backend, context.Context, api.Caller, string) (api.Crawl, error)) bool {
-	got, err := insist(u.c, func(ctx context.Context, b api.Backend) (api.Crawl, error) { return do(b, ctx, u.caller(), u.id) })
+func (u *user) change(what string, do func(*server.Server, context.Context, server.Caller, string) (api.Crawl, error)) bool {
+	got, err := insist(u.c, func(ctx context.Context, b *server.Server) (api.Crawl, error) {
+		defer b.Confirm(ctx)
+		return do(b, ctx, u.caller(), u.id)
+	})
 	u.c.log.Info(what, "crawl", u.id, "state", got.State, "error", err)
 	return err == nil
 }
 
 func (u *user) suspend(rest time.Duration) {
-	if u.change("suspend", api.Backend.SuspendCrawl) {
+	if u.change("suspend", (*server.Server).SuspendCrawl) {
 		from := u.c.now()
 		u.c.sleep(rest)
 		u.locked(func() { u.quiet = append(u.quiet, interval{from, u.c.now()}) })
-		u.change("resume", api.Backend.ResumeCrawl)
+		u.change("resume", (*server.Server).ResumeCrawl)
 	}
 }
 
 func (u *user) cancel() {
 	u.locked(func() { u.cancelled = true })
-	if u.change("cancel", api.Backend.CancelCrawl) {
+	if u.change("cancel", (*server.Server).CancelCrawl) {
 		u.locked(func() { u.quiet = append(u.quiet, interval{u.c.now(), never}) })
 	}
 }
 
 func (u *user) patch(edit func(*crawl.Spec)) {
-	u.change("patch", func(b api.Backend, ctx context.Context, caller api.Caller, id string) (api.Crawl, error) {
+	u.change("patch", func(b *server.Server, ctx context.Context, caller server.Caller, id string) (api.Crawl, error) {
 		return b.UpdateCrawl(ctx, caller, id, func(s *crawl.Spec) error { edit(s); return nil })
 	})
 }

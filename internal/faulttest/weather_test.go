@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
-	"github.com/harborlight/fairshare/internal/rpc/rpctest"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
 )
 
 // A condition is a fault while it lasts. Each of its functions may be nil, and
@@ -24,11 +24,13 @@ type condition struct {
 	store  func(node string, op storetest.Op, f *storetest.Fault)
 	garble func(node string) bool // a read of the store
 	ledger func(node string, f *ledgertest.Faults)
+	route  func(node string) route // to all sites
 	// step is told of each call that a process is about to make, and may kill it.
 	// It then says whether the call got out first.
 	step func(p *process, step string) (sent bool)
 
-	lifted func()
+	lifted   func()
+	convened func(group uint64) // the ledger has a new raft group
 }
 
 // The steps that are not methods of a node.
@@ -113,22 +115,22 @@ func (c *cluster) callFault(call rpctest.Call) rpctest.Fault {
 
 // trippingKV lets a coordinator die just before or after a transaction.
 type trippingKV struct {
-	ledger.KV
+	kv.KV
 	c *cluster
 	p *process
 }
 
-func (kv trippingKV) Apply(ctx context.Context, batch []ledger.Txn) ([]bool, int64, error) {
-	sent, alive := kv.c.step(kv.p, stepTransaction)
+func (t trippingKV) Apply(ctx context.Context, batch []kv.Txn) ([]bool, int64, error) {
+	sent, alive := t.c.step(t.p, stepTransaction)
 	if alive {
-		held, revision, err := kv.KV.Apply(ctx, batch)
+		held, revision, err := t.KV.Apply(ctx, batch)
 		if err != nil {
-			kv.p.doubted.Store(kv.c.history.tick())
+			t.p.doubted.Store(t.c.history.tick())
 		}
 		return held, revision, err
 	}
 	if sent {
-		_, _, _ = kv.KV.Apply(kv.c.ctx, batch) // nobody is left to hear the answer
+		_, _, _ = t.KV.Apply(t.c.ctx, batch) // nobody is left to hear the answer
 	}
 	return nil, 0, ledgertest.ErrInjected
 }

@@ -28,6 +28,8 @@ type site struct {
 	crawlDelay          time.Duration
 	retryAfter          time.Duration
 	large               int // a page, or -1
+	outages             []siteOutage
+	scripted            bool // its pages name their URLs only in scripts: see renders_test.go
 }
 
 // What a page is. Those that cannot be fetched are leaves.
@@ -81,7 +83,8 @@ type request struct {
 	host, url  string
 	page       int // -1 for robots.txt
 	start, end time.Duration
-	refused    bool // with Retry-After
+	refused    bool        // with Retry-After
+	outage     *siteOutage // that it met, if any
 	answered   bool
 }
 
@@ -91,6 +94,8 @@ func (r *request) response() []byte {
 	s, status, header := r.site, 200, "Content-Type: text/html\r\n"
 	var body bytes.Buffer
 	switch {
+	case r.outage != nil:
+		status = r.outage.status
 	case r.page < 0:
 		header = "Content-Type: text/plain\r\n"
 		fmt.Fprintf(&body, "User-agent: *\nDisallow: /private\nCrawl-delay: %g\n", s.crawlDelay.Seconds())
@@ -106,6 +111,10 @@ func (r *request) response() []byte {
 				fmt.Fprintf(&body, "<a href=%q>%d</a>\n", s.url(n), n)
 			}
 		}
+	}
+	if s.scripted && r.page >= 0 && status == 200 && len(s.children(r.page)) > 0 {
+		body.Reset()
+		fmt.Fprintf(&body, "<script>show(%d, %d)</script>", s.index, r.page)
 	}
 	if r.page >= 0 && r.page == s.large && status == 200 {
 		header = "Content-Type: application/octet-stream\r\n"
@@ -146,8 +155,12 @@ func newWeb(c *cluster, d *dice) *web {
 	return w
 }
 
-func (w *web) dial(from *process, address string) (net.Conn, error) {
-	if strings.HasPrefix(address, "dead.") || from.dead() {
+func (w *web) dial(ctx context.Context, from *process, address string) (net.Conn, error) {
+	route := w.c.routeFrom(from.node)
+	if route == dropping {
+		<-ctx.Done()
+	}
+	if strings.HasPrefix(address, "dead.") || from.dead() || route != open {
 		return nil, errors.New("connection refused")
 	}
 	client, server := net.Pipe()
@@ -167,10 +180,20 @@ func (w *web) serve(from *process, conn net.Conn, in *bufio.Reader) bool {
 	if err != nil {
 		return false
 	}
+	if route := w.c.routeFrom(from.node); route != open {
+		if route == dropping {
+			_, _ = in.ReadByte() // until the crawler hangs up
+		}
+		return false
+	}
 	r := w.begin(asked)
 	// Reading notices at once if the crawler hangs up. Setting a deadline fails only if it has.
-	_ = conn.SetReadDeadline(time.Now().Add(w.c.dice.between(r.site.latency/2, r.site.latency*3/2)))
-	if _, err = in.ReadByte(); errors.Is(err, os.ErrDeadlineExceeded) {
+	latency := w.c.dice.between(r.site.latency/2, r.site.latency*3/2)
+	if r.outage != nil && r.outage.status == hangs {
+		latency = r.outage.to - r.start
+	}
+	_ = conn.SetReadDeadline(time.Now().Add(latency))
+	if _, err = in.ReadByte(); errors.Is(err, os.ErrDeadlineExceeded) && (r.outage == nil || r.outage.responds()) {
 		_ = conn.SetReadDeadline(time.Time{})
 		if r.refused && w.refusing != nil {
 			w.refusing(from, r)
@@ -196,7 +219,8 @@ func (w *web) begin(asked *http.Request) *request {
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if r.page >= 0 && r.site.kind(r.page) == busy && !w.refused[r.crawl+r.url] {
+	r.outage = r.site.outageAt(w.c.now())
+	if r.outage == nil && r.page >= 0 && r.site.kind(r.page) == busy && !w.refused[r.crawl+r.url] {
 		r.refused, w.refused[r.crawl+r.url] = true, true
 	}
 	r.serial, r.start = len(w.log), w.c.now()

@@ -10,11 +10,11 @@ import (
 )
 
 const (
-	// maxTick is the longest that Tick lets its caller sleep, so that a timer set
-	// meanwhile needs no wake-up of its own.
-	maxTick = 100 * time.Millisecond
-	// retryAfter is the pause after a gate has declined a request.
-	retryAfter = 20 * time.Millisecond
+	// maxTick is the longest that Tick lets its caller sleep, so that a timer set meanwhile needs no wake-up
+	// of its own. Shorter timers than linger follow from a call to the gate, or from a ticket whose timer is shorter still.
+	maxTick = linger / 3
+	// declinedPause is the pause after a gate has declined a request.
+	declinedPause = 20 * time.Millisecond
 )
 
 // An Agent speaks to the gate for the tables of one lease. It and its tables
@@ -27,6 +27,7 @@ type Agent struct {
 	clock     clock
 	tables    map[int64]*Table // closed ones stay until their rests are over
 	lastTable int64
+	idle      map[string]*int // by tenant: see maxIdle
 	timers    queue[entry]
 	outbox    outbox[entry]
 
@@ -45,7 +46,7 @@ type Agent struct {
 // NewAgent returns the agent of a lease. It calls notify when it has something
 // to tell the gate; notify must not block or call back.
 func NewAgent(lease string, notify func()) *Agent {
-	return &Agent{lease: lease, notify: notify, tables: map[int64]*Table{}, retryAt: never}
+	return &Agent{lease: lease, notify: notify, tables: map[int64]*Table{}, idle: map[string]*int{}, retryAt: never}
 }
 
 // Open returns a table for a crawl held under token. The table calls wake when
@@ -56,7 +57,7 @@ func (a *Agent) Open(crawl string, token int64, p Policy, wake func()) *Table {
 	a.lastTable++
 	t := &Table{
 		agent: a, id: a.lastTable, crawl: crawl, token: token, wake: wake,
-		weight: max(p.Weight, 1), limits: newLimits(p.Connections, p.Delay),
+		idle: new(0), weight: max(p.Weight, 1), limits: newLimits(p.Connections, p.Delay),
 		entries: map[string]*entry{}, active: map[*entry]struct{}{},
 	}
 	a.tables[t.id] = t
@@ -104,7 +105,7 @@ func (a *Agent) Deliver(now time.Time, reply *wire.GateReply) {
 		a.notify()
 		return
 	case reply.Epoch < a.epoch || reply.Sequence != a.sequence || a.answered == a.sequence:
-		a.retryAt = at + retryAfter
+		a.retryAt = at + declinedPause
 		return
 	}
 	a.answered, a.complete = a.sequence, a.untold == 0
@@ -182,7 +183,7 @@ func (a *Agent) retell(e *entry) {
 	}
 }
 
-// follow turns to a newer gate, which must hear of every entry. Charters and
+// follow turns to a newer gate, which must hear of every entry. Exclusive grants and
 // tickets stay valid: that gate grants none of their hosts until it knows of them.
 func (a *Agent) follow(epoch int64) {
 	if epoch <= a.epoch {

@@ -1,8 +1,11 @@
 package gate
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -29,6 +32,71 @@ func (s *sim) audit() error {
 			return fmt.Errorf("%s: %w", host, err)
 		}
 	}
+	return s.auditAddresses()
+}
+
+// A mostWidth follows the most connections that a server can have been widened to. The log does
+// not show when one was added, so it rises whenever one could have been.
+type mostWidth struct {
+	connections int
+	rose, held  time.Duration
+	troubles    []time.Duration // yet to take effect
+}
+
+func (w *mostWidth) at(now time.Duration, least, ceiling int) int {
+	for ; len(w.troubles) > 0 && w.troubles[0]+noticeSlack <= now; w.troubles = w.troubles[1:] {
+		if w.troubles[0] >= w.held {
+			w.connections, w.held = (w.connections+1)/2, w.troubles[0]+30*second
+		}
+	}
+	w.rose = max(w.rose, w.held-second)
+	seconds := max(now-w.rose, 0) / second
+	w.rose += seconds * second
+	w.connections = max(least, min(w.connections+int(seconds), ceiling))
+	return w.connections
+}
+
+// earned is how many connections a host has earned by what it had served before a time.
+// In these tests an embedder's registered domain is its last two labels.
+func (s *sim) earned(log []*request, crawls map[string]*simCrawl) func(now time.Duration) int {
+	first := map[string]time.Duration{}
+	for _, r := range log {
+		if labels := strings.Split(crawls[r.crawl].embedder, "."); len(labels) > 1 && !r.robots && !r.overloaded {
+			domain := strings.Join(labels[len(labels)-2:], ".")
+			first[domain] = min(cmp.Or(first[domain], r.end), r.end)
+		}
+	}
+	times := slices.Sorted(maps.Values(first))
+	return func(now time.Duration) int {
+		if policy := s.sites[log[0].host].policy; policy.Widen {
+			return policy.Connections
+		}
+		if domains, _ := slices.BinarySearch(times, now); domains >= 8 {
+			return min(domains/2, cmp.Or(s.maxWidth, 512))
+		}
+		return 0
+	}
+}
+
+// auditAddresses holds the hosts on an address to 8 connections and one more each second, or
+// to what one crawl asks for. A rest counts for the shortest delay of any crawl, up to a second.
+func (s *sim) auditAddresses() error {
+	least, rest := 8, second
+	for _, c := range s.crawls {
+		least, rest = max(least, c.Connections), min(rest, c.Delay)
+	}
+	recent, began := map[string][]*request{}, map[string]time.Duration{}
+	for _, r := range s.log {
+		address := s.sites[r.host].address
+		if address == "" {
+			continue
+		}
+		began[address] = cmp.Or(began[address], r.start)
+		recent[address] = append(slices.DeleteFunc(recent[address], func(p *request) bool { return p.end+rest <= r.start }), r)
+		if allowed := min(least+int((r.start-began[address])/second), max(least, cmp.Or(s.maxWidth, 512))); len(recent[address]) > allowed {
+			return fmt.Errorf("%s: %s at %v made %d connections of %d", address, r.crawl, r.start, len(recent[address]), allowed)
+		}
+	}
 	return nil
 }
 
@@ -47,6 +115,7 @@ func (s *sim) auditHost(host string, log []*request) error {
 		}
 	}
 	var recent, notices []*request
+	earned, width := s.earned(log, crawls), mostWidth{}
 	for _, r := range log {
 		recent = slices.DeleteFunc(recent, func(p *request) bool { return p.end+lookBack < r.start })
 		occupied := func(what string, allowed int, rest func(*request) (time.Duration, bool)) error {
@@ -68,6 +137,15 @@ func (s *sim) auditHost(host string, log []*request) error {
 			if c.arrived <= r.start && r.start <= wantsUntil[c.name] {
 				connections, delay = max(connections, c.Connections), min(delay, c.Delay)
 			}
+		}
+		if ceiling := earned(r.start); ceiling > 0 {
+			// One more may seem to be in use, since a connection is added and used at different moments.
+			connections = max(connections, min(width.at(r.start, connections, ceiling)+1, ceiling))
+		} else {
+			width.connections, width.rose = connections, r.start
+		}
+		if r.overloaded && s.undisturbed(r.end, r.end+noticeSlack) {
+			width.troubles = append(width.troubles, r.end)
 		}
 		errs := []error{
 			occupied("its own limits", own.Connections, func(p *request) (time.Duration, bool) { return own.Delay, p.crawl == r.crawl }),

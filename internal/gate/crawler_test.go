@@ -2,8 +2,11 @@ package gate
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
@@ -19,6 +22,35 @@ type site struct {
 	retryAfter time.Duration
 	refuses    float64 // the part of its answers that carry retryAfter
 	policy     HostPolicy
+	address    string  // none if it is exempt
+	server     *server // nil if it bears any load
+	noise      float64 // the standard deviation of the logarithm of its latency, beyond that quarter
+	forbids    bool    // its robots.txt forbids everything
+}
+
+// A server works on one request for each core, and the rest queue. Beyond its limit of
+// requests a second, if it has one, it answers 429.
+type server struct {
+	cores  []time.Duration // when each is free
+	limit  int             // of requests a second; negative if it refuses all
+	starts []time.Duration // of the requests that it took in the last second
+}
+
+func (v *server) answer(now, work time.Duration) (latency time.Duration, overloaded bool) {
+	if v == nil {
+		return work, false
+	}
+	v.starts = slices.DeleteFunc(v.starts, func(start time.Duration) bool { return start+second <= now })
+	if v.limit != 0 && len(v.starts) >= v.limit {
+		return work, true
+	}
+	v.starts = append(v.starts, now)
+	if len(v.cores) == 0 {
+		return work, false
+	}
+	i := slices.Index(v.cores, slices.Min(v.cores))
+	v.cores[i] = max(v.cores[i], now) + work
+	return v.cores[i] - now, false
 }
 
 // A request is one line of the sites' log.
@@ -27,6 +59,8 @@ type request struct {
 	start, end  time.Duration
 	crawlDelay  time.Duration
 	retryAfter  time.Duration
+	robots      bool
+	overloaded  bool
 }
 
 type simCrawl struct {
@@ -35,6 +69,14 @@ type simCrawl struct {
 	pages  int  // at each host
 	chain  bool // each page reveals only the next
 	seeded bool // the page after robots.txt reveals all the others
+	// embedder is the host whose pages embed all that it fetches, if any. Such a crawl does
+	// not count robots.txt among its pages.
+	embedder string
+
+	owner *wire.Owner
+	hangs time.Duration // each of its requests takes this much longer
+	// banned is the Retry-After that each of its requests gets, if any.
+	banned time.Duration
 
 	throttled bool // it wants its hosts but takes no turn
 	starved   bool // it takes turns but gets no slot
@@ -42,6 +84,7 @@ type simCrawl struct {
 	name    string
 	arrived time.Duration
 	fetched map[string]int
+	cuts    map[string]int // of the next page at each host
 	token   int64
 	holding *holding
 }
@@ -82,6 +125,7 @@ func (s *sim) addSite(name string, site site) {
 // add starts a crawl, on each worker in turn.
 func (s *sim) add(c simCrawl) *simCrawl {
 	c.name, c.arrived, c.fetched = fmt.Sprint("crawl", len(s.crawls)), s.now, map[string]int{}
+	c.cuts = map[string]int{}
 	s.hold(&c, s.workers[len(s.crawls)%len(s.workers)])
 	s.crawls = append(s.crawls, &c)
 	return &c
@@ -91,6 +135,7 @@ func (s *sim) hold(c *simCrawl, w *worker) {
 	c.token++
 	h := &holding{sim: s, crawl: c, worker: w, onTurns: map[string]int{}, crawlDelay: map[string]time.Duration{}}
 	h.table = w.agent.Open(c.name, c.token, c.Policy, func() { s.set(&h.alarm, 0, h.pump) })
+	h.table.SetOwner(c.owner)
 	c.holding, w.held = h, append(w.held, h)
 	for _, host := range c.hosts {
 		h.announce(host)
@@ -150,6 +195,10 @@ func (h *holding) begin(turn *Turn) {
 	v := &visit{turn: turn, remote: h.chance(h.remote)}
 	h.visits = append(h.visits, v)
 	h.onTurns[turn.Host] += turn.Requests
+	h.table.Prolong(turn, h.crawl.cuts[turn.Host])
+	if !h.prepare(v) {
+		return
+	}
 	var wait time.Duration
 	if v.remote {
 		wait = h.between(0, 700*ms)
@@ -164,8 +213,57 @@ func (h *holding) begin(turn *Turn) {
 	}
 }
 
+// prepare does what comes before a turn's first request, and reports whether there is one.
+func (h *holding) prepare(v *visit) bool {
+	host := v.turn.Host
+	site := h.sites[host]
+	if v.turn.Locate && site.address != "" {
+		h.after(h.between(0, 20*ms), func() {
+			if !v.over && !h.stopped() {
+				h.table.Located(h.time(), host, site.address)
+				h.end(v)
+			}
+		})
+		return false
+	}
+	if h.crawl.embedder == "" {
+		return true
+	}
+	_, read := h.crawlDelay[host]
+	if !read && h.table.OthersRobots(h.time(), host, host) != nil {
+		h.crawlDelay[host], read = site.crawlDelay, true
+	}
+	if read && site.forbids {
+		h.crawl.fetched[host] = h.crawl.pages
+		h.table.Embedded(h.time(), host, h.crawl.embedder, false)
+		h.end(v)
+	}
+	return !v.over
+}
+
+// answered tells the table what a partition would of a response.
+func (h *holding) answered(r *request) {
+	if r.overloaded || !r.robots {
+		h.table.Answered(h.time(), r.host, r.end-r.start, r.overloaded)
+	}
+	switch {
+	case r.overloaded:
+	case h.crawl.embedder == "":
+		h.crawl.fetched[r.host]++
+	case r.robots:
+		h.table.OfferRobots(h.time(), r.host, &wire.RobotsRules{Origin: r.host, ExpiresUnix: h.time().Add(24 * time.Hour).Unix()})
+	default:
+		h.crawl.fetched[r.host]++
+		h.table.Embedded(h.time(), r.host, h.crawl.embedder, true)
+	}
+}
+
 func (h *holding) recall(v *visit) {
 	stop := func() {
+		if v.turn.Cut && v.open != nil && !h.stopped() {
+			v.open.end, v.open, v.lastEnd = h.now, nil, h.time()
+			h.crawl.cuts[v.turn.Host]++
+		}
 		if v.recalled = true; v.open == nil {
 			h.end(v)
 		}
@@ -183,25 +281,32 @@ func (h *holding) fetch(v *visit) {
 	}
 	host := v.turn.Host
 	site := h.sites[host]
-	latency := h.between(site.latency*3/4, site.latency*5/4)
-	r := &request{host: host, crawl: h.crawl.name, start: h.now, end: h.now + latency}
+	work := h.between(site.latency*3/4, site.latency*5/4)
+	if site.noise > 0 {
+		work = scale(work, math.Exp(site.noise*(h.rng.NormFloat64()-site.noise/2)))
+	}
+	latency, overloaded := site.server.answer(h.now, work)
+	latency += h.crawl.hangs
+	_, read := h.crawlDelay[host]
+	r := &request{host: host, crawl: h.crawl.name, start: h.now, end: h.now + latency, robots: !read, overloaded: overloaded}
 	v.open, h.log = r, append(h.log, r)
 	h.after(latency, func() {
-		if h.stopped() {
+		if h.stopped() || v.open != r {
 			return
 		}
 		v.open, v.lastEnd = nil, h.time()
+		delete(h.crawl.cuts, host)
 		v.made++
 		h.onTurns[host]--
-		h.crawl.fetched[host]++
+		h.answered(r)
 		h.table.Observe(h.time(), host, latency)
-		if _, read := h.crawlDelay[host]; !read {
+		if _, read := h.crawlDelay[host]; !read && !overloaded {
 			r.crawlDelay, h.crawlDelay[host] = site.crawlDelay, site.crawlDelay
 			h.table.SetCrawlDelay(h.time(), host, site.crawlDelay)
 		}
-		if h.chance(site.refuses) {
-			r.retryAfter, v.recalled = site.retryAfter, true
-			h.table.Embargo(h.time(), host, h.time().Add(site.retryAfter))
+		if h.chance(site.refuses) || h.crawl.banned > 0 {
+			r.retryAfter, v.recalled = max(site.retryAfter, h.crawl.banned), true
+			h.table.RetryAfter(h.time(), host, h.time().Add(r.retryAfter))
 		}
 		if v.recalled || v.made == v.turn.Requests {
 			h.end(v)

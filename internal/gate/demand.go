@@ -47,10 +47,10 @@ func (e *entry) hung(at instant) time.Duration {
 }
 
 func (e *entry) demandAt(at instant, latency time.Duration) microslots {
-	l, urls := e.limits(), e.urls
-	if e.embargo > at {
+	if e.retryAt > at {
 		return 0
 	}
+	l, urls := e.limits(), e.urls
 	for _, turn := range e.turns {
 		urls += turn.urls
 	}

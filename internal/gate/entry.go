@@ -7,33 +7,11 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-const (
-	// linger is how long a claim outlasts its last URL, in case more turn up.
-	linger = 3 * time.Second
-	// charterTurn is the length that a turn at a chartered host aims for.
-	charterTurn = 3 * time.Second
-	// maxSharedTurn is the most that a turn on a ticket aims for.
-	maxSharedTurn = time.Second
-	// Nor does it aim for more than its crawl's part of the host over maxRound. The
-	// edge of a five-minute window can cost a crawl a whole turn.
-	maxRound = 10 * time.Second
-	// maxRequests bounds the requests of any turn.
-	maxRequests = 32
-	// ticketPatience is how long a ticket that is due waits for a call of Next.
-	ticketPatience = 100 * time.Millisecond
-	// turnPatience is how long a turn on a ticket may go on starting requests. It
-	// doubles, up to maxStrikes times, whenever a turn gets no slot within it, so
-	// that a crawl with a tiny share still gets its turn in the end.
-	turnPatience = 500 * time.Millisecond
-	maxStrikes   = 3
-	// briskDelay is the longest delay beside which the wait for a slot matters.
-	briskDelay = 2 * time.Second
-	// penalty is how many times longer than it kept a host idle a table then stays away.
-	penalty = 4
-)
+// linger is how long a claim outlasts its last URL, in case more turn up.
+const linger = 3 * time.Second
 
-// An entry is a table's side of its claim on one host. Every change to it ends
-// in settle, which derives the rest.
+// An entry is a table's side of its claim on one host. Every change to it must end in
+// settle, which works out its queue, its timer and its demand from the other fields.
 type entry struct {
 	table *Table
 	host  string
@@ -41,41 +19,32 @@ type entry struct {
 	timer place[entry]
 
 	urls    int
-	since   instant // when it last began a turn, or to have URLs, or to be idle
+	since   instant // when it last began a turn, began to have URLs, or fell idle
 	turns   []*Turn
 	ends    ends
 	latency time.Duration // zero before the first response
 	demand  microslots
 
-	crawlDelay time.Duration
-	ownEmbargo instant // from a Retry-After that its own crawl got
-	embargo    instant // the same, or from another crawl's
-	cap        limits
-	notBefore  instant  // the rests that came with the charter
-	shared     *sharing // nil unless the gate has rotated the host
+	crawlDelay   time.Duration
+	ownRetryAt   instant // from a Retry-After that its own crawl got
+	retryAt      instant // the same, or from another crawl's
+	cap          limits
+	notBefore    instant       // when the rests of the users before its exclusive grant are over
+	shared       *ticketing    // nil unless the gate gives the host out by tickets
+	address      string        // of the host, once it is known and unless it is exempt
+	firstByte    time.Duration // of the latest answer, until it is reported
+	lookedUpAt   instant
+	overloadedAt instant
+	embedded     *embedded // nil unless the host serves embeds to other sites
 
-	chartered bool
+	exclusive bool
+	located   bool // the gate counts the host at its address
 	idle      bool // it has neither URLs nor turns
-	inLine    bool // see Table.InLine
 	gone      bool // it is to be forgotten once the gate knows
 	untold    bool // see Agent.untold
 	posted    urgency
+	idleCost  uint8 // what it counts towards maxIdle
 	toldWant  uint8 // what the gate takes want to be
-}
-
-// sharing is what an entry needs only at a host that other crawls want too.
-type sharing struct {
-	limits   limits // of all crawls together
-	weight   int    // likewise
-	tickets  []instant
-	used     time.Duration
-	slotWait time.Duration // by how much its turns have lately outlasted their requests and rests
-
-	// A table that wastes a ticket stops asking for more until Next shows, no
-	// sooner than awayUntil, that the crawl could use one.
-	away      bool
-	awayUntil instant
-	strikes   int
 }
 
 func (e *entry) limits() limits {
@@ -84,19 +53,11 @@ func (e *entry) limits() limits {
 
 // free is when the crawl's own politeness allows another turn.
 func (e *entry) free() instant {
-	return max(e.ends.free(e.limits(), len(e.turns)), e.embargo)
+	return max(e.ends.free(e.limits(), len(e.turns)), e.retryAt)
 }
 
-func (e *entry) warm(at instant) bool { return e.ends.latest()+warmFor > at }
-
-func (e *entry) tickets() []instant {
-	if e.shared == nil {
-		return nil
-	}
-	return e.shared.tickets
-}
-
-func (e *entry) away() bool { return e.shared != nil && e.shared.away }
+// warm reports whether the worker is likely to have a connection to the host, or its name in the cache.
+func (e *entry) warm(at instant) bool { return max(e.ends.latest(), e.lookedUpAt)+warmFor > at }
 
 // want is how many more tickets the entry could use.
 func (e *entry) want() int {
@@ -117,51 +78,33 @@ func (e *entry) urgency() urgency {
 // gate what it needs to know.
 func (e *entry) settle(at instant) {
 	t := e.table
-	timer := min(e.expireTickets(at), e.expireTurns(at), e.expire(at))
-	if e.embargo > at {
-		timer = min(timer, e.embargo)
+	timer := min(e.expireTickets(at), e.expireTurns(at), e.reportOverstays(at), e.expire(at))
+	if e.retryAt > at {
+		timer = min(timer, e.retryAt)
 	}
 	t.agent.timers.put(&e.timer, timer)
 
-	if e.chartered && t.closed {
-		e.chartered = false
+	if e.exclusive && t.closed {
+		e.exclusive = false
 		t.agent.post(e)
 	}
-	if want, told := e.want(), int(e.toldWant); !e.chartered && (want > told || want == 0 && told > 0) {
+	if want, told := e.want(), int(e.toldWant); !e.exclusive && (want > told || want == 0 && told > 0) {
 		t.agent.post(e)
 	}
 
 	demand := e.demandAt(at, e.estimate())
 	t.demand += demand - e.demand
 	e.demand = demand
-	e.noteInLine(at)
 	e.enqueue(at)
 }
 
-func (e *entry) noteInLine(at instant) {
-	t := e.table
-	// One that is idle may only be parsing its last page.
-	inLine := !e.chartered && !e.gone && !t.closed && e.embargo <= at && e.limits().delay <= briskDelay
-	if inLine == e.inLine {
-		return
-	}
-	before := t.inLine > 0
-	if e.inLine = inLine; inLine {
-		t.inLine++
-	} else {
-		t.inLine--
-	}
-	if before != (t.inLine > 0) {
-		t.wake()
-	}
-}
-
+// enqueue puts the entry in the queue from which Next will take it, under the time when it may.
 func (e *entry) enqueue(at instant) {
 	t := e.table
 	q, key := &t.cold, never
 	switch {
-	case e.urls == 0:
-	case e.chartered:
+	case e.urls == 0, e.address != "" && !e.located:
+	case e.exclusive:
 		key = max(e.free(), e.notBefore, e.since)
 		if e.warm(max(key, at)) {
 			q = &t.warm
@@ -183,19 +126,22 @@ func (e *entry) enqueue(at instant) {
 func (e *entry) expire(at instant) instant {
 	t := e.table
 	if idle := e.urls == 0 && len(e.turns) == 0; idle != e.idle {
-		if e.idle = idle; idle {
+		e.idle = idle
+		if idle {
 			e.since = at
-			t.idle++
-		} else {
-			t.idle--
 		}
 	}
-	over := never
+	over, cost := never, uint8(0)
 	if e.idle {
-		over = max(e.since+linger, e.ends.latest()+e.limits().delay, e.ownEmbargo)
+		over, cost = max(e.since+linger, e.ends.latest()+e.limits().delay, e.ownRetryAt), 1
 	}
+	if e.idle && over > at+maxLostRest {
+		cost = longRestCost
+	}
+	*t.idle += int(cost) - int(e.idleCost)
+	e.idleCost = cost
 	if gone := over <= at; gone != e.gone {
-		e.gone, e.chartered = gone, false
+		e.gone, e.exclusive = gone, false
 		t.agent.post(e)
 	}
 	if e.gone {
@@ -204,166 +150,19 @@ func (e *entry) expire(at instant) instant {
 	return over
 }
 
-// expireTickets returns the tickets that the table cannot use or has not used in
-// time. It returns when to look again.
-func (e *entry) expireTickets(at instant) instant {
-	if len(e.tickets()) == 0 {
-		return never
-	}
-	s := e.shared
-	keep := min(len(s.tickets), e.urls)
-	if s.tickets[0]+ticketPatience <= at {
-		keep = 0
-		s.used += ticketPatience
-		s.away, s.awayUntil = true, at
-	}
-	if keep < len(s.tickets) {
-		s.tickets = s.tickets[:keep]
-		e.table.agent.post(e)
-	}
-	if keep == 0 {
-		return never
-	}
-	return s.tickets[0] + ticketPatience
-}
-
-// expireTurns recalls the turns that keep a shared host for too long. It returns
-// when to look again.
-func (e *entry) expireTurns(at instant) instant {
-	next := never
-	for _, turn := range e.turns {
-		if turn.overdue <= at {
-			e.recall(turn)
-		} else {
-			next = min(next, turn.overdue)
-		}
-	}
-	return next
-}
-
-func (e *entry) recall(turn *Turn) {
-	if !turn.recalled {
-		turn.recalled = true
-		e.table.recalled = append(e.table.recalled, turn)
-		e.table.wake()
-	}
-}
-
-// stop recalls every turn and drops every ticket. The caller tells the gate.
-func (e *entry) stop() {
-	for _, turn := range e.turns {
-		e.recall(turn)
-	}
-	if e.shared != nil {
-		e.shared.tickets = nil
-	}
-}
-
-// begin starts a turn for an entry at the head of its queue. It returns nil if
-// the entry has to ask for a ticket first.
-func (e *entry) begin(at instant) *Turn {
-	defer e.settle(at)
-	if !e.chartered && len(e.tickets()) == 0 {
-		e.shared.away = false
-		return nil
-	}
-	l := e.limits()
-	turn := &Turn{Host: e.host, Delay: l.delay, entry: e, begin: at, overdue: never}
-	length := charterTurn
-	if !e.chartered {
-		s := e.shared
-		s.tickets = s.tickets[1:]
-		turn.overdue = turn.begin + turnPatience<<s.strikes
-		// Resting within a turn would idle a host that others could use sooner.
-		if length = 0; l.delay <= s.limits.delay {
-			length = e.sharedTurn(l)
-			turn.overdue += max(length-quantum, 0)
-			if l.delay < lead { // the doorbell and the call have no rest to hide in
-				length = max(length, quantum)
-			}
-		}
-	}
-	turn.urls = e.requests(length, l)
-	turn.Requests = turn.urls
-	e.urls -= turn.urls
-	e.since = at
-	e.turns = append(e.turns, turn)
-	e.table.active[e] = struct{}{}
-	return turn
-}
-
-// sharedTurn is the length that a turn on a ticket aims for. The wait for a slot, and the
-// round trip that passes the host on, idle the host, so they must be a small part of it.
-func (e *entry) sharedTurn(l limits) time.Duration {
-	s := e.shared
-	length := min(20*(s.slotWait+e.table.agent.roundTrip), maxSharedTurn)
-	// A crawl that has hardly begun, and may well finish, has no window to think of. If a
-	// queue shortened its turns too, the host would lose most time when it has least.
-	if s.used < maxSharedTurn && time.Duration(e.urls)*(e.estimate()+l.delay) <= length {
-		return length
-	}
-	return min(length, maxRound*time.Duration(e.table.weight)/time.Duration(max(s.weight, 1)))
-}
-
-// requests is how many fill a turn of the given length, while leaving URLs for
-// the host's other connections.
-func (e *entry) requests(length time.Duration, l limits) int {
-	if e.latency == 0 {
-		return 1
-	}
-	spare := l.connections - len(e.turns)
-	return max(1, min(int(length/(e.latency+l.delay)), (e.urls+spare-1)/spare, maxRequests))
-}
-
-// end closes a turn whose last request ended at end, or zero if it made none.
-func (e *entry) end(at instant, turn *Turn, end instant) {
-	turn.entry = nil
-	if e.turns = without(e.turns, turn); len(e.turns) == 0 {
-		e.turns = nil
-		delete(e.table.active, e)
-	}
-	if end != 0 {
-		// Rests that are over still matter if the delay is raised.
-		l := e.limits()
-		e.ends = e.ends.with(end).resting(at, l.delay, l.connections)
-	}
-	if s := e.shared; s != nil && turn.overdue != never {
-		s.charge(at, turn, end)
-		if end != 0 {
-			usual := time.Duration(turn.urls)*(e.estimate()+turn.Delay) - turn.Delay
-			s.slotWait = blend(s.slotWait, max(end-turn.begin-usual, time.Microsecond), 4)
-		}
-	}
-	if !e.chartered {
-		e.table.agent.post(e)
-	}
-	e.settle(at)
-}
-
-// charge accounts for the host's time that a turn on a ticket took.
-func (s *sharing) charge(at instant, turn *Turn, end instant) {
-	if end != 0 {
-		s.used += max(end-turn.begin, time.Microsecond) + s.limits.delay
-		s.strikes = 0
-		return
-	}
-	wasted := max(at-turn.begin, 0)
-	s.used += wasted
-	if at >= turn.overdue {
-		s.strikes = min(s.strikes+1, maxStrikes)
-		s.away, s.awayUntil = true, at+penalty*wasted
-	}
-}
-
+// report returns the claim's whole state, for the gate.
 func (e *entry) report(at instant) *wire.GateReport {
 	e.toldWant = uint8(e.want())
 	if e.gone {
-		return &wire.GateReport{Host: e.host, Gone: true}
+		return e.addNews(&wire.GateReport{Host: e.host, Gone: true})
 	}
 	r := &wire.GateReport{
-		Host: e.host, Lent: e.chartered, Want: int32(e.want()), Open: int32(len(e.turns) + len(e.tickets())),
-		Latency: int64(e.latency), CrawlDelay: int64(e.crawlDelay), Hold: int64(max(e.ownEmbargo-at, 0)),
-		Capped: e.cap != unlimited(),
+		Host: e.host, Lent: e.exclusive, Want: int32(e.want()), Open: int32(len(e.turns) + len(e.tickets())),
+		Latency: int64(e.latency), CrawlDelay: int64(e.crawlDelay), Hold: int64(max(e.ownRetryAt-at, 0)),
+		Capped: e.cap != unlimited(), Address: e.address, AddressCounted: e.located, Overstays: int32(len(e.overstaying(at))),
+	}
+	if at < e.overloadedAt+holdOff {
+		r.OverloadedAgo = int64(max(at-e.overloadedAt, 1))
 	}
 	for _, end := range e.ends.resting(at, e.limits().delay, 1) {
 		r.EndedAgo = append(r.EndedAgo, int64(at-end))
@@ -371,26 +170,32 @@ func (e *entry) report(at instant) *wire.GateReport {
 	if e.shared != nil {
 		r.Used = int64(e.shared.used)
 	}
-	return r
+	return e.addNews(r)
 }
 
+// obey applies an order from the gate.
 func (e *entry) obey(at instant, o *wire.GateOrder) {
 	if e.gone {
-		return // the gate is about to hear so, which returns whatever it gave
+		return // The gate is about to hear so, and will then take back whatever it gave.
 	}
 	old := e.limits()
 	e.cap = decodeLimits(o.Cap)
 	if o.Hold > 0 {
-		e.embargo = max(e.embargo, at+time.Duration(o.Hold))
+		e.retryAt = max(e.retryAt, at+time.Duration(o.Hold))
 	}
-	if e.chartered = o.Lent; e.chartered {
+	e.hearNews(o)
+	e.exclusive = o.Lent
+	if e.exclusive {
 		e.shared, e.notBefore = nil, at+time.Duration(o.Wait)
 	} else if e.shared == nil {
-		e.shared = &sharing{}
+		e.shared = &ticketing{}
 	}
 	if o.Stop || e.limits().tighter(old) {
 		e.stop()
 		e.table.agent.post(e)
+	}
+	if o.Cut {
+		e.cut(at)
 	}
 	if s := e.shared; s != nil {
 		s.limits, s.weight = decodeLimits(o.Shared), int(o.Weight)

@@ -44,11 +44,16 @@ func (s *sim) storm() *sim {
 	for range 14 {
 		s.after(s.between(0, time.Minute), s.strike)
 	}
+	s.runUntilFinished()
+	return s
+}
+
+// runUntilFinished runs for at least a minute, and at most an hour.
+func (s *sim) runUntilFinished() {
 	s.run(time.Minute)
 	for s.now < time.Hour && slices.ContainsFunc(s.crawls, func(c *simCrawl) bool { return !c.finished() }) {
 		s.run(10 * second)
 	}
-	return s
 }
 
 func (s *sim) strike() {
@@ -93,8 +98,8 @@ func judgeStorms(t *testing.T, storm func(seed uint64) *sim) {
 			}
 		}
 		s.run(crawlDelayMemory + time.Minute)
-		if g := s.leader().gate; len(g.hosts)+len(g.crawls) > 0 {
-			t.Errorf("seed %d: the gate still knows %d hosts and %d crawls", seed, len(g.hosts), len(g.crawls))
+		if g := s.leader().gate; len(g.hosts)+len(g.crawls)+len(g.addresses) > 0 {
+			t.Errorf("seed %d: the gate still knows %d hosts, %d crawls and %d addresses", seed, len(g.hosts), len(g.crawls), len(g.addresses))
 		}
 		for _, w := range s.workers {
 			if n := len(w.agent.tables); n > 0 {
@@ -105,16 +110,27 @@ func judgeStorms(t *testing.T, storm func(seed uint64) *sim) {
 	t.Logf("%d storms, %d requests", seeds, requests)
 }
 
-func TestAuditCatchesPlantedBugs(t *testing.T) {
-	reports := func(spoil func(*wire.GateReport)) bug {
-		return bug{request: func(req *wire.GateRequest) {
-			for _, table := range req.Tables {
-				for _, r := range table.Reports {
-					spoil(r)
-				}
+func spoilReports(spoil func(*wire.GateReport)) bug {
+	return bug{request: func(req *wire.GateRequest) {
+		for _, table := range req.Tables {
+			for _, r := range table.Reports {
+				spoil(r)
 			}
-		}}
+		}
+	}}
+}
+
+func expectBreach(t *testing.T, storm func(uint64, bug) *sim, b bug) {
+	for seed := range uint64(200) {
+		if err := storm(seed, b).audit(); err != nil {
+			t.Logf("seed %d: %v", seed, err)
+			return
+		}
 	}
+	t.Error("no storm showed a breach")
+}
+
+func TestAuditCatchesPlantedBugs(t *testing.T) {
 	orders := func(spoil func(*wire.GateOrder)) bug {
 		return bug{reply: func(reply *wire.GateReply) {
 			for _, o := range reply.Orders {
@@ -123,24 +139,16 @@ func TestAuditCatchesPlantedBugs(t *testing.T) {
 		}}
 	}
 	for name, b := range map[string]bug{
-		"a new gate does not relearn":          {skipRelearning: true},
-		"a new gate ignores lost leases":       {forgetLastLeave: true},
-		"a new gate ignores the notes":         {dropNotes: true},
-		"rests are not reported":               reports(func(r *wire.GateReport) { r.EndedAgo = nil }),
-		"open turns do not carry over":         reports(func(r *wire.GateReport) { r.Open = 0 }),
-		"Retry-After stays with its crawl":     reports(func(r *wire.GateReport) { r.Hold = 0 }),
-		"Crawl-delay stays with its crawl":     reports(func(r *wire.GateReport) { r.CrawlDelay = 0 }),
-		"a charter does not wait for the rest": orders(func(o *wire.GateOrder) { o.Wait = 0 }),
-		"charters are not capped":              orders(func(o *wire.GateOrder) { o.Cap = nil }),
+		"a new gate does not relearn":                   {skipRelearning: true},
+		"a new gate ignores lost leases":                {forgetLastLeave: true},
+		"a new gate ignores the notes":                  {dropNotes: true},
+		"rests are not reported":                        spoilReports(func(r *wire.GateReport) { r.EndedAgo = nil }),
+		"open turns do not carry over":                  spoilReports(func(r *wire.GateReport) { r.Open = 0 }),
+		"Retry-After stays with its crawl":              spoilReports(func(r *wire.GateReport) { r.Hold = 0 }),
+		"Crawl-delay stays with its crawl":              spoilReports(func(r *wire.GateReport) { r.CrawlDelay = 0 }),
+		"an exclusive grant does not wait for the rest": orders(func(o *wire.GateOrder) { o.Wait = 0 }),
+		"exclusive grants are not capped":               orders(func(o *wire.GateOrder) { o.Cap = nil }),
 	} {
-		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(200) {
-				if err := storm(seed, b).audit(); err != nil {
-					t.Logf("seed %d: %v", seed, err)
-					return
-				}
-			}
-			t.Error("no storm showed a breach")
-		})
+		t.Run(name, func(t *testing.T) { expectBreach(t, storm, b) })
 	}
 }

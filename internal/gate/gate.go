@@ -9,105 +9,114 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// A Gate divides hosts among the crawls of a cluster for one leader's epoch.
-// It is not safe for concurrent use. Any call that takes the time may give
-// leases new orders and bring the next timer forward, so follow it with Tick
-// and Ringing.
+// A Gate divides hosts among the crawls of a cluster for one leader's epoch. It is not safe
+// for concurrent use. Any call that takes the time may give leases new orders and bring the
+// next timer forward, so follow it with Tick and NewOrders.
 type Gate struct {
-	epoch    int64
-	clock    clock
-	sessions map[string]*session
-	crawls   map[string][]*holder // more than one around a hand-over
-	hosts    map[string]*host
-	policies map[string]limits // the operator's
-	losses   map[string]loss   // by crawl, for at least maxLostRest
+	// MaxWidth is the operator's cap on the connections of a widened host or address.
+	MaxWidth int
+	// Tenant returns a crawl's tenant, and the most connections that its crawls may ask for,
+	// or zero if it has no such limit.
+	Tenant func(crawl string) (name string, maxConnections int)
 
-	timers  queue[host]
-	ghosts  queue[holder] // tables of ended leases, by when their rests are over
-	touched []*host       // changed, and not yet settled
-	ringing []*session
-	notes   map[string]Note // changed, and not yet collected
+	epoch int64
+	clock clock
+	now   instant // of the call under way
 
+	sessions  map[string]*session
+	crawls    map[string][]*remoteTable // a crawl has more than one around a hand-over
+	losses    map[string]loss           // by crawl
+	hosts     map[string]*host
+	addresses map[string]*address
+	widths    map[string]*width // of hosts and of addresses
+	policies  map[string]HostPolicy
 	inventory inventory
 
+	hostTimers    queue[host]
+	addressTimers queue[address]
+	widthExpiries queue[width]
+	lostTables    queue[remoteTable] // those of ended leases, by when their rests are over
+
+	touched       []*host    // changed, and not yet settled
+	toNotify      []*session // see NewOrders
+	notes         map[string]*wire.HostNote
+	unsavedWidths map[*width]struct{}
+	noted         map[string]int           // by payer: see Gate.keepWishes
+	ownWidths     map[string]*queue[width] // by tenant: those that only it has used, by when it last did
+
 	unheard  int     // leases that may hold something that the gate does not know of
-	lastLoss instant // a request that it knows nothing of may have ended this late
-	arrivals int64   // claims so far, to order newcomers
+	lastLoss instant // a request that the gate knows nothing of may have ended this late
+	arrivals int64   // claims so far
 }
 
-// A loss is the end of a lease that had a table of some crawl.
+// A loss is the end of a lease that held a crawl.
 type loss struct {
 	at    instant
-	delay time.Duration // as the table last reported it; it may have been lengthened since
+	delay time.Duration // the crawl's, as last reported; it may have been lengthened since
 }
 
-// A session is the gate's side of its talk with one agent.
+// A session is the gate's side of its conversation with one agent.
 type session struct {
 	lease    string
-	holders  map[int64]*holder
+	tables   map[int64]*remoteTable
 	outbox   outbox[claim]
 	sequence int64       // of the latest request
 	sent     []sentOrder // in the reply to it
 	heardAt  instant     // when it came
 	parked   []*claim
-	unheard  bool
+	unheard  bool // it has yet to report all its claims to this gate
 	silent   bool // it let an offer lapse, and has not called since
-	ringing  bool
+	notified bool // it is in Gate.toNotify
 }
 
-// sentOrder is what must be undone if a reply turns out to be lost.
+// A sentOrder is what must be undone if a reply turns out to be lost.
 type sentOrder struct {
 	claim   *claim
 	tickets int
 	stop    bool
 }
 
-// A holder is the gate's view of one table.
-type holder struct {
+// A remoteTable is the gate's view of a Table on a worker.
+type remoteTable struct {
 	session *session // nil once the lease has ended
 	id      int64
 	crawl   string
+	owner   *wire.Owner // nil for the operator
 	token   int64
 	claims  map[string]*claim
-	expiry  place[holder]
+	expiry  place[remoteTable]
 }
 
-// New returns the gate of a new leader. leases are all that exist, read after
-// the leader was chosen. lastLeave is no earlier than the end of the last lease
-// that is not among them: zero if there never was one, and now if that is not
-// known, which delays each first grant by one rest from now.
+// New returns the gate of a new leader. leases are all that exist, read after the leader was
+// chosen. lastLeave is no earlier than the end of the last lease that is not among them: zero
+// if there never was one, and now if that is not known, which delays each first grant by a rest.
 //
-// Give the gate the ledger's inventory, notes and host policies before its first request.
+// Give the gate the ledger's inventory, host policies and notes before its first request.
 func New(now time.Time, epoch int64, leases []string, lastLeave time.Time) *Gate {
 	g := &Gate{
-		epoch:    epoch,
-		sessions: map[string]*session{},
-		crawls:   map[string][]*holder{},
-		hosts:    map[string]*host{},
-		policies: map[string]limits{},
-		losses:   map[string]loss{},
-		notes:    map[string]Note{},
-
-		inventory: newInventory(),
+		MaxWidth: DefaultMaxWidth, Tenant: func(string) (string, int) { return "", 0 },
+		epoch: epoch, inventory: newInventory(),
+		sessions: map[string]*session{}, crawls: map[string][]*remoteTable{}, losses: map[string]loss{},
+		hosts: map[string]*host{}, addresses: map[string]*address{}, widths: map[string]*width{},
+		policies: map[string]HostPolicy{}, notes: map[string]*wire.HostNote{}, unsavedWidths: map[*width]struct{}{},
+		noted: map[string]int{}, ownWidths: map[string]*queue[width]{},
 	}
-	at := g.clock.instant(now)
+	g.now = g.clock.instant(now)
 	if !lastLeave.IsZero() {
-		g.lastLoss = min(g.clock.instant(lastLeave), at)
+		g.lastLoss = min(g.clock.instant(lastLeave), g.now)
 	}
 	for _, lease := range leases {
 		g.Join(now, lease)
+		g.sessions[lease].unheard = true
 	}
-	for _, s := range g.sessions {
-		s.unheard = true
-		g.unheard++
-	}
+	g.unheard = len(g.sessions)
 	return g
 }
 
 // Join admits a lease that began after the gate did. Repeating it does no harm.
 func (g *Gate) Join(_ time.Time, lease string) {
 	if g.sessions[lease] == nil {
-		g.sessions[lease] = &session{lease: lease, holders: map[int64]*holder{}}
+		g.sessions[lease] = &session{lease: lease, tables: map[int64]*remoteTable{}}
 	}
 }
 
@@ -117,25 +126,25 @@ func (g *Gate) Leave(now time.Time, lease string) {
 	if s == nil {
 		return
 	}
-	at := g.clock.instant(now)
+	g.now = g.clock.instant(now)
 	delete(g.sessions, lease)
 	if s.unheard {
-		g.lastLoss = at
+		g.lastLoss = g.now
 		g.unheard--
 	}
-	maps.DeleteFunc(g.losses, func(_ string, l loss) bool { return l.at+maxLostRest < at })
-	for _, id := range slices.Sorted(maps.Keys(s.holders)) {
-		t := s.holders[id]
+	maps.DeleteFunc(g.losses, func(_ string, l loss) bool { return l.at+maxLostRest < g.now })
+	for _, id := range slices.Sorted(maps.Keys(s.tables)) {
+		t := s.tables[id]
 		t.session = nil
-		over := at
+		over := g.now
 		for _, c := range t.sorted() {
-			g.orphan(at, c)
-			g.losses[t.crawl] = loss{at, c.limits.delay}
+			g.assumeWorst(c)
+			g.losses[t.crawl] = loss{g.now, c.limits.delay}
 			over = max(over, c.ends.latest()+c.limits.delay)
 		}
-		g.ghosts.put(&t.expiry, over)
+		g.lostTables.put(&t.expiry, over)
 	}
-	g.settleTouched(at)
+	g.settleTouched()
 }
 
 // Handle takes an agent's reports and returns its orders.
@@ -145,63 +154,63 @@ func (g *Gate) Handle(now time.Time, req *wire.GateRequest) *wire.GateReply {
 	if s == nil || req.Epoch != g.epoch || req.Sequence <= s.sequence {
 		return reply
 	}
-	at := g.clock.instant(now)
+	g.now = g.clock.instant(now)
 	if req.Answered != s.sequence {
 		g.takeBack(s)
 	}
-	s.sequence, s.sent, s.heardAt = req.Sequence, nil, at
+	s.sequence, s.sent, s.heardAt = req.Sequence, nil, g.now
 	g.unpark(s)
 	for _, section := range req.Tables {
-		g.hear(at, s, section)
+		g.hear(s, section)
 	}
 	if req.Complete && s.unheard {
 		s.unheard = false
 		g.unheard--
 	}
-	g.settleTouched(at)
+	g.settleTouched()
 
 	reply.Sequence = req.Sequence
 	for _, c := range s.outbox.take() {
-		if c.holder.claims[c.host.name] == c {
+		if c.live() {
 			s.sent = append(s.sent, sentOrder{c, len(c.offers), c.stop})
-			reply.Orders = append(reply.Orders, g.order(at, c))
+			reply.Orders = append(reply.Orders, g.order(c))
 		}
 	}
 	reply.More = s.outbox.size > 0
 	return reply
 }
 
-// Tick runs the timers that are due. It returns when to call it again, or the
-// zero time if there is no timer.
+// Tick runs the timers that are due. It returns when to call it again, or the zero time.
 func (g *Gate) Tick(now time.Time) (next time.Time) {
-	at := g.clock.instant(now)
-	for g.ghosts.next() <= at {
-		t := g.ghosts.first()
-		t.expiry.leave()
+	g.now = g.clock.instant(now)
+	for g.lostTables.next() <= g.now {
+		t := g.lostTables.pop()
 		for _, c := range t.sorted() {
 			g.release(c)
 		}
 		g.dropIfEmpty(t)
 	}
-	for g.timers.next() <= at {
-		h := g.timers.first()
-		h.timer.leave()
-		g.touch(h)
+	for g.widthExpiries.next() <= g.now {
+		g.forgetWidth(g.widthExpiries.first())
 	}
-	g.settleTouched(at)
-	return g.clock.time(min(g.ghosts.next(), g.timers.next()))
+	for g.hostTimers.next() <= g.now {
+		g.touch(g.hostTimers.pop())
+	}
+	g.settleTouched()
+	return g.clock.time(min(g.lostTables.next(), g.widthExpiries.next(), g.hostTimers.next(), g.addressTimers.next()))
 }
 
-// Ringing returns the leases that have been given orders since the last call,
-// and have not collected them.
-func (g *Gate) Ringing() []string {
+// NewOrders returns the leases that have been given orders since the last call, and have
+// not collected them.
+func (g *Gate) NewOrders() []string {
 	var leases []string
-	for _, s := range g.ringing {
-		if s.ringing = false; g.HasOrders(s.lease) {
+	for _, s := range g.toNotify {
+		s.notified = false
+		if g.HasOrders(s.lease) {
 			leases = append(leases, s.lease)
 		}
 	}
-	g.ringing = nil
+	g.toNotify = nil
 	return leases
 }
 
@@ -213,18 +222,18 @@ func (g *Gate) HasOrders(lease string) bool {
 
 // post lists a claim for its agent's next reply.
 func (g *Gate) post(c *claim) {
-	s := c.holder.session
+	s := c.table.session
 	if s == nil {
 		return
 	}
 	u := urgent
-	if c.chartering && !c.stop && len(c.holder.claims) > smallTable {
+	if c.granted && !c.stop && len(c.table.claims) > smallTable {
 		u = bulk
 	}
 	s.outbox.post(c, &c.posted, u)
-	if !s.ringing {
-		s.ringing = true
-		g.ringing = append(g.ringing, s)
+	if !s.notified {
+		s.notified = true
+		g.toNotify = append(g.toNotify, s)
 	}
 }
 
@@ -242,39 +251,41 @@ func (g *Gate) takeBack(s *session) {
 
 // park passes a claim over until its agent calls, which it is asked to do.
 func (g *Gate) park(c *claim) {
-	s := c.holder.session
+	s := c.table.session
 	c.parked, s.parked = true, append(s.parked, c)
-	g.file(c)
+	g.reindex(c)
 	g.post(c)
 }
 
 func (g *Gate) unpark(s *session) {
-	parked := s.parked
-	s.silent, s.parked = false, nil
-	for _, c := range parked {
-		if c.parked = false; c.holder.claims[c.host.name] == c {
+	for _, c := range s.parked {
+		c.parked = false
+		if c.live() {
 			g.changed(c)
 		}
 	}
+	s.silent, s.parked = false, nil
 }
 
 // hear applies one table's reports.
-func (g *Gate) hear(at instant, s *session, section *wire.GateTable) {
-	t := s.holders[section.Id]
+func (g *Gate) hear(s *session, section *wire.GateTable) {
+	t := s.tables[section.Id]
 	if t == nil {
-		t = &holder{session: s, id: section.Id, crawl: section.Crawl, token: section.Token, claims: map[string]*claim{}}
+		t = &remoteTable{session: s, id: section.Id, crawl: section.Crawl, token: section.Token, claims: map[string]*claim{}}
 		t.expiry.owner = t
-		s.holders[t.id] = t
+		s.tables[t.id] = t
 		g.crawls[t.crawl] = append(g.crawls[t.crawl], t)
 	}
+	t.owner = section.Owner
 	weight, l := max(int(section.Weight), 1), newLimits(int(section.Connections), time.Duration(section.Delay))
 	for _, r := range section.Reports {
+		g.hearEvidence(t, r)
 		c := t.claims[r.Host]
 		switch {
 		case !r.Gone && c == nil:
-			g.update(at, g.newClaim(t, l, r), weight, l, r)
+			g.update(g.newClaim(t, l, r), weight, l, r)
 		case !r.Gone:
-			g.update(at, c, weight, l, r)
+			g.update(c, weight, l, r)
 		case c != nil:
 			g.release(c)
 		}
@@ -282,19 +293,20 @@ func (g *Gate) hear(at instant, s *session, section *wire.GateTable) {
 	g.dropIfEmpty(t)
 }
 
-func (g *Gate) dropIfEmpty(t *holder) {
+func (g *Gate) dropIfEmpty(t *remoteTable) {
 	if len(t.claims) > 0 {
 		return
 	}
 	if t.session != nil {
-		delete(t.session.holders, t.id)
+		delete(t.session.tables, t.id)
 	}
-	if g.crawls[t.crawl] = without(g.crawls[t.crawl], t); len(g.crawls[t.crawl]) == 0 {
+	g.crawls[t.crawl] = without(g.crawls[t.crawl], t)
+	if len(g.crawls[t.crawl]) == 0 {
 		delete(g.crawls, t.crawl)
 	}
 }
 
 // sorted returns the claims in an order that a seeded run can repeat.
-func (t *holder) sorted() []*claim {
+func (t *remoteTable) sorted() []*claim {
 	return slices.SortedFunc(maps.Values(t.claims), func(a, b *claim) int { return cmp.Compare(a.arrival, b.arrival) })
 }

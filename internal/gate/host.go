@@ -7,33 +7,36 @@ import (
 )
 
 const (
-	// calm is how long a host must have had a single user before it is chartered again.
-	calm = 2 * time.Second
-	// maxLostRest bounds the rest that is assumed for another crawl's request which
-	// the gate knows nothing of.
+	// calmBeforeGrant is how long a host must have had a single user before it is granted exclusively again.
+	calmBeforeGrant = 2 * time.Second
+	// maxLostRest bounds the rest that is assumed after another crawl's request which the
+	// gate knows nothing of.
 	maxLostRest = time.Minute
 )
 
-// A host is what the gate knows of one host name.
+// A host is what the gate knows of one host name while crawls claim it.
 type host struct {
 	name  string
 	timer place[host]
 
-	claims  int
-	users   int          // claims that want it or may be using it
-	weight  int          // of the users
-	asks    []ask        // of the users that are not parked
-	busy    []*claim     // those that may be using it
-	waiting queue[claim] // those that want a ticket, by when their own rests allow one
-	rests   []rest
-	clock   instant // the highest tag that has been given a ticket; like the tags, it outlasts a rotation
+	claims    int
+	users     int // claims that want it or may be using it
+	weight    int // of the users together, within their tenants' totals
+	teams     []*team
+	asks      []ask        // the limits of the users that are not parked
+	busy      []*claim     // those that may be using it
+	resting   queue[claim] // those that want a ticket, by when their own rests allow one
+	rests     []rest
+	overstays int     // the sum over its claims
+	clock     instant // the highest usage that has been given a ticket; it outlasts a rotation, as usages do
 
-	rotation *rotation // nil unless it is shared
-	slow     *slowdown // nil unless the site has asked for one
+	rotation  *rotation // nil unless it is given out by tickets
+	wishes    *wishes   // nil unless the site has asked us to slow down
+	*location           // nil unless its address is known
 
 	stop    bool // the turns that are out must be recalled
-	recap   bool // its users must be told its cap
-	touched bool
+	reorder bool // those that may be using it need new orders
+	touched bool // it has changed, and has not been settled
 	listed  bool // in the inventory, so it may be given out
 }
 
@@ -43,8 +46,8 @@ type ask struct {
 	users int
 }
 
-// A rest follows a request. It lasts for the host's delay of the moment, but no
-// longer than the delay of the crawl that made it, which wanted the host then.
+// A rest follows a request. It lasts for the host's delay of the moment, but no longer than
+// the delay of the crawl that made the request, since that crawl wanted the host then.
 type rest struct {
 	by    int64 // the claim's arrival
 	end   instant
@@ -62,7 +65,6 @@ func (g *Gate) host(name string) *host {
 		h = &host{name: name, listed: g.inventory.lists(name)}
 		h.timer.owner = h
 		g.hosts[name] = h
-		_, h.recap = g.policies[name]
 	}
 	return h
 }
@@ -70,37 +72,53 @@ func (g *Gate) host(name string) *host {
 func (h *host) count(c *claim) {
 	c.counted, c.asking = true, !c.parked
 	h.users++
-	h.weight += c.weight
-	if !c.asking {
-		return
-	}
-	if i := h.findAsk(c.limits); i >= 0 {
-		h.asks[i].users++
-	} else {
-		h.asks = append(h.asks, ask{c.limits, 1})
+	h.addWeight(c, c.weight)
+	if c.asking {
+		h.asks = addAsk(h.asks, c.limits, 1)
 	}
 }
 
 func (h *host) uncount(c *claim) {
 	if c.counted {
 		h.users--
-		h.weight -= c.weight
+		h.addWeight(c, -c.weight)
 	}
 	if c.asking {
-		i := h.findAsk(c.limits)
-		if h.asks[i].users--; h.asks[i].users == 0 {
-			h.asks = slices.Delete(h.asks, i, i+1)
-		}
+		h.asks = addAsk(h.asks, c.limits, -1)
 	}
 	c.counted, c.asking = false, false
 }
 
-func (h *host) findAsk(l limits) int {
-	return slices.IndexFunc(h.asks, func(a ask) bool { return a.limits == l })
+// addAsk changes the number of users that have the given limits.
+func addAsk(asks []ask, l limits, users int) []ask {
+	i := slices.IndexFunc(asks, func(a ask) bool { return a.limits == l })
+	if i < 0 {
+		return append(asks, ask{l, users})
+	}
+	asks[i].users += users
+	return slices.DeleteFunc(asks, func(a ask) bool { return a.users == 0 })
 }
 
-// noteEnds replaces the rests that follow a claim's requests.
-func (h *host) noteEnds(c *claim) {
+// boldest returns the most connections and the shortest delay that any user asks for.
+func boldest(asks []ask) limits {
+	l := limits{1, maxDelay}
+	for _, a := range asks {
+		l = limits{max(l.connections, a.connections), min(l.delay, a.delay)}
+	}
+	return l
+}
+
+// limits are those of all the host's users together.
+func (g *Gate) limits(h *host) limits {
+	l := boldest(h.asks)
+	if w := g.widths[h.name]; w != nil {
+		l.connections = max(l.connections, w.connections)
+	}
+	return l.within(g.cap(h))
+}
+
+// replaceRests updates the rests that follow a claim's requests.
+func (h *host) replaceRests(c *claim) {
 	h.rests = slices.DeleteFunc(h.rests, func(r rest) bool { return r.by == c.arrival })
 	for i, end := range c.ends {
 		if i > 0 && end == c.ends[i-1] {
@@ -111,23 +129,37 @@ func (h *host) noteEnds(c *claim) {
 	}
 }
 
-// limits are those of all the host's users together: the boldest, within its cap.
-func (g *Gate) limits(h *host) limits {
-	l := limits{1, maxDelay}
-	for _, a := range h.asks {
-		l = limits{max(l.connections, a.connections), min(l.delay, a.delay)}
+// pruneRests drops the rests that are over whoever wants the host: one that is over only
+// thanks to a bold crawl counts again when that crawl leaves. The latest stays, since a
+// Crawl-delay may yet lengthen it. It returns when all will be over.
+func (g *Gate) pruneRests(h *host) (allOver instant) {
+	floor := g.cap(h).delay
+	var latest instant
+	for _, r := range h.rests {
+		latest, allOver = max(latest, r.end), max(allOver, r.over(maxDelay, floor))
 	}
-	return l.within(g.cap(h))
+	h.rests = slices.DeleteFunc(h.rests, func(r rest) bool { return r.end < latest && r.over(maxDelay, floor) <= g.now })
+
+	// To bound the list, the oldest rests become one that forbids all that they did.
+	if keep := max(MaxConnections, g.limits(h).connections); len(h.rests) > 2*keep {
+		slices.SortFunc(h.rests, func(a, b rest) int { return cmp.Compare(b.end, a.end) })
+		merged := rest{end: h.rests[keep].end}
+		for _, r := range h.rests[keep:] {
+			merged.delay, merged.count = max(merged.delay, r.end+r.delay-merged.end), min(merged.count+r.count, keep)
+		}
+		h.rests = append(h.rests[:keep], merged)
+	}
+	return allOver
 }
 
-// earliest is when the host may be used at all, as far as Retry-After and the
-// requests of lost leases go.
+// earliest is when the host may be used at all, as far as Retry-After and the requests of
+// lost leases go.
 func (g *Gate) earliest(h *host, delay time.Duration) instant {
-	return max(h.embargo(), g.lastLoss+max(min(delay, maxLostRest), g.cap(h).delay))
+	return max(h.retryAt(), g.lastLoss+max(min(delay, maxLostRest), g.cap(h).delay))
 }
 
-// charterBegins is when every rest is over that c's table does not know of.
-func (g *Gate) charterBegins(c *claim) instant {
+// grantBegins is when every rest is over that c's table does not know of.
+func (g *Gate) grantBegins(c *claim) instant {
 	h := c.host
 	floor := g.cap(h).delay
 	begin := max(g.earliest(h, c.limits.delay), g.afterLoss(c))
@@ -149,46 +181,59 @@ func (g *Gate) touch(h *host) {
 	}
 }
 
-// settleTouched decides about the hosts that have changed, but for those that have to wait.
-func (g *Gate) settleTouched(at instant) {
+// settleTouched decides about the hosts that have changed, except those that have to wait
+// for the inventory, and then about their addresses. Either may touch further hosts.
+func (g *Gate) settleTouched() {
 	if v := &g.inventory; g.unheard == 0 && v.contested != nil {
 		g.touched, v.contested = append(v.contested, g.touched...), nil
 	}
-	for _, h := range g.touched {
-		if h.touched = g.putOff(h); !h.touched {
-			g.settle(at, h)
+	for len(g.touched) > 0 || g.addressTimers.next() <= g.now {
+		hosts := g.touched
+		g.touched = nil
+		for _, h := range hosts {
+			h.touched = g.putOff(h)
+			if !h.touched {
+				g.settle(h)
+			}
+		}
+		if len(hosts) == 0 {
+			g.settleAddress(g.addressTimers.pop())
 		}
 	}
-	g.touched = nil
 }
 
 // settle makes every decision about a host that is due, and sets its timer.
-func (g *Gate) settle(at instant, h *host) {
-	next := g.remember(at, h)
+func (g *Gate) settle(h *host) {
+	next := g.reviewWishes(h)
+	g.noteAwaited(h)
+	g.reviewEvidence(h)
 	g.interrupt(h)
-	g.pruneRests(at, h)
-	switch c := h.soleUser(at); {
+	restsOver := g.pruneRests(h)
+	g.countAtAddress(h)
+	switch c := g.soleUser(h); {
 	case c != nil:
-		g.charter(c)
+		g.grant(c)
 	case h.users > 0:
-		next = min(next, g.rotate(at, h))
-	case h.claims == 0 && h.slow == nil:
-		next = 0
-		for _, r := range h.rests {
-			next = max(next, r.over(maxDelay, g.cap(h).delay))
-		}
-		if next <= at {
-			h.timer.leave()
-			delete(g.hosts, h.name)
+		next = min(next, g.rotate(h))
+	case h.claims == 0 && h.wishes == nil:
+		if restsOver <= g.now {
+			g.forget(h)
 			return
 		}
+		next = restsOver
 	}
-	g.timers.put(&h.timer, next)
+	g.hostTimers.put(&h.timer, min(next, g.countAtAddress(h)))
 }
 
-// interrupt passes a new cap or embargo on to those that may be using the host.
+func (g *Gate) forget(h *host) {
+	h.timer.leave()
+	g.leaveAddress(h)
+	delete(g.hosts, h.name)
+}
+
+// interrupt passes a new cap, address or Retry-After on to those that may be using the host.
 func (g *Gate) interrupt(h *host) {
-	if !h.stop && !h.recap {
+	if !h.stop && !h.reorder {
 		return
 	}
 	for _, c := range slices.Clone(h.busy) {
@@ -197,70 +242,49 @@ func (g *Gate) interrupt(h *host) {
 		}
 		g.post(c)
 	}
-	h.stop, h.recap = false, false
+	h.stop, h.reorder = false, false
 }
 
 // recall ends a claim's turns and withdraws its offers.
 func (g *Gate) recall(c *claim) {
 	c.withdraw()
-	if c.chartered || c.open > 0 {
+	if c.exclusive || c.open > 0 {
 		c.stop = true
 		g.post(c)
 	}
-	g.file(c)
+	g.reindex(c)
 }
 
-// pruneRests drops the rests that are over whoever wants the host: one that is
-// over only thanks to a bold crawl counts again when that crawl leaves. The
-// latest stays, since a Crawl-delay may yet lengthen it.
-func (g *Gate) pruneRests(at instant, h *host) {
-	floor := g.cap(h).delay
-	var latest instant
-	for _, r := range h.rests {
-		latest = max(latest, r.end)
-	}
-	h.rests = slices.DeleteFunc(h.rests, func(r rest) bool { return r.end < latest && r.over(maxDelay, floor) <= at })
-	if len(h.rests) > 2*maxConnections {
-		slices.SortFunc(h.rests, func(a, b rest) int { return cmp.Compare(b.end, a.end) })
-		h.rests = append(h.rests[:maxConnections], fold(h.rests[maxConnections:]))
-	}
+// contended reports whether the host must be given out by tickets.
+func (g *Gate) contended(h *host) bool {
+	return h.users > 1 || h.location != nil && g.crowded(h.address)
 }
 
-// fold returns one rest that forbids all that the given ones, newest first, do.
-func fold(rests []rest) rest {
-	all := rest{end: rests[0].end}
-	for _, r := range rests {
-		all.delay = max(all.delay, r.end+r.delay-all.end)
-		all.count = min(all.count+r.count, maxConnections)
-	}
-	return all
-}
-
-// soleUser returns the claim that should have the host on charter, if any.
-func (h *host) soleUser(at instant) *claim {
+// soleUser returns the claim that should have the host exclusively, if any.
+func (g *Gate) soleUser(h *host) *claim {
 	r := h.rotation
 	switch {
-	case h.users != 1 || r != nil && (r.crowded || at < r.calmAt):
+	case h.users == 0 || g.contended(h) || r != nil && (r.contended || g.now < r.calmAt):
 		return nil
 	case len(h.busy) > 0:
-		if c := h.busy[0]; c.chartering || !c.chartered { // else its answer to a recall is on the way
+		if c := h.busy[0]; c.granted || !c.exclusive { // Otherwise its answer to a recall is on the way.
 			return c
 		}
-	case len(h.waiting) > 0:
-		return h.waiting.first()
-	case r != nil && len(r.ready) > 0:
-		return r.ready.first()
+		return nil
+	}
+	for c := range h.waiting() {
+		return c
 	}
 	return nil
 }
 
-func (g *Gate) charter(c *claim) {
-	if c.chartering {
+func (g *Gate) grant(c *claim) {
+	if c.granted {
 		return
 	}
 	c.withdraw()
-	c.chartering = true
-	g.file(c)
+	c.granted = true
+	g.reindex(c)
 	g.post(c)
 	c.host.rotation = nil
 }

@@ -23,8 +23,12 @@ type InventoryChange struct {
 	Fresh bool     // they replace all that was listed before
 }
 
-// inventory is the gate's account of what the ledger lists for its epoch: every host
-// that a lease may be using or resting from. An epoch that has written nothing lists AnyHost.
+// The inventory lets a new leader start new crawls at once. A new gate cannot grant a host
+// that a lease which it has not heard from may be using. So each gate lists a host, and its
+// address, in the ledger before it first gives it out, and the next gate holds back only the listed ones.
+//
+// This struct is the gate's account of what the ledger lists for its epoch. An epoch that
+// has written nothing counts as listing AnyHost.
 type inventory struct {
 	// inherited is the previous gate's. It stays in this one's while any lease is unheard.
 	inherited map[uint32]bool
@@ -37,7 +41,9 @@ type inventory struct {
 	contested []*host // until every lease is heard
 	unlisted  []*host // until the next write
 	listing   []*host // until the write that is under way
-	overflows bool    // that write lists AnyHost
+
+	addresses []*address // that this write adds
+	overflows bool       // it lists AnyHost
 }
 
 func newInventory() inventory {
@@ -47,10 +53,12 @@ func newInventory() inventory {
 // digest may be the same for two hosts, which only makes one of them wait needlessly.
 func digest(name string) uint32 { return max(crc32.ChecksumIEEE([]byte(name)), AnyHost+1) }
 
+func (a *address) digest() uint32 { return digest(addressPrefix + a.name) }
+
 // Inherit gives a new gate the inventory of the gate just before it, read after the leader
 // was chosen. Other hosts than these need not wait for unheard leases. Call it first, or never.
 func (g *Gate) Inherit(hosts []uint32) {
-	if len(hosts) > 3*maxInventory { // or a series of short terms could pass on ever more
+	if len(hosts) > 3*maxInventory { // Otherwise a series of short terms could pass on ever more.
 		return
 	}
 	clear(g.inventory.inherited)
@@ -65,9 +73,9 @@ func (v *inventory) lists(name string) bool { return v.boundless || v.inherited[
 // putOff reports whether decisions about a touched host must wait, and notes for what.
 func (g *Gate) putOff(h *host) bool {
 	switch v := &g.inventory; {
-	case g.unheard > 0 && (v.inherited[AnyHost] || v.inherited[digest(h.name)]):
+	case g.unheard > 0 && g.mayBeInUse(h):
 		v.contested = append(v.contested, h)
-	case !h.listed && h.claims > 0:
+	case h.claims > 0 && (!h.listed || h.location != nil && !h.address.listed):
 		v.unlisted = append(v.unlisted, h)
 	default:
 		return false
@@ -75,11 +83,17 @@ func (g *Gate) putOff(h *host) bool {
 	return true
 }
 
+// mayBeInUse reports whether the last gate may have given out the host, or another on its address.
+func (g *Gate) mayBeInUse(h *host) bool {
+	inherited := g.inventory.inherited
+	return inherited[AnyHost] || inherited[digest(h.name)] || h.location != nil && inherited[h.address.digest()]
+}
+
 // InventoryDue reports whether [Gate.InventoryChange] has something to write.
 func (g *Gate) InventoryDue() bool {
 	v := &g.inventory
 	if v.boundless {
-		return len(g.hosts) <= maxInventory/2 && (g.unheard == 0 || !v.inherited[AnyHost])
+		return len(g.hosts)+len(g.addresses) <= maxInventory/2 && (g.unheard == 0 || !v.inherited[AnyHost])
 	}
 	return len(v.unlisted) > 0
 }
@@ -93,31 +107,39 @@ func (g *Gate) InventoryChange(now time.Time) (change InventoryChange, due bool)
 	}
 	at, v := g.clock.instant(now), &g.inventory
 	v.listing, v.unlisted = v.unlisted, nil
-	v.size += len(v.listing)
-	if !v.boundless && v.size <= 2*maxInventory && at < v.freshAt+maxStaleness {
-		for _, h := range v.listing {
+	for _, h := range v.listing {
+		if !h.listed {
 			change.Hosts = append(change.Hosts, digest(h.name))
 		}
+		if h.location != nil && !h.address.listed {
+			change.Hosts, v.addresses = append(change.Hosts, h.address.digest()), append(v.addresses, h.address)
+		}
+	}
+	v.size += len(change.Hosts)
+	if !v.boundless && v.size <= 2*maxInventory && at < v.freshAt+maxStaleness {
 		return change, true
 	}
-	change = InventoryChange{Hosts: g.takeStock(), Fresh: true}
+	change = InventoryChange{Hosts: g.wholeInventory(), Fresh: true}
 	v.boundless, v.overflows = false, slices.Contains(change.Hosts, AnyHost)
 	v.size, v.freshAt = len(change.Hosts), at
 	return change, true
 }
 
-// takeStock returns the whole inventory.
-func (g *Gate) takeStock() []uint32 {
+// wholeInventory returns what a fresh write lists.
+func (g *Gate) wholeInventory() []uint32 {
 	v := &g.inventory
 	if g.unheard == 0 {
 		v.inherited = nil
 	}
-	if len(g.hosts) > maxInventory {
+	if len(g.hosts)+len(g.addresses) > maxInventory {
 		return []uint32{AnyHost}
 	}
 	hosts := slices.Collect(maps.Keys(v.inherited))
 	for name := range g.hosts {
 		hosts = append(hosts, digest(name))
+	}
+	for _, a := range g.addresses {
+		hosts = append(hosts, a.digest())
 	}
 	return hosts
 }
@@ -128,12 +150,20 @@ func (g *Gate) InventorySaved(now time.Time) {
 	for _, h := range v.listing {
 		h.listed = true
 	}
-	g.touched, v.listing = append(g.touched, v.listing...), nil
-	if v.boundless = v.overflows; v.boundless {
+	for _, a := range v.addresses {
+		a.listed = true
+	}
+	g.touched, v.listing, v.addresses = append(g.touched, v.listing...), nil, nil
+	v.boundless = v.overflows
+	if v.boundless {
 		for _, h := range g.hosts {
 			h.listed = true
 		}
+		for _, a := range g.addresses {
+			a.listed = true
+		}
 		g.touched, v.unlisted = append(g.touched, v.unlisted...), nil
 	}
-	g.settleTouched(g.clock.instant(now))
+	g.now = g.clock.instant(now)
+	g.settleTouched()
 }

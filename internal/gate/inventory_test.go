@@ -89,15 +89,7 @@ func TestAuditCatchesPlantedBugsOfInventories(t *testing.T) {
 		"what was inherited is not passed on":     {dropInherited: true},
 		"an older term's inventory is believed":   {skipTerms: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(200) {
-				if err := scramble(seed, b).audit(); err != nil {
-					t.Logf("seed %d: %v", seed, err)
-					return
-				}
-			}
-			t.Error("no scramble showed a breach")
-		})
+		t.Run(name, func(t *testing.T) { expectBreach(t, scramble, b) })
 	}
 }
 
@@ -159,7 +151,7 @@ func TestInventoryIsBoundedAndForgetsIdleHosts(t *testing.T) {
 		t.Fatal("hosts were given out that the ledger does not cover")
 	}
 	if got := report(many, many+1, false); got != maxInventory+1 || g.InventoryDue() {
-		t.Fatalf("%d charters once any host is listed; due %v", got, g.InventoryDue())
+		t.Fatalf("%d grants once any host is listed; due %v", got, g.InventoryDue())
 	}
 	report(3, many+1, true)
 	save("few again", true, 1)

@@ -9,14 +9,10 @@ import (
 )
 
 const (
-	// maxConnections is the most that any crawl may open to one host.
-	maxConnections = 64
+	// MaxConnections is the most that any crawl may open to one host.
+	MaxConnections = 64
 	// maxDelay keeps sums of times far from overflow.
 	maxDelay = 365 * 24 * time.Hour
-
-	// lead is how long before a rest ends the next ticket is given: enough for
-	// the doorbell and a call, and too little for a newcomer to miss much.
-	lead = 50 * time.Millisecond
 	// quantum is the length of a turn at a shared host whose rests are too short
 	// to hide the messages between turns.
 	quantum = 100 * time.Millisecond
@@ -46,16 +42,36 @@ func (c *clock) time(i instant) time.Time {
 	return c.origin.Add(i)
 }
 
+// unixNano returns zero for zero.
+func (c *clock) unixNano(i instant) int64 {
+	if i == 0 {
+		return 0
+	}
+	return c.time(i).UnixNano()
+}
+
+func (c *clock) fromUnixNano(n int64) instant { return max(c.instant(time.Unix(0, n)), 0) }
+
+// before returns the instant that is d before i, or never.
+func before(i instant, d time.Duration) instant {
+	if i == never {
+		return never
+	}
+	return i - d
+}
+
+func scale(d time.Duration, factor float64) time.Duration { return time.Duration(float64(d) * factor) }
+
 // limits bound the load on a host.
 type limits struct {
 	connections int
 	delay       time.Duration
 }
 
-func unlimited() limits { return limits{connections: maxConnections} }
+func unlimited() limits { return limits{connections: MaxWidth} }
 
 func newLimits(connections int, delay time.Duration) limits {
-	return limits{min(max(connections, 1), maxConnections), min(max(delay, 0), maxDelay)}
+	return limits{min(max(connections, 1), MaxConnections), min(max(delay, 0), maxDelay)}
 }
 
 // within returns the limits that keep both l and bound.
@@ -90,7 +106,7 @@ func decodeLimits(l *wire.GateLimits) limits {
 	if l == nil {
 		return unlimited()
 	}
-	return newLimits(int(l.Connections), time.Duration(l.Delay))
+	return limits{max(int(l.Connections), 1), time.Duration(l.Delay)}
 }
 
 // ends lists when the latest requests ended, newest first.
@@ -119,7 +135,7 @@ func (e ends) resting(now instant, delay time.Duration, keep int) ends {
 	return e
 }
 
-// free applies the rule: it returns when one more connection may start beside
+// free applies the package's rule of connections and rests: it returns when one more connection may start beside
 // those that are open.
 func (e ends) free(l limits, open int) instant {
 	spare := l.connections - open

@@ -10,170 +10,262 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// crawlDelayMemory is how long a Crawl-delay is believed without a word from a
-// crawl that has read it. It is renewed half way.
-const crawlDelayMemory = 10 * time.Minute
+const (
+	// crawlDelayMemory is how long a Crawl-delay is believed without a report from a crawl
+	// that has read it. It is renewed half way.
+	crawlDelayMemory = 10 * time.Minute
+	// maxNotes bounds the hosts whose wishes are kept in the ledger for one payer. That is the tenant
+	// whose crawl heard them, or else one of these, which no tenant's name can be.
+	maxNotes                                  = 2000
+	operatorPays, workersPay, earlierGatesPay = "/operator", "/workers", "/earlier"
+	// widthNote begins the name of a note that holds a width.
+	widthNote = "width/"
+	// A width that changes is saved at most every saveWidthEvery, except after a halving.
+	// One that is in use and does not change is saved every resaveEvery.
+	saveWidthEvery = 5 * time.Second
+	resaveEvery    = time.Hour
+)
 
-// HostPolicy is the operator's cap on the load of one host, whatever its crawls
-// ask for. A zero field caps nothing.
+// HostPolicy is the operator's cap on the load of one host, whatever its crawls ask for.
+// A zero field caps nothing.
 type HostPolicy struct {
 	Connections int
 	Delay       time.Duration
+	Widen       bool // the host may be widened up to Connections without evidence
 }
 
-// A Note is what a site has asked for, in the form that outlives a leader.
-type Note struct {
-	Host       string
-	CrawlDelay time.Duration
-	Embargo    time.Time // Retry-After
-	Expires    time.Time // after this the note can be deleted
-}
-
-// A slowdown is a Note in force.
-type slowdown struct {
+// wishes are what a site has asked for.
+type wishes struct {
 	crawlDelay time.Duration
 	delayUntil instant
-	readers    int // claims whose crawls have read the Crawl-delay themselves
-	embargo    instant
+	readers    int     // claims whose crawls have read the Crawl-delay themselves
+	retryAt    instant // from Retry-After
+	payer      string  // for their note; empty if they have none
+
+	// A tenant may be able to get a Retry-After at will, and so keep a host closed. So the tenant
+	// that got the latest stays away for as long again, though only while others want the host.
+	refused    string
+	yieldUntil instant
+	awaited    bool    // another tenant was a user when the host was last settled
+	awaitedAt  instant // when one last was
 }
 
-// SetHostPolicy caps a host, also if it is on charter. The zero policy lifts the cap.
+// SetHostPolicy applies at once, also to an exclusive grant. The zero policy lifts the cap.
 func (g *Gate) SetHostPolicy(now time.Time, name string, p HostPolicy) {
-	l := newLimits(cmp.Or(p.Connections, maxConnections), p.Delay)
-	if g.policies[name] = l; l == unlimited() {
+	g.now = g.clock.instant(now)
+	g.policies[name] = p
+	if p == (HostPolicy{}) {
 		delete(g.policies, name)
 	}
 	if h := g.hosts[name]; h != nil {
-		h.recap = true
+		h.reorder = true
 		g.touch(h)
-		g.settleTouched(g.clock.instant(now))
+		g.settleTouched()
 	}
-}
-
-// Notes returns the notes that have changed since the last call. The caller
-// writes each to the ledger in place of its host's earlier one.
-func (g *Gate) Notes() []Note {
-	notes := slices.SortedFunc(maps.Values(g.notes), func(a, b Note) int { return strings.Compare(a.Host, b.Host) })
-	clear(g.notes)
-	return notes
-}
-
-// Restore puts in force the notes that earlier gates left in the ledger.
-func (g *Gate) Restore(now time.Time, notes []Note) {
-	at := g.clock.instant(now)
-	for _, n := range notes {
-		if !n.Expires.After(now) {
-			continue
-		}
-		h := g.host(n.Host)
-		s := h.slowdown()
-		if n.Embargo.After(now) {
-			s.embargo = max(s.embargo, g.clock.instant(n.Embargo))
-		}
-		if n.CrawlDelay > s.crawlDelay {
-			s.crawlDelay, s.delayUntil = n.CrawlDelay, g.clock.instant(n.Expires)
-		}
-		h.recap = true
-		g.touch(h)
-	}
-	g.settleTouched(at)
-}
-
-func (h *host) slowdown() *slowdown {
-	if h.slow == nil {
-		h.slow = &slowdown{}
-	}
-	return h.slow
-}
-
-func (h *host) embargo() instant {
-	if h.slow == nil {
-		return 0
-	}
-	return h.slow.embargo
 }
 
 // cap is what the operator and the site's Crawl-delay allow.
 func (g *Gate) cap(h *host) limits {
-	l, ok := g.policies[h.name]
-	if !ok {
-		l = unlimited()
-	}
-	if h.slow != nil {
-		l = l.withCrawlDelay(h.slow.crawlDelay)
+	p := g.policies[h.name]
+	l := limits{cmp.Or(p.Connections, MaxWidth), p.Delay}
+	if h.wishes != nil {
+		l = l.withCrawlDelay(h.wishes.crawlDelay)
 	}
 	return l
 }
 
-// learn takes a Crawl-delay or Retry-After from a report.
-func (g *Gate) learn(at instant, c *claim, r *wire.GateReport) {
+func (h *host) makeWishes() *wishes {
+	if h.wishes == nil {
+		h.wishes = &wishes{}
+	}
+	return h.wishes
+}
+
+func (h *host) retryAt() instant {
+	if h.wishes == nil {
+		return 0
+	}
+	return h.wishes.retryAt
+}
+
+// hearWishes takes a Crawl-delay or a Retry-After from a report.
+func (g *Gate) hearWishes(c *claim, r *wire.GateReport) {
 	h := c.host
 	if d := time.Duration(r.CrawlDelay); d > 0 {
-		s := h.slowdown()
-		if !c.learned {
-			c.learned = true
+		s := h.makeWishes()
+		if !c.readDelay {
+			c.readDelay = true
 			s.readers++
 		}
 		if d > s.crawlDelay {
-			s.crawlDelay, s.delayUntil = d, at+crawlDelayMemory
-			h.recap = true
-			g.note(h)
+			s.crawlDelay, s.delayUntil = d, g.now+crawlDelayMemory
+			h.reorder = true
+			g.noteWishes(h)
 		}
 	}
-	g.embargo(at, h, time.Duration(r.Hold))
+	if d := time.Duration(r.Hold); d > 0 {
+		g.retryAfter(h, d)
+		if s := h.wishes; g.now+2*d > s.yieldUntil {
+			s.refused, s.yieldUntil = c.tenant(), g.now+2*d
+		}
+	}
+	if r.CrawlDelay > 0 || r.Hold > 0 {
+		g.keepWishes(h, cmp.Or(c.table.owner.GetTenant(), operatorPays))
+	}
 }
 
-// Embargo keeps every crawl away from a host for d, as Retry-After asks, and recalls
-// the turns there. It takes anybody's word: the table whose request was refused may
-// never hear of it.
-func (g *Gate) Embargo(now time.Time, name string, d time.Duration) {
-	at, h := g.clock.instant(now), g.host(name)
-	g.embargo(at, h, d)
+// keepWishes gives a host's wishes a note, unless they have one or the payer has too many. Wishes without
+// a note are obeyed all the same. But they last only while a crawl knows them, or until a Retry-After ends.
+func (g *Gate) keepWishes(h *host, payer string) {
+	if s := h.wishes; s != nil && s.payer == "" && g.noted[payer] < maxNotes {
+		s.payer = payer
+		g.noted[payer]++
+		g.noteWishes(h)
+	}
+}
+
+// RetryAfter keeps every crawl away from a host for d, and recalls the turns there. It may
+// come from any worker, since the table whose request was refused may never hear of it.
+func (g *Gate) RetryAfter(now time.Time, name string, d time.Duration) {
+	g.now = g.clock.instant(now)
+	h := g.host(name)
+	g.retryAfter(h, d)
+	g.keepWishes(h, workersPay)
 	g.touch(h)
-	g.settleTouched(at)
+	g.settleTouched()
 }
 
-func (g *Gate) embargo(at instant, h *host, d time.Duration) {
-	// The margin keeps an embargo that is reported again, later by its time in
-	// transit, from counting as news.
-	if d > 0 && at+d > h.embargo() {
-		h.slowdown().embargo = at + d + lead
-		h.stop = true
-		g.note(h)
+func (g *Gate) retryAfter(h *host, d time.Duration) {
+	if d <= 0 || g.now+d <= h.retryAt() {
+		return
+	}
+	// With the margin, one that is reported again, later by its time in transit, is no news.
+	h.makeWishes().retryAt = g.now + d + notice
+	h.stop = true
+	for c := range h.waiting() {
+		g.post(c) // Its crawl has no demand here meanwhile.
+	}
+	g.noteWishes(h)
+}
+
+// noteAwaited looks for the tenants that the refused one yields to.
+func (g *Gate) noteAwaited(h *host) {
+	s := h.wishes
+	if s == nil || s.yieldUntil <= g.now {
+		return
+	}
+	other := func(c *claim) bool { return c.tenant() != s.refused }
+	was := s.awaited
+	s.awaited = slices.ContainsFunc(h.busy, other) || slices.ContainsFunc(slices.Collect(h.waiting()), other)
+	if was || s.awaited {
+		s.awaitedAt = g.now
 	}
 }
 
-func (g *Gate) note(h *host) {
-	s := h.slow
-	n := Note{Host: h.name, CrawlDelay: s.crawlDelay, Expires: g.clock.time(max(s.embargo, s.delayUntil))}
-	if s.embargo > 0 {
-		n.Embargo = g.clock.time(s.embargo)
+// yieldsUntil is when the claim may next be considered for a ticket, as far as its tenant's last Retry-After goes.
+// It lingers, because a crawl wants nothing between a page and the links on it.
+func (c *claim) yieldsUntil() instant {
+	s := c.host.wishes
+	if s == nil || s.awaitedAt == 0 || c.tenant() != s.refused {
+		return 0
 	}
-	g.notes[h.name] = n
+	return min(s.yieldUntil, s.awaitedAt+linger)
 }
 
-// remember renews or ends a host's slowdown, and returns when to look again.
-func (g *Gate) remember(at instant, h *host) instant {
-	s := h.slow
-	if s == nil {
+// reviewWishes renews or forgets them, and returns when to look again.
+func (g *Gate) reviewWishes(h *host) instant {
+	s := h.wishes
+	switch {
+	case s == nil:
 		return never
-	}
-	if s.readers > 0 {
-		if s.delayUntil-crawlDelayMemory/2 <= at {
-			s.delayUntil = at + crawlDelayMemory
-			g.note(h)
+	case s.readers > 0:
+		if s.delayUntil-crawlDelayMemory/2 <= g.now {
+			s.delayUntil = g.now + crawlDelayMemory
+			g.noteWishes(h)
 		}
 		return s.delayUntil - crawlDelayMemory/2
-	}
-	if s.delayUntil > at {
+	case s.delayUntil > g.now && s.payer != "":
 		return s.delayUntil
+	case s.crawlDelay > 0:
+		s.crawlDelay, h.reorder = 0, true
 	}
-	if s.crawlDelay > 0 {
-		s.crawlDelay, h.recap = 0, true
+	if end := max(s.retryAt, s.yieldUntil); end > g.now {
+		return end
 	}
-	if s.embargo > at {
-		return s.embargo
+	if s.payer != "" {
+		g.noted[s.payer]--
+		g.notes[h.name] = nil
 	}
-	h.slow = nil
+	h.wishes = nil
 	return never
+}
+
+func (g *Gate) noteWishes(h *host) {
+	s := h.wishes
+	if s.payer == "" {
+		return
+	}
+	g.notes[h.name] = &wire.HostNote{
+		CrawlDelay: int64(s.crawlDelay), Hold: g.clock.unixNano(s.retryAt), Expires: g.clock.unixNano(max(s.retryAt, s.delayUntil)),
+	}
+}
+
+// Notes returns the notes that have changed since the last call, by name. The caller writes
+// each to the ledger in place of the earlier one, and deletes those that are nil or have expired.
+func (g *Gate) Notes(now time.Time) map[string]*wire.HostNote {
+	g.now = g.clock.instant(now)
+	for w := range g.unsavedWidths {
+		if w.halvedAt >= w.savedAt || w.savedAt+saveWidthEvery <= g.now {
+			g.noteWidth(w)
+			delete(g.unsavedWidths, w)
+		}
+	}
+	notes := g.notes
+	g.notes = map[string]*wire.HostNote{}
+	return notes
+}
+
+func (g *Gate) noteWidth(w *width) {
+	note := &wire.HostWidth{
+		Connections: int32(w.connections), Halved: g.clock.unixNano(w.halvedAt), Grows: g.clock.unixNano(w.growAt),
+		Usual: w.usual.value, Samples: int32(w.usual.samples), Robots: w.robots,
+	}
+	for _, e := range w.embedders {
+		note.Embedders = append(note.Embedders, &wire.Embedder{Domain: e.domain, Tenant: e.tenant, Fetched: e.fetched, SeenUnix: g.clock.time(e.seen).Unix()})
+	}
+	w.savedAt, w.saved = g.now, len(w.embedders)
+	g.notes[widthNote+w.name] = &wire.HostNote{Width: note, Expires: g.clock.unixNano(w.expiry.key)}
+}
+
+// Restore puts in force the notes that earlier gates left in the ledger.
+func (g *Gate) Restore(now time.Time, notes map[string]*wire.HostNote) {
+	g.now = g.clock.instant(now)
+	for _, name := range slices.Sorted(maps.Keys(notes)) {
+		n := notes[name]
+		expires := g.clock.fromUnixNano(n.Expires)
+		switch {
+		case expires <= g.now:
+		case n.Width != nil:
+			w := g.width(strings.TrimPrefix(name, widthNote), 1, "")
+			g.widthExpiries.put(&w.expiry, expires)
+			g.restoreWidth(w, n.Width)
+		default:
+			h := g.host(name)
+			h.wishes = &wishes{crawlDelay: time.Duration(n.CrawlDelay), delayUntil: expires, retryAt: g.clock.fromUnixNano(n.Hold)}
+			h.wishes.payer, h.reorder = earlierGatesPay, true
+			g.noted[earlierGatesPay]++
+			g.touch(h)
+		}
+	}
+	g.settleTouched()
+}
+
+func (g *Gate) restoreWidth(w *width, note *wire.HostWidth) {
+	w.connections, w.usual, w.robots = int(note.Connections), mean{note.Usual, int(note.Samples)}, note.Robots
+	w.halvedAt, w.growAt = g.clock.fromUnixNano(note.Halved), g.clock.fromUnixNano(note.Grows)
+	for _, e := range note.Embedders {
+		w.embedders = append(w.embedders, embedder{e.Domain, e.Tenant, e.Fetched, g.clock.instant(time.Unix(e.SeenUnix, 0))})
+	}
+	w.dropEmbedders(0)
+	w.savedAt, w.saved = g.now, len(w.embedders)
 }

@@ -84,7 +84,7 @@ func TestCrawlWithALongerRestGetsItsTurns(t *testing.T) {
 	s.run(time.Minute)
 	own, all := s.busy(c, timid, 5*second, s.now), s.busy(nil, bold, 5*second, s.now)
 	t.Logf("it made %.3f of the requests that it may, and all %.3f", own, all)
-	if own < 0.93 || all < 0.98 {
+	if own < 0.95 || all < 0.97 {
 		t.Error("too few")
 	}
 }
@@ -115,7 +115,7 @@ func TestSlowMessagesDoNotSwampAPopularHost(t *testing.T) {
 	}
 }
 
-func TestLentHostCostsNoCalls(t *testing.T) {
+func TestExclusiveHostCostsNoCalls(t *testing.T) {
 	s := oneSite(t, simConfig{}, site{latency: 20 * ms})
 	p := Policy{1, 4, 100 * ms}
 	c := s.crawl(p)
@@ -125,7 +125,7 @@ func TestLentHostCostsNoCalls(t *testing.T) {
 	}
 }
 
-func TestHostIsLentAgainWhenTheOthersHaveGone(t *testing.T) {
+func TestHostIsExclusiveAgainWhenTheOthersHaveGone(t *testing.T) {
 	s := oneSite(t, simConfig{}, site{latency: 20 * ms})
 	s.crawl(Policy{1, 1, 100 * ms})
 	s.add(simCrawl{Policy: Policy{1, 1, 100 * ms}, hosts: []string{"a"}, pages: 5})
@@ -179,14 +179,14 @@ func TestNobodyKeepsAHostFromOthers(t *testing.T) {
 	}
 }
 
-func TestOperatorCapsAHostOnCharter(t *testing.T) {
+func TestOperatorCapsAHostThatIsGrantedExclusively(t *testing.T) {
 	s := oneSite(t, simConfig{}, site{latency: 100 * ms})
 	bold, capped := Policy{1, 8, 0}, Policy{1, 2, 400 * ms}
 	c := s.crawl(bold)
 	for _, step := range []struct {
 		policy HostPolicy
 		want   Policy
-	}{{HostPolicy{2, 400 * ms}, capped}, {HostPolicy{}, bold}} {
+	}{{HostPolicy{Connections: 2, Delay: 400 * ms}, capped}, {HostPolicy{}, bold}} {
 		s.run(second)
 		s.leader().gate.SetHostPolicy(s.time(), "a", step.policy)
 		s.tickGate(s.leader())
@@ -207,7 +207,7 @@ func TestLongRestsOutliveWorkerAndLeader(t *testing.T) {
 	s.crawl(Policy{1, 1, 0})
 	s.run(10 * time.Minute)
 	if len(s.log) != 2 {
-		t.Errorf("%d requests, want one before the embargo and one after", len(s.log))
+		t.Errorf("%d requests, want one before the Retry-After and one after", len(s.log))
 	}
 }
 

@@ -21,7 +21,7 @@ func (p *place[T]) leave() {
 // A queue orders places by key, smallest first.
 type queue[T any] []*place[T]
 
-// put moves p into q under key. The key never takes it out.
+// put moves p into q under key. If the key is never, it only takes p out.
 func (q *queue[T]) put(p *place[T], key instant) {
 	if p.in != q || key == never {
 		p.leave()
@@ -44,6 +44,8 @@ func (q queue[T]) next() instant {
 }
 
 func (q queue[T]) first() *T { return q[0].owner }
+
+func (q *queue[T]) pop() *T { return heap.Pop(q).(*place[T]).owner }
 
 func (q queue[T]) Len() int           { return len(q) }
 func (q queue[T]) Less(i, j int) bool { return q[i].key < q[j].key }
@@ -79,7 +81,7 @@ type urgency uint8
 
 const (
 	unposted urgency = iota
-	bulk             // a large table taking and returning charters
+	bulk             // a large table taking and returning exclusive grants
 	urgent           // somebody is waiting: a small crawl, or others at a shared host
 )
 

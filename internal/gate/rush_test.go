@@ -69,7 +69,7 @@ func TestSharingAHostEarlierCostsACrawlNothingLater(t *testing.T) {
 	p := Policy{1, 1, 100 * ms}
 	c := s.crawl(p)
 	s.add(simCrawl{Policy: p, hosts: []string{"a"}, pages: 500})
-	s.run(3 * time.Minute) // the last of which it has the host on charter
+	s.run(3 * time.Minute) // the last of which it has the host exclusively
 	s.crawl(p)
 	s.run(time.Minute)
 	if got := s.busy(c, p, s.now-time.Minute, s.now); got < 0.45 {
@@ -93,26 +93,23 @@ func TestLongTurnBeforeACrowdCameIsNotPaidForInMinutes(t *testing.T) {
 	}
 }
 
-func TestTableIsInLineOnlyWhileATicketMayCome(t *testing.T) {
+func TestNextAtForetellsNextWithoutTakingTheTurn(t *testing.T) {
 	r := newRig()
-	table, rival := r.open("a", Policy{1, 1, 0}), r.open("b", Policy{1, 1, time.Minute})
-	expect := func(what string, want bool) {
-		t.Helper()
-		if r.sync(); table.InLine() != want || rival.InLine() {
-			t.Errorf("%s: in line %v, and the crawl with a long delay %v", what, table.InLine(), rival.InLine())
-		}
+	table := r.open("a", Policy{1, 1, time.Second})
+	if at := table.NextAt(r.now); !at.IsZero() {
+		t.Fatalf("without URLs, a turn is due at %v", at)
 	}
 	r.want(table, 1, 9)
-	expect("on charter", false)
-	r.want(rival, 1, 9)
-	expect("shared", true)
-	r.want(table, 1, 0)
-	expect("between pages", true)
-	r.pass(linger)
-	expect("without pages", false)
-	r.want(table, 1, 9)
-	table.Embargo(r.now, "www.site-0000000.test", r.now.Add(time.Minute))
-	expect("under an embargo", false)
+	r.sync()
+	at := table.NextAt(r.now)
+	turn, _ := table.Next(r.now)
+	if !at.Equal(r.now) || turn == nil {
+		t.Fatalf("at %v a turn is due at %v, and Next gives %v", r.now, at, turn)
+	}
+	table.End(r.now, turn, r.now)
+	if _, next := table.Next(r.now); !table.NextAt(r.now).Equal(next) || !next.After(r.now) {
+		t.Errorf("the rest ends at %v, and a turn is due at %v", next, table.NextAt(r.now))
+	}
 }
 
 // BenchmarkRush reports on eight rushes at each load. In the second and third cluster,

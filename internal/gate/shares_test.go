@@ -85,6 +85,25 @@ func worstShare(tallies []*tally) float64 {
 	return worst
 }
 
+// worstPart is like worstShare, but divides the turns that the host did have in a window, where
+// worstShare divides those that it could have had if no connection ever idled.
+func worstPart(tallies []*tally) float64 {
+	worst := 1.0
+	for _, a := range tallies {
+		for from := a.from + step; from+window <= a.to; from += step {
+			var allGot, allOwed float64
+			for _, other := range tallies {
+				got, owed := other.between(from, from+window)
+				allGot, allOwed = allGot+got, allOwed+owed
+			}
+			if got, owed := a.between(from, from+window); owed >= 20 {
+				worst = min(worst, got/owed/min(allGot/allOwed, 1))
+			}
+		}
+	}
+	return worst
+}
+
 // mix runs a few endless crawls with random weights and limits at one host.
 func mix(seed uint64, oneWay time.Duration) *sim {
 	s := newSim(simConfig{seed: seed, workers: 5, oneWay: oneWay})
@@ -125,17 +144,37 @@ func TestCrawlWithALongerDelayGetsItsShare(t *testing.T) {
 	}
 }
 
-// The heavy crawl is ready every 1.41 turns. No order of turns gives both more than 85.4%,
-// since each of the light one's costs the other 0.59 of a turn. So the promise is kept for one.
-func TestGivingWayNeverCostsACrawlItsOwnShare(t *testing.T) {
+// The heavy crawl is ready every 1.41 turns. No order of turns gives both more than 85.4% of
+// their shares, since each turn of the light one makes the other 0.59 of a turn late.
+func TestDelaysThatDoNotFitCostBothCrawlsAlike(t *testing.T) {
 	s := oneSite(t, simConfig{oneWay: ms / 2}, site{latency: 100 * ms})
 	s.crawl(Policy{1, 1, 400 * ms})
 	s.crawl(Policy{100, 1, 607 * ms})
 	s.run(window + 20*second)
+	if share, part := worstShare(s.tallies()), worstPart(s.tallies()); share < 0.84 || part < 0.98 {
+		t.Errorf("a crawl got %.1f%% of its share, and %.1f%% of its part of the host's turns", 100*share, 100*part)
+	}
+}
+
+func TestEveryCrawlGetsItsPartOfTheTurnsWhateverTheDelays(t *testing.T) {
+	for _, seed := range []uint64{0, 1, 2, 3, 137, 171, 185, 201} { // The last four were the hardest of 400.
+		if part := worstPart(mix(seed, 5*ms).tallies()); part < 0.9 {
+			t.Errorf("seed %d: a crawl got %.1f%% of its part", seed, 100*part)
+		}
+	}
+}
+
+// The first two crawls have the host to themselves for a moment, so its delay is then theirs.
+func TestCrawlsWithLongDelaysGetTheirTurnsAfterBoldOnesCome(t *testing.T) {
+	s := oneSite(t, simConfig{}, site{latency: 20 * ms})
+	for _, p := range []Policy{{9, 3, 54 * second}, {2, 2, 23 * second}, {1, 3, 59 * ms}, {6, 1, 98 * ms}, {6, 2, 35 * second}, {4, 1, 33 * second}} {
+		s.add(simCrawl{Policy: p, hosts: []string{"a"}, pages: endless, seeded: true})
+		s.run(15 * ms)
+	}
+	s.run(window)
 	for _, a := range s.tallies() {
-		want := map[int]float64{1: 0.9, 100: 0.82}[a.Weight]
-		if got := worstShare([]*tally{a}); got < want {
-			t.Errorf("the crawl of weight %d got %.1f%% of its share", a.Weight, 100*got)
+		if got, owed := a.between(0, s.now); got < 0.9*owed {
+			t.Errorf("a crawl with %+v made %.0f of %.1f requests", a.Policy, got, owed)
 		}
 	}
 }
@@ -146,7 +185,7 @@ func BenchmarkMixes(b *testing.B) {
 	for _, oneWay := range []time.Duration{ms / 2, 5 * ms} {
 		b.Run(fmt.Sprint("transit=", oneWay), func(b *testing.B) {
 			for b.Loop() {
-				var worst, boldest, all []float64
+				var worst, part, boldest, all []float64
 				for seed := range uint64(400) {
 					s := mix(seed, oneWay)
 					if err := s.audit(); err != nil {
@@ -158,9 +197,10 @@ func BenchmarkMixes(b *testing.B) {
 						total += owed
 					}
 					got, owed := slices.MinFunc(tallies, func(a, b *tally) int { return cmp.Compare(a.Delay, b.Delay) }).between(0, s.now)
+					part = append(part, worstPart(tallies))
 					worst, boldest, all = append(worst, worstShare(tallies)), append(boldest, got/owed), append(all, float64(len(s.log))/total)
 				}
-				for name, values := range map[string][]float64{"worst": worst, "boldest": boldest, "all": all} {
+				for name, values := range map[string][]float64{"worst": worst, "part": part, "boldest": boldest, "all": all} {
 					slices.Sort(values)
 					b.ReportMetric(100*values[0], name+"-least")
 					b.ReportMetric(100*values[len(values)/20], name+"-p5")
@@ -168,7 +208,26 @@ func BenchmarkMixes(b *testing.B) {
 				}
 				missed, _ := slices.BinarySearch(worst, 0.9)
 				b.ReportMetric(float64(missed), "missed")
+				missed, _ = slices.BinarySearch(part, 0.9)
+				b.ReportMetric(float64(missed), "missed-part")
 			}
 		})
+	}
+}
+
+// Without a rest, the host idles while the messages that pass it on are under way.
+func TestPassingAHostOnCostsLittleOfItsTime(t *testing.T) {
+	for _, oneWay := range []time.Duration{ms, 2 * ms, 4 * ms} {
+		s := oneSite(t, simConfig{oneWay: oneWay}, site{})
+		s.addSite("host", site{latency: 50 * ms})
+		first := s.add(simCrawl{Policy: Policy{1, 1, 0}, hosts: []string{"host"}, pages: endless})
+		second := s.add(simCrawl{Policy: Policy{1, 1, 0}, hosts: []string{"host"}, pages: endless})
+		s.run(time.Minute)
+		open, gap := s.hostTime(first.name)
+		busy := (open[first.name] + open[second.name]) / s.now.Seconds()
+		t.Logf("with messages of up to %v the host was busy for %.1f%%, and a crawl waited for up to %v", oneWay, 100*busy, gap)
+		if busy < 0.96 {
+			t.Error("that is too little")
+		}
 	}
 }

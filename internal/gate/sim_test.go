@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"container/heap"
 	"fmt"
 	"maps"
@@ -25,13 +26,14 @@ const (
 
 // simConfig's zero value is a healthy cluster.
 type simConfig struct {
-	seed    uint64
-	workers int
-	oneWay  time.Duration // the longest that a message takes; default 1 ms
-	loss    float64       // of requests, replies and doorbells; as many requests are handled late
-	remote  float64       // the part of all turns that wait for a slot and hear late of a recall
-	late    time.Duration // the longest that any other turn takes to get its first request out
-	bug     bug
+	seed     uint64
+	workers  int
+	oneWay   time.Duration // the longest that a message takes; default 1 ms
+	loss     float64       // of requests, replies and doorbells; as many requests are handled late
+	remote   float64       // the part of all turns that wait for a slot and hear late of a recall
+	late     time.Duration // the longest that any other turn takes to get its first request out
+	bug      bug
+	maxWidth int // default 512
 
 	inventories bool // gates keep them, and inherit them
 }
@@ -62,7 +64,7 @@ type sim struct {
 	// The ledger.
 	leases    []*worker
 	lastLeave time.Duration
-	notes     map[string]Note
+	notes     map[string]*wire.HostNote
 
 	log    []*request
 	faults []span // when a site's wishes may not have reached everyone
@@ -94,7 +96,7 @@ type leader struct {
 }
 
 func newSim(cfg simConfig) *sim {
-	s := &sim{simConfig: cfg, rng: rand.New(rand.NewPCG(cfg.seed, 1)), sites: map[string]*site{}, notes: map[string]Note{}}
+	s := &sim{simConfig: cfg, rng: rand.New(rand.NewPCG(cfg.seed, 1)), sites: map[string]*site{}, notes: map[string]*wire.HostNote{}}
 	if s.oneWay == 0 {
 		s.oneWay = ms
 	}
@@ -104,9 +106,8 @@ func newSim(cfg simConfig) *sim {
 	}
 	s.every(heartbeat, func() bool {
 		if l := s.leader(); !l.dead {
-			for _, n := range l.gate.Notes() {
-				s.notes[n.Host] = n
-			}
+			maps.Copy(s.notes, l.gate.Notes(s.time()))
+			maps.DeleteFunc(s.notes, func(_ string, n *wire.HostNote) bool { return n == nil })
 		}
 		return true
 	})
@@ -214,7 +215,7 @@ func (s *sim) tickGate(l *leader) {
 	if next := l.gate.Tick(s.time()); !next.IsZero() {
 		s.set(&l.alarm, next.Sub(s.time()), func() { s.tickGate(l) })
 	}
-	for _, lease := range l.gate.Ringing() {
+	for _, lease := range l.gate.NewOrders() {
 		if i := slices.IndexFunc(s.leases, func(w *worker) bool { return w.lease == lease }); i >= 0 {
 			s.ring(l, s.leases[i])
 		}
@@ -241,15 +242,16 @@ func (s *sim) elect() {
 		listed = nil
 	}
 	g := New(s.time(), int64(len(s.leaders)+1), listed, lastLeave)
+	g.MaxWidth = cmp.Or(s.maxWidth, g.MaxWidth)
 	s.inherit(g)
 	for _, lease := range leases {
 		g.Join(s.time(), lease)
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.sites)) {
 		g.SetHostPolicy(s.time(), name, s.sites[name].policy)
-		if n, ok := s.notes[name]; ok && !s.bug.dropNotes {
-			g.Restore(s.time(), []Note{n})
-		}
+	}
+	if !s.bug.dropNotes {
+		g.Restore(s.time(), s.notes)
 	}
 	s.leaders = append(s.leaders, &leader{gate: g})
 	s.tickGate(s.leader())

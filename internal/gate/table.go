@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -15,9 +16,11 @@ const (
 	// coldEvery says that one turn in so many goes to the host that has waited
 	// longest, although a warm one is ready.
 	coldEvery = 4
-	// maxIdle bounds the hosts that a table remembers only for their rests. A crawl
-	// that reaches it, by a long delay on very many hosts, waits for some to end.
-	maxIdle = 100_000
+	// maxIdle bounds the hosts that an agent remembers only for their rests, for all of one tenant's tables,
+	// closed ones included. A tenant that reaches it, by long delays on very many hosts, waits for some to end.
+	// A rest of over a minute counts as longRestCost hosts, since those would pile up at the gate from all workers.
+	maxIdle      = 100_000
+	longRestCost = 20
 )
 
 // Policy is what a crawl asks of each host.
@@ -25,20 +28,6 @@ type Policy struct {
 	Weight      int
 	Connections int
 	Delay       time.Duration
-}
-
-// A Turn is the use of one connection to a host. It must be ended with
-// [Table.End], whether or not it made a request.
-type Turn struct {
-	Host     string
-	Delay    time.Duration // from each response to its next request
-	Requests int           // the most that it should make
-
-	entry    *entry
-	urls     int     // Requests, which the caller may change
-	begin    instant // when Next returned it
-	overdue  instant // when a turn on a ticket is recalled; never on a charter
-	recalled bool
 }
 
 // A Table holds one crawl's hosts, ordered by their next allowed request.
@@ -49,19 +38,20 @@ type Table struct {
 	token int64
 	wake  func()
 
+	owner  *wire.Owner
 	weight int
 	limits limits
 	closed bool
 
-	entries  map[string]*entry
-	active   map[*entry]struct{} // those with a turn open
-	idle     int                 // those with neither URLs nor turns
-	inLine   int                 // those for which InLine is true
-	ticketed queue[entry]        // shared hosts, by their first ticket
-	warm     queue[entry]        // chartered hosts used lately, by when they are ready
-	cold     queue[entry]        // the other hosts that have URLs, likewise
-	warmRun  int                 // turns since the last cold one
-	recalled []*Turn             // not yet returned by Recalled
+	entries        map[string]*entry
+	active         map[*entry]struct{}            // those with a turn open
+	idle           *int                           // what those with neither URLs nor turns count towards maxIdle
+	ticketed       queue[entry]                   // shared hosts, by their first ticket
+	warm           queue[entry]                   // exclusive hosts used lately, by when they are ready
+	cold           queue[entry]                   // the other hosts that have URLs, likewise
+	warmRun        int                            // turns since the last cold one
+	recalled       []*Turn                        // not yet returned by Recalled
+	othersFailures map[string]*wire.RobotsFailure // not yet returned by OthersFailures
 
 	demand  microslots    // the sum over its entries
 	latency time.Duration // a moving mean over all hosts; zero before the first response
@@ -82,10 +72,23 @@ func (t *Table) SetPolicy(now time.Time, p Policy) {
 		if l != old {
 			e.stop()
 		}
-		if l != old || !e.chartered {
+		if l != old || !e.exclusive {
 			t.agent.post(e)
 		}
 		e.settle(at)
+	}
+}
+
+// SetOwner names the tenant that pays for the crawl, or changes its total weight. The first call must come
+// before the table has hosts. A table without an owner has bounds of its own, as the operator's crawls do.
+func (t *Table) SetOwner(owner *wire.Owner) {
+	a := t.agent
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	t.owner = owner // The gate hears of it with the next report, and each turn at a shared host makes one.
+	if owner != nil {
+		t.idle = cmp.Or(a.idle[owner.Tenant], t.idle)
+		a.idle[owner.Tenant] = t.idle
 	}
 }
 
@@ -119,11 +122,12 @@ func (t *Table) Next(now time.Time) (turn *Turn, next time.Time) {
 		if q.next() > at {
 			return nil, t.agent.clock.time(q.next())
 		}
-		if q == &t.cold && t.idle >= maxIdle {
+		if q == &t.cold && *t.idle >= maxIdle {
 			return nil, now.Add(maxTick)
 		}
 		if turn := q.first().begin(at); turn != nil {
-			if t.warmRun++; q == &t.cold {
+			t.warmRun++
+			if q == &t.cold {
 				t.warmRun = 0
 			}
 			return turn, time.Time{}
@@ -131,12 +135,14 @@ func (t *Table) Next(now time.Time) (turn *Turn, next time.Time) {
 	}
 }
 
-// InLine reports whether the crawl may be given a ticket at any moment. Every crawl
-// of that host then waits until this one has a slot, so one should be kept ready.
-func (t *Table) InLine() bool {
-	t.agent.mu.Lock()
+// NextAt returns when Next will have a turn, or the zero time if that takes a wake.
+func (t *Table) NextAt(now time.Time) time.Time {
+	at := t.agent.lock(now)
 	defer t.agent.mu.Unlock()
-	return t.inLine > 0
+	if next := t.choose(at).next(); next != never {
+		return t.agent.clock.time(max(next, at))
+	}
+	return time.Time{}
 }
 
 // choose returns the queue to serve now or, if none is ready, the first that will
@@ -149,7 +155,7 @@ func (t *Table) choose(at instant) *queue[entry] {
 	switch {
 	case ticketed <= max(at, min(warm, cold)):
 		return &t.ticketed
-	case warm <= at && (t.warmRun < coldEvery-1 || t.idle >= maxIdle), warm <= cold && cold > at:
+	case warm <= at && (t.warmRun < coldEvery-1 || *t.idle >= maxIdle), warm <= cold && cold > at:
 		return &t.warm
 	}
 	return &t.cold
@@ -186,12 +192,15 @@ func (t *Table) Observe(now time.Time, host string, latency time.Duration) {
 	}
 }
 
-// Recalled returns, once each, the open turns that must make no further request.
+// Recalled returns the open turns that must make no further request: once each, and again if they are cut.
 func (t *Table) Recalled() []*Turn {
 	t.agent.mu.Lock()
 	defer t.agent.mu.Unlock()
 	turns := t.recalled
 	t.recalled = nil
+	for _, turn := range turns {
+		turn.Cut = turn.cut
+	}
 	return turns
 }
 
@@ -200,38 +209,33 @@ func (t *Table) Recalled() []*Turn {
 // been idle for some seconds, so call this whenever a turn relies on rules that
 // have a Crawl-delay; repeating it costs nothing.
 func (t *Table) SetCrawlDelay(now time.Time, host string, d time.Duration) {
-	at := t.agent.lock(now)
-	defer t.agent.mu.Unlock()
-	if t.closed || d <= 0 {
+	if d <= 0 {
 		return
 	}
-	e := t.entry(host)
-	if d <= e.crawlDelay {
-		return
-	}
-	old := e.limits()
-	e.crawlDelay = d
-	if e.limits().tighter(old) {
-		e.stop()
-	}
-	t.agent.post(e)
-	e.settle(at)
+	t.edit(now, host, func(e *entry, _ instant) {
+		if d <= e.crawlDelay {
+			return
+		}
+		old := e.limits()
+		e.crawlDelay = d
+		if e.limits().tighter(old) {
+			e.stop()
+		}
+		t.agent.post(e)
+	})
 }
 
-// Embargo keeps every crawl away from host until then, as Retry-After asks, and
-// recalls the turns there.
-func (t *Table) Embargo(now time.Time, host string, until time.Time) {
-	at := t.agent.lock(now)
-	defer t.agent.mu.Unlock()
-	if t.closed || !until.After(now) {
+// RetryAfter keeps every crawl away from host until then, and recalls the turns there.
+func (t *Table) RetryAfter(now time.Time, host string, until time.Time) {
+	if !until.After(now) {
 		return
 	}
-	e := t.entry(host)
-	e.ownEmbargo = max(e.ownEmbargo, t.agent.clock.instant(until))
-	e.embargo = max(e.embargo, e.ownEmbargo)
-	e.stop()
-	t.agent.post(e)
-	e.settle(at)
+	t.edit(now, host, func(e *entry, _ instant) {
+		e.ownRetryAt = max(e.ownRetryAt, t.agent.clock.instant(until))
+		e.retryAt = max(e.retryAt, e.ownRetryAt)
+		e.stop()
+		t.agent.post(e)
+	})
 }
 
 // Close gives up the table's hosts. Call it after every turn has ended. The
@@ -249,6 +253,17 @@ func (t *Table) Close(now time.Time) {
 	}
 }
 
+// edit changes a host's entry, unless the table is closed.
+func (t *Table) edit(now time.Time, host string, change func(e *entry, at instant)) {
+	at := t.agent.lock(now)
+	defer t.agent.mu.Unlock()
+	if !t.closed {
+		e := t.entry(host)
+		change(e, at)
+		e.settle(at)
+	}
+}
+
 func (t *Table) entry(host string) *entry {
 	e := t.entries[host]
 	if e == nil {
@@ -263,7 +278,7 @@ func (t *Table) entry(host string) *entry {
 // forget drops an entry that the gate knows to be gone.
 func (t *Table) forget(e *entry) {
 	delete(t.entries, e.host)
-	t.idle--
+	*t.idle -= int(e.idleCost)
 	if t.closed && len(t.entries) == 0 {
 		delete(t.agent.tables, t.id)
 	}
@@ -276,7 +291,7 @@ func (t *Table) sorted() []*entry {
 
 func (t *Table) encode() *wire.GateTable {
 	return &wire.GateTable{
-		Id: t.id, Crawl: t.crawl, Token: t.token, Weight: int32(t.weight),
+		Id: t.id, Crawl: t.crawl, Token: t.token, Owner: t.owner, Weight: int32(t.weight),
 		Connections: int32(t.limits.connections), Delay: int64(t.limits.delay),
 	}
 }

@@ -28,7 +28,7 @@ func (r *rig) open(crawl string, p Policy) *Table { return r.agent.Open(crawl, 1
 
 func (r *rig) call() {
 	r.agent.Deliver(r.now, r.gate.Handle(r.now, r.agent.Request(r.now, r.gate.epoch)))
-	r.gate.Ringing()
+	r.gate.NewOrders()
 }
 
 func (r *rig) sync() (calls int) {
@@ -185,7 +185,7 @@ func TestDemand(t *testing.T) {
 	r.pass(30 * second)
 	expect("its request hangs", 30.0/31)
 	table.Want(r.now, "a", 100)
-	table.Embargo(r.now, "a", r.now.Add(time.Minute))
+	table.RetryAfter(r.now, "a", r.now.Add(time.Minute))
 	r.finish(table, turn, second)
 	expect("Retry-After", 0)
 	r.pass(time.Minute)
@@ -227,16 +227,16 @@ func TestNewGateRelearnsALargeTableBeforeItGrants(t *testing.T) {
 
 func TestIdleHostsAreBounded(t *testing.T) {
 	r := newRig()
-	table := r.open("c", Policy{1, 1, time.Hour})
+	table := r.open("c", Policy{1, 1, time.Minute})
 	r.want(table, maxIdle+10, 1)
 	r.sync()
 	for turn := r.next(table); turn != nil; turn = r.next(table) {
 		r.finish(table, turn, ms)
 	}
-	if table.idle != maxIdle {
-		t.Errorf("%d hosts are kept for their rests", table.idle)
+	if *table.idle != maxIdle {
+		t.Errorf("%d hosts are kept for their rests", *table.idle)
 	}
-	if r.pass(time.Hour); r.next(table) == nil || len(r.gate.hosts) != 10 {
+	if r.pass(time.Minute); r.next(table) == nil || len(r.gate.hosts) != 10 {
 		t.Errorf("after the rests: no turn, or the gate knows %d hosts", len(r.gate.hosts))
 	}
 }
@@ -272,7 +272,7 @@ func heapBytes() float64 {
 	return float64(m.HeapAlloc)
 }
 
-// BenchmarkClaim charters 50,000 hosts to a giant, and visits each once.
+// BenchmarkClaim grants 50,000 hosts to a giant, and visits each once.
 func BenchmarkClaim(b *testing.B) {
 	const hosts = 50_000
 	build := func() *rig {
@@ -299,8 +299,8 @@ func BenchmarkClaim(b *testing.B) {
 	b.ReportMetric((both-table)/hosts, "gate-B/host")
 }
 
-// BenchmarkLentTurn is all the work for one turn in a table of 50,000 hosts.
-func BenchmarkLentTurn(b *testing.B) {
+// BenchmarkExclusiveTurn is all the work for one turn in a table of 50,000 hosts.
+func BenchmarkExclusiveTurn(b *testing.B) {
 	r := newRig()
 	table := r.open("giant", Policy{1, 1, second})
 	r.want(table, 50_000, endless)

@@ -109,11 +109,11 @@ func TestFreedPlaceIsSeenByACoordinatorThatIsBehind(t *testing.T) {
 	simulate(t, options{maxRunning: 1}, func(c *cluster) {
 		first := c.submit("library").ID
 		c.clients[2].SetFaults(ledgertest.Faults{WatchDelay: 400 * time.Millisecond})
-		must(c.ledgers[1].Suspend(c.ctx, first))
+		must(c.ledgers[1].Suspend(c.ctx, first, ""))
 		if second := c.submit("library"); second.Record.Queued != 0 {
 			c.Error("a crawl was queued although there was room")
 		}
-		if resumed := must(c.ledgers[1].Resume(c.ctx, first)); resumed.QueuePosition != 1 {
+		if resumed := must(c.ledgers[1].Resume(c.ctx, first, "")); resumed.QueuePosition != 1 {
 			c.Errorf("a resume passed the limit: %+v", resumed)
 		}
 	})
@@ -162,7 +162,7 @@ func TestChangeWithAKeyIsMadeOnceAndTheKeysAreBounded(t *testing.T) {
 			var tries sync.WaitGroup
 			for _, l := range c.ledgers {
 				tries.Go(func() {
-					must(l.Edit(ledger.Once(c.ctx, fmt.Sprint(change)), id, func(s *crawl.Spec) error { s.Weight++; return nil }))
+					must(l.Edit(c.ctx, id, fmt.Sprint(change), func(s *crawl.Spec) error { s.Weight++; return nil }))
 				})
 			}
 			tries.Wait()
@@ -189,7 +189,7 @@ func TestNewBoundsReachRunningCrawls(t *testing.T) {
 			c.Errorf("assignment %v", after)
 		}
 		_, submitted := c.ledgers[0].Submit(c.ctx, "library", newSpec(), "")
-		_, edited := c.ledgers[0].Edit(c.ctx, after.Crawl, func(s *crawl.Spec) error { s.Politeness.DelayMS = 0; return nil })
+		_, edited := c.ledgers[0].Edit(c.ctx, after.Crawl, "", func(s *crawl.Spec) error { s.Politeness.DelayMS = 0; return nil })
 		for _, err := range []error{submitted, edited} {
 			if bound, ok := errors.AsType[*ledger.BoundError](err); !ok || bound.Field != "politeness.delay_ms" {
 				c.Errorf("beyond the bound: %v", err)
@@ -231,7 +231,7 @@ func TestPagesMissNothingWhileCrawlsComeAndGo(t *testing.T) {
 				got, query.Before, more = append(got, crawl.ID), crawl.ID, next
 			}
 			must(c.ledgers[1].Cancel(c.ctx, query.Before))
-			check(c.ledgers[1].Delete(c.ctx, query.Before, must(c.ledgers[0].Crawl(c.ctx, query.Before)).Record))
+			check(c.ledgers[1].Delete(c.ctx, must(c.ledgers[0].Crawl(c.ctx, query.Before)), nil))
 			time.Sleep(time.Millisecond)
 			c.submit("library")
 		}
@@ -244,7 +244,7 @@ func TestPagesMissNothingWhileCrawlsComeAndGo(t *testing.T) {
 func TestDeletedCrawlLeavesNoKey(t *testing.T) {
 	simulate(t, options{}, func(c *cluster) {
 		id := must(c.ledgers[0].Submit(c.ctx, "library", newSpec(), "key")).ID
-		if err := c.ledgers[0].Delete(c.ctx, id, must(c.ledgers[0].Crawl(c.ctx, id)).Record); !errors.Is(err, ledger.ErrConflict) {
+		if err := c.ledgers[0].Delete(c.ctx, must(c.ledgers[0].Crawl(c.ctx, id)), nil); !errors.Is(err, ledger.ErrConflict) {
 			c.Errorf("deleting it too soon: %v", err)
 		}
 		must(c.ledgers[0].Cancel(c.ctx, id))
@@ -252,7 +252,7 @@ func TestDeletedCrawlLeavesNoKey(t *testing.T) {
 			c.put(fmt.Sprintf("file/%s/%019d", id, start), must(proto.Marshal(&wire.SealedFile{Start: start})))
 		}
 		check(c.ledgers[0].Sync(c.ctx))
-		check(c.ledgers[0].Delete(c.ctx, id, must(c.ledgers[0].Crawl(c.ctx, id)).Record))
+		check(c.ledgers[0].Delete(c.ctx, must(c.ledgers[0].Crawl(c.ctx, id)), nil))
 		term := must(c.ledgers[0].Lead(c.ctx, "leader"))
 		check(term.DropFiles(c.ctx))
 		check(term.ForgetDeletions(c.ctx, []string{id}))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -16,9 +17,9 @@ func TestPollSeesEveryEarlierWriteForOneBarrier(t *testing.T) {
 		token := must(c.ledgers[0].CreateTenant(c.ctx, "library", &wire.TenantLimits{}))
 		c.clients[2].SetFaults(ledgertest.Faults{WatchDelay: 200 * time.Millisecond})
 		id := must(c.ledgers[0].Submit(c.ctx, "library", newSpec(), "")).ID
-		must(c.ledgers[0].Suspend(c.ctx, id))
+		must(c.ledgers[0].Suspend(c.ctx, id, ""))
 
-		poll := ledger.Polling(c.ctx)
+		poll := kv.Polling(c.ctx)
 		must(c.ledgers[2].Authenticate(poll, token))
 		c.clients[2].SetFaults(ledgertest.Faults{Cut: true})
 		if got := must(c.ledgers[2].Crawl(poll, id)).Record.State; got != string(crawl.Suspended) {
@@ -37,7 +38,7 @@ func TestPollsArePacedAndOtherReadsAreNot(t *testing.T) {
 		began := time.Now()
 		polled := make(chan time.Duration)
 		go func() {
-			check(l.Sync(ledger.Polling(c.ctx)))
+			check(l.Sync(kv.Polling(c.ctx)))
 			polled <- time.Since(began)
 		}()
 		time.Sleep(time.Millisecond)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -146,7 +147,7 @@ func (c *cluster) wantState(id string, want crawl.State) {
 
 // put writes behind the ledger's back, as the collector and the sealer do.
 func (c *cluster) put(key string, value []byte) {
-	_, _, err := c.kv.Client(0).Apply(c.ctx, []ledger.Txn{{Then: []ledger.Write{{Key: key, Value: value}}}})
+	_, _, err := c.kv.Client(0).Apply(c.ctx, []kv.Txn{{Then: []kv.Write{{Key: key, Value: value}}}})
 	check(err)
 }
 

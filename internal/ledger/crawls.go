@@ -1,185 +1,114 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
-	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 )
 
-// Crawl is a crawl at one revision. It shares memory with the mirror, so nothing
-// that it points to may be changed.
-type Crawl struct {
-	ID            string
-	Version       int64 // of its assignment
-	Record        *wire.CrawlRecord
-	Spec          crawl.Spec // within the tenant's bounds
-	Head          *wire.Head
-	Files         []*wire.SealedFile // in the archive's order
-	Worker        string             // the holder's name; empty if no live lease holds it
-	Recovering    bool               // it has saved no page since it lost a holder
-	QueuePosition int                // from 1 while it is queued
-}
-
-// ErrNoCrawl is the ErrNotFound of crawls.
-var ErrNoCrawl = fmt.Errorf("crawl %w", ErrNotFound)
-
-func (s *state) describe(id string) (Crawl, error) {
-	c := s.crawls[id]
-	if c == nil {
-		return s.absent(id)
-	}
-	result := Crawl{ID: id, Version: s.version(c), Record: c.record, Spec: s.boundSpec(c), Head: c.head, Files: s.files[id], Recovering: c.recovery != nil}
-	if lease := s.leases[c.head.Holder]; lease != nil {
-		result.Worker = lease.Lease.Name
-	}
-	if c.state() == crawl.Queued {
-		ahead, _ := slices.BinarySearch(s.queues[""], c.queueKey())
-		result.QueuePosition = ahead + 1
-	}
-	return result, nil
-}
+// This file has the calls that users make about their crawls, apart from admission.
+// Where one takes an idempotency key, it does nothing if a change with that key has been made.
 
 // Crawl returns a crawl of any tenant.
 func (l *Ledger) Crawl(ctx context.Context, id string) (Crawl, error) {
-	return read(ctx, l, func(s *state) (Crawl, error) { return s.describe(id) })
+	if err := l.Sync(ctx); err != nil {
+		return Crawl{}, err
+	}
+	return l.show(ctx, id)
 }
 
-// peek describes a crawl after a write, which has brought the mirror up to date.
-func (l *Ledger) peek(id string) (c Crawl, err error) {
-	l.mirror.view(func(s *state) { c, err = s.describe(id) })
-	return c, err
+// show describes a crawl after a barrier or a write, which has brought the mirror up to date.
+func (l *Ledger) show(ctx context.Context, id string) (c Crawl, err error) {
+	failed := l.awaitShown(ctx, func(s *rules.State) bool {
+		c, err = s.Crawl(id)
+		return s.Showable(id)
+	})
+	return c, cmp.Or(failed, err)
 }
 
-// Query selects crawls. Its empty strings match all.
-type Query struct {
-	Tenant string
-	State  crawl.State
-	Before string // only ids that sort below this one
-	Limit  int
+// showChanged is show for a change that ended with err. If that was refused because the crawl has finished,
+// it waits until users are shown so, since they would be told two different things otherwise.
+func (l *Ledger) showChanged(ctx context.Context, id string, err error) (Crawl, error) {
+	if err == nil {
+		return l.show(ctx, id)
+	}
+	shown := func(s *rules.State) bool { return s.StopIsShown(id) }
+	if errors.Is(err, ErrConflict) && (l.awaitShown(ctx, shown) != nil || !view(l, shown)) {
+		err = fmt.Errorf("%w: the crawl is finishing", ErrUnavailable)
+	}
+	return Crawl{}, err
 }
 
 // Crawls returns the newest that match, and whether there are more.
 func (l *Ledger) Crawls(ctx context.Context, query Query) (crawls []Crawl, more bool, err error) {
-	crawls, err = read(ctx, l, func(s *state) ([]Crawl, error) {
-		ids := s.lists[listKey{query.Tenant, query.State}].last(query.Limit+1, query.Before)
-		if more = len(ids) > query.Limit; more {
-			ids = ids[1:]
-		}
-		page := make([]Crawl, 0, len(ids))
-		for _, id := range slices.Backward(ids) {
-			c, err := s.describe(id)
-			if err != nil {
-				return nil, err
-			}
-			page = append(page, c)
-		}
-		return page, nil
+	if err := l.Sync(ctx); err != nil {
+		return nil, false, err
+	}
+	failed := l.awaitShown(ctx, func(s *rules.State) (settled bool) {
+		crawls, more, settled, err = s.Crawls(query)
+		return settled
 	})
-	return crawls, more, err
+	return crawls, more, cmp.Or(failed, err)
 }
 
-// unended returns a crawl that can still be changed.
-func (t *tx) unended(id string) (*crawlState, error) {
-	c := t.crawl(id)
-	if c == nil {
-		return nil, ErrNoCrawl
-	}
-	if c.state().Ended() {
-		return c, fmt.Errorf("%w: the crawl is %s", ErrConflict, c.state())
-	}
-	return c, nil
+// CachedCrawl returns a crawl as this coordinator has it now, which may be out of date.
+func (l *Ledger) CachedCrawl(id string) (Crawl, bool) {
+	c, err := view2(l, func(s *rules.State) (Crawl, error) { return s.Crawl(id) })
+	return c, err == nil
 }
 
-func (l *Ledger) updateCrawl(ctx context.Context, id string, decide func(*tx) error) (Crawl, error) {
-	if err := l.update(ctx, l.control, decide); err != nil {
-		return Crawl{}, err
-	}
-	return l.peek(id)
+// Holder says where a crawl's holder listens, and the crawl's token. The address is empty if there is no holder.
+func (l *Ledger) Holder(id string) (address string, token int64) {
+	return view2(l, func(s *rules.State) (string, int64) { return s.Holder(id) })
+}
+
+func (l *Ledger) updateCrawl(ctx context.Context, id string, decide func(*rules.Tx) error) (Crawl, error) {
+	return l.showChanged(ctx, id, l.update(ctx, l.control, decide))
 }
 
 // Edit changes a crawl's spec, apart from its seeds. It may call edit more than
 // once, under the mirror's lock, and fails with edit's error or a *BoundError.
-func (l *Ledger) Edit(ctx context.Context, id string, edit func(*crawl.Spec) error) (Crawl, error) {
-	return l.updateCrawl(ctx, id, func(t *tx) error {
-		c, err := t.unended(id)
-		if err != nil {
-			return err
-		}
-		record := c.order(ctx, true)
-		if record == nil {
-			return nil
-		}
-		var spec crawl.Spec // a deep copy
-		if err := json.Unmarshal(c.record.Spec, &spec); err != nil {
-			return err
-		}
-		limits := t.tenant(c.record.Tenant).GetLimits()
-		spec = withinBounds(spec, limits)
-		spec.Seeds = slices.Clone(c.seeds)
-		if err := edit(&spec); err != nil {
-			return err
-		}
-		if err := checkBounds(spec, limits); err != nil {
-			return err
-		}
-		if saved := c.head.Position.GetSaved(); spec.Limits.MaxPages != nil && *spec.Limits.MaxPages < saved {
-			return &BoundError{"limits.max_pages", fmt.Sprintf("%d pages are saved already", saved)}
-		}
-		record.Spec = t.encodeSpec(spec)
-		if err := t.checkRoom(record.Tenant); err != nil && len(record.Spec) > len(c.record.Spec) {
-			return err
-		}
-		t.putCrawl(id, record, c.head)
-		return nil
-	})
+func (l *Ledger) Edit(ctx context.Context, id, key string, edit func(*crawl.Spec) error) (Crawl, error) {
+	return l.updateCrawl(ctx, id, func(t *rules.Tx) error { return t.Edit(id, key, edit) })
 }
 
-func (t *tx) encodeSpec(spec crawl.Spec) []byte {
-	spec.Seeds = nil
-	data, err := json.Marshal(spec)
-	if err != nil {
-		t.err = fmt.Errorf("encode spec: %w", err)
-	}
-	return data
+// Suspend stops a crawl until it is resumed.
+func (l *Ledger) Suspend(ctx context.Context, id, key string) (Crawl, error) {
+	return l.updateCrawl(ctx, id, func(t *rules.Tx) error { return t.Suspend(id, key) })
 }
 
-// Suspend frees a crawl's place. Its holder keeps the partition until it has
-// committed what it fetched.
-func (l *Ledger) Suspend(ctx context.Context, id string) (Crawl, error) {
-	return l.updateCrawl(ctx, id, func(t *tx) error {
-		c, err := t.unended(id)
-		if err != nil {
-			return err
-		}
-		if record := c.order(ctx, c.state() != crawl.Suspended); record != nil {
-			record.State, record.Reason = string(crawl.Suspended), ""
-			t.putCrawl(id, record, c.head)
-		}
-		return nil
-	})
-}
-
-// Cancel ends a crawl and fences its holder, so its counts are final at once.
+// Cancel ends a crawl, and keeps what it has saved.
 func (l *Ledger) Cancel(ctx context.Context, id string) (Crawl, error) {
-	return l.updateCrawl(ctx, id, func(t *tx) error {
-		c, err := t.unended(id)
-		if c != nil && c.state() == crawl.Cancelled {
-			return nil
+	return l.updateCrawl(ctx, id, func(t *rules.Tx) error { return t.Cancel(id) })
+}
+
+// Delete forgets a crawl that has ended, and notes that its objects are to be removed. If the crawl
+// has retired, checkStore must fail if the store has a crawl that is deduplicated against it.
+func (l *Ledger) Delete(ctx context.Context, c Crawl, checkStore func() error) error {
+	for {
+		var retired bool
+		asked, err := read(ctx, l, func(s *rules.State) (int64, error) {
+			_, err := s.Crawl(c.ID)
+			retired = errors.Is(err, ErrRetired)
+			return s.LastRetirement(), nil
+		})
+		if err == nil && retired {
+			err = checkStore()
 		}
-		if err != nil {
+		if err == nil {
+			err = l.update(ctx, l.control, func(t *rules.Tx) error { return t.Delete(c, asked) })
+		}
+		if !errors.Is(err, rules.ErrRetiredSince) {
 			return err
 		}
-		record, head := proto.CloneOf(c.record), copyHead(c.head)
-		record.State, record.Reason, record.Finished = string(crawl.Cancelled), "", t.now.UnixNano()
-		head.Holder = ""
-		head.Token++
-		t.putCrawl(id, record, head)
-		return nil
-	})
+	}
+}
+
+// IsDeleted reports whether a crawl has been deleted so lately that the store may still have its record.
+func (l *Ledger) IsDeleted(id string) bool {
+	return view(l, func(s *rules.State) bool { return s.IsDeleted(id) })
 }

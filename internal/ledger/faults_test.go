@@ -13,8 +13,10 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
 const faultMaxRunning = 12
@@ -37,7 +39,7 @@ func landing(crawl string, token int64, p *wire.Position) string {
 	return fmt.Sprint(crawl, token, p.Sequence, p.Saved)
 }
 
-func (w *witness) observe(changes []ledger.Entry) {
+func (w *witness) observe(_ uint64, changes []kv.Entry) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, e := range changes { // heads are judged by the leases before this revision
@@ -106,7 +108,7 @@ func (w *witness) checkLease(id string, sent time.Time) {
 	defer w.mu.Unlock()
 	if ended := w.ended[id]; ended.IsZero() {
 		w.Errorf("lease %s was called expired, but stands", id)
-	} else if ended.Sub(sent) < ledger.LeaseTTL {
+	} else if ended.Sub(sent) < timing.LeaseTTL {
 		w.Errorf("lease %s ended %v after a renewal was sent", id, ended.Sub(sent))
 	}
 }
@@ -179,7 +181,9 @@ func (w *witness) use(ctx context.Context, c *cluster, random *rand.Rand) {
 		}
 		action := l.Crawl
 		if n := random.IntN(50); n < 10 {
-			action = []func(context.Context, string) (ledger.Crawl, error){l.Cancel, l.Suspend, l.Resume}[min(n, 2)]
+			suspend := func(ctx context.Context, id string) (ledger.Crawl, error) { return l.Suspend(ctx, id, "") }
+			resume := func(ctx context.Context, id string) (ledger.Crawl, error) { return l.Resume(ctx, id, "") }
+			action = []func(context.Context, string) (ledger.Crawl, error){l.Cancel, suspend, resume}[min(n, 2)]
 		}
 		if got, err := action(ctx, ids[random.IntN(len(ids))]); err == nil {
 			if got.Head.Position.Saved < saved[got.ID] {

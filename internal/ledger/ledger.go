@@ -1,150 +1,232 @@
-// Package ledger holds the cluster's truth: tenants, crawls, leases and heads.
+// Package ledger holds the cluster's truth: tenants, crawls, leases and heads. It has the
+// calls that the rest of a coordinator makes, and the leader's loops. Its parts are:
 //
-// The truth lies in a KV, which is etcd in a real cluster. Each coordinator has
-// a Ledger, which mirrors all of the KV in memory and indexes it.
+//	rules    what the ledger knows and how it decides, without I/O
+//	kv       etcd: following it in memory, linearizable reads, and batched writes
+//	member   this coordinator's etcd server, and how it joins the others
+//	witness  the ledger's copy in the store, which outlasts the coordinators' disks
 //
-// A read waits for a barrier, shared among concurrent readers, and then looks
-// at the mirror, so it is linearizable and costs no decoding. A write is decided
-// on the mirror, and the KV applies it only if the keys that it depended on are
-// unchanged; otherwise it is decided again. Writes travel in lanes that batch
-// them: one for renewals, one for commits and one for the rest, so that none of
-// these waits behind another.
-//
-// Any coordinator admits crawls, names their holders and commits. One of them
-// also serves a Term as leader, in which it expires silent leases, finds new
-// holders for their partitions, and moves the queue. Its transactions are fenced
-// like a worker's, so two that both believe they lead do no harm.
+// Any coordinator admits crawls, names their holders and commits. One of them also
+// serves a Term as leader, in which it expires silent leases, finds new holders for their
+// partitions, starts queued crawls, and makes the runs of schedules. The leader's transactions are fenced like
+// a worker's, so two that both believe they lead do no harm.
 package ledger
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+)
+
+// The types that calls take and return. Package rules describes them.
+type (
+	BoundError = rules.BoundError
+	Cluster    = rules.Cluster
+	Crawl      = rules.Crawl
+	News       = rules.News
+	Progress   = rules.Progress
+	Query      = rules.Query
+	Root       = rules.Root
+	Schedule   = rules.Schedule
+	Tenant     = rules.Tenant
+	Webhook    = rules.Webhook
+	Worker     = rules.Worker
 )
 
 // Errors that callers act on. Their messages may be shown to users.
 var (
 	// ErrUnavailable leaves open whether a write took effect.
-	ErrUnavailable = errors.New("the ledger is not available")
-	ErrNotFound    = errors.New("not found")
-	ErrConflict    = errors.New("conflict")
-	ErrRefused     = errors.New("refused for now")
-	ErrMalformed   = errors.New("malformed request")
-	ErrDeposed     = errors.New("another coordinator leads")
+	ErrUnavailable = kv.ErrUnavailable
+	ErrNotFound    = rules.ErrNotFound
+	ErrNoCrawl     = rules.ErrNoCrawl
+	ErrNoSchedule  = rules.ErrNoSchedule
+	ErrNoSeedList  = rules.ErrNoSeedList
+	ErrNoWebhook   = rules.ErrNoWebhook
+	ErrRetired     = rules.ErrRetired
+	ErrConflict    = rules.ErrConflict
+	ErrRefused     = rules.ErrRefused
+	ErrMalformed   = rules.ErrMalformed
+	ErrDeposed     = rules.ErrDeposed
 )
+
+// SafeRunning is how many running crawls a tenant can keep although the cluster is full.
+const SafeRunning = rules.SafeRunning
+
+// witnessPatience is how long answers wait for a witness that makes no progress. It
+// leaves time for the rest of a call within the second that the API promises.
+const witnessPatience = 900 * time.Millisecond
 
 // Config is what a Ledger needs.
 type Config struct {
 	// MaxRunning bounds the running crawls; zero derives the bound from the live
 	// slots. All coordinators should agree on it.
-	MaxRunning int
-	// RecallBytes bounds the memory for crawls that have been retired.
-	RecallBytes int64
+	MaxRunning  int
+	Retirements rules.RetirementListener // may be nil
 	Log         *slog.Logger
 }
 
-// Ledger is one coordinator's access to the ledger. It is safe for concurrent
-// use, and works while Run runs. Without a quorum, its calls fail within seconds.
+// Ledger is one coordinator's access to the ledger. It is safe for concurrent use, and works
+// while Run runs. Calls that take a context are linearizable, and fail within seconds if there
+// is no quorum. The others answer at once with what this coordinator knows.
 type Ledger struct {
-	config     Config
-	mirror     *mirror
-	renewals   *lane
-	commits    *lane
-	control    *lane
+	log    *slog.Logger
+	mirror *kv.Mirror[*rules.State]
+	// Each kind of write has its own lane, so that none waits behind another kind.
+	renewals, commits, control *kv.Lane
+
 	applicants chan *applicant
+	random     *rand.Rand
 	loads      atomic.Pointer[map[string]float64]
+	capacity   atomic.Int64
+	witness    atomic.Pointer[witness] // nil in tests that have none
 
 	expired, rejected, refused atomic.Int64
 }
 
+// A witness is a KV that copies its changes to the store.
+type witness interface{ StoreStalls() bool }
+
+// sharedSource makes a rand.Rand that is safe for concurrent use.
+type sharedSource struct{}
+
+func (sharedSource) Uint64() uint64 { return rand.Uint64() }
+
 // New returns a Ledger that is unavailable until it is Run.
 func New(config Config) *Ledger {
-	m := newMirror(config)
 	l := &Ledger{
-		config:     config,
-		mirror:     m,
-		renewals:   newLane(m, 4, 50*time.Millisecond, tryTimeout/2),
-		commits:    newLane(m, 2, 25*time.Millisecond, tryTimeout),
-		control:    newLane(m, 8, 0, tryTimeout),
-		applicants: make(chan *applicant, laneBacklog),
+		log:        config.Log,
+		mirror:     kv.NewMirror(rules.NewState(rules.Config{MaxRunning: config.MaxRunning, Retirements: config.Retirements}), config.Log),
+		renewals:   kv.NewLane(4, 50*time.Millisecond, kv.CallTimeout/2),
+		commits:    kv.NewLane(2, 50*time.Millisecond, kv.CallTimeout),
+		control:    kv.NewLane(8, 0, kv.CallTimeout),
+		applicants: make(chan *applicant, kv.Backlog),
+		random:     rand.New(sharedSource{}),
 	}
 	l.SetLoads(nil)
 	return l
 }
 
-// Run follows the KV and carries writes to it until ctx ends, or until it meets
-// a value that it cannot decode.
-func (l *Ledger) Run(ctx context.Context, kv KV) error {
-	l.mirror.kv = kv
+// Run works on a KV until ctx ends, or until it fails as kv.Mirror.Run does.
+func (l *Ledger) Run(ctx context.Context, data kv.KV) error {
 	ctx, cancel := context.WithCancel(ctx)
-	var loops sync.WaitGroup
-	defer loops.Wait()
-	defer cancel()
-	for _, loop := range []func(context.Context){l.mirror.runBarriers, l.renewals.run, l.commits.run, l.control.run, l.runAdmission} {
-		loops.Go(func() { loop(ctx) })
+	if w, ok := data.(witness); ok {
+		l.witness.Store(&w)
 	}
-	return l.mirror.follow(ctx)
+	var admission sync.WaitGroup
+	defer admission.Wait()
+	defer cancel()
+	admission.Go(func() { l.runAdmission(ctx) })
+	return l.mirror.Run(ctx, data, l.renewals, l.commits, l.control)
 }
 
 // Sync returns once this coordinator knows of every write that was acknowledged
 // before the call. It fails at once if the quorum has been lost for a while.
-func (l *Ledger) Sync(ctx context.Context) error { return l.mirror.sync(ctx) }
+func (l *Ledger) Sync(ctx context.Context) error { return l.mirror.Sync(ctx) }
 
-// read is a linearizable read.
-func read[T any](ctx context.Context, l *Ledger, look func(*state) (T, error)) (result T, err error) {
-	if err = l.Sync(ctx); err == nil {
-		l.mirror.view(func(s *state) { result, err = look(s) })
-	}
-	return result, err
+// Confirm waits for the store to witness all that this coordinator knows. It gives up when the
+// witness has been stuck for witnessPatience, so during an outage it does not wait at all.
+func (l *Ledger) Confirm(ctx context.Context) {
+	revision, since := view2(l, (*rules.State).LastChange)
+	ctx, cancel := context.WithDeadline(ctx, since.Add(witnessPatience))
+	defer cancel()
+	_ = l.mirror.Await(ctx, func(s *rules.State) bool { return s.HasWitnessed(revision) }) // the answer goes out anyway
 }
 
-// Stats are figures for monitoring, as this coordinator has them now.
+// awaitShown is for an answer that would mislead without the witness. It waits until shown is true, or the
+// store has been given its time. It waits for longer if an election holds the witness up, and fails if ctx ends first.
+func (l *Ledger) awaitShown(ctx context.Context, shown func(*rules.State) bool) error {
+	if view(l, shown) {
+		return nil
+	}
+	for l.Confirm(ctx); !view(l, shown); {
+		if w := l.witness.Load(); w == nil || (*w).StoreStalls() {
+			break
+		}
+		if !wait.Sleep(ctx, witnessPatience/20) {
+			return fmt.Errorf("%w: the crawl's last changes have yet to be confirmed", ErrUnavailable)
+		}
+	}
+	return nil
+}
+
+// SetLoads gives the leader's latest figures for placing partitions: by lease,
+// from 0 for an idle worker to 1 for one that is full. It keeps the map.
+func (l *Ledger) SetLoads(loads map[string]float64) { l.loads.Store(&loads) }
+
+// SetStoreCapacity gives the room that the store has for all archives, in bytes.
+func (l *Ledger) SetStoreCapacity(bytes int64) { l.capacity.Store(bytes) }
+
+// SealedBytes is all that tenants are charged for, except the records that are yet to be sealed.
+func (l *Ledger) SealedBytes() int64 { return view(l, (*rules.State).SealedBytes) }
+
+// view and view2 look at the state as this coordinator has it now.
+func view[T any](l *Ledger, look func(*rules.State) T) (result T) {
+	l.mirror.View(func(s *rules.State) { result = look(s) })
+	return result
+}
+
+func view2[A, B any](l *Ledger, look func(*rules.State) (A, B)) (a A, b B) {
+	l.mirror.View(func(s *rules.State) { a, b = look(s) })
+	return a, b
+}
+
+// read is a linearizable view.
+func read[T any](ctx context.Context, l *Ledger, look func(*rules.State) (T, error)) (T, error) {
+	if err := l.Sync(ctx); err != nil {
+		return *new(T), err
+	}
+	return view2(l, look)
+}
+
+// update makes a decision and writes it. It may call decide more than once: see kv.Mirror.Update.
+func (l *Ledger) update(ctx context.Context, lane *kv.Lane, decide func(*rules.Tx) error) error {
+	return l.mirror.Update(ctx, lane, func(s *rules.State) (kv.Txn, error) {
+		return s.Decide(rules.Env{Now: time.Now(), Random: l.random, Loads: *l.loads.Load(), StoreCapacity: l.capacity.Load()}, decide)
+	})
+}
+
+// Stats are figures for monitoring.
 type Stats struct {
-	Revision                   int64
-	Crawls                     map[crawl.State]int
-	Paused                     map[string]int // by reason
-	Workers, Slots, MaxRunning int
-	Keys                       int
-	Unsealed                   int64 // bytes of all archives
-	Strays                     int   // partitions that wait for a new holder
+	rules.Totals
 
 	// Totals of this process.
-	Lanes                      map[string]LaneStats
+	Lanes                      map[string]kv.LaneStats
 	Expired, Rejected, Refused int64 // leases, commits, crawls
 }
 
-// LaneStats count what one lane has sent.
-type LaneStats struct {
-	Batches, Transactions, Conflicts int64
-}
-
-// Stats never waits, so it also works without a quorum.
+// Stats returns the figures as this coordinator has them now.
 func (l *Ledger) Stats() Stats {
-	stats := Stats{
-		Crawls: map[crawl.State]int{}, Paused: map[string]int{}, Lanes: map[string]LaneStats{},
+	return Stats{
+		Totals:  view(l, func(s *rules.State) rules.Totals { return s.Totals(time.Now()) }),
+		Lanes:   map[string]kv.LaneStats{"renewals": l.renewals.Stats(), "commits": l.commits.Stats(), "control": l.control.Stats()},
 		Expired: l.expired.Load(), Rejected: l.rejected.Load(), Refused: l.refused.Load(),
 	}
-	for name, lane := range map[string]*lane{"renewals": l.renewals, "commits": l.commits, "control": l.control} {
-		stats.Lanes[name] = LaneStats{lane.batches.Load(), lane.transactions.Load(), lane.conflicts.Load()}
+}
+
+// TakeNews returns what has happened since the last call.
+func (l *Ledger) TakeNews() (news News) {
+	l.mirror.Exclusive(func(s *rules.State) { news = s.TakeNews() })
+	return news
+}
+
+// Running returns the progress of every running crawl, oldest first. It reads a page at
+// a time, since a change that waits for a long view holds up every call behind it.
+func (l *Ledger) Running() []Progress {
+	const page = 200
+	var pages [][]Progress
+	for before := ""; ; before = pages[0][0].Crawl {
+		pages = slices.Insert(pages, 0, view(l, func(s *rules.State) []Progress { return s.Running(page, before) }))
+		if len(pages[0]) < page {
+			return slices.Concat(pages...)
+		}
 	}
-	l.mirror.view(func(s *state) {
-		stats.Revision, stats.Workers, stats.Slots = s.revision, len(s.roster), s.slots
-		stats.MaxRunning, stats.Strays = l.maxRunning(s), len(s.strays)
-		stats.Keys = len(s.stamps)
-		for _, c := range s.logged {
-			stats.Unsealed += c.head.Position.ArchiveBytes - c.head.SealedBytes
-		}
-		for _, id := range s.lists[listKey{"", crawl.Paused}] {
-			stats.Paused[s.crawls[id].record.Reason]++
-		}
-		for _, state := range []crawl.State{crawl.Queued, crawl.Running, crawl.Suspended, crawl.Paused, crawl.Finished, crawl.Cancelled} {
-			stats.Crawls[state] = s.count("", state)
-		}
-	})
-	return stats
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
 func (c *cluster) workers() []ledger.Worker { return must(c.ledgers[2].Cluster(c.ctx)).Workers }
@@ -34,7 +35,7 @@ func TestSilentWorkerLosesItsPartitionAfterTheTTLAndIsFenced(t *testing.T) {
 		outlastGrace()
 		w.kill()
 		w.commit(advance(a, 2, 20)) // also a renewal
-		time.Sleep(ledger.LeaseTTL - 20*time.Millisecond)
+		time.Sleep(timing.LeaseTTL - 20*time.Millisecond)
 		if w.crawl(a.Crawl).Worker != w.id {
 			w.Fatal("the lease ended early")
 		}
@@ -60,10 +61,10 @@ func TestRenewalThatRacesTheReaperEitherFailsOrCounts(t *testing.T) {
 			outlastGrace()
 			c.clients[0].SetFaults(ledgertest.Faults{Delay: 100 * time.Millisecond})
 			c.join("w1").kill()
-			time.Sleep(ledger.LeaseTTL + late)
+			time.Sleep(timing.LeaseTTL + late)
 			expired := must(c.ledgers[1].Renew(c.ctx, renewal("w1", false))).Expired
 			outcomes[expired]++
-			time.Sleep(ledger.LeaseTTL - 20*time.Millisecond)
+			time.Sleep(timing.LeaseTTL - 20*time.Millisecond)
 			if alive := len(c.workers()) == 1; alive == expired {
 				c.Errorf("a renewal %v late: expired %v, alive %v", late, expired, alive)
 			}
@@ -71,6 +72,41 @@ func TestRenewalThatRacesTheReaperEitherFailsOrCounts(t *testing.T) {
 	}
 	if len(outcomes) != 2 {
 		t.Errorf("there was no race: %v", outcomes)
+	}
+}
+
+func TestOnlyAWorkerThatWasLatelyLateMayBeSilentForLonger(t *testing.T) {
+	for name, test := range map[string]struct {
+		outage   bool          // the ledger's, while it was late
+		punctual time.Duration // since then
+		kept     bool
+	}{
+		"late":               {kept: true},
+		"late long ago":      {punctual: time.Minute},
+		"late like everyone": {outage: true},
+	} {
+		simulate(t, options{}, func(c *cluster) {
+			outlastGrace()
+			c.join("w1").kill()
+			renewFor := func(d time.Duration) {
+				for end := time.Now().Add(d); !time.Now().After(end); time.Sleep(timing.RenewEvery) {
+					must(c.ledgers[1].Renew(c.ctx, renewal("w1", false)))
+				}
+			}
+			renewFor(0)
+			c.setFaults(ledgertest.Faults{Cut: test.outage})
+			time.Sleep(2 * time.Second)
+			c.setFaults(ledgertest.Faults{})
+			time.Sleep(100 * time.Millisecond)
+			renewFor(test.punctual)
+			time.Sleep(timing.LeaseTTL + 2*time.Second)
+			if kept := len(c.workers()) == 1; kept != test.kept {
+				c.Errorf("%s: its lease is kept: %v", name, kept)
+			}
+			if time.Sleep(timing.LeaseTTL); len(c.workers()) > 0 {
+				c.Errorf("%s: its lease does not end", name)
+			}
+		})
 	}
 }
 
@@ -87,7 +123,7 @@ func TestOutageOfTheLedgerEvictsOnlyTheDead(t *testing.T) {
 		c.clients[0].SetFaults(ledgertest.Faults{}) // the leader is back well before the workers are
 		time.Sleep(2 * time.Second)
 		c.setFaults(ledgertest.Faults{})
-		time.Sleep(2 * ledger.LeaseTTL)
+		time.Sleep(2 * timing.LeaseTTL)
 		if n := len(c.workers()); n != 10 {
 			c.Errorf("%d workers are left, want 10", n)
 		}
@@ -118,7 +154,7 @@ func TestMirrorThatMissedCompactedChangesReloads(t *testing.T) {
 		if got := w.crawl(a.Crawl); got.Head.Position.Saved != 50 || got.Worker != w.id || len(got.Spec.Seeds) != 1 {
 			w.Errorf("%+v", got)
 		}
-		if stats := w.ledgers[2].Stats(); stats.Strays != 0 || w.workers()[0].Partitions != 1 {
+		if stats := w.ledgers[2].Stats(); stats.Orphans != 0 || w.workers()[0].Partitions != 1 {
 			w.Errorf("%+v", stats)
 		}
 	})

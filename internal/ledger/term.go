@@ -1,94 +1,107 @@
 package ledger
 
+// This file is a leader's term, and the loops that it runs.
+
 import (
-	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/wait"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// A Term is one coordinator's time as leader.
+const (
+	// After a gap of maxPulseGap between pulses, silence proves nothing: the workers
+	// could not write either, or this process was frozen.
+	maxPulseGap = time.Second
+	// forgetInterval is how often the marks of leases that ended long ago are deleted.
+	forgetInterval = 10 * time.Second
+	// quotaInterval is how often the leader looks for tenants that may store no more, or have too many events.
+	quotaInterval = 250 * time.Millisecond
+	// notesPerTxn bounds a transaction of the gate's notes. With the evidence for the greatest width, one has 170 KB.
+	notesPerTxn = 32
+)
+
+// A Term is one coordinator's time as leader. Its writes fail with ErrDeposed once another has begun.
 type Term struct {
-	// Epoch is larger for each new term, and fences its transactions.
-	Epoch  int64
-	number int64 // one more than the last term's
-	// follows is set if this coordinator saw an earlier leader at work. If not, the ledger may have been put back.
-	follows bool
-	ledger  *Ledger
+	rules.Term
+	ledger *Ledger
 }
 
-// Lead begins a term, and ends whichever was before it. Workers are told to
-// find the leader at address. Afterwards the mirror includes the epoch.
+// Lead begins a term, and ends whichever was before it. Workers are told to find the leader at address.
 func (l *Ledger) Lead(ctx context.Context, address string) (*Term, error) {
-	var version int64
-	err := l.update(ctx, l.control, func(t *tx) error {
-		t.depend(keyLeader)
-		t.put(keyLeader, &wire.LeaderRecord{Address: address})
-		version = t.stamps[keyLeader].version + 1
+	var number int64
+	err := l.update(ctx, l.control, func(t *rules.Tx) error {
+		number = t.Lead(address)
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	var written stamp
-	var follows bool
-	l.mirror.view(func(s *state) { written, follows = s.stamps[keyLeader], s.stamps[keyPulse].revision > s.loaded })
-	if written.version != version {
-		return nil, ErrDeposed
+	term, err := view2(l, func(s *rules.State) (rules.Term, error) { return s.Term(number) })
+	if err != nil {
+		return nil, err
 	}
-	return &Term{Epoch: written.revision, number: version, follows: follows, ledger: l}, nil
+	return &Term{term, l}, nil
 }
 
 // Leader returns the latest leader that this coordinator knows of, if any.
-func (l *Ledger) Leader() (address string, epoch int64) {
-	l.mirror.view(func(s *state) { address, epoch = s.leader.GetAddress(), s.stamps[keyLeader].revision })
-	return address, epoch
+func (l *Ledger) Leader() (address string, epoch int64) { return view2(l, (*rules.State).Leader) }
+
+func (term *Term) updateIn(ctx context.Context, lane *kv.Lane, decide func(*rules.Tx)) error {
+	return term.ledger.update(ctx, lane, func(t *rules.Tx) error { return t.Within(term.Term, decide) })
 }
 
-// update is Ledger.update, fenced by the epoch.
-func (term *Term) update(ctx context.Context, lane *lane, decide func(*tx)) error {
-	return term.ledger.update(ctx, lane, func(t *tx) error {
-		if t.stamps[keyLeader].revision != term.Epoch {
-			return ErrDeposed
+func (term *Term) update(ctx context.Context, decide func(*rules.Tx)) error {
+	return term.updateIn(ctx, term.ledger.control, decide)
+}
+
+// updateEach decides on many things, at most perTxn of them in each transaction.
+func updateEach[T any](ctx context.Context, term *Term, all []T, perTxn int, decide func(*rules.Tx, T)) error {
+	for part := range slices.Chunk(all, perTxn) {
+		err := term.update(ctx, func(t *rules.Tx) {
+			for _, one := range part {
+				decide(t, one)
+			}
+		})
+		if err != nil {
+			return err
 		}
-		if decide(t); len(t.txn.Then) > 0 {
-			t.depend(keyLeader)
-		}
-		return nil
-	})
+	}
+	return nil
 }
 
 // Run does the leader's work on the ledger until ctx ends, or until it fails with
-// ErrDeposed. It rides out the loss of the quorum.
+// ErrDeposed. It carries on through a loss of the quorum.
 func (term *Term) Run(ctx context.Context) error {
-	duties, ctx := errgroup.WithContext(ctx)
-	duties.Go(func() error { return term.reap(ctx) })
-	duties.Go(func() error { return term.forgetEnded(ctx) })
-	duties.Go(func() error {
-		return term.attend(ctx, func(s *state) broadcast { return s.straysChanged }, term.adoptStrays)
-	})
-	duties.Go(func() error {
-		return term.attend(ctx, func(s *state) broadcast { return s.roomChanged }, term.promote)
-	})
-	return duties.Wait()
+	loops, ctx := errgroup.WithContext(ctx)
+	loops.Go(func() error { return term.watchLeases(ctx) })
+	loops.Go(func() error { return term.every(ctx, forgetInterval, (*rules.Tx).ForgetEndedLeases) })
+	loops.Go(func() error { return term.every(ctx, quotaInterval, (*rules.Tx).PauseOverQuota) })
+	loops.Go(func() error { return term.every(ctx, quotaInterval, (*rules.Tx).DropEvents) })
+	loops.Go(func() error { return term.whenever(ctx, (*rules.State).OrphansChanged, term.adoptOrphans) })
+	loops.Go(func() error { return term.whenever(ctx, (*rules.State).RoomChanged, term.startQueued) })
+	loops.Go(func() error { return term.makeRuns(ctx) })
+	return loops.Wait()
 }
 
-// attend does a duty now, whenever its broadcast fires, and again if it fails.
-func (term *Term) attend(ctx context.Context, cause func(*state) broadcast, duty func(context.Context) error) error {
+// whenever does some work now, each time that a channel of the state is closed, and again if it fails.
+func (term *Term) whenever(ctx context.Context, cause func(*rules.State) <-chan struct{}, work func(context.Context) error) error {
 	for ctx.Err() == nil {
-		var changed broadcast
-		term.ledger.mirror.view(func(s *state) { changed = cause(s) })
-		switch err := duty(ctx); {
+		changed := view(term.ledger, cause)
+		err := work(ctx)
+		switch {
 		case errors.Is(err, ErrDeposed):
 			return err
 		case err != nil:
-			wait.Sleep(ctx, 5*retryPause)
+			wait.Sleep(ctx, rules.PulseInterval)
 		default:
 			select {
 			case <-changed:
@@ -99,68 +112,102 @@ func (term *Term) attend(ctx context.Context, cause func(*state) broadcast, duty
 	return ctx.Err()
 }
 
-// promote starts a batch of queued crawls. If it starts any and more are queued,
-// that fires its own broadcast.
-func (term *Term) promote(ctx context.Context) error {
-	return term.update(ctx, term.ledger.control, func(t *tx) { newAdmission(t).promote() })
+// startQueued starts one batch of queued crawls. If more are queued, that change has it called again.
+func (term *Term) startQueued(ctx context.Context) error {
+	return term.update(ctx, func(t *rules.Tx) { t.Admit((*rules.Admission).StartQueued) })
 }
 
-// adoptStrays gives running crawls without a fit holder a new one, small crawls
-// first, and takes the other strays from their holders.
-func (term *Term) adoptStrays(ctx context.Context) error {
-	var strays []crawlState
-	term.ledger.mirror.view(func(s *state) {
-		for id := range s.strays {
-			strays = append(strays, *s.crawls[id])
+func (term *Term) adoptOrphans(ctx context.Context) error {
+	orphans := view(term.ledger, (*rules.State).Orphans)
+	verdicts := map[*rules.Loss]map[string]*wire.Losses{}
+	for _, orphan := range orphans {
+		if orphan.Loss != nil && verdicts[orphan.Loss] == nil {
+			verdicts[orphan.Loss] = rules.Judge(orphan.Loss)
 		}
-	})
-	slices.SortFunc(strays, func(a, b crawlState) int { return cmp.Compare(pendingURLs(a.head), pendingURLs(b.head)) })
-	for part := range slices.Chunk(strays, headsPerTxn) {
-		err := term.update(ctx, term.ledger.control, func(t *tx) {
-			for _, c := range part {
-				if t.strays[c.id] {
-					t.adopt(t.crawl(c.id))
-				}
+	}
+	return updateEach(ctx, term, orphans, rules.HeadsPerTxn, func(t *rules.Tx, orphan rules.Orphan) { t.Adopt(orphan, verdicts[orphan.Loss]) })
+}
+
+// watchLeases acts on silent leases. It counts silence only while its own pulse, a write in
+// the lane of renewals, gets through. So an outage of the ledger costs no worker its lease.
+func (term *Term) watchLeases(ctx context.Context) error {
+	var lastPulse, writableSince time.Time
+	for wait.Sleep(ctx, time.Until(lastPulse.Add(rules.PulseInterval))) {
+		err := term.updateIn(ctx, term.ledger.renewals, (*rules.Tx).Pulse)
+		if err == nil {
+			now := time.Now()
+			if now.Sub(lastPulse) > maxPulseGap {
+				writableSince = now
 			}
-		})
+			lastPulse = now
+			err = term.actOnSilence(ctx, writableSince, now)
+		}
+		if errors.Is(err, ErrDeposed) {
+			return err
+		}
 		if err != nil {
+			wait.Sleep(ctx, rules.PulseInterval)
+		}
+	}
+	return ctx.Err()
+}
+
+// actOnSilence does not read the clock, so a freeze or an outage in its middle is not held against anyone.
+func (term *Term) actOnSilence(ctx context.Context, from, to time.Time) error {
+	var expired []string
+	if err := term.update(ctx, func(t *rules.Tx) { expired = t.ExpireLeases(from, to) }); err != nil {
+		return err
+	}
+	if len(expired) > 0 {
+		term.ledger.expired.Add(int64(len(expired)))
+		term.ledger.log.Warn("leases expired", "workers", expired)
+	}
+	return term.update(ctx, func(t *rules.Tx) { t.RescueNewCrawls(from, to) })
+}
+
+// every makes a decision again and again. One that fails is simply made again later.
+func (term *Term) every(ctx context.Context, pause time.Duration, decide func(*rules.Tx)) error {
+	for wait.Sleep(ctx, pause) {
+		if err := term.update(ctx, decide); errors.Is(err, ErrDeposed) {
 			return err
 		}
 	}
-	return nil
+	return ctx.Err()
 }
 
-func (t *tx) adopt(c *crawlState) {
-	var next *leaseState
-	if c.state() == crawl.Running && t.slots > 0 {
-		next = t.placeAnywhere(c.head)
-	}
-	if next != nil || c.head.Holder != "" {
-		head := copyHead(c.head)
-		head.Losses = cmp.Or(c.verdict, head.Losses)
-		if handOver(head, next); next != nil {
-			startClock(head, t.now)
-		}
-		t.put(keyHead+c.id, head)
-	}
-}
-
-// Bar sets whether a lease is barred from holding partitions. Those that it holds
-// become strays.
+// Bar sets whether a lease is barred from holding partitions. Those that it holds get new holders.
 func (term *Term) Bar(ctx context.Context, lease string, barred bool) error {
-	return term.update(ctx, term.ledger.control, func(t *tx) {
-		if l := t.lease(lease); l != nil && l.Barred != barred {
-			t.put(keyLease+lease, &wire.LeaseRecord{Lease: l.Lease, Serial: l.Serial, Barred: barred, Dismissed: l.Dismissed})
-		}
-	})
+	return term.update(ctx, func(t *rules.Tx) { t.Bar(lease, barred) })
 }
 
 // Dismiss stops a lease from being renewed, so that it expires like any other.
-// Ending it at once would free hosts at which its worker may have requests open.
 func (term *Term) Dismiss(ctx context.Context, lease string) error {
-	return term.update(ctx, term.ledger.control, func(t *tx) {
-		if l := t.lease(lease); l != nil && !l.Dismissed {
-			t.put(keyLease+lease, &wire.LeaseRecord{Lease: l.Lease, Serial: l.Serial, Barred: l.Barred, Dismissed: true})
-		}
-	})
+	return term.update(ctx, func(t *rules.Tx) { t.Dismiss(lease) })
+}
+
+// HasRenderers reports whether crawls should count on a renderer, even if none is live.
+func (term *Term) HasRenderers() bool { return view(term.ledger, (*rules.State).HasRenderers) }
+
+// SetHasRenderers sets that, for later terms too.
+func (term *Term) SetHasRenderers(ctx context.Context, has bool) error {
+	return term.update(ctx, func(t *rules.Tx) { t.SetHasRenderers(has) })
+}
+
+// Notes returns what the gates of earlier terms have saved, by name.
+func (term *Term) Notes() map[string]*wire.HostNote { return view(term.ledger, (*rules.State).Notes) }
+
+// SaveNotes replaces some of the gate's notes, and deletes those that are nil.
+func (term *Term) SaveNotes(ctx context.Context, notes map[string]*wire.HostNote) error {
+	return updateEach(ctx, term, slices.Collect(maps.Keys(notes)), notesPerTxn, func(t *rules.Tx, name string) { t.SaveNote(name, notes[name]) })
+}
+
+// Inherited returns the gate's inventory as the term just before this one left it, if it left any.
+func (term *Term) Inherited() (hosts []uint32, ok bool) {
+	return view2(term.ledger, func(s *rules.State) ([]uint32, bool) { return s.Inherited(term.Term) })
+}
+
+// SaveInventory adds a part to this term's inventory, in place of all others if it is fresh.
+// After an error, repeat the call as it was.
+func (term *Term) SaveInventory(ctx context.Context, serial int, hosts []uint32, fresh bool) error {
+	return term.update(ctx, func(t *rules.Tx) { t.SaveInventory(term.Term, serial, hosts, fresh) })
 }

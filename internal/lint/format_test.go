@@ -7,18 +7,19 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/harborlight/fairshare/internal/robots"
+	"github.com/harborlight/fairshare/internal/web/robots"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // decided is the state of the formats when someone last asked whether wire.Format must rise.
-const decided = "format 2, 87ec4fd74c0ad5c3"
+const decided = "format 6, e96ffbdffbbac7d8"
 
 func TestWhoeverChangesAFormatHasDecidedOnItsNumber(t *testing.T) {
-	files, err := filepath.Glob("../*/*.proto")
+	files, err := filepath.Glob("../wire/*.proto")
 	if err != nil || len(files) == 0 {
 		t.Fatalf("found %d files: %v", len(files), err)
 	}
+	files = append(files, "../wire/rpc/services.proto")
 	digest := sha256.New()
 	for _, file := range files {
 		source, err := os.ReadFile(file)

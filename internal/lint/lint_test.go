@@ -16,20 +16,21 @@ import (
 
 const module = "github.com/harborlight/fairshare/"
 
-// layers lists the packages of internal/ from the top. A package, with those
-// beneath it in the tree, may import only from later layers.
+// layers lists the folders of internal/ from the top. A folder's packages may
+// import each other, and those of the layers after it.
 var layers = []string{
 	"cli",
-	"local",
-	"coordinator worker client",
-	"api upkeep",
-	"export",
-	"dashboard archive partition",
-	"frontier capture ledger",
-	"fetch pack rpc crash ports",
-	"store share gate links monitor bulkhead",
-	"crawl robots warc wire",
-	"weburl deflate wait scratch",
+	"renderer",
+	"coordinator worker",
+	"api",
+	"partition ledger",
+	"share gate",
+	"web",
+	"archive",
+	"store",
+	"crawl",
+	"wire",
+	"sys",
 }
 
 // owners names the only package that may import each of these.
@@ -40,14 +41,14 @@ var owners = map[string]string{
 }
 
 // deciders take time and events as arguments, and do no I/O.
-var deciders = strings.Fields("share gate monitor crawl weburl links robots warc deflate wire")
+var deciders = strings.Fields("share gate ledger/rules coordinator/monitor web/links web/robots archive/warc crawl crawl/weburl wire")
 
 // imports returns what each package's code imports, tests aside.
 func imports(t *testing.T) map[string][]string {
 	all := map[string][]string{}
 	const root = "../.."
 	err := filepath.WalkDir(root, func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() && name != root && strings.HasPrefix(entry.Name(), ".") {
+		if err != nil || entry.IsDir() && name != root && (strings.HasPrefix(entry.Name(), ".") || entry.Name() == "vendor") {
 			return filepath.SkipDir
 		}
 		if !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") {
@@ -70,8 +71,8 @@ func imports(t *testing.T) map[string][]string {
 	return all
 }
 
-// family returns the package directly under internal/ that holds pkg.
-func family(pkg string) (string, bool) {
+// folder returns the folder directly under internal/ that holds pkg.
+func folder(pkg string) (string, bool) {
 	rest, ok := strings.CutPrefix(strings.TrimPrefix(pkg, module), "internal/")
 	name, _, _ := strings.Cut(rest, "/")
 	return name, ok && !strings.HasPrefix(pkg, "internal/lint")
@@ -83,13 +84,25 @@ func layer(name string) int {
 
 func TestImportsPointDown(t *testing.T) {
 	for pkg, imported := range imports(t) {
-		from, internal := family(pkg)
+		from, internal := folder(pkg)
 		if internal && layer(from) < 0 {
 			t.Errorf("%s is in no layer", pkg)
 		}
 		for _, other := range imported {
-			if to, ok := family(other); internal && ok && to != from && layer(to) <= layer(from) {
+			if to, ok := folder(other); internal && ok && to != from && layer(to) <= layer(from) {
 				t.Errorf("%s imports %s, which is not below it", pkg, other)
+			}
+		}
+	}
+}
+
+// Package hold joins the worker's other parts. They stay apart so that each can be read and tested alone.
+func TestPartsOfTheWorkerDoNotImportEachOther(t *testing.T) {
+	parts := strings.Fields("session pipeline ship health")
+	for pkg, imported := range imports(t) {
+		for _, other := range imported {
+			if slices.Contains(parts, strings.TrimPrefix(pkg, "internal/worker/")) && slices.Contains(parts, strings.TrimPrefix(other, module+"internal/worker/")) {
+				t.Errorf("%s imports %s", pkg, other)
 			}
 		}
 	}
@@ -119,7 +132,7 @@ func TestLabKnowsNothingOfTheImplementation(t *testing.T) {
 
 func TestDecidersDoNoIO(t *testing.T) {
 	for pkg, imported := range imports(t) {
-		if name, _ := family(pkg); slices.Contains(deciders, name) {
+		if slices.Contains(deciders, strings.TrimPrefix(pkg, "internal/")) {
 			for _, other := range imported {
 				if slices.Contains(strings.Fields("os net net/http syscall log/slog"), other) {
 					t.Errorf("%s imports %s", pkg, other)

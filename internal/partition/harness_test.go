@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/frontier"
 	"github.com/harborlight/fairshare/internal/gate"
-	"github.com/harborlight/fairshare/internal/pack"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -28,13 +30,18 @@ type bench struct {
 	names atomic.Int64 // the frontier takes them in the background
 
 	spec    crawl.Spec
+	lists   []*wire.SeedListRef
 	version int64
 	head    *wire.Head
 	ending  *wire.Commit
 	p       *Partition
 
 	// site answers a request. The default serves no links, and no robots.txt.
-	site func(*wire.Task) *wire.Result
+	site    func(*wire.Task) *wire.Result
+	webDown bool
+	cut     func() bool // of the route, whether or not it has been noticed
+	// renderer answers a job, or returns nil as if the call had failed. Without it the cluster has none.
+	renderer func(*wire.RenderJob) *wire.RenderReply
 }
 
 func newBench(t *testing.T, configure func(*crawl.Spec)) *bench {
@@ -62,11 +69,20 @@ func (b *bench) newName() string {
 func (b *bench) assignment() *wire.Assignment {
 	spec, _ := json.Marshal(b.spec)
 	b.version++
-	return &wire.Assignment{Crawl: "c", Version: b.version, Spec: spec, Run: true, Head: b.head}
+	return &wire.Assignment{Crawl: "c", Version: b.version, Spec: spec, Run: true, Head: b.head, Lists: b.lists}
 }
 
 func (b *bench) open() (*Partition, error) {
-	cfg := Config{Store: b.store, Pool: b.pool, Robots: NewRobotsPool(1 << 30), Agent: b.agent, NewName: b.newName, Wake: func() {}, Urge: func() {}}
+	cfg := Config{Store: b.store, Pool: b.pool, Robots: NewRobotsPool(1 << 30), Patterns: crawl.NewPatternCache(1 << 20), Agent: b.agent,
+		NewName: b.newName, Wake: func() {}, RequestCommit: func() {}}
+	cfg.WebReachedSince = func(time.Time, string) bool { return b.cut == nil || !b.cut() }
+	cfg.WebDown = func() bool { return b.webDown }
+	cfg.Renderers = func() (live []string, expected bool) {
+		if b.renderer != nil {
+			live = []string{"r0"}
+		}
+		return live, false
+	}
 	return Open(b.t.Context(), cfg, b.assignment(), func() time.Time { return b.now })
 }
 
@@ -87,8 +103,15 @@ func (b *bench) takeOver() {
 
 func (b *bench) advance(d time.Duration) {
 	b.now = b.now.Add(d)
-	if _, err := b.p.Tend(b.now); err != nil {
+	result, err := b.p.Tick(b.now)
+	if result.Unchecked {
+		b.p.CheckExclusions(func() time.Time { return b.now }, crawl.Matcher{Cache: b.p.cfg.Patterns}, func() bool { return true })
+	}
+	if err != nil {
 		b.t.Fatal(err)
+	}
+	for _, call := range result.Renders {
+		b.p.Rendered(b.now, call.Job, b.renderer(proto.CloneOf(call.Job)))
 	}
 	b.agent.Tick(b.now)
 	b.gate.Tick(b.now)
@@ -117,30 +140,30 @@ func (b *bench) run(v *wire.Visit) {
 	b.p.EndVisit(b.now, &wire.VisitEnd{Visit: v.Id, Tried: int32(len(v.Tasks)), LatencyNs: int64(time.Millisecond)})
 	for _, task := range v.Tasks {
 		result, record := b.fetch(task)
-		b.p.Deliver(b.now, result, record, nil)
+		b.p.Deliver(b.now, result, pack.Run{Records: record}, nil)
 	}
 }
 
 func (b *bench) commit() {
-	cut := b.p.Cut(b.now)
-	if cut == nil {
+	pending := b.p.BeginCommit(b.now)
+	if pending == nil {
 		return
 	}
 	w := pack.NewWriter(b.newName())
-	if err := cut.Prepare(b.t.Context()); err != nil {
+	if err := pending.Prepare(b.t.Context()); err != nil {
 		b.t.Fatal(err)
 	}
-	commit := cut.Write(w)
+	commit := pending.Write(w)
 	if err := w.Upload(b.t.Context(), b.store); err != nil {
 		b.t.Fatal(err)
 	}
 	if commit.Position != nil {
 		b.head.Position = commit.Position
 	}
-	if cut.Ends() {
+	if pending.Ends() {
 		b.ending = commit
 	}
-	b.p.Committed(b.now, cut, b.head.SealedBytes)
+	b.p.Committed(b.now, pending, &wire.CommitResult{SealedBytes: b.head.SealedBytes, Gaps: b.head.Gaps})
 }
 
 // runToEnd makes local visits and commits until the holding ends.
@@ -162,7 +185,7 @@ func (b *bench) archived() map[string]int {
 		b.t.Fatal(err)
 	}
 	pages := map[string]int{}
-	for _, span := range log.Spans(0) {
+	for _, span := range log.Unsealed(nil) {
 		data, err := pack.Read(b.t.Context(), b.store, span.Ref)
 		if err != nil {
 			b.t.Fatal(err)

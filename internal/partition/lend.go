@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -9,9 +11,9 @@ import (
 )
 
 const (
-	// maxWeeded bounds how many URLs one call gives up without a fetch, so that a
+	// maxFailedAtOnce bounds how many URLs one call gives up without a fetch, so that a
 	// huge exclusion does not keep the partition locked.
-	maxWeeded = 256
+	maxFailedAtOnce = 256
 
 	// A crawl whose commits do not get through stops at these bounds.
 	maxUncommittedBytes   = 32 << 20
@@ -23,13 +25,17 @@ const (
 	abortMargin = 700 * time.Millisecond
 )
 
-// A visit is a turn at a host that is running on some loan.
+// A visit is one turn at a host, which is running on this worker or on a borrower.
 type visit struct {
 	id       int64
 	loan     *loan
 	turn     *gate.Turn
-	tasks    []int64
+	tasks    []*task
+	probe    bool      // it began while its host was in trouble
+	fetching bool      // it began while its host was well
+	gapEnd   time.Time // of the gap that it began, if any
 	recalled bool
+	cut      bool // by the gate, for another tenant's sake
 }
 
 func (v *visit) recall() {
@@ -55,8 +61,32 @@ func (p *Partition) Lend(now time.Time) (*wire.Visit, *Terms, time.Time) {
 	return v, p.terms, next
 }
 
-// InLine reports whether the crawl waits for a turn at a host that others want too.
-func (p *Partition) InLine() bool { return p.table.InLine() }
+// NextVisitAt is for a holder that has no room for a visit. It returns when there will be one to
+// lend, which is not after now if there is one already. Zero means after the next Wake.
+func (p *Partition) NextVisitAt(now time.Time) time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.mayLend() {
+		return time.Time{}
+	}
+	at := p.table.NextAt(now)
+	if !at.IsZero() && !at.After(now) {
+		p.embedWait.pause(now) // The crawl waits for a slot, and not for its hosts.
+		p.embedWait.noHostReady = false
+	}
+	return at
+}
+
+func (p *Partition) mayLend() bool {
+	return !p.closed && p.stopBy.IsZero() && p.version >= p.expected && p.throttled() == "" && p.pagesAllowed() > 0 && len(p.queue.turns) < p.maxVisits()
+}
+
+func (p *Partition) maxVisits() int {
+	if p.cfg.MaxVisits == nil {
+		return math.MaxInt
+	}
+	return p.cfg.MaxVisits()
+}
 
 // throttled names the budget that the crawl has used up, if any.
 func (p *Partition) throttled() crawl.Bottleneck {
@@ -70,10 +100,9 @@ func (p *Partition) throttled() crawl.Bottleneck {
 	}
 }
 
-// room is how many pages the next visit may have under the crawl's limits.
-func (p *Partition) room() int {
-	const plenty = 1 << 20
-	room := int64(plenty)
+// pagesAllowed is how many pages the next visit may have under the crawl's limits.
+func (p *Partition) pagesAllowed() int {
+	room := p.frontierRoom()
 	if limit := p.spec.Limits.MaxSlots; limit != nil {
 		// Counting visits enforces the limit across workers with no further
 		// protocol, provided that a visit does not rest: see visitSize.
@@ -84,93 +113,100 @@ func (p *Partition) room() int {
 	if limit := p.spec.Limits.MaxPages; limit != nil {
 		left := *limit - p.counts.Saved - p.reserved
 		// Spread the last pages over the visits, so that none is left to finish alone.
-		room = min(left, max(1, left/int64(2*len(p.queue.turns)+2)), plenty)
+		// The first visits are short too, since it is not yet known how much room their pages' embeds need.
+		room = min(left, max(1, left/int64(2*len(p.queue.turns)+2)), p.counts.Saved+1, room)
 	}
 	return int(max(0, room))
 }
 
-func (p *Partition) visitSize(turn *gate.Turn) int {
-	if p.spec.Limits.MaxSlots != nil && turn.Delay > 0 {
+func (p *Partition) visitSize(h *host, turn *gate.Turn) int {
+	if h.troubled() || h.gap > 0 || p.spec.Limits.MaxSlots != nil && turn.Delay > 0 {
 		return 1
 	}
-	return min(turn.Requests, p.room())
+	return min(turn.Requests, p.pagesAllowed())
 }
 
 func (p *Partition) lend(now time.Time, l *loan) (*wire.Visit, time.Time) {
-	if p.closed || !p.stopBy.IsZero() || p.version < p.expected || p.throttled() != "" || p.room() == 0 {
+	if !p.mayLend() {
 		return nil, time.Time{}
 	}
-	defer p.review(now) // weeding may have emptied the frontier
-	for weeded := 0; weeded < maxWeeded; weeded++ {
+	defer p.checkEnding(now) // URLs that failed here may have been the last
+	for failed := 0; failed < maxFailedAtOnce; failed++ {
 		turn, next := p.table.Next(now)
+		p.embedWait.noHostReady = turn == nil
 		if turn == nil {
 			return nil, next
 		}
-		h := p.queue.host(turn.Host)
-		tasks := p.fill(now, h, turn, l == p.local, &weeded)
-		p.announce(now, h)
-		if len(tasks) > 0 {
-			return p.start(l, turn, tasks), now
+		h := p.host(now, turn.Host)
+		if tasks := p.chooseTasks(now, h, turn, l == p.local, &failed); len(tasks) > 0 {
+			return p.startVisit(now, l, turn, tasks), now
 		}
+		p.hostChanged(now, h)
 		p.table.End(now, turn, time.Time{})
-		if p.queue.tasks >= maxTasks || l != p.local && len(h.kept) > 0 {
-			return nil, now.Add(retryBackoff)
+		if p.queue.tasks >= maxTasks || l != p.local && len(h.holderOnly) > 0 {
+			return nil, now.Add(time.Second)
 		}
 	}
 	return nil, now
 }
 
-// fill chooses the tasks of a turn, and gives up those on the way that the
+// chooseTasks chooses the tasks of a turn, and gives up those on the way that the
 // crawl may not fetch.
-func (p *Partition) fill(now time.Time, h *host, turn *gate.Turn, local bool, weeded *int) []*task {
+func (p *Partition) chooseTasks(now time.Time, h *host, turn *gate.Turn, local bool, failed *int) []*task {
 	var tasks []*task
-	for size := p.visitSize(turn); len(tasks) < size && len(h.lookups) == 0 && *weeded < maxWeeded; {
-		t := p.nextPage(h, local, size-len(tasks))
+	for size := p.visitSize(h, turn); len(tasks) < size && len(h.lookups) == 0 && h.waiting(now) > 0 && *failed < maxFailedAtOnce; {
+		t := p.nextPage(now, h, local, size-len(tasks))
 		if t == nil {
 			break
 		}
-		switch p.vet(now, t, turn) {
+		switch p.check(now, t, turn, len(tasks)) {
 		case allowed:
 			tasks = append(tasks, t)
 		case givenUp:
-			*weeded++
+			*failed++
 		case postponed:
-			h.pages = append([]*task{t}, h.pages...)
+			h.pages = slices.Insert(h.pages, 0, t)
 			size = 0
 		}
 	}
 	for len(tasks) == 0 && len(h.lookups) > 0 {
-		t := h.lookups[0]
-		if h.lookups = h.lookups[1:]; !p.callOff(now, t) {
+		if t := takeAt(&h.lookups, 0); !p.cancelIfExcluded(now, t) {
 			tasks = []*task{t}
 		}
 	}
 	return tasks
 }
 
-// nextPage takes the host's next page, and more from the frontier if it must.
-func (p *Partition) nextPage(h *host, local bool, more int) *task {
-	if h.blocked {
+// nextPage takes the host's next page, and more from the frontier if it must. It
+// returns nil if there is none, or if robots.txt is to be asked for in place of one.
+func (p *Partition) nextPage(now time.Time, h *host, local bool, more int) *task {
+	switch {
+	case len(h.pages) > 0 && h.pages[0].awaited:
+		return takeAt(&h.pages, 0)
+	case p.retriesExcluded(h):
+		return takeAt(&h.retries, 0) // It fails without a request, so it needs no probe.
+	case h.troubled():
+		return p.chooseProbe(now, h, local)
+	case h.needsRobotsProbe(now):
+		p.beginLookup(now, h, h.retries[0].item.Entry, nil)
 		return nil
+	case local && len(h.holderOnly) > 0:
+		return takeAt(&h.holderOnly, 0)
 	}
-	if local && len(h.kept) > 0 {
-		t := h.kept[0]
-		h.kept[0], h.kept = nil, h.kept[1:]
+	if t := h.takeRetry(now); t != nil {
 		return t
 	}
-	if len(h.pages) == 0 && h.ready > 0 && h.retrying < maxHostRetries && p.queue.tasks < maxTasks {
-		items, ready := p.frontier.Take(h.name, more)
-		h.ready = ready
-		for _, item := range items {
-			h.pages = append(h.pages, p.queue.newTask(h, item))
-		}
+	switch {
+	case !h.takesNew():
+	case len(h.pages) == 0:
+		p.takeFromFrontier(h, more)
+	case !h.pages[0].item.IsEmbed():
+		p.takeFromFrontier(h, min(more, p.frontier.Embeds(h.name)))
 	}
 	if len(h.pages) == 0 {
 		return nil
 	}
-	t := h.pages[0]
-	h.pages[0], h.pages = nil, h.pages[1:]
-	return t
+	return takeAt(&h.pages, 0)
 }
 
 type verdict int
@@ -179,15 +215,19 @@ const (
 	allowed verdict = iota
 	givenUp
 	postponed // not in this turn
+	lookingUp // not until its robots.txt is known
 )
 
-func (p *Partition) vet(now time.Time, t *task, turn *gate.Turn) verdict {
-	if p.terms.Scope.Excludes(t.item.URL) {
-		p.fail(now, t, crawl.FailExcluded, "")
-		return givenUp
+// check decides whether t may join a visit that has so many tasks already.
+func (p *Partition) check(now time.Time, t *task, turn *gate.Turn, chosen int) verdict {
+	if v := p.checkLimits(t, chosen); v != allowed {
+		return v
 	}
-	if p.spec.Politeness.Robots == crawl.RobotsObey && !t.vetted {
-		if v := p.vetRobots(now, t); v != allowed {
+	if v := p.checkExcluded(now, t); v != allowed {
+		return v
+	}
+	if p.obeysRobots() && !t.allowed {
+		if v := p.checkRobots(now, t); v != allowed {
 			return v
 		}
 	}
@@ -200,22 +240,41 @@ func (p *Partition) vet(now time.Time, t *task, turn *gate.Turn) verdict {
 	return allowed
 }
 
-func (p *Partition) start(l *loan, turn *gate.Turn, tasks []*task) *wire.Visit {
+func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []*task) *wire.Visit {
+	h := tasks[0].host
 	p.lastID++
-	v := &visit{id: p.lastID, loan: l, turn: turn, tasks: make([]int64, len(tasks))}
+	v := &visit{id: p.lastID, loan: l, turn: turn, tasks: tasks, probe: h.troubled() && tasks[0].lookup == nil, fetching: !h.troubled()}
 	l.visits[v.id], p.queue.turns[turn] = v, v
-	lent := &wire.Visit{Id: v.id, DelayNs: int64(turn.Delay), Tasks: make([]*wire.Task, len(tasks))}
+	lent := &wire.Visit{Id: v.id, DelayNs: int64(turn.Delay), Locate: turn.Locate, Cookies: p.cookies.For(h.name), Tasks: make([]*wire.Task, len(tasks))}
+	p.table.Prolong(turn, slices.MaxFunc(tasks, func(a, b *task) int { return a.cuts - b.cuts }).cuts)
 	for i, t := range tasks {
 		p.lastID++
-		v.tasks[i], lent.Tasks[i] = p.lastID, t.encode(p.lastID)
+		lent.Tasks[i] = &wire.Task{
+			Id: p.lastID, Url: t.item.URL, Via: t.item.Via, Path: t.item.Path, Depth: t.item.Depth, Seed: t.item.Seed,
+			Robots: t.lookup != nil, LastTry: !v.probe && h.isLastTry(t), Retry: t.tries > 0, Aborts: t.aborts, Postponed: t.postponed,
+			TimeoutNs: int64(p.timeout(now, t)), Sitemaps: t.lookup.wantsSitemaps(), WithHeaders: p.trusted.cover(t.item.URL), Repeated: t.repeated,
+		}
 		l.tasks[p.lastID] = t
 		p.queue.lent++
 		if t.lookup == nil {
 			p.reserved++
+			h.lent++
 		}
 	}
+	h.probing, p.exclusions.steps = h.probing || v.probe, stepsPerVisit
+	h.inOutage = p.webDown()
+	p.visitBegan(now, v)
+	if h.gap > 0 {
+		v.gapEnd = now.Add(h.gap)
+		h.waitUntil(v.gapEnd)
+		p.cfg.Wake() // Tick must learn of the host's alarm.
+	}
+	p.hostChanged(now, h)
 	return lent
 }
+
+// taskID is the id of the visit's i-th task. They follow the visit's own.
+func (v *visit) taskID(i int) int64 { return v.id + 1 + int64(i) }
 
 // takeBack removes a task from its loan. It returns nil if it is not there.
 func (p *Partition) takeBack(l *loan, id int64) *task {
@@ -227,6 +286,7 @@ func (p *Partition) takeBack(l *loan, id int64) *task {
 	p.queue.lent--
 	if t.lookup == nil {
 		p.reserved--
+		t.host.lent--
 	}
 	return t
 }
@@ -236,7 +296,7 @@ func (p *Partition) EndVisit(now time.Time, end *wire.VisitEnd) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.endVisit(now, p.local, end)
-	p.review(now)
+	p.checkEnding(now)
 	p.cfg.Wake()
 }
 
@@ -248,23 +308,37 @@ func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 	delete(l.visits, v.id)
 	delete(p.queue.turns, v.turn)
 
-	h := p.queue.host(v.turn.Host)
-	for i, id := range v.tasks[min(int(end.Tried), len(v.tasks)):] {
-		if t := p.takeBack(l, id); t != nil {
-			if i == 0 && end.Aborted {
+	h := p.host(now, v.turn.Host)
+	h.probing = h.probing && !v.probe
+	tried := min(int(end.Tried), len(v.tasks))
+	p.visitEnded(v, tried)
+	if !p.closed {
+		p.applyOutcomes(now, h, v, tried, end.Failure)
+	}
+	for i := tried; i < len(v.tasks); i++ {
+		if t := p.takeBack(l, v.taskID(i)); t != nil {
+			if i == tried && end.Aborted {
 				t.aborts++
+				if v.cut {
+					t.cuts++
+				}
 			}
 			p.queue.putBack(t)
 		}
 	}
-	p.announce(now, h) // before the turn ends, so that the crawl keeps its place at a shared host
+	asked := end.Tried > 0 || end.Aborted || end.Failure != nil
+	// A visit that only looked the host up must cost no gap. The gate would forget the address during a long one.
+	if !asked && h.notBefore.After(now) && h.notBefore.Equal(v.gapEnd) {
+		h.notBefore = now
+	}
+	p.hostChanged(now, h) // before the turn ends, so that the crawl keeps its place at a shared host
 
 	var lastEnd time.Time
-	if end.Tried > 0 || end.Aborted {
+	if asked {
 		lastEnd = now.Add(-time.Duration(end.QuietNs))
 	}
 	if end.RetryAfterNs > 0 {
-		p.table.Embargo(now, h.name, lastEnd.Add(time.Duration(end.RetryAfterNs)))
+		p.table.RetryAfter(now, h.name, lastEnd.Add(time.Duration(end.RetryAfterNs)))
 	}
 	if end.Aborted {
 		lastEnd = lastEnd.Add(abortMargin)
@@ -272,5 +346,6 @@ func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 	if end.LatencyNs > 0 {
 		p.table.Observe(now, h.name, time.Duration(end.LatencyNs))
 	}
+	p.tellGate(now, h.name, end)
 	p.table.End(now, v.turn, lastEnd)
 }

@@ -4,41 +4,34 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/wait"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
-const (
-	// A borrower may keep requests open for loanValidity after it sent an exchange
-	// that was answered.
-	loanValidity = 2500 * time.Millisecond
-	// LoanSilence is how long after the last exchange a loan is certain to be over. It
-	// is a little longer, since the two clocks may run at slightly different rates.
-	LoanSilence = loanValidity + 250*time.Millisecond
+const maxVisitsPerExchange = 256
 
-	maxVisitsPerExchange = 256
-)
-
-// A loan is all that one worker runs, or has yet to report, for the partition.
+// A loan is the visits that one worker runs for the partition, and the tasks whose results
+// it has yet to report. The holder has a loan too.
 type loan struct {
 	visits   map[int64]*visit
 	tasks    map[int64]*task
 	recalled []int64 // visits whose runner has not been told yet
+	cut      []int64 // likewise
 
 	// For loans to other workers:
 	receipt  string
 	expires  time.Time
 	sequence int64
-	terms    int64               // the version that the borrower has, and with it the recalls
+	terms    int64               // the version that the borrower has confirmed; it then has the recalls too
 	reply    *wire.ExchangeReply // to that sequence, in case the borrower did not get it
 }
 
 func newLoan() *loan { return &loan{visits: map[int64]*visit{}, tasks: map[int64]*task{}} }
 
-func (l *loan) takeRecalled() []int64 {
-	recalled := l.recalled
-	l.recalled = nil
-	return recalled
+func (l *loan) takeRecalled() (recalled, cut []int64) {
+	recalled, cut, l.recalled, l.cut = l.recalled, l.cut, nil, nil
+	return recalled, cut
 }
 
 // Lends reports whether a loan is this partition's, and has not ended.
@@ -65,14 +58,14 @@ func (p *Partition) Obeys(version int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, l := range p.loans {
-		if len(l.visits) > 0 && (p.closed || l.terms < p.adopted) {
+		if len(l.visits) > 0 && (p.closed || l.terms < p.updatedTerms) {
 			return false
 		}
 	}
 	return p.closed || p.version >= version
 }
 
-// Exchange takes a borrower's news and answers with visits. The holder's lease
+// Exchange takes a borrower's results and ended visits, and answers with new visits. The holder's lease
 // is certain to last for leaseLeft, and no visit may outlast it.
 func (p *Partition) Exchange(now time.Time, request *wire.ExchangeRequest, leaseLeft time.Duration) *wire.ExchangeReply {
 	p.mu.Lock()
@@ -89,26 +82,26 @@ func (p *Partition) Exchange(now time.Time, request *wire.ExchangeRequest, lease
 		return &wire.ExchangeReply{Gone: true}
 	}
 	defer p.cfg.Wake()
-	l.expires = now.Add(LoanSilence)
+	l.expires = now.Add(timing.LoanOverAfter)
 	if request.Sequence > l.sequence {
 		l.terms = request.TermsVersion
-		p.hear(now, l, request)
+		p.applyReport(now, l, request)
 		if request.Last || p.closed && len(l.visits) == 0 {
 			p.endLoan(now, request.Loan)
 			return &wire.ExchangeReply{Gone: true}
 		}
-		l.sequence, l.reply = request.Sequence, p.offer(now, l, request, leaseLeft > 0)
+		l.sequence, l.reply = request.Sequence, p.buildReply(now, l, request, leaseLeft > 0)
 	}
 	reply := &wire.ExchangeReply{
-		Terms: l.reply.Terms, Visits: l.reply.Visits, Recalled: l.reply.Recalled, Hurry: l.reply.Hurry, Receipt: l.receipt,
+		Terms: l.reply.Terms, Visits: l.reply.Visits, Recalled: l.reply.Recalled, Cut: l.reply.Cut, Hurry: l.reply.Hurry, Receipt: l.receipt,
 	}
 	if !p.closed {
-		reply.ValidNs = int64(min(leaseLeft, loanValidity))
+		reply.ValidNs = int64(min(leaseLeft, timing.LoanTTL))
 	}
 	return reply
 }
 
-func (p *Partition) hear(now time.Time, l *loan, request *wire.ExchangeRequest) {
+func (p *Partition) applyReport(now time.Time, l *loan, request *wire.ExchangeRequest) {
 	if !p.closed {
 		p.changes.spans = append(p.changes.spans, request.Spans...)
 		for _, result := range request.Results {
@@ -117,7 +110,7 @@ func (p *Partition) hear(now time.Time, l *loan, request *wire.ExchangeRequest) 
 				// Its records are among the spans, and would be saved twice.
 				panic("a borrower reported a task that is not on its loan")
 			}
-			p.settle(now, t, result)
+			p.applyResult(now, t, result)
 		}
 	}
 	for _, end := range request.Ends {
@@ -125,19 +118,20 @@ func (p *Partition) hear(now time.Time, l *loan, request *wire.ExchangeRequest) 
 	}
 	if !p.closed {
 		p.refresh(now)
-		p.review(now)
+		p.checkEnding(now)
 	}
 }
 
-func (p *Partition) offer(now time.Time, l *loan, request *wire.ExchangeRequest, leased bool) *wire.ExchangeReply {
-	reply := &wire.ExchangeReply{Recalled: l.takeRecalled()}
+func (p *Partition) buildReply(now time.Time, l *loan, request *wire.ExchangeRequest, leased bool) *wire.ExchangeReply {
+	reply := &wire.ExchangeReply{}
+	reply.Recalled, reply.Cut = l.takeRecalled()
 	if request.TermsVersion != p.terms.Version {
 		reply.Terms = p.terms.encode()
 	}
 	for leased && len(reply.Visits) < min(int(request.Want), maxVisitsPerExchange) {
 		v, _ := p.lend(now, l)
 		if v == nil {
-			reply.Hurry = p.awaits(l)
+			reply.Hurry = p.needsResults(now, l)
 			break
 		}
 		reply.Visits = append(reply.Visits, v)
@@ -146,14 +140,14 @@ func (p *Partition) offer(now time.Time, l *loan, request *wire.ExchangeRequest,
 	return reply
 }
 
-// awaits reports whether the crawl would have more to fetch, or would be done,
+// needsResults reports whether the crawl would have more to fetch, or would be done,
 // if it had the results of a loan.
-func (p *Partition) awaits(l *loan) bool {
+func (p *Partition) needsResults(now time.Time, l *loan) bool {
 	if limit := p.spec.Limits.MaxPages; limit != nil && p.counts.Saved+p.reserved >= *limit {
 		return true
 	}
 	for _, t := range l.tasks {
-		if t.host.waiting() == 0 {
+		if t.host.waiting(now) == 0 {
 			return true
 		}
 	}
@@ -183,7 +177,7 @@ func (p *Partition) endLoan(now time.Time, id string) {
 	for id := range l.tasks {
 		t := p.takeBack(l, id)
 		p.queue.putBack(t)
-		p.announce(now, t.host)
+		p.hostChanged(now, t.host)
 	}
 }
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/pack"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -21,24 +21,25 @@ const (
 // A log is the committed state of a partition, as the holder remembers it.
 //
 // A head has room for only maxPieces pieces, so once they are all in use each
-// commit rewrites the last few as one. How many is a question of renting or
-// buying: a piece is left alone until the rewriting after it has cost as much as
-// folding it in would. Folding in the first piece means a new checkpoint.
+// commit rewrites the last few as one. How many is decided as in the ski
+// rental problem: a piece is left alone until the rewriting after it has cost as much as
+// rewriting it too would. Rewriting the first piece means a new checkpoint.
 type log struct {
 	position     *wire.Position
 	pieces       []piece
 	spans        []*wire.Span // those not known to be sealed
+	sealedBytes  int64        // spans below this lie in gaps
 	checkpointed time.Time
 }
 
 type piece struct {
-	ref  *wire.Ref
-	data []byte // nil for the checkpoint, which is never copied
-	rent int64  // bytes written after it since it was
+	ref          *wire.Ref
+	data         []byte // nil for the checkpoint, which is never copied
+	writtenAfter int64  // bytes written after it since it was
 }
 
 func newLog(stored *pack.Log, head *wire.Head, now time.Time) *log {
-	l := &log{position: head.Position, spans: stored.Spans(head.SealedBytes), checkpointed: now}
+	l := &log{position: head.Position, spans: stored.Unsealed(head), sealedBytes: head.SealedBytes, checkpointed: now}
 	for i, ref := range head.GetPosition().GetLog() {
 		l.pieces = append(l.pieces, piece{ref: ref})
 		if i > 0 {
@@ -60,7 +61,7 @@ func (l *log) keep(now time.Time) int {
 		return len(l.pieces)
 	}
 	for i, piece := range l.pieces[:maxPieces-1] {
-		if piece.rent >= l.sizeFrom(i) {
+		if piece.writtenAfter >= l.sizeFrom(i) {
 			return i
 		}
 	}
@@ -87,7 +88,7 @@ func (l *log) write(w *pack.Writer, keep int, entry []byte) []piece {
 	data := slices.Concat(append(joined, entry)...)
 	pieces := slices.Clone(l.pieces[:keep])
 	for i := range pieces {
-		pieces[i].rent += int64(len(data))
+		pieces[i].writtenAfter += int64(len(data))
 	}
 	return append(pieces, piece{ref: w.Section(data), data: data})
 }

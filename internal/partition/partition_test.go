@@ -11,9 +11,10 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/pack"
-	"github.com/harborlight/fairshare/internal/robots"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/web/robots"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
 // A borrower does what it is lent, but is slow, loses replies and falls silent.
@@ -39,13 +40,13 @@ func (r *borrower) step(random *rand.Rand) {
 	r.visits = append(r.visits, reply.Visits...)
 	r.request = &wire.ExchangeRequest{Crawl: "c", Loan: r.request.Loan, Sequence: r.request.Sequence + 1, Want: 2, Receipt: reply.Receipt}
 	done := random.IntN(len(r.visits) + 1)
-	var records [][]byte
+	var records []pack.Run
 	for _, v := range r.visits[:done] {
 		tried := random.IntN(len(v.Tasks) + 1)
 		r.request.Ends = append(r.request.Ends, &wire.VisitEnd{Visit: v.Id, Tried: int32(tried)})
 		for _, task := range v.Tasks[:tried] {
 			result, record := b.fetch(task)
-			r.request.Results, records = append(r.request.Results, result), append(records, record)
+			r.request.Results, records = append(r.request.Results, result), append(records, pack.Run{Records: record})
 		}
 	}
 	r.visits = r.visits[done:]
@@ -104,7 +105,7 @@ func TestEveryPageIsSavedOnceThroughLostLoansAndCrashes(t *testing.T) {
 
 func TestLateFirstRequestDoesNotReviveALoanThatHasEnded(t *testing.T) {
 	for name, end := range map[string]func(*bench){
-		"expiry":     func(b *bench) { b.advance(LoanSilence) },
+		"expiry":     func(b *bench) { b.advance(timing.LoanOverAfter) },
 		"new holder": func(b *bench) { b.takeOver() },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -160,7 +161,7 @@ func TestPageThatTwoBorrowersDiedWithIsLeftToTheHolder(t *testing.T) {
 	b := newBench(t, func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsIgnore })
 	for i, want := range []int{1, 1, 0, 0} {
 		for range 2 {
-			b.advance(LoanSilence)
+			b.advance(timing.LoanOverAfter)
 		}
 		if reply := b.p.Exchange(b.now, &wire.ExchangeRequest{Loan: fmt.Sprint(i), Sequence: 1, Want: 1}, time.Minute); len(reply.Visits) != want {
 			t.Fatalf("borrower %d was lent %d visits, want %d", i, len(reply.Visits), want)
@@ -223,39 +224,6 @@ func TestSmallCrawlResumesInFourReadsAndLittleMemory(t *testing.T) {
 	}
 }
 
-func TestFailingURLGetsThreeTries(t *testing.T) {
-	b := newBench(t, func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsIgnore })
-	var lastTry []bool
-	b.site = func(task *wire.Task) *wire.Result {
-		lastTry = append(lastTry, task.LastTry)
-		return &wire.Result{Outcome: wire.Outcome_RETRY}
-	}
-	b.runToEnd()
-	if got := b.head.Position; !slices.Equal(lastTry, []bool{false, false, true}) || got.Failed != 1 || got.Saved != 0 {
-		t.Errorf("tries marked as last: %v; position %v", lastTry, got)
-	}
-}
-
-func TestCommittedTriesCountUnderTheNextHolder(t *testing.T) {
-	b := newBench(t, func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsIgnore })
-	var lastTry []bool
-	b.site = func(task *wire.Task) *wire.Result {
-		lastTry = append(lastTry, task.LastTry)
-		return &wire.Result{Outcome: wire.Outcome_RETRY}
-	}
-	for holders := 1; holders <= 10 && b.head.GetPosition().GetFailed() == 0; holders++ {
-		for len(lastTry) < holders {
-			b.advance(time.Second)
-			b.visit()
-		}
-		b.commit()
-		b.takeOver()
-	}
-	if got := b.head.Position; !slices.Equal(lastTry, []bool{false, false, true}) || got.Failed != 1 || len(got.Tries) != 0 {
-		t.Errorf("tries marked as last: %v; position %v", lastTry, got)
-	}
-}
-
 func TestRobotsRulesAreFoundThroughRedirectsAndSurviveACrash(t *testing.T) {
 	b := newBench(t, func(*crawl.Spec) {})
 	var asked []string
@@ -282,13 +250,13 @@ func TestRobotsRulesAreFoundThroughRedirectsAndSurviveACrash(t *testing.T) {
 	}
 }
 
-func TestUnreachableRobotsForbidsEverything(t *testing.T) {
+func TestUnreadableRobotsForbidsEverything(t *testing.T) {
 	b := newBench(t, func(*crawl.Spec) {})
 	b.site = func(task *wire.Task) *wire.Result {
 		if !task.Robots {
 			t.Errorf("fetched %s", task.Url)
 		}
-		return &wire.Result{Status: 500}
+		return &wire.Result{Status: 501}
 	}
 	b.runToEnd()
 	if got := b.head.Position; got.Failed != 1 || got.Skips[string(crawl.FailRobots)] != 1 {
@@ -304,7 +272,7 @@ func TestRedirectedSeedWidensTheScopeForGood(t *testing.T) {
 	}
 	b.commit()
 	b.takeOver()
-	if skip := b.p.Terms().Scope.Check(crawl.Entry{}, []byte("http://www.moved.test/news"), crawl.HopLink); skip != "" {
+	if _, skip := b.p.Terms().Scope.Check(crawl.Entry{}, []byte("http://www.moved.test/news"), crawl.HopLink); skip != "" {
 		t.Errorf("a page of the new host is skipped: %s", skip)
 	}
 }
@@ -337,7 +305,7 @@ func TestRobotsFileIsNotAskedForAgainOnceItsPageIsExcluded(t *testing.T) {
 		t.Fatal(err)
 	}
 	for range 10 {
-		if b.advance(LoanSilence); b.visit() {
+		if b.advance(timing.LoanOverAfter); b.visit() {
 			t.Fatal("a request was made")
 		}
 	}
@@ -430,6 +398,9 @@ func TestLastCommitOfASpilledCrawlCountsEveryLink(t *testing.T) {
 				got := b.head.Position
 				if !b.p.frontier.Stats().Spilled || got.Discovered != 1+got.Saved*linksEach || got.Saved > pages+4 {
 					t.Errorf("saved %d pages and discovered %d URLs: %+v", got.Saved, got.Discovered, b.p.frontier.Stats())
+				}
+				if got.FrontierBytes < got.Discovered {
+					t.Errorf("its tenant pays only %d bytes for %d URLs", got.FrontierBytes, got.Discovered)
 				}
 			})
 		})

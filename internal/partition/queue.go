@@ -1,96 +1,95 @@
 package partition
 
 import (
-	"container/heap"
-	"maps"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/frontier"
 	"github.com/harborlight/fairshare/internal/gate"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
-	maxTries     = 3
-	retryBackoff = time.Second // doubles with each try
-
 	// A page that was lost with this many borrowers may be what killed them, and is lent no
-	// more. If it kills the holder too, the ledger sees that, and quarantines the crawl.
+	// more. If it kills the holder too, the ledger sees that, and tries the crawl in a cell.
 	maxLostLoans = 2
 
-	// A host gets no new URL while this many of its own wait for a retry, and the
-	// crawl gets none while it has this many in hand. Both wait in the frontier.
-	maxHostRetries = 64
-	maxTasks       = 100_000
+	// The crawl takes no URL from the frontier while it has this many in hand.
+	maxTasks = 100_000
+
+	// hostMemory is how long a host without work is remembered for its gap and its flakiness.
+	hostMemory = 10 * time.Second
 )
 
 // A task is a URL that has left the frontier's queue and has no outcome yet, or
-// a robots.txt. It is in one place at a time: a host's list, the retries, or a loan.
+// a robots.txt. It is in one place at a time: one of a host's lists, or a loan.
 type task struct {
-	item   frontier.Item
-	host   *host
-	tries  int // that ended badly
-	aborts int32
-	lost   int       // loans that expired with it
-	due    time.Time // of a retry
-	vetted bool      // robots.txt allows it
+	item     frontier.Item
+	host     *host
+	aborts   int32
+	cuts     int  // those of its aborts that the gate asked for
+	lost     int  // loans that expired with it
+	allowed  bool // by robots.txt
+	repeated bool // it has been asked for again, to show that cookies are kept
+
+	checkedUnder uint64 // the ID of the exclusions for which excluded is known
+	excluded     bool
+	awaited      bool // its turn had come when it had to wait for that
+
+	tries     int       // that have failed
+	failedID  int64     // the last id that had been given out when it last failed
+	due       time.Time // of its retry
+	postponed bool      // it has had a Retry-After
+	dropped   bool      // its latest failure may have been that of an idle connection
+
+	gapIfServed time.Duration // what its latest refusal asks of the host's gap, unless the page is simply bad
 
 	lookup *lookup // set if it fetches a robots.txt
 }
 
-func (t *task) encode(id int64) *wire.Task {
-	return &wire.Task{
-		Id: id, Url: t.item.URL, Via: t.item.Via, Path: t.item.Path, Depth: t.item.Depth, Seed: t.item.Seed,
-		Robots: t.lookup != nil, LastTry: t.tries == maxTries-1, Aborts: t.aborts,
-	}
-}
-
-// A host is known only while the crawl has work for it.
-type host struct {
-	name    string
-	ready   int     // URLs that the frontier can give at once
-	pages   []*task // came back untried, or are due a retry; they go first
-	kept    []*task // likewise, but only for the holder
-	lookups []*task
-	tasks   int // alive, wherever they are
-
-	retrying   int
-	blocked    bool // its pages wait for a robots.txt
-	crawlDelay time.Duration
-}
-
-// waiting is how many URLs could be lent now.
-func (h *host) waiting() int {
-	switch {
-	case h.blocked:
-		return len(h.lookups)
-	case h.retrying >= maxHostRetries:
-		return len(h.lookups) + len(h.kept) + len(h.pages)
-	}
-	return len(h.lookups) + len(h.kept) + len(h.pages) + h.ready
-}
-
-// queue is the partition's work between the frontier and the loans.
+// A queue is the partition's work between the frontier and the loans.
 type queue struct {
-	hosts   map[string]*host
-	turns   map[*gate.Turn]*visit // running, on all loans
-	retries retryHeap
-	tried   tried
-	tasks   int // alive
-	lent    int // tasks on loans
+	hosts    map[string]*host
+	turns    map[*gate.Turn]*visit // running, on all loans
+	tasks    int                   // alive
+	lent     int                   // tasks on loans
+	fetching int                   // visits at hosts that were well
+
+	reserve   embedReserve
+	inPhase   [phases]int // hosts
+	ownHosts  int         // those that are neither third parties nor overdue, and have work
+	busyHosts int         // those of them that are well, and have more than last tries
+	alarms    alarms      // hosts that wait for a time, except for:
+	overdue   alarms      // overdue hosts, by the ends of their rests
+
+	answeredAt time.Time // the latest good answer from any host
+	webDownAt  time.Time // when overdue hosts last had to wait for the web
+	troubledAt time.Time // when a host last began to fail under this holder
 }
 
-func newQueue(tries map[uint64]int32) queue {
-	q := queue{hosts: map[string]*host{}, turns: map[*gate.Turn]*visit{}, tried: tried{}}
-	maps.Copy(q.tried, tries)
-	return q
+func newQueue() queue {
+	return queue{hosts: map[string]*host{}, turns: map[*gate.Turn]*visit{}, reserve: embedReserve{held: map[*host]bool{}}}
 }
 
-func (q *queue) host(name string) *host {
-	h := q.hosts[name]
+// host returns the host of that name, and the caller must then call hostChanged.
+func (p *Partition) host(now time.Time, name string) *host {
+	h := p.queue.hosts[name]
 	if h == nil {
-		h = &host{name: name}
-		q.hosts[name] = h
+		h = &host{name: name, thirdParty: p.isThirdParty(name)}
+		p.queue.hosts[name] = h
+		p.queue.inPhase[noWork]++
+		if trouble := p.history.troubles[digest(name)]; trouble != nil {
+			h.restore(now, trouble)
+			h.waitUntil(now) // It is remembered from now on.
+			if trouble.LastTriesUnixMs != 0 {
+				p.lastID++
+				h.answerID, h.vouchedFor = p.lastID, true
+				h.waitUntil(now.Add(min(time.UnixMilli(trouble.LastTriesUnixMs).Sub(now), maxGap)))
+			}
+		}
+		if h.troubled() {
+			p.scheduleProbe(now, h)
+		}
 	}
 	return h
 }
@@ -98,81 +97,161 @@ func (q *queue) host(name string) *host {
 func (q *queue) newTask(h *host, item frontier.Item) *task {
 	h.tasks++
 	q.tasks++
-	return &task{item: item, host: h, tries: q.tried.of(item.URL)}
+	return &task{item: item, host: h}
 }
 
-func (q *queue) drop(t *task) {
+// takeFromFrontier puts up to n more of a host's URLs in its lists.
+func (p *Partition) takeFromFrontier(h *host, n int) {
+	if h.ready == 0 || p.queue.tasks >= maxTasks {
+		return
+	}
+	items, ready := p.frontier.Take(h.name, n)
+	h.ready = ready
+	for _, item := range items {
+		h.thirdParty = h.thirdParty && item.IsEmbed()
+		if item.IsEmbed() {
+			p.queue.reserve.taken++
+		}
+		t := p.queue.newTask(h, item)
+		t.tries = p.history.triesOf(item.URL)
+		if t.tries > 0 && !h.vouchedFor {
+			t.failedID = p.lastID
+		}
+		p.queue.putBack(t)
+	}
+}
+
+func (p *Partition) drop(t *task) {
 	t.host.tasks--
-	q.tasks--
-	q.tried.forget(t)
+	p.queue.tasks--
+	if t.tries > 0 {
+		p.history.noteTries(t.item.URL, 0)
+	}
 }
 
 // putBack makes a task wait for its host's next turn.
 func (q *queue) putBack(t *task) {
-	switch {
+	switch h := t.host; {
 	case t.lookup != nil:
-		t.host.lookups = append(t.host.lookups, t)
+		h.lookups = append(h.lookups, t)
 	case t.lost >= maxLostLoans:
-		t.host.kept = append(t.host.kept, t)
+		h.holderOnly = append(h.holderOnly, t)
+	case t.tries > 0 || !t.due.IsZero():
+		h.retries = append(h.retries, t)
 	default:
-		t.host.pages = append(t.host.pages, t)
+		h.addPage(t)
 	}
 }
 
-func (q *queue) retry(t *task, due time.Time) {
-	t.due = due
-	t.host.retrying++
-	heap.Push(&q.retries, t)
-}
+// hostChanged must follow every change to a host. It tells the frontier and the gate what the
+// host wants, sets its alarm, and forgets it once it has no work left.
+func (p *Partition) hostChanged(now time.Time, h *host) {
+	q := &p.queue
+	p.checkRoom(h)
+	aside := h.troubled() && h.givenUp == "" && h.limit == "" && now.Before(h.notBefore) && h.rest() >= minRest
+	if aside != h.aside {
+		h.aside, h.ready = aside, p.frontier.SetAside(h.name, aside)
+	}
+	h.loading = h.ready == 0 && (h.troubled() || len(h.retries) > 0 || h.givenUp != "") && p.frontier.Queued(h.name) > 0
+	q.count(h)
+	h.holdsLastTries = p.holdsLastTries(now, h)
+	p.table.Want(now, h.name, h.waiting(now))
 
-// announce tells the table what waits for a host, and forgets a host that has
-// no work left. It follows every change to a host.
-func (p *Partition) announce(now time.Time, h *host) {
-	p.table.Want(now, h.name, h.waiting())
-	if h.ready == 0 && h.tasks == 0 {
-		delete(p.queue.hosts, h.name)
+	forgetAt := h.notBefore.Add(hostMemory)
+	switch {
+	case h.phase == noWork && !h.troubled() && h.givenUp == "" && h.hostHealth != (hostHealth{}) && now.Before(forgetAt):
+		q.alarms.set(h, forgetAt)
+	case h.phase == noWork:
+		p.forget(h)
+	case h.givenUp != "" && h.ready+len(h.pages)+len(h.holderOnly)+len(h.retries) > 0, p.hasLinksToDrop(h):
+		q.alarms.set(h, now)
+	case h.overdue && h.givenUp == "" && now.Before(h.notBefore):
+		q.overdue.set(h, h.notBefore)
+	default:
+		q.alarms.set(h, h.nextChange(now))
 	}
 }
 
-// refresh takes in news from the frontier, the gate and the clock. It returns
-// when the next retry is due.
+// count brings the queue's counts of hosts up to date with h.
+func (q *queue) count(h *host) {
+	q.inPhase[h.phase]--
+	if h.own {
+		q.ownHosts--
+	}
+	if h.busy {
+		q.busyHosts--
+	}
+	h.phase = h.currentPhase()
+	h.busy = !h.thirdParty && !h.held && h.phase == working && h.hasMoreThanLastTries()
+	if h.busy {
+		q.busyHosts++
+	}
+	h.own = !h.thirdParty && !h.held && (h.phase == working || h.phase == resting)
+	q.inPhase[h.phase]++
+	if h.own {
+		q.ownHosts++
+	}
+}
+
+func (h *host) currentPhase() phase {
+	switch {
+	case h.ready == 0 && h.tasks == 0 && !h.loading && !h.blocked:
+		return noWork
+	case h.overdue, h.givenUp != "":
+		return overdue
+	case h.troubled():
+		return resting
+	}
+	return working
+}
+
+func (p *Partition) forget(h *host) {
+	p.history.noteTrouble(h.name, &wire.Trouble{})
+	if h.aside {
+		p.frontier.SetAside(h.name, false)
+	}
+	p.queue.alarms.set(h, time.Time{})
+	p.queue.inPhase[noWork]--
+	p.queue.reserve.forget(h)
+	delete(p.queue.hosts, h.name)
+}
+
+// refresh applies what has changed in the frontier and at the gate, and the alarms that are due. It returns
+// when it should be called again at the latest.
 func (p *Partition) refresh(now time.Time) time.Time {
+	q := &p.queue
 	p.frontier.Changed(func(name string, ready int) {
-		h := p.queue.host(name)
+		h := p.host(now, name)
 		h.ready = ready
-		p.announce(now, h)
+		p.hostChanged(now, h)
 	})
+	p.applyOthersFailures(now)
+	p.releaseHeld(now)
 	for _, turn := range p.table.Recalled() {
-		if v := p.queue.turns[turn]; v != nil {
+		if v := q.turns[turn]; v != nil {
 			v.recall()
+			if turn.Cut {
+				v.cut, v.loan.cut = true, append(v.loan.cut, v.id)
+			}
 		}
 	}
-	if len(p.local.recalled) > 0 {
+	if len(p.local.recalled)+len(p.local.cut) > 0 {
 		p.cfg.Wake()
 	}
-	for len(p.queue.retries) > 0 {
-		t := p.queue.retries[0]
-		if t.due.After(now) {
-			return t.due
+	next := wait.Earliest(p.reviewLimits(now), wait.Earliest(p.reviewEmbeds(now), p.reviewOverdue(now)))
+	for failed := 0; len(q.alarms) > 0 && !q.alarms.next().After(now) && failed < maxFailedAtOnce; {
+		h := q.alarms[0]
+		if h.givenUp != "" && p.throttled() != "" {
+			q.alarms.set(h, now.Add(minRest)) // The records of failures need room too.
+			continue
 		}
-		heap.Pop(&p.queue.retries)
-		t.host.retrying--
-		p.queue.putBack(t)
-		p.announce(now, t.host)
+		if h.limit != "" {
+			failed += max(p.dropLinks(h), 1)
+		}
+		if h.givenUp != "" {
+			failed += max(p.abandonURLs(now, h), 1)
+		}
+		p.hostChanged(now, h)
 	}
-	return time.Time{}
-}
-
-type retryHeap []*task
-
-func (h retryHeap) Len() int           { return len(h) }
-func (h retryHeap) Less(i, j int) bool { return h[i].due.Before(h[j].due) }
-func (h retryHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *retryHeap) Push(t any)        { *h = append(*h, t.(*task)) }
-
-func (h *retryHeap) Pop() any {
-	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return t
+	return wait.Earliest(next, q.alarms.next())
 }

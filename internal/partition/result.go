@@ -2,10 +2,13 @@ package partition
 
 import (
 	"bytes"
+	"net/http"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/capture"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/web/capture"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -14,7 +17,7 @@ const (
 	// or keep its response.
 	unrecordedBackoff = 5 * time.Second
 
-	// maxAddedSeedBytes bounds the redirects that widen the scope: they ride in every
+	// maxAddedSeedBytes bounds the redirects that widen the scope: they are written into every
 	// checkpoint, and go to every borrower. Further targets are only fetched.
 	maxAddedSeedBytes = 2 << 20
 
@@ -22,9 +25,9 @@ const (
 	urgentBytes = maxUncommittedBytes / 4
 )
 
-// changes are what the next cut holds, apart from the frontier's own.
+// changes are what the next commit holds, apart from the frontier's own.
 type changes struct {
-	records [][]byte     // runs of whole records, to be stored
+	records []pack.Run   // to be stored
 	spans   []*wire.Span // records that are stored already
 	moved   []*wire.Span // copies of committed spans
 	seeds   []string
@@ -34,16 +37,16 @@ type changes struct {
 	results int
 }
 
-func (c *changes) addRecords(records []byte) {
-	if len(records) > 0 {
+func (c *changes) addRecords(records pack.Run) {
+	if records.Size() > 0 {
 		c.records = append(c.records, records)
-		c.bytes += int64(len(records))
+		c.bytes += records.Size()
 	}
 }
 
 // Deliver takes the result of a task that ran on this worker. Its records are
-// either given, at most pack.SpanBytes of them, or stored already in spans.
-func (p *Partition) Deliver(now time.Time, result *wire.Result, records []byte, spans []*wire.Span) {
+// either given, or stored already in spans.
+func (p *Partition) Deliver(now time.Time, result *wire.Result, records pack.Run, spans []*wire.Span) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.closed || p.local.tasks[result.Task] == nil {
@@ -51,68 +54,96 @@ func (p *Partition) Deliver(now time.Time, result *wire.Result, records []byte, 
 	}
 	p.changes.addRecords(records)
 	p.changes.spans = append(p.changes.spans, spans...)
-	p.settle(now, p.takeBack(p.local, result.Task), result)
-	p.review(now)
+	p.applyResult(now, p.takeBack(p.local, result.Task), result)
+	p.checkEnding(now)
 	p.cfg.Wake()
 }
 
-// settle applies a result whose records have just been added to the changes.
-func (p *Partition) settle(now time.Time, t *task, result *wire.Result) {
+// applyResult applies a result whose records have just been added to the changes.
+func (p *Partition) applyResult(now time.Time, t *task, result *wire.Result) {
 	p.changes.results++
+	p.limits.bytes += result.RecordBytes
+	p.cookies.Add(now, t.host.name, result.Cookies)
 	switch result.Outcome {
 	case wire.Outcome_CAPTURED:
 		if t.lookup != nil {
-			p.answer(now, t, result)
+			p.lookupAnswered(now, t, result)
 		} else {
+			if result.Status < http.StatusBadRequest {
+				p.noteEmbed(now, t, true)
+			}
+			p.notePassed(now, t, result)
 			p.save(t, result)
 		}
+	case wire.Outcome_COOKIE_TEST:
+		t.repeated = true
+		p.queue.putBack(t)
 	case wire.Outcome_UNRECORDED:
 		p.unrecorded = now
 		fallthrough
 	case wire.Outcome_UNSENT:
-		p.queue.retry(t, now.Add(unrecordedBackoff))
+		p.retryLater(now, t)
 	case wire.Outcome_REFUSED:
 		p.fail(now, t, crawl.FailRefused, result.Error)
-	case wire.Outcome_RETRY:
-		if t.tries++; t.tries < maxTries {
-			p.queue.tried.note(t)
-			p.queue.retry(t, now.Add(retryBackoff<<(t.tries-1)))
-			break
-		}
-		fallthrough
 	default:
 		p.fail(now, t, crawl.FailFetch, result.Error)
 	}
-	p.announce(now, t.host)
+	p.hostChanged(now, t.host)
 	if p.changes.bytes > urgentBytes {
-		p.cfg.Urge()
+		p.cfg.RequestCommit()
 	}
 }
 
+// retryLater makes a task wait after trouble of the worker's own, which costs it no try.
+func (p *Partition) retryLater(now time.Time, t *task) {
+	if t.lookup == nil {
+		t.due, t.failedID = now.Add(unrecordedBackoff), -1
+		p.queue.putBack(t)
+		return
+	}
+	h := p.endLookup(t)
+	h.waitUntil(now.Add(unrecordedBackoff))
+	p.hostChanged(now, h)
+}
+
 func (p *Partition) save(t *task, result *wire.Result) {
-	links := crawl.Links(result.Links)
+	links, redirects := crawl.Links(result.Links), false
 	if t.item.IsSeed() {
 		for url, hop := range links.All() {
 			if hop == crawl.HopRedirect {
 				p.addSeed(string(url))
+				redirects = true
 			}
 		}
 	}
-	if p.spec.Politeness.Robots == crawl.RobotsObey {
+	if t.item.IsSeed() && !redirects {
+		p.history.noteAnswer(seedKey(weburl.Origin(t.item.URL)))
+	}
+	p.warnOfResponse(t.item.Entry, result, redirects)
+	p.offerPage(t.item.Entry, result)
+	if p.obeysRobots() {
 		links = withoutRobotsFiles(links)
 	}
-	p.frontier.Add(t.item.Entry, links)
+	p.chargeLimits(t, result, p.frontier.Add(t.item.Entry, links))
 	p.frontier.Done(t.item)
-	p.queue.drop(t)
+	p.drop(t)
 	p.counts.Saved++
 	p.countSkips(result.Skips)
+	p.counts.Outside = countOutside(p.counts.Outside, result.Outside)
 	if p.resumed {
 		p.resumed = false
-		p.cfg.Urge() // recovery ends with this page's commit
+		p.cfg.RequestCommit() // recovery ends with this page's commit
 	}
 }
 
 func (p *Partition) addSeed(url string) {
+	if p.spec.IsRetry() {
+		return // Its seeds do not decide its scope.
+	}
+	if len(p.lists) > 0 {
+		p.frontier.Widen(url)
+		return
+	}
 	if p.addedSeedBytes+len(url) > maxAddedSeedBytes {
 		return
 	}
@@ -127,19 +158,20 @@ func (p *Partition) addSeed(url string) {
 // there may be millions that nobody wants to read about.
 func (p *Partition) fail(now time.Time, t *task, why crawl.Skip, detail string) {
 	if t.lookup != nil {
-		p.unanswered(now, t, why, detail)
+		p.abandonLookup(now, t, why, detail)
 		return
 	}
 	if why != crawl.FailExcluded {
 		var record bytes.Buffer
 		// A bytes.Buffer does not fail.
-		_ = capture.Failure(&record, capture.Provenance{Entry: t.item.Entry, Lease: p.lease}, why, detail, now)
-		p.changes.addRecords(record.Bytes())
+		entry, _ := capture.Failure(&record, capture.Provenance{Entry: t.item.Entry, Lease: p.lease}, why, detail, now)
+		p.changes.addRecords(pack.Run{Records: record.Bytes(), Entries: entry.Append(nil)})
 	}
 	p.frontier.Done(t.item)
-	p.queue.drop(t)
+	p.drop(t)
 	p.counts.Failed++
 	p.counts.Skips[string(why)]++
+	p.warnOfFailure(t.item.Entry, why, detail)
 }
 
 func (p *Partition) countSkips(skips map[string]int64) {

@@ -9,15 +9,16 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/frontier"
-	"github.com/harborlight/fairshare/internal/robots"
-	"github.com/harborlight/fairshare/internal/weburl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/web/robots"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
 	robotsPath         = "/robots.txt"
-	robotsRedirects    = 5 // as RFC 9309 asks
+	robotsError        = "robots.txt: " // begins the text of a lookup's failure
+	robotsRedirects    = 5              // as RFC 9309 asks
 	robotsLifetime     = 24 * time.Hour
 	unansweredLifetime = time.Minute
 
@@ -31,10 +32,16 @@ const (
 // A lookup is the search for one origin's rules, through any redirects.
 type lookup struct {
 	origin    string
-	page      string // for whose sake it began
-	host      *host  // blocked meanwhile
+	page      crawl.Entry // for whose sake it began
+	waiting   *task       // that page, unless the lookup only tests the host
+	host      *host       // blocked meanwhile
+	probe     bool        // it began while the host was in trouble
 	redirects int
 }
+
+// wantsSitemaps reports whether the lookup is for a site that the crawl explores. It is not, if
+// it only tests the host, or if the crawl came there for an embed. A nil lookup wants none.
+func (l *lookup) wantsSitemaps() bool { return l != nil && l.waiting != nil && !l.page.IsEmbed() }
 
 // robotsEntry is what is known of an origin's robots.txt.
 type robotsEntry struct {
@@ -74,7 +81,7 @@ func (p *RobotsPool) part() int {
 // robotsCache forgets the origins that were used longest ago.
 type robotsCache struct {
 	pool     *RobotsPool
-	large    bool // and counted so in the pool
+	large    bool // it has outgrown robotsLoggedBytes, and the pool counts it
 	byOrigin map[string]*list.Element
 	recent   list.List
 	bytes    int
@@ -132,7 +139,8 @@ func (c *robotsCache) checkpoint() []*wire.RobotsRules {
 	size := 0
 	for element := c.recent.Front(); element != nil; element = element.Next() {
 		e := element.Value.(*robotsEntry)
-		if size += e.size(); size > robotsLoggedBytes {
+		size += e.size()
+		if size > robotsLoggedBytes {
 			break
 		}
 		if !e.guessed {
@@ -145,64 +153,126 @@ func (c *robotsCache) checkpoint() []*wire.RobotsRules {
 
 func (c *robotsCache) restore(logged []*wire.RobotsRules) {
 	for _, r := range logged {
-		if rules, ok := robots.Decode(r.Rules); ok { // or they are fetched again
-			c.put(&robotsEntry{origin: r.Origin, rules: rules, expires: time.Unix(r.ExpiresUnix, 0), why: crawl.FailRobots})
+		if e := decodeRobotsEntry(r); e != nil { // or they are fetched again
+			c.put(e)
 		}
 	}
 }
 
-// vetRobots holds a page against its origin's rules, and starts a lookup if
-// they are not known.
-func (p *Partition) vetRobots(now time.Time, t *task) verdict {
+// decodeRobotsEntry returns nil if the rules cannot be read.
+func decodeRobotsEntry(r *wire.RobotsRules) *robotsEntry {
+	rules, ok := robots.Decode(r.Rules)
+	if !ok {
+		return nil
+	}
+	return &robotsEntry{origin: r.Origin, rules: rules, expires: time.Unix(r.ExpiresUnix, 0), why: crawl.FailRobots}
+}
+
+func (p *Partition) obeysRobots() bool { return p.spec.Politeness.Robots == crawl.RobotsObey }
+
+// checkRobots checks a page against its origin's rules, and starts a lookup if
+// they are not known. That lookup then has the page.
+func (p *Partition) checkRobots(now time.Time, t *task) verdict {
 	origin := weburl.Origin(t.item.URL)
 	e := p.robots.get(origin)
 	if e == nil || now.After(e.expires) {
-		t.host.blocked = true
-		p.look(&lookup{origin: origin, page: t.item.URL, host: t.host}, origin+robotsPath)
-		return postponed
+		e = p.othersRobots(now, t.host.name, origin)
+	}
+	if e == nil {
+		p.beginLookup(now, t.host, t.item.Entry, t)
+		return lookingUp
 	}
 	p.obeyDelay(now, t.host, e.rules)
 	if !e.rules.Allows(weburl.RequestURI(t.item.URL)) {
+		if !e.guessed {
+			p.noteEmbed(now, t, false)
+		}
 		p.fail(now, t, e.why, e.detail)
 		return givenUp
 	}
-	t.vetted = true
+	t.allowed = true
 	return allowed
 }
 
 func (p *Partition) obeyDelay(now time.Time, h *host, rules *robots.Rules) {
-	if delay := rules.CrawlDelay(); delay > h.crawlDelay {
+	if delay := rules.CrawlDelay(); delay > h.crawlDelay && p.obeysRobots() {
 		h.crawlDelay = delay
 		p.table.SetCrawlDelay(now, h.name, delay)
 	}
 }
 
-// look queues the next request of a lookup, at whichever host it has led to.
-func (p *Partition) look(l *lookup, url string) *host {
-	h := p.queue.host(weburl.Host(url))
-	t := p.queue.newTask(h, frontier.Item{Entry: crawl.Entry{URL: url}})
+// beginLookup begins a lookup for the origin of page. The host's pages wait for it.
+func (p *Partition) beginLookup(now time.Time, h *host, page crawl.Entry, waiting *task) {
+	l := &lookup{origin: weburl.Origin(page.URL), page: page, waiting: waiting, host: h, probe: h.troubled()}
+	h.blocked = true
+	p.queueLookup(now, l, l.origin+robotsPath)
+}
+
+// queueLookup queues the next request of a lookup, at whichever host it has led to.
+func (p *Partition) queueLookup(now time.Time, l *lookup, url string) *host {
+	h := p.host(now, weburl.Host(url))
+	t := p.queue.newTask(h, frontier.Item{Entry: crawl.Entry{URL: url, Depth: l.page.Depth}})
 	t.lookup = l
 	p.queue.putBack(t)
 	return h
 }
 
-// callOff ends a lookup whose page has been excluded since it began, and reports whether
-// it did. If the host has other pages, the next of them begins a new one.
-func (p *Partition) callOff(now time.Time, t *task) bool {
+// endLookup drops the latest request of a lookup, and returns the host that it had blocked.
+func (p *Partition) endLookup(t *task) *host {
+	p.drop(t)
 	l := t.lookup
-	if !p.terms.Scope.Excludes(l.page) {
+	l.host.blocked = false
+	if l.waiting != nil {
+		l.host.pages = slices.Insert(l.host.pages, 0, l.waiting)
+	}
+	return l.host
+}
+
+// cancelLookups ends the lookups that wait for a turn at a host.
+func (p *Partition) cancelLookups(now time.Time, h *host) {
+	for len(h.lookups) > 0 {
+		p.hostChanged(now, p.endLookup(takeAt(&h.lookups, 0)))
+	}
+}
+
+// cancelIfExcluded ends a lookup whose page has been excluded since it began, and reports whether
+// it did. If the host has other pages, the next of them begins a new one.
+func (p *Partition) cancelIfExcluded(now time.Time, t *task) bool {
+	l := t.lookup
+	if excluded, _ := p.excludedAtOnce(l.page.URL); !excluded {
 		return false
 	}
-	p.queue.drop(t)
-	l.host.blocked = false
-	p.announce(now, l.host)
+	p.hostChanged(now, p.endLookup(t))
 	return true
 }
 
-// answer continues a lookup with the response to one of its requests.
-func (p *Partition) answer(now time.Time, t *task, result *wire.Result) {
+// lookupFailed settles a failed request of a lookup. Wherever redirects have led it, the
+// failure is that of the host whose rules were sought, and of the page that waits for them.
+func (p *Partition) lookupFailed(now time.Time, t *task, f *wire.Failure) {
+	l, old := t.lookup, p.robots.get(t.lookup.origin)
+	if l.waiting != nil && old != nil && !old.guessed {
+		p.abandonLookup(now, t, crawl.FailFetch, f.Error) // The page can go by the old rules.
+		return
+	}
+	page, detail := l.waiting, f.Error
+	f.Error = robotsError + detail
+	p.shareFailure(now, l, f)
+	if page != nil && p.pageFailed(now, page, f, l.probe) {
+		p.abandonLookup(now, t, crawl.FailFetch, detail) // The host is well, but not at this scheme or port.
+		return
+	}
+	if page == nil {
+		l.host.passed += minTries // No bad page can explain this.
+		p.hostFailed(now, l.host, l.page, f)
+	}
+	l.waiting = nil
+	p.hostChanged(now, p.endLookup(t))
+}
+
+// lookupAnswered continues a lookup with the response to one of its requests.
+func (p *Partition) lookupAnswered(now time.Time, t *task, result *wire.Result) {
 	if result.Status >= http.StatusInternalServerError {
-		p.unanswered(now, t, crawl.FailRobots, http.StatusText(int(result.Status)))
+		p.abandonLookup(now, t, crawl.FailRobots, http.StatusText(int(result.Status)))
 		return
 	}
 	rules, ok := robots.AllowAll(), true // for too many redirects
@@ -210,46 +280,57 @@ func (p *Partition) answer(now time.Time, t *task, result *wire.Result) {
 		rules, ok = robots.Decode(result.RobotsRules)
 	}
 	if !ok {
-		p.unanswered(now, t, crawl.FailRobots, "a worker sent rules that cannot be read")
+		p.abandonLookup(now, t, crawl.FailRobots, "a worker sent rules that cannot be read")
 		return
 	}
-	p.queue.drop(t)
 	l := t.lookup
 	if result.RobotsRedirect != "" && l.redirects < robotsRedirects {
+		p.drop(t)
 		l.redirects++
-		p.announce(now, p.look(l, result.RobotsRedirect))
+		p.hostChanged(now, p.queueLookup(now, l, result.RobotsRedirect))
 		return
 	}
+	p.hostAnswered(now, l.host, l.origin, result.Task, l.probe)
+	if len(result.Links) > 0 {
+		from := l.page
+		from.URL = t.item.URL
+		p.frontier.Add(from, withoutRobotsFiles(result.Links))
+	}
 	e := &robotsEntry{origin: l.origin, rules: rules, expires: now.Add(robotsLifetime), why: crawl.FailRobots}
-	p.conclude(now, l, e)
+	if p.speaksForOthers(l, result.Status) {
+		p.table.OfferRobots(now, l.host.name, e.encode())
+	}
+	p.finishLookup(now, t, e)
 	if p.robots.bytes <= robotsLoggedBytes {
 		p.changes.robots = append(p.changes.robots, e.encode())
 	}
 }
 
-// unanswered ends a lookup that could not reach the file. The rules that were
+// abandonLookup ends a lookup that could not reach the file. The rules that were
 // known before stay in force; without any, RFC 9309 forbids everything.
-func (p *Partition) unanswered(now time.Time, t *task, why crawl.Skip, detail string) {
-	p.queue.drop(t)
-	e := robotsEntry{origin: t.lookup.origin, rules: robots.DenyAll(), why: why, detail: "robots.txt: " + detail, guessed: true}
+func (p *Partition) abandonLookup(now time.Time, t *task, why crawl.Skip, detail string) {
+	e := robotsEntry{origin: t.lookup.origin, rules: robots.DenyAll(), why: why, detail: robotsError + detail, guessed: true}
 	if old := p.robots.get(e.origin); old != nil && !old.guessed {
 		e = *old
 	}
 	e.expires = now.Add(unansweredLifetime)
-	p.conclude(now, t.lookup, &e)
+	if l := t.lookup; l.waiting == nil {
+		// This lookup was a probe, and repeating it would show no more. Let the pages be tried.
+		p.hostAnswered(now, l.host, l.origin, p.lastID, l.probe)
+	}
+	p.finishLookup(now, t, &e)
 }
 
-func (p *Partition) conclude(now time.Time, l *lookup, e *robotsEntry) {
+func (p *Partition) finishLookup(now time.Time, t *task, e *robotsEntry) {
 	p.robots.put(e)
-	h := l.host
-	h.blocked = false
+	h := p.endLookup(t)
 	p.obeyDelay(now, h, e.rules)
 	// Settle the pages that waited now: by the host's next turn the rules may
 	// have left the cache or expired, and the crawl would never get further.
 	h.pages = slices.DeleteFunc(h.pages, func(t *task) bool {
-		return !t.vetted && weburl.Origin(t.item.URL) == e.origin && p.vetRobots(now, t) == givenUp
+		return p.obeysRobots() && !t.allowed && weburl.Origin(t.item.URL) == e.origin && p.checkRobots(now, t) == givenUp
 	})
-	p.announce(now, h)
+	p.hostChanged(now, h)
 }
 
 // withoutRobotsFiles drops links to robots.txt, which is archived by its lookup
@@ -260,7 +341,8 @@ func withoutRobotsFiles(links crawl.Links) crawl.Links {
 	}
 	found := false
 	for url := range links.All() {
-		if found = isRobots(url); found {
+		if isRobots(url) {
+			found = true
 			break
 		}
 	}

@@ -3,9 +3,9 @@ package partition
 import (
 	"context"
 
-	"github.com/harborlight/fairshare/internal/frontier"
-	"github.com/harborlight/fairshare/internal/pack"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 

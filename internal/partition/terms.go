@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/weburl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -18,9 +18,9 @@ type Terms struct {
 	Scope   *crawl.Scope
 }
 
-func newTerms(version int64, lease string, spec crawl.Spec) (*Terms, error) {
-	seeds := make([]string, len(spec.Seeds))
-	for i, seed := range spec.Seeds {
+func newTerms(version int64, lease string, spec crawl.Spec, listed bool) (*Terms, error) {
+	seeds := make([]string, len(spec.GivenSeeds()))
+	for i, seed := range spec.GivenSeeds() {
 		var err error
 		if seeds[i], err = weburl.Normalize(seed); err != nil {
 			return nil, fmt.Errorf("seed %d: %w", i, err)
@@ -29,6 +29,14 @@ func newTerms(version int64, lease string, spec crawl.Spec) (*Terms, error) {
 	scope, err := crawl.NewScope(spec.Scope, seeds)
 	if err != nil {
 		return nil, fmt.Errorf("scope: %w", err)
+	}
+	if spec.Politeness.Robots == crawl.RobotsObey {
+		scope = scope.ObeyingNofollow()
+	}
+	if spec.IsRetry() {
+		scope = scope.ForRetry(&spec.Retry)
+	} else if listed {
+		scope = scope.WithLists()
 	}
 	return &Terms{Version: version, Lease: lease, Spec: spec, Scope: scope}, nil
 }
@@ -39,12 +47,12 @@ func DecodeTerms(t *wire.Terms) (*Terms, error) {
 	if err := json.Unmarshal(t.Spec, &spec); err != nil {
 		return nil, fmt.Errorf("terms: %w", err)
 	}
-	return newTerms(t.Version, t.Lease, spec)
+	return newTerms(t.Version, t.Lease, spec, t.Listed)
 }
 
 func (t *Terms) encode() *wire.Terms {
 	spec, _ := json.Marshal(t.Spec) // it holds only strings and integers
-	return &wire.Terms{Version: t.Version, Lease: t.Lease, Spec: spec}
+	return &wire.Terms{Version: t.Version, Lease: t.Lease, Spec: spec, Listed: t.Scope.Listed()}
 }
 
 func (t *Terms) version() int64 {
@@ -58,7 +66,8 @@ func (t *Terms) version() int64 {
 // Only the latest terms are widened, so all can share one array of seeds.
 func (t *Terms) widen(url string) *Terms {
 	wider := *t
-	if wider.Scope = t.Scope.Widen(url); wider.Scope == t.Scope {
+	wider.Scope = t.Scope.Widen(url)
+	if wider.Scope == t.Scope {
 		return t
 	}
 	wider.Version++

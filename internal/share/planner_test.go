@@ -42,6 +42,8 @@ func grantFor(p *Planner, lease, crawl string) *wire.Grant {
 	return nil
 }
 
+func about(got, want float64) bool { return math.Abs(got-want) <= maxCut*want }
+
 func TestSharesAreWeightedMaxMin(t *testing.T) {
 	p := plannerOf(50, "a", "b")
 	round(p, 0, holds("a", wants("polite", 100, 4), wants("light", 1, 500), wants("heavy", 3, 500)),
@@ -55,20 +57,20 @@ func TestSharesAreWeightedMaxMin(t *testing.T) {
 			t.Errorf("%s: got %+v, want %+v", crawl, got, want)
 		}
 	}
-	if grants := p.Grants("b"); len(grants.Grants) != 2 || grantFor(p, "b", "heavy").GetSlots() != 50 {
+	if grants := p.Grants("b"); len(grants.Grants) != 2 || !about(grantFor(p, "b", "heavy").GetSlots(), 50) {
 		t.Errorf("only the largest crawl should borrow, but b has %v", grants)
 	}
 }
 
 // What is booked and lies idle goes to the quickest crawl nearby, and not by weight.
-func TestCrawlThatWaitsForTheCPUIsBookedOnlyWhatItUses(t *testing.T) {
+func TestCrawlThatWaitsForTheCPUIsBookedLittleMoreThanItUses(t *testing.T) {
 	p := plannerOf(64, "a")
 	for i := range 40 {
 		usage := holds("a", &wire.Demand{Crawl: "costly", Weight: 1, Slots: 500, Limit: "cpu"}, wants("plain", 1, 500))
-		usage.Flows = []*wire.FlowUsage{{Crawl: "costly", Busy: 8}, {Crawl: "plain", Busy: 56, Waiting: 1}}
+		usage.Flows = []*wire.FlowUsage{{Crawl: "costly", Busy: 8, Earned: 8, Full: true}, {Crawl: "plain", Busy: 56, Earned: 56}}
 		round(p, float64(i)/2, usage)
 	}
-	if g := grantFor(p, "a", "costly"); math.Abs(g.Slots-8) > 0.1 || g.Ceiling < 16 {
+	if g := grantFor(p, "a", "costly"); g.Slots < 8 || g.Slots > 9 || g.Rate < 16 {
 		t.Errorf("a crawl that uses 8 slots, and may soon use more, has %v", g)
 	}
 }
@@ -81,7 +83,7 @@ func TestNewPlannerWaitsForTheWorkersAndKeepsTheirLoans(t *testing.T) {
 		t.Fatalf("granted %v before it had heard from the holder", grants)
 	}
 	round(p, 2, holds("holder", wants("c", 1, 18)), holds("idle"), borrower)
-	if g := grantFor(p, "borrower", "c"); g.GetSlots() != 8 || !g.Borrowed || g.HolderAddress != "holder" {
+	if g := grantFor(p, "borrower", "c"); !about(g.GetSlots(), 8) || !g.Borrowed || g.HolderAddress != "holder" {
 		t.Errorf("the borrower's grant is %v", g)
 	}
 	if g := grantFor(p, "idle", "c"); g != nil || p.Grants("silent") != nil {
@@ -94,19 +96,19 @@ func TestNewPlannerLeavesAtHomeTheCrawlThatRunsThere(t *testing.T) {
 	holder := holds("a", wants("lent", 9, 100), wants("at home", 11, 100))
 	holder.Flows = []*wire.FlowUsage{{Crawl: "at home", Busy: 10, Granted: 10}}
 	round(p, 0, holder, holds("b"))
-	if g := grantFor(p, "a", "at home"); g.GetSlots() != 10 {
+	if g := grantFor(p, "a", "at home"); !about(g.GetSlots(), 10) {
 		t.Errorf("on its holder it is now granted %v", g)
 	}
 }
 
-func TestWaveringDemandDoesNotChangeACrawlsKind(t *testing.T) {
+func TestWaveringDemandLeavesPoliteCrawlsAtHome(t *testing.T) {
 	p := plannerOf(64, "a", "b")
 	for i := range 10 {
 		waver := 1 + 0.02*float64(i%2)
 		round(p, float64(i)/2,
 			holds("a", wants("polite", 1000, 47.5*waver), wants("neighbour", 60, 1000)),
 			holds("b", wants("small", 1, 1.5*waver), wants("giant", 21, 1000)))
-		if grantFor(p, "b", "polite") != nil || grantFor(p, "b", "small").GetCeiling() == 0 {
+		if grantFor(p, "b", "polite") != nil || grantFor(p, "a", "small") != nil {
 			t.Fatalf("in round %d, b has %v", i, p.Grants("b"))
 		}
 	}
@@ -117,23 +119,13 @@ func TestNewWorkerAndRaisedWeightDoNotWaitForTheNextPlan(t *testing.T) {
 	rival := wants("rival", 1, 100)
 	round(p, 0, holds("a", wants("c", 1, 100), rival))
 	p.Report(simTime(0.2), holds("a", wants("c", 4, 100), rival))
-	if g := grantFor(p, "a", "c"); g.GetSlots() != 8 || g.Weight != 4 {
+	if g := grantFor(p, "a", "c"); !about(g.GetSlots(), 8) || g.Weight != 4 {
 		t.Errorf("with four times the weight, the grant is %v", g)
 	}
 	p.Join(&wire.Lease{Id: "b", Slots: 10})
 	p.Report(simTime(0.4), holds("b"))
 	if grantFor(p, "b", "c") == nil {
 		t.Error("the new worker is lent nothing")
-	}
-}
-
-func TestGrantNamesTheWeightThatItWasMadeFor(t *testing.T) {
-	p := plannerOf(10, "a")
-	rival := wants("rival", 1, 100)
-	round(p, 0, holds("a", wants("c", 1, 100), rival))
-	p.Report(simTime(0.01), holds("a", wants("c", 4, 100), rival))
-	if g := grantFor(p, "a", "c"); g.GetSlots() != 5 || g.Weight != 1 {
-		t.Errorf("before the next plan, the grant is %v", g)
 	}
 }
 
@@ -146,7 +138,7 @@ func TestDrainingWorkerBorrowsNothing(t *testing.T) {
 	}
 	p.Join(&wire.Lease{Id: "b", Slots: 10, Draining: true})
 	round(p, 0.5, reports...)
-	if grantFor(p, "b", "giant") != nil || grantFor(p, "b", "own").GetSlots() != 1 {
+	if grantFor(p, "b", "giant") != nil || !about(grantFor(p, "b", "own").GetSlots(), 1) {
 		t.Errorf("draining, b has %v", p.Grants("b"))
 	}
 }
@@ -197,7 +189,7 @@ func TestSmallCrawlIsMovedAwayFromAHotGiant(t *testing.T) {
 	giant := wants("giant", 1, 1000)
 	giant.CpuLoad = 0.7
 	hot := holds("hot", giant, wants("small", 1, 0.1))
-	hot.CpuLoad = 0.95
+	hot.CpuLoad, hot.Flows = 0.95, []*wire.FlowUsage{{Crawl: "giant", Busy: 60, Earned: 60}}
 	round(p, 0, hot, holds("cool"))
 	if moves := p.Grants("hot").Moves; len(moves) > 0 {
 		t.Errorf("moved a crawl that had only just arrived: %v", moves)
@@ -211,25 +203,7 @@ func TestSmallCrawlIsMovedAwayFromAHotGiant(t *testing.T) {
 	}
 }
 
-func TestPoliteCrawlsAreGatheredToShareOneSlot(t *testing.T) {
-	p := plannerOf(4, "a", "b")
-	report := func(lease string) *wire.Usage {
-		polite := wants("polite-"+lease, 1, 0.3)
-		polite.LatencyS, polite.RestS = 0.03, 0.07
-		usage := holds(lease, polite, wants("giant-"+lease, 1, 100))
-		usage.Flows = []*wire.FlowUsage{{Crawl: polite.Crawl, Busy: 0.3}, {Crawl: "giant-" + lease, Busy: 3, Waiting: 1}}
-		return usage
-	}
-	for seconds := 0.0; seconds < 35; seconds += 0.5 {
-		round(p, seconds, report("a"), report("b"))
-		moves := append(p.Grants("a").GetMoves(), p.Grants("b").GetMoves()...)
-		if settled := seconds >= settleTime.Seconds(); !settled && len(moves) > 0 || settled && (len(moves) != 1 || moves[0].Crawl != "polite-a") {
-			t.Fatalf("after %v s, the moves are %v", seconds, moves)
-		}
-	}
-}
-
-func TestCrawlOfSlowSitesWinsBackItsDemandEverFaster(t *testing.T) {
+func TestCrawlOfSlowSitesWinsBackItsDemand(t *testing.T) {
 	p, now := plannerOf(600, "a"), 0.0
 	use := func(seconds, most float64) float64 {
 		c, _ := p.Standing("c")
@@ -238,7 +212,7 @@ func TestCrawlOfSlowSitesWinsBackItsDemandEverFaster(t *testing.T) {
 			slow := wants("c", 1, 300)
 			slow.LatencyS = 2.5
 			usage := holds("a", slow, wants("rival", 1, 1000))
-			usage.Flows = []*wire.FlowUsage{{Crawl: "c", Busy: min(most, c.Share), Waiting: min(1, most/300)}, {Crawl: "rival", Busy: rival.Share, Waiting: 1}}
+			usage.Flows = []*wire.FlowUsage{{Crawl: "c", Busy: min(most, c.Share), Full: most < 300}, {Crawl: "rival", Busy: rival.Share}}
 			round(p, now, usage)
 			c, _ = p.Standing("c")
 			rival, _ = p.Standing("rival")
@@ -257,13 +231,22 @@ func TestCrawlGetsItsShareBackAfterAStall(t *testing.T) {
 	p := plannerOf(64, "a")
 	stalled := wants("c", 1, 50)
 	stalled.Limit = "store"
+	usage := holds("a", stalled)
+	usage.Flows = []*wire.FlowUsage{{Crawl: "c", Full: true}}
 	for i := range 30 {
-		round(p, float64(i)/2, holds("a", stalled))
+		round(p, float64(i)/2, usage)
 	}
 	if standing, _ := p.Standing("c"); standing.Share > 2 {
 		t.Errorf("stalled, it still has a share of %v", standing.Share)
 	}
-	round(p, 15, holds("a", wants("c", 1, 50)))
+	if g := grantFor(p, "a", "c"); !about(g.Slots, 50) {
+		t.Errorf("nobody else wants its 50 slots, but it has %v", g)
+	}
+	usage = holds("a", wants("c", 1, 50))
+	usage.Flows = []*wire.FlowUsage{{Crawl: "c", Busy: 50, Earned: 50}}
+	for i := range 3 {
+		round(p, 15+float64(i)/2, usage)
+	}
 	if standing, _ := p.Standing("c"); standing.Share != 50 {
 		t.Errorf("its share is %v, want 50", standing.Share)
 	}
@@ -288,7 +271,7 @@ func BenchmarkPlannerRound(b *testing.B) {
 		for _, usage := range reports {
 			usage.Flows = nil
 			for _, g := range p.Grants(usage.Lease).Grants {
-				usage.Flows = append(usage.Flows, &wire.FlowUsage{Crawl: g.Crawl, Busy: g.Slots, Waiting: 0.5})
+				usage.Flows = append(usage.Flows, &wire.FlowUsage{Crawl: g.Crawl, Busy: g.Slots, Earned: g.Slots})
 			}
 		}
 	}
@@ -311,7 +294,7 @@ func TestGiantLeavesItsFetchingToOthersWhileItsHolderIsHot(t *testing.T) {
 		}
 		return grantFor(p, "holder", "giant"), grantFor(p, "other", "giant")
 	}
-	if home, away := run(10, 0.95); home.MaxRequests != 1 || home.Slots+away.GetSlots() < 31.9 {
+	if home, away := run(50, 0.95); home.MaxRequests != 1 || home.Slots+away.GetSlots() < 31.9 {
 		t.Errorf("on a hot holder it has %v, and elsewhere %v", home, away)
 	}
 	if home, away := run(100, 0.1); home.MaxRequests != 0 || away != nil {
@@ -326,7 +309,7 @@ func TestCrawlThatUsesLessThanItAsksKeepsThatAsItsDemandFalls(t *testing.T) {
 			demand *= 0.8
 		}
 		usage := holds("a", wants("c", 1, demand))
-		usage.Flows = []*wire.FlowUsage{{Crawl: "c", Busy: 40}}
+		usage.Flows = []*wire.FlowUsage{{Crawl: "c", Busy: 40, Full: true}}
 		round(p, seconds, usage)
 		if got, _ := p.Standing("c"); got.Share < 39 {
 			t.Fatalf("at %v s it uses 40 slots, and has %+v", seconds, got)

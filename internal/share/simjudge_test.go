@@ -76,6 +76,21 @@ func (c *simCrawl) worstWindow(from, length int, minSlots float64) (worst float6
 	return worst, at
 }
 
+// fullestWorker is the largest mean of any worker's open requests over so many seconds, in multiples of its slots.
+func (s *sim) fullestWorker(length int) (most float64) {
+	for _, w := range s.workers {
+		var sum float64
+		for i, load := range w.load {
+			sum += load
+			if i >= length {
+				sum -= w.load[i-length]
+			}
+			most = max(most, sum/float64(length*s.slots))
+		}
+	}
+	return most
+}
+
 // A verdict holds a run's figures, by the definitions of the promises.
 type verdict struct {
 	long, short             float64 // the worst part of a share in 5 minutes, and in 30 seconds
@@ -145,7 +160,7 @@ func (s *sim) judge(t *testing.T, from int) verdict {
 
 // ideal is the time that the site's latency and the politeness alone need.
 func (c *simCrawl) ideal() float64 {
-	rounds := freshRequests + math.Ceil(float64(c.pages-freshRequests)/float64(c.connections))
+	rounds := serialRequests + math.Ceil(float64(c.pages-serialRequests)/float64(c.connections))
 	return rounds*(c.latency+c.delay) - c.delay
 }
 

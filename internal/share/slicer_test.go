@@ -2,6 +2,7 @@ package share
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,62 +11,49 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// Whatever its caller does, in whatever order, the Slicer keeps its hard limits
-// and leaves no slot idle for long while a request could use it.
+// Whatever its caller does, in whatever order, the Slicer keeps to its ceiling, and wakes only flows that have room.
 func TestSlicerKeepsItsInvariantsUnderRandomCalls(t *testing.T) {
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		slots := 1 + random.IntN(70)
 		s, now := NewSlicer(slots), simTime(0)
-		var flows []*Flow
-		var requests []*Request
-		holding := map[*Request]bool{}
-		step := func() (next time.Time) {
-			start, abort, next := s.Step(now)
-			for _, r := range start {
-				f := r.flow
-				if holding[r] || !slices.Contains(requests, r) || f.closed {
-					t.Fatalf("seed %d: started a request that may not start", seed)
-				}
-				holding[r] = true
-			}
-			if len(holding) > slots {
-				t.Fatalf("seed %d: %d requests on %d slots", seed, len(holding), slots)
-			}
-			if slices.ContainsFunc(abort, func(r *Request) bool { return !holding[r] || r.Aborts >= 2*maxAborts }) {
-				t.Fatalf("seed %d: aborted a request that may not be", seed)
-			}
-			if !next.IsZero() && !next.After(now) {
-				t.Fatalf("seed %d: asked to be called at %v, at %v", seed, next, now)
-			}
-			return next
-		}
+		flows := []*Flow{s.Open(now, FlowOptions{Crawl: "0"})}
+		var open []*Request
 		for range 1000 {
 			now = now.Add(duration(random.ExpFloat64() * []float64{0, 0.001, 0.3}[random.IntN(3)]))
-			switch call := random.IntN(100); {
-			case call < 3 || len(flows) == 0:
-				flows = append(flows, s.Open(now, fmt.Sprint(len(flows)), random.IntN(1000)))
-			case call < 4:
-				s.Close(now, flows[random.IntN(len(flows))])
+			switch call, f := random.IntN(100), flows[random.IntN(len(flows))]; {
+			case call < 3:
+				flows = append(flows, s.Open(now, FlowOptions{Crawl: fmt.Sprint(len(flows)), Weight: random.IntN(1000), Borrowed: call == 0}))
+			case call < 4 && f.Running() == 0 && len(flows) > 1:
+				s.Close(now, f)
+				flows = without(flows, f)
 			case call < 8:
-				s.SetWeight(now, flows[random.IntN(len(flows))], random.IntN(1000))
+				s.SetWeight(now, f, random.IntN(1000))
 			case call < 11:
 				s.Apply(now, randomGrants(random, len(flows), slots))
-			case call < 60 || len(requests) == 0:
-				requests = append(requests, s.Request(now, flows[random.IntN(len(flows))], Options{Aborts: random.IntN(6)}))
+			case call < 70 || len(open) == 0:
+				for range s.Room(now, f) {
+					aborts := random.IntN(4)
+					open = append(open, s.Start(now, f, aborts, aborts))
+				}
 			default:
-				r := requests[random.IntN(len(requests))]
-				s.Release(now, r)
-				requests = without(requests, r)
-				delete(holding, r)
+				r := open[random.IntN(len(open))]
+				s.Release(now, r, 0)
+				open = without(open, r)
 			}
-			step()
-		}
-		for next, end := step(), now.Add(2*time.Minute); !next.IsZero() && next.Before(end); next = step() {
-			now = next
-		}
-		if slices.ContainsFunc(flows, (*Flow).ready) && len(holding) < slots-max(1, slots/32) {
-			t.Errorf("seed %d: requests wait while only %d of %d slots are busy", seed, len(holding), slots)
+			if len(open) > Ceiling(slots) || slices.Contains(open, nil) {
+				t.Fatalf("seed %d: %d requests on %d slots, or one that had room did not start", seed, len(open), slots)
+			}
+			orders := s.Step(now)
+			if r := orders.Abort; r != nil && (!slices.Contains(open, r) || r.Owner.(int) >= maxAborts) {
+				t.Fatalf("seed %d: aborted a request that may not be", seed)
+			}
+			if slices.ContainsFunc(orders.Wake, func(f *Flow) bool { return s.Room(now, f) == 0 }) {
+				t.Fatalf("seed %d: woke a flow for nothing", seed)
+			}
+			if !orders.Next.IsZero() && !orders.Next.After(now) {
+				t.Fatalf("seed %d: asked to be called at %v, at %v", seed, orders.Next, now)
+			}
 		}
 	}
 }
@@ -73,148 +61,160 @@ func TestSlicerKeepsItsInvariantsUnderRandomCalls(t *testing.T) {
 func randomGrants(random *rand.Rand, flows, slots int) *wire.Grants {
 	grants := &wire.Grants{Level: float64(random.IntN(2)) * random.Float64()}
 	for i := range flows {
-		if random.IntN(4) > 0 {
-			share := float64(random.IntN(3)*slots) * random.Float64() / float64(flows)
-			grants.Grants = append(grants.Grants, &wire.Grant{
-				Crawl: fmt.Sprint(i), Slots: share, Ceiling: float64(random.IntN(2)) * 2 * share, Borrowed: random.IntN(2) == 0,
-			})
-		}
+		booked := float64(random.IntN(3)*slots) * random.Float64() / float64(flows)
+		grants.Grants = append(grants.Grants, &wire.Grant{
+			Crawl: fmt.Sprint(i), Slots: booked, Rate: booked * float64(1+random.IntN(2)), Borrowed: random.IntN(4) == 0,
+		})
 	}
 	return grants
 }
 
-func TestNewcomerAbortsTheYoungestFetchThatWasNeverAborted(t *testing.T) {
-	s := NewSlicer(3)
-	s.Apply(simTime(0), &wire.Grants{Level: 1, Grants: []*wire.Grant{{Crawl: "tarpit", Slots: 3, LatencyS: 30}}})
-	tarpit := s.Open(simTime(0), "tarpit", 1)
-	var fetches []*Request
-	for i, aborts := range []int{0, 0, 1} {
-		fetches = append(fetches, s.Request(simTime(float64(i)), tarpit, Options{Aborts: aborts}))
-		s.Step(simTime(float64(i)))
+// granted returns a Slicer with a flow for each rate.
+func granted(slots int, rates ...float64) (s *Slicer, flows []*Flow) {
+	s, grants := NewSlicer(slots), &wire.Grants{Level: 1}
+	for i, rate := range rates {
+		grants.Grants = append(grants.Grants, &wire.Grant{Crawl: fmt.Sprint(i), Slots: rate, Rate: rate, Borrowed: true})
+		flows = append(flows, s.Open(simTime(0), FlowOptions{Crawl: fmt.Sprint(i), Borrowed: true}))
 	}
+	s.Apply(simTime(0), grants)
+	return s, flows
+}
 
-	now := simTime(5)
-	first := s.Request(now, s.Open(now, "new", 1), Options{})
-	_, abort, next := s.Step(now)
-	if len(abort) > 0 || next.Sub(now) > 250*time.Millisecond {
-		t.Fatalf("aborted %d at once and will look again in %v", len(abort), next.Sub(now))
+func startAll(s *Slicer, now time.Time, f *Flow) (started []*Request) {
+	for s.Room(now, f) > 0 {
+		started = append(started, s.Start(now, f, 0, nil))
 	}
-	start, abort, _ := s.Step(next)
-	if len(start) > 0 || !slices.Equal(abort, fetches[1:2]) {
-		t.Fatalf("started %v and aborted %v, want only %v aborted", start, abort, fetches[1])
+	return started
+}
+
+func TestNewCrawlStartsAtOnceOnAFullWorker(t *testing.T) {
+	s, flows := granted(4, 100) // far more than the worker has, so that it takes all that it may
+	if got := len(startAll(s, simTime(0), flows[0])); got != Ceiling(4)-1 {
+		t.Fatalf("the giant has %d slots, want all but one of %d", got, Ceiling(4))
 	}
-	s.Release(next, abort[0])
-	if start, _, _ := s.Step(next); !slices.Equal(start, []*Request{first}) {
-		t.Errorf("the freed slot went to %v", start)
+	first, second := s.Open(simTime(0), FlowOptions{Crawl: "first"}), s.Open(simTime(0), FlowOptions{Crawl: "second"})
+	r := s.Start(simTime(0), first, 0, nil)
+	if r == nil || s.Room(simTime(0), second) != 0 {
+		t.Fatal("one new crawl should have had the last slot, and only one")
+	}
+	s.Release(simTime(0.1), r, 0)
+	if woken := s.Step(simTime(0.1)).Wake; !slices.Equal(woken, []*Flow{second}) {
+		t.Errorf("the freed slot is offered to %v", woken)
+	}
+}
+
+func TestBlockedFlowIsWokenWhenItIsDueWithoutPolling(t *testing.T) {
+	s, flows := granted(4, 0.1, 3.9)
+	r := s.Start(simTime(0), flows[0], 0, nil)
+	startAll(s, simTime(0), flows[1])
+	s.Release(simTime(1), r, 0)
+	s.Release(simTime(1), flows[1].running[0], 0)
+	flows[1].grant.MaxRequests = 3
+	now, steps := simTime(1), 0
+	for s.Room(now, flows[0]) == 0 {
+		if orders := s.Step(now); len(orders.Wake) == 0 {
+			now = orders.Next
+		}
+		if steps++; steps > 5 || now.IsZero() {
+			t.Fatalf("after %d steps it is still blocked, and the next is at %v", steps, now)
+		}
+	}
+	if waited := simSeconds(now) - 1; waited < 2 || waited > 15 {
+		t.Errorf("a tenth of a slot waited %.1f s after a request of a second", waited)
+	}
+}
+
+func TestTarpitLosesItsYoungestRequestsBeyondItsRate(t *testing.T) {
+	s, flows := granted(16, 10, 6)
+	tarpit := flows[0]
+	var fetches []*Request
+	for i := range 8 {
+		aborts := i / 7 * maxAborts // The last has lost often enough.
+		fetches = append(fetches, s.Start(simTime(float64(i)/100), tarpit, aborts, nil))
+	}
+	s.Apply(simTime(1), &wire.Grants{Grants: []*wire.Grant{{Crawl: "0", Slots: 3, Rate: 3, Borrowed: true}, {Crawl: "1", Slots: 13, Rate: 13, Borrowed: true}}})
+	startAll(s, simTime(1), flows[1])
+	if s.Step(simTime(1)).Abort != nil {
+		t.Fatal("a request was aborted before its site had shown itself to be slow")
+	}
+	var aborted []*Request
+	for now := simTime(30); ; {
+		startAll(s, now, flows[1])
+		r := s.Step(now).Abort
+		if r == nil {
+			break
+		}
+		s.Release(now, r, 0)
+		aborted = append(aborted, r)
+	}
+	if want := []*Request{fetches[6], fetches[5], fetches[4], fetches[3]}; !slices.Equal(aborted, want) {
+		t.Errorf("%d requests were aborted, or not the youngest, and %d are left", len(aborted), tarpit.Running())
+	}
+}
+
+func TestLongDownloadLeavesItsCrawlLittleDebt(t *testing.T) {
+	s, flows := granted(1, 0.5, 0.5)
+	f := flows[0]
+	for i := range latencySamples {
+		s.Release(simTime(float64(i)+0.1), s.Start(simTime(float64(i)), f, 0, nil), 0)
+	}
+	s.Start(simTime(10), flows[1], 0, nil)
+	download := s.Start(simTime(10), f, 0, nil)
+	for now := 10.0; now < 610; now++ {
+		s.Step(simTime(now))
+	}
+	s.Release(simTime(610), download, 0)
+	now := 610.0
+	for ; s.Room(simTime(now), f) == 0 && now < 1000; now++ {
+	}
+	if now > 610+longestSeconds {
+		t.Errorf("after ten minutes at twice its rate, the crawl waited %.0f s", now-610)
+	}
+}
+
+func TestEndlessDownloadsDoNotStarveTheirNeighbour(t *testing.T) {
+	s, flows := granted(4, 0.25, 0.25, 0.25, 0.25, 3)
+	for _, f := range flows[:4] {
+		s.Start(simTime(0), f, maxAborts, nil)
+	}
+	var open []*Request
+	for now := 0.0; now < 3600; now += 0.5 {
+		for _, r := range open {
+			s.Release(simTime(now), r, 0)
+		}
+		if now == 3000 {
+			s.Usage(simTime(now))
+		}
+		open = startAll(s, simTime(now), flows[4])
+	}
+	if got := s.Usage(simTime(3600))[4].Busy; got < 2 {
+		t.Errorf("after an hour, a crawl that is granted 3 slots has %.1f", got)
 	}
 }
 
 func TestUsageIsSlotTimeSinceTheLastReport(t *testing.T) {
-	s := NewSlicer(1)
-	f := s.Open(simTime(0), "a", 1)
-	first, second := s.Request(simTime(0), f, Options{}), s.Request(simTime(0), f, Options{})
-	s.Step(simTime(0))
-	s.Release(simTime(1), second)
-	s.Release(simTime(3), first)
-	if usage := s.Usage(simTime(4)); len(usage) != 1 || usage[0].Busy != 0.75 || usage[0].Waiting != 0.25 {
-		t.Errorf("got %v, want busy 0.75 and waiting 0.25", usage)
+	s, flows := granted(1, 1)
+	s.Release(simTime(3), s.Start(simTime(0), flows[0], 0, nil), time.Second)
+	if usage := s.Usage(simTime(4)); len(usage) != 1 || usage[0].Busy != 0.5 || math.Abs(usage[0].Earned-1) > 0.01 || usage[0].Granted != 1 {
+		t.Errorf("got %v, want half of one slot busy", usage)
 	}
-	if usage := s.Usage(simTime(5)); len(usage) != 0 {
-		t.Errorf("got %v for an idle second", usage)
+	if usage := s.Usage(simTime(10)); usage[0].Busy != 0 || !usage[0].Full {
+		t.Errorf("got %v for six idle seconds", usage)
 	}
 }
 
-// BenchmarkSlicerRequest is one request's Release, Request and Step, among
-// 2,000 backlogged flows on 64 slots at 3,000 requests a second.
+// BenchmarkSlicerRequest is one request's calls, among 2,000 flows on 2,400 slots at 3,000 requests a second.
 func BenchmarkSlicerRequest(b *testing.B) {
-	s, now := NewSlicer(64), simTime(0)
-	grants := &wire.Grants{Level: 0.032}
-	for i := range 2000 {
-		grants.Grants = append(grants.Grants, &wire.Grant{Crawl: fmt.Sprint(i), Slots: 0.032})
+	s, flows := granted(2400, slices.Repeat([]float64{1.2}, 2000)...)
+	now := simTime(0)
+	var open []*Request
+	for _, f := range flows {
+		open = append(open, s.Start(now, f, 0, nil))
 	}
-	s.Apply(now, grants)
-	for _, g := range grants.Grants {
-		f := s.Open(now, g.Crawl, 1)
-		s.Request(now, f, Options{})
-		s.Request(now, f, Options{})
-	}
-	running, _, _ := s.Step(now)
-	for b.Loop() {
+	for i := 0; b.Loop(); i = (i + 1) % len(flows) {
 		now = now.Add(time.Second / 3000)
-		s.Release(now, running[0])
-		s.Request(now, running[0].flow, Options{})
-		start, _, _ := s.Step(now)
-		running = append(running[1:], start...)
-	}
-}
-
-func TestSpareSlotsOfAQuickFlowDoNotShutOutASlowOne(t *testing.T) {
-	now, s := simTime(0), NewSlicer(16)
-	s.Apply(now, &wire.Grants{Grants: []*wire.Grant{
-		{Crawl: "slow", Slots: 12, LatencyS: 20}, {Crawl: "quick", Slots: 4, LatencyS: 0.1},
-	}})
-	slow, quick := s.Open(now, "slow", 1), s.Open(now, "quick", 1)
-	for range 1000 {
-		s.Request(now, quick, Options{})
-	}
-	running, _, _ := s.Step(now)
-	for range 12 {
-		s.Request(now, slow, Options{})
-	}
-	s.headroom = 3
-	for range 100 {
-		now = now.Add(10 * time.Millisecond)
-		if len(running) > 0 {
-			s.Release(now, running[0])
-			running = running[1:]
-		}
-		start, _, _ := s.Step(now)
-		running = append(running, slices.DeleteFunc(start, func(r *Request) bool { return r.flow == slow })...)
-	}
-	if slow.Running() < 8 {
-		t.Errorf("after a second the slow flow has %d of its 12 slots, and the quick one %d of its 4", slow.Running(), quick.Running())
-	}
-}
-
-func TestTarpitCannotSitOnSlotsBeyondItsGrant(t *testing.T) {
-	now, s := time.Unix(0, 0), NewSlicer(64)
-	tarpit, quick := s.Open(now, "tarpit", 1), s.Open(now, "quick", 1)
-	for range 6 {
-		s.Request(now, tarpit, Options{})
-	}
-	s.Step(now)
-	s.Apply(now, &wire.Grants{Grants: []*wire.Grant{{Crawl: "tarpit", Slots: 2, Weight: 1}, {Crawl: "quick", Slots: 62, Weight: 1}}})
-	var ending []*Request
-	for range 100 {
-		now = now.Add(100 * time.Millisecond)
-		for _, r := range ending {
-			s.Release(now, r)
-		}
-		for quick.Waiting() < 70 {
-			s.Request(now, quick, Options{})
-		}
-		start, abort, _ := s.Step(now)
-		ending = append(start, abort...)
-	}
-	if tarpit.Running() != 2 {
-		t.Errorf("the tarpit holds %d slots, with a grant of 2", tarpit.Running())
-	}
-}
-
-func TestRaisedCrawlGoesBeforeOthersCredit(t *testing.T) {
-	s := NewSlicer(4)
-	s.Apply(simTime(0), &wire.Grants{Level: 0.2, Grants: []*wire.Grant{
-		{Crawl: "small", Slots: 0.2, Weight: 1, Borrowed: true},
-		{Crawl: "raised", Slots: 0.2, Weight: 1, Borrowed: true},
-	}})
-	small := s.Open(simTime(0), "small", 1)
-	raised := s.Open(simTime(5), "raised", 1)
-	s.Request(simTime(5), raised, Options{})
-	s.Step(simTime(5))
-	s.Request(simTime(5), small, Options{})
-	s.SetWeight(simTime(5), raised, 10)
-	s.Request(simTime(5), raised, Options{})
-	if start, _, _ := s.Step(simTime(5)); len(start) == 0 || start[0].flow != raised {
-		t.Error("the raised crawl did not get the first slot")
+		s.Release(now, open[i], 0)
+		open[i] = s.Start(now, flows[i], 0, nil)
+		s.Step(now)
 	}
 }

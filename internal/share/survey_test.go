@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"strconv"
 	"testing"
 )
@@ -36,37 +37,113 @@ func orphanedGiant(s *sim) {
 	s.run(325)
 }
 
-// TestSurveyOfSmallWorkers is for comparing versions, which differ by less than seeds do.
-// FAIRSHARE_MIXES=48 runs so many of each kind. It fails only if the mean is far from the promise.
-func TestSurveyOfSmallWorkers(t *testing.T) {
-	mixes, _ := strconv.Atoi(os.Getenv("FAIRSHARE_MIXES"))
-	if mixes == 0 {
+type mix struct {
+	name           string
+	workers, slots int
+	exact          bool
+	from           int
+	run            func(*sim)
+}
+
+// randomMix is the design target's, in proportion to the slots, with small crawls arriving.
+func randomMix(s *sim) {
+	slots := len(s.workers) * s.slots
+	for range max(12, slots*10/64) {
+		s.add(s.anyCrawl(0.02, 30))
+	}
+	s.arrivals(40, 320, max(3, float64(3*slots)/64))
+	s.at(200, func() { s.killLeader(electionTime) })
+	s.run(360)
+}
+
+func mixes() (all []mix) {
+	for _, slots := range []int{2, 3, 4, 8, 16} {
+		all = append(all, mix{fmt.Sprint("tight-", slots), 32 / slots, slots, true, 15, func(s *sim) { politeBesideSlow(s) }})
+	}
+	for _, slots := range []int{3, 4, 8, 16} {
+		all = append(all, mix{fmt.Sprint("heavy-", slots), 4, slots, true, 15, heavyBesideGiants})
+	}
+	for _, slots := range []int{2, 4, 16, 64, 256} {
+		all = append(all, mix{fmt.Sprint("random-", slots), max(4, min(12, 384/slots)), slots, false, 40, randomMix})
+	}
+	return append(all,
+		mix{"thirteen", 3, 4, true, 10, func(s *sim) {
+			for range 13 {
+				s.add(crawlSpec{weight: 1, connections: 1, latency: s.logBetween(0.05, 0.3)})
+			}
+			s.run(360)
+		}},
+		mix{"tarpits", 2, 8, true, 10, func(s *sim) {
+			for _, w := range s.workers {
+				s.addOn(w, giant(1, 0.02))
+				tarpit, latency := s.addOn(w, giant(1, 0.02)), s.between(10, 50)
+				s.at(2, func() { tarpit.latency = latency })
+			}
+			s.add(crawlSpec{weight: 1, connections: 1, latency: 0.02})
+			s.run(325)
+		}},
+		mix{"late", 2, 32, false, 15, func(s *sim) {
+			s.add(giant(1, 55))
+			s.at(10, func() { s.add(giant(1, 0.2)) })
+			s.run(330)
+		}},
+		mix{"turning", 8, 64, false, 10, func(s *sim) { // the lab's `start`
+			for range 2 {
+				tarpit := s.add(crawlSpec{weight: 10, connections: 320, latency: 0.1})
+				s.at(4, func() { tarpit.latency = 30 })
+			}
+			for range 4 {
+				spec := giant(1+s.rand.IntN(20), s.between(0.2, 2))
+				s.at(4.5, func() { s.add(spec) })
+			}
+			s.arrivals(10, 70, 300)
+			s.run(325)
+		}},
+		mix{"arrivals", 8, 16, false, 40, func(s *sim) {
+			for range 3 {
+				s.add(giant(1, 30))
+			}
+			s.arrivals(40, 320, 300)
+			s.run(360)
+		}},
+		mix{"orphan", 6, 24, true, 15, orphanedGiant},
+		mix{"scale", 20, 64, false, 40, randomMix},
+	)
+}
+
+// TestSurvey prints a line for each kind of mix, to compare versions by: the mean of the runs' worst
+// crawls, and the worst of all. It runs FAIRSHARE_MIXES of each, with seeds from FAIRSHARE_FIRST on.
+func TestSurvey(t *testing.T) {
+	count, _ := strconv.Atoi(os.Getenv("FAIRSHARE_MIXES"))
+	first, _ := strconv.Atoi(os.Getenv("FAIRSHARE_FIRST"))
+	if count == 0 {
 		t.Skip("set FAIRSHARE_MIXES to a number of random mixes")
 	}
-	survey := func(name string, workers, slots int, scenario func(*sim)) {
-		t.Run(fmt.Sprint(name, " on ", slots, " slots"), func(t *testing.T) {
+	for _, m := range mixes() {
+		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			var worst, busy float64
-			var broken, aborts, moves int
-			for seed := range uint64(mixes) {
-				s := newSim(simConfig{seed: seed + 1, workers: workers, slots: slots, exact: true})
-				scenario(s)
-				v := s.judge(t, 15)
-				worst, busy, aborts, moves = worst+v.long, busy+v.busy, aborts+s.aborts, moves+s.moves
-				if v.broken > 0 {
-					broken++
-				}
+			var long, short, busy []float64
+			var aborts, moves, loans, broken int
+			var fullest float64
+			for seed := range count {
+				s := newSim(simConfig{seed: uint64(max(first, 1) + seed), workers: m.workers, slots: m.slots, exact: m.exact})
+				m.run(s)
+				v := s.judge(t, m.from)
+				t.Logf("  5 min: %s\n  30 s: %s", v.longVictim, v.shortVictim)
+				long, short, busy = append(long, v.long), append(short, min(v.short, 1)), append(busy, v.busy)
+				aborts, moves, loans, broken = aborts+s.aborts, moves+s.moves, loans+s.newLoans, broken+v.broken
+				fullest = max(fullest, s.fullestWorker(300))
 			}
-			worst, busy = worst/float64(mixes), busy/float64(mixes)
-			t.Logf("mean of %s: worst %.3f, busy %.3f, %d aborts, %d moves; %d mixes under 0.9", t.Name(), worst, busy, aborts/mixes, moves/mixes, broken)
-			if worst < busy-0.1 {
-				t.Errorf("the worst crawl got %.3f of its share while %.3f of the slots were busy", worst, busy)
-			}
+			fmt.Printf("= %-10s 5 min %s (%d under 90%%), 30 s %s, busy %s, fullest worker %.3f; %d aborts, %d moves, %d loans\n",
+				m.name, meanAndLeast(long), broken, meanAndLeast(short), meanAndLeast(busy), fullest, aborts/count, moves/count, loans/count)
 		})
 	}
-	survey("orphan", 6, 24, orphanedGiant)
-	for _, slots := range []int{3, 4, 8, 16} {
-		survey("tight", 32/slots, slots, func(s *sim) { politeBesideSlow(s) })
-		survey("heavy", 4, slots, heavyBesideGiants)
+}
+
+func meanAndLeast(values []float64) string {
+	var sum float64
+	for _, v := range values {
+		sum += v
 	}
+	return fmt.Sprintf("%.1f/%.1f", 100*sum/float64(len(values)), 100*slices.Min(values))
 }

@@ -26,13 +26,19 @@ const (
 
 // folder keeps each object in a file. Any number of processes may share one
 // folder: they take no locks, and none relies on another's fsync.
+//
+// The kernel does take locks: one for each directory that changes, and one for the whole file system
+// when a file is renamed into another directory. On a busy machine, a lock that all uploads need passes
+// on only as fast as its next holder gets a core. So temporary files are spread over directories,
+// and are linked into place. Uploads then wait only for those that go into the same directory.
 type folder struct {
 	root string
 	// temp is a directory of a random name in tempDir, and is never made again. So
 	// if the volume goes away, no write succeeds in what lies under its mount point.
 	temp    string
-	sync    func(*os.File) error // tests watch it, and make it fail
-	buffers sync.Pool            // of *[copyBytes]byte
+	sync    func(*os.File) error                              // tests watch it, and make it fail
+	room    func(path string) (free, total int64, known bool) // likewise
+	buffers sync.Pool                                         // of *[copyBytes]byte
 
 	mu sync.Mutex
 	// pinned holds directories whose whole path this process has synced. They
@@ -42,7 +48,7 @@ type folder struct {
 }
 
 func openFolder(root string) (Store, error) {
-	f := &folder{root: filepath.Clean(root), sync: (*os.File).Sync, pinned: map[string]*os.File{}}
+	f := &folder{root: filepath.Clean(root), sync: (*os.File).Sync, room: diskRoom, pinned: map[string]*os.File{}}
 	f.buffers.New = func() any { return new([copyBytes]byte) }
 	entries, _ := os.ReadDir(filepath.Join(root, tempDir)) // there is none in a new store
 	f.temp = filepath.Join(f.root, tempDir, rand.Text())
@@ -62,7 +68,8 @@ func (f *folder) Put(ctx context.Context, name string, data io.ReaderAt, size in
 		return err
 	}
 	f.sweep(time.Now())
-	temp, path := filepath.Join(f.temp, rand.Text()), f.path(name)
+	random := rand.Text()
+	temp, path := filepath.Join(f.temp, random[:1], random), f.path(name)
 	err := f.write(ctx, temp, data, size)
 	if err == nil {
 		err = moveInto(temp, path)
@@ -76,31 +83,52 @@ func (f *folder) Put(ctx context.Context, name string, data io.ReaderAt, size in
 
 // write makes a new file and syncs its content.
 func (f *folder) write(ctx context.Context, path string, data io.ReaderAt, size int64) (err error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
+	file, err := os.OpenFile(path, flags, 0o644)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = os.Mkdir(filepath.Dir(path), 0o755); err == nil || errors.Is(err, fs.ErrExist) {
+			file, err = os.OpenFile(path, flags, 0o644)
+		}
+	}
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	buffer := f.buffers.Get().(*[copyBytes]byte)
 	defer f.buffers.Put(buffer)
-	if err := copyRange(ctx, file, data, 0, size, buffer[:]); err != nil {
+	var to io.Writer = file
+	if size > copyBytes {
+		to = &sparingWriter{f, file, size, size}
+	}
+	if err := copyRange(ctx, to, data, 0, size, buffer[:]); err != nil {
 		return err
 	}
 	return f.sync(file)
 }
 
-// moveInto renames a file, making directories as needed. It may need several
+// moveInto moves a file, making directories as needed. It may need several
 // tries, since Delete removes a directory whenever it is empty.
 func moveInto(from, to string) error {
-	err := os.Rename(from, to)
+	err := move(from, to)
 	for try := 0; try < 100 && errors.Is(err, fs.ErrNotExist); try++ {
 		if _, err := os.Lstat(from); err != nil {
 			return err // the whole store may have gone, and must not be made again
 		}
 		err = os.MkdirAll(filepath.Dir(to), 0o755)
 		if err == nil || errors.Is(err, fs.ErrExist) {
-			err = os.Rename(from, to)
+			err = move(from, to)
 		}
+	}
+	return err
+}
+
+// move renames a file only to replace another, or where there are no hard links.
+func move(from, to string) error {
+	err := os.Link(from, to)
+	if err == nil {
+		os.Remove(from) // or a later sweep will
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		err = os.Rename(from, to)
 	}
 	return err
 }
@@ -159,7 +187,7 @@ func (f *folder) pin(dir *os.File) {
 }
 
 // sweep removes abandoned temporary files, now and then. Taking one from a
-// writer that was merely frozen is safe: its rename fails, and so its Put.
+// writer that was merely frozen is safe: its move fails, and so its Put.
 func (f *folder) sweep(now time.Time) {
 	f.mu.Lock()
 	due := now.Sub(f.sweptAt) >= tempLifetime
@@ -170,12 +198,12 @@ func (f *folder) sweep(now time.Time) {
 	if !due {
 		return
 	}
-	entries, _ := os.ReadDir(f.temp) // the Put that follows reports what is wrong
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && now.Sub(info.ModTime()) > tempLifetime {
-			os.Remove(filepath.Join(f.temp, entry.Name()))
+	filepath.Walk(f.temp, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() && now.Sub(info.ModTime()) > tempLifetime {
+			os.Remove(path)
 		}
-	}
+		return nil // the Put that follows reports what is wrong
+	})
 }
 
 func (f *folder) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
@@ -284,14 +312,20 @@ func (f *folder) readDir(dir string) ([]string, error) {
 	return names, err
 }
 
-// Delete does not sync: an object that a power loss brings back is garbage still.
+// Delete syncs only for a marker. Any other that a power loss brings back is garbage still.
 func (f *folder) Delete(ctx context.Context, name string) error {
 	if err := errors.Join(ctx.Err(), CheckName(name)); err != nil {
 		return err
 	}
 	path := f.path(name)
+	info, _ := os.Lstat(path)
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTEMPTY) {
 		return folderError("delete", name, err)
+	}
+	if info != nil && info.Size() <= MarkerBytes {
+		if err := f.syncDir(filepath.Dir(path)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return folderError("delete", name, err)
+		}
 	}
 	for dir := filepath.Dir(path); dir != f.root; dir = filepath.Dir(dir) {
 		if syscall.Rmdir(dir) != nil {

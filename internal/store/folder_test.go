@@ -68,7 +68,7 @@ func TestAFullDiskIsErrFullAndLeavesNothing(t *testing.T) {
 	if err := f.Put(t.Context(), "a", strings.NewReader("x"), 1); !errors.Is(err, ErrFull) {
 		t.Errorf("got %v", err)
 	}
-	if left, _ := filepath.Glob(f.temp + "/*"); len(left) > 0 {
+	if left, _ := filepath.Glob(f.temp + "/*/*"); len(left) > 0 {
 		t.Errorf("left: %q", left)
 	}
 	if _, err := f.Get(t.Context(), "a", 0, -1); !errors.Is(err, ErrNotFound) {
@@ -78,13 +78,13 @@ func TestAFullDiskIsErrFullAndLeavesNothing(t *testing.T) {
 
 func TestOnlyAbandonedTemporaryFilesAreSwept(t *testing.T) {
 	f := mustOpenFolder(t, t.TempDir())
-	live, abandoned := filepath.Join(f.temp, "live"), filepath.Join(f.temp, "abandoned")
+	live, abandoned := filepath.Join(f.temp, "A", "live"), filepath.Join(f.temp, "A", "abandoned")
 	long := time.Now().Add(-2 * tempLifetime)
-	if err := errors.Join(os.WriteFile(live, nil, 0o600), os.WriteFile(abandoned, nil, 0o600), os.Chtimes(abandoned, long, long),
+	if err := errors.Join(os.Mkdir(filepath.Dir(live), 0o700), os.WriteFile(live, nil, 0o600), os.WriteFile(abandoned, nil, 0o600), os.Chtimes(abandoned, long, long),
 		f.Put(t.Context(), "a", strings.NewReader("x"), 1)); err != nil {
 		t.Fatal(err)
 	}
-	if left, _ := filepath.Glob(filepath.Join(f.temp, "*")); len(left) != 1 || left[0] != live {
+	if left, _ := filepath.Glob(filepath.Join(f.temp, "*", "*")); len(left) != 1 || left[0] != live {
 		t.Errorf("left: %q", left)
 	}
 }
@@ -138,5 +138,40 @@ func TestFolderThatVanishesDuringAPutIsNotMadeAgain(t *testing.T) {
 	err := moveInto(filepath.Join(root, "upload"), filepath.Join(root, "data", "object"))
 	if _, statErr := os.Stat(root); err == nil || statErr == nil {
 		t.Errorf("the move gave %v, and the folder %v", err, statErr)
+	}
+}
+
+func TestOnlyTheDeletionOfAMarkerIsSynced(t *testing.T) {
+	f := mustOpenFolder(t, t.TempDir())
+	for content, want := range map[string]string{strings.Repeat("x", MarkerBytes): "[/ledger]", strings.Repeat("x", MarkerBytes+1): "[]"} {
+		if err := f.Put(t.Context(), "ledger/a", strings.NewReader(content), int64(len(content))); err != nil {
+			t.Fatal(err)
+		}
+		synced := recordSyncs(f)
+		if err := f.Delete(t.Context(), "ledger/a"); err != nil || fmt.Sprint(*synced) != want {
+			t.Errorf("deleting %q synced %q, want %s: %v", content, *synced, want, err)
+		}
+	}
+}
+
+func TestLargeObjectsLeaveRoomForSmallOnes(t *testing.T) {
+	const disk, large = 4000 * copyBytes, 4 * copyBytes
+	f := mustOpenFolder(t, t.TempDir())
+	var free, othersTake int64
+	f.room = func(string) (int64, int64, bool) {
+		free -= othersTake
+		return free, disk, true
+	}
+	put := func(size int) error {
+		return f.Put(t.Context(), "a", strings.NewReader(strings.Repeat("x", size)), int64(size))
+	}
+	if free = 17 * large; put(large) != nil {
+		t.Error("there was room")
+	}
+	if free = 16 * large; !errors.Is(put(large), ErrFull) || put(large/2) != nil {
+		t.Error("only the smaller object should have fitted")
+	}
+	if free, othersTake = 18*large, large; !errors.Is(put(large), ErrFull) {
+		t.Error("it went on writing while others filled the disk")
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/minio/minio-go/v7"
 )
 
 // OwnerPrefix and a cluster's identity name the empty object by which the
@@ -30,4 +32,15 @@ func CheckOwner(ctx context.Context, s Store, cluster string) error {
 		return fmt.Errorf("%w: it lacks the object %s", ErrForeign, OwnerPrefix+cluster)
 	}
 	return nil
+}
+
+// CheckClaim returns nil if s answers and this cluster has claimed it. It is for workers.
+// Unlike CheckOwner it reads one object and lists nothing: a listing of a well-used bucket
+// is so expensive that hundreds of workers which start together would wedge the store.
+func CheckClaim(ctx context.Context, s Store, cluster string) error {
+	_, err := Read(ctx, s, OwnerPrefix+cluster)
+	if errors.Is(err, ErrNotFound) || errorCode(err) == minio.NoSuchBucket {
+		return fmt.Errorf("%w: it lacks the object %s", ErrForeign, OwnerPrefix+cluster)
+	}
+	return err
 }

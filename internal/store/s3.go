@@ -61,7 +61,8 @@ func openS3(ctx context.Context, u *url.URL, transport http.RoundTripper) (*s3, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
-	_, err = s.page(ctx, "", "", 1) // makes the bucket, as any later Put or List would
+	// Any call shows whether the keys are right, but only a GET says why it failed. It must not be a listing: see CheckClaim.
+	_, err = Read(ctx, s, OwnerPrefix+"none")
 	if code := errorCode(err); code == minio.InvalidAccessKeyID || code == minio.SignatureDoesNotMatch {
 		return nil, fmt.Errorf("store %s: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY: %w", u.Redacted(), err)
 	}

@@ -6,6 +6,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -33,7 +34,8 @@ type Store interface {
 	// in order of name.
 	List(ctx context.Context, prefix, after string) iter.Seq2[Object, error]
 
-	// Delete removes an object. Removing one that is absent is no error.
+	// Delete removes an object. Removing one that is absent is no error. A marker stays
+	// deleted, but a power loss may bring a larger object back.
 	Delete(ctx context.Context, name string) error
 }
 
@@ -41,4 +43,31 @@ type Store interface {
 type Object struct {
 	Name string
 	Size int64
+}
+
+// MarkerBytes is the size up to which an object counts as a marker, whose absence may mean something.
+const MarkerBytes = 64
+
+// Write is Put for an object that is in memory.
+func Write(ctx context.Context, s Store, name string, data []byte) error {
+	return s.Put(ctx, name, bytes.NewReader(data), int64(len(data)))
+}
+
+// Read returns a whole object, which must be known to be small.
+func Read(ctx context.Context, s Store, name string) ([]byte, error) {
+	body, err := s.Get(ctx, name, 0, -1)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(body)
+}
+
+// Probe writes a byte under a name, and reads it back.
+func Probe(ctx context.Context, s Store, name string) error {
+	err := Write(ctx, s, name, []byte("?"))
+	if err == nil {
+		_, err = Read(ctx, s, name)
+	}
+	return err
 }

@@ -241,6 +241,27 @@ func TestS3RefusesWrongKeysAtOnce(t *testing.T) {
 	}
 }
 
+func TestAWorkerChecksItsBucketWithoutListingIt(t *testing.T) {
+	s, err := store.Open(t.Context(), viaProxy(t, func(r *http.Request) bool {
+		if r.URL.Query().Has("list-type") {
+			t.Errorf("it listed the bucket: %s", r.URL)
+		}
+		return true
+	}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := store.CheckClaim(t.Context(), s, "ours"); !errors.Is(err, store.ErrForeign) {
+		t.Errorf("no bucket: %v", err)
+	}
+	if err := errors.Join(s.Put(t.Context(), store.OwnerPrefix+"ours", strings.NewReader(""), 0), store.CheckClaim(t.Context(), s, "ours")); err != nil {
+		t.Errorf("its own bucket: %v", err)
+	}
+	if err := store.CheckClaim(t.Context(), s, "theirs"); !errors.Is(err, store.ErrForeign) {
+		t.Errorf("another's bucket: %v", err)
+	}
+}
+
 // viaProxy puts a proxy before the real store. It drops requests that pass refuses.
 func viaProxy(t *testing.T, pass func(*http.Request) bool) string {
 	u := s3URL(t)

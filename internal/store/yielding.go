@@ -5,6 +5,8 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
 const (
@@ -25,9 +27,9 @@ type Yielding struct {
 	until    time.Time
 	open     int
 	reserve  int
-	extra    float64       // calls that may be open, beyond one and the reserve
-	quickest time.Duration // zero until a call has succeeded
-	ended    chan struct{} // closed when a call ends; nil if nobody waits
+	extra    float64        // calls that may be open, beyond one and the reserve
+	quickest time.Duration  // zero until a call has succeeded
+	ended    wait.Broadcast // some call has ended
 }
 
 // Yield holds all calls back for d from now, in place of any earlier wish.
@@ -96,10 +98,7 @@ func (y *Yielding) admit() (pause <-chan time.Time, ended <-chan struct{}, admit
 		y.open++
 		return nil, nil, true
 	}
-	if y.ended == nil {
-		y.ended = make(chan struct{})
-	}
-	return nil, y.ended, false
+	return nil, y.ended.Next(), false
 }
 
 func (y *Yielding) end(took time.Duration, err error) {
@@ -113,8 +112,6 @@ func (y *Yielding) end(took time.Duration, err error) {
 	} else if y.open > int(y.extra)+y.reserve { // a window that is not used proves nothing
 		y.extra = min(y.extra+1/(1+y.extra), maxWindow-1)
 	}
-	if y.open--; y.ended != nil {
-		close(y.ended)
-		y.ended = nil
-	}
+	y.open--
+	y.ended.Fire()
 }

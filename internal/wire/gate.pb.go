@@ -116,6 +116,7 @@ type GateTable struct {
 	Connections   int32                  `protobuf:"varint,5,opt,name=connections,proto3" json:"connections,omitempty"`
 	Delay         int64                  `protobuf:"varint,6,opt,name=delay,proto3" json:"delay,omitempty"`
 	Reports       []*GateReport          `protobuf:"bytes,7,rep,name=reports,proto3" json:"reports,omitempty"`
+	Owner         *Owner                 `protobuf:"bytes,8,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,20 +200,36 @@ func (x *GateTable) GetReports() []*GateReport {
 	return nil
 }
 
+func (x *GateTable) GetOwner() *Owner {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
 // GateReport is the whole state of one table's claim on one host.
 type GateReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
-	Gone          bool                   `protobuf:"varint,2,opt,name=gone,proto3" json:"gone,omitempty"`                                  // the claim is over, and so are its rests
-	Lent          bool                   `protobuf:"varint,3,opt,name=lent,proto3" json:"lent,omitempty"`                                  // the table has a charter, so want and open go stale
-	Want          int32                  `protobuf:"varint,4,opt,name=want,proto3" json:"want,omitempty"`                                  // further tickets that it could use
-	Open          int32                  `protobuf:"varint,5,opt,name=open,proto3" json:"open,omitempty"`                                  // turns running, and tickets not yet used
-	EndedAgo      []int64                `protobuf:"zigzag64,6,rep,packed,name=ended_ago,json=endedAgo,proto3" json:"ended_ago,omitempty"` // its latest requests, newest first
-	Used          int64                  `protobuf:"varint,7,opt,name=used,proto3" json:"used,omitempty"`                                  // the host's time spent on its tickets so far
-	Latency       int64                  `protobuf:"varint,8,opt,name=latency,proto3" json:"latency,omitempty"`
-	CrawlDelay    int64                  `protobuf:"varint,9,opt,name=crawl_delay,json=crawlDelay,proto3" json:"crawl_delay,omitempty"` // as its own crawl read it in robots.txt
-	Hold          int64                  `protobuf:"varint,10,opt,name=hold,proto3" json:"hold,omitempty"`                              // what remains of an embargo
-	Capped        bool                   `protobuf:"varint,11,opt,name=capped,proto3" json:"capped,omitempty"`                          // it obeys a cap from an earlier order
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Host           string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Gone           bool                   `protobuf:"varint,2,opt,name=gone,proto3" json:"gone,omitempty"`                                  // the claim is over, and so are its rests
+	Lent           bool                   `protobuf:"varint,3,opt,name=lent,proto3" json:"lent,omitempty"`                                  // the table has an exclusive grant, so want and open go stale
+	Want           int32                  `protobuf:"varint,4,opt,name=want,proto3" json:"want,omitempty"`                                  // further tickets that it could use
+	Open           int32                  `protobuf:"varint,5,opt,name=open,proto3" json:"open,omitempty"`                                  // turns running, and tickets not yet used
+	EndedAgo       []int64                `protobuf:"zigzag64,6,rep,packed,name=ended_ago,json=endedAgo,proto3" json:"ended_ago,omitempty"` // its latest requests, newest first
+	Used           int64                  `protobuf:"varint,7,opt,name=used,proto3" json:"used,omitempty"`                                  // the host's time spent on its tickets so far
+	Latency        int64                  `protobuf:"varint,8,opt,name=latency,proto3" json:"latency,omitempty"`
+	CrawlDelay     int64                  `protobuf:"varint,9,opt,name=crawl_delay,json=crawlDelay,proto3" json:"crawl_delay,omitempty"`              // as its own crawl read it in robots.txt
+	Hold           int64                  `protobuf:"varint,10,opt,name=hold,proto3" json:"hold,omitempty"`                                           // what remains of a Retry-After
+	Capped         bool                   `protobuf:"varint,11,opt,name=capped,proto3" json:"capped,omitempty"`                                       // it obeys a cap from an earlier order
+	Address        string                 `protobuf:"bytes,12,opt,name=address,proto3" json:"address,omitempty"`                                      // of the host, if that is known and not exempt
+	AddressCounted bool                   `protobuf:"varint,13,opt,name=address_counted,json=addressCounted,proto3" json:"address_counted,omitempty"` // an order has named the address
+	OverloadedAgo  int64                  `protobuf:"varint,14,opt,name=overloaded_ago,json=overloadedAgo,proto3" json:"overloaded_ago,omitempty"`    // since the latest 429 or 503, if that was recent
+	Overstays      int32                  `protobuf:"varint,19,opt,name=overstays,proto3" json:"overstays,omitempty"`                                 // turns that have gone on for so long that they may be cut
+	// These are news since the last report, and may come with "gone". Losing them is harmless.
+	FirstByte     int64          `protobuf:"varint,15,opt,name=first_byte,json=firstByte,proto3" json:"first_byte,omitempty"` // how long the latest answer took to begin
+	Embeds        []*GateEmbed   `protobuf:"bytes,16,rep,name=embeds,proto3" json:"embeds,omitempty"`
+	Robots        *RobotsRules   `protobuf:"bytes,17,opt,name=robots,proto3" json:"robots,omitempty"` // as its crawl fetched them
+	RobotsFailure *RobotsFailure `protobuf:"bytes,18,opt,name=robots_failure,json=robotsFailure,proto3" json:"robots_failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +341,168 @@ func (x *GateReport) GetCapped() bool {
 	return false
 }
 
+func (x *GateReport) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *GateReport) GetAddressCounted() bool {
+	if x != nil {
+		return x.AddressCounted
+	}
+	return false
+}
+
+func (x *GateReport) GetOverloadedAgo() int64 {
+	if x != nil {
+		return x.OverloadedAgo
+	}
+	return 0
+}
+
+func (x *GateReport) GetOverstays() int32 {
+	if x != nil {
+		return x.Overstays
+	}
+	return 0
+}
+
+func (x *GateReport) GetFirstByte() int64 {
+	if x != nil {
+		return x.FirstByte
+	}
+	return 0
+}
+
+func (x *GateReport) GetEmbeds() []*GateEmbed {
+	if x != nil {
+		return x.Embeds
+	}
+	return nil
+}
+
+func (x *GateReport) GetRobots() *RobotsRules {
+	if x != nil {
+		return x.Robots
+	}
+	return nil
+}
+
+func (x *GateReport) GetRobotsFailure() *RobotsFailure {
+	if x != nil {
+		return x.RobotsFailure
+	}
+	return nil
+}
+
+// RobotsFailure is a failed request for the robots.txt of a host whose files a crawl embeds.
+type RobotsFailure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        string                 `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Failure       *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RobotsFailure) Reset() {
+	*x = RobotsFailure{}
+	mi := &file_gate_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RobotsFailure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RobotsFailure) ProtoMessage() {}
+
+func (x *RobotsFailure) ProtoReflect() protoreflect.Message {
+	mi := &file_gate_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RobotsFailure.ProtoReflect.Descriptor instead.
+func (*RobotsFailure) Descriptor() ([]byte, []int) {
+	return file_gate_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RobotsFailure) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *RobotsFailure) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+// GateEmbed says that a page of another registered domain embeds one of the host's files.
+type GateEmbed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Domain        uint32                 `protobuf:"fixed32,1,opt,name=domain,proto3" json:"domain,omitempty"`  // a digest of its name
+	Fetched       bool                   `protobuf:"varint,2,opt,name=fetched,proto3" json:"fetched,omitempty"` // the host served the file; otherwise its robots.txt forbids it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GateEmbed) Reset() {
+	*x = GateEmbed{}
+	mi := &file_gate_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GateEmbed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GateEmbed) ProtoMessage() {}
+
+func (x *GateEmbed) ProtoReflect() protoreflect.Message {
+	mi := &file_gate_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GateEmbed.ProtoReflect.Descriptor instead.
+func (*GateEmbed) Descriptor() ([]byte, []int) {
+	return file_gate_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GateEmbed) GetDomain() uint32 {
+	if x != nil {
+		return x.Domain
+	}
+	return 0
+}
+
+func (x *GateEmbed) GetFetched() bool {
+	if x != nil {
+		return x.Fetched
+	}
+	return false
+}
+
 // GateReply carries the gate's orders for one worker.
 type GateReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -337,7 +516,7 @@ type GateReply struct {
 
 func (x *GateReply) Reset() {
 	*x = GateReply{}
-	mi := &file_gate_proto_msgTypes[3]
+	mi := &file_gate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +528,7 @@ func (x *GateReply) String() string {
 func (*GateReply) ProtoMessage() {}
 
 func (x *GateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[3]
+	mi := &file_gate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +541,7 @@ func (x *GateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateReply.ProtoReflect.Descriptor instead.
 func (*GateReply) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{3}
+	return file_gate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GateReply) GetEpoch() int64 {
@@ -398,21 +577,25 @@ type GateOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         int64                  `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
 	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
-	Lent          bool                   `protobuf:"varint,3,opt,name=lent,proto3" json:"lent,omitempty"`              // a charter: use the host without asking,
-	Wait          int64                  `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`              // once the rests of its earlier users are over
-	Stop          bool                   `protobuf:"varint,5,opt,name=stop,proto3" json:"stop,omitempty"`              // recall every turn, drop older tickets, and report
-	Tickets       []int64                `protobuf:"varint,6,rep,packed,name=tickets,proto3" json:"tickets,omitempty"` // one turn each, to begin after this long
-	Hold          int64                  `protobuf:"varint,7,opt,name=hold,proto3" json:"hold,omitempty"`              // what remains of an embargo
-	Cap           *GateLimits            `protobuf:"bytes,8,opt,name=cap,proto3" json:"cap,omitempty"`                 // from the operator and from Crawl-delay
-	Shared        *GateLimits            `protobuf:"bytes,9,opt,name=shared,proto3" json:"shared,omitempty"`           // for all crawls together, unless chartered
-	Weight        int64                  `protobuf:"varint,10,opt,name=weight,proto3" json:"weight,omitempty"`         // of all crawls that want the host, unless chartered
+	Lent          bool                   `protobuf:"varint,3,opt,name=lent,proto3" json:"lent,omitempty"`                                        // an exclusive grant: use the host without asking,
+	Wait          int64                  `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`                                        // once the rests of its earlier users are over
+	Stop          bool                   `protobuf:"varint,5,opt,name=stop,proto3" json:"stop,omitempty"`                                        // recall every turn, drop older tickets, and report
+	Tickets       []int64                `protobuf:"varint,6,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`                           // one turn each, to begin after this long
+	Hold          int64                  `protobuf:"varint,7,opt,name=hold,proto3" json:"hold,omitempty"`                                        // what remains of a Retry-After
+	Cap           *GateLimits            `protobuf:"bytes,8,opt,name=cap,proto3" json:"cap,omitempty"`                                           // from the operator and from Crawl-delay
+	Shared        *GateLimits            `protobuf:"bytes,9,opt,name=shared,proto3" json:"shared,omitempty"`                                     // for all crawls together, unless it is exclusive
+	Weight        int64                  `protobuf:"varint,10,opt,name=weight,proto3" json:"weight,omitempty"`                                   // of all crawls that want the host, unless it is exclusive
+	Address       string                 `protobuf:"bytes,11,opt,name=address,proto3" json:"address,omitempty"`                                  // at which the gate counts the host, if any
+	Robots        []*RobotsRules         `protobuf:"bytes,12,rep,name=robots,proto3" json:"robots,omitempty"`                                    // that other crawls fetched, if many sites embed the host
+	RobotsFailure *RobotsFailure         `protobuf:"bytes,13,opt,name=robots_failure,json=robotsFailure,proto3" json:"robots_failure,omitempty"` // another crawl's, while this one waited
+	Cut           bool                   `protobuf:"varint,14,opt,name=cut,proto3" json:"cut,omitempty"`                                         // cut the youngest turn that overstays
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GateOrder) Reset() {
 	*x = GateOrder{}
-	mi := &file_gate_proto_msgTypes[4]
+	mi := &file_gate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +607,7 @@ func (x *GateOrder) String() string {
 func (*GateOrder) ProtoMessage() {}
 
 func (x *GateOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[4]
+	mi := &file_gate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +620,7 @@ func (x *GateOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateOrder.ProtoReflect.Descriptor instead.
 func (*GateOrder) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{4}
+	return file_gate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GateOrder) GetTable() int64 {
@@ -510,6 +693,34 @@ func (x *GateOrder) GetWeight() int64 {
 	return 0
 }
 
+func (x *GateOrder) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *GateOrder) GetRobots() []*RobotsRules {
+	if x != nil {
+		return x.Robots
+	}
+	return nil
+}
+
+func (x *GateOrder) GetRobotsFailure() *RobotsFailure {
+	if x != nil {
+		return x.RobotsFailure
+	}
+	return nil
+}
+
+func (x *GateOrder) GetCut() bool {
+	if x != nil {
+		return x.Cut
+	}
+	return false
+}
+
 type GateLimits struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Connections   int32                  `protobuf:"varint,1,opt,name=connections,proto3" json:"connections,omitempty"`
@@ -520,7 +731,7 @@ type GateLimits struct {
 
 func (x *GateLimits) Reset() {
 	*x = GateLimits{}
-	mi := &file_gate_proto_msgTypes[5]
+	mi := &file_gate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +743,7 @@ func (x *GateLimits) String() string {
 func (*GateLimits) ProtoMessage() {}
 
 func (x *GateLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[5]
+	mi := &file_gate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +756,7 @@ func (x *GateLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateLimits.ProtoReflect.Descriptor instead.
 func (*GateLimits) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{5}
+	return file_gate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GateLimits) GetConnections() int32 {
@@ -562,7 +773,7 @@ func (x *GateLimits) GetDelay() int64 {
 	return 0
 }
 
-// HoldRequest passes on the embargoes that a worker has learned of. It names no lease,
+// HoldRequest passes on the Retry-Afters that a worker has learned of. It names no lease,
 // since a site's wish stands whoever heard it. Sending it again does no harm.
 type HoldRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -573,7 +784,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_gate_proto_msgTypes[6]
+	mi := &file_gate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +796,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[6]
+	mi := &file_gate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +809,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{6}
+	return file_gate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HoldRequest) GetHolds() map[string]int64 {
@@ -617,7 +828,7 @@ type HoldReply struct {
 
 func (x *HoldReply) Reset() {
 	*x = HoldReply{}
-	mi := &file_gate_proto_msgTypes[7]
+	mi := &file_gate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +840,7 @@ func (x *HoldReply) String() string {
 func (*HoldReply) ProtoMessage() {}
 
 func (x *HoldReply) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[7]
+	mi := &file_gate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +853,7 @@ func (x *HoldReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldReply.ProtoReflect.Descriptor instead.
 func (*HoldReply) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{7}
+	return file_gate_proto_rawDescGZIP(), []int{9}
 }
 
 var File_gate_proto protoreflect.FileDescriptor
@@ -650,14 +861,15 @@ var File_gate_proto protoreflect.FileDescriptor
 const file_gate_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"gate.proto\x12\tfairshare\"\xbb\x01\n" +
+	"gate.proto\x12\tfairshare\x1a\n" +
+	"head.proto\x1a\vvisit.proto\"\xbb\x01\n" +
 	"\vGateRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x03R\bsequence\x12\x1a\n" +
 	"\banswered\x18\x04 \x01(\x03R\banswered\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12,\n" +
-	"\x06tables\x18\x06 \x03(\v2\x14.fairshare.GateTableR\x06tables\"\xc8\x01\n" +
+	"\x06tables\x18\x06 \x03(\v2\x14.fairshare.GateTableR\x06tables\"\xf0\x01\n" +
 	"\tGateTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x14\n" +
 	"\x05crawl\x18\x02 \x01(\tR\x05crawl\x12\x14\n" +
@@ -665,7 +877,8 @@ const file_gate_proto_rawDesc = "" +
 	"\x06weight\x18\x04 \x01(\x05R\x06weight\x12 \n" +
 	"\vconnections\x18\x05 \x01(\x05R\vconnections\x12\x14\n" +
 	"\x05delay\x18\x06 \x01(\x03R\x05delay\x12/\n" +
-	"\areports\x18\a \x03(\v2\x15.fairshare.GateReportR\areports\"\x88\x02\n" +
+	"\areports\x18\a \x03(\v2\x15.fairshare.GateReportR\areports\x12&\n" +
+	"\x05owner\x18\b \x01(\v2\x10.fairshare.OwnerR\x05owner\"\xce\x04\n" +
 	"\n" +
 	"GateReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
@@ -680,12 +893,27 @@ const file_gate_proto_rawDesc = "" +
 	"crawlDelay\x12\x12\n" +
 	"\x04hold\x18\n" +
 	" \x01(\x03R\x04hold\x12\x16\n" +
-	"\x06capped\x18\v \x01(\bR\x06capped\"\x7f\n" +
+	"\x06capped\x18\v \x01(\bR\x06capped\x12\x18\n" +
+	"\aaddress\x18\f \x01(\tR\aaddress\x12'\n" +
+	"\x0faddress_counted\x18\r \x01(\bR\x0eaddressCounted\x12%\n" +
+	"\x0eoverloaded_ago\x18\x0e \x01(\x03R\roverloadedAgo\x12\x1c\n" +
+	"\toverstays\x18\x13 \x01(\x05R\toverstays\x12\x1d\n" +
+	"\n" +
+	"first_byte\x18\x0f \x01(\x03R\tfirstByte\x12,\n" +
+	"\x06embeds\x18\x10 \x03(\v2\x14.fairshare.GateEmbedR\x06embeds\x12.\n" +
+	"\x06robots\x18\x11 \x01(\v2\x16.fairshare.RobotsRulesR\x06robots\x12?\n" +
+	"\x0erobots_failure\x18\x12 \x01(\v2\x18.fairshare.RobotsFailureR\rrobotsFailure\"U\n" +
+	"\rRobotsFailure\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\tR\x06origin\x12,\n" +
+	"\afailure\x18\x02 \x01(\v2\x12.fairshare.FailureR\afailure\"=\n" +
+	"\tGateEmbed\x12\x16\n" +
+	"\x06domain\x18\x01 \x01(\aR\x06domain\x12\x18\n" +
+	"\afetched\x18\x02 \x01(\bR\afetched\"\x7f\n" +
 	"\tGateReply\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x03R\bsequence\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12,\n" +
-	"\x06orders\x18\x04 \x03(\v2\x14.fairshare.GateOrderR\x06orders\"\x8f\x02\n" +
+	"\x06orders\x18\x04 \x03(\v2\x14.fairshare.GateOrderR\x06orders\"\xac\x03\n" +
 	"\tGateOrder\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x03R\x05table\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x12\n" +
@@ -697,7 +925,11 @@ const file_gate_proto_rawDesc = "" +
 	"\x03cap\x18\b \x01(\v2\x15.fairshare.GateLimitsR\x03cap\x12-\n" +
 	"\x06shared\x18\t \x01(\v2\x15.fairshare.GateLimitsR\x06shared\x12\x16\n" +
 	"\x06weight\x18\n" +
-	" \x01(\x03R\x06weight\"D\n" +
+	" \x01(\x03R\x06weight\x12\x18\n" +
+	"\aaddress\x18\v \x01(\tR\aaddress\x12.\n" +
+	"\x06robots\x18\f \x03(\v2\x16.fairshare.RobotsRulesR\x06robots\x12?\n" +
+	"\x0erobots_failure\x18\r \x01(\v2\x18.fairshare.RobotsFailureR\rrobotsFailure\x12\x10\n" +
+	"\x03cut\x18\x0e \x01(\bR\x03cut\"D\n" +
 	"\n" +
 	"GateLimits\x12 \n" +
 	"\vconnections\x18\x01 \x01(\x05R\vconnections\x12\x14\n" +
@@ -722,30 +954,42 @@ func file_gate_proto_rawDescGZIP() []byte {
 	return file_gate_proto_rawDescData
 }
 
-var file_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_gate_proto_goTypes = []any{
-	(*GateRequest)(nil), // 0: fairshare.GateRequest
-	(*GateTable)(nil),   // 1: fairshare.GateTable
-	(*GateReport)(nil),  // 2: fairshare.GateReport
-	(*GateReply)(nil),   // 3: fairshare.GateReply
-	(*GateOrder)(nil),   // 4: fairshare.GateOrder
-	(*GateLimits)(nil),  // 5: fairshare.GateLimits
-	(*HoldRequest)(nil), // 6: fairshare.HoldRequest
-	(*HoldReply)(nil),   // 7: fairshare.HoldReply
-	nil,                 // 8: fairshare.HoldRequest.HoldsEntry
+	(*GateRequest)(nil),   // 0: fairshare.GateRequest
+	(*GateTable)(nil),     // 1: fairshare.GateTable
+	(*GateReport)(nil),    // 2: fairshare.GateReport
+	(*RobotsFailure)(nil), // 3: fairshare.RobotsFailure
+	(*GateEmbed)(nil),     // 4: fairshare.GateEmbed
+	(*GateReply)(nil),     // 5: fairshare.GateReply
+	(*GateOrder)(nil),     // 6: fairshare.GateOrder
+	(*GateLimits)(nil),    // 7: fairshare.GateLimits
+	(*HoldRequest)(nil),   // 8: fairshare.HoldRequest
+	(*HoldReply)(nil),     // 9: fairshare.HoldReply
+	nil,                   // 10: fairshare.HoldRequest.HoldsEntry
+	(*Owner)(nil),         // 11: fairshare.Owner
+	(*RobotsRules)(nil),   // 12: fairshare.RobotsRules
+	(*Failure)(nil),       // 13: fairshare.Failure
 }
 var file_gate_proto_depIdxs = []int32{
-	1, // 0: fairshare.GateRequest.tables:type_name -> fairshare.GateTable
-	2, // 1: fairshare.GateTable.reports:type_name -> fairshare.GateReport
-	4, // 2: fairshare.GateReply.orders:type_name -> fairshare.GateOrder
-	5, // 3: fairshare.GateOrder.cap:type_name -> fairshare.GateLimits
-	5, // 4: fairshare.GateOrder.shared:type_name -> fairshare.GateLimits
-	8, // 5: fairshare.HoldRequest.holds:type_name -> fairshare.HoldRequest.HoldsEntry
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1,  // 0: fairshare.GateRequest.tables:type_name -> fairshare.GateTable
+	2,  // 1: fairshare.GateTable.reports:type_name -> fairshare.GateReport
+	11, // 2: fairshare.GateTable.owner:type_name -> fairshare.Owner
+	4,  // 3: fairshare.GateReport.embeds:type_name -> fairshare.GateEmbed
+	12, // 4: fairshare.GateReport.robots:type_name -> fairshare.RobotsRules
+	3,  // 5: fairshare.GateReport.robots_failure:type_name -> fairshare.RobotsFailure
+	13, // 6: fairshare.RobotsFailure.failure:type_name -> fairshare.Failure
+	6,  // 7: fairshare.GateReply.orders:type_name -> fairshare.GateOrder
+	7,  // 8: fairshare.GateOrder.cap:type_name -> fairshare.GateLimits
+	7,  // 9: fairshare.GateOrder.shared:type_name -> fairshare.GateLimits
+	12, // 10: fairshare.GateOrder.robots:type_name -> fairshare.RobotsRules
+	3,  // 11: fairshare.GateOrder.robots_failure:type_name -> fairshare.RobotsFailure
+	10, // 12: fairshare.HoldRequest.holds:type_name -> fairshare.HoldRequest.HoldsEntry
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_gate_proto_init() }
@@ -753,13 +997,15 @@ func file_gate_proto_init() {
 	if File_gate_proto != nil {
 		return
 	}
+	file_head_proto_init()
+	file_visit_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gate_proto_rawDesc), len(file_gate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// HostStanding decides how much patience a crawl has with a site.
+type HostStanding int32
+
+const (
+	HostStanding_STRANGER     HostStanding = 0
+	HostStanding_SILENT_SEED  HostStanding = 1 // it has a seed, but has never responded, or has none and responds with 429
+	HostStanding_FAILING_SEED HostStanding = 2 // it has a seed, and has responded, but only with errors
+	HostStanding_ANSWERED     HostStanding = 3 // it has given this crawl a good answer
+)
+
+// Enum value maps for HostStanding.
+var (
+	HostStanding_name = map[int32]string{
+		0: "STRANGER",
+		1: "SILENT_SEED",
+		2: "FAILING_SEED",
+		3: "ANSWERED",
+	}
+	HostStanding_value = map[string]int32{
+		"STRANGER":     0,
+		"SILENT_SEED":  1,
+		"FAILING_SEED": 2,
+		"ANSWERED":     3,
+	}
+)
+
+func (x HostStanding) Enum() *HostStanding {
+	p := new(HostStanding)
+	*p = x
+	return p
+}
+
+func (x HostStanding) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HostStanding) Descriptor() protoreflect.EnumDescriptor {
+	return file_head_proto_enumTypes[0].Descriptor()
+}
+
+func (HostStanding) Type() protoreflect.EnumType {
+	return &file_head_proto_enumTypes[0]
+}
+
+func (x HostStanding) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HostStanding.Descriptor instead.
+func (HostStanding) EnumDescriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{0}
+}
+
 // Ref is a checksummed run of bytes in an object of the store.
 type Ref struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -97,12 +150,15 @@ type Head struct {
 	Holder          string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`       // a lease's id; empty when nobody holds the partition
 	Token           int64                  `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`        // larger for each new holder
 	Position        *Position              `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
-	SealedBytes     int64                  `protobuf:"varint,5,opt,name=sealed_bytes,json=sealedBytes,proto3" json:"sealed_bytes,omitempty"` // how much of the archive lies in sealed files
+	SealedBytes     int64                  `protobuf:"varint,5,opt,name=sealed_bytes,json=sealedBytes,proto3" json:"sealed_bytes,omitempty"` // how much of the archive lies in sealed files, or in gaps between them
 	SealedSpans     int64                  `protobuf:"varint,10,opt,name=sealed_spans,json=sealedSpans,proto3" json:"sealed_spans,omitempty"`
 	SettledSequence int64                  `protobuf:"varint,11,opt,name=settled_sequence,json=settledSequence,proto3" json:"settled_sequence,omitempty"` // the position whose log was last moved out of shared packs
 	Losses          *Losses                `protobuf:"bytes,20,opt,name=losses,proto3" json:"losses,omitempty"`                                           // absent unless it has lately lost a holder
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Gaps            []*Gap                 `protobuf:"bytes,21,rep,name=gaps,proto3" json:"gaps,omitempty"`                                               // below sealed_bytes, in order
+	// What the store has of this head, if an epoch began while the store was full. Any change drops it.
+	Witnessed     *Head `protobuf:"bytes,40,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -191,22 +247,100 @@ func (x *Head) GetLosses() *Losses {
 	return nil
 }
 
+func (x *Head) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *Head) GetWitnessed() *Head {
+	if x != nil {
+		return x.Witnessed
+	}
+	return nil
+}
+
+// Gap is a run of whole records that sealing passed over because they could not be read.
+// Its spans stay in the log, and keep their objects, until it is sealed after all.
+type Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	Length        int64                  `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	Object        string                 `protobuf:"bytes,3,opt,name=object,proto3" json:"object,omitempty"` // the first that was found damaged
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_head_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Gap) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Gap) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *Gap) GetObject() string {
+	if x != nil {
+		return x.Object
+	}
+	return ""
+}
+
 // Losses is what a crawl's recent losses of its holder have earned it.
 type Losses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Points        int32                  `protobuf:"varint,1,opt,name=points,proto3" json:"points,omitempty"`
-	Doublings     int32                  `protobuf:"varint,2,opt,name=doublings,proto3" json:"doublings,omitempty"`                           // of its next quarantine
-	QuarantineNs  int64                  `protobuf:"varint,3,opt,name=quarantine_ns,json=quarantineNs,proto3" json:"quarantine_ns,omitempty"` // for how long it does nothing under its next holder
+	Doublings     int32                  `protobuf:"varint,2,opt,name=doublings,proto3" json:"doublings,omitempty"`                           // of quarantine_ns, when it is next set
+	QuarantineNs  int64                  `protobuf:"varint,3,opt,name=quarantine_ns,json=quarantineNs,proto3" json:"quarantine_ns,omitempty"` // for how long it waits before its trial, after a cell died with its worker
 	Since         int64                  `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`                                   // when that ends, or it began to run; zero while it has no holder
 	Saved         int64                  `protobuf:"varint,5,opt,name=saved,proto3" json:"saved,omitempty"`                                   // by then
-	Streak        int32                  `protobuf:"varint,6,opt,name=streak,proto3" json:"streak,omitempty"`                                 // sudden losses since a holder last lived for a while with it
+	Streak        int32                  `protobuf:"varint,6,opt,name=streak,proto3" json:"streak,omitempty"`                                 // no longer used
+	TrialNs       int64                  `protobuf:"varint,7,opt,name=trial_ns,json=trialNs,proto3" json:"trial_ns,omitempty"`                // for how long it must run in a cell, or zero
+	Trials        int32                  `protobuf:"varint,8,opt,name=trials,proto3" json:"trials,omitempty"`                                 // that it has served in full
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_head_proto_msgTypes[2]
+	mi := &file_head_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +352,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[2]
+	mi := &file_head_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +365,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{2}
+	return file_head_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Losses) GetPoints() int32 {
@@ -276,6 +410,20 @@ func (x *Losses) GetStreak() int32 {
 	return 0
 }
 
+func (x *Losses) GetTrialNs() int64 {
+	if x != nil {
+		return x.TrialNs
+	}
+	return 0
+}
+
+func (x *Losses) GetTrials() int32 {
+	if x != nil {
+		return x.Trials
+	}
+	return 0
+}
+
 // Position is the part of a head that a commit replaces.
 type Position struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -291,13 +439,22 @@ type Position struct {
 	OldestGeneration int64            `protobuf:"varint,11,opt,name=oldest_generation,json=oldestGeneration,proto3" json:"oldest_generation,omitempty"`
 	NewestGeneration int64            `protobuf:"varint,12,opt,name=newest_generation,json=newestGeneration,proto3" json:"newest_generation,omitempty"`
 	Tries            map[uint64]int32 `protobuf:"bytes,13,rep,name=tries,proto3" json:"tries,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // that have failed, by the digests of a few pending URLs
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	EmbedWaitMs      int64            `protobuf:"varint,14,opt,name=embed_wait_ms,json=embedWaitMs,proto3" json:"embed_wait_ms,omitempty"`                                            // for how long it has waited with only other sites' embeds left
+	Warnings         []*Warning       `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`                                                                        // at most one for each code
+	NoSeedSaved      bool             `protobuf:"varint,21,opt,name=no_seed_saved,json=noSeedSaved,proto3" json:"no_seed_saved,omitempty"`                                            // with a 2xx status; false in crawls from before this field
+	SeedsRead        int64            `protobuf:"varint,40,opt,name=seeds_read,json=seedsRead,proto3" json:"seeds_read,omitempty"`                                                    // the number of the next seed that it will read from its lists
+	RanMs            int64            `protobuf:"varint,41,opt,name=ran_ms,json=ranMs,proto3" json:"ran_ms,omitempty"`                                                                // for how long it has had a holder, which counts against max_seconds
+	// What it keeps in the store beside its records, for its tenant's quota.
+	FrontierBytes int64          `protobuf:"varint,42,opt,name=frontier_bytes,json=frontierBytes,proto3" json:"frontier_bytes,omitempty"` // in objects of the frontier's own
+	EntryBytes    int64          `protobuf:"varint,43,opt,name=entry_bytes,json=entryBytes,proto3" json:"entry_bytes,omitempty"`          // of all records' entries, from which its index is made
+	Outside       []*OutsideHost `protobuf:"bytes,70,rep,name=outside,proto3" json:"outside,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_head_proto_msgTypes[3]
+	mi := &file_head_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +466,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[3]
+	mi := &file_head_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +479,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{3}
+	return file_head_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Position) GetSequence() int64 {
@@ -402,6 +559,253 @@ func (x *Position) GetTries() map[uint64]int32 {
 	return nil
 }
 
+func (x *Position) GetEmbedWaitMs() int64 {
+	if x != nil {
+		return x.EmbedWaitMs
+	}
+	return 0
+}
+
+func (x *Position) GetWarnings() []*Warning {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *Position) GetNoSeedSaved() bool {
+	if x != nil {
+		return x.NoSeedSaved
+	}
+	return false
+}
+
+func (x *Position) GetSeedsRead() int64 {
+	if x != nil {
+		return x.SeedsRead
+	}
+	return 0
+}
+
+func (x *Position) GetRanMs() int64 {
+	if x != nil {
+		return x.RanMs
+	}
+	return 0
+}
+
+func (x *Position) GetFrontierBytes() int64 {
+	if x != nil {
+		return x.FrontierBytes
+	}
+	return 0
+}
+
+func (x *Position) GetEntryBytes() int64 {
+	if x != nil {
+		return x.EntryBytes
+	}
+	return 0
+}
+
+func (x *Position) GetOutside() []*OutsideHost {
+	if x != nil {
+		return x.Outside
+	}
+	return nil
+}
+
+// OutsideHost is a host out of scope that saved pages link to.
+type OutsideHost struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        string                 `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Pages         int64                  `protobuf:"varint,2,opt,name=pages,proto3" json:"pages,omitempty"`   // that have linked to it since it got its place in the list
+	Excess        int64                  `protobuf:"varint,3,opt,name=excess,proto3" json:"excess,omitempty"` // the most that can have done so before
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutsideHost) Reset() {
+	*x = OutsideHost{}
+	mi := &file_head_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutsideHost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutsideHost) ProtoMessage() {}
+
+func (x *OutsideHost) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutsideHost.ProtoReflect.Descriptor instead.
+func (*OutsideHost) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *OutsideHost) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *OutsideHost) GetPages() int64 {
+	if x != nil {
+		return x.Pages
+	}
+	return 0
+}
+
+func (x *OutsideHost) GetExcess() int64 {
+	if x != nil {
+		return x.Excess
+	}
+	return 0
+}
+
+// SeedListRef is a list of seeds in the store, and its place among one crawl's seeds.
+type SeedListRef struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	First         int64                  `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"` // the crawl's number for the list's first seed
+	Seeds         int64                  `protobuf:"varint,3,opt,name=seeds,proto3" json:"seeds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeedListRef) Reset() {
+	*x = SeedListRef{}
+	mi := &file_head_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeedListRef) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeedListRef) ProtoMessage() {}
+
+func (x *SeedListRef) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeedListRef.ProtoReflect.Descriptor instead.
+func (*SeedListRef) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SeedListRef) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SeedListRef) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *SeedListRef) GetSeeds() int64 {
+	if x != nil {
+		return x.Seeds
+	}
+	return 0
+}
+
+// Warning counts one kind of hole in a crawl's archive.
+type Warning struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"` // a crawl.WarningCode
+	Count         int64                  `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Example       string                 `protobuf:"bytes,3,opt,name=example,proto3" json:"example,omitempty"`  // the first URL concerned
+	Exclude       string                 `protobuf:"bytes,50,opt,name=exclude,proto3" json:"exclude,omitempty"` // a pattern that would keep a suspected trap out
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Warning) Reset() {
+	*x = Warning{}
+	mi := &file_head_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Warning) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Warning) ProtoMessage() {}
+
+func (x *Warning) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Warning.ProtoReflect.Descriptor instead.
+func (*Warning) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Warning) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *Warning) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Warning) GetExample() string {
+	if x != nil {
+		return x.Example
+	}
+	return ""
+}
+
+func (x *Warning) GetExclude() string {
+	if x != nil {
+		return x.Exclude
+	}
+	return ""
+}
+
 // Log is a partition's state: a checkpoint and the commits since. Joining the
 // encodings of two logs encodes the joined log.
 type Log struct {
@@ -413,7 +817,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_head_proto_msgTypes[4]
+	mi := &file_head_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +829,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[4]
+	mi := &file_head_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +842,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{4}
+	return file_head_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Log) GetEntries() []*LogEntry {
@@ -458,14 +862,18 @@ type LogEntry struct {
 	Spans         []*Span                `protobuf:"bytes,4,rep,name=spans,proto3" json:"spans,omitempty"`       // in the archive's order, without gaps
 	Seeds         []string               `protobuf:"bytes,5,rep,name=seeds,proto3" json:"seeds,omitempty"`       // targets of redirected seeds, which widen the scope
 	Robots        []*RobotsRules         `protobuf:"bytes,6,rep,name=robots,proto3" json:"robots,omitempty"`
-	Moved         []*Span                `protobuf:"bytes,7,rep,name=moved,proto3" json:"moved,omitempty"` // copies of earlier spans, which take their places
+	Moved         []*Span                `protobuf:"bytes,7,rep,name=moved,proto3" json:"moved,omitempty"`                        // copies of earlier spans, which take their places
+	GapSpans      []*Span                `protobuf:"bytes,20,rep,name=gap_spans,json=gapSpans,proto3" json:"gap_spans,omitempty"` // in a checkpoint: those of the head's gaps, in order
+	Hosts         *HostHistory           `protobuf:"bytes,8,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Cookies       []*SiteCookies         `protobuf:"bytes,50,rep,name=cookies,proto3" json:"cookies,omitempty"` // each replaces what its site had
+	Renders       *Renders               `protobuf:"bytes,60,opt,name=renders,proto3" json:"renders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_head_proto_msgTypes[5]
+	mi := &file_head_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +885,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[5]
+	mi := &file_head_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +898,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{5}
+	return file_head_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogEntry) GetSequence() int64 {
@@ -542,20 +950,562 @@ func (x *LogEntry) GetMoved() []*Span {
 	return nil
 }
 
+func (x *LogEntry) GetGapSpans() []*Span {
+	if x != nil {
+		return x.GapSpans
+	}
+	return nil
+}
+
+func (x *LogEntry) GetHosts() *HostHistory {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *LogEntry) GetCookies() []*SiteCookies {
+	if x != nil {
+		return x.Cookies
+	}
+	return nil
+}
+
+func (x *LogEntry) GetRenders() *Renders {
+	if x != nil {
+		return x.Renders
+	}
+	return nil
+}
+
+// Renders are changes to the pages that await a render. They are known by the digests of their URLs.
+type Renders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pages         []*RenderPage          `protobuf:"bytes,1,rep,name=pages,proto3" json:"pages,omitempty"` // each replaces what its URL had
+	Done          []uint64               `protobuf:"fixed64,2,rep,packed,name=done,proto3" json:"done,omitempty"`
+	Routes        []uint64               `protobuf:"fixed64,3,rep,packed,name=routes,proto3" json:"routes,omitempty"` // that have been found
+	Served        bool                   `protobuf:"varint,4,opt,name=served,proto3" json:"served,omitempty"`         // the crawl has had a renderer, and so waits for one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Renders) Reset() {
+	*x = Renders{}
+	mi := &file_head_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Renders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Renders) ProtoMessage() {}
+
+func (x *Renders) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Renders.ProtoReflect.Descriptor instead.
+func (*Renders) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Renders) GetPages() []*RenderPage {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *Renders) GetDone() []uint64 {
+	if x != nil {
+		return x.Done
+	}
+	return nil
+}
+
+func (x *Renders) GetRoutes() []uint64 {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
+func (x *Renders) GetServed() bool {
+	if x != nil {
+		return x.Served
+	}
+	return false
+}
+
+// RenderPage is a saved page that awaits a render. It begins with the fields of crawl.Entry.
+type RenderPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"` // it may end in a route, such as #/a
+	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Depth         uint32                 `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"`
+	Seed          uint32                 `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`
+	Scripts       uint64                 `protobuf:"fixed64,5,opt,name=scripts,proto3" json:"scripts,omitempty"`       // as in Result. If zero it is no page, but a script or data that a retry has saved
+	Blank         bool                   `protobuf:"varint,6,opt,name=blank,proto3" json:"blank,omitempty"`            // scripts build all that it shows
+	Rounds        int32                  `protobuf:"varint,7,opt,name=rounds,proto3" json:"rounds,omitempty"`          // so far
+	Found         bool                   `protobuf:"varint,8,opt,name=found,proto3" json:"found,omitempty"`            // they have led to a new URL
+	Missed        []string               `protobuf:"bytes,9,rep,name=missed,proto3" json:"missed,omitempty"`           // some of the URLs that the next round needs
+	Uncaptured    bool                   `protobuf:"varint,10,opt,name=uncaptured,proto3" json:"uncaptured,omitempty"` // it makes requests that no crawl can
+	Earlier       []string               `protobuf:"bytes,11,rep,name=earlier,proto3" json:"earlier,omitempty"`        // browser.Result.Earlier
+	Names         []byte                 `protobuf:"bytes,12,opt,name=names,proto3" json:"names,omitempty"`            // as in Result, or those of them that matter
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenderPage) Reset() {
+	*x = RenderPage{}
+	mi := &file_head_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenderPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenderPage) ProtoMessage() {}
+
+func (x *RenderPage) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenderPage.ProtoReflect.Descriptor instead.
+func (*RenderPage) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RenderPage) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *RenderPage) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *RenderPage) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+func (x *RenderPage) GetSeed() uint32 {
+	if x != nil {
+		return x.Seed
+	}
+	return 0
+}
+
+func (x *RenderPage) GetScripts() uint64 {
+	if x != nil {
+		return x.Scripts
+	}
+	return 0
+}
+
+func (x *RenderPage) GetBlank() bool {
+	if x != nil {
+		return x.Blank
+	}
+	return false
+}
+
+func (x *RenderPage) GetRounds() int32 {
+	if x != nil {
+		return x.Rounds
+	}
+	return 0
+}
+
+func (x *RenderPage) GetFound() bool {
+	if x != nil {
+		return x.Found
+	}
+	return false
+}
+
+func (x *RenderPage) GetMissed() []string {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
+}
+
+func (x *RenderPage) GetUncaptured() bool {
+	if x != nil {
+		return x.Uncaptured
+	}
+	return false
+}
+
+func (x *RenderPage) GetEarlier() []string {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+func (x *RenderPage) GetNames() []byte {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+// SiteCookies are the cookies of one registrable domain, oldest first.
+type SiteCookies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Cookies       []*Cookie              `protobuf:"bytes,2,rep,name=cookies,proto3" json:"cookies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteCookies) Reset() {
+	*x = SiteCookies{}
+	mi := &file_head_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteCookies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteCookies) ProtoMessage() {}
+
+func (x *SiteCookies) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteCookies.ProtoReflect.Descriptor instead.
+func (*SiteCookies) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SiteCookies) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *SiteCookies) GetCookies() []*Cookie {
+	if x != nil {
+		return x.Cookies
+	}
+	return nil
+}
+
+type Cookie struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Domain        string                 `protobuf:"bytes,3,opt,name=domain,proto3" json:"domain,omitempty"`
+	Path          string                 `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
+	HostOnly      bool                   `protobuf:"varint,5,opt,name=host_only,json=hostOnly,proto3" json:"host_only,omitempty"` // subdomains do not get it
+	Secure        bool                   `protobuf:"varint,6,opt,name=secure,proto3" json:"secure,omitempty"`
+	ExpiresUnix   int64                  `protobuf:"varint,7,opt,name=expires_unix,json=expiresUnix,proto3" json:"expires_unix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cookie) Reset() {
+	*x = Cookie{}
+	mi := &file_head_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cookie) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cookie) ProtoMessage() {}
+
+func (x *Cookie) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cookie.ProtoReflect.Descriptor instead.
+func (*Cookie) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Cookie) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Cookie) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *Cookie) GetDomain() string {
+	if x != nil {
+		return x.Domain
+	}
+	return ""
+}
+
+func (x *Cookie) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Cookie) GetHostOnly() bool {
+	if x != nil {
+		return x.HostOnly
+	}
+	return false
+}
+
+func (x *Cookie) GetSecure() bool {
+	if x != nil {
+		return x.Secure
+	}
+	return false
+}
+
+func (x *Cookie) GetExpiresUnix() int64 {
+	if x != nil {
+		return x.ExpiresUnix
+	}
+	return 0
+}
+
+// HostHistory is what a crawl has learnt of its hosts' health, under digests of their names.
+type HostHistory struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answered      []uint64               `protobuf:"fixed64,1,rep,packed,name=answered,proto3" json:"answered,omitempty"` // origins that have given a good answer, oldest first
+	Troubles      map[uint64]*Trouble    `protobuf:"bytes,2,rep,name=troubles,proto3" json:"troubles,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostHistory) Reset() {
+	*x = HostHistory{}
+	mi := &file_head_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostHistory) ProtoMessage() {}
+
+func (x *HostHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostHistory.ProtoReflect.Descriptor instead.
+func (*HostHistory) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *HostHistory) GetAnswered() []uint64 {
+	if x != nil {
+		return x.Answered
+	}
+	return nil
+}
+
+func (x *HostHistory) GetTroubles() map[uint64]*Trouble {
+	if x != nil {
+		return x.Troubles
+	}
+	return nil
+}
+
+// Trouble is a host's run of failures. One without failures says that it is over.
+type Trouble struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Failures     int32                  `protobuf:"varint,1,opt,name=failures,proto3" json:"failures,omitempty"`
+	FailedUnixMs int64                  `protobuf:"varint,2,opt,name=failed_unix_ms,json=failedUnixMs,proto3" json:"failed_unix_ms,omitempty"` // the latest
+	LastedMs     int64                  `protobuf:"varint,3,opt,name=lasted_ms,json=lastedMs,proto3" json:"lasted_ms,omitempty"`
+	ChargedMs    int64                  `protobuf:"varint,4,opt,name=charged_ms,json=chargedMs,proto3" json:"charged_ms,omitempty"` // the part of that which counts against its patience
+	Standing     HostStanding           `protobuf:"varint,5,opt,name=standing,proto3,enum=fairshare.HostStanding" json:"standing,omitempty"`
+	Excused      bool                   `protobuf:"varint,10,opt,name=excused,proto3" json:"excused,omitempty"` // the holder reached no site at the latest failure
+	// These outlast the failures, so that a new holder does not begin at full speed.
+	GapMs     int64 `protobuf:"varint,11,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"` // between requests, since the host said that it was overloaded
+	Recovered int32 `protobuf:"varint,12,opt,name=recovered,proto3" json:"recovered,omitempty"`      // failed requests that turned out to be the host's fault
+	// Set if only last tries are left, and the host has answered since they failed: when they may be made.
+	LastTriesUnixMs int64 `protobuf:"varint,14,opt,name=last_tries_unix_ms,json=lastTriesUnixMs,proto3" json:"last_tries_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Trouble) Reset() {
+	*x = Trouble{}
+	mi := &file_head_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trouble) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trouble) ProtoMessage() {}
+
+func (x *Trouble) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
+func (*Trouble) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Trouble) GetFailures() int32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
+func (x *Trouble) GetFailedUnixMs() int64 {
+	if x != nil {
+		return x.FailedUnixMs
+	}
+	return 0
+}
+
+func (x *Trouble) GetLastedMs() int64 {
+	if x != nil {
+		return x.LastedMs
+	}
+	return 0
+}
+
+func (x *Trouble) GetChargedMs() int64 {
+	if x != nil {
+		return x.ChargedMs
+	}
+	return 0
+}
+
+func (x *Trouble) GetStanding() HostStanding {
+	if x != nil {
+		return x.Standing
+	}
+	return HostStanding_STRANGER
+}
+
+func (x *Trouble) GetExcused() bool {
+	if x != nil {
+		return x.Excused
+	}
+	return false
+}
+
+func (x *Trouble) GetGapMs() int64 {
+	if x != nil {
+		return x.GapMs
+	}
+	return 0
+}
+
+func (x *Trouble) GetRecovered() int32 {
+	if x != nil {
+		return x.Recovered
+	}
+	return 0
+}
+
+func (x *Trouble) GetLastTriesUnixMs() int64 {
+	if x != nil {
+		return x.LastTriesUnixMs
+	}
+	return 0
+}
+
 // Span is a run of WARC records, and its place in the crawl's archive. It is
 // small enough to be checked in memory before any of it is used.
 type Span struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
-	Ref           *Ref                   `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
-	Continued     bool                   `protobuf:"varint,3,opt,name=continued,proto3" json:"continued,omitempty"` // it ends inside a record
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Start     int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	Ref       *Ref                   `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	Continued bool                   `protobuf:"varint,3,opt,name=continued,proto3" json:"continued,omitempty"` // it ends inside a record
+	// The index.Entry of each record that ends in it. They lie in the same object, which this
+	// does not name again. It is absent if there are none, and in spans from before this field.
+	Entries       *Ref `protobuf:"bytes,4,opt,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +1517,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +1530,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{6}
+	return file_head_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Span) GetStart() int64 {
@@ -604,6 +1554,13 @@ func (x *Span) GetContinued() bool {
 	return false
 }
 
+func (x *Span) GetEntries() *Ref {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 // RobotsRules spare a new holder from fetching a robots.txt again.
 type RobotsRules struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -616,7 +1573,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +1585,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +1598,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{7}
+	return file_head_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -666,24 +1623,29 @@ func (x *RobotsRules) GetExpiresUnix() int64 {
 }
 
 // SealedFile is an ordinary WARC file: a warcinfo record of its own, and then a
-// run of the crawl's archive.
+// run of the crawl's archive. Or it is a volume, which stands for several files that follow each other.
 type SealedFile struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Object        string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
-	Start         int64                  `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`                                // in the archive
-	Length        int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`                              // of the run
-	HeaderBytes   int64                  `protobuf:"varint,4,opt,name=header_bytes,json=headerBytes,proto3" json:"header_bytes,omitempty"` // of the warcinfo record
-	Md5           []byte                 `protobuf:"bytes,5,opt,name=md5,proto3" json:"md5,omitempty"`                                     // of the whole file, like the digests below
-	Sha1          []byte                 `protobuf:"bytes,6,opt,name=sha1,proto3" json:"sha1,omitempty"`
-	SealedUnix    int64                  `protobuf:"varint,7,opt,name=sealed_unix,json=sealedUnix,proto3" json:"sealed_unix,omitempty"`
-	Crcs          []uint32               `protobuf:"fixed32,8,rep,packed,name=crcs,proto3" json:"crcs,omitempty"` // CRC-32C of each pack.SpanBytes of the run
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Object      string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	Start       int64                  `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`                                // in the archive
+	Length      int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`                              // of the run
+	HeaderBytes int64                  `protobuf:"varint,4,opt,name=header_bytes,json=headerBytes,proto3" json:"header_bytes,omitempty"` // of the warcinfo record
+	Md5         []byte                 `protobuf:"bytes,5,opt,name=md5,proto3" json:"md5,omitempty"`                                     // of the whole file, like the digests below
+	Sha1        []byte                 `protobuf:"bytes,6,opt,name=sha1,proto3" json:"sha1,omitempty"`
+	SealedUnix  int64                  `protobuf:"varint,7,opt,name=sealed_unix,json=sealedUnix,proto3" json:"sealed_unix,omitempty"`
+	Crcs        []uint32               `protobuf:"fixed32,8,rep,packed,name=crcs,proto3" json:"crcs,omitempty"` // CRC-32C of each pack.SpanBytes of the run
+	Index       *Ref                   `protobuf:"bytes,9,opt,name=index,proto3" json:"index,omitempty"`        // the root of its table; absent in files from before this field, or if entries were damaged
+	Digests     *Digests               `protobuf:"bytes,10,opt,name=digests,proto3" json:"digests,omitempty"`   // absent if those of the file before it were not known
+	// A volume has these too, and of the above only start, length, index, digests, and the latest sealed_unix.
+	Parts         *Ref  `protobuf:"bytes,11,opt,name=parts,proto3" json:"parts,omitempty"`  // a Volume
+	Level         int32 `protobuf:"varint,12,opt,name=level,proto3" json:"level,omitempty"` // one more than that of its highest part
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +1657,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +1670,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{8}
+	return file_head_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -767,6 +1729,262 @@ func (x *SealedFile) GetCrcs() []uint32 {
 	return nil
 }
 
+func (x *SealedFile) GetIndex() *Ref {
+	if x != nil {
+		return x.Index
+	}
+	return nil
+}
+
+func (x *SealedFile) GetDigests() *Digests {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *SealedFile) GetParts() *Ref {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *SealedFile) GetLevel() int32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+// Volume lists the files, or smaller volumes, that a volume stands for.
+type Volume struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parts         []*SealedFile          `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Volume) Reset() {
+	*x = Volume{}
+	mi := &file_head_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Volume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Volume) ProtoMessage() {}
+
+func (x *Volume) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Volume.ProtoReflect.Descriptor instead.
+func (*Volume) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Volume) GetParts() []*SealedFile {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+// Digests are what a WACZ must say of its WARC, as far as that has been read.
+type Digests struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sha256        []byte                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"` // the state of the hash, as Go's crypto/sha256 encodes it
+	Crc32         uint32                 `protobuf:"fixed32,2,opt,name=crc32,proto3" json:"crc32,omitempty"` // IEEE
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Digests) Reset() {
+	*x = Digests{}
+	mi := &file_head_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Digests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Digests) ProtoMessage() {}
+
+func (x *Digests) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Digests.ProtoReflect.Descriptor instead.
+func (*Digests) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Digests) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+func (x *Digests) GetCrc32() uint32 {
+	if x != nil {
+		return x.Crc32
+	}
+	return 0
+}
+
+// Manifest is an archive.Manifest.
+type Manifest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
+	Created       int64                  `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"` // in Unix nanoseconds
+	Info          []byte                 `protobuf:"bytes,3,opt,name=info,proto3" json:"info,omitempty"`
+	Head          *Head                  `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
+	Files         []*SealedFile          `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Manifest) Reset() {
+	*x = Manifest{}
+	mi := &file_head_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Manifest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Manifest) ProtoMessage() {}
+
+func (x *Manifest) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
+func (*Manifest) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Manifest) GetCrawl() string {
+	if x != nil {
+		return x.Crawl
+	}
+	return ""
+}
+
+func (x *Manifest) GetCreated() int64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+func (x *Manifest) GetInfo() []byte {
+	if x != nil {
+		return x.Info
+	}
+	return nil
+}
+
+func (x *Manifest) GetHead() *Head {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *Manifest) GetFiles() []*SealedFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+// Owner is the tenant to which a crawl's use of shared things is charged.
+type Owner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	TotalWeight   int32                  `protobuf:"varint,2,opt,name=total_weight,json=totalWeight,proto3" json:"total_weight,omitempty"` // zero if it has none
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Owner) Reset() {
+	*x = Owner{}
+	mi := &file_head_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Owner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Owner) ProtoMessage() {}
+
+func (x *Owner) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Owner.ProtoReflect.Descriptor instead.
+func (*Owner) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Owner) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Owner) GetTotalWeight() int32 {
+	if x != nil {
+		return x.TotalWeight
+	}
+	return 0
+}
+
 var File_head_proto protoreflect.FileDescriptor
 
 const file_head_proto_rawDesc = "" +
@@ -777,7 +1995,7 @@ const file_head_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x10\n" +
-	"\x03crc\x18\x04 \x01(\aR\x03crc\"\x9f\x02\n" +
+	"\x03crc\x18\x04 \x01(\aR\x03crc\"\xf2\x02\n" +
 	"\x04Head\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -787,14 +2005,22 @@ const file_head_proto_rawDesc = "" +
 	"\fsealed_spans\x18\n" +
 	" \x01(\x03R\vsealedSpans\x12)\n" +
 	"\x10settled_sequence\x18\v \x01(\x03R\x0fsettledSequence\x12)\n" +
-	"\x06losses\x18\x14 \x01(\v2\x11.fairshare.LossesR\x06losses\"\xa7\x01\n" +
+	"\x06losses\x18\x14 \x01(\v2\x11.fairshare.LossesR\x06losses\x12\"\n" +
+	"\x04gaps\x18\x15 \x03(\v2\x0e.fairshare.GapR\x04gaps\x12-\n" +
+	"\twitnessed\x18( \x01(\v2\x0f.fairshare.HeadR\twitnessed\"K\n" +
+	"\x03Gap\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x16\n" +
+	"\x06object\x18\x03 \x01(\tR\x06object\"\xda\x01\n" +
 	"\x06Losses\x12\x16\n" +
 	"\x06points\x18\x01 \x01(\x05R\x06points\x12\x1c\n" +
 	"\tdoublings\x18\x02 \x01(\x05R\tdoublings\x12#\n" +
 	"\rquarantine_ns\x18\x03 \x01(\x03R\fquarantineNs\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05saved\x18\x05 \x01(\x03R\x05saved\x12\x16\n" +
-	"\x06streak\x18\x06 \x01(\x05R\x06streak\"\x8b\x04\n" +
+	"\x06streak\x18\x06 \x01(\x05R\x06streak\x12\x19\n" +
+	"\btrial_ns\x18\a \x01(\x03R\atrialNs\x12\x16\n" +
+	"\x06trials\x18\b \x01(\x05R\x06trials\"\xb3\x06\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -809,7 +2035,17 @@ const file_head_proto_rawDesc = "" +
 	" \x01(\x03R\x05spans\x12+\n" +
 	"\x11oldest_generation\x18\v \x01(\x03R\x10oldestGeneration\x12+\n" +
 	"\x11newest_generation\x18\f \x01(\x03R\x10newestGeneration\x124\n" +
-	"\x05tries\x18\r \x03(\v2\x1e.fairshare.Position.TriesEntryR\x05tries\x1a8\n" +
+	"\x05tries\x18\r \x03(\v2\x1e.fairshare.Position.TriesEntryR\x05tries\x12\"\n" +
+	"\rembed_wait_ms\x18\x0e \x01(\x03R\vembedWaitMs\x12.\n" +
+	"\bwarnings\x18\x14 \x03(\v2\x12.fairshare.WarningR\bwarnings\x12\"\n" +
+	"\rno_seed_saved\x18\x15 \x01(\bR\vnoSeedSaved\x12\x1d\n" +
+	"\n" +
+	"seeds_read\x18( \x01(\x03R\tseedsRead\x12\x15\n" +
+	"\x06ran_ms\x18) \x01(\x03R\x05ranMs\x12%\n" +
+	"\x0efrontier_bytes\x18* \x01(\x03R\rfrontierBytes\x12\x1f\n" +
+	"\ventry_bytes\x18+ \x01(\x03R\n" +
+	"entryBytes\x120\n" +
+	"\aoutside\x18F \x03(\v2\x16.fairshare.OutsideHostR\aoutside\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -817,9 +2053,22 @@ const file_head_proto_rawDesc = "" +
 	"\n" +
 	"TriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"4\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"S\n" +
+	"\vOutsideHost\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x14\n" +
+	"\x05pages\x18\x02 \x01(\x03R\x05pages\x12\x16\n" +
+	"\x06excess\x18\x03 \x01(\x03R\x06excess\"I\n" +
+	"\vSeedListRef\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x14\n" +
+	"\x05seeds\x18\x03 \x01(\x03R\x05seeds\"g\n" +
+	"\aWarning\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\x12\x18\n" +
+	"\aexample\x18\x03 \x01(\tR\aexample\x12\x18\n" +
+	"\aexclude\x182 \x01(\tR\aexclude\"4\n" +
 	"\x03Log\x12-\n" +
-	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xf0\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xac\x03\n" +
 	"\bLogEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\fR\bfrontier\x12\x18\n" +
@@ -827,15 +2076,71 @@ const file_head_proto_rawDesc = "" +
 	"\x05spans\x18\x04 \x03(\v2\x0f.fairshare.SpanR\x05spans\x12\x14\n" +
 	"\x05seeds\x18\x05 \x03(\tR\x05seeds\x12.\n" +
 	"\x06robots\x18\x06 \x03(\v2\x16.fairshare.RobotsRulesR\x06robots\x12%\n" +
-	"\x05moved\x18\a \x03(\v2\x0f.fairshare.SpanR\x05moved\"\\\n" +
+	"\x05moved\x18\a \x03(\v2\x0f.fairshare.SpanR\x05moved\x12,\n" +
+	"\tgap_spans\x18\x14 \x03(\v2\x0f.fairshare.SpanR\bgapSpans\x12,\n" +
+	"\x05hosts\x18\b \x01(\v2\x16.fairshare.HostHistoryR\x05hosts\x120\n" +
+	"\acookies\x182 \x03(\v2\x16.fairshare.SiteCookiesR\acookies\x12,\n" +
+	"\arenders\x18< \x01(\v2\x12.fairshare.RendersR\arenders\"z\n" +
+	"\aRenders\x12+\n" +
+	"\x05pages\x18\x01 \x03(\v2\x15.fairshare.RenderPageR\x05pages\x12\x12\n" +
+	"\x04done\x18\x02 \x03(\x06R\x04done\x12\x16\n" +
+	"\x06routes\x18\x03 \x03(\x06R\x06routes\x12\x16\n" +
+	"\x06served\x18\x04 \x01(\bR\x06served\"\xa2\x02\n" +
+	"\n" +
+	"RenderPage\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
+	"\x05depth\x18\x03 \x01(\rR\x05depth\x12\x12\n" +
+	"\x04seed\x18\x04 \x01(\rR\x04seed\x12\x18\n" +
+	"\ascripts\x18\x05 \x01(\x06R\ascripts\x12\x14\n" +
+	"\x05blank\x18\x06 \x01(\bR\x05blank\x12\x16\n" +
+	"\x06rounds\x18\a \x01(\x05R\x06rounds\x12\x14\n" +
+	"\x05found\x18\b \x01(\bR\x05found\x12\x16\n" +
+	"\x06missed\x18\t \x03(\tR\x06missed\x12\x1e\n" +
+	"\n" +
+	"uncaptured\x18\n" +
+	" \x01(\bR\n" +
+	"uncaptured\x12\x18\n" +
+	"\aearlier\x18\v \x03(\tR\aearlier\x12\x14\n" +
+	"\x05names\x18\f \x01(\fR\x05names\"N\n" +
+	"\vSiteCookies\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12+\n" +
+	"\acookies\x18\x02 \x03(\v2\x11.fairshare.CookieR\acookies\"\xb6\x01\n" +
+	"\x06Cookie\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x12\x16\n" +
+	"\x06domain\x18\x03 \x01(\tR\x06domain\x12\x12\n" +
+	"\x04path\x18\x04 \x01(\tR\x04path\x12\x1b\n" +
+	"\thost_only\x18\x05 \x01(\bR\bhostOnly\x12\x16\n" +
+	"\x06secure\x18\x06 \x01(\bR\x06secure\x12!\n" +
+	"\fexpires_unix\x18\a \x01(\x03R\vexpiresUnix\"\xbc\x01\n" +
+	"\vHostHistory\x12\x1a\n" +
+	"\banswered\x18\x01 \x03(\x06R\banswered\x12@\n" +
+	"\btroubles\x18\x02 \x03(\v2$.fairshare.HostHistory.TroublesEntryR\btroubles\x1aO\n" +
+	"\rTroublesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.fairshare.TroubleR\x05value:\x028\x01\"\xbe\x02\n" +
+	"\aTrouble\x12\x1a\n" +
+	"\bfailures\x18\x01 \x01(\x05R\bfailures\x12$\n" +
+	"\x0efailed_unix_ms\x18\x02 \x01(\x03R\ffailedUnixMs\x12\x1b\n" +
+	"\tlasted_ms\x18\x03 \x01(\x03R\blastedMs\x12\x1d\n" +
+	"\n" +
+	"charged_ms\x18\x04 \x01(\x03R\tchargedMs\x123\n" +
+	"\bstanding\x18\x05 \x01(\x0e2\x17.fairshare.HostStandingR\bstanding\x12\x18\n" +
+	"\aexcused\x18\n" +
+	" \x01(\bR\aexcused\x12\x15\n" +
+	"\x06gap_ms\x18\v \x01(\x03R\x05gapMs\x12\x1c\n" +
+	"\trecovered\x18\f \x01(\x05R\trecovered\x12+\n" +
+	"\x12last_tries_unix_ms\x18\x0e \x01(\x03R\x0flastTriesUnixMsJ\x04\b\r\x10\x0e\"\x86\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12 \n" +
 	"\x03ref\x18\x02 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\x1c\n" +
-	"\tcontinued\x18\x03 \x01(\bR\tcontinued\"^\n" +
+	"\tcontinued\x18\x03 \x01(\bR\tcontinued\x12(\n" +
+	"\aentries\x18\x04 \x01(\v2\x0e.fairshare.RefR\aentries\"^\n" +
 	"\vRobotsRules\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x14\n" +
 	"\x05rules\x18\x02 \x01(\fR\x05rules\x12!\n" +
-	"\fexpires_unix\x18\x03 \x01(\x03R\vexpiresUnix\"\xd0\x01\n" +
+	"\fexpires_unix\x18\x03 \x01(\x03R\vexpiresUnix\"\xe0\x02\n" +
 	"\n" +
 	"SealedFile\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x14\n" +
@@ -846,7 +2151,31 @@ const file_head_proto_rawDesc = "" +
 	"\x04sha1\x18\x06 \x01(\fR\x04sha1\x12\x1f\n" +
 	"\vsealed_unix\x18\a \x01(\x03R\n" +
 	"sealedUnix\x12\x12\n" +
-	"\x04crcs\x18\b \x03(\aR\x04crcsB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\x04crcs\x18\b \x03(\aR\x04crcs\x12$\n" +
+	"\x05index\x18\t \x01(\v2\x0e.fairshare.RefR\x05index\x12,\n" +
+	"\adigests\x18\n" +
+	" \x01(\v2\x12.fairshare.DigestsR\adigests\x12$\n" +
+	"\x05parts\x18\v \x01(\v2\x0e.fairshare.RefR\x05parts\x12\x14\n" +
+	"\x05level\x18\f \x01(\x05R\x05level\"5\n" +
+	"\x06Volume\x12+\n" +
+	"\x05parts\x18\x01 \x03(\v2\x15.fairshare.SealedFileR\x05parts\"7\n" +
+	"\aDigests\x12\x16\n" +
+	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x14\n" +
+	"\x05crc32\x18\x02 \x01(\aR\x05crc32\"\xa0\x01\n" +
+	"\bManifest\x12\x14\n" +
+	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x18\n" +
+	"\acreated\x18\x02 \x01(\x03R\acreated\x12\x12\n" +
+	"\x04info\x18\x03 \x01(\fR\x04info\x12#\n" +
+	"\x04head\x18\x04 \x01(\v2\x0f.fairshare.HeadR\x04head\x12+\n" +
+	"\x05files\x18\x05 \x03(\v2\x15.fairshare.SealedFileR\x05files\"B\n" +
+	"\x05Owner\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12!\n" +
+	"\ftotal_weight\x18\x02 \x01(\x05R\vtotalWeight*M\n" +
+	"\fHostStanding\x12\f\n" +
+	"\bSTRANGER\x10\x00\x12\x0f\n" +
+	"\vSILENT_SEED\x10\x01\x12\x10\n" +
+	"\fFAILING_SEED\x10\x02\x12\f\n" +
+	"\bANSWERED\x10\x03B0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_head_proto_rawDescOnce sync.Once
@@ -860,36 +2189,73 @@ func file_head_proto_rawDescGZIP() []byte {
 	return file_head_proto_rawDescData
 }
 
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_head_proto_goTypes = []any{
-	(*Ref)(nil),         // 0: fairshare.Ref
-	(*Head)(nil),        // 1: fairshare.Head
-	(*Losses)(nil),      // 2: fairshare.Losses
-	(*Position)(nil),    // 3: fairshare.Position
-	(*Log)(nil),         // 4: fairshare.Log
-	(*LogEntry)(nil),    // 5: fairshare.LogEntry
-	(*Span)(nil),        // 6: fairshare.Span
-	(*RobotsRules)(nil), // 7: fairshare.RobotsRules
-	(*SealedFile)(nil),  // 8: fairshare.SealedFile
-	nil,                 // 9: fairshare.Position.SkipsEntry
-	nil,                 // 10: fairshare.Position.TriesEntry
+	(HostStanding)(0),   // 0: fairshare.HostStanding
+	(*Ref)(nil),         // 1: fairshare.Ref
+	(*Head)(nil),        // 2: fairshare.Head
+	(*Gap)(nil),         // 3: fairshare.Gap
+	(*Losses)(nil),      // 4: fairshare.Losses
+	(*Position)(nil),    // 5: fairshare.Position
+	(*OutsideHost)(nil), // 6: fairshare.OutsideHost
+	(*SeedListRef)(nil), // 7: fairshare.SeedListRef
+	(*Warning)(nil),     // 8: fairshare.Warning
+	(*Log)(nil),         // 9: fairshare.Log
+	(*LogEntry)(nil),    // 10: fairshare.LogEntry
+	(*Renders)(nil),     // 11: fairshare.Renders
+	(*RenderPage)(nil),  // 12: fairshare.RenderPage
+	(*SiteCookies)(nil), // 13: fairshare.SiteCookies
+	(*Cookie)(nil),      // 14: fairshare.Cookie
+	(*HostHistory)(nil), // 15: fairshare.HostHistory
+	(*Trouble)(nil),     // 16: fairshare.Trouble
+	(*Span)(nil),        // 17: fairshare.Span
+	(*RobotsRules)(nil), // 18: fairshare.RobotsRules
+	(*SealedFile)(nil),  // 19: fairshare.SealedFile
+	(*Volume)(nil),      // 20: fairshare.Volume
+	(*Digests)(nil),     // 21: fairshare.Digests
+	(*Manifest)(nil),    // 22: fairshare.Manifest
+	(*Owner)(nil),       // 23: fairshare.Owner
+	nil,                 // 24: fairshare.Position.SkipsEntry
+	nil,                 // 25: fairshare.Position.TriesEntry
+	nil,                 // 26: fairshare.HostHistory.TroublesEntry
 }
 var file_head_proto_depIdxs = []int32{
-	3,  // 0: fairshare.Head.position:type_name -> fairshare.Position
-	2,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
-	9,  // 2: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
-	0,  // 3: fairshare.Position.log:type_name -> fairshare.Ref
-	10, // 4: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
-	5,  // 5: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	6,  // 6: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	7,  // 7: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	6,  // 8: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	0,  // 9: fairshare.Span.ref:type_name -> fairshare.Ref
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 0: fairshare.Head.position:type_name -> fairshare.Position
+	4,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
+	3,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
+	2,  // 3: fairshare.Head.witnessed:type_name -> fairshare.Head
+	24, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	1,  // 5: fairshare.Position.log:type_name -> fairshare.Ref
+	25, // 6: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	8,  // 7: fairshare.Position.warnings:type_name -> fairshare.Warning
+	6,  // 8: fairshare.Position.outside:type_name -> fairshare.OutsideHost
+	10, // 9: fairshare.Log.entries:type_name -> fairshare.LogEntry
+	17, // 10: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	18, // 11: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	17, // 12: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	17, // 13: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	15, // 14: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	13, // 15: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	11, // 16: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	12, // 17: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	14, // 18: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	26, // 19: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	0,  // 20: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	1,  // 21: fairshare.Span.ref:type_name -> fairshare.Ref
+	1,  // 22: fairshare.Span.entries:type_name -> fairshare.Ref
+	1,  // 23: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	21, // 24: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	1,  // 25: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	19, // 26: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	2,  // 27: fairshare.Manifest.head:type_name -> fairshare.Head
+	19, // 28: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	16, // 29: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -902,13 +2268,14 @@ func file_head_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   11,
+			NumEnums:      1,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_head_proto_goTypes,
 		DependencyIndexes: file_head_proto_depIdxs,
+		EnumInfos:         file_head_proto_enumTypes,
 		MessageInfos:      file_head_proto_msgTypes,
 	}.Build()
 	File_head_proto = out.File

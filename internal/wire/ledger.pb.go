@@ -237,7 +237,8 @@ type AccuseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Death         string                 `protobuf:"bytes,1,opt,name=death,proto3" json:"death,omitempty"` // unique, so that sending it again counts once
 	Crawls        []string               `protobuf:"bytes,2,rep,name=crawls,proto3" json:"crawls,omitempty"`
-	Alone         bool                   `protobuf:"varint,3,opt,name=alone,proto3" json:"alone,omitempty"` // it was a cell that died
+	Alone         bool                   `protobuf:"varint,3,opt,name=alone,proto3" json:"alone,omitempty"`             // it was a cell that died
+	Unexplained   bool                   `protobuf:"varint,4,opt,name=unexplained,proto3" json:"unexplained,omitempty"` // that cell was killed, and left no evidence
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +290,13 @@ func (x *AccuseRequest) GetCrawls() []string {
 func (x *AccuseRequest) GetAlone() bool {
 	if x != nil {
 		return x.Alone
+	}
+	return false
+}
+
+func (x *AccuseRequest) GetUnexplained() bool {
+	if x != nil {
+		return x.Unexplained
 	}
 	return false
 }
@@ -786,8 +794,10 @@ type Assignment struct {
 	Spec          []byte                 `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`        // crawl.Spec as JSON, within the tenant's bounds
 	Run           bool                   `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`         // false: commit what was fetched, and release the partition
 	Head          *Head                  `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
-	TrialMs       int64                  `protobuf:"varint,6,opt,name=trial_ms,json=trialMs,proto3" json:"trial_ms,omitempty"`                // for how much longer it must run in a cell
-	QuarantineMs  int64                  `protobuf:"varint,7,opt,name=quarantine_ms,json=quarantineMs,proto3" json:"quarantine_ms,omitempty"` // and do nothing
+	TrialMs       int64                  `protobuf:"varint,6,opt,name=trial_ms,json=trialMs,proto3" json:"trial_ms,omitempty"`                // for how long it must run in a cell
+	QuarantineMs  int64                  `protobuf:"varint,7,opt,name=quarantine_ms,json=quarantineMs,proto3" json:"quarantine_ms,omitempty"` // and wait before that
+	Owner         *Owner                 `protobuf:"bytes,30,opt,name=owner,proto3" json:"owner,omitempty"`                                   // absent for the operator's crawls
+	Lists         []*SeedListRef         `protobuf:"bytes,40,rep,name=lists,proto3" json:"lists,omitempty"`                                   // as in CrawlRecord
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -869,6 +879,20 @@ func (x *Assignment) GetQuarantineMs() int64 {
 		return x.QuarantineMs
 	}
 	return 0
+}
+
+func (x *Assignment) GetOwner() *Owner {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *Assignment) GetLists() []*SeedListRef {
+	if x != nil {
+		return x.Lists
+	}
+	return nil
 }
 
 // CommitRequest advances each of its heads or not, independently of the others.
@@ -1082,6 +1106,7 @@ type CommitResult struct {
 	Why           string `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
 	SealedBytes   int64  `protobuf:"varint,3,opt,name=sealed_bytes,json=sealedBytes,proto3" json:"sealed_bytes,omitempty"`
 	TooOld        bool   `protobuf:"varint,4,opt,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"` // it was rejected, and names an object below the collector's floor
+	Gaps          []*Gap `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`                    // of the same head as sealed_bytes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1144,6 +1169,13 @@ func (x *CommitResult) GetTooOld() bool {
 	return false
 }
 
+func (x *CommitResult) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
@@ -1161,11 +1193,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\alending\x18\x14 \x01(\x03R\alending\"2\n" +
 	"\x04Cell\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x03R\x05token\"S\n" +
+	"\x05token\x18\x02 \x01(\x03R\x05token\"u\n" +
 	"\rAccuseRequest\x12\x14\n" +
 	"\x05death\x18\x01 \x01(\tR\x05death\x12\x16\n" +
 	"\x06crawls\x18\x02 \x03(\tR\x06crawls\x12\x14\n" +
-	"\x05alone\x18\x03 \x01(\bR\x05alone\"\r\n" +
+	"\x05alone\x18\x03 \x01(\bR\x05alone\x12 \n" +
+	"\vunexplained\x18\x04 \x01(\bR\vunexplained\"\r\n" +
 	"\vAccuseReply\"\xda\x01\n" +
 	"\fRenewRequest\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.fairshare.LeaseR\x05lease\x12\x14\n" +
@@ -1214,7 +1247,7 @@ const file_ledger_proto_rawDesc = "" +
 	"WatchReply\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12/\n" +
 	"\achanged\x18\x02 \x03(\v2\x15.fairshare.AssignmentR\achanged\x12\x18\n" +
-	"\aremoved\x18\x03 \x03(\tR\aremoved\"\xc7\x01\n" +
+	"\aremoved\x18\x03 \x03(\tR\aremoved\"\x9d\x02\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x18\n" +
@@ -1223,7 +1256,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\bR\x03run\x12#\n" +
 	"\x04head\x18\x05 \x01(\v2\x0f.fairshare.HeadR\x04head\x12\x19\n" +
 	"\btrial_ms\x18\x06 \x01(\x03R\atrialMs\x12#\n" +
-	"\rquarantine_ms\x18\a \x01(\x03R\fquarantineMs\"R\n" +
+	"\rquarantine_ms\x18\a \x01(\x03R\fquarantineMs\x12&\n" +
+	"\x05owner\x18\x1e \x01(\v2\x10.fairshare.OwnerR\x05owner\x12,\n" +
+	"\x05lists\x18( \x03(\v2\x16.fairshare.SeedListRefR\x05lists\"R\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12+\n" +
 	"\acommits\x18\x02 \x03(\v2\x11.fairshare.CommitR\acommits\"\x80\x02\n" +
@@ -1239,12 +1274,13 @@ const file_ledger_proto_rawDesc = "" +
 	"\aversion\x18\a \x01(\x03R\aversion\x12\x1c\n" +
 	"\tsuccessor\x18\b \x01(\tR\tsuccessor\"@\n" +
 	"\vCommitReply\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.fairshare.CommitResultR\aresults\"x\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.fairshare.CommitResultR\aresults\"\x9c\x01\n" +
 	"\fCommitResult\x12\x1a\n" +
 	"\brejected\x18\x01 \x01(\bR\brejected\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12!\n" +
 	"\fsealed_bytes\x18\x03 \x01(\x03R\vsealedBytes\x12\x17\n" +
-	"\atoo_old\x18\x04 \x01(\bR\x06tooOld*6\n" +
+	"\atoo_old\x18\x04 \x01(\bR\x06tooOld\x12\"\n" +
+	"\x04gaps\x18\x05 \x03(\v2\x0e.fairshare.GapR\x04gaps*6\n" +
 	"\x06Ending\x12\b\n" +
 	"\x04KEEP\x10\x00\x12\v\n" +
 	"\aRELEASE\x10\x01\x12\n" +
@@ -1288,7 +1324,10 @@ var file_ledger_proto_goTypes = []any{
 	nil,                       // 18: fairshare.RenewReply.NewerEntry
 	nil,                       // 19: fairshare.WatchRequest.KnownEntry
 	(*Head)(nil),              // 20: fairshare.Head
-	(*Position)(nil),          // 21: fairshare.Position
+	(*Owner)(nil),             // 21: fairshare.Owner
+	(*SeedListRef)(nil),       // 22: fairshare.SeedListRef
+	(*Position)(nil),          // 23: fairshare.Position
+	(*Gap)(nil),               // 24: fairshare.Gap
 }
 var file_ledger_proto_depIdxs = []int32{
 	2,  // 0: fairshare.Lease.cell:type_name -> fairshare.Cell
@@ -1298,17 +1337,20 @@ var file_ledger_proto_depIdxs = []int32{
 	19, // 4: fairshare.WatchRequest.known:type_name -> fairshare.WatchRequest.KnownEntry
 	12, // 5: fairshare.WatchReply.changed:type_name -> fairshare.Assignment
 	20, // 6: fairshare.Assignment.head:type_name -> fairshare.Head
-	14, // 7: fairshare.CommitRequest.commits:type_name -> fairshare.Commit
-	21, // 8: fairshare.Commit.position:type_name -> fairshare.Position
-	0,  // 9: fairshare.Commit.ending:type_name -> fairshare.Ending
-	16, // 10: fairshare.CommitReply.results:type_name -> fairshare.CommitResult
-	10, // 11: fairshare.RenewRequest.HeldEntry.value:type_name -> fairshare.AssignmentVersion
-	10, // 12: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	21, // 7: fairshare.Assignment.owner:type_name -> fairshare.Owner
+	22, // 8: fairshare.Assignment.lists:type_name -> fairshare.SeedListRef
+	14, // 9: fairshare.CommitRequest.commits:type_name -> fairshare.Commit
+	23, // 10: fairshare.Commit.position:type_name -> fairshare.Position
+	0,  // 11: fairshare.Commit.ending:type_name -> fairshare.Ending
+	16, // 12: fairshare.CommitReply.results:type_name -> fairshare.CommitResult
+	24, // 13: fairshare.CommitResult.gaps:type_name -> fairshare.Gap
+	10, // 14: fairshare.RenewRequest.HeldEntry.value:type_name -> fairshare.AssignmentVersion
+	10, // 15: fairshare.WatchRequest.KnownEntry.value:type_name -> fairshare.AssignmentVersion
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

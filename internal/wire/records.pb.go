@@ -23,20 +23,25 @@ const (
 
 // CrawlRecord is the part of a crawl that users and admission change.
 type CrawlRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"` // a crawl.State
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	Version       int64                  `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"` // grows with each change of spec or state
-	Spec          []byte                 `protobuf:"bytes,5,opt,name=spec,proto3" json:"spec,omitempty"`        // crawl.Spec as JSON, without its seeds
-	Created       int64                  `protobuf:"varint,6,opt,name=created,proto3" json:"created,omitempty"`
-	Started       int64                  `protobuf:"varint,7,opt,name=started,proto3" json:"started,omitempty"`
-	Finished      int64                  `protobuf:"varint,8,opt,name=finished,proto3" json:"finished,omitempty"`
-	Round         int64                  `protobuf:"varint,9,opt,name=round,proto3" json:"round,omitempty"` // of the queue, in which each tenant has one crawl a round
-	Queued        int64                  `protobuf:"varint,10,opt,name=queued,proto3" json:"queued,omitempty"`
-	Request       string                 `protobuf:"bytes,11,opt,name=request,proto3" json:"request,omitempty"`        // the digest of its idempotency key, if it had one
-	Orders        []uint64               `protobuf:"fixed64,12,rep,packed,name=orders,proto3" json:"orders,omitempty"` // digests of the idempotency keys of its latest changes
-	Suspicion     *Suspicion             `protobuf:"bytes,20,opt,name=suspicion,proto3" json:"suspicion,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Tenant    string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	State     string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"` // a crawl.State
+	Reason    string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Version   int64                  `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"` // grows with each change of spec or state
+	Spec      []byte                 `protobuf:"bytes,5,opt,name=spec,proto3" json:"spec,omitempty"`        // crawl.Spec as JSON, without its seeds
+	Created   int64                  `protobuf:"varint,6,opt,name=created,proto3" json:"created,omitempty"`
+	Started   int64                  `protobuf:"varint,7,opt,name=started,proto3" json:"started,omitempty"`
+	Finished  int64                  `protobuf:"varint,8,opt,name=finished,proto3" json:"finished,omitempty"`
+	Round     int64                  `protobuf:"varint,9,opt,name=round,proto3" json:"round,omitempty"` // of the queue, in which each tenant has one crawl a round
+	Queued    int64                  `protobuf:"varint,10,opt,name=queued,proto3" json:"queued,omitempty"`
+	Request   string                 `protobuf:"bytes,11,opt,name=request,proto3" json:"request,omitempty"`        // the digest of its idempotency key, if it had one
+	Orders    []uint64               `protobuf:"fixed64,12,rep,packed,name=orders,proto3" json:"orders,omitempty"` // digests of the idempotency keys of its latest changes
+	Suspicion *Suspicion             `protobuf:"bytes,20,opt,name=suspicion,proto3" json:"suspicion,omitempty"`
+	Info      []byte                 `protobuf:"bytes,30,opt,name=info,proto3" json:"info,omitempty"` // further fields of its warcinfo records. They fix its records' offsets, so they never change
+	// The seeds that lie in the store, in order. Adding a list drops those that the crawl has read.
+	Lists         []*SeedListRef `protobuf:"bytes,40,rep,name=lists,proto3" json:"lists,omitempty"`
+	Schedule      string         `protobuf:"bytes,50,opt,name=schedule,proto3" json:"schedule,omitempty"` // that made it, if any
+	Due           int64          `protobuf:"varint,51,opt,name=due,proto3" json:"due,omitempty"`          // the time of that run
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,12 +167,41 @@ func (x *CrawlRecord) GetSuspicion() *Suspicion {
 	return nil
 }
 
+func (x *CrawlRecord) GetInfo() []byte {
+	if x != nil {
+		return x.Info
+	}
+	return nil
+}
+
+func (x *CrawlRecord) GetLists() []*SeedListRef {
+	if x != nil {
+		return x.Lists
+	}
+	return nil
+}
+
+func (x *CrawlRecord) GetSchedule() string {
+	if x != nil {
+		return x.Schedule
+	}
+	return ""
+}
+
+func (x *CrawlRecord) GetDue() int64 {
+	if x != nil {
+		return x.Due
+	}
+	return 0
+}
+
 // Suspicion counts the deaths of workers whose evidence pointed at a crawl.
 type Suspicion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Strikes       int32                  `protobuf:"varint,1,opt,name=strikes,proto3" json:"strikes,omitempty"`
-	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`      // of the latest
-	Death         string                 `protobuf:"bytes,3,opt,name=death,proto3" json:"death,omitempty"` // likewise
+	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`                                      // of the latest
+	Death         string                 `protobuf:"bytes,3,opt,name=death,proto3" json:"death,omitempty"`                                 // likewise
+	CellsKilled   int32                  `protobuf:"varint,4,opt,name=cells_killed,json=cellsKilled,proto3" json:"cells_killed,omitempty"` // without evidence
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +257,13 @@ func (x *Suspicion) GetDeath() string {
 	return ""
 }
 
+func (x *Suspicion) GetCellsKilled() int32 {
+	if x != nil {
+		return x.CellsKilled
+	}
+	return 0
+}
+
 // Seeds are written once, apart from the record, because they may be large.
 type Seeds struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -268,17 +309,95 @@ func (x *Seeds) GetUrls() []string {
 	return nil
 }
 
+// SeedListRecord is written before a list's objects, and deleted before them.
+type SeedListRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Expires       int64                  `protobuf:"varint,2,opt,name=expires,proto3" json:"expires,omitempty"` // when it will be closed. Zero once it is: no further crawl can name it then
+	Seeds         int64                  `protobuf:"varint,3,opt,name=seeds,proto3" json:"seeds,omitempty"`     // zero until all its objects are stored
+	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`     // in the store
+	First         string                 `protobuf:"bytes,5,opt,name=first,proto3" json:"first,omitempty"`      // seed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeedListRecord) Reset() {
+	*x = SeedListRecord{}
+	mi := &file_records_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeedListRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeedListRecord) ProtoMessage() {}
+
+func (x *SeedListRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeedListRecord.ProtoReflect.Descriptor instead.
+func (*SeedListRecord) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SeedListRecord) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *SeedListRecord) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
+func (x *SeedListRecord) GetSeeds() int64 {
+	if x != nil {
+		return x.Seeds
+	}
+	return 0
+}
+
+func (x *SeedListRecord) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *SeedListRecord) GetFirst() string {
+	if x != nil {
+		return x.First
+	}
+	return ""
+}
+
 // RequestRecord remembers what an idempotency key was used for.
 type RequestRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
+	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"` // or whatever else it made
+	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RequestRecord) Reset() {
 	*x = RequestRecord{}
-	mi := &file_records_proto_msgTypes[3]
+	mi := &file_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +409,7 @@ func (x *RequestRecord) String() string {
 func (*RequestRecord) ProtoMessage() {}
 
 func (x *RequestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[3]
+	mi := &file_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,12 +422,19 @@ func (x *RequestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRecord.ProtoReflect.Descriptor instead.
 func (*RequestRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{3}
+	return file_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RequestRecord) GetCrawl() string {
 	if x != nil {
 		return x.Crawl
+	}
+	return ""
+}
+
+func (x *RequestRecord) GetTenant() string {
+	if x != nil {
+		return x.Tenant
 	}
 	return ""
 }
@@ -325,7 +451,7 @@ type TenantRecord struct {
 
 func (x *TenantRecord) Reset() {
 	*x = TenantRecord{}
-	mi := &file_records_proto_msgTypes[4]
+	mi := &file_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +463,7 @@ func (x *TenantRecord) String() string {
 func (*TenantRecord) ProtoMessage() {}
 
 func (x *TenantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[4]
+	mi := &file_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +476,7 @@ func (x *TenantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantRecord.ProtoReflect.Descriptor instead.
 func (*TenantRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{4}
+	return file_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TenantRecord) GetTokenSha256() []byte {
@@ -390,13 +516,15 @@ type TenantLimits struct {
 	MinDelayMs      *int64                 `protobuf:"varint,4,opt,name=min_delay_ms,json=minDelayMs,proto3,oneof" json:"min_delay_ms,omitempty"`
 	MaxConnections  *int64                 `protobuf:"varint,5,opt,name=max_connections,json=maxConnections,proto3,oneof" json:"max_connections,omitempty"`
 	MayIgnoreRobots bool                   `protobuf:"varint,6,opt,name=may_ignore_robots,json=mayIgnoreRobots,proto3" json:"may_ignore_robots,omitempty"`
+	TotalWeight     *int64                 `protobuf:"varint,7,opt,name=total_weight,json=totalWeight,proto3,oneof" json:"total_weight,omitempty"`
+	MaxBytes        *int64                 `protobuf:"varint,8,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TenantLimits) Reset() {
 	*x = TenantLimits{}
-	mi := &file_records_proto_msgTypes[5]
+	mi := &file_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +536,7 @@ func (x *TenantLimits) String() string {
 func (*TenantLimits) ProtoMessage() {}
 
 func (x *TenantLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[5]
+	mi := &file_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +549,7 @@ func (x *TenantLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantLimits.ProtoReflect.Descriptor instead.
 func (*TenantLimits) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{5}
+	return file_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TenantLimits) GetMaxRunning() int64 {
@@ -466,10 +594,24 @@ func (x *TenantLimits) GetMayIgnoreRobots() bool {
 	return false
 }
 
+func (x *TenantLimits) GetTotalWeight() int64 {
+	if x != nil && x.TotalWeight != nil {
+		return *x.TotalWeight
+	}
+	return 0
+}
+
+func (x *TenantLimits) GetMaxBytes() int64 {
+	if x != nil && x.MaxBytes != nil {
+		return *x.MaxBytes
+	}
+	return 0
+}
+
 type LeaseRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         *Lease                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
-	Barred        bool                   `protobuf:"varint,2,opt,name=barred,proto3" json:"barred,omitempty"`       // by the leader: it may hold nothing, as it cannot reach the store or write to its disk
+	Barred        bool                   `protobuf:"varint,2,opt,name=barred,proto3" json:"barred,omitempty"`       // by the leader: it may hold nothing, as the store, its disk or the web fails it
 	Serial        int64                  `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`       // orders the leases of one worker's name
 	Dismissed     bool                   `protobuf:"varint,4,opt,name=dismissed,proto3" json:"dismissed,omitempty"` // by the leader, with which it is out of touch: nothing renews it any more
 	unknownFields protoimpl.UnknownFields
@@ -478,7 +620,7 @@ type LeaseRecord struct {
 
 func (x *LeaseRecord) Reset() {
 	*x = LeaseRecord{}
-	mi := &file_records_proto_msgTypes[6]
+	mi := &file_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +632,7 @@ func (x *LeaseRecord) String() string {
 func (*LeaseRecord) ProtoMessage() {}
 
 func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[6]
+	mi := &file_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +645,7 @@ func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRecord.ProtoReflect.Descriptor instead.
 func (*LeaseRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{6}
+	return file_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LeaseRecord) GetLease() *Lease {
@@ -544,7 +686,7 @@ type LeaderRecord struct {
 
 func (x *LeaderRecord) Reset() {
 	*x = LeaderRecord{}
-	mi := &file_records_proto_msgTypes[7]
+	mi := &file_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +698,7 @@ func (x *LeaderRecord) String() string {
 func (*LeaderRecord) ProtoMessage() {}
 
 func (x *LeaderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[7]
+	mi := &file_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +711,7 @@ func (x *LeaderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderRecord.ProtoReflect.Descriptor instead.
 func (*LeaderRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{7}
+	return file_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeaderRecord) GetAddress() string {
@@ -577,6 +719,214 @@ func (x *LeaderRecord) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+// WitnessRecord says how much of the ledger the store holds. See package witness.
+type WitnessRecord struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Epoch     int64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`         // larger for each raft group that has used the store
+	Group     uint64                 `protobuf:"fixed64,2,opt,name=group,proto3" json:"group,omitempty"`        // the raft group of this epoch
+	Restoring bool                   `protobuf:"varint,3,opt,name=restoring,proto3" json:"restoring,omitempty"` // the ledger was behind the store, and may be only partly restored
+	Open      bool                   `protobuf:"varint,4,opt,name=open,proto3" json:"open,omitempty"`           // the ledger has caught up with the store, and may be used
+	Witnessed int64                  `protobuf:"varint,5,opt,name=witnessed,proto3" json:"witnessed,omitempty"` // the store holds every change up to this revision
+	// Set while the epoch has yet to be claimed, because the store was full. It names the
+	// store's last object of the ledger at that time, with which the ledger was compared.
+	UnclaimedAfter string `protobuf:"bytes,6,opt,name=unclaimed_after,json=unclaimedAfter,proto3" json:"unclaimed_after,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WitnessRecord) Reset() {
+	*x = WitnessRecord{}
+	mi := &file_records_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessRecord) ProtoMessage() {}
+
+func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
+func (*WitnessRecord) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WitnessRecord) GetEpoch() int64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *WitnessRecord) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *WitnessRecord) GetRestoring() bool {
+	if x != nil {
+		return x.Restoring
+	}
+	return false
+}
+
+func (x *WitnessRecord) GetOpen() bool {
+	if x != nil {
+		return x.Open
+	}
+	return false
+}
+
+func (x *WitnessRecord) GetWitnessed() int64 {
+	if x != nil {
+		return x.Witnessed
+	}
+	return 0
+}
+
+func (x *WitnessRecord) GetUnclaimedAfter() string {
+	if x != nil {
+		return x.UnclaimedAfter
+	}
+	return ""
+}
+
+// LedgerChanges is an object under ledger/ in the store. Its CRC-32C follows it.
+type LedgerChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`      // of the object
+	Format        int32                  `protobuf:"varint,2,opt,name=format,proto3" json:"format,omitempty"` // the wire.Format of its writer
+	Changes       []*LedgerChange        `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerChanges) Reset() {
+	*x = LedgerChanges{}
+	mi := &file_records_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerChanges) ProtoMessage() {}
+
+func (x *LedgerChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerChanges.ProtoReflect.Descriptor instead.
+func (*LedgerChanges) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LedgerChanges) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LedgerChanges) GetFormat() int32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *LedgerChanges) GetChanges() []*LedgerChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type LedgerChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Deleted       bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerChange) Reset() {
+	*x = LedgerChange{}
+	mi := &file_records_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerChange) ProtoMessage() {}
+
+func (x *LedgerChange) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerChange.ProtoReflect.Descriptor instead.
+func (*LedgerChange) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LedgerChange) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *LedgerChange) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *LedgerChange) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
 }
 
 // Generations belong to the garbage collector. Without the key, the current
@@ -591,7 +941,7 @@ type Generations struct {
 
 func (x *Generations) Reset() {
 	*x = Generations{}
-	mi := &file_records_proto_msgTypes[8]
+	mi := &file_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +953,7 @@ func (x *Generations) String() string {
 func (*Generations) ProtoMessage() {}
 
 func (x *Generations) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[8]
+	mi := &file_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +966,7 @@ func (x *Generations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generations.ProtoReflect.Descriptor instead.
 func (*Generations) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{8}
+	return file_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Generations) GetCurrent() int64 {
@@ -638,13 +988,14 @@ type HostRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DelayMs       int64                  `protobuf:"varint,1,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
 	Connections   int64                  `protobuf:"varint,2,opt,name=connections,proto3" json:"connections,omitempty"`
+	Widen         bool                   `protobuf:"varint,3,opt,name=widen,proto3" json:"widen,omitempty"` // the host may be widened to that many connections without evidence
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_records_proto_msgTypes[9]
+	mi := &file_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +1007,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[9]
+	mi := &file_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +1020,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{9}
+	return file_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HostRecord) GetDelayMs() int64 {
@@ -686,19 +1037,27 @@ func (x *HostRecord) GetConnections() int64 {
 	return 0
 }
 
-// HostNote is a long rest that a site asked for, kept for the next leader's gate.
+func (x *HostRecord) GetWiden() bool {
+	if x != nil {
+		return x.Widen
+	}
+	return false
+}
+
+// HostNote is what the gate has learned of a host or an address, kept for the next leader's gate.
 type HostNote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CrawlDelay    int64                  `protobuf:"varint,1,opt,name=crawl_delay,json=crawlDelay,proto3" json:"crawl_delay,omitempty"` // in nanoseconds
-	Hold          int64                  `protobuf:"varint,2,opt,name=hold,proto3" json:"hold,omitempty"`                               // when its embargo ends
+	Hold          int64                  `protobuf:"varint,2,opt,name=hold,proto3" json:"hold,omitempty"`                               // when its Retry-After ends
 	Expires       int64                  `protobuf:"varint,3,opt,name=expires,proto3" json:"expires,omitempty"`
+	Width         *HostWidth             `protobuf:"bytes,4,opt,name=width,proto3" json:"width,omitempty"` // a note that has this has neither of the first two
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostNote) Reset() {
 	*x = HostNote{}
-	mi := &file_records_proto_msgTypes[10]
+	mi := &file_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +1069,7 @@ func (x *HostNote) String() string {
 func (*HostNote) ProtoMessage() {}
 
 func (x *HostNote) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[10]
+	mi := &file_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +1082,7 @@ func (x *HostNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostNote.ProtoReflect.Descriptor instead.
 func (*HostNote) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{10}
+	return file_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HostNote) GetCrawlDelay() int64 {
@@ -747,17 +1106,187 @@ func (x *HostNote) GetExpires() int64 {
 	return 0
 }
 
+func (x *HostNote) GetWidth() *HostWidth {
+	if x != nil {
+		return x.Width
+	}
+	return nil
+}
+
+// HostWidth is how many connections a host or an address has been found to bear.
+type HostWidth struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Connections   int32                  `protobuf:"varint,1,opt,name=connections,proto3" json:"connections,omitempty"`
+	Halved        int64                  `protobuf:"varint,2,opt,name=halved,proto3" json:"halved,omitempty"`      // when, last
+	Grows         int64                  `protobuf:"varint,3,opt,name=grows,proto3" json:"grows,omitempty"`        // when it may next grow
+	Usual         float64                `protobuf:"fixed64,4,opt,name=usual,proto3" json:"usual,omitempty"`       // the mean of the logarithms of its times to the first byte, in seconds
+	Samples       int32                  `protobuf:"varint,5,opt,name=samples,proto3" json:"samples,omitempty"`    // in that mean
+	Embedders     []*Embedder            `protobuf:"bytes,6,rep,name=embedders,proto3" json:"embedders,omitempty"` // oldest first
+	Robots        []*RobotsRules         `protobuf:"bytes,7,rep,name=robots,proto3" json:"robots,omitempty"`       // that serve all crawls
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostWidth) Reset() {
+	*x = HostWidth{}
+	mi := &file_records_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostWidth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostWidth) ProtoMessage() {}
+
+func (x *HostWidth) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostWidth.ProtoReflect.Descriptor instead.
+func (*HostWidth) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *HostWidth) GetConnections() int32 {
+	if x != nil {
+		return x.Connections
+	}
+	return 0
+}
+
+func (x *HostWidth) GetHalved() int64 {
+	if x != nil {
+		return x.Halved
+	}
+	return 0
+}
+
+func (x *HostWidth) GetGrows() int64 {
+	if x != nil {
+		return x.Grows
+	}
+	return 0
+}
+
+func (x *HostWidth) GetUsual() float64 {
+	if x != nil {
+		return x.Usual
+	}
+	return 0
+}
+
+func (x *HostWidth) GetSamples() int32 {
+	if x != nil {
+		return x.Samples
+	}
+	return 0
+}
+
+func (x *HostWidth) GetEmbedders() []*Embedder {
+	if x != nil {
+		return x.Embedders
+	}
+	return nil
+}
+
+func (x *HostWidth) GetRobots() []*RobotsRules {
+	if x != nil {
+		return x.Robots
+	}
+	return nil
+}
+
+// Embedder is a registered domain whose pages embed a host's files.
+type Embedder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Domain        uint32                 `protobuf:"fixed32,1,opt,name=domain,proto3" json:"domain,omitempty"`  // a digest of its name
+	Tenant        uint32                 `protobuf:"fixed32,2,opt,name=tenant,proto3" json:"tenant,omitempty"`  // likewise, of the tenant whose crawl saw it
+	Fetched       bool                   `protobuf:"varint,3,opt,name=fetched,proto3" json:"fetched,omitempty"` // as in GateEmbed
+	SeenUnix      int64                  `protobuf:"varint,4,opt,name=seen_unix,json=seenUnix,proto3" json:"seen_unix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Embedder) Reset() {
+	*x = Embedder{}
+	mi := &file_records_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Embedder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Embedder) ProtoMessage() {}
+
+func (x *Embedder) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Embedder.ProtoReflect.Descriptor instead.
+func (*Embedder) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Embedder) GetDomain() uint32 {
+	if x != nil {
+		return x.Domain
+	}
+	return 0
+}
+
+func (x *Embedder) GetTenant() uint32 {
+	if x != nil {
+		return x.Tenant
+	}
+	return 0
+}
+
+func (x *Embedder) GetFetched() bool {
+	if x != nil {
+		return x.Fetched
+	}
+	return false
+}
+
+func (x *Embedder) GetSeenUnix() int64 {
+	if x != nil {
+		return x.SeenUnix
+	}
+	return 0
+}
+
 // Retirement spares readers the store for crawls that cannot be there.
 type Retirement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Newest        string                 `protobuf:"bytes,1,opt,name=newest,proto3" json:"newest,omitempty"` // the largest id of any crawl whose record has moved to the store
+	Newest        string                 `protobuf:"bytes,1,opt,name=newest,proto3" json:"newest,omitempty"`                               // the largest id of any crawl whose record has moved to the store
+	MarkedSince   int64                  `protobuf:"varint,2,opt,name=marked_since,json=markedSince,proto3" json:"marked_since,omitempty"` // in Unix seconds: the crawls that have retired since then are listed by when they were sealed, too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Retirement) Reset() {
 	*x = Retirement{}
-	mi := &file_records_proto_msgTypes[11]
+	mi := &file_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +1298,7 @@ func (x *Retirement) String() string {
 func (*Retirement) ProtoMessage() {}
 
 func (x *Retirement) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[11]
+	mi := &file_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +1311,7 @@ func (x *Retirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
 func (*Retirement) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{11}
+	return file_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Retirement) GetNewest() string {
@@ -790,6 +1319,58 @@ func (x *Retirement) GetNewest() string {
 		return x.Newest
 	}
 	return ""
+}
+
+func (x *Retirement) GetMarkedSince() int64 {
+	if x != nil {
+		return x.MarkedSince
+	}
+	return 0
+}
+
+// RetiredBytes is the size of the archives of one tenant's crawls whose records have moved to the store.
+type RetiredBytes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bytes         int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetiredBytes) Reset() {
+	*x = RetiredBytes{}
+	mi := &file_records_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetiredBytes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetiredBytes) ProtoMessage() {}
+
+func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetiredBytes.ProtoReflect.Descriptor instead.
+func (*RetiredBytes) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RetiredBytes) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
 }
 
 // Deletion stays until nothing of a deleted crawl can reach the store any more.
@@ -803,7 +1384,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_records_proto_msgTypes[12]
+	mi := &file_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +1396,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[12]
+	mi := &file_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +1409,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{12}
+	return file_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Deletion) GetTenant() string {
@@ -858,7 +1439,7 @@ type RetiredCrawl struct {
 
 func (x *RetiredCrawl) Reset() {
 	*x = RetiredCrawl{}
-	mi := &file_records_proto_msgTypes[13]
+	mi := &file_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1451,7 @@ func (x *RetiredCrawl) String() string {
 func (*RetiredCrawl) ProtoMessage() {}
 
 func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[13]
+	mi := &file_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1464,7 @@ func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredCrawl.ProtoReflect.Descriptor instead.
 func (*RetiredCrawl) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{13}
+	return file_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RetiredCrawl) GetRecord() *CrawlRecord {
@@ -914,12 +1495,474 @@ func (x *RetiredCrawl) GetFiles() []*SealedFile {
 	return nil
 }
 
+// ScheduleRecord is what a user asked for. It never changes.
+type ScheduleRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Cron          string                 `protobuf:"bytes,2,opt,name=cron,proto3" json:"cron,omitempty"`
+	Timezone      string                 `protobuf:"bytes,3,opt,name=timezone,proto3" json:"timezone,omitempty"`
+	Spec          []byte                 `protobuf:"bytes,4,opt,name=spec,proto3" json:"spec,omitempty"`                         // crawl.Spec as JSON, with its seeds
+	SeedList      string                 `protobuf:"bytes,5,opt,name=seed_list,json=seedList,proto3" json:"seed_list,omitempty"` // that has them, if there is one
+	Dedup         bool                   `protobuf:"varint,6,opt,name=dedup,proto3" json:"dedup,omitempty"`
+	Created       int64                  `protobuf:"varint,7,opt,name=created,proto3" json:"created,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScheduleRecord) Reset() {
+	*x = ScheduleRecord{}
+	mi := &file_records_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScheduleRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScheduleRecord) ProtoMessage() {}
+
+func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScheduleRecord.ProtoReflect.Descriptor instead.
+func (*ScheduleRecord) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ScheduleRecord) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *ScheduleRecord) GetCron() string {
+	if x != nil {
+		return x.Cron
+	}
+	return ""
+}
+
+func (x *ScheduleRecord) GetTimezone() string {
+	if x != nil {
+		return x.Timezone
+	}
+	return ""
+}
+
+func (x *ScheduleRecord) GetSpec() []byte {
+	if x != nil {
+		return x.Spec
+	}
+	return nil
+}
+
+func (x *ScheduleRecord) GetSeedList() string {
+	if x != nil {
+		return x.SeedList
+	}
+	return ""
+}
+
+func (x *ScheduleRecord) GetDedup() bool {
+	if x != nil {
+		return x.Dedup
+	}
+	return false
+}
+
+func (x *ScheduleRecord) GetCreated() int64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+// ScheduleRuns is how far a schedule has got. It is apart from the record, which may be large.
+type ScheduleRuns struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Due   int64                  `protobuf:"varint,1,opt,name=due,proto3" json:"due,omitempty"`     // the time of the next run
+	Retry int64                  `protobuf:"varint,2,opt,name=retry,proto3" json:"retry,omitempty"` // when that is tried again, if it was refused
+	Crawl string                 `protobuf:"bytes,3,opt,name=crawl,proto3" json:"crawl,omitempty"`  // the latest that was made
+	Base  string                 `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`    // against which the next is deduplicated
+	// The latest run that was due:
+	LastDue       int64  `protobuf:"varint,5,opt,name=last_due,json=lastDue,proto3" json:"last_due,omitempty"`
+	Outcome       string `protobuf:"bytes,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Detail        string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScheduleRuns) Reset() {
+	*x = ScheduleRuns{}
+	mi := &file_records_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScheduleRuns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScheduleRuns) ProtoMessage() {}
+
+func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScheduleRuns.ProtoReflect.Descriptor instead.
+func (*ScheduleRuns) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ScheduleRuns) GetDue() int64 {
+	if x != nil {
+		return x.Due
+	}
+	return 0
+}
+
+func (x *ScheduleRuns) GetRetry() int64 {
+	if x != nil {
+		return x.Retry
+	}
+	return 0
+}
+
+func (x *ScheduleRuns) GetCrawl() string {
+	if x != nil {
+		return x.Crawl
+	}
+	return ""
+}
+
+func (x *ScheduleRuns) GetBase() string {
+	if x != nil {
+		return x.Base
+	}
+	return ""
+}
+
+func (x *ScheduleRuns) GetLastDue() int64 {
+	if x != nil {
+		return x.LastDue
+	}
+	return 0
+}
+
+func (x *ScheduleRuns) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *ScheduleRuns) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+// Webhooks are all that one tenant has.
+type Webhooks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Webhooks      []*Webhook             `protobuf:"bytes,1,rep,name=webhooks,proto3" json:"webhooks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Webhooks) Reset() {
+	*x = Webhooks{}
+	mi := &file_records_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Webhooks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Webhooks) ProtoMessage() {}
+
+func (x *Webhooks) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Webhooks.ProtoReflect.Descriptor instead.
+func (*Webhooks) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Webhooks) GetWebhooks() []*Webhook {
+	if x != nil {
+		return x.Webhooks
+	}
+	return nil
+}
+
+type Webhook struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Url           string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	Events        []string               `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"` // states, perhaps after "crawl."; none means all
+	Secret        string                 `protobuf:"bytes,4,opt,name=secret,proto3" json:"secret,omitempty"`
+	Created       int64                  `protobuf:"varint,5,opt,name=created,proto3" json:"created,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Webhook) Reset() {
+	*x = Webhook{}
+	mi := &file_records_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Webhook) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Webhook) ProtoMessage() {}
+
+func (x *Webhook) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
+func (*Webhook) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Webhook) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Webhook) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Webhook) GetEvents() []string {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *Webhook) GetSecret() string {
+	if x != nil {
+		return x.Secret
+	}
+	return ""
+}
+
+func (x *Webhook) GetCreated() int64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+// WebhookStatus is absent until something has gone wrong.
+type WebhookStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Error         string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`      // of the last try, if that failed
+	Dropped       int64                  `protobuf:"varint,2,opt,name=dropped,proto3" json:"dropped,omitempty"` // events
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WebhookStatus) Reset() {
+	*x = WebhookStatus{}
+	mi := &file_records_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WebhookStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WebhookStatus) ProtoMessage() {}
+
+func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WebhookStatus.ProtoReflect.Descriptor instead.
+func (*WebhookStatus) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *WebhookStatus) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *WebhookStatus) GetDropped() int64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
+// Event is a change of a crawl's state that some webhooks have yet to receive.
+type Event struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Waiting       []string               `protobuf:"bytes,1,rep,name=waiting,proto3" json:"waiting,omitempty"` // those webhooks
+	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Crawl         string                 `protobuf:"bytes,3,opt,name=crawl,proto3" json:"crawl,omitempty"`
+	Version       int64                  `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"` // of the crawl's record
+	At            int64                  `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
+	State         string                 `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	Reason        string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	Schedule      string                 `protobuf:"bytes,8,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Event) Reset() {
+	*x = Event{}
+	mi := &file_records_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Event) ProtoMessage() {}
+
+func (x *Event) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Event.ProtoReflect.Descriptor instead.
+func (*Event) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Event) GetWaiting() []string {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
+func (x *Event) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Event) GetCrawl() string {
+	if x != nil {
+		return x.Crawl
+	}
+	return ""
+}
+
+func (x *Event) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Event) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Event) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *Event) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Event) GetSchedule() string {
+	if x != nil {
+		return x.Schedule
+	}
+	return ""
+}
+
 var File_records_proto protoreflect.FileDescriptor
 
 const file_records_proto_rawDesc = "" +
 	"\n" +
 	"\rrecords.proto\x12\tfairshare\x1a\n" +
-	"head.proto\x1a\fledger.proto\"\xe5\x02\n" +
+	"head.proto\x1a\fledger.proto\"\xd5\x03\n" +
 	"\vCrawlRecord\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -934,20 +1977,32 @@ const file_records_proto_rawDesc = "" +
 	" \x01(\x03R\x06queued\x12\x18\n" +
 	"\arequest\x18\v \x01(\tR\arequest\x12\x16\n" +
 	"\x06orders\x18\f \x03(\x06R\x06orders\x122\n" +
-	"\tsuspicion\x18\x14 \x01(\v2\x14.fairshare.SuspicionR\tsuspicion\"K\n" +
+	"\tsuspicion\x18\x14 \x01(\v2\x14.fairshare.SuspicionR\tsuspicion\x12\x12\n" +
+	"\x04info\x18\x1e \x01(\fR\x04info\x12,\n" +
+	"\x05lists\x18( \x03(\v2\x16.fairshare.SeedListRefR\x05lists\x12\x1a\n" +
+	"\bschedule\x182 \x01(\tR\bschedule\x12\x10\n" +
+	"\x03due\x183 \x01(\x03R\x03due\"n\n" +
 	"\tSuspicion\x12\x18\n" +
 	"\astrikes\x18\x01 \x01(\x05R\astrikes\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
-	"\x05death\x18\x03 \x01(\tR\x05death\"\x1b\n" +
+	"\x05death\x18\x03 \x01(\tR\x05death\x12!\n" +
+	"\fcells_killed\x18\x04 \x01(\x05R\vcellsKilled\"\x1b\n" +
 	"\x05Seeds\x12\x12\n" +
-	"\x04urls\x18\x01 \x03(\tR\x04urls\"%\n" +
+	"\x04urls\x18\x01 \x03(\tR\x04urls\"\x84\x01\n" +
+	"\x0eSeedListRecord\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
+	"\aexpires\x18\x02 \x01(\x03R\aexpires\x12\x14\n" +
+	"\x05seeds\x18\x03 \x01(\x03R\x05seeds\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x14\n" +
+	"\x05first\x18\x05 \x01(\tR\x05first\"=\n" +
 	"\rRequestRecord\x12\x14\n" +
-	"\x05crawl\x18\x01 \x01(\tR\x05crawl\"\x96\x01\n" +
+	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\x96\x01\n" +
 	"\fTenantRecord\x12!\n" +
 	"\ftoken_sha256\x18\x01 \x01(\fR\vtokenSha256\x12/\n" +
 	"\x06limits\x18\x02 \x01(\v2\x17.fairshare.TenantLimitsR\x06limits\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x03R\aversion\x12\x18\n" +
-	"\acreated\x18\x04 \x01(\x03R\acreated\"\xd0\x02\n" +
+	"\acreated\x18\x04 \x01(\x03R\acreated\"\xb9\x03\n" +
 	"\fTenantLimits\x12$\n" +
 	"\vmax_running\x18\x01 \x01(\x03H\x00R\n" +
 	"maxRunning\x88\x01\x01\x12\"\n" +
@@ -958,34 +2013,72 @@ const file_records_proto_rawDesc = "" +
 	"\fmin_delay_ms\x18\x04 \x01(\x03H\x03R\n" +
 	"minDelayMs\x88\x01\x01\x12,\n" +
 	"\x0fmax_connections\x18\x05 \x01(\x03H\x04R\x0emaxConnections\x88\x01\x01\x12*\n" +
-	"\x11may_ignore_robots\x18\x06 \x01(\bR\x0fmayIgnoreRobotsB\x0e\n" +
+	"\x11may_ignore_robots\x18\x06 \x01(\bR\x0fmayIgnoreRobots\x12&\n" +
+	"\ftotal_weight\x18\a \x01(\x03H\x05R\vtotalWeight\x88\x01\x01\x12 \n" +
+	"\tmax_bytes\x18\b \x01(\x03H\x06R\bmaxBytes\x88\x01\x01B\x0e\n" +
 	"\f_max_runningB\r\n" +
 	"\v_max_queuedB\r\n" +
 	"\v_max_weightB\x0f\n" +
 	"\r_min_delay_msB\x12\n" +
-	"\x10_max_connections\"\x83\x01\n" +
+	"\x10_max_connectionsB\x0f\n" +
+	"\r_total_weightB\f\n" +
+	"\n" +
+	"_max_bytes\"\x83\x01\n" +
 	"\vLeaseRecord\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.fairshare.LeaseR\x05lease\x12\x16\n" +
 	"\x06barred\x18\x02 \x01(\bR\x06barred\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x03R\x06serial\x12\x1c\n" +
 	"\tdismissed\x18\x04 \x01(\bR\tdismissed\"(\n" +
 	"\fLeaderRecord\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"=\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xb4\x01\n" +
+	"\rWitnessRecord\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x1c\n" +
+	"\trestoring\x18\x03 \x01(\bR\trestoring\x12\x12\n" +
+	"\x04open\x18\x04 \x01(\bR\x04open\x12\x1c\n" +
+	"\twitnessed\x18\x05 \x01(\x03R\twitnessed\x12'\n" +
+	"\x0funclaimed_after\x18\x06 \x01(\tR\x0eunclaimedAfter\"n\n" +
+	"\rLedgerChanges\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06format\x18\x02 \x01(\x05R\x06format\x121\n" +
+	"\achanges\x18\x03 \x03(\v2\x17.fairshare.LedgerChangeR\achanges\"P\n" +
+	"\fLedgerChange\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
+	"\adeleted\x18\x03 \x01(\bR\adeleted\"=\n" +
 	"\vGenerations\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\x03R\acurrent\x12\x14\n" +
-	"\x05floor\x18\x02 \x01(\x03R\x05floor\"I\n" +
+	"\x05floor\x18\x02 \x01(\x03R\x05floor\"_\n" +
 	"\n" +
 	"HostRecord\x12\x19\n" +
 	"\bdelay_ms\x18\x01 \x01(\x03R\adelayMs\x12 \n" +
-	"\vconnections\x18\x02 \x01(\x03R\vconnections\"Y\n" +
+	"\vconnections\x18\x02 \x01(\x03R\vconnections\x12\x14\n" +
+	"\x05widen\x18\x03 \x01(\bR\x05widen\"\x85\x01\n" +
 	"\bHostNote\x12\x1f\n" +
 	"\vcrawl_delay\x18\x01 \x01(\x03R\n" +
 	"crawlDelay\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\x03R\x04hold\x12\x18\n" +
-	"\aexpires\x18\x03 \x01(\x03R\aexpires\"$\n" +
+	"\aexpires\x18\x03 \x01(\x03R\aexpires\x12*\n" +
+	"\x05width\x18\x04 \x01(\v2\x14.fairshare.HostWidthR\x05width\"\xee\x01\n" +
+	"\tHostWidth\x12 \n" +
+	"\vconnections\x18\x01 \x01(\x05R\vconnections\x12\x16\n" +
+	"\x06halved\x18\x02 \x01(\x03R\x06halved\x12\x14\n" +
+	"\x05grows\x18\x03 \x01(\x03R\x05grows\x12\x14\n" +
+	"\x05usual\x18\x04 \x01(\x01R\x05usual\x12\x18\n" +
+	"\asamples\x18\x05 \x01(\x05R\asamples\x121\n" +
+	"\tembedders\x18\x06 \x03(\v2\x13.fairshare.EmbedderR\tembedders\x12.\n" +
+	"\x06robots\x18\a \x03(\v2\x16.fairshare.RobotsRulesR\x06robots\"q\n" +
+	"\bEmbedder\x12\x16\n" +
+	"\x06domain\x18\x01 \x01(\aR\x06domain\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\aR\x06tenant\x12\x18\n" +
+	"\afetched\x18\x03 \x01(\bR\afetched\x12\x1b\n" +
+	"\tseen_unix\x18\x04 \x01(\x03R\bseenUnix\"G\n" +
 	"\n" +
 	"Retirement\x12\x16\n" +
-	"\x06newest\x18\x01 \x01(\tR\x06newest\"2\n" +
+	"\x06newest\x18\x01 \x01(\tR\x06newest\x12!\n" +
+	"\fmarked_since\x18\x02 \x01(\x03R\vmarkedSince\"$\n" +
+	"\fRetiredBytes\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\"2\n" +
 	"\bDeletion\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\"\xa6\x01\n" +
@@ -993,7 +2086,43 @@ const file_records_proto_rawDesc = "" +
 	"\x06record\x18\x01 \x01(\v2\x16.fairshare.CrawlRecordR\x06record\x12\x14\n" +
 	"\x05seeds\x18\x02 \x03(\tR\x05seeds\x12#\n" +
 	"\x04head\x18\x03 \x01(\v2\x0f.fairshare.HeadR\x04head\x12+\n" +
-	"\x05files\x18\x04 \x03(\v2\x15.fairshare.SealedFileR\x05filesB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\x05files\x18\x04 \x03(\v2\x15.fairshare.SealedFileR\x05files\"\xb9\x01\n" +
+	"\x0eScheduleRecord\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04cron\x18\x02 \x01(\tR\x04cron\x12\x1a\n" +
+	"\btimezone\x18\x03 \x01(\tR\btimezone\x12\x12\n" +
+	"\x04spec\x18\x04 \x01(\fR\x04spec\x12\x1b\n" +
+	"\tseed_list\x18\x05 \x01(\tR\bseedList\x12\x14\n" +
+	"\x05dedup\x18\x06 \x01(\bR\x05dedup\x12\x18\n" +
+	"\acreated\x18\a \x01(\x03R\acreated\"\xad\x01\n" +
+	"\fScheduleRuns\x12\x10\n" +
+	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x14\n" +
+	"\x05retry\x18\x02 \x01(\x03R\x05retry\x12\x14\n" +
+	"\x05crawl\x18\x03 \x01(\tR\x05crawl\x12\x12\n" +
+	"\x04base\x18\x04 \x01(\tR\x04base\x12\x19\n" +
+	"\blast_due\x18\x05 \x01(\x03R\alastDue\x12\x18\n" +
+	"\aoutcome\x18\x06 \x01(\tR\aoutcome\x12\x16\n" +
+	"\x06detail\x18\a \x01(\tR\x06detail\":\n" +
+	"\bWebhooks\x12.\n" +
+	"\bwebhooks\x18\x01 \x03(\v2\x12.fairshare.WebhookR\bwebhooks\"u\n" +
+	"\aWebhook\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
+	"\x06events\x18\x03 \x03(\tR\x06events\x12\x16\n" +
+	"\x06secret\x18\x04 \x01(\tR\x06secret\x12\x18\n" +
+	"\acreated\x18\x05 \x01(\x03R\acreated\"?\n" +
+	"\rWebhookStatus\x12\x14\n" +
+	"\x05error\x18\x01 \x01(\tR\x05error\x12\x18\n" +
+	"\adropped\x18\x02 \x01(\x03R\adropped\"\xc3\x01\n" +
+	"\x05Event\x12\x18\n" +
+	"\awaiting\x18\x01 \x03(\tR\awaiting\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05crawl\x18\x03 \x01(\tR\x05crawl\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x03R\aversion\x12\x0e\n" +
+	"\x02at\x18\x05 \x01(\x03R\x02at\x12\x14\n" +
+	"\x05state\x18\x06 \x01(\tR\x05state\x12\x16\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\x12\x1a\n" +
+	"\bschedule\x18\b \x01(\tR\bscheduleB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_records_proto_rawDescOnce sync.Once
@@ -1007,38 +2136,59 @@ func file_records_proto_rawDescGZIP() []byte {
 	return file_records_proto_rawDescData
 }
 
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_records_proto_goTypes = []any{
-	(*CrawlRecord)(nil),   // 0: fairshare.CrawlRecord
-	(*Suspicion)(nil),     // 1: fairshare.Suspicion
-	(*Seeds)(nil),         // 2: fairshare.Seeds
-	(*RequestRecord)(nil), // 3: fairshare.RequestRecord
-	(*TenantRecord)(nil),  // 4: fairshare.TenantRecord
-	(*TenantLimits)(nil),  // 5: fairshare.TenantLimits
-	(*LeaseRecord)(nil),   // 6: fairshare.LeaseRecord
-	(*LeaderRecord)(nil),  // 7: fairshare.LeaderRecord
-	(*Generations)(nil),   // 8: fairshare.Generations
-	(*HostRecord)(nil),    // 9: fairshare.HostRecord
-	(*HostNote)(nil),      // 10: fairshare.HostNote
-	(*Retirement)(nil),    // 11: fairshare.Retirement
-	(*Deletion)(nil),      // 12: fairshare.Deletion
-	(*RetiredCrawl)(nil),  // 13: fairshare.RetiredCrawl
-	(*Lease)(nil),         // 14: fairshare.Lease
-	(*Head)(nil),          // 15: fairshare.Head
-	(*SealedFile)(nil),    // 16: fairshare.SealedFile
+	(*CrawlRecord)(nil),    // 0: fairshare.CrawlRecord
+	(*Suspicion)(nil),      // 1: fairshare.Suspicion
+	(*Seeds)(nil),          // 2: fairshare.Seeds
+	(*SeedListRecord)(nil), // 3: fairshare.SeedListRecord
+	(*RequestRecord)(nil),  // 4: fairshare.RequestRecord
+	(*TenantRecord)(nil),   // 5: fairshare.TenantRecord
+	(*TenantLimits)(nil),   // 6: fairshare.TenantLimits
+	(*LeaseRecord)(nil),    // 7: fairshare.LeaseRecord
+	(*LeaderRecord)(nil),   // 8: fairshare.LeaderRecord
+	(*WitnessRecord)(nil),  // 9: fairshare.WitnessRecord
+	(*LedgerChanges)(nil),  // 10: fairshare.LedgerChanges
+	(*LedgerChange)(nil),   // 11: fairshare.LedgerChange
+	(*Generations)(nil),    // 12: fairshare.Generations
+	(*HostRecord)(nil),     // 13: fairshare.HostRecord
+	(*HostNote)(nil),       // 14: fairshare.HostNote
+	(*HostWidth)(nil),      // 15: fairshare.HostWidth
+	(*Embedder)(nil),       // 16: fairshare.Embedder
+	(*Retirement)(nil),     // 17: fairshare.Retirement
+	(*RetiredBytes)(nil),   // 18: fairshare.RetiredBytes
+	(*Deletion)(nil),       // 19: fairshare.Deletion
+	(*RetiredCrawl)(nil),   // 20: fairshare.RetiredCrawl
+	(*ScheduleRecord)(nil), // 21: fairshare.ScheduleRecord
+	(*ScheduleRuns)(nil),   // 22: fairshare.ScheduleRuns
+	(*Webhooks)(nil),       // 23: fairshare.Webhooks
+	(*Webhook)(nil),        // 24: fairshare.Webhook
+	(*WebhookStatus)(nil),  // 25: fairshare.WebhookStatus
+	(*Event)(nil),          // 26: fairshare.Event
+	(*SeedListRef)(nil),    // 27: fairshare.SeedListRef
+	(*Lease)(nil),          // 28: fairshare.Lease
+	(*RobotsRules)(nil),    // 29: fairshare.RobotsRules
+	(*Head)(nil),           // 30: fairshare.Head
+	(*SealedFile)(nil),     // 31: fairshare.SealedFile
 }
 var file_records_proto_depIdxs = []int32{
 	1,  // 0: fairshare.CrawlRecord.suspicion:type_name -> fairshare.Suspicion
-	5,  // 1: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
-	14, // 2: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
-	0,  // 3: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
-	15, // 4: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
-	16, // 5: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	27, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
+	6,  // 2: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
+	28, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
+	11, // 4: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
+	15, // 5: fairshare.HostNote.width:type_name -> fairshare.HostWidth
+	16, // 6: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
+	29, // 7: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
+	0,  // 8: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
+	30, // 9: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
+	31, // 10: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
+	24, // 11: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -1048,14 +2198,14 @@ func file_records_proto_init() {
 	}
 	file_head_proto_init()
 	file_ledger_proto_init()
-	file_records_proto_msgTypes[5].OneofWrappers = []any{}
+	file_records_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

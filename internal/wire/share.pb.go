@@ -35,6 +35,9 @@ type Usage struct {
 	Warming        bool                   `protobuf:"varint,40,opt,name=warming,proto3" json:"warming,omitempty"`                                                                                                   // it has been copying frontiers into its cache since its last report
 	StoreFull      bool                   `protobuf:"varint,30,opt,name=store_full,json=storeFull,proto3" json:"store_full,omitempty"`                                                                              // the store has lately refused an upload for want of room
 	DiskFailingMs  int64                  `protobuf:"varint,70,opt,name=disk_failing_ms,json=diskFailingMs,proto3" json:"disk_failing_ms,omitempty"`                                                                // for how long its own disk has been full or failing
+	WebFailingMs   int64                  `protobuf:"varint,71,opt,name=web_failing_ms,json=webFailingMs,proto3" json:"web_failing_ms,omitempty"`                                                                   // for how long it has reached no site, not even those that are known to answer
+	Answered       *SiteAnswer            `protobuf:"bytes,72,opt,name=answered,proto3" json:"answered,omitempty"`                                                                                                  // the latest that it has had, or else one that it was told of
+	FailedHost     string                 `protobuf:"bytes,73,opt,name=failed_host,json=failedHost,proto3" json:"failed_host,omitempty"`                                                                            // where it first failed, while it reaches no site
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -146,6 +149,80 @@ func (x *Usage) GetDiskFailingMs() int64 {
 	return 0
 }
 
+func (x *Usage) GetWebFailingMs() int64 {
+	if x != nil {
+		return x.WebFailingMs
+	}
+	return 0
+}
+
+func (x *Usage) GetAnswered() *SiteAnswer {
+	if x != nil {
+		return x.Answered
+	}
+	return nil
+}
+
+func (x *Usage) GetFailedHost() string {
+	if x != nil {
+		return x.FailedHost
+	}
+	return ""
+}
+
+// SiteAnswer says that a site has answered a worker's request.
+type SiteAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        string                 `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	AgoMs         int64                  `protobuf:"varint,2,opt,name=ago_ms,json=agoMs,proto3" json:"ago_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteAnswer) Reset() {
+	*x = SiteAnswer{}
+	mi := &file_share_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteAnswer) ProtoMessage() {}
+
+func (x *SiteAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_share_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteAnswer.ProtoReflect.Descriptor instead.
+func (*SiteAnswer) Descriptor() ([]byte, []int) {
+	return file_share_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SiteAnswer) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *SiteAnswer) GetAgoMs() int64 {
+	if x != nil {
+		return x.AgoMs
+	}
+	return 0
+}
+
 // Demand describes a crawl that the worker holds.
 type Demand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -155,15 +232,16 @@ type Demand struct {
 	LatencyS      float64                `protobuf:"fixed64,4,opt,name=latency_s,json=latencyS,proto3" json:"latency_s,omitempty"` // of a typical fetch
 	Limit         string                 `protobuf:"bytes,5,opt,name=limit,proto3" json:"limit,omitempty"`                         // what holds it back apart from its share: a crawl.Bottleneck
 	RestS         float64                `protobuf:"fixed64,8,opt,name=rest_s,json=restS,proto3" json:"rest_s,omitempty"`          // between a connection's requests
-	Pending       int64                  `protobuf:"varint,6,opt,name=pending,proto3" json:"pending,omitempty"`                    // URLs
-	CpuLoad       float64                `protobuf:"fixed64,7,opt,name=cpu_load,json=cpuLoad,proto3" json:"cpu_load,omitempty"`    // what it costs its holder, pages fetched there included, in the unit of Usage.cpu_load
+	Owner         *Owner                 `protobuf:"bytes,30,opt,name=owner,proto3" json:"owner,omitempty"`
+	Pending       int64                  `protobuf:"varint,6,opt,name=pending,proto3" json:"pending,omitempty"`                 // URLs
+	CpuLoad       float64                `protobuf:"fixed64,7,opt,name=cpu_load,json=cpuLoad,proto3" json:"cpu_load,omitempty"` // what it costs its holder, pages fetched there included, in the unit of Usage.cpu_load
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_share_proto_msgTypes[1]
+	mi := &file_share_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -175,7 +253,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_share_proto_msgTypes[1]
+	mi := &file_share_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -188,7 +266,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_share_proto_rawDescGZIP(), []int{1}
+	return file_share_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Demand) GetCrawl() string {
@@ -233,6 +311,13 @@ func (x *Demand) GetRestS() float64 {
 	return 0
 }
 
+func (x *Demand) GetOwner() *Owner {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
 func (x *Demand) GetPending() int64 {
 	if x != nil {
 		return x.Pending
@@ -251,17 +336,18 @@ func (x *Demand) GetCpuLoad() float64 {
 type FlowUsage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
-	Busy          float64                `protobuf:"fixed64,2,opt,name=busy,proto3" json:"busy,omitempty"`                               // slots in use, on average
-	Waiting       float64                `protobuf:"fixed64,3,opt,name=waiting,proto3" json:"waiting,omitempty"`                         // the part of the time in which it waited for a slot
-	Granted       float64                `protobuf:"fixed64,4,opt,name=granted,proto3" json:"granted,omitempty"`                         // its standing grant, from which a new leader carries on
-	ExcessWait    float64                `protobuf:"fixed64,5,opt,name=excess_wait,json=excessWait,proto3" json:"excess_wait,omitempty"` // the part of its time that a prompt crawl has lately waited, beyond what it should bear
+	Busy          float64                `protobuf:"fixed64,2,opt,name=busy,proto3" json:"busy,omitempty"`             // slots in use, on average
+	Granted       float64                `protobuf:"fixed64,4,opt,name=granted,proto3" json:"granted,omitempty"`       // its standing grant, from which a new leader carries on
+	Earned        float64                `protobuf:"fixed64,6,opt,name=earned,proto3" json:"earned,omitempty"`         // slots that went into its bucket, on average
+	Full          bool                   `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`              // its bucket is full, so it has not used all that it could have had
+	LagS          float64                `protobuf:"fixed64,8,opt,name=lag_s,json=lagS,proto3" json:"lag_s,omitempty"` // from its standing grant, for a new leader
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FlowUsage) Reset() {
 	*x = FlowUsage{}
-	mi := &file_share_proto_msgTypes[2]
+	mi := &file_share_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -273,7 +359,7 @@ func (x *FlowUsage) String() string {
 func (*FlowUsage) ProtoMessage() {}
 
 func (x *FlowUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_share_proto_msgTypes[2]
+	mi := &file_share_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -286,7 +372,7 @@ func (x *FlowUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowUsage.ProtoReflect.Descriptor instead.
 func (*FlowUsage) Descriptor() ([]byte, []int) {
-	return file_share_proto_rawDescGZIP(), []int{2}
+	return file_share_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FlowUsage) GetCrawl() string {
@@ -303,13 +389,6 @@ func (x *FlowUsage) GetBusy() float64 {
 	return 0
 }
 
-func (x *FlowUsage) GetWaiting() float64 {
-	if x != nil {
-		return x.Waiting
-	}
-	return 0
-}
-
 func (x *FlowUsage) GetGranted() float64 {
 	if x != nil {
 		return x.Granted
@@ -317,31 +396,48 @@ func (x *FlowUsage) GetGranted() float64 {
 	return 0
 }
 
-func (x *FlowUsage) GetExcessWait() float64 {
+func (x *FlowUsage) GetEarned() float64 {
 	if x != nil {
-		return x.ExcessWait
+		return x.Earned
+	}
+	return 0
+}
+
+func (x *FlowUsage) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
+func (x *FlowUsage) GetLagS() float64 {
+	if x != nil {
+		return x.LagS
 	}
 	return 0
 }
 
 // Grants are the leader's answer to Usage. They stand until the next arrive.
 type Grants struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         int64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Grants        []*Grant               `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
-	Moves         []*Move                `protobuf:"bytes,3,rep,name=moves,proto3" json:"moves,omitempty"`
-	Level         float64                `protobuf:"fixed64,4,opt,name=level,proto3" json:"level,omitempty"`                                         // slots owed to each unit of weight; 0 while there are enough for all
-	RestedSlots   int32                  `protobuf:"varint,5,opt,name=rested_slots,json=restedSlots,proto3" json:"rested_slots,omitempty"`           // slots that only prompt crawls may use, because the worker needs its CPU for lending
-	WarmBytesPerS int64                  `protobuf:"varint,6,opt,name=warm_bytes_per_s,json=warmBytesPerS,proto3" json:"warm_bytes_per_s,omitempty"` // its part of the cluster's budget for copying frontiers into caches
-	Toll          float64                `protobuf:"fixed64,7,opt,name=toll,proto3" json:"toll,omitempty"`                                           // the part of its share that every crawl gives up, since not all slots can be kept busy
-	YieldMs       int64                  `protobuf:"varint,20,opt,name=yield_ms,json=yieldMs,proto3" json:"yield_ms,omitempty"`                      // sealing is to leave the store to recovering crawls for so long
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Epoch          int64                  `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Grants         []*Grant               `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
+	Moves          []*Move                `protobuf:"bytes,3,rep,name=moves,proto3" json:"moves,omitempty"`
+	StoppedTenants []string               `protobuf:"bytes,30,rep,name=stopped_tenants,json=stoppedTenants,proto3" json:"stopped_tenants,omitempty"`  // have used more than their total weights allow, and may start no request
+	Level          float64                `protobuf:"fixed64,4,opt,name=level,proto3" json:"level,omitempty"`                                         // slots owed to each unit of weight; 0 while there are enough for all
+	WarmBytesPerS  int64                  `protobuf:"varint,6,opt,name=warm_bytes_per_s,json=warmBytesPerS,proto3" json:"warm_bytes_per_s,omitempty"` // its part of the cluster's budget for copying frontiers into caches
+	YieldMs        int64                  `protobuf:"varint,20,opt,name=yield_ms,json=yieldMs,proto3" json:"yield_ms,omitempty"`                      // sealing is to leave the store to recovering crawls for so long
+	Answered       *SiteAnswer            `protobuf:"bytes,71,opt,name=answered,proto3" json:"answered,omitempty"`                                    // some worker's latest, by which this one can test its way to the web
+	FailedHost     string                 `protobuf:"bytes,72,opt,name=failed_host,json=failedHost,proto3" json:"failed_host,omitempty"`              // that of some worker which reaches no site
+	Renderers      []string               `protobuf:"bytes,80,rep,name=renderers,proto3" json:"renderers,omitempty"`                                  // the addresses of those that are live
+	HasRenderers   bool                   `protobuf:"varint,81,opt,name=has_renderers,json=hasRenderers,proto3" json:"has_renderers,omitempty"`       // the cluster has some, even if none is live
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Grants) Reset() {
 	*x = Grants{}
-	mi := &file_share_proto_msgTypes[3]
+	mi := &file_share_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +449,7 @@ func (x *Grants) String() string {
 func (*Grants) ProtoMessage() {}
 
 func (x *Grants) ProtoReflect() protoreflect.Message {
-	mi := &file_share_proto_msgTypes[3]
+	mi := &file_share_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +462,7 @@ func (x *Grants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grants.ProtoReflect.Descriptor instead.
 func (*Grants) Descriptor() ([]byte, []int) {
-	return file_share_proto_rawDescGZIP(), []int{3}
+	return file_share_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Grants) GetEpoch() int64 {
@@ -390,16 +486,16 @@ func (x *Grants) GetMoves() []*Move {
 	return nil
 }
 
+func (x *Grants) GetStoppedTenants() []string {
+	if x != nil {
+		return x.StoppedTenants
+	}
+	return nil
+}
+
 func (x *Grants) GetLevel() float64 {
 	if x != nil {
 		return x.Level
-	}
-	return 0
-}
-
-func (x *Grants) GetRestedSlots() int32 {
-	if x != nil {
-		return x.RestedSlots
 	}
 	return 0
 }
@@ -411,13 +507,6 @@ func (x *Grants) GetWarmBytesPerS() int64 {
 	return 0
 }
 
-func (x *Grants) GetToll() float64 {
-	if x != nil {
-		return x.Toll
-	}
-	return 0
-}
-
 func (x *Grants) GetYieldMs() int64 {
 	if x != nil {
 		return x.YieldMs
@@ -425,29 +514,56 @@ func (x *Grants) GetYieldMs() int64 {
 	return 0
 }
 
+func (x *Grants) GetAnswered() *SiteAnswer {
+	if x != nil {
+		return x.Answered
+	}
+	return nil
+}
+
+func (x *Grants) GetFailedHost() string {
+	if x != nil {
+		return x.FailedHost
+	}
+	return ""
+}
+
+func (x *Grants) GetRenderers() []string {
+	if x != nil {
+		return x.Renderers
+	}
+	return nil
+}
+
+func (x *Grants) GetHasRenderers() bool {
+	if x != nil {
+		return x.HasRenderers
+	}
+	return false
+}
+
 // Grant lets a worker run a crawl's visits. A worker borrows visits of exactly
 // those crawls for which it has a grant and which it does not hold.
 type Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
-	Slots         float64                `protobuf:"fixed64,2,opt,name=slots,proto3" json:"slots,omitempty"`
+	Slots         float64                `protobuf:"fixed64,2,opt,name=slots,proto3" json:"slots,omitempty"` // booked for the crawl on this worker
 	HolderAddress string                 `protobuf:"bytes,3,opt,name=holder_address,json=holderAddress,proto3" json:"holder_address,omitempty"`
+	Tenant        string                 `protobuf:"bytes,30,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Cut           bool                   `protobuf:"varint,31,opt,name=cut,proto3" json:"cut,omitempty"` // abort its requests once it is at the limit of its debt, since its tenant holds too many slots
 	Weight        int32                  `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
-	// A ceiling marks a prompt crawl: one whose demand is too near its share to
-	// make up for lost time. It goes first while it uses fewer slots than this.
-	Ceiling  float64 `protobuf:"fixed64,5,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
-	Borrowed bool    `protobuf:"varint,6,opt,name=borrowed,proto3" json:"borrowed,omitempty"`                  // another worker holds the crawl
-	LatencyS float64 `protobuf:"fixed64,7,opt,name=latency_s,json=latencyS,proto3" json:"latency_s,omitempty"` // of a typical fetch, for a worker that has made none yet
-	// If not 0, take no further visit while this many requests run or wait. The
-	// crawl has no connections to spare, and one that waits here could run elsewhere.
-	MaxRequests   int32 `protobuf:"varint,8,opt,name=max_requests,json=maxRequests,proto3" json:"max_requests,omitempty"`
+	Borrowed      bool                   `protobuf:"varint,6,opt,name=borrowed,proto3" json:"borrowed,omitempty"`                          // another worker holds the crawl
+	LatencyS      float64                `protobuf:"fixed64,7,opt,name=latency_s,json=latencyS,proto3" json:"latency_s,omitempty"`         // of a typical fetch, for a worker that has made none yet
+	MaxRequests   int32                  `protobuf:"varint,8,opt,name=max_requests,json=maxRequests,proto3" json:"max_requests,omitempty"` // if not 0, take no further visit while this many requests run or wait
+	Rate          float64                `protobuf:"fixed64,9,opt,name=rate,proto3" json:"rate,omitempty"`                                 // slots at which its bucket fills: more than are booked if it should never wait
+	LagS          float64                `protobuf:"fixed64,10,opt,name=lag_s,json=lagS,proto3" json:"lag_s,omitempty"`                    // slot-seconds that the crawl is behind, which the worker keeps for a new leader
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_share_proto_msgTypes[4]
+	mi := &file_share_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +575,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_share_proto_msgTypes[4]
+	mi := &file_share_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +588,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_share_proto_rawDescGZIP(), []int{4}
+	return file_share_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Grant) GetCrawl() string {
@@ -496,16 +612,23 @@ func (x *Grant) GetHolderAddress() string {
 	return ""
 }
 
+func (x *Grant) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Grant) GetCut() bool {
+	if x != nil {
+		return x.Cut
+	}
+	return false
+}
+
 func (x *Grant) GetWeight() int32 {
 	if x != nil {
 		return x.Weight
-	}
-	return 0
-}
-
-func (x *Grant) GetCeiling() float64 {
-	if x != nil {
-		return x.Ceiling
 	}
 	return 0
 }
@@ -531,6 +654,20 @@ func (x *Grant) GetMaxRequests() int32 {
 	return 0
 }
 
+func (x *Grant) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *Grant) GetLagS() float64 {
+	if x != nil {
+		return x.LagS
+	}
+	return 0
+}
+
 // Move asks a holder to commit a partition and release it to another.
 type Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -542,7 +679,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_share_proto_msgTypes[5]
+	mi := &file_share_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +691,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_share_proto_msgTypes[5]
+	mi := &file_share_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +704,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_share_proto_rawDescGZIP(), []int{5}
+	return file_share_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Move) GetCrawl() string {
@@ -588,7 +725,8 @@ var File_share_proto protoreflect.FileDescriptor
 
 const file_share_proto_rawDesc = "" +
 	"\n" +
-	"\vshare.proto\x12\tfairshare\"\xe4\x03\n" +
+	"\vshare.proto\x12\tfairshare\x1a\n" +
+	"head.proto\"\xde\x04\n" +
 	"\x05Usage\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12\x19\n" +
 	"\bcpu_load\x18\x02 \x01(\x01R\acpuLoad\x12\x1f\n" +
@@ -603,44 +741,61 @@ const file_share_proto_rawDesc = "" +
 	"\awarming\x18( \x01(\bR\awarming\x12\x1d\n" +
 	"\n" +
 	"store_full\x18\x1e \x01(\bR\tstoreFull\x12&\n" +
-	"\x0fdisk_failing_ms\x18F \x01(\x03R\rdiskFailingMs\x1a=\n" +
+	"\x0fdisk_failing_ms\x18F \x01(\x03R\rdiskFailingMs\x12$\n" +
+	"\x0eweb_failing_ms\x18G \x01(\x03R\fwebFailingMs\x121\n" +
+	"\banswered\x18H \x01(\v2\x15.fairshare.SiteAnswerR\banswered\x12\x1f\n" +
+	"\vfailed_host\x18I \x01(\tR\n" +
+	"failedHost\x1a=\n" +
 	"\x0fStartedAgoEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xcb\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\";\n" +
+	"\n" +
+	"SiteAnswer\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x15\n" +
+	"\x06ago_ms\x18\x02 \x01(\x03R\x05agoMs\"\xf3\x01\n" +
 	"\x06Demand\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x05R\x06weight\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\x01R\x05slots\x12\x1b\n" +
 	"\tlatency_s\x18\x04 \x01(\x01R\blatencyS\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\tR\x05limit\x12\x15\n" +
-	"\x06rest_s\x18\b \x01(\x01R\x05restS\x12\x18\n" +
+	"\x06rest_s\x18\b \x01(\x01R\x05restS\x12&\n" +
+	"\x05owner\x18\x1e \x01(\v2\x10.fairshare.OwnerR\x05owner\x12\x18\n" +
 	"\apending\x18\x06 \x01(\x03R\apending\x12\x19\n" +
-	"\bcpu_load\x18\a \x01(\x01R\acpuLoad\"\x8a\x01\n" +
+	"\bcpu_load\x18\a \x01(\x01R\acpuLoad\"\x9c\x01\n" +
 	"\tFlowUsage\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04busy\x18\x02 \x01(\x01R\x04busy\x12\x18\n" +
-	"\awaiting\x18\x03 \x01(\x01R\awaiting\x12\x18\n" +
-	"\agranted\x18\x04 \x01(\x01R\agranted\x12\x1f\n" +
-	"\vexcess_wait\x18\x05 \x01(\x01R\n" +
-	"excessWait\"\x80\x02\n" +
+	"\agranted\x18\x04 \x01(\x01R\agranted\x12\x16\n" +
+	"\x06earned\x18\x06 \x01(\x01R\x06earned\x12\x12\n" +
+	"\x04full\x18\a \x01(\bR\x04full\x12\x13\n" +
+	"\x05lag_s\x18\b \x01(\x01R\x04lagSJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\x95\x03\n" +
 	"\x06Grants\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12(\n" +
 	"\x06grants\x18\x02 \x03(\v2\x10.fairshare.GrantR\x06grants\x12%\n" +
-	"\x05moves\x18\x03 \x03(\v2\x0f.fairshare.MoveR\x05moves\x12\x14\n" +
-	"\x05level\x18\x04 \x01(\x01R\x05level\x12!\n" +
-	"\frested_slots\x18\x05 \x01(\x05R\vrestedSlots\x12'\n" +
-	"\x10warm_bytes_per_s\x18\x06 \x01(\x03R\rwarmBytesPerS\x12\x12\n" +
-	"\x04toll\x18\a \x01(\x01R\x04toll\x12\x19\n" +
-	"\byield_ms\x18\x14 \x01(\x03R\ayieldMs\"\xe8\x01\n" +
+	"\x05moves\x18\x03 \x03(\v2\x0f.fairshare.MoveR\x05moves\x12'\n" +
+	"\x0fstopped_tenants\x18\x1e \x03(\tR\x0estoppedTenants\x12\x14\n" +
+	"\x05level\x18\x04 \x01(\x01R\x05level\x12'\n" +
+	"\x10warm_bytes_per_s\x18\x06 \x01(\x03R\rwarmBytesPerS\x12\x19\n" +
+	"\byield_ms\x18\x14 \x01(\x03R\ayieldMs\x121\n" +
+	"\banswered\x18G \x01(\v2\x15.fairshare.SiteAnswerR\banswered\x12\x1f\n" +
+	"\vfailed_host\x18H \x01(\tR\n" +
+	"failedHost\x12\x1c\n" +
+	"\trenderers\x18P \x03(\tR\trenderers\x12#\n" +
+	"\rhas_renderers\x18Q \x01(\bR\fhasRenderersJ\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\xa7\x02\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\x01R\x05slots\x12%\n" +
 	"\x0eholder_address\x18\x03 \x01(\tR\rholderAddress\x12\x16\n" +
-	"\x06weight\x18\x04 \x01(\x05R\x06weight\x12\x18\n" +
-	"\aceiling\x18\x05 \x01(\x01R\aceiling\x12\x1a\n" +
+	"\x06tenant\x18\x1e \x01(\tR\x06tenant\x12\x10\n" +
+	"\x03cut\x18\x1f \x01(\bR\x03cut\x12\x16\n" +
+	"\x06weight\x18\x04 \x01(\x05R\x06weight\x12\x1a\n" +
 	"\bborrowed\x18\x06 \x01(\bR\bborrowed\x12\x1b\n" +
 	"\tlatency_s\x18\a \x01(\x01R\blatencyS\x12!\n" +
-	"\fmax_requests\x18\b \x01(\x05R\vmaxRequests\":\n" +
+	"\fmax_requests\x18\b \x01(\x05R\vmaxRequests\x12\x12\n" +
+	"\x04rate\x18\t \x01(\x01R\x04rate\x12\x13\n" +
+	"\x05lag_s\x18\n" +
+	" \x01(\x01R\x04lagSJ\x04\b\x05\x10\x06\":\n" +
 	"\x04Move\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x1c\n" +
 	"\tsuccessor\x18\x02 \x01(\tR\tsuccessorB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
@@ -657,27 +812,32 @@ func file_share_proto_rawDescGZIP() []byte {
 	return file_share_proto_rawDescData
 }
 
-var file_share_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_share_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_share_proto_goTypes = []any{
-	(*Usage)(nil),     // 0: fairshare.Usage
-	(*Demand)(nil),    // 1: fairshare.Demand
-	(*FlowUsage)(nil), // 2: fairshare.FlowUsage
-	(*Grants)(nil),    // 3: fairshare.Grants
-	(*Grant)(nil),     // 4: fairshare.Grant
-	(*Move)(nil),      // 5: fairshare.Move
-	nil,               // 6: fairshare.Usage.StartedAgoEntry
+	(*Usage)(nil),      // 0: fairshare.Usage
+	(*SiteAnswer)(nil), // 1: fairshare.SiteAnswer
+	(*Demand)(nil),     // 2: fairshare.Demand
+	(*FlowUsage)(nil),  // 3: fairshare.FlowUsage
+	(*Grants)(nil),     // 4: fairshare.Grants
+	(*Grant)(nil),      // 5: fairshare.Grant
+	(*Move)(nil),       // 6: fairshare.Move
+	nil,                // 7: fairshare.Usage.StartedAgoEntry
+	(*Owner)(nil),      // 8: fairshare.Owner
 }
 var file_share_proto_depIdxs = []int32{
-	1, // 0: fairshare.Usage.demands:type_name -> fairshare.Demand
-	2, // 1: fairshare.Usage.flows:type_name -> fairshare.FlowUsage
-	6, // 2: fairshare.Usage.started_ago:type_name -> fairshare.Usage.StartedAgoEntry
-	4, // 3: fairshare.Grants.grants:type_name -> fairshare.Grant
-	5, // 4: fairshare.Grants.moves:type_name -> fairshare.Move
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 0: fairshare.Usage.demands:type_name -> fairshare.Demand
+	3, // 1: fairshare.Usage.flows:type_name -> fairshare.FlowUsage
+	7, // 2: fairshare.Usage.started_ago:type_name -> fairshare.Usage.StartedAgoEntry
+	1, // 3: fairshare.Usage.answered:type_name -> fairshare.SiteAnswer
+	8, // 4: fairshare.Demand.owner:type_name -> fairshare.Owner
+	5, // 5: fairshare.Grants.grants:type_name -> fairshare.Grant
+	6, // 6: fairshare.Grants.moves:type_name -> fairshare.Move
+	1, // 7: fairshare.Grants.answered:type_name -> fairshare.SiteAnswer
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_share_proto_init() }
@@ -685,13 +845,14 @@ func file_share_proto_init() {
 	if File_share_proto != nil {
 		return
 	}
+	file_head_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_share_proto_rawDesc), len(file_share_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -142,6 +142,12 @@ type Job struct {
 	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
 	Head          *Head                  `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
 	FileBytes     int64                  `protobuf:"varint,3,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"` // end the file at the first record boundary from here on
+	Gap           *Gap                   `protobuf:"bytes,4,opt,name=gap,proto3" json:"gap,omitempty"`                               // if set, seal exactly this instead
+	Epoch         int64                  `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`                          // of the leader that gave out the job
+	Created       int64                  `protobuf:"varint,6,opt,name=created,proto3" json:"created,omitempty"`                      // of the crawl's record, like info
+	Info          []byte                 `protobuf:"bytes,7,opt,name=info,proto3" json:"info,omitempty"`
+	Digests       *Digests               `protobuf:"bytes,8,opt,name=digests,proto3" json:"digests,omitempty"` // of the archive up to where the file will begin, if they are known
+	Merge         []*SealedFile          `protobuf:"bytes,9,rep,name=merge,proto3" json:"merge,omitempty"`     // if set, make a volume of these instead
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,12 +203,57 @@ func (x *Job) GetFileBytes() int64 {
 	return 0
 }
 
+func (x *Job) GetGap() *Gap {
+	if x != nil {
+		return x.Gap
+	}
+	return nil
+}
+
+func (x *Job) GetEpoch() int64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Job) GetCreated() int64 {
+	if x != nil {
+		return x.Created
+	}
+	return 0
+}
+
+func (x *Job) GetInfo() []byte {
+	if x != nil {
+		return x.Info
+	}
+	return nil
+}
+
+func (x *Job) GetDigests() *Digests {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *Job) GetMerge() []*SealedFile {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
+}
+
 // SealRequest adds a stored file to a crawl's archive. It may be repeated.
 type SealRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
 	File          *SealedFile            `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
-	Spans         int64                  `protobuf:"varint,3,opt,name=spans,proto3" json:"spans,omitempty"` // how many the file replaces
+	Spans         int64                  `protobuf:"varint,3,opt,name=spans,proto3" json:"spans,omitempty"`  // how many the file replaces, or the gap holds
+	Gap           *Gap                   `protobuf:"bytes,4,opt,name=gap,proto3" json:"gap,omitempty"`       // in place of a file, if the archive's next records are damaged
+	Epoch         int64                  `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`  // of the job
+	Merged        []*SealedFile          `protobuf:"bytes,6,rep,name=merged,proto3" json:"merged,omitempty"` // if the file is a volume, its parts, which it replaces
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +309,27 @@ func (x *SealRequest) GetSpans() int64 {
 	return 0
 }
 
+func (x *SealRequest) GetGap() *Gap {
+	if x != nil {
+		return x.Gap
+	}
+	return nil
+}
+
+func (x *SealRequest) GetEpoch() int64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SealRequest) GetMerged() []*SealedFile {
+	if x != nil {
+		return x.Merged
+	}
+	return nil
+}
+
 type SealReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Useless       bool                   `protobuf:"varint,1,opt,name=useless,proto3" json:"useless,omitempty"` // the file is not part of the archive, and never can be
@@ -309,6 +381,7 @@ type SettleRequest struct {
 	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
 	Sequence      int64                  `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Log           *Ref                   `protobuf:"bytes,3,opt,name=log,proto3" json:"log,omitempty"`
+	Epoch         int64                  `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"` // of the job
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +435,13 @@ func (x *SettleRequest) GetLog() *Ref {
 		return x.Log
 	}
 	return nil
+}
+
+func (x *SettleRequest) GetEpoch() int64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type SettleReply struct {
@@ -492,22 +572,32 @@ const file_upkeep_proto_rawDesc = "" +
 	"\bcpu_load\x18\x03 \x01(\x01R\acpuLoad\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\"-\n" +
 	"\tWorkReply\x12 \n" +
-	"\x03job\x18\x01 \x01(\v2\x0e.fairshare.JobR\x03job\"_\n" +
+	"\x03job\x18\x01 \x01(\v2\x0e.fairshare.JobR\x03job\"\xa0\x02\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12#\n" +
 	"\x04head\x18\x02 \x01(\v2\x0f.fairshare.HeadR\x04head\x12\x1d\n" +
 	"\n" +
-	"file_bytes\x18\x03 \x01(\x03R\tfileBytes\"d\n" +
+	"file_bytes\x18\x03 \x01(\x03R\tfileBytes\x12 \n" +
+	"\x03gap\x18\x04 \x01(\v2\x0e.fairshare.GapR\x03gap\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x03R\x05epoch\x12\x18\n" +
+	"\acreated\x18\x06 \x01(\x03R\acreated\x12\x12\n" +
+	"\x04info\x18\a \x01(\fR\x04info\x12,\n" +
+	"\adigests\x18\b \x01(\v2\x12.fairshare.DigestsR\adigests\x12+\n" +
+	"\x05merge\x18\t \x03(\v2\x15.fairshare.SealedFileR\x05merge\"\xcb\x01\n" +
 	"\vSealRequest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12)\n" +
 	"\x04file\x18\x02 \x01(\v2\x15.fairshare.SealedFileR\x04file\x12\x14\n" +
-	"\x05spans\x18\x03 \x01(\x03R\x05spans\"%\n" +
+	"\x05spans\x18\x03 \x01(\x03R\x05spans\x12 \n" +
+	"\x03gap\x18\x04 \x01(\v2\x0e.fairshare.GapR\x03gap\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x03R\x05epoch\x12-\n" +
+	"\x06merged\x18\x06 \x03(\v2\x15.fairshare.SealedFileR\x06merged\"%\n" +
 	"\tSealReply\x12\x18\n" +
-	"\auseless\x18\x01 \x01(\bR\auseless\"c\n" +
+	"\auseless\x18\x01 \x01(\bR\auseless\"y\n" +
 	"\rSettleRequest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x03R\bsequence\x12 \n" +
-	"\x03log\x18\x03 \x01(\v2\x0e.fairshare.RefR\x03log\"\r\n" +
+	"\x03log\x18\x03 \x01(\v2\x0e.fairshare.RefR\x03log\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x03R\x05epoch\"\r\n" +
 	"\vSettleReply\"\x11\n" +
 	"\x0fIdentifyRequest\")\n" +
 	"\rIdentifyReply\x12\x18\n" +
@@ -537,19 +627,26 @@ var file_upkeep_proto_goTypes = []any{
 	(*IdentifyRequest)(nil), // 7: fairshare.IdentifyRequest
 	(*IdentifyReply)(nil),   // 8: fairshare.IdentifyReply
 	(*Head)(nil),            // 9: fairshare.Head
-	(*SealedFile)(nil),      // 10: fairshare.SealedFile
-	(*Ref)(nil),             // 11: fairshare.Ref
+	(*Gap)(nil),             // 10: fairshare.Gap
+	(*Digests)(nil),         // 11: fairshare.Digests
+	(*SealedFile)(nil),      // 12: fairshare.SealedFile
+	(*Ref)(nil),             // 13: fairshare.Ref
 }
 var file_upkeep_proto_depIdxs = []int32{
 	2,  // 0: fairshare.WorkReply.job:type_name -> fairshare.Job
 	9,  // 1: fairshare.Job.head:type_name -> fairshare.Head
-	10, // 2: fairshare.SealRequest.file:type_name -> fairshare.SealedFile
-	11, // 3: fairshare.SettleRequest.log:type_name -> fairshare.Ref
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	10, // 2: fairshare.Job.gap:type_name -> fairshare.Gap
+	11, // 3: fairshare.Job.digests:type_name -> fairshare.Digests
+	12, // 4: fairshare.Job.merge:type_name -> fairshare.SealedFile
+	12, // 5: fairshare.SealRequest.file:type_name -> fairshare.SealedFile
+	10, // 6: fairshare.SealRequest.gap:type_name -> fairshare.Gap
+	12, // 7: fairshare.SealRequest.merged:type_name -> fairshare.SealedFile
+	13, // 8: fairshare.SettleRequest.log:type_name -> fairshare.Ref
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_upkeep_proto_init() }

@@ -24,31 +24,34 @@ const (
 type Outcome int32
 
 const (
-	Outcome_CAPTURED   Outcome = 0 // its records come with the result
-	Outcome_RETRY      Outcome = 1 // no response, or one that asks for another try
-	Outcome_REFUSED    Outcome = 2 // the host's address is private
-	Outcome_UNRECORDED Outcome = 3 // the worker could not keep the response, which is no fault of the site
-	Outcome_UNREADABLE Outcome = 4 // the response broke our parser
-	Outcome_UNSENT     Outcome = 5 // the worker had no socket for the request, which is no fault of the site either
+	Outcome_CAPTURED    Outcome = 0  // its records come with the result
+	Outcome_RETRY       Outcome = 1  // no longer sent: see Failure
+	Outcome_REFUSED     Outcome = 2  // the host's address is private
+	Outcome_UNRECORDED  Outcome = 3  // the worker could not keep the response, which is no fault of the site
+	Outcome_UNREADABLE  Outcome = 4  // the response broke our parser
+	Outcome_UNSENT      Outcome = 5  // the worker had no socket for the request, which is no fault of the site either
+	Outcome_COOKIE_TEST Outcome = 50 // the response set a cookie and redirected to its own URL, so that is asked for again
 )
 
 // Enum value maps for Outcome.
 var (
 	Outcome_name = map[int32]string{
-		0: "CAPTURED",
-		1: "RETRY",
-		2: "REFUSED",
-		3: "UNRECORDED",
-		4: "UNREADABLE",
-		5: "UNSENT",
+		0:  "CAPTURED",
+		1:  "RETRY",
+		2:  "REFUSED",
+		3:  "UNRECORDED",
+		4:  "UNREADABLE",
+		5:  "UNSENT",
+		50: "COOKIE_TEST",
 	}
 	Outcome_value = map[string]int32{
-		"CAPTURED":   0,
-		"RETRY":      1,
-		"REFUSED":    2,
-		"UNRECORDED": 3,
-		"UNREADABLE": 4,
-		"UNSENT":     5,
+		"CAPTURED":    0,
+		"RETRY":       1,
+		"REFUSED":     2,
+		"UNRECORDED":  3,
+		"UNREADABLE":  4,
+		"UNSENT":      5,
+		"COOKIE_TEST": 50,
 	}
 )
 
@@ -79,12 +82,72 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_visit_proto_rawDescGZIP(), []int{0}
 }
 
+type Failure_Kind int32
+
+const (
+	Failure_TROUBLE      Failure_Kind = 0 // no whole response, or a status that speaks of trouble
+	Failure_OVERLOADED   Failure_Kind = 1 // the site asks for fewer requests
+	Failure_NO_SUCH_NAME Failure_Kind = 2 // DNS says that the host does not exist
+	Failure_LOCAL        Failure_Kind = 3 // the worker could not make the request, which says nothing of the site
+	Failure_UNREACHABLE  Failure_Kind = 4 // no connection was made, so the URL was not even sent
+	Failure_DROPPED      Failure_Kind = 5 // a connection that had been idle ended without an answer, so the site may not have seen the URL
+)
+
+// Enum value maps for Failure_Kind.
+var (
+	Failure_Kind_name = map[int32]string{
+		0: "TROUBLE",
+		1: "OVERLOADED",
+		2: "NO_SUCH_NAME",
+		3: "LOCAL",
+		4: "UNREACHABLE",
+		5: "DROPPED",
+	}
+	Failure_Kind_value = map[string]int32{
+		"TROUBLE":      0,
+		"OVERLOADED":   1,
+		"NO_SUCH_NAME": 2,
+		"LOCAL":        3,
+		"UNREACHABLE":  4,
+		"DROPPED":      5,
+	}
+)
+
+func (x Failure_Kind) Enum() *Failure_Kind {
+	p := new(Failure_Kind)
+	*p = x
+	return p
+}
+
+func (x Failure_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Failure_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_visit_proto_enumTypes[1].Descriptor()
+}
+
+func (Failure_Kind) Type() protoreflect.EnumType {
+	return &file_visit_proto_enumTypes[1]
+}
+
+func (x Failure_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Failure_Kind.Descriptor instead.
+func (Failure_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_visit_proto_rawDescGZIP(), []int{3, 0}
+}
+
 // Visit is one connection's turn at one host. Its first request may be made at once.
 type Visit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Tasks         []*Task                `protobuf:"bytes,2,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	DelayNs       int64                  `protobuf:"varint,3,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"` // the rest between its requests
+	Locate        bool                   `protobuf:"varint,4,opt,name=locate,proto3" json:"locate,omitempty"`                  // if the host's address is subject to a bound, only look it up
+	Cookies       []*Cookie              `protobuf:"bytes,50,rep,name=cookies,proto3" json:"cookies,omitempty"`                // of the host's site
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +203,20 @@ func (x *Visit) GetDelayNs() int64 {
 	return 0
 }
 
+func (x *Visit) GetLocate() bool {
+	if x != nil {
+		return x.Locate
+	}
+	return false
+}
+
+func (x *Visit) GetCookies() []*Cookie {
+	if x != nil {
+		return x.Cookies
+	}
+	return nil
+}
+
 // Task is one URL to fetch, with the fields of crawl.Entry.
 type Task struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -150,8 +227,14 @@ type Task struct {
 	Depth         uint32                 `protobuf:"varint,5,opt,name=depth,proto3" json:"depth,omitempty"`
 	Seed          uint32                 `protobuf:"varint,6,opt,name=seed,proto3" json:"seed,omitempty"`
 	Robots        bool                   `protobuf:"varint,7,opt,name=robots,proto3" json:"robots,omitempty"`
-	LastTry       bool                   `protobuf:"varint,8,opt,name=last_try,json=lastTry,proto3" json:"last_try,omitempty"` // save the response even if it asks for another try
-	Aborts        int32                  `protobuf:"varint,9,opt,name=aborts,proto3" json:"aborts,omitempty"`                  // how often the slicer has cut it short
+	LastTry       bool                   `protobuf:"varint,8,opt,name=last_try,json=lastTry,proto3" json:"last_try,omitempty"`              // save the response even if it asks for another try
+	Aborts        int32                  `protobuf:"varint,9,opt,name=aborts,proto3" json:"aborts,omitempty"`                               // how often the slicer has cut it short
+	TimeoutNs     int64                  `protobuf:"varint,10,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"`       // for the whole fetch, if the crawl's own limit is not shorter; zero for none
+	Postponed     bool                   `protobuf:"varint,11,opt,name=postponed,proto3" json:"postponed,omitempty"`                        // it has had a Retry-After. The first one is no try, and so is never saved
+	Retry         bool                   `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                // a try has failed, so this one gets a new connection
+	Sitemaps      bool                   `protobuf:"varint,50,opt,name=sitemaps,proto3" json:"sitemaps,omitempty"`                          // it is a robots.txt whose sitemaps the crawl wants as links
+	WithHeaders   bool                   `protobuf:"varint,51,opt,name=with_headers,json=withHeaders,proto3" json:"with_headers,omitempty"` // the crawl's own headers go with it
+	Repeated      bool                   `protobuf:"varint,52,opt,name=repeated,proto3" json:"repeated,omitempty"`                          // it has had the outcome COOKIE_TEST, and must not have it again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +332,48 @@ func (x *Task) GetAborts() int32 {
 	return 0
 }
 
+func (x *Task) GetTimeoutNs() int64 {
+	if x != nil {
+		return x.TimeoutNs
+	}
+	return 0
+}
+
+func (x *Task) GetPostponed() bool {
+	if x != nil {
+		return x.Postponed
+	}
+	return false
+}
+
+func (x *Task) GetRetry() bool {
+	if x != nil {
+		return x.Retry
+	}
+	return false
+}
+
+func (x *Task) GetSitemaps() bool {
+	if x != nil {
+		return x.Sitemaps
+	}
+	return false
+}
+
+func (x *Task) GetWithHeaders() bool {
+	if x != nil {
+		return x.WithHeaders
+	}
+	return false
+}
+
+func (x *Task) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
+}
+
 // VisitEnd frees the host. Each of the first `tried` tasks gets a Result, before
 // or after this; the others go back to the queue.
 type VisitEnd struct {
@@ -259,6 +384,9 @@ type VisitEnd struct {
 	QuietNs       int64                  `protobuf:"varint,4,opt,name=quiet_ns,json=quietNs,proto3" json:"quiet_ns,omitempty"`       // since its last request ended, if it made one
 	LatencyNs     int64                  `protobuf:"varint,5,opt,name=latency_ns,json=latencyNs,proto3" json:"latency_ns,omitempty"` // the mean over its requests
 	RetryAfterNs  int64                  `protobuf:"varint,6,opt,name=retry_after_ns,json=retryAfterNs,proto3" json:"retry_after_ns,omitempty"`
+	Failure       *Failure               `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`                               // of its last request. All earlier ones got good answers
+	FirstByteNs   int64                  `protobuf:"varint,8,opt,name=first_byte_ns,json=firstByteNs,proto3" json:"first_byte_ns,omitempty"` // how long its last good answer took to begin, unless that was robots.txt
+	Address       string                 `protobuf:"bytes,9,opt,name=address,proto3" json:"address,omitempty"`                               // what it looked up, in place of any request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +463,112 @@ func (x *VisitEnd) GetRetryAfterNs() int64 {
 	return 0
 }
 
+func (x *VisitEnd) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+func (x *VisitEnd) GetFirstByteNs() int64 {
+	if x != nil {
+		return x.FirstByteNs
+	}
+	return 0
+}
+
+func (x *VisitEnd) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+// Failure is a request that got no good answer. It ends its visit.
+type Failure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          Failure_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=fairshare.Failure_Kind" json:"kind,omitempty"`
+	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	ElapsedNs     int64                  `protobuf:"varint,3,opt,name=elapsed_ns,json=elapsedNs,proto3" json:"elapsed_ns,omitempty"`
+	Status        int32                  `protobuf:"varint,5,opt,name=status,proto3" json:"status,omitempty"` // of the response, if there was one
+	RetryAfter    bool                   `protobuf:"varint,6,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	HasResult     bool                   `protobuf:"varint,4,opt,name=has_result,json=hasResult,proto3" json:"has_result,omitempty"` // its task is the last of those tried. Otherwise it is the one after them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Failure) Reset() {
+	*x = Failure{}
+	mi := &file_visit_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Failure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Failure) ProtoMessage() {}
+
+func (x *Failure) ProtoReflect() protoreflect.Message {
+	mi := &file_visit_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Failure.ProtoReflect.Descriptor instead.
+func (*Failure) Descriptor() ([]byte, []int) {
+	return file_visit_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Failure) GetKind() Failure_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Failure_TROUBLE
+}
+
+func (x *Failure) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *Failure) GetElapsedNs() int64 {
+	if x != nil {
+		return x.ElapsedNs
+	}
+	return 0
+}
+
+func (x *Failure) GetStatus() int32 {
+	if x != nil {
+		return x.Status
+	}
+	return 0
+}
+
+func (x *Failure) GetRetryAfter() bool {
+	if x != nil {
+		return x.RetryAfter
+	}
+	return false
+}
+
+func (x *Failure) GetHasResult() bool {
+	if x != nil {
+		return x.HasResult
+	}
+	return false
+}
+
 // Result is what came of a task.
 type Result struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -346,13 +580,21 @@ type Result struct {
 	RobotsRules    []byte                 `protobuf:"bytes,6,opt,name=robots_rules,json=robotsRules,proto3" json:"robots_rules,omitempty"`
 	RobotsRedirect string                 `protobuf:"bytes,7,opt,name=robots_redirect,json=robotsRedirect,proto3" json:"robots_redirect,omitempty"`
 	Status         int32                  `protobuf:"varint,8,opt,name=status,proto3" json:"status,omitempty"`
+	Truncated      bool                   `protobuf:"varint,20,opt,name=truncated,proto3" json:"truncated,omitempty"`                           // the response is incomplete
+	NeedsBrowser   bool                   `protobuf:"varint,50,opt,name=needs_browser,json=needsBrowser,proto3" json:"needs_browser,omitempty"` // scripts build all that the page shows
+	Cookies        []*Cookie              `protobuf:"bytes,51,rep,name=cookies,proto3" json:"cookies,omitempty"`                                // that the response set
+	Scripts        uint64                 `protobuf:"fixed64,60,opt,name=scripts,proto3" json:"scripts,omitempty"`                              // the same for pages whose scripts are alike; zero if it has none
+	Names          []byte                 `protobuf:"bytes,61,opt,name=names,proto3" json:"names,omitempty"`                                    // crawl.Names: its class names and ids, if it has scripts
+	ForScripts     bool                   `protobuf:"varint,62,opt,name=for_scripts,json=forScripts,proto3" json:"for_scripts,omitempty"`       // by its type it is a script, or data for one
+	RecordBytes    int64                  `protobuf:"varint,40,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`    // what it adds to the archive
+	Outside        []string               `protobuf:"bytes,70,rep,name=outside,proto3" json:"outside,omitempty"`                                // origins of links that are out of scope, each once
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_visit_proto_msgTypes[3]
+	mi := &file_visit_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +606,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[3]
+	mi := &file_visit_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +619,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{3}
+	return file_visit_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Result) GetTask() int64 {
@@ -436,19 +678,76 @@ func (x *Result) GetStatus() int32 {
 	return 0
 }
 
+func (x *Result) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
+}
+
+func (x *Result) GetNeedsBrowser() bool {
+	if x != nil {
+		return x.NeedsBrowser
+	}
+	return false
+}
+
+func (x *Result) GetCookies() []*Cookie {
+	if x != nil {
+		return x.Cookies
+	}
+	return nil
+}
+
+func (x *Result) GetScripts() uint64 {
+	if x != nil {
+		return x.Scripts
+	}
+	return 0
+}
+
+func (x *Result) GetNames() []byte {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *Result) GetForScripts() bool {
+	if x != nil {
+		return x.ForScripts
+	}
+	return false
+}
+
+func (x *Result) GetRecordBytes() int64 {
+	if x != nil {
+		return x.RecordBytes
+	}
+	return 0
+}
+
+func (x *Result) GetOutside() []string {
+	if x != nil {
+		return x.Outside
+	}
+	return nil
+}
+
 // Terms are what a worker needs to know to run a crawl's visits.
 type Terms struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       int64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Lease         string                 `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"` // PARTITION/TOKEN
-	Spec          []byte                 `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`   // crawl.Spec as JSON, with the targets of redirected seeds among its seeds
+	Lease         string                 `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`     // PARTITION/TOKEN
+	Spec          []byte                 `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`       // crawl.Spec as JSON, with the targets of redirected seeds among its seeds
+	Listed        bool                   `protobuf:"varint,40,opt,name=listed,proto3" json:"listed,omitempty"` // the crawl has further seeds, in lists
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_visit_proto_msgTypes[4]
+	mi := &file_visit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +759,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[4]
+	mi := &file_visit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +772,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{4}
+	return file_visit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Terms) GetVersion() int64 {
@@ -497,6 +796,13 @@ func (x *Terms) GetSpec() []byte {
 	return nil
 }
 
+func (x *Terms) GetListed() bool {
+	if x != nil {
+		return x.Listed
+	}
+	return false
+}
+
 // ExchangeRequest is a borrower's regular call to a holder. A loan has one open
 // at a time, and repeats it unchanged until it is answered.
 type ExchangeRequest struct {
@@ -517,7 +823,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_visit_proto_msgTypes[5]
+	mi := &file_visit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +835,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[5]
+	mi := &file_visit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +848,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{5}
+	return file_visit_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExchangeRequest) GetCrawl() string {
@@ -625,15 +931,16 @@ type ExchangeReply struct {
 	Hurry    bool                   `protobuf:"varint,6,opt,name=hurry,proto3" json:"hurry,omitempty"`              // the crawl is waiting for results, so store them soon
 	// Should a first request land late, it opens a loan again that has ended. The
 	// receipt tells the two apart, so that the old one's results are still refused.
-	Receipt       string `protobuf:"bytes,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	NameAhead     bool   `protobuf:"varint,8,opt,name=name_ahead,json=nameAhead,proto3" json:"name_ahead,omitempty"` // the holder has had a commit rejected as too old
+	Receipt       string  `protobuf:"bytes,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	NameAhead     bool    `protobuf:"varint,8,opt,name=name_ahead,json=nameAhead,proto3" json:"name_ahead,omitempty"` // the holder has had a commit rejected as too old
+	Cut           []int64 `protobuf:"varint,9,rep,packed,name=cut,proto3" json:"cut,omitempty"`                       // visits that must cut their open request short too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExchangeReply) Reset() {
 	*x = ExchangeReply{}
-	mi := &file_visit_proto_msgTypes[6]
+	mi := &file_visit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +952,7 @@ func (x *ExchangeReply) String() string {
 func (*ExchangeReply) ProtoMessage() {}
 
 func (x *ExchangeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[6]
+	mi := &file_visit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +965,7 @@ func (x *ExchangeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeReply.ProtoReflect.Descriptor instead.
 func (*ExchangeReply) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{6}
+	return file_visit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExchangeReply) GetGone() bool {
@@ -717,16 +1024,25 @@ func (x *ExchangeReply) GetNameAhead() bool {
 	return false
 }
 
+func (x *ExchangeReply) GetCut() []int64 {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
+}
+
 var File_visit_proto protoreflect.FileDescriptor
 
 const file_visit_proto_rawDesc = "" +
 	"\n" +
 	"\vvisit.proto\x12\tfairshare\x1a\n" +
-	"head.proto\"Y\n" +
+	"head.proto\"\xa4\x01\n" +
 	"\x05Visit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12%\n" +
 	"\x05tasks\x18\x02 \x03(\v2\x0f.fairshare.TaskR\x05tasks\x12\x19\n" +
-	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\"\xc3\x01\n" +
+	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\x12\x16\n" +
+	"\x06locate\x18\x04 \x01(\bR\x06locate\x12+\n" +
+	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b\x05\x10\x06\"\xf1\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x10\n" +
@@ -736,7 +1052,15 @@ const file_visit_proto_rawDesc = "" +
 	"\x04seed\x18\x06 \x01(\rR\x04seed\x12\x16\n" +
 	"\x06robots\x18\a \x01(\bR\x06robots\x12\x19\n" +
 	"\blast_try\x18\b \x01(\bR\alastTry\x12\x16\n" +
-	"\x06aborts\x18\t \x01(\x05R\x06aborts\"\xb0\x01\n" +
+	"\x06aborts\x18\t \x01(\x05R\x06aborts\x12\x1d\n" +
+	"\n" +
+	"timeout_ns\x18\n" +
+	" \x01(\x03R\ttimeoutNs\x12\x1c\n" +
+	"\tpostponed\x18\v \x01(\bR\tpostponed\x12\x14\n" +
+	"\x05retry\x18\f \x01(\bR\x05retry\x12\x1a\n" +
+	"\bsitemaps\x182 \x01(\bR\bsitemaps\x12!\n" +
+	"\fwith_headers\x183 \x01(\bR\vwithHeaders\x12\x1a\n" +
+	"\brepeated\x184 \x01(\bR\brepeated\"\x9c\x02\n" +
 	"\bVisitEnd\x12\x14\n" +
 	"\x05visit\x18\x01 \x01(\x03R\x05visit\x12\x14\n" +
 	"\x05tried\x18\x02 \x01(\x05R\x05tried\x12\x18\n" +
@@ -744,7 +1068,28 @@ const file_visit_proto_rawDesc = "" +
 	"\bquiet_ns\x18\x04 \x01(\x03R\aquietNs\x12\x1d\n" +
 	"\n" +
 	"latency_ns\x18\x05 \x01(\x03R\tlatencyNs\x12$\n" +
-	"\x0eretry_after_ns\x18\x06 \x01(\x03R\fretryAfterNs\"\xc8\x02\n" +
+	"\x0eretry_after_ns\x18\x06 \x01(\x03R\fretryAfterNs\x12,\n" +
+	"\afailure\x18\a \x01(\v2\x12.fairshare.FailureR\afailure\x12\"\n" +
+	"\rfirst_byte_ns\x18\b \x01(\x03R\vfirstByteNs\x12\x18\n" +
+	"\aaddress\x18\t \x01(\tR\aaddress\"\xa3\x02\n" +
+	"\aFailure\x12+\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x17.fairshare.Failure.KindR\x04kind\x12\x14\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1d\n" +
+	"\n" +
+	"elapsed_ns\x18\x03 \x01(\x03R\telapsedNs\x12\x16\n" +
+	"\x06status\x18\x05 \x01(\x05R\x06status\x12\x1f\n" +
+	"\vretry_after\x18\x06 \x01(\bR\n" +
+	"retryAfter\x12\x1d\n" +
+	"\n" +
+	"has_result\x18\x04 \x01(\bR\thasResult\"^\n" +
+	"\x04Kind\x12\v\n" +
+	"\aTROUBLE\x10\x00\x12\x0e\n" +
+	"\n" +
+	"OVERLOADED\x10\x01\x12\x10\n" +
+	"\fNO_SUCH_NAME\x10\x02\x12\t\n" +
+	"\x05LOCAL\x10\x03\x12\x0f\n" +
+	"\vUNREACHABLE\x10\x04\x12\v\n" +
+	"\aDROPPED\x10\x05\"\xc6\x04\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x03R\x04task\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.fairshare.OutcomeR\aoutcome\x12\x14\n" +
@@ -753,15 +1098,25 @@ const file_visit_proto_rawDesc = "" +
 	"\x05skips\x18\x05 \x03(\v2\x1c.fairshare.Result.SkipsEntryR\x05skips\x12!\n" +
 	"\frobots_rules\x18\x06 \x01(\fR\vrobotsRules\x12'\n" +
 	"\x0frobots_redirect\x18\a \x01(\tR\x0erobotsRedirect\x12\x16\n" +
-	"\x06status\x18\b \x01(\x05R\x06status\x1a8\n" +
+	"\x06status\x18\b \x01(\x05R\x06status\x12\x1c\n" +
+	"\ttruncated\x18\x14 \x01(\bR\ttruncated\x12#\n" +
+	"\rneeds_browser\x182 \x01(\bR\fneedsBrowser\x12+\n" +
+	"\acookies\x183 \x03(\v2\x11.fairshare.CookieR\acookies\x12\x18\n" +
+	"\ascripts\x18< \x01(\x06R\ascripts\x12\x14\n" +
+	"\x05names\x18= \x01(\fR\x05names\x12\x1f\n" +
+	"\vfor_scripts\x18> \x01(\bR\n" +
+	"forScripts\x12!\n" +
+	"\frecord_bytes\x18( \x01(\x03R\vrecordBytes\x12\x18\n" +
+	"\aoutside\x18F \x03(\tR\aoutside\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"K\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"c\n" +
 	"\x05Terms\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x12\n" +
-	"\x04spec\x18\x03 \x01(\fR\x04spec\"\xbb\x02\n" +
+	"\x04spec\x18\x03 \x01(\fR\x04spec\x12\x16\n" +
+	"\x06listed\x18( \x01(\bR\x06listed\"\xbb\x02\n" +
 	"\x0fExchangeRequest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x12\n" +
 	"\x04loan\x18\x02 \x01(\tR\x04loan\x12\x1a\n" +
@@ -773,7 +1128,7 @@ const file_visit_proto_rawDesc = "" +
 	"\x05spans\x18\b \x03(\v2\x0f.fairshare.SpanR\x05spans\x12\x12\n" +
 	"\x04last\x18\t \x01(\bR\x04last\x12\x18\n" +
 	"\areceipt\x18\n" +
-	" \x01(\tR\areceipt\"\xfb\x01\n" +
+	" \x01(\tR\areceipt\"\x8d\x02\n" +
 	"\rExchangeReply\x12\x12\n" +
 	"\x04gone\x18\x01 \x01(\bR\x04gone\x12\x19\n" +
 	"\bvalid_ns\x18\x02 \x01(\x03R\avalidNs\x12&\n" +
@@ -783,7 +1138,8 @@ const file_visit_proto_rawDesc = "" +
 	"\x05hurry\x18\x06 \x01(\bR\x05hurry\x12\x18\n" +
 	"\areceipt\x18\a \x01(\tR\areceipt\x12\x1d\n" +
 	"\n" +
-	"name_ahead\x18\b \x01(\bR\tnameAhead*[\n" +
+	"name_ahead\x18\b \x01(\bR\tnameAhead\x12\x10\n" +
+	"\x03cut\x18\t \x03(\x03R\x03cut*l\n" +
 	"\aOutcome\x12\f\n" +
 	"\bCAPTURED\x10\x00\x12\t\n" +
 	"\x05RETRY\x10\x01\x12\v\n" +
@@ -793,7 +1149,8 @@ const file_visit_proto_rawDesc = "" +
 	"\n" +
 	"UNREADABLE\x10\x04\x12\n" +
 	"\n" +
-	"\x06UNSENT\x10\x05B0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\x06UNSENT\x10\x05\x12\x0f\n" +
+	"\vCOOKIE_TEST\x102B0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_visit_proto_rawDescOnce sync.Once
@@ -807,34 +1164,41 @@ func file_visit_proto_rawDescGZIP() []byte {
 	return file_visit_proto_rawDescData
 }
 
-var file_visit_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_visit_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_visit_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_visit_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_visit_proto_goTypes = []any{
 	(Outcome)(0),            // 0: fairshare.Outcome
-	(*Visit)(nil),           // 1: fairshare.Visit
-	(*Task)(nil),            // 2: fairshare.Task
-	(*VisitEnd)(nil),        // 3: fairshare.VisitEnd
-	(*Result)(nil),          // 4: fairshare.Result
-	(*Terms)(nil),           // 5: fairshare.Terms
-	(*ExchangeRequest)(nil), // 6: fairshare.ExchangeRequest
-	(*ExchangeReply)(nil),   // 7: fairshare.ExchangeReply
-	nil,                     // 8: fairshare.Result.SkipsEntry
-	(*Span)(nil),            // 9: fairshare.Span
+	(Failure_Kind)(0),       // 1: fairshare.Failure.Kind
+	(*Visit)(nil),           // 2: fairshare.Visit
+	(*Task)(nil),            // 3: fairshare.Task
+	(*VisitEnd)(nil),        // 4: fairshare.VisitEnd
+	(*Failure)(nil),         // 5: fairshare.Failure
+	(*Result)(nil),          // 6: fairshare.Result
+	(*Terms)(nil),           // 7: fairshare.Terms
+	(*ExchangeRequest)(nil), // 8: fairshare.ExchangeRequest
+	(*ExchangeReply)(nil),   // 9: fairshare.ExchangeReply
+	nil,                     // 10: fairshare.Result.SkipsEntry
+	(*Cookie)(nil),          // 11: fairshare.Cookie
+	(*Span)(nil),            // 12: fairshare.Span
 }
 var file_visit_proto_depIdxs = []int32{
-	2, // 0: fairshare.Visit.tasks:type_name -> fairshare.Task
-	0, // 1: fairshare.Result.outcome:type_name -> fairshare.Outcome
-	8, // 2: fairshare.Result.skips:type_name -> fairshare.Result.SkipsEntry
-	3, // 3: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
-	4, // 4: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
-	9, // 5: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
-	5, // 6: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
-	1, // 7: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: fairshare.Visit.tasks:type_name -> fairshare.Task
+	11, // 1: fairshare.Visit.cookies:type_name -> fairshare.Cookie
+	5,  // 2: fairshare.VisitEnd.failure:type_name -> fairshare.Failure
+	1,  // 3: fairshare.Failure.kind:type_name -> fairshare.Failure.Kind
+	0,  // 4: fairshare.Result.outcome:type_name -> fairshare.Outcome
+	10, // 5: fairshare.Result.skips:type_name -> fairshare.Result.SkipsEntry
+	11, // 6: fairshare.Result.cookies:type_name -> fairshare.Cookie
+	4,  // 7: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
+	6,  // 8: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
+	12, // 9: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
+	7,  // 10: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
+	2,  // 11: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_visit_proto_init() }
@@ -848,8 +1212,8 @@ func file_visit_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_visit_proto_rawDesc), len(file_visit_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   8,
+			NumEnums:      2,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

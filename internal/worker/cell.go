@@ -1,14 +1,15 @@
 package worker
 
-// A crawl that has twice been suspected of killing a worker is tried in a cell: a
+// A crawl that the ledger suspects of killing workers is tried in a cell: a
 // child process of its holder, which is a worker for that one crawl. The cell has a
 // lease of its own, and neither lends nor borrows. So its death costs no other crawl
 // anything, even where there is only one worker, and no other crawl can have caused it.
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -17,19 +18,15 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/crash"
-	"github.com/harborlight/fairshare/internal/pack"
-	"github.com/harborlight/fairshare/internal/rpc"
-	"github.com/harborlight/fairshare/internal/wait"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/worker/crash"
+	"github.com/harborlight/fairshare/internal/worker/session"
+	"github.com/harborlight/fairshare/internal/worker/ship"
 )
 
-const (
-	// Cells come on top of a worker's slots and memory, so they are few and narrow.
-	// Further suspects wait for one.
-	maxCells  = 4
-	cellSlots = 4
-)
+// cellSlots is small, since cells come on top of a worker's slots.
+const cellSlots = 4
 
 func cellsDir(dir string) string { return filepath.Join(dir, "cells") }
 
@@ -42,62 +39,67 @@ func keepEvidence(ctx context.Context, cfg Config) (last crash.Evidence, err err
 	if err := os.RemoveAll(cellsDir(cfg.Dir)); err != nil {
 		cfg.Log.Warn("cannot remove old cells", "error", err)
 	}
-	if last = crash.Examine(cfg.Dir); last.Cause != "" {
+	last = crash.Examine(cfg.Dir)
+	if last.Cause != "" {
 		cfg.Log.Error("this worker's last process died", "cause", last.Cause, "suspects", last.Suspects)
 	}
 	return last, crash.Record(ctx, cfg.Dir, cfg.MemoryBytes)
 }
 
-// accuse returns once the ledger has heard of a death, or ctx ends.
-func (w *Worker) accuse(ctx context.Context, crawls []string, alone bool) {
-	if len(crawls) == 0 {
-		return
+// runTrial runs a suspect in a cell until its trial is over, or the worker stops serving.
+// It waits for a free cell only for as long as the crawl is wanted here.
+func (w *Worker) runTrial(serving, wanted context.Context, s *session.Session, shipper *ship.Shipper, a *wire.Assignment) {
+	waiting, stopWaiting := context.WithCancel(wanted)
+	defer stopWaiting()
+	defer context.AfterFunc(serving, stopWaiting)()
+	wait.Sleep(waiting, time.Duration(a.QuarantineMs)*time.Millisecond)
+	cells := int64(1)
+	if a.QuarantineMs > 0 {
+		cells = wire.CellsPerWorker // it may take this worker with it, and so every other cell
 	}
-	request := &wire.AccuseRequest{Death: rand.Text(), Crawls: crawls, Alone: alone}
-	_ = persist(ctx, nil, func() error {
-		return w.coordinators.call(ctx, commitTimeout, func(ctx context.Context, c rpc.LedgerClient) error {
-			_, err := c.Accuse(ctx, request)
-			return err
-		})
-	})
-}
-
-// isSuspect reports whether an assignment is for a cell rather than for this process.
-func (w *Worker) isSuspect(a *wire.Assignment) bool {
-	return a.TrialMs > 0 && len(w.cfg.CellCommand) > 0 && w.cfg.Cell == nil
-}
-
-// try runs a suspect in a cell until its trial is over, or the worker drains.
-func (t *tenure) try(a *wire.Assignment) {
-	ctx, cancel := context.WithTimeout(t.serving, time.Duration(a.TrialMs)*time.Millisecond)
-	defer cancel()
-	log := t.log.With("crawl", a.Crawl)
-	select {
-	case t.cells <- struct{}{}:
-		log.Warn("running a suspect by itself", "for", time.Duration(a.TrialMs)*time.Millisecond)
-		evidence, err := t.runCell(ctx, a)
-		<-t.cells
-		switch {
-		case evidence.Cause != "":
-			log.Error("pausing a crawl that killed its cell", "cause", evidence.Cause)
-			t.accuse(t.ctx, []string{a.Crawl}, true)
-			return
-		case err == nil:
+	if w.cells.Acquire(waiting, cells) == nil {
+		accused := w.tryInCell(serving, s, a)
+		w.cells.Release(cells)
+		if accused {
 			return
 		}
-		log.Warn("a cell has ended, through no fault of its crawl", "error", err)
-		wait.Sleep(ctx, failureRest)
-	case <-ctx.Done():
 	}
-	// If a cell did take the partition this is rejected, and the reaper sees to it.
+	// If a cell did take the partition this is rejected, and the leader finds it a holder.
 	commit := &wire.Commit{Crawl: a.Crawl, Token: a.Head.Token, Version: a.Version, Ending: wire.Ending_RELEASE}
-	_, _ = t.shipper.ship(t.ctx, a.Crawl, 0, func(*pack.Writer) *wire.Commit { return commit })
+	_, _ = shipper.Commit(s.Context(), commit)
 }
 
-func (t *tenure) runCell(ctx context.Context, a *wire.Assignment) (crash.Evidence, error) {
-	cfg := t.cfg
+// tryInCell reports whether it has had the crawl taken from its holder, by accusing it.
+func (w *Worker) tryInCell(serving context.Context, s *session.Session, a *wire.Assignment) (accused bool) {
+	log, length := s.Log().With("crawl", a.Crawl), time.Duration(a.TrialMs)*time.Millisecond
+	log.Warn("running a suspect by itself", "for", length)
+	ctx, cancel := context.WithTimeout(serving, length)
+	defer cancel()
+	killedByUsAt := time.Now().Add(length + drainTimeout)
+	evidence, err := w.runCell(ctx, a, s.UniqueName())
+	if err == nil || errors.Is(err, ctx.Err()) {
+		return false
+	}
+	unexplained := evidence.Cause == "" && wasKilled(err) && time.Now().Before(killedByUsAt)
+	// Whatever killed the cell may be about to kill this worker too, and then proves nothing.
+	if evidence.Cause == "" && (!wait.Sleep(serving, failureRest) || !unexplained) {
+		log.Warn("a cell has ended, through no fault of its crawl", "error", err)
+		return false
+	}
+	log.Error("a crawl's cell has died", "cause", cmp.Or(evidence.Cause, "it was killed"))
+	w.coordinators.Accuse(s.Context(), &wire.AccuseRequest{Crawls: []string{a.Crawl}, Alone: true, Unexplained: unexplained})
+	return true
+}
+
+func wasKilled(err error) bool {
+	exit, ok := errors.AsType[*exec.ExitError](err)
+	return ok && exit.Sys().(syscall.WaitStatus).Signal() == syscall.SIGKILL
+}
+
+func (w *Worker) runCell(ctx context.Context, a *wire.Assignment, dirName string) (crash.Evidence, error) {
+	cfg := w.cfg
 	cfg.Name += "/" + a.Crawl
-	cfg.Dir = filepath.Join(cellsDir(cfg.Dir), t.unique())
+	cfg.Dir = filepath.Join(cellsDir(cfg.Dir), dirName)
 	cfg.Listen, cfg.Advertise, cfg.Slots = "", "", min(cfg.Slots, cellSlots)
 	cfg.Cell = &wire.Cell{Crawl: a.Crawl, Token: a.Head.Token}
 	defer os.RemoveAll(cfg.Dir)
@@ -114,9 +116,7 @@ func (t *tenure) runCell(ctx context.Context, a *wire.Assignment) (crash.Evidenc
 		return crash.Evidence{}, err
 	}
 	_ = json.NewEncoder(orders).Encode(cfg) // a cell that does not get them fails
-	if err = cmd.Wait(); cmd.ProcessState != nil && cmd.ProcessState.Success() && ctx.Err() == nil {
-		return crash.Evidence{}, nil
-	}
+	err = cmd.Wait()
 	return crash.Examine(cfg.Dir), err
 }
 

@@ -3,19 +3,23 @@ package worker
 import (
 	"bytes"
 	"context"
-	"regexp"
 	"runtime"
 	"runtime/pprof"
 	"slices"
-	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition"
-	"github.com/harborlight/fairshare/internal/wait"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/worker/bulkhead"
+	"github.com/harborlight/fairshare/internal/worker/pipeline"
 )
 
 const (
@@ -23,10 +27,12 @@ const (
 	matchingTime    = time.Second // for a preview's pattern, which a tenant chose
 )
 
-// inspector answers the questions of people. It costs nothing until one is asked.
+// inspector serves profiles, and previews of exclusion patterns. It costs nothing until it is called.
 type inspector struct {
-	w          *Worker
-	previewing chan struct{} // one at a time, since its memory is in no budget
+	store      store.Store
+	frontiers  *frontier.Pool
+	resources  *pipeline.Resources
+	previewing *semaphore.Weighted // one at a time, since its memory is in no budget
 }
 
 func (inspector) Profile(ctx context.Context, request *wire.ProfileRequest) (*wire.ProfileReply, error) {
@@ -51,31 +57,37 @@ func (inspector) Profile(ctx context.Context, request *wire.ProfileRequest) (*wi
 }
 
 // Preview runs here and not on a coordinator, which must keep its CPU for the ledger.
+// It takes turns at the CPU like a crawl. The coordinator has checked the pattern.
 func (i inspector) Preview(ctx context.Context, request *wire.PreviewRequest) (*wire.PreviewReply, error) {
-	pattern, err := regexp.Compile(request.Pattern)
-	if err != nil {
-		return nil, status.Error(codes.InvalidArgument, err.Error())
+	if err := i.previewing.Acquire(ctx, 1); err != nil {
+		return nil, err
 	}
-	select {
-	case i.previewing <- struct{}{}:
-		defer func() { <-i.previewing }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	sample, err := partition.SampleQueue(ctx, i.w.store, i.w.pool, request.Position)
+	defer i.previewing.Release(1)
+	sample, err := partition.SampleQueue(ctx, i.store, i.frontiers, request.Position)
 	if err != nil {
 		return nil, err
 	}
-	deadline := time.Now().Add(matchingTime)
+	var queue bulkhead.Queue
+	cpu := i.resources.CPU.Seat(&queue)
+	cpu.Take()
+	defer cpu.Leave()
+	patterns, matcher := crawl.NewPatterns([]string{request.Pattern}), crawl.Matcher{Cache: i.resources.Patterns, Yield: cpu.Yield}
 	urls := slices.Concat(sample.Young, sample.Flushed)
 	var matches []string
+	var spent, charged time.Duration
 	flushed := 0
 	for n, url := range urls {
-		if time.Now().After(deadline) {
+		cpu.Yield()
+		// Steps are timed by the clock, so one long step may only mean that the whole process stalled.
+		before := spent
+		spent = queue.Spent()
+		charged += min(spent-before, matchingTime/10)
+		if charged > matchingTime {
 			return nil, status.Error(codes.InvalidArgument, "it takes too long to match, and would slow the crawl; simplify it")
 		}
-		if pattern.MatchString(url) {
-			if matches = append(matches, url); n >= len(sample.Young) {
+		if matcher.Match(patterns, []byte(url)) {
+			matches = append(matches, url)
+			if n >= len(sample.Young) {
 				flushed++
 			}
 		}
@@ -87,34 +99,4 @@ func (i inspector) Preview(ctx context.Context, request *wire.PreviewRequest) (*
 		reply.Examples = append(reply.Examples, matches[n*len(matches)/count])
 	}
 	return reply, nil
-}
-
-// starts are the first requests of new crawls that the leader has not been told of.
-// They are only statistics, and are lost with a report that fails.
-type starts struct {
-	mu sync.Mutex
-	at map[string]time.Time // by crawl
-}
-
-func (s *starts) note(crawl string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.at == nil {
-		s.at = map[string]time.Time{}
-	}
-	s.at[crawl] = time.Now()
-}
-
-// take returns how many nanoseconds ago each was made.
-func (s *starts) take() (ago map[string]int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.at) > 0 {
-		ago = make(map[string]int64, len(s.at))
-	}
-	for crawl, at := range s.at {
-		ago[crawl] = int64(time.Since(at))
-	}
-	s.at = nil
-	return ago
 }

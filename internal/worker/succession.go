@@ -1,32 +1,17 @@
 package worker
 
-// A worker that is started again ends its predecessor's lease, which would otherwise
-// keep that one's hosts from every crawl until it expired. Two things must be certain.
-//
-// The predecessor is dead. It noted its lease in a file that it kept locked, and this
-// process has the lock of that very file under the same running kernel.
-//
-// No borrower has a request of its open. A worker lends nothing until the ledger knows
-// that it lends. If the ledger has that word, the successor waits until any loan has run out.
+// A worker that is started again ends its predecessor's lease, which would otherwise keep
+// that one's hosts from every crawl until it expired. It must be certain that the predecessor
+// is dead. That is so if the predecessor noted its lease in a file that it kept locked, and
+// this process has the lock of that very file under the same running kernel.
+// The predecessor's borrowers may be alive: session.Client.EndDeadLease allows for them.
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"strings"
-	"sync"
 	"syscall"
-	"time"
-
-	"github.com/harborlight/fairshare/internal/partition"
-	"github.com/harborlight/fairshare/internal/rpc"
-	"github.com/harborlight/fairshare/internal/wait"
-	"github.com/harborlight/fairshare/internal/wire"
 )
-
-// lendingLinger is how long a worker stays known as a lender after a borrower last
-// called. It is much longer than a loan, so that the ledger sees few changes.
-const lendingLinger = 30 * time.Second
 
 // A Succession links the processes that run one worker, one after the other. It may be zero.
 type Succession struct {
@@ -53,67 +38,4 @@ func successionAt(lock *os.File) Succession {
 		s.Dead = line[len(place):]
 	}
 	return s
-}
-
-// bury ends the lease of a process that had died by a time.
-func (t *tenure) bury(lease string, died time.Time) {
-	request := &wire.LeaveRequest{Lease: lease}
-	for until := died.Add(leaseMargin); wait.Sleep(t.ctx, time.Until(until)); {
-		until = died.Add(partition.LoanSilence + leaseMargin)
-		var reply *wire.LeaveReply
-		err := t.insist(func(ctx context.Context, c rpc.LedgerClient) (err error) {
-			request.UnlessLending = time.Now().Before(until)
-			reply, err = c.Leave(ctx, request)
-			return err
-		})
-		if err != nil || !reply.Refused {
-			return
-		}
-	}
-}
-
-// lending keeps wire.Lease.Lending.
-type lending struct {
-	mu         sync.Mutex
-	count      int64 // odd while borrowers may be lent to
-	recorded   int64 // the highest count that the ledger has acknowledged
-	lastCalled time.Time
-}
-
-// ask notes a borrower's call. It may be given time only if the ledger knows, which
-// takes a renewal if this is news.
-func (l *lending) ask(now time.Time) (known, news bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	news = l.count%2 == 0
-	l.count, l.lastCalled = l.count|1, now
-	return l.recorded == l.count, news
-}
-
-// declare returns the count for a renewal.
-func (l *lending) declare(now time.Time) int64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.count%2 == 1 && now.Sub(l.lastCalled) > lendingLinger {
-		l.count++
-	}
-	return l.count
-}
-
-func (l *lending) acknowledged(count int64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.recorded = max(l.recorded, count)
-}
-
-// lendable is for how long a borrower that calls now may be allowed to have requests open.
-func (t *tenure) lendable(now time.Time) time.Duration {
-	known, news := t.lending.ask(now)
-	if news {
-		t.renewNow.raise()
-	}
-	if !known {
-		return 0
-	}
-	return t.permit.left()
 }

@@ -4,7 +4,6 @@ import (
 	"os"
 	"runtime"
 	"testing"
-	"time"
 )
 
 func TestOnlyTheSameLockProvesThatALeaseIsDead(t *testing.T) {
@@ -27,30 +26,10 @@ func TestOnlyTheSameLockProvesThatALeaseIsDead(t *testing.T) {
 		t.Fatal(err)
 	}
 	if twin, _ := claim(copied); first.Dead != "" || twin.Dead != "" {
-		t.Errorf("a new directory buries %q, and the copy of a live one %q", first.Dead, twin.Dead)
+		t.Errorf("a new directory ends the lease %q, and the copy of a live one %q", first.Dead, twin.Dead)
 	}
 	lock.Close()
 	if next, _ := claim(dir); next.Dead != "w0.last" {
-		t.Errorf("the successor buries %q", next.Dead)
-	}
-}
-
-func TestNothingIsLentUntilTheLedgerKnows(t *testing.T) {
-	var l lending
-	now := time.Now()
-	for range 2 {
-		before := l.declare(now)
-		if known, news := l.ask(now); before%2 == 1 || known || !news {
-			t.Fatalf("count %d; at the first call, known is %v and news %v", before, known, news)
-		}
-		l.acknowledged(before)
-		if known, _ := l.ask(now); known {
-			t.Fatal("an earlier renewal let it lend")
-		}
-		l.acknowledged(l.declare(now.Add(lendingLinger)))
-		if known, news := l.ask(now); !known || news {
-			t.Fatal("it may not lend, although the ledger knows")
-		}
-		now = now.Add(2 * lendingLinger)
+		t.Errorf("the successor ends the lease %q", next.Dead)
 	}
 }

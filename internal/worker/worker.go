@@ -1,47 +1,48 @@
-// Package worker is the node that fetches.
+// Package worker is the node that fetches. This package is the process, and wires its parts together:
 //
-// A worker works under one lease at a time (a tenure). For each crawl it has a
-// flow, which runs visits: a holding takes them from a partition that the ledger
-// has assigned to this worker, and a borrowing takes them from another worker's.
+//	session    the lease, and every call to the coordinators
+//	hold       drives each crawl that the worker holds or borrows from
+//	pipeline   one crawl's visits go in, and its records and links come out
+//	ship       names, packs, uploads and commits
+//	health     notices when the store, the disk, the leader or the web fails
+//	bulkhead   divides the CPU, memory and disk among the crawls
+//	crash      confines a panic to its crawl, and keeps the evidence of a death
 //
-// A page goes: rest; wait for a slot (slots); fetch; wait for the CPU;
-// write records and find links; into the partition, or into the borrower's next
-// shipment; into a pack with the other crawls' sections (shipper); commit.
+// A [Worker] takes one lease after another. What crawls share, such as slots and memory,
+// belongs to it. Everything about a crawl belongs to one session, and is thrown away with
+// it. To see all that runs under a lease, read runSession.
 //
-// Crawls share a few things here, and each is divided fairly and has a bound:
-// slots (package share); the CPU, and the memory and disk for pages on their way to
-// the store (package bulkhead); and the pools for frontiers and robots.txt.
-// Everything else, goroutines and locks included, is per crawl.
-//
-// Nothing on the worker's disk outlives the process, but the evidence of its death,
+// Nothing on the worker's disk outlives the process, except the evidence of its death
 // and the name of its lease.
 package worker
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
-	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
-	"runtime"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/worker/health"
+
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
-	"github.com/harborlight/fairshare/internal/bulkhead"
-	"github.com/harborlight/fairshare/internal/fetch"
-	"github.com/harborlight/fairshare/internal/frontier"
 	"github.com/harborlight/fairshare/internal/partition"
-	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
+	"github.com/harborlight/fairshare/internal/worker/hold"
+	"github.com/harborlight/fairshare/internal/worker/pipeline"
+	"github.com/harborlight/fairshare/internal/worker/session"
+	"github.com/harborlight/fairshare/internal/worker/ship"
 )
 
 // Config is a worker's command line.
@@ -56,6 +57,7 @@ type Config struct {
 	Contact           string // for the User-Agent
 	AllowNets         []netip.Prefix
 	ConnectTo         []string
+	Resolver          string
 	CommitInterval    time.Duration // zero means DefaultCommitInterval
 	Log               *slog.Logger  `json:"-"`
 
@@ -65,15 +67,11 @@ type Config struct {
 	Cell        *wire.Cell // set in that process
 }
 
-// DefaultCommitInterval is weighed in journal/commit-interval.md.
+// DefaultCommitInterval is weighed in journal/01-one-pack-one-commit.md.
 const DefaultCommitInterval = time.Second
 
-const (
-	// spoolBytes is the disk for responses that do not fit in memory.
-	spoolBytes = 4 << 30
-	// maxOverruns is how many steps may overrun their turn at the CPU without keeping others waiting.
-	maxOverruns = 4
-)
+// drainTimeout bounds a hand-over. What is left after it is recovered as after a crash.
+const drainTimeout = 15 * time.Second
 
 // Parts are a worker's ways to the world.
 type Parts struct {
@@ -81,179 +79,41 @@ type Parts struct {
 	Network rpc.Network
 	Server  grpc.ServiceRegistrar // at Config.Advertise
 	Fetcher *fetch.Client
-	Poller  *bulkhead.Poller
+	Poller  *wait.Poller
+	Nap     hold.Nap // nil if the worker is never short of CPU, as in most simulations
 
 	Succession    Succession
 	ReservedBytes int64 // of Config.MemoryBytes, for the process itself and its fetches
 }
 
-// Run is a worker process. When ctx ends it hands its partitions over and returns.
-func Run(ctx context.Context, cfg Config) error {
-	if err := cfg.Check(); err != nil {
-		return err
-	}
-	debug.SetMemoryLimit(heapLimit(cfg.MemoryBytes))
-	lock, err := claimDir(cfg.Dir)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	life, end := context.WithCancel(context.WithoutCancel(ctx))
-	defer end()
-	evidence, err := keepEvidence(life, cfg)
-	if err != nil {
-		cfg.Log.Warn("if this worker dies, it will not know why", "error", err)
-	}
-
-	security, err := rpc.NewSecurity(cfg.Secret)
-	if err != nil {
-		return err
-	}
-	listener, err := listen(&cfg)
-	if err != nil {
-		return err
-	}
-	defer listener.Close()
-	objects, err := store.Open(ctx, cfg.StoreURL)
-	if err != nil {
-		return err
-	}
-	fetcher, err := fetch.NewClient(fetch.Config{
-		AllowNets: cfg.AllowNets, ConnectTo: cfg.ConnectTo, SpoolDir: spoolDir(cfg.Dir),
-		MaxIdle: min(24*cfg.Slots, int(divisible(cfg.MemoryBytes, cfg.reservedBytes())/memoryPerIdleConn)),
-	})
-	if err != nil {
-		return err
-	}
-	defer fetcher.Close()
-	poller, err := bulkhead.NewPoller()
-	if err != nil {
-		return err
-	}
-	defer poller.Close()
-	network := rpc.NewPool(security)
-	defer network.Close()
-
-	server := security.NewServer()
-	w, err := New(cfg, Parts{
-		Store: objects, Network: network, Server: server, Fetcher: fetcher, Poller: poller,
-		Succession: successionAt(lock), ReservedBytes: cfg.reservedBytes(),
-	})
-	if err != nil {
-		return err
-	}
-	if err := w.checkStore(ctx); err != nil {
-		return err
-	}
-	w.accuse(ctx, evidence.Suspects, false) // before it can be given them again
-	go server.Serve(listener)               // it ends with Stop, and borrowers cope if it ends sooner
-	defer server.Stop()
-	w.Serve(life, ctx.Done())
-	return nil
-}
-
-func spoolDir(dir string) string { return filepath.Join(dir, "spool") }
-
-// claimDir keeps other processes out of dir until the result is closed.
-func claimDir(dir string) (*os.File, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	lock, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_CREATE|os.O_RDWR, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	// A process that was killed a moment ago may not have let go yet.
-	for try := 0; syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil; try++ {
-		if try == 50 {
-			lock.Close()
-			return nil, fmt.Errorf("another worker is using %s", dir)
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
-	return lock, nil
-}
-
-// listen opens the port for borrowers, and completes cfg.Advertise.
-func listen(cfg *Config) (net.Listener, error) {
-	address := cfg.Listen
-	if address == "" && cfg.Advertise != "" {
-		_, port, err := net.SplitHostPort(cfg.Advertise)
-		if err != nil {
-			return nil, fmt.Errorf("--advertise: %w", err)
-		}
-		address = ":" + port
-	}
-	if address == "" {
-		host, err := hostTowards(cfg.Join)
-		if err != nil {
-			return nil, err
-		}
-		address = net.JoinHostPort(host, "0")
-	}
-	listener, err := net.Listen("tcp", address)
-	if err != nil || cfg.Advertise != "" {
-		return listener, err
-	}
-	bound := listener.Addr().(*net.TCPAddr)
-	host := bound.IP.String()
-	if bound.IP.IsUnspecified() {
-		if host, err = hostTowards(cfg.Join); err != nil {
-			listener.Close()
-			return nil, err
-		}
-	}
-	cfg.Advertise = net.JoinHostPort(host, fmt.Sprint(bound.Port))
-	return listener, nil
-}
-
-// hostTowards returns this machine's address as the coordinators see it.
-func hostTowards(coordinators []string) (string, error) {
-	err := errors.New("no coordinator was named")
-	for _, address := range coordinators {
-		var conn net.Conn
-		if conn, err = net.Dial("udp", address); err == nil { // it only picks a route
-			defer conn.Close()
-			return conn.LocalAddr().(*net.UDPAddr).IP.String(), nil
-		}
-	}
-	return "", fmt.Errorf("cannot tell this worker's address, so give --listen or --advertise: %w", err)
-}
-
 // A Worker holds what outlasts a lease.
 type Worker struct {
-	cfg          Config
-	divisible    int64 // bytes of memory
-	store        *watchedStore
-	background   *store.Yielding // for sealing, whose long uploads must not look like a store that fails
-	network      rpc.Network
-	fetcher      *fetch.Client
-	coordinators *coordinators
-	pool         *frontier.Pool
-	slots        *slots
-	budget       *bulkhead.Budget
-	disk         *bulkhead.Disk
-	diskHealth   diskHealth
-	robots       *partition.RobotsPool
-	cpu          *bulkhead.Lane
-	lanes        [sizeClasses]*bulkhead.Lane // memory for large pages
-	cells        chan struct{}               // a token for each
-	embargoes    *embargoes
-	succession   Succession
-	born         time.Time
+	cfg        Config
+	born       time.Time
+	succession Succession
+	nap        hold.Nap
 
-	tenure atomic.Pointer[tenure]
-	// outOfTouch is set while the leader does not answer. A lease that begins then
-	// takes no partitions until it does, as they could get no host.
-	outOfTouch atomic.Bool
+	network         rpc.Network
+	coordinators    *session.Client
+	health          *health.Monitor // its Store is the way to the store for all that is urgent
+	backgroundStore *store.Yielding // for long uploads that can wait, and must not look like a store that fails
+
+	resources   *pipeline.Resources
+	frontiers   *frontier.Pool
+	robots      *partition.RobotsPool
+	repackBytes int64
+	cells       *semaphore.Weighted // those that are running
+
+	lender *lender
+	grants atomic.Pointer[wire.Grants]
 }
 
-// New assembles a worker and registers its service.
+// New assembles a worker and registers its services.
 func New(cfg Config, parts Parts) (*Worker, error) {
 	if cfg.CommitInterval <= 0 {
 		cfg.CommitInterval = DefaultCommitInterval
 	}
-	coordinators, err := newCoordinators(parts.Network, cfg.Join)
+	coordinators, err := session.NewClient(parts.Network, cfg.Join, cfg.Log)
 	if err != nil {
 		return nil, err
 	}
@@ -261,64 +121,174 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		return nil, err
 	}
 	memory := divisible(cfg.MemoryBytes, parts.ReservedBytes)
-	pool, err := frontier.NewPool(filepath.Join(cfg.Dir, "frontier"), memory/100*frontierPercent, parts.Poller.Yield)
+	frontiers, err := frontier.NewPool(filepath.Join(cfg.Dir, "frontier"), memory/100*frontierPercent, parts.Poller.Yield)
 	if err != nil {
 		return nil, err
 	}
 	w := &Worker{
-		cfg:          cfg,
-		divisible:    memory,
-		store:        &watchedStore{Store: parts.Store},
-		background:   &store.Yielding{Store: parts.Store},
-		network:      parts.Network,
-		fetcher:      parts.Fetcher,
-		coordinators: coordinators,
-		pool:         pool,
-		slots:        newSlots(cfg.Slots),
-		budget:       bulkhead.NewBudget(memory / 100 * budgetPercent),
-		cpu:          bulkhead.NewLane(runtime.GOMAXPROCS(0), runtime.GOMAXPROCS(0), maxOverruns, parts.Poller),
-		lanes:        newLanes(cfg.MemoryBytes),
-		disk:         bulkhead.NewDisk(spoolBytes, parts.Poller),
-		diskHealth:   diskHealth{doubt: newSignal()},
-		robots:       partition.NewRobotsPool(memory / 100 * robotsPercent),
-		cells:        make(chan struct{}, maxCells),
-		embargoes:    newEmbargoes(),
-		succession:   parts.Succession,
-		born:         time.Now(),
+		cfg:             cfg,
+		born:            time.Now(),
+		succession:      parts.Succession,
+		nap:             parts.Nap,
+		network:         parts.Network,
+		coordinators:    coordinators,
+		health:          health.New(parts.Store, spoolDir(cfg.Dir), parts.Fetcher, cfg.Log),
+		backgroundStore: &store.Yielding{Store: parts.Store},
+		frontiers:       frontiers,
+		robots:          partition.NewRobotsPool(memory / 100 * robotsPercent),
+		repackBytes:     memory / 100 * repackPercent,
+		cells:           semaphore.NewWeighted(wire.CellsPerWorker),
+		lender:          &lender{inCell: cfg.Cell != nil},
 	}
-	rpc.RegisterLenderServer(parts.Server, lender{w})
-	rpc.RegisterInspectorServer(parts.Server, inspector{w, make(chan struct{}, 1)})
+	w.resources = pipeline.NewResources(pipeline.Config{
+		Fetcher: parts.Fetcher, Poller: parts.Poller, Contact: cfg.Contact, SpoolDir: spoolDir(cfg.Dir), Slots: cfg.Slots,
+		WorkerBytes: cfg.MemoryBytes, BudgetBytes: memory / 100 * budgetPercent, Spill: memory < cfg.MemoryBytes,
+		PatternBytes: memory / 100 * patternPercent,
+		Index:        archive.NewIndex(parts.Store, memory/100*indexPercent), Archives: coordinators.Archive,
+		Observe: w.health.Web.Observe, RetryAfter: coordinators.RetryAfter, DiskFailed: w.health.DiskFailed,
+	})
+	rpc.RegisterLenderServer(parts.Server, w.lender)
+	rpc.RegisterInspectorServer(parts.Server, inspector{w.health.Store, frontiers, w.resources, semaphore.NewWeighted(1)})
 	return w, nil
 }
 
 // Serve takes one lease after another. When drain is closed it hands everything
 // over and returns. When ctx ends it stops dead, as if it had crashed.
 func (w *Worker) Serve(ctx context.Context, drain <-chan struct{}) {
-	defer w.pool.Close()
-	var teller sync.WaitGroup
-	defer teller.Wait()
+	defer w.frontiers.Close()
+	var forwarder sync.WaitGroup
+	defer forwarder.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	teller.Go(func() { w.tellEmbargoes(ctx) })
-	for ctx.Err() == nil && !isClosed(drain) {
-		t := newTenure(ctx, w)
-		w.tenure.Store(t)
-		if t.run(drain); w.cfg.Cell != nil {
+	forwarder.Go(func() { w.coordinators.ForwardRetryAfters(ctx) })
+	for ctx.Err() == nil && !wait.Closed(drain) {
+		w.runSession(ctx, drain)
+		// All work has stopped, so anything but zero is a defect, which the fault tests look for.
+		if used := w.resources.Memory.Used(); used != 0 {
+			w.cfg.Log.Error("the memory budget has drifted", "bytes", used)
+		}
+		if w.cfg.Cell != nil {
 			return
 		}
 	}
 }
 
-// lender serves other workers' borrowings.
-type lender struct{ w *Worker }
+// runSession returns when one lease has expired or been given back, and all work under it has stopped.
+func (w *Worker) runSession(ctx context.Context, drain <-chan struct{}) {
+	s := session.New(ctx, w.coordinators, session.Config{
+		Name: w.cfg.Name, Rack: w.cfg.Rack, Address: w.cfg.Advertise, Slots: w.cfg.Slots, Cell: w.cfg.Cell,
+		OutOfTouch: w.health.OutOfTouch,
+	})
+	ctx = s.Context()
+	serving, stopServing := context.WithCancel(ctx) // it ends when the hand-over begins
+	defer stopServing()
+	shipper := ship.New(ctx, s, w.health.Store, w.cfg.CommitInterval)
+	repacker := ship.NewRepacker(w.repackBytes)
+	reports := newReports()
+	crawls := w.newCrawls(serving, s, shipper, repacker, reports)
+	w.lender.crawls.Store(crawls)
 
-func (l lender) Exchange(_ context.Context, request *wire.ExchangeRequest) (*wire.ExchangeReply, error) {
-	if t := l.w.tenure.Load(); t != nil && l.w.cfg.Cell == nil {
-		if h := t.lenderOf(request); h != nil {
-			reply := h.exchange(request)
-			reply.NameAhead = t.headStart.Load() > 0
-			return reply, nil
+	var loops sync.WaitGroup
+	defer crawls.Wait()
+	defer loops.Wait()
+	defer s.End()
+	if w.succession.Note != nil {
+		w.succession.Note(s.Lease())
+	}
+	loops.Go(func() { s.Run(crawls) })
+	select {
+	case <-s.Joined():
+	case <-drain:
+		return
+	case <-ctx.Done():
+		return
+	}
+	if dead := w.succession.Dead; dead != "" {
+		w.succession.Dead = ""
+		loops.Go(func() { w.coordinators.EndDeadLease(ctx, dead, w.born) })
+	}
+	loops.Go(func() { w.followLedger(s, crawls, stopServing) })
+	loops.Go(func() { w.keepReporting(s, crawls, reports) })
+	loops.Go(func() { w.health.Run(ctx, shipper.Names.Name) })
+	loops.Go(func() { repacker.Run(ctx, shipper.Names, w.backgroundStore, s.Log()) })
+	if w.nap != nil {
+		loops.Go(func() { crawls.KeepBraking(ctx, w.nap) })
+	}
+	for id := int32(0); id < sealers && w.cfg.Cell == nil; id++ {
+		sealer := newSealer(id, s, shipper.Names, w.backgroundStore, w.resources.CPU)
+		loops.Go(func() { sealer.run(serving, reports.lastCPULoad) })
+	}
+
+	select {
+	case <-drain:
+		stopServing()
+	case <-serving.Done():
+	}
+	if ctx.Err() == nil {
+		handOver(s, crawls)
+	}
+}
+
+func (w *Worker) newCrawls(serving context.Context, s *session.Session, shipper *ship.Shipper, repacker *ship.Repacker, r *reports) *hold.Crawls {
+	cfg := hold.Config{
+		Session: s, Shipper: shipper, Repacker: repacker,
+		Resources: w.resources, Health: w.health, Network: w.network, Frontiers: w.frontiers, Robots: w.robots,
+		Grants: &w.grants, ReportNow: r.due.Raise, Started: r.noteStart,
+	}
+	if w.cfg.Cell != nil {
+		cfg.TrialSlots = w.cfg.Slots
+	} else if len(w.cfg.CellCommand) > 0 {
+		cfg.Trial = func(wanted context.Context, a *wire.Assignment) { w.runTrial(serving, wanted, s, shipper, a) }
+	}
+	return hold.New(cfg)
+}
+
+// followLedger passes the lease's assignments on to the crawls. A cell stops serving once its one crawl has gone.
+func (w *Worker) followLedger(s *session.Session, crawls *hold.Crawls, stopServing func()) {
+	for update := range s.Watch() {
+		crawls.Assign(update)
+		if w.cfg.Cell != nil && update.Total == 0 {
+			stopServing()
 		}
 	}
+}
+
+// handOver commits and releases every partition, reports on every loan, and gives the lease back.
+func handOver(s *session.Session, crawls *hold.Crawls) {
+	s.Log().Info("handing everything over")
+	ctx, cancel := context.WithTimeout(s.Context(), drainTimeout)
+	defer cancel()
+	s.Drain()
+	if !crawls.Drain(ctx) {
+		s.Log().Warn("could not hand everything over")
+		return
+	}
+	s.Leave(ctx)
+}
+
+// lender serves the calls that other nodes make to the crawls of the latest session.
+type lender struct {
+	inCell bool // a cell lends nothing, so that its crawl can harm no other worker
+	crawls atomic.Pointer[hold.Crawls]
+}
+
+func (l *lender) Exchange(_ context.Context, request *wire.ExchangeRequest) (*wire.ExchangeReply, error) {
+	if crawls := l.crawls.Load(); crawls != nil && !l.inCell {
+		return crawls.Exchange(request), nil
+	}
 	return &wire.ExchangeReply{Gone: true}, nil
+}
+
+func (l *lender) AwaitVisit(ctx context.Context, request *rpc.AwaitVisitRequest) (*rpc.AwaitVisitReply, error) {
+	if crawls := l.crawls.Load(); crawls != nil {
+		crawls.AwaitVisit(ctx, request.Crawl)
+	}
+	return &rpc.AwaitVisitReply{}, nil
+}
+
+func (l *lender) AwaitOrders(ctx context.Context, request *rpc.AwaitOrdersRequest) (*rpc.AwaitOrdersReply, error) {
+	if crawls := l.crawls.Load(); crawls != nil {
+		return &rpc.AwaitOrdersReply{}, crawls.AwaitVersion(ctx, request.Crawl, request.Version)
+	}
+	return &rpc.AwaitOrdersReply{}, nil
 }

@@ -30,6 +30,7 @@ const (
 	ExactlyOnce = "exactly once"  // each saved page has one record
 	RightBytes  = "right bytes"   // which holds what the site sent for that URL to that crawl
 	NothingLost = "nothing lost"  // the archive and the counts are what the site's links imply
+	Warnings    = "warnings"      // say what is missing, and nothing else
 	Counts      = "counts"        // never lower, never ahead of what is committed
 	Durable     = "records stay"  // what one download held, all later ones hold
 	Refetch     = "refetching"    // only of uncommitted work
@@ -38,9 +39,16 @@ const (
 	Robots      = "robots.txt"    // read first, and obeyed
 	Suspension  = "suspension"    // requests stop within two seconds
 	Limits      = "limits"        // are exact, and nothing else pauses a crawl
+	Slots       = "slots"         // the ceiling on open requests, and their mean
 	Nodes       = "nodes survive" // none dies by itself
+	Outputs     = "outputs"       // WACZ, CDXJ and WASAPI give the same pages as the WARC
+	Revisits    = "revisits"      // stand for unchanged pages, and only for those
+	Retries     = "retries"       // fetch no page that the retried crawl has
+	Schedules   = "schedules"     // make each run, unless the last still runs
+	Webhooks    = "webhooks"      // tell of each change of state, in order
 
-	Shares = "shares" // these three are made only where the workload asks
+	Shares = "shares" // these four are made only where the workload asks
+	Starts = "starts"
 	Turns  = "turns"
 	Memory = "memory"
 )
@@ -54,7 +62,9 @@ const never = 100 * 365 * 24 * time.Hour
 type auditor struct {
 	*record.Run
 	stories []*story
-	sites   [][]*story // the crawls of each site
+	sites   [][]*story       // the crawls of each site
+	parties map[int]*commons // by host number
+	excess  []float64        // by tick: the requests that were open beyond the cluster's slots
 
 	mu     sync.Mutex
 	checks []Check
@@ -63,24 +73,34 @@ type auditor struct {
 // Judge audits a run.
 func Judge(run *record.Run) *Report {
 	a := &auditor{Run: run}
-	a.open(Answers, Finishes, ExactlyOnce, RightBytes, NothingLost, Counts, Durable, Refetch, Fencing, Politeness, Robots, Suspension, Limits, Nodes)
+	a.open(Answers, Finishes, ExactlyOnce, RightBytes, NothingLost, Warnings, Counts, Durable, Refetch, Fencing, Politeness, Robots, Suspension, Limits, Slots, Nodes)
 	a.gather()
+	a.openFeatures()
 	for _, surprise := range run.Surprises {
 		a.breach(Answers, "%s", surprise)
 	}
 	for _, name := range run.Usage.Deaths {
 		a.breach(Nodes, "%s died by itself", name)
 	}
+	each(a.stories, (*story).prepare)
+	a.gatherParties()
 	each(a.stories, func(s *story) {
-		s.prepare()
 		s.checkEnding()
 		s.checkCounts()
 		s.checkArchives()
+		s.checkOutputs()
+		s.checkRevisits()
+		s.checkRun()
+		s.checkEvents()
 		s.checkFencing()
 		s.checkConduct()
+		s.checkOutages()
+		s.checkWhileStoreIsAway()
 	})
-	each(a.sites, a.checkSharedSite)
+	loads := a.checkCommons()
 	report := a.measure()
+	report.Loads = loads
+	a.checkSlots(report)
 	a.applyBars(report)
 	report.Checks = a.checks
 	return report
@@ -113,10 +133,10 @@ func (a *auditor) breach(name, format string, args ...any) {
 
 // gather gives each crawl its part of the log. Requests of other runs' crawls are left out.
 func (a *auditor) gather() {
-	byID, bySite := map[string]*story{}, map[string]int{}
+	byID, byName, bySite := map[string]*story{}, map[string]*story{}, map[string]int{}
 	for _, c := range a.Crawls {
-		s := &story{Crawl: c, auditor: a, site: c.Plan.Site.Graph()}
-		a.stories = append(a.stories, s)
+		s := &story{Crawl: c, auditor: a, site: c.Plan.Site.Graph(), before: byName[c.Plan.Follows]}
+		a.stories, byName[c.Plan.Name] = append(a.stories, s), s
 		if c.ID != "" {
 			byID[c.ID] = s
 		}
@@ -139,7 +159,7 @@ func (a *auditor) gather() {
 		}
 	}
 	for _, r := range a.Log.Requests {
-		if s := owners[r.Crawl]; s != nil && a.Log.Sites[r.Site] == domains[r.Crawl] {
+		if s := owners[r.Crawl]; s != nil && (a.Log.Sites[r.Site] == domains[r.Crawl] || r.Ref.ThirdParty()) {
 			s.requests = append(s.requests, r)
 		} else if s != nil {
 			s.breach(Limits, "left its scope for %s", a.Log.Sites[r.Site])
@@ -152,6 +172,7 @@ type story struct {
 	*record.Crawl
 	auditor *auditor
 	site    *web.Graph
+	before  *story // the crawl that it follows, if any
 
 	requests []web.Request   // in order of start
 	final    *record.Archive // nil if it was not downloaded
@@ -159,10 +180,17 @@ type story struct {
 	archived []bool          // for each request, whether it is such a source
 	highs    []record.Progress
 	changes  []change
+	wanted   time.Duration // see wantedUntil
 
-	refetches int
-	implied   int64 // URLs that the saved pages imply
-	usage     usage
+	refetches  int
+	implied    int64         // URLs that the saved pages imply
+	trail      time.Duration // see measureTrail
+	served     int64         // URLs that the site serves when it is well, if the crawl should have them all
+	lost       int64         // those of them that the archive lacks
+	outages    []outage
+	usage      usage
+	stretch    float64
+	hasStretch bool
 }
 
 // A change of terms; the first is the submission.
@@ -181,6 +209,7 @@ func (s *story) prepare() {
 	if n := len(s.Archives); n > 0 && s.Archives[n-1].Final {
 		s.final = s.Archives[n-1]
 	}
+	s.wanted = s.wantedUntil()
 	var high record.Progress
 	for _, status := range s.Statuses {
 		high = highest(high, status.Progress)
@@ -266,6 +295,8 @@ func (s *story) halts() []halt {
 func (s *story) wantedUntil() time.Duration {
 	ended, ok := s.firstStatus(record.Status.Ended)
 	switch {
+	case s.Skipped:
+		return s.Submit.Sent
 	case !ok:
 		return never
 	case ended.State == record.Finished && s.Reason == "":

@@ -53,6 +53,32 @@ func TestFlawlessRecordPasses(t *testing.T) {
 	}
 }
 
+func TestOnlyARestartOfAllCoordinatorsExcusesWaitingForTheStore(t *testing.T) {
+	const second = time.Second
+	for name, test := range map[string]struct {
+		do           string
+		nodes        []string
+		at, answered time.Duration
+		excused      bool
+	}{
+		"all restart":              {workload.Kill, []string{"c0", "c1"}, second, 28 * second, true},
+		"slow after the store":     {workload.Kill, []string{"c0", "c1"}, second, 30 * second, false},
+		"slow before the restart":  {workload.Kill, []string{"c0", "c1"}, 11 * second, 21 * second, false},
+		"restart before the store": {workload.Kill, []string{"c0", "c1"}, -5 * second, 21 * second, false},
+		"one restarts":             {workload.Kill, []string{"c0"}, second, 21 * second, false},
+		"all freeze":               {workload.Freeze, []string{"c0", "c1"}, second, 21 * second, false},
+	} {
+		s := newScene()
+		s.Usage.Processes = []record.Process{{Name: "c0", Role: record.Coordinator}, {Name: "c1", Role: record.Coordinator}}
+		s.Faults = append(s.Faults, record.Fault{At: -second, Until: 20 * second, Do: workload.Cut, Nodes: []string{workload.TheStore}},
+			record.Fault{At: test.at, Until: test.at + 2*second, Do: test.do, Nodes: test.nodes})
+		s.c.Submit.Received = test.answered
+		if answers := Judge(&s.Run).Checks[0]; (answers.Breaches == 0) != test.excused {
+			t.Errorf("%s: %+v", name, answers)
+		}
+	}
+}
+
 func TestEachBrokenPromiseIsCaught(t *testing.T) {
 	for _, test := range []struct {
 		name, check, says string
@@ -86,7 +112,24 @@ func TestEachBrokenPromiseIsCaught(t *testing.T) {
 		{"page that nothing links to", NothingLost, "no saved page links", func(s scene) { s.final.Pages[30].Ref = web.NewRef(web.Image, 0, 3) }},
 		{"URL given up", NothingLost, "gave up", func(s scene) { s.recount(func(p *record.Progress) { p.Failed++ }) }},
 		{"counts do not add up", NothingLost, "finished with {", func(s scene) { s.recount(func(p *record.Progress) { p.Discovered++ }) }},
-		{"error saved at the first try", NothingLost, "settled", func(s scene) { s.final.Pages[30].Status, s.Log.Requests[31].Status = 503, 503 }},
+		{"passing error saved after many tries", NothingLost, "settled", func(s scene) {
+			s.final.Pages[30].Status, s.Log.Requests[31].Status = 503, 503
+			for try := range time.Duration(5) {
+				s.serve(0, s.final.Pages[30].Ref, inTakeover+try*200*ms).Status = 503
+			}
+		}},
+		{"warning without cause", Warnings, "lacks nothing", func(s scene) { s.c.Warnings = []record.Warning{{Code: "host_given_up"}} }},
+		{"truncated without a warning", Warnings, "cut short", func(s scene) { s.c.Plan.MaxBodyBytes, s.final.Pages[30].Truncated = 9, true }},
+		{"host hammered while down", Politeness, "was down", func(s scene) {
+			for try := range time.Duration(mostProbes + 1) {
+				s.serve(0, web.Seed, time.Minute+try*9*time.Second).Troubled = true
+			}
+		}},
+		{"no start while the store is away", Answers, "did not start", func(s scene) {
+			s.Faults = append(s.Faults, record.Fault{At: -time.Second, Until: 20 * time.Second, Do: workload.Cut, Nodes: []string{workload.TheStore}})
+			s.c.Submit.Received = 21 * time.Second
+		}},
+		{"garbage never collected", Durable, "no garbage", func(s scene) { s.Workload.Judge.Collected = true }},
 
 		{"saved falls", Counts, "after", func(s scene) { s.c.Statuses[15].Saved -= 2 }},
 		{"discovered falls", Counts, "after", func(s scene) { s.c.Statuses[15].Discovered = 30 }},
@@ -125,6 +168,7 @@ func TestEachBrokenPromiseIsCaught(t *testing.T) {
 		{"nameless request", Politeness, "User-Agent", func(s scene) { s.Log.Crawls[2] = "" }},
 		{"forbidden page", Robots, "forbidden", func(s scene) { s.serve(0, web.NewRef(web.Private, 0, 6), inTakeover) }},
 		{"page before robots.txt", Robots, "before", func(s scene) { s.shift(0, inTakeover) }},
+		{"page after robots.txt failed", Robots, "before", func(s scene) { s.Log.Requests[0].Status = 500 }},
 		{"Crawl-delay ignored", Robots, "Crawl-delay", func(s scene) {
 			s.c.Plan.Site.CrawlDelayS = 1
 			s.Log.Sites[0] = s.c.Plan.Site.Domain()
@@ -199,6 +243,51 @@ func TestWhatTheContractAllowsPasses(t *testing.T) {
 	}
 }
 
+func TestPagesBehindALostPageAreLostToo(t *testing.T) {
+	s := newScene()
+	served := len(s.final.Pages)
+	s.final.Pages = s.final.Pages[:1]
+	report := Judge(&s.Run)
+	if int(report.Totals.Lost) != served-1 || !slices.Contains(report.Broken(), Warnings) {
+		t.Errorf("want %d pages lost, and a missing warning:\n%v", served-1, report)
+	}
+}
+
+func TestBlockedWarnsOnlyOfPagesThatWereRefused(t *testing.T) {
+	for status, warned := range map[uint16]bool{429: true, 503: false} {
+		s := newScene()
+		s.final.Pages[30].Status = status
+		s.c.Warnings = []record.Warning{{Code: "url_blocked", Count: 1, Example: "a URL", Advice: "ask"}}
+		if broken := Judge(&s.Run).Broken(); !slices.Contains(broken, NothingLost) || slices.Contains(broken, Warnings) == warned {
+			t.Errorf("a %d in place of a page breaks %v", status, broken)
+		}
+	}
+}
+
+func TestWhatIsNeverServedNeedsOnlyTriesAndAWarning(t *testing.T) {
+	dead, _ := web.PartyNamed("resets")
+	judge := func(site web.Site, tries time.Duration, code string) []string {
+		m := newModel(10, time.Minute)
+		site.Name, site.Pages, site.LatencyMS = "own", 15, 100
+		m.crawl(workload.Crawl{Site: site}, 200*ms)
+		m.Crawls[0].Warnings = []record.Warning{{Code: code, Count: 1, Example: "a URL", Advice: "wait"}}
+		for try := range tries {
+			m.serve(0, web.NewRef(web.Failing, 0, 0), inTakeover+try*time.Second).Status = 503
+		}
+		return Judge(&m.Run).Broken()
+	}
+	for i, test := range []struct{ got, want []string }{
+		{judge(web.Site{Embeds: dead}, 0, "embeds_given_up"), nil},
+		{judge(web.Site{Embeds: dead}, 0, "trap_suspected"), []string{Warnings}},
+		{judge(web.Site{Failing: 10}, 3, "url_failed"), nil},
+		{judge(web.Site{Failing: 10}, 2, "url_failed"), []string{NothingLost}},
+	} {
+		if !slices.Equal(test.got, test.want) {
+			t.Errorf("case %d breaks %v, want %v", i, test.got, test.want)
+		}
+	}
+}
+
 func near(t *testing.T, what string, got, want, within float64) {
 	t.Helper()
 	if math.Abs(got-want) > within {
@@ -266,6 +355,29 @@ func TestSharesAreWeightedMaxMinOfCapacity(t *testing.T) {
 		if !slices.Equal(report.Broken(), []string{Shares}) {
 			t.Errorf("want only shares broken:\n%v", report)
 		}
+	}
+}
+
+func TestBurstFlattersNoShare(t *testing.T) {
+	// On twelve slots the light crawls would be owed 2.5 and 2, and the heavy one 7.5.
+	burst := contend([3]int{4, 6, 2}, 6)
+	near(t, "share of what was delivered", burst.Share5m.Least, 6/7.5, 1e-3)
+}
+
+func TestCeilingAndMeanOfSlotsAreChecked(t *testing.T) {
+	for says, c := range map[string]struct{ steady, peak int }{"": {4, 8}, "ceiling": {4, 9}, "on average": {5, 5}} {
+		m := newModel(4, 6*time.Minute)
+		m.Capacity[0].Workers = []record.WorkerLoad{{Name: "w1", Slots: 4}}
+		m.submit(workload.Crawl{Site: web.Site{Name: "one", LatencyMS: 100}, Terms: workload.Terms{Connections: 9}, IgnoreRobots: true, Background: true})
+		var page int64
+		m.occupy(c.steady, 0, time.Minute, &page)
+		m.occupy(c.peak, time.Minute, time.Minute+time.Second, &page)
+		m.occupy(c.steady, time.Minute+time.Second, m.End+time.Second, &page)
+		report := Judge(&m.Run)
+		if says == "" && !report.Passed() || says != "" && (!slices.Equal(report.Broken(), []string{Slots}) || !strings.Contains(report.String(), says)) {
+			t.Errorf("with %+v requests open on 4 slots:\n%v", c, report)
+		}
+		near(t, "most open", report.Slots.Most, float64(c.peak)/4, 1e-3)
 	}
 }
 

@@ -19,6 +19,7 @@ type span struct {
 	start, end time.Duration
 	ref        web.Ref
 	story      *story
+	refused    bool // with 429 or 503
 }
 
 // spans returns the requests that the crawl must answer for, in order of start.
@@ -29,7 +30,7 @@ func (s *story) spans() []span {
 			r.End -= noticeWithin
 		}
 		if !s.frozen(i) {
-			spans = append(spans, span{r.Start, r.End, r.Ref, s})
+			spans = append(spans, span{r.Start, r.End, r.Ref, s, !r.Aborted && (r.Status == 429 || r.Status == 503)})
 		}
 	}
 	return spans
@@ -55,22 +56,33 @@ func byHost(spans []span) func(yield func([]span) bool) {
 // A rule says how many connections there may be at a moment, and how long each must rest.
 type rule func(t time.Duration) (connections int, rest time.Duration)
 
-// checkRule reports each request that began while all connections were busy or resting. That
-// is so when the nth latest end among earlier requests is less than a rest ago.
+// latestEnds holds when the most recent requests ended, in ascending order.
+type latestEnds struct {
+	times []time.Duration
+	most  int
+}
+
+func (e *latestEnds) add(t time.Duration) {
+	i, _ := slices.BinarySearch(e.times, t)
+	e.times = slices.Insert(e.times, i, t)
+	e.times = e.times[max(0, len(e.times)-e.most):]
+}
+
+func (e *latestEnds) after(t time.Duration) int {
+	i, _ := slices.BinarySearch(e.times, t+1)
+	return len(e.times) - i
+}
+
+// checkRule reports each request that began while all connections were busy or resting.
 func checkRule(check, what string, spans []span, mostConnections int, allowed rule) {
-	var ends []time.Duration // the latest, in ascending order
+	ends := latestEnds{most: mostConnections}
 	for _, s := range spans {
 		n, rest := allowed(s.start)
-		if n > 0 && len(ends) >= n && s.end >= s.start {
-			if gap := s.start - ends[len(ends)-n]; gap < rest {
-				s.story.breach(check, "broke %s (%d at once, resting %v): %s was asked for at %s, after a rest of %v",
-					what, n, rest, s.story.site.URL(s.ref), at(s.start), gap)
-			}
+		if n > 0 && s.end >= s.start && ends.after(s.start-rest) >= n {
+			s.story.breach(check, "broke %s (%d at once, resting %v): %s was asked for at %s, after a rest of %v",
+				what, n, rest, s.story.site.URL(s.ref), at(s.start), s.start-ends.times[len(ends.times)-n])
 		}
-		i, _ := slices.BinarySearch(ends, s.end)
-		if ends = slices.Insert(ends, i, s.end); len(ends) > mostConnections {
-			ends = ends[1:]
-		}
+		ends.add(s.end)
 	}
 }
 
@@ -106,28 +118,34 @@ func (s *story) checkHalts(spans []span) {
 }
 
 func (s *story) checkRobots(host []span) {
+	site := s.site.SiteOf(host[0].ref)
 	var pages []span
 	for _, r := range host {
 		if s.forbidden(r.ref) {
 			s.breach(Robots, "asked for %s, which is forbidden", s.site.URL(r.ref))
 		}
-		if r.ref.Class() != web.Robots && s.site.CrawlDelayS > 0 {
+		if r.ref.Class() != web.Robots && site.CrawlDelayS > 0 {
 			pages = append(pages, r)
 		}
 	}
-	if first := host[0]; first.ref.Class() != web.Robots && !s.readRobotsBefore(first) {
-		s.breach(Robots, "asked for %s before robots.txt", s.site.URL(first.ref))
+	if first := slices.IndexFunc(host, func(r span) bool { return r.ref.Class() != web.Robots }); first >= 0 && !s.readRobotsBefore(host[first]) {
+		s.breach(Robots, "asked for %s before robots.txt", s.site.URL(host[first].ref))
 	}
 	checkRule(Robots, "Crawl-delay", pages, mostConnections, func(t time.Duration) (int, time.Duration) {
-		return s.boldestAt(t).Connections, s.site.CrawlDelay()
+		return s.boldestAt(t).Connections, site.CrawlDelay()
 	})
 }
 
-// readRobotsBefore looks among all requests, those excused from other checks included.
+// readRobotsBefore looks among all requests, those excused from other checks included. At a host
+// that many sites embed, another crawl's request will do.
 func (s *story) readRobotsBefore(page span) bool {
-	return slices.ContainsFunc(s.requests, func(r web.Request) bool {
-		return r.Ref == web.NewRef(web.Robots, page.ref.Host(), 0) && r.End <= page.start
-	})
+	readBy := func(reader *story) bool {
+		return slices.ContainsFunc(reader.requests, func(r web.Request) bool {
+			return r.Ref == web.NewRef(web.Robots, page.ref.Host(), 0) && r.Status == 200 && r.End <= page.start
+		})
+	}
+	party := s.auditor.parties[page.ref.Host()]
+	return readBy(s) || party != nil && party.popular(page.start) && slices.ContainsFunc(party.crawls, readBy)
 }
 
 // checkRetryAfter allows a crawl's other connections a moment to hear of a 429, and
@@ -135,7 +153,7 @@ func (s *story) readRobotsBefore(page span) bool {
 func (s *story) checkRetryAfter() {
 	const toSpread = web.RetryAfter / 2
 	for i, refusal := range s.requests {
-		if refusal.Status != 429 || refusal.Aborted || slices.ContainsFunc(s.auditor.Faults, func(f record.Fault) bool {
+		if refusal.Status != 429 || refusal.Troubled || refusal.Aborted || slices.ContainsFunc(s.auditor.Faults, func(f record.Fault) bool {
 			return (f.At - refusal.End).Abs() < web.RetryAfter
 		}) {
 			continue
@@ -150,33 +168,5 @@ func (s *story) checkRetryAfter() {
 					web.RetryAfter, at(refusal.End), s.site.URL(r.Ref), at(r.Start))
 			}
 		}
-	}
-}
-
-// checkSharedSite holds all crawls of a site together to the boldest of those that want it.
-func (a *auditor) checkSharedSite(crawls []*story) {
-	if len(crawls) < 2 {
-		return
-	}
-	var (
-		spans   []span
-		until   []time.Duration
-		longest time.Duration // a rest that began under a bolder crawl's terms may end under them
-	)
-	for _, s := range crawls {
-		spans, until, longest = append(spans, s.spans()...), append(until, s.wantedUntil()), max(longest, s.Plan.Delay)
-	}
-	boldest := func(t time.Duration) (connections int, rest time.Duration) {
-		rest = never
-		for i, s := range crawls {
-			if s.Submit.Sent-a.Log.ClockError <= t && t <= until[i]+takesEffect+min(longest, takesEffect) {
-				terms := s.boldestAt(t)
-				connections, rest = max(connections, terms.Connections), min(rest, terms.Delay)
-			}
-		}
-		return connections, rest
-	}
-	for host := range byHost(spans) {
-		checkRule(Politeness, "the politeness of all crawls together", host, mostConnections, boldest)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/lab/record"
-	"github.com/harborlight/fairshare/lab/workload"
 )
 
 func (s *story) checkFencing() {
@@ -78,7 +77,7 @@ func (s *story) savedUnder(lease record.Lease) (pages int64) {
 // hitBy returns the lease that the crawl was last seen under, if the fault struck its holder.
 func (s *story) hitBy(f record.Fault) (record.Lease, bool) {
 	n := sort.Search(len(s.Holders), func(i int) bool { return s.Holders[i].Received > f.At })
-	if n == 0 || f.Do == workload.Snapshot || s.wantedUntil() < f.At {
+	if n == 0 || !f.Harms() || s.wantedUntil() < f.At {
 		return record.Lease{}, false
 	}
 	h := s.Holders[n-1]

@@ -13,10 +13,18 @@ import (
 )
 
 func (a *auditor) measure() *Report {
-	r := &Report{Workload: a.Workload.Name, Seed: a.Workload.Seed, Seconds: a.End.Seconds(), Groups: map[string]*Waits{}, Calls: map[string]*Calls{}}
+	r := &Report{Workload: a.Workload.Name, Seed: a.Workload.Seed, Seconds: a.End.Seconds(), Groups: map[string]*Waits{}, Calls: map[string]*Calls{}, Trouble: map[string]*Trouble{}}
 	a.measureShares(r)
+	each(a.stories, (*story).measureStretch)
+	r.Running = a.countRunning()
 	for _, s := range a.stories {
 		s.addTotals(&r.Totals)
+		if s.hasIdeal() && !s.hasStretch {
+			r.Uncovered++
+		}
+		if s.hasStretch && !s.timed() && !s.usage.shared {
+			r.Cold = append(r.Cold, s.stretch)
+		}
 		if s.timed() {
 			if r.Groups[s.Plan.Group] == nil {
 				r.Groups[s.Plan.Group] = new(Waits)
@@ -24,16 +32,26 @@ func (a *auditor) measure() *Report {
 			s.addWaits(&r.Waits, r.Groups[s.Plan.Group])
 		}
 		s.addResumptions(&r.Resume)
+		s.addTrouble(r)
 	}
 	for _, f := range a.Faults {
-		if f.Do != workload.Snapshot {
+		if f.Harms() {
 			r.Faults = append(r.Faults, a.measureFault(f, r))
 		}
+	}
+	for i, attack := range a.Attacks {
+		r.Attacks = append(r.Attacks, a.measureAttack(attack, a.Workload.Attacks[i]))
 	}
 	for kind, calls := range a.Calls {
 		r.Calls[kind] = &Calls{Failed: calls.Failed}
 		for _, latency := range calls.Latencies {
 			r.Calls[kind].Seconds.add(latency)
+		}
+	}
+	firstHarm := slices.IndexFunc(a.Faults, record.Fault.Harms)
+	for _, t := range a.Usage.Collected {
+		if firstHarm < 0 || t > a.Faults[firstHarm].At {
+			r.Totals.Collected++
 		}
 	}
 	r.Slowest = a.slowestStarts()
@@ -42,8 +60,24 @@ func (a *auditor) measure() *Report {
 	return r
 }
 
+func (a *auditor) countRunning() []int {
+	running := make([]int, 10)
+	for _, s := range a.stories {
+		end := s.Submit.Sent + s.took()
+		for i := range running {
+			t := a.Workload.Duration * time.Duration(i+1) / time.Duration(len(running))
+			if s.hasIdeal() && s.Submit.Sent <= t && t < end {
+				running[i]++
+			}
+		}
+	}
+	return running
+}
+
 // timed reports whether the crawl's waits count.
-func (s *story) timed() bool { return !s.Plan.Background && s.Plan.At >= s.auditor.Workload.Warmup }
+func (s *story) timed() bool {
+	return !s.Plan.Background && !s.Skipped && s.Plan.At >= s.auditor.Workload.Warmup
+}
 
 func (a *auditor) slowestStarts() (slowest Slowest) {
 	started := slices.DeleteFunc(slices.Clone(a.stories), func(s *story) bool { return !s.timed() || s.usage.shared || len(s.requests) == 0 })
@@ -59,12 +93,21 @@ func (a *auditor) slowestStarts() (slowest Slowest) {
 
 func (s *story) addTotals(t *Totals) {
 	last := s.Last()
-	t.Crawls++
+	if !s.Skipped {
+		t.Crawls++
+	}
+	if !s.Plan.Impatient() {
+		t.Served, t.Lost = t.Served+s.served, t.Lost+s.lost
+	}
+	s.addFeatures(t)
 	t.Saved, t.Failed, t.Refetched = t.Saved+last.Saved, t.Failed+last.Failed, t.Refetched+s.refetches
 	t.Requests, t.Answers, t.Downloads = t.Requests+len(s.requests), t.Answers+len(s.Statuses), t.Downloads+len(s.Archives)
 	for _, r := range s.requests {
 		if r.Aborted {
 			t.Aborted++
+		}
+		if w := s.auditor.Workload; r.Aborted && r.End >= w.Warmup && r.End < w.Duration {
+			t.AbortedInRun++
 		}
 	}
 	if s.final != nil {
@@ -89,7 +132,6 @@ func (s *story) addWaits(tallies ...*Waits) {
 	if i := slices.IndexFunc(s.requests, func(r web.Request) bool { return r.Ref.Class() != web.Robots }); i >= 0 {
 		firstPage = s.requests[i].Start - s.Submit.Sent
 	}
-	stretch, hasStretch := s.stretch()
 	for _, w := range tallies {
 		w.Start.add(start)
 		w.FirstPage.add(firstPage)
@@ -97,26 +139,34 @@ func (s *story) addWaits(tallies ...*Waits) {
 		if s.usage.shared {
 			starts, stretches = &w.StartShared, &w.StretchShared
 		}
-		if starts.add(start); hasStretch {
-			*stretches = append(*stretches, stretch)
+		starts.add(start)
+		if s.hasStretch {
+			*stretches = append(*stretches, s.stretch)
 		}
 	}
 }
 
-// stretch takes the cluster's word for when the crawl finished, but only within what the polls saw.
-func (s *story) stretch() (float64, bool) {
-	if !s.modelled() || !s.Plan.MustEnd() || s.Plan.MaxFrontier > 0 || len(s.Plan.Actions) > 0 || !s.usage.covered() {
-		return 0, false
+func (s *story) measureStretch() {
+	if s.Plan.LimitsHosts() || s.Plan.SeedList {
+		return // the ideal crawl has one seed, and follows every link
 	}
+	s.hasStretch, s.stretch = s.hasIdeal() && s.usage.covered(), math.Inf(1)
+	if took := s.took(); s.hasStretch && took != never {
+		s.stretch = float64(took) / float64(s.ideal()+2*time.Second)
+	}
+}
+
+// took is the time from submission to the finish. It takes the cluster's word for when that
+// was, but only within what the polls saw.
+func (s *story) took() time.Duration {
 	earliest := s.Submit.Sent
 	for _, status := range s.Statuses {
 		if status.State == record.Finished {
-			finished := min(max(s.FinishedAt, earliest), status.Received)
-			return float64(finished-s.Submit.Sent) / float64(s.ideal()+2*time.Second), true
+			return min(max(s.FinishedAt, earliest), status.Received) - s.Submit.Sent
 		}
 		earliest = max(earliest, status.Sent)
 	}
-	return math.Inf(1), true
+	return never
 }
 
 func (s *story) addResumptions(waits *Sample) {
@@ -133,7 +183,10 @@ func (a *auditor) measureCost(r *Report) {
 	for _, p := range a.Usage.Processes {
 		r.Cost.CPUSeconds[p.Role] += p.CPU.Seconds()
 		r.Cost.PeakRSS[p.Role] = max(r.Cost.PeakRSS[p.Role], p.PeakRSS)
-		if total += p.CPU.Seconds(); p.Role == record.Coordinator {
+		if p.Role != record.Renderer { // whose price is reported apart
+			total += p.CPU.Seconds()
+		}
+		if p.Role == record.Coordinator {
 			r.Cost.BusiestCoordinator = max(r.Cost.BusiestCoordinator, p.CPU.Seconds()/a.End.Seconds())
 		}
 	}
@@ -154,7 +207,8 @@ func (a *auditor) measureFrontier() *Frontier {
 	if giant == nil {
 		return nil
 	}
-	f := &Frontier{Crawl: giant.Plan.Name, Discovered: giant.Last().Discovered, Implied: giant.implied}
+	f := &Frontier{Crawl: giant.Plan.Name, Discovered: giant.Last().Discovered, Implied: giant.implied, TrailSeconds: giant.trail.Seconds()}
+	f.Pending = f.Discovered - giant.Last().Saved - giant.Last().Failed
 	step := (min(a.End, giant.wantedUntil()) - giant.Submit.Sent) / points
 	for i := range time.Duration(points) {
 		from := giant.Submit.Sent + i*step
@@ -189,6 +243,10 @@ func (a *auditor) applyBars(r *Report) {
 		a.open(Turns)
 		hold(Turns, "its turns at a shared host", r.Turns, bars.Turns)
 	}
+	if bars.Starts {
+		a.open(Starts)
+		a.checkStarts(r)
+	}
 	if bars.Memory {
 		a.open(Memory)
 		for _, p := range a.Usage.Processes {
@@ -197,9 +255,34 @@ func (a *auditor) applyBars(r *Report) {
 			}
 		}
 	}
+	if bars.Collected && r.Totals.Collected == 0 {
+		a.breach(Durable, "no garbage was seen to be collected after the first fault")
+	}
 	if bars.Fenced && r.Totals.Fenced == 0 {
 		a.breach(Fencing, "no frozen worker was seen to lose a crawl before it thawed")
 	}
+}
+
+// checkStarts leaves out crawls whose first request had to wait for a fault, their site, another crawl, or an earlier archive.
+func (a *auditor) checkStarts(r *Report) {
+	var w Waits
+	for _, s := range a.stories {
+		held := s.site.NameMS > 0 || s.site.Trouble != web.Well && s.site.TroubleAfterS == 0 || s.Plan.How == workload.Retry
+		if s.timed() && !held && !s.isAttacker() && a.calm(s.Submit.Sent, s.Submit.Sent+startsWithin) {
+			s.addWaits(&w)
+		}
+	}
+	r.StartCalm = w.StartAlone
+	if p99 := w.StartAlone.Quantile(0.99); len(w.StartAlone) == 0 || p99 > startsWithin.Seconds() {
+		a.breach(Starts, "99 in 100 of %d crawls needed up to %s to start", len(w.StartAlone), showSeconds(p99))
+	}
+}
+
+const startsWithin = 2 * time.Second
+
+// calm reports whether no fault, or its aftermath, falls between two times.
+func (a *auditor) calm(from, to time.Duration) bool {
+	return !slices.ContainsFunc(a.Faults, func(f record.Fault) bool { return f.At <= to && from <= max(f.At, f.Until)+aftermath })
 }
 
 func (w *Worst) add(fraction float64, crawl string, from time.Duration) {

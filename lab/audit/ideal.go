@@ -6,44 +6,64 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/lab/web"
+	"github.com/harborlight/fairshare/lab/workload"
 )
 
-// ideal is how long the crawl would take if nothing but the site's latency and the politeness
-// held it back. Each URL is fetched as soon as it is known and a connection is rested.
+// hasIdeal reports whether the plan alone says how long the crawl should take.
+func (s *story) hasIdeal() bool {
+	return s.predictable() && !s.site.Dead() && s.Plan.MustEnd() && s.Plan.MaxFrontier == 0 && len(s.Plan.Actions) == 0 &&
+		s.Plan.How != workload.Retry && !s.Plan.Impatient() && !s.Skipped
+}
+
+// ideal is how long the crawl would take if nothing held it back but its own politeness, and the
+// latency and outage of its site. Each URL is fetched as soon as it is known and a connection is
+// rested. Other crawls do not exist, and what is never served takes no time.
 func (s *story) ideal() time.Duration {
 	var (
-		rest     = s.rest(s.Plan.Delay)
 		rested   = map[int][]time.Duration{} // by host: when each connection can next be used
 		queue    = &knownURLs{{ref: web.Seed}}
 		end      time.Duration
 		children []web.Ref
 	)
-	latency := func(t time.Duration) time.Duration { return s.site.Latency(s.Submit.Sent + t - s.usage.siteBorn) }
 	for pages := 0; queue.Len() > 0 && (s.Plan.MaxPages == 0 || pages < s.Plan.MaxPages); pages++ {
 		url := heap.Pop(queue).(knownURL)
+		rest := s.Plan.Delay
+		if !s.Plan.IgnoreRobots {
+			rest = max(rest, s.site.SiteOf(url.ref).CrawlDelay())
+		}
 		connections := rested[url.ref.Host()]
 		if connections == nil {
 			connections = make([]time.Duration, s.Plan.Connections)
 			if !s.Plan.IgnoreRobots {
 				for i := range connections {
-					connections[i] = url.since + latency(url.since)
+					connections[i] = s.answeredAt(url.ref, url.since)
 				}
 				connections[0] += rest // it fetched robots.txt
 			}
 			rested[url.ref.Host()] = connections
 		}
 		next := slices.Index(connections, slices.Min(connections))
-		start := max(url.since, connections[next])
-		done := start + latency(start)
+		done := s.answeredAt(url.ref, max(url.since, connections[next]))
 		connections[next], end = done+rest, max(end, done)
 		children = s.site.Children(children[:0], url.ref)
 		for _, child := range children {
-			if !s.forbidden(child) {
+			if !s.forbidden(child) && !s.site.NeverServed(child) {
 				heap.Push(queue, knownURL{child, done})
 			}
 		}
 	}
 	return end
+}
+
+// answeredAt is the earliest that a URL which is wanted at t can have arrived. Both are counted from the submission.
+func (s *story) answeredAt(ref web.Ref, t time.Duration) time.Duration {
+	site := s.site.SiteOf(ref)
+	from, until := site.Outage()
+	knownAddress := site.Trouble >= web.NameFails && from > 0
+	if from <= t && t < until && !knownAddress {
+		t = until
+	}
+	return t + site.Latency(s.Submit.Sent+t-s.usage.siteBorn)
 }
 
 type knownURL struct {

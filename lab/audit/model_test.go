@@ -55,7 +55,7 @@ func (m *model) crawl(plan workload.Crawl, period time.Duration) {
 	m.serve(n, web.NewRef(web.Robots, 0, 0), now)
 	var progress record.Progress
 	for ; len(queue) > 0; queue = queue[1:] {
-		if queue[0].Class() == web.Private {
+		if queue[0].Class() == web.Private || site.NeverServed(queue[0]) {
 			progress.Failed++
 			continue
 		}

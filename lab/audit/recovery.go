@@ -25,7 +25,9 @@ type Fault struct {
 	Slowest   []Orphan  `json:"slowest"`
 	Largest   []Orphan  `json:"largest"`
 	Start     Sample    `json:"start"`
+	Stretch   Sample    `json:"stretch"`         // of the crawls that began or finished in the next two minutes
 	Elsewhere Sample    `json:"elsewhere"`       // see story.pace
+	Status    Sample    `json:"status"`          // how long answers about crawls took while the store was away
 	Store     []Traffic `json:"store,omitempty"` // before the fault, and after it
 }
 
@@ -59,10 +61,19 @@ func (a *auditor) measureFault(f record.Fault, r *Report) Fault {
 		if lease, hit := s.hitBy(f); hit && f.Do == workload.Freeze && s.replacedAt(lease) < f.Until {
 			r.Totals.Fenced++
 		}
+		for _, status := range s.Statuses {
+			if storeIsAway(f) && f.At < status.Sent && status.Sent < f.Until {
+				result.Status.add(status.Received - status.Sent)
+			}
+		}
+		soon := func(t time.Duration) bool { return f.At <= t && t < f.At+2*time.Minute }
+		if s.hasStretch && !s.usage.shared && (soon(s.Submit.Sent) || soon(s.Submit.Sent+s.took())) {
+			result.Stretch = append(result.Stretch, s.stretch)
+		}
 		if pace, ok := s.pace(f); ok {
 			result.Elsewhere = append(result.Elsewhere, pace)
 		}
-		if since := s.Submit.Sent - f.At; since >= 0 && since < aftermath && !s.Plan.Background {
+		if since := s.Submit.Sent - f.At; since >= 0 && (since < aftermath || storeIsAway(f) && s.Submit.Sent < f.Until) && !s.Plan.Background {
 			var w Waits
 			s.addWaits(&w)
 			result.Start = append(result.Start, w.Start...)
@@ -128,6 +139,10 @@ func (a *auditor) traffic(from time.Duration) Traffic {
 
 // printAftermath is for runs that meter the store, as those are about recovery.
 func (f Fault) printAftermath(p *printer) {
+	if len(f.Status) > 0 {
+		p.sample("store away: starts", f.Start, showSeconds)
+		p.sample("store away: answers", f.Status, showSeconds)
+	}
 	if f.Store == nil || len(f.Slowest) == 0 {
 		return
 	}
@@ -154,5 +169,5 @@ func (t Traffic) String() string {
 		return fmt.Sprintf("%s %ss of %s", humanize.Comma(t.Requests[kind]), kind, humanize.Bytes(uint64(t.Bytes[kind])))
 	}
 	return fmt.Sprintf("%s, %s, %d other; %d in the busiest second; longest wait %s",
-		of(record.StoreRead), of(record.StoreWrite), t.Requests[record.StoreOther], t.BusiestSecond, showSeconds(t.LongestWait))
+		of(record.StoreRead), of(record.StoreWrite), t.Requests[record.StoreOther]+t.Requests[record.StoreCollect], t.BusiestSecond, showSeconds(t.LongestWait))
 }

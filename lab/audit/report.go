@@ -21,16 +21,26 @@ type Report struct {
 	Totals   Totals  `json:"totals"`
 
 	Waits
-	Groups   map[string]*Waits `json:"groups"`
-	Slowest  Slowest           `json:"slowest_starts"`
-	Resume   Sample            `json:"resume"`
-	Recovery Sample            `json:"recovery"`
-	Faults   []Fault           `json:"faults"`
+	StartCalm Sample            `json:"start_calm"` // what Judge.Starts is about
+	Groups    map[string]*Waits `json:"groups"`
+	Slowest   Slowest           `json:"slowest_starts"`
+	Cold      Sample            `json:"stretch_in_warmup"`
+	// Uncovered counts the crawls that have no stretch because their share was below their demand.
+	Uncovered int `json:"uncovered"`
+	// Running is how many crawls that must end were running after each tenth of the workload's duration.
+	Running  []int               `json:"running"`
+	Loads    []Load              `json:"loads"`
+	Resume   Sample              `json:"resume"`
+	Recovery Sample              `json:"recovery"`
+	Faults   []Fault             `json:"faults"`
+	Attacks  []Attack            `json:"attacks,omitempty"`
+	Trouble  map[string]*Trouble `json:"trouble"` // by group
 
 	Share5m  Worst   `json:"share_5m"`
 	Share30s Worst   `json:"share_30s"`
 	Turns    Worst   `json:"turns"`
 	Busy     float64 `json:"busy"` // the fraction of usable slots in use
+	Slots    SlotUse `json:"slots"`
 
 	// In a standstill no site has a request open. Shares are judged with those; the
 	// figure without them only tells an outage from an unfair division.
@@ -56,14 +66,24 @@ type Totals struct {
 	Refused         int   `json:"refused"`
 	Saved           int64 `json:"saved"`
 	Failed          int64 `json:"failed"`
+	Served          int64 `json:"served"`    // URLs that the sites of finished crawls serve when they are well
+	Lost            int64 `json:"lost"`      // those of them that the archives lack
+	Collected       int   `json:"collected"` // objects deleted after the first fault, if that was watched
 	Requests        int   `json:"requests"`
 	Aborted         int   `json:"aborted"`
+	AbortedInRun    int   `json:"aborted_in_run"` // after the warm-up, and before the final cancel
 	Refetched       int   `json:"refetched"`
 	Answers         int   `json:"answers"`
 	Downloads       int   `json:"downloads"`
 	ArchivesChecked int   `json:"archives_checked"`
 	ArchiveBytes    int64 `json:"archive_bytes"`
 	Fenced          int   `json:"fenced"` // crawls taken from a worker while it was frozen
+	Revisits        int   `json:"revisits"`
+	Retries         int   `json:"retries"`
+	Runs            int   `json:"runs"` // that schedules made
+	SkippedRuns     int   `json:"skipped_runs"`
+	Events          int   `json:"events"`
+	Outputs         int   `json:"outputs"`
 }
 
 // Waits are what new crawls had to put up with. Shared ones wanted a site together with another crawl.
@@ -108,10 +128,12 @@ type Cost struct {
 
 // Frontier is the story of the largest crawl. Implied is zero if its archive was not checked.
 type Frontier struct {
-	Crawl      string   `json:"crawl"`
-	Discovered int64    `json:"discovered"`
-	Implied    int64    `json:"implied"`
-	Growth     []Growth `json:"growth"`
+	Crawl        string   `json:"crawl"`
+	Discovered   int64    `json:"discovered"`
+	Implied      int64    `json:"implied"`
+	Pending      int64    `json:"pending"`
+	TrailSeconds float64  `json:"trail"` // the most by which discovered was behind the saved pages
+	Growth       []Growth `json:"growth"`
 }
 
 // Growth is a frontier's size at a moment, and its rate since the last.
@@ -138,6 +160,14 @@ func (s Sample) Quantile(q float64) float64 {
 		return 0
 	}
 	return slices.Sorted(slices.Values(s))[max(0, int(math.Ceil(q*float64(len(s))))-1)]
+}
+
+// Mean is the average of a sample that is not empty.
+func (s Sample) Mean() (mean float64) {
+	for _, value := range s {
+		mean += value / float64(len(s))
+	}
+	return mean
 }
 
 // MarshalJSON writes a summary, with "inf" for infinity.
@@ -192,6 +222,9 @@ func showSeconds(s float64) string {
 	return fmt.Sprintf("%.2f s", s)
 }
 
+// showPart rounds down, so that 100% means all.
+func showPart(p float64) string { return fmt.Sprintf("%.1f%%", math.Floor(1000*p)/10) }
+
 func showRatio(r float64) string { return fmt.Sprintf("%.2f", r) }
 
 // String lays the report out for people, with the verdict last.
@@ -200,7 +233,17 @@ func (r *Report) String() string {
 	t := r.Totals
 	p.row(r.Workload, "seed %d: %d crawls saved %s pages in %.0f s (%.0f a second)",
 		r.Seed, t.Crawls, humanize.Comma(t.Saved), r.Seconds, float64(t.Saved)/r.Seconds)
-	p.row("requests", "%s, of which %d aborted and %d refetched", humanize.Comma(int64(t.Requests)), t.Aborted, t.Refetched)
+	p.row("requests", "%s, of which %d aborted (%d between warm-up and end) and %d refetched", humanize.Comma(int64(t.Requests)), t.Aborted, t.AbortedInRun, t.Refetched)
+	if t.Served > 0 {
+		p.row("archived", "%s of the %s URLs that finished crawls could have", showPart(1-float64(t.Lost)/float64(t.Served)), humanize.Comma(t.Served))
+	}
+	if t.Collected > 0 {
+		p.row("garbage", "%d objects were deleted after the first fault", t.Collected)
+	}
+	r.printTrouble(&p)
+	for _, attack := range r.Attacks {
+		p.row(attack.Name, "%s", attack)
+	}
 	if t.Queued+t.Refused > 0 {
 		p.row("admission", "%d crawls queued, %d refused at first", t.Queued, t.Refused)
 	}
@@ -213,6 +256,9 @@ func (r *Report) String() string {
 	p.worst("turns at shared hosts", r.Turns)
 	if r.Busy > 0 {
 		p.row("usable slots busy", "%.1f%%", 100*r.Busy)
+	}
+	if s := r.Slots; s.Mean5m > 0 {
+		p.row("open, in slots", "%.2f at most, %.3f in 5 minutes; one worker reported %.3f", s.Most, s.Mean5m, s.Worker5m)
 	}
 	for _, kind := range []string{"status", "list", "dashboard", "export"} {
 		if calls := r.Calls[kind]; calls != nil {
@@ -230,6 +276,7 @@ func (r *Report) printWaits(p *printer) {
 		p.sample("  on its own hosts", r.StartAlone, showSeconds)
 		p.sample("  on shared hosts", r.StartShared, showSeconds)
 	}
+	p.sample("  held up by nothing", r.StartCalm, showSeconds)
 	if len(r.Groups) > 1 && len(r.Groups) <= 3 {
 		for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
 			p.sample("  group "+name, r.Groups[name].Start, showSeconds)
@@ -239,7 +286,18 @@ func (r *Report) printWaits(p *printer) {
 	p.sample("  and then request", r.Slowest.Request, showSeconds)
 	p.sample("first page", r.FirstPage, showSeconds)
 	p.sample("stretch", r.Stretch, showRatio)
-	p.sample("stretch, shared hosts", r.StretchShared, showRatio)
+	p.sample("  seeded at one host", r.StretchShared, showRatio)
+	p.sample("  in the warm-up", r.Cold, showRatio)
+	if r.Uncovered > 0 {
+		p.row("  left out", "%d crawls whose share was below their demand", r.Uncovered)
+	}
+	if len(r.Faults) == 1 {
+		p.sample("  after the fault", r.Faults[0].Stretch, showRatio)
+	}
+	if slices.Max(r.Running) > 0 {
+		p.row("running, by tenths", "%s", strings.Trim(fmt.Sprint(r.Running), "[]"))
+	}
+	r.printCommons(p)
 	p.sample("resume", r.Resume, showSeconds)
 	p.sample("recovery", r.Recovery, showSeconds)
 	if len(r.Faults) > 1 && len(r.Faults) <= 8 {
@@ -256,8 +314,8 @@ func (r *Report) printCost(p *printer) {
 		for _, g := range f.Growth {
 			rates = append(rates, fmt.Sprintf("%.0f", g.PerSecond/1000))
 		}
-		p.row("largest frontier", "%s URLs (%s implied); thousands a second: %s",
-			humanize.Comma(f.Discovered), humanize.Comma(f.Implied), strings.Join(rates, " "))
+		p.row("largest frontier", "%s URLs (%s implied, %s pending), at most %.1f s behind; thousands a second: %s",
+			humanize.Comma(f.Discovered), humanize.Comma(f.Implied), humanize.Comma(f.Pending), f.TrailSeconds, strings.Join(rates, " "))
 	}
 	c := r.Cost
 	if c.PagesPerCPUSecond > 0 {
@@ -282,6 +340,9 @@ func (r *Report) printCost(p *printer) {
 func (r *Report) printVerdict(p *printer) {
 	t := r.Totals
 	p.row("evidence", "%s status answers, %d downloads, %d crawls taken from frozen workers", humanize.Comma(int64(t.Answers)), t.Downloads, t.Fenced)
+	if t.Revisits+t.Retries+t.Runs+t.Events+t.Outputs > 0 {
+		p.row("", "%d revisits, %d retries, %d runs and %d skipped, %d events, %d other outputs", t.Revisits, t.Retries, t.Runs, t.SkippedRuns, t.Events, t.Outputs)
+	}
 	if t.ArchivesChecked < t.Crawls {
 		p.row("SAMPLED", "only %d of %d archives were checked", t.ArchivesChecked, t.Crawls)
 	}

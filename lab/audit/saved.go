@@ -17,7 +17,8 @@ func (s *story) checkEnding() {
 		return slices.ContainsFunc(s.Actions, func(a record.Action) bool { return a.Do == do })
 	}
 	switch {
-	case s.ID == "" && s.Refusals == 0:
+	case s.Skipped:
+	case s.ID == "" && s.Refusals == 0 && !s.isAttacker(): // whose calls may wait behind its own until they time out
 		s.breach(Finishes, "was neither accepted nor refused")
 	case s.CutOff && s.Plan.MustEnd():
 		s.breach(Finishes, "had not finished when the run ended: %+v", last.Progress)
@@ -30,7 +31,7 @@ func (s *story) checkEnding() {
 		s.breach(Limits, "saved %d with max_pages %d", last.Saved, limit)
 	}
 	if paused, ok := s.firstStatus(func(status record.Status) bool { return status.State == record.Paused }); ok {
-		if s.Plan.MaxFrontier == 0 || s.Reason != "max_frontier" {
+		if (s.Plan.MaxFrontier == 0 || s.Reason != "max_frontier") && (!s.isAttacker() || s.Reason != "quota") {
 			s.breach(Limits, "was paused at %s: %q", at(paused.Received), s.Reason)
 		}
 	}
@@ -67,6 +68,9 @@ func (s *story) checkArchives() {
 			s.checkNoneVanished(s.Archives[i-1], archive)
 		}
 	}
+	if s.Plan.How == workload.Retry {
+		s.checkRetry()
+	}
 	if s.final == nil {
 		return
 	}
@@ -79,8 +83,14 @@ func (s *story) checkArchives() {
 	s.matchRequests()
 	s.checkNotAheadOfSite()
 	s.checkRefetches()
-	if s.site.Kind == web.Ordinary {
+	if slices.ContainsFunc(s.final.Pages, func(p record.Page) bool { return p.Truncated }) {
+		s.wantWarning("a record is cut short", "truncated")
+		return // which of its links arrived is not known
+	}
+	if s.site.Kind == web.Ordinary && s.Plan.How != workload.Retry && !s.LacksSeeds {
 		s.checkComplete(saved)
+	} else if (s.site.Kind == web.Spin || s.site.Kind == web.Hoard) && s.mustBeWhole() {
+		s.wantWarning("its scripts never end", renderWarnings()...)
 	}
 }
 
@@ -122,7 +132,7 @@ func (s *story) matchRequests() {
 			s.breach(RightBytes, "has a record of %s that the site never sent it", s.site.URL(page.Ref))
 		case page.Truncated && s.Plan.MaxBodyBytes == 0 && s.Plan.FetchTimeoutMS == 0:
 			s.breach(RightBytes, "has a truncated record of %s", s.site.URL(page.Ref))
-		case !page.Truncated && !page.Intact:
+		case !page.Truncated && !page.Intact && !page.Revisit:
 			s.breach(RightBytes, "has a record of %s whose body is not the one sent", s.site.URL(page.Ref))
 		}
 	}
@@ -188,65 +198,4 @@ func (s *story) checkRefetches() {
 	}
 }
 
-func retried(status uint16) bool { return status == 429 || status >= 502 && status <= 504 }
-
-func (s *story) forbidden(r web.Ref) bool { return r.Class() == web.Private && !s.Plan.IgnoreRobots }
-
-// checkComplete works out which URLs the saved pages imply, and holds the archive and counts against them.
-func (s *story) checkComplete(saved *refSet) {
-	implied := newRefSet()
-	implied.add(web.Seed)
-	var links []web.Ref
-	for _, page := range s.final.Pages {
-		if page.Truncated {
-			return // which of its links arrived is not known
-		}
-		if int(page.Status) != s.site.Status(page.Ref) {
-			s.checkTries(page)
-			continue
-		}
-		links = s.site.Outlinks(links[:0], page.Ref)
-		for _, link := range links {
-			implied.add(link)
-		}
-	}
-	s.implied = implied.size
-	for ref := range saved.all {
-		if !implied.has(ref) {
-			s.breach(NothingLost, "saved %s, to which no saved page links", s.site.URL(ref))
-		}
-	}
-	whole := s.Last().State == record.Finished && s.Reason != "max_pages"
-	var forbidden int64
-	for ref := range implied.all {
-		if s.forbidden(ref) {
-			forbidden++
-		} else if whole && !saved.has(ref) {
-			s.breach(NothingLost, "finished without %s", s.site.URL(ref))
-		}
-	}
-	counts := s.knownAt(s.final.Sent)
-	exact := s.Last().State == record.Finished || s.Reason == "max_frontier" || s.auditor.Workload.Judge.Frontier
-	if counts.Discovered > implied.size || exact && counts.Discovered != implied.size {
-		s.breach(NothingLost, "discovered %d URLs, but its saved pages imply %d", counts.Discovered, implied.size)
-	}
-	if counts.Failed > forbidden {
-		s.breach(NothingLost, "gave up %d URLs, but robots.txt forbids only %d", counts.Failed, forbidden)
-	}
-	if pending := implied.size - counts.Saved - counts.Failed; s.Reason == "max_frontier" && pending <= int64(s.Plan.MaxFrontier) {
-		s.breach(Limits, "was paused with %d URLs pending and max_frontier %d", pending, s.Plan.MaxFrontier)
-	}
-}
-
-// checkTries allows an error to be saved only as the last of three tries.
-func (s *story) checkTries(page record.Page) {
-	tries := 0
-	for _, r := range s.requests {
-		if r.Ref == page.Ref {
-			tries++
-		}
-	}
-	if tries < 3 {
-		s.breach(NothingLost, "settled for status %d from %s after %d tries", page.Status, s.site.URL(page.Ref), tries)
-	}
-}
+func retried(status uint16) bool { return status == 429 || status >= 500 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/fairshare/lab/record"
 	"github.com/harborlight/fairshare/lab/web"
+	"github.com/harborlight/fairshare/lab/workload"
 )
 
 // Shares are worked out afresh for every tick, and windows slide by one.
@@ -19,6 +20,7 @@ const tick = 500 * time.Millisecond
 type usage struct {
 	first             int
 	got, demand, owed []float32
+	stake             []float32 // the part that it would be owed of one more slot
 	siteBorn          time.Duration
 	shared            bool // another crawl wanted its site at the same time
 }
@@ -34,13 +36,19 @@ func (u *usage) spread(series []float32, from, to time.Duration, slots float64) 
 	}
 }
 
-// modelled reports whether the crawl's demand can be worked out from its site's name: a site
-// without latency has no slot-time to speak of, and a hostile one may be slowed. Any other crawl
-// is taken to want what it got, and is not judged.
-func (s *story) modelled() bool {
+// predictable reports whether the crawl's pace can be worked out from its site's name: a site
+// without latency has no slot-time to speak of, and a hostile one may be slowed.
+func (s *story) predictable() bool {
 	// A large robots.txt is lawful. It takes more of them than a worker has memory to make an attack.
 	const hostileRobotsKB = 512_000
 	return s.site.Kind == web.Ordinary && s.site.Hosts*s.site.RobotsKB < hostileRobotsKB && s.site.LatencyMS > 0
+}
+
+// modelled reports whether the crawl's demand is known. It is not while a site's trouble makes
+// the crawl rest. Any other crawl is taken to want what it got, and is not judged.
+func (s *story) modelled() bool {
+	return s.predictable() && s.site.Trouble == web.Well && s.site.LimitPerSecond == 0 && s.site.Cores == 0 &&
+		!s.isBlocked() && !s.Plan.LimitsHosts() && s.Plan.LateSeeds == 0 && s.Plan.How != workload.Retry
 }
 
 func (s *story) measureUsage() {
@@ -51,7 +59,7 @@ func (s *story) measureUsage() {
 	if paused, ok := s.firstStatus(func(status record.Status) bool { return status.State == record.Paused }); ok {
 		to = min(to, paused.Received)
 	}
-	if len(s.Statuses) > 0 && s.Statuses[0].State == record.Queued {
+	if len(s.Statuses) > 0 && s.Statuses[0].State == record.Queued || s.isAttacker() && s.Refusals > 0 {
 		from = to // it is owed nothing until it is let in
 		if len(s.requests) > 0 {
 			from = s.requests[0].Start
@@ -60,8 +68,12 @@ func (s *story) measureUsage() {
 	u := &s.usage
 	ticks := max(0, tickOf(to)-tickOf(from)+1)
 	u.first, u.got, u.demand, u.owed = tickOf(from), make([]float32, ticks), make([]float32, ticks), make([]float32, ticks)
+	u.stake = make([]float32, ticks)
 	for _, r := range s.requests {
 		u.spread(u.got, r.Start, r.End, 1)
+		if r.Ref.ThirdParty() {
+			u.spread(u.demand, r.Start, r.End, 1) // a third party's turns are judged by stretch, not by share
+		}
 	}
 	if !s.modelled() {
 		copy(u.demand, u.got)
@@ -101,7 +113,10 @@ func (b *backlog) setConnections(n int) {
 
 // replayDemand follows the log through the site's graph.
 func (s *story) replayDemand(now, end time.Duration) {
-	b := backlog{byHost: map[int]int{web.Seed.Host(): 1}}
+	b := backlog{byHost: map[int]int{}}
+	for seed := range s.Plan.Seeds {
+		b.add(seed.Host(), 1)
+	}
 	advance := func(to time.Duration) {
 		for to = min(to, end); now < to; {
 			next, terms := min(to, timeOf(tickOf(now)+1)), s.termsAt(now)
@@ -118,7 +133,7 @@ func (s *story) replayDemand(now, end time.Duration) {
 	served := newRefSet()
 	var children []web.Ref
 	for _, r := range byEnd {
-		if r.Aborted || r.Ref.Class() >= web.Robots || int(r.Status) != s.site.Status(r.Ref) || !served.add(r.Ref) {
+		if r.Aborted || r.Ref.ThirdParty() || r.Ref.Class() >= web.Robots || int(r.Status) != s.site.Status(r.Ref) || !served.add(r.Ref) {
 			continue
 		}
 		if advance(r.End); served.size == int64(s.Plan.MaxPages) {
@@ -127,7 +142,7 @@ func (s *story) replayDemand(now, end time.Duration) {
 		b.add(r.Ref.Host(), -1)
 		children = s.site.Children(children[:0], r.Ref)
 		for _, child := range children {
-			if !s.forbidden(child) {
+			if !s.forbidden(child) && !s.site.NeverServed(child) && !child.ThirdParty() && (!s.Plan.SeedList || child.Class() != web.Page || child.Number() > 0) {
 				b.add(child.Host(), 1)
 			}
 		}
@@ -155,13 +170,17 @@ func (s *story) rest(delay time.Duration) time.Duration {
 
 // A claim is a crawl's stake in something to be divided during one tick.
 type claim struct {
-	story                *story
+	story                *story // nil for a crawl of an attack
+	tenant               int
 	i                    int // the tick, within the story's usage
 	weight, demand, part float64
 }
 
-// divide sets each claim's part to its weighted max-min share of capacity.
-func divide(claims []claim, capacity float64) {
+// divide sets each claim's part to its weighted max-min share of capacity, within its tenant's total weight.
+func (a *auditor) divide(claims []claim, capacity float64) {
+	if t := a.Workload.Tenants; t.TotalWeight > 0 || t.Attacker != "" {
+		a.keepToTotals(claims, capacity)
+	}
 	slices.SortFunc(claims, func(a, b claim) int { return cmp.Compare(a.demand/a.weight, b.demand/b.weight) })
 	var weights float64
 	for _, c := range claims {
@@ -171,6 +190,21 @@ func divide(claims []claim, capacity float64) {
 		c := &claims[i]
 		c.part = min(c.demand, capacity*c.weight/weights)
 		capacity, weights = capacity-c.part, weights-c.weight
+	}
+}
+
+// noteStakes records who would get any slots beyond the capacity: the crawls that want more, by weight.
+func noteStakes(claims []claim) {
+	var weights float64
+	for _, c := range claims {
+		if c.part < c.demand {
+			weights += c.weight
+		}
+	}
+	for _, c := range claims {
+		if c.part < c.demand {
+			c.story.usage.stake[c.i] = float32(c.weight / weights)
+		}
 	}
 }
 
@@ -188,7 +222,7 @@ func eachTick(stories []*story, do func(n int, claims []claim)) {
 		living, claims = slices.DeleteFunc(living, func(s *story) bool { return !s.usage.covers(n) }), claims[:0]
 		for _, s := range living {
 			i := n - s.usage.first
-			claims = append(claims, claim{story: s, i: i, weight: float64(s.termsAt(timeOf(n)).Weight), demand: float64(s.usage.demand[i])})
+			claims = append(claims, claim{story: s, i: i, tenant: s.Plan.Tenant, weight: float64(s.termsAt(timeOf(n)).Weight), demand: float64(s.usage.demand[i])})
 		}
 		do(n, claims)
 	}
@@ -218,7 +252,7 @@ func (a *auditor) divideSite(crawls []*story, turns *Worst) {
 			wanted, delivered = wanted+c.demand, delivered+float64(c.story.usage.got[c.i])
 		}
 		capacity := min(wanted, siteCapacity(claims, timeOf(n)))
-		divide(claims, capacity)
+		a.divide(claims, capacity)
 		for _, c := range claims {
 			c.story.usage.demand[c.i] = float32(c.part)
 			c.story.usage.shared = c.story.usage.shared || len(claims) > 1
@@ -230,7 +264,7 @@ func (a *auditor) divideSite(crawls []*story, turns *Worst) {
 	})
 	const enoughTurns = 20 // with fewer, one turn more or less says nothing
 	for _, s := range crawls {
-		if sum, latency := accounts[s], s.site.Latency(0); latency > 0 && sum.due*float64(tick) >= enoughTurns*float64(latency) {
+		if sum, latency := accounts[s], s.site.Latency(0); latency > 0 && !s.isAttacker() && sum.due*float64(tick) >= enoughTurns*float64(latency) {
 			turns.add(sum.got/sum.due, s.Plan.Name, a.Workload.Warmup)
 		}
 	}
@@ -263,9 +297,13 @@ func (a *auditor) measureShares(r *Report) {
 		}
 	}
 	var busy, usable float64
+	attacks := a.attackClaims()
 	standstill := map[int]bool{} // ticks in which slots were owed, and no site had any request open
 	eachTick(a.stories, func(n int, claims []claim) {
-		divide(claims, a.slotsAt(timeOf(n)+tick/2))
+		claims = append(claims, attacks[n]...)
+		a.divide(claims, a.slotsAt(timeOf(n)+tick/2))
+		claims = slices.DeleteFunc(claims, func(c claim) bool { return c.story == nil })
+		noteStakes(claims)
 		if timeOf(n) >= a.Workload.Warmup && slices.ContainsFunc(claims, func(c claim) bool { return c.part >= 1 }) &&
 			!slices.ContainsFunc(claims, func(c claim) bool { return c.story.usage.got[c.i] > 0 }) {
 			standstill[n] = true
@@ -280,13 +318,17 @@ func (a *auditor) measureShares(r *Report) {
 	if usable > 0 {
 		r.Busy = busy / usable
 	}
+	a.excess = a.delivered()
+	for n := range a.excess {
+		a.excess[n] -= a.slotsAt(timeOf(n) + tick/2)
+	}
 	r.StandstillSeconds = timeOf(len(standstill)).Seconds()
 	always := func(time.Duration, float64) bool { return true }
 	for _, s := range a.stories {
-		if s.modelled() {
-			s.slideWindow(5*time.Minute, s.usage.owed, &r.Share5m, always)
+		if s.modelled() && !s.isAttacker() {
+			s.slideWindow(longWindow, s.usage.owed, &r.Share5m, always)
 			s.slideWindow(shortWindow, s.usage.owed, &r.Share30s, s.judgedBriefly())
-			s.slideWindow(5*time.Minute, s.usage.owedOutside(standstill), &r.Share5mRunning, always)
+			s.slideWindow(longWindow, s.usage.owedOutside(standstill), &r.Share5mRunning, always)
 		}
 	}
 }
@@ -316,27 +358,47 @@ func (s *story) judgedBriefly() func(from time.Duration, owedSlots float64) bool
 	}
 }
 
+// A tally sums a crawl's usage, and the cluster's excess, over the ticks of a window.
+type tally struct{ got, demand, owed, stake, excess float64 }
+
+func (t *tally) add(s *story, due []float32, i int, sign float64) {
+	u := &s.usage
+	t.got += sign * float64(u.got[i])
+	t.demand += sign * float64(u.demand[i])
+	t.owed += sign * float64(due[i])
+	t.stake += sign * float64(u.stake[i])
+	t.excess += sign * s.auditor.excess[u.first+i]
+}
+
+// fraction is the part of its share that the crawl got. If the cluster went beyond its slots in the
+// window, the share is of what was delivered, so that a burst cannot flatter it.
+func (t *tally) fraction(ticks int) float64 {
+	extra := min(t.excess*t.stake/float64(ticks), t.demand-t.owed)
+	return t.got / (t.owed + max(0, extra))
+}
+
 // slideWindow finds the crawl's worst window among those in which it had work throughout.
 func (s *story) slideWindow(window time.Duration, due []float32, worst *Worst, judged func(from time.Duration, owedSlots float64) bool) {
 	var (
 		u, ticks  = &s.usage, tickOf(window)
-		got, owed float64
+		sum       tally
 		length    int
 		least     = math.Inf(1)
 		leastFrom time.Duration
 	)
 	for i := range u.got {
 		if u.demand[i] == 0 || timeOf(u.first+i) < s.auditor.Workload.Warmup || timeOf(u.first+i+1) > s.auditor.End {
-			got, owed, length = 0, 0, 0
+			sum, length = tally{}, 0
 			continue
 		}
-		got, owed, length = got+float64(u.got[i]), owed+float64(due[i]), length+1
+		sum.add(s, due, i, 1)
+		length++
 		if length > ticks {
-			got, owed = got-float64(u.got[i-ticks]), owed-float64(due[i-ticks])
+			sum.add(s, due, i-ticks, -1)
 		}
 		from := timeOf(u.first + i + 1 - ticks)
-		if length >= ticks && owed > 0 && got/owed < least && judged(from, owed/float64(ticks)) {
-			least, leastFrom = got/owed, from
+		if length >= ticks && sum.owed > 0 && sum.fraction(ticks) < least && judged(from, sum.owed/float64(ticks)) {
+			least, leastFrom = sum.fraction(ticks), from
 		}
 	}
 	if !math.IsInf(least, 1) {

@@ -50,7 +50,7 @@ func defaults(u user) {
 	made := owner.call(201, "POST", "/v1/crawls", `{"seeds": ["http://defaults.test/"]}`)
 	made.has(u.T, "name", "", "seeds", "[http://defaults.test/]", "weight", 1, "tenant", "defaults",
 		"scope.kind", "host", "scope.include", "[]", "scope.exclude", "[]", "scope.max_depth", 20, "scope.embeds", true,
-		"limits.max_pages", nil, "limits.max_frontier", nil, "limits.max_slots", nil, "limits.fetch_timeout_ms", 60000, "limits.max_body_bytes", 1<<30,
+		"limits.max_pages", nil, "limits.max_frontier", nil, "limits.max_slots", nil, "limits.fetch_timeout_ms", nil, "limits.max_body_bytes", 1<<30,
 		"politeness.delay_ms", 1000, "politeness.connections", 1, "politeness.robots", "obey",
 		"state", "running", "reason", nil, "queue_position", nil, "finished_at", nil, "progress.saved", 0, "progress.failed", 0, "progress.bytes", 0)
 	j := job{owner, made.text("id")}

@@ -30,9 +30,9 @@ func TestContractOfRemembering(t *testing.T) {
 	})
 }
 
-// bulky is a request of nearly the 1 MiB that a body may have.
+// bulky is a request of nearly the 1 MiB that a body may have. With more seeds, they would go to the store.
 func bulky(host string) string {
-	seeds, _ := json.Marshal(strings.Fields(numbered("http://"+host+"/%04d"+strings.Repeat("x", 985-len(host)), 1040)))
+	seeds, _ := json.Marshal(strings.Fields(numbered("http://"+host+"/%04d"+strings.Repeat("x", 1025-len(host)), 1000)))
 	return `{"seeds": ` + string(seeds) + "}"
 }
 
@@ -114,7 +114,7 @@ func seedAllowance(s shell) {
 	u.awaitHealth()
 	owner.call(429, "POST", "/v1/crawls", body)
 	last := job{owner, ids[len(ids)-1]}
-	last.get("").has(s.T, "seeds.#", 1040, "queue_position", len(ids))
+	last.get("").has(s.T, "seeds.#", 1000, "queue_position", len(ids))
 	for _, id := range ids[:2] {
 		job{owner, id}.do("cancel")
 	}

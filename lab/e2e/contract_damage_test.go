@@ -90,8 +90,9 @@ func (s shell) damage(paths []string, h harm) (restore func()) {
 		}
 		temporary := filepath.Join(s.dir, "replacement")
 		noError(s.T, os.WriteFile(temporary, data, 0o600))
-		noError(s.T, os.MkdirAll(filepath.Dir(path), 0o700))
-		noError(s.T, os.Rename(temporary, path))
+		eventually(s.T, "the object is replaced", func() bool { // Collection removes a folder that it finds empty.
+			return os.MkdirAll(filepath.Dir(path), 0o700) == nil && os.Rename(temporary, path) == nil
+		})
 	}
 	for i, path := range paths {
 		other := sound[paths[(i+1)%len(paths)]]
@@ -155,8 +156,13 @@ func damagedLog(s shell, h harm) {
 	j.do("suspend")
 	j.awaitRelease()
 	before, archive := j.get(""), j.get("/warc").body
-	restore := s.damage(objects(s.dir, "store/data"), h)
+	first := objects(s.dir, "store/data")
+	restore, restoreLate := s.damage(slices.Clone(first), h), func() {}
 	u.forget()
+	// The worker may have been copying the log out of a shared pack, and have stored a sound copy before it died.
+	if late := slices.DeleteFunc(objects(s.dir, "store/data"), func(path string) bool { return slices.Contains(first, path) }); len(late) > 0 {
+		restoreLate = s.damage(late, h)
+	}
 	j.do("resume")
 	j.until("paused").has(s.T, "reason", "damaged_state", "progress", before.at("progress"))
 	waited := time.After(namedAhead)
@@ -165,6 +171,7 @@ func damagedLog(s shell, h harm) {
 	<-waited
 	s.neighbourThrives(u)
 	restore()
+	restoreLate()
 	j.do("resume")
 	finish()
 }
@@ -261,7 +268,12 @@ func damagedPages(s shell, h harm) {
 		readers.Go(func() { j.rightOrRefused("/v1/crawls/"+j.id+output, nil) })
 	}
 	readers.Wait()
-	same(s.T, "pages in sealed files", len(j.sealed()), 0)
+	const last = "http://unsealed.test/1000"
+	eventually(s.T, "sealing has passed the damage", func() bool { return slices.Contains(j.sealed(), last) })
+	sealed := j.sealed()
+	same(s.T, "damaged pages in sealed files", slices.Contains(sealed, "http://unsealed.test/1") || slices.Contains(sealed, "http://unsealed.test/2"), false)
+	same(s.T, "pages that are sealed twice", len(sealed)-len(slices.Compact(slices.Clone(sealed))), 0)
+	j.get("").has(s.T, "warnings.#", 1, "warnings.0.code", "damaged")
 	restore()
 	j.do("resume")
 	j.finishes("unsealed.test", "/ "+numbered("/%d", 1000), 0)
@@ -270,6 +282,7 @@ func damagedPages(s shell, h harm) {
 			s.Fatal("it is not sealed after all")
 		}
 	}
+	j.warns(nil)
 }
 
 // sealed returns the URLs in a crawl's sealed files, and checks their sums.

@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"archive/zip"
 	"bytes"
+	"crypto/sha256"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"os"
@@ -24,7 +27,7 @@ func TestContractOfDetails(t *testing.T) {
 		"late copies": lateCopies,
 	})
 	together(t, func(t *testing.T) *installation { return plan(t, binary) }, map[string]func(*installation){
-		"no disk for outputs": noDiskForOutputs, "download": downloadCommand, "small print": smallPrint,
+		"no disk for outputs": noDiskForOutputs, "download": downloadCommand, "large WACZ": largeWACZ, "small print": smallPrint,
 	})
 }
 
@@ -164,12 +167,12 @@ func wasapiFilters(u user) {
 }
 
 func noDiskForOutputs(in *installation) {
-	in.start(coordinators, "--export-disk", "64KiB")
+	in.start(coordinators, "--export-disk", "64KiB") // which older releases needed
 	in.start(workers)
 	in.awaitService()
 	j := in.tenant("large", "").submit(in.web.site("large.test", broad(12000, 0)), `"politeness": {"delay_ms": 0, "connections": 8}`)
 	j.finishes("large.test", "/ "+numbered("/%d", 12000), 0)
-	j.call(507, "GET", "/v1/crawls/"+j.id+"/cdxj", "")
+	same(in.T, "its index", bytes.Count(j.get("/cdxj").body, []byte("\n")), 12002)
 	small := in.tenant("small", "").submit("http://small.test/", hasty)
 	small.until("finished")
 	same(in.T, "another tenant's index", bytes.Count(small.get("/cdxj").body, []byte("\n")), 2)
@@ -217,4 +220,26 @@ func smallPrint(in *installation) {
 	in.signal("w2", syscall.SIGTERM)
 	in.start("w2", "--memory", "147MiB")
 	eventually(in.T, "a worker refuses too little memory", func() bool { return !alive(in.running["w2"].Process.Pid) })
+}
+
+// largeWACZ is over 256 MiB, so that it is sent before its length is known.
+func largeWACZ(in *installation) {
+	in.open()
+	j := in.tenant("library", "").submit(in.web.site("long.test", routes{"/": linksTo(numbered("/%d", 33)), "*": noise(8 << 20)}), hasty)
+	j.until("finished")
+	whole := j.get("/wacz")
+	same(in.T, "its Content-Length", whole.header.Get("Content-Length"), "")
+	end := j.call(206, "GET", "/v1/crawls/"+j.id+"/wacz", "", "Range", "bytes=-100000", "If-Range", whole.header.Get("ETag"))
+	same(in.T, "a range is a part of it", len(end.body) == 100_000 && bytes.HasSuffix(whole.body, end.body), true)
+
+	wacz, err := zip.NewReader(bytes.NewReader(whole.body), int64(len(whole.body)))
+	noError(in.T, err)
+	warc, err := fs.ReadFile(wacz, "archive/"+j.id+".warc.gz") // it checks the CRC
+	noError(in.T, err)
+	manifest, err := fs.ReadFile(wacz, "datapackage.json")
+	noError(in.T, err)
+	same(in.T, "the manifest has the WARC's digest", bytes.Contains(manifest, fmt.Appendf(nil, "sha256:%x", sha256.Sum256(warc))), true)
+	for _, field := range []string{"operator: library\r\n", "isPartOf: " + j.id, "seeds: http://long.test/", `politeness: {"delay_ms":0`} {
+		same(in.T, "warcinfo has "+field, bytes.Contains(warc[:2000], []byte(field)), true) // it is not compressed
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,6 +20,9 @@ func TestContractOfFetching(t *testing.T) {
 	together(t, d.operator, map[string]func(user){
 		"scope kinds": scopeKinds, "include and exclude": includeAndExclude, "depth": depth,
 		"links and embeds": linksAndEmbeds, "normalisation": normalisation, "redirects": redirects, "traps": traps,
+		"modern embeds": modernEmbeds, "sitemaps": sitemaps, "nofollow and known traps": nofollowAndKnownTraps,
+		"a growing trap": growingTrap, "needs a browser": needsBrowser, "cookies": cookiesAreKept, "own headers": ownHeaders,
+		"outages": outages, "patience": patience, "the wait for embeds": embedWait, "a closed connection": closedConnection,
 		"retries": retries, "retries across holders": retriesAcrossHolders, "Retry-After": retryAfter, "truncation": truncation, "bytes as they came": wireBytes,
 		"links in 16 MiB": linksInLargeBodies, "private addresses": privateAddresses,
 		"robots rules": robotsRules, "robots statuses": robotsStatuses, "Crawl-delay": crawlDelay,
@@ -100,12 +104,14 @@ func normalisation(u user) {
 }
 
 func redirects(u user) {
+	u.web.site("out.test", routes{"/": linksTo("/beyond")})
 	u.web.site("new.test", routes{"/home": linksTo("/out /loop /nowhere"), "/out": redirect("http://out.test/"),
 		"/loop": respond(308, "", "Location", "loop2#x"), "/loop2": redirect("/loop"), "/nowhere": respond(301, "")})
 	seed := u.web.site("old.test", routes{"/": redirect("http://between.test/")})
 	u.web.site("between.test", routes{"/": redirect("http://new.test/home")})
 	defer u.submit(seed, hasty, `"scope": {"kind": "page"}`).finishes("new.test", seed+" http://between.test/ /home", 0)
-	pages := u.submit(seed, hasty).finishes("new.test", seed+" http://between.test/ /home /out /loop /loop2 /nowhere", 0)
+	defer u.submit(seed, hasty, `"scope": {"embeds": false}`).finishes("new.test", seed+" http://between.test/ /home /out /loop /loop2 /nowhere", 0)
+	pages := u.submit(seed, hasty).finishes("new.test", seed+" http://between.test/ /home /out http://out.test/ /loop /loop2 /nowhere", 0)
 	same(u.T, "a redirect's record", strings.HasPrefix(pages[seed].block, "HTTP/1.1 302 "), true)
 }
 
@@ -128,34 +134,86 @@ func traps(u user) {
 func retriesAcrossHolders(u user) {
 	const host = "retried.test"
 	busy := func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }
-	j := u.submit(u.web.site(host, routes{"/": busy}), hasty)
+	j := u.submit(u.web.site(host, routes{"/": linksTo("/busy"), "/busy": busy}), hasty)
 	for try := 1; try <= 2; try++ {
-		eventually(u.T, "it is tried", func() bool { return len(u.web.requests(host, "/")) >= try })
+		eventually(u.T, "it is tried", func() bool { return len(u.web.requests(host, "/busy")) >= try })
 		j.do("suspend")
 		j.awaitRelease()
 		j.do("resume")
 	}
-	j.finishes(host, "/", 0)
-	same(u.T, "tries", len(u.web.requests(host, "/")), 3)
+	j.finishes(host, "/ /busy", 0)
+	same(u.T, "tries", len(u.web.requests(host, "/busy")), 3)
 }
 
+// retries has two hosts, since one on which more than five pages fail in a row is not well, and gives its URLs more tries.
 func retries(u user) {
-	const host = "retries.test"
-	site := routes{
-		"/":      linksTo("/429 /502 /503 /504 /500 /404 /third /dead /mixed /fading"),
+	const host, other = "retries.test", "statuses.test"
+	statuses := routes{"/": linksTo("/429 /502 /503 /504 /500 /501")}
+	for _, status := range []int{429, 502, 503, 504, 500, 501} {
+		statuses[fmt.Sprint("/", status)] = respond(status, "")
+	}
+	j := u.submit(u.web.site(other, statuses), hasty)
+	seed := u.web.site(host, routes{
+		"/": linksTo("/404 /third /dead /mixed /fading"), "/404": respond(404, ""),
 		"/third": inTurn(respond(503, ""), raw(""), respond(200, "at last", "Connection", "close")),
 		"/dead":  raw(""), "/mixed": inTurn(raw(""), raw(""), respond(502, "", "Connection", "close")),
 		"/fading": inTurn(respond(503, "", "Connection", "close"), raw("")),
+	})
+	pages := u.submit(seed, hasty).finishes(host, "/ /404 /third /mixed", 2)
+	j.finishes(other, "/ /429 /502 /503 /504 /500 /501", 0)
+	for path, tries := range map[string]int{"/429": 3, "/502": 3, "/503": 3, "/504": 3, "/500": 3, "/501": 1, "/404": 1, "/third": 3, "/dead": 3, "/mixed": 3, "/fading": 3} {
+		same(u.T, "tries of "+path, len(u.web.requests(host, path))+len(u.web.requests(other, path)), tries)
 	}
-	for _, status := range []int{429, 502, 503, 504, 500, 404} {
-		site[fmt.Sprint("/", status)] = respond(status, "")
-	}
-	pages := u.submit(u.web.site(host, site), hasty).finishes(host, "/ /429 /502 /503 /504 /500 /404 /third /mixed", 2)
-	for path, tries := range map[string]int{"/429": 3, "/502": 3, "/503": 3, "/504": 3, "/500": 1, "/404": 1, "/third": 3, "/dead": 3, "/mixed": 3, "/fading": 3} {
-		same(u.T, "tries of "+path, len(u.web.requests(host, path)), tries)
-	}
-	same(u.T, "tries without a backoff", mostAtOnce(u.web.requests(host, "/503"), 100*time.Millisecond), 1)
+	same(u.T, "tries without a backoff", mostAtOnce(u.web.requests(other, "/503"), 100*time.Millisecond), 1)
 	same(u.T, "the last try is saved", strings.HasSuffix(pages["http://"+host+"/third"].block, "at last"), true)
+}
+
+// closedConnection looks to the crawl like a site that closes an idle connection just as a request arrives.
+func closedConnection(u user) {
+	const host = "closing.test"
+	u.submit(u.web.site(host, routes{"/": linksTo("/bad"), "/bad": inTurn(raw(""), respond(503, ""))}), hasty).finishes(host, "/ /bad", 0)
+	same(u.T, "answers", len(u.web.requests(host, "/bad"))-1, 3)
+}
+
+// outages last longer than a page's three tries.
+func outages(u user) {
+	for host, trouble := range map[string]http.HandlerFunc{"outage500.test": respond(500, ""), "outage503.test": respond(503, ""), "resets.test": raw("")} {
+		until := sync.OnceValue(func() time.Time { return time.Now().Add(10 * time.Second) })
+		var began atomic.Bool
+		serve := func(w http.ResponseWriter, r *http.Request) {
+			if began.CompareAndSwap(false, r.URL.Path == "/1"); began.Load() && time.Now().Before(until()) {
+				trouble(w, r)
+			} else {
+				respond(200, "well")(w, r)
+			}
+		}
+		j := u.submit(u.web.site(host, routes{"/": linksTo("/1 /2"), "/robots.txt": serve, "*": serve}), hasty)
+		defer func() {
+			for url, page := range j.finishes(host, "/ /1 /2", 0) {
+				same(u.T, url+" is archived as the site serves it", strings.HasPrefix(page.block, "HTTP/1.1 200 "), true)
+			}
+		}()
+	}
+}
+
+func patience(u user) {
+	const host = "patience.test"
+	j := u.submit(u.web.site(host, routes{"/robots.txt": respond(500, "")}), hasty)
+	eventually(u.T, "it has probed the host", func() bool { return len(u.web.requests(host, "/robots.txt")) > 3 })
+	j.get("").has(u.T, "state", "running", "standing.limit", "host", "limits.host_patience_s", 3600, "progress.failed", 0)
+	j.patch(`{"limits": {"host_patience_s": 1}}`).has(u.T, "limits.host_patience_s", 1)
+	j.finishes(host, "", 1)
+	j.get("").has(u.T, "skips", "map[host_given_up:1]", "warnings.0.code", "host_given_up")
+}
+
+func embedWait(u user) {
+	u.web.site("slow-cdn.test", routes{"/robots.txt": respond(200, "User-agent: *\nCrawl-delay: 60")})
+	seed := u.web.site("embedding.test", routes{"/": html(`<img src="http://slow-cdn.test/1.png">`)})
+	j := u.submit(seed, hasty, `"limits": {"embed_wait_s": null}`)
+	j.get("").has(u.T, "limits.embed_wait_s", nil)
+	j.patch(`{"limits": {"embed_wait_s": 2}}`)
+	j.finishes("embedding.test", "/", 1)
+	j.get("").has(u.T, "warnings.0.code", "embeds_given_up", "warnings.0.example", "http://slow-cdn.test/1.png")
 }
 
 func retryAfter(u user) {
@@ -280,7 +338,7 @@ func robotsStatuses(u user) {
 	} {
 		seed := u.web.site(host, routes{"/robots.txt": c.robots, "/": linksTo("/a"), "/1/robots.txt": redirect("/2/robots.txt"),
 			"/2/robots.txt": redirect("/3/robots.txt"), "/3/robots.txt": redirect("http://elsewhere.test/4/robots.txt")})
-		defer u.submit(seed, hasty).finishes(host, c.saved, c.failed)
+		defer u.submit(seed, hasty, `"limits": {"host_patience_s": 5}`).finishes(host, c.saved, c.failed)
 	}
 	seed := u.web.site("ignored.test", routes{"/robots.txt": forbid, "/": linksTo("/a")})
 	u.submit(seed, `"politeness": {"delay_ms": 0, "robots": "ignore"}`).finishes("ignored.test", "/ /a", 0)

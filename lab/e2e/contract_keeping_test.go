@@ -99,7 +99,7 @@ func ourFields(s shell) {
 	noError(s.T, err)
 	text, err := io.ReadAll(plain)
 	noError(s.T, err)
-	for line, want := range map[string]int{"WARC-Type: warcinfo": 1, "WARC-Type: request": 7, "WARC-Type: metadata": 1, "Fairshare-Failure:": 1, "Cookie:": 0,
+	for line, want := range map[string]int{"WARC-Type: warcinfo": 1, "WARC-Type: request": 7, "WARC-Type: metadata": 1, "Fairshare-Failure:": 1, "Cookie: a=b": 4,
 		"User-Agent: fairshare/1.0 (+https://library.test/crawler) crawl/" + j.id: 7} {
 		same(s.T, "lines with "+line, strings.Count(string(text), "\n"+line), want)
 	}

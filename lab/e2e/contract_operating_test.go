@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"crypto/tls"
@@ -24,7 +25,8 @@ func TestContractOfOperating(t *testing.T) {
 	t.Parallel()
 	binary := program(t)
 	together(t, func(t *testing.T) *installation { return plan(t, binary) }, map[string]func(*installation){
-		"a coordinator moves": coordinatorMoves, "override": override, "backup": backup, "the operator's token": tokenChanges,
+		"a coordinator moves": coordinatorMoves, "override": override, "the operator's token": tokenChanges,
+		"old disks": oldDisks, "backup": backup, "takeover": takeover,
 		"upgrade in turn": upgradeInTurn, "upgrade at once": upgradeAtOnce,
 		"TLS for the API": apiOverTLS, "TLS between nodes": nodesOverTLS,
 		"another cluster's store": anothersStore, "metrics": metrics, "exit codes": exitCodes,
@@ -38,6 +40,8 @@ type installation struct {
 	address map[string]string
 	running map[string]*exec.Cmd
 	env     []string
+
+	coordinatorFlags, workerFlags []string
 }
 
 const (
@@ -95,9 +99,9 @@ func (in *installation) command(args ...string) *exec.Cmd {
 
 func (in *installation) start(names string, flags ...string) {
 	for name := range strings.FieldsSeq(names) {
-		args := []string{"coordinator", "--peers", strings.Join(in.each(coordinators, "%s=%s"), ",")}
+		args := append([]string{"coordinator", "--peers", strings.Join(in.each(coordinators, "%s=%s"), ",")}, in.coordinatorFlags...)
 		if name[0] == 'w' {
-			args = []string{"worker", "--join", strings.Join(in.each(coordinators, "%[2]s"), ","), "--connect-to", in.web.rule()}
+			args = slices.Concat([]string{"worker", "--join", strings.Join(in.each(coordinators, "%[2]s"), ",")}, in.workerFlags, []string{"--connect-to", in.web.rule()})
 		}
 		args = append(args, "--name", name, "--data", in.path(name), "--listen", in.address[name], "--store", "file://"+in.path("store"))
 		log, err := os.OpenFile(in.path(name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
@@ -204,7 +208,7 @@ func (in *installation) giveWord() {
 	}
 }
 
-// override loses two disks while a crawl runs. The guide allows that to cost saved pages; they must then be fetched again.
+// override loses two disks while a crawl runs.
 func override(in *installation) {
 	in.open()
 	_, finish := in.tenant("survivor", "").lasting("overridden.test")
@@ -212,8 +216,6 @@ func override(in *installation) {
 	in.wipe("c2 c3")
 	in.start("c1")
 	in.giveWord()
-	in.signal(workers, syscall.SIGTERM)
-	in.start(workers)
 	eventually(in.T, "c1 serves alone", func() bool { return ask(in.API[0], "", "GET", "/healthz", "").status == 200 })
 	in.submit("http://alone.test/", hasty).finishes("alone.test", "/", 0)
 	in.start("c2 c3")
@@ -221,25 +223,76 @@ func override(in *installation) {
 	finish()
 }
 
+// oldDisks puts a copy of one coordinator's disk on another, and empties the rest. The workers live through it.
+func oldDisks(in *installation) {
+	in.open()
+	in.signal("c2", syscall.SIGTERM)
+	noError(in.T, os.CopyFS(in.path("copy"), os.DirFS(in.path("c2"))))
+	in.start("c2")
+	in.awaitService()
+	in.survives(func() {
+		in.signal(coordinators, syscall.SIGKILL)
+		in.wipe(coordinators)
+		noError(in.T, os.Rename(in.path("copy"), in.path("c1")))
+		in.start(coordinators)
+	})
+}
+
+// backup keeps nothing but the store.
 func backup(in *installation) {
 	in.open()
+	_, code := in.cli("ledger", "restore", in.address["c1"])
+	same(in.T, "a running cluster is restored", code == 0, false)
+	in.survives(func() {
+		in.signal(everything, syscall.SIGKILL)
+		in.wipe(everything)
+		in.start(everything)
+		eventually(in.T, "all say what they wait for", func() bool { return strings.Count(in.ledgerStatus(), "fairshare ledger restore") == 3 })
+		same(in.T, "health before the restore", ask(in.API[0], "", "GET", "/healthz", "").status, 503)
+		if output, code := in.cli("ledger", "restore", in.address["c3"]); code != 0 {
+			in.Fatalf("the restore ended with %d: %s", code, output)
+		}
+	})
+}
+
+// takeover restores the store's cluster on new coordinators while the old ones are still running.
+func takeover(old *installation) {
+	old.open()
+	old.submit("http://first.test/", hasty).finishes("first.test", "/", 0)
+	in := plan(old.T, old.binary)
+	in.token, in.Token = old.token, old.Token
+	noError(in.T, os.Symlink(old.path("store"), in.path("store")))
+	in.start(coordinators)
+	eventually(in.T, "the restore succeeds", func() bool {
+		_, code := in.cli("ledger", "restore", in.address["c1"])
+		return code == 0
+	})
+	in.awaitHealth()
+	in.call(200, "GET", "/v1/crawls", "").has(in.T, "crawls.#", 1)
+	for _, api := range old.API {
+		eventually(in.T, "the old set gives up", func() bool {
+			ask(api, old.token, "POST", "/v1/crawls", `{"seeds": ["http://late.test/"]}`)
+			return ask(api, "", "GET", "/healthz", "").status == 503
+		})
+	}
+	in.call(200, "GET", "/v1/crawls", "").has(in.T, "crawls.#", 1)
+}
+
+// survives checks that a tenant, a crawl that has ended and one that is running all outlast a loss of disks.
+func (in *installation) survives(loss func()) {
 	owner := in.tenant("archivist", "")
 	ended := owner.submit(in.web.site("kept.test", broad(20, 0)), hasty)
 	ended.until("finished")
-	before := ended.get("/warc").body
-	// The guide does not say that the copy must be c1's own.
-	in.signal("c2", syscall.SIGTERM)
-	noError(in.T, os.CopyFS(in.path("copy"), os.DirFS(in.path("c2"))))
-	in.signal(everything, syscall.SIGKILL)
-	in.wipe(everything)
-	noError(in.T, os.Rename(in.path("copy"), in.path("c1")))
-	in.start(coordinators)
-	in.giveWord()
-	in.start(workers)
+	running, finish := owner.lasting("running.test")
+	running.saves(5)
+	archive, prefix := ended.get("/warc").body, running.get("/warc").body
+	loss()
 	in.awaitService()
+	same(in.T, "the running crawl has kept its pages", bytes.HasPrefix(running.get("/warc").body, prefix), true)
 	ended.finishes("kept.test", "/ "+numbered("/%d", 20), 0)
-	same(in.T, "the archive is as it was", slices.Equal(ended.get("/warc").body, before), true)
+	same(in.T, "the archive is as it was", slices.Equal(ended.get("/warc").body, archive), true)
 	owner.submit("http://after.test/", hasty).finishes("after.test", "/", 0)
+	finish()
 }
 
 func tokenChanges(in *installation) {

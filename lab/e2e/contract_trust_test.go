@@ -11,6 +11,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -22,7 +24,7 @@ func TestContractOfTrust(t *testing.T) {
 	d := deploy(t, program(t), t.TempDir(), newInternet(t), "--coordinators", "3", "--workers", "1", "--allow-net", "127.77.0.0/16")
 	together(t, d.operator, map[string]func(user){
 		"download links": downloadLinks, "rotate and revoke": rotateAndRevoke,
-		"any certificate": anyCertificate, "credentials": credentials, "allow-net": allowNet,
+		"any certificate": anyCertificate, "credentials": credentials, "allow-net": allowNet, "the workers' token": workersToken,
 	})
 }
 
@@ -83,9 +85,52 @@ func downloadLinks(u user) {
 		method, path, _ := strings.Cut(call, " ")
 		nobody.call(401, method, path+"?"+ticket, "")
 	}
+	for _, made := range []string{"warc", "wacz", "cdxj", "log", "report"} {
+		_, ticket, _ := strings.Cut(j.link("?format="+made), "?")
+		for _, used := range []string{"warc", "wacz", "cdxj", "log", "report"} {
+			status := ask(u.API[0], "", "GET", "/v1/crawls/"+j.id+"/"+used+"?"+ticket, "").status
+			same(u.T, "a link for "+made+" opens "+used, status == 200, made == used)
+		}
+	}
 	for i := strings.Index(link, "=") + 1; i < len(link)-1; i++ { // the last may hold padding
 		forged := link[:i] + map[bool]string{true: "3", false: "2"}[link[i] == '2'] + link[i+1:]
 		same(u.T, "the status of "+forged, ask(u.API[0], "", "GET", forged, "").status, 401)
+	}
+}
+
+// workersToken takes the token from a running worker, as someone who had broken into it would.
+func workersToken(u user) {
+	coordinator, worker := u.Nodes[0], u.Nodes[len(u.Nodes)-1]
+	run := func(token string, args ...string) (string, error) {
+		cmd := exec.Command(worker.Argv[0], args...)
+		cmd.Env = environment("FAIRSHARE_TOKEN=" + token)
+		out, err := cmd.CombinedOutput()
+		return strings.TrimSpace(string(out)), err
+	}
+	token, err := run(u.Token, "token", "worker")
+	noError(u.T, err)
+	if held, err := os.ReadFile(fmt.Sprintf("/proc/%d/environ", worker.PID)); err == nil {
+		same(u.T, "the worker has its token", bytes.Contains(held, []byte(token)), true)
+		same(u.T, "the worker has the secret", bytes.Contains(held, []byte(u.Token)), false)
+	}
+	j := u.submit("http://guarded.test/", hasty)
+	j.until("finished")
+
+	intruder, paths := user{u.T, u.deployment, token}, u.call(200, "GET", "/openapi.json", "").at("paths").(map[string]any)
+	intruder.call(401, "GET", "/metrics", "")
+	for path, methods := range paths {
+		for method := range methods.(map[string]any) {
+			if path != "/healthz" && path != "/openapi.json" {
+				intruder.call(401, strings.ToUpper(method), strings.ReplaceAll(path, "{id}", j.id), "")
+			}
+		}
+	}
+	address := strings.TrimPrefix(u.API[0], "http://")
+	_, err = run(u.Token, "ledger", "status", address)
+	noError(u.T, err)
+	for _, args := range [][]string{{"ledger", "status", address}, {"ledger", "restore", address}, coordinator.Argv[1:]} {
+		out, err := run(token, args...)
+		same(u.T, fmt.Sprint(args[:2], " is refused: ", out), err != nil && strings.Contains(out, "workers' token"), true)
 	}
 }
 

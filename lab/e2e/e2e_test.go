@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/fairshare/lab"
 	"github.com/harborlight/fairshare/lab/audit"
 	"github.com/harborlight/fairshare/lab/record"
+	"github.com/harborlight/fairshare/lab/sites"
 	"github.com/harborlight/fairshare/lab/web"
 )
 
@@ -84,19 +85,29 @@ func TestEveryKindOfCrawlKeepsThePromises(t *testing.T) {
 }
 
 func TestNothingIsLostOrDoubledWhileNodesFail(t *testing.T) {
-	run(t, lab.Options{}, "faults")
+	t.Run("in a folder", func(t *testing.T) {
+		t.Parallel()
+		run(t, lab.Options{}, "faults")
+	})
+	t.Run("on S3", func(t *testing.T) {
+		t.Parallel()
+		store, err := url.Parse(os.Getenv("FAIRSHARE_TEST_S3"))
+		need(t, err == nil && store.Host != "", `an S3 store: eval "$(scripts/ceph.sh start)"`)
+		store.Host += "-" + strings.ToLower(rand.Text()) // a bucket holds one cluster
+		run(t, lab.Options{Store: store.String()}, "faults")
+	})
+	t.Run("draining workers refetch nothing", func(t *testing.T) {
+		t.Parallel()
+		long(t)
+		run(t, lab.Options{}, "drain")
+	})
 }
 
-func TestNothingIsLostOrDoubledWhileNodesFailOnS3(t *testing.T) {
-	store, err := url.Parse(os.Getenv("FAIRSHARE_TEST_S3"))
-	need(t, err == nil && store.Host != "", `an S3 store: eval "$(scripts/ceph.sh start)"`)
-	store.Host += "-" + strings.ToLower(rand.Text()) // a bucket holds one cluster
-	run(t, lab.Options{Store: store.String()}, "faults")
-}
-
-func TestDrainingWorkersRefetchNothing(t *testing.T) {
+func TestNoRenderIsLostWhileNodesFailAndPagesAttackTheBrowser(t *testing.T) {
 	long(t)
-	run(t, lab.Options{}, "drain")
+	need(t, sites.Chromium() != "", "Chromium")
+	t.Parallel()
+	run(t, lab.Options{}, "rendering")
 }
 
 func TestRealSiteIsArchivedAsWgetSeesIt(t *testing.T) {

@@ -19,7 +19,7 @@ var plantedBugs = []plantedBug{
 	{name: "no bug in crashes", workload: "crash"},
 	{name: "no bug in shares", workload: "uneven"},
 	{"no fence", "crash", []string{"fencing", "counts", "records stay", "exactly once"}, []plant.Edit{
-		plant.Replace("internal/ledger/commit.go", "	lease := t.lease(leaseID)\n", `	lease := t.lease(leaseID)
+		plant.Replace("internal/ledger/rules/commit.go", "	lease := t.lease(leaseID)\n", `	lease := t.lease(leaseID)
 			if lease == nil {
 				for i, commit := range commits {
 					head := copyHead(t.crawl(commit.Crawl).head)
@@ -29,39 +29,34 @@ var plantedBugs = []plantedBug{
 				return
 			}
 		`),
-		plant.Replace("internal/worker/lease.go", "case r.reply.Expired:\n", "case r.reply.Expired:\n time.Sleep(1500 * time.Millisecond)\n"),
-		plant.Replace("internal/worker/tenure.go", "range reply.Removed {\n", "range reply.Removed {\n time.Sleep(1500 * time.Millisecond)\n"),
+		plant.Replace("internal/worker/session/renew.go", "case r.reply.Expired:\n", "case r.reply.Expired:\n time.Sleep(1500 * time.Millisecond)\n"),
+		plant.Replace("internal/worker/session/ledger.go", "range reply.Removed {\n", "range reply.Removed {\n time.Sleep(1500 * time.Millisecond)\n"),
 		// Pages arrive meanwhile. Or a worker that froze just after a commit would have no other to make, and the bug would not act.
-		plant.Replace("internal/worker/holding.go", "			if err := h.commitCut(", "time.Sleep(250 * time.Millisecond)\n if err := h.commitCut("),
+		plant.Replace("internal/worker/hold/commit.go", "			if err := h.commit(", "time.Sleep(250 * time.Millisecond)\n if err := h.commit("),
 	}},
 	{"acknowledgement before the upload", "crash", []string{"answers", "counts", "nothing lost", "limits"}, []plant.Edit{
-		plant.Replace("internal/worker/shipper.go", "return sh.pack.Upload(sh.ctx, t.store)",
-			"time.AfterFunc(1500*time.Millisecond, func() { sh.pack.Upload(t.ctx, t.store) }); return nil"),
+		plant.Replace("internal/worker/ship/shipper.go", "return sh.pack.Upload(sh.ctx, s.store)",
+			"time.AfterFunc(1500*time.Millisecond, func() { sh.pack.Upload(s.ctx, s.store) }); return nil"),
 	}},
 	{"links committed apart from their page", "crash", []string{"nothing lost"}, []plant.Edit{
 		plant.Replace("internal/partition/partition.go", "type Partition struct {", "type Partition struct {\n late []func()"),
-		plant.Replace("internal/partition/partition.go", "case stats.Exhausted:", "case stats.Exhausted && len(p.late) == 0:"),
-		plant.Replace("internal/partition/result.go", "p.frontier.Add(t.item.Entry, links)", "p.late = append(p.late, func() { p.frontier.Add(t.item.Entry, links) })"),
-		plant.Replace("internal/partition/cut.go", "	p.cfg.Wake() // it may", "for _, add := range p.late { add() }\n p.late = nil\n p.cfg.Wake() // it may"),
+		plant.Replace("internal/partition/partition.go", "case stats.Exhausted &&", "case stats.Exhausted && len(p.late) == 0 &&"),
+		plant.Replace("internal/partition/result.go", "p.chargeLimits(t, result, p.frontier.Add(t.item.Entry, links))",
+			"p.late = append(p.late, func() { p.chargeLimits(t, result, p.frontier.Add(t.item.Entry, links)) })"),
+		plant.Replace("internal/partition/commit.go", "	p.cfg.Wake() // it may", "for _, add := range p.late { add() }\n p.late = nil\n p.cfg.Wake() // it may"),
 	}},
 	{"plain round robin", "uneven", []string{"shares"}, []plant.Edit{
-		plant.Replace("internal/share/dispatch.go", "	s.noteIdle()\n", `
-			for len(s.freed) > 0 {
-				var next *Flow
-				for _, f := range s.flows {
-					if f.ready() && (next == nil || f.waiting[0].since < next.waiting[0].since) {
-						next = f
-					}
+		plant.Replace("internal/share/slicer.go", "type Flow struct {", "type Flow struct {\n served float64"),
+		plant.Replace("internal/share/slicer.go", "	s.open++\n", "s.open++\n f.served = s.now\n"),
+		plant.Replace("internal/share/bucket.go", "leeway float64) int {\n", `leeway float64) int {
+			for _, other := range s.blocked {
+				if other != nil && other.served < f.served {
+					return 0
 				}
-				if next == nil {
-					break
-				}
-				start = append(start, s.start(candidate{next, rankDue, 0}))
 			}
 			if s != nil {
-				return start, nil, time.Time{}
+				return min(1, max(0, int(s.slots)-s.open))
 			}
-			s.noteIdle()
 		`),
 	}},
 }

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -45,15 +46,15 @@ func venom(url string) {
 `
 
 func poison() []plant.Edit {
-	const save, page = "func (p *Partition) save(t *task, result *wire.Result) {", "	held := x.Memory()"
+	const save, page = "func (p *Partition) save(t *task, result *wire.Result) {", "	r.memory = p.memory.Reserve(r.Memory())"
 	return []plant.Edit{
 		{File: "internal/partition/venom.go", New: "package partition\n" + venom},
 		plant.Replace("internal/partition/result.go", save,
 			save+`if bytes.Contains([]byte(t.item.URL), []byte(".panic.")) { venom(t.item.URL) }`),
 		// Here it strikes whoever fetched the page, holder or borrower.
-		{File: "internal/worker/venom.go", New: "package worker\n" + venom},
-		plant.Replace("internal/worker/capture.go", page,
-			`if !bytes.Contains([]byte(task.Url), []byte(".panic.")) { venom(task.Url) }`+"\n"+page),
+		{File: "internal/worker/pipeline/venom.go", New: "package pipeline\n" + venom},
+		plant.Replace("internal/worker/pipeline/capture.go", page,
+			`if !bytes.Contains([]byte(r.task.Url), []byte(".panic.")) { venom(r.task.Url) }`+"\n"+page),
 	}
 }
 
@@ -118,7 +119,7 @@ func TestPoison(t *testing.T) {
 			for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGKILL, syscall.SIGQUIT, syscall.SIGABRT, syscall.SIGSEGV, syscall.SIGKILL} {
 				s.wantProgress(only)
 				before := s.deaths()
-				s.signal(s.holder(only[0]), signal)
+				s.await("a live holder gets the signal", func() bool { return s.signal(s.holder(only[0]), signal) })
 				s.await("it has died", func() bool { return s.deaths() > before })
 			}
 			if s.wantProgress(only); s.logged("last process died") > 0 {
@@ -147,33 +148,65 @@ func TestSiteThatHasItsHolderKilled(t *testing.T) {
 				asked <- struct{}{}
 				<-r.Context().Done()
 			}}), hasty)
-			const peace, maxDeaths = 15 * time.Second, 15
-			deaths, began := 0, time.Now()
-			var status reply // read once: the quarantine may end a moment later
-			for quiet := false; !quiet; {
+			const maxDeaths = 15
+			deaths, cells, began := 0, 0, time.Now()
+			for culprit.get("").at("state") == "running" {
 				select {
 				case <-asked:
-					holder := culprit.get("/partitions").text("partitions.0.worker")
-					u.read()
-					u.kill(slices.DeleteFunc(slices.Clone(u.Nodes), func(n node) bool { return n.Name != holder })...)
-					if deaths++; deaths > maxDeaths {
+					if u.killHolder(culprit) {
+						cells++
+					} else {
+						deaths++
+					}
+					if deaths > maxDeaths {
 						t.Fatalf("%d workers have died in %v", deaths, time.Since(began))
 					}
-				case <-time.After(peace):
-					status = culprit.get("")
-					quiet = status.at("standing.limit") == "quarantine" || deaths == 0
+				case <-time.After(time.Second):
+					if time.Since(began) > 5*time.Minute {
+						t.Fatalf("the culprit is still running, after %d deaths", deaths)
+					}
 				}
 			}
-			t.Logf("%d deaths, the last after %.0f s", deaths, (time.Since(began) - peace).Seconds())
-			status.has(t, "state", "running", "standing.limit", "quarantine")
+			t.Logf("paused after %.0f s, %d deaths of workers and %d of cells", time.Since(began).Seconds(), deaths, cells)
+			culprit.get("").has(t, "state", "paused", "reason", "crashed_worker")
 			for _, j := range innocents {
 				t.Log("an innocent crawl has saved", j.get("").at("progress.saved"))
 				j.saves(1)
+				j.get("").has(t, "state", "running")
 			}
-			culprit.do("suspend")
 			eventually(t, "it is released", func() bool { return culprit.get("/partitions").at("partitions.0.worker") == nil })
 		})
 	}
+}
+
+// killHolder kills the process that holds a crawl, and reports whether that was a cell. A cell is
+// called WORKER/CRAWL, and is the child of that worker which has the crawl's name in its lock file.
+func (u user) killHolder(j job) (cell bool) {
+	holder := j.get("/partitions").text("partitions.0.worker")
+	worker, _, cell := strings.Cut(holder, "/")
+	u.read()
+	victims := slices.DeleteFunc(slices.Clone(u.Nodes), func(n node) bool { return n.Name != worker })
+	if cell {
+		children, _ := exec.Command("pgrep", "-P", fmt.Sprint(victims[0].PID)).Output()
+		victims = nil
+		for pid := range strings.FieldsSeq(string(children)) {
+			files, _ := filepath.Glob("/proc/" + pid + "/fd/*")
+			if slices.ContainsFunc(files, func(file string) bool { return isLockOf(file, holder) }) {
+				victims = append(victims, node{Name: holder, PID: must(strconv.Atoi(pid))})
+			}
+		}
+	}
+	u.kill(victims...)
+	return cell
+}
+
+func isLockOf(file, worker string) bool {
+	path, _ := os.Readlink(file)
+	if filepath.Base(path) != "lock" {
+		return false
+	}
+	note, _ := os.ReadFile(path)
+	return strings.Contains(string(note), worker)
 }
 
 // supervised is `fairshare up`, which restarts the workers that die.
@@ -190,7 +223,7 @@ func supervise(t *testing.T, binary string, workers int) *supervised {
 	defer log.Close()
 	up := exec.Command(binary, "up", "--data", filepath.Join(s.dir, "cluster"), "--listen", "127.0.0.1:0", "--workers", fmt.Sprint(workers),
 		"--slots", "16", "--worker-memory", "128MiB", "--connect-to", "*.test="+sites.Address())
-	up.Stderr = log
+	up.Env, up.Stderr = append(os.Environ(), "FAIRSHARE_BROWSER=off"), log
 	check(up.Start())
 	t.Cleanup(func() {
 		up.Process.Signal(syscall.SIGTERM)
@@ -291,15 +324,14 @@ func (s *supervised) holder(id string) string {
 	return ""
 }
 
-func (s *supervised) signal(name string, signal syscall.Signal) {
-	s.Helper()
+// signal reports whether that process was there. A dead holder's last commit can show before its successor does.
+func (s *supervised) signal(name string, signal syscall.Signal) bool {
 	for _, n := range must(fault.Open(filepath.Join(s.dir, "cluster/cluster.json"))).Nodes {
 		if n.Name == name && n.PID > 0 {
-			check(syscall.Kill(n.PID, signal))
-			return
+			return syscall.Kill(n.PID, signal) == nil
 		}
 	}
-	s.Fatalf("no process is called %q", name)
+	return false
 }
 
 // damageStore inverts every object that commits name.

@@ -62,8 +62,9 @@ func eventually(t *testing.T, what string, holds func() bool) {
 	}
 }
 
-// environment is the test's own, without any cluster that it may name.
+// environment is the test's own, without any cluster that it may name. It is the same with and without Chromium.
 func environment(more ...string) []string {
+	more = append([]string{"FAIRSHARE_BROWSER=off"}, more...)
 	return append(slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "FAIRSHARE_") }), more...)
 }
 
@@ -425,11 +426,12 @@ func linksTo(urls string) http.HandlerFunc {
 }
 
 // numbered fills in the format with 1 to n, with spaces between.
-func numbered(format string, n int) (all string) {
+func numbered(format string, n int) string {
+	var all strings.Builder
 	for i := range n {
-		all += fmt.Sprintf(format, i+1) + " "
+		fmt.Fprintf(&all, format+" ", i+1)
 	}
-	return all
+	return all.String()
 }
 
 // broad is a site of n pages beside its first, each of which takes a while.

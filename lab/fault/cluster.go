@@ -10,6 +10,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -26,10 +28,18 @@ type Cluster struct {
 	// For the nodes that are started again: additions to their environment, and where they log.
 	Env    []string `json:"-"`
 	LogDir string   `json:"-"`
+	// Links are what can be cut, by the name of a worker, workload.TheStore or workload.TheResolver.
+	Links map[string]Link `json:"-"`
 
 	mu     sync.Mutex // guards the nodes
 	extras []*Node    // measured, and never signalled
 	deaths []string
+}
+
+// A Link can be cut, so that it refuses or silently drops all traffic, and mended.
+type Link interface {
+	Cut(silent bool) error
+	Mend() error
 }
 
 // A Node is one member of a cluster, over all its lives.
@@ -94,7 +104,10 @@ func (c *Cluster) Usage() record.Usage {
 
 func (n *Node) measure() {
 	if cpu, peakBytes, ok := cost(n.PID); ok {
-		n.cpu, n.peakBytes = cpu, max(n.peakBytes, peakBytes)
+		if n.Role == record.Renderer {
+			cpu = familyCPU(n.PID)
+		}
+		n.cpu, n.peakBytes = max(n.cpu, cpu), max(n.peakBytes, peakBytes)
 	}
 }
 
@@ -139,7 +152,7 @@ func (c *Cluster) buryIfDead(n *Node) bool {
 
 func (c *Cluster) restart(n *Node) error {
 	command := exec.Command(n.Argv[0], n.Argv[1:]...)
-	command.Env = append(append(os.Environ(), c.Env...), "FAIRSHARE_TOKEN="+c.Token)
+	command.Env = c.environment()
 	if c.LogDir != "" {
 		log, err := os.OpenFile(filepath.Join(c.LogDir, n.Name+".restarted.log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o666)
 		if err != nil {
@@ -156,6 +169,28 @@ func (c *Cluster) restart(n *Node) error {
 	defer c.mu.Unlock()
 	n.PID = command.Process.Pid
 	return nil
+}
+
+func (c *Cluster) environment() []string {
+	return slices.Concat(os.Environ(), c.Env, []string{"FAIRSHARE_TOKEN=" + c.Token})
+}
+
+// Add starts one more node.
+func (c *Cluster) Add(n *Node) error {
+	c.Nodes = append(c.Nodes, n)
+	return c.restart(n)
+}
+
+// Reroute starts a worker again with one address in its arguments replaced by another.
+func (c *Cluster) Reroute(n *Node, from, to string) error {
+	c.signal([]*Node{n}, syscall.SIGTERM)
+	if err := c.awaitDeath([]*Node{n}); err != nil {
+		return err
+	}
+	for i, argument := range n.Argv {
+		n.Argv[i] = strings.Replace(argument, from, to, 1)
+	}
+	return c.restart(n)
 }
 
 // Stop kills every node, frozen or not.

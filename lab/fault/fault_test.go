@@ -2,7 +2,9 @@ package fault
 
 import (
 	"context"
+	"math/big"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -60,6 +62,21 @@ func TestLostRackTakesItsWorkersAndTheirDisks(t *testing.T) {
 	}
 }
 
+type countedLink struct{ cuts int }
+
+func (l *countedLink) Cut(bool) error { l.cuts++; return nil }
+func (l *countedLink) Mend() error    { return nil }
+
+func TestLinkIsCutEvenWhileItsWorkerIsDown(t *testing.T) {
+	c, link := sleepers(t), new(countedLink)
+	c.Links = map[string]Link{"w0": link, "w1": link, "w2": link}
+	inject(t, c, workload.Fault{Do: workload.Kill, Target: "w1"})
+	inject(t, c, workload.Fault{Do: workload.Cut, Target: record.Worker, Count: 3})
+	if link.cuts != 3 {
+		t.Errorf("%d links were cut, want 3", link.cuts)
+	}
+}
+
 func TestLeaderComesBackOnAnOldDisk(t *testing.T) {
 	c := sleepers(t)
 	leader, pid := c.Nodes[0], c.Nodes[0].PID
@@ -95,5 +112,26 @@ func TestReadFaultsMadeByOtherMeans(t *testing.T) {
 	}
 	if _, err := Read(strings.NewReader("soon kill w1"), time.Now()); err == nil {
 		t.Error("a fault without a time is accepted")
+	}
+}
+
+func TestStarvedNodesShareOneCoreAndAreExcusedNothing(t *testing.T) {
+	if _, err := exec.LookPath("taskset"); err != nil {
+		t.Skip(err)
+	}
+	c := sleepers(t)
+	starve := workload.Fault{Do: workload.Starve, Target: record.Worker, Count: 3}
+	if done, err := c.Inject(t.Context(), []workload.Fault{starve}, 1, observer{time.Now()}, func(string) {}); err != nil || len(done) > 0 {
+		t.Fatalf("recorded %v: %v", done, err)
+	}
+	all, _ := coresOf(os.Getpid())
+	for _, n := range c.Nodes {
+		want := all
+		if n.Role == record.Worker {
+			want = new(big.Int).Lsh(big.NewInt(1), all.TrailingZeroBits())
+		}
+		if got, err := coresOf(n.PID); err != nil || got.Cmp(want) != 0 {
+			t.Errorf("%s has cores %b, want %b: %v", n.Name, got, want, err)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -63,13 +64,17 @@ func (c *Cluster) Inject(ctx context.Context, schedule []workload.Fault, seed ui
 		}
 		return nil
 	})
-	return done, group.Wait()
+	err := group.Wait()
+	return slices.DeleteFunc(done, func(f record.Fault) bool { return f.Do == workload.Starve }), err
 }
 
 // aim picks the fault's victims among the nodes that are in good health, and marks them as taken.
 func (c *Cluster) aim(ctx context.Context, f workload.Fault, o Observer, random *rand.Rand) ([]*Node, error) {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
+	if f.Target == workload.TheStore || f.Target == workload.TheResolver {
+		return []*Node{{Name: f.Target}}, nil
+	}
 	for {
 		holders, leader := o.Holders(ctx, f.Group), ""
 		if f.Target == "leader" {
@@ -89,7 +94,9 @@ func (c *Cluster) choose(f workload.Fault, holders []string, leader string, rand
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	healthy := func(fits func(*Node) bool) []*Node {
-		return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n.busy || n.PID == 0 || !fits(n) })
+		return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool {
+			return !fits(n) || !f.OnLink() && (n.busy || n.PID == 0) // a link can be cut while its worker is down
+		})
 	}
 	some := func(nodes []*Node) []*Node {
 		random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
@@ -100,7 +107,7 @@ func (c *Cluster) choose(f workload.Fault, holders []string, leader string, rand
 	switch f.Target {
 	case "all":
 		nodes = healthy(func(*Node) bool { return true })
-	case record.Worker, record.Coordinator:
+	case record.Worker, record.Coordinator, record.Renderer:
 		nodes = some(healthy(func(n *Node) bool { return n.Role == f.Target }))
 	case "leader":
 		nodes = healthy(func(n *Node) bool { return n.Name == leader })
@@ -113,7 +120,7 @@ func (c *Cluster) choose(f workload.Fault, holders []string, leader string, rand
 		nodes = healthy(func(n *Node) bool { return n.Name == f.Target })
 	}
 	for _, n := range nodes {
-		n.busy = true
+		n.busy = n.busy || !f.OnLink() && f.Do != workload.Restore && f.Do != workload.Starve // those leave the process to other faults
 	}
 	return nodes
 }
@@ -124,6 +131,57 @@ func (c *Cluster) strike(ctx context.Context, f workload.Fault, nodes []*Node, o
 	for _, n := range nodes {
 		done.Nodes = append(done.Nodes, n.Name)
 	}
+	switch {
+	case f.OnLink():
+		return c.cut(ctx, f, o, done, say)
+	case f.Do == workload.Starve:
+		return c.starve(ctx, f, nodes, func(verb string) { say(verb, *done) })
+	case f.Do == workload.Restore:
+		done.At = time.Since(o.Epoch())
+		say("restore the ledger at", *done)
+		return c.restore(ctx, nodes[0])
+	}
+	return c.stop(ctx, f, nodes, o, done, say)
+}
+
+func (c *Cluster) cut(ctx context.Context, f workload.Fault, o Observer, done *record.Fault, say func(string, record.Fault)) error {
+	for _, name := range done.Nodes {
+		if c.Links[name] == nil {
+			return fmt.Errorf("%s has no link that can be cut", name)
+		}
+		if err := c.Links[name].Cut(f.Do == workload.Drop); err != nil {
+			return err
+		}
+	}
+	done.At = time.Since(o.Epoch())
+	o.Hurry(done.Nodes)
+	say(f.Do+" the link of", *done)
+	if f.For == 0 || !wait.Sleep(ctx, f.For) {
+		return ctx.Err()
+	}
+	done.Until = time.Since(o.Epoch())
+	say("mend the link of", *done)
+	var err error
+	for _, name := range done.Nodes {
+		err = errors.Join(err, c.Links[name].Mend())
+	}
+	return err
+}
+
+// restore gives the operator's word to a coordinator.
+func (c *Cluster) restore(ctx context.Context, n *Node) error {
+	coordinators := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n.Role != record.Coordinator })
+	address := strings.TrimPrefix(c.API[slices.Index(coordinators, n)], "http://")
+	command := exec.CommandContext(ctx, n.Argv[0], "ledger", "restore", address)
+	command.Env = c.environment()
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("fairshare ledger restore: %w: %s", err, output)
+	}
+	return nil
+}
+
+// stop kills or freezes nodes.
+func (c *Cluster) stop(ctx context.Context, f workload.Fault, nodes []*Node, o Observer, done *record.Fault, say func(string, record.Fault)) error {
 	signal := map[string]syscall.Signal{workload.Kill: syscall.SIGKILL, workload.Term: syscall.SIGTERM}[f.Do]
 	stops := signal != 0
 	c.signal(nodes, cmp.Or(signal, syscall.SIGSTOP))
@@ -135,8 +193,9 @@ func (c *Cluster) strike(ctx context.Context, f workload.Fault, nodes []*Node, o
 			return err
 		}
 	}
-	for _, n := range nodes {
-		if err := n.treatDisk(f); err != nil {
+	disks := strings.Fields(cmp.Or(f.Disk, workload.Keep))
+	for i, n := range nodes {
+		if err := n.treatDisk(f.Do, disks[i%len(disks)]); err != nil {
 			return fmt.Errorf("%s: %w", n.Name, err)
 		}
 	}
@@ -170,13 +229,13 @@ func (c *Cluster) release(nodes []*Node) {
 	}
 }
 
-func (n *Node) treatDisk(f workload.Fault) error {
+func (n *Node) treatDisk(do, disk string) error {
 	switch {
-	case f.Do == workload.Snapshot:
+	case do == workload.Snapshot:
 		return replaceDir(n.snapshotDir(), n.Data)
-	case f.Disk == workload.Rollback:
+	case disk == workload.Rollback:
 		return replaceDir(n.Data, n.snapshotDir())
-	case f.Disk == workload.Wipe:
+	case disk == workload.Wipe:
 		return os.RemoveAll(n.Data)
 	}
 	return nil

@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
+	"math"
 	"net/http"
 	"net/textproto"
 	"os"
@@ -23,22 +25,30 @@ import (
 	"github.com/harborlight/fairshare/lab/web"
 )
 
-// scanWARC calls each with the header and block of every record in a .warc.gz stream.
-func scanWARC(compressed io.Reader, each func(header textproto.MIMEHeader, block io.Reader) error) error {
-	plain, err := gzip.NewReader(bufio.NewReaderSize(compressed, 1<<16))
-	if err == io.EOF {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	reader := bufio.NewReaderSize(plain, 1<<16)
-	for n := 0; ; n++ {
-		if _, err := reader.Peek(1); err == io.EOF {
+// scanWARC calls each with the header and block of every record in a .warc.gz stream,
+// and then member with the size of the gzip member in which it ended.
+func scanWARC(compressed io.Reader, each func(header textproto.MIMEHeader, block io.Reader) error, member func(size int64)) error {
+	unread := &io.LimitedReader{R: compressed, N: math.MaxInt64}
+	buffered, reader := bufio.NewReaderSize(unread, 1<<16), bufio.NewReaderSize(nil, 1<<16)
+	left := func() int64 { return unread.N + int64(buffered.Buffered()) }
+	var plain gzip.Reader
+	for n := 0; ; {
+		before := left()
+		if err := plain.Reset(buffered); err == io.EOF {
 			return nil
+		} else if err != nil {
+			return err
 		}
-		if err := scanRecord(reader, each); err != nil {
-			return fmt.Errorf("record %d: %w", n, err)
+		plain.Multistream(false)
+		for reader.Reset(&plain); ; n++ {
+			if _, err := reader.Peek(1); err == io.EOF {
+				break
+			}
+			if err := scanRecord(reader, each); err != nil {
+				return fmt.Errorf("record %d: %w", n, err)
+			}
 		}
+		member(before - left())
 	}
 }
 
@@ -83,15 +93,28 @@ func digestArchive(compressed io.Reader, site *web.Graph) *record.Archive {
 		message = bufio.NewReader(nil)
 		digest  = web.NewDigest()
 		buffer  = make([]byte, 32<<10)
+		url     string // of the latest record
+		size    int64  // of the latest records, which all have that URL
 	)
 	err := scanWARC(compressed, func(header textproto.MIMEHeader, block io.Reader) error {
+		if next := header.Get("WARC-Target-URI"); next != url {
+			url, size = next, 0
+		}
 		if kind := header.Get("WARC-Type"); kind != "response" && kind != "revisit" {
 			return nil
 		}
-		page := record.Page{Ref: site.Locate(header.Get("WARC-Target-URI")), Truncated: header.Get("WARC-Truncated") != ""}
+		page := record.Page{Ref: site.Locate(url), Truncated: header.Get("WARC-Truncated") != ""}
 		if page.Ref.Class() == web.Robots {
 			return nil
 		}
+		date := header.Get("WARC-Date")
+		if page.Revisit = header.Get("WARC-Type") == "revisit"; page.Revisit {
+			date = header.Get("WARC-Refers-To-Date")
+			if target := header.Get("WARC-Refers-To-Target-URI"); target != url {
+				return fmt.Errorf("is of %s, and refers to %q", url, target)
+			}
+		}
+		page.Date = crc32.ChecksumIEEE([]byte(date))
 		lease, err := parseLease(header.Get("Fairshare-Lease"))
 		if err != nil {
 			return err
@@ -110,6 +133,11 @@ func digestArchive(compressed io.Reader, site *web.Graph) *record.Archive {
 		}
 		archive.Pages = append(archive.Pages, page)
 		return nil
+	}, func(member int64) {
+		size += member
+		if n := len(archive.Pages); n > 0 && archive.Pages[n-1].Ref == site.Locate(url) {
+			archive.Pages[n-1].Bytes = uint32(size)
+		}
 	})
 	if err != nil {
 		archive.Flaws = append(archive.Flaws, err.Error())
@@ -192,5 +220,6 @@ func (c *crawl) downloadFinal(ctx context.Context) error {
 	if err != nil {
 		c.driver.complain("%s (%s) cannot be downloaded: %v", c.Plan.Name, c.ID, err)
 	}
+	c.readOutputs(ctx)
 	return c.pollPatiently(ctx)
 }

@@ -39,7 +39,8 @@ func TestDigestTellsSoundRecordsFromDamagedOnes(t *testing.T) {
 		page, strings.Replace(page, "hello", "jello", 1),
 	)
 	got := digestArchive(bytes.NewReader(sound), site)
-	want := []record.Page{{Receipt: receipt, Status: 200, Intact: true}, {Receipt: receipt, Status: 200}}
+	first, both := len(compress(page)), len(compress(page, strings.Replace(page, "hello", "jello", 1)))
+	want := []record.Page{{Receipt: receipt, Bytes: uint32(first), Status: 200, Intact: true}, {Receipt: receipt, Bytes: uint32(both), Status: 200}}
 	if !slices.Equal(got.Pages, want) || !slices.Equal(got.Leases, []record.Lease{{Partition: "p", Token: 7}}) || got.Flaws != nil {
 		t.Errorf("got %+v, want pages %+v", got, want)
 	}

@@ -72,6 +72,8 @@ type request struct {
 	method, path string
 	token, key   string
 	body         any
+	text         []byte       // in place of a body in JSON. Such a call may take long
+	at           *coordinator // nil for the next in turn
 }
 
 type answer struct {
@@ -86,6 +88,9 @@ func (a answer) transient() bool { return a.status == 0 || a.status == 429 || a.
 
 func (c *client) open(ctx context.Context, via *http.Client, at *coordinator, r request) (*http.Response, error) {
 	var body io.Reader
+	if r.text != nil {
+		body = bytes.NewReader(r.text)
+	}
 	if r.body != nil {
 		encoded, err := json.Marshal(r.body)
 		if err != nil {
@@ -98,7 +103,7 @@ func (c *client) open(ctx context.Context, via *http.Client, at *coordinator, r 
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+r.token)
-	if body != nil {
+	if r.body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
 	if r.key != "" {
@@ -109,9 +114,16 @@ func (c *client) open(ctx context.Context, via *http.Client, at *coordinator, r 
 
 // once makes one attempt, and decodes a successful answer into result.
 func (c *client) once(ctx context.Context, r request, result any) answer {
-	attempt, cancel := context.WithTimeout(ctx, callTimeout)
+	timeout := callTimeout
+	if r.text != nil {
+		timeout = patience
+	}
+	attempt, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	at, via := c.pick(), c.others
+	at, via := r.at, c.others
+	if at == nil {
+		at = c.pick()
+	}
 	if r.method == http.MethodGet {
 		via = c.polls
 	}

@@ -1,6 +1,9 @@
 package load
 
 import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -20,6 +23,8 @@ import (
 type crawl struct {
 	driver  *Driver
 	token   string
+	before  *crawl        // the one that it follows, if any
+	series  *schedule     // if it is a run of one
 	settled chan struct{} // closed when there is nothing more to wait for
 	hurried chan struct{}
 
@@ -32,7 +37,10 @@ type crawlView struct {
 	ID, Name, State, Reason string
 	FinishedAt              time.Time `json:"finished_at"`
 	QueuePosition           int       `json:"queue_position"`
+	Base                    string    `json:"dedup_against"`
+	ScheduledFor            time.Time `json:"scheduled_for"`
 	Progress                record.Progress
+	Warnings                []record.Warning
 }
 
 func (c *crawl) id() string {
@@ -60,6 +68,10 @@ func (c *crawl) observe(call record.Call, view crawlView) {
 	// Stamping the answer under the lock keeps the statuses in order of receipt.
 	call.Received = c.driver.now()
 	c.Statuses = append(c.Statuses, record.Status{Call: call, Progress: view.Progress, State: view.State})
+	if len(view.Warnings) > 0 {
+		c.Warnings = view.Warnings
+	}
+	c.Base = cmp.Or(view.Base, c.Base)
 	if view.Reason != "" {
 		c.Reason = view.Reason
 	}
@@ -72,7 +84,7 @@ func (c *crawl) observe(call record.Call, view crawlView) {
 func (c *crawl) live(ctx context.Context) {
 	defer close(c.settled)
 	d := c.driver
-	if !wait.Sleep(ctx, c.Plan.At-d.now()) || !c.submit(ctx) {
+	if !wait.Sleep(ctx, c.Plan.At-d.now()) || !c.begin(ctx) {
 		return
 	}
 	following, stop := context.WithCancel(ctx)
@@ -86,17 +98,39 @@ func (c *crawl) live(ctx context.Context) {
 			}
 		}
 	})
+	if c.Plan.LateSeeds > 0 {
+		helpers.Go(func() { c.addSeeds(ctx) })
+	}
 	helpers.Go(func() {
 		for wait.Sleep(following, jitter(d.Workload.Watch.Partitions)) {
 			c.pollHolder(following)
 		}
 	})
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	stopped := func() bool {
+		s := c.last()
+		return s.Ended() || s.State == record.Paused
+	}
 	for c.pause(ctx) {
-		c.poll(ctx)
-		if s := c.last(); s.Ended() || s.State == record.Paused {
-			return
+		if c.isHurried() || d.Workload.Watch.Impatient {
+			// A recovery is timed by these, so none waits for one that a dead coordinator has.
+			polls.Go(func() { c.poll(ctx) })
+		} else {
+			c.poll(ctx)
+		}
+		if stopped() {
+			if polls.Wait(); stopped() { // or a late answer has brought an older state
+				return
+			}
 		}
 	}
+}
+
+func (c *crawl) isHurried() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.driver.now() < c.hurryUntil
 }
 
 // jitter keeps crawls that were submitted together from polling together.
@@ -106,11 +140,9 @@ func jitter(d time.Duration) time.Duration { return d*3/4 + rand.N(d/2) }
 func (c *crawl) pause(ctx context.Context) bool {
 	const hurriedInterval = 200 * time.Millisecond
 	interval := c.driver.Workload.Watch.Status
-	c.mu.Lock()
-	if c.driver.now() < c.hurryUntil {
+	if c.isHurried() {
 		interval = min(interval, hurriedInterval)
 	}
-	c.mu.Unlock()
 	select {
 	case <-time.After(jitter(interval)):
 	case <-c.hurried:
@@ -134,11 +166,22 @@ func (c *crawl) hurryIfHeldBy(nodes []string) {
 func (c *crawl) submit(ctx context.Context) bool {
 	d := c.driver
 	name := d.prefix + c.Plan.Name
-	r := request{kind: "submit", method: http.MethodPost, path: "/v1/crawls", token: c.token, key: name, body: specOf(name, c.Plan)}
+	spec := specOf(name, c.Plan)
+	if c.Plan.SeedList && c.Plan.How != workload.Retry && !c.uploadSeeds(ctx, spec) {
+		return false
+	}
+	r := request{kind: "submit", method: http.MethodPost, path: "/v1/crawls", token: c.token, key: name, body: spec}
+	switch c.Plan.How {
+	case workload.Dedup, workload.DedupAtOnce:
+		spec["dedup_against"] = c.before.id()
+	case workload.Retry:
+		r.kind, r.path = "retry", "/v1/crawls/"+c.before.id()+"/retry"
+		r.body = object{"name": name, "limits": object{"host_patience_s": 3600}}
+	}
 	c.Submit.Sent = d.now()
 	var view crawlView
-	a := d.once(ctx, r, &view)
-	for ; a.transient(); a = d.once(ctx, r, &view) {
+	a := d.post(ctx, r, &view)
+	for ; a.transient(); a = d.post(ctx, r, &view) {
 		if a.status == 429 {
 			c.Refusals++
 		}
@@ -146,10 +189,14 @@ func (c *crawl) submit(ctx context.Context) bool {
 			return false
 		}
 	}
+	if c.Skipped = c.Plan.How == workload.Retry && a.status == http.StatusConflict; c.Skipped {
+		return false
+	}
 	if a.status/100 != 2 {
 		d.surprise(r, a)
 		return false
 	}
+	d.byID.Store(view.ID, c)
 	c.mu.Lock()
 	c.ID, c.Submit.Received = view.ID, a.Received
 	c.mu.Unlock()
@@ -160,6 +207,86 @@ func (c *crawl) submit(ctx context.Context) bool {
 			d.surprise(r, a)
 		}
 	}
+	return true
+}
+
+// post makes one attempt to submit a crawl. If the workload hedges, it adds another whenever those
+// so far have been silent for that long, as the API advises. The first to accept the crawl counts.
+func (d *Driver) post(ctx context.Context, r request, view *crawlView) answer {
+	hedge := d.Workload.Watch.Hedge
+	if hedge == 0 {
+		return d.once(ctx, r, view)
+	}
+	type outcome struct {
+		answer
+		view crawlView
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes, next := make(chan outcome, len(d.coordinators)), time.After(0)
+	first, begun, ended := slices.Index(d.coordinators, d.pick()), 0, 0
+	for {
+		select {
+		case <-next:
+			r := r
+			r.at = d.coordinators[(first+begun)%len(d.coordinators)]
+			go func() {
+				var o outcome
+				o.answer = d.once(ctx, r, &o.view)
+				outcomes <- o
+			}()
+			if begun++; begun < len(d.coordinators) {
+				next = time.After(hedge)
+			}
+		case o := <-outcomes:
+			if ended++; o.status/100 == 2 || ended == begun {
+				*view = o.view
+				return o.answer
+			}
+		}
+	}
+}
+
+// seedText returns the gzipped list of the crawl's early or late seeds, and how many it has.
+func (c *crawl) seedText(late bool) (packed []byte, seeds int) {
+	var text bytes.Buffer
+	site := c.Plan.Site.Graph()
+	packer, _ := gzip.NewWriterLevel(&text, gzip.BestSpeed) // the level is valid, and a Buffer does not fail
+	for seed := range c.Plan.Seeds {
+		if late == (c.Plan.LateSeeds > 0 && seed.Host() > site.Hosts/2) {
+			fmt.Fprintln(packer, site.URL(seed))
+			seeds++
+		}
+	}
+	packer.Close()
+	return text.Bytes(), seeds
+}
+
+func (c *crawl) addSeeds(ctx context.Context) {
+	wait.Sleep(ctx, c.Plan.LateSeeds)
+	r := c.request("seed list", http.MethodPost, "/seeds")
+	r.text, _ = c.seedText(true)
+	r.key = "late-" + c.id()
+	a := c.driver.persist(ctx, r, new(crawlView))
+	if c.LacksSeeds = a.status != 200; c.LacksSeeds && a.status != http.StatusConflict {
+		c.driver.surprise(r, a)
+	}
+}
+
+// uploadSeeds replaces the seed in spec by a list of the site's hosts.
+func (c *crawl) uploadSeeds(ctx context.Context, spec map[string]any) bool {
+	text, seeds := c.seedText(false)
+	r := request{kind: "seed list", method: http.MethodPost, path: "/v1/seed-lists", token: c.token, text: text}
+	var list struct {
+		ID    string
+		Seeds int
+	}
+	if a := c.driver.persist(ctx, r, &list); a.status != http.StatusCreated || list.Seeds != seeds {
+		c.driver.surprise(r, a)
+		return false
+	}
+	delete(spec, "seeds")
+	spec["seed_list"], spec["scope"].(map[string]any)["kind"] = list.ID, "host"
 	return true
 }
 
@@ -180,7 +307,8 @@ func specOf(name string, p workload.Crawl) map[string]any {
 	limits := map[string]int{}
 	for key, value := range map[string]int{
 		"max_pages": p.MaxPages, "max_frontier": p.MaxFrontier, "max_slots": p.MaxSlots,
-		"fetch_timeout_ms": p.FetchTimeoutMS, "max_body_bytes": p.MaxBodyBytes,
+		"fetch_timeout_ms": p.FetchTimeoutMS, "max_body_bytes": p.MaxBodyBytes, "host_patience_s": p.HostPatienceS,
+		"max_pages_per_host": p.MaxPagesPerHost, "max_bytes_per_host": p.MaxBytesPerHost,
 	} {
 		if value > 0 {
 			limits[key] = value
@@ -225,6 +353,7 @@ func patchOf(a workload.Action) map[string]any {
 	return patch
 }
 
+// poll reports whether it got a definite answer, even one that denies the crawl.
 func (c *crawl) poll(ctx context.Context) bool {
 	var view crawlView
 	r := c.request("status", http.MethodGet, "")
@@ -234,7 +363,7 @@ func (c *crawl) poll(ctx context.Context) bool {
 	} else if !a.transient() {
 		c.driver.surprise(r, a)
 	}
-	return a.status == 200
+	return !a.transient()
 }
 
 // pollPatiently insists on an answer.
@@ -315,7 +444,7 @@ func (c *crawl) cutOff(ctx context.Context) error {
 	}
 	c.CutOff = true
 	if !c.act(ctx, workload.Action{Do: workload.Cancel}) && !c.last().Ended() {
-		return fmt.Errorf("could not cancel %s", c.Plan.Name)
+		c.driver.complain("%s could not be cancelled", c.Plan.Name)
 	}
 	return nil
 }

@@ -39,6 +39,9 @@ type Driver struct {
 	tenants []string
 	crawls  []*crawl
 	byName  map[string]*crawl
+	byID    sync.Map // of *crawl
+	attacks []*attack
+	hooks   *receiver // or nil
 
 	capacity []record.Capacity
 	end      time.Duration
@@ -60,8 +63,21 @@ func New(ctx context.Context, cfg Config) (*Driver, error) {
 	}
 	for _, p := range plan {
 		c := &crawl{driver: d, token: d.tenants[p.Tenant], settled: make(chan struct{}), hurried: make(chan struct{}, 1)}
-		c.Plan = p
+		c.Plan, c.before = p, d.byName[d.prefix+p.Follows]
+		if p.Run > 0 {
+			c.series = c.before.series
+		} else if p.Runs > 0 {
+			c.series = &schedule{made: make(chan struct{})}
+		}
 		d.crawls, d.byName[d.prefix+p.Name] = append(d.crawls, c), c
+	}
+	if err := d.prepareAttacks(); err != nil {
+		return nil, err
+	}
+	if cfg.Workload.Watch.Webhooks {
+		if d.hooks, err = d.createWebhooks(ctx); err != nil {
+			return nil, err
+		}
 	}
 	d.epoch = time.Now()
 	for _, c := range d.coordinators {
@@ -72,23 +88,38 @@ func New(ctx context.Context, cfg Config) (*Driver, error) {
 
 func (d *Driver) createTenants(ctx context.Context, crawls int) error {
 	settings := d.Workload.Tenants
-	if settings.Count == 0 {
-		d.tenants = []string{d.Token}
-		return nil
-	}
 	orAll := func(limit int) int {
 		if limit == 0 {
 			return max(1, crawls)
 		}
 		return limit
 	}
-	d.tenants = make([]string, settings.Count)
-	return inParallel(ctx, 8, settings.Count, func(ctx context.Context, i int) error {
+	count := settings.AttackerNumber()
+	if settings.Attacker != "" {
+		count++
+	}
+	d.tenants = make([]string, count)
+	return inParallel(ctx, 8, count, func(ctx context.Context, i int) error {
+		limits := map[string]any{"max_running": orAll(settings.MaxRunning), "max_queued": orAll(settings.MaxQueued), "total_weight": nil}
+		switch attacker := i == settings.AttackerNumber(); {
+		case attacker && settings.Attacker == "default":
+			clear(limits)
+		case attacker:
+			limits["max_running"], limits["max_queued"] = nil, nil
+		case settings.Count == 0:
+			d.tenants[i] = d.Token
+			return nil
+		case settings.TotalWeight > 0:
+			limits["total_weight"] = settings.TotalWeight
+		}
+		limits["name"] = d.prefix + strconv.Itoa(i)
 		var tenant struct{ Token string }
-		a := d.persist(ctx, request{kind: "tenant", method: http.MethodPost, path: "/v1/tenants", token: d.Token, body: map[string]any{
-			"name":        d.prefix + strconv.Itoa(i),
-			"max_running": orAll(settings.MaxRunning), "max_queued": orAll(settings.MaxQueued), "max_weight": 1000,
-		}}, &tenant)
+		create := request{kind: "tenant", method: http.MethodPost, path: "/v1/tenants", token: d.Token, body: limits}
+		a := d.persist(ctx, create, &tenant)
+		if a.status == 422 && limits["total_weight"] == nil { // An older release, run for comparison, has no such limit to lift.
+			delete(limits, "total_weight")
+			a = d.persist(ctx, create, &tenant)
+		}
 		if d.tenants[i] = tenant.Token; a.status != 201 {
 			return fmt.Errorf("create a tenant: status %d: %s", a.status, a.body)
 		}
@@ -121,6 +152,9 @@ func (d *Driver) Crawl(ctx context.Context, calm <-chan struct{}) error {
 	for _, c := range d.crawls {
 		watchers.Go(func() { c.live(watching) })
 	}
+	for _, a := range d.attacks {
+		watchers.Go(func() { a.run(watching) })
+	}
 	watchers.Go(func() { d.watchCapacity(watching) })
 	watchers.Go(func() { d.watchList(watching) })
 	if d.Workload.Watch.Download > 0 {
@@ -144,6 +178,9 @@ func (d *Driver) Crawl(ctx context.Context, calm <-chan struct{}) error {
 	d.end = d.now()
 	stop()
 	watchers.Wait()
+	if err := d.endAttacks(ctx); err != nil {
+		return err
+	}
 	return inParallel(ctx, 32, len(d.crawls), func(ctx context.Context, i int) error { return d.crawls[i].cutOff(ctx) })
 }
 
@@ -156,6 +193,9 @@ func await(ctx context.Context, done <-chan struct{}) {
 
 // Collect downloads the archives, and returns the clients' part of the record.
 func (d *Driver) Collect(ctx context.Context) (*record.Run, error) {
+	if d.hooks != nil {
+		d.hooks.finish(ctx)
+	}
 	var downloads errgroup.Group
 	downloads.SetLimit(8)
 	for _, c := range d.crawls {
@@ -175,6 +215,9 @@ func (d *Driver) Collect(ctx context.Context) (*record.Run, error) {
 	for _, c := range d.crawls {
 		run.Crawls = append(run.Crawls, &c.Crawl)
 	}
+	for _, a := range d.attacks {
+		run.Attacks = append(run.Attacks, &a.Attack)
+	}
 	return run, ctx.Err()
 }
 
@@ -183,6 +226,7 @@ type clusterView struct {
 	Running    int
 	MaxRunning int `json:"max_running"`
 	Leader     string
+	Workers    []record.WorkerLoad
 }
 
 func (d *Driver) clusterRequest() request {
@@ -193,7 +237,7 @@ func (d *Driver) watchCapacity(ctx context.Context) {
 	for ok := true; ok; ok = wait.Sleep(ctx, 500*time.Millisecond) {
 		var view clusterView
 		if a := d.once(ctx, d.clusterRequest(), &view); a.status == 200 {
-			d.capacity = append(d.capacity, record.Capacity{Call: a.Call, Slots: view.Slots, Running: view.Running, MaxRunning: view.MaxRunning})
+			d.capacity = append(d.capacity, record.Capacity{Call: a.Call, Slots: view.Slots, Running: view.Running, MaxRunning: view.MaxRunning, Workers: view.Workers})
 		}
 	}
 }
@@ -228,12 +272,23 @@ func (d *Driver) watchList(ctx context.Context) {
 			continue
 		}
 		for _, view := range list.Crawls {
-			if c := d.byName[view.Name]; c != nil && c.id() == view.ID {
+			if c := d.named(view); c != nil && c.id() == view.ID {
 				c.observe(a.Call, view)
 			}
 		}
 		cursor = list.Next
 	}
+}
+
+// named returns the crawl of the plan that a view should be of. The runs of a schedule share their name.
+func (d *Driver) named(view crawlView) *crawl {
+	c := d.byName[view.Name]
+	if c != nil && c.series != nil {
+		if run := c.series.runAt(view.ScheduledFor); run != 0 {
+			return d.byName[fmt.Sprint(view.Name, "-", workload.Scheduled, run)]
+		}
+	}
+	return c
 }
 
 // checkListing makes sure that a tenant has the crawls that it was told it has: none missing,
@@ -243,11 +298,12 @@ func (d *Driver) checkListing(ctx context.Context, tenant int) error {
 	for cursor, more := "", true; more; more = cursor != "" {
 		var list listView
 		if a := d.persist(ctx, listRequest(d.tenants[tenant], cursor, 1000), &list); a.status != 200 {
-			return fmt.Errorf("list crawls: status %d: %s", a.status, a.body)
+			d.complain("tenant %d's list cannot be read: status %d: %s", tenant, a.status, a.body)
+			return nil
 		}
 		for _, view := range list.Crawls {
-			c := d.byName[view.Name]
-			if !strings.HasPrefix(view.Name, d.prefix) || c != nil && c.ID == "" {
+			c := d.named(view)
+			if !strings.HasPrefix(view.Name, d.prefix) || c != nil && c.ID == "" && !c.Skipped {
 				continue
 			}
 			if c == nil || c.ID != view.ID || c.Plan.Tenant != tenant || listed[c] {
@@ -265,9 +321,11 @@ func (d *Driver) checkListing(ctx context.Context, tenant int) error {
 	return nil
 }
 
+// mostPages is the size up to which an archive is read more than once.
+const mostPages = 20_000
+
 // watchArchives downloads running crawls at random. It leaves out big ones, which would soon be all that it did.
 func (d *Driver) watchArchives(ctx context.Context) {
-	const mostPages = 20_000
 	for wait.Sleep(ctx, d.Workload.Watch.Download) {
 		var running []*crawl
 		for _, c := range d.crawls {

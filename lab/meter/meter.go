@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -21,11 +20,15 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/harborlight/fairshare/lab/internal/link"
 	"github.com/harborlight/fairshare/lab/record"
 )
 
 // A Meter is a running front.
 type Meter struct {
+	// Link leads to it. While that is cut, the store is away.
+	Link *link.Listener
+
 	url     string
 	server  http.Server
 	store   http.Handler
@@ -47,13 +50,13 @@ func Start(storeURL string, perSecond float64) (*Meter, error) {
 	if m.store, err = backend(u); err != nil {
 		return nil, fmt.Errorf("meter %s: %w", u.Redacted(), err)
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	m.Link, err = link.Listen()
 	if err != nil {
 		return nil, err
 	}
-	m.url = fmt.Sprintf("s3://%s?endpoint=http://%s", cmp.Or(u.Host, "folder"), listener.Addr())
+	m.url = fmt.Sprintf("s3://%s?endpoint=http://%s", cmp.Or(u.Host, "folder"), m.Link.Addr())
 	m.server.Handler = http.HandlerFunc(m.serve)
-	go m.server.Serve(listener) // until Close
+	go m.server.Serve(m.Link) // until Close
 	return m, nil
 }
 
@@ -118,6 +121,8 @@ func kindOf(r *http.Request) string {
 		return record.StoreWrite
 	case r.Method == http.MethodGet && objectOf(r) != "":
 		return record.StoreRead
+	case r.Method == http.MethodDelete && record.IsCrawlData(objectOf(r)):
+		return record.StoreCollect
 	}
 	return record.StoreOther
 }

@@ -38,7 +38,7 @@ func TestEveryRequestIsServedAndCounted(t *testing.T) {
 		{"GET", "a/1", "", "bytes=2-4", 206, "234", record.StoreRead},
 		{"GET", "?prefix=a/&max-keys=1", "", "", 200, "<Size>10</Size></Contents><IsTruncated>true", record.StoreOther},
 		{"GET", "?start-after=a/1", "", "", 200, "<ListBucketResult><Contents><Key>a/2<", record.StoreOther},
-		{"DELETE", "a/1", "", "", 204, "", record.StoreOther},
+		{"DELETE", "a/1", "", "", 204, "", record.StoreCollect},
 		{"GET", "a/1", "", "", 404, "NoSuchKey", record.StoreRead},
 	} {
 		request, response := httptest.NewRequest(c.method, "/folder/"+c.path, strings.NewReader(c.body)), httptest.NewRecorder()

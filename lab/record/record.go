@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/lab/web"
@@ -22,6 +23,7 @@ type Run struct {
 	End      time.Duration // of the crawling; only downloads come later
 
 	Crawls    []*Crawl
+	Attacks   []*Attack
 	Capacity  []Capacity
 	Calls     map[string]*Calls // by kind of call
 	Surprises []string          // answers that the contract does not allow
@@ -49,13 +51,47 @@ type Crawl struct {
 	// FinishedAt is the cluster's own word, by its own clock.
 	FinishedAt time.Duration
 	Reason     string
+	Warnings   []Warning // in the last answer
 	// CutOff is set if the run ended before the crawl did.
 	CutOff bool
+	// Skipped is set for a retry that found nothing to do, and for a scheduled run that was not made.
+	Skipped bool
+	// LacksSeeds is set if its late seeds were not accepted.
+	LacksSeeds bool
+	Base       string // its dedup_against, as the cluster shows it
 
 	Statuses []Status // in order of receipt
 	Holders  []Holder // likewise
 	Actions  []Action
 	Archives []*Archive // in order; the last is Final unless that download failed
+	// Outputs are the final archive as read in other ways, by the name of the way.
+	Outputs map[string]*Archive
+	Events  []Event // in order of receipt
+}
+
+// WithOriginals names the output that has a crawl's own records, and then the originals of its revisits.
+const WithOriginals = "the download with originals"
+
+// An Event is a request with a good signature at the receiver of a webhook.
+type Event struct {
+	Received  time.Duration
+	ID, State string
+	Sequence  int64
+	Accepted  bool // the receiver answered 2xx
+}
+
+// An Attack is what became of one attack's submissions.
+type Attack struct {
+	Name    string
+	Answers map[int]int    // by status; zero for none
+	Crawls  []string       // the ids of those that were accepted
+	States  map[string]int // of those at the end, with any reason
+}
+
+// A Warning is the cluster's word that something is missing from a crawl.
+type Warning struct {
+	Code, Example, Advice string
+	Count                 int64
 }
 
 // The states of a crawl that the contract names.
@@ -123,9 +159,12 @@ type Archive struct {
 type Page struct {
 	Ref       web.Ref
 	Receipt   web.Receipt // zero if it had none
+	Bytes     uint32      // of its records, compressed
 	Lease     uint32      // an index into the archive's
+	Date      uint32      // a hash of its WARC-Date, or for a revisit of the one that it refers to
 	Status    uint16
 	Intact    bool // the body is the one that the receipt describes
+	Revisit   bool
 	Truncated bool
 }
 
@@ -133,6 +172,14 @@ type Page struct {
 type Capacity struct {
 	Call
 	Slots, Running, MaxRunning int
+	Workers                    []WorkerLoad
+}
+
+// A WorkerLoad is a live worker, as the cluster describes it.
+type WorkerLoad struct {
+	Name  string
+	Slots int
+	InUse float64 `json:"slots_in_use"`
 }
 
 // A Fault is something done to nodes. Until is when it was undone, or zero.
@@ -142,11 +189,16 @@ type Fault struct {
 	Nodes     []string
 }
 
+// Harms reports whether the fault is more than a preparation for, or the end of, another one.
+func (f Fault) Harms() bool { return f.Do != workload.Snapshot && f.Do != workload.Restore }
+
 // Usage is what the run cost, where that could be measured.
 type Usage struct {
 	Processes  []Process
 	StoreBytes int64
 	Deaths     []string // nodes that ended without being told to
+	// Collected is when objects with crawls' data were deleted, if the workload asks.
+	Collected []time.Duration
 	// StoreRequests is empty unless the workload meters the store.
 	StoreRequests []StoreRequest
 }
@@ -160,10 +212,16 @@ type StoreRequest struct {
 
 // The kinds of StoreRequest.
 const (
-	StoreRead  = "read"
-	StoreWrite = "write"
-	StoreOther = "other" // listing and deleting
+	StoreRead    = "read"
+	StoreWrite   = "write"
+	StoreCollect = "collect" // the deletion of a crawl's data
+	StoreOther   = "other"   // listing, and other deletions
 )
+
+// IsCrawlData tells crawls' objects in the store from the cluster's own.
+func IsCrawlData(name string) bool {
+	return !strings.HasPrefix(name, "ledger/") && !strings.HasPrefix(name, "cluster/") && !strings.HasPrefix(name, ".")
+}
 
 // A Process is the cost of a node over all its lives, or of a part of the store.
 type Process struct {
@@ -176,6 +234,7 @@ type Process struct {
 const (
 	Coordinator = "coordinator"
 	Worker      = "worker"
+	Renderer    = "renderer"
 	Store       = "store"
 )
 

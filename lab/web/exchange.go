@@ -7,19 +7,23 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/time/rate"
 )
 
 // liveSite is what a server remembers about a site. Each host is always dialled at
 // the same server, so none of it needs to be shared.
 type liveSite struct {
 	*Graph
-	born time.Duration
+	born    time.Duration
+	limiter *rate.Limiter // nil without a LimitPerSecond
+	cores   *cores        // nil unless its server is weak
 
 	mu     sync.Mutex
 	tried  map[try]bool
@@ -66,20 +70,39 @@ func (s *liveSite) admit(host int, now time.Duration) (release func(end time.Dur
 	return nil
 }
 
+// cores are those of a weak server, whose latency grows with its load.
+type cores struct {
+	mu     sync.Mutex
+	freeAt []time.Duration
+}
+
+// latency queues a request that needs so much work, and returns how long its answer will take.
+func (c *cores) latency(now, work time.Duration) time.Duration {
+	if c == nil {
+		return work
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	first := slices.Index(c.freeAt, slices.Min(c.freeAt))
+	c.freeAt[first] = max(now, c.freeAt[first]) + work
+	return c.freeAt[first] - now
+}
+
 // An exchange is a request being answered. Methods that return a bool report whether
 // the connection can be used again.
 type exchange struct {
 	Request
-	server      *Server
-	conn        *connection
-	site        *liveSite
-	path, crawl string
-	release     func(end time.Duration)
+	server *Server
+	conn   *connection
+	site   *liveSite
+	head
+	release func(end time.Duration)
 }
 
 type scratch struct {
 	body, message []byte
 	links         []Ref
+	encoder
 }
 
 const (
@@ -89,12 +112,20 @@ const (
 
 func (x *exchange) answer() bool {
 	site := x.site
+	// Trouble with its name does not affect a crawler that has the site's address already.
+	if trouble, remaining := site.trouble(x.Ref.Host(), x.Start); trouble != Well && trouble < NameFails {
+		return x.fail(trouble, remaining)
+	}
+	if site.limiter != nil && !site.limiter.Allow() {
+		x.Troubled = true
+		return x.respond(429, textType, []byte("Slow down.\n"))
+	}
 	if site.LimitConnections > 0 {
 		if x.release = site.admit(x.Ref.Host(), x.Start); x.release == nil {
 			return x.respond(429, textType+"Retry-After: "+strconv.Itoa(int(RetryAfter.Seconds()))+"\r\n", []byte("Slow down.\n"))
 		}
 	}
-	if !x.conn.linger(site.Latency(x.Start - site.born)) {
+	if !x.conn.linger(site.cores.latency(x.Start, site.Latency(x.Start-site.born))) {
 		return x.abort()
 	}
 	switch {
@@ -102,7 +133,7 @@ func (x *exchange) answer() bool {
 		return x.respond(200, textType, appendRobots(nil, site.Site))
 	case site.Kind == Folder:
 		return x.file()
-	case site.Kind != Ordinary:
+	case site.Kind.Hostile():
 		return x.misbehave()
 	}
 	return x.ordinary()
@@ -111,12 +142,16 @@ func (x *exchange) answer() bool {
 func (x *exchange) ordinary() bool {
 	site, ref := x.site, x.Ref
 	switch {
+	case ref.Class() == Failing:
+		return x.fail(failureOf(ref), 0)
 	case site.Status(ref) == 404:
 		return x.notFound()
 	case ref.Class() == Redirect:
 		return x.redirect(string(appendPath(nil, NewRef(Page, ref.Host(), ref.Number()))))
 	case ref.Class() == Image:
 		return x.respond(200, "Content-Type: image/png\r\n", appendNoise([]byte("\x89PNG\r\n\x1a\n"), site.salt^uint64(ref), 4000))
+	case ref.Class() == Style:
+		return x.respond(200, "Content-Type: text/css\r\n", appendStyle(nil, site.Graph, ref))
 	case ref.Class() == Private:
 		return x.respond(200, htmlType, []byte("<p>Not for robots.</p>\n"))
 	case every(site.Flaky, ref.Number()) && site.firstTry(try{x.crawl, ref}):
@@ -126,8 +161,22 @@ func (x *exchange) ordinary() bool {
 	defer x.server.scratch.Put(s)
 	s.links = site.Outlinks(s.links[:0], ref)
 	s.body = x.server.prose.appendPage(s.body[:0], site.Graph, ref, s.links)
-	s.message = append(x.appendHead(s.message[:0], 200, htmlType, len(s.body), xxh3.Hash(s.body)), s.body...)
-	return x.finish(s.message)
+	if every(site.Changing, ref.Number()) {
+		s.body = append(s.body, "<!-- "+x.crawl+" -->"...)
+	}
+	body, encoding := s.encode(s.body, site.Encoding, x.encodings)
+	s.message = append(x.appendHead(s.message[:0], 200, htmlType+encoding, len(body), xxh3.Hash(body)), body...)
+	return x.trickle(s.message)
+}
+
+// trickle sends a response no faster than the site's KBPerSecond.
+func (x *exchange) trickle(message []byte) bool {
+	for piece := x.site.KBPerSecond * 1000; piece > 0 && len(message) > piece; message = message[piece:] {
+		if !x.send(message[:piece]) || !x.conn.linger(time.Second) {
+			return x.abort()
+		}
+	}
+	return x.finish(message)
 }
 
 func (x *exchange) file() bool {
@@ -177,7 +226,7 @@ func (x *exchange) finish(last []byte) bool {
 	if x.release != nil {
 		x.release(x.End)
 	}
-	x.server.journal.add(x.Request, x.crawl, x.site.domain)
+	x.server.journal.add(x.Request, x.crawl, x.site)
 	if x.Aborted {
 		return false
 	}

@@ -19,14 +19,16 @@ const (
 	Redirect              // to the page of the same number
 	Private               // forbidden by robots.txt
 	Image
+	Style   // a style sheet that names fonts
+	Failing // answers 500 or 503, or resets the connection
 	Robots
 	Other // anything else; the number is a hash of the path
 )
 
 const (
-	numberBits = 40
+	numberBits = 38
 	maxNumber  = 1 << numberBits
-	maxHosts   = 1 << 21
+	maxHosts   = 1 << 23
 	hostFanout = 20 // hosts that a front page introduces
 )
 
@@ -51,16 +53,27 @@ const Seed = Ref(0)
 type Graph struct {
 	Site
 	domain, scheme string
+	port           string // with its colon, or empty
 	salt           uint64
 	fresh          int64
+	embeds
 }
 
 // Graph prepares the site for questions.
 func (s Site) Graph() *Graph {
+	g := s.graph()
+	g.drawEmbeds()
+	return g
+}
+
+func (s Site) graph() *Graph {
 	g := &Graph{Site: s, domain: s.Domain(), scheme: "http://", fresh: int64(s.Fresh)}
 	g.salt = xxh3.HashString(g.domain)
 	if s.TLS != 0 || s.Kind == BadTLS {
 		g.scheme = "https://"
+	}
+	if s.Port != 0 {
+		g.port = ":" + strconv.Itoa(s.Port)
 	}
 	if g.fresh == 0 {
 		g.fresh = int64(max(1, s.links()/10))
@@ -70,7 +83,7 @@ func (s Site) Graph() *Graph {
 
 func (g *Graph) pagesOn(host int) int64 {
 	switch {
-	case g.Pages == 0:
+	case g.Pages == 0, every(g.EndlessHosts, int64(host)):
 		return maxNumber
 	case g.Uneven != 0:
 		return int64(max(1, g.Pages/(host+1)))
@@ -92,7 +105,10 @@ func (g *Graph) Children(to []Ref, r Ref) []Ref {
 	if r.Class() == Redirect {
 		return append(to, NewRef(Page, host, page))
 	}
-	if r.Class() != Page {
+	if r.Class() == Style {
+		return appendFonts(to, r)
+	}
+	if r.Class() != Page || g.isDeadHost(host) {
 		return to
 	}
 	for child := g.fresh*page + 1; child <= g.fresh*(page+1) && child < g.pagesOn(host); child++ {
@@ -104,8 +120,17 @@ func (g *Graph) Children(to []Ref, r Ref) []Ref {
 	if every(g.Private, page) {
 		to = append(to, NewRef(Private, host, page))
 	}
-	if every(g.Images, page) {
+	if every(g.Images, page) || every(g.Built, page) {
 		to = append(to, NewRef(Image, host, page))
+	}
+	if every(g.Failing, page) {
+		to = append(to, NewRef(Failing, host, page/int64(g.Failing)))
+	}
+	if host == 0 {
+		for i := range g.DeadHosts {
+			to = append(to, NewRef(Page, max(1, g.Hosts)+int(page)*g.DeadHosts+i, 0))
+		}
+		to = g.appendNew(to, page)
 	}
 	return to
 }
@@ -116,13 +141,16 @@ func (g *Graph) Children(to []Ref, r Ref) []Ref {
 func (g *Graph) Outlinks(to []Ref, r Ref) []Ref {
 	full := len(to) + g.links()
 	to = g.Children(to, r)
+	if r.Class() == Page && r.Host() == 0 && r != Seed {
+		to = append(to, g.everywhere...)
+	}
 	random := stream(g.salt ^ uint64(r))
 	for r.Class() == Page && len(to) < full {
 		host := r.Host()
 		if host > 0 && random.below(5) == 0 {
 			host = int(random.below(int64(host)))
 		}
-		to = append(to, g.entrance(host, random.below(r.Number()+1)))
+		to = append(to, g.entrance(host, random.below(min(r.Number()+1, g.pagesOn(host)))))
 	}
 	return to
 }
@@ -130,6 +158,8 @@ func (g *Graph) Outlinks(to []Ref, r Ref) []Ref {
 // Status is the status with which a healthy site answers r.
 func (g *Graph) Status(r Ref) int {
 	switch {
+	case r.ThirdParty() && (r.Class() == Image || r.Class() == Style || r.Class() == Robots):
+		return 200
 	case r.Class() == Other || r.Host() >= max(1, g.Hosts) || r.Number() >= g.pagesOn(r.Host()):
 		return 404
 	case r.Class() == Redirect:
@@ -138,27 +168,39 @@ func (g *Graph) Status(r Ref) int {
 	return 200
 }
 
+// NeverServed reports whether every request for r fails, however long a crawl waits.
+func (g *Graph) NeverServed(r Ref) bool { return r.Class() == Failing || g.HostIsDead(r) }
+
+// HostIsDead reports whether r's host is in trouble for good.
+func (g *Graph) HostIsDead(r Ref) bool { return g.SiteOf(r).Dead() || g.isDeadHost(r.Host()) }
+
+func (g *Graph) isDeadHost(host int) bool {
+	return g.DeadHosts > 0 && host >= max(1, g.Hosts) && host < firstParty
+}
+
 // URL spells r out. The path of class Other is not known, so its hash stands in.
 func (g *Graph) URL(r Ref) string { return string(appendPath(g.appendOrigin(nil, r.Host()), r)) }
 
-// Locate is the inverse of URL. A URL of another site is of class Other.
+// Locate is the inverse of URL. A URL of neither the site nor a third party is of class Other.
 func (g *Graph) Locate(url string) Ref {
-	if rest, ok := strings.CutPrefix(url, g.scheme); ok {
-		if slash := strings.IndexByte(rest, '/'); slash > 0 {
-			if domain, host := SplitHost(rest[:slash]); domain == g.domain {
-				return g.locatePath(host, rest[slash:])
-			}
-		}
+	_, rest, _ := strings.Cut(url, "://")
+	authority, _, _ := strings.Cut(rest, "/")
+	_, host := splitHost(strings.TrimSuffix(authority, g.port))
+	var buf [128]byte
+	path, ok := strings.CutPrefix(url, string(g.appendOrigin(buf[:0], host)))
+	if !ok || !strings.HasPrefix(path, "/") {
+		return otherRef(0, url)
 	}
-	return otherRef(0, url)
+	return locatePath(host, path)
 }
 
 func (g *Graph) appendOrigin(b []byte, host int) []byte {
-	b = append(b, g.scheme...)
-	if host > 0 {
+	site := g.SiteOf(NewRef(Page, host, 0))
+	b = append(b, site.scheme...)
+	if host > 0 && site == g {
 		b = append(strconv.AppendInt(append(b, 'h'), int64(host), 10), '.')
 	}
-	return append(b, g.domain...)
+	return append(append(b, site.domain...), g.port...)
 }
 
 func (c Class) affixes() (folder, extension string) {
@@ -171,6 +213,10 @@ func (c Class) affixes() (folder, extension string) {
 		return "/private/", ".html"
 	case Image:
 		return "/media/", ".png"
+	case Style:
+		return "/css/", ".css"
+	case Failing:
+		return "/search/", ""
 	}
 	return "/other/", ""
 }
@@ -192,14 +238,14 @@ func appendPath(b []byte, r Ref) []byte {
 	return append(b, extension...)
 }
 
-func (g *Graph) locatePath(host int, path string) Ref {
+func locatePath(host int, path string) Ref {
 	switch {
 	case path == "/robots.txt":
 		return NewRef(Robots, host, 0)
 	case path == "/":
 		return NewRef(Page, host, 0)
 	}
-	for c := Page; c <= Image; c++ {
+	for c := Page; c < Robots; c++ {
 		folder, _ := c.affixes()
 		if rest, ok := strings.CutPrefix(path, folder); ok {
 			digits, _, _ := strings.Cut(rest, "-")
@@ -227,5 +273,7 @@ func (s *stream) next() uint64 {
 	z = (z ^ z>>27) * 0x94d049bb133111eb
 	return z ^ z>>31
 }
+
+func (s *stream) fraction() float64 { return float64(s.next()>>11) / (1 << 53) }
 
 func (s *stream) below(n int64) int64 { return int64(s.next() % uint64(n)) }

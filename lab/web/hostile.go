@@ -17,6 +17,7 @@ type Kind string
 const (
 	Ordinary Kind = ""
 	Folder   Kind = "folder" // the server's folder of real files
+	Party    Kind = "cdn"    // a third party, whose files other sites embed
 
 	Tarpit   Kind = "tarpit"   // never answers
 	Endless  Kind = "endless"  // a body that never ends
@@ -31,17 +32,22 @@ const (
 	Params   Kind = "params"   // every answer links to URLs never seen before
 	Broken   Kind = "broken"   // not quite HTTP, in several ways
 	BadTLS   Kind = "badtls"   // noise in place of a handshake
+
+	// These attack a browser, once the site has answered their first request.
+	Spin   Kind = "spin"   // a loop without end
+	Hoard  Kind = "hoard"  // takes all the memory that it can
+	Scroll Kind = "scroll" // whoever scrolls to its end gets more from the site
 )
 
 func (k Kind) known() bool {
 	return slices.Contains([]Kind{
-		Ordinary, Folder, Tarpit, Endless, Drip, Bomb, Huge,
-		Headers, Million, Swelling, Loop, Calendar, Params, Broken, BadTLS,
+		Ordinary, Folder, Party, Tarpit, Endless, Drip, Bomb, Huge,
+		Headers, Million, Swelling, Loop, Calendar, Params, Broken, BadTLS, Spin, Hoard, Scroll,
 	}, k)
 }
 
 // Hostile reports whether responses of this kind may be cut short or malformed.
-func (k Kind) Hostile() bool { return k != Ordinary && k != Folder }
+func (k Kind) Hostile() bool { return k != Ordinary && k != Folder && k != Party }
 
 func (x *exchange) misbehave() bool {
 	if x.path == "/" {
@@ -82,8 +88,21 @@ func (x *exchange) misbehave() bool {
 		return x.linkTo(fmt.Sprintf("/bad/%d", n+1), x.path+"/day", x.path+"/"+strings.Repeat("x", 700))
 	case Params:
 		return x.linkTo(fmt.Sprintf("/bad/%d?session=%d", n, x.Serial), fmt.Sprintf("/bad/%d?sort=%d", n, x.Serial))
+	case Spin:
+		return x.runScript(n, `for (;;);`)
+	case Hoard:
+		return x.runScript(n, `for (const kept = [];;) kept.push(new Uint8Array(1 << 24).fill(1))`)
+	case Scroll:
+		return x.runScript(n, `let cursor = 0;
+			const grow = () => document.body.insertAdjacentHTML("beforeend", "<p style='height: 200vh'>more");
+			grow();
+			onscroll = () => fetch("/more?page=" + location.pathname + "&cursor=" + cursor++).then(grow)`)
 	}
 	return x.brokenHTTP(n)
+}
+
+func (x *exchange) runScript(n int, script string) bool {
+	return x.respond(200, htmlType, fmt.Appendf(nil, `<!DOCTYPE html><body><script>fetch("/data/" + %d).then(() => { %s })</script>`, n, script))
 }
 
 func (x *exchange) linkTo(hrefs ...string) bool {

@@ -26,12 +26,14 @@ type Request struct {
 	Serial      uint32
 	Status      uint16 // zero if no valid response was begun
 	Aborted     bool
+	Troubled    bool // it met the site's Trouble, or its LimitPerSecond
 }
 
 // A Log is the requests that have ended, in no particular order.
 type Log struct {
-	Crawls   []string // ids from User-Agent; empty for a request without one
-	Sites    []string // domains
+	Crawls   []string        // ids from User-Agent; empty for a request without one
+	Sites    []string        // domains
+	Born     []time.Duration // by site: when it or its name was first asked for
 	Requests []Request
 	// ClockError bounds how far the times may be from the reader's clock.
 	ClockError time.Duration
@@ -60,15 +62,19 @@ func (n *names) number(name string) uint32 {
 type journal struct {
 	mu            sync.Mutex
 	crawls, sites names
+	born          []time.Duration
 	chunks        [][]Request
 }
 
 const chunkRequests = 1 << 14
 
-func (j *journal) add(r Request, crawl, site string) {
+func (j *journal) add(r Request, crawl string, site *liveSite) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	r.Crawl, r.Site = j.crawls.number(crawl), j.sites.number(site)
+	r.Crawl, r.Site = j.crawls.number(crawl), j.sites.number(site.domain)
+	if int(r.Site) == len(j.born) {
+		j.born = append(j.born, site.born)
+	}
 	if n := len(j.chunks); n == 0 || len(j.chunks[n-1]) == chunkRequests {
 		j.chunks = append(j.chunks, make([]Request, 0, chunkRequests))
 	}
@@ -78,12 +84,13 @@ func (j *journal) add(r Request, crawl, site string) {
 
 type logHeader struct {
 	Crawls, Sites []string
+	Born          []time.Duration
 	Chunks        int
 }
 
 func (j *journal) encode(w io.Writer) error {
 	j.mu.Lock()
-	header, chunks := logHeader{j.crawls.list, j.sites.list, len(j.chunks)}, slices.Clone(j.chunks)
+	header, chunks := logHeader{j.crawls.list, j.sites.list, j.born, len(j.chunks)}, slices.Clone(j.chunks)
 	j.mu.Unlock()
 	encoder := gob.NewEncoder(w)
 	if err := encoder.Encode(header); err != nil {
@@ -120,11 +127,18 @@ func FetchLogs(ctx context.Context, addresses []string, epoch time.Time) (*Log, 
 		}
 		log.ClockError = max(log.ClockError, doubt)
 		err = get(ctx, client, address+logPath, func(body io.Reader) error {
-			return decodeLog(body, func(r Request, crawl, site string) {
-				if r.Start, r.End = r.Start+offset, r.End+offset; r.Start >= 0 {
-					r.Crawl, r.Site = crawls.number(crawl), sites.number(site)
-					log.Requests = append(log.Requests, r)
+			return decodeLog(body, func(r Request, header *logHeader) {
+				r.Start, r.End = r.Start+offset, r.End+offset
+				if r.Start < 0 {
+					return
 				}
+				born := header.Born[r.Site] + offset
+				r.Crawl, r.Site = crawls.number(header.Crawls[r.Crawl]), sites.number(header.Sites[r.Site])
+				if int(r.Site) == len(log.Born) {
+					log.Born = append(log.Born, born)
+				}
+				log.Born[r.Site] = min(log.Born[r.Site], born)
+				log.Requests = append(log.Requests, r)
 			})
 		})
 		if err != nil {
@@ -135,7 +149,7 @@ func FetchLogs(ctx context.Context, addresses []string, epoch time.Time) (*Log, 
 	return &log, nil
 }
 
-func decodeLog(body io.Reader, each func(r Request, crawl, site string)) error {
+func decodeLog(body io.Reader, each func(Request, *logHeader)) error {
 	decoder := gob.NewDecoder(bufio.NewReaderSize(body, 1<<20))
 	var header logHeader
 	if err := decoder.Decode(&header); err != nil {
@@ -147,7 +161,7 @@ func decodeLog(body io.Reader, each func(r Request, crawl, site string)) error {
 			return err
 		}
 		for _, r := range chunk {
-			each(r, header.Crawls[r.Crawl], header.Sites[r.Site])
+			each(r, &header)
 		}
 	}
 	return nil

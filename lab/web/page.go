@@ -2,6 +2,7 @@ package web
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -52,14 +53,29 @@ func (p *prose) appendPage(b []byte, g *Graph, r Ref, links []Ref) []byte {
 		for len(b)-start+meanProseBytes/2 < g.pageBytes()*(i+1)/len(links) {
 			b = append(b, p[random.below(int64(len(p)))]...)
 		}
-		if link.Class() == Image {
-			b = append(appendPath(append(b, `<img alt="" src="`...), link), `">`...)
-			continue
+		switch link.Class() {
+		case Image:
+			b = append(appendHref(append(b, `<img alt="" src="`...), g, r, link, rootRelative), `">`...)
+		case Style:
+			b = append(appendHref(append(b, `<link rel="stylesheet" href="`...), g, r, link, rootRelative), `">`...)
+		default:
+			b = append(appendHref(append(b, `<a class="more" href="`...), g, r, link, i), `">Read more</a>`...)
 		}
-		b = append(appendHref(append(b, `<a class="more" href="`...), g, r, link, i), `">Read more</a>`...)
 	}
-	return append(b, "</li></ul></div></body></html>\n"...)
+	if g.Scripts != 0 {
+		b = append(b, `<script>for (const card of document.querySelectorAll(".card")) card.classList.add("ready")</script>`...)
+	}
+	b = append(b, "</li></ul></div></body></html>\n"...)
+	if every(g.Built, r.Number()) {
+		markup, _ := json.Marshal(string(b[start:])) // which escapes every <
+		b = fmt.Appendf(b[:start], `<!DOCTYPE html><body><script>fetch("%s").then(() => document.body.innerHTML = %s)</script>`,
+			appendPath(nil, NewRef(Image, r.Host(), r.Number())), markup)
+	}
+	return b
 }
+
+// rootRelative is a turn at which appendHref leaves out the origin, if it can.
+const rootRelative = 2
 
 // appendHref takes turns among absolute, root-relative and relative references.
 func appendHref(b []byte, g *Graph, from, to Ref, turn int) []byte {
@@ -79,6 +95,13 @@ func appendHref(b []byte, g *Graph, from, to Ref, turn int) []byte {
 func appendNoise(b []byte, seed uint64, n int) []byte {
 	for random := stream(seed); n > 0; n -= 8 {
 		b = binary.LittleEndian.AppendUint64(b, random.next())
+	}
+	return b
+}
+
+func appendStyle(b []byte, g *Graph, r Ref) []byte {
+	for _, font := range g.Children(nil, r) {
+		b = fmt.Appendf(b, "@font-face { font-family: Lab; src: url(%s); }\n", g.URL(font))
 	}
 	return b
 }

@@ -19,17 +19,20 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // A Server serves every site, over HTTP and HTTPS on one port. It speaks HTTP itself:
 // net/http can neither misbehave on purpose nor tell when the last byte is about to leave.
 type Server struct {
-	listener net.Listener
-	folder   fs.FS
-	tls      *tls.Config
-	prose    *prose
-	bomb     func() []byte
-	epoch    time.Time
+	address string
+	port    int // in its sites' URLs
+	folder  fs.FS
+	tls     *tls.Config
+	prose   *prose
+	bomb    func() []byte
+	epoch   time.Time
 
 	descriptors uint64       // that the process may have
 	open        atomic.Int64 // connections
@@ -37,28 +40,31 @@ type Server struct {
 	journal journal
 	serial  atomic.Uint32
 	sites   sync.Map // domain to *liveSite
+	weak    sync.Map // address to *cores
 	scratch sync.Pool
 
+	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
 
 // Listen starts a server. Sites of kind Folder serve folder, which may be nil.
 func Listen(address string, folder fs.FS) (*Server, error) {
-	certificate, err := selfSigned()
-	if err != nil {
-		return nil, fmt.Errorf("make a certificate: %w", err)
-	}
-	var files syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
-		return nil, err
-	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	ctx, stop := context.WithCancel(context.Background())
-	s := &Server{listener: listener, folder: folder, prose: newProse(), bomb: sync.OnceValue(newBomb), epoch: time.Now(), stop: stop}
+	return start(listener, folder, 0)
+}
+
+func start(listener net.Listener, folder fs.FS, port int) (*Server, error) {
+	var files syscall.Rlimit
+	certificate, err := selfSigned()
+	if err := errors.Join(err, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	s := &Server{address: listener.Addr().String(), port: port, folder: folder, prose: newProse(), bomb: sync.OnceValue(newBomb), epoch: time.Now()}
+	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.descriptors = files.Cur
 	s.scratch.New = func() any { return new(scratch) }
 	s.tls = &tls.Config{
@@ -71,25 +77,30 @@ func Listen(address string, folder fs.FS) (*Server, error) {
 			return nil, nil
 		},
 	}
-	s.running.Go(func() { s.accept(ctx) })
+	s.Serve(listener)
 	return s, nil
 }
 
+// Serve also serves the sites at another listener, until Close.
+func (s *Server) Serve(listener net.Listener) {
+	context.AfterFunc(s.ctx, func() { listener.Close() })
+	s.running.Go(func() { s.accept(s.ctx, listener) })
+}
+
 // Address is where the server listens.
-func (s *Server) Address() string { return s.listener.Addr().String() }
+func (s *Server) Address() string { return s.address }
 
 // Close ends every connection and waits for them.
 func (s *Server) Close() {
 	s.stop()
-	s.listener.Close()
 	s.running.Wait()
 }
 
 func (s *Server) now() time.Duration { return time.Since(s.epoch) }
 
-func (s *Server) accept(ctx context.Context) {
+func (s *Server) accept(ctx context.Context, listener net.Listener) {
 	for ctx.Err() == nil {
-		socket, err := s.listener.Accept()
+		socket, err := listener.Accept()
 		if err != nil {
 			time.Sleep(10 * time.Millisecond) // closed, or out of descriptors for now
 			continue
@@ -121,7 +132,7 @@ func (s *Server) serve(socket *net.TCPConn) {
 	if err != nil {
 		return
 	}
-	c := &connection{Conn: socket, raw: raw}
+	c := &connection{Conn: socket, socket: socket, raw: raw}
 	socket.SetReadDeadline(time.Now().Add(idleTimeout))
 	const tlsHandshake = 22
 	if first, _ := c.peek(true); first == tlsHandshake {
@@ -130,36 +141,46 @@ func (s *Server) serve(socket *net.TCPConn) {
 	c.reader = bufio.NewReaderSize(c.Conn, 4096)
 	for keepAlive := idleTimeout; ; keepAlive = s.keepAlive() {
 		socket.SetReadDeadline(time.Now().Add(keepAlive))
-		path, host, crawl, err := c.readRequest()
+		head, err := c.readRequest()
 		if err != nil {
 			return
 		}
-		domain, number := SplitHost(host)
-		site := s.site(domain)
+		site, number := s.find(head.host)
 		if site == nil {
-			if !s.control(c, path) {
+			if !s.control(c, head.path) {
 				return
 			}
 			continue
 		}
-		x := exchange{server: s, conn: c, site: site, path: path, crawl: crawl}
-		x.Request = Request{Start: s.now(), Ref: site.locatePath(number, path), Serial: s.serial.Add(1)}
+		x := exchange{server: s, conn: c, site: site, head: head}
+		x.Request = Request{Start: s.now(), Ref: locatePath(number, head.path), Serial: s.serial.Add(1)}
 		if !x.answer() {
 			return
 		}
 	}
 }
 
-func (s *Server) site(domain string) *liveSite {
+// find returns the site that has a host name, or nil, and the host's number.
+func (s *Server) find(name string) (*liveSite, int) {
+	domain, host := splitHost(name)
 	if known, ok := s.sites.Load(domain); ok {
-		return known.(*liveSite)
+		return known.(*liveSite), host
 	}
 	site, err := ParseSite(domain)
 	if err != nil {
-		return nil
+		return nil, 0
 	}
-	known, _ := s.sites.LoadOrStore(domain, &liveSite{Graph: site.Graph(), born: s.now()})
-	return known.(*liveSite)
+	site.Port = s.port
+	live := &liveSite{Graph: site.Graph(), born: s.now()}
+	if site.LimitPerSecond > 0 {
+		live.limiter = rate.NewLimiter(rate.Limit(site.LimitPerSecond), site.LimitPerSecond)
+	}
+	if site.Cores > 0 {
+		shared, _ := s.weak.LoadOrStore(site.address(domain).String(), &cores{freeAt: make([]time.Duration, site.Cores)})
+		live.cores = shared.(*cores)
+	}
+	known, _ := s.sites.LoadOrStore(domain, live)
+	return known.(*liveSite), host
 }
 
 // control answers a request that is for no site, and reports whether the connection can go on.
@@ -180,30 +201,36 @@ func (s *Server) control(c *connection, path string) bool {
 
 type connection struct {
 	net.Conn
+	socket *net.TCPConn
 	raw    syscall.RawConn
 	reader *bufio.Reader
 }
 
-func (c *connection) readRequest() (path, host, crawl string, err error) {
+// head is what matters of a request.
+type head struct{ path, host, crawl, encodings string }
+
+func (c *connection) readRequest() (h head, err error) {
 	for {
 		line, err := c.reader.ReadSlice('\n')
 		if err != nil {
-			return "", "", "", err
+			return h, err
 		}
 		line = bytes.TrimSpace(line)
 		name, value, _ := bytes.Cut(line, []byte(" "))
 		switch {
 		case len(line) == 0:
-			return path, host, crawl, nil
-		case path == "":
+			return h, nil
+		case h.path == "":
 			target, _, _ := bytes.Cut(value, []byte(" "))
-			path = string(target)
+			h.path = string(target)
 		case bytes.EqualFold(name, []byte("Host:")):
 			withoutPort, _, _ := bytes.Cut(value, []byte(":"))
-			host = string(withoutPort)
+			h.host = string(withoutPort)
+		case bytes.EqualFold(name, []byte("Accept-Encoding:")):
+			h.encodings = string(value)
 		case bytes.EqualFold(name, []byte("User-Agent:")):
 			if i := bytes.LastIndex(value, []byte("crawl/")); i >= 0 {
-				crawl = string(value[i+len("crawl/"):])
+				h.crawl = string(value[i+len("crawl/"):])
 			}
 		}
 	}

@@ -28,26 +28,52 @@ type Site struct {
 	Pages  int // on each host; zero is endless
 	Hosts  int // the first has the site's own name, the rest are its subdomains
 	Uneven int // if 1, host h has Pages/(h+1) pages: Zipf's law
-	KB     int // size of a page; 30
-	Links  int // on a page; 50
-	Fresh  int // how many of those lead to children; a tenth
-	TLS    int // if 1, the site's URLs are https
+	// EndlessHosts makes one host in so many endless.
+	EndlessHosts int
+	KB           int // size of a page; 30
+	Links        int // on a page; 50
+	Fresh        int // how many of those lead to children; a tenth
+	TLS          int // if 1, the site's URLs are https
+	// Encoding is Gzip or Brotli, for pages, if the client accepts it.
+	Encoding int
+	Port     int // in its URLs; this alone is not in the name
 
 	LatencyMS   int
 	SlowAfterMS int // counted from the site's first request
 	SlowMS      int // the latency from then on
+	NameMS      int // that a lookup takes
+	// Server, if set, is the number of an address that it shares with others. Otherwise each host has its own.
+	Server int
+	// Cores, if set, is how many requests its server works on at once. The others queue.
+	Cores       int
+	KBPerSecond int // at which a page trickles out
 
 	// One page in so many has each of these.
 	Redirects int // it can be reached only through a redirect
 	Private   int // it links to a page that robots.txt forbids
 	Images    int // it embeds an image
 	Flaky     int // it answers 503 to each crawl's first try
+	Failing   int // it links to a page that always fails
+	Changing  int // it is different for each crawl
+	Built     int // it is blank until its script has fetched its image, and only then has links
+
+	Scripts       int // if 1, every page has a script that asks for nothing, as most real pages do
+	DeadHosts     int // each page of the first host links to so many new hosts that reset every connection
+	ThirdParties  int // if 1, its pages embed third parties as a real site's would
+	Embeds        int // a third party that the front page embeds; see PartyNamed
+	EmbeddedFiles int // how many of its files; 1
+
+	Trouble       Trouble
+	TroubleAfterS int
+	TroubleForS   int // zero is for ever
 
 	CrawlDelayS int // in robots.txt
 	RobotsKB    int // of rules that forbid nothing which exists; on many hosts, it makes the site a hostile one
 	// A host answers 429 with Retry-After beyond this many connections, each resting so long.
 	LimitConnections int
 	LimitDelayMS     int
+	// The site answers 429 without Retry-After beyond this many requests a second.
+	LimitPerSecond int
 }
 
 // RetryAfter is what a host over its limit asks for.
@@ -64,6 +90,11 @@ func (s *Site) parameters() []parameter {
 		{"t", &s.TLS}, {"l", &s.LatencyMS}, {"sa", &s.SlowAfterMS}, {"sl", &s.SlowMS},
 		{"r", &s.Redirects}, {"v", &s.Private}, {"i", &s.Images}, {"e", &s.Flaky},
 		{"d", &s.CrawlDelayS}, {"rk", &s.RobotsKB}, {"lc", &s.LimitConnections}, {"ld", &s.LimitDelayMS},
+		{"ls", &s.LimitPerSecond}, {"ks", &s.KBPerSecond}, {"b", &s.Failing}, {"dh", &s.DeadHosts},
+		{"m", &s.Embeds}, {"mf", &s.EmbeddedFiles},
+		{"x", (*int)(&s.Trouble)}, {"xa", &s.TroubleAfterS}, {"xf", &s.TroubleForS},
+		{"z", &s.Encoding}, {"q", &s.NameMS}, {"s", &s.Server}, {"c", &s.Cores}, {"w", &s.ThirdParties},
+		{"eh", &s.EndlessHosts}, {"j", &s.Scripts}, {"jb", &s.Built}, {"g", &s.Changing},
 	}
 }
 
@@ -86,7 +117,7 @@ func (s Site) Check() error {
 	if label, _, _ := strings.Cut(s.Domain(), "."); len(label) > 63 {
 		return fmt.Errorf("site %s: too many settings for one DNS label", s.Domain())
 	}
-	if s.Hosts > maxHosts || s.Fresh > s.links() {
+	if s.Hosts+s.Pages*s.DeadHosts > firstParty || s.Fresh > s.links() {
 		return fmt.Errorf("site %s: too many hosts, or more fresh links than links", s.Domain())
 	}
 	_, err := ParseSite(s.Domain())
@@ -112,21 +143,21 @@ func ParseSite(domain string) (Site, error) {
 			}
 		}
 	}
-	if !s.Kind.known() || s.Domain() != domain {
+	if !s.Kind.known() || s.Domain() != domain || s.Embeds > len(parties()) {
 		return Site{}, fmt.Errorf("%q does not name a site", domain)
 	}
 	return s, nil
 }
 
-// SplitHost separates a host name into its site's domain and its number within the site.
-func SplitHost(name string) (domain string, host int) {
+// splitHost separates a host name into its site's domain and its number within the site.
+func splitHost(name string) (domain string, host int) {
 	if strings.Count(name, ".") == 3 && name[0] == 'h' {
 		label, rest, _ := strings.Cut(name, ".")
-		if n, err := strconv.Atoi(label[1:]); err == nil && n > 0 && n < maxHosts {
+		if n, err := strconv.Atoi(label[1:]); err == nil && n > 0 && n < firstParty {
 			return rest, n
 		}
 	}
-	return name, 0
+	return name, partyHosts()[name]
 }
 
 // Latency is how long the site takes to answer, age after its first request.
@@ -141,7 +172,7 @@ func (s Site) Latency(age time.Duration) time.Duration {
 func (s Site) CrawlDelay() time.Duration { return time.Duration(s.CrawlDelayS) * time.Second }
 
 // Endless reports whether a crawl of the site can only be ended from outside.
-func (s Site) Endless() bool { return s.Kind == Ordinary && s.Pages == 0 }
+func (s Site) Endless() bool { return s.Kind == Ordinary && (s.Pages == 0 || s.EndlessHosts > 0) }
 
 func (s Site) links() int {
 	if s.Links == 0 {

@@ -17,6 +17,7 @@ import (
 	"testing/fstest"
 	"time"
 
+	"github.com/miekg/dns"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/net/html"
 )
@@ -154,12 +155,39 @@ func TestStandardPage(t *testing.T) {
 	}
 }
 
+func TestThirdPartiesFollowTheSurvey(t *testing.T) {
+	const sites = 4000
+	var embedding, tags, fonts float64
+	for i := range sites {
+		found := Site{Name: fmt.Sprint("s", i), ThirdParties: 1}.Graph().Parties()
+		embedding += float64(min(1, len(found))) / sites
+		for _, party := range found {
+			switch party.Name {
+			case "tag-manager":
+				tags += 1.0 / sites
+			case fontFiles:
+				fonts += 1.0 / sites
+			}
+		}
+	}
+	if embedding < 0.89 || tags < 0.34 || tags > 0.40 || fonts < 0.23 || fonts > 0.29 {
+		t.Errorf("%.2f of sites embed anything, %.2f the tag manager and %.2f fonts", embedding, tags, fonts)
+	}
+}
+
+func TestWeakServerQueues(t *testing.T) {
+	c := &cores{freeAt: make([]time.Duration, 2)}
+	if got := []time.Duration{c.latency(0, 10), c.latency(0, 10), c.latency(4, 10), c.latency(50, 10)}; !slices.Equal(got, []time.Duration{10, 10, 16, 10}) {
+		t.Errorf("latencies %d", got)
+	}
+}
+
 func TestNamesRoundTrip(t *testing.T) {
 	site := Site{Name: "a-1", Kind: Huge, Pages: 3, KB: 9, SlowAfterMS: 5, SlowMS: 7, LatencyMS: 2, LimitConnections: 4, LimitDelayMS: 8}
 	if got, err := ParseSite(site.Domain()); err != nil || got != site {
 		t.Errorf("%s is read as %+v, %v", site.Domain(), got, err)
 	}
-	for _, name := range []string{"example.test", "www-z1.a.test", "www-p01.a.test", "nasty.a.test", "www.a.org"} {
+	for _, name := range []string{"example.test", "www-y1.a.test", "www-p01.a.test", "nasty.a.test", "www.a.org"} {
 		if _, err := ParseSite(name); err == nil {
 			t.Errorf("%s is accepted", name)
 		}
@@ -220,11 +248,90 @@ func TestStatuses(t *testing.T) {
 		"[200 200 429]": statuses(Site{LimitConnections: 2, LimitDelayMS: 3_600_000}, "", "", ""),
 		"[200 404 404]": statuses(Site{Kind: Folder}, "a%20b/", "nothing", "../a%20b/"),
 		"[301 301]":     statuses(Site{Kind: Loop}, "bad/0", "bad/7"),
+		"[500 500]":     statuses(Site{Trouble: Answers500}, "robots.txt", ""),
+		"[200 200]":     statuses(Site{Trouble: Answers503, TroubleAfterS: 3600}, "robots.txt", ""),
 		"[200]":         statuses(Site{Kind: Huge, KB: 2500}, "bad/0"),
 	} {
 		if got != want {
 			t.Errorf("statuses %s, want %s", got, want)
 		}
+	}
+}
+
+func TestResolverFailsAsASiteNameSays(t *testing.T) {
+	r, err := ListenWithDNS()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	dialer := net.Dialer{Resolver: &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		return net.Dial("udp", r.Address())
+	}}}
+	client := http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
+	for trouble, want := range map[Trouble]string{Well: "<nil>", Resets: "reset", NameFails: "misbehaving", NameIsMissing: "no such host"} {
+		response, err := client.Get(Site{Name: "a", Trouble: trouble, Port: r.Port}.Graph().URL(Seed))
+		if err == nil {
+			response.Body.Close()
+		}
+		if !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("trouble %d gives %v, want %q", trouble, err, want)
+		}
+	}
+}
+
+func TestServersThatShareTheWebAgreeOnAddressesAndOutages(t *testing.T) {
+	var servers []string
+	for n := range 3 {
+		// Nothing else listens at these addresses, so the port stays free.
+		free, err := net.Listen("tcp", fmt.Sprintf("127.0.9.%d:0", n+1))
+		if err != nil {
+			t.Skip(err)
+		}
+		servers = append(servers, free.Addr().String())
+		free.Close()
+	}
+	var resolvers []*Resolver
+	for _, address := range servers {
+		r, err := ListenAmong(address, servers)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer r.Close()
+		resolvers = append(resolvers, r)
+	}
+	// blockOf asks every resolver, and returns the block of the address that they all give.
+	blockOf := func(s Site) int {
+		var first net.IP
+		for _, server := range servers {
+			reply, _, err := (&dns.Client{Timeout: time.Minute}).Exchange(new(dns.Msg).SetQuestion(s.Domain()+".", dns.TypeA), server)
+			if err != nil || len(reply.Answer) != 1 {
+				t.Fatalf("%s gives %v, %v for %s", server, reply, err, s.Domain())
+			}
+			if ip := reply.Answer[0].(*dns.A).A.To4(); first == nil {
+				first = ip
+			} else if !ip.Equal(first) {
+				t.Errorf("%s is at both %v and %v", s.Domain(), first, ip)
+			}
+		}
+		return int(first[0]-240)<<4 | int(first[1]>>4)
+	}
+	if block := blockOf(Site{Name: "a", Trouble: DropsPackets}); block != blackHoleBlock {
+		t.Errorf("a host that drops packets is in block %d", block)
+	}
+	used := map[int]bool{}
+	for n := range 20 {
+		site := Site{Name: fmt.Sprint("s", n), Trouble: Resets}
+		block := blockOf(site)
+		used[block] = true
+		for i, r := range resolvers {
+			if _, timed := r.Sites.sites.Load(site.Domain()); timed != (i == block) {
+				t.Errorf("%s is served by %d, but whether %d times its outage is %v", site.Domain(), block, i, timed)
+			}
+		}
+	}
+	party, _ := PartyNamed("tag-manager")
+	if block := blockOf(parties()[party-1].Site); block != 0 || used[0] || len(used) != len(servers)-1 {
+		t.Errorf("a third party is in block %d, and the sites are in %v", block, used)
 	}
 }
 

@@ -81,18 +81,39 @@ type Crawl struct {
 	Tenant      int
 	Site        web.Site
 	Terms
-	IgnoreRobots                 bool
-	Exclude                      []string
-	MaxPages, MaxFrontier        int
-	FetchTimeoutMS, MaxBodyBytes int
-	Actions                      []Action
-	Background                   bool
-	Sampled                      bool // its archive is downloaded and checked
+	IgnoreRobots                     bool
+	Exclude                          []string
+	MaxPages, MaxFrontier            int
+	HostPatienceS                    int
+	FetchTimeoutMS, MaxBodyBytes     int
+	MaxPagesPerHost, MaxBytesPerHost int
+	SeedList                         bool
+	LateSeeds                        time.Duration
+	Follows, How                     string // the name of an earlier crawl, and one of the ways to follow it
+	Run, Runs                        int    // which of its schedule's runs it is, from 0, and how many there are
+	Actions                          []Action
+	Background                       bool
+	Sampled                          bool // its archive is downloaded and checked
 }
 
 // MustEnd reports whether the crawl has to come to an end without the run's help.
 func (c Crawl) MustEnd() bool {
-	return !c.Background && (!c.Site.Endless() || c.MaxPages > 0 || c.MaxFrontier > 0)
+	return !c.Background && (!c.Site.Endless() || c.MaxPages > 0 || c.MaxFrontier > 0 || c.LimitsHosts())
+}
+
+// LimitsHosts reports whether the crawl has a limit for each host.
+func (c Crawl) LimitsHosts() bool { return c.MaxPagesPerHost+c.MaxBytesPerHost > 0 }
+
+// Impatient reports whether the crawl is told to give its site up before the site's outage ends.
+func (c Crawl) Impatient() bool { return 0 < c.HostPatienceS && c.HostPatienceS < c.Site.TroubleForS }
+
+// Seeds yields the URLs that the crawl starts from.
+func (c Crawl) Seeds(yield func(web.Ref) bool) {
+	for host := 0; host == 0 || c.SeedList && host < c.Site.Hosts; host++ {
+		if !yield(web.NewRef(web.Page, host, 0)) {
+			return
+		}
+	}
 }
 
 // random returns a generator of its own for each purpose, so that changing one group leaves the others as they were.
@@ -114,16 +135,37 @@ func (w *Workload) Plan() ([]Crawl, error) {
 			c := g.crawl(random)
 			c.Name, c.At = fmt.Sprintf("%s-%d", g.Name, i), at
 			c.Site = g.Site.draw(siteName, w.random("site "+siteName))
+			c.Site.Port = w.Port
 			c.Tenant = popular(random, max(1, w.Tenants.Count))
+			if g.Attacker {
+				c.Tenant = w.Tenants.AttackerNumber()
+			}
 			c.Sampled = random.Float64() < w.Watch.Sample
 			if err := c.Site.Check(); err != nil {
 				return nil, fmt.Errorf("group %s: %w", g.Name, err)
 			}
-			plan = append(plan, c)
+			plan = g.appendChain(plan, c)
 		}
 	}
 	slices.SortStableFunc(plan, func(a, b Crawl) int { return cmp.Compare(a.At, b.At) })
 	return plan, nil
+}
+
+// appendChain appends a crawl, and those that follow it.
+func (g Group) appendChain(plan []Crawl, c Crawl) []Crawl {
+	first := c.Name
+	plan = append(plan, c)
+	for i, how := range slices.Concat(g.Then, slices.Repeat([]string{Scheduled}, max(0, g.Runs-1))) {
+		c.Name, c.Follows, c.How = fmt.Sprintf("%s-%s%d", first, how, i+1), c.Name, how
+		switch how {
+		case Scheduled:
+			c.Run++
+		case Retry:
+			c.HostPatienceS = 0
+		}
+		plan = append(plan, c)
+	}
+	return plan
 }
 
 func (g Group) arrivals(random *rand.Rand, end time.Duration) []time.Duration {
@@ -149,18 +191,27 @@ func (g Group) crawl(r *rand.Rand) Crawl {
 			Delay: time.Duration(g.DelayMS.draw(r)) * time.Millisecond, MaxSlots: g.MaxSlots.draw(r),
 		},
 		MaxPages: g.MaxPages.draw(r), MaxFrontier: g.MaxFrontier.draw(r),
-		FetchTimeoutMS: g.FetchTimeoutMS.draw(r), MaxBodyBytes: g.MaxBodyBytes.draw(r),
+		FetchTimeoutMS: g.FetchTimeoutMS.draw(r), MaxBodyBytes: g.MaxBodyBytes.draw(r), HostPatienceS: g.HostPatienceS.draw(r),
+		MaxPagesPerHost: g.MaxPagesPerHost.draw(r), MaxBytesPerHost: g.MaxBytesPerHost.draw(r), SeedList: g.SeedList,
+		LateSeeds: g.LateSeeds, Runs: g.Runs,
 	}
 }
 
 func (s Site) draw(name string, r *rand.Rand) web.Site {
+	trouble, _ := web.ParseTrouble(s.Trouble) // Parse has checked both words
+	party, _ := web.PartyNamed(s.Embeds)
 	return web.Site{
 		Name: name, Kind: web.Kind(s.Kind),
-		Pages: s.Pages.draw(r), Hosts: s.Hosts.draw(r), Uneven: s.Uneven.draw(r),
+		Pages: s.Pages.draw(r), Hosts: s.Hosts.draw(r), Uneven: s.Uneven.draw(r), EndlessHosts: s.EndlessHosts.draw(r),
 		KB: s.KB.draw(r), Links: s.Links.draw(r), Fresh: s.Fresh.draw(r), TLS: s.TLS.draw(r),
 		LatencyMS: s.LatencyMS.draw(r), SlowAfterMS: s.SlowAfterMS.draw(r), SlowMS: s.SlowMS.draw(r),
 		Redirects: s.Redirects.draw(r), Private: s.Private.draw(r), Images: s.Images.draw(r), Flaky: s.Flaky.draw(r), RobotsKB: s.RobotsKB.draw(r),
 		CrawlDelayS: s.CrawlDelayS.draw(r), LimitConnections: s.LimitConnections.draw(r), LimitDelayMS: s.LimitDelayMS.draw(r),
+		LimitPerSecond: s.LimitPerSecond.draw(r), KBPerSecond: s.KBPerSecond.draw(r), Failing: s.Failing.draw(r), DeadHosts: s.DeadHosts.draw(r),
+		Embeds: party, EmbeddedFiles: s.EmbeddedFiles.draw(r),
+		Trouble: trouble, TroubleAfterS: s.TroubleAfterS.draw(r), TroubleForS: s.TroubleForS.draw(r),
+		Encoding: s.Encoding.draw(r), NameMS: s.NameMS.draw(r), Server: s.Server.draw(r), Cores: s.Cores.draw(r), ThirdParties: s.ThirdParties.draw(r),
+		Scripts: s.Scripts.draw(r), Built: s.Built.draw(r), Changing: s.Changing.draw(r),
 	}
 }
 
@@ -177,4 +228,14 @@ func (w *Workload) Schedule() []Fault {
 	}
 	slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 	return faults
+}
+
+// Cuts reports whether any fault cuts the link of TheStore, of TheResolver, or else of a worker.
+func (w *Workload) Cuts(whose string) bool {
+	return slices.ContainsFunc(w.Schedule(), func(f Fault) bool {
+		if f.Target == TheStore || f.Target == TheResolver {
+			return f.Target == whose
+		}
+		return f.OnLink() && whose == "worker"
+	})
 }

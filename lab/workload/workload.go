@@ -9,10 +9,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/harborlight/fairshare/lab/web"
 )
 
 // A Workload describes a run. Times are counted from the start of the load.
@@ -32,18 +35,26 @@ type Workload struct {
 	Cluster Cluster `yaml:"cluster"`
 	Store   Store   `yaml:"store"`
 	Folder  string  `yaml:"folder"` // what sites of kind "folder" serve
-	Tenants Tenants `yaml:"tenants"`
-	Watch   Watch   `yaml:"watch"`
-	Groups  []Group `yaml:"groups"`
-	Faults  []Fault `yaml:"faults"`
-	Random  Random  `yaml:"random_faults"`
-	Judge   Judge   `yaml:"judge"`
+	// DNS has the cluster look its sites up, in place of --connect-to. Port is then set by the lab.
+	DNS     bool     `yaml:"dns"`
+	Port    int      `yaml:"-"`
+	Tenants Tenants  `yaml:"tenants"`
+	Watch   Watch    `yaml:"watch"`
+	Groups  []Group  `yaml:"groups"`
+	Attacks []Attack `yaml:"attacks"`
+	// Only, if set, leaves out all attacks and groups of the attacker's but the one of that name.
+	Only   string  `yaml:"only"`
+	Faults []Fault `yaml:"faults"`
+	Random Random  `yaml:"random_faults"`
+	Judge  Judge   `yaml:"judge"`
 }
 
 // Cluster is what `lab run` starts.
 type Cluster struct {
 	Coordinators int      `yaml:"coordinators"`
 	Workers      int      `yaml:"workers"`
+	Renderers    int      `yaml:"renderers"`
+	Browsers     int      `yaml:"browsers"` // of each renderer
 	Racks        int      `yaml:"racks"`
 	Slots        int      `yaml:"slots"`
 	MemoryMiB    int      `yaml:"memory_mib"`
@@ -59,9 +70,36 @@ type Store struct {
 
 // Tenants own the crawls, a few of them most. With none, the operator does.
 type Tenants struct {
-	Count      int `yaml:"count"`
-	MaxRunning int `yaml:"max_running"` // by default, no bound that the run could reach
-	MaxQueued  int `yaml:"max_queued"`
+	Count       int `yaml:"count"`
+	MaxRunning  int `yaml:"max_running"` // by default, no bound that the run could reach
+	MaxQueued   int `yaml:"max_queued"`
+	TotalWeight int `yaml:"total_weight"` // by default, none
+	// Attacker is one more tenant, which makes the Attacks and owns the groups that say so.
+	// It has a new tenant's limits if this is "default", and none if it is "lifted".
+	Attacker string `yaml:"attacker"`
+}
+
+// TotalWeightOf returns a tenant's total weight, or zero if it has none.
+func (t Tenants) TotalWeightOf(tenant int) int {
+	switch {
+	case tenant != t.AttackerNumber():
+		return t.TotalWeight
+	case t.Attacker == "default":
+		return 10
+	}
+	return 0
+}
+
+// AttackerNumber follows those of the other tenants, or of the operator.
+func (t Tenants) AttackerNumber() int { return max(1, t.Count) }
+
+// An Attack is a series of submissions that are meant to harm other tenants. Package load describes them.
+// The cluster may refuse or pause them, so the audit asks only what they do to others.
+type Attack struct {
+	Name  string        `yaml:"name"`
+	At    time.Duration `yaml:"at"`
+	Count int           `yaml:"count"` // of submissions
+	Group string        `yaml:"group"` // the victim, for an attack on its hosts
 }
 
 // Watch says how closely the clients look.
@@ -73,6 +111,12 @@ type Watch struct {
 	Sample     float64       `yaml:"sample"`     // the fraction of crawls whose archives are checked
 	Dashboards int           `yaml:"dashboards"` // pages that are open
 	Exports    int           `yaml:"exports"`    // clients that download WACZ files, indexes and logs of running crawls
+	Hedge      time.Duration `yaml:"hedge"`      // after which a new crawl is sent to the next coordinator as well; zero is never
+	Outputs    float64       `yaml:"outputs"`    // the fraction of checked archives that are also read as WACZ, by CDXJ and through WASAPI
+	Webhooks   bool          `yaml:"webhooks"`   // each tenant has one, and some of their receivers fail for a while
+	// Impatient polls do not wait for the answer before. That is for timing a recovery from faults
+	// that are made by other means, where a poll of a dead coordinator would add its three seconds.
+	Impatient bool `yaml:"impatient"`
 }
 
 // A Group is crawls of one sort: Count of them spread from At until Until, or
@@ -85,6 +129,7 @@ type Group struct {
 	Until     time.Duration `yaml:"until"`
 	// Background crawls are left out of starts and stretches, and need not finish.
 	Background bool `yaml:"background"`
+	Attacker   bool `yaml:"attacker"` // its crawls are that tenant's
 	// Sites, if set, is the size of a pool that the crawls choose from by Zipf's law.
 	// Otherwise each has a site of its own.
 	Sites int `yaml:"sites"`
@@ -92,15 +137,26 @@ type Group struct {
 	Pool string `yaml:"pool"`
 	Site Site   `yaml:"site"`
 
-	Weight         Range `yaml:"weight"`
-	Connections    Range `yaml:"connections"`
-	DelayMS        Range `yaml:"delay_ms"` // zero unless given
-	IgnoreRobots   bool  `yaml:"ignore_robots"`
-	MaxPages       Range `yaml:"max_pages"`
-	MaxFrontier    Range `yaml:"max_frontier"`
-	MaxSlots       Range `yaml:"max_slots"`
-	FetchTimeoutMS Range `yaml:"fetch_timeout_ms"`
-	MaxBodyBytes   Range `yaml:"max_body_bytes"`
+	Weight          Range `yaml:"weight"`
+	Connections     Range `yaml:"connections"`
+	DelayMS         Range `yaml:"delay_ms"` // zero unless given
+	IgnoreRobots    bool  `yaml:"ignore_robots"`
+	MaxPages        Range `yaml:"max_pages"`
+	MaxFrontier     Range `yaml:"max_frontier"`
+	MaxSlots        Range `yaml:"max_slots"`
+	FetchTimeoutMS  Range `yaml:"fetch_timeout_ms"`
+	HostPatienceS   Range `yaml:"host_patience_s"`
+	MaxBodyBytes    Range `yaml:"max_body_bytes"`
+	MaxPagesPerHost Range `yaml:"max_pages_per_host"`
+	MaxBytesPerHost Range `yaml:"max_bytes_per_host"`
+	// SeedList has the crawl start from an uploaded list of the front pages of all its site's hosts, with the scope "host".
+	SeedList bool `yaml:"seed_list"`
+	// LateSeeds leaves the second half of those hosts out of the list, and adds them so long after the submission.
+	LateSeeds time.Duration `yaml:"late_seeds"`
+	// Then lists further crawls of each one's site, each of which rests on the one before: Dedup, DedupAtOnce or Retry.
+	Then []string `yaml:"then"`
+	// Runs, if set, has a schedule with deduplication make each crawl so many times, a minute apart.
+	Runs int `yaml:"runs"`
 	// Exclude is for patterns that cost time. The audit takes it that they match nothing.
 	Exclude []string `yaml:"exclude"`
 
@@ -113,6 +169,7 @@ type Site struct {
 	Pages            Range  `yaml:"pages"`
 	Hosts            Range  `yaml:"hosts"`
 	Uneven           Range  `yaml:"uneven"`
+	EndlessHosts     Range  `yaml:"endless_hosts"`
 	KB               Range  `yaml:"kb"`
 	Links            Range  `yaml:"links"`
 	Fresh            Range  `yaml:"fresh"`
@@ -128,7 +185,32 @@ type Site struct {
 	RobotsKB         Range  `yaml:"robots_kb"`
 	LimitConnections Range  `yaml:"limit_connections"`
 	LimitDelayMS     Range  `yaml:"limit_delay_ms"`
+	LimitPerSecond   Range  `yaml:"limit_per_second"`
+	KBPerSecond      Range  `yaml:"kb_per_second"`
+	Failing          Range  `yaml:"failing"`
+	DeadHosts        Range  `yaml:"dead_hosts"`
+	Embeds           string `yaml:"embeds"` // see web.PartyNamed
+	EmbeddedFiles    Range  `yaml:"embedded_files"`
+	Trouble          string `yaml:"trouble"` // see web.ParseTrouble
+	TroubleAfterS    Range  `yaml:"trouble_after_s"`
+	TroubleForS      Range  `yaml:"trouble_for_s"`
+	Encoding         Range  `yaml:"encoding"`
+	NameMS           Range  `yaml:"name_ms"`
+	Server           Range  `yaml:"server"`
+	Cores            Range  `yaml:"cores"`
+	ThirdParties     Range  `yaml:"third_parties"`
+	Scripts          Range  `yaml:"scripts"`
+	Built            Range  `yaml:"built"`
+	Changing         Range  `yaml:"changing"`
 }
+
+// The ways in which a crawl can follow another.
+const (
+	Dedup       = "dedup"         // once that has ended
+	DedupAtOnce = "dedup-at-once" // as soon as that has saved a page
+	Retry       = "retry"         // once that has ended, and with the default patience
+	Scheduled   = "scheduled"     // as the next run of its schedule
+)
 
 // An Action is something that a user does to a crawl, After submitting it.
 type Action struct {
@@ -166,25 +248,52 @@ const (
 type Fault struct {
 	At time.Duration `yaml:"at"`
 	Do string        `yaml:"do"`
-	// Target is a node's name, or one of: worker, coordinator (Count of them at random), leader,
+	// Target is a node's name, or one of: worker, coordinator, renderer (Count of them at random), leader,
 	// holder (of a running crawl of Group, or of any), rack (all workers in such a holder's rack), all.
+	// Cut and Drop take workers, which then reach no site, or else TheStore or TheResolver.
 	Target string        `yaml:"target"`
 	Count  int           `yaml:"count"`
 	Group  string        `yaml:"group"`
 	For    time.Duration `yaml:"for"`
-	Disk   string        `yaml:"disk"` // what becomes of a stopped node's directory
+	// Disk is what becomes of a stopped node's directory. With several words, the nodes take them in turn.
+	Disk string `yaml:"disk"`
+	// Cores is how many the starved nodes have among them. Zero means one.
+	Cores int `yaml:"cores"`
 }
 
-// The values of Fault.Do and Fault.Disk.
+// The values of Fault.Do, Fault.Disk and Fault.Target.
 const (
 	Kill     = "kill"     // SIGKILL
 	Term     = "term"     // SIGTERM
 	Freeze   = "freeze"   // SIGSTOP
 	Snapshot = "snapshot" // copy the directory, for a later Rollback
+	Cut      = "cut"      // a link refuses connections
+	Drop     = "drop"     // a link drops packets
+	Restore  = "restore"  // `fairshare ledger restore`, at a coordinator
+	Starve   = "starve"   // the nodes share a few cores; the audit excuses nothing for it
 
+	Keep     = "keep"
 	Wipe     = "wipe"
 	Rollback = "rollback"
+
+	TheStore    = "store"
+	TheResolver = "resolver"
 )
+
+// OnLink reports whether the fault harms a link, and leaves processes alone.
+func (f Fault) OnLink() bool { return f.Do == Cut || f.Do == Drop }
+
+func (f Fault) check() error {
+	if !slices.Contains([]string{Kill, Term, Freeze, Snapshot, Cut, Drop, Restore, Starve}, f.Do) {
+		return fmt.Errorf("no fault is called %q", f.Do)
+	}
+	for disk := range strings.FieldsSeq(f.Disk) {
+		if !slices.Contains([]string{Keep, Wipe, Rollback}, disk) || f.Do != Kill && f.Do != Term {
+			return fmt.Errorf("cannot %s a node and %q its disk", f.Do, disk)
+		}
+	}
+	return nil
+}
 
 // Random draws faults from Choices, one at a time, with about Gap of calm between them.
 type Random struct {
@@ -201,14 +310,16 @@ type Judge struct {
 	Share30s  float64 `yaml:"share_30s"`
 	Busy      float64 `yaml:"busy"`       // the least fraction of usable slots in use
 	Turns     float64 `yaml:"turns"`      // the least fraction of its turns at a shared host
+	Starts    bool    `yaml:"starts"`     // 99 in 100 crawls start within 2 s, of those that no fault and no site held up
 	Memory    bool    `yaml:"memory"`     // no worker's resident memory passes its limit
 	NoRefetch bool    `yaml:"no_refetch"` // no page is served twice to a crawl
 	Frontier  bool    `yaml:"frontier"`   // even unfinished crawls have discovered all that their pages imply
 	Fenced    bool    `yaml:"fenced"`     // a frozen worker was in fact replaced, so that fencing was put to the test
+	Collected bool    `yaml:"collected"`  // garbage was in fact deleted from the store after the first fault
 }
 
 // Parse reads a workload. Each override is PATH=YAML, such as cluster.workers=10 or
-// groups.small.site.pages=5..50; an item of a list is found by its name or its index.
+// groups.small.site.pages=5..50; an item of a list is found by its name or its index, and * is all of them.
 func Parse(data []byte, overrides ...string) (*Workload, error) {
 	var tree map[string]any
 	if err := yaml.Unmarshal(data, &tree); err != nil {
@@ -231,13 +342,17 @@ func Parse(data []byte, overrides ...string) (*Workload, error) {
 	}
 	w := &Workload{
 		Seed: 1, Drain: 2 * time.Minute,
-		Cluster: Cluster{Coordinators: 1, Workers: 2, Racks: 1, Slots: 64, MemoryMiB: 512},
+		Cluster: Cluster{Coordinators: 1, Workers: 2, Browsers: 2, Racks: 1, Slots: 64, MemoryMiB: 512},
 		Watch:   Watch{Status: 250 * time.Millisecond, Partitions: time.Second, List: time.Second, Sample: 1},
 	}
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(w); err != nil {
 		return nil, err
+	}
+	if w.Only != "" {
+		w.Attacks = slices.DeleteFunc(w.Attacks, func(a Attack) bool { return a.Name != w.Only })
+		w.Groups = slices.DeleteFunc(w.Groups, func(g Group) bool { return g.Attacker && g.Name != w.Only })
 	}
 	return w, w.check()
 }
@@ -254,6 +369,13 @@ func set(node any, path []string, value any) error {
 		}
 		return set(node[path[0]], path[1:], value)
 	case []any:
+		if path[0] == "*" && len(path) > 1 {
+			var err error
+			for _, item := range node {
+				err = cmp.Or(err, set(item, path[1:], value))
+			}
+			return err
+		}
 		for i, item := range node {
 			if fields, ok := item.(map[string]any); ok && len(path) > 1 && (fields["name"] == path[0] || fmt.Sprint(i) == path[0]) {
 				return set(item, path[1:], value)
@@ -268,20 +390,29 @@ func (w *Workload) check() error {
 		return errors.New("a workload needs a duration, a group, and intervals to watch at")
 	}
 	for _, g := range w.Groups {
+		_, isTrouble := web.ParseTrouble(g.Site.Trouble)
+		_, isParty := web.PartyNamed(g.Site.Embeds)
+		if !isTrouble || !isParty {
+			return fmt.Errorf("group %s: no trouble is called %q, or no third party %q", g.Name, g.Site.Trouble, g.Site.Embeds)
+		}
+		for _, how := range g.Then {
+			if how != Dedup && how != DedupAtOnce && how != Retry || len(g.Actions)+g.Runs > 0 {
+				return fmt.Errorf("group %s: cannot be followed by %q", g.Name, how)
+			}
+		}
 		for _, a := range g.Actions {
 			if a.Do != Suspend && a.Do != Resume && a.Do != Cancel && a.Do != Patch {
 				return fmt.Errorf("group %s: no action is called %q", g.Name, a.Do)
 			}
 		}
 	}
-	for _, faults := range [][]Fault{w.Faults, w.Random.Choices} {
-		for _, f := range faults {
-			if f.Do != Kill && f.Do != Term && f.Do != Freeze && f.Do != Snapshot {
-				return fmt.Errorf("no fault is called %q", f.Do)
-			}
-			if f.Disk != "" && (f.Disk != Wipe && f.Disk != Rollback || f.Do != Kill && f.Do != Term) {
-				return fmt.Errorf("cannot %s a node and %q its disk", f.Do, f.Disk)
-			}
+	attacked := len(w.Attacks) > 0 || slices.ContainsFunc(w.Groups, func(g Group) bool { return g.Attacker })
+	if attacker := w.Tenants.Attacker; attacker != "default" && attacker != "lifted" && (attacked || attacker != "") {
+		return errors.New(`tenants.attacker must be "default" or "lifted"`)
+	}
+	for _, f := range slices.Concat(w.Faults, w.Random.Choices) {
+		if err := f.check(); err != nil {
+			return err
 		}
 	}
 	if len(w.Random.Choices) > 0 && w.Random.Gap <= 0 {

@@ -1,4 +1,4 @@
-// Package ledgertest is a ledger.KV in memory, with faults to inject. It waits
+// Package ledgertest is a kv.KV in memory, with faults to inject. It waits
 // only on channels and timers, so it works under testing/synctest.
 package ledgertest
 
@@ -12,33 +12,37 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 )
 
 // ErrInjected is the error of every injected fault.
 var ErrInjected = errors.New("injected ledger fault")
 
+var errOtherGroup = errors.New("the coordinators have convened again")
+
 // Cluster is the data that all its Clients share.
 type Cluster struct {
 	mu        sync.Mutex
-	entries   map[string]ledger.Entry
+	group     uint64
+	entries   map[string]kv.Entry
 	revision  int64
-	history   []ledger.Entry // the changes from compacted on
+	history   []kv.Entry // the changes from compacted on
 	compacted int64
 	changed   chan struct{}
-	observe   func([]ledger.Entry)
+	observe   func(group uint64, changes []kv.Entry)
 }
 
 // NewCluster returns an empty Cluster.
 func NewCluster() *Cluster {
-	return &Cluster{entries: map[string]ledger.Entry{}, revision: 1, changed: make(chan struct{})}
+	return &Cluster{group: rand.Uint64(), entries: map[string]kv.Entry{}, revision: 1, changed: make(chan struct{})}
 }
 
-// Observe has f called with each revision's changes as they are made. It must
-// not call back in.
-func (c *Cluster) Observe(f func([]ledger.Entry)) {
+// Observe has f called with each revision's changes as they are made, and with all
+// entries when a new group convenes. It must not call back in.
+func (c *Cluster) Observe(f func(group uint64, changes []kv.Entry)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.observe = f
@@ -52,11 +56,41 @@ func (c *Cluster) Compact() {
 	c.history, c.compacted = slices.Clone(c.since(c.revision)), c.revision
 }
 
-func (c *Cluster) apply(batch []ledger.Txn) ([]bool, int64, error) {
+// A Disk is what the coordinators' disks held at one moment. The zero value is empty disks.
+type Disk struct {
+	entries  map[string]kv.Entry
+	revision int64
+}
+
+// Disk copies the data.
+func (c *Cluster) Disk() Disk {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return Disk{maps.Clone(c.entries), c.revision}
+}
+
+// Convene begins a new raft group from a disk. The calls and watches of the last group fail.
+func (c *Cluster) Convene(disk Disk) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.group, c.entries, c.revision = rand.Uint64(), map[string]kv.Entry{}, max(1, disk.revision)
+	maps.Copy(c.entries, disk.entries)
+	c.history, c.compacted = nil, c.revision
+	if c.observe != nil {
+		c.observe(c.group, slices.Collect(maps.Values(c.entries)))
+	}
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+func (c *Cluster) apply(group uint64, batch []kv.Txn) ([]bool, int64, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if group != c.group {
+		return nil, 0, errOtherGroup
+	}
 	held, written := make([]bool, len(batch)), map[string]bool{}
-	var changes []ledger.Entry
+	var changes []kv.Entry
 	for i, txn := range batch {
 		held[i] = !slices.ContainsFunc(txn.If, c.fails)
 		for _, w := range txn.Then {
@@ -67,9 +101,9 @@ func (c *Cluster) apply(batch []ledger.Txn) ([]bool, int64, error) {
 			old, exists := c.entries[w.Key]
 			switch {
 			case held[i] && !w.Delete:
-				changes = append(changes, ledger.Entry{Key: w.Key, Value: slices.Clone(w.Value), Revision: c.revision + 1, Version: old.Version + 1})
+				changes = append(changes, kv.Entry{Key: w.Key, Value: slices.Clone(w.Value), Revision: c.revision + 1, Version: old.Version + 1})
 			case held[i] && exists:
-				changes = append(changes, ledger.Entry{Key: w.Key, Revision: c.revision + 1})
+				changes = append(changes, kv.Entry{Key: w.Key, Revision: c.revision + 1})
 			}
 		}
 	}
@@ -79,14 +113,14 @@ func (c *Cluster) apply(batch []ledger.Txn) ([]bool, int64, error) {
 	return held, c.revision, nil
 }
 
-func (c *Cluster) fails(cond ledger.Condition) bool {
+func (c *Cluster) fails(cond kv.Condition) bool {
 	if cond.VersionBelow > 0 {
 		return c.entries[cond.Key].Version >= cond.VersionBelow
 	}
 	return c.entries[cond.Key].Revision != cond.Revision
 }
 
-func (c *Cluster) record(changes []ledger.Entry) {
+func (c *Cluster) record(changes []kv.Entry) {
 	c.revision++
 	for _, e := range changes {
 		if c.entries[e.Key] = e; e.Version == 0 {
@@ -95,15 +129,15 @@ func (c *Cluster) record(changes []ledger.Entry) {
 	}
 	c.history = append(c.history, changes...)
 	if c.observe != nil {
-		c.observe(changes)
+		c.observe(c.group, changes)
 	}
 	close(c.changed)
 	c.changed = make(chan struct{})
 }
 
 // since returns the history from a revision on. The caller holds the lock.
-func (c *Cluster) since(revision int64) []ledger.Entry {
-	i, _ := slices.BinarySearchFunc(c.history, revision, func(e ledger.Entry, r int64) int { return cmp.Compare(e.Revision, r) })
+func (c *Cluster) since(revision int64) []kv.Entry {
+	i, _ := slices.BinarySearchFunc(c.history, revision, func(e kv.Entry, r int64) int { return cmp.Compare(e.Revision, r) })
 	return slices.Clip(c.history[i:])
 }
 
@@ -118,9 +152,10 @@ type Faults struct {
 	LateBy     time.Duration
 }
 
-// Client is one coordinator's ledger.KV.
+// Client is one coordinator's kv.KV.
 type Client struct {
 	cluster *Cluster
+	group   atomic.Uint64
 	late    sync.WaitGroup
 
 	mu      sync.Mutex
@@ -129,9 +164,13 @@ type Client struct {
 	changed chan struct{}
 }
 
-// Client returns a KV without faults. The seed decides those that are set later.
+// Client returns an attached KV without faults. The seed decides those that are set later.
 func (c *Cluster) Client(seed uint64) *Client {
-	return &Client{cluster: c, random: rand.New(rand.NewPCG(seed, 0)), changed: make(chan struct{})}
+	client := &Client{cluster: c, random: rand.New(rand.NewPCG(seed, 0)), changed: make(chan struct{})}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	client.group.Store(c.group)
+	return client
 }
 
 // SetFaults replaces the client's faults.
@@ -192,18 +231,19 @@ func (c *Client) call(ctx context.Context, do func() error) error {
 	return c.travel(ctx, faults.Delay)
 }
 
-// Apply implements ledger.KV.
-func (c *Client) Apply(ctx context.Context, batch []ledger.Txn) (held []bool, revision int64, err error) {
+// Apply implements kv.KV.
+func (c *Client) Apply(ctx context.Context, batch []kv.Txn) (held []bool, revision int64, err error) {
+	group := c.group.Load()
 	err = c.call(ctx, func() (err error) {
 		faults, chance := c.draw()
 		if chance < faults.LateRate {
 			c.late.Go(func() {
 				time.Sleep(time.Duration(chance / faults.LateRate * float64(faults.LateBy)))
-				_, _, _ = c.cluster.apply(batch) // nobody waits for the answer
+				_, _, _ = c.cluster.apply(group, batch) // nobody waits for the answer
 			})
 			return ErrInjected
 		}
-		if held, revision, err = c.cluster.apply(batch); err == nil && chance < faults.LateRate+faults.LostRate {
+		if held, revision, err = c.cluster.apply(group, batch); err == nil && chance < faults.LateRate+faults.LostRate {
 			return ErrInjected
 		}
 		return err
@@ -220,33 +260,46 @@ func (c *Client) read(ctx context.Context, look func(*Cluster)) error {
 		c.cluster.mu.Lock()
 		defer c.cluster.mu.Unlock()
 		look(c.cluster)
+		if c.group.Load() != c.cluster.group {
+			return errOtherGroup
+		}
 		return nil
 	})
 }
 
-// Revision implements ledger.KV.
+// Attach implements kv.KV.
+func (c *Client) Attach(ctx context.Context) (uint64, error) {
+	err := c.read(ctx, func(cluster *Cluster) { c.group.Store(cluster.group) })
+	return c.group.Load(), err
+}
+
+// Revision implements kv.KV.
 func (c *Client) Revision(ctx context.Context) (revision int64, err error) {
 	err = c.read(ctx, func(cluster *Cluster) { revision = cluster.revision })
 	return revision, err
 }
 
-// Snapshot implements ledger.KV.
-func (c *Client) Snapshot(ctx context.Context) (entries []ledger.Entry, revision int64, err error) {
+// Snapshot implements kv.KV.
+func (c *Client) Snapshot(ctx context.Context) (entries []kv.Entry, revision int64, err error) {
 	err = c.read(ctx, func(cluster *Cluster) {
-		entries = slices.SortedFunc(maps.Values(cluster.entries), func(a, b ledger.Entry) int { return strings.Compare(a.Key, b.Key) })
+		entries = slices.SortedFunc(maps.Values(cluster.entries), func(a, b kv.Entry) int { return strings.Compare(a.Key, b.Key) })
 		revision = cluster.revision
 	})
 	return entries, revision, err
 }
 
-// Watch implements ledger.KV.
-func (c *Client) Watch(ctx context.Context, after int64, deliver func([]ledger.Entry)) error {
+// Watch implements kv.KV.
+func (c *Client) Watch(ctx context.Context, after int64, deliver func([]kv.Entry)) error {
 	for {
 		c.cluster.mu.Lock()
 		compacted, changes, changed := after+1 < c.cluster.compacted, c.cluster.since(after+1), c.cluster.changed
+		group := c.cluster.group
 		c.cluster.mu.Unlock()
+		if group != c.group.Load() {
+			return errOtherGroup
+		}
 		if compacted {
-			return ledger.ErrCompacted
+			return kv.ErrCompacted
 		}
 		if len(changes) == 0 {
 			select {

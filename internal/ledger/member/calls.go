@@ -18,10 +18,7 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
-
-	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 const (
@@ -31,6 +28,8 @@ const (
 	offerPath   = "/guard/1/offer"
 	beginPath   = "/guard/1/begin"
 	waivePath   = "/guard/1/waive"
+	restorePath = "/guard/1/restore"
+	syncPath    = "/guard/1/sync"
 
 	statusTimeout = time.Second
 )
@@ -42,29 +41,28 @@ func (m *Member) listen(security *rpc.Security) (func(), error) {
 	if err := errors.Join(raftErr, guardErr); err != nil {
 		return nil, err
 	}
-	// etcd relies on these timeouts to notice a stream that has been cut.
-	raftListener, err := transport.NewTimeoutListener(raftAddress, "http", nil, rafthttp.DefaultConnReadTimeout, rafthttp.DefaultConnWriteTimeout)
+	raftSocket, err := net.Listen("tcp", raftAddress)
 	if err != nil {
 		return nil, err
 	}
 	guardListener, err := net.Listen("tcp", guardAddress)
 	if err != nil {
-		raftListener.Close()
+		raftSocket.Close()
 		return nil, err
 	}
 	serve := func(listener net.Listener, handler http.Handler) *http.Server {
 		server := &http.Server{
-			Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
+			Handler: handler, ConnContext: withConn, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
 			ErrorLog: slog.NewLogLogger(m.cfg.Log.Handler(), slog.LevelDebug),
 		}
 		go server.Serve(tls.NewListener(listener, security.TLS()))
 		return server
 	}
-	raft, guard := serve(raftListener, http.HandlerFunc(m.serveRaft)), serve(guardListener, m.guardHandler())
+	raft, guard := serve(raftListener{raftSocket}, http.HandlerFunc(m.serveRaft)), serve(guardListener, m.guardHandler())
 	return func() {
 		raft.Close()
 		guard.Close()
-		raftListener.Close() // in case Serve has not begun
+		raftSocket.Close() // in case Serve has not begun
 		guardListener.Close()
 	}, nil
 }
@@ -74,8 +72,10 @@ func (m *Member) guardHandler() http.Handler {
 	handle(mux, statusPath, func(exchange, struct{}) (any, error) { return m.Status(), nil })
 	handle(mux, admitPath, func(x exchange, r admitRequest) (any, error) { return m.admit(x.ctx, r) })
 	handle(mux, promotePath, func(x exchange, id uint64) (any, error) { return nil, m.promote(x.ctx, id) })
+	handle(mux, syncPath, func(_ exchange, id uint64) (any, error) { return nil, m.trySync(id) })
 	handle(mux, beginPath, func(_ exchange, r beginRequest) (any, error) { return nil, m.begin(r) })
 	handle(mux, waivePath, func(x exchange, names []string) (any, error) { return nil, m.waive(x.ctx, names) })
+	handle(mux, restorePath, func(x exchange, _ struct{}) (any, error) { return nil, m.allowRestore(x.ctx) })
 	handle(mux, offerPath, func(x exchange, o offer) (any, error) {
 		// A convener that freezes in mid-stream must not keep the disk locked.
 		if err := x.control.SetReadDeadline(time.Now().Add(offerTimeout(o.History.Size))); err != nil {

@@ -22,8 +22,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"github.com/harborlight/fairshare/internal/ledger/member"
-	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 const (
@@ -70,6 +70,7 @@ func runChild(encoded string) error {
 		return err
 	}
 	cfg.Member.Log = slog.New(crashingHandler{slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug}), cfg.CrashAt})
+	cfg.Member.BeforeSync(slowSyncs(cfg.Member))
 	m, err := member.Start(ctx, cfg.Member)
 	if err != nil {
 		return err
@@ -125,7 +126,7 @@ func (h crashingHandler) Handle(ctx context.Context, r slog.Record) error {
 	return err
 }
 
-// serveKV answers /put/KEY with its revision, and /all with every key's.
+// serveKV answers /put/KEY with its revision, and /all with every key's. /txn makes a transaction.
 func serveKV(socket string, client *clientv3.Client) error {
 	os.Remove(socket)
 	listener, err := net.Listen("unix", socket)
@@ -141,6 +142,11 @@ func serveKV(socket string, client *clientv3.Client) error {
 				return
 			}
 			revisions[key] = reply.Header.Revision
+		} else if r.URL.Path == "/txn" {
+			if _, err := client.Txn(r.Context()).Then(clientv3.OpPut("txn", "")).Commit(); err != nil {
+				http.Error(w, err.Error(), http.StatusServiceUnavailable)
+				return
+			}
 		} else {
 			reply, err := client.Get(r.Context(), "", clientv3.WithPrefix(), clientv3.WithKeysOnly())
 			if err != nil {

@@ -5,13 +5,15 @@ package member
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"strings"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/ledger/witness"
 	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/wait"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
 const (
@@ -20,8 +22,6 @@ const (
 	// ledger must not wait for a store that is down.
 	recheckTimeout = time.Second
 )
-
-var errForeignStore = errors.New("the store belongs to another cluster")
 
 // owners lists the clusters that have claimed the store.
 func (m *Member) owners(ctx context.Context) ([]string, error) {
@@ -35,19 +35,35 @@ func (m *Member) owners(ctx context.Context) ([]string, error) {
 	return owners, nil
 }
 
-// mayFound returns nil if members without any data may found a cluster.
-func (m *Member) mayFound(ctx context.Context) error {
+// clusterForEmptyDisks returns the cluster that members without any data may begin: a
+// new one if nobody has claimed the store. Restoring the store's own cluster takes the
+// operator's instruction, since these may be new coordinators with a mistyped --store.
+func (m *Member) clusterForEmptyDisks(ctx context.Context, restore bool) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	owners, err := m.owners(ctx)
 	if err != nil {
-		return fmt.Errorf("cannot tell whether the store has a cluster already: %w", err)
+		return "", fmt.Errorf("cannot tell whether the store has a cluster already: %w", err)
 	}
-	if len(owners) > 0 {
-		return fmt.Errorf("no coordinator has any data, but the store belongs to cluster %s; "+
-			"restore a coordinator's directory, or start afresh with an empty store", owners[0])
+	if len(owners) == 0 {
+		return strings.ToLower(rand.Text()), nil
 	}
-	return nil
+	if !restore {
+		return "", fmt.Errorf("no coordinator has any data, but the store belongs to cluster %s; "+
+			"to bring that back, run `fairshare ledger restore %s`; or start afresh with an empty store", owners[0], m.cfg.Advertise)
+	}
+	return owners[0], m.checkWitnessed(ctx)
+}
+
+// checkWitnessed returns nil if the store has a copy of the ledger.
+func (m *Member) checkWitnessed(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	exists, err := witness.Exists(ctx, m.cfg.Store)
+	if err == nil && !exists {
+		return errors.New("the store has no copy of the ledger, so only a coordinator's directory can bring it back")
+	}
+	return err
 }
 
 // claimStore returns once the store is known to be this cluster's. It comes
@@ -64,12 +80,12 @@ func (m *Member) claimStore(ctx context.Context, cluster string) error {
 		return nil
 	}
 	for {
-		err := m.claim(ctx, cluster, storeTimeout)
+		err := m.claim(ctx, cluster)
 		if err == nil {
 			break
 		}
-		if errors.Is(err, errForeignStore) {
-			return err
+		if errors.Is(err, store.ErrForeign) {
+			return fmt.Errorf("check --store: %w", err)
 		}
 		m.cfg.Log.Warn("ledger: waiting for the store, to claim it", "error", err)
 		if !wait.Sleep(ctx, time.Second) {
@@ -85,19 +101,15 @@ func (m *Member) claimStore(ctx context.Context, cluster string) error {
 }
 
 // claim looks again after it has written, in case another cluster did the same.
-func (m *Member) claim(ctx context.Context, cluster string, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func (m *Member) claim(ctx context.Context, cluster string) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	owners, err := m.owners(ctx)
 	if err == nil && len(owners) == 0 {
-		if err = m.cfg.Store.Put(ctx, store.OwnerPrefix+cluster, strings.NewReader(""), 0); err == nil {
-			owners, err = m.owners(ctx)
-		}
+		err = store.Write(ctx, m.cfg.Store, store.OwnerPrefix+cluster, nil)
 	}
-	for _, owner := range owners {
-		if owner != cluster {
-			return fmt.Errorf("%w, %s, and not to this one, %s: check --store", errForeignStore, owner, cluster)
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	return store.CheckOwner(ctx, m.cfg.Store, cluster)
 }

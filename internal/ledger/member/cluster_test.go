@@ -22,7 +22,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/member"
-	"github.com/harborlight/fairshare/internal/ports/portstest"
+	"github.com/harborlight/fairshare/internal/sys/ports/portstest"
 )
 
 // patience only turns a hang into a failure. No test is about speed.

@@ -13,8 +13,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
-	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 // Within DIR/ledger.
@@ -22,6 +22,7 @@ const (
 	recordFile      = "guard.json"
 	certificateFile = "node.crt"
 	keyFile         = "node.key"
+	probeFile       = "probe"
 	dataPrefix      = "etcd-"
 )
 
@@ -63,7 +64,8 @@ func openDisk(parent string, security *rpc.Security, log *slog.Logger) (*disk, e
 		return nil, err
 	}
 	var err error
-	if d.lock, err = fileutil.TryLockFile(d.path("lock"), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+	d.lock, err = fileutil.TryLockFile(d.path("lock"), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
 		return nil, fmt.Errorf("is another coordinator using %s? %w", parent, err)
 	}
 	data, err := os.ReadFile(d.path(recordFile))

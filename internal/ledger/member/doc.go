@@ -36,7 +36,11 @@
 // member with one complete log, and they simply convene again.
 //
 // Founding a cluster is convening with an empty log, allowed only over a store
-// that no cluster has claimed. A lone coordinator convenes by itself.
+// that no cluster has claimed, or on the operator's instruction (see Restore). A lone
+// coordinator convenes by itself.
+//
+// If most disks are old or empty, even the freshest log lacks acknowledged writes.
+// That cannot be seen from here: package witness finds it out, and mends it.
 //
 // A running member that can never see a quorum again, or that was removed, goes
 // back to waiting without ending its process. Its Client fails meanwhile.

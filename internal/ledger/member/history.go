@@ -65,7 +65,8 @@ func readHistory(dir string) (h history, err error) {
 	if _, err := os.Stat(path); err != nil {
 		path = datadir.ToBackendFileName(dir)
 	}
-	if h, err = readDatabase(path); err != nil {
+	h, err = readDatabase(path)
+	if err != nil {
 		if snapshot.GetIndex() > 0 {
 			return history{}, fmt.Errorf("read database: %w", err)
 		}

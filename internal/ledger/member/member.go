@@ -13,8 +13,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 // Ports, counted from a coordinator's API.
@@ -37,6 +38,8 @@ type Config struct {
 	Secret   string
 	Store    store.Store
 	Log      *slog.Logger
+
+	beforeSync func() // if set, a test makes the disk seem slow with it
 }
 
 // complete checks the configuration and fills in what follows from the rest.
@@ -68,7 +71,7 @@ type Member struct {
 	cfg    Config
 	disk   *disk
 	caller *caller
-	door   *door
+	proxy  *proxy
 	client *clientv3.Client
 
 	ready chan struct{} // closed when it first may answer
@@ -97,7 +100,7 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	security, err := rpc.NewSecurity(cfg.Secret)
+	security, err := rpc.NewLedgerSecurity(cfg.Secret)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +109,7 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 		return nil, err
 	}
 	m := &Member{
-		cfg: cfg, disk: disk, caller: newCaller(security), door: &door{},
+		cfg: cfg, disk: disk, caller: newCaller(security), proxy: &proxy{},
 		ready: make(chan struct{}), done: make(chan struct{}),
 	}
 	m.status = Status{Name: cfg.Name, Address: cfg.Advertise, Roster: sortedNames(cfg.Peers)}
@@ -116,7 +119,7 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 		disk.close()
 		return nil, err
 	}
-	m.client = m.door.client()
+	m.client = m.proxy.client()
 
 	life, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	m.stop = stop
@@ -175,12 +178,10 @@ func (m *Member) Done() <-chan struct{} { return m.done }
 
 // Err says why the member stopped, or is nil while it has not.
 func (m *Member) Err() error {
-	select {
-	case <-m.done:
+	if wait.Closed(m.done) {
 		return m.err
-	default:
-		return nil
 	}
+	return nil
 }
 
 // Close stops the member. A leader first hands over to another.
@@ -194,7 +195,7 @@ func (m *Member) Status() Status {
 	m.mu.Lock()
 	s, node := m.status, m.raft
 	if time.Now().After(m.waiverUntil) {
-		s.Waived = nil
+		s.Waived, s.Restore = nil, false
 	}
 	m.mu.Unlock()
 	if node != nil && node.leads() {

@@ -16,9 +16,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/ledger/member"
-	"github.com/harborlight/fairshare/internal/rpc"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 // inProcess returns configurations for members that run in the test's process.
@@ -113,11 +113,12 @@ func TestBothPortsNeedTheSecret(t *testing.T) {
 	t.Parallel()
 	cfg := inProcess(t, 1)[0]
 	startAll(t, cfg)
-	known, _ := rpc.NewSecurity(secret)
-	guessed, _ := rpc.NewSecurity("guess")
+	known, _ := rpc.NewLedgerSecurity(secret)
+	guessed, _ := rpc.NewLedgerSecurity("guess")
+	workers, _ := rpc.NewSecurity(secret)
 	for _, offset := range []int{2, 3} {
 		address, _ := rpc.OffsetPort(cfg.Listen, offset)
-		for certificates, want := range map[*tls.Config]bool{known.TLS(): true, guessed.TLS(): false, {}: false} {
+		for certificates, want := range map[*tls.Config]bool{known.TLS(): true, guessed.TLS(): false, workers.TLS(): false, {}: false} {
 			certificates.InsecureSkipVerify = true
 			client := http.Client{Transport: &http.Transport{TLSClientConfig: certificates, DisableKeepAlives: true}}
 			response, err := client.Get("https://" + address + "/members")
@@ -166,4 +167,25 @@ func TestADirectoryOfAnOlderFormatIsOpenedAndOneOfANewerIsLeftAlone(t *testing.T
 	}
 	m.Close()
 	relabel(wire.Format, wire.Format) // the older release would now refuse it
+}
+
+// Memory holds the log's latest 5,000 entries.
+func TestLargeWritesPushEarlierOnesOutOfTheLog(t *testing.T) {
+	m := startAll(t, inProcess(t, 1)...)[0]
+	const size, mostInMemory = 4 << 20, 200 << 20
+	first, err := m.Client().Put(t.Context(), "k", "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	before := m.AppliedEntries()
+	if _, err := m.Client().Txn(t.Context()).Then(clientv3.OpPut("k", strings.Repeat("x", size))).Commit(); err != nil {
+		t.Fatal(err)
+	}
+	last, err := m.Client().Put(t.Context(), "k", "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if kept := 5000 * size / (m.AppliedEntries() - before); kept > mostInMemory || last.Header.Revision != first.Header.Revision+2 {
+		t.Errorf("the log would keep %d MiB of such writes, and two of them made %d revisions", kept>>20, last.Header.Revision-first.Header.Revision)
+	}
 }

@@ -7,26 +7,26 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/rpc"
-	"github.com/harborlight/fairshare/internal/wait"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 // OverrideRisk is what an operator must be told before Override.
-const OverrideRisk = `The ledger will go on from the freshest log among the coordinators that are here.
-  - Whatever only the missing ones held is lost for good, even if they return:
-    saved pages may vanish, counts may fall, and fencing tokens may be issued twice.
-  - If the missing ones are in fact running, beyond a cut in the network, there will be
-    two ledgers, and each will delete the other's objects from the store.
-  - Until they are replaced, fewer disks hold each write.
-Make sure that the missing ones are stopped, and restart every worker afterwards.`
+const OverrideRisk = `The ledger will go on from the freshest log among the coordinators that are here,
+or from the store's copy if that is newer. No count that was shown falls.
+  - Changes that were accepted while the store was away, and that only the missing ones
+    held, are lost even if they return: new crawls, cancellations, new or revoked tokens.
+  - If the missing ones are in fact running, beyond a cut in the network, they lose
+    the store to the ones that are here, and must be restarted to rejoin.
+  - Until they are replaced, fewer disks hold each write.`
 
-// An operator's word is about the present outage. It must not lie in wait for the next.
+// An operator's instruction is about the present outage, so it must lapse before the next.
 const waiverLifetime = 30 * time.Second
 
 // Inspect asks the coordinator whose API is at address about its member. It
 // works without a quorum.
 func Inspect(ctx context.Context, secret, address string) (Status, error) {
-	security, err := rpc.NewSecurity(secret)
+	security, err := rpc.NewLedgerSecurity(secret)
 	if err != nil {
 		return Status{}, err
 	}
@@ -39,27 +39,55 @@ func Inspect(ctx context.Context, secret, address string) (Status, error) {
 // the named ones, which are absent or empty. See OverrideRisk. It reaches them
 // through the one whose API is at address, and returns when that one serves again.
 func Override(ctx context.Context, secret, address string, without []string) error {
-	security, err := rpc.NewSecurity(secret)
+	return instruct(ctx, secret, address, waivePath, without)
+}
+
+// Restore tells coordinators whose disks are all empty to become the cluster that their
+// store belongs to. It returns when they have convened, and begun to read the store's copy.
+func Restore(ctx context.Context, secret, address string) error {
+	return instruct(ctx, secret, address, restorePath, struct{}{})
+}
+
+// instruct passes the operator's instruction to one member, and waits until that serves or the instruction lapses.
+func instruct(ctx context.Context, secret, address, path string, request any) error {
+	security, err := rpc.NewLedgerSecurity(secret)
 	if err != nil {
 		return err
 	}
 	c := newCaller(security)
 	defer c.close()
-	if err := c.call(ctx, address, waivePath, changeTimeout, without, nil); err != nil {
-		return fmt.Errorf("override at %s: %w", address, err)
+	if err := c.call(ctx, address, path, storeTimeout, request, nil); err != nil {
+		return fmt.Errorf("the coordinator at %s: %w", address, err)
 	}
 	for wait.Sleep(ctx, watchInterval) {
 		status, err := c.status(ctx, address)
 		switch {
 		case err != nil:
 			return err
-		case status.ID == 0 && len(status.Waived) == 0:
-			return fmt.Errorf("the override was not enough, and has lapsed: %s", status.Waiting)
-		case status.Serving && len(status.Waived) == 0:
+		case len(status.Waived) > 0 || status.Restore:
+		case status.ID == 0:
+			return fmt.Errorf("that was not enough, and has lapsed: %s", status.Waiting)
+		case status.Serving:
 			return nil
 		}
 	}
 	return ctx.Err()
+}
+
+func (m *Member) allowRestore(ctx context.Context) error {
+	for name, status := range m.survey(ctx) {
+		if status.ID != 0 || status.Disk.Epoch != 0 {
+			return fmt.Errorf("%s has data, so the coordinators need no restore: they catch up from the store once all are running", name)
+		}
+	}
+	if err := m.checkWitnessed(ctx); err != nil {
+		return err
+	}
+	m.cfg.Log.Warn("ledger: the operator wants the cluster restored from the store")
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.status.Restore, m.waiverUntil = true, time.Now().Add(waiverLifetime)
+	return nil
 }
 
 func (m *Member) waive(ctx context.Context, names []string) error {
@@ -79,7 +107,7 @@ func (m *Member) waive(ctx context.Context, names []string) error {
 			return fmt.Errorf("there is no coordinator called %q", name)
 		}
 	}
-	m.cfg.Log.Warn("ledger: the operator has given up on some members; writes that only they held are lost", "members", names)
+	m.cfg.Log.Warn("ledger: the operator has given up on some members", "members", names)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.status.Waived, m.waiverUntil = names, time.Now().Add(waiverLifetime)

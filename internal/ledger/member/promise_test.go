@@ -4,12 +4,12 @@ import (
 	"log/slog"
 	"testing"
 
-	"github.com/harborlight/fairshare/internal/rpc"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 // restart returns a waiting member on dir, without ports or goroutines.
 func restart(t *testing.T, dir string) *Member {
-	security, err := rpc.NewSecurity("secret")
+	security, err := rpc.NewLedgerSecurity("secret")
 	if err != nil {
 		t.Fatal(err)
 	}

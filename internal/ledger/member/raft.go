@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -21,8 +22,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/harborlight/fairshare/internal/rpc"
-	"github.com/harborlight/fairshare/internal/wait"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 // raftNode is etcd running as one identity. It has no port for clients.
@@ -31,6 +32,7 @@ type raftNode struct {
 	server  *etcdserver.EtcdServer
 	handler http.Handler // for the other members
 	replays bool         // it began with a log and no database
+	streams sync.Map     // from each raftConn that carries a stream to the ID of the member that reads it
 }
 
 func startRaft(cfg Config, d *disk, id identity) (*raftNode, error) {
@@ -57,7 +59,7 @@ func startRaft(cfg Config, d *disk, id identity) (*raftNode, error) {
 		// Heads are rewritten all the time: uncompacted, they add 7 to 10 GB an hour.
 		AutoCompactionMode: "periodic", AutoCompactionRetention: 15 * time.Second,
 		BackendFreelistType: bbolt.FreelistMapType,
-		// Memory holds 5,000 entries of the log; the disk, 10,000 and two 64 MB files more.
+		// Memory holds 5,000 entries of the log; the disk, 10,000 and two 64 MB files more. See bytesPerEntry.
 		SnapshotCount: 10_000, SnapshotCatchUpEntries: 5_000, MaxSnapFiles: 2, MaxWALFiles: 2,
 
 		// etcd's own check refuses changes for 5 s after any member reconnects.
@@ -79,7 +81,7 @@ func startRaft(cfg Config, d *disk, id identity) (*raftNode, error) {
 		server.HardStop()
 		return nil, err
 	}
-	return &raftNode{id, server, etcdhttp.NewPeerHandler(log, server), inDatabase == 0 && id.Epoch.Number > 1}, nil
+	return &raftNode{id: id, server: server, handler: etcdhttp.NewPeerHandler(log, server), replays: inDatabase == 0 && id.Epoch.Number > 1}, nil
 }
 
 // member returns the seat as etcd records it. etcd allows no two members the
@@ -153,14 +155,4 @@ func (n *raftNode) handOver() {
 	case <-done:
 	case <-time.After(time.Second):
 	}
-}
-
-// serveRaft passes another member's request to the current identity.
-func (m *Member) serveRaft(w http.ResponseWriter, r *http.Request) {
-	node := m.running()
-	if node == nil {
-		http.Error(w, "no identity", http.StatusServiceUnavailable)
-		return
-	}
-	node.handler.ServeHTTP(w, r)
 }

@@ -4,6 +4,7 @@ package member
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,6 +26,7 @@ type Status struct {
 	Disk    DiskStatus `json:"disk,omitzero"`
 	Offered uint64     `json:"offered,omitempty"` // the identity that it will have if the promised epoch begins
 	Waived  []string   `json:"waived,omitempty"`  // members whose disks the operator has given up
+	Restore bool       `json:"restore,omitempty"` // the operator wants the store's cluster restored to empty disks
 
 	ID      uint64 `json:"id,omitempty"`    // its raft identity; zero while it waits
 	Leads   []Seat `json:"leads,omitempty"` // the membership, if it is the leader
@@ -80,6 +82,10 @@ func (s survey) waived() []string {
 	return names
 }
 
+func (s survey) restoreWanted() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s)), func(status Status) bool { return status.Restore })
+}
+
 // convener returns the member whose log a new epoch must begin with. Its error
 // says why none may begin yet.
 func (s survey) convener(roster []string) (Status, error) {
@@ -106,12 +112,16 @@ func (s survey) convener(roster []string) (Status, error) {
 			best = status
 		}
 	}
-	return best, s.vouchFor(best.Disk, waived)
+	return best, s.checkComplete(best.Disk, waived)
 }
 
-// vouchFor checks that enough of a log's own members are here to be sure that
+// errMajorityLost is no obstacle if the store has witnessed the ledger.
+var errMajorityLost = errors.New("have lost their data, and a majority may have been alone in holding the latest writes; " +
+	"the store has no copy of the ledger, or does not answer. Restore a directory, or see `fairshare ledger override`")
+
+// checkComplete checks that enough of a log's own members are here to be sure that
 // nothing was written after it.
-func (s survey) vouchFor(log DiskStatus, waived []string) error {
+func (s survey) checkComplete(log DiskStatus, waived []string) error {
 	if dropped := s.absent(log.Roster, waived); len(dropped) > 0 {
 		return fmt.Errorf("--peers leaves out %s, which may hold the latest writes; put it back, or see `fairshare ledger override`",
 			strings.Join(dropped, ", "))
@@ -125,8 +135,7 @@ func (s survey) vouchFor(log DiskStatus, waived []string) error {
 		}
 	}
 	if len(lost) >= majority(len(log.Roster)) && !excused {
-		return fmt.Errorf("%s have lost their data, and a majority may have been alone in holding the latest writes; "+
-			"restore a directory, or see `fairshare ledger override`", strings.Join(lost, ", "))
+		return fmt.Errorf("%s %w", strings.Join(lost, ", "), errMajorityLost)
 	}
 	return nil
 }
@@ -147,12 +156,12 @@ func (s survey) nextEpoch() uint64 {
 	return highest + 1
 }
 
-// doom says why the identity id, which knows of these seats and follows no
-// leader, will never be of use again; or returns "" if it may be. Silence is no
+// whyHopeless says why the identity id, which knows of these seats and follows no
+// leader, can never serve again. It returns "" if it may. Silence is no
 // reason: a cut heals, and giving up an identity cannot be undone.
 //
 // While an epoch is young, those that were offered a seat may be about to take it.
-func (s survey) doom(id uint64, seats []Seat, young bool) string {
+func (s survey) whyHopeless(id uint64, seats []Seat, young bool) string {
 	if leaders := s.leaders(); len(leaders) > 0 {
 		for _, leader := range leaders {
 			if slices.ContainsFunc(leader.Leads, func(seat Seat) bool { return seat.ID == id }) {
@@ -207,7 +216,8 @@ func nextChange(seats []Seat, id uint64, coordinators int) (change, error) {
 		if seat.Learner {
 			continue
 		}
-		if voters++; superseded(seat) && seat.Name == seats[i].Name {
+		voters++
+		if superseded(seat) && seat.Name == seats[i].Name {
 			predecessor = seat.ID
 		} else if superseded(seat) {
 			anothers = seat.ID

@@ -45,8 +45,8 @@ func TestNobodyConvenesWhileInDoubt(t *testing.T) {
 func TestAnIdentityIsGivenUpOnlyForCertain(t *testing.T) {
 	seats := []Seat{{ID: 1, Name: "a"}, {ID: 2, Name: "b"}, {ID: 3, Name: "c"}}
 	for name, test := range map[string]struct {
-		others        survey
-		young, doomed bool
+		others          survey
+		young, hopeless bool
 	}{
 		"both silent":                {survey{}, false, false},
 		"one restarted, one silent":  {survey{"b": {}}, false, false},
@@ -57,7 +57,7 @@ func TestAnIdentityIsGivenUpOnlyForCertain(t *testing.T) {
 		"a leader that does not":     {survey{"b": {ID: 2, Leads: seats[1:]}}, false, true},
 	} {
 		test.others["a"] = Status{ID: 1}
-		if why := test.others.doom(1, seats, test.young); (why != "") != test.doomed {
+		if why := test.others.whyHopeless(1, seats, test.young); (why != "") != test.hopeless {
 			t.Errorf("%s: %q", name, why)
 		}
 	}

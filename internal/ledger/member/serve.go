@@ -1,7 +1,7 @@
 package member
 
 // This file is a member with an identity: it catches up, answers, admits others
-// if it leads, and watches for the end of its usefulness.
+// if it leads, and notices when it can no longer serve.
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/wait"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
 const (
@@ -20,9 +20,9 @@ const (
 	changeTimeout = 3 * time.Second
 
 	watchInterval = 200 * time.Millisecond
-	// doomLooks is how often in a row an identity must look doomed. A survey is
+	// hopelessChecks is how often in a row an identity must seem unable to serve again. A survey is
 	// not instantaneous, and a new leader may not have applied all its log yet.
-	doomLooks = 3
+	hopelessChecks = 3
 	// If everyone is here and yet nobody leads for this long, whatever the
 	// reason, convening is the way out.
 	stalemate = 10 * time.Second
@@ -46,6 +46,12 @@ func (m *Member) serve(life context.Context, id identity) error {
 	ctx, end := context.WithCancelCause(life)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { end(m.watch(ctx, node)) })
+	watcher.Go(func() { m.shunSlowDisk(ctx, node) })
+	for name := range m.cfg.Peers {
+		if name != m.cfg.Name {
+			watcher.Go(func() { m.mendStreams(ctx, node, name) })
+		}
+	}
 	if err := m.becomeReady(ctx, node); err != nil {
 		end(err)
 	}
@@ -53,7 +59,7 @@ func (m *Member) serve(life context.Context, id identity) error {
 
 	m.update(func(s *Status) { s.Serving = false })
 	node.handOver()
-	m.door.shut()
+	m.proxy.disconnect()
 	m.mu.Lock()
 	m.raft = nil
 	m.mu.Unlock()
@@ -72,12 +78,10 @@ func (m *Member) becomeReady(ctx context.Context, node *raftNode) error {
 	if err := m.claimStore(ctx, node.id.Epoch.Cluster); err != nil {
 		return err
 	}
-	m.door.open(node.server)
+	m.proxy.connect(node.server)
 	m.update(func(s *Status) { s.Serving, s.Waiting = true, "" })
 	m.cfg.Log.Info("ledger: caught up and voting", "epoch", node.id.Epoch.Number, "id", fmt.Sprintf("%x", node.id.ID))
-	select {
-	case <-m.ready:
-	default:
+	if !wait.Closed(m.ready) {
 		close(m.ready)
 	}
 	return nil
@@ -85,14 +89,13 @@ func (m *Member) becomeReady(ctx context.Context, node *raftNode) error {
 
 // takeSeat returns when this member has caught up and has replaced its predecessor.
 func (m *Member) takeSeat(ctx context.Context, node *raftNode) error {
-	loggedAt := time.Now()
+	reminder := wait.RemindAfter(wait.RemindEvery)
 	for {
 		seated, err := m.trySeat(ctx, node)
 		if seated {
 			return nil
 		}
-		if err != nil && time.Since(loggedAt) > remindInterval {
-			loggedAt = time.Now()
+		if err != nil && reminder.Due() {
 			m.cfg.Log.Warn("ledger: still catching up", "applied_index", node.server.AppliedIndex(), "because", err)
 		}
 		if !wait.Sleep(ctx, pollInterval/5) {
@@ -131,8 +134,8 @@ func (m *Member) trySeat(ctx context.Context, node *raftNode) (seated bool, err 
 // watch returns when ctx ends or the identity is lost.
 func (m *Member) watch(ctx context.Context, node *raftNode) error {
 	began := time.Now()
-	var doomed int
-	var stuck time.Duration // counted in looks, so that being frozen adds nothing
+	var hopeless int
+	var stuck time.Duration // counted in checks, so that being frozen adds nothing
 	for {
 		select {
 		case <-ctx.Done():
@@ -143,19 +146,21 @@ func (m *Member) watch(ctx context.Context, node *raftNode) error {
 		}
 		// A learner never campaigns, and so never notices that its leader has gone.
 		if node.hasLeader() && m.Status().Serving {
-			doomed, stuck = 0, 0
+			hopeless, stuck = 0, 0
 			continue
 		}
 		s := m.survey(ctx)
-		why := s.doom(node.id.ID, node.seats(), time.Since(began) < stalemate)
-		if doomed++; why == "" {
-			doomed = 0
+		why := s.whyHopeless(node.id.ID, node.seats(), time.Since(began) < stalemate)
+		hopeless++
+		if why == "" {
+			hopeless = 0
 		}
-		if stuck += watchInterval; len(s) < len(m.cfg.Peers) || len(s.leaders()) > 0 {
+		stuck += watchInterval
+		if len(s) < len(m.cfg.Peers) || len(s.leaders()) > 0 {
 			stuck = 0
 		}
 		switch {
-		case doomed >= doomLooks:
+		case hopeless >= hopelessChecks:
 			return identityLost(why)
 		case stuck >= stalemate:
 			return identityLost("all members are here, but elect no leader")

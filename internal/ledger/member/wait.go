@@ -16,13 +16,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborlight/fairshare/internal/wait"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
 const (
-	pollInterval   = 50 * time.Millisecond
-	retryInterval  = 500 * time.Millisecond // after a step that failed
-	remindInterval = 10 * time.Second       // of the log line that says what it waits for
+	pollInterval  = 50 * time.Millisecond
+	retryInterval = 500 * time.Millisecond // after a step that failed
 )
 
 // errSessionOver refuses a step of a convening that events have overtaken.
@@ -32,7 +31,7 @@ var errSessionOver = errors.New("this member is no longer waiting as it was")
 func (m *Member) await(ctx context.Context) (identity, error) {
 	var own *history // read only if there is no leader, since it takes a while
 	var logged string
-	loggedAt := time.Now().Add(time.Second - remindInterval) // most waits are over before they are worth a line
+	loggedAt := time.Now().Add(time.Second - wait.RemindEvery) // most waits are over before they are worth a line
 	for {
 		if id, ok := m.adopted(); ok {
 			return id, nil
@@ -41,27 +40,20 @@ func (m *Member) await(ctx context.Context) (identity, error) {
 		pause := pollInterval
 		switch s := m.survey(ctx); {
 		case len(s.leaders()) > 0:
-			if err = m.join(ctx, s); err != nil {
+			err = m.join(ctx, s)
+			if err != nil {
 				pause = retryInterval / 2
 			}
 		case own == nil:
 			own = m.beginSession()
 		default:
-			var convener Status
-			if convener, err = s.convener(sortedNames(m.cfg.Peers)); err != nil {
-				break
-			}
-			if convener.Name != m.cfg.Name {
-				err = fmt.Errorf("%s has the freshest log, and is to send it", convener.Name)
-			} else if err = m.convene(ctx, s, *own); err != nil {
-				pause = retryInterval
-			}
+			pause, err = m.tryConvening(ctx, s, *own)
 		}
 		if err == nil {
 			continue
 		}
 		m.update(func(s *Status) { s.Waiting = err.Error() })
-		if since := time.Since(loggedAt); since > remindInterval || logged != "" && logged != err.Error() && since > time.Second {
+		if since := time.Since(loggedAt); since > wait.RemindEvery || logged != "" && logged != err.Error() && since > time.Second {
 			logged, loggedAt = err.Error(), time.Now()
 			m.cfg.Log.Warn("ledger: waiting", "because", logged)
 		}
@@ -69,6 +61,32 @@ func (m *Member) await(ctx context.Context) (identity, error) {
 			return identity{}, context.Cause(ctx)
 		}
 	}
+}
+
+// tryConvening begins an epoch if all are here and it falls to this member. After an
+// error it says how long to wait before the next try.
+func (m *Member) tryConvening(ctx context.Context, s survey, own history) (time.Duration, error) {
+	convener, err := s.convener(sortedNames(m.cfg.Peers))
+	if errors.Is(err, errMajorityLost) {
+		if m.checkWitnessed(ctx) != nil {
+			return retryInterval, err
+		}
+		err = nil
+	}
+	if err != nil {
+		return pollInterval, err
+	}
+	cluster := convener.Cluster
+	if convener.Disk.Epoch == 0 {
+		cluster, err = m.clusterForEmptyDisks(ctx, s.restoreWanted())
+		if err != nil {
+			return retryInterval, err
+		}
+	}
+	if convener.Name != m.cfg.Name {
+		return pollInterval, fmt.Errorf("%s has the freshest log, and is to send it", convener.Name)
+	}
+	return retryInterval, m.convene(ctx, s, own, cluster)
 }
 
 func (m *Member) adopted() (identity, bool) {
@@ -86,7 +104,8 @@ func (m *Member) beginSession() *history {
 	status := DiskStatus{Lost: r.Promised == 0}
 	if r.ID != 0 {
 		var err error
-		if own, err = readHistory(m.disk.dataDir(r.ID)); err != nil {
+		own, err = readHistory(m.disk.dataDir(r.ID))
+		if err != nil {
 			m.cfg.Log.Error("ledger: this disk is unreadable, and counts as empty", "error", err)
 			status.Lost = true
 		} else {
@@ -111,7 +130,7 @@ func (m *Member) adoptLocked(id identity, claimed bool) error {
 	m.publishRecord()
 	m.update(func(s *Status) {
 		s.ID, s.Waiting = id.ID, "catching up"
-		s.Session, s.Disk, s.Offered, s.Waived = "", DiskStatus{}, 0, nil
+		s.Session, s.Disk, s.Offered, s.Waived, s.Restore = "", DiskStatus{}, 0, nil, false
 	})
 	return nil
 }
@@ -162,15 +181,9 @@ func offerTimeout(size int64) time.Duration {
 }
 
 // convene begins a new epoch, on all the surveyed members, from this one's log.
-func (m *Member) convene(ctx context.Context, s survey, own history) error {
+func (m *Member) convene(ctx context.Context, s survey, own history, cluster string) error {
 	self := s[m.cfg.Name]
-	next := epoch{Cluster: self.Cluster, Number: s.nextEpoch(), Group: mathrand.Uint64(), Roster: self.Roster}
-	if self.Disk.Epoch == 0 {
-		if err := m.mayFound(ctx); err != nil {
-			return err
-		}
-		next.Cluster, self.Claimed = strings.ToLower(rand.Text()), false
-	}
+	next := epoch{Cluster: cluster, Number: s.nextEpoch(), Group: mathrand.Uint64(), Roster: self.Roster}
 	var seats []Seat
 	for _, name := range sortedNames(s) {
 		seats = append(seats, Seat{ID: newID(next.Roster, name), Name: name, Address: s[name].Address})
@@ -187,7 +200,7 @@ func (m *Member) convene(ctx context.Context, s survey, own history) error {
 	m.cfg.Log.Info("ledger: beginning an epoch from this member's log", "epoch", next.Number,
 		"members", sortedNames(s), "last_index", self.Disk.Index)
 	return each(seats, func(seat Seat) error {
-		request := beginRequest{seat.ID, self.Claimed}
+		request := beginRequest{seat.ID, self.Claimed && self.Disk.Epoch > 0}
 		if seat.Name == m.cfg.Name {
 			return m.begin(request)
 		}

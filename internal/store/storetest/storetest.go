@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/wait"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
 // ErrInjected is an error for faults that need no particular one.

@@ -33,7 +33,7 @@ func main() {
 		Long:         "Lab exits with 1 if a promise was broken, and with 2 if the run could not be judged.",
 		SilenceUsage: true, SilenceErrors: true,
 	}
-	root.AddCommand(runCommand(), listCommand(), webCommand(), loadCommand(), auditCommand())
+	root.AddCommand(runCommand(), listCommand(), webCommand(), loadCommand(), auditCommand(), sitesCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
 	if errors.Is(err, errVerdict) {
@@ -135,7 +135,7 @@ func listCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				fmt.Printf("%-16s %7v  %s\n", name, w.Duration, w.About)
+				fmt.Printf("%-28s %7v  %s\n", name, w.Duration, w.About)
 			}
 			return nil
 		},
@@ -143,10 +143,22 @@ func listCommand() *cobra.Command {
 }
 
 func webCommand() *cobra.Command {
-	var address, dir string
+	var (
+		address, dir string
+		servers      []string
+	)
 	c := &cobra.Command{
 		Use: "web", Short: "Serve the synthetic web until interrupted", Args: cobra.NoArgs,
 		RunE: func(c *cobra.Command, _ []string) error {
+			if servers != nil {
+				resolver, err := web.ListenAmong(address, servers)
+				if err != nil {
+					return err
+				}
+				defer resolver.Close()
+				<-c.Context().Done()
+				return nil
+			}
 			var folder fs.FS
 			if dir != "" {
 				folder = os.DirFS(dir)
@@ -164,6 +176,8 @@ func webCommand() *cobra.Command {
 	}
 	c.Flags().StringVar(&address, "listen", "127.0.0.1:7800", "the address to serve at")
 	c.Flags().StringVar(&dir, "folder", "", "files to serve as http://folder.NAME.test/")
+	c.Flags().StringSliceVar(&servers, "dns", nil, "also serve DNS, for a web that the servers at these `addresses` share; see lab/fleet.sh")
+	c.MarkFlagsMutuallyExclusive("folder", "dns")
 	return c
 }
 

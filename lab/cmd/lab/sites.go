@@ -1,61 +1,83 @@
 package main
 
 import (
-	"bufio"
+	"context"
 	"fmt"
+	"net"
+	"net/http"
 	"os"
-	"os/exec"
-	"regexp"
+	"slices"
+	"time"
 
-	"github.com/harborlight/fairshare/lab/workload"
+	"github.com/spf13/cobra"
+
+	"github.com/harborlight/fairshare/lab/sites"
 )
 
-// slotsPerSiteProcess keeps a server within 20,000 descriptors, which is all that some systems
-// allow a process. For each slot there are several connections that wait to be used again.
-const slotsPerSiteProcess = 2000
-
-// siteProcesses are the `lab web` children of a run whose cluster is too large for one server.
-type siteProcesses struct {
-	children  []*exec.Cmd
-	addresses []string
+func sitesCommand() *cobra.Command {
+	c := &cobra.Command{Use: "sites", Short: "Serve the sites that scripts/sites.sh builds with real programs, and judge archives of them"}
+	var address string
+	serve := &cobra.Command{
+		Use: "serve FOLDER", Short: "Serve them until interrupted", Args: cobra.ExactArgs(1),
+		RunE: withSites(func(ctx context.Context, web *sites.Web, _ []string) error {
+			listener, err := net.Listen("tcp", address)
+			if err != nil {
+				return err
+			}
+			go http.Serve(listener, web)
+			for _, site := range web.Sites {
+				fmt.Printf("fairshare crawl %s --connect-to '*=%s'\n", site.Home(), listener.Addr())
+			}
+			<-ctx.Done()
+			return listener.Close()
+		}),
+	}
+	serve.Flags().StringVar(&address, "listen", "127.0.0.1:7900", "the address to serve at")
+	c.AddCommand(serve, &cobra.Command{
+		Use: "judge FOLDER SITE WARC...", Short: "Compare archives of a site with what Chromium asks of it, and replay them if FAIRSHARE_PYTOOLS is set",
+		Args: cobra.MinimumNArgs(3), RunE: withSites(judgeArchives),
+	})
+	return c
 }
 
-// start starts none for a cluster that the lab's own process can serve.
-func (s *siteProcesses) start(w *workload.Workload) error {
-	needed := 1 + w.Cluster.Workers*w.Cluster.Slots/slotsPerSiteProcess
-	if needed == 1 {
-		return nil
+func withSites(run func(context.Context, *sites.Web, []string) error) func(*cobra.Command, []string) error {
+	return func(c *cobra.Command, args []string) error {
+		web, err := sites.Open(args[0])
+		if err != nil {
+			return err
+		}
+		defer web.Close()
+		return run(c.Context(), web, args[1:])
 	}
-	program, err := os.Executable()
+}
+
+func judgeArchives(ctx context.Context, web *sites.Web, args []string) error {
+	i := slices.IndexFunc(web.Sites, func(s sites.Site) bool { return s.Name == args[0] })
+	if i < 0 {
+		return fmt.Errorf("no site is called %s", args[0])
+	}
+	site := web.Sites[i]
+	reading, err := web.Read(ctx, site)
 	if err != nil {
 		return err
 	}
-	for range needed {
-		if err := s.add(exec.Command(program, "web", "--listen", "127.0.0.1:0", "--folder", w.Folder)); err != nil {
-			return fmt.Errorf("start the sites: %w", err)
+	for _, warc := range args[1:] {
+		verdict, err := reading.Judge(warc)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("%s: %v", warc, verdict)
+		if pytools := os.Getenv("FAIRSHARE_PYTOOLS"); pytools != "" {
+			blank, err := sites.Replay(ctx, pytools, warc, site.Pages, 5*time.Second)
+			if err != nil {
+				return err
+			}
+			fmt.Printf("; %d of %d pages replay", len(site.Pages)-len(blank), len(site.Pages))
+		}
+		fmt.Println()
+		for _, url := range verdict.Missing[:min(len(verdict.Missing), 5)] {
+			fmt.Println("    lacks", url)
 		}
 	}
 	return nil
-}
-
-func (s *siteProcesses) add(child *exec.Cmd) error {
-	child.Env, child.Stderr = append(os.Environ(), "GOMAXPROCS=2"), os.Stderr
-	output, err := child.StdoutPipe()
-	if err != nil {
-		return err
-	}
-	if err := child.Start(); err != nil {
-		return err
-	}
-	s.children = append(s.children, child)
-	greeting, err := bufio.NewReader(output).ReadString('\n')
-	s.addresses = append(s.addresses, regexp.MustCompile(`127\.0\.0\.1:\d+`).FindString(greeting))
-	return err
-}
-
-func (s *siteProcesses) stop() {
-	for _, child := range s.children {
-		child.Process.Kill() // an error means that it has ended already
-		child.Wait()
-	}
 }

@@ -1,0 +1,436 @@
+// Package client calls the public API from Go.
+//
+// Any coordinator answers any request, so a call that gets no answer, or a 503,
+// is made again at the next one. That is safe because every call is idempotent:
+// a new crawl, or a change to one, carries an Idempotency-Key that is chosen once for all its tries.
+// Such a call, and any read, does not even wait for silence to end before it tries the next.
+// Calls that are slow by nature, or must not be made twice at once, begin at one that has just answered.
+// A refusal (429) is an answer, and is left to the caller.
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	mathrand "math/rand/v2"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+)
+
+const (
+	// attemptTimeout outlasts the time for which a coordinator waits for its
+	// ledger, so only one that is frozen or cut off runs into it.
+	attemptTimeout = 15 * time.Second
+
+	// A new crawl should start within 2 s, so a call waits only hedgeAfter for such a coordinator,
+	// unless it has so many seeds that sending them may be what takes the time.
+	hedgeAfter = 500 * time.Millisecond
+
+	// leastUploadRate, in bytes a second, gives a long list of seeds more time than attemptTimeout.
+	leastUploadRate = 32 << 10
+
+	defaultPatience = 30 * time.Second
+	firstPause      = 50 * time.Millisecond
+	longestPause    = 2 * time.Second
+)
+
+// ErrUnreachable means that no coordinator could serve a call within the
+// client's patience. A change may have been made all the same.
+var ErrUnreachable = errors.New("no coordinator could serve the call")
+
+// Config says where a cluster is, and who calls it.
+type Config struct {
+	URLs     []string // of its coordinators
+	Token    string
+	Patience time.Duration // for which a call is repeated; zero: 30 s
+	HTTP     *http.Client  // nil: http.DefaultClient
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	cfg       Config
+	preferred atomic.Int64 // the index of the coordinator that answered last
+}
+
+// New checks cfg, but calls nobody.
+func New(cfg Config) (*Client, error) {
+	if len(cfg.URLs) == 0 {
+		return nil, errors.New("no coordinator's URL was given")
+	}
+	bases := make([]string, len(cfg.URLs))
+	for i, raw := range cfg.URLs {
+		bases[i] = strings.TrimRight(strings.TrimSpace(raw), "/")
+		if u, err := url.Parse(bases[i]); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf("%q is not a coordinator's URL, like http://127.0.0.1:7700", raw)
+		}
+	}
+	cfg.URLs = bases
+	if cfg.Patience == 0 {
+		cfg.Patience = defaultPatience
+	}
+	if cfg.HTTP == nil {
+		cfg.HTTP = http.DefaultClient
+	}
+	return &Client{cfg: cfg}, nil
+}
+
+// Problem is an error that the API reported.
+type Problem struct {
+	Status int    `json:"status"`
+	Detail string `json:"detail"`
+}
+
+func (p *Problem) Error() string { return p.Detail }
+
+// StatusOf returns the HTTP status behind an error, or zero.
+func StatusOf(err error) int {
+	if p, ok := errors.AsType[*Problem](err); ok {
+		return p.Status
+	}
+	return 0
+}
+
+func readProblem(resp *http.Response) *Problem {
+	var p Problem
+	if json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(&p) != nil || p.Detail == "" {
+		p.Detail = "the server answered " + resp.Status // a proxy, perhaps
+	}
+	p.Status = resp.StatusCode
+	return &p
+}
+
+// finalError is a failure on this side, which no other coordinator would cure.
+type finalError struct{ error }
+
+func (e finalError) Unwrap() error { return e.error }
+
+func worthRepeating(err error) bool {
+	if _, ok := errors.AsType[finalError](err); ok {
+		return false
+	}
+	switch StatusOf(err) {
+	case 0, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		return true
+	}
+	return false
+}
+
+// responsive returns the index of a coordinator that has just answered or, if none does in time, of the one that answered last.
+func (c *Client) responsive(ctx context.Context) int {
+	if count := len(c.cfg.URLs); count > 1 {
+		ctx, cancel := context.WithTimeout(ctx, time.Duration(count)*hedgeAfter)
+		defer cancel()
+		_ = c.Health(ctx) // the call that follows finds out what is wrong
+	}
+	return int(c.preferred.Load())
+}
+
+// persist is like persistFrom, and begins at a responsive coordinator.
+func (c *Client) persist(ctx context.Context, attempt func(base string) (progressed bool, err error)) error {
+	return c.persistFrom(ctx, c.responsive(ctx), attempt)
+}
+
+// persistFrom calls attempt with one coordinator after another, and pauses after
+// each round. An attempt that made progress before it failed renews the patience.
+func (c *Client) persistFrom(ctx context.Context, first int, attempt func(base string) (progressed bool, err error)) error {
+	deadline, rounds := time.Now().Add(c.cfg.Patience), 0
+	count := len(c.cfg.URLs)
+	for try := 0; ; try++ {
+		index := (first + try) % count
+		progressed, err := attempt(c.cfg.URLs[index])
+		if err == nil || !worthRepeating(err) {
+			c.preferred.Store(int64(index))
+			return err
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if progressed {
+			deadline, rounds = time.Now().Add(c.cfg.Patience), 0
+		}
+		if (try+1)%count != 0 {
+			continue
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%w: %w", ErrUnreachable, err)
+		}
+		pause := wait.Backoff(rounds, firstPause, longestPause)
+		if !wait.Sleep(ctx, pause/2+mathrand.N(pause/2)) {
+			return ctx.Err()
+		}
+		rounds++
+	}
+}
+
+type request struct {
+	method, path string
+	header       http.Header
+	body         any           // sent as JSON, unless it is a seedText
+	extraTime    time.Duration // that an attempt may take
+}
+
+// send makes one attempt. Unless it fails, the caller closes the body.
+func (c *Client) send(ctx context.Context, base string, r request) (*http.Response, error) {
+	text, isText := r.body.(seedText)
+	body, contentType := bytes.NewBuffer(text), "text/plain"
+	if r.body != nil && !isText {
+		contentType = "application/json"
+		encoder := json.NewEncoder(body)
+		encoder.SetEscapeHTML(false) // seeds are full of ampersands, and bodies are bounded
+		if err := encoder.Encode(r.body); err != nil {
+			return nil, finalError{err}
+		}
+	}
+	req, err := http.NewRequestWithContext(ctx, r.method, base+r.path, body)
+	if err != nil {
+		return nil, finalError{err}
+	}
+	maps.Copy(req.Header, r.header)
+	req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
+	if r.body != nil {
+		req.Header.Set("Content-Type", contentType)
+	}
+	resp, err := c.cfg.HTTP.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode >= http.StatusMultipleChoices {
+		defer resp.Body.Close()
+		return nil, readProblem(resp)
+	}
+	return resp, nil
+}
+
+func call[T any](ctx context.Context, c *Client, r request) (T, error) {
+	return callFrom[T](ctx, c, c.responsive(ctx), r)
+}
+
+func callFrom[T any](ctx context.Context, c *Client, first int, r request) (T, error) {
+	var out T
+	err := c.persistFrom(ctx, first, func(base string) (bool, error) {
+		text, _ := r.body.(seedText)
+		ctx, cancel := context.WithTimeout(ctx, attemptTimeout+r.extraTime+time.Duration(len(text))*time.Second/leastUploadRate)
+		defer cancel()
+		resp, err := c.send(ctx, base, r)
+		if err != nil {
+			return false, err
+		}
+		defer resp.Body.Close()
+		data, err := io.ReadAll(resp.Body)
+		if err != nil || resp.StatusCode == http.StatusNoContent {
+			return false, err
+		}
+		if err := json.Unmarshal(data, &out); err != nil {
+			return false, finalError{fmt.Errorf("%s does not answer like a coordinator: %w", base, err)}
+		}
+		return false, nil
+	})
+	return out, err
+}
+
+// hedge is call, but begins again at the next coordinator whenever the calls so far are
+// slow. The first success counts. A change's failure waits for the others, as one may yet succeed.
+func hedge[T any](ctx context.Context, c *Client, r request) (T, error) {
+	type outcome struct {
+		out T
+		err error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes, next := make(chan outcome, len(c.cfg.URLs)), time.After(0)
+	first, begun, ended := int(c.preferred.Load()), 0, 0
+	for {
+		select {
+		case <-next:
+			from := first + begun
+			go func() {
+				out, err := callFrom[T](ctx, c, from, r)
+				outcomes <- outcome{out, err}
+			}()
+			if begun++; begun < len(c.cfg.URLs) {
+				next = time.After(hedgeAfter)
+			}
+		case o := <-outcomes:
+			if ended++; o.err == nil || ended == begun || r.method == http.MethodGet {
+				return o.out, o.err
+			}
+		}
+	}
+}
+
+func get[T any](ctx context.Context, c *Client, path string) (T, error) {
+	return hedge[T](ctx, c, request{method: http.MethodGet, path: path})
+}
+
+func (c *Client) remove(ctx context.Context, path string) error {
+	_, err := call[struct{}](ctx, c, request{method: http.MethodDelete, path: path})
+	return err
+}
+
+func crawlPath(id string) string    { return "/v1/crawls/" + url.PathEscape(id) }
+func tenantPath(name string) string { return "/v1/tenants/" + url.PathEscape(name) }
+func hostPath(host string) string   { return "/v1/hosts/" + url.PathEscape(host) }
+
+func newKey() http.Header { return http.Header{"Idempotency-Key": {rand.Text()}} }
+
+// Health returns nil once a coordinator can serve.
+func (c *Client) Health(ctx context.Context) error {
+	_, err := get[api.Health](ctx, c, "/healthz")
+	return err
+}
+
+// Cluster describes the live workers.
+func (c *Client) Cluster(ctx context.Context) (api.Cluster, error) {
+	return get[api.Cluster](ctx, c, "/v1/cluster")
+}
+
+// CreateCrawl submits one crawl, however many tries that takes.
+func (c *Client) CreateCrawl(ctx context.Context, r api.CrawlRequest) (api.Crawl, error) {
+	post := request{method: http.MethodPost, path: "/v1/crawls", header: newKey(), body: r}
+	if len(r.Seeds) > crawl.MaxInlineSeeds {
+		return call[api.Crawl](ctx, c, post)
+	}
+	return hedge[api.Crawl](ctx, c, post)
+}
+
+// RetryCrawl makes one crawl of the URLs that went wrong in another, with the patch applied to that one's settings.
+func (c *Client) RetryCrawl(ctx context.Context, id string, patch api.CrawlPatch) (api.Crawl, error) {
+	// The coordinator reads the crawl's whole index.
+	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/retry", header: newKey(), body: patch, extraTime: time.Hour})
+}
+
+// A seedText has one URL a line, and may be gzipped.
+type seedText []byte
+
+// CreateSeedList uploads seeds, one URL a line and perhaps gzipped. If the answer
+// to one try was lost, the list that it made is left to expire.
+func (c *Client) CreateSeedList(ctx context.Context, text []byte) (api.SeedList, error) {
+	return call[api.SeedList](ctx, c, request{method: http.MethodPost, path: "/v1/seed-lists", body: seedText(text)})
+}
+
+// DeleteSeedList deletes a list. The crawls that have named it still get its seeds.
+func (c *Client) DeleteSeedList(ctx context.Context, id string) error {
+	return c.remove(ctx, "/v1/seed-lists/"+url.PathEscape(id))
+}
+
+// AddSeeds adds seeds to a crawl that has not ended, once, however many tries that takes.
+func (c *Client) AddSeeds(ctx context.Context, id string, text []byte) (api.Crawl, error) {
+	return call[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/seeds", header: newKey(), body: seedText(text)})
+}
+
+// Crawl returns a crawl and its progress.
+func (c *Client) Crawl(ctx context.Context, id string) (api.Crawl, error) {
+	return get[api.Crawl](ctx, c, crawlPath(id))
+}
+
+// ListCrawls returns one page of crawls, newest first.
+func (c *Client) ListCrawls(ctx context.Context, q api.CrawlQuery) (api.CrawlPage, error) {
+	query := url.Values{"limit": {strconv.Itoa(q.Limit)}}
+	for name, value := range map[string]string{"state": string(q.State), "tenant": q.Tenant, "cursor": q.Cursor} {
+		if value != "" {
+			query.Set(name, value)
+		}
+	}
+	return get[api.CrawlPage](ctx, c, "/v1/crawls?"+query.Encode())
+}
+
+// UpdateCrawl changes a crawl, also while it runs.
+func (c *Client) UpdateCrawl(ctx context.Context, id string, patch api.CrawlPatch) (api.Crawl, error) {
+	return hedge[api.Crawl](ctx, c, request{method: http.MethodPatch, path: crawlPath(id), header: newKey(), body: patch})
+}
+
+// SuspendCrawl stops a crawl's fetching until it is resumed.
+func (c *Client) SuspendCrawl(ctx context.Context, id string) (api.Crawl, error) {
+	return hedge[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/suspend", header: newKey()})
+}
+
+// ResumeCrawl carries on with a suspended or paused crawl.
+func (c *Client) ResumeCrawl(ctx context.Context, id string) (api.Crawl, error) {
+	return hedge[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/resume", header: newKey()})
+}
+
+// CancelCrawl ends a crawl, and keeps what it has saved.
+func (c *Client) CancelCrawl(ctx context.Context, id string) (api.Crawl, error) {
+	return hedge[api.Crawl](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/cancel"})
+}
+
+// DeleteCrawl deletes a crawl that has ended. If the answer to one try was lost,
+// the next reports a 404.
+func (c *Client) DeleteCrawl(ctx context.Context, id string) error {
+	return c.remove(ctx, crawlPath(id))
+}
+
+// Await polls a crawl until it has ended or is paused, and shows each reading to
+// observe. It waits through a suspension, which some person means to lift.
+func (c *Client) Await(ctx context.Context, id string, observe func(api.Crawl)) (api.Crawl, error) {
+	// Short crawls are noticed soon after they end; long ones cost a call a second.
+	for polls := 0; ; polls++ {
+		current, err := c.Crawl(ctx, id)
+		if err != nil {
+			return current, err
+		}
+		observe(current)
+		if current.State.Ended() || current.State == crawl.Paused {
+			return current, nil
+		}
+		if !wait.Sleep(ctx, wait.Backoff(polls/6, firstPause, time.Second)) {
+			return current, ctx.Err()
+		}
+	}
+}
+
+// CreateTenant adds a tenant. If the answer to one try was lost, the next
+// reports a 409, and RotateToken yields a token.
+func (c *Client) CreateTenant(ctx context.Context, r api.TenantRequest) (api.Credentials, error) {
+	return call[api.Credentials](ctx, c, request{method: http.MethodPost, path: "/v1/tenants", body: r})
+}
+
+// ListTenants returns every tenant.
+func (c *Client) ListTenants(ctx context.Context) ([]api.Tenant, error) {
+	list, err := get[api.TenantList](ctx, c, "/v1/tenants")
+	return list.Tenants, err
+}
+
+// UpdateTenant changes a tenant's limits.
+func (c *Client) UpdateTenant(ctx context.Context, name string, patch api.TenantPatch) (api.Tenant, error) {
+	return call[api.Tenant](ctx, c, request{method: http.MethodPatch, path: tenantPath(name), body: patch})
+}
+
+// RotateToken replaces a tenant's token.
+func (c *Client) RotateToken(ctx context.Context, name string) (api.Credentials, error) {
+	return call[api.Credentials](ctx, c, request{method: http.MethodPost, path: tenantPath(name) + "/token"})
+}
+
+// RevokeToken leaves a tenant without a token.
+func (c *Client) RevokeToken(ctx context.Context, name string) error {
+	return c.remove(ctx, tenantPath(name)+"/token")
+}
+
+// SetHostPolicy sets the most that all crawls together may ask of a host.
+func (c *Client) SetHostPolicy(ctx context.Context, host string, r api.HostRequest) (api.HostPolicy, error) {
+	return call[api.HostPolicy](ctx, c, request{method: http.MethodPut, path: hostPath(host), body: r})
+}
+
+// ListHostPolicies returns the hosts that have a politeness of their own.
+func (c *Client) ListHostPolicies(ctx context.Context) ([]api.HostPolicy, error) {
+	list, err := get[api.HostList](ctx, c, "/v1/hosts")
+	return list.Hosts, err
+}
+
+// DeleteHostPolicy leaves a host's politeness to the crawls again.
+func (c *Client) DeleteHostPolicy(ctx context.Context, host string) error {
+	return c.remove(ctx, hostPath(host))
+}

@@ -1,0 +1,161 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive/export"
+)
+
+// stallTimeout is how long a download may deliver nothing before it is resumed
+// elsewhere. A store that loses a machine stalls for about ten seconds.
+const stallTimeout = time.Minute
+
+// A Download describes a transfer of one of a crawl's outputs.
+type Download struct {
+	Crawl  string
+	Format string // the last segment of its path, such as "warc"
+	To     io.Writer
+	// Originals adds to a deduplicated crawl the records that its revisits refer to.
+	Originals bool
+	// Offset is how much of the output the caller has already. Only "warc" without Originals
+	// can be taken up like that, since only it never changes but at its end.
+	Offset int64
+	// Progress, if set, is called after each write. The total is -1 if unknown.
+	Progress func(done, total int64)
+	// Preparing, if set, is told how much of the archive a coordinator has read
+	// while it makes the output.
+	Preparing func(done, total int64)
+}
+
+// Download writes an output to d.To, and returns its whole length. When the
+// transfer breaks, it carries on from the same byte of the same version, at any
+// coordinator. It returns nil only if it has written all of that version.
+func (c *Client) Download(ctx context.Context, d Download) (int64, error) {
+	t := transfer{Download: d, client: c, query: url.Values{}}
+	if d.Originals {
+		t.query.Set("originals", "true")
+	}
+	err := c.persist(ctx, func(base string) (bool, error) {
+		before := t.Offset + t.prepared
+		err := t.attempt(ctx, base)
+		// Only this coordinator is preparing it, so asking another would double the work.
+		for errors.Is(err, errPreparing) {
+			err = t.attempt(ctx, base)
+		}
+		return t.Offset+t.prepared > before, err
+	})
+	return t.Offset, err
+}
+
+var errPreparing = errors.New("the output is being prepared")
+
+type transfer struct {
+	Download
+	client   *Client
+	etag     string     // of the version that is being fetched
+	query    url.Values // it names the version that is being prepared
+	prepared int64      // the furthest that a coordinator has got with that
+}
+
+func (t *transfer) attempt(ctx context.Context, base string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(stallTimeout, cancel)
+	defer watchdog.Stop()
+
+	body, total, err := t.open(ctx, base)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	buffer := make([]byte, 256<<10)
+	for {
+		watchdog.Reset(stallTimeout)
+		n, readErr := body.Read(buffer)
+		watchdog.Stop() // a slow disk or pipe on this side is no stall
+		if _, err := t.To.Write(buffer[:n]); err != nil {
+			return finalError{err}
+		}
+		t.Offset += int64(n)
+		if t.Progress != nil {
+			t.Progress(t.Offset, total)
+		}
+		if readErr == io.EOF {
+			return nil
+		}
+		if readErr != nil {
+			return readErr
+		}
+	}
+}
+
+// open returns the output from t.Offset on, and its whole length.
+func (t *transfer) open(ctx context.Context, base string) (io.ReadCloser, int64, error) {
+	// Asking for one byte more than is missing keeps the range satisfiable when
+	// nothing is missing at all.
+	overlap := min(t.Offset, 1)
+	header := http.Header{"Accept-Encoding": {"identity"}, "Prefer": {"wait=1"}}
+	if t.Offset > 0 {
+		header.Set("Range", fmt.Sprintf("bytes=%d-", t.Offset-overlap))
+		if t.etag != "" {
+			header.Set("If-Range", t.etag)
+		}
+	}
+	resp, err := t.client.send(ctx, base, request{method: http.MethodGet, path: crawlPath(t.Crawl) + "/" + t.Format + strings.TrimSuffix("?"+t.query.Encode(), "?"), header: header})
+	if err != nil {
+		return nil, 0, err
+	}
+	if resp.StatusCode == http.StatusAccepted {
+		defer resp.Body.Close()
+		return nil, 0, t.notePending(resp.Body)
+	}
+	if t.Offset > 0 && resp.StatusCode != http.StatusPartialContent {
+		resp.Body.Close()
+		return nil, 0, finalError{errors.New("the download broke, and the server cannot resume it; start it again")}
+	}
+	t.etag = resp.Header.Get("ETag")
+	if _, err := io.CopyN(io.Discard, resp.Body, overlap); err != nil {
+		resp.Body.Close()
+		return nil, 0, err
+	}
+	if resp.ContentLength < 0 {
+		return resp.Body, -1, nil
+	}
+	return resp.Body, t.Offset - overlap + resp.ContentLength, nil
+}
+
+func (t *transfer) notePending(body io.Reader) error {
+	var pending export.Pending
+	if err := json.NewDecoder(body).Decode(&pending); err != nil {
+		return err
+	}
+	t.query.Set("version", fmt.Sprint(pending.Version))
+	t.prepared = max(t.prepared, pending.ReadBytes)
+	if t.Preparing != nil {
+		t.Preparing(pending.ReadBytes, pending.Version)
+	}
+	return errPreparing
+}
+
+// Report returns a crawl's totals, with the top rows of each table. They count at
+// least what was saved when it was called. Until then it calls preparing.
+func (c *Client) Report(ctx context.Context, id string, top int, preparing func(done, total int64)) (export.Report, error) {
+	for wanted := int64(0); ; {
+		// A report is slow by nature, so it is not hedged.
+		report, err := call[export.Report](ctx, c, request{method: http.MethodGet, path: fmt.Sprintf("%s/report?top=%d", crawlPath(id), top)})
+		wanted = cmp.Or(wanted, report.Version)
+		if err != nil || report.ReadBytes >= wanted {
+			return report, err
+		}
+		preparing(report.ReadBytes, wanted)
+	}
+}

@@ -1,0 +1,37 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+
+	"github.com/harborlight/fairshare/internal/api"
+)
+
+// CreateSchedule makes one schedule, however many tries that takes.
+func (c *Client) CreateSchedule(ctx context.Context, r api.ScheduleRequest) (api.Schedule, error) {
+	return call[api.Schedule](ctx, c, request{method: http.MethodPost, path: "/v1/schedules", header: newKey(), body: r})
+}
+
+// Schedule returns a schedule, and what became of its last run.
+func (c *Client) Schedule(ctx context.Context, id string) (api.Schedule, error) {
+	return get[api.Schedule](ctx, c, "/v1/schedules/"+url.PathEscape(id))
+}
+
+// ListSchedules returns all of the caller's schedules, newest first.
+func (c *Client) ListSchedules(ctx context.Context) ([]api.Schedule, error) {
+	all := []api.Schedule{}
+	for cursor := new(""); cursor != nil; {
+		page, err := get[api.SchedulePage](ctx, c, "/v1/schedules?limit=1000&cursor="+url.QueryEscape(*cursor))
+		if err != nil {
+			return nil, err
+		}
+		all, cursor = append(all, page.Schedules...), page.Next
+	}
+	return all, nil
+}
+
+// DeleteSchedule deletes a schedule, but none of its crawls.
+func (c *Client) DeleteSchedule(ctx context.Context, id string) error {
+	return c.remove(ctx, "/v1/schedules/"+url.PathEscape(id))
+}

@@ -1,0 +1,49 @@
+package api
+
+import (
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// ScheduleRequest asks for a crawl to be made again and again.
+type ScheduleRequest struct {
+	Cron     string       `json:"cron" maxLength:"256" example:"0 3 * * MON" doc:"Minute, hour, day of the month, month and day of the week; or @hourly, @daily, @weekly, @monthly or @yearly."`
+	Timezone string       `json:"timezone,omitzero" maxLength:"256" example:"Europe/Berlin" doc:"An IANA name. Default UTC."`
+	Crawl    CrawlRequest `json:"crawl"`
+	Dedup    bool         `json:"dedup,omitzero" doc:"Deduplicate each run against the last that finished with a seed saved. The first uses the crawl's dedup_against, if any."`
+}
+
+// Schedule is a schedule's request and what has become of it.
+type Schedule struct {
+	ID        string     `json:"id"`
+	Tenant    string     `json:"tenant"`
+	Cron      string     `json:"cron"`
+	Timezone  string     `json:"timezone"`
+	Crawl     crawl.Spec `json:"crawl" doc:"What the next run will be."`
+	Dedup     bool       `json:"dedup"`
+	CreatedAt time.Time  `json:"created_at"`
+	NextRunAt time.Time  `json:"next_run_at"`
+	LastRun   *Run       `json:"last_run,omitzero" doc:"The latest that was due. Absent before the first."`
+	LastCrawl *string    `json:"last_crawl" doc:"The id of the latest crawl that it made."`
+}
+
+// Run says what happened when a schedule was due.
+type Run struct {
+	DueAt   time.Time `json:"due_at"`
+	Outcome string    `json:"outcome" enum:"made,skipped,refused" doc:"A run that is refused is tried again every minute."`
+	Detail  string    `json:"detail" doc:"Why it was skipped or refused."`
+}
+
+// ScheduleQuery selects a page of the schedules that a caller owns.
+type ScheduleQuery struct {
+	Tenant string `query:"tenant" doc:"For the operator: only this tenant's schedules."`
+	Limit  int    `query:"limit" minimum:"1" maximum:"1000" default:"100"`
+	Cursor string `query:"cursor" maxLength:"256"`
+}
+
+// SchedulePage is one page of a list of schedules, newest first.
+type SchedulePage struct {
+	Schedules []Schedule `json:"schedules" nullable:"false"`
+	Next      *string    `json:"next" doc:"The cursor of the next page, or null after the last."`
+}

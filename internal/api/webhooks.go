@@ -1,0 +1,48 @@
+package api
+
+import (
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// WebhookRequest asks to be told when the caller's crawls change their state.
+type WebhookRequest struct {
+	URL    string   `json:"url" maxLength:"2048" example:"https://example.org/hook" doc:"An http or https URL at a public address."`
+	Events []string `json:"events,omitzero" maxItems:"12" doc:"Any of crawl.queued, crawl.running, crawl.suspended, crawl.paused, crawl.finished and crawl.cancelled, or just the states. Default all."`
+}
+
+// Webhook is a webhook, and how its deliveries are going.
+type Webhook struct {
+	ID        string    `json:"id"`
+	Tenant    string    `json:"tenant"`
+	URL       string    `json:"url"`
+	Events    []string  `json:"events" nullable:"false" doc:"Empty for all."`
+	Secret    string    `json:"secret,omitzero" doc:"Verifies signatures, with any Standard Webhooks library. It is shown only when the webhook is made."`
+	CreatedAt time.Time `json:"created_at"`
+	Pending   int       `json:"pending" doc:"Events that it has yet to receive."`
+	Dropped   int64     `json:"dropped" doc:"Events that it will never receive, since the tenant had too many pending."`
+	LastError *string   `json:"last_error" doc:"Why the last try failed, or null if it did not."`
+}
+
+// WebhookList is all of a caller's webhooks, oldest first.
+type WebhookList struct {
+	Webhooks []Webhook `json:"webhooks" nullable:"false"`
+}
+
+// Event is what a webhook receives.
+type Event struct {
+	Type      string    `json:"type" example:"crawl.finished"`
+	Timestamp time.Time `json:"timestamp" doc:"When the state changed."`
+	Data      EventData `json:"data"`
+}
+
+// EventData names a crawl and its new state.
+type EventData struct {
+	ID       string      `json:"id"`
+	Tenant   string      `json:"tenant"`
+	State    crawl.State `json:"state"`
+	Reason   string      `json:"reason,omitzero"`
+	Schedule string      `json:"schedule,omitzero"`
+	Sequence int64       `json:"sequence" doc:"Larger for each later event of the same crawl."`
+}

@@ -1,0 +1,148 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// earlierPatience is how long a lookup may take, and for how long none is tried after one has failed.
+	earlierPatience = 5 * time.Second
+	// earlierLife is how long a manifest is used while it works. A later one may have more records, or fewer tables.
+	earlierLife = 3 * earlierPatience
+)
+
+// An Earlier looks up URLs in another crawl, for a crawl that can do without the answers and must not
+// wait for a store that stalls. While lookups fail, it finds nothing, and tries one now and then.
+// It is safe for concurrent use.
+type Earlier struct {
+	index  *Index
+	source Source
+	reads  *rate.Limiter // its tenant's, for the bytes of unsealed entries
+	sound  sync.Map      // by crawl: whether it had no damageMark when that was first asked
+
+	mu      sync.Mutex
+	retryAt time.Time // zero while lookups work
+
+	locating  *semaphore.Weighted // guards these three
+	manifest  Manifest
+	tailBytes int // of its unsealed records' entries, as stored
+	located   time.Time
+}
+
+// Earlier returns an Earlier for one tenant, which has read nothing yet.
+func (x *Index) Earlier(tenant string, source Source) *Earlier {
+	return &Earlier{index: x, source: source, reads: x.tailReads.Of(tenant), locating: semaphore.NewWeighted(1)}
+}
+
+// Find is like Index.Find. It fails only if it has tried.
+func (e *Earlier) Find(ctx context.Context, url string) (_ index.Entry, found bool, _ error) {
+	return e.find(ctx, url, func(context.Context, index.Entry) (bool, error) { return true, nil })
+}
+
+// FindSound is like Find, for a base with this id. It passes over an entry whose payload lies in a crawl that is known to be damaged.
+func (e *Earlier) FindSound(ctx context.Context, base, url string) (_ index.Entry, found bool, _ error) {
+	return e.find(ctx, url, func(ctx context.Context, entry index.Entry) (bool, error) {
+		crawl := entry.Payload(base).Crawl
+		if sound, ok := e.sound.Load(crawl); ok {
+			return sound.(bool), nil
+		}
+		_, err := store.Read(ctx, e.index.store, damageMark(crawl))
+		if err != nil && !errors.Is(err, store.ErrNotFound) {
+			return false, err
+		}
+		e.sound.Store(strings.Clone(crawl), err != nil)
+		return err != nil, nil
+	})
+}
+
+func (e *Earlier) find(ctx context.Context, url string, accept func(context.Context, index.Entry) (bool, error)) (_ index.Entry, found bool, _ error) {
+	if !e.mayTry() {
+		return index.Entry{}, false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, earlierPatience)
+	defer cancel()
+	age := earlierLife
+	entry, found, err := e.index.Find(ctx, func(ctx context.Context) (Manifest, error) {
+		defer func() { age = retryPause }() // A reader that asks twice has found a pack collected.
+		return e.locate(ctx, age)
+	}, url)
+	if found {
+		if found, err = accept(ctx, entry); !found {
+			entry = index.Entry{}
+		}
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.retryAt = time.Time{}
+	if err != nil {
+		e.retryAt = time.Now().Add(earlierPatience)
+	}
+	return entry, found, err
+}
+
+func (e *Earlier) mayTry() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if time.Now().Before(e.retryAt) {
+		return false
+	}
+	if !e.retryAt.IsZero() {
+		e.retryAt = time.Now().Add(earlierPatience) // the others do not wait for this one
+	}
+	return true
+}
+
+// locate returns a manifest of at most some age, so that lookups share their calls to the source.
+func (e *Earlier) locate(ctx context.Context, age time.Duration) (_ Manifest, err error) {
+	if err := e.locating.Acquire(ctx, 1); err != nil {
+		return Manifest{}, err
+	}
+	defer e.locating.Release(1)
+	if time.Since(e.located) > age {
+		err = retry(ctx, func(int) error { return e.refresh(ctx) })
+	}
+	return e.affordable(), err
+}
+
+func (e *Earlier) refresh(ctx context.Context) error {
+	m, err := e.source(ctx)
+	if err != nil {
+		return err
+	}
+	tailBytes := 0
+	if m.Head.GetPosition().GetArchiveBytes() > m.Head.GetSealedBytes() {
+		log, err := pack.ReadLog(ctx, e.index.store, m.Head.Position)
+		if err != nil {
+			return err
+		}
+		for _, span := range log.Unsealed(m.Head) {
+			tailBytes += int(span.Entries.GetLength())
+		}
+	}
+	e.manifest, e.tailBytes, e.located = m, tailBytes, time.Now()
+	return nil
+}
+
+// affordable leaves out an archive's unsealed records if their entries would crowd the cache, or if the tenant has
+// read too many lately. Archives that push each other out of the cache would otherwise be read again for every URL.
+func (e *Earlier) affordable() Manifest {
+	m := e.manifest
+	sealed := m.Head.GetSealedBytes()
+	cached := e.index.cache.Get(tailKey{m.Crawl, sealed}) != nil
+	if e.tailBytes > e.reads.Burst() || e.tailBytes > 0 && !cached && !e.reads.AllowN(time.Now(), e.tailBytes) {
+		m.Head = &wire.Head{SealedBytes: sealed, Position: &wire.Position{ArchiveBytes: sealed}}
+	}
+	return m
+}

@@ -1,0 +1,217 @@
+// Package export puts together from a crawl's index what archivists and their tools
+// want besides the WARC: a crawl log, a CDXJ index, a WACZ package and a report.
+//
+// An archive only grows, so its length names a version, and an output is a pure function
+// of that version. Any coordinator therefore serves the same bytes for it. No output is
+// kept: its text is made from the index's rows as it is sent, a chunk at a time (text.go).
+//
+// To serve a range one must know where each chunk lies. That is an output's layout, which
+// takes one pass to find, and is small enough to be cached. A large output is sent
+// from its beginning without one (output.go).
+//
+// The ledger lives in the same process. Processor time and memory are
+// bounded, and tenants take turns at them (pace.go).
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/lru"
+)
+
+// ErrBusy refuses an output.
+var ErrBusy = errors.New("this tenant has too many outputs in preparation")
+
+const (
+	indexCacheBytes  = 128 << 20
+	layoutCacheBytes = 32 << 20
+
+	maxBuilds    = 64          // of one tenant, running or waiting
+	abandonAfter = time.Minute // a build that nobody asks for any more
+)
+
+// A Crawl is what the ledger says of one at a moment.
+type Crawl struct {
+	ID, Tenant string
+	Created    time.Time
+	Seeds      []string
+	Skips      map[crawl.Skip]int64
+	URLs       int64          // saved or given up
+	Version    int64          // the length of its WARC
+	Source     archive.Source // gives that version or a later one
+
+	Retried      bool // its CDXJ, also in a WACZ, leaves out the records that a retry replaces
+	Deduplicated bool // it may have revisits
+	// Originals, unless it is nil, locates the crawls in which its revisits have their originals.
+	// Its WARC, WACZ and CDXJ then have those records too: see originals.go.
+	Originals func(crawl string) archive.Source
+}
+
+// A Format is a kind of output.
+type Format string
+
+// The formats that Open makes.
+const (
+	FormatWARC   Format = "warc" // only with Crawl.Originals
+	FormatLog    Format = "log"
+	FormatCDXJ   Format = "cdxj"
+	FormatWACZ   Format = "wacz"
+	FormatReport Format = "report"
+)
+
+// An Exporter is safe for concurrent use.
+type Exporter struct {
+	store    store.Store
+	index    *archive.Index
+	views    *views
+	layouts  *lru.Cache
+	pacer    *pacer
+	building *fairLimit
+	sizes    sizes
+	release  uint32 // a digest of the program, since another may render or compress otherwise
+
+	mu       sync.Mutex
+	builds   map[layoutKey]*build
+	byTenant map[string]int // how many
+}
+
+// sizes are fixed but for tests, which shrink them to reach every path with little data.
+type sizes struct {
+	chunkBytes int   // of rows, rendered in one turn. A WACZ's index has a block for each
+	keptBytes  int   // of a text, up to which its layout holds it whole
+	mainPages  int   // in a WACZ's first list of pages
+	largeURLs  int64 // an output of more is large,
+	largeBytes int64 // unless it is a WACZ, which goes by these
+}
+
+// New returns an Exporter.
+func New(s store.Store) *Exporter {
+	program, _ := debug.ReadBuildInfo()
+	return &Exporter{
+		store: s, index: archive.NewIndex(s, indexCacheBytes), views: newViews(indexCacheBytes), layouts: lru.New(layoutCacheBytes),
+		pacer: newPacer(runtime.GOMAXPROCS(0)), building: newFairLimit(3, 12), release: crc32.ChecksumIEEE(fmt.Append(nil, program)),
+		sizes:  sizes{chunkBytes: 256 << 10, keptBytes: 4 << 20, mainPages: 10_000, largeURLs: 100_000, largeBytes: 256 << 20},
+		builds: map[layoutKey]*build{}, byTenant: map[string]int{},
+	}
+}
+
+// Pending is the error of an output that is still being prepared. The work goes on
+// for as long as somebody asks again within a minute.
+type Pending struct {
+	Version   int64 `json:"version" doc:"Ask again with this as ?version=."`
+	ReadBytes int64 `json:"read_bytes" doc:"How much of the archive is indexed. That is all of it, unless it is from an older release."`
+}
+
+func (p *Pending) Error() string {
+	return fmt.Sprintf("the output is being prepared: %d of %d bytes indexed", p.ReadBytes, p.Version)
+}
+
+// A job is one goroutine's work on one version of a crawl.
+type job struct {
+	*Exporter
+	ctx   context.Context
+	crawl Crawl
+	view  *archive.View
+}
+
+func (e *Exporter) newJob(ctx context.Context, c Crawl, version int64, giveUp <-chan time.Time) (job, error) {
+	j := job{Exporter: e, ctx: ctx, crawl: c}
+	view, err := e.views.open(ctx, c.Tenant, func() (*archive.View, error) { return e.index.View(ctx, c.Source, version, giveUp, j.compute) })
+	if old, ok := errors.AsType[*archive.Unindexed](err); ok {
+		err = &Pending{Version: version, ReadBytes: old.Version}
+	}
+	j.view = view
+	return j, err
+}
+
+// latestJob is for the latest version that is indexed by the time that giveUp delivers.
+func (e *Exporter) latestJob(ctx context.Context, c Crawl, giveUp <-chan time.Time) (job, error) {
+	j, err := e.newJob(ctx, c, c.Version, giveUp)
+	if pending, ok := errors.AsType[*Pending](err); ok {
+		return e.newJob(ctx, c, pending.ReadBytes, nil)
+	}
+	return j, err
+}
+
+func (j job) compute(work func()) error { return j.pacer.compute(j.ctx, j.crawl.Tenant, work) }
+
+type layoutKey struct {
+	crawl  string
+	format Format
+	tag    string
+}
+
+// A build finds a layout. Its pieces and err may be read once done is closed.
+type build struct {
+	done   chan struct{}
+	pieces []piece
+	err    error
+
+	users   int
+	abandon *time.Timer // runs while it has no users
+}
+
+// build returns the layout under a key, or the work on it, which it begins if nobody has. That goes on until a while after release.
+func (e *Exporter) build(key layoutKey, j job, layOut func(job) ([]piece, error)) (_ *build, release func(), _ error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if b, ok := e.layouts.Get(key).(*build); ok {
+		return b, func() {}, nil
+	}
+	b := e.builds[key]
+	if b == nil {
+		if e.byTenant[j.crawl.Tenant] == maxBuilds {
+			return nil, nil, ErrBusy
+		}
+		var cancel context.CancelFunc
+		j.ctx, cancel = context.WithCancel(context.WithoutCancel(j.ctx))
+		b = &build{done: make(chan struct{}), abandon: time.AfterFunc(abandonAfter, cancel)}
+		e.builds[key] = b
+		e.byTenant[j.crawl.Tenant]++
+		e.views.hold(j.ctx, j.crawl.Tenant, j.view)
+		go func() {
+			defer cancel()
+			e.run(key, b, j, layOut)
+		}()
+	}
+	b.users++
+	b.abandon.Stop()
+	return b, func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		b.users--
+		if b.users == 0 && e.builds[key] == b {
+			b.abandon.Reset(abandonAfter)
+		}
+	}, nil
+}
+
+func (e *Exporter) run(key layoutKey, b *build, j job, layOut func(job) ([]piece, error)) {
+	defer func() {
+		if p := recover(); p != nil { // What one crawl has archived must not take the ledger down.
+			b.err = fmt.Errorf("export of %s panicked: %v", key.crawl, p)
+		}
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		delete(e.builds, key)
+		e.byTenant[j.crawl.Tenant]--
+		if b.err == nil {
+			e.layouts.Put(key, b, memoryOf(b.pieces))
+		}
+		close(b.done)
+	}()
+	b.err = e.building.do(j.ctx, j.crawl.Tenant, func() (err error) {
+		b.pieces, err = layOut(j)
+		return err
+	})
+}

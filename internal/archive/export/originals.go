@@ -1,0 +1,118 @@
+package export
+
+// A WARC that stands alone is the crawl's own, followed by the original of each revisit, in the order
+// of the index by URL. Each revisit's entry has the length of its original, so one pass through the
+// index also tells where the originals lie, and a CDXJ needs no other crawl.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/index"
+)
+
+// originalsAtOnce is how many reads from the store one download may have open.
+const originalsAtOnce = 16
+
+// originalOf returns what a CDXJ says of a revisit's original.
+func originalOf(e index.Entry) index.Entry {
+	p := e.Payload("")
+	e.Time, e.Offset, e.Length, e.Original = p.Time, p.Offset, p.Length, ""
+	return e
+}
+
+// rows is the view's Rows. The order of rows with one key depends on how they were sealed,
+// so it sorts those if it decides where originals lie.
+func (j job) rows(from string) index.Rows {
+	rows := j.view.Rows(j.ctx, from)
+	if j.crawl.Originals == nil || from[:1] != index.ByURL {
+		return rows
+	}
+	byValue := func(a, b index.Row) int { return strings.Compare(a.Value, b.Value) }
+	return func(yield func([]index.Row, error) bool) {
+		var same []index.Row
+		for row, err := range index.Each(rows) {
+			if err != nil || len(same) > 0 && row.Key != same[0].Key {
+				if slices.SortFunc(same, byValue); !yield(same, err) || err != nil {
+					return
+				}
+				same = nil
+			}
+			same = append(same, row)
+		}
+		slices.SortFunc(same, byValue)
+		yield(same, nil)
+	}
+}
+
+// mayPart reports whether a chunk of some size may end between two rows. Originals are older than
+// all revisits with their URL's key, so those stay together and are sorted, unless there is no end to them.
+func (j job) mayPart(last, next string, size int) bool {
+	if j.crawl.Originals != nil && last[:1] == index.ByURL && size < j.sizes.keptBytes {
+		return last[:len(last)-len(index.TimeLayout)] != next[:len(next)-len(index.TimeLayout)]
+	}
+	return last != next
+}
+
+// originalRecords is the text of the originals. A chunk's key says how many bytes of the rows with one key lie before it.
+func originalRecords(j job, key string) iter.Seq2[chunk, error] {
+	return func(yield func(chunk, error) bool) {
+		ctx, cancel := context.WithCancel(j.ctx)
+		defer cancel()
+		records := archive.NewRecords(ctx, j.store, j.crawl.Originals)
+		var reads errgroup.Group
+		reads.SetLimit(originalsAtOnce)
+		c := chunk{key: key}
+		skip, rowKey := splitKey(key)
+		var passed int64 // of the originals under rowKey
+		for row, err := range index.Each(j.rows(cmp.Or(rowKey, index.ByURL))) {
+			if err != nil {
+				yield(chunk{}, errors.Join(err, reads.Wait()))
+				return
+			}
+			if row.Key != rowKey {
+				rowKey, passed, skip = row.Key, 0, 0
+			}
+			e := index.Decode(row.Value)
+			if !e.IsRevisit() {
+				continue
+			}
+			original := e.Payload("")
+			for from := max(0, skip-passed); from < original.Length; {
+				n := int(min(original.Length-from, int64(j.sizes.keptBytes)))
+				if len(c.data) > 0 && len(c.data)+n > j.sizes.chunkBytes {
+					if err := reads.Wait(); !yield(c, err) || err != nil {
+						return
+					}
+					c = chunk{key: joinKey(passed+from, rowKey), data: c.data[:0]}
+				}
+				c.data = slices.Grow(c.data, max(n, j.sizes.chunkBytes-len(c.data)))[:len(c.data)+n] // It moves only while it is empty.
+				into, at := c.data[len(c.data)-n:], from
+				reads.Go(func() error { return records.Read(into, original, at) })
+				from += int64(n)
+			}
+			passed += original.Length
+		}
+		yield(c, reads.Wait())
+	}
+}
+
+// ownRecords is the crawl's WARC as a text.
+func ownRecords(j job, key string) iter.Seq2[chunk, error] {
+	return func(yield func(chunk, error) bool) {
+		offset, _ := splitKey(key)
+		for data, err := range warcPiece(j.view.Version).from(j, offset) {
+			if !yield(chunk{key: joinKey(offset, ""), data: data}, err) {
+				return
+			}
+			offset += int64(len(data))
+		}
+	}
+}

@@ -1,0 +1,214 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"iter"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/index"
+)
+
+// An Output is one version of one format. It can be written whole at once, and is
+// an io.ReadSeeker once it has been laid out. It must be closed.
+type Output struct {
+	Version int64
+	// Tag differs between outputs that differ, even if they are of the same
+	// version: nodes may run different releases.
+	Tag string
+	// Large says that laying it out takes seconds or minutes.
+	Large bool
+	Size  int64 // once it has been laid out
+
+	job    job
+	format Format
+	texts  []text // all of it, unless it is a WACZ
+	layout *build
+
+	offset  int64
+	current []byte                       // the bytes from offset on, as far as they are at hand
+	next    func() ([]byte, error, bool) // what follows them
+	stop    func()                       // ends next
+	release func()                       // of the layout
+}
+
+// Open returns an output of c as it was at a version. It fails with *Pending if
+// giveUp delivers while an old archive is being indexed. The Output is bound to ctx.
+func (e *Exporter) Open(ctx context.Context, c Crawl, format Format, version int64, giveUp <-chan time.Time) (*Output, error) {
+	if version > c.Version {
+		return nil, archive.ErrNoVersion
+	}
+	j, err := e.newJob(ctx, c, version, giveUp)
+	if err != nil {
+		return nil, err
+	}
+	o := &Output{Version: version, job: j, format: format, stop: func() {}, release: func() {}}
+	o.Large = c.URLs > e.sizes.largeURLs
+	sum := crc32.Update(e.release, crc32.IEEETable, fmt.Append(nil, c.Originals != nil, c.Retried))
+	switch format {
+	case FormatWACZ:
+		o.Large = version > e.sizes.largeBytes && c.Originals == nil // It changes the bytes, so it must follow from the version.
+	case FormatWARC:
+		o.Large, o.texts = true, []text{ownRecords, originalRecords}
+	case FormatLog:
+		o.texts = []text{listing{from: index.ByOffset, render: renderLog}.chunks}
+	case FormatCDXJ:
+		o.texts = []text{listing{from: index.ByURL, render: renderCDXJ}.chunks}
+	case FormatReport:
+		opening, err := j.openReport()
+		if err != nil {
+			return nil, err
+		}
+		o.texts = reportTexts(opening)
+		sum = crc32.Update(sum+uint32(len(c.Seeds)), crc32.IEEETable, opening) // these change without a new version
+	}
+	o.Tag = fmt.Sprintf("%d-%08x", version, sum)
+	return o, nil
+}
+
+func (o *Output) beginLayout() error {
+	if o.layout != nil {
+		return nil
+	}
+	texts, large := o.texts, o.Large
+	layout, release, err := o.job.build(layoutKey{o.job.crawl.ID, o.format, o.Tag}, o.job, func(j job) ([]piece, error) {
+		if texts == nil {
+			return layOutWACZ(j, large)
+		}
+		return measure(j, texts, nil)
+	})
+	if err == nil {
+		o.layout, o.release = layout, release
+	}
+	return err
+}
+
+// LayOut finds out where each of the output's bytes comes from. It fails with *Pending if giveUp delivers first.
+func (o *Output) LayOut(giveUp <-chan time.Time) error {
+	if err := o.beginLayout(); err != nil {
+		return err
+	}
+	select {
+	case <-o.layout.done:
+	case <-giveUp:
+		return &Pending{Version: o.Version, ReadBytes: o.Version}
+	case <-o.job.ctx.Done():
+		return o.job.ctx.Err()
+	}
+	o.Size = 0
+	for _, p := range o.layout.pieces {
+		o.Size += p.size
+	}
+	return o.layout.err
+}
+
+// Stream writes all of a Large output, and begins at once.
+func (o *Output) Stream(w io.Writer) error {
+	if o.format == FormatWACZ {
+		return o.streamWACZ(w)
+	}
+	for _, t := range o.texts {
+		for c, err := range t(o.job, "") {
+			if err == nil {
+				_, err = w.Write(c.data)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// streamWACZ lays the package out while it sends the WARC, which is the first member.
+func (o *Output) streamWACZ(w io.Writer) error {
+	err := o.beginLayout()
+	var opening []piece
+	if err == nil {
+		opening, err = openWACZ(o.job)
+	}
+	if err != nil {
+		return err
+	}
+	if err := o.copy(w, opening); err != nil {
+		return err
+	}
+	if err := o.LayOut(nil); err != nil {
+		return err
+	}
+	return o.copy(w, o.layout.pieces[len(opening):])
+}
+
+func (o *Output) copy(w io.Writer, pieces []piece) error {
+	for data, err := range o.from(pieces, 0) {
+		if err == nil {
+			_, err = w.Write(data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// from yields the bytes of some pieces from an offset on.
+func (o *Output) from(pieces []piece, offset int64) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for _, p := range pieces {
+			if offset < p.size {
+				for data, err := range p.from(o.job, offset) {
+					if !yield(data, err) || err != nil {
+						return
+					}
+				}
+			}
+			offset = max(0, offset-p.size)
+		}
+	}
+}
+
+// Read implements io.Reader.
+func (o *Output) Read(p []byte) (int, error) {
+	if o.next == nil {
+		o.next, o.stop = iter.Pull2(o.from(o.layout.pieces, o.offset))
+	}
+	for len(o.current) == 0 {
+		data, err, more := o.next()
+		if err != nil {
+			return 0, err
+		}
+		if !more {
+			return 0, io.EOF
+		}
+		o.current = data
+	}
+	n := copy(p, o.current)
+	o.current, o.offset = o.current[n:], o.offset+int64(n)
+	return n, nil
+}
+
+// Seek implements io.Seeker.
+func (o *Output) Seek(offset int64, whence int) (int64, error) {
+	switch whence {
+	case io.SeekCurrent:
+		offset += o.offset
+	case io.SeekEnd:
+		offset += o.Size
+	}
+	if offset < 0 {
+		return 0, errors.New("seek before the start of the output")
+	}
+	o.stop()
+	o.offset, o.current, o.next = offset, nil, nil
+	return offset, nil
+}
+
+// Close must be called once.
+func (o *Output) Close() {
+	o.stop()
+	o.release()
+}

@@ -1,0 +1,244 @@
+package export
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// A Report is a crawl's totals.
+type Report struct {
+	ReportHead
+	Seeds     []SeedRow `json:"seeds"`
+	MIMETypes []Row     `json:"mime_types"`
+	Hosts     []Row     `json:"hosts"`
+}
+
+// ReportHead is the part of a report whose size is bounded.
+type ReportHead struct {
+	Crawl       string               `json:"crawl"`
+	Skips       map[crawl.Skip]int64 `json:"skips" doc:"Links not followed and URLs given up, by reason, as of now."`
+	Total       index.Counts         `json:"total" doc:"URLs excluded while queued leave no record, so they count as failed here and in no table."`
+	Version     int64                `json:"version" doc:"The length of the WARC that is reported on."`
+	ReadBytes   int64                `json:"read_bytes" doc:"How much of that is counted. It can be less only with ?top=, while an archive from an older release is being indexed."`
+	Approximate bool                 `json:"approximate" doc:"Only with ?top=: there are thousands of seeds, hosts or types, and their counts may be too low."`
+	Statuses    []Row                `json:"statuses"`
+	Errors      []Entry              `json:"latest_errors"`
+}
+
+// A Row is the counts of one host, status or MIME type.
+type Row struct {
+	Name string `json:"name"`
+	index.Counts
+}
+
+// A SeedRow counts all that was reached from a seed.
+type SeedRow struct {
+	Row
+	Status   int64  `json:"status" doc:"Of the seed itself; 0 until it has been tried."`
+	Redirect string `json:"redirect,omitempty"`
+}
+
+func first[T any](list []T, n int) []T { return list[:min(len(list), n)] }
+
+func rowsOf(totals []index.Keyed) []Row {
+	rows := make([]Row, len(totals))
+	for i, t := range totals {
+		rows[i] = Row{t.Key[1:], t.Counts}
+	}
+	return rows
+}
+
+func (c Crawl) seedRow(t index.Keyed) SeedRow {
+	number := index.Number(t.Key)
+	name := c.seedName(number)
+	if number >= int64(len(c.Seeds)) {
+		name = cmp.Or(t.URL, name)
+	}
+	return SeedRow{Row{name, t.Counts}, t.Status, t.Redirect}
+}
+
+// emptySeeds returns a row without counts for each of the first n seeds, so that those that have led nowhere yet are listed too.
+func (c Crawl) emptySeeds(prefix string, n int) (rows []index.Row) {
+	listed := map[string]bool{}
+	for number, seed := range first(c.Seeds, n) {
+		if !listed[seed] {
+			listed[seed] = true
+			rows = append(rows, index.Row{Key: prefix + index.NumberKey(index.Seeds, int64(number))})
+		}
+	}
+	return rows
+}
+
+// rank takes rows of totals whose keys have a prefix.
+func rank(rows index.Rows, prefix string) (index.Ranking, error) {
+	ranking := index.Ranking{}
+	for row, err := range index.Each(rows) {
+		if err != nil {
+			return nil, err
+		}
+		ranking.Add(index.Keyed{Key: row.Key[len(prefix):], Total: index.DecodeTotal(row.Value)})
+	}
+	return ranking, nil
+}
+
+// latestErrors returns them newest first.
+func (j job) latestErrors(n int) ([]Entry, error) {
+	entries := []Entry{}
+	for row, err := range index.Each(j.view.Rows(j.ctx, index.Errors)) {
+		if err != nil || len(entries) == min(n, index.KeptErrors) {
+			return entries, err
+		}
+		entries = append(entries, j.entry(row))
+	}
+	return entries, nil
+}
+
+func (j job) reportHead(ranking index.Ranking, top int) (head ReportHead, err error) {
+	var total index.Counts
+	for _, sum := range ranking[index.Sum] { // at most one
+		total = sum.Counts
+	}
+	total.Failed += j.crawl.Skips[crawl.FailExcluded]
+	head = ReportHead{
+		Crawl: j.crawl.ID, Skips: j.crawl.Skips, Total: total, Version: j.view.Version, ReadBytes: j.view.Version,
+		Statuses: rowsOf(ranking.Top(index.Statuses, top)),
+	}
+	if head.Skips == nil {
+		head.Skips = map[crawl.Skip]int64{}
+	}
+	head.Errors, err = j.latestErrors(top)
+	return head, err
+}
+
+// Summary returns a report with only the busiest rows of each table. Its cost does not depend
+// on the size of the crawl, so it can be polled. It waits for an old archive to be indexed until giveUp delivers.
+func (e *Exporter) Summary(ctx context.Context, c Crawl, top int, giveUp <-chan time.Time) (r Report, _ error) {
+	j, err := e.latestJob(ctx, c, giveUp)
+	if err != nil {
+		return r, err
+	}
+	seeds := index.From(c.emptySeeds(index.Busiest, top), index.Busiest)
+	ranking, err := rank(index.Merge(seeds, j.view.Rows(ctx, index.Busiest)), index.Busiest)
+	if err != nil {
+		return r, err
+	}
+	r.ReportHead, err = j.reportHead(ranking, top)
+	r.Version = c.Version
+	for _, kept := range ranking {
+		r.Approximate = r.Approximate || len(kept) >= index.BusiestRows && !j.view.IsOnePart()
+	}
+	r.Seeds, r.MIMETypes, r.Hosts = []SeedRow{}, rowsOf(ranking.Top(index.Types, top)), rowsOf(ranking.Top(index.Hosts, top))
+	for _, t := range ranking.Top(index.Seeds, top) {
+		r.Seeds = append(r.Seeds, c.seedRow(t))
+	}
+	return r, err
+}
+
+// openReport returns the start of a whole report's JSON.
+func (j job) openReport() ([]byte, error) {
+	ranking, err := rank(index.Merge(j.view.Rows(j.ctx, index.Sum), j.view.Rows(j.ctx, index.Statuses)), "")
+	if err != nil {
+		return nil, err
+	}
+	head, err := j.reportHead(ranking, index.BusiestRows)
+	if err != nil {
+		return nil, err
+	}
+	opening, err := json.Marshal(head)
+	if err != nil {
+		return nil, err
+	}
+	return opening[:len(opening)-1], nil
+}
+
+// reportTexts lists exact totals, with one row to a line: the seeds in the crawl's order, and hosts and types by name.
+func reportTexts(opening []byte) []text {
+	seeds := func(j job, from string) index.Rows {
+		return index.Merge(index.From(j.crawl.emptySeeds("", len(j.crawl.Seeds)), from), j.view.Rows(j.ctx, from))
+	}
+	return []text{
+		literal(opening),
+		literal([]byte(",\n\"seeds\":[")), listing{from: index.Seeds, rows: seeds, render: renderTotals}.chunks,
+		literal([]byte("],\n\"mime_types\":[")), listing{from: index.Types, render: renderTotals}.chunks,
+		literal([]byte("],\n\"hosts\":[")), listing{from: index.Hosts, render: renderTotals}.chunks,
+		literal([]byte("]}\n")),
+	}
+}
+
+// renderTotals writes what encoding/json would, several times as fast.
+func renderTotals(j job, c *chunk, rows []index.Row) {
+	number := func(name string, n int64) { c.data = strconv.AppendInt(append(c.data, name...), n, 10) }
+	for i, stored := range rows {
+		t, isSeed := index.Keyed{Key: stored.Key, Total: index.DecodeTotal(stored.Value)}, stored.Key[:1] == index.Seeds
+		name := t.Key[1:]
+		if isSeed {
+			name = j.crawl.seedRow(t).Name
+		}
+		if i > 0 || c.key != "" {
+			c.data = append(c.data, ',')
+		}
+		c.data = appendQuoted(append(c.data, "\n{\"name\":"...), name)
+		number(`,"saved":`, t.Saved)
+		number(`,"errors":`, t.Errors)
+		number(`,"failed":`, t.Failed)
+		number(`,"robots":`, t.Robots)
+		number(`,"bytes":`, t.Bytes)
+		if t.Revisits > 0 {
+			number(`,"revisits":`, t.Revisits)
+		}
+		if isSeed {
+			number(`,"status":`, t.Status)
+		}
+		if t.Redirect != "" {
+			c.data = appendQuoted(append(c.data, `,"redirect":`...), t.Redirect)
+		}
+		c.data = append(c.data, '}')
+	}
+}
+
+// activeEntries is how many of the latest entries tell which hosts are busy.
+const activeEntries = 500
+
+// Activity is what a crawl has done lately.
+type Activity struct {
+	Entries []Entry `json:"entries" doc:"The latest lines of the log, newest first."`
+	Errors  []Entry `json:"errors" doc:"The latest failures, and statuses of 400 or more."`
+	Hosts   []Row   `json:"hosts" doc:"The busiest among the latest 500 entries."`
+}
+
+// Activity returns up to limit of each kind of news. Like Summary, it can be polled.
+func (e *Exporter) Activity(ctx context.Context, c Crawl, limit int, giveUp <-chan time.Time) (a Activity, _ error) {
+	j, err := e.latestJob(ctx, c, giveUp)
+	if err != nil {
+		return a, err
+	}
+	// Rows can be read only forwards, so it begins where there should be twice as many as it needs.
+	start := max(0, j.view.Version-2*activeEntries*(c.Version/max(1, c.URLs)))
+	var latest []index.Row
+	for rows, err := range j.view.Rows(ctx, index.NumberKey(index.ByOffset, start)) {
+		if err != nil {
+			return a, err
+		}
+		latest = append(latest[max(0, len(latest)-activeEntries):], rows...)
+	}
+	slices.Reverse(latest)
+	tally := index.Tally{}
+	a.Entries = []Entry{}
+	for _, row := range first(latest, activeEntries) {
+		entry := j.entry(row)
+		tally.Count(&entry.Entry)
+		if len(a.Entries) < limit {
+			a.Entries = append(a.Entries, entry)
+		}
+	}
+	a.Hosts = rowsOf(tally.Ranking().Top(index.Hosts, limit))
+	a.Errors, err = j.latestErrors(limit)
+	return a, err
+}

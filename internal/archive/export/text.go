@@ -1,0 +1,193 @@
+package export
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"hash/crc32"
+	"io"
+	"iter"
+	"sort"
+	"strconv"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/index"
+)
+
+// A chunk is some bytes of an output.
+type chunk struct {
+	key   string // from which its text makes it again; empty for the first
+	data  []byte // valid until the next chunk
+	label string // of a block of a WACZ's index: how its first line begins
+
+	originalBytes int64 // in a listing: the length of the originals that have been listed so far
+}
+
+// joinKey makes the key of a chunk from a row's, and a number that the text needs too.
+func joinKey(n int64, rowKey string) string { return strconv.FormatInt(n, 10) + " " + rowKey }
+
+func splitKey(key string) (n int64, rowKey string) {
+	digits, rowKey, _ := strings.Cut(key, " ")
+	n, _ = strconv.ParseInt(digits, 10, 64) // the first chunk has none
+	return n, rowKey
+}
+
+// A text yields its chunks from the one with a key on, and always the same ones.
+type text func(j job, key string) iter.Seq2[chunk, error]
+
+func literal(data []byte) text {
+	return func(job, string) iter.Seq2[chunk, error] {
+		return func(yield func(chunk, error) bool) { yield(chunk{data: data}, nil) }
+	}
+}
+
+// A listing is the text that some of an index's rows make.
+type listing struct {
+	from, until string                               // keys; until may be empty
+	rows        func(j job, from string) index.Rows  // nil for those of the job's view
+	render      func(j job, c *chunk, _ []index.Row) // appends to c.data
+}
+
+// chunks ends a chunk only where the key changes, so the first key of each is enough to find it again.
+func (l listing) chunks(j job, key string) iter.Seq2[chunk, error] {
+	return func(yield func(chunk, error) bool) {
+		originalBytes, from := splitKey(key)
+		c, size := chunk{key: key, originalBytes: originalBytes}, 0
+		var rows []index.Row
+		flush := func() bool {
+			err := j.compute(func() { l.render(j, &c, rows) })
+			return yield(c, err) && err == nil
+		}
+		from = cmp.Or(from, l.from)
+		var source index.Rows
+		if l.rows != nil {
+			source = l.rows(j, from)
+		} else {
+			source = j.rows(from)
+		}
+		for row, err := range index.Each(source) {
+			if err != nil {
+				yield(chunk{}, err)
+				return
+			}
+			if l.until != "" && row.Key >= l.until {
+				break
+			}
+			if size >= j.sizes.chunkBytes && j.mayPart(rows[len(rows)-1].Key, row.Key, size) {
+				if !flush() {
+					return
+				}
+				c, rows, size = chunk{key: joinKey(c.originalBytes, row.Key), data: c.data[:0], originalBytes: c.originalBytes}, rows[:0], 0
+			}
+			rows, size = append(rows, row), size+len(row.Key)+len(row.Value)
+		}
+		flush()
+	}
+}
+
+// A piece is a run of an output's bytes whose length is known. It holds nothing of the job that measured it.
+type piece struct {
+	size   int64
+	memory int64 // that it holds
+	from   func(j job, offset int64) iter.Seq2[[]byte, error]
+}
+
+func memoryOf(pieces []piece) (bytes int64) {
+	for _, p := range pieces {
+		bytes += p.memory
+	}
+	return bytes
+}
+
+func bytesPiece(data []byte) piece {
+	return piece{int64(len(data)), int64(cap(data)), func(_ job, offset int64) iter.Seq2[[]byte, error] {
+		return func(yield func([]byte, error) bool) { yield(data[offset:], nil) }
+	}}
+}
+
+// warcPiece is the archive itself, which is never copied.
+func warcPiece(size int64) piece {
+	return piece{size: size, from: func(j job, offset int64) iter.Seq2[[]byte, error] {
+		return func(yield func([]byte, error) bool) {
+			r, err := archive.Open(j.ctx, j.store, j.crawl.Source)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			defer r.Close()
+			_, _ = r.Seek(offset, io.SeekStart) // it fails only before the start
+			buffer := make([]byte, j.sizes.chunkBytes)
+			for offset < size {
+				n, err := r.Read(buffer[:min(int64(len(buffer)), size-offset)])
+				if !yield(buffer[:n], err) || err != nil {
+					return
+				}
+				offset += int64(n)
+			}
+		}
+	}}
+}
+
+// A mark says where a chunk begins.
+type mark struct {
+	offset int64
+	key    string
+}
+
+// measure makes some texts once, to learn where their chunks lie. It shows each chunk, and its offset, to see.
+func measure(j job, texts []text, see func(c chunk, offset int64)) (pieces []piece, _ error) {
+	var start int64
+	for _, t := range texts {
+		var p piece
+		var marks []mark
+		var kept []byte
+		for c, err := range t(j, "") {
+			if err == nil && see != nil {
+				err = j.compute(func() { see(c, start+p.size) })
+			}
+			if err != nil {
+				return nil, err
+			}
+			marks = append(marks, mark{p.size, c.key})
+			p.size, p.memory = p.size+int64(len(c.data)), p.memory+int64(2*len(c.key))
+			if p.size <= int64(j.sizes.keptBytes) {
+				kept = append(kept, c.data...)
+			}
+		}
+		p.from = t.from(marks)
+		if p.size == int64(len(kept)) {
+			p = bytesPiece(kept)
+		}
+		pieces, start = append(pieces, p), start+p.size
+	}
+	return pieces, nil
+}
+
+func (t text) from(marks []mark) func(job, int64) iter.Seq2[[]byte, error] {
+	return func(j job, offset int64) iter.Seq2[[]byte, error] {
+		return func(yield func([]byte, error) bool) {
+			m := marks[sort.Search(len(marks), func(i int) bool { return marks[i].offset > offset })-1]
+			skip := offset - m.offset
+			for c, err := range t(j, m.key) {
+				if !yield(c.data[min(skip, int64(len(c.data))):], err) {
+					return
+				}
+				skip = max(0, skip-int64(len(c.data)))
+			}
+		}
+	}
+}
+
+// measureMember is measure for texts that make a file of a ZIP.
+func measureMember(j job, name string, see func(c chunk, offset int64), texts ...text) (m member, err error) {
+	hash := sha256.New()
+	m.content, err = measure(j, texts, func(c chunk, offset int64) {
+		hash.Write(c.data)
+		m.size, m.crc32 = offset+int64(len(c.data)), crc32.Update(m.crc32, crc32.IEEETable, c.data)
+		if see != nil {
+			see(c, offset)
+		}
+	})
+	m.name, m.sha256 = name, hash.Sum(nil)
+	return m, err
+}

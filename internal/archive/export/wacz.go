@@ -1,0 +1,188 @@
+package export
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"path"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+func warcMember(j job) member {
+	return member{name: "archive/" + warcName(j.crawl), content: []piece{warcPiece(j.view.Version)}, size: j.view.Version}
+}
+
+// openWACZ returns the first pieces of a large WACZ, which need no layout.
+func openWACZ(j job) ([]piece, error) {
+	modified, err := j.modified()
+	warc := warcMember(j)
+	headers, _ := layOutZip([]member{warc}, modified, true)
+	return append([]piece{bytesPiece(headers[0])}, warc.content...), err
+}
+
+// modified is the time of the last record.
+func (j job) modified() (time.Time, error) {
+	for row, err := range index.Each(j.view.Rows(j.ctx, index.NumberKey(index.ByOffset, j.view.Version))) {
+		return index.Decode(row.Value).Time, err
+	}
+	return j.crawl.Created.UTC(), nil
+}
+
+func layOutWACZ(j job, large bool) (pieces []piece, err error) {
+	warc := warcMember(j)
+	if j.crawl.Originals != nil {
+		warc, err = measureMember(j, warc.name, nil, ownRecords, originalRecords)
+	} else {
+		warc.sha256, warc.crc32, err = j.view.Digests(j.ctx, j.compute)
+	}
+	if err != nil {
+		return nil, err
+	}
+	members := []member{warc}
+	for _, measureMore := range []func(job) ([]member, error){measureIndex, measurePages} {
+		more, err := measureMore(j)
+		if err != nil {
+			return nil, err
+		}
+		members = append(members, more...)
+	}
+	modified, err := j.modified()
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := describePackage(j.crawl, modified, members)
+	digest := fmt.Appendf(nil, `{"path": %q, "hash": %q}`+"\n", manifest.name, hashName(manifest.sha256))
+	members = append(members, manifest, bytesMember("datapackage-digest.json", digest))
+
+	headers, directory := layOutZip(members, modified, large)
+	for i, m := range members {
+		pieces = append(append(pieces, bytesPiece(headers[i])), m.content...)
+	}
+	return append(pieces, bytesPiece(directory)), err
+}
+
+// describePackage uses nothing that can change, such as the crawl's name or the time of asking.
+func describePackage(c Crawl, modified time.Time, members []member) (member, error) {
+	type resource struct {
+		Name  string `json:"name"`
+		Path  string `json:"path"`
+		Hash  string `json:"hash"`
+		Bytes int64  `json:"bytes"`
+	}
+	var resources []resource
+	for _, m := range members {
+		resources = append(resources, resource{strings.ToLower(path.Base(m.name)), m.name, hashName(m.sha256), m.size})
+	}
+	data, err := json.MarshalIndent(map[string]any{
+		"profile": "data-package", "wacz_version": "1.1.1", "software": "fairshare",
+		"title": c.seedName(0), "description": "Crawl " + c.ID,
+		"created": c.Created.UTC().Format(time.RFC3339), "modified": modified.Format(time.RFC3339),
+		"resources": resources,
+	}, "", "  ")
+	return bytesMember("datapackage.json", append(data, '\n')), err
+}
+
+func hashName(sha256 []byte) string { return "sha256:" + hex.EncodeToString(sha256) }
+
+func bytesMember(name string, data []byte) member {
+	sum := sha256.Sum256(data)
+	return member{name: name, content: []piece{bytesPiece(data)}, size: int64(len(data)), crc32: crc32.ChecksumIEEE(data), sha256: sum[:]}
+}
+
+// measureIndex returns the CDXJ as gzip members, and the first key of each. A replay tool loads all those keys, and then one block for a lookup.
+func measureIndex(j job) ([]member, error) {
+	keys := []byte(`!meta 0 {"format": "cdxj-gzip-1.0", "filename": "index.cdx.gz"}` + "\n")
+	blocks, err := measureMember(j, "indexes/index.cdx.gz", func(c chunk, offset int64) {
+		if c.label != "" {
+			sum := sha256.Sum256(c.data)
+			keys = fmt.Appendf(keys, `%s {"offset": %d, "length": %d, "digest": %q}`+"\n", c.label, offset, len(c.data), hashName(sum[:]))
+		}
+	}, listing{from: index.ByURL, render: renderBlock}.chunks)
+	return []member{blocks, bytesMember("indexes/index.idx", keys)}, err
+}
+
+// A blockWriter is the memory that compressing a block needs.
+type blockWriter struct {
+	lines      chunk
+	compressor *gzip.Writer
+}
+
+var blockWriters = sync.Pool{New: func() any {
+	compressor, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // It fails only for an unknown level.
+	return &blockWriter{compressor: compressor}
+}}
+
+// renderBlock writes a block even if it is empty, since no bytes at all are not gzip.
+func renderBlock(j job, c *chunk, rows []index.Row) {
+	w := blockWriters.Get().(*blockWriter)
+	w.lines = chunk{data: w.lines.data[:0], originalBytes: c.originalBytes}
+	renderCDXJ(j, &w.lines, rows)
+	key, _, _ := bytes.Cut(w.lines.data, []byte(" {"))
+	block := bytes.NewBuffer(c.data)
+	w.compressor.Reset(block)
+	w.compressor.Write(w.lines.data) // A bytes.Buffer does not fail.
+	w.compressor.Close()
+	c.data, c.label, c.originalBytes = block.Bytes(), string(key), w.lines.originalBytes
+	blockWriters.Put(w)
+}
+
+// measurePages keeps the list that a replay tool loads at once to a size that it can load.
+func measurePages(j job) ([]member, error) {
+	list := func(name, id, title, from, until string) (member, error) {
+		header := fmt.Appendf(nil, `{"format": "json-pages-1.0", "id": %q, "title": %q}`+"\n", id, title)
+		return measureMember(j, name, nil, literal(header), listing{from: from, until: until, render: renderPages}.chunks)
+	}
+	firstExtra, err := j.firstExtraPage()
+	if err != nil {
+		return nil, err
+	}
+	main, err := list("pages/pages.jsonl", "pages", "Pages", index.ByOffset, firstExtra)
+	if err != nil || firstExtra == "" {
+		return []member{main}, err
+	}
+	extra, err := list("pages/extraPages.jsonl", "extra-pages", "More pages", firstExtra, "")
+	return []member{main, extra}, err
+}
+
+// firstExtraPage returns the key of the first page for which the main list has no room, if there is one.
+func (j job) firstExtraPage() (string, error) {
+	room := j.sizes.mainPages
+	for row, err := range index.Each(j.view.Rows(j.ctx, index.ByOffset)) {
+		if err != nil {
+			return "", err
+		}
+		if e := index.Decode(row.Value); e.IsPage() {
+			room--
+		}
+		if room < 0 {
+			return strings.Clone(row.Key), nil
+		}
+	}
+	return "", nil
+}
+
+func renderPages(_ job, c *chunk, rows []index.Row) {
+	for _, row := range rows {
+		e := index.Decode(row.Value)
+		if !e.IsPage() {
+			continue
+		}
+		c.data = appendQuoted(fmt.Appendf(c.data, `{"id": "%d", "url": `, e.Offset), e.URL)
+		c.data = append(e.Time.AppendFormat(append(c.data, `, "ts": "`...), logTime), '"')
+		if e.Title != "" {
+			title, _ := json.Marshal(e.Title) // A string is always JSON.
+			c.data = append(append(c.data, `, "title": `...), title...)
+		}
+		c.data = fmt.Appendf(c.data, `, "seed": %t}`+"\n", crawl.Entry{Path: e.Hops}.IsSeed())
+	}
+}

@@ -1,0 +1,202 @@
+// Package index is the format of an archive's index.
+//
+// The worker that writes a record also describes it in an [Entry], which is stored
+// right behind the record. The entries of a run of the archive make a [Batch], and a batch
+// makes sorted rows of several kinds: by offset, by URL, and totals (rows.go). Rows are
+// stored as a table (table.go), and the tables of neighbouring runs can be merged.
+//
+// Package archive knows which tables and batches make up an archive.
+package index
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// An Entry describes one response, or one URL that was given up. Its strings are
+// printable ASCII without spaces, apart from Detail and Title.
+type Entry struct {
+	Time       time.Time `json:"time" doc:"When the fetch began."`
+	DurationMS int64     `json:"duration_ms"`
+	URL        string    `json:"url"`
+	Status     int64     `json:"status" doc:"HTTP's, or negative for a URL that was given up."`
+	Bytes      int64     `json:"bytes" doc:"Of the body, as it came over the wire."`
+	MIME       string    `json:"mime,omitempty"`
+	Digest     string    `json:"digest,omitempty"`
+	Title      string    `json:"title,omitempty"`
+	Hops       string    `json:"hops,omitempty" doc:"From the seed: L link, E embed, R redirect, P robots.txt."`
+	Via        string    `json:"via,omitempty"`
+	Truncated  string    `json:"truncated,omitempty"`
+	Failure    string    `json:"failure,omitempty"`
+	Detail     string    `json:"detail,omitempty"`
+	Original   string    `json:"original,omitempty" doc:"Of a revisit: the record that has its payload, as CRAWL/OFFSET/LENGTH/UNIX_MS."`
+	// In a span, Offset counts from the end of the previous entry's record. So entries
+	// stay true wherever their span is put, and joining two spans joins their entries.
+	Offset int64 `json:"offset" doc:"Of its record in the WARC."`
+	Length int64 `json:"length"`
+
+	Seed  int64 `json:"-"` // the number of the seed that led here
+	Token int64 `json:"-"` // of the lease that it was committed under
+}
+
+// fields lists what is stored after the time. New fields go at the ends, and are zero in older entries.
+func (e *Entry) fields() ([7]*int64, [10]*string) {
+	return [...]*int64{&e.Offset, &e.Length, &e.DurationMS, &e.Status, &e.Bytes, &e.Seed, &e.Token},
+		[...]*string{&e.URL, &e.MIME, &e.Digest, &e.Title, &e.Hops, &e.Via, &e.Truncated, &e.Failure, &e.Detail, &e.Original}
+}
+
+// HopRobots ends the path to a robots.txt. Heritrix calls those prerequisites.
+const HopRobots = "P"
+
+// IsRobots reports whether the URL was fetched as a robots.txt, and so is in no count.
+func (e *Entry) IsRobots() bool { return strings.HasSuffix(e.Hops, HopRobots) }
+
+// IsError is false for a missing robots.txt, which is the usual case.
+func (e *Entry) IsError() bool { return e.Failure != "" || e.Status >= 400 && !e.IsRobots() }
+
+// IsHTML goes by the type that the response named.
+func (e *Entry) IsHTML() bool {
+	return strings.EqualFold(e.MIME, "text/html") || strings.EqualFold(e.MIME, "application/xhtml+xml")
+}
+
+// IsPage reports whether a reader would open it: it was served, and is a seed or HTML that is no embed.
+func (e *Entry) IsPage() bool {
+	way := crawl.Entry{Path: e.Hops}
+	return e.Status/100 == 2 && !e.IsRobots() && (way.IsSeed() || e.IsHTML() && !way.IsEmbed())
+}
+
+// NeedsRetry reports whether a retry asks for the URL again: it was given up, cut short, or answered with a 5xx or a 429.
+func (e *Entry) NeedsRetry() bool {
+	return !e.IsRobots() && (e.Failure != "" || e.Truncated != "" || e.Status/100 == 5 || e.Status == http.StatusTooManyRequests)
+}
+
+// End is where the entry's record ends.
+func (e *Entry) End() int64 { return e.Offset + e.Length }
+
+// FailureStatus returns the nearest of Heritrix's codes.
+func FailureStatus(why crawl.Skip) int64 {
+	switch why {
+	case crawl.FailRobots:
+		return -9998
+	case crawl.FailRefused:
+		return -5002
+	}
+	return -2
+}
+
+const maxMIMEBytes = 100
+
+// MIME returns the type that a Content-Type names, as cdxj-indexer reads it.
+func MIME(contentType string) string {
+	if end := strings.IndexAny(contentType, "; \t"); end >= 0 {
+		contentType = contentType[:end]
+	}
+	return Printable(contentType[:min(len(contentType), maxMIMEBytes)], "")
+}
+
+// Append appends the entry's encoding, which says itself where it ends.
+func (e *Entry) Append(data []byte) []byte {
+	numbers, texts := e.fields()
+	return appendFields(binary.AppendVarint(data, e.Time.UnixMilli()), numbers[:], texts[:])
+}
+
+// Decode is the inverse of Append. The entry's strings share the memory of data.
+func Decode(data string) Entry {
+	d := decoder(data)
+	return d.entry()
+}
+
+func (d *decoder) entry() Entry {
+	e := Entry{Time: time.UnixMilli(d.number()).UTC()}
+	numbers, texts := e.fields()
+	d.fields(numbers[:], texts[:])
+	return e
+}
+
+func appendFields(data []byte, numbers []*int64, texts []*string) []byte {
+	data = binary.AppendVarint(data, int64(len(numbers)))
+	for _, n := range numbers {
+		data = binary.AppendVarint(data, *n)
+	}
+	data = binary.AppendVarint(data, int64(len(texts)))
+	for _, text := range texts {
+		data = appendText(data, *text)
+	}
+	return data
+}
+
+func appendText(data []byte, text string) []byte {
+	return append(binary.AppendVarint(data, int64(len(text))), text...)
+}
+
+// A decoder is the data that is left. That has passed a checksum, so if it makes
+// no sense all the same, the decoder does no more than stay within its bounds.
+type decoder string
+
+// number is binary.Varint, which would need the string copied.
+func (d *decoder) number() int64 {
+	var n uint64
+	for i := range len(*d) {
+		b := (*d)[i]
+		n |= uint64(b&0x7f) << (7 * i)
+		if b < 0x80 {
+			*d = (*d)[i+1:]
+			return int64(n>>1) ^ -int64(n&1)
+		}
+	}
+	*d = ""
+	return 0
+}
+
+// count reads a number of things that take at least a byte each.
+func (d *decoder) count() int {
+	n := d.number()
+	return int(max(0, min(n, int64(len(*d)))))
+}
+
+func (d *decoder) text() string {
+	size := d.count()
+	text := (*d)[:size]
+	*d = (*d)[size:]
+	return string(text)
+}
+
+func (d *decoder) fields(numbers []*int64, texts []*string) {
+	for i := range d.count() {
+		if n := d.number(); i < len(numbers) {
+			*numbers[i] = n
+		}
+	}
+	for i := range d.count() {
+		if text := d.text(); i < len(texts) {
+			*texts[i] = text
+		}
+	}
+}
+
+// Printable percent-encodes what could end a field or a line, or drive a
+// terminal, and the bytes in also.
+func Printable(text, also string) string {
+	unsafe := func(c byte) bool { return c <= ' ' || c >= 0x7f || also != "" && strings.IndexByte(also, c) >= 0 }
+	clean := 0
+	for clean < len(text) && !unsafe(text[clean]) {
+		clean++
+	}
+	if clean == len(text) {
+		return text
+	}
+	escaped := []byte(text[:clean])
+	for _, c := range []byte(text[clean:]) {
+		if unsafe(c) {
+			escaped = fmt.Appendf(escaped, "%%%02X", c)
+		} else {
+			escaped = append(escaped, c)
+		}
+	}
+	return string(escaped)
+}

@@ -1,0 +1,173 @@
+package index
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/harborlight/fairshare/internal/archive/warc"
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// maxFieldBytes is the most that is read of a header's line.
+const maxFieldBytes = 16 << 10
+
+// Scan returns the entries that a span of these records would have.
+// It is for records that were written before there were entries, or whose entries are
+// damaged. It is slow, since only inflating a record tells where the next begins.
+func Scan(records io.Reader) (entries []byte, err error) {
+	s := &scanner{source: counter{r: records}}
+	s.plain.r = &s.member
+	s.input, s.text = bufio.NewReader(&s.source), bufio.NewReader(&s.plain)
+	var end int64 // of the last entry's record
+	for {
+		if _, err := s.input.Peek(1); err == io.EOF {
+			return entries, nil
+		}
+		start := s.offset()
+		e, err := s.record()
+		if err != nil {
+			return nil, fmt.Errorf("record at %d: %w", start, err)
+		}
+		if e != nil {
+			e.Offset, e.Length = start-end, s.offset()-start
+			entries, end = e.Append(entries), s.offset()
+		}
+	}
+}
+
+// A scanner reads the records that package capture writes.
+type scanner struct {
+	source counter
+	input  *bufio.Reader // of source. Given one of these, gzip reads no further than its member
+	member gzip.Reader
+	plain  counter       // of member
+	text   *bufio.Reader // of plain
+	line   []byte
+}
+
+// A counter counts what is read through it.
+type counter struct {
+	r io.Reader
+	n int64
+}
+
+func (c *counter) Read(p []byte) (int, error) {
+	n, err := c.r.Read(p)
+	c.n += int64(n)
+	return n, err
+}
+
+// offset is where the next record begins.
+func (s *scanner) offset() int64 { return s.source.n - int64(s.input.Buffered()) }
+
+// position counts the bytes that have been inflated and used.
+func (s *scanner) position() int64 { return s.plain.n - int64(s.text.Buffered()) }
+
+// record returns nil for a type of record that has no entry.
+func (s *scanner) record() (*Entry, error) {
+	if err := s.member.Reset(s.input); err != nil {
+		return nil, err
+	}
+	s.member.Multistream(false)
+	s.text.Reset(&s.plain)
+	if version, err := s.readLine(); err != nil || !strings.HasPrefix(version, "WARC/") {
+		return nil, errors.Join(errors.New("not a WARC record"), err)
+	}
+	header, err := s.readFields()
+	if err != nil {
+		return nil, err
+	}
+	e := entryOf(header)
+	switch {
+	case header("WARC-Type") == warc.TypeResponse:
+		err = s.readResponse(e, number(header("Content-Length")))
+	case e.IsRevisit():
+		err = s.readResponse(e, 0)
+		e.Bytes = number(header(warc.FieldBytes))
+	case e.Failure != "":
+		var block func(string) string
+		block, err = s.readFields()
+		e.Status, e.Detail = FailureStatus(crawl.Skip(e.Failure)), block("detail")
+	default:
+		e = nil
+	}
+	if err == nil {
+		_, err = s.text.WriteTo(io.Discard)
+	}
+	return e, err
+}
+
+func entryOf(header func(name string) string) *Entry {
+	text := func(name string) string { return Printable(header(name), "") }
+	e := &Entry{
+		URL: text("WARC-Target-URI"), Digest: text("WARC-Payload-Digest"), Truncated: text("WARC-Truncated"),
+		Hops: text(warc.FieldHops), Via: text(warc.FieldVia), Failure: text(warc.FieldFailure), Title: header(warc.FieldTitle),
+		DurationMS: number(text(warc.FieldDuration)), Seed: number(text(warc.FieldSeed)), Token: Token(text(warc.FieldLease)),
+		Original: text(warc.FieldOriginal),
+	}
+	e.Time, _ = time.Parse(time.RFC3339, text("WARC-Date"))
+	if text(warc.FieldRobots) != "" {
+		e.Hops += HopRobots
+	}
+	return e
+}
+
+// Token returns the second part of PARTITION/TOKEN.
+func Token(lease string) int64 { return number(lease[strings.LastIndexByte(lease, '/')+1:]) }
+
+// number is zero for what is not one.
+func number(text string) int64 {
+	n, _ := strconv.ParseInt(text, 10, 64)
+	return n
+}
+
+// readResponse reads an HTTP head, which is whatever a site chose to send.
+func (s *scanner) readResponse(e *Entry, blockBytes int64) error {
+	start := s.position()
+	line, err := s.readLine()
+	if err != nil {
+		return err
+	}
+	if _, rest, ok := strings.Cut(line, " "); ok {
+		rest = strings.TrimLeft(rest, " \t")
+		e.Status = number(rest[:min(len(rest), 3)])
+	}
+	header, err := s.readFields()
+	e.MIME, e.Bytes = MIME(header("Content-Type")), max(0, blockBytes-(s.position()-start))
+	return err
+}
+
+// readFields reads "name: value" lines up to an empty one, with which every record
+// ends. The function that it returns gives the first value of a name.
+func (s *scanner) readFields() (func(name string) string, error) {
+	fields := map[string]string{}
+	for {
+		line, err := s.readLine()
+		if err != nil || line == "" {
+			return func(name string) string { return fields[strings.ToLower(name)] }, err
+		}
+		name, value, _ := strings.Cut(line, ":")
+		name = strings.ToLower(strings.TrimRight(name, " \t"))
+		if _, seen := fields[name]; !seen {
+			fields[name] = strings.Trim(value, " \t")
+		}
+	}
+}
+
+func (s *scanner) readLine() (string, error) {
+	for s.line = s.line[:0]; ; {
+		part, err := s.text.ReadSlice('\n')
+		s.line = append(s.line, part[:min(len(part), maxFieldBytes-len(s.line))]...)
+		if err != bufio.ErrBufferFull {
+			return string(bytes.TrimRight(s.line, "\r\n")), err
+		}
+	}
+}

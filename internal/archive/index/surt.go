@@ -1,0 +1,121 @@
+package index
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// What the Wayback Machine takes for a session's id. A replay tool strips these
+// from the URL that it looks up, so a key that kept them would never be found.
+var (
+	pathSessions = []*regexp.Regexp{
+		regexp.MustCompile(`^(.*/)\((?:[a-z]\([0-9a-z]{24}\))+\)/([^?]+\.aspx.*)$`),
+		regexp.MustCompile(`^(.*/)\([0-9a-z]{24}\)/([^?]+\.aspx.*)$`),
+	}
+	querySessions = []*regexp.Regexp{
+		sessionParameter(`jsessionid=[0-9a-z]{32}`),
+		sessionParameter(`phpsessid=[0-9a-z]{32}`),
+		sessionParameter(`sid=[0-9a-z]{32}`),
+		sessionParameter(`aspsessionid[a-z]{8}=[a-z]{24}`),
+		sessionParameter(`cfid=[^&]+&cftoken=[^&]+`),
+	}
+)
+
+func sessionParameter(pattern string) *regexp.Regexp {
+	return regexp.MustCompile(`^(.*)` + pattern + `(?:&(.*))?$`)
+}
+
+// surt returns the key under which pywb and cdxj-indexer file a normalised URL:
+// http://www.Example.org/A/?b=1&a=2 has the key org,example)/a?a=2&b=1.
+func surt(url string) string {
+	_, rest, _ := strings.Cut(url, "://")
+	rest, query, _ := strings.Cut(rest, "?")
+	authority, path, _ := strings.Cut(rest, "/")
+	key := surtHost(authority[strings.LastIndexByte(authority, '@')+1:]) + ")" + surtPath(path)
+	if query = surtQuery(query); query != "" {
+		key += "?" + query
+	}
+	return key
+}
+
+func surtHost(authority string) string {
+	host, port := authority, ""
+	if i := strings.LastIndexByte(authority, ':'); i > strings.LastIndexByte(authority, ']') {
+		host, port = authority[:i], authority[i:]
+	}
+	host = strings.Trim(strings.ReplaceAll(strings.Trim(host, "[]"), "..", "."), ".")
+	labels := strings.Split(host, ".")
+	if len(labels) > 1 && strings.TrimRight(labels[0], "0123456789") == "www" {
+		labels = labels[1:]
+	}
+	slices.Reverse(labels)
+	return strings.Join(labels, ",") + port
+}
+
+func surtPath(path string) string {
+	var kept []string
+	for segment := range strings.SplitSeq(unescapeFully(path), "/") {
+		if segment == ".." && len(kept) > 0 {
+			kept = kept[:len(kept)-1]
+		} else if segment != "." {
+			kept = append(kept, segment)
+		}
+	}
+	kept = slices.DeleteFunc(kept, func(segment string) bool { return segment == "" })
+	path = "/" + escapeLower(strings.Join(kept, "/"))
+	if strings.Contains(path, ")/") {
+		path = withoutSessions(path, pathSessions)
+	}
+	return path
+}
+
+func surtQuery(query string) string {
+	query = escapeLower(unescapeFully(query))
+	if strings.Contains(query, "id=") || strings.Contains(query, "aspsessionid") {
+		query = withoutSessions(query, querySessions)
+	}
+	if !strings.Contains(query, "&") {
+		return query
+	}
+	// By name first, so "a=2" comes before "a.b=1" although '.' is less than '='.
+	parameters := strings.Split(query, "&")
+	slices.SortFunc(parameters, func(a, b string) int {
+		nameA, _, _ := strings.Cut(a, "=")
+		nameB, _, _ := strings.Cut(b, "=")
+		if nameA != nameB {
+			return strings.Compare(nameA, nameB)
+		}
+		return strings.Compare(a, b)
+	})
+	return strings.Join(parameters, "&")
+}
+
+func withoutSessions(text string, sessions []*regexp.Regexp) string {
+	for _, session := range sessions {
+		text = session.ReplaceAllString(text, "$1$2")
+	}
+	return text
+}
+
+func escapeLower(text string) string { return strings.ToLower(Printable(text, "#%")) }
+
+// unescapeFully decodes escapes until none is left, in one pass: whatever an
+// escape yields may complete another.
+func unescapeFully(text string) string {
+	if !strings.Contains(text, "%") {
+		return text
+	}
+	plain := make([]byte, 0, len(text))
+	for _, c := range []byte(text) {
+		for plain = append(plain, c); len(plain) >= 3 && plain[len(plain)-3] == '%'; {
+			value, err := strconv.ParseUint(string(plain[len(plain)-2:]), 16, 8)
+			if err != nil {
+				break
+			}
+			plain = append(plain[:len(plain)-3], byte(value))
+		}
+	}
+	return string(plain)
+}

@@ -1,0 +1,261 @@
+package index
+
+// A table is sorted rows in the store, as a tree of compressed blocks. The rows of a leaf are
+// the table's own. Those of any other block have the first key of a child, and say where
+// it lies. A table is known by the Ref of its root, and its blocks fill objects NAME.0, NAME.1, ...
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/lru"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// blockBytes is what a lookup reads, before compression.
+	blockBytes = 32 << 10
+	// aheadBlocks is the most that a scan reads at once.
+	aheadBlocks = 32
+)
+
+// A Writer stores one table. It holds about pack.SpanBytes at a time.
+type Writer struct {
+	ctx        context.Context
+	store      store.Store
+	compute    func(work func())
+	name       string
+	compressor *zstd.Encoder
+
+	objects int64
+	object  *pack.Writer // the next to be stored
+	levels  []draft      // leaves first
+	ranking Ranking
+}
+
+// A draft is the block that a level of the tree is filling.
+type draft struct {
+	firstKey string
+	data     []byte
+}
+
+// NewWriter starts a table under a name that is new. It passes each piece of heavy work to compute, which runs it.
+func NewWriter(ctx context.Context, s store.Store, name string, compute func(work func())) *Writer {
+	// It fails only for options that are not valid.
+	compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithWindowSize(2*blockBytes), zstd.WithLowerEncoderMem(true), zstd.WithEncoderCRC(false))
+	return &Writer{
+		compressor: compressor, ctx: ctx, store: s, compute: compute, name: name,
+		object: pack.NewWriter(objectName(name, 0)), levels: make([]draft, 1), ranking: Ranking{},
+	}
+}
+
+func objectName(table string, n int64) string { return table + "." + strconv.FormatInt(n, 10) }
+
+// Name returns the name of the table to which an object belongs.
+func Name(object string) string { return object[:max(0, strings.LastIndexByte(object, '.'))] }
+
+// Section stores data beside the table, once Write has returned.
+func (w *Writer) Section(data []byte) *wire.Ref { return w.object.Section(data) }
+
+// Write stores the rows, which are in order, and then the busiest of the totals among them. It returns the root.
+func (w *Writer) Write(sources ...Rows) (*wire.Ref, error) {
+	busiest := func(yield func([]Row, error) bool) { yield(w.ranking.Rows(), nil) }
+	for _, source := range append(slices.Clip(sources), busiest) {
+		for row, err := range Each(source) {
+			if err == nil {
+				err = w.add(0, row)
+			}
+			if err != nil {
+				return nil, err
+			}
+			if Sum <= row.Key && row.Key < Busiest {
+				w.ranking.Add(Keyed{row.Key, DecodeTotal(row.Value)})
+			}
+		}
+	}
+	for level := 0; level < len(w.levels)-1; level++ {
+		if err := w.endBlock(level); err != nil {
+			return nil, err
+		}
+	}
+	root := w.writeBlock(len(w.levels) - 1)
+	return root, w.object.Upload(w.ctx, w.store)
+}
+
+func (w *Writer) add(level int, row Row) error {
+	if level == len(w.levels) {
+		w.levels = append(w.levels, draft{})
+	}
+	if len(w.levels[level].data) >= blockBytes {
+		if err := w.endBlock(level); err != nil {
+			return err
+		}
+	}
+	d := &w.levels[level]
+	if len(d.data) == 0 {
+		d.firstKey = row.Key
+	}
+	d.data = appendText(appendText(d.data, row.Key), row.Value)
+	return nil
+}
+
+// endBlock writes a level's block, and enters it in the level above.
+func (w *Writer) endBlock(level int) error {
+	if w.object.Size() >= pack.SpanBytes {
+		if err := w.object.Upload(w.ctx, w.store); err != nil {
+			return err
+		}
+		w.objects++
+		w.object = pack.NewWriter(objectName(w.name, w.objects))
+	}
+	ref := w.writeBlock(level)
+	place := appendFields(nil, []*int64{&w.objects, &ref.Offset, &ref.Length, new(int64(ref.Crc))}, nil)
+	return w.add(level+1, Row{w.levels[level].firstKey, string(place)})
+}
+
+func (w *Writer) writeBlock(level int) *wire.Ref {
+	d, block := &w.levels[level], []byte{byte(level)}
+	w.compute(func() { block = w.compressor.EncodeAll(d.data, slices.Grow(block, len(d.data)/2)) })
+	d.data = d.data[:0]
+	return w.object.Section(block)
+}
+
+// A Reader reads tables. It is safe for concurrent use.
+type Reader struct {
+	store        store.Store
+	cache        *lru.Cache
+	decompressor *zstd.Decoder
+}
+
+// NewReader returns a Reader that keeps blocks in a cache. A scan adds only its first leaves, or it would leave nothing else.
+func NewReader(s store.Store, cache *lru.Cache) Reader {
+	decompressor, _ := zstd.NewReader(nil) // it fails only for options that are not valid
+	return Reader{s, cache, decompressor}
+}
+
+type block struct {
+	level byte
+	rows  []Row
+}
+
+type blockKey struct {
+	object string
+	offset int64
+}
+
+// Rows yields a table's rows of one kind, from a key on.
+func (r Reader) Rows(ctx context.Context, root *wire.Ref, from string) Rows {
+	return func(yield func([]Row, error) bool) {
+		s := &walk{Reader: r, ctx: ctx, table: Name(root.Object), from: from, yield: yield}
+		s.descend(root)
+	}
+}
+
+// A walk is one pass through a table. Its methods report whether it goes on.
+type walk struct {
+	Reader
+	ctx         context.Context
+	table, from string
+	yield       func([]Row, error) bool
+	leaves      int // read so far
+}
+
+func (s *walk) descend(ref *wire.Ref) bool {
+	b, err := s.cached(s.ctx, ref)
+	if err != nil {
+		s.yield(nil, err)
+		return false
+	}
+	if b.level == 0 {
+		return s.visit(b)
+	}
+	// A key may repeat, so the child before the first that begins with it may have it too.
+	children := b.rows[max(0, search(b.rows, s.from)-1):search(b.rows, string(s.from[0]+1))]
+	for len(children) > 0 {
+		n, more := 1, false
+		if b.level == 1 && s.leaves > 1 {
+			n, more = s.readAhead(children[:min(len(children), s.leaves, aheadBlocks)])
+		} else {
+			more = s.descend(s.child(children[0]))
+		}
+		if !more {
+			return false
+		}
+		children = children[n:]
+	}
+	return true
+}
+
+func (s *walk) visit(leaf *block) bool {
+	s.leaves++
+	return s.yield(within(leaf.rows, s.from), nil)
+}
+
+func (s *walk) child(row Row) *wire.Ref {
+	var object, offset, length, crc int64
+	d := decoder(row.Value)
+	d.fields([]*int64{&object, &offset, &length, &crc}, nil)
+	return &wire.Ref{Object: objectName(s.table, object), Offset: offset, Length: length, Crc: uint32(crc)}
+}
+
+// readAhead visits those of the leaves that lie side by side, with one read, and returns how many they were.
+func (s *walk) readAhead(leaves []Row) (n int, more bool) {
+	all := s.child(leaves[0])
+	lengths := []int64{all.Length}
+	for _, leaf := range leaves[1:] {
+		next := s.child(leaf)
+		if !pack.Adjoin(all, next) {
+			break
+		}
+		all, lengths = pack.JoinRefs(all, next), append(lengths, next.Length)
+	}
+	data, err := pack.Read(s.ctx, s.store, all)
+	for i := 0; err == nil && i < len(lengths); i++ {
+		var leaf *block
+		leaf, err = s.decodeBlock(data[:lengths[i]])
+		if err == nil && !s.visit(leaf) {
+			return 0, false
+		}
+		data = data[lengths[i]:]
+	}
+	if err != nil {
+		s.yield(nil, err)
+	}
+	return len(lengths), err == nil
+}
+
+func (r Reader) cached(ctx context.Context, ref *wire.Ref) (*block, error) {
+	key := blockKey{ref.Object, ref.Offset}
+	if b, ok := r.cache.Get(key).(*block); ok {
+		return b, nil
+	}
+	data, err := pack.Read(ctx, r.store, ref)
+	if err != nil {
+		return nil, err
+	}
+	b, err := r.decodeBlock(data)
+	if err == nil {
+		r.cache.Put(key, b, Bytes(b.rows))
+	}
+	return b, err
+}
+
+func (r Reader) decodeBlock(data []byte) (*block, error) {
+	plain, err := r.decompressor.DecodeAll(data[1:], nil)
+	if err != nil {
+		return nil, fmt.Errorf("a block of an index: %w: %w", pack.ErrDamaged, err)
+	}
+	b := &block{level: data[0], rows: make([]Row, 0, min(len(plain)/bytesPerEntry, stepRows))}
+	for d := decoder(plain); d != ""; {
+		b.rows = append(b.rows, Row{d.text(), d.text()})
+	}
+	return b, nil
+}

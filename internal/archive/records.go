@@ -1,0 +1,85 @@
+package archive
+
+import (
+	"context"
+	"io"
+	"sort"
+
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// Records reads records here and there in any crawls. It is safe for concurrent use.
+type Records struct {
+	ctx     context.Context
+	store   store.Store
+	sources func(crawl string) Source
+
+	// busy is held while the store is read. A mutex would stop a simulated clock meanwhile.
+	busy     chan struct{}
+	archives map[string]*located // by crawl
+	last     *located            // whose Reader was used last
+}
+
+// A located archive has a Reader, and all its files at hand.
+type located struct {
+	*Reader
+	files []*wire.SealedFile
+}
+
+// NewRecords returns Records that are bound to ctx, which must end once they are no longer needed.
+func NewRecords(ctx context.Context, s store.Store, sources func(crawl string) Source) *Records {
+	return &Records{ctx: ctx, store: s, sources: sources, busy: make(chan struct{}, 1), archives: map[string]*located{}}
+}
+
+// Read fills data with the bytes of a record, from one of them on.
+func (r *Records) Read(data []byte, record index.Place, from int64) error {
+	a, err := r.locate(record.Crawl)
+	if err != nil {
+		return err
+	}
+	if int64(len(data)) == record.Length && r.readAlone(a, data, record.Offset-int64(len(a.info))) {
+		return nil
+	}
+	r.busy <- struct{}{}
+	defer func() { <-r.busy }()
+	if r.last != nil && r.last != a { // only one keeps a span in memory
+		r.last.current, r.last.ahead = nil, nil
+	}
+	r.last = a
+	if _, err = a.Seek(record.Offset+from, io.SeekStart); err == nil {
+		_, err = io.ReadFull(a, data)
+	}
+	return err
+}
+
+func (r *Records) locate(crawl string) (*located, error) {
+	r.busy <- struct{}{}
+	defer func() { <-r.busy }()
+	if a := r.archives[crawl]; a != nil {
+		return a, nil
+	}
+	reader, err := Open(r.ctx, r.store, r.sources(crawl))
+	if err != nil {
+		return nil, err
+	}
+	files, err := Files(r.ctx, r.store, reader.files, func(*wire.SealedFile) bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	a := &located{reader, files}
+	r.archives[crawl] = a
+	return a, nil
+}
+
+// readAlone reads no more of a sealed file than one record, where a Reader would read a whole span for the
+// sake of its checksum. The record's own checksum stands in for that. It reports whether all went well.
+func (r *Records) readAlone(a *located, data []byte, at int64) bool {
+	i := sort.Search(len(a.files), func(i int) bool { return fileEnd(a.files[i]) > at })
+	if i == len(a.files) || a.files[i].Start > at {
+		return false
+	}
+	file := a.files[i]
+	return readMember(r.ctx, r.store, file.Object, file.HeaderBytes+at-file.Start, data) == nil
+}

@@ -1,0 +1,336 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding"
+	"errors"
+	"fmt"
+	"hash"
+	"hash/crc32"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// ErrNoVersion is for a length that the WARC never had.
+var ErrNoVersion = errors.New("the archive has no such version")
+
+// Unindexed is the error of an archive with files from before there were indexes, while they are being read.
+type Unindexed struct{ Version int64 } // the latest that can be viewed already
+
+func (u *Unindexed) Error() string {
+	return fmt.Sprintf("the archive is indexed only up to %d", u.Version)
+}
+
+// A View is the index of an archive as it was when its WARC had a certain length. Its rows
+// are the same however much of that has been sealed or merged since. It is safe for concurrent use.
+type View struct {
+	Version int64
+
+	index    *Index
+	source   Source
+	giveUp   <-chan time.Time
+	compute  func(work func()) error
+	skipGaps bool
+
+	crawl string
+	base  int64 // the length of the warcinfo record
+	parts []part
+}
+
+// A part is a run of the WARC, and where its index is: in a table, or in a batch.
+type part struct {
+	start, end int64
+	file       *wire.SealedFile // with its Index
+	batch      *index.Batch     // it may go on beyond end
+}
+
+// View returns a version of an archive's index. It fails with *Unindexed if giveUp delivers while it waits for old files to be read.
+// A version that ends within a sealed file needs that file's rows made anew. Unless compute is nil, it runs each piece of that work.
+func (x *Index) View(ctx context.Context, source Source, version int64, giveUp <-chan time.Time, compute func(work func()) error) (*View, error) {
+	v := &View{Version: version, index: x, source: source, giveUp: giveUp, compute: compute}
+	if version <= 0 {
+		return nil, ErrNoVersion
+	}
+	return v, v.open(ctx)
+}
+
+// open finds the parts of the view's version, or of the latest if that is zero.
+func (v *View) open(ctx context.Context) error {
+	if v.compute == nil {
+		v.compute = func(work func()) error { work(); return nil }
+	}
+	return retry(ctx, func(int) error {
+		m, err := v.source(ctx)
+		if err != nil {
+			return finalError{err}
+		}
+		v.crawl, v.base, v.parts = m.Crawl, int64(len(m.info())), nil
+		end := m.Head.GetPosition().GetArchiveBytes()
+		v.Version = cmp.Or(v.Version, v.base+end)
+		unsealed := []*wire.Gap{{Start: m.Head.GetSealedBytes(), Length: end - m.Head.GetSealedBytes()}}
+		if !v.skipGaps {
+			unsealed = append(unsealed, m.Head.GetGaps()...)
+		}
+		if err := v.addUnsealed(ctx, m, unsealed); err != nil {
+			return err
+		}
+		if err := v.addFiles(ctx, m.Files); err != nil {
+			return finalError{err} // these never move
+		}
+		slices.SortFunc(v.parts, func(a, b part) int { return cmp.Compare(a.start, b.start) })
+		if !v.skipGaps && v.Version != v.base && !slices.ContainsFunc(v.parts, v.endsWith) {
+			return finalError{ErrNoVersion}
+		}
+		return nil
+	})
+}
+
+func (v *View) endsWith(p part) bool {
+	return p.end == v.Version && (p.batch == nil || p.batch.EndsRecord(p.end))
+}
+
+func (v *View) addUnsealed(ctx context.Context, m Manifest, runs []*wire.Gap) error {
+	for _, run := range runs {
+		p := part{start: v.base + run.Start, end: min(v.Version, v.base+run.Start+run.Length)}
+		if p.start >= p.end {
+			continue
+		}
+		var err error
+		p.batch, err = v.index.unsealed(ctx, m, v.base, run.Start, run.Start+run.Length)
+		if err != nil {
+			return err
+		}
+		v.parts = append(v.parts, p)
+	}
+	return nil
+}
+
+// addFiles uses the largest volumes that it can.
+func (v *View) addFiles(ctx context.Context, files []*wire.SealedFile) error {
+	for _, file := range files {
+		var err error
+		switch p := (part{start: v.base + file.Start, end: v.base + fileEnd(file), file: file}); {
+		case p.start >= v.Version:
+		case file.Parts == nil:
+			err = v.addFile(ctx, p)
+		case v.index.hasTable(file) && p.end <= v.Version:
+			v.parts = append(v.parts, p)
+		default:
+			var parts []*wire.SealedFile
+			parts, err = readParts(ctx, v.index.store, file)
+			if err == nil {
+				err = v.addFiles(ctx, parts)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *View) addFile(ctx context.Context, p part) error {
+	if !v.index.hasTable(p.file) {
+		root, err := v.index.lateTable(ctx, p.file, v.base, v.giveUp)
+		if root == nil {
+			return cmp.Or[error](err, &Unindexed{p.start})
+		}
+		p.file = &wire.SealedFile{Index: root, Digests: p.file.Digests}
+	}
+	if p.end > v.Version { // only rows by offset can be cut off there, so the others are made anew
+		p.batch = index.NewBatch(p.start)
+		for rows, err := range v.index.tableRows(ctx, p.file, index.ByOffset, p.file) {
+			if err == nil {
+				err = v.compute(func() {
+					for _, row := range rows {
+						p.batch.AddRow(row)
+					}
+				})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		p.end, p.file = v.Version, nil
+	}
+	v.parts = append(v.parts, p)
+	return nil
+}
+
+// Rows yields the rows of one kind, from a key on. Those of the kind Busiest may count later records too.
+func (v *View) Rows(ctx context.Context, from string) index.Rows {
+	if from[:1] == index.ByOffset {
+		return v.byOffset(ctx, from)
+	}
+	var sources []index.Rows
+	for _, p := range v.parts {
+		sources = append(sources, v.rowsOf(ctx, p, from))
+	}
+	return index.Merge(sources...)
+}
+
+// Batches returns the entries that the view keeps in memory. Other views may have the same.
+func (v *View) Batches() (batches []*index.Batch) {
+	for _, p := range v.parts {
+		if p.batch != nil {
+			batches = append(batches, p.batch)
+		}
+	}
+	return batches
+}
+
+// Find returns the whole entry of a URL, with what only a log needs. It is empty if there is none.
+func (v *View) Find(ctx context.Context, url string) (index.Entry, error) {
+	e, found, err := v.index.Find(ctx, v.source, url)
+	if err == nil && found {
+		for row, err := range index.Each(v.Rows(ctx, index.NumberKey(index.ByOffset, e.End()))) {
+			return index.Decode(row.Value), err
+		}
+	}
+	return index.Entry{}, err
+}
+
+// IsOnePart reports whether the rows of the kind Busiest were chosen from the whole archive at once, and so are exact.
+func (v *View) IsOnePart() bool { return len(v.parts) <= 1 }
+
+// sorted is a batch's rows of one kind, for the version that was last asked for.
+type sorted struct {
+	start, end int64
+	rows       []index.Row
+}
+
+type sortedKey struct{ crawl, kind string }
+
+func (v *View) rowsOf(ctx context.Context, p part, from string) index.Rows {
+	if p.batch == nil {
+		return v.index.tableRows(ctx, p.file, from, p.file)
+	}
+	key := sortedKey{v.crawl, from[:1]}
+	if slices.Contains(index.TotalKinds(), key.kind) {
+		key.kind = index.Sum // all are counted in one pass
+	}
+	last, _ := v.index.cache.Get(key).(sorted)
+	if last.start != p.start || last.end != p.end {
+		last = sorted{p.start, p.end, p.batch.Sorted(key.kind, p.end)}
+		v.index.cache.Put(key, last, index.Bytes(last.rows))
+	}
+	return index.From(last.rows, from)
+}
+
+func (v *View) lookup(ctx context.Context, p part, prefix string) index.Rows {
+	if p.batch != nil {
+		return p.batch.Lookup(prefix)
+	}
+	return v.rowsOf(ctx, p, prefix)
+}
+
+// byOffset has nothing to merge, but must find the files in each volume.
+func (v *View) byOffset(ctx context.Context, from string) index.Rows {
+	wanted := func(end int64) bool { return index.NumberKey(index.ByOffset, end) >= from }
+	sourcesOf := func(p part) (sources []index.Rows, _ error) {
+		switch {
+		case p.batch != nil:
+			return []index.Rows{p.batch.Rows(from, p.end)}, nil
+		case !wanted(p.end):
+			return nil, nil
+		case p.file.Parts == nil:
+			return []index.Rows{v.rowsOf(ctx, p, from)}, nil
+		}
+		files, err := Files(ctx, v.index.store, []*wire.SealedFile{p.file}, func(f *wire.SealedFile) bool { return wanted(v.base + fileEnd(f)) })
+		for _, file := range files {
+			sources = append(sources, v.index.tableRows(ctx, file, from, p.file))
+		}
+		return sources, err
+	}
+	return func(yield func([]index.Row, error) bool) {
+		for _, p := range v.parts {
+			sources, err := sourcesOf(p)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, source := range sources {
+				for rows, err := range source {
+					if !yield(rows, err) || err != nil {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// A digester carries on the digests of a WARC.
+type digester struct {
+	sha256 hash.Hash
+	crc32  uint32
+}
+
+// newDigester starts from the beginning if from is nil.
+func newDigester(from *wire.Digests) (*digester, error) {
+	d := &digester{sha256.New(), from.GetCrc32()}
+	if from == nil {
+		return d, nil
+	}
+	return d, d.sha256.(encoding.BinaryUnmarshaler).UnmarshalBinary(from.Sha256)
+}
+
+func (d *digester) add(data []byte) {
+	d.sha256.Write(data)
+	d.crc32 = crc32.Update(d.crc32, crc32.IEEETable, data)
+}
+
+func (d *digester) state() *wire.Digests {
+	state, _ := d.sha256.(encoding.BinaryMarshaler).MarshalBinary() // it never fails
+	return &wire.Digests{Sha256: state, Crc32: d.crc32}
+}
+
+// digested is how far this node has lately worked out a crawl's digests.
+type digested struct {
+	end int64
+	*wire.Digests
+}
+
+type digestedKey string
+
+// Digests returns the SHA-256 and the CRC-32 of the WARC. Sealing has carried them along, so it reads only what
+// is unsealed, and was not read for an earlier version. It has compute run each piece of that work.
+func (v *View) Digests(ctx context.Context, compute func(work func()) error) (sha256 []byte, crc32 uint32, err error) {
+	known, _ := v.index.cache.Get(digestedKey(v.crawl)).(digested)
+	if known.end > v.Version {
+		known = digested{}
+	}
+	for _, p := range v.parts {
+		if p.file.GetDigests() != nil && p.end > known.end {
+			known = digested{p.end, p.file.Digests}
+		}
+	}
+	d, err := newDigester(known.Digests)
+	if err == nil && known.end < v.Version {
+		err = v.digest(ctx, d, known.end, compute)
+	}
+	return d.sha256.Sum(nil), d.crc32, err
+}
+
+func (v *View) digest(ctx context.Context, d *digester, at int64, compute func(work func()) error) error {
+	r, err := Open(ctx, v.index.store, v.source)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	defer func() { v.index.cache.Put(digestedKey(v.crawl), digested{at, d.state()}, 0) }()
+	buffer := make([]byte, min(digestBytes, v.Version-at))
+	for _, err = r.Seek(at, io.SeekStart); err == nil && at < v.Version; {
+		data := buffer[:min(digestBytes, v.Version-at)]
+		if _, err = io.ReadFull(r, data); err == nil {
+			err = compute(func() { d.add(data); at += int64(len(data)) })
+		}
+	}
+	return err
+}

@@ -1,0 +1,151 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// bytesPerEntry is what a cached crawl costs apart from its encoding.
+const bytesPerEntry = 220
+
+// A Cache holds the crawls that this coordinator has lately seen retire, so that it needs no
+// store to list or read them. It is the ledger's RetirementListener.
+//
+// It is never out of date, because a retired crawl changes only by its deletion, of which
+// the ledger tells it too. For each list it knows a floor: every retired crawl of that
+// list which it lacks has an id at or below the floor.
+type Cache struct {
+	limitBytes int64
+
+	mu        sync.RWMutex
+	usedBytes int64
+	byTenant  map[string][]*entry // in order of id; the tenant "" has all
+	queue     []*entry            // in order of retirement; a deleted crawl keeps its place
+	unseen    string              // the newest crawl that retired before the ledger was loaded
+	evicted   map[listKey]string  // the newest of each list for which there was no more room
+}
+
+// A listKey selects crawls. An empty field matches all.
+type listKey struct {
+	tenant string
+	state  crawl.State
+}
+
+type entry struct {
+	id string
+	listKey
+	data []byte // a wire.RetiredCrawl; encoded, it is small, and Go's collector does not look inside
+}
+
+// NewCache returns a Cache of about limitBytes.
+func NewCache(limitBytes int64) *Cache {
+	c := &Cache{limitBytes: limitBytes}
+	c.Loaded("")
+	return c
+}
+
+// Loaded empties the cache, since it may have missed deletions.
+func (c *Cache) Loaded(newestRetired string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.usedBytes, c.queue, c.unseen = 0, nil, newestRetired
+	c.byTenant, c.evicted = map[string][]*entry{}, map[listKey]string{}
+}
+
+// Retired adds a crawl, and evicts those that retired longest ago if it must.
+func (c *Cache) Retired(id string, retired *wire.RetiredCrawl) {
+	data, err := proto.Marshal(retired)
+	e := &entry{id, listKey{retired.Record.Tenant, crawl.State(retired.Record.State)}, data}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err != nil { // the store has it, in any case
+		c.raiseFloors(e)
+		return
+	}
+	for _, tenant := range []string{"", e.tenant} {
+		i, _ := search(c.byTenant[tenant], id)
+		c.byTenant[tenant] = slices.Insert(c.byTenant[tenant], i, e)
+	}
+	c.queue = append(c.queue, e)
+	c.usedBytes += bytesPerEntry + int64(cap(data))
+	for c.usedBytes > c.limitBytes {
+		oldest := c.queue[0]
+		c.queue[0], c.queue = nil, c.queue[1:]
+		c.usedBytes -= bytesPerEntry + int64(cap(oldest.data))
+		if c.remove(oldest.id) {
+			c.raiseFloors(oldest)
+		}
+	}
+}
+
+// Deleted forgets a crawl.
+func (c *Cache) Deleted(id string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.remove(id)
+}
+
+func search(entries []*entry, id string) (index int, found bool) {
+	return slices.BinarySearchFunc(entries, id, func(e *entry, id string) int { return strings.Compare(e.id, id) })
+}
+
+func (c *Cache) remove(id string) (found bool) {
+	i, found := search(c.byTenant[""], id)
+	if !found {
+		return false
+	}
+	for _, tenant := range []string{c.byTenant[""][i].tenant, ""} {
+		i, _ := search(c.byTenant[tenant], id)
+		c.byTenant[tenant] = slices.Delete(c.byTenant[tenant], i, i+1)
+	}
+	return true
+}
+
+// raiseFloors notes that only the store has this crawl.
+func (c *Cache) raiseFloors(e *entry) {
+	for _, list := range []listKey{{}, {tenant: e.tenant}, {state: e.state}, e.listKey} {
+		c.evicted[list] = max(c.evicted[list], e.id)
+	}
+}
+
+// get returns a crawl's encoded record or, if it lacks that, whether the store may have it.
+func (c *Cache) get(id string) (data []byte, askStore bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if i, found := search(c.byTenant[""], id); found {
+		return c.byTenant[""][i].data, false
+	}
+	return nil, id <= max(c.unseen, c.evicted[listKey{}])
+}
+
+// page returns, by id, the encoded records of the newest crawls that match: one more than
+// a page of them. The floor is empty if no other retired crawl can match.
+func (c *Cache) page(query ledger.Query) (records map[string][]byte, floor string) {
+	if query.State != "" && !query.State.Ended() {
+		return nil, ""
+	}
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	entries := c.byTenant[query.Tenant]
+	if query.Before != "" {
+		end, _ := search(entries, query.Before)
+		entries = entries[:end]
+	}
+	records = map[string][]byte{}
+	for _, e := range slices.Backward(entries) {
+		if len(records) > query.Limit {
+			break
+		}
+		if query.State == "" || query.State == e.state {
+			records[e.id] = e.data
+		}
+	}
+	return records, max(c.unseen, c.evicted[listKey{query.Tenant, query.State}])
+}

@@ -1,0 +1,189 @@
+// Package courier is the leader's work of delivering events to webhooks, as Standard Webhooks describes.
+//
+// Each webhook that has events gets a goroutine and one request at a time, so a receiver that is slow or dead delays
+// nothing but its own events. The courier keeps nothing: an event leaves the ledger only after its
+// receiver has answered with a 2xx, so the next leader at worst sends the last second's events again.
+//
+// A receiver may be any site. So a tenant's requests are paced, and all of them together, since it can give one site any number of names.
+// What a tenant has saved up, only one of its webhooks may spend at a time. So a site gets those requests one after another, as fast as it answers.
+package courier
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// pollInterval is how soon a new event is noticed.
+	pollInterval = 100 * time.Millisecond
+	// timeout is for one request. A receiver that fails is tried again after at most half of that.
+	timeout = 30 * time.Second
+	// maxReplyBytes bounds a reply's header, and what is read of its body.
+	maxReplyBytes = 64 << 10
+	// A tenant may make requestsPerSecond, and save up requestBurst of them.
+	requestsPerSecond, requestBurst = 20, 5000
+)
+
+type courier struct {
+	term    *ledger.Term
+	secrets ledger.Cipher
+	client  *http.Client
+
+	saved, steady wait.Paces // of all requests, and of those whose webhook is not the one that is hurrying
+	hurrying      sync.Map   // the tenants that have such a webhook
+}
+
+// Run delivers events until ctx ends. It connects only where the dialer may.
+func Run(ctx context.Context, term *ledger.Term, dialer *fetch.Dialer, secrets ledger.Cipher) error {
+	c := &courier{term: term, secrets: secrets,
+		saved: wait.Paces{PerSecond: requestsPerSecond, Burst: requestBurst}, steady: wait.Paces{PerSecond: requestsPerSecond, Burst: requestsPerSecond},
+	}
+	c.client = &http.Client{
+		Transport: &http.Transport{
+			DialContext: dialer.DialContext, DisableCompression: true, MaxResponseHeaderBytes: maxReplyBytes,
+			TLSHandshakeTimeout: fetch.ConnectTimeout, IdleConnTimeout: timeout, MaxIdleConns: 100,
+		},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Timeout:       timeout,
+	}
+	defer c.client.CloseIdleConnections()
+	var servers sync.WaitGroup
+	defer servers.Wait()
+	stops := map[string]context.CancelFunc{}
+	return wait.Every(ctx, pollInterval, func() error {
+		busy := term.BusyWebhooks()
+		for id, stop := range stops {
+			if !busy[id] { // Deleting a webhook ends its request, or a tenant could pile those up.
+				stop()
+				delete(stops, id)
+			}
+		}
+		for id := range busy {
+			if stops[id] == nil {
+				serving, stop := context.WithCancel(ctx)
+				stops[id] = stop
+				servers.Go(func() { c.serve(serving, id) })
+			}
+		}
+		return nil
+	})
+}
+
+// serve delivers one webhook's events until ctx ends.
+func (c *courier) serve(ctx context.Context, id string) {
+	failures := 0
+	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
+		pause = pollInterval
+		hook, events, err := c.term.Events(ctx, id)
+		if err != nil || len(events) == 0 {
+			continue
+		}
+		n, err := c.sendSome(ctx, hook, events)
+		if n > 0 {
+			failures = 0
+		}
+		failure := ""
+		if err != nil {
+			failure, pause = explain(err), wait.Backoff(failures, time.Second, timeout/2)
+			failures++
+		}
+		// Going on without the ledger would send the same events again and again.
+		_ = wait.Retry(ctx, nil, func() error { return c.term.NoteDelivery(ctx, id, events[:n], failure) }) // it fails only if ctx ends
+	}
+}
+
+// sendSome sends events in order, for a second or until one fails. It returns how many were received.
+func (c *courier) sendSome(ctx context.Context, hook ledger.Webhook, events []*wire.Event) (n int, err error) {
+	paces := []*wait.Paces{&c.saved}
+	if hook.Tenant == api.OperatorTenant {
+		paces = nil
+	} else if _, taken := c.hurrying.LoadOrStore(hook.Tenant, true); taken {
+		paces = append(paces, &c.steady)
+	} else {
+		defer c.hurrying.Delete(hook.Tenant)
+	}
+	for began := time.Now(); n < len(events) && time.Since(began) < time.Second; n++ {
+		for _, pace := range paces {
+			_ = pace.Of(hook.Tenant).Wait(ctx) // it fails only if ctx ends, and so does the request then
+		}
+		if err := c.send(ctx, hook, events[n]); err != nil {
+			return n, err
+		}
+	}
+	return n, nil
+}
+
+func (c *courier) send(ctx context.Context, hook ledger.Webhook, e *wire.Event) error {
+	body, err := json.Marshal(api.Event{Type: "crawl." + e.State, Timestamp: time.Unix(0, e.At).UTC(), Data: api.EventData{
+		ID: e.Crawl, Tenant: e.Tenant, State: crawl.State(e.State), Reason: e.Reason, Schedule: e.Schedule, Sequence: e.Version,
+	}})
+	if err != nil {
+		return err
+	}
+	secret, err := c.secrets.Decrypt(hook.Secret)
+	if err != nil {
+		return err
+	}
+	signer, err := standardwebhooks.NewWebhook(secret)
+	if err != nil {
+		return err
+	}
+	id, now := fmt.Sprintf("msg_%s_%d", e.Crawl, e.Version), time.Now()
+	signature, err := signer.Sign(id, now, body)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, hook.Url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("User-Agent", "fairshare webhook/"+hook.Id)
+	request.Header.Set(standardwebhooks.HeaderWebhookID, id)
+	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	request.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)
+	response, err := c.client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, maxReplyBytes) // only so that the connection can be used again
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("the receiver answered %d", response.StatusCode)
+	}
+	return nil
+}
+
+// explain tells a tenant why a request failed, without the addresses of the operator's network.
+func explain(err error) string {
+	if outer, ok := errors.AsType[*url.Error](err); ok {
+		err = outer.Err
+	}
+	if errors.Is(err, fetch.ErrRefused) {
+		err = fetch.ErrRefused
+	} else if _, ok := errors.AsType[*net.DNSError](err); ok {
+		err = errors.New("the host's name cannot be resolved")
+	} else if op, ok := errors.AsType[*net.OpError](err); ok {
+		err = op.Err
+	}
+	return wire.ErrorText(err)
+}

@@ -1,0 +1,94 @@
+package courier_test
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/coordinator/courier"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// accept answers every request on a connection after 5 ms, and counts them.
+func accept(conn net.Conn, posts *atomic.Int64) {
+	for in := bufio.NewReader(conn); ; {
+		request, err := http.ReadRequest(in)
+		if err != nil {
+			return
+		}
+		_, _ = io.Copy(io.Discard, request.Body)
+		posts.Add(1)
+		time.Sleep(5 * time.Millisecond)
+		fmt.Fprint(conn, "HTTP/1.1 204 No Content\r\n\r\n")
+	}
+}
+
+func TestWebhooksCannotFloodASiteUnderManyNamesAndLoseNoEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		client, l := ledgertest.NewCluster().Client(0), ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
+		var tasks sync.WaitGroup
+		defer func() { cancel(); tasks.Wait(); client.Settle() }()
+		tasks.Go(func() { _ = l.Run(ctx, client) })
+		term := must(l.Lead(ctx, "leader"))
+		tasks.Go(func() { _ = term.Run(ctx) })
+
+		var site, neighbour atomic.Int64
+		dialer := must(fetch.NewDialer(fetch.Config{Dial: func(_ context.Context, _, address string) (net.Conn, error) {
+			near, far := net.Pipe()
+			go accept(far, map[bool]*atomic.Int64{true: &site, false: &neighbour}[strings.HasPrefix(address, "name")])
+			return near, nil
+		}}))
+		submit := func(tenant string, crawls int, hosts ...string) {
+			for _, host := range hosts {
+				must(l.CreateWebhook(ctx, tenant, &wire.Webhook{Url: "http://" + host, Secret: "whsec_c2VjcmV0"}, ""))
+			}
+			spec := crawl.DefaultSpec()
+			spec.Seeds = []string{"http://a.test/"}
+			for range crawls {
+				must(l.Submit(ctx, tenant, spec, ""))
+			}
+		}
+		submit("flood", 700, strings.Fields("name0 name1 name2 name3 name4 name5 name6 name7 name8 name9")...)
+		tasks.Go(func() { _ = courier.Run(ctx, term, dialer, "secret") })
+
+		time.Sleep(2 * time.Second)
+		if got := site.Load(); got > 400+60 {
+			t.Errorf("the site got %d requests in 2 s, want what one connection carries and 20 a second", got)
+		}
+		time.Sleep(48 * time.Second)
+		if got := site.Load(); got < 5600 || got > 6000 {
+			t.Errorf("the site got %d requests in 50 s, want 5,000 and then 20 a second", got)
+		}
+		submit("neighbour", 100, "hook")
+		time.Sleep(time.Second)
+		if got := neighbour.Load(); got != 100 {
+			t.Errorf("another tenant got %d of 100 events within a second", got)
+		}
+		time.Sleep(60 * time.Second)
+		if got := site.Load(); got != 7000 {
+			t.Errorf("%d of 7,000 events arrived in the end", got)
+		}
+	})
+}

@@ -1,0 +1,54 @@
+package dashboard_test
+
+import (
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+)
+
+func TestCrawlIsScheduledWithItsSettings(t *testing.T) {
+	cluster, b := open(t)
+	request := localtest.Hasty(localtest.Seed("a.test", 3))
+	request.Name = new("Gazette")
+	first := cluster.Finished(t, request)
+
+	b.signIn(cluster.Token)
+	b.press("Gazette")
+	b.press("Schedule")
+	b.fill("Time zone", "Europe/Berlim")
+	b.press("Make schedule")
+	b.sees("is not a time zone")
+	b.fill("Time zone", "Europe/Berlin")
+	b.look("schedule-dialog")
+	b.press("Make schedule")
+	b.sees("Every Monday at 03:00")
+	b.look("schedules")
+	all, err := cluster.Operator.ListSchedules(t.Context())
+	if err != nil || len(all) != 1 || all[0].Crawl.DedupAgainst != first.ID || all[0].Crawl.Politeness != first.Politeness {
+		t.Errorf("the schedules are %+v, %v", all, err)
+	}
+	b.press("Delete")
+	b.press("Delete schedule")
+	b.sees("No schedules yet")
+}
+
+func TestWebhookShowsItsSecretOnceAndWhyItFails(t *testing.T) {
+	cluster, b := open(t)
+	b.signIn(cluster.Token)
+	b.press("Webhooks")
+	b.press("Add webhook")
+	b.fill("URL", "http://10.0.0.1/")
+	b.press("Save")
+	b.sees("is not at a public address")
+	b.look("webhook-dialog")
+	b.fill("URL", "http://hook.test/missing")
+	b.press("Save")
+	b.sees("cannot be shown again")
+	cluster.Finished(t, localtest.Hasty(localtest.Seed("a.test", 1)))
+	b.press("Done")
+	b.sees("the receiver answered 404")
+	b.look("webhooks")
+	b.press("Delete")
+	b.press("Delete webhook")
+	b.sees("No webhooks yet")
+}

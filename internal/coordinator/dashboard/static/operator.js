@@ -1,0 +1,122 @@
+// The operator's pages: tenants and hosts.
+
+import { call, path } from "./api.js";
+import { h } from "./dom.js";
+import * as format from "./format.js";
+import { dialog, directory, empty, field, numberInput, outOf, rowAction } from "./widgets.js";
+
+export function tenantsPage(main, { signal }) {
+  const refresh = directory(main, {
+    title: "Tenants",
+    add: { label: "Add tenant", open: () => editTenant(null, refresh) },
+    url: "/v1/tenants",
+    rowsOf: (body) => body.tenants,
+    nameOf: (tenant) => tenant.name,
+    signal,
+    whenEmpty: () => empty("No tenants yet", h("p", {}, "Give each institution a token of its own. It sees only its own crawls.")),
+    columns: [
+      { label: "Tenant", class: "lead", cell: (t) => [
+        h("a", { href: `#/?${new URLSearchParams({ tenant: t.name })}` }, t.name),
+        h("small", {}, t.revoked ? "token revoked" : bounds(t)),
+      ] },
+      { label: "Running", class: "number", cell: (t) => outOf(t.running, t.max_running) },
+      { label: "Queued", class: "number", cell: (t) => outOf(t.queued, t.max_queued) },
+      { label: "Stored", class: "number", cell: (t) => outOf(t.bytes, t.max_bytes, format.bytes) },
+      { label: "Total weight", class: "number", cell: (t) => (t.total_weight ? format.count(t.total_weight) : "no limit") },
+      { label: "Actions", class: "tools", cell: (t) => [
+        rowAction("Limits", t.name, () => editTenant(t, refresh)),
+        rowAction("New token", t.name, () => rotateToken(t, refresh)),
+        !t.revoked && rowAction("Revoke", t.name, () => revokeToken(t, refresh)),
+      ] },
+    ],
+  });
+}
+
+const bounds = (tenant) => [
+  tenant.max_weight && `weights up to ${format.count(tenant.max_weight)}`,
+  tenant.min_delay_ms && `rests at least ${format.count(tenant.min_delay_ms)} ms`,
+  tenant.max_connections && `at most ${format.plural(tenant.max_connections, "connection")}`,
+  !tenant.may_ignore_robots && "must obey robots.txt",
+].filter(Boolean).join(" · ");
+
+const tenantLimits = [
+  ["max_running", "Most crawls running", { min: 0 }],
+  ["max_queued", "Most crawls queued", { min: 0 }],
+  ["max_weight", "Most weight", { min: 1, max: 1000 }],
+  ["total_weight", "Total weight", { min: 1 }],
+  ["max_bytes", "Most bytes stored", { min: 0 }],
+  ["min_delay_ms", "Least rest, in ms", { min: 0 }],
+  ["max_connections", "Most connections to a host", { min: 1, max: 64 }],
+];
+
+function editTenant(tenant, changed) {
+  async function submit(read) {
+    const body = Object.fromEntries(tenantLimits.map(([name]) => [name, read.number(name)]));
+    // A new tenant gets the API's defaults for what is left empty.
+    if (!tenant) for (const [name] of tenantLimits) body[name] ??= undefined;
+    body.may_ignore_robots = read.checked("may_ignore_robots");
+    if (tenant) await call("PATCH", path`/v1/tenants/${tenant.name}`, { body });
+    else showToken(await call("POST", "/v1/tenants", { body: { name: read.text("name"), ...body } }));
+    changed();
+  }
+  dialog({ title: tenant ? `Limits of ${tenant.name}` : "Add a tenant", verb: tenant ? "Save" : "Add", submit },
+    !tenant && field("Name", h("input", { name: "name", required: true, maxlength: 128 })),
+    h("div", { class: "row" }, tenantLimits.map(([name, label, range]) =>
+      field(label, numberInput(name, tenant?.[name], { placeholder: tenant ? "no limit" : "default", ...range })))),
+    field("May ignore robots.txt", h("input", { type: "checkbox", name: "may_ignore_robots", checked: tenant?.may_ignore_robots ?? true })));
+}
+
+function showToken({ name, token }) {
+  dialog({ title: `The token of ${name}`, verb: "Done" },
+    field("Token", h("input", { name: "token", value: token, readonly: true, onfocus: (event) => event.target.select() }),
+      "Copy it now: it cannot be shown again."));
+}
+
+function rotateToken({ name }, changed) {
+  const submit = () => call("POST", path`/v1/tenants/${name}/token`).then(showToken).then(changed);
+  dialog({ title: `Give ${name} a new token?`, verb: "Make a new token", submit }, h("p", {}, "The old one stops working. Crawls carry on."));
+}
+
+function revokeToken({ name }, changed) {
+  const submit = () => call("DELETE", path`/v1/tenants/${name}/token`).then(changed);
+  dialog({ title: `Revoke the token of ${name}?`, verb: "Revoke", danger: true, submit },
+    h("p", {}, "Nobody can sign in as this tenant until you make a new token. Crawls carry on."));
+}
+
+export function hostsPage(main, { signal }) {
+  const refresh = directory(main, {
+    title: "Hosts",
+    add: { label: "Add host", open: () => editHost(null, refresh) },
+    url: "/v1/hosts",
+    rowsOf: (body) => body.hosts,
+    nameOf: (policy) => policy.host,
+    signal,
+    whenEmpty: () => empty("No host has a politeness of its own",
+      h("p", {}, "If a site’s owner asks for less traffic, set here the most that all crawls together may ask of it.")),
+    columns: [
+      { label: "Host", class: "lead", cell: (p) => p.host },
+      { label: "Connections", class: "number", cell: (p) => format.count(p.connections) },
+      { label: "Rest", class: "number", cell: (p) => `${format.count(p.delay_ms)} ms` },
+      { label: "Actions", class: "tools", cell: (p) => [
+        rowAction("Change", p.host, () => editHost(p, refresh)),
+        rowAction("Remove", p.host, () => removeHost(p, refresh)),
+      ] },
+    ],
+  });
+}
+
+function editHost(policy, changed) {
+  const submit = (read) => call("PUT", path`/v1/hosts/${policy?.host ?? read.text("host")}`, {
+    body: { delay_ms: read.number("delay_ms"), connections: read.number("connections") },
+  }).then(changed);
+  dialog({ title: policy ? `Politeness at ${policy.host}` : "Add a host", verb: "Save", submit },
+    !policy && field("Host", h("input", { name: "host", required: true, placeholder: "example.org" })),
+    h("div", { class: "row" },
+      field("Connections", numberInput("connections", policy?.connections ?? 1, { min: 1, max: 64, required: true })),
+      field("Rest between requests, in ms", numberInput("delay_ms", policy?.delay_ms ?? 5000, { min: 0, required: true }))));
+}
+
+function removeHost({ host }, changed) {
+  dialog({ title: `Remove the politeness of ${host}?`, verb: "Remove", danger: true, submit: () => call("DELETE", path`/v1/hosts/${host}`).then(changed) },
+    h("p", {}, "Crawls will again be as bold there as their own settings allow."));
+}

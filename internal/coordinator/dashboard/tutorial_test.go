@@ -1,0 +1,246 @@
+package dashboard_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/chromedp/cdproto/target"
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"github.com/harborlight/fairshare/internal/cli"
+	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/sys/ports"
+)
+
+// With this variable set, the test binary is the fairshare program.
+func TestMain(m *testing.M) {
+	if os.Getenv("FAIRSHARE_TEST_PROGRAM") != "" {
+		os.Exit(cli.Main(os.Args[1:]))
+	}
+	os.Exit(m.Run())
+}
+
+// A terminal types the commands of docs/tutorial.md into one shell. Only their ports are changed.
+type terminal struct {
+	t      *testing.T
+	blocks []string
+	input  io.Writer
+	log    string
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func openTerminal(t *testing.T) *terminal {
+	reserved := must(ports.Reserve("127.0.0.1", 3))
+	t.Cleanup(reserved.Release)
+	port := func(i int) string { return fmt.Sprint(reserved.First + i) }
+	dir, docs := t.TempDir(), must(filepath.Abs("../../../docs"))
+	term := &terminal{t: t, log: filepath.Join(dir, "log")}
+	freePorts := strings.NewReplacer("8000", port(0), "8001", port(1), "8002", port(2), "7700", "0")
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(must(os.ReadFile(docs+"/tutorial.md")), -1) {
+		term.blocks = append(term.blocks, freePorts.Replace(string(block[1])))
+	}
+	log := must(os.Create(term.log))
+	defer log.Close()
+	shell := exec.Command("bash", "-e")
+	shell.Dir, shell.Stdout, shell.Stderr, shell.SysProcAttr = dir, log, log, &syscall.SysProcAttr{Setsid: true}
+	shell.Env = append(os.Environ(), "FAIRSHARE_TEST_PROGRAM=1", "FAIRSHARE_BROWSER=off", "npm_config_prefer_offline=true", "PATH="+dir+":"+os.Getenv("PATH"))
+	term.input = must(shell.StdinPipe())
+	if err := shell.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		_ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL)
+		_ = shell.Wait()
+		if t.Failed() {
+			t.Logf("the terminal said:\n%s", must(os.ReadFile(term.log)))
+		}
+	})
+	term.enter(fmt.Sprintf("trap 'echo that failed' ERR; ln -s %q docs; ln -s %q fairshare", docs, must(os.Executable())))
+	return term
+}
+
+// says waits for output that matches a pattern, and returns the pattern's last group.
+func (term *terminal) says(pattern string) string {
+	term.t.Helper()
+	var match []string
+	localtest.Eventually(term.t, "the terminal says "+pattern, func() bool {
+		text := string(must(os.ReadFile(term.log)))
+		if strings.Contains(text, "that failed") {
+			term.t.Fatal("a command has failed")
+		}
+		match = regexp.MustCompile(pattern).FindStringSubmatch(text)
+		return match != nil
+	})
+	return match[len(match)-1]
+}
+
+func (term *terminal) enter(commands string) {
+	term.t.Helper()
+	done := fmt.Sprintf("done at %d.", len(must(os.ReadFile(term.log))))
+	fmt.Fprintf(term.input, "%s\necho %s\n", commands, done)
+	term.says(regexp.QuoteMeta(done))
+}
+
+// next enters the tutorial's next block of commands, and waits for the servers that it starts.
+func (term *terminal) next() {
+	term.t.Helper()
+	block := term.blocks[0]
+	term.blocks = term.blocks[1:]
+	term.enter(block)
+	for _, server := range regexp.MustCompile(`http.server (\d+)`).FindAllStringSubmatch(block, -1) {
+		localtest.Eventually(term.t, "Python listens", func() bool {
+			response, err := http.Head("http://127.0.0.1:" + server[1])
+			return err == nil && response.Body.Close() == nil
+		})
+	}
+}
+
+// opens presses a control, and returns the tab that this opens.
+func (b *tab) opens(label string) *tab {
+	b.t.Helper()
+	pages := func() map[target.ID]bool {
+		ids := map[target.ID]bool{}
+		for _, info := range must(chromedp.Targets(b.ctx)) {
+			ids[info.TargetID] = info.Type == "page"
+		}
+		return ids
+	}
+	before := pages()
+	b.press(label)
+	var opened target.ID
+	localtest.Eventually(b.t, "a tab opens", func() bool {
+		for id, isPage := range pages() {
+			if isPage && !before[id] {
+				opened = id
+			}
+		}
+		return opened != ""
+	})
+	ctx, closeTab := chromedp.NewContext(b.ctx, chromedp.WithTargetID(opened))
+	b.t.Cleanup(closeTab)
+	return &tab{t: b.t, ctx: ctx, close: closeTab}
+}
+
+// replayed is a script for the archived document that ReplayWeb.page shows, deep in its shadow trees.
+const replayed = `(function find(root) {
+	return [...root.querySelectorAll("*")].map((e) => e.contentDocument ?? (e.shadowRoot && find(e.shadowRoot))).find(Boolean);
+})(document)`
+
+// replays waits until something is true of the archived page.
+func (b *tab) replays(condition string) {
+	b.t.Helper()
+	defer func() {
+		if b.t.Failed() {
+			b.t.Logf("the viewer showed:\n%s", b.js(replayed+`?.body.innerText`))
+		}
+	}()
+	localtest.Eventually(b.t, "the replay has "+condition, func() bool {
+		holds, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool](fmt.Sprintf(`(page => Boolean(page && %s))(%s)`, condition, replayed)))
+		return holds // There is an error while the viewer reloads itself.
+	})
+}
+
+// replaysTheGazette checks the front page with its style and its picture, and follows a link.
+func (b *tab) replaysTheGazette(picture string) {
+	b.t.Helper()
+	b.replays(`page.images[0]?.naturalWidth > 0 && getComputedStyle(page.querySelector("h1")).textAlign === "center"`)
+	if b.js(`(!opener && !sessionStorage.token)`) != "true" {
+		b.t.Error("the viewer can reach the dashboard")
+	}
+	b.illustrate(picture, 560)
+	b.js(replayed + `.links[0].click()`)
+	b.replays(`page.body?.innerText.includes("the lamp was lit")`)
+	b.close()
+}
+
+// illustrate takes one of the tutorial's pictures.
+func (b *tab) illustrate(name string, height int64) {
+	if dir := os.Getenv("FAIRSHARE_SCREENSHOTS"); dir != "" {
+		b.do(chromedp.EmulateViewport(1100, height))
+		b.js(`scrollTo(0, 0)`)
+		if err := os.WriteFile(filepath.Join(dir, name+".png"), must(chromedp.Run(b.ctx, chromedp.CaptureScreenshot())), 0o644); err != nil {
+			b.t.Fatal(err)
+		}
+	}
+}
+
+func TestTheTutorialWorksAsWritten(t *testing.T) {
+	if os.Getenv("FAIRSHARE_REQUIRE_TOOLS") == "" || testing.Short() {
+		t.Skip("needs FAIRSHARE_REQUIRE_TOOLS=1, with Chromium, Python, and npm to fetch ReplayWeb.page")
+	}
+	t.Parallel()
+	term := openTerminal(t)
+	term.next()
+	term.next()
+	term.says("The cluster is up")
+	term.next()
+	b := browse(t, term.says(`dashboard +(http\S+)`))
+	b.signIn(term.says(`shown again:\n(\S+)`))
+
+	b.press("New crawl")
+	b.fill("Seeds", "http://gazette.test/")
+	b.fill("Name", "Harbour Gazette")
+	b.illustrate("new", 640)
+	b.press("Start crawl")
+	b.sees("the archive lacks what the warnings below describe")
+	b.sees("http://photos.test/lighthouse.svg")
+	b.sees("council.test\nfrom 2 pages")
+	first := b.js(`location.hash`)
+	b.illustrate("warning", 580)
+	b.fill("A URL, or the start of one", "gazette.test/light"+kb.Enter)
+	b.sees("begin with it.\n\nhttp://gazette.test/lighthouse.html")
+	b.look("found")
+	viewer := b.opens("View page")
+	viewer.replays(`page.body?.innerText.includes("the lamp was lit")`)
+	viewer.close()
+
+	term.next()
+	b.press("Retry…")
+	b.look("retry")
+	b.press("Start the retry")
+	b.sees("It finished, with no warnings")
+	b.sees("Harbour Gazette (retry)")
+	b.look("retried")
+	b.opens("View").replaysTheGazette("replay")
+
+	b.press("an earlier one")
+	b.sees("council.test")
+	b.press("Schedule")
+	b.illustrate("schedule", 600)
+	b.press("Make schedule")
+	b.sees("Every Monday at 03:00")
+	b.look("scheduled")
+
+	// What next Monday will bring: a crawl in which only the picture is no revisit.
+	b.js(`location.hash = "/new"`)
+	b.fill("Seeds", "http://gazette.test/")
+	b.press("More settings")
+	b.fill("Store only what has changed since", filepath.Base(first)+kb.Enter)
+	b.sees("It finished, with no warnings")
+	b.fill("A URL, or the start of one", "gazette.test/style.css"+kb.Enter)
+	b.sees("style.css\nunchanged")
+	b.look("unchanged")
+	b.opens("View").replaysTheGazette("replay-unchanged")
+
+	term.next()
+	term.says(`practice/gazette.wacz \(`)
+	term.next()
+	if len(term.blocks) > 0 {
+		t.Errorf("these commands were not tried: %q", term.blocks)
+	}
+}

@@ -1,0 +1,244 @@
+// Package health is the leader's rule for workers that keep their leases and still cannot work.
+//
+// Each worker reports for how long the store, its disk, the leader and the web have been
+// failing it. The rule is that a worker is blamed once it has failed for long enough while
+// the others were well. In an outage nobody is blamed, since moving partitions would throw
+// away what they have fetched and mend nothing. Nor does the time of an outage count
+// afterwards, since some worker has to be the last to recover.
+//
+// A worker that is blamed for the leader is dismissed, which ends its lease. One that is
+// blamed for anything else is barred: it loses its partitions and loans until it is well.
+//
+// The package does no I/O, and takes the time as an argument.
+package health
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+)
+
+// longestBarAfter is the most that takes the place of timing.BarAfter, for a while after the store was seen to be swamped.
+const longestBarAfter = time.Minute
+
+// An Action is what the leader should write to a worker's lease.
+type Action int
+
+// The actions.
+const (
+	Bar Action = iota
+	Readmit
+	Dismiss
+)
+
+// A Verdict is an action for one worker.
+type Verdict struct {
+	Lease  *wire.Lease
+	Action Action
+	Reason string // for a bar
+}
+
+// A Board holds the latest report of each worker. Its zero value is ready for concurrent use.
+type Board struct {
+	mu      sync.Mutex
+	workers map[string]*worker // by lease
+	sites   []answer           // the workers' latest, as of the last judgement
+	failed  []string           // likewise, their failed hosts
+}
+
+type worker struct {
+	record *wire.LeaseRecord
+
+	reported                     bool
+	heard                        time.Time     // its last report, or its joining
+	store, disk, web, unanswered time.Duration // for how long each had been failing then
+	answer                       answer
+	failedHost                   string
+	stall                        stall // its latest
+
+	// When a failure could last have been the cluster's and not its own.
+	excusedFromBar, excusedFromDismissal time.Time
+}
+
+// An answer is the latest that a worker has had from any site.
+type answer struct {
+	origin string
+	at     time.Time
+}
+
+// A stall is a long wait for the store that ended by itself.
+type stall struct{ began, ended time.Time }
+
+func (w *worker) cannotWork(time.Time) time.Duration     { return max(w.store, w.disk, w.web) }
+func (w *worker) outOfTouch(now time.Time) time.Duration { return now.Sub(w.heard) + w.unanswered }
+
+// Join adds a lease, or takes a change to its record.
+func (b *Board) Join(now time.Time, record *wire.LeaseRecord) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.workers == nil {
+		b.workers = map[string]*worker{}
+	}
+	id := record.Lease.Id
+	if b.workers[id] == nil {
+		b.workers[id] = &worker{heard: now, excusedFromBar: now, excusedFromDismissal: now}
+	}
+	b.workers[id].record = record
+}
+
+// Leave forgets a lease that has ended.
+func (b *Board) Leave(lease string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	delete(b.workers, lease)
+}
+
+// Hear takes a report. It returns a site that has answered some worker, by which this one can test
+// its own way to the web, and a host at which a worker that reaches no site has failed. There may be neither.
+func (b *Board) Hear(now time.Time, usage *wire.Usage) (answered *wire.SiteAnswer, failedHost string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if w := b.workers[usage.Lease]; w != nil {
+		w.hear(now, usage)
+	}
+	if len(b.sites) > 0 {
+		site := b.sites[rand.N(len(b.sites))]
+		answered = &wire.SiteAnswer{Origin: site.origin, AgoMs: now.Sub(site.at).Milliseconds()}
+	}
+	if len(b.failed) > 0 {
+		failedHost = b.failed[rand.N(len(b.failed))]
+	}
+	return answered, failedHost
+}
+
+func (w *worker) hear(now time.Time, usage *wire.Usage) {
+	ms := func(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
+	if w.store >= timing.BarAfter/2 && ms(usage.StoreFailingMs) < w.store {
+		w.stall = stall{w.heard.Add(-w.store), w.heard}
+	}
+	w.reported, w.heard, w.failedHost = true, now, usage.FailedHost
+	w.store, w.disk, w.web, w.unanswered = ms(usage.StoreFailingMs), ms(usage.DiskFailingMs), ms(usage.WebFailingMs), ms(usage.UnansweredMs)
+	if a := usage.Answered; a != nil {
+		w.answer = answer{a.Origin, now.Add(-ms(a.AgoMs))}
+	}
+}
+
+// StoreInDoubt reports whether the leader should try the store itself. The other workers
+// are no proof that it works, since they may have had nothing to store.
+func (b *Board) StoreInDoubt() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, w := range b.workers {
+		if w.store >= timing.WellBelow {
+			return true
+		}
+	}
+	return false
+}
+
+// StoreFailed notes that the store has failed the leader too.
+func (b *Board) StoreFailed(now time.Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, w := range b.workers {
+		w.excusedFromBar = now
+	}
+}
+
+// Judge applies the rule. It must be called often, and repeats a verdict until Join has shown its effect.
+func (b *Board) Judge(now time.Time) (verdicts []Verdict) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	mostInTouch, mostCanWork := b.mostAreWell(now, (*worker).outOfTouch), b.mostAreWell(now, (*worker).cannotWork)
+	storePatience, webWorkedAt := b.storePatience(now), b.gatherSites(now)
+	for _, w := range b.workers {
+		// An answer that another worker got well after this one's failures began counts for more than a majority.
+		othersCanWork := mostCanWork || w.web > 0 && webWorkedAt.Sub(w.heard.Add(-w.web)) > timing.WellBelow
+		if !othersCanWork {
+			w.excusedFromBar = now
+		}
+		if !mostInTouch {
+			w.excusedFromDismissal = now
+		}
+		switch reason := w.reasonToBar(storePatience); {
+		case !w.record.Dismissed && min(w.outOfTouch(now), now.Sub(w.excusedFromDismissal)) >= timing.DismissAfter:
+			verdicts = append(verdicts, Verdict{Lease: w.record.Lease, Action: Dismiss})
+		case !w.record.Barred && reason != "" && now.Sub(w.excusedFromBar) >= timing.BarAfter:
+			verdicts = append(verdicts, Verdict{Lease: w.record.Lease, Action: Bar, Reason: reason})
+		case w.record.Barred && w.reported && (w.cannotWork(now) < timing.BarAfter || !othersCanWork):
+			verdicts = append(verdicts, Verdict{Lease: w.record.Lease, Action: Readmit})
+		}
+	}
+	return verdicts
+}
+
+func (w *worker) reasonToBar(storePatience time.Duration) string {
+	switch {
+	case w.store >= storePatience:
+		return "cannot reach the store"
+	case w.disk >= timing.BarAfter:
+		return "cannot write to its disk"
+	case w.web >= timing.BarAfter:
+		return "reaches no site"
+	}
+	return ""
+}
+
+// mostAreWell reports whether, leaving out one that is not, most workers are well.
+func (b *Board) mostAreWell(now time.Time, failing func(*worker, time.Time) time.Duration) bool {
+	well := 0
+	for _, w := range b.workers {
+		if w.reported && failing(w, now) < timing.WellBelow {
+			well++
+		}
+	}
+	return len(b.workers) > 1 && 2*well >= len(b.workers)
+}
+
+// gatherSites collects the sites for Hear, and returns when one last answered a worker that is still well.
+func (b *Board) gatherSites(now time.Time) (latest time.Time) {
+	var sites []answer
+	b.failed = b.failed[:0]
+	for _, w := range b.workers {
+		if w.failedHost != "" {
+			b.failed = append(b.failed, w.failedHost)
+		}
+		if w.answer.origin != "" {
+			sites = append(sites, w.answer)
+		}
+		if w.cannotWork(now) < timing.WellBelow && w.answer.at.After(latest) {
+			latest = w.answer.at
+		}
+	}
+	if len(sites) > 0 {
+		b.sites = sites
+	}
+	return latest
+}
+
+// storePatience is how long a worker may wait for the store just now. A swamped store keeps
+// a few workers waiting at any moment, which looks like a cut, but then serves them and keeps
+// others waiting. Moving their partitions would only add reads. It shows as stalls of
+// different workers at different times, which one cut or one outage does not cause.
+func (b *Board) storePatience(now time.Time) time.Duration {
+	var lastBegan, firstEnded time.Time
+	var longest time.Duration
+	for _, w := range b.workers {
+		if now.Sub(w.stall.ended) > longestBarAfter {
+			continue
+		}
+		if w.stall.began.After(lastBegan) {
+			lastBegan = w.stall.began
+		}
+		firstEnded = wait.Earliest(firstEnded, w.stall.ended)
+		longest = max(longest, w.stall.ended.Sub(w.stall.began))
+	}
+	if !lastBegan.After(firstEnded) {
+		return timing.BarAfter
+	}
+	return min(2*longest, longestBarAfter)
+}

@@ -1,0 +1,86 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// A life says what a worker reports after so long. It may return nil for no report.
+type life func(time.Duration) *wire.Usage
+
+func idle(time.Duration) *wire.Usage { return &wire.Usage{} }
+
+func busy(time.Duration) *wire.Usage {
+	return &wire.Usage{Answered: &wire.SiteAnswer{Origin: "http://news.test"}}
+}
+
+// cutOff is busy, except that it reaches no site for a time.
+func cutOff(from, to time.Duration) life {
+	return func(t time.Duration) *wire.Usage {
+		if t < from || t >= to {
+			return busy(t)
+		}
+		ms := (t - from).Milliseconds()
+		return &wire.Usage{WebFailingMs: ms, Answered: &wire.SiteAnswer{Origin: "http://news.test", AgoMs: ms}}
+	}
+}
+
+// verdictsOn runs a board for two minutes.
+func verdictsOn(lives ...life) (verdicts []string) {
+	var board Board
+	start, records := time.Unix(1e9, 0), map[string]*wire.LeaseRecord{}
+	for i := range lives {
+		id := fmt.Sprint("w", i)
+		records[id] = &wire.LeaseRecord{Lease: &wire.Lease{Id: id}}
+		board.Join(start, records[id])
+	}
+	for t := time.Duration(0); t < 2*time.Minute; t += time.Second {
+		for i, report := range lives {
+			if usage := report(t); usage != nil {
+				usage.Lease = fmt.Sprint("w", i)
+				board.Hear(start.Add(t), usage)
+			}
+		}
+		for _, v := range board.Judge(start.Add(t)) {
+			verdicts = append(verdicts, fmt.Sprint(v.Lease.Id, " ", [...]string{"barred", "readmitted", "dismissed"}[v.Action], " at ", t))
+			records[v.Lease.Id].Barred, records[v.Lease.Id].Dismissed = v.Action == Bar, v.Action == Dismiss
+		}
+	}
+	slices.Sort(verdicts)
+	return verdicts
+}
+
+func TestWorkerIsBlamedOnlyWhileOthersAreWell(t *testing.T) {
+	const s = time.Second
+	cut := cutOff(20*s, 50*s)
+	silent := func(time.Duration) *wire.Usage { return nil }
+	fullDisk := func(t time.Duration) *wire.Usage { return &wire.Usage{DiskFailingMs: t.Milliseconds()} }
+	lastAnswerAsTheOutageBegan := func(t time.Duration) *wire.Usage {
+		usage := cutOff(21*s, time.Hour)(t)
+		usage.WebFailingMs = 0
+		return usage
+	}
+	for name, c := range map[string]struct {
+		lives []life
+		want  []string
+	}{
+		"one of three is cut off":          {[]life{cut, idle, idle}, []string{"w0 barred at 30s", "w0 readmitted at 50s"}},
+		"two are, and the third is busy":   {[]life{cut, cut, busy}, []string{"w0 barred at 30s", "w0 readmitted at 50s", "w1 barred at 30s", "w1 readmitted at 50s"}},
+		"two are, and the third is idle":   {[]life{cut, cut, lastAnswerAsTheOutageBegan}, nil},
+		"the only worker is":               {[]life{cut}, nil},
+		"all are, and one recovers late":   {[]life{cutOff(20*s, 58*s), cut, cut}, nil},
+		"all are, and one stays so":        {[]life{cutOff(20*s, time.Hour), cut, cut}, []string{"w0 barred at 59s"}},
+		"one has a full disk":              {[]life{fullDisk, idle, idle}, []string{"w0 barred at 10s"}},
+		"one is out of touch":              {[]life{silent, idle, idle}, []string{"w0 dismissed at 5s"}},
+		"most are out of touch":            {[]life{silent, silent, idle}, nil},
+		"one is, while the others are cut": {[]life{silent, cutOff(0, time.Hour), cutOff(0, time.Hour)}, []string{"w0 dismissed at 5s"}},
+	} {
+		if got := verdictsOn(c.lives...); !slices.Equal(got, c.want) {
+			t.Errorf("%s: %q, want %q", name, got, c.want)
+		}
+	}
+}

@@ -1,0 +1,235 @@
+package leader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/fairshare/internal/gate"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+)
+
+const (
+	// noteInterval is how soon a site's long rest is durable. Until then it would
+	// be forgotten only if the leader and the worker that read it both died.
+	noteInterval  = 100 * time.Millisecond
+	purgeInterval = time.Minute
+	// inventoryPace is the least time between two writes of the inventory. It also bounds
+	// the parts, which a fresh one deletes in one transaction.
+	inventoryPace = 10 * time.Millisecond
+)
+
+// gatekeeper gives the leader's gate a clock, a lock, bells for the workers that
+// wait, and a memory in the ledger.
+type gatekeeper struct {
+	ledger       *ledger.Ledger
+	term         *ledger.Term
+	timer        *time.Timer
+	ended        chan struct{} // closed with the term
+	inventoryDue wait.Signal
+
+	mu       sync.Mutex
+	gate     *gate.Gate
+	bells    map[string]chan struct{} // by lease; closed when it has orders
+	policies map[string]*wire.HostRecord
+	saved    chan struct{} // closed once the notes that the gate has now are in the ledger
+}
+
+// newGatekeeper must be given leases that were read after the term began.
+func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseRecord, maxWidth int) *gatekeeper {
+	ids := make([]string, len(leases))
+	for i, record := range leases {
+		ids[i] = record.Lease.Id
+	}
+	k := &gatekeeper{
+		ledger: l, term: term, timer: time.NewTimer(0), ended: make(chan struct{}), saved: make(chan struct{}),
+		gate: gate.New(time.Now(), term.Epoch, ids, l.LastLeave()), bells: map[string]chan struct{}{},
+		inventoryDue: wait.NewSignal(),
+	}
+	k.gate.MaxWidth, k.gate.Tenant = min(cmp.Or(maxWidth, gate.DefaultMaxWidth), gate.MaxWidth), l.TenantOf
+	if hosts, ok := term.Inherited(); ok {
+		k.gate.Inherit(hosts)
+	}
+	k.updatePolicies()
+	k.do(func(now time.Time) { k.gate.Restore(now, term.Notes()) })
+	return k
+}
+
+// do changes the gate, and then attends to what that has set off.
+func (k *gatekeeper) do(change func(now time.Time)) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	now := time.Now()
+	change(now)
+	if next := k.gate.Tick(now); !next.IsZero() {
+		k.timer.Reset(time.Until(next))
+	}
+	for _, lease := range k.gate.NewOrders() {
+		k.ringLocked(lease)
+	}
+	if k.gate.InventoryDue() {
+		k.inventoryDue.Raise()
+	}
+}
+
+func (k *gatekeeper) ringLocked(lease string) {
+	if bell := k.bells[lease]; bell != nil {
+		close(bell)
+		delete(k.bells, lease)
+	}
+}
+
+func (k *gatekeeper) join(lease string) {
+	k.do(func(now time.Time) { k.gate.Join(now, lease) })
+}
+
+func (k *gatekeeper) leave(lease string) {
+	k.do(func(now time.Time) {
+		k.gate.Leave(now, lease)
+		k.ringLocked(lease)
+	})
+}
+
+func (k *gatekeeper) handle(request *wire.GateRequest) (reply *wire.GateReply) {
+	k.do(func(now time.Time) { reply = k.gate.Handle(now, request) })
+	return reply
+}
+
+// retryAfter puts Retry-Afters in force, and returns once they will outlive the term.
+func (k *gatekeeper) retryAfter(ctx context.Context, waits map[string]int64) error {
+	var saved <-chan struct{}
+	k.do(func(now time.Time) {
+		for host, left := range waits {
+			k.gate.RetryAfter(now, host, time.Duration(left))
+		}
+		saved = k.saved
+	})
+	select {
+	case <-saved:
+		return nil
+	case <-k.ended:
+		return ledger.ErrDeposed
+	case <-ctx.Done(): // also if that try at saving fails
+		return ctx.Err()
+	}
+}
+
+// await reports whether the gate has orders for a lease, and waits a while for some.
+func (k *gatekeeper) await(ctx context.Context, lease string) (bool, error) {
+	k.mu.Lock()
+	if k.gate.HasOrders(lease) {
+		k.mu.Unlock()
+		return true, nil
+	}
+	if k.bells[lease] == nil {
+		k.bells[lease] = make(chan struct{})
+	}
+	bell := k.bells[lease]
+	k.mu.Unlock()
+
+	select {
+	case <-bell:
+		return true, nil
+	case <-time.After(timing.LongPollWait):
+		return false, nil
+	case <-k.ended:
+		return false, ledger.ErrDeposed
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
+
+func (k *gatekeeper) run(ctx context.Context) error {
+	defer close(k.ended)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return follow(ctx, k.updatePolicies) })
+	tasks.Go(func() error { return k.keepNotes(ctx) })
+	tasks.Go(func() error { return k.keepInventory(ctx) })
+	for {
+		select {
+		case <-k.timer.C:
+			k.do(func(time.Time) {})
+		case <-ctx.Done():
+			return tasks.Wait()
+		}
+	}
+}
+
+// updatePolicies tells the gate how the operator's settings have changed.
+func (k *gatekeeper) updatePolicies() <-chan struct{} {
+	policies, changed := k.ledger.Hosts()
+	k.do(func(now time.Time) {
+		for host, p := range policies {
+			if k.policies[host] != p {
+				k.gate.SetHostPolicy(now, host, gate.HostPolicy{Connections: int(p.Connections), Delay: time.Duration(p.DelayMs) * time.Millisecond, Widen: p.Widen})
+			}
+		}
+		for host := range k.policies {
+			if policies[host] == nil {
+				k.gate.SetHostPolicy(now, host, gate.HostPolicy{})
+			}
+		}
+		k.policies = policies
+	})
+	return changed
+}
+
+// keepNotes saves the gate's notes, and deletes those that have expired.
+func (k *gatekeeper) keepNotes(ctx context.Context) error {
+	unsaved := map[string]*wire.HostNote{}
+	var purged time.Time
+	return wait.Every(ctx, noteInterval, func() error {
+		if now := time.Now(); now.Sub(purged) >= purgeInterval {
+			purged = now
+			for host, note := range k.term.Notes() {
+				if unsaved[host] == nil && note.Expires < now.UnixNano() {
+					unsaved[host] = nil
+				}
+			}
+		}
+		k.mu.Lock()
+		notes, saved := k.gate.Notes(time.Now()), k.saved
+		k.saved = make(chan struct{})
+		k.mu.Unlock()
+		maps.Copy(unsaved, notes)
+		err := k.term.SaveNotes(ctx, unsaved)
+		if err == nil {
+			clear(unsaved)
+			close(saved)
+		} else if errors.Is(err, ledger.ErrUnavailable) {
+			return nil
+		}
+		return err
+	})
+}
+
+// keepInventory writes the gate's inventory, for which the first grant of each host waits.
+func (k *gatekeeper) keepInventory(ctx context.Context) error {
+	for serial := 0; k.inventoryDue.Await(ctx, time.Time{}); serial++ {
+		k.mu.Lock()
+		change, due := k.gate.InventoryChange(time.Now())
+		k.mu.Unlock()
+		if !due {
+			continue
+		}
+		next := time.Now().Add(inventoryPace)
+		err := k.term.SaveInventory(ctx, serial, change.Hosts, change.Fresh)
+		for errors.Is(err, ledger.ErrUnavailable) && wait.Sleep(ctx, noteInterval) {
+			err = k.term.SaveInventory(ctx, serial, change.Hosts, change.Fresh)
+		}
+		if err != nil {
+			return err
+		}
+		k.do(k.gate.InventorySaved)
+		wait.Sleep(ctx, time.Until(next))
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,177 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+)
+
+// This file changes crawls. The answer to a change is held back until the crawl's requests
+// follow it. The ledger's word is not enough for that: a holder that is overloaded or cut
+// off may not hear of the change in time.
+
+// recentCancel is far longer than a cancel takes to land and be obeyed, even by two clocks.
+const recentCancel = time.Minute
+
+// ChangeInput is what the changes to a crawl that a later one can undo have in common.
+// It is exported because huma reads only such embedded fields.
+type ChangeInput struct {
+	CrawlPath
+	Key string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a change with its key returns the crawl as it is, so a try that arrives late undoes nothing."`
+}
+
+// keyed gives the caller the change's key. The change's content is part of that, so that
+// a key which is used again by mistake loses no change.
+func (in ChangeInput) keyed(caller Caller, content string) Caller {
+	if in.Key != "" {
+		caller.Key = in.Key + "\x00" + content
+	}
+	return caller
+}
+
+func onChange(verb string, call crawlCall) func(context.Context, Caller, *ChangeInput) (*reply[api.Crawl], error) {
+	return func(ctx context.Context, caller Caller, in *ChangeInput) (*reply[api.Crawl], error) {
+		return replyWith(call(ctx, in.keyed(caller, verb), in.ID))
+	}
+}
+
+type updateCrawlInput struct {
+	ChangeInput
+	Body api.CrawlPatch
+}
+
+func (s *Server) updateCrawl(ctx context.Context, caller Caller, in *updateCrawlInput) (*reply[api.Crawl], error) {
+	err := s.runCheck(ctx, caller, func() error { return checkPatterns("body.scope.exclude", in.Body.Scope.Exclude) })
+	if err != nil {
+		return nil, err
+	}
+	content, err := json.Marshal(in.Body)
+	if err != nil {
+		return nil, err
+	}
+	return replyWith(s.UpdateCrawl(ctx, in.keyed(caller, string(content)), in.ID, func(spec *crawl.Spec) error {
+		in.Body.ApplyTo(spec)
+		return nil
+	}))
+}
+
+// UpdateCrawl applies edit to a crawl's spec, atomically. It may call edit more than once.
+func (s *Server) UpdateCrawl(ctx context.Context, caller Caller, id string, edit func(*crawl.Spec) error) (api.Crawl, error) {
+	return s.change(ctx, caller, id, s.awaitingHolder(func(ctx context.Context, id, key string) (ledger.Crawl, error) {
+		return s.cfg.Ledger.Edit(ctx, id, key, edit)
+	}))
+}
+
+// SuspendCrawl stops a crawl's fetching until it is resumed.
+func (s *Server) SuspendCrawl(ctx context.Context, caller Caller, id string) (api.Crawl, error) {
+	return s.changeState(ctx, caller, id, s.awaitingHolder(s.cfg.Ledger.Suspend), crawl.Finished)
+}
+
+// ResumeCrawl carries on with a suspended or paused crawl.
+func (s *Server) ResumeCrawl(ctx context.Context, caller Caller, id string) (api.Crawl, error) {
+	return s.changeState(ctx, caller, id, s.cfg.Ledger.Resume, crawl.Finished)
+}
+
+// CancelCrawl ends a crawl, and keeps what it has saved.
+func (s *Server) CancelCrawl(ctx context.Context, caller Caller, id string) (api.Crawl, error) {
+	// It needs no key, since nothing can follow it that a late try would undo.
+	cancel := func(ctx context.Context, id, _ string) (ledger.Crawl, error) { return s.cfg.Ledger.Cancel(ctx, id) }
+	return s.changeState(ctx, caller, id, s.awaitingHolder(cancel), crawl.Finished, crawl.Cancelled)
+}
+
+// A write changes one crawl in the ledger, unless a change with the same idempotency key has been made.
+type write = func(ctx context.Context, id, key string) (ledger.Crawl, error)
+
+// unended is like owned, but fails for a crawl that has ended. The ledger cannot be left to refuse
+// an ended one, since it may no longer have it.
+func (s *Server) unended(ctx context.Context, caller Caller, id string) (ledger.Crawl, error) {
+	c, err := s.owned(ctx, caller, id)
+	if err == nil && crawl.State(c.Record.State).Ended() {
+		err = fmt.Errorf("%w: the crawl is %s", ledger.ErrConflict, c.Record.State)
+	}
+	return c, err
+}
+
+func (s *Server) change(ctx context.Context, caller Caller, id string, do write) (api.Crawl, error) {
+	if _, err := s.unended(ctx, caller, id); err != nil {
+		return api.Crawl{}, err
+	}
+	c, err := do(ctx, id, caller.Key)
+	if errors.Is(err, ledger.ErrNoCrawl) { // It has ended meanwhile, and has left the ledger.
+		if _, ended := s.unended(ctx, caller, id); ended != nil {
+			err = ended
+		}
+	}
+	s.chargeRewrite(caller, writes, c)
+	return s.answer(c, err)
+}
+
+// chargeRewrite has the caller pay for a large record that a change has rewritten. The price is high,
+// since every coordinator syncs it to its disk, and the witness copies it to the store.
+func (s *Server) chargeRewrite(caller Caller, kind callKind, c ledger.Crawl) {
+	const ledgerBytesPerCall = 512
+	s.limiters.of(caller.Tenant, kind).charge(max(0, proto.Size(c.Record)-bytesPerCall) / ledgerBytesPerCall)
+}
+
+// changeState is like change, but answers with the crawl as it is if that has ended in one of the
+// accepted states. A user cannot help racing with a crawl's finish, so that is no mistake.
+func (s *Server) changeState(ctx context.Context, caller Caller, id string, do write, accepted ...crawl.State) (api.Crawl, error) {
+	c, conflict := s.change(ctx, caller, id, do)
+	if !errors.Is(conflict, ledger.ErrConflict) {
+		return c, conflict
+	}
+	c, err := s.Crawl(ctx, caller, id)
+	if err == nil && !slices.Contains(accepted, c.State) {
+		return api.Crawl{}, conflict
+	}
+	awaitStop(ctx, c)
+	return c, err
+}
+
+// awaitingHolder returns a write that also waits until the crawl's requests follow it.
+func (s *Server) awaitingHolder(do write) write {
+	return func(ctx context.Context, id, key string) (ledger.Crawl, error) {
+		address, token := s.cfg.Ledger.Holder(id)
+		c, err := do(ctx, id, key)
+		if err != nil {
+			return c, err
+		}
+		if crawl.State(c.Record.State) == crawl.Cancelled {
+			token++ // cancelling raises it, to fence the holder
+		}
+		ctx, cancel := context.WithTimeout(ctx, timing.AwaitHolderFor)
+		defer cancel()
+		// Under another token, the holder that we know is not the one that matters.
+		if c.Head.Token != token || address != "" && !s.holderConfirms(ctx, address, c) {
+			<-ctx.Done() // even a dead holder may have borrowers
+		}
+		return c, nil
+	}
+}
+
+// holderConfirms reports whether the worker at address says in time that it follows c.
+func (s *Server) holderConfirms(ctx context.Context, address string, c ledger.Crawl) bool {
+	request := &rpc.AwaitOrdersRequest{Crawl: c.ID, Version: c.Version}
+	_, err := rpc.NewLenderClient(s.cfg.Network.Conn(address)).AwaitOrders(ctx, request)
+	return err == nil
+}
+
+// awaitStop holds back the answer to a repeated cancel. It may be the first answer that
+// the user gets, and the ledger no longer says which worker to ask.
+func awaitStop(ctx context.Context, c api.Crawl) {
+	if c.State == crawl.Cancelled && c.StartedAt != nil && time.Since(*c.FinishedAt) < recentCancel {
+		wait.Sleep(ctx, timing.AwaitHolderFor)
+	}
+}

@@ -1,0 +1,210 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+)
+
+func (s *Server) addCrawlRoutes() {
+	add(s, route{id: "create-crawl", method: http.MethodPost, path: "/v1/crawls", status: http.StatusCreated,
+		summary: "Submit a crawl. It is durable when this returns",
+		details: "If the tenant's min_delay_ms is above the default delay, that is the default."}, s.createCrawl)
+	add(s, route{id: "list-crawls", method: http.MethodGet, path: "/v1/crawls",
+		summary: "List crawls, newest first"}, s.listCrawls)
+	add(s, route{id: "get-crawl", method: http.MethodGet, path: "/v1/crawls/{id}",
+		summary: "Get a crawl and its progress"}, onCrawl(s.Crawl))
+	add(s, route{id: "update-crawl", method: http.MethodPatch, path: "/v1/crawls/{id}",
+		summary: "Change a crawl, also while it runs"}, s.updateCrawl)
+	add(s, route{id: "delete-crawl", method: http.MethodDelete, path: "/v1/crawls/{id}",
+		summary: "Delete a crawl that has ended, and its archive",
+		details: "It is refused with 409 while another crawl is deduplicated against this one."}, s.deleteCrawl)
+	add(s, route{id: "suspend-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/suspend",
+		summary: "Stop fetching until the crawl is resumed"}, onChange("suspend", s.SuspendCrawl))
+	add(s, route{id: "resume-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/resume",
+		summary: "Carry on with a suspended or paused crawl"}, onChange("resume", s.ResumeCrawl))
+	add(s, route{id: "cancel-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/cancel",
+		summary: "End a crawl, and keep what it has saved"}, onCrawl(s.CancelCrawl))
+	add(s, route{id: "retry-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/retry", status: http.StatusCreated, long: true,
+		summary: "Make a new crawl of the URLs of an ended one that failed, were cut short or got a 5xx or a 429",
+		details: "It has the old crawl's settings, apart from those in the body, and follows links to the pages that the old one lacks. " +
+			"It is refused with 409 if there are no such URLs."}, s.retryCrawl)
+	add(s, route{id: "list-partitions", method: http.MethodGet, path: "/v1/crawls/{id}/partitions",
+		summary: "Show which worker holds a crawl, and under which fencing token"}, s.listPartitions)
+}
+
+// CrawlPath names a crawl. It is exported because huma reads only such embedded fields.
+type CrawlPath struct {
+	ID string `path:"id"`
+}
+
+// A crawlCall is an operation that needs nothing but a crawl's id.
+type crawlCall = func(ctx context.Context, caller Caller, id string) (api.Crawl, error)
+
+func onCrawl(call crawlCall) func(context.Context, Caller, *CrawlPath) (*reply[api.Crawl], error) {
+	return func(ctx context.Context, caller Caller, in *CrawlPath) (*reply[api.Crawl], error) {
+		return replyWith(call(ctx, caller, in.ID))
+	}
+}
+
+// owned returns a crawl if it is the caller's. Another tenant's is not found, exactly like one
+// that does not exist. A crawl's tenant never changes, so the answer holds for a write that follows.
+func (s *Server) owned(ctx context.Context, caller Caller, id string) (ledger.Crawl, error) {
+	c, err := s.cfg.Catalog.Crawl(ctx, id)
+	if err == nil && !caller.sees(c.Record.Tenant) {
+		return ledger.Crawl{}, ledger.ErrNoCrawl
+	}
+	return c, err
+}
+
+// Crawl returns one of the caller's crawls.
+func (s *Server) Crawl(ctx context.Context, caller Caller, id string) (api.Crawl, error) {
+	return s.answer(s.owned(ctx, caller, id))
+}
+
+type createCrawlInput struct {
+	Key  string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a key returns the crawl that it made."`
+	Body api.CrawlRequest
+}
+
+func (s *Server) createCrawl(ctx context.Context, caller Caller, in *createCrawlInput) (*created[api.Crawl], error) {
+	spec, err := s.specOf(ctx, caller, in.Body)
+	if err != nil {
+		return nil, err
+	}
+	if !caller.Operator { // Checking its token has brought this coordinator up to date, and doing so again would delay the start.
+		ctx = kv.Synced(ctx)
+	}
+	c, err := s.CreateCrawl(ctx, caller, spec, in.Key)
+	return &created[api.Crawl]{Location: "/v1/crawls/" + c.ID, Body: c}, err
+}
+
+// specOf checks a request, and fills in the caller's defaults.
+func (s *Server) specOf(ctx context.Context, caller Caller, r api.CrawlRequest) (crawl.Spec, error) {
+	spec := r.Spec()
+	if err := s.runCheck(ctx, caller, func() error { return checkRequest(r) }); err != nil {
+		return spec, err
+	}
+	// Of the defaults, only the delay can lie beyond a tenant's bounds.
+	if r.Politeness.DelayMS == nil && !caller.Operator {
+		tenant, err := s.cfg.Ledger.Tenant(kv.Synced(ctx), caller.Tenant) // as in createCrawl
+		if err != nil {
+			return spec, err
+		}
+		spec.Politeness.DelayMS = max(spec.Politeness.DelayMS, tenant.Record.Limits.GetMinDelayMs())
+	}
+	return spec, nil
+}
+
+// CreateCrawl admits a valid spec, and returns once the crawl is in the ledger. A key that
+// this tenant has used before yields the crawl that it made then.
+func (s *Server) CreateCrawl(ctx context.Context, caller Caller, spec crawl.Spec, idempotencyKey string) (api.Crawl, error) {
+	var c ledger.Crawl
+	err := s.prepare(ctx, caller.Tenant, spec, func(spec crawl.Spec, list string) (err error) {
+		c, err = s.cfg.Ledger.SubmitListed(ctx, caller.Tenant, spec, list, idempotencyKey)
+		return err
+	})
+	if errors.Is(err, ledger.ErrRetired) {
+		c, err = s.cfg.Catalog.Crawl(ctx, c.ID)
+	}
+	return s.answer(c, err)
+}
+
+// prepare checks a spec's base, and stores its seeds as a list if they are too many for the ledger.
+// It then calls submit with the spec, and the list that has its seeds, if any.
+func (s *Server) prepare(ctx context.Context, tenant string, spec crawl.Spec, submit func(spec crawl.Spec, list string) error) error {
+	if err := s.cfg.Catalog.CheckBase(ctx, tenant, spec.DedupAgainst); err != nil {
+		return err
+	}
+	if len(spec.Seeds) <= crawl.MaxInlineSeeds {
+		return submit(spec, spec.SeedList)
+	}
+	list, err := s.storeSeeds(ctx, tenant, linesOf(spec.Seeds), uploadTimeout)
+	if err != nil {
+		return err
+	}
+	defer s.closeSeedList(ctx, list.ID)
+	spec.Seeds = nil
+	return submit(spec, list.ID)
+}
+
+func (s *Server) listCrawls(ctx context.Context, caller Caller, query *api.CrawlQuery) (*reply[api.CrawlPage], error) {
+	return replyWith(s.ListCrawls(ctx, caller, *query))
+}
+
+// maxPageBytes ends a page early. A reply is encoded in memory, and 1,000 crawls
+// may have a megabyte of seeds each.
+const maxPageBytes = 8 << 20
+
+// ListCrawls returns a page of the caller's crawls, newest first. The cursor is the page's
+// last id, so crawls that come and go meanwhile move no other crawl to another page.
+func (s *Server) ListCrawls(ctx context.Context, caller Caller, query api.CrawlQuery) (api.CrawlPage, error) {
+	crawls, next, err := s.cfg.Catalog.Crawls(ctx, ledger.Query{Tenant: caller.listsFor(query.Tenant), State: query.State, Before: query.Cursor, Limit: query.Limit})
+	page, size := api.CrawlPage{Crawls: make([]api.Crawl, 0, len(crawls)), Next: optional(next)}, 0
+	for i, c := range crawls {
+		if size > maxPageBytes {
+			page.Next = &crawls[i-1].ID
+			break
+		}
+		if s.recordIsDamaged(c) {
+			page.Damaged = append(page.Damaged, c.ID)
+			continue
+		}
+		shown := s.describe(c)
+		if query.Brief {
+			shown.Seeds, shown.OutsideHosts, shown.Retry.Seeds = shown.Seeds[:1], nil, nil
+		}
+		page.Crawls = append(page.Crawls, shown)
+		size += textBytes(shown.Seeds, shown.Retry.Seeds, shown.Scope.Include, shown.Scope.Exclude)
+	}
+	return page, err
+}
+
+func textBytes(lists ...[]string) (n int) {
+	for _, list := range lists {
+		for _, text := range list {
+			n += len(text) + len(`"",`)
+		}
+	}
+	return n
+}
+
+// recordIsDamaged reports whether only the id of a listed crawl is known, and tells the operator if so.
+func (s *Server) recordIsDamaged(c ledger.Crawl) bool {
+	if c.Record == nil {
+		s.cfg.Log.Warn("a list lacks an ended crawl, as its record in the store is damaged", "crawl", c.ID)
+	}
+	return c.Record == nil
+}
+
+func (s *Server) deleteCrawl(ctx context.Context, caller Caller, in *CrawlPath) (*struct{}, error) {
+	return nil, s.DeleteCrawl(ctx, caller, in.ID)
+}
+
+// DeleteCrawl forgets a crawl that has ended, and its archive.
+func (s *Server) DeleteCrawl(ctx context.Context, caller Caller, id string) error {
+	c, err := s.owned(ctx, caller, id)
+	if err != nil {
+		return err
+	}
+	return s.cfg.Catalog.Delete(ctx, c)
+}
+
+func (s *Server) listPartitions(ctx context.Context, caller Caller, in *CrawlPath) (*reply[api.PartitionList], error) {
+	partitions, err := s.Partitions(ctx, caller, in.ID)
+	return replyWith(api.PartitionList{Partitions: partitions}, err)
+}
+
+// Partitions says who holds one of the caller's crawls.
+func (s *Server) Partitions(ctx context.Context, caller Caller, id string) ([]api.Partition, error) {
+	c, err := s.owned(ctx, caller, id)
+	if err != nil {
+		return nil, err
+	}
+	return []api.Partition{{ID: c.Head.Partition, Worker: optional(c.Worker), Token: c.Token}}, nil
+}

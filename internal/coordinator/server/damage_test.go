@@ -1,0 +1,41 @@
+package server_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+)
+
+func TestOnceADownloadHasMetADamagedOriginalTheNextCrawlStoresThePageAgain(t *testing.T) {
+	cluster, operator := start(t)
+	request := localtest.Hasty(localtest.Seed("h.test", 3))
+	next := func(wantRevisits int64) {
+		t.Helper()
+		request.DedupAgainst = cluster.Finished(t, request).ID
+		report, err := cluster.Operator.Report(t.Context(), request.DedupAgainst, 1, nil)
+		if err != nil || report.Total.Revisits != wantRevisits {
+			t.Fatalf("want %d revisits: %+v, %v", wantRevisits, report.Total, err)
+		}
+	}
+	next(0)
+	first := request.DedupAgainst
+	localtest.Eventually(t, "it is sealed", func() bool { return operator.want(200, "GET /wasapi/v1/webdata", "").json["count"] == 1.0 })
+	next(3)
+	files, _ := filepath.Glob(filepath.Join(cluster.Dir, "store", "warc", first, "*.warc.gz"))
+	if len(files) != 1 || os.Remove(files[0]) != nil {
+		t.Fatalf("cannot remove %v", files)
+	}
+	download := func() bool {
+		a, err := operator.try("GET /v1/crawls/"+request.DedupAgainst+"/warc?originals=true", "")
+		return err == nil && a.StatusCode == 200
+	}
+	if download() {
+		t.Fatal("the download did not break")
+	}
+	next(0)
+	if next(3); !download() {
+		t.Error("the chain is still broken")
+	}
+}

@@ -1,0 +1,181 @@
+package server
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+)
+
+// answer describes the result of a call to the ledger or the catalog.
+func (s *Server) answer(c ledger.Crawl, err error) (api.Crawl, error) {
+	if err != nil {
+		return api.Crawl{}, err
+	}
+	return s.describe(c), nil
+}
+
+// describe returns a crawl as clients see it.
+func (s *Server) describe(c ledger.Crawl) api.Crawl {
+	record, position := c.Record, c.Head.Position
+	shown := api.Crawl{
+		ID: c.ID, Tenant: record.Tenant, Spec: shownSpec(c.Spec), SeedCount: int(c.SeedCount()),
+		Schedule: record.Schedule, ScheduledFor: optionalTime(record.Due),
+		State: crawl.State(record.State), Reason: optional(record.Reason), QueuePosition: optional(c.QueuePosition),
+		CreatedAt: timeOf(record.Created), StartedAt: optionalTime(record.Started), FinishedAt: optionalTime(record.Finished),
+		Progress: crawl.Progress{
+			Saved: position.GetSaved(), Failed: position.GetFailed(), Discovered: position.GetDiscovered(), Bytes: position.GetArchiveBytes(),
+		},
+		Pending:   position.GetDiscovered() - position.GetSaved() - position.GetFailed(),
+		SeedSaved: position.GetSaved() > 0 && !position.GetNoSeedSaved(),
+		Skips:     skipsOf(c), Warnings: warningsOf(c), Standing: s.cfg.Observer.Standing(c),
+	}
+	for _, host := range position.GetOutside() {
+		shown.OutsideHosts = append(shown.OutsideHosts, api.OutsideHost{URL: host.Origin + "/", Pages: host.Pages})
+	}
+	slices.SortStableFunc(shown.OutsideHosts, func(a, b api.OutsideHost) int { return cmp.Compare(b.Pages, a.Pages) })
+	shown.LimitedBy = limitedBy(shown)
+	return shown
+}
+
+// shownSpec has no secrets, and no null for a list.
+func shownSpec(spec crawl.Spec) crawl.Spec {
+	spec.Scope.Include, spec.Scope.Exclude = orEmpty(spec.Scope.Include), orEmpty(spec.Scope.Exclude)
+	spec.Headers = spec.Headers.Redacted()
+	return spec
+}
+
+func skipsOf(c ledger.Crawl) map[crawl.Skip]int64 {
+	skips := map[crawl.Skip]int64{}
+	for why, n := range c.Head.Position.GetSkips() {
+		skips[crawl.Skip(why)] = n
+	}
+	return skips
+}
+
+// warningsOf returns the warnings that a crawl has committed, and those that follow
+// from its state. The result is never nil.
+func warningsOf(c ledger.Crawl) []api.Warning {
+	warnings := []api.Warning{}
+	add := func(code crawl.WarningCode, count int64, example string) {
+		warnings = append(warnings, api.Warning{Code: code, Count: count, Example: example, Advice: code.Advice()})
+	}
+	position, seedExplained := c.Head.Position, false
+	for _, w := range position.GetWarnings() {
+		code := crawl.WarningCode(w.Code)
+		add(code, w.Count, w.Example)
+		if last := &warnings[len(warnings)-1]; w.Exclude != "" {
+			last.Exclude, last.Advice = w.Exclude, crawl.TrapAdvice(w.Exclude)
+		}
+		seedExplained = seedExplained || code == crawl.WarnSeedFailed || code == crawl.WarnSeedBlocked
+	}
+	// No single response is at fault if the seeds redirect in a circle, or max_pages ends the crawl at a redirect.
+	if crawl.State(c.Record.State) == crawl.Finished && position.GetNoSeedSaved() && !seedExplained && !c.Spec.IsRetry() {
+		add(crawl.WarnSeedFailed, c.SeedCount(), c.Spec.Seeds[0])
+	}
+	if gaps := c.Head.Gaps; len(gaps) > 0 {
+		add(crawl.WarnDamaged, int64(len(gaps)), gaps[0].Object)
+	}
+	return warnings
+}
+
+// limitedBy answers "why is my crawl not going faster?", and where the user can
+// do something about it, says what.
+func limitedBy(c api.Crawl) string {
+	switch c.State {
+	case crawl.Queued:
+		return "It is queued: the cluster, or your account, already runs as many crawls as it may."
+	case crawl.Suspended:
+		return "It was suspended. Resume it to carry on."
+	case crawl.Paused:
+		return whyPaused(c.Reason)
+	case crawl.Running:
+		return whyNotFaster(c)
+	}
+	return ""
+}
+
+func whyPaused(reason *string) string {
+	switch *cmp.Or(reason, new("")) {
+	case crawl.ReasonMaxFrontier:
+		return "More URLs are pending than max_frontier allows. Raise the limit, then resume."
+	case crawl.ReasonQuota:
+		return "Your archives have reached your max_bytes, or more than an equal part of a store that is nearly full. Delete some crawls, or ask the operator for room, then resume."
+	case crawl.ReasonDamaged:
+		return "Its stored state is damaged. Tell the operator, and resume once the store is repaired."
+	case crawl.ReasonCrashed:
+		return "It crashed a worker that it had to itself. Tell the operator before you resume."
+	}
+	return "The system paused it. Resume it to carry on."
+}
+
+func whyNotFaster(c api.Crawl) string {
+	switch c.Standing.Limit {
+	case crawl.ByShare:
+		return fmt.Sprintf("Its share of a busy cluster: it could use %.1f slots, and is owed %.1f. A higher weight would get more.",
+			c.Standing.Demand, c.Standing.Share)
+	case crawl.ByTenant:
+		return fmt.Sprintf("Your account's total_weight, which all your crawls share on a busy cluster: it could use %.1f slots, and is owed %.1f. "+
+			"A higher weight would only take slots from your other crawls.", c.Standing.Demand, c.Standing.Share)
+	case crawl.ByPoliteness:
+		return "Politeness: its hosts get their rest between requests, and other crawls get their turn at them."
+	case crawl.ByHost:
+		return "It waits for a host that fails or does not answer, and asks it again from time to time. Its URLs are kept until host_patience_s is over."
+	case crawl.ByRenderer:
+		return "It waits for a renderer to run its pages' scripts. If none answers, it finishes once embed_wait_s is over."
+	case crawl.ByRecovery:
+		return "It lost its worker, and has saved no page since. Another takes over from the last commit, so nothing saved is lost."
+	case crawl.ByMaxSlots:
+		return "Its own max_slots limit."
+	case crawl.ByMaxPages:
+		return "Its own max_pages limit: the last pages are on their way."
+	case crawl.ByMaxFrontier:
+		return "Its own max_frontier limit: it is close to that, and waits for its latest links to be counted."
+	case crawl.ByMemory:
+		return "It finds pages and links faster than its worker's memory takes them, so it is being slowed."
+	case crawl.ByCPU:
+		return "Its pages, or its patterns, take more than its part of a worker's CPU, so it is being slowed."
+	case crawl.ByDisk:
+		return "Its worker's disk is short of room, so its large files or its links wait. Nothing is lost."
+	case crawl.ByTrial:
+		return "Workers have crashed while working on it, so for a while it runs by itself, on a few slots, or waits to."
+	case crawl.ByDiskFull:
+		return "A worker's disk is full or failing, so large pages cannot be kept. They are tried again until there is room."
+	case crawl.ByStoreFull:
+		return "The object store is full. Nothing saved is lost, and it carries on once there is room; deleting a crawl makes some."
+	case crawl.BySealing:
+		return "Its pages are saved faster than they can be copied into WARC files, so it waits for that."
+	case crawl.ByStore:
+		return "The object store is slow, unreachable or full, so it waits for what it has fetched to be saved."
+	}
+	return "Nothing but the speed of its sites."
+}
+
+// orEmpty keeps an empty list from being encoded as null.
+func orEmpty[T any](list []T) []T {
+	if list == nil {
+		return []T{}
+	}
+	return list
+}
+
+// optional returns nil for a zero value.
+func optional[T comparable](v T) *T {
+	if v == *new(T) {
+		return nil
+	}
+	return &v
+}
+
+func timeOf(unixNano int64) time.Time { return time.Unix(0, unixNano).UTC() }
+
+func optionalTime(unixNano int64) *time.Time {
+	if unixNano == 0 {
+		return nil
+	}
+	return new(timeOf(unixNano))
+}

@@ -1,0 +1,202 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"reflect"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/export"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/ledger"
+)
+
+// maxStall is how long a client may read nothing before its download is cut, to
+// free the reader's memory and the tenant's turn. It can resume with a Range.
+const maxStall = 10 * time.Minute
+
+const warcType = "application/gzip"
+
+const resuming = "To resume, send Range with the ETag as If-Range. Any coordinator serves that version, although the crawl has moved on."
+
+func (s *Server) addDownloadRoutes() {
+	add(s, route{id: "download-warc", method: http.MethodGet, path: "/v1/crawls/{id}/warc", basic: true, download: true,
+		summary: "Download all that is saved so far as one .warc.gz, which only ever grows at its end",
+		details: resuming + " Version and Prefer apply only with originals.", replies: s.outputReplies(warcType, nil)}, s.downloadWARC)
+	add(s, route{id: "create-download-link", method: http.MethodPost, path: "/v1/crawls/{id}/download-link",
+		summary: "Make a link that downloads the archive, or another output, without a token for 15 minutes"}, s.createDownloadLink)
+}
+
+// downloadReplies describes a file, which is opaque unless it has a schema.
+func (s *Server) downloadReplies(mediaType string, schema *huma.Schema) map[string]*huma.Response {
+	opaque := &huma.Schema{Type: huma.TypeString, Format: "binary"}
+	content := func(mediaType string, schema *huma.Schema) map[string]*huma.MediaType {
+		return map[string]*huma.MediaType{mediaType: {Schema: schema}}
+	}
+	return map[string]*huma.Response{
+		"200":     {Description: "All of it.", Content: content(mediaType, cmp.Or(schema, opaque))},
+		"206":     {Description: "The range that was asked for.", Content: content(mediaType, nil)},
+		"default": {Description: "Error", Content: content(problemType, s.schema(reflect.TypeFor[huma.ErrorModel]()))},
+	}
+}
+
+func (s *Server) schema(t reflect.Type) *huma.Schema {
+	return s.routes.OpenAPI().Components.Schemas.Schema(t, true, "")
+}
+
+// allowOtherOrigins lets a replay tool on any site read a download. It must bring
+// a signature or a token of its own: for "*", browsers add no credentials.
+func allowOtherOrigins(h http.Header) {
+	h.Set("Access-Control-Allow-Origin", "*")
+	h.Set("Access-Control-Expose-Headers",
+		"Accept-Ranges, Content-Disposition, Content-Length, Content-Location, Content-Range, ETag, Location, Retry-After")
+}
+
+func answerPreflight(w http.ResponseWriter, _ *http.Request) {
+	allowOtherOrigins(w.Header())
+	w.Header().Set("Access-Control-Allow-Methods", "GET, HEAD")
+	w.Header().Set("Access-Control-Allow-Headers", "Authorization, If-Range, Prefer, Range")
+	w.Header().Set("Access-Control-Max-Age", "7200")
+	w.WriteHeader(http.StatusNoContent)
+}
+
+// RangeInput is exported because huma reads only such embedded fields.
+type RangeInput struct {
+	Range   string `header:"Range" doc:"One range of bytes, to resume a download."`
+	IfRange string `header:"If-Range" doc:"The ETag of the version that is being resumed."`
+}
+
+type downloadInput struct {
+	OutputInput
+	Name string `query:"name" doc:"The filename in a line from /cdx. If that is another of your crawls' WARC, that is served instead."`
+}
+
+// OpenArchive returns all that one of the caller's crawls has saved so far. The reader is bound to ctx.
+func (s *Server) OpenArchive(ctx context.Context, caller Caller, id string) (*archive.Reader, error) {
+	return archive.Open(ctx, s.cfg.Store, s.Manifests(caller, id))
+}
+
+// Manifests tells where the archive of one of the caller's crawls lies.
+func (s *Server) Manifests(caller Caller, id string) archive.Source {
+	return func(ctx context.Context) (archive.Manifest, error) {
+		c, err := s.owned(ctx, caller, id)
+		return manifestOf(c), err
+	}
+}
+
+func manifestOf(c ledger.Crawl) archive.Manifest {
+	return archive.Manifest{Crawl: c.ID, Created: timeOf(c.Record.GetCreated()), Info: c.Record.GetInfo(), Head: c.Head, Files: c.Files}
+}
+
+func (s *Server) downloadWARC(ctx context.Context, caller Caller, in *downloadInput) (*huma.StreamResponse, error) {
+	if other, ok := strings.CutSuffix(in.Name, ".warc.gz"); ok && in.Signature == "" && catalog.IsID(other) {
+		in.ID = other
+	}
+	if in.Originals {
+		if c, err := s.owned(ctx, caller, in.ID); err != nil {
+			return nil, err
+		} else if c.Spec.DedupAgainst != "" {
+			return s.downloadOutput(ctx, caller, output{format: export.FormatWARC, mediaType: warcType, extension: ".warc.gz"}, &in.OutputInput)
+		}
+	}
+	content, err := s.OpenArchive(ctx, caller, in.ID)
+	if err != nil {
+		return nil, err
+	}
+	return stream(func(w http.ResponseWriter, r *http.Request) {
+		defer content.Close()
+		attach(w, warcType, in.ID+".warc.gz")
+		s.serveGrowing(w, r, content, content.Size())
+	}), nil
+}
+
+// attach makes a browser save the reply. The name must be of our own making.
+func attach(w http.ResponseWriter, mediaType, filename string) {
+	w.Header().Set("Content-Type", mediaType)
+	w.Header().Set("Content-Disposition", fmt.Sprintf("attachment; filename=%q", filename))
+}
+
+// serveGrowing serves content that only ever grows at its end, so that its
+// length identifies a version. A client that resumes an earlier version gets the
+// rest of that one, where it would otherwise have to start again.
+func (s *Server) serveGrowing(w http.ResponseWriter, r *http.Request, content io.ReadSeeker, size int64) {
+	earlier, err := strconv.ParseInt(strings.Trim(r.Header.Get("If-Range"), `"`), 10, 64)
+	if err == nil && 0 < earlier && earlier < size && hasOneRange(r.Header.Get("Range")) {
+		size = earlier
+	}
+	s.serve(w, r, content, size, strconv.FormatInt(size, 10))
+}
+
+// hasOneRange is false for many, since each would cost a read from the store.
+func hasOneRange(header string) bool { return header != "" && !strings.Contains(header, ",") }
+
+// serve serves the first size bytes of content, or a range of them.
+func (s *Server) serve(w http.ResponseWriter, r *http.Request, content io.ReadSeeker, size int64, tag string) {
+	if !hasOneRange(r.Header.Get("Range")) {
+		r.Header.Del("Range")
+	}
+	identify(w, tag)
+	body := &download{content: content, size: size}
+	http.ServeContent(patientWriter{w}, r, "", time.Time{}, body)
+	s.abortIf(r, body.err)
+}
+
+func identify(w http.ResponseWriter, tag string) {
+	w.Header().Set("ETag", `"`+tag+`"`)
+	// Archived pages are hostile. Should a browser ever render them, it must not
+	// be with the dashboard's origin.
+	w.Header().Set("Content-Security-Policy", "sandbox; default-src 'none'")
+}
+
+// abortIf makes a download that has failed end in a transport error.
+func (s *Server) abortIf(r *http.Request, err error) {
+	if err == nil {
+		return
+	}
+	if r.Context().Err() == nil {
+		s.cfg.Log.Warn("a download broke", "path", r.URL.Path, "error", err)
+	}
+	panic(http.ErrAbortHandler) // the way to make net/http reset the stream
+}
+
+// A patientWriter gives a client maxStall for each write.
+type patientWriter struct{ http.ResponseWriter }
+
+func (w patientWriter) Write(p []byte) (int, error) {
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(maxStall)) // not every writer has deadlines
+	return w.ResponseWriter.Write(p)
+}
+
+// download is the first size bytes of content. It remembers a failure, which
+// http.ServeContent would keep to itself.
+type download struct {
+	content io.ReadSeeker
+	size    int64
+	offset  int64
+	err     error
+}
+
+func (d *download) Seek(offset int64, whence int) (int64, error) {
+	if whence == io.SeekEnd {
+		offset, whence = d.size+offset, io.SeekStart
+	}
+	d.offset, d.err = d.content.Seek(offset, whence)
+	return d.offset, d.err
+}
+
+func (d *download) Read(p []byte) (int, error) {
+	n, err := d.content.Read(p)
+	d.offset += int64(n)
+	if err != nil && (err != io.EOF || d.offset < d.size) {
+		d.err = err
+	}
+	return n, err
+}

@@ -1,0 +1,90 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/gate"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func (s *Server) addHostRoutes() {
+	add(s, route{id: "list-hosts", method: http.MethodGet, path: "/v1/hosts", access: operator,
+		summary: "List the hosts that have a politeness of their own"}, s.listHosts)
+	add(s, route{id: "set-host", method: http.MethodPut, path: "/v1/hosts/{host}", access: operator,
+		summary: "Set the most that all crawls together may ask of a host"}, s.setHost)
+	add(s, route{id: "get-host", method: http.MethodGet, path: "/v1/hosts/{host}", access: operator,
+		summary: "Get a host's own politeness"}, s.getHost)
+	add(s, route{id: "delete-host", method: http.MethodDelete, path: "/v1/hosts/{host}", access: operator,
+		summary: "Leave a host's politeness to the crawls again"}, s.deleteHost)
+}
+
+// HostPath names a host.
+type HostPath struct {
+	Host string `path:"host" maxLength:"253" example:"news.test"`
+}
+
+// name spells the host as the gate does, so that a policy for Bücher.test is
+// not silently a policy for nothing.
+func (p HostPath) name() (string, error) {
+	url, err := weburl.Normalize("http://" + p.Host + ":81/") // a port of its own would not parse
+	if err != nil || strings.ContainsAny(p.Host, `/\?#@`) {
+		return "", invalid("path.host", "expected a host name like example.org, without scheme, port or path")
+	}
+	return weburl.Host(url), nil
+}
+
+func (s *Server) listHosts(ctx context.Context, _ Caller, _ *struct{}) (*reply[api.HostList], error) {
+	if err := s.cfg.Ledger.Sync(ctx); err != nil {
+		return nil, err
+	}
+	hosts, _ := s.cfg.Ledger.Hosts()
+	list := api.HostList{Hosts: make([]api.HostPolicy, 0, len(hosts))}
+	for _, host := range slices.Sorted(maps.Keys(hosts)) {
+		list.Hosts = append(list.Hosts, describeHost(host, hosts[host]))
+	}
+	return replyWith(list, nil)
+}
+
+type setHostInput struct {
+	HostPath
+	Body api.HostRequest
+}
+
+func (s *Server) setHost(ctx context.Context, _ Caller, in *setHostInput) (*reply[api.HostPolicy], error) {
+	host, err := in.name()
+	if err != nil {
+		return nil, err
+	}
+	if in.Body.Connections > gate.MaxConnections && !in.Body.Widen {
+		return nil, invalid("body.connections", "no crawl can ask for more than %d, so set widen", gate.MaxConnections)
+	}
+	record := &wire.HostRecord{DelayMs: in.Body.DelayMS, Connections: int64(in.Body.Connections), Widen: in.Body.Widen}
+	return replyWith(describeHost(host, record), s.cfg.Ledger.SetHost(ctx, host, record))
+}
+
+func (s *Server) getHost(ctx context.Context, _ Caller, in *HostPath) (*reply[api.HostPolicy], error) {
+	host, err := in.name()
+	if err != nil {
+		return nil, err
+	}
+	record, err := s.cfg.Ledger.Host(ctx, host)
+	return replyWith(describeHost(host, record), err)
+}
+
+func (s *Server) deleteHost(ctx context.Context, caller Caller, in *HostPath) (*struct{}, error) {
+	found, err := s.getHost(ctx, caller, in)
+	if err != nil {
+		return nil, err
+	}
+	return nil, s.cfg.Ledger.SetHost(ctx, found.Body.Host, nil)
+}
+
+func describeHost(host string, record *wire.HostRecord) api.HostPolicy {
+	return api.HostPolicy{Host: host, DelayMS: record.GetDelayMs(), Connections: int(record.GetConnections()), Widen: record.GetWiden()}
+}

@@ -1,0 +1,175 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+)
+
+// A tenant has a limiter for each callKind, so that neither
+// its polling nor its downloads hold up its own new crawls.
+type callKind int
+
+const (
+	reads callKind = iota
+	writes
+	downloads
+	uploads
+	previews
+	checks     // not calls, but the checking of their seeds and patterns
+	uploadWork // not calls either, but the work on their uploads, and on the indexes that retries read
+)
+
+func (rt route) kind() callKind {
+	switch {
+	case rt.download:
+		return downloads
+	case rt.upload != nil, rt.long:
+		return uploads
+	case rt.costly:
+		return previews
+	case rt.method == http.MethodGet:
+		return reads
+	}
+	return writes
+}
+
+// bounds are what one tenant may ask of one coordinator for one kind of call.
+type bounds struct {
+	running   int
+	perSecond rate.Limit
+	burst     int
+}
+
+// The bounds lie well above honest use: 300 new crawls in a second, or thousands
+// of crawls polled every second.
+func (k callKind) bounds() bounds {
+	switch k {
+	case reads:
+		return bounds{running: 32, perSecond: 5000, burst: 20_000}
+	case writes:
+		return bounds{running: 32, perSecond: 500, burst: 5000}
+	case checks:
+		return bounds{running: 1, perSecond: 500, burst: 5000}
+	case uploads:
+		return bounds{running: 2, perSecond: 500, burst: 5000}
+	case uploadWork: // a tenth of a core, as for checks, but with enough saved up for the longest list
+		return bounds{running: 2, perSecond: 500, burst: int(time.Minute / timePerCall)}
+	case previews:
+		return bounds{running: 1, perSecond: 2, burst: 20}
+	default:
+		return bounds{running: 64, perSecond: 500, burst: 5000}
+	}
+}
+
+// Beyond either of these a call is refused rather than queued.
+const (
+	maxWaiting = 4096 // calls at one limiter; each costs a goroutine and a connection
+	maxWait    = 10 * time.Second
+)
+
+// A small call takes about timePerCall to serve, and so does encoding bytesPerCall of JSON.
+const (
+	timePerCall  = 200 * time.Microsecond
+	bytesPerCall = 8 << 10
+)
+
+var errTooManyCalls = fmt.Errorf("%w: this tenant is making too many calls at once", ledger.ErrRefused)
+
+// A limiter bounds one kind of call from one tenant. Calls beyond the
+// bounds wait behind that tenant's own, and so take nothing from anyone else.
+type limiter struct {
+	// pace counts time twice if it is told an earlier time after a later one, so the clock is read under mu.
+	mu   sync.Mutex
+	pace *rate.Limiter
+
+	running chan struct{}
+	waiting atomic.Int64
+}
+
+func newLimiter(b bounds) *limiter {
+	return &limiter{pace: rate.NewLimiter(b.perSecond, b.burst), running: make(chan struct{}, b.running)}
+}
+
+// enter waits until a call may run. Unless it fails, the caller must call leave.
+func (l *limiter) enter(ctx context.Context) error {
+	defer l.waiting.Add(-1)
+	if l.waiting.Add(1) > maxWaiting {
+		return errTooManyCalls
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	select {
+	case l.running <- struct{}{}:
+	case <-ctx.Done():
+		return errTooManyCalls
+	}
+	// Pacing comes second, so that a call also waits for what the calls before it were charged.
+	if l.await(ctx, 1) != nil {
+		<-l.running
+		return errTooManyCalls
+	}
+	return nil
+}
+
+// await waits until so many more calls are paid for. If that would outlast ctx, it fails at once and charges nothing.
+func (l *limiter) await(ctx context.Context, calls int) error {
+	l.mu.Lock()
+	now := time.Now()
+	delay := time.Duration((float64(calls) - l.pace.TokensAt(now)) / float64(l.pace.Limit()) * float64(time.Second))
+	if deadline, ok := ctx.Deadline(); ok && delay > deadline.Sub(now) {
+		l.mu.Unlock()
+		return errTooManyCalls
+	}
+	l.pace.ReserveN(now, calls)
+	l.mu.Unlock()
+	wait.Sleep(ctx, delay)
+	return ctx.Err()
+}
+
+// charge counts a call as so many more: what a list or a crawl with many seeds costs is known only afterwards.
+func (l *limiter) charge(calls int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pace.ReserveN(time.Now(), min(calls, l.pace.Burst()))
+}
+
+// meter returns a function by which one long call pays for its work as it goes, and waits until that is paid.
+func (l *limiter) meter(ctx context.Context) func(work time.Duration) error {
+	var owed time.Duration
+	return func(work time.Duration) error {
+		calls := (owed + work) / timePerCall
+		owed = (owed + work) % timePerCall
+		l.charge(int(calls)) // also if the client has hung up
+		return l.await(ctx, 0)
+	}
+}
+
+// leave lets the next call run.
+func (l *limiter) leave() { <-l.running }
+
+// limiters has entries only for tenants that have shown a valid token, so
+// strangers cannot make it grow. The zero value is ready to use.
+type limiters struct{ byKey sync.Map }
+
+type limiterKey struct {
+	tenant string
+	kind   callKind
+}
+
+func (ls *limiters) of(tenant string, kind callKind) *limiter {
+	key := limiterKey{tenant, kind}
+	l, ok := ls.byKey.Load(key)
+	if !ok {
+		l, _ = ls.byKey.LoadOrStore(key, newLimiter(key.kind.bounds()))
+	}
+	return l.(*limiter)
+}

@@ -1,0 +1,256 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"reflect"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/export"
+)
+
+// summaryWait is how long a poll waits for an archive from an older release to be
+// indexed, before it gets the counts so far.
+const summaryWait = 2 * time.Second
+
+const cdxjType = "text/x-cdxj"
+
+// An output is a file that is derived from a crawl's archive.
+type output struct {
+	format               export.Format
+	mediaType, extension string
+	summary              string
+}
+
+func (s *Server) addOutputRoutes() {
+	for _, o := range []output{
+		{export.FormatWACZ, "application/wacz", ".wacz", "Download a WACZ 1.1.1 package, for replay"},
+		{export.FormatCDXJ, cdxjType, ".cdxj", "Download a sorted CDXJ index of the WARC"},
+		{export.FormatLog, "text/plain", ".log", "Download the crawl log, in Heritrix's twelve fields"},
+	} {
+		rt := o.route(s.outputReplies(o.mediaType, nil))
+		add(s, rt, func(ctx context.Context, caller Caller, in *OutputInput) (*huma.StreamResponse, error) {
+			return s.downloadOutput(ctx, caller, o, in)
+		})
+	}
+	report := reportOutput().route(s.outputReplies("application/json", s.schema(reflect.TypeFor[export.Report]())))
+	report.details += " To poll, use ?top=. That is cheap at any size."
+	add(s, report, s.report)
+	add(s, route{id: "get-activity", method: http.MethodGet, path: "/v1/crawls/{id}/activity",
+		summary: "Show the latest URLs, errors and busiest hosts. It is cheap to poll at any size"}, s.activity)
+	s.addCDXRoute()
+}
+
+func reportOutput() output {
+	return output{export.FormatReport, "application/json", ".report.json",
+		"Get totals by seed, host, status, MIME type, and reason for skipping"}
+}
+
+func (o output) route(replies map[string]*huma.Response) route {
+	return route{id: "download-" + string(o.format), method: http.MethodGet, path: "/v1/crawls/{id}/" + string(o.format),
+		download: true, summary: o.summary, replies: replies,
+		details: resuming + " A reader that makes many requests while the crawl runs needs ?version=, the number that begins the ETag."}
+}
+
+func (s *Server) outputReplies(mediaType string, schema *huma.Schema) map[string]*huma.Response {
+	replies := s.downloadReplies(mediaType, schema)
+	replies["202"] = &huma.Response{
+		Description: "Only with Prefer: it is not ready yet. Ask the same coordinator for the Location.",
+		Content:     map[string]*huma.MediaType{"application/json": {Schema: s.schema(reflect.TypeFor[export.Pending]())}},
+	}
+	return replies
+}
+
+// OutputInput is exported because huma reads only such embedded fields.
+type OutputInput struct {
+	CrawlPath
+	RangeInput
+	Signature string `query:"signature" doc:"From a download link, in place of a token."`
+	Version   int64  `query:"version" minimum:"1" doc:"The output as it was when the WARC had this length."`
+	Originals bool   `query:"originals" doc:"For a deduplicated crawl's WARC, WACZ or CDXJ: with the originals of its revisits at the WARC's end, so that it stands alone."`
+	Retried   bool   `query:"retried" doc:"For a WACZ or CDXJ that is replayed together with a retry: its index leaves out the responses that were cut short or have a 5xx or a 429."`
+	Prefer    string `header:"Prefer" doc:"With wait=SECONDS, an output that takes longer to prepare is answered with 202."`
+
+	wantsAll bool
+}
+
+// Resolve is huma's hook for what the tags cannot say. HTTP/1.0 could not tell a broken download of unknown length from a whole one.
+func (in *OutputInput) Resolve(ctx huma.Context) []error {
+	r, _ := humago.Unwrap(ctx)
+	in.wantsAll = r.Method == http.MethodGet && r.ProtoAtLeast(1, 1) && !hasOneRange(in.Range) && r.Header.Get("If-None-Match") == ""
+	return nil
+}
+
+// giveUp returns nil for a client that will wait however long it takes.
+func (in *OutputInput) giveUp() <-chan time.Time {
+	for preference := range strings.SplitSeq(in.Prefer, ",") {
+		if text, ok := strings.CutPrefix(strings.TrimSpace(preference), "wait="); ok {
+			if seconds, err := strconv.ParseUint(text, 10, 16); err == nil {
+				return time.After(time.Duration(seconds) * time.Second)
+			}
+		}
+	}
+	return nil
+}
+
+// exportable returns what the outputs of one of the caller's crawls are made from.
+func (s *Server) exportable(ctx context.Context, caller Caller, id string) (export.Crawl, error) {
+	c, err := s.owned(ctx, caller, id)
+	if err != nil {
+		return export.Crawl{}, err
+	}
+	manifest, position := manifestOf(c), c.Head.GetPosition()
+	// The first to ask gets the manifest that is at hand. Those that ask again have found it out of date.
+	var asked atomic.Bool
+	return export.Crawl{
+		ID: c.ID, Tenant: c.Record.Tenant, Created: manifest.Created, Seeds: c.Spec.Seeds, Skips: skipsOf(c),
+		URLs: position.GetSaved() + position.GetFailed(), Version: manifest.Size(), Deduplicated: c.Spec.DedupAgainst != "",
+		Source: func(ctx context.Context) (archive.Manifest, error) {
+			if !asked.Swap(true) {
+				return manifest, nil
+			}
+			return s.Manifests(caller, id)(ctx)
+		},
+	}, nil
+}
+
+// openOutput opens the version that is asked for, or being resumed, or else the latest.
+func (s *Server) openOutput(ctx context.Context, c export.Crawl, format export.Format, in *OutputInput) (*export.Output, error) {
+	giveUp := in.giveUp()
+	if in.Version != 0 {
+		return s.cfg.Exports.Open(ctx, c, format, in.Version, giveUp)
+	}
+	text, _, _ := strings.Cut(strings.Trim(in.IfRange, `"`), "-")
+	if resumed, err := strconv.ParseInt(text, 10, 64); err == nil && hasOneRange(in.Range) {
+		if out, err := s.cfg.Exports.Open(ctx, c, format, resumed, giveUp); !errors.Is(err, archive.ErrNoVersion) {
+			return out, err
+		}
+	}
+	return s.cfg.Exports.Open(ctx, c, format, c.Version, giveUp)
+}
+
+func (s *Server) downloadOutput(ctx context.Context, caller Caller, o output, in *OutputInput) (*huma.StreamResponse, error) {
+	c, err := s.exportable(ctx, caller, in.ID)
+	if err != nil {
+		return nil, err
+	}
+	c.Retried = in.Retried
+	if in.Originals && c.Deduplicated {
+		c.Originals = func(id string) archive.Source { return s.Manifests(Caller{Tenant: c.Tenant}, id) }
+	}
+	out, err := s.openOutput(ctx, c, o.format, in)
+	// Whoever wants all of a large output gets it at once, without being told its length.
+	streams := err == nil && out.Large && in.wantsAll
+	if err == nil && !streams {
+		err = out.LayOut(in.giveUp())
+	}
+	if err != nil && out != nil {
+		out.Close()
+	}
+	if pending, ok := errors.AsType[*export.Pending](err); ok {
+		return stream(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Location", atVersion(*r.URL, pending.Version))
+			writeJSON(w, http.StatusAccepted, pending)
+		}), nil
+	}
+	return stream(func(w http.ResponseWriter, r *http.Request) {
+		defer out.Close()
+		attach(w, o.mediaType, c.ID+o.extension)
+		w.Header().Set("Content-Location", atVersion(*r.URL, out.Version))
+		if !streams {
+			s.serve(w, r, out, out.Size, out.Tag)
+			return
+		}
+		identify(w, out.Tag)
+		w.Header().Set("Accept-Ranges", "bytes")
+		s.abortIf(r, out.Stream(patientWriter{w}))
+	}), err
+}
+
+func atVersion(u url.URL, version int64) string {
+	query := u.Query()
+	query.Set("version", strconv.FormatInt(version, 10))
+	return u.EscapedPath() + "?" + query.Encode()
+}
+
+func stream(handler http.HandlerFunc) *huma.StreamResponse {
+	return &huma.StreamResponse{Body: func(ctx huma.Context) {
+		r, w := humago.Unwrap(ctx)
+		handler(w, r)
+	}}
+}
+
+func writeJSON(w http.ResponseWriter, status int, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // it fails only if the client has gone
+}
+
+type reportInput struct {
+	OutputInput
+	Top int `query:"top" minimum:"1" maximum:"1000" doc:"Only so many rows of each table, busiest first."`
+}
+
+func (s *Server) report(ctx context.Context, caller Caller, in *reportInput) (*huma.StreamResponse, error) {
+	if in.Top == 0 {
+		return s.downloadOutput(ctx, caller, reportOutput(), &in.OutputInput)
+	}
+	c, err := s.exportable(ctx, caller, in.ID)
+	if err != nil {
+		return nil, err
+	}
+	summary, err := s.cfg.Exports.Summary(ctx, c, in.Top, time.After(summaryWait))
+	return stream(func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, summary) }), err
+}
+
+type activityInput struct {
+	CrawlPath
+	Limit int `query:"limit" minimum:"1" maximum:"500" default:"20"`
+}
+
+func (s *Server) activity(ctx context.Context, caller Caller, in *activityInput) (*reply[export.Activity], error) {
+	c, err := s.exportable(ctx, caller, in.ID)
+	if err != nil {
+		return nil, err
+	}
+	return replyWith(s.cfg.Exports.Activity(ctx, c, in.Limit, time.After(summaryWait)))
+}
+
+type downloadLinkInput struct {
+	CrawlPath
+	Format    string `query:"format" enum:"warc,wacz,cdxj,log,report" default:"warc"`
+	Originals bool   `query:"originals" doc:"As for the download itself."`
+}
+
+func (s *Server) createDownloadLink(ctx context.Context, caller Caller, in *downloadLinkInput) (*reply[api.DownloadLink], error) {
+	c, err := s.exportable(ctx, caller, in.ID)
+	if err != nil {
+		return nil, err
+	}
+	expiry := time.Now().Add(linkLife).Truncate(time.Second).UTC()
+	path := "/v1/crawls/" + c.ID + "/" + in.Format // ids need no escaping
+	signature, err := s.signLink(ctx, c.Tenant, path, expiry)
+	if err != nil {
+		return nil, err
+	}
+	link := path + "?signature=" + signature
+	if in.Format != "warc" { // A replay tool reads a WACZ in hundreds of pieces, which must be of one version.
+		link += fmt.Sprintf("&version=%d", c.Version)
+	}
+	if in.Originals && c.Deduplicated {
+		link += "&originals=true"
+	}
+	return replyWith(api.DownloadLink{URL: link, ExpiresAt: expiry}, nil)
+}

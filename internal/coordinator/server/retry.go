@@ -1,0 +1,150 @@
+package server
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+)
+
+type retryInput struct {
+	CrawlPath
+	Key  string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a key returns the crawl that it made."`
+	Body *api.CrawlPatch
+}
+
+func (s *Server) retryCrawl(ctx context.Context, caller Caller, in *retryInput) (*created[api.Crawl], error) {
+	patch := *cmp.Or(in.Body, new(api.CrawlPatch))
+	if err := s.runCheck(ctx, caller, func() error { return checkPatterns("body.scope.exclude", patch.Scope.Exclude) }); err != nil {
+		return nil, err
+	}
+	var c api.Crawl
+	err := s.runCharged(ctx, caller, uploadWork, func() (err error) {
+		c, err = s.RetryCrawl(ctx, caller, in.ID, patch, in.Key)
+		return err
+	})
+	return &created[api.Crawl]{Location: "/v1/crawls/" + c.ID, Body: c}, err
+}
+
+// RetryCrawl makes a crawl of the URLs that went wrong in one that has ended. It belongs to the same tenant.
+func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch api.CrawlPatch, idempotencyKey string) (api.Crawl, error) {
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	old, err := s.owned(ctx, caller, id)
+	if err != nil {
+		return api.Crawl{}, err
+	}
+	if !crawl.State(old.Record.State).Ended() {
+		return api.Crawl{}, fmt.Errorf("%w: the crawl is %s; wait until it has ended", ledger.ErrConflict, old.Record.State)
+	}
+	spec, counts, err := s.planRetry(ctx, old)
+	if err != nil {
+		return api.Crawl{}, err
+	}
+	patch.ApplyTo(&spec)
+	if idempotencyKey != "" {
+		idempotencyKey += "\x00" + id
+	}
+	if spec.Seeds == nil {
+		seeds, w := io.Pipe()
+		defer seeds.Close()
+		reading, fail := context.WithCancelCause(ctx)
+		defer fail(nil)
+		go func() {
+			err := s.writeRetrySeeds(ctx, w, old, counts)
+			if err != nil {
+				fail(err) // or it would pass for a fault of the list's text
+			}
+			w.CloseWithError(err)
+		}()
+		list, err := s.storeSeeds(reading, old.Record.Tenant, seeds, uploadTimeout)
+		if err != nil {
+			return api.Crawl{}, cmp.Or(context.Cause(reading), err)
+		}
+		defer s.closeSeedList(ctx, list.ID)
+		spec.SeedList = list.ID
+	}
+	submitting, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return s.CreateCrawl(submitting, Caller{Tenant: old.Record.Tenant}, spec, idempotencyKey)
+}
+
+// The kinds of a retry's seeds, in their order. See crawl.Retry.
+const (
+	guestSeed = iota
+	linkSeed
+	givenSeed
+	seedKinds
+)
+
+// planRetry returns the spec of a crawl's retry, and how many seeds of each kind it needs. It has none if they are too many for the ledger.
+func (s *Server) planRetry(ctx context.Context, old ledger.Crawl) (_ crawl.Spec, counts [seedKinds]int64, _ error) {
+	spec := old.Spec
+	spec.Retry, spec.SeedList = old.Spec.NextRetry(old.ID), ""
+	var seeds [seedKinds][]string
+	urls, size, depth := 0, 0, spec.Scope.MaxDepth
+	err := s.eachRetrySeed(ctx, old, func(way crawl.Entry, kind int) error {
+		urls, size, counts[kind] = urls+1, size+len(way.URL), counts[kind]+1
+		if urls <= crawl.MaxInlineSeeds {
+			seeds[kind] = append(seeds[kind], way.URL)
+		}
+		depth = min(depth, strings.Count(way.Path, string(crawl.HopLink)))
+		return nil
+	})
+	if err == nil && urls == 0 {
+		err = fmt.Errorf("%w: no URL of the crawl failed, was cut short or got a 5xx or a 429", ledger.ErrConflict)
+	}
+	spec.Seeds, spec.Retry.Guests, spec.Retry.Links = slices.Concat(seeds[:]...), counts[guestSeed], counts[linkSeed]
+	if urls > crawl.MaxInlineSeeds || size > maxBodyBytes/4 {
+		spec.Seeds = nil
+	}
+	spec.Scope.MaxDepth -= depth // Seeds have no depth of their own.
+	return spec, counts, err
+}
+
+// writeRetrySeeds writes a retry's seeds, one kind after the other.
+func (s *Server) writeRetrySeeds(ctx context.Context, w io.Writer, old ledger.Crawl, counts [seedKinds]int64) error {
+	lines := bufio.NewWriter(w)
+	for wanted, count := range counts {
+		if count == 0 {
+			continue
+		}
+		err := s.eachRetrySeed(ctx, old, func(way crawl.Entry, kind int) (err error) {
+			if kind == wanted {
+				_, err = lines.WriteString(way.URL + "\n")
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return lines.Flush()
+}
+
+// eachRetrySeed calls see with each URL to be retried, and its kind.
+func (s *Server) eachRetrySeed(ctx context.Context, old ledger.Crawl, see func(way crawl.Entry, kind int) error) error {
+	c, err := s.exportable(ctx, Caller{Tenant: old.Record.Tenant}, old.ID)
+	if err != nil {
+		return err
+	}
+	return s.cfg.Exports.EachToRetry(ctx, c, func(e *index.Entry) error {
+		way := crawl.Entry{URL: strings.Clone(e.URL), Path: e.Hops, Seed: uint32(e.Seed)}
+		switch retry := &old.Spec.Retry; {
+		case retry.WasSeed(way):
+			return see(way, givenSeed)
+		// It does not run a tenant's patterns, and so takes any link for one that they have let in.
+		case retry.IsGuest(way), len(old.Spec.Scope.Include) > 0:
+			return see(way, guestSeed)
+		}
+		return see(way, linkSeed)
+	})
+}

@@ -1,0 +1,164 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+)
+
+// A route is one operation, and the terms on which it runs.
+type route struct {
+	id, method, path, summary string
+	details                   string // for OpenAPI: what is too long for a field's tag
+
+	status   int // of success; zero: 200, or 204 without a body
+	access   access
+	download bool                      // it may last long, and a signature will do for a token
+	basic    bool                      // the token may come as a password, which is how WASAPI's clients and pywb send it
+	costly   bool                      // it takes a worker's time, and many reads from the store
+	long     bool                      // it may read a whole index, and has its own time limit
+	upload   *huma.RequestBody         // if set, the handler reads such a body itself, and has its own time limits
+	replies  map[string]*huma.Response // for those that OpenAPI cannot derive
+}
+
+// reply is an answer that consists of a JSON body.
+type reply[T any] struct{ Body T }
+
+// created is the reply to a call that has made something.
+type created[T any] struct {
+	Location string `header:"Location"`
+	Body     T
+}
+
+// idPath names something other than a crawl.
+type idPath struct {
+	ID string `path:"id"`
+}
+
+func replyWith[T any](body T, err error) (*reply[T], error) { return &reply[T]{body}, err }
+
+// An admission is a call that admit has let through.
+type admission struct {
+	caller Caller
+	leave  func()                         // frees its place in the limiter; it may be called twice
+	pay    func(work time.Duration) error // returns once its tenant has paid for that
+}
+
+type admissionKey struct{}
+
+// add serves a route with a handler, whose errors problemFor turns into answers.
+func add[I, O any](s *Server, rt route, handler func(context.Context, Caller, *I) (*O, error)) {
+	op := huma.Operation{
+		OperationID:   rt.id,
+		Method:        rt.method,
+		Path:          rt.path,
+		Summary:       rt.summary,
+		Description:   rt.details,
+		DefaultStatus: rt.status,
+		Responses:     rt.replies,
+		MaxBodyBytes:  maxBodyBytes,
+		Middlewares:   huma.Middlewares{s.measure, s.admit(rt)},
+	}
+	if rt.access != anyone {
+		op.Security = []map[string][]string{{"token": {}}}
+	}
+	if rt.basic {
+		op.Security = append(op.Security, map[string][]string{"password": {}})
+	}
+	if rt.download {
+		s.mux.HandleFunc("OPTIONS "+rt.path, answerPreflight)
+	}
+	if rt.access == operator {
+		op.Description = strings.TrimSpace("Only the operator may call this. " + rt.details)
+	}
+	huma.Register(s.routes, op, func(ctx context.Context, in *I) (*O, error) {
+		if !rt.download && !rt.long && rt.upload == nil {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+		}
+		admitted, _ := ctx.Value(admissionKey{}).(admission)
+		out, err := handler(ctx, admitted.caller, in)
+		if err != nil {
+			p := s.problemFor(rt.id, err)
+			return nil, huma.ErrorWithHeaders(p, adviceFor(p.Status))
+		}
+		if rt.kind() == writes || rt.kind() == uploads {
+			admitted.leave() // or the tenant's next crawls would wait for the store before they start
+			s.Confirm(ctx)
+		}
+		return out, nil
+	})
+	if rt.upload != nil { // Huma would read a body that it knew of, so only its document gets one.
+		path := s.routes.OpenAPI().Paths[rt.path]
+		path.Post = new(*path.Post)
+		path.Post.RequestBody = rt.upload
+	}
+}
+
+// Confirm must follow each change, before it is answered. It returns once the store has
+// witnessed the change, or within a second if the store is away.
+func (s *Server) Confirm(ctx context.Context) { s.cfg.Ledger.Confirm(ctx) }
+
+// admit lets a call through once its caller is known and has a turn.
+func (s *Server) admit(rt route) func(huma.Context, func(huma.Context)) {
+	return func(ctx huma.Context, next func(huma.Context)) {
+		if rt.access == anyone {
+			next(ctx)
+			return
+		}
+		r, w := humago.Unwrap(ctx)
+		if rt.download {
+			allowOtherOrigins(w.Header())
+		}
+		caller, err := s.authorize(r, rt)
+		if err != nil {
+			if strings.HasPrefix(rt.path, wasapiPath) { // Some clients send a password only when they are asked.
+				w.Header().Set("WWW-Authenticate", `Basic realm="fairshare"`)
+			}
+			s.refuse(ctx, err)
+			return
+		}
+		admitted := admission{caller: caller, leave: func() {}, pay: func(time.Duration) error { return nil }}
+		if !caller.Operator {
+			limiter := s.limiters.of(caller.Tenant, rt.kind())
+			if err := limiter.enter(r.Context()); err != nil {
+				s.refuse(ctx, err)
+				return
+			}
+			admitted.leave = sync.OnceFunc(limiter.leave)
+			admitted.pay = s.limiters.of(caller.Tenant, uploadWork).meter(r.Context())
+			defer admitted.leave()
+			defer func() { limiter.charge((bodyBytes(r) + w.(*replyWriter).jsonBytes) / bytesPerCall) }()
+		}
+		next(huma.WithValue(ctx, admissionKey{}, admitted))
+	}
+}
+
+// bodyBytes assumes the worst of a body that did not state its length.
+func bodyBytes(r *http.Request) int {
+	if r.ContentLength < 0 {
+		return maxBodyBytes
+	}
+	return int(min(r.ContentLength, maxBodyBytes))
+}
+
+func (s *Server) refuse(ctx huma.Context, err error) {
+	_, w := humago.Unwrap(ctx)
+	writeProblem(w, s.problemFor(ctx.Operation().OperationID, err))
+}
+
+func (s *Server) measure(ctx huma.Context, next func(huma.Context)) {
+	start := time.Now()
+	next(ctx)
+	_, w := humago.Unwrap(ctx)
+	id := ctx.Operation().OperationID
+	s.calls.WithLabelValues(id, strconv.Itoa(w.(*replyWriter).status)).Inc()
+	s.seconds.WithLabelValues(id).Observe(time.Since(start).Seconds())
+}

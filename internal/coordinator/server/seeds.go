@@ -1,0 +1,246 @@
+package server
+
+// This file has seed lists, and adding seeds to a crawl. All seeds but the few with which a small
+// crawl begins take one way: into a list in the store, which the crawl's record then names.
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store/seedlist"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// seedListLife is for how long crawls can name a list that a user has uploaded.
+	seedListLife = 7 * 24 * time.Hour
+	// uploadTimeout bounds an upload. What is left of one that failed is deleted then at the latest.
+	uploadTimeout = time.Hour
+)
+
+func (s *Server) addSeedRoutes() {
+	const lines = "One URL a line, perhaps gzipped, up to 10 million. Empty lines, and those that begin with #, are passed over."
+	text := &huma.MediaType{Schema: &huma.Schema{Type: huma.TypeString, Description: lines}}
+	object := &huma.MediaType{Schema: s.schema(reflect.TypeFor[api.SeedsRequest]())}
+	add(s, route{id: "create-seed-list", method: http.MethodPost, path: "/v1/seed-lists", status: http.StatusCreated,
+		upload:  &huma.RequestBody{Content: map[string]*huma.MediaType{"text/plain": text}},
+		summary: "Upload a list of seeds, which crawls can name for a week"}, s.createSeedList)
+	add(s, route{id: "list-seed-lists", method: http.MethodGet, path: "/v1/seed-lists",
+		summary: "List your seed lists"}, s.listSeedLists)
+	add(s, route{id: "delete-seed-list", method: http.MethodDelete, path: "/v1/seed-lists/{id}",
+		summary: "Delete a seed list. Crawls that have named it still get all its seeds"}, s.deleteSeedList)
+	add(s, route{id: "add-seeds", method: http.MethodPost, path: "/v1/crawls/{id}/seeds",
+		upload:  &huma.RequestBody{Content: map[string]*huma.MediaType{"text/plain": text, "application/json": object}},
+		summary: "Add seeds to a crawl that has not ended. It cannot finish without them once this has returned"}, s.addSeeds)
+}
+
+// Upload is a body that is too large to read at once. It is exported because huma reads only such embedded fields.
+type Upload struct {
+	body     io.Reader
+	deadline *http.ResponseController
+
+	pay      func(work time.Duration) error
+	workFrom time.Time // when the work on the last read began; zero if there is none
+}
+
+// Resolve implements huma.Resolver.
+func (u *Upload) Resolve(ctx huma.Context) []error {
+	r, w := humago.Unwrap(ctx)
+	u.body, u.deadline = io.LimitReader(r.Body, 2*seedlist.MaxBytes), http.NewResponseController(w)
+	u.pay = ctx.Context().Value(admissionKey{}).(admission).pay
+	return nil
+}
+
+// Read lets the client take as long as it keeps sending. Its tenant first pays for the time
+// since the last read, which went into unpacking and checking what that returned.
+func (u *Upload) Read(p []byte) (int, error) {
+	var work time.Duration
+	if !u.workFrom.IsZero() {
+		work = time.Since(u.workFrom)
+	}
+	if err := u.pay(work); err != nil {
+		return 0, err
+	}
+	_ = u.deadline.SetReadDeadline(time.Now().Add(clientTimeout)) // not every writer has deadlines
+	n, err := u.body.Read(p)
+	u.workFrom = time.Now().Add(-time.Duration(n)) // Receiving a byte takes about a nanosecond.
+	if n == 0 {
+		u.workFrom = time.Time{}
+	} else if err == io.EOF {
+		return n, nil // so that these bytes are paid for too, by the read that finds none
+	}
+	if err == io.EOF {
+		_ = u.deadline.SetReadDeadline(time.Time{})
+	}
+	return n, err
+}
+
+// drain comes before a refusal. Many clients see only a broken connection if they get an answer while they are sending.
+func (u *Upload) drain() { _, _ = io.Copy(io.Discard, u) }
+
+func (s *Server) createSeedList(ctx context.Context, caller Caller, in *struct{ Upload }) (*reply[api.SeedList], error) {
+	defer in.drain()
+	return replyWith(s.CreateSeedList(ctx, caller, &in.Upload))
+}
+
+// CreateSeedList stores a text of seeds for the caller's crawls to name.
+func (s *Server) CreateSeedList(ctx context.Context, caller Caller, text io.Reader) (api.SeedList, error) {
+	return s.storeSeeds(ctx, caller.Tenant, text, seedListLife)
+}
+
+// storeSeeds makes a list that crawls can name for so long.
+func (s *Server) storeSeeds(ctx context.Context, tenant string, text io.Reader, life time.Duration) (api.SeedList, error) {
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	defer cancel()
+	id, err := s.cfg.Ledger.BeginSeedList(ctx, tenant, time.Now().Add(uploadTimeout))
+	if err != nil {
+		return api.SeedList{}, err
+	}
+	stored, err := seedlist.Write(ctx, s.cfg.Store, id, text, callTimeout, s.cfg.Poller)
+	record := &wire.SeedListRecord{
+		Tenant: tenant, Expires: time.Now().Add(life).UnixNano(), Seeds: stored.Seeds, Bytes: stored.Bytes, First: stored.First,
+	}
+	if bad, ok := errors.AsType[*seedlist.LineError](err); ok {
+		err = invalid("body", "%v", bad)
+	} else if err == nil && stored.Seeds == 0 {
+		err = invalid("body", "it has no seeds")
+	} else if err == nil {
+		err = s.cfg.Ledger.CompleteSeedList(ctx, id, record)
+	}
+	if err != nil {
+		s.closeSeedList(ctx, id)
+		return api.SeedList{}, err
+	}
+	return describeSeedList(id, record), nil
+}
+
+// closeSeedList is for a list whose id no user has. If it fails, the list expires soon anyway.
+func (s *Server) closeSeedList(ctx context.Context, id string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	_ = s.cfg.Ledger.CloseSeedList(ctx, id)
+}
+
+// linesOf returns the text of valid seeds. They are normalised first, as a URL may contain line breaks.
+func linesOf(seeds []string) io.Reader {
+	var text strings.Builder
+	for _, seed := range seeds {
+		url, _ := crawl.ParseSeed(seed)
+		text.WriteString(url + "\n")
+	}
+	return strings.NewReader(text.String())
+}
+
+func describeSeedList(id string, record *wire.SeedListRecord) api.SeedList {
+	return api.SeedList{ID: id, Seeds: record.Seeds, Bytes: record.Bytes, ExpiresAt: timeOf(record.Expires)}
+}
+
+func (s *Server) listSeedLists(ctx context.Context, caller Caller, _ *struct{}) (*reply[api.SeedLists], error) {
+	records, err := s.cfg.Ledger.SeedLists(ctx, caller.Tenant)
+	lists := []api.SeedList{}
+	for _, id := range slices.Sorted(maps.Keys(records)) {
+		lists = append(lists, describeSeedList(id, records[id]))
+	}
+	return replyWith(api.SeedLists{Lists: lists}, err)
+}
+
+func (s *Server) deleteSeedList(ctx context.Context, caller Caller, in *idPath) (*struct{}, error) {
+	return nil, s.DeleteSeedList(ctx, caller, in.ID)
+}
+
+// DeleteSeedList keeps further crawls from naming one of the caller's lists.
+func (s *Server) DeleteSeedList(ctx context.Context, caller Caller, id string) error {
+	records, err := s.cfg.Ledger.SeedLists(ctx, caller.Tenant)
+	if err != nil {
+		return err
+	}
+	if records[id] == nil {
+		return ledger.ErrNoSeedList
+	}
+	return s.cfg.Ledger.CloseSeedList(ctx, id)
+}
+
+type addSeedsInput struct {
+	ChangeInput
+	Upload
+}
+
+// addSeeds tells JSON from text by its first byte, as no URL begins with a brace.
+func (s *Server) addSeeds(ctx context.Context, caller Caller, in *addSeedsInput) (*reply[api.Crawl], error) {
+	defer in.drain()
+	if _, err := s.owned(ctx, caller, in.ID); err != nil {
+		return nil, err
+	}
+	caller = in.keyed(caller, "seeds")
+	body := bufio.NewReader(&in.Upload)
+	if start, _ := body.Peek(body.Size()); !strings.HasPrefix(strings.TrimSpace(string(start)), "{") {
+		return replyWith(s.AddSeeds(ctx, caller, in.ID, body, ""))
+	}
+	var request api.SeedsRequest
+	decoder := json.NewDecoder(io.LimitReader(body, maxBodyBytes))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&request); err != nil {
+		return nil, invalid("body", "%v; as JSON it may have %d bytes", err, maxBodyBytes)
+	}
+	in.drain()
+	if err := s.runCheck(ctx, caller, func() error { return checkSeeds(request.Seeds, request.SeedList) }); err != nil {
+		return nil, err
+	}
+	return replyWith(s.AddSeeds(ctx, caller, in.ID, linesOf(request.Seeds), request.SeedList))
+}
+
+// AddSeeds adds a list to a crawl that has not ended: the one named, or else a new one of the seeds in text.
+func (s *Server) AddSeeds(ctx context.Context, caller Caller, id string, text io.Reader, list string) (api.Crawl, error) {
+	c, err := s.owned(ctx, caller, id)
+	if err != nil {
+		return api.Crawl{}, err
+	}
+	content := sha256.New()
+	text = io.TeeReader(io.MultiReader(strings.NewReader(list), text), content)
+	ended := crawl.State(c.Record.State).Ended()
+	if list == "" && !ended {
+		stored, err := s.storeSeeds(ctx, c.Record.Tenant, text, uploadTimeout)
+		if err != nil {
+			return api.Crawl{}, err
+		}
+		defer s.closeSeedList(ctx, stored.ID)
+		list = stored.ID
+	}
+	if _, err := io.Copy(io.Discard, text); err != nil {
+		return api.Crawl{}, err
+	}
+	if caller.Key != "" { // See ChangeInput.keyed.
+		caller.Key = string(content.Sum([]byte(caller.Key)))
+	}
+	switch {
+	case c.HasChangeKey(caller.Key):
+		return s.describe(c), nil
+	case ended:
+		return api.Crawl{}, fmt.Errorf("%w: the crawl is %s", ledger.ErrConflict, c.Record.State)
+	}
+	c, err = s.cfg.Ledger.AddSeeds(ctx, id, caller.Key, list)
+	if errors.Is(err, ledger.ErrNoCrawl) { // It has ended during the upload, and has left the ledger.
+		if _, ended := s.unended(ctx, caller, id); ended != nil {
+			err = ended
+		}
+	}
+	s.chargeRewrite(caller, uploads, c)
+	return s.answer(c, err)
+}

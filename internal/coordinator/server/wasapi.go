@@ -1,0 +1,238 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+	"weak"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// WASAPI is how preservation systems fetch from Archive-It and its like. Its names are theirs.
+const wasapiPath = "/wasapi/v1/webdata"
+
+func (s *Server) addWASAPIRoutes() {
+	add(s, route{id: "list-webdata", method: http.MethodGet, path: wasapiPath, basic: true, download: true,
+		summary: "WASAPI: list sealed WARC files, oldest first, with their checksums",
+		details: "A time is in RFC 3339, or the start of that, such as 2027-01. After includes it, and before does not."}, s.listWebdata)
+	add(s, route{id: "download-webdata", method: http.MethodGet, path: wasapiPath + "/{id}/{filename}", basic: true, download: true,
+		summary: "WASAPI: download a sealed file", replies: s.downloadReplies(warcType, nil)}, s.downloadWebdata)
+}
+
+// A sealedFile is what a list needs to know of one WARC file. It keeps nothing else of its crawl in memory.
+type sealedFile struct {
+	Crawl, Tenant, Name string
+	Collection          string // the crawl's name
+	Size                int64
+	MD5, SHA1           []byte
+	CrawlStart, Sealed  time.Time
+}
+
+// filesOf returns those of a crawl's files that match. It reads no volume that was complete before the time that is asked for.
+func (s *Server) filesOf(ctx context.Context, c ledger.Crawl, in *webdataInput) (files []sealedFile, _ error) {
+	started := timeOf(c.Record.Started).Truncate(time.Second)
+	if !within(started, in.startAfter, in.startBefore) || len(in.Collections) > 0 && !slices.Contains(in.Collections, c.Spec.Name) {
+		return nil, nil
+	}
+	found, err := archive.Files(ctx, s.cfg.Store, c.Files, func(f *wire.SealedFile) bool { return f.SealedUnix >= in.timeAfter.Unix() })
+	if errors.Is(err, pack.ErrDamaged) || errors.Is(err, store.ErrNotFound) { // one crawl must not hide all others
+		s.cfg.Log.Error("a list of sealed files is damaged", "crawl", c.ID, "error", err)
+		return nil, nil
+	}
+	for _, file := range found {
+		f := sealedFile{
+			Crawl: c.ID, Tenant: c.Record.Tenant, Collection: c.Spec.Name, Name: path.Base(file.Object),
+			Size: file.HeaderBytes + file.Length, MD5: file.Md5, SHA1: file.Sha1, CrawlStart: started, Sealed: time.Unix(file.SealedUnix, 0).UTC(),
+		}
+		if strings.Contains(f.Name, in.Filename) && within(f.Sealed, in.timeAfter, in.timeBefore) {
+			files = append(files, f)
+		}
+	}
+	return files, err
+}
+
+func within(t, from, to time.Time) bool { return !t.Before(from) && (to.IsZero() || t.Before(to)) }
+
+type webdataInput struct {
+	Filename    string   `query:"filename" doc:"A name, or a part of one."`
+	Filetype    string   `query:"filetype" doc:"All files are of the type warc."`
+	Collections []string `query:"collection,explode" maxItems:"100" doc:"Names of crawls."`
+	Crawl       string   `query:"crawl"`
+	TimeAfter   string   `query:"crawl-time-after"`
+	TimeBefore  string   `query:"crawl-time-before"`
+	StartAfter  string   `query:"crawl-start-after"`
+	StartBefore string   `query:"crawl-start-before"`
+	Page        int      `query:"page" minimum:"1" maximum:"1000000" default:"1"`
+	PageSize    int      `query:"page_size" minimum:"1" maximum:"2000" default:"100"`
+
+	url                                            url.URL // absolute, as WASAPI's links must be
+	timeAfter, timeBefore, startAfter, startBefore time.Time
+}
+
+// Resolve is huma's hook for what the tags cannot say.
+func (in *webdataInput) Resolve(ctx huma.Context) (problems []error) {
+	r, _ := humago.Unwrap(ctx)
+	in.url = url.URL{Scheme: "http", Host: r.Host, Path: wasapiPath, RawQuery: r.URL.Query().Encode()}
+	if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
+		in.url.Scheme = "https"
+	}
+	parse := func(name, text string) time.Time {
+		t, ok := parseLooseTime(text)
+		if !ok {
+			const message = "not a time like 2027-01-31T12:00:00Z or 2027-01-31"
+			problems = append(problems, &huma.ErrorDetail{Location: "query." + name, Message: message})
+		}
+		return t
+	}
+	in.timeAfter, in.timeBefore = parse("crawl-time-after", in.TimeAfter), parse("crawl-time-before", in.TimeBefore)
+	in.startAfter, in.startBefore = parse("crawl-start-after", in.StartAfter), parse("crawl-start-before", in.StartBefore)
+	return problems
+}
+
+// parseLooseTime reads the forms that Archive-It does, in UTC unless they name a zone.
+func parseLooseTime(text string) (time.Time, bool) {
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05", time.DateOnly, "2006-01", "2006"} {
+		if t, err := time.Parse(layout, strings.Replace(text, " ", "T", 1)); err == nil {
+			return t, true
+		}
+	}
+	return time.Time{}, text == ""
+}
+
+func (in *webdataInput) pageURL(page int) *string {
+	u := in.url
+	query := u.Query()
+	query.Set("page", strconv.Itoa(page))
+	u.RawQuery = query.Encode()
+	return new(u.String())
+}
+
+// listingLife is how long the later pages of a list may come from what was found for its first.
+const listingLife = 5 * time.Minute
+
+// listings hold each tenant's latest list. Making one may read a record from the store
+// for every old crawl, which is too much to do for each page.
+type listings struct{ byTenant sync.Map }
+
+type listing struct {
+	firstPage string // its URL
+	files     []sealedFile
+}
+
+func (l *listings) remember(tenant string, found *listing) {
+	l.byTenant.Store(tenant, found)
+	unheld := weak.Make(found) // or a list that has been replaced would stay until its timer fires
+	time.AfterFunc(listingLife, func() { l.byTenant.CompareAndDelete(tenant, unheld.Value()) })
+}
+
+// sealedFiles orders files by their sealing, so that new ones do not shift the pages.
+func (s *Server) sealedFiles(ctx context.Context, caller Caller, in *webdataInput) ([]sealedFile, error) {
+	firstPage := *in.pageURL(1)
+	if last, ok := s.listings.byTenant.Load(caller.Tenant); ok && in.Page > 1 && last.(*listing).firstPage == firstPage {
+		return last.(*listing).files, nil
+	}
+	files, err := s.readFiles(ctx, caller, in)
+	slices.SortFunc(files, func(a, b sealedFile) int { return cmp.Or(a.Sealed.Compare(b.Sealed), strings.Compare(a.Name, b.Name)) })
+	if err == nil {
+		s.listings.remember(caller.Tenant, &listing{firstPage, files})
+	}
+	return files, err
+}
+
+// readFiles returns the caller's files that match.
+func (s *Server) readFiles(ctx context.Context, caller Caller, in *webdataInput) (files []sealedFile, _ error) {
+	if in.Filetype != "" && !slices.Contains(strings.Split(in.Filetype, ","), "warc") {
+		return nil, nil
+	}
+	if in.Crawl != "" {
+		c, err := s.owned(ctx, caller, in.Crawl)
+		if errors.Is(err, ledger.ErrNotFound) {
+			return nil, nil // it is only a filter
+		} else if err != nil {
+			return nil, err
+		}
+		return s.filesOf(ctx, c, in)
+	}
+	// A file is sealed after its crawl has started, and so either bound of the start will do as well.
+	from := slices.MaxFunc([]time.Time{in.timeAfter, in.startAfter}, time.Time.Compare)
+	err := s.cfg.Catalog.SealedBetween(ctx, caller.listsFor(""), from, cmp.Or(in.startBefore, in.timeBefore), func(c ledger.Crawl) error {
+		if s.recordIsDamaged(c) {
+			return nil
+		}
+		more, err := s.filesOf(ctx, c, in)
+		files = append(files, more...)
+		return err
+	})
+	return files, err
+}
+
+func (s *Server) listWebdata(ctx context.Context, caller Caller, in *webdataInput) (*reply[api.WebdataPage], error) {
+	files, err := s.sealedFiles(ctx, caller, in)
+	if err != nil {
+		return nil, err
+	}
+	page := api.WebdataPage{Count: len(files), RequestURL: in.url.String(), Files: []api.WebdataFile{}}
+	from, to := min(len(files), (in.Page-1)*in.PageSize), min(len(files), in.Page*in.PageSize)
+	if in.Page > 1 {
+		page.Previous = in.pageURL(in.Page - 1)
+	}
+	if to < len(files) {
+		page.Next = in.pageURL(in.Page + 1)
+	}
+	for _, f := range files[from:to] {
+		location := url.URL{Scheme: in.url.Scheme, Host: in.url.Host, Path: wasapiPath + "/" + f.Crawl + "/" + f.Name}
+		page.Files = append(page.Files, api.WebdataFile{
+			Filename: f.Name, Filetype: "warc", Size: f.Size, Locations: []string{location.String()},
+			Checksums: map[string]string{"md5": hex.EncodeToString(f.MD5), "sha1": hex.EncodeToString(f.SHA1)},
+			Account:   f.Tenant, Collection: f.Collection, Crawl: f.Crawl, CrawlStart: f.CrawlStart, CrawlTime: f.Sealed,
+		})
+	}
+	return replyWith(page, nil)
+}
+
+type webdataFileInput struct {
+	CrawlPath
+	RangeInput
+	Filename string `path:"filename"`
+}
+
+func (s *Server) downloadWebdata(ctx context.Context, caller Caller, in *webdataFileInput) (*huma.StreamResponse, error) {
+	c, err := s.owned(ctx, caller, in.ID)
+	if err != nil {
+		return nil, err
+	}
+	name := archive.Folder(c.ID) + in.Filename
+	start, _ := archive.StartOf(c.ID, name)
+	file, err := archive.FileAt(ctx, s.cfg.Store, c.Files, start)
+	if err != nil {
+		return nil, err
+	}
+	if file.GetObject() != name {
+		return nil, fmt.Errorf("file %w", ledger.ErrNotFound)
+	}
+	content, err := archive.OpenFile(ctx, s.cfg.Store, file)
+	return stream(func(w http.ResponseWriter, r *http.Request) {
+		defer content.Close()
+		attach(w, warcType, in.Filename)
+		s.serve(w, r, content, content.Size(), hex.EncodeToString(file.Sha1))
+	}), err
+}

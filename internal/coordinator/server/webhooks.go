@@ -1,0 +1,134 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"net/url"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func (s *Server) addWebhookRoutes() {
+	add(s, route{id: "create-webhook", method: http.MethodPost, path: "/v1/webhooks", status: http.StatusCreated,
+		summary: "Have changes of your crawls' states posted to a URL. Its secret is shown only now"}, s.createWebhook)
+	add(s, route{id: "list-webhooks", method: http.MethodGet, path: "/v1/webhooks",
+		summary: "List webhooks"}, s.listWebhooks)
+	add(s, route{id: "get-webhook", method: http.MethodGet, path: "/v1/webhooks/{id}",
+		summary: "Get a webhook, and how its deliveries are going"}, s.getWebhook)
+	add(s, route{id: "delete-webhook", method: http.MethodDelete, path: "/v1/webhooks/{id}",
+		summary: "Delete a webhook, and the events that wait for it"}, s.deleteWebhook)
+
+	document := s.routes.OpenAPI()
+	event := &huma.MediaType{Schema: document.Components.Schemas.Schema(reflect.TypeFor[api.Event](), true, "")}
+	document.Webhooks = map[string]*huma.PathItem{"state": {Post: &huma.Operation{
+		Summary:     "A crawl's state has changed. The request is signed as Standard Webhooks says",
+		RequestBody: &huma.RequestBody{Content: map[string]*huma.MediaType{"application/json": event}},
+		Responses:   map[string]*huma.Response{"2XX": {Description: "Received. After any other answer the event is sent again."}},
+	}}}
+}
+
+type createWebhookInput struct {
+	Key  string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a key returns the webhook that it made."`
+	Body api.WebhookRequest
+}
+
+func (s *Server) createWebhook(ctx context.Context, caller Caller, in *createWebhookInput) (*created[api.Webhook], error) {
+	hook, err := s.CreateWebhook(ctx, caller, in.Body, in.Key)
+	return &created[api.Webhook]{Location: "/v1/webhooks/" + hook.ID, Body: hook}, err
+}
+
+// CreateWebhook returns a webhook with its secret.
+func (s *Server) CreateWebhook(ctx context.Context, caller Caller, r api.WebhookRequest, idempotencyKey string) (api.Webhook, error) {
+	states := crawl.States()
+	for i, event := range r.Events {
+		if !slices.Contains(states, crawl.State(strings.TrimPrefix(event, "crawl."))) {
+			return api.Webhook{}, invalid(fmt.Sprintf("body.events[%d]", i), "%.100q is not crawl.STATE for any of %v", event, states)
+		}
+	}
+	target, err := s.checkReceiver(ctx, r.URL)
+	if err != nil {
+		return api.Webhook{}, invalid("body.url", "%v", err)
+	}
+	key := make([]byte, 32)
+	rand.Read(key)
+	secrets := ledger.Cipher(s.cfg.Secret)
+	hook, err := s.cfg.Ledger.CreateWebhook(ctx, caller.Tenant, &wire.Webhook{
+		Url: target, Events: r.Events, Secret: secrets.Encrypt("whsec_" + base64.StdEncoding.EncodeToString(key)), Created: time.Now().UnixNano(),
+	}, idempotencyKey)
+	if err != nil {
+		return api.Webhook{}, err
+	}
+	shown := describeWebhook(hook)
+	shown.Secret, err = secrets.Decrypt(hook.Secret)
+	return shown, err
+}
+
+// checkReceiver returns a URL in its normal form. Refusing a private address here is only a
+// courtesy: DNS may change its mind, so what counts is that the courier checks each connection.
+func (s *Server) checkReceiver(ctx context.Context, raw string) (string, error) {
+	target, err := crawl.ParseSeed(raw)
+	if err == nil {
+		_, err = url.Parse(target)
+	}
+	if err != nil {
+		return "", fmt.Errorf("%.100q is not an absolute http or https URL, like https://example.org/hook", raw)
+	}
+	if s.cfg.Dialer.Refuses(ctx, target, time.Now().Add(time.Second)) {
+		return "", fmt.Errorf("%.100q is not at a public address, or one that the operator has allowed", raw)
+	}
+	return target, nil
+}
+
+func describeWebhook(hook ledger.Webhook) api.Webhook {
+	target, _ := url.Parse(hook.Url) // it was checked
+	return api.Webhook{
+		ID: hook.Id, Tenant: hook.Tenant, URL: target.Redacted(), Events: orEmpty(hook.Events), CreatedAt: timeOf(hook.Created),
+		Pending: hook.Pending, Dropped: hook.Status.GetDropped(), LastError: optional(hook.Status.GetError()),
+	}
+}
+
+func (s *Server) listWebhooks(ctx context.Context, caller Caller, _ *struct{}) (*reply[api.WebhookList], error) {
+	hooks, err := s.cfg.Ledger.Webhooks(ctx, caller.listsFor(""))
+	list := api.WebhookList{Webhooks: []api.Webhook{}}
+	for _, hook := range hooks {
+		list.Webhooks = append(list.Webhooks, describeWebhook(hook))
+	}
+	return replyWith(list, err)
+}
+
+func (s *Server) ownedWebhook(ctx context.Context, caller Caller, id string) (ledger.Webhook, error) {
+	hook, err := s.cfg.Ledger.Webhook(ctx, id)
+	if err != nil || !caller.sees(hook.Tenant) {
+		return ledger.Webhook{}, cmp.Or(err, ledger.ErrNoWebhook)
+	}
+	return hook, nil
+}
+
+func (s *Server) getWebhook(ctx context.Context, caller Caller, in *idPath) (*reply[api.Webhook], error) {
+	hook, err := s.ownedWebhook(ctx, caller, in.ID)
+	if err != nil {
+		return nil, err
+	}
+	return replyWith(describeWebhook(hook), nil)
+}
+
+func (s *Server) deleteWebhook(ctx context.Context, caller Caller, in *idPath) (*struct{}, error) {
+	hook, err := s.ownedWebhook(ctx, caller, in.ID)
+	if err != nil {
+		return nil, err
+	}
+	return nil, s.cfg.Ledger.DeleteWebhook(ctx, hook)
+}

@@ -1,0 +1,253 @@
+package upkeep
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+)
+
+const (
+	planInterval = 500 * time.Millisecond
+	// sealSpans bounds the list of spans that each checkpoint repeats, and the
+	// store requests that a download costs.
+	sealSpans = 2000
+	// A fast crawl is not repacked, and keeps alive every pack that it shares. So after
+	// about earlyAge a file is sealed even if it has reached only 1/earlyFraction of its size.
+	earlyAge, earlyFraction = 2 * time.Minute, 10
+	// A crawl whose job has failed waits for its next, twice as long each time.
+	firstPause, longestPause = time.Second, time.Minute
+	// failureMemory is how long the upload of a job that failed may be expected to land.
+	failureMemory = 10 * time.Minute
+)
+
+// jobs decides which crawls need sealing or settling, and lets the least busy
+// workers do it. A crawl has one such job at a time, and beside it one that merges
+// its files. That only saves work: the ledger takes the first result and turns the others down.
+type jobs struct {
+	cfg Config
+
+	mu      sync.Mutex
+	crawls  map[task]*backlog
+	due     []*backlog // the longest waiting first
+	running map[runner]*backlog
+	idle    []*waiter            // empty unless due is
+	failed  map[string]time.Time // by crawl: when a job last did
+}
+
+// A runner is one of the goroutines with which a worker does jobs.
+type runner struct {
+	lease  string
+	number int32
+}
+
+// A waiter is a runner whose call for a job is open.
+type waiter struct {
+	runner
+	load float64
+	job  chan *wire.Job
+}
+
+// A task names a backlog.
+type task struct {
+	crawl   string
+	merging bool
+}
+
+// A backlog is one crawl whose log is still needed, and what the leader has noticed about its sealing.
+type backlog struct {
+	ledger.Root
+	merge         []*wire.SealedFile // what is to be merged, if that is its task
+	unsealedSince time.Time          // when this term first saw what is unsealed now
+	earlyAge      time.Duration      // scattered, so that crawls which start together are not sealed together
+	dueSince      time.Time
+	running       bool
+	notBefore     time.Time // no plan that began before this may give it a job
+	failures      int       // of its latest jobs, in a row
+
+	// Whoever looks a URL up holds all unsealed entries in memory, and long URLs make those far larger than their
+	// records. So a mark is set after each file's worth of entries, and what lies before the last but one is due.
+	mark   *wire.Position
+	sealTo int64
+}
+
+func newJobs(cfg Config) *jobs {
+	return &jobs{cfg: cfg, crawls: map[task]*backlog{}, running: map[runner]*backlog{}, failed: map[string]time.Time{}}
+}
+
+func (j *jobs) failedLately(crawl string) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return !j.failed[crawl].IsZero()
+}
+
+// plan looks at the ledger, gives out jobs, and drops the logs that nothing needs any more.
+func (j *jobs) plan(ctx context.Context) error {
+	began := time.Now()
+	roots, _, err := j.cfg.Ledger.Roots(ctx)
+	if err != nil {
+		return err
+	}
+	leases, _ := j.cfg.Ledger.Leases()
+	j.releaseLost(leases)
+	return j.cfg.Term.DropLogs(ctx, j.review(began, roots))
+}
+
+// releaseLost ends the jobs of workers that have gone.
+func (j *jobs) releaseLost(leases []*wire.LeaseRecord) {
+	live := make(map[string]bool, len(leases))
+	for _, record := range leases {
+		live[record.Lease.Id] = true
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.idle = slices.DeleteFunc(j.idle, func(w *waiter) bool { return !live[w.lease] })
+	for r := range j.running {
+		if !live[r.lease] {
+			j.endLocked(r, "its worker's lease has ended")
+		}
+	}
+}
+
+// review gives out the jobs that are due, and returns the crawls that need their logs no more.
+func (j *jobs) review(now time.Time, roots []ledger.Root) (done []string) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	crawls := make(map[task]*backlog, len(roots))
+	j.due = nil
+	consider := func(root ledger.Root, merge []*wire.SealedFile) {
+		key := task{root.Crawl, merge != nil}
+		c := j.crawls[key]
+		if c == nil {
+			c = new(backlog)
+		}
+		crawls[key], c.merge = c, merge
+		c.observe(now, root)
+		if c.running || !now.After(c.notBefore) || !c.needsJob(now, j.cfg.Policy) && len(c.Head.Gaps) == 0 {
+			c.dueSince = time.Time{}
+			return
+		}
+		c.dueSince = cmp.Or(c.dueSince, now)
+		j.due = append(j.due, c)
+	}
+	for _, root := range roots {
+		complete := root.State.Ended() && pack.AllSealed(root.Head)
+		if !complete {
+			consider(root, nil)
+		}
+		if merge := archive.NextMerge(root.Files, complete); merge != nil {
+			consider(root, merge)
+		} else if complete {
+			done = append(done, root.Crawl)
+		}
+	}
+	j.crawls = crawls
+	maps.DeleteFunc(j.failed, func(_ string, at time.Time) bool { return now.Sub(at) > failureMemory })
+
+	slices.SortFunc(j.due, func(a, b *backlog) int { return a.dueSince.Compare(b.dueSince) })
+	slices.SortStableFunc(j.idle, func(a, b *waiter) int { return cmp.Compare(a.load, b.load) })
+	for len(j.due) > 0 && len(j.idle) > 0 {
+		j.idle[0].job <- j.startLocked(j.idle[0].runner)
+		j.idle = j.idle[1:]
+	}
+	return done
+}
+
+func (c *backlog) observe(now time.Time, root ledger.Root) {
+	if c.Head == nil || c.unsealed() == 0 || c.Head.SealedBytes != root.Head.SealedBytes {
+		c.unsealedSince, c.earlyAge = now, earlyAge/2+rand.N(earlyAge)
+	}
+	if p := root.Head.Position; c.mark == nil || p.EntryBytes-c.mark.EntryBytes >= archive.MaxEntryBytes {
+		c.sealTo, c.mark = c.mark.GetArchiveBytes(), p
+	}
+	c.Root = root
+}
+
+func (c *backlog) unsealed() int64 { return c.Head.Position.ArchiveBytes - c.Head.SealedBytes }
+
+// needsJob leaves gaps aside. They are tried only while there is nothing else to do.
+func (c *backlog) needsJob(now time.Time, p Policy) bool {
+	head := c.Head
+	if c.merge != nil {
+		return true
+	}
+	if head.Holder == "" && c.State != crawl.Running {
+		return c.unsealed() > 0 || head.SettledSequence != head.Position.Sequence
+	}
+	size, age := c.unsealed(), now.Sub(c.unsealedSince)
+	return size > 0 && (size >= p.SealBytes || age >= p.SealAge || head.Position.Spans-head.SealedSpans >= sealSpans ||
+		head.SealedBytes < c.sealTo || size >= p.SealBytes/earlyFraction && age >= c.earlyAge)
+}
+
+func (j *jobs) startLocked(r runner) *wire.Job {
+	j.endLocked(r, "") // in case two of its calls have overlapped
+	c := j.due[0]
+	j.due = j.due[1:]
+	c.running, j.running[r] = true, c
+	job := &wire.Job{Crawl: c.Crawl, Head: c.Head, FileBytes: j.cfg.SealBytes, Epoch: j.cfg.Term.Epoch, Merge: c.merge,
+		Created: c.Record.Created, Info: c.Record.Info}
+	if gaps := c.Head.Gaps; len(gaps) > 0 && !c.needsJob(time.Now(), j.cfg.Policy) {
+		job.Gap = gaps[rand.N(len(gaps))] // at random, so that one which stays damaged holds up no other
+	}
+	start := c.Head.SealedBytes
+	if job.Gap != nil {
+		start = job.Gap.Start
+	}
+	if i := slices.IndexFunc(c.Files, func(f *wire.SealedFile) bool { return f.Start+f.Length == start }); i >= 0 {
+		job.Digests = c.Files[i].Digests
+	}
+	return job
+}
+
+func (j *jobs) endLocked(r runner, failure string) {
+	c := j.running[r]
+	if c == nil {
+		return
+	}
+	delete(j.running, r)
+	c.running, c.notBefore = false, time.Now()
+	if failure == "" {
+		c.failures = 0
+		return
+	}
+	pause := wait.Backoff(c.failures, firstPause, longestPause)
+	c.failures++
+	c.notBefore, j.failed[c.Crawl] = time.Now().Add(pause), time.Now()
+	j.cfg.Log.Warn("sealing failed, and will be tried again", "crawl", c.Crawl, "lease", r.lease, "after", pause, "error", failure)
+}
+
+// take ends a runner's last job, and waits a while for its next.
+func (j *jobs) take(ctx context.Context, request *wire.WorkRequest) *wire.Job {
+	w := &waiter{runner: runner{request.Lease, request.Runner}, load: request.CpuLoad, job: make(chan *wire.Job, 1)}
+	j.mu.Lock()
+	j.endLocked(w.runner, request.Failure)
+	if len(j.due) > 0 {
+		w.job <- j.startLocked(w.runner)
+	} else {
+		j.idle = append(j.idle, w)
+	}
+	j.mu.Unlock()
+
+	select {
+	case job := <-w.job:
+		return job
+	case <-time.After(timing.LongPollWait):
+	case <-ctx.Done():
+	}
+	// A job that arrives too late ends with the runner's next call.
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.idle = slices.DeleteFunc(j.idle, func(other *waiter) bool { return other == w })
+	return nil
+}

@@ -1,0 +1,185 @@
+package upkeep
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	retireBatch = 1024
+	// deletionLife is how long the ledger remembers a deletion. The crawl's objects
+	// are removed at once, and again at the end, for uploads that were on their way.
+	deletionLife = time.Hour
+
+	// recheckAfter is how long after a crawl's retirement its files are looked at again,
+	// if an upload that nobody waits for may have been on its way.
+	recheckAfter = 30 * time.Second
+
+	// maxRequests cuts Policy.KeepKeys short, as the ledger is held in memory.
+	maxRequests = 500_000
+)
+
+// A retirer takes ended and deleted crawls out of the ledger, for one term. Its loops may run at the
+// same time, but each on one goroutine only.
+type retirer struct {
+	cfg      Config
+	jobs     *jobs
+	began    time.Time
+	rechecks map[string]recheck // by crawl; belongs to retire
+	purged   map[string]bool    // deleted crawls whose objects this term has removed; belongs to purge
+}
+
+// A recheck is a second look at a retired crawl's folder, for a file that landed late and is no part of it.
+type recheck struct {
+	files []*wire.SealedFile
+	due   time.Time
+}
+
+func newRetirer(cfg Config, jobs *jobs) *retirer {
+	return &retirer{cfg: cfg, jobs: jobs, began: time.Now(), rechecks: map[string]recheck{}}
+}
+
+// retire moves the records of ended crawls to the store. A record is stored before
+// the ledger forgets it, so whoever looks in the ledger first never misses one.
+func (r *retirer) retire(ctx context.Context) error {
+	due, err := r.cfg.Ledger.Retirable(ctx, time.Now().Add(-r.cfg.KeepEnded), r.cfg.MaxEnded, retireBatch)
+	if err != nil {
+		return err
+	}
+	stored, err := forEach(ctx, r.cfg, r.cfg.Term.AwaitWitness, due, func(ctx context.Context, id string, c *wire.RetiredCrawl) error {
+		if err := catalog.PutRecord(ctx, r.cfg.Store, id, c); err != nil {
+			return err
+		}
+		return r.deleteOrphans(ctx, id, c.Files)
+	})
+	for _, id := range stored {
+		// Listing is the store's most expensive call, so most crawls are spared a second one.
+		// What became of the jobs of earlier terms is not known.
+		if c := due[id]; r.jobs.failedLately(id) || c.Record.Created <= r.began.UnixNano() {
+			r.rechecks[id] = recheck{c.Files, time.Now().Add(recheckAfter)}
+		}
+	}
+	return errors.Join(err, r.cfg.Term.Retire(ctx, stored), r.cfg.Term.DropFiles(ctx), r.removeLateFiles(ctx))
+}
+
+// removeLateFiles deletes the files that landed after their crawl was retired.
+func (r *retirer) removeLateFiles(ctx context.Context) error {
+	due := maps.Clone(r.rechecks)
+	maps.DeleteFunc(due, func(_ string, s recheck) bool { return time.Now().Before(s.due) })
+	done, err := forEach(ctx, r.cfg, r.cfg.Term.AwaitWitness, due, func(ctx context.Context, id string, s recheck) error {
+		return r.deleteOrphans(ctx, id, s.files)
+	})
+	for _, id := range done {
+		delete(r.rechecks, id)
+	}
+	return err
+}
+
+// purge removes the objects of deleted crawls, apart from packs, which are collected.
+func (r *retirer) purge(ctx context.Context) error {
+	now, deletions := time.Now(), r.cfg.Ledger.Deletions()
+	over := func(d *wire.Deletion) bool { return now.Sub(time.Unix(0, d.At)) > deletionLife }
+	due, purged := map[string]*wire.Deletion{}, map[string]bool{}
+	for id, d := range deletions {
+		if r.purged[id] && !over(d) {
+			purged[id] = true
+		} else {
+			due[id] = d
+		}
+	}
+	done, err := forEach(ctx, r.cfg, r.awaitWitnessUnlessFull, due, func(ctx context.Context, id string, d *wire.Deletion) error {
+		return errors.Join(r.deleteFiles(ctx, id, func(string) bool { return true }), catalog.DeleteRecord(ctx, r.cfg.Store, id, d.Tenant))
+	})
+	var forget []string
+	for _, id := range done {
+		purged[id] = true
+		if over(due[id]) {
+			forget = append(forget, id)
+		}
+	}
+	r.purged = purged
+	return errors.Join(err, r.cfg.Term.ForgetDeletions(ctx, forget))
+}
+
+func (r *retirer) deleteOrphans(ctx context.Context, id string, files []*wire.SealedFile) error {
+	orphaned, err := archive.Orphans(ctx, r.cfg.Store, id, files)
+	if err != nil {
+		return err
+	}
+	return r.deleteFiles(ctx, id, orphaned)
+}
+
+// awaitWitnessUnlessFull is for crawls that users have deleted. A full store can witness
+// nothing, and deleting crawls is how room is made in it.
+func (r *retirer) awaitWitnessUnlessFull(ctx context.Context) error {
+	const name, size = "probe-room", 1 << 20
+	patience, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	err := r.cfg.Term.AwaitWitness(patience)
+	if !errors.Is(err, ledger.ErrUnavailable) {
+		return err
+	}
+	probe := store.NewGroup(ctx)
+	probe.Go(func(ctx context.Context) error {
+		return errors.Join(store.Write(ctx, r.cfg.Store, name, make([]byte, size)), r.cfg.Store.Delete(ctx, name))
+	})
+	if errors.Is(probe.Wait(), store.ErrFull) {
+		return nil
+	}
+	return err
+}
+
+func (r *retirer) deleteFiles(ctx context.Context, id string, doomed func(name string) bool) error {
+	for object, err := range r.cfg.Store.List(ctx, archive.Folder(id), "") {
+		if err == nil && doomed(object.Name) {
+			err = r.cfg.Store.Delete(ctx, object.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// expireKeys forgets old idempotency keys.
+func (r *retirer) expireKeys(ctx context.Context) error {
+	return r.cfg.Term.ExpireRequests(ctx, time.Now().Add(-r.cfg.KeepKeys), maxRequests)
+}
+
+// forEach works on crawls in the store, and returns those for which that succeeded.
+// It begins once await says that the store has witnessed the ledger's reasons for the work.
+func forEach[T any](ctx context.Context, cfg Config, await func(context.Context) error, crawls map[string]T, work func(context.Context, string, T) error) (done []string, err error) {
+	if len(crawls) == 0 {
+		return nil, nil
+	}
+	if err := cfg.CheckStore(ctx); err != nil {
+		return nil, err
+	}
+	if err := await(ctx); err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	group := store.NewGroup(ctx)
+	for id, value := range crawls {
+		group.Go(func(ctx context.Context) error {
+			if err := work(ctx, id, value); err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			done = append(done, id)
+			return nil
+		})
+	}
+	err = group.Wait()
+	return done, err
+}

@@ -1,0 +1,167 @@
+// Package upkeep is the leader's work that lets a cluster run for years: it has
+// output sealed, collects garbage, and moves ended crawls out of the ledger.
+//
+// A crawl's output goes from shared packs into WARC files of its own (jobs.go).
+// Once it has ended and is sealed it drops its log, and later its record moves
+// to the store too (retire.go). Packs that no head needs any more are
+// deleted (collect.go).
+//
+// Everything here is soft state. An object is deleted only because of a fact
+// that stays true once the store has witnessed it, even if the ledger is restored:
+//
+//   - a pack lies below the floor, and no head needs it;
+//   - another file has taken a sealed file's place in its archive;
+//   - a user has deleted the crawl;
+//   - a seed list has no record any more (seedlists.go).
+//
+// So deleting needs no fence. A leader that was deposed or frozen, and carries
+// on hours later, deletes only what is garbage still.
+package upkeep
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// Policy says when upkeep is due. No value of it can lose anything.
+type Policy struct {
+	// A running crawl's records are sealed at either of these.
+	SealBytes int64
+	SealAge   time.Duration
+
+	CollectEvery time.Duration
+	// Grace is how long after an object was named a commit may still name it.
+	Grace time.Duration
+
+	// An ended crawl's record leaves the ledger at either of these.
+	KeepEnded time.Duration
+	MaxEnded  int
+	// Each coordinator then caches it, until newer ones take this much memory.
+	CacheBytes int64
+	// An idempotency key lasts this long from its first use, and while its crawl is in the ledger.
+	KeepKeys time.Duration
+}
+
+// DefaultPolicy reclaims a pack within three minutes of its last use.
+func DefaultPolicy() Policy {
+	return Policy{
+		SealBytes: 1_000_000_000, SealAge: 30 * time.Minute,
+		CollectEvery: 15 * time.Second, Grace: 90 * time.Second,
+		KeepEnded: time.Hour, MaxEnded: 2000, CacheBytes: 64 << 20, KeepKeys: 24 * time.Hour,
+	}
+}
+
+// WithDefaults returns the default policy in place of the zero one. In any other,
+// it replaces only those zeros that make no sense.
+func (p Policy) WithDefaults() Policy {
+	defaults := DefaultPolicy()
+	p = cmp.Or(p, defaults)
+	p.SealBytes, p.SealAge = cmp.Or(p.SealBytes, defaults.SealBytes), cmp.Or(p.SealAge, defaults.SealAge)
+	p.CollectEvery, p.KeepKeys = cmp.Or(p.CollectEvery, defaults.CollectEvery), cmp.Or(p.KeepKeys, defaults.KeepKeys)
+	p.CacheBytes = cmp.Or(p.CacheBytes, defaults.CacheBytes)
+	return p
+}
+
+// Config is what a Keeper needs.
+type Config struct {
+	Policy
+	Ledger *ledger.Ledger
+	Term   *ledger.Term
+	Store  store.Store
+	// CheckStore comes before anything is deleted or moved. It returns nil if the
+	// store answers and is this cluster's.
+	CheckStore func(context.Context) error
+	// Collect has some coordinator's Collector make a pass.
+	Collect func(context.Context) error
+	Log     *slog.Logger
+}
+
+const (
+	retireInterval = 2 * time.Second
+	expireInterval = time.Minute
+)
+
+// A Keeper does the upkeep of one term.
+type Keeper struct {
+	cfg      Config
+	jobs     *jobs
+	advanced wait.Signal // a generation has begun
+}
+
+// New returns a Keeper that is yet to Run.
+func New(cfg Config) *Keeper {
+	return &Keeper{cfg: cfg, jobs: newJobs(cfg), advanced: wait.NewSignal()}
+}
+
+// Work returns a job for a worker's runner, or nil if none turns up in a few seconds.
+func (k *Keeper) Work(ctx context.Context, request *wire.WorkRequest) *wire.Job {
+	return k.jobs.take(ctx, request)
+}
+
+// Run works until ctx ends, or until it fails with ledger.ErrDeposed.
+func (k *Keeper) Run(ctx context.Context) error {
+	loops, ctx := errgroup.WithContext(ctx)
+	loops.Go(func() error { return k.repeat(ctx, "plan sealing", planInterval, k.jobs.plan) })
+	loops.Go(func() error { return k.repeat(ctx, "begin a generation", k.cfg.CollectEvery, k.advance) })
+	advanced := func(ctx context.Context) bool { return k.advanced.Await(ctx, time.Time{}) }
+	loops.Go(func() error { return k.whenever(ctx, "collect garbage", advanced, k.cfg.Collect) })
+	retirer := newRetirer(k.cfg, k.jobs)
+	loops.Go(func() error { return k.repeat(ctx, "retire ended crawls", retireInterval, retirer.retire) })
+	loops.Go(func() error { return k.repeat(ctx, "remove deleted crawls", retireInterval, retirer.purge) })
+	loops.Go(func() error { return k.repeat(ctx, "expire idempotency keys", expireInterval, retirer.expireKeys) })
+	lists := &listSweeper{cfg: k.cfg}
+	loops.Go(func() error { return k.repeat(ctx, "delete seed lists", retireInterval, lists.sweep) })
+	return loops.Wait()
+}
+
+// advance begins a generation. It waits for no pass of the collector, or a slow one
+// would lengthen the grace, and so add to the garbage that made it slow.
+func (k *Keeper) advance(ctx context.Context) error {
+	// While the store is away the floor stays, and spares the uploads that wait for it.
+	if err := k.cfg.CheckStore(ctx); err != nil {
+		return err
+	}
+	lag := (k.cfg.Grace + k.cfg.CollectEvery - 1) / k.cfg.CollectEvery
+	if err := k.cfg.Term.NextGeneration(ctx, int64(lag)); err != nil {
+		return err
+	}
+	k.advanced.Raise()
+	return nil
+}
+
+// repeat runs step again and again. It pauses before each run, and for no less than the
+// last run took, so that the leader has time for its other work however much there is to do.
+func (k *Keeper) repeat(ctx context.Context, name string, pause time.Duration, step func(context.Context) error) error {
+	var took time.Duration
+	paused := func(ctx context.Context) bool { return wait.Sleep(ctx, max(pause, min(took, time.Minute))) }
+	return k.whenever(ctx, name, paused, func(ctx context.Context) error {
+		defer func(start time.Time) { took = time.Since(start) }(time.Now())
+		return step(ctx)
+	})
+}
+
+// whenever runs step each time that due returns true. Errors are logged, at most once a minute.
+func (k *Keeper) whenever(ctx context.Context, name string, due func(context.Context) bool, step func(context.Context) error) error {
+	var warned time.Time
+	for due(ctx) {
+		err := step(ctx)
+		if errors.Is(err, ledger.ErrDeposed) {
+			return err
+		}
+		if err != nil && ctx.Err() == nil && time.Since(warned) > time.Minute {
+			warned = time.Now()
+			k.cfg.Log.Warn("cannot "+name+" for now", "error", err)
+		}
+	}
+	return ctx.Err()
+}

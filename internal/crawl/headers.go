@@ -1,0 +1,48 @@
+package crawl
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+)
+
+// Redacted stands for the value of one of a crawl's headers, wherever that would be shown or archived.
+const Redacted = "[redacted]"
+
+const maxHeadersBytes = 8 << 10
+
+// Headers are what a crawl adds to its requests at its seeds' hosts, by name. Their values are secrets.
+type Headers map[string]string
+
+// Redacted returns the headers without their values.
+func (h Headers) Redacted() Headers {
+	shown := Headers{}
+	for name := range h {
+		shown[name] = Redacted
+	}
+	return shown
+}
+
+// Check says what is wrong with the headers, if anything. Its errors are for the user, and quote no value.
+func (h Headers) Check() error {
+	// These would change how a message is framed, hide who asks, or make the archive hold less than the page.
+	reserved := strings.Fields("host user-agent connection keep-alive upgrade te expect content-length transfer-encoding accept-encoding range")
+	size := 0
+	for name, value := range h {
+		size += len(name) + len(": \r\n") + len(value)
+		switch {
+		case size > maxHeadersBytes:
+			return fmt.Errorf("longer than %d bytes in all", maxHeadersBytes)
+		case !httpguts.ValidHeaderFieldName(name):
+			return errors.New("a name is empty, or has a character that HTTP does not allow")
+		case slices.Contains(reserved, strings.ToLower(name)):
+			return fmt.Errorf("%s cannot be set here", name)
+		case !httpguts.ValidHeaderFieldValue(value):
+			return fmt.Errorf("the value of %s has a control character", name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,40 @@
+package crawl
+
+// maxRetried bounds the crawls in which a retry looks up each link.
+const maxRetried = 8
+
+// A Retry is what a crawl of another's failures knows of that. Its seeds are the failed URLs, but its
+// scope is the old one: a picture that failed on another site must not make it crawl that site.
+type Retry struct {
+	Of     []string `json:"of" doc:"The crawl that it retries, after the first of those that that retried. It follows no link to a URL that they have."`
+	Seeds  []string `json:"seeds,omitempty" doc:"The first crawl's. They decide its scope, and where its headers go."`
+	Guests int64    `json:"guests" doc:"So many of its own seeds, the first, add nothing to its scope, as they were embeds or may have been let in by a pattern."`
+	Links  int64    `json:"links" doc:"So many more were links, so a site that they redirect to is not added to its scope."`
+}
+
+// IsRetry reports whether the crawl retries another.
+func (s *Spec) IsRetry() bool { return len(s.Retry.Of) > 0 }
+
+// GivenSeeds are those that a user gave: to this crawl, or to the one that it retries.
+func (s *Spec) GivenSeeds() []string {
+	if s.IsRetry() {
+		return s.Retry.Seeds
+	}
+	return s.Seeds
+}
+
+// NextRetry returns the Retry of a retry of this crawl, without guests or links. It remembers the first crawls, which have the most.
+func (s *Spec) NextRetry(id string) Retry {
+	n := min(len(s.Retry.Of), maxRetried-1)
+	return Retry{Of: append(s.Retry.Of[:n:n], id), Seeds: s.GivenSeeds()}
+}
+
+// IsGuest reports whether a URL came into the crawl as an embed: of this crawl, or of one that it retries.
+func (r *Retry) IsGuest(e Entry) bool { return e.IsEmbed() || r.WasEmbed(e) }
+
+// WasEmbed reports whether a URL is one of the guests among the seeds, or was reached from one by redirects alone.
+func (r *Retry) WasEmbed(e Entry) bool { return e.IsSeed() && int64(e.Seed) < r.Guests }
+
+// WasSeed reports whether a URL is a seed that a user gave, or was reached from one by redirects alone.
+// In a crawl that is no retry, that is so of all its seeds.
+func (r *Retry) WasSeed(e Entry) bool { return e.IsSeed() && int64(e.Seed) >= r.Guests+r.Links }

@@ -1,0 +1,80 @@
+package crawl
+
+// A WarningCode names one way in which an archive can lack what its user expects.
+type WarningCode string
+
+// The codes of warnings. Advice says what each means.
+const (
+	WarnSeedFailed       WarningCode = "seed_failed"
+	WarnSeedBlocked      WarningCode = "seed_blocked"
+	WarnSeedNofollow     WarningCode = "seed_nofollow"
+	WarnNeedsBrowser     WarningCode = "needs_browser"
+	WarnNotRendered      WarningCode = "not_rendered"
+	WarnRenderIncomplete WarningCode = "render_incomplete"
+	WarnNotCaptured      WarningCode = "not_captured"
+	WarnURLFailed        WarningCode = "url_failed"
+	WarnURLBlocked       WarningCode = "url_blocked"
+	WarnAddressRefused   WarningCode = "address_refused"
+	WarnTruncated        WarningCode = "truncated"
+	WarnTrapSuspected    WarningCode = "trap_suspected"
+	WarnHostGivenUp      WarningCode = "host_given_up"
+	WarnEmbedsGivenUp    WarningCode = "embeds_given_up"
+	WarnHostLimit        WarningCode = "host_limit_reached"
+	WarnCrawlLimit       WarningCode = "crawl_limit_reached"
+	WarnDamaged          WarningCode = "damaged"
+)
+
+// Advice tells a crawl's user what the warning means, and what to do about it.
+func (c WarningCode) Advice() string {
+	switch c {
+	case WarnSeedFailed:
+		return "A seed could not be fetched, answered with an error, or redirected to no page. Open it in a browser, and check its spelling."
+	case WarnSeedBlocked:
+		return "The site refused a seed, in its robots.txt or with a status such as 403. Ask its owner to admit the crawler."
+	case WarnSeedNofollow:
+		return "These seeds ask crawlers not to follow their links, so the rest of their sites may be missing. With the owner's leave, crawl them with robots set to ignore."
+	case WarnNeedsBrowser:
+		return "These pages show nothing until their scripts have run, and no browser ran them. What the scripts would fetch is missing, so the pages may replay blank. " +
+			"Crawl them again with render set to auto, on a cluster that has a renderer: that needs Chromium."
+	case WarnNotRendered:
+		return "No browser ran these pages' scripts, so what those load may be missing. No renderer came, too many pages were waiting for one, or the crawl reached max_pages first. Or they were passed over for being like others that loaded nothing: crawl again with render set to all."
+	case WarnRenderIncomplete:
+		return "These pages' scripts could not be run to their end: they took too much time or memory, kept asking for more, or needed files that did not come. Check the pages in replay."
+	case WarnNotCaptured:
+		return "These pages make requests that a crawl cannot, such as POSTs and WebSockets. What they would show from the answers is missing."
+	case WarnURLFailed:
+		return "These URLs gave no response, or still a server error at their last try. The crawl log lists them. Retry the crawl later."
+	case WarnURLBlocked:
+		return "The site refused these URLs, in its robots.txt or with a status such as 403. If you need them, ask its owner to admit the crawler."
+	case WarnAddressRefused:
+		return "Workers refuse loopback and private addresses unless they are started with --allow-net, such as --allow-net 127.0.0.0/8."
+	case WarnTruncated:
+		return "Only the beginning of these responses was saved: they passed max_body_bytes or fetch_timeout_ms, stalled, or broke off. " +
+			"The crawl log says which. Raise the limit, or retry the crawl later."
+	case WarnTrapSuspected:
+		return "Links that look like a crawler trap were not followed. The example is a page that has some. If they are real pages, give them as seeds."
+	case WarnHostGivenUp:
+		return "These URLs were given up because their host stayed in trouble. Retry the crawl once that is back. To wait longer for a host that has answered before, raise host_patience_s."
+	case WarnEmbedsGivenUp:
+		return "These images, styles or scripts were given up because their host did not serve them in time, so some pages will look incomplete. Retry the crawl later."
+	case WarnHostLimit:
+		return "These links were left out because their host had reached max_pages_per_host or max_bytes_per_host. " +
+			"The report's largest hosts are the ones concerned. If they are no traps, crawl them again with a higher limit."
+	case WarnCrawlLimit:
+		return "These links were left out because the crawl had reached max_bytes or max_seconds. The pages that it saved have their embeds."
+	case WarnDamaged:
+		return "Some saved pages lie in objects of the store that are damaged or missing. Ask the operator to restore them. " +
+			"Until then a download of the whole archive breaks off, but WASAPI has the sealed files with all the other pages."
+	}
+	return ""
+}
+
+// IsTrap reports whether a trap rule left the link out, rather than a choice of the user's.
+func (s Skip) IsTrap() bool {
+	return s == SkipLength || s == SkipSegments || s == SkipRepeats || s == SkipHops || s == SkipPageLinks
+}
+
+// TrapAdvice is the advice for WarnTrapSuspected once a pattern of URLs is known to keep growing.
+func TrapAdvice(pattern string) string {
+	return "URLs like the example keep leading to more of their kind, and crowd out the rest of the crawl. If they are not needed, add this to scope.exclude: " + pattern
+}

@@ -1,0 +1,76 @@
+package faulttest
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
+)
+
+// cpuWait is how long a worker waits for a CPU on a machine that can serve so many open requests.
+func (r *run) cpuWait(bearable int) time.Duration {
+	r.web.mu.Lock()
+	defer r.web.mu.Unlock()
+	open := 0
+	for _, q := range r.web.log {
+		if q.end == never {
+			open++
+		}
+	}
+	return time.Duration(max(0, open-bearable)) * 100 * ms / time.Duration(bearable)
+}
+
+// A giant with slow requests could fill four times the slots that the machine can serve.
+// Were it to, the calls between workers would take so long that every loan lapsed.
+func TestWorkersThatAreShortOfCPUGetSlowerAndWasteNothing(t *testing.T) {
+	const bearable, latency = 32, 6 * second
+	const from, judgedFrom, until, recovered = 50 * second, 65 * second, 110 * second, 125 * second
+	oneGiant := func(r *run) {
+		r.users = r.users[:1]
+		u := r.users[0]
+		u.site.pages, u.site.hosts, u.site.latency = 2200, 64, latency
+		u.plan, u.spec.Limits.MaxPages, u.spec.Limits.MaxSlots = nil, nil, nil
+		u.spec.Politeness.Connections, u.spec.Politeness.DelayMS = 8, 0
+	}
+	forSeeds(t, 1, oneGiant, func(r *run, _ *dice) {
+		wait := func() time.Duration {
+			if now := r.now(); now < from || now > until {
+				return 0
+			}
+			return r.cpuWait(bearable)
+		}
+		r.slots, r.memoryBytes = 4*bearable/len(r.workers), 64<<20
+		r.nap = func(_ context.Context, d time.Duration) time.Duration {
+			late := wait()
+			r.sleep(d + late)
+			return late
+		}
+		for _, node := range r.workers {
+			r.process(node).kill()
+			r.start(node)
+		}
+		r.during("the workers are short of CPU", func() {
+			r.endure(recovered+latency, condition{call: func(from, to, _ string, f *rpctest.Fault) {
+				if isWorker(from) && isWorker(to) {
+					f.Delay += 6 * wait()
+				}
+			}})
+		})
+		r.awaitCrawls()
+
+		count := func(fits func(request) bool) int {
+			return len(slices.DeleteFunc(r.web.requests(), func(q request) bool { return !fits(q) }))
+		}
+		judged := func(q request) bool { return q.end > judgedFrom && q.end < until }
+		answered, aborted := count(func(q request) bool { return judged(q) && q.answered }), count(func(q request) bool { return judged(q) && !q.answered })
+		if possible := bearable * int((until-judgedFrom)/latency); answered < possible || aborted > answered/20 {
+			r.breach("%d requests were answered and %d aborted, where the CPU allowed %d", answered, aborted, possible)
+		}
+		open := count(func(q request) bool { return q.start < recovered && q.end > recovered })
+		if open < 3*bearable {
+			r.breach("only %d requests are open %v after the shortage", open, recovered-until)
+		}
+	})
+}

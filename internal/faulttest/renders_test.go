@@ -1,0 +1,115 @@
+package faulttest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/renderer"
+	"github.com/harborlight/fairshare/internal/renderer/browser"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
+)
+
+// A simulatedBrowser runs the pages of scripted sites, since Chromium cannot run on this clock. A page
+// requests its leaves one after another, each in answer to the last, and only then shows its links.
+// So a round that is lost, or that comes too early and is not repeated, loses pages for good.
+type simulatedBrowser struct{ c *cluster }
+
+func (simulatedBrowser) Close() {}
+
+func (b simulatedBrowser) Render(ctx context.Context, page browser.Page, saved browser.Archive) (result browser.Result, _ error) {
+	read := func(url string) (string, error) {
+		response, err := saved.Open(ctx, url)
+		if err != nil {
+			return "", err
+		}
+		text, err := io.ReadAll(response)
+		return string(text), err
+	}
+	text, err := read(page.URL)
+	if err != nil || !wait.Sleep(ctx, b.c.dice.between(20*ms, 200*ms)) {
+		return result, errors.Join(err, ctx.Err())
+	}
+	var index, n int
+	if _, err := fmt.Sscanf(text[strings.Index(text, "<script>"):], "<script>show(%d, %d)", &index, &n); err != nil {
+		return result, err
+	}
+	s := b.c.web.sites[index]
+	links := []browser.Link{{URL: s.url(n / fanOut), Hop: crawl.HopLink}}
+	for _, child := range s.children(n) {
+		if len(s.children(child)) > 0 {
+			links = append(links, browser.Link{URL: s.url(child), Hop: crawl.HopLink})
+			continue
+		}
+		switch _, err := read(s.url(child)); {
+		case errors.Is(err, browser.ErrMissing):
+			kind := s.kind(child)
+			needed := kind != forbidden && kind != unreachable && kind != optional // A visitor's browser goes on without those too.
+			result.Missed = append(result.Missed, browser.Miss{URL: s.url(child), Again: needed})
+			if needed {
+				return result, nil
+			}
+		case err != nil && !errors.Is(err, browser.ErrRefused):
+			return result, err
+		}
+	}
+	result.Links = links
+	return result, nil
+}
+
+func (c *cluster) newRenderer(p *process, server *rpctest.Server) (run func() error) {
+	cfg := renderer.Config{Name: p.node, Advertise: p.node + nodePort, Browsers: 3, Log: c.log.With("node", p.id)}
+	for _, node := range c.coordinators {
+		cfg.Join = append(cfg.Join, node+apiPort)
+	}
+	return func() error {
+		r, err := renderer.New(p.ctx, cfg, renderer.Parts{
+			Store: c.storeOf(p), Network: c.net.From(p.id), Server: server,
+			StartBrowser: func(context.Context) (renderer.Browser, error) { return simulatedBrowser{c}, nil },
+		})
+		if err != nil {
+			return err
+		}
+		return r.Announce(p.ctx)
+	}
+}
+
+func TestSitesThatScriptsBuildAreCompleteAmidAStormOfFaults(t *testing.T) {
+	forSeeds(t, seeds(t)/4, func(r *run) {
+		r.mu.Lock()
+		r.renderers = pick(r.dice, []string{"r0"}, []string{"r0", "r1"})
+		r.mu.Unlock()
+		for _, node := range r.renderers {
+			r.start(node)
+		}
+		r.sleep(2 * second) // until the cluster has them
+		for _, s := range r.web.sites {
+			s.scripted, s.pages = true, min(s.pages, 300)
+		}
+		for _, u := range r.users {
+			u.spec.Render, u.judgeMore = pick(r.dice, crawl.RenderAuto, crawl.RenderAll), u.judgeRenderWarnings
+		}
+	}, func(r *run, d *dice) {
+		crashRenderer := fault{"a renderer crashes", func(c *cluster, d *dice) { c.crash(d, pick(d, c.renderers...)) }}
+		faults := stormFaults()
+		for range len(faults) / 4 {
+			faults = append(faults, crashRenderer, faults[0])
+		}
+		r.storm(d, faults)
+	})
+}
+
+// judgeRenderWarnings allows none, unless max_pages has cut the crawl short.
+func (u *user) judgeRenderWarnings(final api.Crawl, _, _ map[string]bool) {
+	for _, w := range final.Warnings {
+		if final.Reason == nil && (w.Code == crawl.WarnNeedsBrowser || w.Code == crawl.WarnNotRendered || w.Code == crawl.WarnRenderIncomplete) {
+			u.c.breach("%s warns of %s at %s", u.id, w.Code, w.Example)
+		}
+	}
+}

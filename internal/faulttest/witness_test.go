@@ -1,0 +1,327 @@
+package faulttest
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+)
+
+// While the store is well, every change that a user was told of survives the coordinators' disks.
+func TestUsersLoseNothingWhateverDisksTheCoordinatorsReturnOn(t *testing.T) {
+	forSeeds(t, seeds(t)/4, nil, func(r *run, d *dice) {
+		own := d.split()
+		r.beside(func() { r.storm(d, []fault{{"a worker crashes", crashWorker}, {"a worker drains", drainWorker}}) }, func() {
+			for range 3 {
+				r.during("the coordinators return on other disks", func() { r.swapDisks(own, r.coordinators) })
+			}
+		})
+	})
+}
+
+// Here the store has not witnessed all that workers were told, some coordinators outlive
+// the disks, and any other fault may strike a restore. Users only watch: a change that is
+// accepted while the store is away rests on the coordinators' disks alone.
+func TestNothingShownIsLostWhenDisksFailInAStorm(t *testing.T) {
+	onlyWatch := func(r *run) {
+		for _, u := range r.users {
+			u.arrival, u.plan, u.site.latency = 0, nil, max(u.site.latency, second)
+			u.spec.Limits.MaxSlots = nil // a slow giant could not finish in time on one slot
+		}
+	}
+	forSeeds(t, seeds(t)/2, onlyWatch, func(r *run, d *dice) {
+		r.sleep(5 * second)
+		own := d.split()
+		r.beside(func() { r.storm(d, stormFaults()) }, func() {
+			for range 3 {
+				r.during("the coordinators return on other disks", func() {
+					if own.chance(0.6) {
+						defer r.impose(failWitness())()
+					}
+					r.swapDisks(own, r.coordinators[own.below(len(r.coordinators)):])
+				})
+			}
+		})
+	})
+}
+
+func TestCrawlsStartAndStopWhileTheStoreIsAway(t *testing.T) {
+	arriveInTheOutage := func(r *run) {
+		for i, u := range r.users[1:] {
+			u.arrival = time.Duration(15+5*i) * second
+		}
+		r.users[1].plan = nil
+	}
+	forSeeds(t, seeds(t)/4, arriveInTheOutage, func(r *run, d *dice) {
+		r.sleep(d.between(2*second, 10*second))
+		r.during("the store is away", func() {
+			defer r.impose(pick(d, stallStore, failStore)(everyone))()
+			for end := r.now() + time.Minute; r.now() < end; r.sleep(d.between(0, second)) {
+				r.pollEveryCrawl()
+			}
+			u := r.users[1]
+			if !slices.ContainsFunc(r.web.requests(), func(q request) bool { return q.crawl == u.crawlID() && q.start < u.arrival+2*second }) {
+				r.breach("the crawl of %s did not start in time", u.name)
+			}
+			u.cancel()
+			if got, err := try(r.cluster, u.status); err != nil || got.State != crawl.Cancelled {
+				r.breach("%s is %s after it was cancelled: %v", got.ID, got.State, err)
+			}
+		})
+		r.awaitCrawls()
+	})
+}
+
+// A full store can witness nothing, and deleting a crawl is how room is made in it. While uploads
+// fail for any other reason, a deletion waits for the witness as all others do.
+func TestDeletingACrawlMakesRoomInAFullStore(t *testing.T) {
+	oneCrawl := func(r *run) { r.users, r.users[0].plan = r.users[:1], nil }
+	forSeeds(t, 1, oneCrawl, func(r *run, _ *dice) {
+		r.awaitCrawls()
+		r.judge()        // while there is a crawl to judge; afterwards it is all sealed
+		r.finished = nil // so that it is not judged again
+		u := r.users[0]
+		hasFiles := func() bool {
+			return slices.ContainsFunc(r.objects.Objects(), func(o store.Object) bool { return strings.Contains(o.Name, u.id) })
+		}
+		for _, failure := range []error{storetest.ErrInjected, store.ErrFull} {
+			lift := r.impose(condition{store: func(_ string, op storetest.Op, f *storetest.Fault) {
+				if op == storetest.Put {
+					f.Err = failure
+				}
+			}})
+			_ = r.process("c0").api.DeleteCrawl(r.ctx, u.caller(), u.id) // the second time it is gone already
+			r.sleep(time.Minute)
+			if hasFiles() == (failure == store.ErrFull) {
+				r.breach("uploads fail with %q, and the deleted crawl has files: %v", failure, hasFiles())
+			}
+			lift()
+		}
+	})
+}
+
+func (r *run) pollEveryCrawl() {
+	for _, u := range r.users {
+		began := r.now()
+		if u.crawlID() == "" {
+			continue
+		}
+		if _, err := try(r.cluster, u.status); err != nil || r.now()-began > second {
+			r.breach("the status of %s took %v: %v", u.id, r.now()-began, err)
+		}
+	}
+}
+
+// beside runs two things at once, and then waits for the crawls.
+func (r *run) beside(a, b func()) {
+	var both sync.WaitGroup
+	both.Go(a)
+	b()
+	both.Wait()
+	r.awaitCrawls()
+}
+
+// failWitness fails the coordinators' uploads until they convene, so that they can still collect garbage.
+func failWitness() condition {
+	var group atomic.Uint64
+	return condition{store: func(node string, op storetest.Op, f *storetest.Fault) {
+		if !isWorker(node) && op == storetest.Put && group.Load() == 0 {
+			f.Err = storetest.ErrInjected
+		}
+	}, convened: group.Store}
+}
+
+// swapDisks copies the ledger, lets the cluster work on, and kills some coordinators.
+// The ledger then goes on from that copy, from empty disks, or from where it was.
+func (c *cluster) swapDisks(d *dice, victims []string) {
+	c.sleep(d.between(0, 3*second))
+	disk, kind, down := c.kv.Disk(), pick(d, "old", "old", "empty", "good"), pick(d, 0, second, 5*second)
+	c.sleep(pick(d, 300*ms, 3*second, 15*second))
+	lift := c.impose(cutLedger(everyone))
+	for _, node := range victims {
+		c.process(node).kill()
+	}
+	switch kind {
+	case "empty":
+		disk = ledgertest.Disk{}
+	case "good":
+		disk = c.kv.Disk()
+	default:
+		// An old disk that lacks only what was never witnessed passes for a good one, and
+		// nobody waits for the leases that it lacks. Putting copies back takes this long.
+		down = max(down, timing.LeaseTTL)
+	}
+	c.objects.losePower()
+	c.sleep(down)
+	c.log.Info("convening", "disks", kind, "restarted", victims)
+	c.kv.Convene(disk)
+	lift()
+	for _, node := range victims {
+		c.start(node)
+	}
+	if d.chance(0.3) { // in the middle of the restore
+		c.sleep(timing.LeaseTTL + d.between(0, 100*ms))
+		c.crash(d, pick(d, c.coordinators...))
+	}
+}
+
+// heads follows the ledger from within, and tells the history what it holds and has witnessed.
+type heads struct {
+	c *cluster
+
+	mu          sync.Mutex
+	group       uint64
+	opening     bool
+	latest      map[string]*wire.Head // by crawl
+	crawls      map[string]bool       // all that there have been
+	submitted   map[string]submission // the crawls that the store has never witnessed
+	unwitnessed []writtenHead
+	delays      []interval // from a position's write to its witnessing, if that was long
+}
+
+// A submission is a new crawl in the ledger.
+type submission struct {
+	tenant   string
+	revision int64
+	lost     time.Duration // when an epoch opened without it, or zero
+}
+
+type writtenHead struct {
+	crawl string
+	headWrite
+	revision int64
+	written  time.Duration
+}
+
+// shownWithin is how soon after its commit a page is shown, if no fault is near.
+const shownWithin = second
+
+func followHeads(c *cluster) *heads {
+	h := &heads{c: c, crawls: map[string]bool{}, submitted: map[string]submission{}}
+	c.kv.Observe(h.observe)
+	return h
+}
+
+func (h *heads) observe(group uint64, changes []kv.Entry) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	convened := group != h.group
+	if convened {
+		h.group, h.opening, h.latest, h.unwitnessed = group, true, map[string]*wire.Head{}, nil
+		for _, cond := range h.c.weather.current() {
+			if cond.convened != nil {
+				cond.convened(group)
+			}
+		}
+	}
+	for _, e := range changes {
+		if id, ok := strings.CutPrefix(e.Key, "crawl/"); ok && e.Version == 1 && !h.opening {
+			var record wire.CrawlRecord
+			check(proto.Unmarshal(e.Value, &record))
+			h.submitted[id] = submission{tenant: record.Tenant, revision: e.Revision}
+		} else if id, ok := strings.CutPrefix(e.Key, "head/"); ok {
+			h.noteHead(id, e)
+		} else if e.Key == rules.WitnessKey && !convened {
+			h.noteWitness(e)
+		}
+	}
+}
+
+func (h *heads) tell(object string, e event) { h.c.history.observe(object, h.c.history.tick(), e) }
+
+func (h *heads) noteHead(id string, e kv.Entry) {
+	head, before := new(wire.Head), h.latest[id]
+	check(proto.Unmarshal(e.Value, head))
+	if e.Version == 0 {
+		delete(h.latest, id)
+		return
+	}
+	h.latest[id], h.crawls[id] = head, true
+	write := headWrite{positionOf(head.Position), before.GetToken()}
+	if write.at != positionOf(before.GetPosition()) && !h.opening {
+		h.tell(id, write)
+		h.unwitnessed = append(h.unwitnessed, writtenHead{id, write, e.Revision, h.c.now()})
+	}
+}
+
+func (h *heads) noteWitness(e kv.Entry) {
+	var record wire.WitnessRecord
+	check(proto.Unmarshal(e.Value, &record))
+	for id, s := range h.submitted {
+		switch {
+		case s.lost > 0:
+		case h.opening && record.Open && h.latest[id] == nil:
+			h.submitted[id] = submission{tenant: s.tenant, lost: h.c.now()}
+		case h.opening && record.Open:
+			h.submitted[id] = submission{tenant: s.tenant, revision: 1}
+		case !h.opening && s.revision <= record.Witnessed:
+			delete(h.submitted, id)
+		}
+	}
+	if h.opening && record.Open {
+		h.opening = false
+		for _, object := range h.c.history.known() { // leases too
+			head, held := h.latest[object]
+			at := positionOf(head.GetPosition())
+			if held {
+				h.unwitnessed = append(h.unwitnessed, writtenHead{object, headWrite{at: at}, 1, h.c.now()})
+			}
+			if held || !h.crawls[object] { // a retired crawl keeps its last position
+				h.tell(object, reopening{at})
+			}
+			if stored := head.GetWitnessed(); stored != nil { // The store is full, and this is what it was found to hold.
+				h.tell(object, witnessing{at: positionOf(stored.Position)})
+			}
+		}
+	}
+	for len(h.unwitnessed) > 0 && h.unwitnessed[0].revision <= record.Witnessed {
+		w, pinned := h.unwitnessed[0], int64(0)
+		h.unwitnessed = h.unwitnessed[1:]
+		if next := slices.IndexFunc(h.unwitnessed, func(next writtenHead) bool { return next.crawl == w.crawl }); next >= 0 {
+			pinned = h.unwitnessed[next].tokenBefore
+		}
+		h.tell(w.crawl, witnessing{w.at, pinned})
+		if h.c.now()-w.written > shownWithin {
+			h.delays = append(h.delays, interval{w.written, h.c.now()})
+		}
+	}
+}
+
+// chargeLostCrawls returns the sites' log with some requests put down to another crawl. A crawl starts without waiting for
+// the witness, so it may be lost with the disks before its POST is answered, and the repeated POST makes another. What it
+// asked for until then must keep to every rule together with its successor, as if the two were one crawl.
+func (h *heads) chargeLostCrawls(users []*user, log []request) []request {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	log = slices.Clone(log)
+	for i, r := range log {
+		if s := h.submitted[r.crawl]; r.start < s.lost {
+			log[i].crawl = users[slices.IndexFunc(users, func(u *user) bool { return u.name == s.tenant })].id
+		}
+	}
+	return log
+}
+
+func (h *heads) judgeDelays(calm func(interval) bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if i := slices.IndexFunc(h.delays, calm); i >= 0 {
+		h.c.breach("a commit at %v was not shown until %v", h.delays[i].from, h.delays[i].to)
+	}
+	if len(h.unwitnessed) > 0 {
+		h.c.breach("a commit at %v was never shown", h.unwitnessed[0].written)
+	}
+}

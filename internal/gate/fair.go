@@ -1,0 +1,180 @@
+package gate
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// maxNewcomers is how many newcomers in a row may go before a crawl that is waiting.
+	maxNewcomers = 2
+	// creditTurns is how many turns a crawl may make up for after an absence.
+	creditTurns = 4
+	// dividePause, for each user, bounds how often a host is divided, which visits them all.
+	dividePause = 10 * time.Millisecond
+	// A five-minute window can end just before a turn, and the lightest crawls have so few in
+	// one that this matters. All get extraWeight, which only they notice.
+	extraWeight = 0.025
+	// maxRivals is how many resting crawls are considered for keeping a connection idle.
+	maxRivals = 32
+)
+
+// A fairQueue orders the crawls at a host by weighted fair queueing. A claim's usage is the
+// host's time that it has had, divided by its share, and the next turn goes to the lowest.
+//
+// Two things are added. A newcomer's first turn comes early, so that crawls start at once. And
+// a crawl whose own delay is longer than the host's cannot make up later for a turn that came
+// late, so a connection is kept idle for it when it is the furthest behind.
+type fairQueue struct {
+	newcomers queue[claim] // by arrival
+	ready     queue[claim] // the others whose own rests allow a turn, by rank
+	streak    int          // the latest tickets that went to newcomers
+
+	fair     instant // the usage that all would have if the host could be divided without turns
+	level    float64 // the connections that a unit of weight is due
+	divideAt instant
+}
+
+// usable is how many of the host's connections the claim's own limits let it keep occupied.
+func (c *claim) usable() float64 {
+	latency, delay := cmp.Or(c.latency, firstGuess), c.host.rotation.limits.delay
+	connections := max(1, min(c.limits.connections, c.want+c.out()))
+	return float64(connections) * float64(latency+delay) / float64(latency+max(c.limits.delay, delay))
+}
+
+func (c *claim) fullShare() float64 { return (float64(c.weight) + extraWeight) * c.scaling() }
+
+// share is the claim's weight, or less if it cannot use all that its weight is due.
+func (c *claim) share() float64 {
+	share := c.fullShare()
+	if r := c.host.rotation; r != nil && r.level > 0 {
+		share = min(share, c.usable()/r.level)
+	}
+	return share
+}
+
+// divide finds the level of the weighted max-min division of the host's connections.
+func (h *host) divide(now instant) {
+	r := h.rotation
+	if now < r.divideAt {
+		return
+	}
+	r.divideAt = now + time.Duration(h.users)*dividePause
+	users := slices.DeleteFunc(slices.Clone(h.busy), func(c *claim) bool { return c.place.in != nil })
+	users = slices.AppendSeq(users, h.waiting())
+	perWeight := func(c *claim) float64 { return c.usable() / c.effectiveWeight() }
+	slices.SortFunc(users, func(a, b *claim) int { return cmp.Compare(perWeight(a), perWeight(b)) })
+	old, left, weight := r.level, float64(r.limits.connections), float64(h.weight)
+	for _, c := range users {
+		r.level = min(perWeight(c), left/max(weight, c.effectiveWeight()))
+		left, weight = left-r.level*c.effectiveWeight(), weight-c.effectiveWeight()
+	}
+
+	// A turn may have been charged under other conditions: before a crowd came, in which usages
+	// grow more slowly, or with a rest that a bolder crawl then cut short. So what a claim is
+	// ahead by shrinks with the level, and is bounded.
+	for _, c := range users {
+		if ahead := c.usage - h.clock; ahead > c.stride() {
+			most := max(scale(maxRound, r.level), c.maxDebt())
+			c.usage = h.clock + max(c.stride(), min(scale(ahead, r.level/max(old, r.level)), most))
+		}
+		if c.place.in == &r.ready {
+			r.ready.put(&c.place, c.rank())
+		}
+	}
+}
+
+// turn is how much of the host's time one request of the claim takes.
+func (c *claim) turn() time.Duration { return c.latency + c.host.rotation.limits.delay }
+
+// stride is how much one request adds to the claim's usage.
+func (c *claim) stride() time.Duration { return scale(c.length(), 1/c.share()) }
+
+// length is how long the claim's turns are taken to be, since the shortest are put together.
+func (c *claim) length() time.Duration { return max(c.turn(), quantum) }
+
+// maxDebt is the most usage that a claim begins with, for what others left unpaid.
+func (c *claim) maxDebt() time.Duration { return scale(c.length(), 2*creditTurns/c.effectiveWeight()) }
+
+// rank is the usage at the middle of the claim's next turn. Ranking by the start would favour
+// light crawls whenever a rotation begins, and by the end heavy ones. The half turn goes by
+// the weight and not the share, or a crawl with a long delay would wait for half of that again.
+func (c *claim) rank() instant {
+	stride := c.stride()
+	c.usage = max(c.usage, c.host.clock-creditTurns*stride)
+	return c.behindTeam(c.usage + time.Duration(c.out())*stride + scale(c.length(), 0.5/c.fullShare()))
+}
+
+// charge books the host's time that the claim has used.
+func (c *claim) charge(used time.Duration) {
+	h := c.host
+	if r := h.rotation; r != nil {
+		r.fair = max(r.fair, h.clock)
+		// Short crawls get their first turn early, and leave before they have paid for their last.
+		// Those that stay would never catch up if the next began level with them.
+		if c.used == 0 {
+			c.usage += min(r.fair-h.clock, c.maxDebt())
+		}
+		r.fair += scale(used, 1/(float64(h.weight)+c.effectiveWeight()))
+	}
+	c.usage += scale(used, 1/c.share())
+	c.chargeTeam(used)
+}
+
+// firstReady is when some claim's own rests allow a turn.
+func (h *host) firstReady() instant {
+	if r := h.rotation; len(r.newcomers)+len(r.ready) > 0 {
+		return 0
+	}
+	return h.resting.next()
+}
+
+// choose returns who should have the connection that comes free at begin, and from when.
+// It returns nil if it must be asked again.
+func (g *Gate) choose(h *host, begin instant) (*claim, instant) {
+	r := h.rotation
+	for h.resting.next() <= begin {
+		c := h.resting.first()
+		if c.newcomer() {
+			r.newcomers.put(&c.place, instant(c.arrival))
+		} else {
+			r.ready.put(&c.place, c.rank())
+		}
+	}
+	q := r.ready
+	if len(r.newcomers) > 0 && (r.streak < maxNewcomers || len(q) == 0) {
+		q = r.newcomers
+	}
+	first := q.first()
+	if free := g.free(first); free > begin { // It was found ready for a connection that came free later.
+		h.resting.put(&first.place, free)
+		return nil, never
+	}
+	if first.teamIsAhead() && (first.place.in != &r.ready || first.place.key < first.rank()) { // The team has had turns since it was queued.
+		r.ready.put(&first.place, first.rank())
+		return nil, never
+	}
+	if first.newcomer() || len(h.asks) < 2 {
+		return first, begin
+	}
+
+	// The connection is kept for a crawl that is further behind, if that would otherwise have to wait.
+	another := g.nextConnection(h, limits{r.limits.connections - 1, r.limits.delay})
+	chosen, from := first, begin
+	for _, p := range h.resting[:min(len(h.resting), maxRivals)] {
+		if p.key < min(begin+first.turn(), another) && p.owner.yieldsUntil() <= p.key && p.owner.rank() < chosen.rank() {
+			chosen, from = p.owner, p.key
+		}
+	}
+	return chosen, from
+}
+
+// noteTurn records that a claim is about to be offered a ticket.
+func (h *host) noteTurn(c *claim) {
+	h.rotation.streak++
+	if !c.newcomer() {
+		h.rotation.streak = 0
+	}
+	h.clock = max(h.clock, c.behindTeam(c.usage))
+}

@@ -1,0 +1,73 @@
+package gate
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func tenant(name string) *wire.Owner { return &wire.Owner{Tenant: name, TotalWeight: 10} }
+
+func TestLongDownloadGivesWayToAnotherTenantAndStillCompletes(t *testing.T) {
+	for _, owner := range []*wire.Owner{tenant("archive"), {Tenant: "without a total weight"}} {
+		s := oneSite(t, simConfig{}, site{})
+		s.addSite("host", site{latency: 200 * ms})
+		download := s.add(simCrawl{Policy: polite, hosts: []string{"host"}, pages: 1, owner: owner, hangs: 20 * time.Minute})
+		s.run(time.Minute)
+		small := s.add(simCrawl{Policy: polite, hosts: []string{"host"}, pages: 20, owner: tenant("small")})
+		s.run(time.Minute)
+		t.Logf("the small crawl started after %v, and has %d pages", s.start(small), small.fetched["host"])
+		if s.start(small) > 3*second || !small.finished() {
+			t.Errorf("%s kept the small crawl waiting", owner.Tenant)
+		}
+		rival := s.add(simCrawl{Policy: polite, hosts: []string{"host"}, pages: endless, owner: tenant("rival")})
+		for !download.finished() && s.now < 3*time.Hour {
+			s.run(time.Minute)
+		}
+		t.Logf("the download took %v, and the rival got %d pages", s.now, rival.fetched["host"])
+		if !download.finished() {
+			t.Errorf("a crawl that never ends kept the download of %s from completing", owner.Tenant)
+		}
+	}
+}
+
+func TestLongDownloadIsNotCutWhileItHarmsNoOtherTenant(t *testing.T) {
+	for name, other := range map[string]simCrawl{
+		"its own tenant waits":       {Policy: polite, owner: tenant("archive")},
+		"a second connection serves": {Policy: Policy{1, 2, second}, owner: tenant("other")},
+	} {
+		s := oneSite(t, simConfig{}, site{})
+		s.addSite("host", site{latency: 200 * ms})
+		download := s.add(simCrawl{Policy: polite, hosts: []string{"host"}, pages: 1, owner: tenant("archive"), hangs: 5 * time.Minute})
+		s.run(second)
+		other.hosts, other.pages = []string{"host"}, endless
+		s.add(other)
+		if s.run(6 * time.Minute); s.requests(download, 0, s.now) != 1 {
+			t.Errorf("it was cut although %s", name)
+		}
+	}
+}
+
+func TestLongDownloadsLeavePartOfAnAddressToOtherTenants(t *testing.T) {
+	for _, hangs := range []time.Duration{shortestStay - second, time.Hour} {
+		for _, delay := range []time.Duration{second, 5 * second} {
+			t.Run(fmt.Sprint(hangs, "/", delay), func(t *testing.T) {
+				s, names := oneAddress(t, 100, site{latency: 200 * ms})
+				s.leader().gate.MaxWidth = addressWidth
+				attacker := s.add(simCrawl{Policy: Policy{10, 1, 0}, hosts: names[2:], pages: endless, owner: tenant("attacker"), hangs: hangs})
+				s.run(time.Minute)
+				victim := s.add(simCrawl{Policy: Policy{1, 1, delay}, hosts: names[:2], pages: endless, owner: tenant("victim")})
+				s.run(window)
+				got, alone := s.requests(victim, 0, s.now), 2*float64(window)/float64(200*ms+delay)
+				cuts := len(slices.DeleteFunc(slices.Clone(s.log), func(r *request) bool { return r.crawl != attacker.name || r.end-r.start >= hangs }))
+				t.Logf("%.0f of %.0f requests, the first after %v; %d downloads were cut", got, alone, s.start(victim), cuts)
+				if got < 0.85*alone || cuts > addressWidth/4 {
+					t.Error("too few, or too many")
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,173 @@
+package gate
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+)
+
+const (
+	// notice is how long before a rest ends the next ticket is given: enough to tell the agent
+	// and for its call, and too little for a newcomer to miss much.
+	notice = 50 * time.Millisecond
+	// offerPatience is how long a ticket that is due waits for its agent to call.
+	offerPatience = 150 * time.Millisecond
+	// An agent with an open turn at a host whose users differ in their limits is asked to
+	// call after probeAfter of silence. After doubtAfter its limits no longer count.
+	probeAfter = 100 * time.Millisecond
+	doubtAfter = 250 * time.Millisecond
+)
+
+// A rotation hands out the tickets of a host that is not granted exclusively.
+//
+// A ticket is first only offered, and its agent is told to call. It is given in the reply to
+// that call. An offer can lapse, so a silent agent keeps the host from nobody.
+type rotation struct {
+	limits    limits  // under which the tickets that are out were given
+	contended bool    // when it was last settled
+	calmAt    instant // when it may be granted exclusively again
+	fairQueue
+}
+
+// waiting yields the claims that want a ticket.
+func (h *host) waiting() iter.Seq[*claim] {
+	return func(yield func(*claim) bool) {
+		queues := []queue[claim]{h.resting}
+		if r := h.rotation; r != nil {
+			queues = append(queues, r.newcomers, r.ready)
+		}
+		for _, p := range slices.Concat(queues...) {
+			if !yield(p.owner) {
+				return
+			}
+		}
+	}
+}
+
+// rotate gives out the tickets that are due, and returns when to look again.
+func (g *Gate) rotate(h *host) instant {
+	if h.rotation == nil {
+		h.rotation = &rotation{limits: g.limits(h)}
+	}
+	r := h.rotation
+	if r.contended && !g.contended(h) {
+		r.calmAt = g.now + calmBeforeGrant
+	}
+	r.contended = g.contended(h)
+
+	for _, c := range slices.Clone(h.busy) {
+		g.review(c)
+	}
+	// When the boldest crawl leaves, or the width is halved, what was allowed before ends too.
+	old := r.limits
+	r.limits = g.limits(h)
+	if r.limits.tighter(old) {
+		for _, c := range slices.Clone(h.busy) {
+			g.recall(c)
+		}
+	}
+	h.divide(g.now)
+	next := g.offerTickets(h)
+	for _, c := range h.busy {
+		next = min(next, g.nextReview(c))
+	}
+	return next
+}
+
+// review ends an exclusive grant, and deals with an agent that stays silent.
+func (g *Gate) review(c *claim) {
+	s := c.table.session
+	if c.granted {
+		c.granted = false
+		g.recall(c)
+	}
+	if len(c.offers) > 0 && c.offers[0]+offerPatience <= g.now {
+		s.silent = true
+		c.withdraw()
+		g.reindex(c)
+	}
+	switch {
+	case !c.watched():
+	case s.heardAt+doubtAfter <= g.now:
+		g.park(c)
+	case s.heardAt+probeAfter <= g.now:
+		g.post(c)
+	}
+}
+
+// watched reports whether others may be bolder on account of one of c's turns. That turn
+// could be its crawl's last, and its agent unable to say that it is over.
+func (c *claim) watched() bool { return c.open > 0 && c.asking && len(c.host.asks) > 1 }
+
+func (g *Gate) nextReview(c *claim) instant {
+	next := never
+	if c.watched() || len(c.offers) > 0 && len(c.host.asks) > 1 {
+		heard := c.table.session.heardAt
+		next = heard + probeAfter
+		if next <= g.now {
+			next = max(heard+doubtAfter, g.now+notice)
+		}
+	}
+	if len(c.offers) > 0 {
+		next = min(next, c.offers[0]+offerPatience)
+	}
+	return next
+}
+
+// offerTickets fills the connections that come free within the notice. It returns when to
+// look again, or never if that waits for a report or for the host's address.
+func (g *Gate) offerTickets(h *host) instant {
+	r := h.rotation
+	for {
+		ready := max(h.firstReady(), g.now)
+		if ready > g.now+notice {
+			return before(ready, notice)
+		}
+		begin := max(g.nextConnection(h, r.limits), ready)
+		if begin > g.now+notice {
+			return min(before(begin, notice), g.widenHost(h))
+		}
+		c, begin := g.choose(h, begin)
+		switch {
+		case c == nil:
+			continue
+		case begin > g.now+notice:
+			return begin - notice
+		case c.table.session.silent:
+			g.park(c)
+			return g.now // The limits may have changed.
+		case !g.passAddress(c):
+			return never
+		}
+		h.noteTurn(c)
+		c.want--
+		c.offers = append(c.offers, begin)
+		g.reindex(c)
+		g.post(c)
+	}
+}
+
+// nextConnection returns when the host as a whole has a connection free, as ends.free does for one crawl.
+func (g *Gate) nextConnection(h *host, l limits) instant {
+	spare := l.connections
+	for _, c := range h.busy {
+		if c.exclusive {
+			return never
+		}
+		spare -= c.out()
+	}
+	if spare <= 0 {
+		return never
+	}
+	floor := g.cap(h).delay
+	slices.SortFunc(h.rests, func(a, b rest) int { return cmp.Compare(b.over(l.delay, floor), a.over(l.delay, floor)) })
+	earliest := g.earliest(h, l.delay)
+	for _, r := range h.rests {
+		spare -= r.count
+		if spare <= 0 {
+			return max(earliest, r.over(l.delay, floor))
+		}
+	}
+	return earliest
+}

@@ -1,0 +1,217 @@
+package gate
+
+import "time"
+
+const (
+	// exclusiveTurn is the length that a turn aims for at a host that is granted exclusively.
+	exclusiveTurn = 3 * time.Second
+	// A turn on a ticket aims for at most maxSharedTurn, and for no more than its crawl's part
+	// of maxRound, since the edge of a five-minute window can cost a crawl a whole turn.
+	maxSharedTurn = time.Second
+	maxRound      = 10 * time.Second
+	// A turn aims to be handoversPerTurn times as long as passing the host on takes.
+	handoversPerTurn = 20
+	// maxRequests bounds the requests of any turn.
+	maxRequests = 32
+
+	// ticketPatience is how long a ticket that is due waits for a call of Next.
+	ticketPatience = 100 * time.Millisecond
+	// turnPatience is how long a turn on a ticket may take to reach the worker that makes its requests.
+	turnPatience = 500 * time.Millisecond
+	// A crawl whose turn got no slot stays away for awayFactor times as long as it kept the host idle.
+	awayFactor = 4
+)
+
+// A Turn is the use of one connection to a host. It must be ended with
+// [Table.End], whether or not it made a request.
+type Turn struct {
+	Host     string
+	Delay    time.Duration // from each response to its next request
+	Requests int           // the most that it should make
+	// Locate says that the host's address must be looked up first. Unless that is exempt from
+	// bounds, the turn must make no request, and pass the address to [Table.Located].
+	Locate bool
+	// Cut, once [Table.Recalled] has returned the turn, says that its open request must be cut short too.
+	Cut bool
+
+	entry         *entry
+	urls          int     // Requests, which the caller may change
+	begin         instant // when Next returned it
+	overdue       instant // when a turn on a ticket is recalled; never on an exclusive grant
+	safeUntil     instant // see overstay.go
+	recalled, cut bool
+}
+
+// ticketing is what an entry needs only at a host that is given out by tickets.
+type ticketing struct {
+	limits   limits        // of all crawls together
+	weight   int           // likewise
+	tickets  []instant     // when each unused one begins, in order
+	used     time.Duration // the host's time that its turns have taken so far, rests included
+	slotWait time.Duration // by how much its turns have lately outlasted their requests and rests
+	remindAt instant       // see reportOverstays
+
+	// An entry that wastes a ticket asks for no more until a call of Next, no sooner than
+	// awayUntil, shows that the crawl could use one.
+	away      bool
+	awayUntil instant
+}
+
+func (e *entry) tickets() []instant {
+	if e.shared == nil {
+		return nil
+	}
+	return e.shared.tickets
+}
+
+func (e *entry) away() bool { return e.shared != nil && e.shared.away }
+
+// begin starts a turn for an entry at the head of its queue. It returns nil if the entry has
+// been away, and must ask for a ticket first.
+func (e *entry) begin(at instant) *Turn {
+	defer e.settle(at)
+	if !e.exclusive && len(e.tickets()) == 0 {
+		e.shared.away = false
+		return nil
+	}
+	l := e.limits()
+	turn := &Turn{Host: e.host, Delay: l.delay, Locate: !e.located, entry: e, begin: at, overdue: never, safeUntil: at + shortestStay}
+	length := exclusiveTurn
+	if s := e.shared; !e.exclusive {
+		length, s.tickets = e.sharedTurn(l), s.tickets[1:]
+		turn.overdue = at + turnPatience + max(length-quantum, 0)
+	}
+	turn.urls = e.requests(length, l)
+	turn.Requests = turn.urls
+	e.urls -= turn.urls
+	e.since = at
+	e.turns = append(e.turns, turn)
+	e.table.active[e] = struct{}{}
+	return turn
+}
+
+// sharedTurn is the length that a turn on a ticket aims for. The host idles while the crawl
+// waits for a slot and while the messages travel, so those must be a small part of the turn.
+// The messages take two round trips: this agent's report, and the next one's call for its ticket.
+func (e *entry) sharedTurn(l limits) time.Duration {
+	s := e.shared
+	if l.delay > s.limits.delay {
+		return 0 // Resting within the turn would idle a host that others could use sooner.
+	}
+	length := min(handoversPerTurn*(s.slotWait+2*e.table.agent.roundTrip), maxSharedTurn)
+	// A crawl that has hardly begun may take all its URLs at once. If a queue shortened its
+	// turns too, the host would lose most time just when it has least.
+	finishes := s.used < maxSharedTurn && time.Duration(e.urls)*(e.estimate()+l.delay) <= length
+	if !finishes {
+		length = min(length, maxRound*time.Duration(e.table.weight)/time.Duration(max(s.weight, 1)))
+	}
+	if l.delay < notice { // The messages between turns have no rest to hide in.
+		length = max(length, quantum)
+	}
+	return length
+}
+
+// requests is how many fill a turn of the given length, while leaving URLs for the host's
+// other connections.
+func (e *entry) requests(length time.Duration, l limits) int {
+	if e.latency == 0 {
+		return 1
+	}
+	spare := l.connections - len(e.turns)
+	if !e.exclusive && l.delay < notice { // The host idles after the turn, so it must not fall short.
+		length += e.latency + l.delay - 1
+	}
+	return max(1, min(int(length/(e.latency+l.delay)), (e.urls+spare-1)/spare, maxRequests))
+}
+
+// end closes a turn whose last request ended at end, or zero if it made none.
+func (e *entry) end(at instant, turn *Turn, end instant) {
+	turn.entry = nil
+	e.turns = without(e.turns, turn)
+	if len(e.turns) == 0 {
+		e.turns = nil
+		delete(e.table.active, e)
+	}
+	if end != 0 {
+		// Rests that are over still matter if the delay is raised.
+		l := e.limits()
+		e.ends = e.ends.with(end).resting(at, l.delay, l.connections)
+	}
+	if e.shared != nil && turn.overdue != never {
+		e.charge(at, turn, end)
+	}
+	if !e.exclusive {
+		e.table.agent.post(e)
+	}
+	e.settle(at)
+}
+
+// charge accounts for the host's time that a turn on a ticket took.
+func (e *entry) charge(at instant, turn *Turn, end instant) {
+	s := e.shared
+	if end != 0 {
+		usual := time.Duration(turn.urls)*(e.estimate()+turn.Delay) - turn.Delay
+		s.slotWait = blend(s.slotWait, max(end-turn.begin-usual, time.Microsecond), 4)
+		s.used += max(end-turn.begin, time.Microsecond) + s.limits.delay
+		return
+	}
+	wasted := max(at-turn.begin, 0)
+	s.used += wasted
+	if at >= turn.overdue {
+		s.away, s.awayUntil = true, at+awayFactor*wasted
+	}
+}
+
+// expireTickets gives back the tickets that the table cannot use or has not used in time.
+// It returns when to look again.
+func (e *entry) expireTickets(at instant) instant {
+	if len(e.tickets()) == 0 {
+		return never
+	}
+	s := e.shared
+	keep := min(len(s.tickets), e.urls)
+	if s.tickets[0]+ticketPatience <= at {
+		keep = 0
+		s.used += ticketPatience
+		s.away, s.awayUntil = true, at
+	}
+	if keep < len(s.tickets) {
+		s.tickets = s.tickets[:keep]
+		e.table.agent.post(e)
+	}
+	if keep == 0 {
+		return never
+	}
+	return s.tickets[0] + ticketPatience
+}
+
+// expireTurns recalls the turns that keep a shared host for too long. It returns when to look again.
+func (e *entry) expireTurns(at instant) instant {
+	next := never
+	for _, turn := range e.turns {
+		if turn.overdue <= at {
+			e.recall(turn)
+		} else {
+			next = min(next, turn.overdue)
+		}
+	}
+	return next
+}
+
+func (e *entry) recall(turn *Turn) {
+	if !turn.recalled {
+		turn.recalled = true
+		e.table.recalled = append(e.table.recalled, turn)
+		e.table.wake()
+	}
+}
+
+// stop recalls every turn and drops every ticket. The caller tells the gate.
+func (e *entry) stop() {
+	for _, turn := range e.turns {
+		e.recall(turn)
+	}
+	if e.shared != nil {
+		e.shared.tickets = nil
+	}
+}

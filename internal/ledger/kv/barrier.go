@@ -1,0 +1,167 @@
+package kv
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/wait"
+)
+
+const (
+	// pollInterval is the least time between barriers for which only polls wait. A round of
+	// raft costs all members together about as much CPU as a page, however few reads it serves.
+	pollInterval = 20 * time.Millisecond
+	// quorumPatience is how long readers wait for a quorum, which is enough for an election.
+	// After that they fail at once, until the quorum is back.
+	quorumPatience = 1500 * time.Millisecond
+)
+
+var errNoQuorum = fmt.Errorf("%w: no quorum", ErrUnavailable)
+
+// A barrier is one linearizable read, shared by all who asked before it began.
+type barrier struct {
+	done chan struct{}
+	err  error
+}
+
+// barriers runs one barrier at a time, and knows from them whether there is a quorum.
+type barriers struct {
+	urgent wait.Signal // someone waits for the next barrier
+	polled wait.Signal // someone waits for it who is in no hurry
+
+	mu      sync.Mutex
+	next    *barrier
+	passed  time.Time // when the last one that passed began
+	failing time.Time // since when none has passed; zero if the last one did
+}
+
+func newBarriers() *barriers {
+	return &barriers{
+		urgent: wait.NewSignal(), polled: wait.NewSignal(),
+		next: &barrier{done: make(chan struct{})}, failing: time.Now(),
+	}
+}
+
+type pollKey struct{}
+
+// A poll is one request that changes nothing.
+type poll struct{ synced atomic.Bool }
+
+// Polling marks the context of one request that changes nothing. Its calls of Sync may
+// wait a little longer, so that more of them share a barrier.
+func Polling(ctx context.Context) context.Context {
+	return context.WithValue(ctx, pollKey{}, new(poll))
+}
+
+// SkipNextSync spares a poll that has just passed a barrier its next one. The answer is
+// still linearizable, because that barrier began after the request did.
+func SkipNextSync(ctx context.Context) {
+	if p, polling := ctx.Value(pollKey{}).(*poll); polling {
+		p.synced.Store(true)
+	}
+}
+
+// Synced is SkipNextSync for one call that is part of any request. The caller knows that a barrier has passed since that request began.
+func Synced(ctx context.Context) context.Context {
+	ctx = Polling(ctx)
+	SkipNextSync(ctx)
+	return ctx
+}
+
+// CheckQuorum fails if barriers have been failing for a while.
+func (b *barriers) CheckQuorum() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.failing.IsZero() && time.Since(b.failing) >= quorumPatience {
+		return errNoQuorum
+	}
+	return nil
+}
+
+// SyncedSince reports whether the mirror is known to include every write that was acknowledged before t.
+func (b *barriers) SyncedSince(t time.Time) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.passed.After(t)
+}
+
+// Sync waits until the mirror includes every write that was acknowledged before the call,
+// or before the poll that the call is part of.
+func (b *barriers) Sync(ctx context.Context) error {
+	p, polling := ctx.Value(pollKey{}).(*poll)
+	switch {
+	case !polling:
+		return b.await(ctx, b.urgent)
+	case p.synced.Swap(false):
+		return nil
+	}
+	return b.await(ctx, b.polled)
+}
+
+func (b *barriers) await(ctx context.Context, ask wait.Signal) error {
+	timeout := time.NewTimer(quorumPatience)
+	defer timeout.Stop()
+	for {
+		if err := b.CheckQuorum(); err != nil {
+			return err
+		}
+		b.mu.Lock()
+		next := b.next
+		b.mu.Unlock()
+		ask.Raise()
+		select {
+		case <-next.done:
+			if next.err == nil {
+				return nil
+			}
+		case <-timeout.C:
+			return errNoQuorum
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+		}
+	}
+}
+
+// run passes a barrier whenever someone asks. After a failure it tries again
+// unasked, so that it notices when the quorum is back.
+func (b *barriers) run(ctx context.Context, catchUp func(context.Context) error) {
+	for ctx.Err() == nil {
+		due := time.Now().Add(pollInterval)
+		for !b.pass(ctx, catchUp) && wait.Sleep(ctx, RetryPause) {
+		}
+		select {
+		case <-b.urgent:
+		case <-b.polled:
+			b.urgent.Await(ctx, due)
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (b *barriers) pass(ctx context.Context, catchUp func(context.Context) error) bool {
+	b.mu.Lock()
+	current := b.next
+	b.next = &barrier{done: make(chan struct{})}
+	// Whoever has asked so far waits for the current barrier, or for one that has passed.
+	b.urgent.Lower()
+	b.polled.Lower()
+	b.mu.Unlock()
+	defer close(current.done)
+
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	current.err = catchUp(ctx)
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if current.err == nil {
+		b.passed, b.failing = began, time.Time{}
+	} else if b.failing.IsZero() {
+		b.failing = began
+	}
+	return current.err == nil
+}

@@ -1,0 +1,91 @@
+package ledger
+
+// This file has the calls about tenants, hosts and the cluster as a whole.
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// newToken returns a tenant's secret. It has 130 random bits, so a fast hash without salt gives nothing away.
+func newToken() string { return "fs_" + rand.Text() }
+
+func hashToken(token string) []byte {
+	sum := sha256.Sum256([]byte(token))
+	return sum[:]
+}
+
+// Authenticate returns the tenant whose token this is, or ErrNotFound.
+func (l *Ledger) Authenticate(ctx context.Context, token string) (string, error) {
+	hash := hashToken(token)
+	tenant, err := read(ctx, l, func(s *rules.State) (string, error) { return s.Authenticate(hash) })
+	if err == nil {
+		kv.SkipNextSync(ctx)
+	}
+	return tenant, err
+}
+
+// CreateTenant returns the new tenant's token, of which only a hash is kept.
+func (l *Ledger) CreateTenant(ctx context.Context, name string, limits *wire.TenantLimits) (string, error) {
+	token := newToken()
+	return token, l.update(ctx, l.control, func(t *rules.Tx) error { return t.CreateTenant(name, hashToken(token), limits) })
+}
+
+// Tenant returns one tenant.
+func (l *Ledger) Tenant(ctx context.Context, name string) (Tenant, error) {
+	return read(ctx, l, func(s *rules.State) (Tenant, error) { return s.Tenant(name) })
+}
+
+// Tenants returns all of them, by name.
+func (l *Ledger) Tenants(ctx context.Context) ([]Tenant, error) {
+	return read(ctx, l, func(s *rules.State) ([]Tenant, error) { return s.Tenants(), nil })
+}
+
+// SetLimits replaces a tenant's limits with what edit makes of them. It may call edit more than once.
+func (l *Ledger) SetLimits(ctx context.Context, name string, edit func(*wire.TenantLimits) *wire.TenantLimits) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) error { return t.SetLimits(name, edit) })
+}
+
+// RotateToken gives a tenant a new token, in place of any other.
+func (l *Ledger) RotateToken(ctx context.Context, name string) (string, error) {
+	token := newToken()
+	return token, l.update(ctx, l.control, func(t *rules.Tx) error { return t.SetToken(name, hashToken(token)) })
+}
+
+// RevokeToken leaves a tenant without a token.
+func (l *Ledger) RevokeToken(ctx context.Context, name string) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) error { return t.SetToken(name, nil) })
+}
+
+// SetHost records the operator's politeness for a host, or removes it if policy is nil.
+func (l *Ledger) SetHost(ctx context.Context, host string, policy *wire.HostRecord) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) error {
+		t.SetHost(host, policy)
+		return nil
+	})
+}
+
+// Host returns the operator's politeness for a host, or ErrNotFound.
+func (l *Ledger) Host(ctx context.Context, host string) (*wire.HostRecord, error) {
+	return read(ctx, l, func(s *rules.State) (*wire.HostRecord, error) { return s.Host(host) })
+}
+
+// Hosts returns the operator's politeness by host, and a channel that is closed when it changes.
+func (l *Ledger) Hosts() (hosts map[string]*wire.HostRecord, changed <-chan struct{}) {
+	return view2(l, (*rules.State).Hosts)
+}
+
+// TenantOf returns a crawl's tenant, and the most connections that its crawls may ask for, or zero if it has no such limit.
+func (l *Ledger) TenantOf(id string) (tenant string, maxConnections int) {
+	return view2(l, func(s *rules.State) (string, int) { return s.TenantOf(id) })
+}
+
+// Cluster describes the live workers.
+func (l *Ledger) Cluster(ctx context.Context) (Cluster, error) {
+	return read(ctx, l, func(s *rules.State) (Cluster, error) { return s.Cluster(), nil })
+}

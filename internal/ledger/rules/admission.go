@@ -1,0 +1,301 @@
+package rules
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/archive/warc"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// crawlsPerSlot sets the default max_running. A polite crawl rests most of the
+	// time, so the bound is memory: 1,024 small crawls on a worker of 64 slots.
+	crawlsPerSlot = 16
+	// maxQueued bounds any one tenant's queue, since the ledger is held in memory.
+	maxQueued = 100_000
+	// AdmissionBatch is the most crawls that one decision may admit or queue.
+	AdmissionBatch = 32
+	// SafeRunning is how many running crawls a tenant can keep although the cluster is full and
+	// others wait. It is also a new tenant's max_running.
+	SafeRunning = 100
+)
+
+func (s *State) maxRunning() int {
+	if s.config.MaxRunning > 0 {
+		return s.config.MaxRunning
+	}
+	return s.slots * crawlsPerSlot
+}
+
+// CrawlIDPrefix begins the ids of the crawls that are made at t. It makes ids sort by time.
+func CrawlIDPrefix(t time.Time) string {
+	return fmt.Sprintf("%09s", strconv.FormatInt(t.UnixMilli(), 32))
+}
+
+// A Submission is a crawl that a user has asked for.
+type Submission struct {
+	ID, Tenant string
+	Spec       crawl.Spec
+	SeedList   string // that has its seeds, if the spec has none
+	Request    string // a digest of the tenant and its idempotency key; empty if there is no key
+
+	schedule string // of which it is a run, if any
+	due      int64
+}
+
+// Submit admits a new crawl or queues it, or fails with ErrRefused or a *BoundError. A tenant
+// without a record has no limits. It returns the crawl's id, which is that of an earlier
+// crawl if the tenant has used the same idempotency key before.
+func (a *Admission) Submit(s Submission) (string, error) {
+	if a.crawl(s.ID) != nil {
+		return s.ID, nil // an earlier try has landed
+	}
+	if earlier := a.earlierRequest(s.Request); earlier != "" {
+		return earlier, nil
+	}
+	if err := checkBounds(s.Spec, a.account(s.Tenant).limits); err != nil {
+		return "", err
+	}
+	if err := a.checkFootprint(s.Tenant); err != nil {
+		return "", err
+	}
+	if err := a.checkBase(s); err != nil {
+		return "", err
+	}
+	if s.Spec.DedupAgainst != "" {
+		a.account(s.Tenant).hasBase = true
+	}
+	record := &wire.CrawlRecord{Tenant: s.Tenant, Spec: a.encodeSpec(s.Spec), Created: a.env.Now.UnixNano(), Request: s.Request, Schedule: s.schedule, Due: s.due}
+	if s.SeedList != "" {
+		list, err := a.attach(record, s.SeedList, 0)
+		if err != nil {
+			return "", err
+		}
+		s.Spec.Seeds = []string{list.First} // It names the crawl, and is fetched before the list is read.
+	}
+	record.Info = warcInfo(s)
+	if err := a.enter(s.ID, record, &wire.Head{Partition: s.ID, Position: &wire.Position{}}); err != nil {
+		return "", err
+	}
+	a.put(keySeeds+s.ID, &wire.Seeds{Urls: s.Spec.Seeds})
+	a.noteRequest(s.Request, s.Tenant, s.ID)
+	return s.ID, nil
+}
+
+// warcInfo returns what a crawl's warcinfo records say of it, as it was submitted.
+func warcInfo(s Submission) []byte {
+	asJSON := func(v any) string {
+		var text strings.Builder
+		encoder := json.NewEncoder(&text)
+		encoder.SetEscapeHTML(false)
+		_ = encoder.Encode(v) // a spec is always JSON
+		return strings.TrimSpace(text.String())
+	}
+	robots := map[string]string{crawl.RobotsObey: "classic", crawl.RobotsIgnore: "ignore"} // in the standard's words
+	return warc.InfoFields("operator", s.Tenant, "description", s.Spec.Name, "robots", robots[s.Spec.Politeness.Robots],
+		"seeds", strings.Join(s.Spec.Seeds, " "), "seed-list", s.SeedList,
+		"dedup-against", s.Spec.DedupAgainst, "retry-of", strings.Join(s.Spec.Retry.Of, " "),
+		"scope", asJSON(s.Spec.Scope), "limits", asJSON(s.Spec.Limits), "politeness", asJSON(s.Spec.Politeness))
+}
+
+// Resume puts a suspended or paused crawl through admission again.
+func (a *Admission) Resume(id, key string) error {
+	c, err := a.unended(id)
+	if err != nil {
+		return err
+	}
+	stopped := c.state() != crawl.Running && c.state() != crawl.Queued
+	record := c.recordForChange(key, stopped)
+	switch {
+	case record == nil:
+	case stopped:
+		return a.enter(id, record, copyHead(c.head))
+	default:
+		a.putCrawl(id, record, c.head)
+	}
+	return nil
+}
+
+// An Admission is a decision on a batch of crawls, which counts the places that it gives out.
+// A call of it that fails writes nothing, and so does not affect the others.
+type Admission struct {
+	*Tx
+	room     int // for more running crawls in the cluster
+	owed     int // of that room, to queued crawls that the leader is about to start
+	started  bool
+	accounts map[string]*account
+}
+
+// account is a tenant's part in an admission.
+type account struct {
+	limits           *wire.TenantLimits
+	room             int // for more running crawls
+	queued           int
+	round            int64 // of its last queued crawl
+	started, entered bool  // this decision started, or queued, one of its crawls
+	hasBase          bool  // one of those has a base
+}
+
+// Admit lets admit decide on at most AdmissionBatch crawls, of which no two may be the same.
+func (t *Tx) Admit(admit func(*Admission)) {
+	a := &Admission{Tx: t, room: t.maxRunning() - t.count("", crawl.Running), accounts: map[string]*account{}}
+	for tenant, queue := range t.queues {
+		if tenant != "" {
+			a.owed += min(len(queue), max(0, t.tenantRoom(tenant)))
+		}
+	}
+	admit(a)
+	a.guard()
+}
+
+func (s *State) tenantRoom(tenant string) int {
+	limits := s.tenants[tenant].GetLimits()
+	if limits == nil || limits.MaxRunning == nil {
+		return math.MaxInt32
+	}
+	return int(*limits.MaxRunning) - s.count(tenant, crawl.Running)
+}
+
+func (a *Admission) account(tenant string) *account {
+	if a.accounts[tenant] == nil {
+		queue := a.queues[tenant]
+		acc := &account{limits: a.tenant(tenant).GetLimits(), room: a.tenantRoom(tenant), queued: len(queue), round: a.round}
+		if len(queue) > 0 {
+			acc.round = max(acc.round, a.crawlInQueue(queue[len(queue)-1]).record.Round)
+		}
+		a.accounts[tenant] = acc
+	}
+	return a.accounts[tenant]
+}
+
+// enter starts a crawl if there is more room than the queue needs, and otherwise queues it.
+// The queue is served in rounds that have one crawl of each tenant, so the crawl joins
+// the first round in which its tenant has none.
+func (a *Admission) enter(id string, record *wire.CrawlRecord, head *wire.Head) error {
+	if err := a.checkQuota(record.Tenant); err != nil {
+		return err
+	}
+	acc := a.account(record.Tenant)
+	record.Reason, record.Round = "", 0
+	if a.room > a.owed && acc.room > acc.queued {
+		a.start(id, record, head)
+		return nil
+	}
+	limit := int64(maxQueued)
+	if acc.limits != nil && acc.limits.MaxQueued != nil {
+		limit = min(limit, *acc.limits.MaxQueued)
+	}
+	if int64(acc.queued) >= limit {
+		return fmt.Errorf("%w: no more crawls can run, and the tenant's queue of %d is full", ErrRefused, limit)
+	}
+	a.queue(id, record, head)
+	return nil
+}
+
+func (a *Admission) queue(id string, record *wire.CrawlRecord, head *wire.Head) {
+	acc := a.account(record.Tenant)
+	acc.queued++
+	acc.round++
+	acc.entered = true
+	record.State, record.Round, record.Queued = string(crawl.Queued), acc.round, a.env.Now.UnixNano()+int64(len(a.txn.Then))
+	a.putCrawl(id, record, head)
+}
+
+// start names the holder in the transaction that admits the crawl. A crawl that
+// is resumed before its holder has released it stays where it is.
+func (a *Admission) start(id string, record *wire.CrawlRecord, head *wire.Head) {
+	acc := a.account(record.Tenant)
+	a.room--
+	acc.room--
+	a.started, acc.started = true, true
+	record.State = string(crawl.Running)
+	if record.Started == 0 {
+		record.Started = a.env.Now.UnixNano()
+	}
+	if head.Holder == "" {
+		handOver(head, a.placeAnywhere(head))
+	}
+	a.putCrawl(id, record, head)
+}
+
+// guard keeps the limits exact although several coordinators admit at once. Each batch
+// writes a key for every count that it raises, and depends on that key. But if there is
+// room left for n more full batches, it lets the key have been written n more times. So
+// batches conflict only close to a limit.
+func (a *Admission) guard() {
+	if a.started {
+		a.tolerate(keyAdmissions, a.room/AdmissionBatch)
+		a.touch(keyAdmissions)
+	}
+	for tenant, acc := range a.accounts {
+		if acc.hasBase {
+			a.touch(keyDependents + tenant)
+		}
+		switch {
+		case acc.entered:
+			a.tolerate(keyAdmissions+tenant, 0)
+		case acc.started:
+			a.tolerate(keyAdmissions+tenant, acc.room/AdmissionBatch)
+		default:
+			continue
+		}
+		a.touch(keyAdmissions + tenant)
+	}
+}
+
+// StartQueued starts the first queued crawls for which there is room, or for which it can make some.
+func (a *Admission) StartQueued() {
+	n := min(a.room, AdmissionBatch)
+	next := a.firstQueued(n, math.MaxInt32)
+	if n <= 0 {
+		next = a.takePlaces()
+	}
+	for _, key := range next {
+		c := a.crawl(a.crawlInQueue(key).id)
+		a.start(c.id, proto.CloneOf(c.record), copyHead(c.head))
+	}
+}
+
+// firstQueued returns the first n queue keys of crawls that their tenants have room for, if none may run more than most.
+func (s *State) firstQueued(n, most int) (keys []string) {
+	for tenant, queue := range s.queues {
+		if tenant != "" {
+			room := min(s.tenantRoom(tenant), most-s.count(tenant, crawl.Running))
+			keys = append(keys, queue[:max(0, min(len(queue), n, room))]...)
+		}
+	}
+	slices.Sort(keys)
+	return keys[:max(0, min(n, len(keys)))]
+}
+
+// takePlaces is for a full cluster, in which one tenant's idle crawls could otherwise keep all others out
+// for good. It sends the newest crawls of the tenant that runs most back to the queue, down to SafeRunning.
+// It returns the queued crawls that get their places, whose tenants run fewer than that.
+func (a *Admission) takePlaces() []string {
+	keys := a.firstQueued(AdmissionBatch, SafeRunning)
+	if len(keys) == 0 {
+		return nil
+	}
+	var running []string
+	for tenant := range a.tenants {
+		if ids := a.lists[listKey{tenant, crawl.Running}]; len(ids) > len(running) {
+			running = ids
+		}
+	}
+	keys = keys[:min(len(keys), max(0, len(running)-SafeRunning))]
+	for _, id := range running[len(running)-len(keys):] {
+		c := a.crawl(id)
+		a.queue(id, proto.CloneOf(c.record), c.head)
+		a.room++
+	}
+	return keys
+}

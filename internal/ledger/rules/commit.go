@@ -1,0 +1,117 @@
+package rules
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// Commit advances one lease's heads, each one if it passes its own checks, and fills in results.
+// A commit is accepted only from the lease that the head names, under the head's token.
+func (t *Tx) Commit(leaseID string, commits []*wire.Commit, results []*wire.CommitResult, renew bool) {
+	lease := t.lease(leaseID)
+	if lease == nil {
+		for i := range results {
+			results[i] = rejection("the lease has expired")
+		}
+		return
+	}
+	t.depend(keyGenerations)
+	for i, commit := range commits {
+		results[i] = t.commit(lease, commit)
+	}
+	if renew && !lease.Dismissed {
+		t.touch(keyRenewal + leaseID)
+	}
+}
+
+func rejection(why string) *wire.CommitResult { return &wire.CommitResult{Rejected: true, Why: why} }
+
+func (t *Tx) commit(lease *leaseState, commit *wire.Commit) *wire.CommitResult {
+	c := t.crawl(commit.Crawl)
+	if c == nil || c.head.Holder != lease.Lease.Id || c.head.Token != commit.Token {
+		return rejection(fmt.Sprintf("the lease does not hold the partition under token %d", commit.Token))
+	}
+	head := copyHead(c.head)
+	advances := commit.Position != nil && !samePosition(commit.Position, head.Position)
+	if advances {
+		if why := t.whyRejected(c, commit); why != "" {
+			head.Token++ // the holder then starts again from the head
+			t.put(keyHead+c.id, head)
+			return &wire.CommitResult{Rejected: true, Why: why, TooOld: commit.Generation < t.generations.GetFloor()}
+		}
+		head.Position = commit.Position
+		if t.env.Now.Sub(time.Unix(0, head.Losses.GetSince())) > lossMemory {
+			head.Losses = nil
+		}
+	}
+	if commit.Ending != wire.Ending_KEEP {
+		t.endHolding(c, head, lease, commit)
+	} else if advances {
+		t.put(keyHead+c.id, head)
+	}
+	return &wire.CommitResult{SealedBytes: head.SealedBytes, Gaps: head.Gaps}
+}
+
+// samePosition recognises the repeat of a commit that has landed.
+func samePosition(a, b *wire.Position) bool {
+	return a.GetSequence() == b.GetSequence() && proto.Equal(a, b)
+}
+
+// whyRejected says why a holder's commit may not advance its head, or returns "" if it may.
+func (t *Tx) whyRejected(c *crawlState, commit *wire.Commit) string {
+	from, to, maxPages := c.head.Position, commit.Position, c.spec.Limits.MaxPages
+	switch {
+	case to.Sequence != from.GetSequence()+1:
+		return fmt.Sprintf("sequence %d does not follow %d", to.Sequence, from.GetSequence())
+	case commit.Generation < t.generations.GetFloor():
+		return fmt.Sprintf("generation %d lies below the floor, %d", commit.Generation, t.generations.Floor)
+	case to.Saved < from.GetSaved(), to.Failed < from.GetFailed(),
+		to.Discovered < from.GetDiscovered(), to.ArchiveBytes < from.GetArchiveBytes():
+		return "a count would fall"
+	case maxPages != nil && to.Saved > max(*maxPages, from.GetSaved()):
+		return fmt.Sprintf("%d saved pages would pass max_pages, %d", to.Saved, *maxPages)
+	}
+	for skip, count := range from.GetSkips() {
+		if to.Skips[skip] < count {
+			return fmt.Sprintf("the count of %s would fall", skip)
+		}
+	}
+	return ""
+}
+
+// endHolding takes a partition from its holder. A holder's verdict that the crawl
+// is finished or paused counts only if no user has changed the crawl meanwhile.
+func (t *Tx) endHolding(c *crawlState, head *wire.Head, holder *leaseState, commit *wire.Commit) {
+	head.Holder = ""
+	endTrial(head, t.env.Now)
+	switch {
+	case c.state() != crawl.Running:
+		t.put(keyHead+c.id, head)
+	case commit.Ending == wire.Ending_RELEASE || commit.Version != t.version(c):
+		handOver(head, t.successor(head, holder, commit.Successor))
+		t.put(keyHead+c.id, head)
+	default:
+		record := proto.CloneOf(c.record)
+		record.State, record.Reason = string(crawl.Paused), commit.Reason
+		if commit.Ending == wire.Ending_FINISH {
+			record.State, record.Finished = string(crawl.Finished), t.env.Now.UnixNano()
+		}
+		t.putCrawl(c.id, record, head)
+	}
+}
+
+// successor prefers the worker that the holder asked for, and then any but the holder.
+func (t *Tx) successor(head *wire.Head, holder *leaseState, asked string) *leaseState {
+	if lease := t.leases[asked]; lease != nil && t.responsive(lease) {
+		return lease
+	}
+	if lease := t.place(head, func(l *leaseState) bool { return l != holder && t.responsive(l) }); lease != nil {
+		return lease
+	}
+	return t.placeAnywhere(head)
+}

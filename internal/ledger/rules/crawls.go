@@ -1,0 +1,201 @@
+package rules
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// Crawl is a crawl at one revision. It shares memory with the State, so nothing
+// that it points to may be changed. Its progress, its files and whether it has finished
+// are as the store has witnessed them, and so can be shown to users.
+type Crawl struct {
+	ID            string
+	Version       int64 // of its assignment
+	Record        *wire.CrawlRecord
+	Spec          crawl.Spec // within the tenant's bounds
+	Head          *wire.Head
+	Files         []*wire.SealedFile // and volumes of them, in the archive's order
+	Recovering    bool               // it has saved no page since it lost a holder
+	QueuePosition int                // from 1 while it is queued
+
+	// The holder that users are shown. A new one appears only together with all that the
+	// last one committed, or that would seem to have been saved after it was replaced.
+	Worker string // its name; empty if it has no live lease
+	Token  int64
+}
+
+// SeedCount is how many seeds the crawl has been given, repeats included.
+func (c Crawl) SeedCount() int64 { return seedCount(c.Record, c.Spec.Seeds) }
+
+// HasChangeKey reports whether one of the crawl's latest changes had that idempotency key.
+func (c Crawl) HasChangeKey(key string) bool {
+	return key != "" && slices.Contains(c.Record.Orders, changeKeyDigest(key))
+}
+
+// ErrNoCrawl is the ErrNotFound of crawls.
+var ErrNoCrawl = fmt.Errorf("crawl %w", ErrNotFound)
+
+// Crawl describes a crawl of any tenant.
+func (s *State) Crawl(id string) (Crawl, error) {
+	c := s.crawls[id]
+	if c == nil {
+		return s.absent(id)
+	}
+	witnessed := s.witnessedHead(c)
+	if witnessed == nil {
+		return Crawl{}, errUnwitnessed
+	}
+	head := shownHead(c, witnessed)
+	result := Crawl{
+		ID: id, Version: s.version(c), Record: s.shownRecord(c), Spec: s.boundSpec(c), Head: head, Files: s.shownFiles(id, head),
+		Token: witnessed.last.Token, Recovering: c.recovery != nil,
+	}
+	if lease := s.leases[witnessed.last.Holder]; lease != nil {
+		result.Worker = lease.Lease.Name
+	}
+	if c.state() == crawl.Queued {
+		ahead, _ := slices.BinarySearch(s.queues[""], c.queueKey())
+		result.QueuePosition = ahead + 1
+	}
+	return result, nil
+}
+
+// Query selects crawls. Its empty strings match all.
+type Query struct {
+	Tenant string
+	State  crawl.State
+	Before string // only ids that sort below this one
+	Limit  int
+}
+
+// Crawls returns the newest that match, and whether there are more. It also says whether all are Showable.
+func (s *State) Crawls(query Query) (page []Crawl, more, settled bool, err error) {
+	ids := s.shownList(query)
+	settled = true
+	for _, id := range slices.Backward(ids.last(query.Limit, "")) {
+		c, err := s.Crawl(id)
+		if err != nil {
+			return nil, false, false, err
+		}
+		page, settled = append(page, c), settled && s.Showable(id)
+	}
+	return page, len(ids) > query.Limit, settled, nil
+}
+
+// unended returns a crawl that can still be changed.
+func (t *Tx) unended(id string) (*crawlState, error) {
+	c := t.crawl(id)
+	if c == nil {
+		return nil, ErrNoCrawl
+	}
+	if c.state().Ended() {
+		return c, fmt.Errorf("%w: the crawl is %s", ErrConflict, c.state())
+	}
+	return c, nil
+}
+
+// maxChangeKeys is how many idempotency keys of changes a crawl remembers.
+const maxChangeKeys = 64
+
+func changeKeyDigest(key string) uint64 {
+	sum := sha256.Sum256([]byte(key))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// recordForChange returns a copy of the crawl's record to which a user's change can be made, or nil
+// if there is nothing to write. A change with the same key as an earlier one does nothing. That matters
+// because a try that its client gave up can arrive much later, and would undo what was ordered since.
+// For the same reason, a change that is not needed must still leave its key.
+func (c *crawlState) recordForChange(key string, needed bool) *wire.CrawlRecord {
+	digest, keyed := changeKeyDigest(key), key != ""
+	if keyed && slices.Contains(c.record.Orders, digest) || !keyed && !needed {
+		return nil
+	}
+	record := proto.CloneOf(c.record)
+	if keyed {
+		record.Orders = append(record.Orders[max(0, len(record.Orders)+1-maxChangeKeys):], digest)
+	}
+	return record
+}
+
+// Edit changes a crawl's spec, apart from its seeds. It fails with edit's error or a *BoundError.
+func (t *Tx) Edit(id, key string, edit func(*crawl.Spec) error) error {
+	c, err := t.unended(id)
+	if err != nil {
+		return err
+	}
+	record := c.recordForChange(key, true)
+	if record == nil {
+		return nil
+	}
+	var spec crawl.Spec // a deep copy
+	if err := json.Unmarshal(c.record.Spec, &spec); err != nil {
+		return err
+	}
+	limits := t.tenant(c.record.Tenant).GetLimits()
+	spec = withinBounds(spec, limits)
+	spec.Seeds = slices.Clone(c.seeds)
+	if err := edit(&spec); err != nil {
+		return err
+	}
+	if err := checkBounds(spec, limits); err != nil {
+		return err
+	}
+	if saved := c.head.Position.GetSaved(); spec.Limits.MaxPages != nil && *spec.Limits.MaxPages < saved {
+		return &BoundError{"limits.max_pages", fmt.Sprintf("%d pages are saved already", saved)}
+	}
+	record.Spec = t.encodeSpec(spec)
+	if err := t.checkFootprint(record.Tenant); err != nil && len(record.Spec) > len(c.record.Spec) {
+		return err
+	}
+	t.putCrawl(id, record, c.head)
+	return nil
+}
+
+func (t *Tx) encodeSpec(spec crawl.Spec) []byte {
+	spec.Seeds = nil
+	data, err := json.Marshal(spec)
+	if err != nil {
+		t.err = fmt.Errorf("encode spec: %w", err)
+	}
+	return data
+}
+
+// Suspend frees a crawl's place among those that run. Its holder keeps the
+// partition until it has committed what it fetched.
+func (t *Tx) Suspend(id, key string) error {
+	c, err := t.unended(id)
+	if err != nil {
+		return err
+	}
+	if record := c.recordForChange(key, c.state() != crawl.Suspended); record != nil {
+		record.State, record.Reason = string(crawl.Suspended), ""
+		t.putCrawl(id, record, c.head)
+	}
+	return nil
+}
+
+// Cancel ends a crawl and fences its holder, so its counts are final at once.
+func (t *Tx) Cancel(id string) error {
+	c, err := t.unended(id)
+	if c != nil && c.state() == crawl.Cancelled {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	record, head := proto.CloneOf(c.record), copyHead(c.head)
+	record.State, record.Reason, record.Finished = string(crawl.Cancelled), "", t.env.Now.UnixNano()
+	head.Holder = ""
+	head.Token++
+	t.putCrawl(id, record, head)
+	return nil
+}

@@ -1,0 +1,53 @@
+package rules
+
+import (
+	"fmt"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// A request may hold a megabyte of seeds and patterns, and a suspended crawl
+// counts against no other limit. So one tenant could fill every coordinator's
+// memory, and etcd, unless the bytes that it keeps there were bounded too.
+const (
+	maxTenantBytes  = 256 << 20
+	bytesPerListRef = 128
+	bytesPerCrawl   = 1 << 10 // apart from its spec and seeds
+)
+
+var errTenantFull = fmt.Errorf("%w: the tenant's crawls take all of its %d MiB of the ledger; "+
+	"delete some, or wait until those that have ended move to the store",
+	ErrRefused, maxTenantBytes>>20)
+
+// countFootprint adds a crawl to its tenant's bytes, or with a sign of -1 takes it away.
+func (s *State) countFootprint(c *crawlState, sign int) {
+	if c.record == nil {
+		return
+	}
+	s.footprints[c.record.Tenant] += sign * (bytesPerCrawl + len(c.record.Spec) + SeedBytes(c.seeds) + len(c.record.Lists)*bytesPerListRef)
+}
+
+// setDeletion charges for the mark that a deleted crawl leaves for a while.
+func (s *State) setDeletion(id string, deletion *wire.Deletion) {
+	if old := s.deleted[id]; old != nil {
+		s.footprints[old.Tenant] -= bytesPerCrawl
+	}
+	if deletion != nil {
+		s.footprints[deletion.Tenant] += bytesPerCrawl
+	}
+	setOrDelete(s.deleted, id, deletion)
+}
+
+func (s *State) setSeeds(c *crawlState, seeds *wire.Seeds) {
+	s.countFootprint(c, -1)
+	c.seeds = seeds.Urls
+	s.countFootprint(c, +1)
+}
+
+// checkFootprint refuses to let a full tenant grow. Writes in flight may pass the bound by a little.
+func (s *State) checkFootprint(tenant string) error {
+	if s.tenants[tenant] != nil && s.footprints[tenant] >= maxTenantBytes {
+		return errTenantFull
+	}
+	return nil
+}

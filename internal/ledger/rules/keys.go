@@ -1,0 +1,159 @@
+package rules
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// The ledger's keys, or what they begin with, and their values.
+const (
+	// Whatever writes a crawl's record also writes its head, so one condition,
+	// on the head, covers both.
+	keyCrawl    = "crawl/"   // + crawl: wire.CrawlRecord
+	keyHead     = "head/"    // + crawl: wire.Head
+	keySeeds    = "seeds/"   // + crawl: wire.Seeds
+	keySeedList = "list/"    // + list: wire.SeedListRecord
+	keyFile     = "file/"    // + crawl/start: wire.SealedFile
+	keyRequest  = "request/" // + digest of tenant and idempotency key: wire.RequestRecord
+	keyDeleted  = "deleted/" // + crawl: wire.Deletion
+	keyTenant   = "tenant/"  // + name: wire.TenantRecord
+	keyHost     = "host/"    // + host: wire.HostRecord
+	keyNote     = "note/"    // + host: wire.HostNote
+
+	// Whatever writes a schedule's record also writes its runs.
+	keySchedule = "schedule/" // + schedule: wire.ScheduleRecord
+	keyRuns     = "runs/"     // + schedule: wire.ScheduleRuns
+
+	keyWebhooks      = "webhooks/"       // + tenant: wire.Webhooks
+	keyWebhookStatus = "webhook-status/" // + webhook: wire.WebhookStatus
+	keyEvent         = "event/"          // + time, crawl and version: wire.Event
+
+	keyRetiredBytes = "retired-bytes/" // + tenant: wire.RetiredBytes
+
+	// Renewals write a key of their own, so that they conflict only with a lease's expiry.
+	keyLease   = "lease/"   // + lease: wire.LeaseRecord
+	keyRenewal = "renewal/" // + lease: empty
+	keyEnded   = "ended/"   // + lease: empty; so that a late first renewal cannot bring it back
+
+	keyLeader      = "leader/"      // wire.LeaderRecord
+	keyGenerations = "generations/" // wire.Generations
+	keyRetired     = "retired/"     // wire.Retirement
+
+	WitnessKey = "witness/" // wire.WitnessRecord; package witness writes it
+
+	keyInventory = "inventory/" // + term's number/serial: digests of hosts, four bytes each
+
+	// These have no value. All that matters is that they were written.
+	keyAdmissions = "admissions/" // + tenant, or nothing for the cluster: by each batch that admits or queues
+	keyDependents = "resting/"    // + tenant: by each batch in which one of its new crawls has a base
+	keyPulse      = "pulse/"      // by the leader, to learn that writes work
+	keyRenderers  = "renderers/"  // it exists while the cluster has renderers, and for a while after
+)
+
+func kindOf(key string) string { return key[:strings.IndexByte(key, '/')+1] }
+
+// Durable reports whether the store must witness a key. The others mean
+// something only to the raft group that wrote them.
+func Durable(key string) bool {
+	switch kindOf(key) {
+	case keyRenewal, keyPulse, keyLeader, keyInventory, keyAdmissions, keyDependents, WitnessKey:
+		return false
+	}
+	return true
+}
+
+// Awaited reports whether a user is likely to be waiting for a change to this key to be witnessed.
+func Awaited(key string) bool {
+	kind := kindOf(key)
+	return kind == keyCrawl || kind == keyTenant || kind == keyHost || kind == keyDeleted || kind == keySchedule || kind == keyWebhooks
+}
+
+// A change is an entry with its value decoded, ready for the mirror.
+type change struct {
+	kv.Entry
+	kind, name string        // the key is kind + name
+	message    proto.Message // nil if the key is empty, unknown or deleted
+	spec       crawl.Spec    // of a crawl's record
+}
+
+func decode(entries []kv.Entry) ([]change, error) {
+	changes := make([]change, len(entries))
+	for i, e := range entries {
+		kind := kindOf(e.Key)
+		c := &changes[i]
+		*c = change{Entry: e, kind: kind, name: e.Key[len(kind):]}
+		if e.Version > 0 {
+			c.message = newMessage(kind)
+		}
+		if c.message == nil {
+			continue
+		}
+		err := proto.Unmarshal(e.Value, c.message)
+		if record, ok := c.message.(*wire.CrawlRecord); ok && err == nil {
+			err = json.Unmarshal(record.Spec, &c.spec)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("decode key %s: %w", e.Key, err)
+		}
+	}
+	return changes, nil
+}
+
+func newMessage(kind string) proto.Message {
+	switch kind {
+	case keyCrawl:
+		return new(wire.CrawlRecord)
+	case keyHead:
+		return new(wire.Head)
+	case keySeeds:
+		return new(wire.Seeds)
+	case keySeedList:
+		return new(wire.SeedListRecord)
+	case keySchedule:
+		return new(wire.ScheduleRecord)
+	case keyRuns:
+		return new(wire.ScheduleRuns)
+	case keyWebhooks:
+		return new(wire.Webhooks)
+	case keyWebhookStatus:
+		return new(wire.WebhookStatus)
+	case keyEvent:
+		return new(wire.Event)
+	case keyFile:
+		return new(wire.SealedFile)
+	case keyRequest:
+		return new(wire.RequestRecord)
+	case keyDeleted:
+		return new(wire.Deletion)
+	case keyRetired:
+		return new(wire.Retirement)
+	case keyRetiredBytes:
+		return new(wire.RetiredBytes)
+	case keyTenant:
+		return new(wire.TenantRecord)
+	case keyHost:
+		return new(wire.HostRecord)
+	case keyNote:
+		return new(wire.HostNote)
+	case keyLease:
+		return new(wire.LeaseRecord)
+	case keyLeader:
+		return new(wire.LeaderRecord)
+	case WitnessKey:
+		return new(wire.WitnessRecord)
+	case keyGenerations:
+		return new(wire.Generations)
+	}
+	return nil
+}
+
+func fileKey(crawl string, start int64) string {
+	return fmt.Sprintf("%s%s/%019d", keyFile, crawl, start)
+}

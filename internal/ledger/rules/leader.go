@@ -1,0 +1,211 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+)
+
+const (
+	// PulseInterval is how often the leader looks for silent leases, and so how late it may be.
+	PulseInterval = 100 * time.Millisecond
+	// maxPatience is the longest silence that any lease outlasts.
+	maxPatience = 4 * timing.LeaseTTL
+	// After maxRescues a new crawl may be what kills its holders, and is treated like their other crawls.
+	maxRescues = 3
+	// endedMemory is how long the end of a lease is remembered.
+	endedMemory = 6 * time.Hour
+	// leasesPerTxn bounds a transaction that ends leases, which takes four keys for each.
+	leasesPerTxn = KeysPerTxn / 4
+)
+
+// A Term is one coordinator's time as leader.
+type Term struct {
+	// Epoch is larger for each new term, and fences its transactions. It is not the epoch of
+	// packages member and witness, which changes only when the coordinators convene.
+	Epoch  int64
+	number int64 // one more than the last term's
+	// follows is set if this coordinator saw the last leader at work, and so knows that no term is missing.
+	follows bool
+}
+
+// Lead makes the coordinator at address the leader, and returns its term's number for Term.
+func (t *Tx) Lead(address string) (number int64) {
+	t.depend(keyLeader)
+	t.put(keyLeader, &wire.LeaderRecord{Address: address})
+	return t.stamps[keyLeader].version + 1
+}
+
+// Term returns the term of that number, or ErrDeposed if another has begun.
+func (s *State) Term(number int64) (Term, error) {
+	if s.stamps[keyLeader].version != number {
+		return Term{}, ErrDeposed
+	}
+	_, epoch := s.Leader()
+	return Term{Epoch: epoch, number: number, follows: s.stamps[keyPulse].revision > s.loaded}, nil
+}
+
+// Leader returns the latest leader, if there has been one.
+func (s *State) Leader() (address string, epoch int64) {
+	return s.leader.GetAddress(), s.globalRevision(s.stamps[keyLeader].revision)
+}
+
+// ConvenedSince reports whether the coordinators have convened since the term of that epoch began.
+func (s *State) ConvenedSince(epoch int64) bool { return s.fromEarlierEpoch(epoch) }
+
+// Within makes a decision whose writes take effect only while a term lasts.
+func (t *Tx) Within(term Term, decide func(*Tx)) error {
+	if _, epoch := t.Leader(); epoch != term.Epoch {
+		return ErrDeposed
+	}
+	decide(t)
+	if len(t.txn.Then) > 0 {
+		t.depend(keyLeader)
+	}
+	return nil
+}
+
+// Pulse is a write that changes nothing. It tells the leader that writes get through.
+func (t *Tx) Pulse() { t.touch(keyPulse) }
+
+// hear notes a renewal. A worker that is late and yet comes back is probably short of CPU, and to end its lease would
+// add to the work. So it may be silent for three times as long as it lately was, which fades by half in 17 s.
+// That is counted in pulses, to leave out the time in which nobody could write.
+func (l *leaseState) hear(now time.Time, pulse int64) {
+	if l.pulse > 0 {
+		l.patience = min(max(3*PulseInterval*time.Duration(pulse-l.pulse), l.patience-l.patience/50), maxPatience)
+	}
+	l.heard, l.pulse = now, pulse
+}
+
+// ExpireLeases ends leases that were silent for timing.LeaseTTL or more, and returns their workers' names.
+// Only silence between from and to counts, which is a time in which writes got through.
+//
+// That is safe because a lease's clock starts when this State sees its renewal, which is
+// after the worker sent it, and because the expiry depends on that renewal being the last.
+func (t *Tx) ExpireLeases(from, to time.Time) (workers []string) {
+	for id, lease := range t.leases {
+		// Workers need a moment to find a coordinator again after a time in which nobody could write.
+		silent := min(to.Sub(lease.heard), to.Sub(from)-timing.SilentAfter)
+		if silent >= timing.LeaseTTL && silent >= lease.patience && len(workers) < leasesPerTxn {
+			t.depend(keyRenewal + id)
+			t.endLease(id)
+			workers = append(workers, lease.Lease.Name)
+		}
+	}
+	return workers
+}
+
+// RescueNewCrawls moves partitions that have never committed off silent workers. They have
+// nothing to lose, and should not wait for a lease to expire before they start.
+// Its arguments are as for ExpireLeases.
+func (t *Tx) RescueNewCrawls(from, to time.Time) {
+	for id, lease := range t.leases {
+		// They get only one renewal's time after an outage, since a needless move costs a page or two.
+		if to.Sub(from) < timing.RenewEvery || to.Sub(lease.heard) < timing.SilentAfter {
+			continue
+		}
+		for _, c := range t.held(id) {
+			isNew := c.state() == crawl.Running && c.head.Position.GetSequence() == 0 && c.head.Token <= maxRescues
+			if isNew && (len(t.txn.Then) == HeadsPerTxn || !t.move(c)) {
+				return
+			}
+		}
+	}
+}
+
+// move gives a partition to a responsive worker, and reports whether there is one.
+func (t *Tx) move(c *crawlState) bool {
+	next := t.place(c.head, t.responsive)
+	if next != nil {
+		head := copyHead(t.crawl(c.id).head)
+		handOver(head, next)
+		t.put(keyHead+c.id, head)
+	}
+	return next != nil
+}
+
+// ForgetEndedLeases deletes the marks of leases that ended long ago.
+func (t *Tx) ForgetEndedLeases() {
+	for id, at := range t.ended {
+		if t.env.Now.Sub(at) > endedMemory && len(t.txn.Then) < leasesPerTxn {
+			t.delete(keyEnded + id)
+		}
+	}
+}
+
+// An Orphan is a crawl that runs without a fit holder, or whose head names a holder that is gone.
+type Orphan struct {
+	id      string
+	pending int64
+	Loss    *Loss // nil unless this State saw its holder's lease end
+}
+
+// Orphans returns all of them, small crawls first.
+func (s *State) Orphans() (orphans []Orphan) {
+	for id := range s.orphans {
+		orphans = append(orphans, Orphan{id, pendingURLs(s.crawls[id].head), s.crawls[id].loss})
+	}
+	slices.SortFunc(orphans, func(a, b Orphan) int { return cmp.Compare(a.pending, b.pending) })
+	return orphans
+}
+
+// OrphansChanged returns a channel that is closed when an orphan may have appeared, or a holder for one.
+func (s *State) OrphansChanged() <-chan struct{} { return s.orphansChanged.Next() }
+
+// RoomChanged returns a channel that is closed when a queued crawl may have got room to run.
+func (s *State) RoomChanged() <-chan struct{} { return s.roomChanged.Next() }
+
+// Adopt gives an orphan a new holder if it is running, and otherwise takes it from its old one.
+// verdicts are those of Judge on the orphan's Loss.
+func (t *Tx) Adopt(orphan Orphan, verdicts map[string]*wire.Losses) {
+	if !t.orphans[orphan.id] || t.crawls[orphan.id].loss != orphan.Loss {
+		return // if it has become an orphan again, OrphansChanged has fired
+	}
+	c := t.crawl(orphan.id)
+	var next *leaseState
+	if c.state() == crawl.Running && t.slots > 0 {
+		next = t.placeAnywhere(c.head)
+	}
+	if next == nil && c.head.Holder == "" {
+		return
+	}
+	head := copyHead(c.head)
+	head.Losses = cmp.Or(verdicts[c.id], head.Losses)
+	handOver(head, next)
+	if next != nil {
+		startClock(head, t.env.Now)
+	}
+	t.put(keyHead+c.id, head)
+}
+
+// Bar sets whether a lease is barred from holding partitions. Those that it holds become orphans.
+func (t *Tx) Bar(lease string, barred bool) {
+	if l := t.lease(lease); l != nil && l.Barred != barred {
+		t.put(keyLease+lease, &wire.LeaseRecord{Lease: l.Lease, Serial: l.Serial, Barred: barred, Dismissed: l.Dismissed})
+	}
+}
+
+// HasRenderers reports whether crawls should count on a renderer, even if none is live.
+func (s *State) HasRenderers() bool { return s.stamps[keyRenderers].version > 0 }
+
+// SetHasRenderers sets what HasRenderers reports.
+func (t *Tx) SetHasRenderers(has bool) {
+	if has {
+		t.touch(keyRenderers)
+	} else {
+		t.delete(keyRenderers)
+	}
+}
+
+// Dismiss stops a lease from being renewed, so that it expires like any other.
+// Ending it at once would free hosts at which its worker may have requests open.
+func (t *Tx) Dismiss(lease string) {
+	if l := t.lease(lease); l != nil && !l.Dismissed {
+		t.put(keyLease+lease, &wire.LeaseRecord{Lease: l.Lease, Serial: l.Serial, Barred: l.Barred, Dismissed: true})
+	}
+}

@@ -1,0 +1,209 @@
+package rules
+
+import (
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+)
+
+// commitsPerSecond is what all crawls together are asked to keep to, so that the
+// ledger's cost stops growing with their number.
+const commitsPerSecond = 4000
+
+// errDismissed is not an expiry: the lease stands for as long as it was promised.
+var errDismissed = errors.New("the lease is not renewed, as its worker is out of touch with the leader")
+
+// Renew creates or renews a lease, and records changes to it. It reports whether the lease has ended.
+func (t *Tx) Renew(request *wire.RenewRequest) (expired bool, err error) {
+	lease := request.Lease
+	known := t.lease(lease.Id)
+	switch {
+	case known == nil && (!request.First || t.hasEnded(lease.Id)):
+		return true, nil
+	case known == nil:
+		t.put(keyLease+lease.Id, &wire.LeaseRecord{Lease: lease, Serial: t.globalRevision(t.revision)})
+		if lease.Cell != nil {
+			t.enterCell(lease)
+		}
+	case known.Dismissed:
+		return false, errDismissed
+	case lease.Lending >= known.Lease.Lending && !proto.Equal(known.Lease, lease):
+		t.put(keyLease+lease.Id, &wire.LeaseRecord{Lease: lease, Serial: known.Serial, Barred: known.Barred})
+	}
+	t.touch(keyRenewal + lease.Id)
+	return false, nil
+}
+
+// RenewReply returns the answer to a renewal that has been written.
+func (s *State) RenewReply(request *wire.RenewRequest, expired bool) *wire.RenewReply {
+	lease := s.leases[request.Lease.Id]
+	reply := &wire.RenewReply{
+		TtlMs: timing.LeaseTTL.Milliseconds(), Expired: expired, Replaced: lease != nil && lease.replaced,
+		Generation: s.Generation(), RoundMs: int64(1000 * s.count("", crawl.Running) / commitsPerSecond),
+	}
+	reply.LeaderAddress, reply.LeaderEpoch = s.Leader()
+	reply.Removed, reply.Newer = s.outdated(request.Lease.Id, request.Held)
+	return reply
+}
+
+// outdated finds the assignments that a worker follows, and should not. The state must
+// be newer than the worker's request, as it is after the renewal has been written.
+func (s *State) outdated(lease string, followed map[string]*wire.AssignmentVersion) (removed []string, newer map[string]int64) {
+	held, newer := s.held(lease), map[string]int64{}
+	for id, known := range followed {
+		if c := held[id]; c == nil || c.head.Token != known.Token {
+			removed = append(removed, id)
+		} else if s.version(c) > known.Version {
+			newer[id] = s.version(c)
+		}
+	}
+	return removed, newer
+}
+
+// Leave ends a lease, unless it refuses to. The leader finds holders for whatever the lease still held.
+func (t *Tx) Leave(request *wire.LeaveRequest) (refused bool) {
+	known := t.lease(request.Lease)
+	refused = request.UnlessLending && known != nil && known.Lease.Lending%2 == 1
+	if !refused && !t.hasEnded(request.Lease) {
+		t.endLease(request.Lease)
+	}
+	return refused
+}
+
+func (t *Tx) hasEnded(lease string) bool {
+	t.depend(keyEnded + lease)
+	return !t.ended[lease].IsZero()
+}
+
+func (t *Tx) endLease(id string) {
+	t.delete(keyLease + id)
+	t.delete(keyRenewal + id)
+	t.touch(keyEnded + id)
+}
+
+// NoNews returns the answer for a worker whose assignments are as it knows them, and
+// a channel that is closed when they may have changed. It returns nil if there is news.
+func (s *State) NoNews(request *wire.WatchRequest) (*wire.WatchReply, <-chan struct{}) {
+	if news, removed := s.differences(request); len(news)+len(removed) > 0 {
+		return nil, nil
+	}
+	changed := &s.leasesChanged
+	if lease := s.leases[request.Lease]; lease != nil {
+		changed = &lease.assigned
+	}
+	return &wire.WatchReply{Revision: s.globalRevision(s.revision)}, changed.Next()
+}
+
+// Assignments returns how a worker's assignments differ from those that it knows. The
+// spec of each changed one is returned apart, so that it can be encoded outside any lock.
+func (s *State) Assignments(request *wire.WatchRequest, now time.Time) (reply *wire.WatchReply, specs []crawl.Spec) {
+	news, removed := s.differences(request)
+	reply = &wire.WatchReply{Revision: s.globalRevision(s.revision), Removed: removed}
+	bytes := 0
+	for _, c := range news {
+		if bytes >= kv.BatchBytes {
+			break // the next call brings the rest at once
+		}
+		bytes += proto.Size(c.record) + proto.Size(c.head) + SeedBytes(c.seeds)
+		specs = append(specs, s.boundSpec(c))
+		reply.Changed = append(reply.Changed, &wire.Assignment{
+			Crawl: c.id, Version: s.version(c), Run: c.state() == crawl.Running, Head: c.head, Owner: s.owner(c), Lists: c.record.Lists,
+			TrialMs:      max(trialEnd(c.record.Suspicion).Sub(now), time.Duration(c.head.Losses.GetTrialNs())).Milliseconds(),
+			QuarantineMs: time.Duration(c.head.Losses.GetQuarantineNs()).Milliseconds(),
+		})
+	}
+	return reply, specs
+}
+
+func (s *State) differences(request *wire.WatchRequest) (news []*crawlState, removed []string) {
+	var held map[string]*crawlState
+	if s.leases[request.Lease] != nil {
+		held = s.held(request.Lease)
+	}
+	for id, c := range held {
+		if known := request.Known[id]; known.GetToken() != c.head.Token || known.GetVersion() != s.version(c) {
+			news = append(news, c)
+		}
+	}
+	for id := range request.Known {
+		if held[id] == nil {
+			removed = append(removed, id)
+		}
+	}
+	return news, removed
+}
+
+// version is that of a crawl's assignment. It includes the tenant's, whose bounds are
+// applied whenever the spec is read, so new bounds reach all its crawls without a write to each.
+func (s *State) version(c *crawlState) int64 {
+	return c.record.Version + s.tenants[c.record.Tenant].GetVersion()
+}
+
+// SeedBytes is about how many bytes seeds take when they are encoded.
+func SeedBytes(seeds []string) (n int) {
+	for _, seed := range seeds {
+		n += len(seed) + 4
+	}
+	return n
+}
+
+// Leases returns all leases, and a channel that is closed when they change.
+func (s *State) Leases() (leases []*wire.LeaseRecord, changed <-chan struct{}) {
+	for _, lease := range s.leases {
+		leases = append(leases, lease.LeaseRecord)
+	}
+	return leases, s.leasesChanged.Next()
+}
+
+// Holder says where a crawl's holder listens, and the crawl's token. The address is empty if there is no holder.
+func (s *State) Holder(id string) (address string, token int64) {
+	c := s.crawls[id]
+	if c == nil {
+		return "", 0
+	}
+	if lease := s.leases[c.head.Holder]; lease != nil {
+		address = lease.Lease.Address
+	}
+	return address, c.head.Token
+}
+
+// HeldBySilent counts the partitions of workers that have probably died.
+func (s *State) HeldBySilent(now time.Time) (n int) {
+	for id, lease := range s.leases {
+		if now.Sub(lease.heard) >= timing.SilentAfter {
+			n += len(s.held(id))
+		}
+	}
+	return n
+}
+
+// LastLeave returns a time no earlier than the end of any lease that is known to
+// have ended, or zero if none has for hours.
+func (s *State) LastLeave() time.Time { return s.lastLeave }
+
+// Cluster is the capacity that crawls share.
+type Cluster struct {
+	MaxRunning, Running, Queued int
+	Workers                     []Worker // by name, each once
+}
+
+// Worker is the newest lease under a worker's name.
+type Worker struct {
+	*wire.LeaseRecord
+	Partitions int
+}
+
+// Cluster describes the live workers.
+func (s *State) Cluster() Cluster {
+	cluster := Cluster{MaxRunning: s.maxRunning(), Running: s.count("", crawl.Running), Queued: s.count("", crawl.Queued)}
+	for _, lease := range s.workers {
+		cluster.Workers = append(cluster.Workers, Worker{lease.LeaseRecord, len(s.held(lease.Lease.Id))})
+	}
+	return cluster
+}

@@ -1,0 +1,126 @@
+package rules
+
+import (
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// maxRecoveries bounds the news that nobody has taken.
+const maxRecoveries = 1 << 14
+
+// News is what a State has seen happen, for monitoring. Every coordinator sees
+// every commit, so it is about the whole cluster, and costs the workers nothing.
+type News struct {
+	Saved, Failed, Bytes int64
+	Takeovers            int64 // tokens issued after a partition's first
+	Regressions          int64 // heads whose counts or token fell; the promises allow none
+	Recoveries           []Recovery
+}
+
+// A Recovery lasts from the last renewal of a lease that then expired to the next
+// page that one of its crawls saves. One coordinator's clock times both.
+type Recovery struct {
+	Crawl, Worker string
+	From, To      time.Time
+}
+
+// noteLoss records that a lease has ended, while its crawls' heads still name it. It
+// begins a recovery for each, unless the crawl has yet to recover from an earlier loss.
+func (s *State) noteLoss(lease *leaseState) {
+	loss := &Loss{heard: lease.heard, cell: lease.cell() != nil, heads: map[string]*wire.Head{}}
+	for id, c := range s.held(lease.Lease.Id) {
+		if c.state() != crawl.Running {
+			continue
+		}
+		c.loss, loss.heads[id] = loss, c.head
+		if c.recovery == nil {
+			c.recovery = &Recovery{Crawl: id, Worker: lease.Lease.Name, From: lease.heard}
+		}
+	}
+}
+
+// noteHead compares a crawl's next head with the one that it has.
+func (s *State) noteHead(now time.Time, c *crawlState, head *wire.Head) {
+	if c.head == nil || head == nil {
+		return
+	}
+	n, from, to := &s.news, c.head.Position, head.Position
+	saved, failed, bytes := to.GetSaved()-from.GetSaved(), to.GetFailed()-from.GetFailed(), to.GetArchiveBytes()-from.GetArchiveBytes()
+	if min(saved, failed, bytes, to.GetDiscovered()-from.GetDiscovered(), head.Token-c.head.Token) < 0 {
+		n.Regressions++
+		return
+	}
+	n.Saved, n.Failed, n.Bytes = n.Saved+saved, n.Failed+failed, n.Bytes+bytes
+	if c.head.Token > 0 && head.Token > c.head.Token {
+		n.Takeovers++
+	}
+	if c.recovery != nil && saved > 0 {
+		c.recovery.To = now
+		if len(n.Recoveries) < maxRecoveries {
+			n.Recoveries = append(n.Recoveries, *c.recovery)
+		}
+		c.recovery = nil
+	}
+}
+
+// TakeNews returns what has happened since the last call.
+func (s *State) TakeNews() (news News) {
+	news, s.news = s.news, News{}
+	return news
+}
+
+// Progress is a running crawl's counts.
+type Progress struct {
+	Crawl    string
+	Position *wire.Position
+	LostAt   time.Time // when its holder was last heard, if it has not recovered yet
+}
+
+// Running returns the n newest running crawls, of those that are older than before if that is given.
+func (s *State) Running(n int, before string) []Progress {
+	ids := s.lists[listKey{"", crawl.Running}].last(n, before)
+	running := make([]Progress, len(ids))
+	for i, id := range ids {
+		c := s.crawls[id]
+		running[i] = Progress{Crawl: id, Position: c.head.GetPosition()}
+		if witnessed := s.witnessedHead(c); witnessed != nil {
+			running[i].Position = witnessed.Position
+		}
+		if c.recovery != nil {
+			running[i].LostAt = c.recovery.From
+		}
+	}
+	return running
+}
+
+// Totals are figures for monitoring.
+type Totals struct {
+	Revision                   int64
+	Crawls                     map[crawl.State]int
+	Paused                     map[string]int // by reason
+	Workers, Slots, MaxRunning int
+	Keys                       int
+	Unsealed                   int64         // bytes of all archives
+	WitnessLag                 time.Duration // for how long changes have waited without the witness making progress
+	Orphans                    int           // partitions that wait for a new holder
+}
+
+// Totals counts what the ledger holds.
+func (s *State) Totals(now time.Time) Totals {
+	totals := Totals{
+		Revision: s.revision, Crawls: map[crawl.State]int{}, Paused: map[string]int{},
+		Workers: len(s.workers), Slots: s.slots, MaxRunning: s.maxRunning(), Keys: len(s.stamps), Orphans: len(s.orphans), Unsealed: s.unsealed,
+	}
+	if !s.HasWitnessed(s.witness.lastChange) {
+		totals.WitnessLag = now.Sub(s.witness.since)
+	}
+	for _, id := range s.lists[listKey{"", crawl.Paused}] {
+		totals.Paused[s.crawls[id].record.Reason]++
+	}
+	for _, state := range crawl.States() {
+		totals.Crawls[state] = s.count("", state)
+	}
+	return totals
+}

@@ -1,0 +1,160 @@
+package rules
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// Seal swaps the first unsealed spans of an archive, or those of a gap, for a file.
+// It needs no lease and no floor: committed bytes never change, so whoever copies them
+// makes a true file, and only one file can begin at each place. That holds within an
+// epoch: a job from before the coordinators convened may have copied commits that are lost.
+// It reports whether the file is no part of the archive and never can be, so that it may be deleted.
+func (t *Tx) Seal(request *wire.SealRequest) (useless bool, err error) {
+	if request.Gap != nil {
+		return false, t.leaveGap(request)
+	}
+	if len(request.Merged) > 0 {
+		t.merge(request)
+		return false, nil
+	}
+	if length := request.File.GetLength(); length <= 0 || int64(len(request.File.Crcs)) != (length+pack.SpanBytes-1)/pack.SpanBytes {
+		return false, fmt.Errorf("%w: a sealed file needs bytes and their checksums", ErrMalformed)
+	}
+	c, file := t.crawl(request.Crawl), request.File
+	if t.fromEarlierEpoch(request.Epoch) {
+		return false, nil // an earlier try may have landed
+	}
+	if c == nil { // it may have been retired since an earlier try landed
+		return t.isDeleted(request.Crawl) && t.HasWitnessed(t.stamps[keyDeleted+request.Crawl].revision), nil
+	}
+	head := copyHead(c.head)
+	filled := slices.IndexFunc(head.Gaps, func(g *wire.Gap) bool { return g.Start == file.Start && g.Length == file.Length })
+	switch {
+	case filled >= 0:
+		head.Gaps = slices.Concat(head.Gaps[:filled], head.Gaps[filled+1:])
+	case file.Start < head.SealedBytes:
+		// A file that lies in a volume's range may be one of its parts. If not, it is deleted when the crawl retires.
+		mayBe := func(f *wire.SealedFile) bool {
+			return f.Object == file.Object || f.Parts != nil && f.Start <= file.Start && file.Start < f.Start+f.Length
+		}
+		return !slices.ContainsFunc(t.files[c.id], mayBe), nil
+	case file.Start > head.SealedBytes || file.Start+file.Length > head.Position.GetArchiveBytes():
+		return false, fmt.Errorf("%w: the file is not the archive's next", ErrMalformed)
+	default:
+		head.SealedBytes += file.Length
+		head.SealedSpans += request.Spans
+	}
+	t.put(keyHead+c.id, head)
+	// It is dated here, so that whoever asks for the files sealed since they last
+	// looked also gets one that was being uploaded then.
+	dated := proto.CloneOf(file)
+	dated.SealedUnix = t.env.Now.Unix()
+	t.put(fileKey(c.id, file.Start), dated)
+	return false, nil
+}
+
+// merge replaces files by their volume, provided that the store has witnessed them. Users are
+// shown only witnessed files, and could not be shown half a volume.
+func (t *Tx) merge(request *wire.SealRequest) {
+	id := request.Crawl
+	if t.crawl(id) == nil || t.logged[id] == nil || t.fromEarlierEpoch(request.Epoch) {
+		return
+	}
+	for _, part := range request.Merged {
+		key := fileKey(id, part.Start)
+		t.depend(key)
+		present := slices.ContainsFunc(t.files[id], func(f *wire.SealedFile) bool { return f.Object == part.Object })
+		if !present || !t.HasWitnessed(t.stamps[key].revision) {
+			return
+		}
+	}
+	t.put(fileKey(id, request.Merged[0].Start), request.File)
+	for _, part := range request.Merged[1:] {
+		t.delete(fileKey(id, part.Start))
+	}
+}
+
+// leaveGap lets sealing go on beyond damaged records. It lets go of nothing, so it does
+// no harm if the sealer was wrong: the gap is then sealed at the next try.
+func (t *Tx) leaveGap(request *wire.SealRequest) error {
+	c, gap := t.crawl(request.Crawl), request.Gap
+	switch {
+	case c == nil || t.fromEarlierEpoch(request.Epoch) || gap.Start < c.head.SealedBytes:
+		return nil
+	case gap.Start > c.head.SealedBytes || gap.Length <= 0 || gap.Start+gap.Length > c.head.Position.GetArchiveBytes():
+		return fmt.Errorf("%w: the gap is not the archive's next", ErrMalformed)
+	}
+	head := copyHead(c.head)
+	head.SealedBytes += gap.Length
+	head.SealedSpans += request.Spans
+	head.Gaps = append(slices.Clone(head.Gaps), gap)
+	t.put(keyHead+c.id, head)
+	return nil
+}
+
+// Settle replaces the log of a partition that nobody holds by a copy.
+func (t *Tx) Settle(request *wire.SettleRequest) {
+	generation := pack.Generation(request.Log.GetObject())
+	t.depend(keyGenerations)
+	c := t.crawl(request.Crawl)
+	if t.fromEarlierEpoch(request.Epoch) || c == nil || t.logged[c.id] == nil || c.head.Holder != "" || generation < t.generations.GetFloor() ||
+		c.head.Position.Sequence != request.Sequence || c.head.SettledSequence == request.Sequence {
+		return
+	}
+	head := copyHead(c.head)
+	head.SettledSequence, head.Position = request.Sequence, proto.CloneOf(head.Position)
+	head.Position.Log = []*wire.Ref{request.Log}
+	head.Position.OldestGeneration = min(head.Position.OldestGeneration, generation)
+	head.Position.NewestGeneration = max(head.Position.NewestGeneration, generation)
+	t.put(keyHead+c.id, head)
+}
+
+// A Root is a crawl whose head names a log, and so keeps packs alive.
+type Root struct {
+	Crawl string
+	State crawl.State
+	// These are replaced, never changed.
+	Head   *wire.Head
+	Record *wire.CrawlRecord
+	Files  []*wire.SealedFile
+}
+
+// Roots returns every root, and the floor. No later commit can name an object
+// below that floor unless one of these heads needs it already.
+func (s *State) Roots() (roots []Root, floor int64) {
+	roots = make([]Root, 0, len(s.logged))
+	for id, c := range s.logged {
+		roots = append(roots, Root{id, c.state(), c.head, c.record, s.files[id]})
+	}
+	return roots, s.generations.GetFloor()
+}
+
+// DropLog lets go of a crawl's log and frontier, if it has ended and is wholly sealed.
+func (t *Tx) DropLog(id string) {
+	c := t.crawl(id)
+	if c == nil || t.logged[id] == nil || !c.state().Ended() || !pack.AllSealed(c.head) {
+		return
+	}
+	head := copyHead(c.head)
+	head.Position = proto.CloneOf(head.Position)
+	head.Position.Log, head.Position.FrontierBytes = nil, 0
+	t.put(keyHead+id, head)
+}
+
+// Generation returns the one in which new objects are named.
+func (s *State) Generation() int64 { return max(1, s.generations.GetCurrent()) }
+
+// BeginGeneration begins a generation unless it has begun, and raises the floor to lag behind it.
+func (t *Tx) BeginGeneration(next, lag int64) {
+	t.depend(keyGenerations)
+	if t.Generation() < next {
+		t.put(keyGenerations, &wire.Generations{Current: next, Floor: max(t.generations.GetFloor(), next-lag)})
+	}
+}

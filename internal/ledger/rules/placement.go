@@ -1,0 +1,101 @@
+package rules
+
+import (
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+)
+
+const (
+	// A partition with giantURLs pending weighs as much as giantWeight small ones.
+	giantURLs   = 100_000
+	giantWeight = 16
+	// Taking the better of two random workers evens the load. Taking the best of all would send
+	// every coordinator to the same one. Giants are rare, and worth a longer search.
+	smallChoices = 2
+	giantChoices = 32
+)
+
+// placed is what one decision has added to a worker.
+type placed struct{ partitions, giants int }
+
+func pendingURLs(head *wire.Head) int64 {
+	p := head.GetPosition()
+	return p.GetDiscovered() - p.GetSaved() - p.GetFailed()
+}
+
+func isGiant(head *wire.Head) bool { return pendingURLs(head) >= giantURLs }
+
+func (t *Tx) responsive(l *leaseState) bool {
+	return l.usable() && t.env.Now.Sub(l.heard) < timing.SilentAfter
+}
+
+// placeAnywhere settles for a silent worker if all are. It returns nil if there
+// is no usable worker at all.
+func (t *Tx) placeAnywhere(head *wire.Head) *leaseState {
+	if lease := t.place(head, t.responsive); lease != nil {
+		return lease
+	}
+	return t.place(head, (*leaseState).usable)
+}
+
+// place chooses a partition's holder among the eligible workers, or nil.
+//
+// The decision does not depend on the chosen lease: should that have just ended,
+// the partition is an orphan like the others that it held.
+func (t *Tx) place(head *wire.Head, eligible func(*leaseState) bool) *leaseState {
+	giant, choices := isGiant(head), smallChoices
+	if giant {
+		choices = giantChoices
+	}
+	var best *leaseState
+	var bestCost float64
+	consider := func(l *leaseState) {
+		if l == best || !eligible(l) {
+			return
+		}
+		choices--
+		if cost := t.cost(l, giant); best == nil || cost < bestCost {
+			best, bestCost = l, cost
+		}
+	}
+	for draws := 2 * choices; draws > 0 && choices > 0 && len(t.workers) > choices; draws-- {
+		consider(t.workers[t.env.Random.IntN(len(t.workers))])
+	}
+	if choices > 0 { // few are eligible, so look at all
+		for _, l := range t.workers {
+			consider(l)
+		}
+	}
+	if best != nil {
+		t.notePlaced(best, giant)
+	}
+	return best
+}
+
+func (t *Tx) notePlaced(l *leaseState, giant bool) {
+	if t.placed == nil {
+		t.placed = map[*leaseState]placed{}
+	}
+	p := t.placed[l]
+	p.partitions++
+	if giant {
+		p.giants++
+	}
+	t.placed[l] = p
+}
+
+// cost is a worker's partitions for each slot, multiplied by up to four as the worker nears
+// its limits. For a giant, the number of other giants on the worker comes first.
+func (t *Tx) cost(l *leaseState, giant bool) float64 {
+	p := t.placed[l]
+	if h := t.holdings[l.Lease.Id]; h != nil {
+		p.partitions += len(h.crawls)
+		p.giants += h.giants
+	}
+	load := min(1, t.env.Loads[l.Lease.Id])
+	cost := float64(1+p.partitions+p.giants*giantWeight) / float64(l.Lease.Slots) * (1 + 3*load*load)
+	if giant {
+		return float64(p.giants) + cost/(1+cost)
+	}
+	return cost
+}

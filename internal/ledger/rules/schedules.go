@@ -1,0 +1,220 @@
+package rules
+
+// This file has schedules. One transaction both makes a run's crawl and moves its schedule on to the next
+// run. So no change of leader, and no restore of the ledger, can keep one of the two without the other.
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// maxScheduleBytes holds about 20,000 small schedules. It also bounds what a tenant's runs write in a minute.
+const maxScheduleBytes = 32 << 20
+
+// What can become of a run.
+const (
+	runMade    = "made"
+	runSkipped = "skipped"
+	runRefused = "refused"
+)
+
+// ErrNoSchedule is the ErrNotFound of schedules.
+var ErrNoSchedule = fmt.Errorf("schedule %w", ErrNotFound)
+
+// Schedule is a schedule at one revision. Nothing that it points to may be changed.
+type Schedule struct {
+	ID     string
+	Record *wire.ScheduleRecord
+	Runs   *wire.ScheduleRuns
+}
+
+// Spec returns the spec of its runs.
+func (s Schedule) Spec() (spec crawl.Spec, err error) {
+	err = json.Unmarshal(s.Record.Spec, &spec)
+	spec.DedupAgainst = s.Runs.Base
+	return spec, err
+}
+
+// Next is when its next run is tried.
+func (s Schedule) Next() int64 { return max(s.Runs.Due, s.Runs.Retry) }
+
+type scheduleState struct {
+	byID  map[string]Schedule
+	ids   sortedSets[string] // by tenant, and all under ""
+	queue sortedSets[string] // by tenant: timeKeys of their next runs
+	bases sortedSets[string] // by the base of their next runs
+	bytes map[string]int     // by tenant
+}
+
+// timeKey sorts by a time. idInKey is its inverse.
+func timeKey(at int64, id string) string { return fmt.Sprintf("%016x%s", at, id) }
+func idInKey(key string) string          { return key[16:] }
+
+// apply takes a change to either of a schedule's two keys, which come and go in one revision.
+func (s *scheduleState) apply(c *change) {
+	schedule := s.byID[c.name]
+	s.index(schedule, (*sortedSet).remove, -1)
+	schedule.ID = c.name
+	if c.kind == keySchedule {
+		schedule.Record = as[wire.ScheduleRecord](c)
+	} else {
+		schedule.Runs = as[wire.ScheduleRuns](c)
+	}
+	s.index(schedule, (*sortedSet).add, +1)
+	s.byID[c.name] = schedule
+	if schedule.Record == nil && schedule.Runs == nil {
+		delete(s.byID, c.name)
+	}
+}
+
+func (s *scheduleState) index(schedule Schedule, edit func(*sortedSet, string), sign int) {
+	if record := schedule.Record; record != nil && schedule.Runs != nil {
+		s.ids.edit("", schedule.ID, edit)
+		s.ids.edit(record.Tenant, schedule.ID, edit)
+		s.queue.edit(record.Tenant, timeKey(schedule.Next(), schedule.ID), edit)
+		s.bases.edit(schedule.Runs.Base, schedule.ID, edit)
+		s.bytes[record.Tenant] += sign * (bytesPerCrawl + len(record.Spec))
+	}
+}
+
+// Schedule describes a schedule of any tenant.
+func (s *State) Schedule(id string) (Schedule, error) {
+	if schedule, ok := s.schedules.byID[id]; ok {
+		return schedule, nil
+	}
+	return Schedule{}, ErrNoSchedule
+}
+
+// Schedules returns the newest that match, whatever the query's state, and one more than its limit if there is one.
+func (s *State) Schedules(query Query) (page []Schedule) {
+	ids := s.schedules.ids[query.Tenant].last(query.Limit+1, query.Before)
+	for i := range ids {
+		page = append(page, s.schedules.byID[ids[len(ids)-1-i]])
+	}
+	return page
+}
+
+// schedule returns a schedule on which the decision now depends, or the zero one.
+func (t *Tx) schedule(id string) Schedule {
+	t.depend(keyRuns + id)
+	return t.schedules.byID[id]
+}
+
+// CreateSchedule makes a schedule of the crawl that s describes, under its id. It completes a copy of the record.
+// It fails as Submit does, and like it returns an earlier id if the idempotency key has been used.
+func (t *Tx) CreateSchedule(s Submission, record *wire.ScheduleRecord, first time.Time) (id string, err error) {
+	if t.schedule(s.ID).Record != nil {
+		return s.ID, nil // an earlier try has landed
+	}
+	if earlier := t.earlierRequest(s.Request); earlier != "" {
+		return earlier, nil
+	}
+	tenant := t.tenant(s.Tenant)
+	if err := checkBounds(s.Spec, tenant.GetLimits()); err != nil {
+		return "", err
+	}
+	if err := t.checkBase(s); err != nil {
+		return "", err
+	}
+	if tenant != nil && t.schedules.bytes[s.Tenant] >= maxScheduleBytes { // Writes in flight may pass it by a little.
+		return "", fmt.Errorf("%w: the tenant's schedules take all of their %d MiB; delete some", ErrRefused, maxScheduleBytes>>20)
+	}
+	if s.SeedList != "" {
+		list, err := t.attach(&wire.CrawlRecord{Tenant: s.Tenant}, s.SeedList, 0)
+		if err != nil {
+			return "", err
+		}
+		s.Spec.Seeds = []string{list.First}
+	}
+	record = proto.CloneOf(record)
+	record.Tenant, record.SeedList, record.Created = s.Tenant, s.SeedList, t.env.Now.UnixNano()
+	record.Spec, err = json.Marshal(s.Spec)
+	t.put(keySchedule+s.ID, record)
+	t.put(keyRuns+s.ID, &wire.ScheduleRuns{Due: first.UnixNano(), Base: s.Spec.DedupAgainst})
+	t.touch(keyDependents + s.Tenant)
+	t.noteRequest(s.Request, s.Tenant, s.ID)
+	return s.ID, err
+}
+
+// DeleteSchedule leaves the crawls that a schedule has made as they are.
+func (t *Tx) DeleteSchedule(id string) {
+	t.delete(keySchedule + id)
+	t.delete(keyRuns + id)
+}
+
+// DueSchedules returns those of which one admission should make runs. Tenants take turns, so
+// that one with many delays no other. Each run of a tenant with limits must be let through by allow.
+func (s *State) DueSchedules(now time.Time, allow func(tenant string) bool) (due []Schedule) {
+	later, bytes := timeKey(now.UnixNano(), ""), 0
+	for turn, more := 0, true; more; turn++ {
+		more = false
+		for tenant, queue := range s.schedules.queue { // in a new order each time
+			if turn < len(queue) && queue[turn] < later && len(due) < AdmissionBatch && bytes < kv.BatchBytes && (s.tenants[tenant] == nil || allow(tenant)) {
+				schedule := s.schedules.byID[idInKey(queue[turn])]
+				due, bytes, more = append(due, schedule), bytes+len(schedule.Record.Spec), true
+			}
+		}
+	}
+	return due
+}
+
+// Run deals with the run of a schedule that was due, unless that has been done. Its crawl gets
+// the given id. A run that is refused stays due, and any other is followed by one at next.
+func (a *Admission) Run(due Schedule, id string, next time.Time) {
+	s := a.schedule(due.ID)
+	if s.Runs == nil || s.Next() != due.Next() {
+		return
+	}
+	runs := &wire.ScheduleRuns{Due: next.UnixNano(), Crawl: s.Runs.Crawl, Base: s.Runs.Base, LastDue: s.Runs.Due, Outcome: runSkipped}
+	if last := a.crawls[runs.Crawl]; last != nil && !last.state().Ended() { // Its end writes the key of the runs.
+		runs.Detail = "the last run was still " + string(last.state())
+	} else if isRevoked(a.tenant(s.Record.Tenant)) {
+		runs.Detail = "the tenant's token was revoked"
+	} else if err := a.submitRun(s, id); err != nil {
+		runs.Outcome, runs.Detail = runRefused, err.Error()
+		runs.Due, runs.Retry = s.Runs.Due, a.env.Now.Add(time.Minute).Truncate(time.Minute).UnixNano()
+	} else {
+		runs.Outcome, runs.Crawl = runMade, id
+	}
+	a.put(keyRuns+s.ID, runs)
+}
+
+// submitRun makes the crawl within the tenant's present bounds.
+func (a *Admission) submitRun(s Schedule, id string) error {
+	spec, err := s.Spec()
+	if err != nil {
+		return err
+	}
+	tenant := s.Record.Tenant
+	_, err = a.Submit(Submission{
+		ID: id, Tenant: tenant, Spec: withinBounds(spec, a.account(tenant).limits), SeedList: s.Record.SeedList, schedule: s.ID, due: s.Runs.Due,
+	})
+	return err
+}
+
+// noteRunEnded makes a run that went well the base of the next. By then it may have left the ledger.
+func (t *Tx) noteRunEnded(id string, record *wire.CrawlRecord, end *wire.Position) {
+	if s := t.schedule(record.Schedule); s.Runs != nil {
+		runs := proto.CloneOf(s.Runs)
+		if s.Record.Dedup && crawl.State(record.State) == crawl.Finished && end.GetSaved() > 0 && !end.GetNoSeedSaved() {
+			runs.Base = id
+		}
+		t.put(keyRuns+s.ID, runs)
+	}
+}
+
+// noteRunDeleted goes back to a deleted run's own base, which could not be deleted before it.
+func (t *Tx) noteRunDeleted(doomed Crawl) {
+	if s := t.schedule(doomed.Record.Schedule); s.Runs.GetBase() == doomed.ID {
+		runs := proto.CloneOf(s.Runs)
+		runs.Base = doomed.Spec.DedupAgainst
+		t.put(keyRuns+s.ID, runs)
+	}
+}

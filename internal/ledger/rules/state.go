@@ -1,0 +1,509 @@
+// Package rules is what the ledger knows and how it decides. It does no I/O, and
+// takes the time and random numbers as arguments.
+//
+// A State is the whole ledger at one revision, decoded and indexed. Following the ledger
+// only records what has happened, and decides nothing. Each decision is a method of Tx, which
+// reads a State and builds a transaction: the writes, and the keys that must be unchanged
+// for them to be right. Package kv has etcd check the one and make the other.
+package rules
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// Errors that callers act on. Their messages may be shown to users.
+var (
+	ErrNotFound  = errors.New("not found")
+	ErrConflict  = errors.New("conflict")
+	ErrRefused   = errors.New("refused for now")
+	ErrMalformed = errors.New("malformed request")
+	ErrDeposed   = errors.New("another coordinator leads")
+)
+
+// State is the whole ledger at one revision. It is a kv.State, and not safe for concurrent
+// use. The messages in it are replaced but never changed, so callers may keep them.
+type State struct {
+	config Config
+
+	revision int64
+	loaded   int64            // the revision since which it has followed every change
+	stamps   map[string]stamp // of every key
+
+	crawls      map[string]*crawlState
+	files       map[string][]*wire.SealedFile // by crawl, in order
+	seedLists   map[string]*wire.SeedListRecord
+	requests    map[string]*wire.RequestRecord
+	tenants     map[string]*wire.TenantRecord
+	hosts       map[string]*wire.HostRecord
+	notes       map[string]*wire.HostNote
+	inventory   map[string][]byte // its parts, by name
+	leases      map[string]*leaseState
+	ended       map[string]time.Time // when this State learned of each lease's end
+	lastLeave   time.Time            // the latest of those
+	leader      *wire.LeaderRecord
+	generations *wire.Generations
+	retired     *wire.Retirement
+	deleted     map[string]*wire.Deletion
+	witness     witnessState
+	schedules   scheduleState
+	webhooks    webhookState
+
+	// Indexes, so that no call and no change has to look at every crawl.
+	tokens   map[string]string      // a token's hash to its tenant
+	lists    sortedSets[listKey]    // of crawl ids
+	queues   sortedSets[string]     // of queue keys: by tenant, and all under ""
+	round    int64                  // the latest that the queue has served
+	holdings map[string]*holding    // by lease, which may have ended
+	orphans  map[string]bool        // crawls that need a new holder, or to lose one that is gone
+	logged   map[string]*crawlState // crawls whose head names a log
+	workers  []*leaseState          // the newest lease of each worker's name, by name
+	slots    int                    // of the workers' usable leases
+
+	dependents sortedSets[string] // by base: the crawls in the ledger that are deduplicated against it
+
+	footprints   map[string]int                // by tenant: see countFootprint
+	retiredBytes map[string]*wire.RetiredBytes // by tenant
+	stored       map[string]int64              // by tenant: those, and the archives of its crawls in the ledger
+	allStored    int64
+	unsealed     int64 // of allStored
+	news         News
+
+	leasesChanged, hostsChanged, orphansChanged, roomChanged wait.Broadcast
+}
+
+// Config is what a State needs.
+type Config struct {
+	// MaxRunning bounds the running crawls; zero derives the bound from the live
+	// slots. All coordinators should agree on it.
+	MaxRunning  int
+	Retirements RetirementListener // may be nil
+}
+
+// A stamp is a key's last revision, and how often it has been written.
+type stamp struct{ revision, version int64 }
+
+// listKey selects crawls. An empty field matches all.
+type listKey struct {
+	tenant string
+	state  crawl.State
+}
+
+type crawlState struct {
+	id     string
+	record *wire.CrawlRecord
+	spec   crawl.Spec // the record's, decoded
+	seeds  []string
+	head   *wire.Head
+	heads  []pastHead // see rememberHead
+
+	recovery *Recovery // from the loss of its holder until its next saved page
+	loss     *Loss     // of the holder that its head still names
+}
+
+func (c *crawlState) state() crawl.State { return crawl.State(c.record.GetState()) }
+
+// queueKey sorts as the crawl's place in the queue, and ends in its id.
+func (c *crawlState) queueKey() string {
+	return fmt.Sprintf("%016x%016x%s", c.record.Round, c.record.Queued, c.id)
+}
+
+func (s *State) crawlInQueue(key string) *crawlState { return s.crawls[key[32:]] }
+
+type leaseState struct {
+	*wire.LeaseRecord
+	heard    time.Time      // when this State saw the last renewal, which is after it was sent
+	pulse    int64          // the leader's latest at that moment; zero before the first
+	patience time.Duration  // for its silence, if that is more than timing.LeaseTTL
+	replaced bool           // a newer lease has its worker's name, so its process has probably died
+	assigned wait.Broadcast // its assignments changed
+}
+
+func (l *leaseState) usable() bool { return !l.Lease.Draining && !l.Barred && !l.replaced }
+
+// holding is the partitions whose heads name one lease.
+type holding struct {
+	crawls map[string]*crawlState
+	giants int
+}
+
+// NewState returns an empty State.
+func NewState(config Config) *State {
+	if config.Retirements == nil {
+		config.Retirements = noListener{}
+	}
+	return &State{
+		config:       config,
+		witness:      witnessState{stopping: map[string]int64{}},
+		schedules:    scheduleState{map[string]Schedule{}, sortedSets[string]{}, sortedSets[string]{}, sortedSets[string]{}, map[string]int{}},
+		webhooks:     newWebhookState(),
+		stamps:       map[string]stamp{},
+		crawls:       map[string]*crawlState{},
+		files:        map[string][]*wire.SealedFile{},
+		seedLists:    map[string]*wire.SeedListRecord{},
+		requests:     map[string]*wire.RequestRecord{},
+		tenants:      map[string]*wire.TenantRecord{},
+		hosts:        map[string]*wire.HostRecord{},
+		notes:        map[string]*wire.HostNote{},
+		inventory:    map[string][]byte{},
+		leases:       map[string]*leaseState{},
+		ended:        map[string]time.Time{},
+		deleted:      map[string]*wire.Deletion{},
+		tokens:       map[string]string{},
+		lists:        sortedSets[listKey]{},
+		queues:       sortedSets[string]{},
+		dependents:   sortedSets[string]{},
+		holdings:     map[string]*holding{},
+		footprints:   map[string]int{},
+		retiredBytes: map[string]*wire.RetiredBytes{},
+		stored:       map[string]int64{},
+		orphans:      map[string]bool{},
+		logged:       map[string]*crawlState{},
+	}
+}
+
+// PrepareLoad implements kv.State.
+func (s *State) PrepareLoad(entries []kv.Entry, revision int64) (func(time.Time), error) {
+	changes, err := decode(entries)
+	return func(now time.Time) {
+		s.wakeAll()
+		*s = *NewState(s.config)
+		s.apply(now, changes)
+		s.revision, s.loaded = revision, revision
+		s.config.Retirements.Loaded(s.retired.GetNewest())
+		s.witness.noteChange(now, revision) // deletions leave no trace in a snapshot
+		if s.witness.record.GetEpoch() > 1 {
+			s.lastLeave = now // a lease may have been lost with the coordinators' disks
+		}
+	}, err
+}
+
+// PrepareChange implements kv.State.
+func (s *State) PrepareChange(entries []kv.Entry) (func(time.Time), error) {
+	changes, err := decode(entries)
+	return func(now time.Time) { s.apply(now, changes) }, err
+}
+
+// apply moves the state past whole revisions. Their keys may come in any order.
+func (s *State) apply(now time.Time, changes []change) {
+	leasesChanged := false
+	for i := range changes {
+		c := &changes[i]
+		s.revision = max(s.revision, c.Revision)
+		if c.Version == 0 {
+			delete(s.stamps, c.Key)
+		} else {
+			s.stamps[c.Key] = stamp{c.Revision, c.Version}
+		}
+		if Durable(c.Key) {
+			s.witness.noteChange(now, c.Revision)
+		}
+		s.applyOne(now, c)
+		leasesChanged = leasesChanged || c.kind == keyLease
+	}
+	if leasesChanged {
+		s.recountWorkers()
+	}
+}
+
+func (s *State) applyOne(now time.Time, c *change) {
+	if c.Version == 0 && (c.kind == keyCrawl || c.kind == keyHead) {
+		s.noteLeaving(c.name)
+	}
+	switch c.kind {
+	case keyRenewal:
+		if l := s.leases[c.name]; l != nil {
+			l.hear(now, s.stamps[keyPulse].version)
+		}
+	case keyHead:
+		entry := s.crawlEntry(c.name)
+		s.noteHead(now, entry, as[wire.Head](c))
+		entry.rememberHead(as[wire.Head](c), c.Revision, s.witness.revision())
+		s.setHead(entry, as[wire.Head](c))
+	case keyCrawl:
+		entry := s.crawlEntry(c.name)
+		s.witness.noteRecord(c.name, entry.state(), as[wire.CrawlRecord](c), c.Revision)
+		s.setRecord(entry, as[wire.CrawlRecord](c), c.spec)
+	case keySeeds:
+		if seeds := as[wire.Seeds](c); seeds != nil {
+			s.setSeeds(s.crawlEntry(c.name), seeds)
+		}
+	case keySeedList:
+		s.setSeedList(c.name, as[wire.SeedListRecord](c))
+	case keySchedule, keyRuns:
+		s.schedules.apply(c)
+	case keyWebhooks:
+		s.webhooks.setWebhooks(c.name, as[wire.Webhooks](c))
+	case keyWebhookStatus:
+		setOrDelete(s.webhooks.statuses, c.name, as[wire.WebhookStatus](c))
+	case keyEvent:
+		s.webhooks.setEvent(c.name, as[wire.Event](c))
+	case keyFile:
+		s.setFile(c.Key, as[wire.SealedFile](c))
+	case keyLease:
+		s.setLease(now, c.name, as[wire.LeaseRecord](c))
+	case keyTenant:
+		s.setTenant(c.name, as[wire.TenantRecord](c))
+	case keyRequest:
+		setOrDelete(s.requests, c.name, as[wire.RequestRecord](c))
+	case keyHost:
+		setOrDelete(s.hosts, c.name, as[wire.HostRecord](c))
+		s.hostsChanged.Fire()
+	case keyNote:
+		setOrDelete(s.notes, c.name, as[wire.HostNote](c))
+	case keyInventory:
+		delete(s.inventory, c.name)
+		if c.Version > 0 {
+			s.inventory[c.name] = c.Value
+		}
+	case keyEnded:
+		delete(s.ended, c.name)
+		if c.Version > 0 {
+			s.ended[c.name], s.lastLeave = now, now
+		}
+	case keyRetired:
+		s.retired = as[wire.Retirement](c)
+	case keyRetiredBytes:
+		s.setRetiredBytes(c.name, as[wire.RetiredBytes](c))
+	case keyDeleted:
+		s.setDeletion(c.name, as[wire.Deletion](c))
+		s.config.Retirements.Deleted(c.name)
+	case keyLeader:
+		s.leader = as[wire.LeaderRecord](c)
+	case WitnessKey:
+		s.witness.advance(now, as[wire.WitnessRecord](c))
+	case keyGenerations:
+		s.generations = as[wire.Generations](c)
+	}
+}
+
+// as returns a change's message, or nil for a deletion.
+func as[T any](c *change) *T {
+	m, _ := any(c.message).(*T)
+	return m
+}
+
+func setOrDelete[T any](m map[string]*T, name string, value *T) {
+	if value == nil {
+		delete(m, name)
+	} else {
+		m[name] = value
+	}
+}
+
+func (s *State) crawlEntry(id string) *crawlState {
+	c := s.crawls[id]
+	if c == nil {
+		c = &crawlState{id: id}
+		s.crawls[id] = c
+	}
+	return c
+}
+
+func (s *State) setRecord(c *crawlState, record *wire.CrawlRecord, spec crawl.Spec) {
+	if c.record != nil {
+		s.editLists(c, (*sortedSet).remove)
+	}
+	s.countFootprint(c, -1)
+	s.countArchive(c, -1)
+	c.record, c.spec = record, spec
+	s.countArchive(c, +1)
+	s.countFootprint(c, +1)
+	if c.record != nil {
+		s.editLists(c, (*sortedSet).add)
+	}
+	if c.state() == crawl.Running {
+		s.round = max(s.round, record.Round)
+	} else if c.state() != crawl.Finished { // whose last head may follow
+		c.recovery = nil
+	}
+	if len(s.queues[""]) > 0 {
+		s.roomChanged.Fire()
+	}
+	s.wakeHolder(c.head.GetHolder())
+	s.indexOrphan(c)
+}
+
+// editLists adds a crawl to, or removes it from, every set to which its record belongs.
+func (s *State) editLists(c *crawlState, edit func(*sortedSet, string)) {
+	if base := c.spec.DedupAgainst; base != "" {
+		s.dependents.edit(base, c.id, edit)
+	}
+	for _, tenant := range []string{"", c.record.Tenant} {
+		s.lists.edit(listKey{tenant, ""}, c.id, edit)
+		s.lists.edit(listKey{tenant, c.state()}, c.id, edit)
+		if c.state() == crawl.Queued {
+			s.queues.edit(tenant, c.queueKey(), edit)
+		}
+	}
+}
+
+func (s *State) setHead(c *crawlState, head *wire.Head) {
+	old := c.head
+	s.countArchive(c, -1)
+	c.head = head
+	s.countArchive(c, +1)
+	s.unsealed += unsealedBytes(head) - unsealedBytes(old)
+	if len(head.GetPosition().GetLog()) > 0 {
+		s.logged[c.id] = c
+	} else {
+		delete(s.logged, c.id)
+	}
+	sameHolding := old != nil && head != nil && old.Holder == head.Holder && old.Token == head.Token
+	if sameHolding && isGiant(old) == isGiant(head) {
+		return // an ordinary commit
+	}
+	c.loss = nil
+	if h := s.holdings[old.GetHolder()]; h != nil {
+		delete(h.crawls, c.id)
+		if isGiant(old) {
+			h.giants--
+		}
+		if len(h.crawls) == 0 {
+			delete(s.holdings, old.Holder)
+		}
+	}
+	if holder := head.GetHolder(); holder != "" {
+		if s.holdings[holder] == nil {
+			s.holdings[holder] = &holding{crawls: map[string]*crawlState{}}
+		}
+		s.holdings[holder].crawls[c.id] = c
+		if isGiant(head) {
+			s.holdings[holder].giants++
+		}
+	}
+	s.wakeHolder(old.GetHolder())
+	s.wakeHolder(head.GetHolder())
+	s.indexOrphan(c)
+}
+
+// held returns the partitions whose heads name a lease.
+func (s *State) held(lease string) map[string]*crawlState {
+	if h := s.holdings[lease]; h != nil {
+		return h.crawls
+	}
+	return nil
+}
+
+func (s *State) wakeHolder(lease string) {
+	if l := s.leases[lease]; l != nil {
+		l.assigned.Fire()
+	}
+}
+
+// indexOrphan notes whether a crawl is an orphan, and forgets one that was deleted.
+func (s *State) indexOrphan(c *crawlState) {
+	orphan := c.state() == crawl.Running
+	if holder := c.head.GetHolder(); holder != "" {
+		orphan = s.leases[holder] == nil || s.leases[holder].Barred
+	}
+	if orphan && c.head != nil {
+		s.orphans[c.id] = true
+		s.orphansChanged.Fire()
+	} else {
+		delete(s.orphans, c.id)
+	}
+	if c.record == nil && c.head == nil {
+		delete(s.crawls, c.id)
+	}
+}
+
+func (s *State) setLease(now time.Time, id string, record *wire.LeaseRecord) {
+	s.wakeHolder(id)
+	switch l := s.leases[id]; {
+	case record == nil:
+		if l != nil {
+			s.noteLoss(l)
+		}
+		delete(s.leases, id)
+	case l == nil:
+		s.leases[id] = &leaseState{LeaseRecord: record, heard: now}
+	default:
+		l.LeaseRecord = record
+	}
+	for _, c := range s.held(id) {
+		s.indexOrphan(c)
+	}
+}
+
+// recountWorkers is called after leases have come, gone or changed.
+func (s *State) recountWorkers() {
+	all := slices.SortedFunc(maps.Values(s.leases), func(a, b *leaseState) int {
+		if byName := strings.Compare(a.Lease.Name, b.Lease.Name); byName != 0 {
+			return byName
+		}
+		return cmp.Or(cmp.Compare(b.Serial, a.Serial), strings.Compare(a.Lease.Id, b.Lease.Id))
+	})
+	s.workers, s.slots = s.workers[:0], 0
+	for i, l := range all {
+		l.replaced = i > 0 && all[i-1].Lease.Name == l.Lease.Name
+		if !l.replaced {
+			s.workers = append(s.workers, l)
+		}
+		if l.usable() {
+			s.slots += int(l.Lease.Slots)
+		}
+	}
+	s.leasesChanged.Fire()
+	s.orphansChanged.Fire()
+	s.roomChanged.Fire()
+}
+
+func (s *State) setTenant(name string, record *wire.TenantRecord) {
+	old := s.tenants[name]
+	delete(s.tokens, string(old.GetTokenSha256()))
+	setOrDelete(s.tenants, name, record)
+	if hash := record.GetTokenSha256(); len(hash) > 0 {
+		s.tokens[string(hash)] = name
+	}
+	if old.GetVersion() != record.GetVersion() {
+		for _, id := range s.lists[listKey{name, crawl.Running}] {
+			s.wakeHolder(s.crawls[id].head.GetHolder())
+		}
+		s.roomChanged.Fire()
+	}
+}
+
+// setFile copies the crawl's list, which downloads may be reading.
+func (s *State) setFile(key string, file *wire.SealedFile) {
+	id, _, _ := strings.Cut(key[len(keyFile):], "/")
+	files := slices.Clone(s.files[id])
+	i, found := slices.BinarySearchFunc(files, key, func(f *wire.SealedFile, key string) int {
+		return strings.Compare(fileKey(id, f.Start), key)
+	})
+	if found {
+		files = slices.Delete(files, i, i+1)
+	}
+	if file != nil {
+		files = slices.Insert(files, i, file)
+	}
+	s.files[id] = files
+	if len(files) == 0 {
+		delete(s.files, id)
+	}
+}
+
+// count returns how many of a tenant's crawls, or of all, are in a state.
+func (s *State) count(tenant string, state crawl.State) int {
+	return len(s.lists[listKey{tenant, state}])
+}
+
+// wakeAll wakes everyone who waits for any change, before the state is loaded afresh.
+func (s *State) wakeAll() {
+	for _, l := range s.leases {
+		l.assigned.Fire()
+	}
+	for _, changed := range []*wait.Broadcast{&s.leasesChanged, &s.hostsChanged, &s.orphansChanged, &s.roomChanged} {
+		changed.Fire()
+	}
+}

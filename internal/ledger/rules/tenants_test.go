@@ -1,0 +1,158 @@
+package rules_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func newBookOfTenants(t *testing.T, maxRunning int, limits map[string]*wire.TenantLimits) *book {
+	b := newBook(t, maxRunning)
+	b.do(b.renewal("a"))
+	for name, l := range limits {
+		b.do(func(t *rules.Tx) { b.check(t.CreateTenant(name, []byte(name), l)) })
+	}
+	return b
+}
+
+// store commits so many bytes to a crawl that has none yet.
+func (b *book) store(id string, bytes int64) {
+	head := b.crawl(id).Head
+	commit := &wire.Commit{Crawl: id, Token: head.Token, Generation: 1, Position: &wire.Position{Sequence: 1, ArchiveBytes: bytes}}
+	b.do(func(t *rules.Tx) { t.Commit(head.Holder, []*wire.Commit{commit}, make([]*wire.CommitResult, 1), true) })
+}
+
+func (b *book) wantState(id string, state crawl.State, reason string) {
+	b.Helper()
+	if got := b.crawl(id).Record; got.State != string(state) || got.Reason != reason {
+		b.Errorf("%s of %s is %s (%q), want %s (%q)", id, got.Tenant, got.State, got.Reason, state, reason)
+	}
+}
+
+func (b *book) resume(id string) (err error) {
+	b.do(func(t *rules.Tx) { t.Admit(func(a *rules.Admission) { err = a.Resume(id, "") }) })
+	return err
+}
+
+func (b *book) tenant(name string) rules.Tenant {
+	tenant, err := b.Tenant(name)
+	b.check(err)
+	return tenant
+}
+
+func TestATenantPaysForItsArchivesUntilItDeletesThem(t *testing.T) {
+	b := newBookOfTenants(t, 10, map[string]*wire.TenantLimits{"hoarder": {MaxBytes: new(int64(100)), MaxRunning: new(int64(1))}, "other": {}})
+	old := b.submit("hoarder")
+	b.store(old, 70)
+	b.do(func(t *rules.Tx) { b.check(t.Cancel(old)) })
+	retired := b.crawl(old)
+	for range 2 { // as when the outcome of the first try is unknown
+		b.do(func(t *rules.Tx) { t.Retire([]string{old}) })
+	}
+	running, queued, other := b.submit("hoarder"), b.submit("hoarder"), b.submit("other")
+	b.store(other, 1000)
+	b.do((*rules.Tx).PauseOverQuota)
+	b.wantState(running, crawl.Running, "")
+
+	b.store(running, 30)
+	b.do((*rules.Tx).PauseOverQuota)
+	b.wantState(running, crawl.Paused, crawl.ReasonQuota)
+	b.wantState(queued, crawl.Paused, crawl.ReasonQuota)
+	b.wantState(other, crawl.Running, "")
+	if err := b.resume(running); !errors.Is(err, rules.ErrRefused) || b.tenant("hoarder").Bytes != 100 {
+		t.Errorf("with %d bytes, resuming got %v", b.tenant("hoarder").Bytes, err)
+	}
+
+	for range 2 {
+		b.do(func(t *rules.Tx) { b.check(t.Delete(retired, t.LastRetirement())) })
+	}
+	if err := b.resume(running); err != nil || b.tenant("hoarder").Bytes != 30 {
+		t.Errorf("with %d bytes, resuming got %v", b.tenant("hoarder").Bytes, err)
+	}
+}
+
+func TestANearlyFullStorePausesOnlyTenantsWithMoreThanAnEqualPart(t *testing.T) {
+	b := newBookOfTenants(t, 10, map[string]*wire.TenantLimits{"large": {}, "small": {}, "idle": {}})
+	b.env.StoreCapacity = 3000
+	large, small, operators := b.submit("large"), b.submit("small"), b.submit("operator")
+	b.store(large, 1001)
+	b.store(small, 500)
+	b.store(operators, 1199)
+	b.do((*rules.Tx).PauseOverQuota)
+	b.wantState(large, crawl.Running, "")
+
+	b.store(b.submit("small"), 1)
+	b.do((*rules.Tx).PauseOverQuota)
+	b.wantState(large, crawl.Paused, crawl.ReasonQuota)
+	b.wantState(small, crawl.Running, "")
+	b.wantState(operators, crawl.Running, "")
+
+	b.env.StoreCapacity = 1
+	b.do((*rules.Tx).PauseOverQuota)
+	b.wantState(small, crawl.Running, "")
+}
+
+func TestATenantThatFillsTheClusterGivesWayToOthers(t *testing.T) {
+	const places = rules.SafeRunning + 2
+	b := newBookOfTenants(t, places, map[string]*wire.TenantLimits{"hog": {}, "other": {}})
+	for range places + 5 {
+		b.submit("hog")
+	}
+	first, second, third := b.submit("other"), b.submit("other"), b.submit("other")
+	for range 3 {
+		b.do(func(t *rules.Tx) { t.Admit((*rules.Admission).StartQueued) })
+	}
+	b.wantState(first, crawl.Running, "")
+	b.wantState(second, crawl.Running, "")
+	b.wantState(third, crawl.Queued, "")
+	if hog := b.tenant("hog"); hog.Running != rules.SafeRunning || hog.Queued != 7 {
+		t.Errorf("the hog has %d running and %d queued", hog.Running, hog.Queued)
+	}
+}
+
+func TestAFloodOfIdempotencyKeysExpiresOnlyItsOwn(t *testing.T) {
+	b := newBookOfTenants(t, 100, nil)
+	submit := func(tenant, id, key string) (got string) {
+		s := rules.Submission{ID: id, Tenant: tenant, Spec: crawl.DefaultSpec(), Request: key}
+		b.do(func(t *rules.Tx) { t.Admit(func(a *rules.Admission) { got, _ = a.Submit(s) }) })
+		return got
+	}
+	ids := []string{submit("other", "crawl0", "kept")}
+	for i := 10; i < 30; i++ {
+		ids = append(ids, submit("flooder", fmt.Sprint("crawl", i), fmt.Sprint(i)))
+	}
+	b.do(func(t *rules.Tx) { t.Retire(ids) })
+	for _, key := range b.LeftoverRequests(time.Unix(0, 0), 5) {
+		b.do(func(t *rules.Tx) { t.Drop(key) })
+	}
+	got := fmt.Sprint(submit("other", "new1", "kept"), " ", submit("flooder", "new2", "25"), " ", submit("flooder", "new3", "26"))
+	if got != "crawl0 new2 crawl26" {
+		t.Errorf("repeating the keys gave %s", got)
+	}
+}
+
+func TestATenantPaysForItsFrontiersAndForIndexesThatOutgrowTheirRecords(t *testing.T) {
+	b := newBookOfTenants(t, 10, map[string]*wire.TenantLimits{"hoarder": {MaxBytes: new(int64(100))}})
+	id := b.submit("hoarder")
+	head := b.crawl(id).Head
+	position := &wire.Position{Sequence: 1, ArchiveBytes: 10, EntryBytes: 30, FrontierBytes: 70}
+	b.do(func(t *rules.Tx) {
+		t.Commit(head.Holder, []*wire.Commit{{Crawl: id, Token: head.Token, Generation: 1, Position: position}}, make([]*wire.CommitResult, 1), true)
+	})
+	b.do((*rules.Tx).PauseOverQuota)
+	b.wantState(id, crawl.Paused, crawl.ReasonQuota)
+
+	b.do(func(t *rules.Tx) { b.check(t.Cancel(id)) })
+	retired := b.crawl(id)
+	b.do(func(t *rules.Tx) { t.Retire([]string{id}) })
+	held := b.tenant("hoarder").Bytes
+	b.do(func(t *rules.Tx) { b.check(t.Delete(retired, t.LastRetirement())) })
+	if left := b.tenant("hoarder").Bytes; held != 100 || left != 0 {
+		t.Errorf("it had %d bytes, and %d after deleting the crawl", held, left)
+	}
+}

@@ -1,0 +1,129 @@
+package rules
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// KeysPerTxn and HeadsPerTxn bound a transaction, and so the work that one conflict repeats.
+const KeysPerTxn, HeadsPerTxn = 1024, 128
+
+// Env is what a decision takes from outside the ledger.
+type Env struct {
+	Now    time.Time
+	Random *rand.Rand
+	// Loads are the leader's latest figures, by lease: from 0 for an idle worker to 1 for one that is full.
+	Loads map[string]float64
+	// StoreCapacity is the room that the store has for all archives, in bytes. Zero means that it is not known.
+	StoreCapacity int64
+}
+
+// A Tx is a decision in the making. It reads a State, and collects what the decision depends
+// on and what it writes. It does not see its own writes. A decision whose outcome is
+// unknown is made again, so each one copes with finding its own work done.
+type Tx struct {
+	*State
+	env    Env
+	txn    kv.Txn
+	placed map[*leaseState]placed // partitions that this decision has given out
+	err    error
+}
+
+// Decide calls decide with a new Tx, and returns the transaction that it has built. If decide fails
+// the writes must be dropped, but the error stands only if the conditions hold.
+func (s *State) Decide(env Env, decide func(*Tx) error) (kv.Txn, error) {
+	t := &Tx{State: s, env: env}
+	err := decide(t)
+	return t.txn, errors.Join(err, t.err)
+}
+
+// depend makes the decision stand only if key is still as the mirror has it.
+func (t *Tx) depend(key string) {
+	t.txn.If = append(t.txn.If, kv.Condition{Key: key, Revision: t.stamps[key].revision})
+}
+
+// tolerate is like depend, but lets the key have been written n more times.
+func (t *Tx) tolerate(key string, n int) {
+	t.txn.If = append(t.txn.If, kv.Condition{Key: key, VersionBelow: t.stamps[key].version + int64(n) + 1})
+}
+
+func (t *Tx) put(key string, value proto.Message) {
+	data, err := proto.Marshal(value)
+	if err != nil {
+		t.err = fmt.Errorf("encode key %s: %w", key, err)
+	}
+	t.txn.Then = append(t.txn.Then, kv.Write{Key: key, Value: data})
+}
+
+func (t *Tx) touch(key string)  { t.txn.Then = append(t.txn.Then, kv.Write{Key: key}) }
+func (t *Tx) delete(key string) { t.txn.Then = append(t.txn.Then, kv.Write{Key: key, Delete: true}) }
+
+// crawl returns a crawl on which the decision now depends, or nil.
+func (t *Tx) crawl(id string) *crawlState {
+	t.depend(keyHead + id)
+	return t.crawls[id]
+}
+
+// lease returns a lease on which the decision now depends, or nil.
+func (t *Tx) lease(id string) *leaseState {
+	t.depend(keyLease + id)
+	return t.leases[id]
+}
+
+// tenant returns a tenant on which the decision now depends, or nil.
+func (t *Tx) tenant(name string) *wire.TenantRecord {
+	t.depend(keyTenant + name)
+	return t.tenants[name]
+}
+
+// putCrawl writes a crawl's record, under a new version, its head, and whatever follows from a new state. The record must be a copy.
+func (t *Tx) putCrawl(id string, record *wire.CrawlRecord, head *wire.Head) {
+	record.Version++
+	t.put(keyCrawl+id, record)
+	t.put(keyHead+id, head)
+	if old := t.crawls[id]; old == nil || old.record.State != record.State {
+		t.putEvent(id, record)
+	}
+	if record.Schedule != "" && crawl.State(record.State).Ended() {
+		t.noteRunEnded(id, record, head.Position)
+	}
+}
+
+// earlierRequest returns the id of what was made with an idempotency key, if there is one and it has been used.
+func (t *Tx) earlierRequest(digest string) string {
+	if digest != "" {
+		t.depend(keyRequest + digest)
+	}
+	return t.requests[digest].GetCrawl()
+}
+
+func (t *Tx) noteRequest(digest, tenant, id string) {
+	if digest != "" {
+		t.put(keyRequest+digest, &wire.RequestRecord{Crawl: id, Tenant: tenant})
+	}
+}
+
+// copyHead returns a head that may be changed. It shares its position, losses and gaps.
+func copyHead(h *wire.Head) *wire.Head {
+	return &wire.Head{
+		Partition: h.Partition, Holder: h.Holder, Token: h.Token, Position: h.Position,
+		SealedBytes: h.SealedBytes, SealedSpans: h.SealedSpans, SettledSequence: h.SettledSequence, Losses: h.Losses, Gaps: h.Gaps,
+	}
+}
+
+// handOver gives a partition to a lease under a new token, or to nobody.
+func handOver(head *wire.Head, to *leaseState) {
+	head.Holder = ""
+	if to != nil {
+		head.Holder = to.Lease.Id
+		head.Token++
+	}
+}

@@ -1,0 +1,249 @@
+package rules
+
+// The witness copies the ledger to the store, and notes in the ledger how far it has
+// got. This file is what the rest of the ledger does with that note. Users are shown each
+// crawl's progress as of the witnessed revision, so no count can fall if the coordinators
+// lose their disks. All coordinators read the same note, so they show the same counts.
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// maxPastHeads bounds the memory of a crawl that commits while the witness is stuck.
+	maxPastHeads = 32
+	// tokensPerEpoch is far more holders than a crawl can have while the witness is stuck.
+	tokensPerEpoch = 1_000_000
+	// revisionsPerEpoch would last for thirty years at a thousand writes a second.
+	revisionsPerEpoch = 1 << 40
+)
+
+// errUnwitnessed happens on a coordinator that was restarted while the store is away.
+var errUnwitnessed = fmt.Errorf("%w: the crawl's progress has yet to reach the store", kv.ErrUnavailable)
+
+// witnessState is how far the store is behind the ledger.
+type witnessState struct {
+	record     *wire.WitnessRecord
+	lastChange int64            // the revision of the latest change that must be witnessed
+	since      time.Time        // when the witness last made progress, or got something to do
+	stopping   map[string]int64 // crawls whose finish or pause is not witnessed, and its revision
+}
+
+// revision returns the last that the store holds. Only the tests of single
+// packages run a ledger without a witness, and there everything counts as held.
+func (w *witnessState) revision() int64 {
+	if w.record == nil {
+		return math.MaxInt64 - 1
+	}
+	return w.record.Witnessed
+}
+
+func (w *witnessState) noteChange(now time.Time, revision int64) {
+	if w.lastChange <= w.revision() {
+		w.since = now
+	}
+	w.lastChange = max(w.lastChange, revision)
+}
+
+// noteRecord looks for the states into which a commit puts a crawl.
+func (w *witnessState) noteRecord(id string, before crawl.State, record *wire.CrawlRecord, revision int64) {
+	after := crawl.State(record.GetState())
+	if after == before {
+		return
+	}
+	delete(w.stopping, id)
+	if after == crawl.Finished || after == crawl.Paused {
+		w.stopping[id] = revision
+	}
+}
+
+func (w *witnessState) advance(now time.Time, record *wire.WitnessRecord) {
+	w.record, w.since = record, now
+	maps.DeleteFunc(w.stopping, func(_ string, revision int64) bool { return revision <= w.revision() })
+}
+
+// hidesStop reports whether a crawl that has finished or paused is still shown as running. A pause
+// waits only for the commits before it, since crawls are also paused for a full store, which can witness nothing.
+func (s *State) hidesStop(c *crawlState) bool {
+	stopped := s.witness.stopping[c.id]
+	if s.HasWitnessed(stopped) {
+		return false
+	}
+	// Without a witnessed head readers must wait, as an earlier epoch may have shown the state.
+	head := s.witnessedHead(c)
+	if head != nil && head.inherited {
+		return c.state() == crawl.Finished && !samePosition(head.Position, c.head.Position)
+	}
+	return head != nil && (c.state() == crawl.Finished || slices.ContainsFunc(c.heads, func(h pastHead) bool {
+		return h.from <= stopped && h.GetPosition().GetSequence() > head.GetPosition().GetSequence()
+	}))
+}
+
+// A pastHead was a crawl's head from one revision until just before another.
+type pastHead struct {
+	*wire.Head
+	from, until int64
+	last        *wire.Head // the last head with the same commits, which may have another holder
+	inherited   bool       // from the last epoch, to be shown until this one has been witnessed
+}
+
+// rememberHead keeps a crawl's heads since the witnessed one. If they are too many it
+// keeps that one and the latest, since the witness will next take the ledger as it is then.
+func (c *crawlState) rememberHead(head *wire.Head, revision, witnessed int64) {
+	if len(c.heads) > 0 {
+		c.heads[len(c.heads)-1].until = revision
+	}
+	c.heads = slices.DeleteFunc(c.heads, func(h pastHead) bool { return h.until <= witnessed })
+	if len(c.heads) == maxPastHeads {
+		c.heads = slices.Delete(c.heads, 1, 2)
+	}
+	if stored := head.GetWitnessed(); stored != nil {
+		c.heads = append(c.heads, pastHead{Head: stored, until: 1, last: head, inherited: true})
+	}
+	if head.GetPosition().GetSequence() == 0 {
+		revision = 0 // counts of zero cannot fall, so they need no witness
+	}
+	c.heads = append(c.heads, pastHead{Head: head, from: revision, until: math.MaxInt64})
+	for i, h := range c.heads {
+		if cmp.Or(h.last, h.Head).GetPosition().GetSequence() == head.GetPosition().GetSequence() {
+			c.heads[i].last = head
+		}
+	}
+}
+
+// witnessedHead returns nil if this State never saw the witnessed head, or has dropped it.
+func (s *State) witnessedHead(c *crawlState) *pastHead {
+	witnessed := s.witness.revision()
+	i := slices.IndexFunc(c.heads, func(h pastHead) bool { return h.from <= witnessed && witnessed < h.until })
+	if i < 0 {
+		return nil
+	}
+	return &c.heads[i]
+}
+
+// shownHead returns a crawl's witnessed head, with its present holder.
+func shownHead(c *crawlState, witnessed *pastHead) *wire.Head {
+	if witnessed.Head == c.head {
+		return c.head
+	}
+	head := copyHead(witnessed.Head)
+	head.Holder, head.Token, head.Losses = c.head.Holder, c.head.Token, c.head.Losses
+	return head
+}
+
+// shownRecord says that a crawl is running until the commit that finished or paused it is witnessed.
+func (s *State) shownRecord(c *crawlState) *wire.CrawlRecord {
+	if !s.hidesStop(c) {
+		return c.record
+	}
+	record := proto.CloneOf(c.record)
+	record.State, record.Reason, record.Finished = string(crawl.Running), "", 0
+	return record
+}
+
+// shownFiles returns the files that a shown head counts as sealed.
+func (s *State) shownFiles(id string, head *wire.Head) []*wire.SealedFile {
+	files := s.files[id]
+	unsealed := func(file *wire.SealedFile) bool {
+		return file.Start >= head.SealedBytes || slices.ContainsFunc(head.Gaps, func(gap *wire.Gap) bool { return gap.Start == file.Start })
+	}
+	if slices.ContainsFunc(files, unsealed) {
+		return slices.DeleteFunc(slices.Clone(files), unsealed)
+	}
+	return files
+}
+
+// shownList returns the ids of the newest crawls whose shown records match, one more than a page.
+func (s *State) shownList(query Query) sortedSet {
+	ids := slices.Clone(s.lists[listKey{query.Tenant, query.State}].last(query.Limit+1+len(s.witness.stopping), query.Before))
+	for id := range s.witness.stopping {
+		switch {
+		case !s.hidesStop(s.crawls[id]):
+		case query.State == s.crawls[id].state():
+			ids.remove(id)
+		case query.State == crawl.Running && (query.Tenant == "" || query.Tenant == s.crawls[id].record.Tenant):
+			ids.add(id)
+		}
+	}
+	return ids.last(query.Limit+1, query.Before)
+}
+
+// Showable reports whether a crawl can be described without waiting for the witness. One
+// that was just cancelled is worth the wait, because users take its counts for final.
+func (s *State) Showable(id string) bool {
+	c := s.crawls[id]
+	if c == nil {
+		return true
+	}
+	head := s.witnessedHead(c)
+	return head != nil && (c.state() != crawl.Cancelled || samePosition(head.Position, c.head.Position))
+}
+
+// StopIsShown is false while a crawl that has finished or paused is still shown as running.
+func (s *State) StopIsShown(id string) bool { return s.crawls[id] == nil || !s.hidesStop(s.crawls[id]) }
+
+// LastChange returns the revision of the latest change that the store must witness, and
+// since when the witness has made no progress towards it.
+func (s *State) LastChange() (revision int64, since time.Time) {
+	return s.witness.lastChange, s.witness.since
+}
+
+// HasWitnessed reports whether the store holds a revision of this epoch.
+func (s *State) HasWitnessed(revision int64) bool { return revision <= s.witness.revision() }
+
+// globalRevision turns a revision into a number that rises from one epoch to the next too.
+// Revisions alone fall when the coordinators return on old disks, and workers compare them.
+func (s *State) globalRevision(revision int64) int64 {
+	return s.witness.record.GetEpoch()*revisionsPerEpoch + revision
+}
+
+// fromEarlierEpoch takes a number from globalRevision.
+func (s *State) fromEarlierEpoch(global int64) bool { return global < s.globalRevision(0) }
+
+// PrepareHeads prepares the ledger's values, by key, for a new epoch. Each crawl that has not
+// ended gets a token that no earlier epoch can have issued. So a holder that knows of commits,
+// seals or edits that the ledger has lost can commit nothing, and starts again from the head.
+//
+// If the store is full, it will witness nothing for a while. Witnessed then has the store's
+// values, and each head takes its own along, so that users can still be shown that.
+func PrepareHeads(values map[string][]byte, epoch int64, witnessed map[string][]byte) error {
+	for key, value := range values {
+		if kindOf(key) != keyHead {
+			continue
+		}
+		var head, stored wire.Head
+		var record wire.CrawlRecord
+		err := errors.Join(proto.Unmarshal(value, &head), proto.Unmarshal(witnessed[key], &stored),
+			proto.Unmarshal(values[keyCrawl+key[len(keyHead):]], &record))
+		if err != nil {
+			return fmt.Errorf("key %s: %w", key, err)
+		}
+		next := copyHead(&head)
+		if !crawl.State(record.State).Ended() {
+			next.Token = max(head.Token+1, (epoch-1)*tokensPerEpoch)
+		}
+		if witnessed != nil {
+			next.Witnessed = copyHead(&stored)
+		}
+		if proto.Equal(next, &head) {
+			continue
+		}
+		values[key], err = proto.Marshal(next)
+		if err != nil {
+			return fmt.Errorf("key %s: %w", key, err)
+		}
+	}
+	return nil
+}

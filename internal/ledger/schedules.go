@@ -1,0 +1,94 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/calendar"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// runInterval is the time from one batch of runs to the next. It bounds what schedules write,
+// and spreads out those that are due together, so that fewer of them meet a full queue.
+const runInterval = 100 * time.Millisecond
+
+// A tenant may try runsPerSecond, and save up runBurst of them, which is one for each schedule that it can have.
+const runsPerSecond, runBurst = 25, 20_000
+
+// CreateSchedule takes a record with a cron line, its zone and the choice of deduplication, and
+// the time of the first run. Otherwise it is like SubmitListed.
+func (l *Ledger) CreateSchedule(ctx context.Context, tenant string, spec crawl.Spec, list, key string, record *wire.ScheduleRecord, first time.Time) (Schedule, error) {
+	s := rules.Submission{ID: newID(), Tenant: tenant, Spec: spec, SeedList: list, Request: requestDigest("schedule/"+tenant, key)}
+	var id string
+	err := l.update(ctx, l.control, func(t *rules.Tx) (err error) {
+		id, err = t.CreateSchedule(s, record, first)
+		return err
+	})
+	if err != nil {
+		return Schedule{}, err
+	}
+	return view2(l, func(s *rules.State) (Schedule, error) { return s.Schedule(id) })
+}
+
+// Schedule returns a schedule of any tenant.
+func (l *Ledger) Schedule(ctx context.Context, id string) (Schedule, error) {
+	return read(ctx, l, func(s *rules.State) (Schedule, error) { return s.Schedule(id) })
+}
+
+// Schedules returns the newest that match, and one more than the query's limit if there is one.
+func (l *Ledger) Schedules(ctx context.Context, query Query) ([]Schedule, error) {
+	return read(ctx, l, func(s *rules.State) ([]Schedule, error) { return s.Schedules(query), nil })
+}
+
+// DeleteSchedule makes no further runs of a schedule.
+func (l *Ledger) DeleteSchedule(ctx context.Context, id string) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) error {
+		t.DeleteSchedule(id)
+		return nil
+	})
+}
+
+// makeRuns makes the runs that are due. Each is followed by the first that is still to
+// come, so those that were missed in an outage are made up for by one.
+func (term *Term) makeRuns(ctx context.Context) error {
+	paces := &wait.Paces{PerSecond: runsPerSecond, Burst: runBurst}
+	allow := func(tenant string) bool { return paces.Of(tenant).Allow() }
+	for began := time.Now(); wait.Sleep(ctx, time.Until(began.Add(runInterval))); {
+		began = time.Now()
+		due := view(term.ledger, func(s *rules.State) []Schedule { return s.DueSchedules(began, allow) })
+		if len(due) == 0 {
+			continue
+		}
+		next := make([]time.Time, len(due))
+		for i, s := range due {
+			next[i] = term.nextRun(s, began)
+		}
+		err := term.update(ctx, func(t *rules.Tx) {
+			t.Admit(func(a *rules.Admission) {
+				for i, s := range due {
+					a.Run(s, newID(), next[i])
+				}
+			})
+		})
+		if errors.Is(err, ErrDeposed) {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// nextRun copes with a line that another machine accepted, and this one cannot follow.
+func (term *Term) nextRun(s Schedule, after time.Time) time.Time {
+	times, err := calendar.Parse(s.Record.Cron, s.Record.Timezone)
+	if err == nil {
+		if next := times.Next(after); !next.IsZero() {
+			return next
+		}
+	}
+	term.ledger.log.Error("cannot tell when a schedule is next due, so it is run again in a day", "schedule", s.ID, "error", err)
+	return after.AddDate(0, 0, 1)
+}

@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// This file has the calls about seed lists. Package rules describes their life.
+
+// BeginSeedList returns the id under which a tenant's new list may be stored until a time.
+func (l *Ledger) BeginSeedList(ctx context.Context, tenant string, until time.Time) (string, error) {
+	id := newID()
+	return id, l.update(ctx, l.control, func(t *rules.Tx) error { return t.BeginSeedList(id, tenant, until) })
+}
+
+// CompleteSeedList lets crawls name a list whose objects are all stored.
+func (l *Ledger) CompleteSeedList(ctx context.Context, id string, record *wire.SeedListRecord) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) error { return t.CompleteSeedList(id, record) })
+}
+
+// CloseSeedList keeps further crawls from naming a list. It is deleted once those that have are done with it.
+func (l *Ledger) CloseSeedList(ctx context.Context, id string) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) error {
+		t.CloseSeedList(id)
+		return nil
+	})
+}
+
+// SeedLists returns a tenant's lists that crawls can name, by id.
+func (l *Ledger) SeedLists(ctx context.Context, tenant string) (map[string]*wire.SeedListRecord, error) {
+	return read(ctx, l, func(s *rules.State) (map[string]*wire.SeedListRecord, error) { return s.SeedLists(tenant), nil })
+}
+
+// AddSeeds adds a list to a crawl that has not ended.
+func (l *Ledger) AddSeeds(ctx context.Context, id, key, list string) (Crawl, error) {
+	key = cmp.Or(key, newID()) // so that the decision can tell if it has landed
+	return l.updateCrawl(ctx, id, func(t *rules.Tx) error { return t.AddSeeds(id, key, list) })
+}
+
+// DropSeedLists closes the lists that have expired, and forgets those that nothing needs. It reports whether there were any of the latter.
+func (term *Term) DropSeedLists(ctx context.Context) (bool, error) {
+	expired := view(term.ledger, func(s *rules.State) []string { return s.ExpiredSeedLists(time.Now()) })
+	if err := updateEach(ctx, term, expired, rules.HeadsPerTxn, (*rules.Tx).CloseSeedList); err != nil {
+		return false, err
+	}
+	keys := view(term.ledger, (*rules.State).LeftoverSeedLists)
+	return len(keys) > 0, updateEach(ctx, term, keys, rules.KeysPerTxn, (*rules.Tx).Drop)
+}
+
+// UnknownSeedLists returns those of the ids that have no record. If the store was seen to have objects
+// of them before the call, they are garbage once it has witnessed that.
+func (l *Ledger) UnknownSeedLists(ctx context.Context, ids []string) ([]string, error) {
+	return read(ctx, l, func(s *rules.State) ([]string, error) { return slices.DeleteFunc(ids, s.HasSeedList), nil })
+}

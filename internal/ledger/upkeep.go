@@ -1,0 +1,87 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// This file has the calls by which the leader collects garbage and retires crawls.
+
+// AwaitWitness returns once the store has witnessed all that was read during this
+// term. Nothing may be deleted from the store for a reason that is newer than that.
+func (term *Term) AwaitWitness(ctx context.Context) error {
+	return term.ledger.AwaitWitness(ctx, term.Epoch)
+}
+
+// AwaitWitness does the same in any coordinator, for all that was read since Leader returned the epoch.
+func (l *Ledger) AwaitWitness(ctx context.Context, epoch int64) error {
+	revision, _ := view2(l, (*rules.State).LastChange)
+	deposed := false
+	err := l.mirror.Await(ctx, func(s *rules.State) bool {
+		deposed = s.ConvenedSince(epoch)
+		return deposed || s.HasWitnessed(revision)
+	})
+	if deposed {
+		return ErrDeposed
+	}
+	return err
+}
+
+// Roots returns every crawl that keeps packs alive, and the floor, all at one revision.
+func (l *Ledger) Roots(ctx context.Context) (roots []Root, floor int64, err error) {
+	if err := l.Sync(ctx); err != nil {
+		return nil, 0, err
+	}
+	roots, floor = view2(l, (*rules.State).Roots)
+	return roots, floor, nil
+}
+
+// NextGeneration begins a generation, and raises the floor to lag behind it.
+func (term *Term) NextGeneration(ctx context.Context, lag int64) error {
+	next := view(term.ledger, (*rules.State).Generation) + 1 // once, so that a repeated try skips no generation
+	return term.update(ctx, func(t *rules.Tx) { t.BeginGeneration(next, lag) })
+}
+
+// DropLogs lets go of the logs and frontiers of those crawls that have ended and are wholly sealed.
+func (term *Term) DropLogs(ctx context.Context, ids []string) error {
+	return updateEach(ctx, term, ids, rules.HeadsPerTxn, (*rules.Tx).DropLog)
+}
+
+// Retirable returns the crawls whose records are due to move to the store: see rules.State.Retirable.
+func (l *Ledger) Retirable(ctx context.Context, before time.Time, keep, limit int) (map[string]*wire.RetiredCrawl, error) {
+	return read(ctx, l, func(s *rules.State) (map[string]*wire.RetiredCrawl, error) {
+		return s.Retirable(before, keep, limit), nil
+	})
+}
+
+// Retire forgets crawls that Retirable returned, once the store has their records.
+func (term *Term) Retire(ctx context.Context, ids []string) error {
+	return updateEach(ctx, term, slices.Collect(slices.Chunk(ids, rules.HeadsPerTxn)), 1, (*rules.Tx).Retire)
+}
+
+// MarkedSince tells which retired crawls can be found by time: see rules.State.MarkedSince.
+func (l *Ledger) MarkedSince() int64 { return view(l, (*rules.State).MarkedSince) }
+
+// DropFiles deletes the keys of files whose crawls have left the ledger.
+func (term *Term) DropFiles(ctx context.Context) error {
+	return updateEach(ctx, term, view(term.ledger, (*rules.State).LeftoverFiles), rules.KeysPerTxn, (*rules.Tx).Drop)
+}
+
+// ExpireRequests forgets the idempotency keys of retired crawls: those that were
+// made before a time, and any beyond the latest keep.
+func (term *Term) ExpireRequests(ctx context.Context, before time.Time, keep int) error {
+	keys := view(term.ledger, func(s *rules.State) []rules.Leftover { return s.LeftoverRequests(before, keep) })
+	return updateEach(ctx, term, keys, rules.KeysPerTxn, (*rules.Tx).Drop)
+}
+
+// Deletions returns, by crawl, the deletions that have not been forgotten.
+func (l *Ledger) Deletions() map[string]*wire.Deletion { return view(l, (*rules.State).Deletions) }
+
+// ForgetDeletions is for crawls of which the store holds nothing any more.
+func (term *Term) ForgetDeletions(ctx context.Context, ids []string) error {
+	return updateEach(ctx, term, ids, rules.HeadsPerTxn, (*rules.Tx).ForgetDeletion)
+}

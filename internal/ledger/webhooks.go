@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"context"
+
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// CreateWebhook gives a webhook its id, and adds it. A key that the tenant has used before yields the one that it made then.
+func (l *Ledger) CreateWebhook(ctx context.Context, tenant string, hook *wire.Webhook, key string) (Webhook, error) {
+	hook.Id = newID()
+	var id string
+	err := l.update(ctx, l.control, func(t *rules.Tx) (err error) {
+		id, err = t.CreateWebhook(tenant, hook, requestDigest("webhook/"+tenant, key))
+		return err
+	})
+	if err != nil {
+		return Webhook{}, err
+	}
+	return view2(l, func(s *rules.State) (Webhook, error) { return s.Webhook(id) })
+}
+
+// Webhook returns a webhook of any tenant.
+func (l *Ledger) Webhook(ctx context.Context, id string) (Webhook, error) {
+	return read(ctx, l, func(s *rules.State) (Webhook, error) { return s.Webhook(id) })
+}
+
+// Webhooks returns those of a tenant, or of all, oldest first.
+func (l *Ledger) Webhooks(ctx context.Context, tenant string) ([]Webhook, error) {
+	return read(ctx, l, func(s *rules.State) ([]Webhook, error) { return s.Webhooks(tenant), nil })
+}
+
+// DeleteWebhook also gives up the events that wait for it.
+func (l *Ledger) DeleteWebhook(ctx context.Context, hook Webhook) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) error {
+		t.DeleteWebhook(hook.Tenant, hook.Id)
+		return nil
+	})
+}
+
+// BusyWebhooks returns the ids of those that have events to receive.
+func (term *Term) BusyWebhooks() map[string]bool {
+	return view(term.ledger, (*rules.State).BusyWebhooks)
+}
+
+// Events returns a webhook and the oldest events that wait for it, once the store has witnessed
+// them. So no receiver hears of a state that the API does not show yet, or that a restore could undo.
+func (term *Term) Events(ctx context.Context, id string) (hook Webhook, events []*wire.Event, err error) {
+	term.ledger.mirror.View(func(s *rules.State) {
+		hook, err = s.Webhook(id)
+		events = s.Events(id)
+	})
+	if err == nil {
+		err = term.AwaitWitness(ctx)
+	}
+	return hook, events, err
+}
+
+// NoteDelivery records that a webhook has received some of what Events returned, and why it did not receive the next, if that was tried.
+func (term *Term) NoteDelivery(ctx context.Context, id string, received []*wire.Event, failure string) error {
+	return term.update(ctx, func(t *rules.Tx) { t.NoteDelivery(id, received, failure) })
+}

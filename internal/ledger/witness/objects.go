@@ -1,0 +1,237 @@
+package witness
+
+// This file is the witness's layout in the store. Names sort by epoch, and then by revision:
+//
+//	ledger/EPOCH/TO-FROM.changes    the last value of each key that changed after FROM, up to TO
+//	ledger/EPOCH/TO-FROM.snapshot   every key at TO
+//	ledger/EPOCH/claim              a raft group may use this epoch, until this is deleted
+//	ledger/EPOCH/closed             a later epoch has been claimed; this holds even if a claim lands late
+//	ledger/EPOCH/spare              nobody has used this number, which is set aside for a full store
+//
+// FROM is always the revision that the ledger called witnessed when the object was made.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	prefix = "ledger/"
+
+	kindChanges, kindSnapshot = "changes", "snapshot"
+	kindClaim, kindClosed     = "claim", "closed"
+	kindSpare                 = "spare" // see spareEpoch
+
+	// storeTimeout bounds a call to the store, apart from a second for each MiB.
+	storeTimeout = 10 * time.Second
+	// storeCalls is how many objects are read or deleted at once.
+	storeCalls = 16
+)
+
+var errClosed = errors.New("the epoch has been closed")
+
+// An epoch is one raft group's use of the store.
+type epoch struct {
+	number int64
+	group  uint64
+}
+
+// An object is the name of one of the witness's objects, taken apart.
+type object struct {
+	epoch    epoch
+	kind     string
+	to, from int64
+	size     int64
+}
+
+func (o object) hasData() bool { return o.kind == kindChanges || o.kind == kindSnapshot }
+
+func (o object) isSpareUpTo(number int64) bool {
+	return o.kind == kindSpare && o.epoch.number <= number
+}
+
+func (o object) name() string {
+	folder := fmt.Sprintf("%s%010d-%016x/", prefix, o.epoch.number, o.epoch.group)
+	if !o.hasData() {
+		return folder + o.kind
+	}
+	return fmt.Sprintf("%s%013d-%013d.%s", folder, o.to, o.from, o.kind)
+}
+
+// parse reports false for a name that the witness did not make.
+func parse(stored store.Object) (object, bool) {
+	o := object{size: stored.Size}
+	_, err := fmt.Sscanf(stored.Name, prefix+"%d-%x/%s", &o.epoch.number, &o.epoch.group, &o.kind)
+	if err == nil && o.kind != kindClaim && o.kind != kindClosed && o.kind != kindSpare {
+		_, err = fmt.Sscanf(o.kind, "%d-%d.%s", &o.to, &o.from, &o.kind)
+	}
+	return o, err == nil && o.name() == stored.Name
+}
+
+// objects is the store, as the witness uses it.
+type objects struct{ store store.Store }
+
+func withTimeout(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, storeTimeout+time.Duration(size>>20)*time.Second)
+}
+
+// Exists reports whether the store holds a ledger that can be restored.
+func Exists(ctx context.Context, s store.Store) (bool, error) {
+	all, err := objects{s}.list(ctx)
+	return slices.ContainsFunc(all, object.hasData), err
+}
+
+func (s objects) list(ctx context.Context) (all []object, _ error) {
+	ctx, cancel := withTimeout(ctx, 0)
+	defer cancel()
+	for stored, err := range s.store.List(ctx, prefix, "") {
+		if err != nil {
+			return nil, err
+		}
+		if o, ok := parse(stored); ok {
+			all = append(all, o)
+		}
+	}
+	return all, nil
+}
+
+// put stores those of the entries that are durable. It sorts them, because two
+// coordinators may store the same name, and a name must have one content.
+func (s objects) put(ctx context.Context, o object, entries []kv.Entry) error {
+	content := &wire.LedgerChanges{Name: o.name(), Format: wire.Format}
+	for _, e := range entries {
+		if rules.Durable(e.Key) {
+			content.Changes = append(content.Changes, &wire.LedgerChange{Key: e.Key, Value: e.Value, Deleted: e.Version == 0})
+		}
+	}
+	slices.SortFunc(content.Changes, func(a, b *wire.LedgerChange) int { return strings.Compare(a.Key, b.Key) })
+	data, err := proto.Marshal(content)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := withTimeout(ctx, int64(len(data)))
+	defer cancel()
+	return store.Write(ctx, s.store, o.name(), pack.AppendChecksum(data))
+}
+
+func (s objects) get(ctx context.Context, o object) ([]*wire.LedgerChange, error) {
+	ctx, cancel := withTimeout(ctx, o.size)
+	defer cancel()
+	data, err := store.Read(ctx, s.store, o.name())
+	if err != nil {
+		return nil, err
+	}
+	var content wire.LedgerChanges
+	data, ok := pack.CutChecksum(data)
+	if !ok || proto.Unmarshal(data, &content) != nil || content.Name != o.name() {
+		return nil, fmt.Errorf("%s: %w", o.name(), pack.ErrDamaged)
+	}
+	if content.Format > wire.Format {
+		return nil, fmt.Errorf("%s has format %d, and this release knows only up to %d; run the newer release", o.name(), content.Format, wire.Format)
+	}
+	return content.Changes, nil
+}
+
+// checkOpen returns nil only if the store says that the epoch has its claim, and has not been closed.
+func (s objects) checkOpen(ctx context.Context, e epoch) error {
+	ctx, cancel := withTimeout(ctx, 0)
+	defer cancel()
+	markers := []object{{epoch: e, kind: kindClaim}, {epoch: e, kind: kindClosed}}
+	return each(ctx, markers, func(ctx context.Context, _ int, o object) error {
+		body, err := s.store.Get(ctx, o.name(), 0, -1)
+		if err == nil {
+			body.Close()
+		} else if !errors.Is(err, store.ErrNotFound) {
+			return err
+		}
+		if exists := err == nil; exists != (o.kind == kindClaim) {
+			return errClosed
+		}
+		return nil
+	})
+}
+
+func (s objects) deleteIf(ctx context.Context, all []object, doomed func(object) bool) error {
+	return each(ctx, all, func(ctx context.Context, _ int, o object) error {
+		if !doomed(o) {
+			return nil
+		}
+		ctx, cancel := withTimeout(ctx, 0)
+		defer cancel()
+		return s.store.Delete(ctx, o.name())
+	})
+}
+
+// each calls f for several objects at once, until one fails.
+func each(ctx context.Context, all []object, f func(ctx context.Context, i int, o object) error) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(storeCalls)
+	for i, o := range all {
+		calls.Go(func() error { return f(ctx, i, o) })
+	}
+	return calls.Wait()
+}
+
+// latest returns the objects with data of the last epoch that has any, in order.
+func latest(all []object) []object {
+	data := slices.DeleteFunc(slices.Clone(all), func(o object) bool { return !o.hasData() })
+	if len(data) == 0 {
+		return nil
+	}
+	last := data[len(data)-1].epoch
+	return slices.DeleteFunc(data, func(o object) bool { return o.epoch != last })
+}
+
+// chain picks from one epoch's objects the last snapshot, and the changes that lead on from it.
+// Changes may overlap, as they apply to the state at any revision from their FROM to their TO.
+func chain(data []object) ([]object, error) {
+	var picked []object
+	var reached int64
+	for _, o := range data {
+		switch {
+		case o.kind == kindSnapshot:
+			picked, reached = []object{o}, o.to
+		case len(picked) > 0 && o.from <= reached && reached < o.to:
+			picked, reached = append(picked, o), o.to
+		}
+	}
+	if last := data[len(data)-1]; reached < last.to {
+		return nil, fmt.Errorf("the store lacks changes between revision %d and %s: %w", reached, last.name(), pack.ErrDamaged)
+	}
+	return picked, nil
+}
+
+// load returns the value of each key, as one epoch's objects have it.
+func (s objects) load(ctx context.Context, data []object) (map[string][]byte, error) {
+	picked, err := chain(data)
+	if err != nil {
+		return nil, err
+	}
+	contents := make([][]*wire.LedgerChange, len(picked))
+	err = each(ctx, picked, func(ctx context.Context, i int, o object) (err error) {
+		contents[i], err = s.get(ctx, o)
+		return err
+	})
+	values := map[string][]byte{}
+	for _, change := range slices.Concat(contents...) {
+		if change.Deleted {
+			delete(values, change.Key)
+		} else {
+			values[change.Key] = change.Value
+		}
+	}
+	return values, err
+}

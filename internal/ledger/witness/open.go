@@ -1,0 +1,298 @@
+package witness
+
+// This file opens an epoch. Any coordinator of the new group may try, and may die at
+// any step: each write to the ledger depends on the record that its try began with.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+)
+
+const (
+	// A transaction of a restore is full at either of these.
+	txnKeys, txnBytes = 1024, 1 << 20
+	// openerTimeout bounds one of those transactions. After as long without any, another coordinator takes over.
+	openerTimeout = 3 * time.Second
+	// spareEpochs is how many numbers each claim sets aside for times when the store is full.
+	spareEpochs = 6
+)
+
+// open makes a ledger, which has these entries at this revision, ready for use by the attached group.
+func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) error {
+	began := time.Now()
+	claimed, all, err := w.claim(ctx)
+	full := errors.Is(err, store.ErrFull)
+	if full {
+		claimed, all, err = w.closeByDeleting(ctx, all)
+	}
+	if err != nil {
+		return err
+	}
+	values, stored := durableValues(entries), latest(all)
+	if len(stored) > 0 && stored[0].epoch.group == w.group {
+		return errOvertaken // the epoch was opened after these entries were read
+	}
+	restoring := isBehind(w.record, revision, stored)
+	if restoring {
+		values, err = w.objects.load(ctx, stored)
+		if err != nil {
+			return err
+		}
+		// A worker whose lease the store never saw may have requests open until that runs out.
+		wait.Sleep(ctx, time.Until(w.attachedAt.Add(timing.LeaseTTL)))
+	}
+	var unclaimedAfter string
+	var witnessed map[string][]byte
+	if full {
+		unclaimedAfter, witnessed = lastName(stored), maps.Clone(values)
+	}
+	if full && !restoring && len(stored) > 0 {
+		witnessed, err = w.objects.load(ctx, stored)
+		if err != nil {
+			return err
+		}
+	}
+	if err := rules.PrepareHeads(values, claimed.number, witnessed); err != nil {
+		return err
+	}
+	opening, err := w.record.replace(ctx, w.KV, &wire.WitnessRecord{Epoch: claimed.number, Group: claimed.group, Restoring: restoring, UnclaimedAfter: unclaimedAfter})
+	if err != nil {
+		return err
+	}
+	// Only now has the group agreed on its number, so its coordinators use up one spare between them.
+	if err := w.objects.deleteIf(ctx, all, func(o object) bool { return full && o.isSpareUpTo(claimed.number) }); err != nil {
+		return err
+	}
+	if err := w.rewrite(ctx, opening, entries, values); err != nil {
+		return err
+	}
+	_, err = opening.replace(ctx, w.KV, &wire.WitnessRecord{Epoch: claimed.number, Group: claimed.group, Open: true, UnclaimedAfter: unclaimedAfter})
+	if err == nil && restoring {
+		w.cfg.Log.Warn("ledger: the coordinators' disks were behind the store, and have been restored from it",
+			"keys", len(values), "through", lastName(stored), "took", time.Since(began).Round(time.Millisecond))
+	}
+	return err
+}
+
+// claim gives the group an epoch with a higher number than any other group's, and closes
+// the others. The listing that it returns has every object that they can have called witnessed.
+// If the store is full, it returns a listing with store.ErrFull.
+func (w *Witness) claim(ctx context.Context) (epoch, []object, error) {
+	checkCtx, cancel := withTimeout(ctx, 0)
+	defer cancel()
+	if err := w.cfg.CheckStore(checkCtx); err != nil {
+		return epoch{}, nil, err
+	}
+	stored := map[object]bool{} // by this call: what is merely listed may not survive a power loss
+	for {
+		all, err := w.objects.list(ctx)
+		if err != nil {
+			return epoch{}, nil, err
+		}
+		claimed, markers := w.markers(all)
+		// An epoch in use cannot take a higher number, and a restore would prefer the other's objects.
+		if slices.ContainsFunc(all, func(o object) bool {
+			return o.kind == kindClaim && o.epoch.group != w.group && o.epoch.number > claimed.number
+		}) {
+			return epoch{}, nil, errClosed
+		}
+		markers = slices.DeleteFunc(markers, func(o object) bool { return stored[o] })
+		if len(markers) == 0 {
+			return claimed, all, nil
+		}
+		// If its coordinators have convened again meanwhile, this group must not close their epoch.
+		if err := w.checkQuorum(ctx); err != nil {
+			return epoch{}, nil, err
+		}
+		for _, o := range markers {
+			if err := w.objects.put(ctx, o, nil); err != nil {
+				return epoch{}, all, err
+			}
+			stored[o] = true
+		}
+	}
+}
+
+// closeByDeleting stands in for claim while the store is full, and can record nothing but deletions.
+// It closes the other epochs by deleting their claims, and returns a spare epoch and a listing.
+func (w *Witness) closeByDeleting(ctx context.Context, all []object) (epoch, []object, error) {
+	spare, err := w.spareEpoch(all)
+	if err == nil {
+		err = w.checkQuorum(ctx)
+	}
+	if err == nil { // Without the claims, nothing would say that these numbers are too low.
+		err = w.objects.deleteIf(ctx, all, func(o object) bool { return o.isSpareUpTo(spare.number - 1) })
+	}
+	if err == nil {
+		err = w.objects.deleteIf(ctx, all, func(o object) bool { return o.kind == kindClaim && o.epoch.group != w.group })
+	}
+	if err == nil {
+		all, err = w.objects.list(ctx)
+	}
+	return spare, all, err
+}
+
+// spareEpoch picks a number that an earlier claim has set aside. It must never be used twice, whatever disks come
+// next, so its marker is deleted before the epoch opens. The highest stays, so that the next claim goes beyond all.
+func (w *Witness) spareEpoch(all []object) (epoch, error) {
+	used := w.record.GetEpoch()
+	for _, o := range all {
+		if o.kind != kindSpare {
+			used = max(used, o.epoch.number)
+		}
+	}
+	if w.record.epoch() == (epoch{used, w.group}) {
+		return w.record.epoch(), nil // An earlier try took it, and failed later on.
+	}
+	i := slices.IndexFunc(all, func(o object) bool { return o.epoch.number > used })
+	if i < 0 || all[i].epoch.number == all[len(all)-1].epoch.number {
+		return epoch{}, fmt.Errorf("the coordinators have convened too often since it had room: %w", store.ErrFull)
+	}
+	return epoch{all[i].epoch.number, w.group}, nil
+}
+
+// claimLate claims an epoch that was opened while the store was full. Users need the cluster then, to
+// delete a crawl. Until now the epoch has shown and collected nothing new, so the delay did no harm.
+func (w *Witness) claimLate(ctx context.Context, own record) error {
+	// An epoch that has objects has been claimed. Storing its claim again could undo a successor's deletion.
+	all, err := w.objects.list(ctx)
+	if err != nil || slices.ContainsFunc(all, func(o object) bool { return o.hasData() && o.epoch == own.epoch() }) {
+		return err
+	}
+	claimed, all, err := w.claim(ctx)
+	if err != nil {
+		return err
+	}
+	// The epoch before may have gained objects, but it was closed by then. Any others belong to other coordinators.
+	stored := latest(all)
+	if len(stored) > 0 && stored[0].epoch != claimed && path.Dir(lastName(stored)) != path.Dir(own.UnclaimedAfter) {
+		return errClosed
+	}
+	return nil
+}
+
+func lastName(stored []object) string {
+	if len(stored) == 0 {
+		return "nothing"
+	}
+	return stored[len(stored)-1].name()
+}
+
+// markers returns the epoch that the group should have, and the objects that make it the group's.
+func (w *Witness) markers(all []object) (claimed epoch, markers []object) {
+	claimed = epoch{w.record.GetEpoch() + 1, w.group}
+	if w.record.GetGroup() == w.group {
+		claimed = w.record.epoch()
+	}
+	for _, o := range all {
+		if o.epoch.group == w.group {
+			continue
+		}
+		if claimed != w.record.epoch() || !w.record.GetOpen() { // An epoch that is in use keeps its number.
+			claimed.number = max(claimed.number, o.epoch.number+1)
+		}
+		if o.kind == kindClaim || o.hasData() {
+			markers = append(markers, object{epoch: o.epoch, kind: kindClosed})
+		}
+	}
+	for i := range int64(spareEpochs) {
+		markers = append(markers, object{epoch: epoch{claimed.number + 1 + i, w.group}, kind: kindSpare})
+	}
+	// The claim makes all older spares useless, so it comes last, in case the store fills up meanwhile.
+	return claimed, append(slices.Compact(markers), object{epoch: claimed, kind: kindClaim})
+}
+
+// isBehind reports whether the store's latest objects have anything that the ledger lacks.
+// Revisions can be compared only within an epoch. The ledger's own is no proof by itself,
+// since an old disk may end in writes of a deposed leader that nobody else accepted.
+func isBehind(own record, revision int64, stored []object) bool {
+	switch {
+	case len(stored) == 0:
+		return false
+	case own.GetRestoring():
+		return true
+	case own.epoch() != stored[0].epoch && own.GetUnclaimedAfter() != "":
+		return own.UnclaimedAfter != lastName(stored)
+	case own.epoch() != stored[0].epoch:
+		return own.GetEpoch() <= stored[0].epoch.number
+	}
+	return slices.ContainsFunc(stored, func(o object) bool { return o.to > revision || o.from > own.GetWitnessed() })
+}
+
+func durableValues(entries []kv.Entry) map[string][]byte {
+	values := make(map[string][]byte, len(entries))
+	for _, e := range entries {
+		if rules.Durable(e.Key) {
+			values[e.Key] = e.Value
+		}
+	}
+	return values
+}
+
+// rewrite turns the ledger's entries into values, a bounded number in each transaction.
+func (w *Witness) rewrite(ctx context.Context, opening record, entries []kv.Entry, values map[string][]byte) error {
+	writes, revisions := differences(entries, values)
+	for len(writes) > 0 {
+		txn := kv.Txn{If: []kv.Condition{opening.unchanged()}}
+		for size := 0; len(writes) > 0 && len(txn.Then) < txnKeys && size < txnBytes; writes = writes[1:] {
+			txn.If = append(txn.If, kv.Condition{Key: writes[0].Key, Revision: revisions[writes[0].Key]})
+			txn.Then = append(txn.Then, writes[0])
+			size += len(writes[0].Value)
+		}
+		txnCtx, cancel := context.WithTimeout(ctx, openerTimeout)
+		_, err := apply(txnCtx, w.KV, txn)
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// differences returns the writes that turn entries into values, and the revision of each key that exists.
+func differences(entries []kv.Entry, values map[string][]byte) (writes []kv.Write, revisions map[string]int64) {
+	revisions = make(map[string]int64, len(entries))
+	for _, e := range entries {
+		revisions[e.Key] = e.Revision
+		value, keep := values[e.Key]
+		if e.Key != rules.WitnessKey && (!keep || !bytes.Equal(value, e.Value)) {
+			writes = append(writes, kv.Write{Key: e.Key, Value: value, Delete: !keep})
+		}
+	}
+	for key, value := range values {
+		if revisions[key] == 0 {
+			writes = append(writes, kv.Write{Key: key, Value: value})
+		}
+	}
+	return writes, revisions
+}
+
+// othersAreWriting waits while another coordinator opens the epoch. It reports false
+// if nothing has been written after a revision, since that coordinator may have died.
+func (w *Witness) othersAreWriting(ctx context.Context, after int64) (written bool) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	silence := time.AfterFunc(openerTimeout, stop)
+	defer silence.Stop()
+	err := w.KV.Watch(ctx, after, func(entries []kv.Entry) {
+		written = true
+		silence.Reset(openerTimeout)
+		if slices.ContainsFunc(entries, func(e kv.Entry) bool { return e.Key == rules.WitnessKey }) {
+			stop()
+		}
+	})
+	return written || errors.Is(err, kv.ErrCompacted)
+}

@@ -1,0 +1,208 @@
+package witness
+
+// This file copies an open epoch's changes to the store. Its invariant is that the store
+// has a snapshot, and changes that lead from it to at least the witnessed revision.
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// recordInterval is the least time between two objects, and so about how old shown counts are.
+	recordInterval = 100 * time.Millisecond
+	// awaitedInterval replaces it while a user waits, for the answer to a change or for a crawl to finish.
+	awaitedInterval = 20 * time.Millisecond
+	// takeoverAfter is how long the other coordinators leave changes to the one that recorded last.
+	takeoverAfter = 500 * time.Millisecond
+	// ledgerTimeout ends a write that was sent to a raft leader which has just died.
+	ledgerTimeout = time.Second
+	// compactInterval is how often the recorder sees whether a snapshot is due.
+	compactInterval = 15 * time.Second
+	// requestBytes is how many bytes take about as long to read as one more object does.
+	requestBytes = 16 << 10
+	// keptEpochs is for how many further numbers the store remembers that an epoch is closed.
+	keptEpochs = 100 * (spareEpochs + 1)
+)
+
+// A recorder is one coordinator's part in recording, for as long as one watch lasts.
+type recorder struct {
+	kv        kv.KV
+	objects   objects
+	began     int64       // it has seen every change after this revision
+	wake      wait.Signal // its turn may have come nearer
+	triedAt   time.Time   // belongs to the goroutine that records
+	compacted int64       // own as of the last compaction; belongs to the goroutine that compacts
+
+	mu      sync.Mutex
+	record  record
+	own     int64               // the revision of the last record that it wrote
+	seen    int64               // the last revision that the watch has delivered
+	awaited int64               // the revision of the last change that a user waits for
+	pending map[string]kv.Entry // changes that are not witnessed, which are at most the ledger's keys
+	since   time.Time           // when the record last changed, or pending ceased to be empty
+}
+
+func newRecorder(data kv.KV, objects objects, current record, revision int64) *recorder {
+	return &recorder{
+		kv: data, objects: objects, began: revision, wake: wait.NewSignal(),
+		record: current, seen: revision, pending: map[string]kv.Entry{}, since: time.Now(),
+	}
+}
+
+// note takes whole revisions from the watch.
+func (r *recorder) note(entries []kv.Entry) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	wasIdle, wasAwaited := len(r.pending) == 0, r.awaited
+	for _, e := range entries {
+		r.seen = e.Revision
+		if rules.Durable(e.Key) {
+			r.pending[e.Key] = e
+		}
+		if rules.Awaited(e.Key) {
+			r.awaited = e.Revision
+		}
+	}
+	next, err := findRecord(entries)
+	advanced := next.revision > 0 && err == nil // on an error the ledger stops, and this watch with it
+	if advanced {
+		r.record = next
+		maps.DeleteFunc(r.pending, func(_ string, e kv.Entry) bool { return e.Revision <= next.Witnessed })
+	}
+	restarts := advanced || wasIdle && len(r.pending) > 0
+	if restarts {
+		r.since = time.Now()
+	}
+	if restarts || r.awaited != wasAwaited {
+		r.wake.Raise()
+	}
+}
+
+// turn returns when this coordinator should record next, or zero if it has nothing to record.
+func (r *recorder) turn() time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case r.own > r.record.revision: // its own write has yet to come back
+		return time.Time{}
+	case len(r.pending) == 0 && r.record.Witnessed >= r.began:
+		return time.Time{}
+	case r.own == r.record.revision && r.awaited > r.record.Witnessed:
+		return r.triedAt.Add(awaitedInterval)
+	case r.own == r.record.revision || r.record.Witnessed == 0:
+		return r.triedAt.Add(recordInterval)
+	}
+	return later(r.triedAt.Add(recordInterval), r.since.Add(takeoverAfter))
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// awaitTurn reports false if ctx ends first.
+func (r *recorder) awaitTurn(ctx context.Context) bool {
+	for ctx.Err() == nil {
+		turn := r.turn()
+		if !turn.IsZero() && !time.Now().Before(turn) {
+			r.triedAt = time.Now()
+			return true
+		}
+		r.wake.Await(ctx, turn)
+	}
+	return false
+}
+
+// storeChanges stores what is not witnessed. It returns the record that this follows, and the revision that it has reached.
+func (r *recorder) storeChanges(ctx context.Context, claimLate func(context.Context, record) error) (current record, to int64, err error) {
+	r.mu.Lock()
+	current, to, changes := r.record, r.seen, slices.Collect(maps.Values(r.pending))
+	r.mu.Unlock()
+
+	if current.UnclaimedAfter != "" {
+		if err := claimLate(ctx, current); err != nil {
+			return current, 0, err
+		}
+	}
+	if current.Witnessed < r.began { // it cannot know which keys were deleted before its watch began
+		to, err = r.storeSnapshot(ctx, current)
+	} else {
+		err = r.store(ctx, object{epoch: current.epoch(), kind: kindChanges, to: to, from: current.Witnessed}, changes)
+	}
+	return current, to, err
+}
+
+// announce tells the ledger that the store has all up to a revision.
+func (r *recorder) announce(ctx context.Context, current record, to int64) error {
+	written, err := current.replace(ctx, r.kv, &wire.WitnessRecord{Epoch: current.Epoch, Group: current.Group, Open: true, Witnessed: to})
+	if err == nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.own = written.revision
+	}
+	return err
+}
+
+// store returns nil only if every later epoch is sure to find the object.
+func (r *recorder) store(ctx context.Context, o object, entries []kv.Entry) error {
+	if err := r.objects.put(ctx, o, entries); err != nil {
+		return err
+	}
+	return r.objects.checkOpen(ctx, o.epoch)
+}
+
+func (r *recorder) storeSnapshot(ctx context.Context, current record) (revision int64, err error) {
+	entries, revision, err := r.kv.Snapshot(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return revision, r.store(ctx, object{epoch: current.epoch(), kind: kindSnapshot, to: revision, from: current.Witnessed}, entries)
+}
+
+// compact replaces the objects by one snapshot, once the others cost more to read than the
+// last snapshot does. That bounds the store's space, the time of a restore, and the bytes
+// written, each to a small multiple of what is needed.
+func (r *recorder) compact(ctx context.Context) error {
+	r.mu.Lock()
+	current, own := r.record, r.own
+	r.mu.Unlock()
+	if own == r.compacted { // it is left to whoever has added objects
+		return nil
+	}
+	r.compacted = own
+	all, err := r.objects.list(ctx)
+	if err != nil {
+		return err
+	}
+	var total, snapshot int64
+	for _, o := range slices.DeleteFunc(slices.Clone(all), func(o object) bool { return !o.hasData() }) {
+		total += o.size + requestBytes
+		if o.kind == kindSnapshot {
+			snapshot = o.size + requestBytes
+		}
+	}
+	if total <= 2*snapshot {
+		return nil
+	}
+	revision, err := r.storeSnapshot(ctx, current)
+	if err != nil {
+		return err
+	}
+	return r.objects.deleteIf(ctx, all, func(o object) bool {
+		if o.epoch == current.epoch() {
+			return o.hasData() && o.to < revision
+		}
+		return o.epoch.number < current.Epoch && (o.kind != kindClosed || o.epoch.number < current.Epoch-keptEpochs)
+	})
+}

@@ -1,0 +1,212 @@
+// Package witness keeps a copy of the ledger in the store, so that the cluster
+// survives whatever disks its coordinators return on.
+//
+// Raft cannot tell that most of its disks are old copies. A ledger that went on from
+// them would show lower counts, and collect saved pages as garbage. So users are shown
+// no progress, and nothing is deleted, until the store holds the ledger's revision
+// that it rests on; and a ledger that is behind the store catches up before it is used.
+//
+// # Recording
+//
+// One coordinator stores the latest values of the keys that have changed, about ten
+// times a second, and sooner if a user waits. It then writes the revision that it has reached to rules.WitnessKey,
+// from which all coordinators learn it. Whichever wrote that key last carries on, and
+// another takes over if it is stuck. Now and then it stores a snapshot, and deletes
+// what that replaces. See record.go.
+//
+// # Epochs
+//
+// Whenever the coordinators convene they form a new raft group, and the new group opens
+// an epoch: it closes all earlier epochs in the store, compares the ledger with what they
+// left, and restores it if it is behind. See open.go.
+//
+// The store has no conditional writes, and needs none. A recorder stores an object and
+// then checks that its epoch is not closed. A new group closes that epoch and then lists
+// its objects. So either the new group finds the object, or the recorder finds the epoch
+// closed, and never reports the object as witnessed. An epoch is closed by storing a marker,
+// or, if the store is full, by deleting its claim.
+package witness
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// Config is what a Witness needs.
+type Config struct {
+	KV    kv.KV
+	Store store.Store
+	// CheckStore returns nil if the store answers, and is this cluster's.
+	CheckStore func(context.Context) error
+	Log        *slog.Logger
+}
+
+// A Witness is a kv.KV that has caught up with the store, and that copies its
+// changes there while it is watched. One goroutine calls Attach, Snapshot and Watch, in that order.
+type Witness struct {
+	kv.KV
+	cfg     Config
+	objects objects
+
+	group      uint64
+	attachedAt time.Time
+	record     record // as of the last Snapshot
+	reminder   wait.Reminder
+
+	storingSince atomic.Pointer[time.Time] // the first try to store changes that no success has followed
+}
+
+// StoreStalls reports whether this coordinator has for a while been trying in vain to store changes.
+func (w *Witness) StoreStalls() bool {
+	since := w.storingSince.Load()
+	return since != nil && time.Since(*since) > takeoverAfter/2
+}
+
+// New returns a Witness over cfg.KV.
+func New(cfg Config) *Witness {
+	return &Witness{KV: cfg.KV, cfg: cfg, objects: objects{cfg.Store}}
+}
+
+// record is the value of rules.WitnessKey, and the revision that wrote it.
+type record struct {
+	*wire.WitnessRecord // nil if the ledger has never been witnessed
+	revision            int64
+}
+
+func (r record) epoch() epoch { return epoch{r.GetEpoch(), r.GetGroup()} }
+
+// unchanged is the condition that nobody has written the record since.
+func (r record) unchanged() kv.Condition {
+	return kv.Condition{Key: rules.WitnessKey, Revision: r.revision}
+}
+
+// findRecord returns the last record among entries, or the zero record.
+func findRecord(entries []kv.Entry) (found record, err error) {
+	for _, e := range entries {
+		if e.Key == rules.WitnessKey {
+			found = record{new(wire.WitnessRecord), e.Revision}
+			err = proto.Unmarshal(e.Value, found.WitnessRecord)
+		}
+	}
+	return found, err
+}
+
+// Attach implements kv.KV.
+func (w *Witness) Attach(ctx context.Context) (group uint64, err error) {
+	w.group, err = w.KV.Attach(ctx)
+	w.attachedAt = time.Now()
+	return w.group, err
+}
+
+// Snapshot returns the ledger once the attached group has opened its epoch. The first
+// coordinators to ask open it, which takes for as long as the store is away.
+func (w *Witness) Snapshot(ctx context.Context) ([]kv.Entry, int64, error) {
+	for {
+		entries, revision, err := w.KV.Snapshot(ctx)
+		if err == nil {
+			w.record, err = findRecord(entries)
+		}
+		if err != nil || w.record.GetGroup() == w.group && w.record.GetOpen() {
+			return entries, revision, err
+		}
+		if w.record.GetGroup() == w.group && w.othersAreWriting(ctx, revision) {
+			continue
+		}
+		err = w.open(ctx, entries, revision)
+		if err != nil && !errors.Is(err, errOvertaken) {
+			w.warn(ctx, "ledger: waiting until it can be compared with the store", err)
+			wait.Sleep(ctx, takeoverAfter)
+		}
+	}
+}
+
+// Watch records the changes that it delivers. It fails with kv.ErrSuperseded
+// if the epoch has been closed although its raft group is still at work.
+func (w *Witness) Watch(ctx context.Context, after int64, deliver func([]kv.Entry)) error {
+	r := newRecorder(w.KV, w.objects, w.record, after)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error {
+		return w.KV.Watch(ctx, after, func(entries []kv.Entry) {
+			r.note(entries)
+			deliver(entries)
+		})
+	})
+	tasks.Go(func() error {
+		for r.awaitTurn(ctx) {
+			w.storingSince.CompareAndSwap(nil, new(time.Now()))
+			current, to, err := r.storeChanges(ctx, w.claimLate)
+			if err == nil {
+				w.storingSince.Store(nil)
+				err = r.announce(ctx, current, to)
+			}
+			// This very set may have closed it, by convening again. The attached group is then gone.
+			if errors.Is(err, errClosed) && w.checkQuorum(ctx) == nil {
+				return kv.ErrSuperseded
+			}
+			if err != nil && !errors.Is(err, errOvertaken) {
+				w.warn(ctx, "ledger: its changes do not reach the store, so users see no progress", err)
+				wait.Sleep(ctx, takeoverAfter)
+			}
+		}
+		return ctx.Err()
+	})
+	tasks.Go(func() error {
+		for pause := time.Second; wait.Sleep(ctx, pause); pause = compactInterval { // soon, so that restarts pile up nothing
+			if err := r.compact(ctx); err != nil && ctx.Err() == nil {
+				w.cfg.Log.Warn("ledger: cannot replace its old changes in the store by a snapshot", "error", err)
+			}
+		}
+		return ctx.Err()
+	})
+	return tasks.Wait()
+}
+
+// checkQuorum returns nil if the attached group is still at work.
+func (w *Witness) checkQuorum(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	_, err := w.KV.Revision(ctx)
+	return err
+}
+
+func (w *Witness) warn(ctx context.Context, message string, err error) {
+	if ctx.Err() == nil && w.reminder.Due() {
+		w.cfg.Log.Warn(message, "error", err)
+	}
+}
+
+// errOvertaken means that another coordinator of the same group was quicker.
+var errOvertaken = errors.New("another coordinator has written to the ledger meanwhile")
+
+// apply makes one transaction, and returns its revision.
+func apply(ctx context.Context, data kv.KV, txn kv.Txn) (int64, error) {
+	held, revision, err := data.Apply(ctx, []kv.Txn{txn})
+	if err == nil && !held[0] {
+		err = errOvertaken
+	}
+	return revision, err
+}
+
+// replace writes the next record in this one's place, and returns it.
+func (r record) replace(ctx context.Context, data kv.KV, next *wire.WitnessRecord) (record, error) {
+	value, err := proto.Marshal(next)
+	if err != nil {
+		return record{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	revision, err := apply(ctx, data, kv.Txn{If: []kv.Condition{r.unchanged()}, Then: []kv.Write{{Key: rules.WitnessKey, Value: value}}})
+	return record{next, revision}, err
+}

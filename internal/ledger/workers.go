@@ -1,0 +1,153 @@
+package ledger
+
+// This file has the calls that workers make. Any coordinator answers them.
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+)
+
+// noNewsLife is for how long after a barrier Watch may say that there is no news.
+const noNewsLife = 250 * time.Millisecond
+
+// Renew creates or renews a lease, and records changes to it.
+func (l *Ledger) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.RenewReply, error) {
+	if request.GetLease().GetId() == "" || request.Lease.Slots <= 0 {
+		return nil, fmt.Errorf("%w: a lease needs an id and slots", ErrMalformed)
+	}
+	var expired bool
+	err := l.update(ctx, l.renewals, func(t *rules.Tx) (err error) {
+		expired, err = t.Renew(request)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return view(l, func(s *rules.State) *wire.RenewReply { return s.RenewReply(request, expired) }), nil
+}
+
+// Leave ends a lease.
+func (l *Ledger) Leave(ctx context.Context, request *wire.LeaveRequest) (*wire.LeaveReply, error) {
+	reply := new(wire.LeaveReply)
+	return reply, l.update(ctx, l.control, func(t *rules.Tx) error {
+		reply.Refused = t.Leave(request)
+		return nil
+	})
+}
+
+// Watch waits until a worker's assignments differ from those that it knows, or for most of a second.
+func (l *Ledger) Watch(ctx context.Context, request *wire.WatchRequest) (*wire.WatchReply, error) {
+	if err := l.mirror.CheckQuorum(); err != nil {
+		return nil, err
+	}
+	timeout := time.NewTimer(timing.WatchWait)
+	defer timeout.Stop()
+	for {
+		noNews, changed := view2(l, func(s *rules.State) (*wire.WatchReply, <-chan struct{}) { return s.NoNews(request) })
+		if noNews == nil {
+			return l.assignments(ctx, request)
+		}
+		select {
+		case <-changed:
+		case <-timeout.C:
+			if l.mirror.SyncedSince(time.Now().Add(-noNewsLife)) {
+				return noNews, nil
+			}
+			return l.assignments(ctx, request)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// assignments reads linearizably. A stale answer could hand a worker a crawl that it has just
+// finished, and a coordinator that is cut off would otherwise keep saying that there is no news.
+func (l *Ledger) assignments(ctx context.Context, request *wire.WatchRequest) (*wire.WatchReply, error) {
+	err := l.Sync(ctx)
+	if err != nil {
+		return nil, err
+	}
+	reply, specs := view2(l, func(s *rules.State) (*wire.WatchReply, []crawl.Spec) { return s.Assignments(request, time.Now()) })
+	for i := 0; err == nil && i < len(specs); i++ {
+		reply.Changed[i].Spec, err = json.Marshal(specs[i])
+	}
+	return reply, err
+}
+
+// Commit advances heads, each one if it passes its own checks, and renews the lease.
+func (l *Ledger) Commit(ctx context.Context, request *wire.CommitRequest) (*wire.CommitReply, error) {
+	named := make(map[string]bool, len(request.Commits))
+	for _, commit := range request.Commits {
+		if named[commit.Crawl] {
+			return nil, fmt.Errorf("%w: two commits for crawl %s", ErrMalformed, commit.Crawl)
+		}
+		named[commit.Crawl] = true
+	}
+	results := make([]*wire.CommitResult, len(request.Commits))
+	var parts errgroup.Group
+	for start := 0; start == 0 || start < len(results); start += rules.HeadsPerTxn {
+		end := min(start+rules.HeadsPerTxn, len(results))
+		parts.Go(func() error {
+			return l.update(ctx, l.commits, func(t *rules.Tx) error {
+				t.Commit(request.Lease, request.Commits[start:end], results[start:end], start == 0)
+				return nil
+			})
+		})
+	}
+	if err := parts.Wait(); err != nil {
+		return nil, err
+	}
+	for _, result := range results {
+		if result.Rejected {
+			l.rejected.Add(1)
+		}
+	}
+	return &wire.CommitReply{Results: results}, nil
+}
+
+// Seal adds a file to a crawl's archive: see rules.Tx.Seal.
+func (l *Ledger) Seal(ctx context.Context, request *wire.SealRequest) (*wire.SealReply, error) {
+	reply := new(wire.SealReply)
+	return reply, l.update(ctx, l.control, func(t *rules.Tx) (err error) {
+		reply.Useless, err = t.Seal(request)
+		return err
+	})
+}
+
+// Settle replaces the log of a partition that nobody holds by a copy.
+func (l *Ledger) Settle(ctx context.Context, request *wire.SettleRequest) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) error {
+		t.Settle(request)
+		return nil
+	})
+}
+
+// Accuse notes that the evidence of a worker's death points at some crawls.
+func (l *Ledger) Accuse(ctx context.Context, request *wire.AccuseRequest) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) error {
+		t.Accuse(request)
+		return nil
+	})
+}
+
+// Leases returns all leases, and a channel that is closed when they change.
+func (l *Ledger) Leases() (leases []*wire.LeaseRecord, changed <-chan struct{}) {
+	return view2(l, (*rules.State).Leases)
+}
+
+// HeldBySilent counts the partitions of workers that have probably died.
+func (l *Ledger) HeldBySilent() int {
+	return view(l, func(s *rules.State) int { return s.HeldBySilent(time.Now()) })
+}
+
+// LastLeave returns a time no earlier than the end of any lease, or zero if none has ended for hours.
+func (l *Ledger) LastLeave() time.Time { return view(l, (*rules.State).LastLeave) }

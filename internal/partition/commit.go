@@ -1,0 +1,212 @@
+package partition
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// A PendingCommit is the partition's next commit. Its steps are Prepare, Write, the upload
+// of the pack, the ledger's transaction, and Partition.Committed.
+type PendingCommit struct {
+	log      *log
+	commit   *wire.Commit
+	changes  changes
+	hosts    *wire.HostHistory
+	cookies  []*wire.SiteCookies
+	renders  *wire.Renders
+	frontier *frontier.PendingCommit // nil if the position stays
+	keep     int                     // pieces of the log
+
+	data   []byte // the frontier's, from Prepare
+	pieces []piece
+	spans  []*wire.Span
+	own    *Section
+}
+
+// A Section is the records that a commit stored itself, and the span that they became.
+type Section struct {
+	Span    *wire.Span
+	Records []pack.Run
+}
+
+// BeginCommit takes everything that is uncommitted, or returns nil if there is nothing
+// to commit. A commit that gives the partition up also closes the partition.
+func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		return nil
+	}
+	c := &PendingCommit{log: p.log, commit: &wire.Commit{Crawl: p.crawl, Token: p.token, Version: p.version}}
+	if p.checkEnding(now) {
+		c.commit.Ending, c.commit.Reason = p.ending()
+		c.commit.Successor = p.successor
+		if c.commit.Ending == wire.Ending_FINISH {
+			p.abandonRenders()
+		}
+		p.closed = true
+		p.cfg.Wake()
+	}
+	if p.changes.results == 0 && p.changes.bytes == 0 && len(p.changes.moved) == 0 && !p.frontier.Stats().Dirty && !p.log.aged(now) {
+		// Only the answer to a commit tells a crawl that waits for sealing when it may go on.
+		if !p.closed && p.unsealed <= maxUnsealedSpans {
+			return nil
+		}
+		return c
+	}
+
+	c.keep = p.log.keep(now)
+	c.frontier = p.frontier.BeginCommit(c.keep == 0)
+	c.changes, p.changes = p.changes, changes{}
+	if c.frontier.Checkpoint {
+		c.keep, c.changes.seeds, c.changes.robots = 0, slices.Clone(p.addedSeeds), p.robots.checkpoint()
+	}
+	if n := c.frontier.OutOfScope; n > 0 {
+		p.counts.Skips[string(crawl.SkipScope)] += n
+	}
+	c.hosts, c.cookies = p.history.take(c.keep == 0), p.cookies.Take(c.keep == 0)
+	c.renders = p.renders.take(c.keep == 0)
+	c.commit.Position = &wire.Position{
+		Sequence:      p.log.position.GetSequence() + 1,
+		Saved:         p.counts.Saved,
+		Failed:        p.counts.Failed,
+		Discovered:    c.frontier.Discovered,
+		Skips:         maps.Clone(p.counts.Skips),
+		Warnings:      cloneEach(p.counts.Warnings),
+		Outside:       cloneEach(p.counts.Outside),
+		NoSeedSaved:   p.counts.NoSeedSaved,
+		EmbedWaitMs:   max(p.embedWait.waited, 0).Milliseconds(),
+		SeedsRead:     c.frontier.SeedsRead,
+		RanMs:         p.limits.commit(now).Milliseconds(),
+		FrontierBytes: c.frontier.StoredBytes,
+		Tries:         maps.Clone(p.history.tries),
+	}
+	p.cfg.Wake() // it may have been throttled
+	return c
+}
+
+// Ends reports whether the commit takes the partition from its holder.
+func (c *PendingCommit) Ends() bool { return c.commit.Ending != wire.Ending_KEEP }
+
+// Section returns the records that Write added to its pack, if they made one span.
+func (c *PendingCommit) Section() *Section { return c.own }
+
+// Move has the next commit put stored copies in the places of committed spans.
+func (p *Partition) Move(copies []*wire.Span) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.changes.moved = append(p.changes.moved, copies...)
+}
+
+// Prepare stores what the frontier needs stored. It may be repeated after an error.
+func (c *PendingCommit) Prepare(ctx context.Context) (err error) {
+	if c.frontier != nil {
+		c.data, err = c.frontier.Finish(ctx)
+	}
+	return err
+}
+
+// Size is about how much Write adds to a pack.
+func (c *PendingCommit) Size() int64 { return c.changes.bytes + int64(len(c.data)) }
+
+// Write adds the sections to a pack, and returns what to send to the ledger once
+// that is stored.
+func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
+	position := c.commit.Position
+	if position == nil {
+		return c.commit
+	}
+	fresh := slices.Clone(c.frontier.Fresh)
+	position.ArchiveBytes, position.EntryBytes = c.log.position.GetArchiveBytes(), c.log.position.GetEntryBytes()
+	var added []*wire.Span
+	own := w.Records(c.changes.records)
+	for _, span := range slices.Concat(c.changes.spans, own) {
+		added = append(added, &wire.Span{Start: position.ArchiveBytes, Ref: span.Ref, Entries: span.Entries, Continued: span.Continued})
+		position.ArchiveBytes += span.Ref.Length
+		position.EntryBytes += span.Entries.GetLength()
+		fresh = append(fresh, span.Ref.Object)
+	}
+	position.Spans = c.log.position.GetSpans() + int64(len(added))
+	if len(own) == 1 {
+		c.own = &Section{added[len(added)-1], c.changes.records}
+	}
+	c.changes.records = nil
+	c.spans = slices.Concat(c.log.spans, added)
+	pack.Move(c.spans, c.changes.moved)
+	for _, span := range c.changes.moved {
+		fresh = append(fresh, span.Ref.Object)
+	}
+
+	entry := &wire.LogEntry{
+		Sequence: position.Sequence, Frontier: c.data, Objects: c.frontier.Objects,
+		Spans: added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.changes.robots, Hosts: c.hosts, Cookies: c.cookies, Renders: c.renders,
+	}
+	if c.keep == 0 {
+		pack.Checkpoint(entry, c.spans, c.log.sealedBytes)
+	}
+	encoded, err := proto.Marshal(&wire.Log{Entries: []*wire.LogEntry{entry}})
+	if err != nil {
+		panic(err) // only a string that is not UTF-8 can cause it, and URLs and cookies are ASCII
+	}
+	c.pieces = c.log.write(w, c.keep, encoded)
+	for _, piece := range c.pieces {
+		position.Log = append(position.Log, piece.ref)
+	}
+
+	c.commit.Generation = math.MaxInt64
+	for _, name := range append(fresh, position.Log[c.keep].Object) {
+		c.commit.Generation = min(c.commit.Generation, pack.Generation(name))
+	}
+	c.boundGenerations(entry)
+	return c.commit
+}
+
+// boundGenerations records which generations the log can keep alive, so that the
+// garbage collector knows even if it does not, or cannot, read it.
+func (c *PendingCommit) boundGenerations(entry *wire.LogEntry) {
+	position := c.commit.Position
+	position.OldestGeneration = math.MaxInt64
+	if c.keep > 0 {
+		position.OldestGeneration, position.NewestGeneration = c.log.position.OldestGeneration, c.log.position.NewestGeneration
+	}
+	names := (&pack.Log{Entries: []*wire.LogEntry{entry}}).Objects(&wire.Head{Position: position})
+	for _, span := range entry.Moved {
+		names = append(names, span.Ref.Object)
+	}
+	for _, name := range names {
+		generation := pack.Generation(name)
+		position.OldestGeneration = min(position.OldestGeneration, generation)
+		position.NewestGeneration = max(position.NewestGeneration, generation)
+	}
+}
+
+// Committed tells the partition that the ledger has accepted a commit, and what
+// is sealed by now.
+func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.CommitResult) {
+	l := p.log
+	if c.commit.Position != nil {
+		l.position, l.pieces, l.spans = c.commit.Position, c.pieces, c.spans
+		if c.keep == 0 {
+			l.checkpointed = now
+		}
+	}
+	head := &wire.Head{SealedBytes: result.SealedBytes, Gaps: result.Gaps}
+	l.spans = slices.DeleteFunc(l.spans, func(s *wire.Span) bool { return pack.IsSealed(head, s.Start) })
+	l.sealedBytes = max(l.sealedBytes, result.SealedBytes)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.unsealed > maxUnsealedSpans || len(p.renders.open) > 0 {
+		p.cfg.Wake()
+	}
+	p.unsealed, p.renders.committed = len(l.spans), l.position
+}

@@ -1,0 +1,95 @@
+package partition
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// This file tells the gate what it needs to find out how many connections a host or an address bears.
+
+// maxEmbedders bounds Partition.embedders. Forgetting some only loses evidence.
+const maxEmbedders = 256
+
+// tellGate passes on what a visit has seen of its host.
+func (p *Partition) tellGate(now time.Time, host string, end *wire.VisitEnd) {
+	if end.Address != "" {
+		p.table.Located(now, host, end.Address)
+	}
+	status := end.Failure.GetStatus()
+	overloaded := status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
+	if end.FirstByteNs > 0 || overloaded {
+		p.table.Answered(now, host, time.Duration(end.FirstByteNs), overloaded)
+	}
+}
+
+// noteEmbed reports a URL that was fetched, or that robots.txt forbids, if it is an embed.
+//
+// An embed may have been found in another embed, as a font is in a third party's stylesheet. It
+// still counts for the page, so the partition remembers whose page last embedded each host.
+func (p *Partition) noteEmbed(now time.Time, t *task, fetched bool) {
+	if !t.item.IsEmbed() {
+		return
+	}
+	page := weburl.Host(t.item.Via)
+	via := crawl.Entry{Path: t.item.Path[:len(t.item.Path)-1]}
+	if via.IsEmbed() {
+		page = p.embedders[page]
+	}
+	if page != t.host.name {
+		p.table.Embedded(now, t.host.name, page, fetched)
+	}
+	if p.embedders == nil || len(p.embedders) == maxEmbedders {
+		p.embedders = map[string]string{}
+	}
+	if p.embedders[t.host.name] != page {
+		p.embedders[strings.Clone(t.host.name)] = strings.Clone(page)
+	}
+}
+
+// othersRobots takes into the cache the rules that another crawl has fetched, if the gate shares them.
+func (p *Partition) othersRobots(now time.Time, host, origin string) *robotsEntry {
+	rules := p.table.OthersRobots(now, host, origin)
+	if rules == nil {
+		return nil
+	}
+	e := decodeRobotsEntry(rules)
+	if e != nil {
+		p.robots.put(e)
+	}
+	return e
+}
+
+// speaksForOthers reports whether other crawls would have had the same outcome of a lookup. A tenant can
+// provoke a refusal with its own headers or user agent, or with more cookies than the server accepts.
+func (p *Partition) speaksForOthers(l *lookup, status int32) bool {
+	badRequest := status == http.StatusBadRequest || status == http.StatusRequestHeaderFieldsTooLarge
+	return l.page.IsEmbed() && len(p.spec.Headers) == 0 && p.spec.UserAgent == "" && !badRequest
+}
+
+// shareFailure passes a failed lookup at a third party on to the crawls that wait there, unless
+// the cause may be this crawl's own time limit or this worker's network.
+func (p *Partition) shareFailure(now time.Time, l *lookup, f *wire.Failure) {
+	limit := p.spec.Limits.FetchTimeout()
+	if p.speaksForOthers(l, f.Status) && (limit == 0 || limit >= strangerPatience) && !p.webDown() {
+		p.table.RobotsFailed(now, l.host.name, &wire.RobotsFailure{Origin: l.origin, Failure: f})
+	}
+}
+
+// applyOthersFailures counts other crawls' failed lookups as this crawl's probes, at third
+// parties that have never answered it.
+func (p *Partition) applyOthersFailures(now time.Time) {
+	for name, other := range p.table.OthersFailures() {
+		h := p.queue.hosts[name]
+		if h == nil || !h.thirdParty || h.blocked && len(h.lookups) == 0 || h.probing || h.givenUp != "" || p.history.hasAnswered(other.Origin) {
+			continue
+		}
+		p.hostFailed(now, h, crawl.Entry{URL: other.Origin + robotsPath, Path: string(crawl.HopEmbed)}, other.Failure)
+		p.hostChanged(now, h)
+		p.cancelLookups(now, h)
+	}
+}

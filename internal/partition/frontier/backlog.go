@@ -1,0 +1,234 @@
+package frontier
+
+import (
+	"errors"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// A block of the backlog is admitted in one step under the lock, so it is small.
+const (
+	blockLinks = 1024
+	blockBytes = 64 << 10
+)
+
+// maxInherited, in budgets, bounds the backlog of a crawl that keeps losing its holder.
+const maxInherited = 3
+
+// maxTrail is how much of the sieve's work may wait before its crawl does. That
+// bounds how far Discovered trails, however large the seen-set or busy the worker.
+const maxTrail = 5 * time.Second
+
+// The backlog is the links that a spilled frontier has not checked yet, in the
+// order in which they came.
+type backlog struct {
+	blocks      []*block
+	open        block // the next block, still growing
+	links       int   // in all of them
+	memoryBytes int64
+
+	// inherited is room beyond the limit for the links that Open found, or that came while seeds were read. They
+	// cannot be sieved until the seen tree is downloaded or the seeds are in it, and must not stop the crawl.
+	// It shrinks at half the sieve's pace, which leaves the other half for new links.
+	inherited int
+
+	// sievable is how many links the sieve would check and admit in maxTrail, going by its
+	// last batch. It is zero until there has been one.
+	sievable int
+
+	// Scratch space for a call of Add.
+	page         crawl.LinksBuilder
+	fingerprints []key
+	repeats      []bool
+
+	// recent holds fingerprints that are in the seen-set or the backlog, as a
+	// direct-mapped cache. Its length is a power of two.
+	recent []key
+
+	awaited bool // a host may be idle until these links are admitted
+	hurried bool // the caller is waiting for their count
+}
+
+// A block is a series of entries. Each is a seed, a key of the scope, or a page followed by its links.
+type block struct {
+	links  int
+	plain  []byte  // nil once it is stored
+	object *object // nil until then
+	extent extent
+}
+
+// backlogLimit is how many links may wait, beside those that were inherited. It leaves
+// room for a fair batch, since smaller ones would slow the sieve further.
+func (f *Frontier) backlogLimit() int {
+	if f.backlog.sievable == 0 {
+		return f.budget.backlogLinks()
+	}
+	return min(max(f.backlog.sievable, f.budget.batchLinks()/2), f.budget.backlogLinks())
+}
+
+// sieveIsBehind reports whether so many links wait that the sieve should not rest.
+func (f *Frontier) sieveIsBehind() bool {
+	return f.backlog.links >= min(f.budget.batchLinks(), f.backlogLimit()/2)
+}
+
+// addToBacklog keeps a page's links for the sieve, except those that were added recently.
+func (f *Frontier) addToBacklog(from *crawl.Entry, links crawl.Links) {
+	b := &f.backlog
+	repeats := b.repeats[:0]
+	for url, hop := range links.All() {
+		if hop.Unchecked() {
+			continue // It may be out of scope now, and in scope when it is next found.
+		}
+		b.fingerprints = append(b.fingerprints, f.hasher.fingerprint(url))
+		if len(b.fingerprints) == blockLinks {
+			repeats = b.checkRecent(repeats)
+		}
+	}
+	repeats = b.checkRecent(repeats)
+	if cap(repeats) <= blockLinks {
+		b.repeats = repeats
+	}
+
+	before, wasAwaited, kept := b.links, b.awaited, 0
+	endPage := func() {
+		b.append(from, b.page.Links(), kept, f.budget)
+		b.page.Reset()
+		kept = 0
+	}
+	for url, hop := range links.All() {
+		if !hop.Unchecked() {
+			recent := repeats[0]
+			repeats = repeats[1:]
+			if recent {
+				continue
+			}
+		}
+		if !b.awaited && f.window.waiting == 0 {
+			h := f.hosts[f.hasher.hostOf(url)]
+			b.awaited = h == nil || h.untaken() <= h.taken
+		}
+		b.page.Add(url, hop)
+		kept++
+		if kept == blockLinks || len(b.page.Links()) >= blockBytes {
+			endPage()
+		}
+	}
+	if kept > 0 {
+		endPage()
+	}
+	if b.links > before && (before == 0 || b.awaited != wasAwaited || f.sieveIsBehind()) {
+		f.siever.wake()
+	}
+}
+
+// checkRecent appends to repeats whether each of b.fingerprints is in the cache of recent
+// links, and moves them all into that cache. This is a loop of its own so that the
+// processor's cache misses overlap.
+func (b *backlog) checkRecent(repeats []bool) []bool {
+	for _, fingerprint := range b.fingerprints {
+		slot := &b.recent[fingerprint.lo&uint64(len(b.recent)-1)]
+		repeats = append(repeats, *slot == fingerprint)
+		*slot = fingerprint
+	}
+	b.fingerprints = b.fingerprints[:0]
+	return repeats
+}
+
+// Hurry makes the sieve check the present backlog with hardly a rest.
+func (f *Frontier) Hurry() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.backlog.links > 0 && !f.backlog.hurried {
+		f.backlog.hurried = true
+		f.siever.wake()
+	}
+}
+
+// noteLowHost notes that a host is about to have no URL left, so that links which
+// may be for it do not wait.
+func (f *Frontier) noteLowHost() {
+	if f.backlog.links > 0 && f.window.waiting == 0 {
+		f.backlog.awaited = true
+		f.siever.wake()
+	}
+}
+
+func (b *backlog) addSeed(e *crawl.Entry, limits budget) { b.append(e, nil, 1, limits) }
+
+func (b *backlog) append(e *crawl.Entry, links crawl.Links, count int, limits budget) {
+	before := len(b.open.plain)
+	b.open.plain = appendBytes(appendEntry(b.open.plain, e, &crawl.Entry{}), links)
+	b.open.links += count
+	b.links += count
+	b.memoryBytes += int64(len(b.open.plain) - before)
+	if b.open.links >= min(blockLinks, limits.batchLinks()) || len(b.open.plain) >= blockBytes {
+		b.endBlock()
+	}
+}
+
+// endBlock adds the open block to the others.
+func (b *backlog) endBlock() {
+	if b.open.links > 0 {
+		b.blocks = append(b.blocks, &block{links: b.open.links, plain: append([]byte(nil), b.open.plain...)})
+		b.open = block{plain: b.open.plain[:0]}
+	}
+}
+
+// dropBlock removes the backlog's first block, which has been sieved.
+func (f *Frontier) dropBlock() {
+	b := &f.backlog
+	first := b.blocks[0]
+	b.blocks[0], b.blocks = nil, b.blocks[1:]
+	b.links -= first.links
+	b.inherited = max(b.inherited-(first.links+1)/2, 0)
+	b.memoryBytes -= int64(len(first.plain))
+	first.plain = nil
+	if f.delta.keptBlocks > 0 {
+		f.delta.keptBlocks--
+		f.delta.droppedBlocks++
+	}
+	if first.object != nil {
+		f.delta.needCheckpoint = true // to let go of the object
+	}
+}
+
+// A link is one member of a block.
+type link struct {
+	url  []byte // valid until the next
+	hop  crawl.Hop
+	from *crawl.Entry
+	seed bool // it is a seed, and from is its own entry
+}
+
+func (l link) entry() crawl.Entry {
+	if l.seed {
+		return *l.from
+	}
+	return l.from.Child(string(l.url), l.hop)
+}
+
+// eachLink visits the links of a block, which must number count.
+func eachLink(plain []byte, count int, visit func(link)) error {
+	d := decoder{rest: plain}
+	counted := func(l link) {
+		count--
+		if count >= 0 {
+			visit(l)
+		}
+	}
+	for len(d.rest) > 0 {
+		from := d.entry(&crawl.Entry{})
+		links := crawl.Links(d.bytes())
+		if len(links) == 0 {
+			counted(link{url: []byte(from.URL), from: &from, seed: true})
+		}
+		for url, hop := range links.All() {
+			counted(link{url: url, hop: hop, from: &from})
+		}
+	}
+	if d.bad || count != 0 {
+		return errors.New("malformed block of links")
+	}
+	return nil
+}

@@ -1,0 +1,309 @@
+package frontier
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/store/pack"
+)
+
+// The first byte of a commit.
+const (
+	formatCheckpoint = 'C'
+	formatChanges    = 'c'
+)
+
+// frameBytes of a commit are compressed at a time.
+const frameBytes = 64 << 10
+
+// delta is what has changed since the last commit.
+type delta struct {
+	needCheckpoint bool     // changes cannot describe it: the trees or the objects differ
+	firstURL       uint64   // the first number that the last commit did not hold
+	done           []uint64 // young URLs that it held as pending
+	hosts          []*host  // edited
+	keptBlocks     int      // at the backlog's front, which it held
+	droppedBlocks  int      // which it held, and are now sieved
+	readSeeds      bool     // from the lists
+	outOfScope     int64    // unchecked links that no seed covered
+}
+
+func (f *Frontier) dirty() bool {
+	d := &f.delta
+	return d.needCheckpoint && (f.spilled || f.young.end() > 0) ||
+		f.young.end() > d.firstURL || len(d.done)+len(d.hosts)+d.droppedBlocks > 0 ||
+		len(f.backlog.blocks) > d.keptBlocks || f.backlog.open.links > 0 || d.readSeeds || d.outOfScope > 0
+}
+
+// A PendingCommit holds exactly the Seed, Add and Done calls that were made before it.
+type PendingCommit struct {
+	Checkpoint  bool     // it replaces all earlier commits; may be true even if none was asked for
+	Discovered  int64    // URLs ever admitted
+	SeedsRead   int64    // the number of the next seed to read from the lists
+	OutOfScope  int64    // unchecked links that no seed covered, since the last commit
+	Objects     []string // all that are needed if Checkpoint, else the new ones
+	Fresh       []string // those of Objects that are named for the first time
+	StoredBytes int64    // in all the objects that it had when it began
+
+	f   *Frontier
+	err error
+
+	number        uint64
+	pending       int64
+	scopeKeys     int64
+	spilled       bool
+	sweepPosition uint64
+	trees         *trees
+	urls          []youngURL
+	done          []uint64
+	records       []hostRecord
+	droppedBlocks int
+	blocks        []block
+
+	upload   *object  // for the blocks that lie in memory, if they are too large for the commit itself
+	sources  []*block // the frontier's own blocks, to be told of the upload
+	obsolete []*object
+	data     []byte
+}
+
+// BeginCommit captures the state; the work of encoding it is left to Finish. The next
+// commit may begin only after this one has been accepted. If it is rejected, close
+// the frontier and open the last commit again.
+func (f *Frontier) BeginCommit(checkpoint bool) *PendingCommit {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.backlog.endBlock()
+	f.commits++
+	c := &PendingCommit{
+		Discovered: int64(f.young.end()) - f.lists.keys, SeedsRead: f.lists.next, OutOfScope: f.delta.outOfScope, scopeKeys: f.lists.keys,
+		f: f, number: f.commits, pending: f.pending, spilled: f.spilled, sweepPosition: f.sweep.position,
+	}
+	if !errors.Is(f.err, ErrDamaged) {
+		c.err = f.err // What is in memory cannot be trusted.
+	}
+	for _, o := range f.objects {
+		o.committed = o.named
+	}
+	if f.backlog.memoryBytes > f.budget.inlineBytes() {
+		c.upload = &object{name: f.cfg.NewName(), named: true}
+	}
+	c.Checkpoint = checkpoint || f.delta.needCheckpoint || c.upload != nil
+	if c.Checkpoint {
+		c.trees, c.urls, c.sources = f.trees, slices.Clone(f.young.urls), slices.Clone(f.backlog.blocks)
+		c.records = f.editedRecords()
+		if f.spilled {
+			c.nameObjects()
+		}
+	} else {
+		c.urls, c.sources = slices.Clone(f.young.urls[f.delta.firstURL-f.young.first:]), slices.Clone(f.backlog.blocks[f.delta.keptBlocks:])
+		c.done, c.droppedBlocks = f.delta.done, f.delta.droppedBlocks
+		for _, h := range f.delta.hosts {
+			c.records = append(c.records, hostRecord{h.id, h.clone()})
+		}
+	}
+	// A record that is not whole follows from the young URLs.
+	c.records = slices.DeleteFunc(c.records, func(r hostRecord) bool { return !r.whole })
+	for _, b := range c.sources {
+		c.blocks = append(c.blocks, *b)
+	}
+	for _, o := range f.objects {
+		c.StoredBytes += o.size
+	}
+	f.resetDelta()
+	return c
+}
+
+func (f *Frontier) resetDelta() {
+	for _, h := range f.delta.hosts {
+		h.uncommitted = false
+	}
+	f.delta = delta{firstURL: f.young.end(), keptBlocks: len(f.backlog.blocks)}
+}
+
+// nameObjects lists what the frontier and its jobs may still read, and lets go of the rest.
+func (c *PendingCommit) nameObjects() {
+	f, needed := c.f, map[*object]bool{}
+	f.trees.objects(needed)
+	for _, j := range f.jobs() {
+		if j.reading != nil && j.reading != f.trees {
+			j.reading.objects(needed)
+		}
+	}
+	for _, b := range f.backlog.blocks {
+		needed[b.object] = true
+	}
+	var kept []*object
+	for _, o := range f.objects {
+		if !needed[o] {
+			c.obsolete = append(c.obsolete, o)
+			continue
+		}
+		kept, c.Objects = append(kept, o), append(c.Objects, o.name)
+		if !o.named {
+			o.named, c.Fresh = true, append(c.Fresh, o.name)
+		}
+	}
+	f.objects = kept
+	if c.upload != nil {
+		c.Objects, c.Fresh = append(c.Objects, c.upload.name), append(c.Fresh, c.upload.name)
+	}
+}
+
+// Finish uploads what the commit needs and returns the bytes to commit. It may run
+// beside the frontier's methods, and may be repeated after an error.
+func (c *PendingCommit) Finish(ctx context.Context) ([]byte, error) {
+	if c.err != nil || c.data != nil {
+		return c.data, c.err
+	}
+	for _, o := range c.obsolete {
+		c.f.cfg.Pool.cache.drop(o)
+	}
+	// A small crawl's commit must not queue behind the background work of large ones.
+	if c.upload == nil && len(c.urls)+len(c.records) < blockLinks {
+		c.data = c.compress(c.encode(func() {}), func() {})
+		return c.data, nil
+	}
+	_, err := c.f.newJob(ctx, false).do(func(j *job) (time.Duration, error) {
+		if c.upload != nil {
+			if err := c.uploadBlocks(j); err != nil {
+				return 0, err
+			}
+		}
+		c.data = c.compress(c.encode(j.pace), j.pace)
+		return 0, nil
+	})
+	if errors.Is(err, ErrPanic) {
+		c.f.locked(func() { c.f.fail(err) })
+	}
+	return c.data, err
+}
+
+// uploadBlocks moves the backlog from memory to the store.
+func (c *PendingCommit) uploadBlocks(j *job) error {
+	plainBytes := 0
+	for _, b := range c.blocks {
+		plainBytes += len(b.plain)
+	}
+	data := make([]byte, 0, plainBytes*3/4)
+	for i := range c.blocks {
+		if b, offset := &c.blocks[i], len(data); b.plain != nil {
+			data = appendBlock(data, b.plain)
+			b.object, b.extent = c.upload, extentOf(data, offset)
+			j.pace()
+		}
+	}
+	c.upload.size = int64(len(data))
+	if err := j.upload(c.upload, data); err != nil {
+		return err
+	}
+	f, stopped := c.f, false
+	f.locked(func() {
+		f.objects, stopped = append(f.objects, c.upload), f.closed || f.err != nil
+		unsieved := false
+		for i, source := range c.sources {
+			c.blocks[i].plain = nil
+			if source.plain != nil {
+				f.backlog.memoryBytes -= int64(len(source.plain))
+				source.plain, source.object, source.extent = nil, c.upload, c.blocks[i].extent
+				unsieved = true
+			}
+		}
+		f.delta.needCheckpoint = f.delta.needCheckpoint || !unsieved
+	})
+	if stopped {
+		j.pool.cache.drop(c.upload)
+	}
+	c.upload = nil
+	f.cfg.Wake()
+	return nil
+}
+
+// compress returns the format, the compressed body and a checksum of both.
+func (c *PendingCommit) compress(body []byte, pace func()) []byte {
+	data := []byte{formatChanges}
+	if c.Checkpoint {
+		data[0] = formatCheckpoint
+	}
+	for frame := range slices.Chunk(body, frameBytes) {
+		data = c.f.cfg.Pool.encoder.EncodeAll(frame, data)
+		pace()
+	}
+	return pack.AppendChecksum(data)
+}
+
+// encode writes the body that replay reads. A checkpoint is the trees, followed
+// by the changes that lead from them to the present.
+func (c *PendingCommit) encode(pace func()) []byte {
+	b := make([]byte, 0, 64+96*len(c.urls)+24*len(c.records))
+	objects := objectNumbers{}
+	if c.Checkpoint {
+		b = appendBool(append(b, c.f.secret[:]...), c.spilled)
+		b = appendInt(appendInt(b, c.number-1), c.Discovered+c.scopeKeys-int64(len(c.urls)))
+		b = objects.appendTrees(b, c.trees)
+	}
+	b = appendInt(appendInt(appendInt(b, c.number), c.pending), c.sweepPosition)
+
+	b = appendInt(b, len(c.urls))
+	previous := &crawl.Entry{}
+	for i, u := range c.urls {
+		b = appendBool(b, u.item != nil)
+		if u.item != nil {
+			b, previous = appendEntry(b, &u.item.Entry, previous), &u.item.Entry
+		} else {
+			b = appendKey(b, u.fingerprint)
+		}
+		if i%blockLinks == 0 {
+			pace()
+		}
+	}
+	b = appendInt(b, len(c.done))
+	for _, number := range c.done {
+		b = appendInt(b, number)
+	}
+	b = appendInt(b, len(c.records))
+	for _, r := range c.records {
+		b = appendRecord(binary.LittleEndian.AppendUint64(b, r.id), r.record)
+	}
+	b = appendInt(appendInt(b, c.droppedBlocks), len(c.blocks))
+	for _, block := range c.blocks {
+		b = appendBytes(appendInt(b, block.links), block.plain)
+		if block.plain == nil {
+			b = objects.appendExtent(b, block.object, block.extent)
+		}
+	}
+	if c.SeedsRead+c.scopeKeys > 0 {
+		b = appendInt(appendInt(b, c.SeedsRead), c.scopeKeys)
+	}
+	return b
+}
+
+// objectNumbers spell out each object once, where a commit first mentions it.
+type objectNumbers map[*object]int
+
+func (numbers objectNumbers) appendExtent(b []byte, o *object, e extent) []byte {
+	if n, ok := numbers[o]; ok {
+		b = appendInt(b, n)
+	} else {
+		b = appendInt(appendBytes(appendInt(b, len(numbers)), o.name), o.size)
+		numbers[o] = len(numbers)
+	}
+	return appendInt(appendInt(appendInt(b, e.offset), e.length), e.crc)
+}
+
+func (numbers objectNumbers) appendTrees(b []byte, ts *trees) []byte {
+	for _, t := range ts {
+		b = appendInt(b, len(t))
+		for _, r := range t {
+			b = appendInt(appendInt(appendInt(appendKey(b, r.floor), r.below), r.inputs), len(r.tables))
+			for _, table := range r.tables {
+				b = numbers.appendExtent(b, table.object, table.index)
+				b = appendInt(appendInt(appendKey(appendKey(b, table.first), table.last), table.bytes), table.records)
+			}
+		}
+	}
+	return b
+}

@@ -1,0 +1,52 @@
+// Package frontier is one crawl's queue of URLs and its exact seen-set.
+//
+// URLs are numbered as they are admitted, and each host gives them out in that
+// order, except that new embeds go first (see early.go).
+// One goroutine at a time calls a Frontier's methods, and none of them
+// waits for I/O. State becomes durable through commits: first a checkpoint, and
+// then changes. The caller stores their bytes, and later hands them to Open.
+//
+// # Small
+//
+// A new frontier is two maps and a slice, without a goroutine, a file or an
+// object. Links are checked as they are added. The URLs that have been admitted
+// but not flushed are called young. They are in memory and in the commits, like
+// the memtable and the log of an LSM tree.
+//
+// # Spilled
+//
+// When the young URLs outgrow their budget they are flushed to the store, as
+// one more sorted run in each of three trees:
+//
+//	seen    fingerprint            every URL ever admitted
+//	queue   host, number -> entry  URLs that were pending when flushed
+//	hosts   host -> record         which of the host's numbers are pending, and its usage
+//
+// Runs are immutable and the local disk only caches them. Finishing a URL
+// changes its host's record and nothing else, so the queue needs no tombstones.
+// From then on three goroutines work for the frontier:
+//
+//	Add -> backlog -> sieve -> young -> flush -> trees <-> merge
+//	                             |                 |
+//	Take <- window <-------------+------ load <----+
+//
+// The sieve checks the backlog against the seen tree in sorted batches, admits
+// what is new, and flushes. The backlog is part of every commit, which therefore never
+// waits for the sieve, nor for a seen tree that is still being downloaded. The
+// loader keeps the first URLs of a window of hosts in memory, and moves that
+// window round the ring of all hosts. The merger keeps the runs few.
+//
+// A crawl with lists of seeds is always spilled. Its sieve reads the lists first, and
+// keeps the scope that they define in the seen tree: see lists.go. A host's record also
+// says how much has been saved of it, and so stays after its last URL.
+//
+// A host that is in trouble can be set aside. It then stays out of the window,
+// and costs no place there, until the caller brings it back.
+//
+// A checkpoint lists the trees' tables and holds only the young URLs and the
+// records changed since the last flush. Open therefore reads nothing, and the
+// first URL costs a block or two from each run, whatever the crawl's size.
+//
+// Checksums form a chain: a commit covers the indexes of its tables, and an index
+// covers its blocks.
+package frontier

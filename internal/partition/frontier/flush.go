@@ -1,0 +1,143 @@
+package frontier
+
+import (
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// maxRuns in one tree make flushes wait for merges.
+const maxRuns = 128
+
+type hostRecord struct {
+	id uint64
+	record
+}
+
+// flush moves the young URLs and the edited records into the trees, as one object.
+// Only the sieve's goroutine calls it, so nothing is admitted meanwhile. URLs
+// are still taken and done; their records stay edited for the next flush.
+func (f *Frontier) flush(j *job) error {
+	if err := f.awaitMerges(j); err != nil {
+		return err
+	}
+	var (
+		urls    []youngURL
+		records []hostRecord
+		epoch   uint64
+		pending int64
+	)
+	f.locked(func() {
+		urls, records = slices.Clone(f.young.urls), f.editedRecords()
+		epoch, pending = f.epoch, f.pending
+		f.epoch, f.flushBelow = f.epoch+1, f.young.end()
+	})
+	b := j.newBuilder(len(urls)*112 + len(records)*16)
+	tables := [kinds][]table{seenTree: b.seen(urls), queueTree: b.queue(urls), hostsTree: b.hosts(records)}
+	if err := b.upload(); err != nil {
+		return err
+	}
+	err := j.acquire(f.hostsInUse)
+	f.locked(func() {
+		f.addObject(b.object)
+		if err == nil {
+			defer f.hostsInUse.Release(1)
+			f.applyFlush(tables, epoch)
+			f.queued = pending
+		}
+	})
+	return err
+}
+
+func (f *Frontier) awaitMerges(j *job) error {
+	for {
+		f.mu.Lock()
+		crowded := f.trees.longest() >= maxRuns
+		f.mu.Unlock()
+		if !crowded {
+			return nil
+		}
+		if err := j.sleep(minBackoff); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *Frontier) editedRecords() []hostRecord {
+	records := make([]hostRecord, 0, f.editedHosts)
+	for id, h := range f.hosts {
+		if h.edited > f.flushedEpoch {
+			records = append(records, hostRecord{id, h.clone()})
+		}
+	}
+	return records
+}
+
+// addObject makes an uploaded object the frontier's, to name or to drop at the next commit.
+func (f *Frontier) addObject(o *object) {
+	if o.size > 0 {
+		f.objects = append(f.objects, o)
+	}
+	f.delta.needCheckpoint = true
+}
+
+func (f *Frontier) applyFlush(tables [kinds][]table, epoch uint64) {
+	for k := range kinds {
+		if end := len(f.trees[k]); len(tables[k]) > 0 {
+			f.trees = f.trees.replace(k, end, end, run{tables: tables[k], below: f.young.end()})
+		}
+	}
+	f.young = young{first: f.young.end(), seen: map[key]struct{}{}}
+	f.flushedEpoch, f.editedHosts = epoch, 0
+	depthBytes := f.depthBytes()
+	for _, h := range f.hosts {
+		h.tail, h.embeds = nil, nil
+		if h.edited > epoch {
+			f.editedHosts++
+		}
+		f.trim(h, depthBytes)
+		f.forget(h)
+	}
+	f.merger.wake()
+}
+
+// inOrder returns the keys of n things, sorted, each with its position.
+func inOrder(j *job, n int, keyOf func(i int) key) []probe {
+	sorted := make([]probe, n)
+	for i := range sorted {
+		sorted[i] = probe{keyOf(i), i}
+	}
+	sortPaced(j, sorted)
+	return sorted
+}
+
+func (b *builder) seen(urls []youngURL) []table {
+	b.begin(seenTree)
+	for _, p := range inOrder(b.j, len(urls), func(i int) key { return urls[i].fingerprint }) {
+		b.add(p.key, nil)
+	}
+	return b.end()
+}
+
+func (b *builder) queue(urls []youngURL) []table {
+	var items []*Item
+	for _, u := range urls {
+		if u.item != nil {
+			items = append(items, u.item)
+		}
+	}
+	b.begin(queueTree)
+	for _, p := range inOrder(b.j, len(items), func(i int) key { return key{items[i].host, items[i].number} }) {
+		b.value = appendEntry(b.value[:0], &items[p.position].Entry, &crawl.Entry{})
+		b.add(p.key, b.value)
+	}
+	return b.end()
+}
+
+func (b *builder) hosts(records []hostRecord) []table {
+	b.begin(hostsTree)
+	for _, p := range inOrder(b.j, len(records), func(i int) key { return key{hi: records[i].id} }) {
+		b.addRecord(records[p.position])
+	}
+	return b.end()
+}

@@ -1,0 +1,456 @@
+package frontier
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// ErrDamaged means that the crawl's committed state cannot be read back.
+var ErrDamaged = errors.New("damaged frontier")
+
+// Config is what a Frontier needs from its partition. Both functions are called
+// from any goroutine, and may still be running when Close returns.
+type Config struct {
+	Pool    *Pool
+	Tenant  string // empty for the operator
+	Store   store.Store
+	NewName func() string // returns a fresh object name; must not block
+	Wake    func()        // background work changed something; must not block
+
+	Scope *crawl.Scope        // for its kind, which never changes
+	Lists []*wire.SeedListRef // until SetLists
+}
+
+// An Item is a URL that was taken from the queue.
+type Item struct {
+	crawl.Entry
+	host   uint64
+	number uint64 // how many URLs were admitted before it
+}
+
+func (i *Item) bytes() int64 { return int64(itemBytes + len(i.URL) + len(i.Via) + len(i.Path)) }
+
+// Stats is the state of a Frontier, committed or not.
+type Stats struct {
+	Pending   int64            // admitted and not Done
+	Unsieved  int64            // links in the backlog
+	Unread    bool             // seeds are left in the lists, and the backlog waits for them
+	Exhausted bool             // nothing is queued, taken, unsieved or unread
+	Dirty     bool             // a commit would hold something
+	Throttled crawl.Bottleneck // why to take no more for now; commits must go on
+	Spilled   bool
+	Crowded   bool // so many hosts are set aside that no further one enters the window
+	// Err ends the frontier's background work. It is ErrDamaged, ErrPanic or ErrLost,
+	// and after the last the frontier should be opened again from its last commit.
+	Err error
+}
+
+// A Frontier is one crawl's queue and seen-set.
+type Frontier struct {
+	cfg    Config
+	secret secret
+	hasher *hasher
+
+	backgroundNanos atomic.Int64
+	downloadedBytes atomic.Int64
+	warming         atomic.Int64
+	behind          atomic.Pointer[job] // the siever, while more than a batch waits for it
+
+	// mu is shared with the background jobs, which never hold it over I/O.
+	mu         sync.Mutex
+	pending    int64
+	taken      int64
+	takenBytes int64
+	young      young
+	hosts      map[uint64]*host
+	window     window
+	lists      lists
+	delta      delta
+	commits    uint64
+
+	// An epoch ends when a flush begins.
+	epoch, flushedEpoch uint64
+	editedHosts         int64  // since flushedEpoch
+	flushBelow          uint64 // the number up to which the latest flush, perhaps unfinished, takes URLs
+
+	budget       budget
+	chargedBytes int64
+	siblings     *atomic.Int64 // see Pool.charge
+	closed       bool
+	err          error
+
+	spill
+}
+
+// spill is the part of a Frontier that a small one leaves empty.
+type spill struct {
+	spilled bool
+	trees   *trees
+	objects []*object // all that the last commit named, and those made since
+	queued  int64     // URLs that the hosts tree holds as pending; negative until a flush has counted them
+	wanted  *object   // to be downloaded for the loader
+	backlog backlog
+	sweep   sweep
+
+	loader, siever, merger *job
+	stop                   context.CancelFunc
+	hostsInUse             *semaphore.Weighted // keeps a flush from landing while a sweep reads the hosts tree
+	startupEnds            time.Time           // see startupPeriod
+	scratchBytes           int64               // held by the sieve
+}
+
+// young is what was admitted since the last flush. Once the frontier has
+// spilled only the sieve's goroutine changes seen, so it may read it unlocked.
+type young struct {
+	first     uint64 // the number of urls[0]
+	urls      []youngURL
+	seen      map[key]struct{}
+	itemBytes int64
+}
+
+type youngURL struct {
+	fingerprint key
+	item        *Item // nil when it is done
+}
+
+func (y *young) add(u youngURL) {
+	y.urls = append(y.urls, u)
+	y.seen[u.fingerprint] = struct{}{}
+	if u.item != nil {
+		y.itemBytes += u.item.bytes()
+	}
+}
+
+func (y *young) finish(number uint64) {
+	u := &y.urls[number-y.first]
+	y.itemBytes -= u.item.bytes()
+	u.item = nil
+}
+
+func (y *young) has(fingerprint key) bool {
+	_, ok := y.seen[fingerprint]
+	return ok
+}
+
+func (y *young) end() uint64  { return y.first + uint64(len(y.urls)) }
+func (y *young) bytes() int64 { return int64(len(y.urls))*youngURLBytes + y.itemBytes }
+
+// New returns an empty frontier.
+func New(cfg Config) *Frontier {
+	var s secret
+	rand.Read(s[:])
+	f := newFrontier(cfg, s)
+	f.delta.needCheckpoint = true
+	f.afterChange()
+	return f
+}
+
+func newFrontier(cfg Config, s secret) *Frontier {
+	f := &Frontier{cfg: cfg, secret: s, hasher: newHasher(s), hosts: map[uint64]*host{}, epoch: 1, siblings: cfg.Pool.siblings(cfg.Tenant)}
+	f.young.seen = map[key]struct{}{}
+	f.trees, f.queued, f.lists.refs = &trees{}, -1, cfg.Lists
+	return f
+}
+
+// Seed admits the entries whose URLs have not been seen. It must be the first call on a
+// new frontier, which then goes on with its lists.
+func (f *Frontier) Seed(entries []crawl.Entry) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	defer f.spillForLists()
+	for _, e := range entries {
+		url := []byte(e.URL)
+		if f.spilled {
+			f.backlog.addSeed(&e, f.budget)
+			f.backlog.awaited = true
+			f.siever.wake()
+		} else if fingerprint := f.hasher.fingerprint(url); !f.young.has(fingerprint) {
+			f.admit(fingerprint, &Item{Entry: e, host: f.hasher.hostOf(url)})
+		}
+		f.afterChange()
+	}
+}
+
+// Add admits the links of a page that have not been seen: at once while the
+// frontier is small, and soon when it has spilled. It copies what it keeps.
+// It returns how many of them are new, or may be.
+func (f *Frontier) Add(from crawl.Entry, links crawl.Links) int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	before := f.pending + int64(f.backlog.links)
+	f.add(from, links)
+	f.afterChange()
+	return f.pending + int64(f.backlog.links) - before
+}
+
+func (f *Frontier) add(from crawl.Entry, links crawl.Links) {
+	if f.spilled {
+		f.addToBacklog(&from, links)
+		return
+	}
+	for url, hop := range links.All() {
+		if f.spilled {
+			// It has spilled within this page. Those admitted already are sieved out.
+			f.addToBacklog(&from, links)
+			return
+		}
+		if fingerprint := f.hasher.fingerprint(url); !f.young.has(fingerprint) {
+			f.admit(fingerprint, &Item{Entry: from.Child(string(url), hop), host: f.hasher.hostOf(url)})
+			f.afterChange()
+		}
+	}
+}
+
+// admit numbers and queues a URL that is known to be new. A key of the scope has no item.
+func (f *Frontier) admit(fingerprint key, item *Item) {
+	if item == nil {
+		f.young.add(youngURL{fingerprint: fingerprint})
+		f.lists.keys++
+		return
+	}
+	item.number = f.young.end()
+	f.young.add(youngURL{fingerprint, item})
+	f.pending++
+	f.enqueue(item)
+}
+
+// Changed reports the hosts whose number of takeable URLs has changed since the
+// last call, other than by Take. A spilled frontier may hold more for a host
+// than it reports, and may withdraw a host to give others their turn.
+func (f *Frontier) Changed(report func(host string, ready int)) {
+	for _, h := range f.takeChanged() {
+		f.mu.Lock()
+		name, ready := h.name, len(h.ready)
+		h.changed = false
+		f.mu.Unlock()
+		report(name, ready)
+	}
+}
+
+func (f *Frontier) takeChanged() (changed []*host) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	changed, f.window.changed = f.window.changed, nil
+	return changed
+}
+
+// Take returns up to n of the host's URLs, young embeds first and then the oldest, and how many
+// more can be taken. Taking is volatile: what is not Done at a commit is queued again after Open.
+func (f *Frontier) Take(host string, n int) (items []Item, ready int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	h := f.hosts[f.hasher.hostID([]byte(host))]
+	if h == nil || !h.active {
+		return nil, 0
+	}
+	items = make([]Item, 0, max(min(n, len(h.ready)), 0))
+	for len(items) < n && len(h.ready)+h.earlyEmbeds() > 0 {
+		items = append(items, f.takeNext(h))
+	}
+	if h.untaken() == 0 {
+		f.deactivate(h)
+	} else {
+		f.supply(h)
+	}
+	if f.spilled && h.untaken() <= h.taken {
+		f.noteLowHost()
+	}
+	f.afterChange()
+	return items, len(h.ready)
+}
+
+// Peek returns the URL that has waited longest at a host, if it is ready.
+func (f *Frontier) Peek(host string) (crawl.Entry, bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if h := f.hosts[f.hasher.hostID([]byte(host))]; h != nil && len(h.ready) > 0 {
+		return h.ready[0].Entry, true
+	}
+	return crawl.Entry{}, false
+}
+
+// Used returns what has been charged to a host. It knows that only of hosts that are
+// in the window, are set aside, or have URLs taken.
+func (f *Frontier) Used(host string) Usage {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if h := f.hosts[f.hasher.hostID([]byte(host))]; h != nil {
+		return h.used
+	}
+	return Usage{}
+}
+
+// Charge adds to the usage of an item's host. The item must be taken, and not yet done.
+func (f *Frontier) Charge(item Item, used Usage) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	h := f.hosts[item.host]
+	h.used = Usage{h.used.Pages + used.Pages, h.used.Bytes + used.Bytes}
+	f.markEdited(h)
+}
+
+// Done removes a taken item for good. Items may be done in any order, and doing
+// one again has no effect.
+func (f *Frontier) Done(item Item) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	h := f.hosts[item.host]
+	if h == nil || !f.release(h, item.number) {
+		return
+	}
+	h.count--
+	h.taken--
+	if h.taken == 0 {
+		f.window.inHand--
+	}
+	f.pending--
+	f.taken--
+	f.takenBytes -= item.bytes()
+	if item.number >= f.young.first {
+		f.young.finish(item.number)
+		if item.number < f.delta.firstURL {
+			f.delta.done = append(f.delta.done, item.number)
+		}
+	}
+	f.markEdited(h)
+	f.forget(h)
+	f.afterChange()
+}
+
+// Stats returns the state of the frontier.
+func (f *Frontier) Stats() Stats {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return Stats{
+		Pending:   f.pending,
+		Unsieved:  int64(f.backlog.links),
+		Unread:    f.lists.unread() != nil,
+		Exhausted: f.pending == 0 && f.backlog.links == 0 && f.lists.unread() == nil,
+		Dirty:     f.dirty(),
+		Throttled: f.throttled(),
+		Spilled:   f.spilled,
+		Crowded:   f.crowded(),
+		Err:       f.err,
+	}
+}
+
+// Review fits the frontier to its part of the pool, which shrinks as others grow. One that
+// is otherwise idle needs a call now and then.
+func (f *Frontier) Review() { f.locked(func() {}) }
+
+// BackgroundTime is how long the jobs have computed. Any goroutine may ask, at any time.
+func (f *Frontier) BackgroundTime() time.Duration { return time.Duration(f.backgroundNanos.Load()) }
+
+func (f *Frontier) throttled() crawl.Bottleneck {
+	if !f.spilled {
+		return ""
+	}
+	for _, j := range f.jobs() {
+		if j.trouble != "" {
+			return j.trouble
+		}
+	}
+	full := f.backlog.links > f.backlogLimit()+min(f.backlog.inherited, maxInherited*f.budget.backlogLinks())
+	switch {
+	case full && f.warming.Load() > 0:
+		return crawl.ByStore
+	case full, f.backlog.memoryBytes > f.budget.backlogBytes(), f.unflushedBytes() > 4*maxYoungBytes:
+		return crawl.ByMemory
+	}
+	return ""
+}
+
+// Close gives the frontier's memory back to the pool and ends its background
+// work, without waiting for it. What was not committed is lost.
+func (f *Frontier) Close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.closed {
+		return
+	}
+	f.closed = true
+	f.cfg.Pool.charge(f.siblings, f.chargedBytes, 0)
+	if f.spilled {
+		f.stop()
+	}
+}
+
+func (f *Frontier) unflushedBytes() int64 { return f.young.bytes() + f.editedHosts*editBytes }
+
+func (f *Frontier) needsFlush() bool { return f.unflushedBytes() > f.budget.youngBytes() }
+
+// afterChange must follow every change. It updates the memory charged to the pool, and
+// wakes the jobs that now have work.
+func (f *Frontier) afterChange() {
+	if f.closed {
+		return
+	}
+	used := f.young.bytes() + int64(len(f.hosts))*hostBytes + int64(f.window.hosts+max(f.window.inHand, f.window.aside))*callerHostBytes
+	if f.spilled {
+		used += f.takenBytes
+		used += f.window.readyBytes + f.backlog.memoryBytes + int64(len(f.backlog.recent))*keyBytes + f.scratchBytes
+	}
+	f.budget, f.chargedBytes = f.cfg.Pool.charge(f.siblings, f.chargedBytes, used), used
+	if f.needsFlush() {
+		f.spillNow()
+	}
+	if f.sieveIsBehind() {
+		f.behind.Store(f.siever)
+	} else if f.behind.Load() != nil {
+		f.behind.Store(nil)
+	}
+	if f.spilled && f.loadDue() {
+		f.loader.wake()
+	}
+}
+
+func (f *Frontier) jobs() [3]*job { return [...]*job{f.loader, f.siever, f.merger} }
+
+// spillNow makes sure that the frontier is a spilled one, and has the sieve look for work.
+func (f *Frontier) spillNow() {
+	if !f.spilled {
+		f.delta.needCheckpoint = true
+		f.start()
+	}
+	f.siever.wake()
+}
+
+// start makes the frontier a spilled one.
+func (f *Frontier) start() {
+	ctx, stop := context.WithCancel(context.Background())
+	f.spilled, f.stop, f.hostsInUse = true, stop, semaphore.NewWeighted(1)
+	f.loader, f.siever, f.merger = f.newJob(ctx, false), f.newJob(ctx, true), f.newJob(ctx, true)
+	f.backlog.recent = make([]key, 1) // The sieve sizes it.
+	f.cfg.Pool.running.Go(func() {
+		var jobs sync.WaitGroup
+		jobs.Go(func() { f.loader.loop((&loader{Frontier: f, stride: 1}).step) })
+		jobs.Go(func() { f.siever.loop((&sieve{Frontier: f, hasher: newHasher(f.secret)}).step) })
+		jobs.Go(func() { f.merger.loop(f.mergeStep) })
+		jobs.Wait()
+		f.mu.Lock()
+		objects := slices.Clone(f.objects)
+		f.mu.Unlock()
+		for _, o := range objects {
+			f.cfg.Pool.cache.drop(o)
+		}
+	})
+}
+
+// locked runs a job's change to the frontier. The lock is released if it panics.
+func (f *Frontier) locked(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
+	f.afterChange()
+}

@@ -1,0 +1,111 @@
+package frontier
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
+
+// A key orders the records of a tree. It is a fingerprint in the seen tree, a
+// host and a number in the queue, and a host and zero in the hosts tree.
+type key struct{ hi, lo uint64 }
+
+const keyBytes = 16
+
+func (k key) less(o key) bool { return k.hi < o.hi || k.hi == o.hi && k.lo < o.lo }
+
+func appendKey(b []byte, k key) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, k.hi), k.lo)
+}
+
+func keyAt(b []byte) key {
+	return key{binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:])}
+}
+
+// A secret keys a crawl's hashes, because sites choose the URLs.
+type secret [16]byte
+
+// hostBits of a fingerprint come from the host, so that a page's links fall
+// into few blocks. With the other 104, the odds that any two of 80 million
+// URLs collide are below one in 10^15, even if they all share a host.
+const hostBits = 24
+
+// A hasher computes fingerprints without allocating. One goroutine owns it.
+type hasher struct {
+	block    cipher.Block
+	gcm      cipher.AEAD
+	seed     uint64
+	nonce    [12]byte
+	input    []byte
+	digest   [aes.BlockSize]byte
+	lastHost []byte
+	lastID   uint64
+
+	// Most links are to the host of the one before, and finding a URL's host costs
+	// as much as hashing it.
+	origin     []byte // of the last URL, up to and with the first slash of its path
+	originHost []byte
+	originBits uint64
+}
+
+func newHasher(s secret) *hasher {
+	// Neither fails with a key and a block of 16 bytes.
+	block, _ := aes.NewCipher(s[:])
+	gcm, _ := cipher.NewGCM(block)
+	h := &hasher{block: block, gcm: gcm}
+	h.seed = h.sum(nil).lo
+	return h
+}
+
+// sum is a pseudorandom function: GMAC, which is a universal hash, and then AES
+// to hide its linearity. Nothing is encrypted, so the fixed nonce is harmless.
+// It takes about half the time of SHA-256.
+func (h *hasher) sum(text []byte) key {
+	h.input = append(h.input[:0], text...) // so that text can stay on its caller's stack
+	digest := h.gcm.Seal(h.digest[:0], h.nonce[:], nil, h.input)
+	h.block.Encrypt(digest, digest)
+	return keyAt(digest)
+}
+
+// hostID names a host. Two hosts with one id would share a queue and lose no
+// URL; among a million hosts the odds of that are 3 in 10^8.
+func (h *hasher) hostID(name []byte) uint64 {
+	if h.lastID == 0 || !bytes.Equal(name, h.lastHost) {
+		h.lastHost, h.lastID = append(h.lastHost[:0], name...), h.sum(name).hi
+	}
+	return h.lastID
+}
+
+func (h *hasher) hostOf(url []byte) uint64 {
+	h.locate(url)
+	return h.hostID(h.originHost)
+}
+
+// locate makes url's origin the current one.
+func (h *hasher) locate(url []byte) {
+	if len(h.origin) > 0 && bytes.HasPrefix(url, h.origin) {
+		return
+	}
+	host, _, path := weburl.Split(url)
+	h.origin = h.origin[:0]
+	if len(path) > 0 { // as that of every normalised URL is
+		h.origin = append(h.origin, url[:cap(url)-cap(path)+1]...)
+	}
+	h.originHost = append(h.originHost[:0], host...)
+	h.originBits = xxh3.HashSeed(h.originHost, h.seed)
+}
+
+// fingerprint returns a URL's key in the seen tree. Exactness does not rest on
+// the host's bits, so a fast hash will do for them.
+func (h *hasher) fingerprint(url []byte) key {
+	const urlMask = 1<<(64-hostBits) - 1
+	k := h.sum(url)
+	h.locate(h.input)
+	k.hi = h.originBits&^urlMask | k.hi&urlMask
+	return k
+}

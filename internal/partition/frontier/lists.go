@@ -1,0 +1,175 @@
+package frontier
+
+// This file is for crawls whose seeds lie in lists in the store.
+//
+// The sieve reads the lists before it looks at the backlog, and admits each seed together with its
+// key in the scope, such as its host. Those keys lie in the seen-set, as if they were URLs that are
+// done. So the scope of ten million seeds takes no memory, and a link that no worker could judge by
+// itself is checked as its URL is: in a sorted batch. Admitting a seed twice changes nothing, so a
+// commit in the middle of a batch only has the next holder read that batch again.
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/store/seedlist"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// scopeKeyPrefix sets a key of the scope apart from all URLs.
+const scopeKeyPrefix = "seed://"
+
+func (l link) isScopeKey() bool { return l.seed && bytes.HasPrefix(l.url, []byte(scopeKeyPrefix)) }
+
+// lists is how far a frontier has got with its seed lists.
+type lists struct {
+	refs []*wire.SeedListRef
+	skip bool  // the crawl wants no more seeds, for now
+	next int64 // the crawl's number for the next seed to read
+	keys int64 // of the scope, among the fingerprints that have been admitted
+}
+
+// unread returns the list to read next, or nil.
+func (l *lists) unread() *wire.SeedListRef {
+	n := len(l.refs)
+	for n > 0 && l.refs[n-1].First+l.refs[n-1].Seeds > l.next {
+		n--
+	}
+	if n == len(l.refs) || l.skip {
+		return nil
+	}
+	return l.refs[n]
+}
+
+// SetLists replaces the lists, and says whether to leave the rest of them unread.
+func (f *Frontier) SetLists(refs []*wire.SeedListRef, skip bool) {
+	f.locked(func() {
+		f.lists.refs, f.lists.skip = refs, skip
+		f.spillForLists()
+	})
+}
+
+// spillForLists starts the sieve of a frontier that has lists, however short they are.
+func (f *Frontier) spillForLists() {
+	if len(f.lists.refs) > 0 {
+		f.spillNow()
+	}
+}
+
+// Widen adds one more seed to the scope of a frontier with lists, but not to its queue.
+func (f *Frontier) Widen(url string) {
+	f.locked(func() {
+		f.addScopeKey(&f.backlog, url, f.budget)
+		f.siever.wake()
+	})
+}
+
+func (f *Frontier) addScopeKey(b *backlog, url string, limits budget) {
+	if key := f.cfg.Scope.SeedKey(url); key != "" {
+		b.addSeed(&crawl.Entry{URL: scopeKeyPrefix + key}, limits)
+	}
+}
+
+// admitSeeds admits the next batch of seeds. Batches begin at one part and double, so that the
+// first seeds can be fetched at once.
+func (s *sieve) admitSeeds(j *job) error {
+	var (
+		batch  backlog
+		at     lists
+		limits budget
+	)
+	s.locked(func() { at, limits = s.lists, s.budget })
+	for list, before := at.unread(), at.next; list != nil; list = at.unread() {
+		at.next = max(at.next, list.First)
+		urls, err := readSeeds(j, list.Id, at.next-list.First)
+		if err != nil {
+			return err
+		}
+		for i, url := range urls {
+			batch.addSeed(&crawl.Entry{URL: url, Seed: uint32(at.next)}, limits)
+			s.addScopeKey(&batch, url, limits)
+			at.next++
+			if i%blockLinks == 0 {
+				j.pace()
+			}
+		}
+		scratch := batch.memoryBytes + int64(batch.links)*probeBytes
+		s.locked(func() { s.scratchBytes = scratch })
+		if at.next > 2*before || scratch > limits.backlogBytes() {
+			break
+		}
+	}
+	batch.endBlock()
+	if err := s.sift(j, batch.blocks, false); err != nil {
+		return err
+	}
+	s.locked(func() { s.lists.next, s.delta.readSeeds, s.backlog.inherited = at.next, true, s.backlog.links })
+	return nil
+}
+
+// readSeeds reads one part of a list.
+func readSeeds(j *job, id string, first int64) (urls []string, err error) {
+	get := func(ctx context.Context) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+		defer cancel()
+		return seedlist.Read(ctx, j.f.cfg.Store, id, first)
+	}
+	decode := func(part []byte) (err error) {
+		urls, err = seedlist.Decode(part)
+		return err
+	}
+	err = j.readVerified(get, decode, func(err error) error {
+		return fmt.Errorf("%w: seed %d of list %s: %v", ErrDamaged, first, id, err)
+	})
+	return urls, err
+}
+
+// checkScope gives the verdict outOfScope to the unchecked links that no seed covers.
+func (s *sieve) checkScope(j *job, batch []*block, verdicts []verdict) error {
+	var (
+		candidates = make([]uint8, 0, len(verdicts)) // for each link: keys that may cover it
+		probes     []probe                           // for those keys
+		inBatch    = map[key]bool{}                  // from seeds that redirect
+		text       = []byte(scopeKeyPrefix)
+	)
+	isKnown := func(scopeKey []byte) bool {
+		text = append(text[:len(scopeKeyPrefix)], scopeKey...)
+		fingerprint, position := s.hasher.fingerprint(text), len(candidates)-1
+		candidates[position]++
+		if s.young.has(fingerprint) || inBatch[fingerprint] {
+			return true
+		}
+		probes = append(probes, probe{fingerprint, position})
+		return false
+	}
+	for i, b := range batch {
+		err := s.visit(j, b, func(l link) {
+			candidates = append(candidates, 0)
+			if l.isScopeKey() {
+				inBatch[s.hasher.fingerprint(l.url)] = true
+			} else if l.hop.Unchecked() {
+				s.cfg.Scope.CoveredBy(l.url, isKnown)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		if len(probes) < len(verdicts) && i < len(batch)-1 {
+			continue
+		}
+		sortPaced(j, probes)
+		if probes, err = unseen(j, probes); err != nil {
+			return err
+		}
+		for _, p := range probes {
+			candidates[p.position]--
+			if candidates[p.position] == 0 {
+				verdicts[p.position] = outOfScope
+			}
+		}
+		probes = probes[:0]
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+package frontier
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+const (
+	// For startupPeriod after Open, a frontier that has URLs to give reads only about
+	// startupBytes. When many crawls resume at once, each then gets its first URLs
+	// before any of them fills its window.
+	startupPeriod = time.Second
+	startupBytes  = 1 << 20
+
+	startupStride = 8 // hosts loaded in one step
+	maxStride     = 256
+)
+
+// A loader is the state of the job that keeps the window supplied.
+type loader struct {
+	*Frontier
+	stride     int // begins at one, so that the first URL comes soonest
+	rebalanced time.Time
+	cursor     cursor
+}
+
+// A refill is the next URLs of one host, on their way from the queue tree.
+type refill struct {
+	host      *host
+	record    record
+	from      uint64
+	wantURLs  int64
+	wantBytes int64
+	items     []*Item
+}
+
+func (r *refill) full() bool { return int64(len(r.items)) == r.wantURLs || r.wantBytes <= 0 }
+
+// hasReadEnough reports whether the frontier has read all that it may during its startup.
+func (f *Frontier) hasReadEnough(now time.Time) bool {
+	return now.Before(f.startupEnds) && f.window.readyBytes > 0 && f.downloadedBytes.Load() > startupBytes
+}
+
+func (f *Frontier) loadDue() bool {
+	if len(f.window.low) == 0 && f.window.waiting == 0 {
+		return false
+	}
+	now := time.Now()
+	return !f.hasReadEnough(now) && (len(f.window.low) > 0 || f.sweepDue(now) == 0)
+}
+
+// plan chooses between sweeping, refilling and waiting.
+func (l *loader) plan(now time.Time) (sweep bool, refills []refill, wait time.Duration) {
+	if l.hasReadEnough(now) {
+		return false, nil, l.startupEnds.Sub(now)
+	}
+	if now.Sub(l.rebalanced) >= rebalanceInterval {
+		reported := len(l.window.changed)
+		l.rebalanced = now
+		l.rebalance(now)
+		if len(l.window.changed) > reported {
+			return false, nil, 0
+		}
+	}
+	// Hosts that are always low must not keep the waiting ones out.
+	starting, wait := now.Before(l.startupEnds), l.sweepDue(now)
+	if wait == 0 && (len(l.window.low) == 0 || !starting && now.Sub(l.sweep.ended) >= sweepInterval) {
+		return true, nil, 0
+	}
+	return false, l.nextRefills(starting), min(wait, rebalanceInterval)
+}
+
+func (l *loader) step(j *job) (wait time.Duration, _ error) {
+	var (
+		sweep   bool
+		refills []refill
+	)
+	l.locked(func() {
+		sweep, refills, wait = l.plan(time.Now())
+		j.reading = l.trees
+	})
+	if sweep {
+		return 0, l.sweepStep(j)
+	}
+	if len(refills) == 0 {
+		return wait, nil
+	}
+	err := l.read(j, refills)
+	l.locked(func() {
+		for _, r := range refills {
+			l.applyRefill(r, err == nil)
+		}
+	})
+	return 0, err
+}
+
+func (l *loader) nextRefills(starting bool) (refills []refill) {
+	depthBytes := l.depthBytes()
+	if l.stride == 1 {
+		depthBytes = 1
+	}
+	for len(l.window.low) > 0 && len(refills) < l.stride {
+		h := l.window.low[0]
+		l.window.low[0], l.window.low = nil, l.window.low[1:]
+		h.low = h.active && h.stored() > 0
+		if h.low {
+			refills = append(refills, refill{
+				host: h, record: h.untakenRecord(), from: h.loadFrom(),
+				wantURLs: h.stored(), wantBytes: max(depthBytes-h.readyBytes, 1),
+			})
+		}
+	}
+	if len(refills) > 0 {
+		l.stride = min(2*l.stride, maxStride)
+		if starting {
+			l.stride = min(l.stride, startupStride)
+		}
+	}
+	return refills
+}
+
+// read fills the refills from the oldest run on. Taking the hosts in order lets
+// neighbours share a block.
+func (l *loader) read(j *job, refills []refill) error {
+	slices.SortFunc(refills, func(a, b refill) int { return cmp.Compare(a.host.id, b.host.id) })
+	for _, run := range j.reading[queueTree] {
+		l.cursor.reset(j, queueTree, run)
+		for i := range refills {
+			if err := refills[i].readRun(&l.cursor, run); err != nil {
+				return err
+			}
+		}
+	}
+	for _, r := range refills {
+		if len(r.items) == 0 {
+			return fmt.Errorf("%w: the queue lacks %d URLs of a host", ErrDamaged, r.wantURLs)
+		}
+	}
+	return nil
+}
+
+func (r *refill) readRun(c *cursor, run run) error {
+	for !r.full() {
+		next := r.from
+		if len(r.items) > 0 {
+			next = r.items[len(r.items)-1].number + 1
+		}
+		next = r.record.firstPending(next)
+		if next >= run.below {
+			return nil
+		}
+		if err := c.seek(key{r.host.id, next}); err != nil {
+			return err
+		}
+		for !c.ended && c.key.hi == r.host.id && !r.record.pending(c.key.lo) {
+			if err := c.seek(key{r.host.id, r.record.firstPending(c.key.lo)}); err != nil {
+				return err
+			}
+		}
+		if c.ended || c.key.hi != r.host.id {
+			return nil
+		}
+		d := decoder{rest: c.value}
+		item := &Item{Entry: d.entry(&crawl.Entry{}), host: r.host.id, number: c.key.lo}
+		if err := c.check(&d); err != nil {
+			return err
+		}
+		r.items = append(r.items, item)
+		r.wantBytes -= item.bytes()
+	}
+	return nil
+}
+
+// applyRefill makes a refill's URLs ready, unless a flush has trimmed the host meanwhile.
+func (l *loader) applyRefill(r refill, complete bool) {
+	h := r.host
+	h.low = false
+	if !h.active {
+		return
+	}
+	if complete && h.loadFrom() == r.from {
+		l.makeReady(h, r.items)
+	}
+	l.supply(h)
+}

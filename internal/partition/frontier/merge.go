@@ -1,0 +1,215 @@
+package frontier
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	maxInputs       = 32 // so many runs are merged whatever their sizes
+	mergeRestFactor = 3  // times what a step computed
+)
+
+// mergeRatio says when a run is merged with all that are newer: once they are
+// that many times its size. A high ratio rewrites a record seldom and leaves
+// many runs. The hosts tree is small, and all its runs are read on resuming.
+func mergeRatio(k kind) float64 {
+	switch k {
+	case seenTree:
+		return 7
+	case queueTree:
+		return 15
+	default:
+		return 0.5
+	}
+}
+
+// A merge is under way, or about to be, in one tree.
+type merge struct {
+	kind   kind
+	at     int  // where its output stands, or will
+	begun  bool // its output is in the tree
+	output run
+	inputs tree
+}
+
+// nextMerge returns the merge to work on in t. New ones begin only among the
+// runs after any that are under way, and go first, being smaller.
+func nextMerge(k kind, t tree) (m merge, ok bool) {
+	var newerBytes int64
+	free := 0
+	for i, r := range t {
+		if r.inputs > 0 {
+			free = i + 1 + r.inputs
+			m, ok = merge{kind: k, at: i, begun: true, output: r, inputs: t[i+1 : free]}, true
+		}
+	}
+	for i := len(t) - 1; i >= free; i-- {
+		bytes := t[i].bytes()
+		if crowded := len(t)-i >= maxInputs; i < len(t)-1 && (crowded || float64(newerBytes) >= mergeRatio(k)*float64(bytes)) {
+			m, ok = merge{kind: k, at: i, output: run{below: t[len(t)-1].below}, inputs: t[i:]}, true
+			if crowded {
+				break
+			}
+		}
+		newerBytes += bytes
+	}
+	return m, ok
+}
+
+// cleaning returns a merge of the whole queue if most of its URLs are done.
+func (ts *trees) cleaning(queued int64) (m merge, ok bool) {
+	var records int64
+	for _, r := range ts[queueTree] {
+		records += r.records()
+		m.output.below = r.below
+	}
+	m.kind, m.inputs = queueTree, ts[queueTree]
+	return m, queued >= 0 && records > 2*queued && m.dropsDone(ts)
+}
+
+// dropsDone reports whether m leaves out the URLs that are done. Finding them
+// takes a pass over the hosts tree, which a smaller merge would not repay.
+func (m merge) dropsDone(ts *trees) bool {
+	return m.kind == queueTree && m.inputs.bytes() > ts[hostsTree].bytes()
+}
+
+// smallestMerge chooses among the trees, so that a long merge holds up no short one.
+func (ts *trees) smallestMerge() (smallest merge, found bool) {
+	for k := range kinds {
+		if m, ok := nextMerge(k, ts[k]); ok && (!found || m.inputs.bytes() < smallest.inputs.bytes()) {
+			smallest, found = m, true
+		}
+	}
+	return smallest, found
+}
+
+// mergeStep downloads what the loader wants, and writes one table.
+func (f *Frontier) mergeStep(j *job) (time.Duration, error) {
+	if wait := time.Until(f.startupEnds); wait > 0 {
+		return wait, nil
+	}
+	var (
+		wanted *object
+		queued int64
+	)
+	f.locked(func() { wanted, f.wanted, queued, j.reading = f.wanted, nil, f.queued, f.trees })
+	if needed := map[*object]bool{}; wanted != nil {
+		j.reading.objects(needed)
+		if needed[wanted] {
+			if _, err := j.open(wanted); err != nil {
+				return 0, err
+			}
+		}
+	}
+	m, ok := j.reading.smallestMerge()
+	if !ok { // and so none is under way
+		m, ok = j.reading.cleaning(queued)
+	}
+	if !ok {
+		return idle, nil
+	}
+	before := j.computed()
+	if err := f.advance(j, m); err != nil || j.reading.longest() >= maxRuns/2 {
+		return 0, err
+	}
+	// Nothing waits for this merge yet, so spread it out.
+	f.locked(func() { j.reading = nil })
+	return 0, j.sleep(mergeRestFactor * (j.computed() - before))
+}
+
+// advance writes the next table of a merge.
+func (f *Frontier) advance(j *job, m merge) error {
+	if err := j.acquire(j.pool.merging); err != nil {
+		return err
+	}
+	defer j.pool.merging.Release(1)
+
+	limit := j.pool.tableBytes()
+	b := j.newBuilder(min(limit, int(m.inputs.bytes()))*65/64 + 2*recordBlockBytes)
+	b.begin(m.kind)
+	inputs := j.newCursors(m.kind, m.inputs)
+	if err := inputs.seek(key{}); err != nil {
+		return err
+	}
+	move := m.mover(j, b, inputs)
+	c := inputs.least()
+	for ; c != nil && len(b.data) < limit; c = inputs.least() {
+		if err := move(c); err != nil {
+			return err
+		}
+	}
+	runs := m.after(b.end(), c)
+	if err := b.upload(); err != nil {
+		return err
+	}
+	f.locked(func() {
+		// Flushes only append, so the runs are still where they were.
+		end := m.at + len(m.inputs)
+		if m.begun {
+			end++
+		}
+		f.trees = f.trees.replace(m.kind, m.at, end, runs...)
+		f.addObject(b.object)
+	})
+	return nil
+}
+
+// mover returns a function that moves the cursors past the least key, and
+// writes that key's record if it is still needed.
+func (m merge) mover(j *job, b *builder, inputs cursors) func(least *cursor) error {
+	switch {
+	case m.kind == hostsTree:
+		return func(c *cursor) error {
+			id := c.key.hi
+			r, err := inputs.record(id)
+			// An empty record matters only while it hides an older one.
+			if r.count > 0 || r.used != (Usage{}) || m.at > 0 {
+				b.addRecord(hostRecord{id, r})
+			}
+			return err
+		}
+	case m.dropsDone(j.reading):
+		hosts := j.newCursors(hostsTree, j.reading[hostsTree])
+		var current *hostRecord
+		return func(c *cursor) (err error) {
+			if current == nil || current.id != c.key.hi {
+				current = &hostRecord{id: c.key.hi}
+				if current.record, err = hosts.record(current.id); err != nil {
+					return err
+				}
+			}
+			if current.pending(c.key.lo) {
+				b.add(c.key, c.value)
+			}
+			return c.next()
+		}
+	}
+	return func(c *cursor) error {
+		b.add(c.key, c.value)
+		return c.next()
+	}
+}
+
+// after returns the runs that stand for the merge once it has written more
+// tables and stopped at a cursor, which is nil at the end.
+func (m merge) after(written []table, stopped *cursor) tree {
+	output := m.output
+	output.tables, output.inputs = slices.Concat(output.tables, written), 0
+	var left tree
+	for _, r := range m.inputs {
+		if stopped == nil {
+			break
+		}
+		r.floor = stopped.key
+		if i := slices.IndexFunc(r.tables, func(t table) bool { return !t.last.less(r.floor) }); i >= 0 {
+			r.tables = slices.Clone(r.tables[i:])
+			left = append(left, r)
+		}
+	}
+	output.inputs = len(left)
+	if len(output.tables) == 0 && len(left) == 0 {
+		return nil
+	}
+	return append(tree{output}, left...)
+}

@@ -1,0 +1,296 @@
+package frontier
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+)
+
+// A reference is the obvious frontier.
+type reference struct {
+	seen    map[string]bool
+	pending map[string][]crawl.Entry // by host, the taken included
+}
+
+func (r reference) clone() reference {
+	c := reference{maps.Clone(r.seen), map[string][]crawl.Entry{}}
+	for host, entries := range r.pending {
+		c.pending[host] = slices.Clone(entries)
+	}
+	return c
+}
+
+func (r reference) add(e crawl.Entry) {
+	if host := weburl.Host(e.URL); !r.seen[e.URL] {
+		r.seen[e.URL], r.pending[host] = true, append(r.pending[host], e)
+	}
+}
+
+func (r reference) count() (n int64) {
+	for _, entries := range r.pending {
+		n += int64(len(entries))
+	}
+	return n
+}
+
+// A machine applies random calls and faults to a frontier and its reference.
+type machine struct {
+	*holder
+	t       *rapid.T
+	random  *rand.Rand
+	dir     string
+	objects *storetest.Store
+	faulty  *storetest.Store
+	sites   int
+	pages   int
+
+	now, committed reference
+	taken          []Item
+	isTaken        map[string]bool // by URL
+
+	inFlight *PendingCommit
+	atCommit reference
+	floor    string // a commit may not newly name an object up to this one
+	swept    bool   // the collector may have taken objects that were never committed
+}
+
+func TestBehavesLikeTheObviousFrontier(t *testing.T) {
+	dir := t.TempDir()
+	rapid.Check(t, func(t *rapid.T) {
+		rapid.SyncTest(t, func(t *rapid.T) {
+			pool := newPool(t, dir, rapid.SampledFrom([]int64{8 << 10, 32 << 10, 256 << 10, 64 << 20}).Draw(t, "memory"))
+			defer pool.Close()
+			pool.setDiskLimit(rapid.SampledFrom([]int64{16 << 10, 1 << 30}).Draw(t, "disk"))
+			m := &machine{
+				t: t, dir: dir, objects: storetest.New(), isTaken: map[string]bool{},
+				random:    rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),
+				sites:     rapid.SampledFrom([]int{1, 3, 40, 1000}).Draw(t, "sites"),
+				committed: reference{map[string]bool{}, map[string][]crawl.Entry{}},
+			}
+			m.now, m.faulty = m.committed.clone(), m.objects.View(nil)
+			m.holder = newHolder(t, pool, m.faulty)
+			m.collector = m.objects
+			defer func() { m.Close() }()
+			for range rapid.IntRange(1, 400).Draw(t, "steps") {
+				m.step()
+			}
+			m.finish()
+		})
+	})
+}
+
+func (m *machine) step() {
+	switch n := m.random.IntN(100); {
+	case n < 25:
+		m.addPage()
+	case n < 27:
+		m.addSeed()
+	case n < 45:
+		m.takeSome()
+	case n < 60:
+		m.doSome()
+	case n < 76:
+		m.advanceCommit()
+	case n < 84:
+		synctest.Wait()
+	case n < 92:
+		time.Sleep([]time.Duration{time.Millisecond, 20 * time.Millisecond, 2 * time.Second, 40 * time.Second}[m.random.IntN(4)])
+	case n < 94:
+		m.crash()
+	case n < 97:
+		m.changeFaults()
+	case n < 99:
+		m.spoilCache()
+	default:
+		m.collectWithoutGrace()
+	}
+	stats := m.Stats()
+	if m.swept && errors.Is(stats.Err, ErrLost) {
+		m.crash()
+		return
+	}
+	want := m.now.count()
+	if stats.Err != nil || stats.Pending > want || stats.Unsieved == 0 && stats.Pending != want || stats.Exhausted && want > 0 {
+		m.t.Fatalf("%+v, with %d pending in the reference", stats, want)
+	}
+}
+
+func (m *machine) someURL() string {
+	page := m.pages
+	if m.random.IntN(2) == 0 {
+		m.pages++
+	} else {
+		page = m.random.IntN(m.pages + 1)
+	}
+	site := page * 7919 % m.sites
+	return pageURL(site*(page%2), page) // Half are on one host.
+}
+
+func (m *machine) addPage() {
+	from := crawl.Entry{URL: m.someURL(), Path: "LE"[m.random.IntN(3):], Depth: m.random.Uint32N(9), Seed: m.random.Uint32N(3)}
+	var links crawl.LinksBuilder
+	for range m.random.IntN(1 + m.random.IntN(150)) {
+		url, hop := m.someURL(), crawl.Hop("LER"[m.random.IntN(3)])
+		links.Add([]byte(url), hop)
+		m.now.add(from.Child(url, hop))
+	}
+	m.Add(from, links.Links())
+}
+
+func (m *machine) addSeed() {
+	e := crawl.Entry{URL: m.someURL(), Seed: m.random.Uint32N(3)}
+	m.now.add(e)
+	m.Seed([]crawl.Entry{e})
+}
+
+func (m *machine) takeSome() {
+	for _, host := range m.hosts() {
+		if m.random.IntN(2) == 0 {
+			continue
+		}
+		for _, item := range m.take(host, 1+m.random.IntN(20)) {
+			m.checkNext(item)
+			m.taken = append(m.taken, item)
+			m.isTaken[item.URL] = true
+		}
+	}
+}
+
+// checkNext expects the host's oldest embed, or else its oldest URL. In a spilled
+// frontier, embeds that have been flushed wait their turn, so a later one may pass them.
+func (m *machine) checkNext(item Item) {
+	queue := slices.DeleteFunc(slices.Clone(m.now.pending[weburl.Host(item.URL)]), func(e crawl.Entry) bool { return m.isTaken[e.URL] })
+	at, want := slices.Index(queue, item.Entry), max(slices.IndexFunc(queue, crawl.Entry.IsEmbed), 0)
+	if at != want && !(m.Stats().Spilled && (at == 0 || at > 0 && item.IsEmbed())) {
+		m.t.Fatalf("took %+v, at place %d in its queue; want place %d", item.Entry, at, want)
+	}
+}
+
+func (m *machine) doSome() {
+	m.taken = slices.DeleteFunc(m.taken, func(item Item) bool {
+		if m.random.IntN(3) == 0 {
+			return false
+		}
+		m.Done(item)
+		delete(m.isTaken, item.URL)
+		m.remove(item)
+		return true
+	})
+}
+
+func (m *machine) remove(item Item) {
+	host := weburl.Host(item.URL)
+	i := slices.Index(m.now.pending[host], item.Entry)
+	m.now.pending[host] = slices.Delete(m.now.pending[host], i, i+1)
+}
+
+// advanceCommit makes a commit, or tries to commit the one that is in flight.
+func (m *machine) advanceCommit() {
+	if m.inFlight == nil {
+		if !m.Stats().Dirty && (len(m.now.seen) != len(m.committed.seen) || m.now.count() != m.committed.count()) {
+			m.t.Fatalf("not dirty, though it differs from the last commit")
+		}
+		m.inFlight, m.atCommit = m.BeginCommit(m.random.IntN(8) == 0), m.now.clone()
+		if seen := int64(len(m.now.seen)); m.inFlight.Discovered > seen || m.inFlight.Discovered < seen-m.now.count() {
+			m.t.Fatalf("discovered %d, with %d seen and %d pending", m.inFlight.Discovered, seen, m.now.count())
+		}
+		return
+	}
+	data, err := m.inFlight.Finish(context.Background())
+	switch {
+	case errors.Is(err, storetest.ErrInjected):
+	case m.swept && errors.Is(err, ErrLost), slices.ContainsFunc(m.inFlight.Fresh, func(name string) bool { return name <= m.floor }):
+		m.crash()
+	case err != nil:
+		m.t.Fatalf("Finish: %v", err)
+	default:
+		m.record(m.inFlight, data)
+		m.inFlight, m.committed = nil, m.atCommit
+	}
+}
+
+func (m *machine) crash() {
+	m.reopen()
+	m.now, m.inFlight, m.taken, m.swept = m.committed.clone(), nil, nil, false
+	clear(m.isTaken)
+}
+
+func (m *machine) changeFaults() {
+	var mu sync.Mutex
+	random, failPercent := rand.New(rand.NewPCG(m.random.Uint64(), 0)), []int{0, 0, 20, 100}[m.random.IntN(4)]
+	m.faulty.SetHook(func(storetest.Call) (fault storetest.Fault) {
+		mu.Lock()
+		defer mu.Unlock()
+		fault.Delay = time.Duration(random.IntN(10)) * time.Millisecond
+		if random.IntN(100) < failPercent {
+			fault.Err, fault.Lands = storetest.ErrInjected, random.IntN(2) == 0
+		}
+		return fault
+	})
+}
+
+// spoilCache removes, shortens and overwrites files. They may be evicted meanwhile.
+func (m *machine) spoilCache() {
+	paths, _ := filepath.Glob(filepath.Join(m.dir, "*"))
+	for _, path := range paths {
+		switch m.random.IntN(4) {
+		case 0:
+			os.Remove(path)
+		case 1:
+			os.Truncate(path, m.random.Int64N(200))
+		case 2:
+			if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
+				file.WriteAt([]byte("spoilt"), m.random.Int64N(500))
+				file.Close()
+			}
+		}
+	}
+}
+
+func (m *machine) collectWithoutGrace() {
+	m.floor, m.swept = objectName(m.names.Load()), true
+	for _, o := range m.objects.Objects() {
+		if o.Name <= m.floor && !m.named[o.Name] {
+			m.objects.Delete(context.Background(), o.Name)
+		}
+	}
+}
+
+// finish checks that exactly the pending URLs come out, and that all are remembered.
+func (m *machine) finish() {
+	m.faulty.SetHook(nil)
+	if m.inFlight != nil {
+		m.advanceCommit()
+	}
+	if m.swept || m.random.IntN(2) == 0 {
+		m.crash()
+	}
+	for len(m.taken) > 0 {
+		m.doSome()
+	}
+	m.drain(func(item Item) {
+		m.checkNext(item)
+		m.remove(item)
+	})
+	m.commit()
+	m.reopen()
+	m.Add(crawl.Entry{}, linksOf(slices.Collect(maps.Keys(m.now.seen))...))
+	m.drain(func(item Item) { m.t.Fatalf("%s was admitted again", item.URL) })
+	if stats := m.Stats(); stats.Err != nil || m.now.count() > 0 || m.discovered != int64(len(m.now.seen)) {
+		m.t.Fatalf("%+v: %d URLs were lost, and %d of %d discovered", stats, m.now.count(), m.discovered, len(m.now.seen))
+	}
+}

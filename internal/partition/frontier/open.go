@@ -1,0 +1,199 @@
+package frontier
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/store/pack"
+)
+
+// Open returns the frontier that a checkpoint and the changes after it describe.
+// Empty changes are skipped. It reads nothing from the store: a small frontier's
+// URLs can be taken at once, and a spilled one calls Wake when it has its first.
+func Open(ctx context.Context, cfg Config, checkpoint []byte, changes [][]byte) (*Frontier, error) {
+	f, spilled, err := decode(ctx, cfg, checkpoint, changes)
+	if err != nil {
+		return nil, err
+	}
+	f.resetDelta()
+	f.locked(func() {
+		if spilled {
+			f.startupEnds, f.backlog.inherited = time.Now().Add(startupPeriod), f.backlog.links
+			f.start()
+			return
+		}
+		for _, h := range f.hosts {
+			if h.waits() {
+				f.activate(h)
+			}
+		}
+		f.spillForLists()
+	})
+	return f, nil
+}
+
+// decode returns a frontier that is neither charged to the pool nor running, and
+// whether it had spilled.
+func decode(ctx context.Context, cfg Config, checkpoint []byte, changes [][]byte) (*Frontier, bool, error) {
+	d, err := unwrap(cfg.Pool, formatCheckpoint, checkpoint)
+	if err != nil {
+		return nil, false, fmt.Errorf("%w: checkpoint: %w", ErrDamaged, err)
+	}
+	f := newFrontier(cfg, secret(d.fixed(len(secret{}))))
+	spilled := d.bool()
+	f.commits, f.young.first = uint64(d.count()), uint64(d.count())
+	f.readTrees(d)
+	f.replay(d)
+	if d.bad {
+		return nil, false, fmt.Errorf("%w: malformed checkpoint", ErrDamaged)
+	}
+	for i, data := range changes {
+		if err := ctx.Err(); err != nil {
+			return nil, false, err
+		}
+		if len(data) == 0 {
+			continue
+		}
+		if d, err = unwrap(cfg.Pool, formatChanges, data); err != nil {
+			return nil, false, fmt.Errorf("%w: changes %d: %w", ErrDamaged, i, err)
+		}
+		f.replay(d)
+		if d.bad {
+			return nil, false, fmt.Errorf("%w: changes %d are malformed or out of order", ErrDamaged, i)
+		}
+	}
+	if !f.rebuildQueues(spilled) {
+		return nil, false, fmt.Errorf("%w: its counts disagree", ErrDamaged)
+	}
+	return f, spilled, nil
+}
+
+// unwrap undoes PendingCommit.compress.
+func unwrap(p *Pool, format byte, data []byte) (*decoder, error) {
+	data, ok := pack.CutChecksum(data)
+	if !ok || len(data) == 0 {
+		return nil, errors.New("wrong checksum")
+	}
+	if data[0] != format {
+		return nil, fmt.Errorf("format %q, want %q", data[0], format)
+	}
+	body, err := p.decoder.DecodeAll(data[1:], nil)
+	return &decoder{rest: body}, err
+}
+
+func (f *Frontier) readExtent(d *decoder) (*object, extent) {
+	n := int(d.upTo(int64(len(f.objects))))
+	if n == len(f.objects) {
+		f.objects = append(f.objects, &object{name: string(d.bytes()), size: d.count(), named: true, committed: true})
+	}
+	o := f.objects[n]
+	e := extent{offset: d.upTo(o.size), length: d.upTo(maxBlockBytes), crc: d.uint32()}
+	d.require(e.length > 0 && e.offset+e.length <= o.size)
+	return o, e
+}
+
+func (f *Frontier) readTrees(d *decoder) {
+	for k := range kinds {
+		merging := 0 // runs still to come that are inputs of a merge
+		for left := d.length(); left > 0 && !d.bad; left-- {
+			r := run{floor: d.key(), below: d.uint(), inputs: int(d.upTo(int64(left - 1)))}
+			d.require(merging == 0 || r.inputs == 0)
+			merging = max(merging-1, r.inputs)
+			for n := d.length(); n > 0 && !d.bad; n-- {
+				var t table
+				t.object, t.index = f.readExtent(d)
+				t.first, t.last, t.bytes, t.records = d.key(), d.key(), d.upTo(t.object.size), d.count()
+				d.require(t.index.length%indexEntryBytes == 0)
+				r.tables = append(r.tables, t)
+			}
+			f.trees[k] = append(f.trees[k], r)
+		}
+	}
+}
+
+// replay applies what PendingCommit.encode wrote.
+func (f *Frontier) replay(d *decoder) {
+	f.commits++
+	d.require(d.uint() == f.commits)
+	f.pending, f.sweep.position = d.count(), d.uint()
+
+	previous := &crawl.Entry{}
+	for n := d.length(); n > 0 && !d.bad; n-- {
+		var u youngURL
+		if pending := d.bool(); pending {
+			u.item = &Item{Entry: d.entry(previous), number: f.young.end()}
+			url := []byte(u.item.URL)
+			u.fingerprint, u.item.host = f.hasher.fingerprint(url), f.hasher.hostOf(url)
+			previous = &u.item.Entry
+		} else {
+			u.fingerprint = d.key()
+		}
+		f.young.add(u)
+	}
+	for n := d.length(); n > 0 && !d.bad; n-- {
+		number := d.uint()
+		d.require(f.young.first <= number && number < f.young.end() && f.young.urls[number-f.young.first].item != nil)
+		if !d.bad {
+			f.young.finish(number)
+		}
+	}
+	for n := d.length(); n > 0 && !d.bad; n-- {
+		h := f.host(binary.LittleEndian.Uint64(d.fixed(8)))
+		h.record = d.record()
+		d.require(h.whole)
+		f.markEdited(h)
+	}
+	f.replayBacklog(d)
+	if len(d.rest) > 0 {
+		f.lists.next, f.lists.keys = d.count(), d.upTo(int64(f.young.end()))
+	}
+	d.require(len(d.rest) == 0)
+}
+
+func (f *Frontier) replayBacklog(d *decoder) {
+	for range d.upTo(int64(len(f.backlog.blocks))) {
+		f.dropBlock()
+	}
+	for n := d.length(); n > 0 && !d.bad; n-- {
+		b := &block{links: int(d.upTo(2 * blockLinks)), plain: append([]byte(nil), d.bytes()...)}
+		d.require(b.links > 0)
+		if b.plain == nil {
+			b.object, b.extent = f.readExtent(d)
+		}
+		f.backlog.blocks = append(f.backlog.blocks, b)
+		f.backlog.links += b.links
+		f.backlog.memoryBytes += int64(len(b.plain))
+	}
+}
+
+// rebuildQueues gives the young URLs to their hosts, all outside the window,
+// and reports whether the state adds up.
+func (f *Frontier) rebuildQueues(spilled bool) bool {
+	for _, u := range f.young.urls {
+		if u.item == nil {
+			continue
+		}
+		h := f.host(u.item.host)
+		if !h.whole {
+			h.record = h.then(record{count: 1, next: u.item.number})
+		}
+		h.appendYoung(u.item)
+		f.markEdited(h)
+	}
+	f.window.waiting = f.pending
+	var counted int64
+	for _, h := range f.hosts {
+		if h.stored() < 0 || !spilled && h.stored() > 0 {
+			return false
+		}
+		counted += h.count
+	}
+	if !spilled {
+		return counted == f.pending && len(f.objects) == 0 && f.backlog.links == 0
+	}
+	return counted <= f.pending && f.pending <= int64(f.young.end())
+}

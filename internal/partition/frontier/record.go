@@ -1,0 +1,110 @@
+package frontier
+
+import (
+	"math"
+	"slices"
+)
+
+// A record says which of a host's URLs are pending: the holes, and all from
+// next on that are not skipped. Its size follows the URLs that are out at one time, however long
+// one of them stays out.
+//
+// A URL can be admitted without reading its host's record. That makes a record
+// that is not whole: it only adds its count to the one before.
+type record struct {
+	whole   bool
+	count   int64
+	next    uint64
+	holes   []uint64 // rising, and below next
+	skipped []uint64 // rising; see early.go
+	used    Usage    // zero unless it is whole
+}
+
+// Usage is how much a crawl has saved of one host.
+type Usage struct{ Pages, Bytes int64 }
+
+// An encoded record begins with one of these, or with zero if it is not whole.
+const (
+	wholeRecord     = 1
+	recordWithUsage = 2
+	recordWithSkips = 3 // and usage
+)
+
+// then returns the record that results if newer follows r.
+func (r record) then(newer record) record {
+	if newer.whole {
+		return newer
+	}
+	if r.count == 0 {
+		r.next, r.skipped = newer.next, nil
+	}
+	r.count += newer.count
+	return r
+}
+
+// firstPending returns the lowest number from n on that is pending if the host has it.
+func (r record) firstPending(n uint64) uint64 {
+	if i, _ := slices.BinarySearch(r.holes, n); i < len(r.holes) {
+		return r.holes[i]
+	}
+	n = max(n, r.next)
+	for i, _ := slices.BinarySearch(r.skipped, n); i < len(r.skipped) && r.skipped[i] == n; i++ {
+		n++
+	}
+	return n
+}
+
+func (r record) pending(n uint64) bool { return r.count > 0 && r.firstPending(n) == n }
+
+func (r record) clone() record {
+	r.holes, r.skipped = slices.Clone(r.holes), slices.Clone(r.skipped)
+	return r
+}
+
+func appendRecord(b []byte, r record) []byte {
+	switch {
+	case len(r.skipped) > 0:
+		b = appendInt(appendInt(appendInt(append(b, recordWithSkips), r.used.Pages), r.used.Bytes), len(r.skipped))
+		below := uint64(0)
+		for _, n := range r.skipped {
+			b, below = appendInt(b, n-below), n
+		}
+	case r.used != Usage{}:
+		b = appendInt(appendInt(append(b, recordWithUsage), r.used.Pages), r.used.Bytes)
+	default:
+		b = appendBool(b, r.whole)
+	}
+	b = appendInt(appendInt(appendInt(b, r.count), r.next), len(r.holes))
+	above := r.next
+	for _, hole := range slices.Backward(r.holes) {
+		b, above = appendInt(b, above-hole), hole
+	}
+	return b
+}
+
+func (d *decoder) record() record {
+	form := d.upTo(recordWithSkips)
+	r := record{whole: form >= wholeRecord}
+	if form >= recordWithUsage {
+		r.used = Usage{Pages: d.count(), Bytes: d.upTo(math.MaxInt64)}
+	}
+	if form == recordWithSkips {
+		r.skipped = make([]uint64, d.length())
+		below := uint64(0)
+		for i := range r.skipped {
+			below += uint64(d.count())
+			r.skipped[i] = below
+		}
+	}
+	r.count, r.next = d.count(), uint64(d.count())
+	r.holes = make([]uint64, d.length())
+	above := r.next
+	for i := range slices.Backward(r.holes) {
+		gap := uint64(d.upTo(int64(above)))
+		d.require(gap > 0)
+		above -= gap
+		r.holes[i] = above
+	}
+	d.require(int64(len(r.holes)) <= r.count)
+	return r
+}

@@ -1,0 +1,34 @@
+package partition
+
+import (
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
+
+// trustedHosts are those that get a crawl's own headers. A host maps to true if it gets them
+// over plain http too, which it does only if the user gave a seed so.
+type trustedHosts map[string]bool
+
+// newTrustedHosts needs the seeds that the user gave. A site must not be able to add a host by redirecting a seed.
+func newTrustedHosts(spec crawl.Spec) trustedHosts {
+	if len(spec.Headers) == 0 {
+		return nil
+	}
+	hosts := trustedHosts{}
+	for _, seed := range spec.GivenSeeds() {
+		if url, err := weburl.Normalize(seed); err == nil {
+			hosts[weburl.Host(url)] = hosts[weburl.Host(url)] || strings.HasPrefix(url, "http:")
+		}
+	}
+	return hosts
+}
+
+func (h trustedHosts) cover(url string) bool {
+	if len(h) == 0 {
+		return false
+	}
+	plain, known := h[weburl.Host(url)]
+	return plain || known && strings.HasPrefix(url, "https:")
+}

@@ -1,0 +1,138 @@
+package partition
+
+import (
+	"hash/fnv"
+	"maps"
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// maxTried bounds the URLs whose tries a head carries, since every commit rewrites it in the
+	// ledger. A URL that finds no room begins its tries again if the crawl moves.
+	maxTried = 128
+
+	// A crawl remembers that a site has answered until between one and two times
+	// maxAnswered others have. That bounds a checkpoint to 256 KiB of them.
+	maxAnswered = 16 << 10
+)
+
+// history is what a crawl's next holder must know about its failures, so that it neither gives
+// up too soon nor waits for ever. Everything is kept under a digest of its name.
+type history struct {
+	tries                   map[uint64]int32         // of pending URLs; committed in the head
+	troubles                map[uint64]*wire.Trouble // of hosts
+	answered, answeredEarly map[uint64]struct{}      // origins, in two generations
+
+	changes *wire.HostHistory // since the last commit; nil if there are none
+}
+
+func digest(name string) uint64 {
+	h := fnv.New64a()
+	h.Write([]byte(name))
+	return h.Sum64()
+}
+
+func newHistory(tries map[uint64]int32, log []*wire.LogEntry) *history {
+	h := &history{tries: map[uint64]int32{}, troubles: map[uint64]*wire.Trouble{}, answered: map[uint64]struct{}{}}
+	maps.Copy(h.tries, tries)
+	for _, entry := range log {
+		for _, key := range entry.Hosts.GetAnswered() {
+			h.addAnswered(key)
+		}
+		for key, trouble := range entry.Hosts.GetTroubles() {
+			h.putTrouble(key, trouble)
+		}
+	}
+	return h
+}
+
+// take returns what a commit has to hold: the changes, or everything for a checkpoint.
+func (h *history) take(checkpoint bool) *wire.HostHistory {
+	changes := h.changes
+	h.changes = nil
+	if checkpoint {
+		answered := slices.AppendSeq(slices.Collect(maps.Keys(h.answeredEarly)), maps.Keys(h.answered))
+		return &wire.HostHistory{Answered: answered, Troubles: maps.Clone(h.troubles)}
+	}
+	return changes
+}
+
+func (h *history) changed() *wire.HostHistory {
+	if h.changes == nil {
+		h.changes = &wire.HostHistory{Troubles: map[uint64]*wire.Trouble{}}
+	}
+	return h.changes
+}
+
+func (h *history) noteAnswer(name string) {
+	if key := digest(name); h.addAnswered(key) {
+		h.changed().Answered = append(h.changed().Answered, key)
+	}
+}
+
+func (h *history) addAnswered(key uint64) (added bool) {
+	if _, ok := h.answered[key]; ok {
+		return false
+	}
+	if len(h.answered) == maxAnswered {
+		h.answeredEarly, h.answered = h.answered, map[uint64]struct{}{}
+	}
+	h.answered[key] = struct{}{}
+	return true
+}
+
+func (h *history) hasAnswered(name string) bool {
+	key := digest(name)
+	_, lately := h.answered[key]
+	_, early := h.answeredEarly[key]
+	return lately || early
+}
+
+// worthKeeping reports whether a host is in trouble, or keeps a slower pace or more tries from earlier trouble.
+func worthKeeping(t *wire.Trouble) bool {
+	return t.Failures > 0 || t.GapMs > 0 || t.Recovered > 0
+}
+
+// noteTrouble records what is known of a host. An empty record forgets it.
+func (h *history) noteTrouble(host string, trouble *wire.Trouble) {
+	if key := digest(host); worthKeeping(trouble) || h.troubles[key] != nil {
+		h.putTrouble(key, trouble)
+		h.changed().Troubles[key] = trouble
+	}
+}
+
+func (h *history) putTrouble(key uint64, trouble *wire.Trouble) {
+	if !worthKeeping(trouble) {
+		delete(h.troubles, key)
+		return
+	}
+	h.troubles[key] = trouble
+	// An earlier holder may have left hosts that this one never meets, and so never forgets.
+	for other, t := range h.troubles {
+		if len(h.troubles) <= 2*maxAnswered {
+			break
+		}
+		if t.Failures == 0 {
+			delete(h.troubles, other)
+		}
+	}
+}
+
+// noteTries records how many tries a URL has used. Zero forgets it.
+func (h *history) noteTries(url string, tries int) {
+	switch key := digest(url); {
+	case tries == 0:
+		delete(h.tries, key)
+	case len(h.tries) < maxTried || h.tries[key] > 0:
+		h.tries[key] = int32(tries)
+	}
+}
+
+func (h *history) triesOf(url string) int {
+	if len(h.tries) == 0 {
+		return 0
+	}
+	return int(h.tries[digest(url)])
+}

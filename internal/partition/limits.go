@@ -1,0 +1,203 @@
+package partition
+
+// This file has the limits that stop a crawl's links but not its embeds: max_bytes and
+// max_seconds for the whole crawl, and max_pages_per_host and max_bytes_per_host.
+//
+// A host's usage is part of its record in the frontier, and so is committed with the pages that it
+// counts. A link is lent only if the host would still have room for it once every page that is on
+// loan there has been saved. Links beyond a limit are taken from the queue and dropped, without
+// a turn at their host, so that the embeds among them are found.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// plenty stands for the pages that a crawl without a limit may lend.
+	plenty = 1 << 20
+	// linksMemory is about how many pages limits.linksPerPage looks back on.
+	linksMemory = 64
+)
+
+// limits is what a partition measures against the limits of its whole crawl.
+type limits struct {
+	bytes     int64     // of its archive, uncommitted pages included
+	began     time.Time // as if it had run without a break
+	committed time.Time // when its running time last was
+	reached   crawl.Skip
+
+	linksPerPage float64 // the most that may be new, lately
+}
+
+func newLimits(now time.Time, position *wire.Position) limits {
+	ran := time.Duration(position.GetRanMs()) * time.Millisecond
+	soFar := float64(position.GetDiscovered()) / float64(max(position.GetSaved(), 1))
+	return limits{bytes: position.GetArchiveBytes(), began: now.Add(-ran), committed: now, linksPerPage: soFar}
+}
+
+// commit returns the running time to commit.
+func (l *limits) commit(now time.Time) time.Duration {
+	l.committed = now
+	return now.Sub(l.began)
+}
+
+// chargeLimits counts a page that is being saved, and has so many links that may be new.
+func (p *Partition) chargeLimits(t *task, result *wire.Result, links int64) {
+	used := frontier.Usage{Bytes: result.RecordBytes}
+	if !t.item.IsEmbed() {
+		used.Pages = 1
+		p.queue.reserve.pages++
+	}
+	p.frontier.Charge(t.item, used)
+	p.limits.linksPerPage = max(float64(links), p.limits.linksPerPage*(1-1.0/linksMemory))
+}
+
+// limitReached returns the limit that the whole crawl has reached, if any, and otherwise when it will reach max_seconds.
+func (p *Partition) limitReached(now time.Time) (_ crawl.Skip, deadline time.Time) {
+	limits := p.spec.Limits
+	if limits.MaxSeconds != nil {
+		deadline = p.limits.began.Add(time.Duration(*limits.MaxSeconds) * time.Second)
+	}
+	switch {
+	case limits.MaxBytes != nil && p.limits.bytes >= *limits.MaxBytes:
+		return crawl.StopBytes, time.Time{}
+	case limits.MaxSeconds != nil && !now.Before(deadline):
+		return crawl.StopSeconds, time.Time{}
+	}
+	return "", deadline
+}
+
+// reviewLimits stops the crawl's links once it has reached a limit. It returns when to look again, or zero.
+func (p *Partition) reviewLimits(now time.Time) time.Time {
+	reached, deadline := p.limitReached(now)
+	if reached != p.limits.reached {
+		p.applyLimits(now)
+	}
+	if deadline.IsZero() {
+		return deadline
+	}
+	if now.Sub(p.limits.committed) > clockCommit {
+		p.changes.results++
+	}
+	return now.Add(min(deadline.Sub(now), minRest))
+}
+
+// applyLimits must follow a change of the limits or the lists.
+func (p *Partition) applyLimits(now time.Time) {
+	p.limits.reached, _ = p.limitReached(now)
+	p.frontier.SetLists(p.lists, p.limits.reached != "")
+	for _, h := range p.queue.hosts {
+		p.hostChanged(now, h)
+	}
+	p.recallAll()
+}
+
+// finishReason is why a crawl that has nothing left has finished early, or "".
+func (p *Partition) finishReason() string {
+	for _, why := range []crawl.Skip{crawl.StopBytes, crawl.StopSeconds} {
+		if p.limits.reached == why || p.counts.Skips[string(why)] > 0 {
+			return string(why)
+		}
+	}
+	return ""
+}
+
+// roomAt returns how many more links may be lent at a host now. If no result that is still
+// to come can make room, it also returns the limit that has been reached.
+func (p *Partition) roomAt(h *host) (room int64, reached crawl.Skip) {
+	limits := p.spec.Limits
+	if p.limits.reached != "" {
+		return 0, p.limits.reached
+	}
+	if limits.MaxPagesPerHost == nil && limits.MaxBytesPerHost == nil {
+		return p.linkRoom(), ""
+	}
+	used, room := p.frontier.Used(h.name), int64(plenty)
+	if limit := limits.MaxPagesPerHost; limit != nil {
+		if used.Pages >= *limit {
+			return 0, crawl.FailHostPages
+		}
+		room = *limit - used.Pages
+	}
+	if limit := limits.MaxBytesPerHost; limit != nil {
+		if used.Bytes >= *limit {
+			return 0, crawl.FailHostBytes
+		}
+		// Only the last link may pass the limit, whatever the size of those before it.
+		room = min(room, max(1, (*limit-used.Bytes)/limits.MaxBodyBytes))
+	}
+	return min(room-int64(h.lent), p.linkRoom()), ""
+}
+
+// checkLimits drops a link that is beyond a limit, and postpones one that might be.
+func (p *Partition) checkLimits(t *task, chosen int) verdict {
+	room, reached := p.roomAt(t.host)
+	switch {
+	case room > int64(chosen) || t.item.IsEmbed():
+		return allowed
+	case reached == "":
+		return postponed
+	}
+	p.dropLink(t, reached)
+	return givenUp
+}
+
+// hasLinksToDrop reports whether dropLinks has work at a host.
+func (p *Partition) hasLinksToDrop(h *host) bool {
+	hasLink := func(tasks []*task) bool {
+		return slices.ContainsFunc(tasks, func(t *task) bool { return !t.item.IsEmbed() })
+	}
+	return h.limit != "" && (h.ready > 0 && len(h.pages) == 0 && p.queue.tasks < maxTasks ||
+		hasLink(h.pages) || hasLink(h.holderOnly) || hasLink(h.retries))
+}
+
+// dropLinks drops some links of a host that has reached a limit, and returns how many.
+func (p *Partition) dropLinks(h *host) int {
+	if len(h.pages) == 0 {
+		p.takeFromFrontier(h, maxFailedAtOnce)
+	}
+	before := h.tasks
+	for _, list := range []*[]*task{&h.pages, &h.holderOnly, &h.retries} {
+		*list = slices.DeleteFunc(*list, func(t *task) bool {
+			if !t.item.IsEmbed() {
+				p.dropLink(t, h.limit)
+			}
+			return !t.item.IsEmbed()
+		})
+	}
+	return before - h.tasks
+}
+
+// dropLink leaves no record, since there may be millions.
+func (p *Partition) dropLink(t *task, why crawl.Skip) {
+	p.frontier.Done(t.item)
+	p.drop(t)
+	p.counts.Skips[string(why)]++
+	if why == p.limits.reached {
+		p.warn(crawl.WarnCrawlLimit, 1, t.item.URL)
+	} else {
+		p.counts.Failed++
+		p.warn(crawl.WarnHostLimit, 1, t.item.URL)
+	}
+}
+
+// frontierRoom is how many more pages may be lent before their links could take the crawl past
+// max_frontier. It takes all unsieved links for new, and leaves half of the room for pages
+// with more links than expected. Once nothing is left to count it allows one more.
+func (p *Partition) frontierRoom() int64 {
+	limit := p.spec.Limits.MaxFrontier
+	if limit == nil {
+		return plenty
+	}
+	stats := p.frontier.Stats()
+	room := int64(float64(*limit-stats.Pending-stats.Unsieved)/2/max(p.limits.linksPerPage, 1)) - p.reserved
+	if stats.Unsieved+p.reserved == 0 {
+		room = max(room, 1)
+	}
+	return min(max(room, 0), plenty)
+}

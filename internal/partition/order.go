@@ -1,0 +1,91 @@
+package partition
+
+// This file keeps saved pages complete: a host's embeds go before its links, and
+// links leave room within max_pages for the embeds that are known or to be expected.
+
+import (
+	"slices"
+	"time"
+)
+
+// An embedReserve is what a partition knows of the embeds that max_pages must leave room for.
+type embedReserve struct {
+	waiting int64          // at all hosts together: see embedsAt
+	held    map[*host]bool // hosts whose links wait for room
+
+	taken, pages int64 // embeds that this holder has taken from the frontier, and other URLs that it has saved
+}
+
+// linkRoom is how many more links may be lent before max_pages might leave their pages
+// without embeds. It expects twice as many new embeds of each URL on loan as pages have had so far,
+// since a few pages, such as a blog's lists, have far more than the others.
+func (p *Partition) linkRoom() int64 {
+	limit, r := p.spec.Limits.MaxPages, &p.queue.reserve
+	waiting := r.waiting + p.renders.expectedURLs()
+	embeds := r.taken + waiting
+	if r.pages == 0 && p.counts.Saved > 0 { // A new holder does not know what the last one saw.
+		embeds = max(embeds, 1)
+	}
+	if limit == nil || embeds == 0 {
+		return plenty
+	}
+	left, pages := min(*limit-p.counts.Saved, plenty)-waiting, max(r.pages, 1)
+	room := left * pages / (pages + 2*embeds)
+	// One page is always worth beginning, or the crawl would end short of max_pages.
+	return max(room, min(left, 1)) - p.reserved
+}
+
+// embedsAt returns how many embeds could be a host's next pages, as far as limits need to know. Those of a
+// host in trouble do not count: it is given up only when all links are done, so links must not wait for it.
+func (p *Partition) embedsAt(h *host) int64 {
+	switch {
+	case h.troubled(), h.givenUp != "", h.overdue, !h.takesNew():
+		return 0
+	case h.thirdParty:
+		return int64(h.ready + h.tasks - h.lent)
+	case len(h.pages) == 0:
+	case h.pages[0].item.IsEmbed():
+		return 1 + int64(p.frontier.Embeds(h.name))
+	case h.pages[0].awaited:
+		return 0
+	}
+	return int64(p.frontier.Embeds(h.name))
+}
+
+// checkRoom decides whether a host's links must wait for room within the limits, or have reached one.
+func (p *Partition) checkRoom(h *host) {
+	r, embeds := &p.queue.reserve, p.embedsAt(h)
+	r.waiting, h.embeds = r.waiting+embeds-h.embeds, embeds
+	room, limit := p.roomAt(h)
+	h.held, h.limit = room <= 0 && limit == "" && embeds == 0, limit
+	if h.held {
+		r.held[h] = true
+	} else {
+		delete(r.held, h)
+	}
+}
+
+// forget takes a host out of the reserve. It may have embeds that the frontier has yet
+// to report, which are counted again when the host comes back.
+func (r *embedReserve) forget(h *host) {
+	r.waiting, h.embeds = r.waiting-h.embeds, 0
+	delete(r.held, h)
+}
+
+// releaseHeld lets the hosts go on that waited for other hosts' embeds.
+func (p *Partition) releaseHeld(now time.Time) {
+	if p.spec.Limits.MaxPages != nil && p.linkRoom() > 0 {
+		for h := range p.queue.reserve.held {
+			p.hostChanged(now, h)
+		}
+	}
+}
+
+// addPage puts t at the end of the host's pages, or an embed before the links among them.
+func (h *host) addPage(t *task) {
+	at := len(h.pages)
+	for at > 0 && t.item.IsEmbed() && !h.pages[at-1].item.IsEmbed() {
+		at--
+	}
+	h.pages = slices.Insert(h.pages, at, t)
+}

@@ -1,0 +1,97 @@
+package partition
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// illustrated is an endless site. Each page has ten links and then some images, which lie at imageHost.
+func illustrated(imageHost string) (site func(*wire.Task) *wire.Result, images func(page int) []string) {
+	images = func(page int) (urls []string) {
+		for i := range 1 + page%5 {
+			urls = append(urls, fmt.Sprintf("http://%s/image%d-%d", imageHost, page, i))
+		}
+		return urls
+	}
+	return func(task *wire.Task) *wire.Result {
+		var n int
+		var links crawl.LinksBuilder
+		if _, err := fmt.Sscanf(task.Url, "http://h0.test/%d", &n); err == nil {
+			for child := 10*n + 1; child <= 10*n+10; child++ {
+				links.Add(fmt.Appendf(nil, "http://h0.test/%d", child), crawl.HopLink)
+			}
+			for _, url := range images(n) {
+				links.Add([]byte(url), crawl.HopEmbed)
+			}
+		}
+		return &wire.Result{Links: links.Links(), Status: 200}
+	}, images
+}
+
+func TestWithMaxPagesNineInTenPagesHaveAllTheirEmbeds(t *testing.T) {
+	for _, imageHost := range []string{"h0.test", "cdn.test"} {
+		for _, pace := range []crawl.Politeness{{Connections: 1, DelayMS: 1000}, {Connections: 16}} {
+			const limit = 200
+			b := newBench(t, func(s *crawl.Spec) {
+				s.Limits.MaxPages, s.Politeness.Connections, s.Politeness.DelayMS = new(int64(limit)), pace.Connections, pace.DelayMS
+			})
+			site, images := illustrated(imageHost)
+			b.site = site
+			b.runThroughCrashes(1)
+			saved, pages, whole := b.archived(), 0, 0
+			for url := range saved {
+				var n int
+				if _, err := fmt.Sscanf(url, "http://h0.test/%d", &n); err == nil {
+					pages++
+					if !slices.ContainsFunc(images(n), func(image string) bool { return saved[image] == 0 }) {
+						whole++
+					}
+				}
+			}
+			t.Logf("images at %s, %d connections: %d of %d pages are whole", imageHost, pace.Connections, whole, pages)
+			if len(saved) != limit || b.head.Position.Saved != limit || 10*whole < 9*pages {
+				t.Errorf("%d URLs were saved", len(saved))
+			}
+		}
+	}
+}
+
+func TestLinksDoNotWaitForEverForEmbedsThatCannotBeHad(t *testing.T) {
+	for name, robots := range map[string]string{"forbidden": "0\n-/\n", "too slow": "60000\n"} {
+		const limit = 100
+		b := newBench(t, func(s *crawl.Spec) { s.Limits.MaxPages, s.Limits.EmbedWaitS = new(int64(limit)), new(int64(5)) })
+		site, _ := illustrated("cdn.test")
+		b.site = func(task *wire.Task) *wire.Result {
+			if strings.HasPrefix(task.Url, "http://cdn.test/robots") {
+				return &wire.Result{RobotsRules: []byte(robots)}
+			}
+			return site(task)
+		}
+		began := b.now
+		b.runToEnd()
+		if took := b.now.Sub(began); b.head.Position.Saved != limit || took > 10*time.Minute {
+			t.Errorf("%s: it took %v to reach %v", name, took, b.head.Position)
+		}
+	}
+}
+
+// A host is forgotten between its seed's result and the frontier's report of the links, and its embeds must be too.
+func TestTheRoomKeptForEmbedsIsFreeOnceTheyAreSaved(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) { s.Limits.MaxPages = new(int64(20)) })
+	site, _ := illustrated("h0.test")
+	b.site = func(task *wire.Task) *wire.Result {
+		if task.Url == b.spec.Seeds[0] {
+			return site(task)
+		}
+		return tree(100, 1)(task)
+	}
+	if b.runToEnd(); b.head.Position.Saved != 20 {
+		t.Errorf("it ended at %v", b.head.Position)
+	}
+}

@@ -1,0 +1,155 @@
+package partition
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// maxExampleBytes bounds a warning's example, since every commit rewrites it in the ledger.
+const maxExampleBytes = 512
+
+// trapLead is by how many pages one pattern of URLs must outnumber all others before it is suspected.
+const trapLead = 500
+
+// warn adds n to a warning's count, and keeps its first example. Call it in the step
+// that settles the URLs concerned, so that the two are committed together or not at all.
+func (p *Partition) warn(code crawl.WarningCode, n int64, exampleURL string) *wire.Warning {
+	i := slices.IndexFunc(p.counts.Warnings, func(w *wire.Warning) bool { return w.Code == string(code) })
+	if i < 0 {
+		i = len(p.counts.Warnings)
+		p.counts.Warnings = append(p.counts.Warnings, &wire.Warning{Code: string(code), Example: example(exampleURL)})
+	}
+	p.counts.Warnings[i].Count += n
+	return p.counts.Warnings[i]
+}
+
+func example(url string) string { return url[:min(len(url), maxExampleBytes)] } // normalised URLs are ASCII
+
+func cloneEach[M proto.Message](messages []M) []M {
+	var clones []M
+	for _, m := range messages {
+		clones = append(clones, proto.CloneOf(m))
+	}
+	return clones
+}
+
+// countOutside counts a page's links to hosts out of scope. The list has a fixed length, so a new host takes
+// the place of the rarest. This is Metwally's Space-Saving, by which hosts with a large part of the links stay.
+func countOutside(hosts []*wire.OutsideHost, origins []string) []*wire.OutsideHost {
+	atMost := func(h *wire.OutsideHost) int64 { return h.Pages + h.Excess }
+	for _, origin := range origins {
+		name := weburl.Host(origin)
+		switch i := slices.IndexFunc(hosts, func(h *wire.OutsideHost) bool { return weburl.Host(h.Origin) == name }); {
+		case i >= 0:
+			hosts[i].Pages++
+		case len(hosts) < crawl.MaxOutsideHosts:
+			hosts = append(hosts, &wire.OutsideHost{Origin: origin, Pages: 1})
+		default:
+			rarest := slices.MinFunc(hosts, func(a, b *wire.OutsideHost) int { return cmp.Compare(atMost(a), atMost(b)) })
+			rarest.Origin, rarest.Pages, rarest.Excess = origin, 1, atMost(rarest)
+		}
+	}
+	return hosts
+}
+
+// A trapVote finds the pattern that most of a crawl's latest pages have, and were found on. It is
+// Boyer and Moore's majority vote, which needs no table that a site could fill.
+// A new holder begins the vote again.
+type trapVote struct {
+	pattern string
+	lead    int
+}
+
+// watchForTrap counts a saved page in the vote, and warns of it if its pattern is far ahead.
+func (p *Partition) watchForTrap(e crawl.Entry) {
+	if e.IsSeed() || e.IsEmbed() {
+		return
+	}
+	s, pattern := &p.trapVote, crawl.TrapPattern(e.URL)
+	switch {
+	case pattern == "" || len(pattern) > maxExampleBytes || s.lead > 0 && pattern != s.pattern || pattern != crawl.TrapPattern(e.Via):
+		s.lead = max(s.lead-1, 0)
+	case s.lead < trapLead:
+		s.pattern = pattern
+		s.lead++
+	default:
+		if w := p.warn(crawl.WarnTrapSuspected, 1, e.URL); w.Exclude != pattern {
+			w.Example, w.Exclude = example(e.URL), pattern
+		}
+	}
+}
+
+// warnOfResponse notes what a saved response leaves missing. The URL redirects if
+// the crawl goes on to its target.
+func (p *Partition) warnOfResponse(e crawl.Entry, result *wire.Result, redirects bool) {
+	switch status := int(result.Status); {
+	case status/100 == 2:
+		p.counts.NoSeedSaved = p.counts.NoSeedSaved && !e.IsSeed()
+	case isRefusal(status):
+		p.warnBlocked(e)
+	case status/100 == 5, p.spec.Retry.WasSeed(e) && !redirects:
+		p.warnFailed(e)
+	}
+	if result.Truncated {
+		p.warn(crawl.WarnTruncated, 1, e.URL)
+	}
+	if p.spec.Retry.WasSeed(e) && result.Skips[string(crawl.SkipNofollow)] > 0 && p.spec.Scope.Kind != crawl.ScopePage {
+		p.warn(crawl.WarnSeedNofollow, 1, e.URL)
+	}
+	p.watchForTrap(e)
+	for why, n := range result.Skips {
+		if crawl.Skip(why).IsTrap() {
+			p.warn(crawl.WarnTrapSuspected, n, e.URL)
+		}
+	}
+}
+
+// isRefusal reports whether a status means that the page exists, but not for us.
+func isRefusal(status int) bool {
+	return status == http.StatusUnauthorized || status == http.StatusForbidden ||
+		status == http.StatusTooManyRequests || status == http.StatusUnavailableForLegalReasons
+}
+
+// warnOfFailure notes a URL that was given up without a response.
+func (p *Partition) warnOfFailure(e crawl.Entry, why crawl.Skip, detail string) {
+	switch {
+	case why == crawl.FailExcluded: // the user asked for it
+	case why == crawl.FailRobots && detail == "": // a rule forbids it; a detail says why robots.txt could not be read
+		p.warnBlocked(e)
+	case why == crawl.FailEmbedWait:
+		p.warn(crawl.WarnEmbedsGivenUp, 1, e.URL)
+	case why == crawl.FailHost:
+		p.warn(crawl.WarnHostGivenUp, 1, e.URL)
+		if p.spec.Retry.WasSeed(e) {
+			p.warnFailed(e)
+		}
+	case why == crawl.FailRefused:
+		p.warn(crawl.WarnAddressRefused, 1, e.URL)
+		fallthrough
+	default:
+		p.warnFailed(e)
+	}
+}
+
+func (p *Partition) warnBlocked(e crawl.Entry) {
+	if p.spec.Retry.WasSeed(e) {
+		p.warn(crawl.WarnSeedBlocked, 1, e.URL)
+	} else {
+		p.warn(crawl.WarnURLBlocked, 1, e.URL)
+	}
+}
+
+func (p *Partition) warnFailed(e crawl.Entry) {
+	if p.spec.Retry.WasSeed(e) {
+		p.warn(crawl.WarnSeedFailed, 1, e.URL)
+	} else {
+		p.warn(crawl.WarnURLFailed, 1, e.URL)
+	}
+}

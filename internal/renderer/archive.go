@@ -1,0 +1,159 @@
+package renderer
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/archive/warc"
+	"github.com/harborlight/fairshare/internal/renderer/browser"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+)
+
+// A larger record than maxRecordBytes is kept from the browser. It is most likely a video.
+const maxRecordBytes = cacheBytes / 4
+
+// A crawlArchive is what one crawl had committed when a round began. It is browser.Archive.
+type crawlArchive struct {
+	*Renderer
+	job *wire.RenderJob
+
+	reading   sync.Mutex
+	reader    *archive.Reader
+	originals *archive.Records
+	readBytes int64
+
+	locating sync.Mutex
+	manifest archive.Manifest
+	located  time.Time
+}
+
+func (r *Renderer) openArchive(ctx context.Context, job *wire.RenderJob) (a *crawlArchive, err error) {
+	a = &crawlArchive{Renderer: r, job: job, originals: archive.NewRecords(ctx, r.parts.Store, r.coordinators.Archive)}
+	a.reader, err = archive.Open(ctx, r.parts.Store, a.locate)
+	return a, err
+}
+
+// locate is an archive.Source that spares the coordinators a call for each URL. Readers
+// that find a pack collected go on asking for longer than it keeps an answer.
+func (a *crawlArchive) locate(ctx context.Context) (archive.Manifest, error) {
+	a.locating.Lock()
+	defer a.locating.Unlock()
+	for began := time.Now(); time.Since(a.located) > timing.SilentAfter; {
+		m, err := a.coordinators.Locate(ctx, a.job.Crawl)
+		switch {
+		case err != nil:
+			return a.manifest, err
+		case m.Head.GetPosition().GetArchiveBytes() >= a.job.ArchiveBytes:
+			a.manifest, a.located = archive.ManifestOf(m), time.Now()
+		case time.Since(began) > timing.SilentAfter || !wait.Sleep(ctx, timing.ClockMargin/3):
+			return a.manifest, errors.New("the store has not witnessed the crawl's latest commit")
+		}
+	}
+	return a.manifest, nil
+}
+
+// find returns the entry of a response, or else browser.ErrMissing or browser.ErrRefused.
+func (a *crawlArchive) find(ctx context.Context, url string) (index.Entry, error) {
+	e, found, err := a.index.Find(ctx, a.locate, url)
+	switch {
+	case err != nil:
+	case !found || e.End() > a.reader.Size():
+		err = browser.ErrMissing
+	case e.Failure != "" || e.Payload(a.job.Crawl).Length > maxRecordBytes:
+		err = browser.ErrRefused
+	}
+	return e, err
+}
+
+// check returns those of the URLs that are neither saved nor given up, and whether any of the others has gone wrong.
+func (a *crawlArchive) check(ctx context.Context, urls []string) (missing []string, anyWrong bool, _ error) {
+	for _, url := range urls {
+		switch e, err := a.find(ctx, url); {
+		case errors.Is(err, browser.ErrMissing):
+			missing = append(missing, url)
+		case err == nil, errors.Is(err, browser.ErrRefused):
+			anyWrong = anyWrong || e.NeedsRetry()
+		default:
+			return nil, false, err
+		}
+	}
+	return missing, anyWrong, nil
+}
+
+// A record is a response as it is stored. A crawl has only one for each URL, so it can be cached.
+type record struct {
+	data     []byte
+	original []byte // if it is a revisit
+	captured time.Time
+}
+
+type recordKey struct{ crawl, url string }
+
+// response follows a revisit's head with its original's body.
+func (r record) response() (io.Reader, error) {
+	block, err := warc.Block(bytes.NewReader(r.data))
+	if err != nil || r.original == nil {
+		return block, err
+	}
+	original, err := warc.Block(bytes.NewReader(r.original))
+	if err != nil {
+		return nil, err
+	}
+	body := bufio.NewReader(original)
+	for line := "-"; err == nil && strings.TrimRight(line, "\r\n") != ""; {
+		line, err = body.ReadString('\n')
+	}
+	return io.MultiReader(block, body), nil // without an end of its head, it had no body
+}
+
+func (a *crawlArchive) record(ctx context.Context, url string) (record, error) {
+	key := recordKey{a.job.Crawl, url}
+	if r, ok := a.records.Get(key).(record); ok {
+		return r, nil
+	}
+	e, err := a.find(ctx, url)
+	if err != nil {
+		return record{}, err
+	}
+	a.reading.Lock()
+	defer a.reading.Unlock()
+	// A page may name thousands of large files, and the browser takes no more than this of them anyway.
+	if a.readBytes > 2*cacheBytes {
+		return record{}, browser.ErrRefused
+	}
+	a.readBytes += e.Payload(a.job.Crawl).Length
+	r := record{data: make([]byte, e.Length), captured: e.Time}
+	if _, err = a.reader.Seek(e.Offset, io.SeekStart); err == nil {
+		_, err = io.ReadFull(a.reader, r.data)
+	}
+	if original := e.Payload(a.job.Crawl); err == nil && e.IsRevisit() {
+		r.original = make([]byte, original.Length)
+		err = a.originals.Read(r.original, original, 0)
+	}
+	if err != nil {
+		return record{}, fmt.Errorf("read %s: %w", url, err)
+	}
+	a.records.Put(key, r, int64(len(r.data)+len(r.original)+len(url)))
+	return r, nil
+}
+
+// Open returns the HTTP response in a URL's record.
+func (a *crawlArchive) Open(ctx context.Context, url string) (io.ReadCloser, error) {
+	r, err := a.record(ctx, url)
+	if err != nil {
+		return nil, err
+	}
+	response, err := r.response()
+	return io.NopCloser(response), err
+}

@@ -1,0 +1,193 @@
+// Package browser runs a saved page in a Chromium that has no network, and reports what the page
+// asked for that its archive lacks. It knows nothing of the cluster.
+//
+// Chromium runs in a jail (jail_linux.go), and its only way out is the DevTools pipe, over which we
+// answer every request from the archive (requests.go). One browser does one render at a time, so every
+// request and all the CPU and memory of the jail belong to that render, whichever frame or worker used them.
+// Each render has a browser context of its own, and after anything unusual the whole jail is replaced.
+//
+// A page is rendered again once its misses are saved. That ends because a render is nearly repeatable: the
+// page's clock is virtual and starts at the time of capture (tab.go), which also seeds its random numbers (page.js).
+// What still differs from round to round is dealt with in rounds.go.
+package browser
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// MaxRounds is how often one page is worth rendering.
+const MaxRounds = 12
+
+var (
+	// ErrOff and ErrNotFound are why Find names no program, when that is no mistake.
+	ErrOff      = errors.New("the browser is turned off")
+	ErrNotFound = errors.New("neither chromium-headless-shell nor chromium is installed")
+
+	// ErrBroken means that this machine cannot run a contained browser.
+	ErrBroken = errors.New("cannot run a contained browser")
+	// ErrPage means that a page went beyond its bounds or crashed. It would do so again.
+	ErrPage = errors.New("the page was stopped")
+
+	// ErrMissing is an Archive's answer for a URL that it lacks, and ErrRefused for one that it will never have.
+	ErrMissing = errors.New("not in the archive")
+	ErrRefused = errors.New("never to be in the archive")
+)
+
+// Find returns the program that a setting names: auto, off or a path. The default is FAIRSHARE_BROWSER, and then auto.
+func Find(setting string) (program string, err error) {
+	switch setting = cmp.Or(setting, os.Getenv("FAIRSHARE_BROWSER"), "auto"); setting {
+	case "off":
+		return "", ErrOff
+	case "auto":
+		for _, name := range []string{"chromium-headless-shell", "chromium"} {
+			if program, err := exec.LookPath(name); err == nil {
+				return program, nil
+			}
+		}
+		return "", ErrNotFound
+	}
+	return exec.LookPath(setting)
+}
+
+// Config names the program, and bounds each render. Zero means the default.
+type Config struct {
+	Program     string
+	CPU         time.Duration // 10 s. A page that has used half is not scrolled any further.
+	Time        time.Duration // 60 s, apart from the time that the Archive takes
+	MemoryBytes int64         // 1 GiB
+}
+
+// A Page is what to render.
+type Page struct {
+	URL          string    // normalised, but it may end in a route such as #/a
+	Captured     time.Time // the same in every round
+	UserAgent    string
+	ObeyNofollow bool
+	Earlier      []string // from the last round's Result
+}
+
+// An Archive holds one crawl's responses.
+type Archive interface {
+	// Open returns the response for a normalised URL as it arrived, or ErrMissing or ErrRefused. Any other error
+	// ends the render. A render asks for each URL once, and for several at a time.
+	Open(ctx context.Context, url string) (io.ReadCloser, error)
+}
+
+// A Result is what a render found.
+type Result struct {
+	Missed     []Miss
+	Needed     []string    // the scripts that it asked for, and their data, whether or not it got them
+	Links      []Link      // of the final DOM
+	Routes     []string    // URLs that end in #/… or #!…, each of which is a page to render but not to fetch
+	Uncaptured []string    // examples of what no crawl can save, such as "POST https://example.org/graphql"
+	Earlier    []string    // for the next round: a few KiB of the URLs that were missed so far
+	Sought     crawl.Names // the words of the selectors, class names and ids by which its scripts looked for elements
+	CPU        time.Duration
+}
+
+// A Miss is a request that the Archive answered with ErrMissing.
+type Miss struct {
+	URL   string
+	Again bool // With its answer the page may ask for more, so it is worth another round.
+}
+
+// A Link is a normalised URL that a page refers to.
+type Link struct {
+	URL string
+	Hop crawl.Hop
+}
+
+// A Browser renders pages, one at a time.
+type Browser struct {
+	config Config
+	jail   *jail // nil after a render that left it in doubt
+	tools  *devTools
+}
+
+// Start launches a browser and checks that it is contained. Otherwise the error is ErrBroken, and says why.
+func Start(ctx context.Context, config Config) (*Browser, error) {
+	config.CPU = cmp.Or(config.CPU, 10*time.Second)
+	config.Time = cmp.Or(config.Time, time.Minute)
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, 1<<30)
+	b := &Browser{config: config}
+	if err := b.launch(ctx); err != nil {
+		return nil, err
+	}
+	return b, nil
+}
+
+// flags leave out all that a page does not need. Frames share their page's process, and so its clock:
+// nothing in a browser context is secret from the page.
+var flags = []string{
+	"--headless", "--remote-debugging-pipe", "--user-data-dir=/tmp/profile", "--no-first-run", "--no-startup-window", "--mute-audio",
+	"--disable-gpu", "--disable-software-rasterizer", "--disable-dev-shm-usage", "--disable-crash-reporter", "--disable-extensions",
+	"--disable-background-networking", "--disable-component-update", "--block-new-web-contents", "--disable-site-isolation-trials",
+	"--disable-features=SpareRendererForSitePerProcess,BackForwardCache,IsolateSandboxedIframes,HttpsUpgrades",
+	"--blink-settings=primaryHoverType=2,availableHoverTypes=2,primaryPointerType=4,availablePointerTypes=4", // It has a mouse.
+}
+
+func (b *Browser) launch(ctx context.Context) error {
+	j, err := startJail(allNamespaces, b.config.Program, flags, b.config.MemoryBytes)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrBroken, err)
+	}
+	b.jail, b.tools = j, newDevTools(j.fromBrowser, j.toBrowser)
+	starting, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	// No page of a site is loaded before the processes of a blank one have been inspected.
+	t := newTab(starting, b, Page{}, nil)
+	t.intercept()
+	t.open()
+	t.evaluate("0", nil)
+	if t.ctx.Err() == nil {
+		if err := j.verify(); err != nil {
+			t.stop(err)
+		}
+	}
+	if err := t.close(); err != nil {
+		b.Close()
+		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %s: %v%s", ErrBroken, b.config.Program, err, j.lastWords()))
+	}
+	return nil
+}
+
+// Render runs a page against an archive. The error is ErrPage, ErrBroken, or that of ctx or the archive.
+// The Result is valid in any case, as far as the render got.
+func (b *Browser) Render(ctx context.Context, page Page, archive Archive) (Result, error) {
+	if b.jail != nil && b.tools.lost.Err() != nil { // It died while idle, which is not this page's fault.
+		b.Close()
+	}
+	if b.jail == nil {
+		if err := b.launch(ctx); err != nil {
+			return Result{}, err
+		}
+	}
+	t := newTab(ctx, b, page, archive)
+	t.open()
+	t.load()
+	t.harvest()
+	err := t.close()
+	result := t.requests.result()
+	result.CPU = time.Duration(t.cpu.Load())
+	if _, memory := b.jail.usage(); err != nil || memory > b.config.MemoryBytes/2 {
+		b.Close()
+	}
+	return result, err
+}
+
+// Close ends all the browser's processes. It must not be called during a render.
+func (b *Browser) Close() {
+	if b.jail != nil {
+		b.jail.close()
+		b.jail = nil
+	}
+}

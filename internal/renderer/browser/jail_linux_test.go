@@ -1,0 +1,246 @@
+package browser
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/fetch"
+	"github.com/chromedp/cdproto/page"
+	"golang.org/x/sys/unix"
+)
+
+// wrapped returns a program that runs the browser with more flags, after some commands.
+func wrapped(t *testing.T, commands, flags string) string {
+	program := start(t, Config{}).config.Program
+	dir := t.TempDir()
+	script := fmt.Sprintf("#!/bin/sh\n%s\nexec %s %s \"$@\"\n", commands, program, flags)
+	if err := errors.Join(os.Chmod(filepath.Dir(dir), 0o755), os.WriteFile(dir+"/browser", []byte(script), 0o755)); err != nil {
+		t.Fatal(err)
+	}
+	return dir + "/browser"
+}
+
+// again returns a command that runs this test in another process, where inChild is true.
+func again(t *testing.T) *exec.Cmd {
+	start(t, Config{}).Close()
+	child := exec.Command("/proc/self/exe", "-test.v", "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), "FAIRSHARE_TEST_CHILD=1", "FAIRSHARE_REQUIRE_TOOLS=1")
+	return child
+}
+
+func inChild() bool { return os.Getenv("FAIRSHARE_TEST_CHILD") != "" }
+
+// Each way out aims at a port of its own on loopback.
+var escapes = map[string]struct {
+	network string
+	port    int
+	script  string
+}{
+	"DNS":                 {"udp", 53, `add('<link rel=dns-prefetch href=//dns.canary.test>'); new WebSocket('ws://socket.canary.test/')`},
+	"fetch":               {"tcp", 3001, `fetch('http://HOST/', {mode: 'no-cors'})`},
+	"prefetch":            {"tcp", 3002, `add('<link rel=prefetch href=//HOST/>')`},
+	"speculation":         {"tcp", 3003, `document.body.append(Object.assign(document.createElement('script'), {type: 'speculationrules', text: '{"prefetch": [{"urls": ["http://HOST/"]}]}'}))`},
+	"WebSocket":           {"tcp", 3004, `new WebSocket('ws://HOST/')`},
+	"a worker's socket":   {"tcp", 3005, `new Worker(URL.createObjectURL(new Blob(['new WebSocket("ws://HOST/")'])))`},
+	"WebRTC through STUN": {"udp", 3006, `call({urls: 'stun:HOST'})`},
+	"WebRTC through TURN": {"tcp", 3007, `call({urls: 'turn:HOST?transport=tcp', username: 'u', credential: 'c'})`},
+}
+
+// The test has a network of its own, with only loopback, so that it can be the resolver and its control can reach nobody.
+// It is an ordinary user there, whereas the other tests may be root.
+func TestHostilePagesReachNothing(t *testing.T) {
+	t.Parallel()
+	if !inChild() {
+		child := again(t)
+		child.SysProcAttr = &syscall.SysProcAttr{
+			Cloneflags:  unix.CLONE_NEWUSER | unix.CLONE_NEWNET,
+			UidMappings: []syscall.SysProcIDMap{{ContainerID: 1000, HostID: os.Geteuid(), Size: 1}},
+			GidMappings: []syscall.SysProcIDMap{{ContainerID: 1000, HostID: os.Getegid(), Size: 1}},
+			AmbientCaps: []uintptr{unix.CAP_NET_ADMIN, unix.CAP_NET_BIND_SERVICE},
+		}
+		if output, err := child.CombinedOutput(); err != nil {
+			t.Errorf("%v\n%s", err, output)
+		}
+		return
+	}
+	socket, _ := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	loopback, _ := unix.NewIfreq("lo")
+	loopback.SetUint16(unix.IFF_UP)
+	if err := unix.IoctlIfreq(socket, unix.SIOCSIFFLAGS, loopback); err != nil {
+		t.Fatal(err)
+	}
+	var reached sync.Map
+	script := `const calls = [], call = server => { const c = new RTCPeerConnection({iceServers: [server]}); calls.push(c); c.createDataChannel('d'); c.setLocalDescription() };`
+	for name, e := range escapes {
+		address := fmt.Sprint("127.0.0.1:", e.port)
+		script += strings.ReplaceAll(e.script, "HOST", address) + ";\n"
+		listen(t, e.network, address, func() { reached.Store(name, true) })
+	}
+	// The page is on loopback too, and WebRTC may use that, so that Chromium's own rules hold nothing back.
+	const url = "http://127.0.0.1:3000/"
+	s := scripted(script + "goal()")
+	s.live[url], s.saved[url] = s.live[home], true
+	program := wrapped(t, "", "--allow-loopback-in-peer-connection --disable-web-security --ip-address-space-overrides=127.0.0.1:0=public")
+
+	// run leaves the page open until enough says so. Past its own response, nothing intercepts its requests.
+	run := func(namespaces uintptr, enough func() bool) {
+		b := &Browser{config: start(t, Config{Program: program}).config}
+		b.config.CPU, b.config.Time = time.Hour, time.Hour
+		var err error
+		if b.jail, err = startJail(namespaces, program, flags, b.config.MemoryBytes); err != nil {
+			t.Fatal(err)
+		}
+		defer b.Close()
+		b.tools = newDevTools(b.jail.fromBrowser, b.jail.toBrowser)
+		tab := newTab(t.Context(), b, Page{}, s)
+		do(tab, "", fetch.Enable, fetch.EnableParams{Patterns: []*fetch.RequestPattern{{URLPattern: url + "*"}}})
+		tab.open()
+		do(tab, tab.session, page.Navigate, page.NavigateParams{URL: url})
+		for tab.ctx.Err() == nil && (tab.requests.result().Missed == nil || !enough()) {
+			time.Sleep(poll)
+		}
+		if err := b.jail.verify(); (err == nil) != (namespaces&unix.CLONE_NEWNET != 0) {
+			t.Errorf("the check of the jail says %v", err)
+		}
+		if err := tab.close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	missing := func() (names []string) {
+		for name := range escapes {
+			if _, ok := reached.Load(name); !ok {
+				names = append(names, name)
+			}
+		}
+		return names
+	}
+
+	began := time.Now()
+	run(allNamespaces&^unix.CLONE_NEWNET, func() bool { return missing() == nil || time.Since(began) > 10*time.Second })
+	if names := missing(); names != nil {
+		t.Errorf("even with a network, nothing arrived by %q", names)
+	}
+	took := time.Since(began)
+	reached.Clear()
+	began = time.Now()
+	run(allNamespaces, func() bool { return time.Since(began) > 2*took })
+	for name := range reached.Range {
+		t.Errorf("the page got out by %s", name)
+	}
+}
+
+func listen(t *testing.T, network, address string, arrived func()) {
+	var receive func() error
+	if network == "udp" {
+		conn, err := net.ListenPacket(network, address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		receive = func() error { _, _, err := conn.ReadFrom(make([]byte, 1)); return err }
+	} else {
+		listener, err := net.Listen(network, address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		receive = func() error { _, err := listener.Accept(); return err }
+	}
+	go func() {
+		for receive() == nil {
+			arrived()
+		}
+	}()
+}
+
+func TestABrowserWithoutItsSandboxIsRefused(t *testing.T) {
+	t.Parallel()
+	for flag, want := range map[string]string{"--no-sandbox": "sandbox is off", "--disable-seccomp-filter-sandbox": "sandbox is off", "; #": "no such library"} {
+		commands := ""
+		if flag == "; #" {
+			commands = "echo no such library >&2; exit 1"
+		}
+		if _, err := Start(t.Context(), Config{Program: wrapped(t, commands, flag)}); !errors.Is(err, ErrBroken) || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: %v, want %q", flag, err, want)
+		}
+	}
+}
+
+func TestTheBrowserSeesNoSecretsAndHasNoRights(t *testing.T) {
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	b := start(t, Config{Program: wrapped(t, `touch "$(dirname "$0")/x" && exit 1`, "")})
+	root := fmt.Sprintf("/proc/%d/root", b.jail.first.Process.Pid)
+	os.Chmod(filepath.Dir(b.config.Program), 0o777)
+	for _, path := range []string{"/etc/passwd", "/home", "/root", "/run", "/sys", "/usr/local", t.TempDir()} {
+		if _, err := os.Lstat(root + path); !errors.Is(err, os.ErrNotExist) {
+			t.Errorf("%s: %v", path, err)
+		}
+	}
+	processes := slices.DeleteFunc(b.jail.processes(), func(p string) bool { return filepath.Base(p) == "1" })
+	for _, process := range processes {
+		status := read(process, "status")
+		if status == "" {
+			continue
+		}
+		// Chromium's sandbox has user namespaces of its own, in which it has rights.
+		inSandbox := len(strings.Fields(field(status, "NSpid"))) > 1
+		if strings.Contains(read(process, "environ"), "secret") || slices.Contains(strings.Fields(field(status, "Uid")+" "+field(status, "Gid")+" "+field(status, "Groups")), "0") ||
+			field(status, "NoNewPrivs") != "1" || !inSandbox && strings.Trim(field(status, "CapPrm"), "0") != "" {
+			t.Errorf("%.80q has %q\n%s", read(process, "cmdline"), read(process, "environ"), status)
+		}
+	}
+	if len(processes) == 0 {
+		t.Error("found no processes")
+	}
+	b.Close()
+	start(t, b.config) // The folder is now anyone's to write in, but not from the jail.
+}
+
+func TestTheBrowserDiesWithItsParent(t *testing.T) {
+	t.Parallel()
+	if inChild() {
+		b := start(t, Config{})
+		// Once frozen, Chromium cannot notice by itself.
+		for _, process := range b.jail.processes() {
+			if folder, err := os.Open(process); err == nil && filepath.Base(process) != "1" {
+				unix.PidfdSendSignal(int(folder.Fd()), unix.SIGSTOP, nil, 0)
+			}
+		}
+		fmt.Println("jail", b.jail.first.Process.Pid)
+		time.Sleep(time.Minute)
+	}
+	child := again(t)
+	output, _ := child.StdoutPipe()
+	if err := child.Start(); err != nil {
+		t.Fatal(err)
+	}
+	var pid int
+	for lines := bufio.NewScanner(output); pid == 0 && lines.Scan(); {
+		fmt.Sscanf(lines.Text(), "jail %d", &pid)
+	}
+	first, err := unix.PidfdOpen(pid, 0)
+	child.Process.Kill()
+	child.Wait()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Close(first)
+	// The first process of a PID namespace is the last to end.
+	ended := 0
+	for err = unix.EINTR; err == unix.EINTR; {
+		ended, err = unix.Poll([]unix.PollFd{{Fd: int32(first), Events: unix.POLLIN}}, 30_000)
+	}
+	if ended != 1 {
+		unix.PidfdSendSignal(first, unix.SIGKILL, nil, 0)
+		t.Errorf("the jail lives on: %v", err)
+	}
+}

@@ -1,0 +1,187 @@
+// Package renderer is the node that runs saved pages in a browser, to find what their scripts load.
+//
+// The browser has no network. It is answered from the crawl's committed archive (archive.go), and
+// what it misses goes back to the crawl's holder, which fetches it like any embed. A holder's call is
+// one round of one page (round.go), and waits for its turn (turns.go). A round changes nothing,
+// so a renderer needs no lease and no disk, and may be killed at any time: the holder calls again.
+package renderer
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/renderer/browser"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/lru"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+	"github.com/harborlight/fairshare/internal/worker/session"
+)
+
+// cacheBytes bounds each of a renderer's caches: of indexes, records, patterns and accounts.
+const cacheBytes = 64 << 20
+
+// Config is a renderer's command line.
+type Config struct {
+	Name              string
+	Listen, Advertise string   // by default any port, on the interface that leads to Join
+	Join              []string // the coordinators' API addresses
+	StoreURL, Secret  string
+	Program           string // from browser.Find
+	Browsers          int
+	Log               *slog.Logger
+
+	Joined func() // unless nil, it is called once the leader knows of the renderer
+}
+
+// HeapLimit is a soft limit that keeps garbage from doubling what hostile pages can make a renderer
+// hold: its three large caches, and as much again for each browser.
+func (c Config) HeapLimit() int64 { return int64(1+c.Browsers) * 3 * cacheBytes }
+
+// A Browser renders one page at a time.
+type Browser interface {
+	Render(context.Context, browser.Page, browser.Archive) (browser.Result, error)
+	Close()
+}
+
+// Parts are a renderer's ways to the world.
+type Parts struct {
+	Store        store.Store
+	Network      rpc.Network
+	Server       grpc.ServiceRegistrar // at Config.Advertise
+	StartBrowser func(context.Context) (Browser, error)
+}
+
+// A Renderer is rpc.RendererServer.
+type Renderer struct {
+	cfg          Config
+	parts        Parts
+	coordinators *session.Client
+	index        *archive.Index
+	records      *lru.Cache
+	patterns     *crawl.PatternCache
+
+	turns *turns
+	idle  chan Browser // further ones are started when they are needed
+
+	renders, cpu atomic.Int64
+}
+
+// Run is a renderer process. It fails at once unless the browser can be contained.
+func Run(ctx context.Context, cfg Config) error {
+	parts := Parts{StartBrowser: func(ctx context.Context) (Browser, error) {
+		return browser.Start(ctx, browser.Config{Program: cfg.Program})
+	}}
+	security, err := rpc.NewSecurity(cfg.Secret)
+	if err != nil {
+		return err
+	}
+	listener, advertise, err := rpc.Listen(cfg.Listen, cfg.Advertise, cfg.Join)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	parts.Store, err = store.Open(ctx, cfg.StoreURL)
+	if err != nil {
+		return err
+	}
+	network, server := rpc.NewPool(security), security.NewServer()
+	defer network.Close()
+	cfg.Advertise, parts.Network, parts.Server = advertise, network, server
+	r, err := New(ctx, cfg, parts)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	if err := r.coordinators.AwaitStore(ctx, parts.Store); err != nil {
+		return err
+	}
+	go server.Serve(listener) // it ends with Stop, and holders cope if it ends sooner
+	defer server.Stop()
+	return r.Announce(ctx)
+}
+
+// New starts a renderer's first browser, and registers its service.
+func New(ctx context.Context, cfg Config, parts Parts) (*Renderer, error) {
+	coordinators, err := session.NewClient(parts.Network, cfg.Join, cfg.Log)
+	if err != nil {
+		return nil, err
+	}
+	first, err := parts.StartBrowser(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r := &Renderer{
+		cfg: cfg, parts: parts, coordinators: coordinators,
+		index: archive.NewIndex(parts.Store, cacheBytes), records: lru.New(cacheBytes), patterns: crawl.NewPatternCache(cacheBytes),
+		turns: newTurns(cfg.Browsers), idle: make(chan Browser, cfg.Browsers),
+	}
+	r.idle <- first
+	rpc.RegisterRendererServer(parts.Server, r)
+	return r, nil
+}
+
+// Announce keeps the renderer known to the leader, which tells the workers, until ctx ends.
+func (r *Renderer) Announce(ctx context.Context) error {
+	for joined := false; ; {
+		busy, waiting := r.turns.load()
+		err := r.coordinators.Announce(ctx, &wire.RendererReport{
+			Name: r.cfg.Name, Address: r.cfg.Advertise, Browsers: int32(r.cfg.Browsers),
+			Busy: int32(busy), Waiting: int32(waiting), Renders: r.renders.Load(), CpuNs: r.cpu.Load(),
+		})
+		if err == nil && !joined {
+			joined = true
+			r.cfg.Log.Info("joined the cluster", "browsers", r.cfg.Browsers)
+			if r.cfg.Joined != nil {
+				r.cfg.Joined()
+			}
+		}
+		if !wait.Sleep(ctx, timing.RenewEvery) {
+			return ctx.Err()
+		}
+	}
+}
+
+// Close ends the browsers. The server must have been stopped, which ends its calls.
+func (r *Renderer) Close() {
+	for busy, _ := r.turns.load(); busy > 0; busy, _ = r.turns.load() {
+		wait.Sleep(context.Background(), timing.ClockMargin)
+	}
+	for len(r.idle) > 0 {
+		(<-r.idle).Close()
+	}
+}
+
+// Render implements rpc.RendererServer.
+func (r *Renderer) Render(ctx context.Context, job *wire.RenderJob) (reply *wire.RenderReply, err error) {
+	refused := r.turns.run(ctx, job, func() { reply, err = r.round(ctx, job) })
+	if err != nil && ctx.Err() == nil {
+		r.cfg.Log.Warn("a page could not be rendered, and will be tried again", "crawl", job.Crawl, "url", job.Page.Url, "error", err)
+	}
+	return reply, cmp.Or(refused, err)
+}
+
+// load runs a page in an idle browser. The caller has a turn.
+func (r *Renderer) load(ctx context.Context, page browser.Page, saved browser.Archive) (result browser.Result, err error) {
+	var b Browser
+	select {
+	case b = <-r.idle:
+	default:
+		if b, err = r.parts.StartBrowser(ctx); err != nil {
+			return result, err
+		}
+	}
+	defer func() { r.idle <- b }()
+	result, err = b.Render(ctx, page, saved)
+	r.renders.Add(1)
+	r.cpu.Add(int64(result.CPU))
+	return result, err
+}

@@ -1,0 +1,185 @@
+package renderer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/renderer/browser"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/web/links"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// maxAwaited bounds the URLs that a page remembers between rounds. It keeps the last, which are fetched last.
+	maxAwaited = 32
+	// maxKnown is how many of the URLs in a page's text are looked at.
+	maxKnown = 10_000
+	// maxFoundBytes bounds the URLs in a reply, which a holder may get for many pages at once.
+	maxFoundBytes = 1 << 20
+	// matchingTime bounds what a tenant's patterns may take in one round.
+	matchingTime = 5 * time.Second
+)
+
+// A round is one job in progress. It edits the job's page, and returns that.
+type round struct {
+	wire.RenderReply
+	archive *crawlArchive
+	from    crawl.Entry // the page's document
+	scope   *crawl.Scope
+	matched time.Duration
+	bytes   int                   // of the URLs in the reply
+	known   map[browser.Link]bool // to the crawl, or in this reply
+}
+
+// round renders a page, unless it should wait for more of the archive, or nothing has come of its waiting.
+func (r *Renderer) round(ctx context.Context, job *wire.RenderJob) (*wire.RenderReply, error) {
+	terms, err := partition.DecodeTerms(job.Terms)
+	if err != nil {
+		return nil, err
+	}
+	saved, err := r.openArchive(ctx, job)
+	if err != nil {
+		return nil, err
+	}
+	defer saved.reader.Close()
+	j := &round{archive: saved, from: partition.Document(job.Page), known: map[browser.Link]bool{}}
+	j.Page, j.scope = job.Page, terms.Scope.MatchingWith(crawl.Matcher{Cache: r.patterns}).At(j.from)
+	if missing, _, err := saved.check(ctx, job.Awaited); err != nil || len(missing) > 0 {
+		j.Missing = int32(len(missing))
+		return &j.RenderReply, err
+	}
+	missing, _, err := saved.check(ctx, j.Page.Missed)
+	if err != nil || j.Page.Rounds > 0 && len(missing) == len(j.Page.Missed) && len(missing) < maxAwaited {
+		j.Incomplete = len(missing) > 0
+		return &j.RenderReply, err
+	}
+	if j.Page.Scripts == 0 {
+		err = j.findSpoiled(ctx, terms.Spec.Retry.Of)
+	} else {
+		err = j.render(ctx, &terms.Spec)
+	}
+	if errors.Is(err, browser.ErrPage) || errors.Is(err, browser.ErrRefused) || errors.Is(err, pack.ErrDamaged) {
+		j.Incomplete, j.Missing, err = true, 0, nil // Trying again would end the same way.
+	}
+	return &j.RenderReply, err
+}
+
+func (j *round) render(ctx context.Context, spec *crawl.Spec) error {
+	document, err := j.archive.record(ctx, j.from.URL)
+	if err != nil {
+		return err
+	}
+	embeds, err := j.search(document)
+	if err != nil {
+		return err
+	}
+	if j.Page.Rounds == 0 && len(j.Page.Missed) == 0 {
+		embeds = slices.DeleteFunc(embeds, func(url string) bool { return j.check(url, crawl.HopEmbed) == 0 })
+		if missing, _, err := j.archive.check(ctx, embeds); err != nil || len(missing) > 0 {
+			j.await(missing)
+			return err
+		}
+	}
+	result, err := j.archive.load(ctx, browser.Page{
+		URL: j.Page.Url, Captured: document.captured, UserAgent: spec.UserAgent, ObeyNofollow: j.scope.ObeysNofollow(), Earlier: j.Page.Earlier,
+	}, j.archive)
+	for _, retried := range spec.Retry.Of { // as a worker does with the links in a page's text
+		earlier := j.archive.index.Earlier(j.archive.job.Tenant, j.archive.coordinators.Archive(retried))
+		result.Links = slices.DeleteFunc(result.Links, func(link browser.Link) (has bool) {
+			if link.Hop == crawl.HopLink && !j.known[link] {
+				_, has, _ = earlier.Find(ctx, link.URL) // what cannot be looked up is fetched again
+			}
+			return has
+		})
+	}
+	j.report(result)
+	_, spoiled, unread := j.archive.check(ctx, result.Needed)
+	j.Incomplete = j.Incomplete || spoiled
+	return cmp.Or(unread, err)
+}
+
+// search finds again what the worker found in the page's text, and returns the embeds among that.
+func (j *round) search(document record) (embeds []string, _ error) {
+	response, err := document.response()
+	if err != nil {
+		return nil, err
+	}
+	saved, err := io.ReadAll(io.LimitReader(response, links.MaxBytes))
+	_, header, body := fetch.ParseSaved(saved, links.MaxBytes)
+	doc := links.Document{URL: j.from.URL, ContentType: header.Get("Content-Type"), Body: body, Proceed: func() bool { return len(j.known) < maxKnown }}
+	new(links.Finder).Find(doc, func(url []byte, hop crawl.Hop) {
+		if link := (browser.Link{URL: string(url), Hop: hop}); len(url) <= crawl.MaxURLBytes && !j.known[link] {
+			j.known[link] = true
+			if hop == crawl.HopEmbed {
+				embeds = append(embeds, link.URL)
+			}
+		}
+	})
+	return embeds, err
+}
+
+// check returns the hop with which a URL is in scope, or zero.
+func (j *round) check(url string, hop crawl.Hop) crawl.Hop {
+	if hop, skip := j.judge(url, hop); skip == "" {
+		return hop
+	}
+	return 0
+}
+
+// judge is the scope's Check. Once the round is beyond its bounds, it excludes everything.
+func (j *round) judge(url string, hop crawl.Hop) (crawl.Hop, crawl.Skip) {
+	if j.matched > matchingTime || j.bytes > maxFoundBytes {
+		j.Incomplete = true
+		return hop, crawl.SkipExcluded
+	}
+	began := time.Now()
+	hop, skip := j.scope.Check(j.from, []byte(url), hop)
+	j.matched += time.Since(began)
+	return hop, skip
+}
+
+func (j *round) await(missing []string) {
+	j.Page.Missed, j.Missing = missing[max(0, len(missing)-maxAwaited):], int32(len(missing))
+}
+
+// report puts into the reply what the browser has found, as far as that is in scope and not known.
+func (j *round) report(result browser.Result) {
+	var fresh crawl.LinksBuilder
+	add := func(link browser.Link) (inScope bool) {
+		hop := j.check(link.URL, link.Hop)
+		if hop != 0 && !j.known[link] {
+			j.known[link], j.bytes = true, j.bytes+len(link.URL)
+			fresh.Add([]byte(link.URL), hop)
+		}
+		return hop != 0
+	}
+	var missing []string
+	for _, miss := range result.Missed {
+		if add(browser.Link{URL: miss.URL, Hop: crawl.HopEmbed}) && miss.Again {
+			missing = append(missing, miss.URL)
+		}
+	}
+	for _, link := range result.Links {
+		add(link)
+	}
+	j.Links, j.Sought = fresh.Links(), result.Sought
+	for _, url := range result.Routes {
+		// To a reader a route is a link, so depth, exclusions and a scope of one page apply to it.
+		if document, route := crawl.SplitRoute(url); document == j.from.URL && j.check(url, crawl.HopLink) != 0 {
+			j.Routes, j.bytes = append(j.Routes, route), j.bytes+len(route)
+		}
+	}
+	j.Page.Rounds, j.Page.Uncaptured, j.Page.Earlier = j.Page.Rounds+1, len(result.Uncaptured) > 0, result.Earlier
+	if len(missing) > 0 && j.Page.Rounds >= browser.MaxRounds {
+		j.Incomplete, missing = true, nil
+	}
+	j.await(missing)
+}

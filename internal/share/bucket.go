@@ -1,0 +1,132 @@
+package share
+
+// This file is the Slicer's arithmetic: how buckets fill, and what they allow.
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// A bucket holds bufferSeconds of its rate. That is long enough to make up for the hiccups of a
+	// busy worker, and short enough that what is saved up does not show in a window of 30 seconds.
+	bufferSeconds = 1.5
+
+	// A longer request is treated as if it took this long. A download can last for hours, and a
+	// crawl that had to pay for all of it afterwards would go without its share for whole windows.
+	longestSeconds = windowSeconds / 10
+
+	// Buckets are filled at most this often, and only when something happens, since each pour visits all of them.
+	pourSeconds = 0.01
+)
+
+// A bucket is a flow's credit, as of the last pour.
+type bucket struct {
+	credit  float64 // slot-seconds; negative for a debt
+	horizon float64 // the seconds over which the flow spends its credit, or repays its debt
+	full    bool    // it could not take all that it was offered
+	broke   bool    // its debt is at the limit, and more is being forgiven
+
+	used, metered float64 // slot-seconds since the last pour, and as of when
+}
+
+// advance moves to now, but never backwards: callers may read the time before they take their lock.
+func (s *Slicer) advance(now time.Time) {
+	if s.origin.IsZero() {
+		s.origin = now
+	}
+	s.now = max(s.now, now.Sub(s.origin).Seconds())
+	if s.now-s.poured >= pourSeconds {
+		s.pour(s.now - s.poured)
+		s.poured, s.examined = s.now, 0
+	}
+}
+
+// meter must be called before the number of the flow's requests changes.
+func (f *Flow) meter(now float64) {
+	f.used += (now - f.metered) * float64(len(f.running))
+	f.metered = now
+}
+
+// pour charges the flows for their requests, and divides the worker's new slot-time among them.
+// Every slot-second is in a bucket, in the reserve or spent, which is what bounds the worker's mean.
+func (s *Slicer) pour(elapsed float64) {
+	s.vessels = s.vessels[:0]
+	for _, f := range s.flows {
+		f.meter(s.now)
+		f.credit, f.busy, f.used = f.credit-f.used, f.busy+f.used, 0
+		s.vessels = append(s.vessels, vessel{want: f.brim() - f.credit, weight: f.rate})
+	}
+	// An overdraft is repaid slowly, or the few crawls that happen to be here would pay before their lags could spread the cost.
+	income := s.slots * elapsed
+	level := waterLevel(s.vessels, income+max(s.reserve, s.reserve*elapsed/windowSeconds))
+	s.reserve, s.pace = s.reserve+income, level/elapsed
+	for i, f := range s.flows {
+		earned, latency := s.vessels[i].at(level), min(f.latency(s.now), longestSeconds)
+		// A large debt is forgiven, since a surplus in one window is no excuse for a shortfall in the next.
+		floor := -2*bufferSeconds*f.rate - latency/2
+		credit := max(f.credit+earned, floor)
+		s.reserve -= credit - f.credit
+		f.credit, f.earned = credit, f.earned+earned
+		f.full, f.broke = earned == s.vessels[i].want, credit == floor
+		f.horizon = bufferSeconds + latency/2 // A request that starts now goes on draining for so long, on average.
+	}
+	// The overdraft is bounded too, or a few downloads that last for hours could starve their neighbours.
+	s.reserve = max(-longestSeconds*s.slots, min(s.reserve, bufferSeconds*s.slots))
+}
+
+// brim is the most credit that the flow can hold. It grows with what the flow runs beyond its booking,
+// so that one flow can fill an idle worker. A rate above the booking takes the place of credit,
+// since a flow whose demand is met would never spend that, and its neighbours would have paid for it.
+func (f *Flow) brim() float64 {
+	booked := f.rate
+	if f.grant != nil {
+		booked = f.grant.Slots
+	}
+	return f.deposit() + bufferSeconds*max(0, max(booked, float64(len(f.running)))-(f.rate-booked))
+}
+
+// deposit is the half of a request that the flow pays beforehand. Its credit then swings
+// around zero, so a flow that comes and goes leaves no debt on average.
+func (f *Flow) deposit() float64 { return f.meanLatency / 2 }
+
+// shortfall is how far the flow's open requests are below its allowance, as a part of its rate.
+func (f *Flow) shortfall() float64 {
+	allowance := f.rate + (f.credit-f.deposit())/f.horizon
+	return (allowance - float64(len(f.running))) / f.rate
+}
+
+// crowding is the part of the burst that is in use. It is negative while slots are free.
+func (s *Slicer) crowding() float64 { return (float64(s.open) - s.slots) / s.burst }
+
+// room is how many requests the flow may start. It may start one while its shortfall is positive, and above the
+// crowding. So a flow that is just due needs a free slot, and one that lacks its whole rate may go up to the ceiling.
+func (s *Slicer) room(f *Flow, leeway float64) int {
+	if slices.Contains(s.stoppedTenants, f.Tenant) {
+		return 0
+	}
+	shortfall, free := f.shortfall()+leeway, int(s.slots+s.burst)-s.open
+	most := min(shortfall*f.rate, (shortfall-s.crowding())/(1/f.rate+1/s.burst)) // Each start moves both.
+	room := min(int(math.Ceil(most)), free-1)
+	if limit := int(f.grant.GetMaxRequests()); limit > 0 {
+		room = min(room, limit-len(f.running))
+	}
+	if f.broke {
+		room = 0
+	}
+	if f.Tenant != "" && float64(s.starting[f.Tenant]) > s.burst { // They would keep the last slot from other tenants' new crawls.
+		return max(room, 0)
+	}
+	return max(room, min(f.fresh, free, 1), 0)
+}
+
+// untilRoom estimates the seconds until a blocked flow has earned room.
+// It is infinite if only the end of a request can help.
+func (s *Slicer) untilRoom(f *Flow) float64 {
+	lack, inflow := max(0, s.crowding())-f.shortfall(), f.rate*s.pace-float64(len(f.running))
+	if f.full || inflow <= 0 || lack < 0 && !f.broke {
+		return math.Inf(1)
+	}
+	return lack * f.rate * f.horizon / inflow
+}

@@ -1,0 +1,119 @@
+package share
+
+// This file keeps each tenant's crawls together to what one crawl of its total weight would get.
+
+import (
+	"maps"
+	"math"
+	"slices"
+)
+
+// A tenant may be ahead of its part by overdrawnSeconds of it, and by one long request.
+const overdrawnSeconds = 5.0
+
+// A tenant is the accounts of one tenant that has a total weight.
+//
+// Lowering their weights is enough while requests are short. But each crawl may start a request without
+// credit, and a worker forgives it what a long one costs, so a hundred crawls could keep a hundred
+// slots. The tenant therefore has a debt of its own, which outlasts its crawls.
+type tenant struct {
+	total    float64
+	accounts []int   // indexes into Planner.accounts, oldest first
+	debt     float64 // slot-seconds that it has used beyond its part
+	stopped  bool    // it may start no request until that is paid
+}
+
+// groupByTenant lists each tenant's accounts, and forgets the tenants that have neither those nor a debt.
+// It returns the tenants in an order that can be repeated, and the accounts that no total binds.
+func (p *Planner) groupByTenant() (tenants []*tenant, free []int) {
+	for _, t := range p.tenants {
+		t.accounts = nil
+	}
+	for i, a := range p.accounts {
+		owner := a.demand.Owner
+		if owner.GetTotalWeight() == 0 {
+			free = append(free, i)
+			continue
+		}
+		if p.tenants[owner.Tenant] == nil {
+			p.tenants[owner.Tenant] = &tenant{}
+		}
+		t := p.tenants[owner.Tenant]
+		t.total, t.accounts = float64(owner.TotalWeight), append(t.accounts, i)
+	}
+	maps.DeleteFunc(p.tenants, func(_ string, t *tenant) bool { return len(t.accounts) == 0 && t.debt == 0 })
+	for _, name := range slices.Sorted(maps.Keys(p.tenants)) {
+		tenants = append(tenants, p.tenants[name])
+	}
+	return tenants, free
+}
+
+// levelWithinTotals is waterLevel for the accounts' vessels, of which no tenant's may together hold more than
+// one vessel of its total weight. It lowers the weights of those that would, so that the level applies to all.
+func (p *Planner) levelWithinTotals(vessels []vessel, capacity float64) float64 {
+	tenants, free := p.groupByTenant()
+	level := waterLevel(vessels, capacity)
+	// Each pass counts the tenants that are over their totals as one vessel each, which can only raise the level.
+	for raised := len(tenants) > 0; raised && !math.IsInf(level, 1); {
+		merged := pickVessels(vessels, free)
+		for _, t := range tenants {
+			own := pickVessels(vessels, t.accounts)
+			if held(own, level) > level*t.total {
+				own = []vessel{{want: held(own, math.Inf(1)), weight: t.total}}
+			}
+			merged = append(merged, own...)
+		}
+		next := waterLevel(merged, capacity)
+		level, raised = max(level, next), next > level
+	}
+	for _, t := range tenants {
+		if own := pickVessels(vessels, t.accounts); held(own, level) > level*t.total {
+			scale := waterLevel(own, level*t.total) / level
+			for _, i := range t.accounts {
+				vessels[i].weight *= min(scale, 1)
+			}
+		}
+	}
+	return level
+}
+
+func pickVessels(vessels []vessel, indexes []int) []vessel {
+	picked := make([]vessel, len(indexes))
+	for n, i := range indexes {
+		picked[n] = vessels[i]
+	}
+	return picked
+}
+
+func held(vessels []vessel, level float64) (sum float64) {
+	for _, v := range vessels {
+		sum += v.at(level)
+	}
+	return sum
+}
+
+// chargeTenants updates their debts, and stops those that owe too much. The long requests of a stopped
+// tenant's oldest crawls may go on as far as its part allows, so that some of its downloads finish.
+func (p *Planner) chargeTenants(elapsed float64) {
+	p.stoppedTenants = nil
+	for _, a := range p.accounts {
+		a.cut = false
+	}
+	for name, t := range p.tenants {
+		part, inUse := p.level*t.total, 0.0
+		for _, i := range t.accounts {
+			a := p.accounts[i]
+			a.cut = t.stopped && inUse >= part
+			inUse += a.inUse
+		}
+		if math.IsInf(part, 1) { // Nobody wants more, so what it takes harms nobody.
+			t.debt, t.stopped = 0, false
+			continue
+		}
+		t.debt = max(0, t.debt+(inUse-part-slack(part))*elapsed)
+		t.stopped = t.debt > overdrawnSeconds*part+longestSeconds
+		if t.stopped {
+			p.stoppedTenants = append(p.stoppedTenants, name)
+		}
+	}
+}

@@ -1,0 +1,211 @@
+package pack
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sort"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// ErrDamaged means that stored bytes are not what was written, however often they are read.
+var ErrDamaged = errors.New("damaged")
+
+var (
+	errGarbled = errors.New("each read brings other bytes")
+	errNewer   = errors.New("the log has fields that only a newer release knows")
+)
+
+const (
+	// maxSectionBytes keeps a corrupt length from becoming an allocation.
+	maxSectionBytes = 256 << 20
+
+	// A store may garble reads for a while and hold the object intact, so wrong
+	// bytes are read again, with pauses that double. They count as damage only if
+	// they are wrong in the same way each time.
+	rereads     = 7
+	rereadPause = 20 * time.Millisecond
+)
+
+// Read returns a section's bytes, once they have passed their checksum.
+func Read(ctx context.Context, s store.Store, ref *wire.Ref) ([]byte, error) {
+	if ref.GetLength() <= 0 || ref.Length > maxSectionBytes || ref.Offset < 0 {
+		return nil, fmt.Errorf("reference %v: %w", ref, ErrDamaged)
+	}
+	data := make([]byte, ref.Length)
+	if err := ReadInto(ctx, s, ref, data); err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// ReadInto is Read into buffers that together have the section's length.
+func ReadInto(ctx context.Context, s store.Store, ref *wire.Ref, buffers ...[]byte) error {
+	wrong := map[uint32]bool{} // the checksums seen, with 0 for a short read
+	for try := 0; ; try++ {
+		crc, err := readOnce(ctx, s, ref, buffers)
+		if err == nil && crc == ref.Crc {
+			return nil
+		}
+		if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
+			return fmt.Errorf("read %s: %w", ref.Object, err)
+		}
+		if wrong[crc] = true; try == rereads && len(wrong) > 1 {
+			return fmt.Errorf("%s at %d: %w", ref.Object, ref.Offset, errGarbled)
+		} else if try == rereads {
+			return fmt.Errorf("%s at %d: %w", ref.Object, ref.Offset, ErrDamaged)
+		}
+		if !wait.Sleep(ctx, wait.Backoff(try, rereadPause, time.Minute)) {
+			return ctx.Err()
+		}
+	}
+}
+
+func readOnce(ctx context.Context, s store.Store, ref *wire.Ref, buffers [][]byte) (crc uint32, err error) {
+	body, err := s.Get(ctx, ref.Object, ref.Offset, ref.Length)
+	if err != nil {
+		return 0, err
+	}
+	defer body.Close()
+	for _, data := range buffers {
+		if _, err := io.ReadFull(body, data); err != nil {
+			return 0, err
+		}
+		crc = Checksum(crc, data)
+	}
+	return crc, nil
+}
+
+// A Log is a partition's stored state, as a head's position names it.
+type Log struct {
+	Pieces  [][]byte         // as they are stored
+	Entries []*wire.LogEntry // a checkpoint, and then one for each later commit
+}
+
+// ReadLog reads the pieces of a log side by side, and checks that they lead up
+// to position without a gap.
+//
+// It refuses a log that it does not wholly understand, in case wire.Format was not
+// raised: whoever rewrote that, or collected by it, could lose saved pages. That is
+// no damage, so the crawl waits, with all its objects, for the newer release.
+func ReadLog(ctx context.Context, s store.Store, position *wire.Position) (*Log, error) {
+	pieces := make([][]byte, len(position.GetLog()))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, ref := range position.GetLog() {
+		group.Go(func() (err error) {
+			pieces[i], err = Read(ctx, s, ref)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return decodeLog(pieces, position)
+}
+
+func decodeLog(pieces [][]byte, position *wire.Position) (*Log, error) {
+	var log wire.Log
+	for _, piece := range pieces {
+		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(piece, &log); err != nil {
+			return nil, fmt.Errorf("log: %w: %w", ErrDamaged, err)
+		}
+	}
+	if hasUnknown(&log) {
+		return nil, errNewer
+	}
+	end := int64(-1) // of the archive; unknown until a span says
+	for i, entry := range log.Entries {
+		if want := position.GetSequence() - int64(len(log.Entries)-1-i); entry.Sequence != want {
+			return nil, fmt.Errorf("log has commit %d in place of %d: %w", entry.Sequence, want, ErrDamaged)
+		}
+		if slices.ContainsFunc(entry.GapSpans, func(s *wire.Span) bool { return s.Ref.GetLength() <= 0 }) {
+			return nil, fmt.Errorf("log has an empty span: %w", ErrDamaged)
+		}
+		for _, span := range entry.Spans {
+			if span.Ref.GetLength() <= 0 || span.Start < 0 || end >= 0 && span.Start != end {
+				return nil, fmt.Errorf("log has a gap in the archive at %d: %w", end, ErrDamaged)
+			}
+			end = span.Start + span.Ref.Length
+		}
+	}
+	if end >= 0 && end != position.GetArchiveBytes() {
+		return nil, fmt.Errorf("log ends at %d, archive at %d: %w", end, position.GetArchiveBytes(), ErrDamaged)
+	}
+	return &Log{Pieces: pieces, Entries: log.Entries}, nil
+}
+
+func hasUnknown(log *wire.Log) bool {
+	unknown := func(m proto.Message) bool { return len(m.ProtoReflect().GetUnknown()) > 0 }
+	inSpan := func(s *wire.Span) bool { return unknown(s) || unknown(s.Ref) }
+	return unknown(log) || slices.ContainsFunc(log.Entries, func(e *wire.LogEntry) bool {
+		return unknown(e) || slices.ContainsFunc(e.Spans, inSpan) || slices.ContainsFunc(e.GapSpans, inSpan) ||
+			slices.ContainsFunc(e.Moved, inSpan) || slices.ContainsFunc(e.Robots, func(r *wire.RobotsRules) bool { return unknown(r) })
+	})
+}
+
+// IsSealed reports whether the byte of a head's archive at this offset lies in a sealed file.
+func IsSealed(head *wire.Head, at int64) bool {
+	inGap := func(g *wire.Gap) bool { return g.Start <= at && at < g.Start+g.Length }
+	return at < head.GetSealedBytes() && !slices.ContainsFunc(head.Gaps, inGap)
+}
+
+// AllSealed reports whether a head's whole archive lies in sealed files.
+func AllSealed(head *wire.Head) bool {
+	return head.GetSealedBytes() >= head.GetPosition().GetArchiveBytes() && len(head.GetGaps()) == 0
+}
+
+// Unsealed returns, in order, the spans that lie in none of a head's sealed files.
+func (l *Log) Unsealed(head *wire.Head) []*wire.Span {
+	var spans []*wire.Span
+	for _, entry := range l.Entries {
+		for _, span := range slices.Concat(entry.GapSpans, entry.Spans) {
+			if !IsSealed(head, span.Start) {
+				spans = append(spans, span)
+			}
+		}
+		Move(spans, entry.Moved)
+	}
+	return spans
+}
+
+// Checkpoint puts unsealed spans into the first entry of a new log.
+func Checkpoint(entry *wire.LogEntry, spans []*wire.Span, sealedBytes int64) {
+	i := sort.Search(len(spans), func(i int) bool { return spans[i].Start >= sealedBytes })
+	entry.GapSpans, entry.Spans, entry.Moved = spans[:i], spans[i:], nil
+}
+
+// Move puts copies in the places of their originals among spans, which are in order.
+// A copy counts only if its length and checksum are the original's.
+func Move(spans, copies []*wire.Span) {
+	for _, c := range copies {
+		i := sort.Search(len(spans), func(i int) bool { return spans[i].Start >= c.Start })
+		if i < len(spans) && spans[i].Start == c.Start && spans[i].Ref.Length == c.Ref.GetLength() && spans[i].Ref.Crc == c.Ref.GetCrc() {
+			spans[i] = &wire.Span{Start: c.Start, Ref: c.Ref, Entries: c.Entries, Continued: spans[i].Continued}
+		}
+	}
+}
+
+// Objects returns, with repeats, the objects that a head needs for as long as it
+// names this log.
+func (l *Log) Objects(head *wire.Head) []string {
+	var names []string
+	for _, piece := range head.GetPosition().GetLog() {
+		names = append(names, piece.Object)
+	}
+	for _, entry := range l.Entries {
+		names = append(names, entry.Objects...)
+	}
+	for _, span := range l.Unsealed(head) {
+		names = append(names, span.Ref.Object)
+	}
+	return names
+}

@@ -1,0 +1,277 @@
+// Package capture turns the outcome of a fetch into what a crawl keeps of it:
+// WARC records, and the links to follow.
+//
+// It is all computation, and most of what a page costs. It runs after the fetch
+// has given back its slot, on any number of goroutines. Its two or three
+// megabytes of working memory are borrowed for the call, so a worker holds about
+// as many of those as it has cores.
+package capture
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/web/links"
+	"github.com/harborlight/fairshare/internal/web/robots"
+)
+
+// Provenance is what a record says about how its URL came to be fetched.
+type Provenance struct {
+	Entry crawl.Entry
+	Lease string // PARTITION/TOKEN
+
+	// Earlier is the URL's entry in the crawl Base, if there is one. A response with the same payload becomes a revisit.
+	Base    string
+	Earlier index.Entry
+}
+
+// Found is what a page leads to. It belongs to the caller.
+type Found struct {
+	Links crawl.Links
+	Skips map[crawl.Skip]int64 // nil if there are none
+	Entry index.Entry          // for the archive's index. Search finds its title, and Record the rest
+
+	Outside []string // the origins of the first links to other hosts that are out of scope
+
+	NeedsBrowser bool        // scripts build all that the page shows
+	Scripts      uint64      // see links.Summary
+	Names        crawl.Names // likewise
+}
+
+// Skip counts links that are not followed.
+func (f *Found) Skip(why crawl.Skip, links int64) {
+	if f.Skips == nil {
+		f.Skips = make(map[crawl.Skip]int64)
+	}
+	f.Skips[why] += links
+}
+
+// refuse counts a link of the page from that is not followed.
+func (f *Found) refuse(from crawl.Entry, url []byte, why crawl.Skip) {
+	f.Skip(why, 1)
+	if why != crawl.SkipScope || len(f.Outside) == crawl.MaxOutsideHosts {
+		return
+	}
+	host := weburl.HostBytes(url)
+	isAtHost := func(url string) bool { return weburl.Host(url) == string(host) }
+	if len(host) <= maxOutsideBytes && !isAtHost(from.URL) && !slices.ContainsFunc(f.Outside, isAtHost) {
+		f.Outside = append(f.Outside, strings.Clone(weburl.Origin(string(url))))
+	}
+}
+
+// maxOutsideBytes bounds the name of a host in Found.Outside, since every commit rewrites some in the ledger.
+const maxOutsideBytes = 64
+
+// A searcher is the memory that finding links needs.
+type searcher struct {
+	collector
+	finder links.Finder
+}
+
+// These carry nothing from one call to the next but capacity. Nothing is put back
+// by a deferred call: after a panic it is in no state for another crawl.
+var (
+	searchers = sync.Pool{New: func() any { return new(searcher) }}
+	recorders = sync.Pool{New: func() any { return new(newRecorder()) }}
+)
+
+// Page writes x's request and response records to w, and returns the links that
+// scope admits. A redirect's only link is its target. Nothing that a site sends
+// can make it fail: an error comes from w or from the spool.
+//
+// It is Search, Sift and Record, which a caller can also pace one by one.
+func Page(w io.Writer, x *fetch.Exchange, p Provenance, scope *crawl.Scope) (Found, error) {
+	always := func() bool { return true }
+	found, err := Search(x, p.Entry, scope, always)
+	if err != nil {
+		return Found{}, err
+	}
+	found = Sift(found, p.Entry, scope, always)
+	err = Record(w, x, p, &found)
+	return found, err
+}
+
+// Search finds x's links. It holds the whole document in memory, so if the scope has
+// patterns it leaves the checks to Sift. It calls proceed now and then, and once that
+// has reported false the result is incomplete.
+func Search(x *fetch.Exchange, from crawl.Entry, scope *crawl.Scope, proceed func() bool) (Found, error) {
+	doc := links.Document{
+		URL: x.URL, ContentType: x.Header("Content-Type"), ObeyNofollow: scope.ObeysNofollow(), Proceed: proceed,
+		Refresh: x.Header("Refresh"), Link: slices.Collect(x.Headers("Link")), RobotsTag: slices.Collect(x.Headers("X-Robots-Tag")),
+	}
+	if scope.HasPatterns() {
+		scope = nil
+	} else {
+		scope = scope.At(from)
+	}
+	target := RedirectTarget(x)
+	if target == "" && Searchable(x) {
+		var err error
+		if doc.Body, err = x.Content(links.MaxBytes); err != nil {
+			return Found{}, err
+		}
+	}
+	s := searchers.Get().(*searcher)
+	s.begin(from, scope, len(doc.Body), proceed)
+	var summary links.Summary
+	if target != "" {
+		s.add([]byte(target), crawl.HopRedirect)
+	} else {
+		summary = s.finder.Find(doc, s.add)
+	}
+	found := s.end()
+	searchers.Put(s)
+	found.Entry.Title, found.NeedsBrowser, found.Scripts, found.Names = summary.Title, summary.NeedsBrowser, summary.Scripts, summary.Names
+	if summary.Withheld > 0 {
+		found.Skip(crawl.SkipNofollow, summary.Withheld)
+	}
+	return found, nil
+}
+
+// Searchable reports whether x's body can have links.
+func Searchable(x *fetch.Exchange) bool { return links.Searchable(x.URL, x.Header("Content-Type")) }
+
+// Sift makes the checks that Search left out. It calls proceed likewise, before each link.
+func Sift(found Found, from crawl.Entry, scope *crawl.Scope, proceed func() bool) Found {
+	if !scope.HasPatterns() {
+		return found
+	}
+	scope = scope.At(from)
+	var kept crawl.LinksBuilder
+	for url, hop := range found.Links.All() {
+		if !proceed() {
+			break
+		}
+		if hop, skip := scope.Check(from, url, hop); skip != "" {
+			found.refuse(from, url, skip)
+		} else {
+			kept.Add(url, hop)
+		}
+	}
+	found.Links = kept.Links()
+	return found
+}
+
+// Record writes x's request and response records to w, and completes found's entry.
+func Record(w io.Writer, x *fetch.Exchange, p Provenance, found *Found) (err error) {
+	r := recorders.Get().(*recorder)
+	found.Entry, err = r.exchange(w, x, p, found.Entry.Title, false)
+	recorders.Put(r)
+	return err
+}
+
+// IsTrouble reports whether a status may well be different if the URL is asked for again.
+func IsTrouble(status int) bool {
+	return status == http.StatusTooManyRequests || status/100 == 5 && status != http.StatusNotImplemented
+}
+
+// RedirectTarget returns the normalised URL that x redirects to, or "".
+func RedirectTarget(x *fetch.Exchange) string {
+	if x.Status/100 != 3 || x.Status == 304 {
+		return ""
+	}
+	location := x.Header("Location")
+	if location == "" {
+		return ""
+	}
+	target, _ := weburl.Resolve(x.URL, location) // What cannot be fetched leads nowhere.
+	return target
+}
+
+// Heavy reports whether Page may take long or need much memory. To be sure, it
+// may decompress half a megabyte, which Page then need not do again.
+func Heavy(x *fetch.Exchange) bool {
+	if x.Size() > fetch.MemoryBytes {
+		return true
+	}
+	if !Searchable(x) {
+		return false
+	}
+	_, small := x.SmallContent()
+	return !small
+}
+
+// A RobotsFile is the outcome of fetching a robots.txt. It has either Rules or a Redirect.
+type RobotsFile struct {
+	Rules    *robots.Rules
+	Redirect string // normalised
+	sitemaps []string
+	Entry    index.Entry
+}
+
+// Robots writes the records of a fetch of robots.txt to w, marked as such, and
+// reads the response as section 2.3.1 of RFC 9309 says.
+func Robots(w io.Writer, x *fetch.Exchange, p Provenance) (RobotsFile, error) {
+	r := recorders.Get().(*recorder)
+	entry, err := r.exchange(w, x, p, "", true)
+	recorders.Put(r)
+	if err != nil {
+		return RobotsFile{}, err
+	}
+	file, err := readRobots(x)
+	file.Entry = entry
+	return file, err
+}
+
+func readRobots(x *fetch.Exchange) (RobotsFile, error) {
+	switch target := RedirectTarget(x); {
+	case target != "" && len(target) <= crawl.MaxURLBytes:
+		return RobotsFile{Redirect: target}, nil
+	case x.Status/100 == 3, x.Status/100 == 4:
+		return RobotsFile{Rules: robots.AllowAll()}, nil
+	case x.Status/100 != 2:
+		return RobotsFile{Rules: robots.DenyAll()}, nil
+	}
+	body, err := x.Content(robots.MaxBytes)
+	if err != nil {
+		return RobotsFile{}, err
+	}
+	if x.Truncated != "" || len(body) == robots.MaxBytes {
+		body = wholeLines(body)
+	}
+	file := RobotsFile{Rules: robots.Parse(body)}
+	for ref := range robots.Sitemaps(body) {
+		if url, err := weburl.Resolve(x.URL, ref); err == nil && len(file.sitemaps) < maxSitemaps {
+			file.sitemaps = append(file.sitemaps, url)
+		}
+	}
+	return file, nil
+}
+
+// maxSitemaps of one robots.txt are followed. A site with more has an index for them.
+const maxSitemaps = 256
+
+// Sitemaps returns the file's sitemaps that are in scope, as links of the page that the file was fetched for.
+func (f RobotsFile) Sitemaps(page crawl.Entry, scope *crawl.Scope, proceed func() bool) crawl.Links {
+	var kept crawl.LinksBuilder
+	for _, url := range f.sitemaps {
+		if hop, skip := scope.Check(page, []byte(url), crawl.HopLink); proceed() && skip == "" {
+			kept.Add([]byte(url), hop)
+		}
+	}
+	return kept.Links()
+}
+
+// wholeLines drops a last line that was cut short: half a rule covers more than the whole.
+func wholeLines(text []byte) []byte {
+	for len(text) > 0 && text[len(text)-1] != '\n' && text[len(text)-1] != '\r' {
+		text = text[:len(text)-1]
+	}
+	return text
+}
+
+// Failure writes to w a metadata record which says that p's URL was given up, and why.
+func Failure(w io.Writer, p Provenance, why crawl.Skip, detail string, at time.Time) (index.Entry, error) {
+	r := recorders.Get().(*recorder)
+	entry, err := r.failure(w, p, why, detail, at)
+	recorders.Put(r)
+	return entry, err
+}

@@ -1,0 +1,88 @@
+package capture
+
+import (
+	"bytes"
+	"hash/maphash"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// One page's encoded links take at most maxLinksBytes, in which a million ordinary
+// ones fit. Nor may a long base URL make them swell far beyond the page itself.
+const (
+	maxLinksBytes  = 16 << 20
+	maxSwelling    = 4
+	freeLinksBytes = 1 << 20
+
+	linksPerPause = 256
+)
+
+// A collector gathers the links of one page that are in scope.
+type collector struct {
+	from     crawl.Entry
+	scope    *crawl.Scope // nil admits all
+	maxBytes int
+	builder  crawl.LinksBuilder
+	found    Found
+
+	proceed func() bool
+	count   int
+	stopped bool
+
+	// recent holds hashes of admitted links, to drop most of a page's repeats;
+	// the frontier drops the rest. Each page has a seed of its own, so the table
+	// never needs clearing and no site can aim for a collision.
+	recent [4096]uint64
+	seed   maphash.Seed
+}
+
+func (c *collector) begin(from crawl.Entry, scope *crawl.Scope, pageBytes int, proceed func() bool) {
+	c.from, c.scope, c.seed = from, scope, maphash.MakeSeed()
+	c.maxBytes = min(freeLinksBytes+maxSwelling*pageBytes, maxLinksBytes)
+	c.proceed, c.count, c.stopped = proceed, 0, false
+}
+
+func (c *collector) add(url []byte, hop crawl.Hop) {
+	c.count++
+	if c.count%linksPerPause == 0 && !c.stopped {
+		c.stopped = !c.proceed()
+	}
+	if c.stopped || string(url) == c.from.URL {
+		return
+	}
+	hash := maphash.Bytes(c.seed, url) + uint64(hop)
+	slot := &c.recent[hash%uint64(len(c.recent))]
+	if *slot == hash {
+		return
+	}
+	var skip crawl.Skip
+	if len(url) > crawl.MaxURLBytes {
+		skip = crawl.SkipLength
+	} else if c.scope != nil {
+		hop, skip = c.scope.Check(c.from, url, hop)
+	}
+	if skip == "" && len(c.builder.Links())+len(url) > c.maxBytes-8 {
+		skip = crawl.SkipPageLinks
+	}
+	if skip == "" {
+		*slot = hash
+		c.builder.Add(url, hop)
+		return
+	}
+	c.found.refuse(c.from, url, skip)
+}
+
+func (c *collector) end() Found {
+	found := Found{Links: c.builder.Links(), Skips: c.found.Skips, Outside: c.found.Outside}
+	switch {
+	case len(found.Links) == 0:
+		found.Links = nil
+	case len(found.Links) > 1<<20: // Too large to copy, or to keep.
+		c.builder = crawl.LinksBuilder{}
+	default:
+		found.Links = bytes.Clone(found.Links)
+	}
+	c.builder.Reset()
+	c.from, c.scope, c.found, c.proceed = crawl.Entry{}, nil, Found{}, nil
+	return found
+}

@@ -1,0 +1,151 @@
+package capture
+
+import (
+	"crypto/sha1"
+	"fmt"
+	"hash"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/archive/warc"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/web/fetch"
+)
+
+const maxDetailBytes = 512
+
+// A recorder writes records. A body passes through it in pieces, so its size does not matter.
+type recorder struct {
+	writer *warc.Writer
+	header warc.Header
+	hash   hash.Hash
+	sum    warc.Digest
+	buffer []byte
+}
+
+func newRecorder() recorder {
+	return recorder{writer: warc.NewWriter(nil), hash: sha1.New(), buffer: make([]byte, 64<<10)}
+}
+
+// exchange writes a request record and then its response or revisit record, and returns their entry.
+func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title string, isRobots bool) (index.Entry, error) {
+	payloadDigest, payloadBytes, err := r.digest(x.Payload())
+	if err != nil {
+		return index.Entry{}, err
+	}
+	e := p.entry(x.URL, x.Began)
+	e.DurationMS, e.Status, e.Bytes = x.Duration.Milliseconds(), int64(x.Status), x.BodySize()
+	e.MIME, e.Digest, e.Truncated, e.Title = index.MIME(x.Header("Content-Type")), payloadDigest.String(), x.Truncated, title
+	kind, block := warc.TypeResponse, x.Response
+	if repeats(&e, &p.Earlier, payloadBytes) {
+		kind, block = warc.TypeRevisit, func() io.Reader { return strings.NewReader(x.Head()) }
+	}
+	blockDigest, blockBytes, err := r.digest(block())
+	if err != nil {
+		return index.Entry{}, err
+	}
+	r.writer.Reset(w)
+	defer r.writer.Reset(nil)
+	h, responseID := &r.header, warc.NewID()
+
+	h.Begin(warc.TypeRequest, warc.NewID(), x.Began)
+	h.Add("WARC-Target-URI", x.URL)
+	h.AddID("WARC-Concurrent-To", responseID)
+	h.Add("Content-Type", "application/http; msgtype=request")
+	r.writer.Write(h, x.Request)
+
+	e.Offset = r.writer.Size()
+	h.Begin(kind, responseID, x.Began)
+	h.Add("WARC-Target-URI", x.URL)
+	if x.IP.IsValid() {
+		h.Add("WARC-IP-Address", x.IP.String())
+	}
+	h.Add("WARC-Truncated", x.Truncated)
+	h.AddDigest("WARC-Payload-Digest", payloadDigest)
+	h.Add("Content-Type", responseType(x))
+	p.addTo(h)
+	h.AddInt(warc.FieldDuration, x.Duration.Milliseconds())
+	h.Add(warc.FieldTitle, title)
+	if isRobots {
+		h.Add(warc.FieldRobots, "true")
+		e.Hops += index.HopRobots
+	}
+	if kind == warc.TypeRevisit {
+		original := p.Earlier.Payload(p.Base)
+		e.Original = original.String()
+		h.Add("WARC-Profile", warc.ProfileIdentical)
+		h.Add("WARC-Refers-To-Target-URI", x.URL)
+		h.AddDate("WARC-Refers-To-Date", original.Time)
+		h.Add(warc.FieldOriginal, e.Original)
+		h.AddInt(warc.FieldBytes, e.Bytes)
+	}
+	r.writer.Stream(h, blockBytes, blockDigest, func(to io.Writer) error {
+		_, err := io.CopyBuffer(to, block(), r.buffer)
+		return err
+	})
+	e.Length = r.writer.Size() - e.Offset
+	return e, r.writer.Flush()
+}
+
+// repeats reports whether a response can be replayed from its own head and an earlier one's body. Replay
+// tools take that body as it lies, so if only one of the two came in chunks, they would show the chunks' lengths.
+func repeats(e, earlier *index.Entry, payloadBytes int64) bool {
+	return e.Digest == earlier.Digest && e.Status == earlier.Status && e.Truncated == "" && earlier.Truncated == "" &&
+		(e.Bytes == payloadBytes) == (earlier.Bytes == payloadBytes)
+}
+
+// responseType adds an optional parameter for a truncated response. Without it,
+// jwarc faults the record for being shorter than the site's Content-Length.
+func responseType(x *fetch.Exchange) string {
+	if x.Truncated != "" {
+		return "application/http; msgtype=response; version=" + x.Version()
+	}
+	return "application/http; msgtype=response"
+}
+
+func (r *recorder) digest(data io.Reader) (_ warc.Digest, size int64, _ error) {
+	r.hash.Reset()
+	size, err := io.CopyBuffer(r.hash, data, r.buffer)
+	if err != nil {
+		return warc.Digest{}, 0, fmt.Errorf("digest response: %w", err)
+	}
+	r.hash.Sum(r.sum[:0])
+	return r.sum, size, nil
+}
+
+func (r *recorder) failure(w io.Writer, p Provenance, why crawl.Skip, detail string, at time.Time) (index.Entry, error) {
+	e := p.entry(p.Entry.URL, at)
+	e.Status, e.Failure = index.FailureStatus(why), string(why)
+	var block warc.Header
+	block.Add("failure", string(why))
+	block.Add("detail", strings.ToValidUTF8(detail[:min(len(detail), maxDetailBytes)], "?"))
+	_, e.Detail, _ = strings.Cut(strings.TrimSpace(string(block.Bytes())), "detail: ") // as the record has it
+
+	r.writer.Reset(w)
+	defer r.writer.Reset(nil)
+	h := &r.header
+	h.Begin(warc.TypeMetadata, warc.NewID(), at)
+	h.Add("WARC-Target-URI", p.Entry.URL)
+	h.Add("Content-Type", "application/warc-fields")
+	p.addTo(h)
+	h.Add(warc.FieldFailure, string(why))
+	r.writer.Write(h, block.Bytes())
+	e.Length = r.writer.Size()
+	return e, r.writer.Flush()
+}
+
+func (p Provenance) entry(url string, at time.Time) index.Entry {
+	return index.Entry{
+		Time: at, URL: index.Printable(url, ""), Hops: p.Entry.Path, Via: index.Printable(p.Entry.Via, ""),
+		Seed: int64(p.Entry.Seed), Token: index.Token(p.Lease),
+	}
+}
+
+func (p Provenance) addTo(h *warc.Header) {
+	h.Add(warc.FieldLease, p.Lease)
+	h.AddInt(warc.FieldSeed, int64(p.Entry.Seed))
+	h.Add(warc.FieldHops, p.Entry.Path)
+	h.Add(warc.FieldVia, p.Entry.Via)
+}

@@ -1,0 +1,149 @@
+// Package cookies keeps the cookies of one crawl, as RFC 6265 says.
+//
+// The crawl's holder has the Jar. Each visit takes the List of its site along, on whichever worker it
+// runs, and each result brings back the cookies that its response set. They are committed with that
+// result, so the target of a redirect gets the redirect's cookies whatever crashes in between.
+//
+// The standard library's jar would not do: it has no bound, and cannot be stored or sent.
+package cookies
+
+import (
+	"cmp"
+	"iter"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/net/publicsuffix"
+
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	maxListBytes = 8 << 10 // many servers refuse a longer header
+	maxJarBytes  = 128 << 10
+	cookieBytes  = 64 // what a cookie counts for beside its text
+
+	maxLifetime = 400 * 24 * time.Hour // as in browsers
+)
+
+// siteOf returns the widest domain for which a host may set cookies.
+func siteOf(host string) string {
+	if _, err := netip.ParseAddr(strings.Trim(host, "[]")); err == nil {
+		return host
+	}
+	site, _ := publicsuffix.EffectiveTLDPlusOne(host) // It fails for a suffix, such as localhost.
+	return cmp.Or(site, host)
+}
+
+func within(host, domain string) bool { return host == domain || strings.HasSuffix(host, "."+domain) }
+
+func size(c *wire.Cookie) int {
+	return cookieBytes + len(c.Name) + len(c.Value) + len(c.Domain) + len(c.Path)
+}
+
+// Parse reads the Set-Cookie headers of a response, as far as they fit in a List. It leaves out
+// those that are malformed, or meant for another site. One that deletes a cookie has expired.
+func Parse(now time.Time, url string, headers iter.Seq[string]) (set List) {
+	room := maxListBytes
+	for header := range headers {
+		if room < cookieBytes {
+			break // A hostile response has thousands.
+		}
+		if c := parse(now, url, header); c != nil && size(c) <= room {
+			set, room = append(set, c), room-size(c)
+		} else {
+			room -= cookieBytes
+		}
+	}
+	return set
+}
+
+func parse(now time.Time, url, header string) *wire.Cookie {
+	parsed, err := http.ParseSetCookie(header)
+	if err != nil {
+		return nil
+	}
+	host, domain := weburl.Host(url), strings.ToLower(strings.TrimPrefix(parsed.Domain, "."))
+	if domain != "" && (!within(host, domain) || !within(domain, siteOf(host))) {
+		return nil
+	}
+	// Cloning the parts lets go of the response's header, however long that is.
+	c := &wire.Cookie{
+		Name: strings.Clone(parsed.Name), Value: strings.Clone(parsed.Value), Path: strings.Clone(parsed.Path),
+		Domain: strings.Clone(cmp.Or(domain, host)), HostOnly: domain == "", Secure: parsed.Secure,
+	}
+	if parsed.Quoted {
+		c.Value = `"` + c.Value + `"`
+	}
+	if !strings.HasPrefix(c.Path, "/") {
+		path := pathOf(url)
+		c.Path = strings.Clone(path[:max(strings.LastIndexByte(path, '/'), 1)])
+	}
+	lifetime := maxLifetime
+	if parsed.MaxAge != 0 {
+		lifetime = time.Duration(min(parsed.MaxAge, int(maxLifetime.Seconds()))) * time.Second
+	} else if !parsed.Expires.IsZero() {
+		lifetime = min(parsed.Expires.Sub(now), maxLifetime)
+	}
+	if lifetime > 0 { // Otherwise it expired at time zero, which no worker's clock will dispute.
+		c.ExpiresUnix = now.Add(lifetime).Unix()
+	}
+	return c
+}
+
+func pathOf(url string) string {
+	path, _, _ := strings.Cut(weburl.RequestURI(url), "?")
+	return path
+}
+
+// A List is cookies of one site, oldest first. Neither it nor its cookies are ever changed, so goroutines may share it.
+type List []*wire.Cookie
+
+// Size returns roughly how many bytes the list takes.
+func (l List) Size() (bytes int) {
+	for _, c := range l {
+		bytes += size(c)
+	}
+	return bytes
+}
+
+// With returns the list after the cookies in set have replaced their namesakes. The oldest make room for them.
+func (l List) With(now time.Time, set List) List {
+	if len(set) == 0 {
+		return l
+	}
+	l = slices.Clone(l)
+	for _, c := range set {
+		l = append(slices.DeleteFunc(l, func(old *wire.Cookie) bool {
+			return old.Name == c.Name && old.Domain == c.Domain && old.Path == c.Path
+		}), c)
+	}
+	l = slices.DeleteFunc(l, func(c *wire.Cookie) bool { return c.ExpiresUnix <= now.Unix() })
+	for l.Size() > maxListBytes {
+		l = slices.Delete(l, 0, 1)
+	}
+	return l
+}
+
+// Header returns the value of the Cookie header for a URL, or "".
+func (l List) Header(now time.Time, url string) string {
+	if len(l) == 0 {
+		return ""
+	}
+	host, path, secure := weburl.Host(url), pathOf(url), strings.HasPrefix(url, "https:")
+	wanted := slices.DeleteFunc(slices.Clone(l), func(c *wire.Cookie) bool {
+		rest, under := strings.CutPrefix(path, c.Path)
+		under = under && (rest == "" || rest[0] == '/' || strings.HasSuffix(c.Path, "/"))
+		return !under || !within(host, c.Domain) || c.HostOnly && host != c.Domain || c.Secure && !secure || c.ExpiresUnix <= now.Unix()
+	})
+	slices.SortStableFunc(wanted, func(a, b *wire.Cookie) int { return len(b.Path) - len(a.Path) })
+	pairs := make([]string, len(wanted))
+	for i, c := range wanted {
+		pairs[i] = c.Name + "=" + c.Value
+	}
+	return strings.Join(pairs, "; ")
+}

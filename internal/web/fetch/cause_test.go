@@ -1,0 +1,88 @@
+package fetch
+
+import (
+	"context"
+	"net"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
+)
+
+// serveDNS answers that "missing*" does not exist, fails for "broken*", and puts any
+// other name at 127.0.0.1. It returns its address.
+func serveDNS(t *testing.T) string {
+	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { socket.Close() })
+	go func() {
+		for packet := make([]byte, 1500); ; {
+			n, from, err := socket.ReadFrom(packet)
+			var m dnsmessage.Message
+			if err != nil || m.Unpack(packet[:n]) != nil {
+				return
+			}
+			m.Response, m.RecursionAvailable = true, true
+			switch q := m.Questions[0]; {
+			case strings.HasPrefix(q.Name.String(), "missing"):
+				m.RCode = dnsmessage.RCodeNameError
+			case strings.HasPrefix(q.Name.String(), "broken"):
+				m.RCode = dnsmessage.RCodeServerFailure
+			case q.Type == dnsmessage.TypeA:
+				header := dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class}
+				m.Answers = []dnsmessage.Resource{{Header: header, Body: &dnsmessage.AResource{A: [4]byte{127, 0, 0, 1}}}}
+			}
+			reply, _ := m.Pack()
+			socket.WriteTo(reply, from)
+		}
+	}()
+	return socket.LocalAddr().String()
+}
+
+func TestAFailureSaysHowFarTheRequestGot(t *testing.T) {
+	rude, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer rude.Close()
+	go func() {
+		for conn, err := rude.Accept(); err == nil; conn, err = rude.Accept() {
+			conn.Close()
+		}
+	}()
+	_, port, _ := net.SplitHostPort(rude.Addr().String())
+	client := newClient(t, Config{Resolver: serveDNS(t)})
+	for url, want := range map[string]Cause{
+		"http://missing.test/":         NoSuchName,
+		"http://broken.test/":          ResolverFailed,
+		"http://a.test:1/":             NoAnswer,
+		"http://a.test:" + port + "/":  BadAnswer,
+		"https://a.test:" + port + "/": BadAnswer,
+		"http://10.0.0.1/":             Local,
+	} {
+		if _, err := client.Do(t.Context(), Request{URL: url}); err == nil || CauseOf(err) != want {
+			t.Errorf("%s: cause %v, want %v: %v", url, CauseOf(err), want, err)
+		}
+	}
+	if _, err := NewClient(Config{Resolver: "127.0.0.1"}); err == nil {
+		t.Error("a resolver without a port is accepted")
+	}
+}
+
+func TestConnectingTakesTenSecondsAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newClient(t, Config{Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}})
+		began := time.Now()
+		_, err := client.Do(t.Context(), Request{URL: "http://a.test/"})
+		if took := time.Since(began); took != 10*time.Second || CauseOf(err) != NoAnswer {
+			t.Errorf("after %v: %v", took, err)
+		}
+	})
+}

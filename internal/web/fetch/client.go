@@ -1,0 +1,280 @@
+// Package fetch makes HTTP/1.1 requests and keeps their bytes exactly as they
+// crossed the wire.
+//
+// It is a client of our own because an archive needs what general clients hide:
+// the raw response, and certainty about how often a site was asked. A fetch runs
+// entirely on its caller's goroutine and reads straight into the buffer that
+// capture compresses from. An idle connection is a socket and nothing more.
+//
+// Everything a site controls is bounded: the time, the header, the body, and
+// the memory, beyond which a response goes to an unlinked file. The client
+// neither follows redirects nor retries; those are a crawl's decisions.
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
+
+// Failures that callers tell apart. CauseOf sorts all the others.
+var (
+	// ErrRefused means that the host has only addresses which we may not dial.
+	ErrRefused = errors.New("address is not public")
+	// ErrSpool means that the local disk failed.
+	ErrSpool = errors.New("spool file")
+	// ErrDropped means that a connection which had been idle ended without an answer. The site
+	// has either hung up on the request, or was closing the connection when that arrived.
+	ErrDropped = errors.New("the site closed the connection without an answer")
+)
+
+const defaultMaxIdle = 256
+
+// Config sets up a Client. The zero value fetches from the public web.
+type Config struct {
+	AllowNets []netip.Prefix // addresses that may be dialled although they are not public
+	ConnectTo []string       // PATTERN=HOST:PORT[,HOST:PORT...]; the first match replaces DNS
+	Resolver  string         // HOST:PORT of a DNS server; empty means the system's
+	SpoolDir  string         // for large responses; empty means the system's temporary directory
+	MaxIdle   int            // connections kept open for all crawls together
+
+	// Dial, if set, replaces the network: DNS and the check of addresses included.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// A Request is one GET.
+type Request struct {
+	URL          string        // normalised
+	UserAgent    string        // it names the crawl, so it also says whose idle connection this becomes
+	Referer      string        // normalised, or empty
+	Cookie       string        // the value of that header, or empty
+	Headers      crawl.Headers // checked already. They replace ours of the same name, or join the cookies
+	Timeout      time.Duration // from DNS to the last byte; zero means until the site is silent or very slow
+	MaxBodyBytes int64         // zero means no limit
+	Disk         Meter         // nil means no limit
+	Locate       bool          // if DNS decides where the request would go, send nothing and return Located
+	// NewConnection is for a request that must not fail with ErrDropped.
+	NewConnection bool
+}
+
+// Located is what Do returns for a request that was only to look up its host. A host that has
+// several addresses is known by the lowest, whichever DNS happens to name first.
+type Located struct{ Address netip.Addr }
+
+func (l Located) Error() string { return "the host is at " + l.Address.String() }
+
+// A Client makes requests for all the crawls of a worker, from any goroutine.
+type Client struct {
+	dialer  *dialer
+	idle    *idlePool
+	storage *storage
+}
+
+// NewClient returns a client, or an error if cfg is malformed.
+func NewClient(cfg Config) (*Client, error) {
+	dialer, err := newDialer(cfg)
+	if err != nil {
+		return nil, err
+	}
+	storage, err := newStorage(cfg.SpoolDir)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{dialer: dialer, idle: newIdlePool(cmp.Or(cfg.MaxIdle, defaultMaxIdle)), storage: storage}, nil
+}
+
+// Close closes the idle connections, and those in use as their fetches end.
+func (c *Client) Close() { c.idle.close() }
+
+// Do makes one request, which the site sees at most once. The caller closes the Exchange.
+//
+// Once a whole header has arrived, a timeout or a broken connection gives a
+// truncated Exchange, not an error. Cancelling ctx closes the connection at
+// once, and gives ctx's error.
+func (c *Client) Do(ctx context.Context, req Request) (*Exchange, error) {
+	request, err := req.encode()
+	if err != nil {
+		return nil, err
+	}
+	x := &Exchange{URL: req.URL, Request: request, sent: request, Began: time.Now(), wire: spool{storage: c.storage}}
+	if len(req.Headers) > 0 {
+		req.Headers = req.Headers.Redacted()
+		x.Request, _ = req.encode() // It differs only in those values, so it cannot fail now.
+	}
+	if err := c.exchange(ctx, req, x); err != nil {
+		x.Close()
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	x.Duration = time.Since(x.Began)
+	return x, nil
+}
+
+// errStale means that the site closed a connection before it got the request.
+var errStale = errors.New("connection closed before the request arrived")
+
+func (c *Client) exchange(ctx context.Context, req Request, x *Exchange) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	origin, reader := weburl.Origin(req.URL), &timedReader{timeout: req.Timeout, began: x.Began}
+	if req.Locate {
+		if err := c.dialer.locate(ctx, origin, reader.deadline()); err != nil {
+			return err
+		}
+	}
+	for conn := c.idle.take(origin); conn != nil; conn = c.idle.take(origin) {
+		if req.NewConnection {
+			conn.close() // The new one takes its place.
+			break
+		}
+		if err := c.roundTrip(ctx, conn, reader, req, x); !errors.Is(err, errStale) {
+			return err
+		}
+	}
+	conn, err := c.dialer.connect(ctx, req.URL, reader.deadline())
+	if OutOfSockets(err) && c.idle.shed() { // Another crawl's idle connections must not keep this one waiting.
+		conn, err = c.dialer.connect(ctx, req.URL, reader.deadline())
+	}
+	if err != nil {
+		return err
+	}
+	return c.roundTrip(ctx, conn, reader, req, x)
+}
+
+// roundTrip uses conn, and then closes it or gives it to the pool.
+func (c *Client) roundTrip(ctx context.Context, conn *conn, reader *timedReader, req Request, x *Exchange) error {
+	// Once, so that the call below waits for one that ctx has begun: a second Close would not.
+	abort := sync.OnceFunc(conn.abort)
+	stop := context.AfterFunc(ctx, abort)
+	if req.Disk != nil {
+		x.wire.reserve = reader.metered(ctx, req.Disk)
+	}
+	reusable, err := converse(conn, reader, cmp.Or(req.MaxBodyBytes, math.MaxInt64), x)
+	if !stop() {
+		reusable, err = false, ctx.Err()
+	}
+	switch {
+	case reusable:
+		c.idle.put(conn, req.UserAgent)
+	case err != nil:
+		abort()
+	default:
+		conn.close()
+	}
+	return err
+}
+
+func converse(conn *conn, reader *timedReader, maxBodyBytes int64, x *Exchange) (reusable bool, err error) {
+	x.IP, reader.stream = conn.ip, conn.stream
+	if err := conn.stream.SetDeadline(reader.deadline()); err != nil || conn.reused && !conn.isQuiet() {
+		return false, errStale
+	}
+	if n, err := conn.stream.Write(x.sent); n == 0 && conn.reused && !isTimeout(err) {
+		return false, errStale
+	} else if err != nil {
+		return false, fmt.Errorf("send request: %w", err)
+	}
+	sent := time.Now()
+	err = x.readHead(reader)
+	x.FirstByte = time.Since(sent)
+	// A site that read the request and hung up must not get it again: that
+	// would be a try that nobody counted, and one without a rest before it.
+	// But a FIN that leaves the request unacknowledged was sent before it arrived.
+	if errors.Is(err, io.EOF) && conn.reused && conn.hasUnacknowledged() {
+		return false, errStale
+	}
+	// Some sites say 408 as they close an idle connection.
+	if conn.reused && (x.Status == http.StatusRequestTimeout || len(x.wire.tail) == 0 && !isTimeout(err)) {
+		return false, ErrDropped
+	}
+	if err != nil {
+		return false, fmt.Errorf("read response: %w", err)
+	}
+	return x.readBody(reader, maxBodyBytes)
+}
+
+func isTimeout(err error) bool {
+	netErr, ok := errors.AsType[net.Error](err)
+	return ok && netErr.Timeout()
+}
+
+func (r Request) encode() ([]byte, error) {
+	if hasControl(r.URL) || hasControl(r.UserAgent) || hasControl(r.Referer) || hasControl(r.Cookie) || weburl.RequestURI(r.URL) == "" {
+		return nil, fmt.Errorf("malformed request for %q", r.URL)
+	}
+	text := make([]byte, 0, 96+len(r.URL)+len(r.UserAgent)+len(r.Referer))
+	add := func(parts ...string) {
+		for _, part := range parts {
+			text = append(text, part...)
+		}
+		text = append(text, "\r\n"...)
+	}
+	add("GET ", weburl.RequestURI(r.URL), " HTTP/1.1")
+	for _, field := range r.fields() {
+		add(field.name, ": ", field.value)
+	}
+	add()
+	return text, nil
+}
+
+type field struct{ name, value string }
+
+func (r Request) fields() []field {
+	fields := []field{{"Host", weburl.HostPort(r.URL)}, {"User-Agent", r.UserAgent}, {"Accept", "*/*"}, {"Accept-Encoding", "gzip"}}
+	// RFC 9110, 10.1.3: no credentials in a referrer, and no secure page's in the clear.
+	if r.Referer != "" && (isHTTPS(r.URL) || !isHTTPS(r.Referer)) {
+		fields = append(fields, field{"Referer", weburl.Origin(r.Referer) + weburl.RequestURI(r.Referer)})
+	}
+	if userinfo := weburl.Userinfo(r.URL); userinfo != "" {
+		user, password, _ := strings.Cut(userinfo, ":")
+		fields = append(fields, field{"Authorization", "Basic " + base64.StdEncoding.EncodeToString([]byte(unescape(user)+":"+unescape(password)))})
+	}
+	if r.Cookie != "" {
+		fields = append(fields, field{"Cookie", r.Cookie})
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Headers)) {
+		switch i := slices.IndexFunc(fields, func(f field) bool { return strings.EqualFold(f.name, name) }); {
+		case i < 0:
+			fields = append(fields, field{name, r.Headers[name]})
+		case fields[i].name == "Cookie":
+			fields[i].value = r.Headers[name] + "; " + fields[i].value
+		default:
+			fields[i].value = r.Headers[name]
+		}
+	}
+	return fields
+}
+
+func hasControl(text string) bool {
+	for i := range len(text) {
+		if text[i] < ' ' {
+			return true
+		}
+	}
+	return false
+}
+
+func isHTTPS(url string) bool { return strings.HasPrefix(url, "https:") }
+
+func unescape(text string) string {
+	if plain, err := url.PathUnescape(text); err == nil {
+		return plain
+	}
+	return text
+}

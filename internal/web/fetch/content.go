@@ -1,0 +1,166 @@
+package fetch
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/andybalholm/brotli"
+	"github.com/klauspost/compress/flate"
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+)
+
+const (
+	maxCodings         = 2
+	maxZstdWindowBytes = 8 << 20 // RFC 9659
+)
+
+// decoded is what SmallContent found out.
+type decoded struct {
+	tried, fits bool
+	buffer      []byte // from storage
+}
+
+// SmallContent returns the body with its content encoding undone, if that is
+// cheap: if it takes no more than MemoryBytes, whatever the site claims. The
+// result is kept, and is valid until Close.
+func (x *Exchange) SmallContent() ([]byte, bool) {
+	codings := x.codings()
+	switch {
+	case x.wire.file != nil:
+		return nil, false
+	case len(codings) == 0 && !x.framing.chunked:
+		return x.wire.tail[len(x.head):], true
+	case hasLargeWindow(codings):
+		return nil, false
+	}
+	if d := &x.decoded; !d.tried {
+		d.tried = true
+		x.decode(MemoryBytes, func(content io.Reader) {
+			into := spool{storage: x.wire.storage}
+			var err error
+			for err == nil && len(into.tail) < MemoryBytes {
+				_, err = into.fill(content)
+			}
+			d.fits = len(into.tail) < MemoryBytes
+			if d.fits {
+				d.buffer = into.tail
+			} else {
+				into.close()
+			}
+		})
+	}
+	return x.decoded.buffer, x.decoded.fits
+}
+
+// ContentFits reports whether the body, with its content encoding undone, is
+// certainly no longer than limit. Finding out takes little memory.
+func (x *Exchange) ContentFits(limit int64) bool {
+	codings := x.codings()
+	if x.Size() > limit || hasLargeWindow(codings) {
+		return false
+	}
+	var size int64
+	if len(codings) > 0 {
+		x.decode(limit+1, func(content io.Reader) { size, _ = io.Copy(io.Discard, content) })
+	}
+	return size <= limit
+}
+
+// hasLargeWindow reports whether a few bytes in these codings can ask for megabytes.
+func hasLargeWindow(codings []string) bool {
+	return len(codings) > 1 || slices.Contains(codings, "br") || slices.Contains(codings, "zstd")
+}
+
+// Content returns at most limit bytes of the body with its content encoding
+// undone: as much as can be made out, if that is damaged or unknown. Only the
+// spool can make it fail. The result is valid until Close.
+func (x *Exchange) Content(limit int) (content []byte, err error) {
+	if content, ok := x.SmallContent(); ok {
+		return content[:min(len(content), limit)], nil
+	}
+	x.decode(int64(limit), func(r io.Reader) {
+		if len(x.codings()) > 0 {
+			content, err = io.ReadAll(r)
+			return
+		}
+		// The size is known, so the buffer need not grow.
+		buffer := bytes.NewBuffer(make([]byte, 0, min(x.Size(), int64(limit))+bytes.MinRead))
+		_, err = buffer.ReadFrom(r)
+		content = buffer.Bytes()
+	})
+	if errors.Is(err, ErrSpool) {
+		return nil, err
+	}
+	return content, nil
+}
+
+// codings returns the content codings in the order in which the site applied
+// them. Like browsers, it overlooks unknown ones, such as "none" or "utf-8".
+// A gzip file, as sitemaps often are, counts as having that coding too.
+func (x *Exchange) codings() []string {
+	var codings []string
+	if path, _, _ := strings.Cut(x.URL, "?"); strings.HasSuffix(path, ".gz") {
+		codings = []string{"gzip"}
+	}
+	return slices.DeleteFunc(x.tokens("Content-Encoding", codings), func(coding string) bool {
+		return !slices.Contains([]string{"gzip", "x-gzip", "deflate", "br", "zstd"}, coding)
+	})
+}
+
+// decode calls use with a reader of at most limit decoded bytes.
+func (x *Exchange) decode(limit int64, use func(io.Reader)) {
+	content, codings := x.Payload(), x.codings()
+	if len(codings) > maxCodings {
+		codings, limit = nil, 0
+	}
+	for _, coding := range slices.Backward(codings) {
+		// Bounding the input too stops a stream that decodes to nothing, for ever.
+		var release func()
+		content, release = x.wire.storage.decoder(coding, bufio.NewReader(io.LimitReader(content, 2*limit+MemoryBytes)))
+		defer release()
+	}
+	use(io.LimitReader(content, limit))
+}
+
+func (s *storage) decoder(coding string, encoded *bufio.Reader) (_ io.Reader, release func()) {
+	nothing := func() {}
+	magic, err := encoded.Peek(2)
+	if err != nil {
+		return failedReader{err}, nothing
+	}
+	switch coding {
+	case "br":
+		return brotli.NewReader(encoded), nothing
+	case "zstd":
+		r, err := zstd.NewReader(encoded, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
+		if err != nil {
+			return failedReader{err}, nothing
+		}
+		return r, r.Close
+	case "deflate": // It should have zlib's header, but often comes bare.
+		if magic[0]&0x0f == 8 && (int(magic[0])<<8|int(magic[1]))%31 == 0 {
+			encoded.Discard(2)
+		}
+		return flate.NewReader(encoded), nothing
+	}
+	if string(magic) != "\x1f\x8b" { // Some sites only say that they compress.
+		return encoded, nothing
+	}
+	r, ok := s.gzipReaders.Get().(*gzip.Reader)
+	if !ok {
+		r = new(gzip.Reader)
+	}
+	if err := r.Reset(encoded); err != nil {
+		return failedReader{err}, nothing
+	}
+	return r, func() { s.gzipReaders.Put(r) }
+}
+
+type failedReader struct{ err error }
+
+func (r failedReader) Read([]byte) (int, error) { return 0, r.err }

@@ -1,0 +1,50 @@
+package fetch
+
+import (
+	"context"
+	"net"
+	"time"
+)
+
+// A request without a Timeout goes on for as long as the site keeps sending.
+const (
+	maxSilence = time.Minute
+	// minBytesPerSecond is the least average rate, once a fetch has run for maxSilence.
+	// Without it, a site could keep a slot for ever by sending a byte now and then.
+	minBytesPerSecond = 16 << 10
+)
+
+// A timedReader reads one response, and gives up when the site has taken too long.
+type timedReader struct {
+	stream   net.Conn      // nil until there is a connection
+	timeout  time.Duration // of the whole fetch, or zero
+	began    time.Time     // moved forward by any time for which we held the reading back
+	received int64
+}
+
+// deadline is when the fetch ends, unless more arrives before then.
+func (r *timedReader) deadline() time.Time {
+	if r.timeout > 0 {
+		return r.began.Add(r.timeout)
+	}
+	earned := time.Duration(r.received/minBytesPerSecond) * time.Second
+	return time.Now().Add(min(maxSilence, max(maxSilence, earned)-time.Since(r.began)))
+}
+
+func (r *timedReader) Read(p []byte) (int, error) {
+	_ = r.stream.SetReadDeadline(r.deadline()) // the read finds out if it is closed
+	n, err := r.stream.Read(p)
+	r.received += int64(n)
+	return n, err
+}
+
+// metered returns a function that asks m for room on the disk. That wait is our own
+// doing, so it does not count against the site, and never truncates a page.
+func (r *timedReader) metered(ctx context.Context, m Meter) func(size int64) error {
+	return func(size int64) error {
+		start := time.Now()
+		err := m.Grow(ctx, size)
+		r.began = r.began.Add(time.Since(start))
+		return err
+	}
+}

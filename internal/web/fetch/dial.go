@@ -1,0 +1,237 @@
+package fetch
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"net"
+	"net/netip"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
+
+const (
+	maxAddressesTried = 3
+	// ConnectTimeout is how long DNS may take, and then how long the connection may.
+	ConnectTimeout = 10 * time.Second
+	// fallbackTimeout is how long an address gets while there is another to try.
+	fallbackTimeout = ConnectTimeout / maxAddressesTried
+	tlsSessions     = 1024
+)
+
+// errConnect marks an error that came before there was a connection.
+var errConnect = errors.New("no connection")
+
+// A dialer opens connections, and only to where it may.
+type dialer struct {
+	routes  []route
+	policy  addressPolicy
+	names   *nameCache
+	tls     *tls.Config
+	dial    func(ctx context.Context, network, address string) (net.Conn, error)
+	virtual bool // dial is not the real network
+}
+
+func newDialer(cfg Config) (*dialer, error) {
+	resolver, err := newResolver(cfg.Resolver)
+	if err != nil {
+		return nil, fmt.Errorf("--resolver: %w", err)
+	}
+	d := &dialer{
+		policy:  newAddressPolicy(cfg.AllowNets),
+		names:   newNameCache(resolver.LookupNetIP),
+		tls:     newTLSConfig(),
+		dial:    cfg.Dial,
+		virtual: cfg.Dial != nil,
+	}
+	if !d.virtual {
+		d.dial = systemDial()
+	}
+	for _, flag := range cfg.ConnectTo {
+		route, err := parseRoute(flag)
+		if err != nil {
+			return nil, fmt.Errorf("--connect-to %q: %w", flag, err)
+		}
+		d.routes = append(d.routes, route)
+	}
+	return d, nil
+}
+
+// newTLSConfig accepts any certificate, and old protocols and ciphers: the
+// neglected sites are the ones most in need of archiving (journal/19-the-http-client.md).
+func newTLSConfig() *tls.Config {
+	var suites []uint16
+	for _, suite := range slices.Concat(tls.CipherSuites(), tls.InsecureCipherSuites()) {
+		suites = append(suites, suite.ID)
+	}
+	return &tls.Config{
+		InsecureSkipVerify: true,
+		MinVersion:         tls.VersionTLS10,
+		CipherSuites:       suites,
+		// A post-quantum exchange buys nothing with a peer that is not authenticated.
+		CurvePreferences:   []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP521},
+		Renegotiation:      tls.RenegotiateOnceAsClient,
+		NextProtos:         []string{"http/1.1"},
+		ClientSessionCache: tls.NewLRUClientSessionCache(tlsSessions),
+	}
+}
+
+// connect opens a connection to url's origin.
+func (d *dialer) connect(ctx context.Context, url string, deadline time.Time) (*conn, error) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	origin := strings.Clone(weburl.Origin(url)) // The pool and the caches outlive the URL.
+	host, port := hostAndPort(origin)
+	socket, err := d.open(ctx, host, port)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errConnect, err)
+	}
+	c := &conn{stream: socket, socket: socket, origin: origin}
+	c.discardOnClose(true)
+	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
+		c.ip = address.AddrPort().Addr().Unmap()
+	}
+	if system, ok := socket.(syscall.Conn); ok {
+		c.raw, _ = system.SyscallConn() // Without it, a stale connection merely costs a try.
+	}
+	if isHTTPS(url) {
+		config := d.tls.Clone()
+		config.ServerName = host
+		secure := tls.Client(socket, config)
+		if err := secure.HandshakeContext(ctx); err != nil {
+			c.close()
+			return nil, fmt.Errorf("TLS handshake: %w", err)
+		}
+		c.stream = secure
+	}
+	return c, nil
+}
+
+func hostAndPort(origin string) (host, port string) {
+	host = weburl.Host(origin)
+	port, explicit := strings.CutPrefix(weburl.HostPort(origin), host+":")
+	switch {
+	case explicit:
+	case isHTTPS(origin):
+		port = "443"
+	default:
+		port = "80"
+	}
+	return strings.Trim(host, "[]"), port
+}
+
+func (d *dialer) open(ctx context.Context, host, port string) (net.Conn, error) {
+	if address, ok := d.routed(host, port); ok {
+		return d.dialWithin(ctx, ConnectTimeout, address)
+	}
+	allowed, err := d.resolve(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	return d.openFirst(ctx, allowed[:min(len(allowed), maxAddressesTried)], port)
+}
+
+// locate returns Located or why the lookup failed, or nil if origin's host needs no lookup.
+func (d *dialer) locate(ctx context.Context, origin string, deadline time.Time) error {
+	host, port := hostAndPort(origin)
+	if _, ok := d.routed(host, port); ok {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	allowed, err := d.resolve(ctx, strings.Clone(host)) // The cache outlives the URL.
+	if err != nil {
+		return fmt.Errorf("%w: %w", errConnect, err)
+	}
+	return Located{slices.MinFunc(allowed, netip.Addr.Compare)}
+}
+
+// routed returns what to dial for a host that DNS is not asked about.
+func (d *dialer) routed(host, port string) (string, bool) {
+	for _, route := range d.routes {
+		if address, ok := route.lookup(host); ok {
+			return address, true
+		}
+	}
+	if d.virtual {
+		return net.JoinHostPort(host, port), true
+	}
+	return "", false
+}
+
+// resolve returns those of a host's addresses that may be dialled. The very addresses that are
+// checked are dialled, so DNS cannot change its mind in between.
+func (d *dialer) resolve(ctx context.Context, host string) ([]netip.Addr, error) {
+	addresses, err := d.names.resolve(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	allowed := slices.DeleteFunc(slices.Clone(addresses), d.policy.refuses)
+	if len(allowed) == 0 {
+		return nil, fmt.Errorf("%s is at %v: %w (--allow-net allows it)", host, addresses, ErrRefused)
+	}
+	return allowed, nil
+}
+
+// openFirst connects to the first of addresses that answers.
+func (d *dialer) openFirst(ctx context.Context, addresses []netip.Addr, port string) (net.Conn, error) {
+	deadline, last := time.Now().Add(ConnectTimeout), len(addresses)-1
+	for _, address := range addresses[:last] {
+		if socket, err := d.dialWithin(ctx, fallbackTimeout, net.JoinHostPort(address.String(), port)); err == nil {
+			return socket, nil
+		}
+	}
+	return d.dialWithin(ctx, time.Until(deadline), net.JoinHostPort(addresses[last].String(), port))
+}
+
+func (d *dialer) dialWithin(ctx context.Context, timeout time.Duration, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return d.dial(ctx, "tcp", address)
+}
+
+// A route sends the hosts that match a pattern to addresses of the operator's choice.
+type route struct {
+	pattern   string
+	addresses []string
+}
+
+func parseRoute(flag string) (route, error) {
+	pattern, list, _ := strings.Cut(flag, "=")
+	r := route{pattern: strings.ToLower(pattern), addresses: strings.Split(list, ",")}
+	if _, err := path.Match(pattern, ""); err != nil || pattern == "" {
+		return route{}, fmt.Errorf("%q is not a pattern such as *.test", pattern)
+	}
+	for _, address := range r.addresses {
+		if err := checkAddress(address); err != nil {
+			return route{}, err
+		}
+	}
+	return r, nil
+}
+
+func checkAddress(address string) error {
+	_, port, _ := net.SplitHostPort(address)
+	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+		return fmt.Errorf("%q is not HOST:PORT", address)
+	}
+	return nil
+}
+
+// lookup gives a host the same address on every worker.
+func (r route) lookup(host string) (string, bool) {
+	if ok, _ := path.Match(r.pattern, host); !ok {
+		return "", false
+	}
+	hash := fnv.New32a()
+	hash.Write([]byte(host))
+	return r.addresses[hash.Sum32()%uint32(len(r.addresses))], true
+}

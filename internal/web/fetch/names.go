@@ -1,0 +1,149 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+const (
+	// The resolver does not tell a record's own time to live.
+	foundTTL   = 5 * time.Minute
+	missingTTL = 30 * time.Second
+
+	maxCachedNames        = 8192 // found, and as many missing
+	maxAddressesPerFamily = 4
+)
+
+// newResolver returns a resolver that asks the DNS server at address, or the system's
+// servers if that is empty. It is Go's own, which can be cancelled and has no threads
+// for dead names to use up.
+func newResolver(address string) (*net.Resolver, error) {
+	resolver := &net.Resolver{PreferGo: true}
+	if address == "" {
+		return resolver, nil
+	}
+	resolver.Dial = func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	return resolver, checkAddress(address)
+}
+
+// A nameCache remembers what DNS said.
+//
+// One crawl's dead names cannot hurt another crawl. They have a table of their
+// own, so they evict no live name. And there is no queue for them to fill: a
+// lookup runs on the goroutine of a fetch, in that crawl's own slot.
+type nameCache struct {
+	lookup func(ctx context.Context, network, host string) ([]netip.Addr, error)
+
+	mu             sync.Mutex
+	found, missing map[string]answer
+	asking         map[string]chan struct{} // closed when the lookup has ended
+}
+
+type answer struct {
+	addresses []netip.Addr
+	err       error
+	expiry    time.Time
+}
+
+func newNameCache(lookup func(context.Context, string, string) ([]netip.Addr, error)) *nameCache {
+	return &nameCache{
+		lookup:  lookup,
+		found:   make(map[string]answer),
+		missing: make(map[string]answer),
+		asking:  make(map[string]chan struct{}),
+	}
+}
+
+// resolve returns host's addresses, which the caller must not change.
+func (c *nameCache) resolve(ctx context.Context, host string) ([]netip.Addr, error) {
+	if address, err := netip.ParseAddr(host); err == nil {
+		return []netip.Addr{address}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, ConnectTimeout)
+	defer cancel()
+	for {
+		known, wait := c.consult(host)
+		if known != nil {
+			return known.addresses, known.err
+		}
+		if wait == nil {
+			return c.ask(ctx, host)
+		}
+		select {
+		case <-wait: // If that fetch was cancelled, this one asks next.
+		case <-ctx.Done():
+			return nil, &net.DNSError{Err: ctx.Err().Error(), Name: host, IsTimeout: true}
+		}
+	}
+}
+
+// consult returns a fresh answer, or a lookup to wait for, or neither: then the caller must ask.
+func (c *nameCache) consult(host string) (*answer, <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, known := range [...]answer{c.found[host], c.missing[host]} {
+		if time.Now().Before(known.expiry) {
+			return &known, nil
+		}
+	}
+	wait := c.asking[host]
+	if wait == nil {
+		c.asking[host] = make(chan struct{})
+	}
+	return nil, wait
+}
+
+func (c *nameCache) ask(ctx context.Context, host string) ([]netip.Addr, error) {
+	addresses, err := c.lookup(ctx, "ip", host)
+	addresses = alternateFamilies(addresses)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	close(c.asking[host])
+	delete(c.asking, host)
+	if err == nil {
+		remember(c.found, host, answer{addresses: addresses, expiry: time.Now().Add(foundTTL)})
+	} else if dnsErr, ok := errors.AsType[*net.DNSError](err); ok && dnsErr.IsNotFound {
+		remember(c.missing, host, answer{err: err, expiry: time.Now().Add(missingTTL)})
+	}
+	return addresses, err
+}
+
+// alternateFamilies returns the first few addresses, IPv4 and IPv6 by turns, so
+// that a broken route for one family cannot use up a fetch's attempts.
+func alternateFamilies(addresses []netip.Addr) (chosen []netip.Addr) {
+	var v4, v6 []netip.Addr
+	for _, address := range addresses {
+		address = address.Unmap()
+		if address.Is4() {
+			v4 = append(v4, address)
+		} else {
+			v6 = append(v6, address)
+		}
+	}
+	for i := range maxAddressesPerFamily {
+		for _, family := range [...][]netip.Addr{v4, v6} {
+			if i < len(family) {
+				chosen = append(chosen, family[i])
+			}
+		}
+	}
+	return chosen
+}
+
+// remember makes room by forgetting a name at random.
+func remember(table map[string]answer, host string, a answer) {
+	for other := range table {
+		if len(table) < maxCachedNames {
+			break
+		}
+		delete(table, other)
+	}
+	table[host] = a
+}

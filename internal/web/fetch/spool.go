@@ -1,0 +1,157 @@
+package fetch
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+
+	"github.com/harborlight/fairshare/internal/sys/scratch"
+)
+
+// MemoryBytes is the most that a response holds in memory. A larger one lies in a file.
+const MemoryBytes = 512 << 10
+
+// smallBytes is enough for most responses.
+const smallBytes = 64 << 10
+
+// storage lends out the memory and the files that responses are kept in.
+type storage struct {
+	dir          string
+	small, large sync.Pool // of arrays
+	gzipReaders  sync.Pool
+}
+
+func newStorage(dir string) (*storage, error) {
+	if dir != "" {
+		if err := os.MkdirAll(dir, 0o755); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrSpool, err)
+		}
+	}
+	s := &storage{dir: dir}
+	s.small.New = func() any { return new([smallBytes]byte) }
+	s.large.New = func() any { return new([MemoryBytes]byte) }
+	return s, nil
+}
+
+// grow moves buffer, which is nil or small, into one of the next size.
+func (s *storage) grow(buffer []byte) []byte {
+	if buffer == nil {
+		return s.small.Get().(*[smallBytes]byte)[:0]
+	}
+	defer s.release(buffer)
+	return append(s.large.Get().(*[MemoryBytes]byte)[:0], buffer...)
+}
+
+func (s *storage) release(buffer []byte) {
+	switch buffer = buffer[:cap(buffer)]; len(buffer) {
+	case smallBytes:
+		s.small.Put((*[smallBytes]byte)(buffer))
+	case MemoryBytes:
+		s.large.Put((*[MemoryBytes]byte)(buffer))
+	}
+}
+
+// A spool holds the bytes of a response: those in file, and then those in tail.
+// After finish, one of the two holds them all.
+type spool struct {
+	storage   *storage
+	file      *os.File
+	fileBytes int64
+	tail      []byte
+
+	reserve func(size int64) error // if set, asked before the file grows
+	yield   func()                 // if set, called before each read of a finished spool
+}
+
+// fill reads once from r, and returns what that added to the end of tail.
+func (s *spool) fill(r io.Reader) ([]byte, error) {
+	if len(s.tail) == MemoryBytes {
+		if err := s.flush(); err != nil {
+			return nil, err
+		}
+	} else if len(s.tail) == cap(s.tail) {
+		s.tail = s.storage.grow(s.tail)
+	}
+	old := len(s.tail)
+	n, err := r.Read(s.tail[old:cap(s.tail)])
+	s.tail = s.tail[:old+n]
+	return s.tail[old:], err
+}
+
+func (s *spool) flush() (err error) {
+	if s.reserve != nil {
+		err = s.reserve(int64(len(s.tail)))
+	}
+	if err == nil && s.file == nil {
+		s.file, err = scratch.File(s.storage.dir)
+	}
+	if err == nil {
+		_, err = s.file.Write(s.tail)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrSpool, err)
+	}
+	s.fileBytes += int64(len(s.tail))
+	s.tail = s.tail[:0]
+	return nil
+}
+
+// finish drops the last surplus bytes of tail, which are no part of the response.
+func (s *spool) finish(surplus int) error {
+	s.tail = s.tail[:len(s.tail)-surplus]
+	if s.file == nil {
+		return nil
+	}
+	err := s.flush()
+	s.storage.release(s.tail)
+	s.tail = nil
+	return err
+}
+
+func (s *spool) size() int64 { return s.fileBytes + int64(len(s.tail)) }
+
+// from reads a finished spool from offset on.
+func (s *spool) from(offset int64) (r io.Reader) {
+	if s.file == nil {
+		r = bytes.NewReader(s.tail[offset:])
+	} else {
+		r = io.NewSectionReader(spoolFile{s.file}, offset, s.fileBytes-offset)
+	}
+	if s.yield != nil {
+		return pacedReader{r, s.yield}
+	}
+	return r
+}
+
+// A pacedReader yields before each read, and keeps reads short.
+type pacedReader struct {
+	r     io.Reader
+	yield func()
+}
+
+func (p pacedReader) Read(b []byte) (int, error) {
+	p.yield()
+	return p.r.Read(b[:min(len(b), smallBytes)])
+}
+
+func (s *spool) close() {
+	if s.file != nil {
+		s.file.Close()
+	}
+	s.storage.release(s.tail)
+	s.fileBytes, s.file, s.tail = s.size(), nil, nil
+}
+
+// A spoolFile marks its errors, so that they can be told from a body's own
+// faults after passing through a decompressor.
+type spoolFile struct{ file *os.File }
+
+func (f spoolFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.file.ReadAt(p, offset)
+	if err != nil { // Even EOF: nothing asks for more than was written.
+		err = fmt.Errorf("%w: %v", ErrSpool, err)
+	}
+	return n, err
+}

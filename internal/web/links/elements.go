@@ -1,0 +1,315 @@
+package links
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+	"unicode"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/web/robots"
+)
+
+// A tag is those attributes of a start tag that can lead to a URL.
+type tag struct {
+	href, xlinkHref, src, srcset, poster, data, background, style span
+	rel, kind, name, property, httpEquiv, content, charset, url   span
+
+	// Scripts that load images lazily move these into src, srcset and the style.
+	lazySrc, lazyOriginal, lazySrcset, lazyBackground span
+	lazyOther                                         span // the first data attribute of any other name that holds an image's path
+
+	interesting bool // it has any of them
+	selfClosing bool
+}
+
+// set records an attribute. Of two with one name, the first counts.
+func (t *tag) set(name []byte, value span, text []byte) {
+	var buffer nameBuffer
+	var field *span
+	switch string(buffer.lower(name)) {
+	case "href":
+		field = &t.href
+	case "xlink:href":
+		field = &t.xlinkHref
+	case "src":
+		field = &t.src
+	case "srcset", "imagesrcset":
+		field = &t.srcset
+	case "data-src":
+		field = &t.lazySrc
+	case "data-original", "data-lazy-src", "data-lazy", "data-poster":
+		field = &t.lazyOriginal
+	case "data-srcset", "data-lazy-srcset":
+		field = &t.lazySrcset
+	case "data-bg", "data-background", "data-background-image":
+		field = &t.lazyBackground
+	case "name":
+		field = &t.name
+	case "property":
+		field = &t.property
+	case "url":
+		field = &t.url
+	case "poster":
+		field = &t.poster
+	case "data":
+		field = &t.data
+	case "background":
+		field = &t.background
+	case "style":
+		field = &t.style
+	case "rel":
+		field = &t.rel
+	case "type":
+		field = &t.kind
+	case "http-equiv":
+		field = &t.httpEquiv
+	case "content":
+		field = &t.content
+	case "charset":
+		field = &t.charset
+	default:
+		if !hasPrefixFold(name, "data-") || !isImagePath(value.in(text)) {
+			return
+		}
+		field = &t.lazyOther
+	}
+	if !field.present() {
+		*field, t.interesting = value, true
+	}
+}
+
+// anyHref returns href, or else its older form in SVG.
+func (t *tag) anyHref() span {
+	if t.href.present() {
+		return t.href
+	}
+	return t.xlinkHref
+}
+
+// element notes the refs of one start tag. This is the list of what a crawl follows.
+func (s *htmlScanner) element(name []byte, t *tag) {
+	switch string(name) {
+	case "a", "area":
+		s.add(t.anyHref(), linkURL)
+		s.showContent()
+	case "img", "source", "iframe", "frame", "embed", "audio", "video", "track":
+		s.add(t.src, embedURL)
+		s.add(t.srcset, sourceSet)
+		s.add(t.poster, embedURL)
+		s.add(t.lazySrc, likelyEmbedURL)
+		s.add(t.lazyOriginal, likelyEmbedURL)
+		if looksLikeURL(t.lazySrcset.in(s.text)) {
+			s.add(t.lazySrcset, sourceSet)
+		}
+		if bytes.HasSuffix(name, []byte("frame")) { // what it shows may have scripts
+			s.scripts += outline(name)
+		}
+		s.showContent()
+	case "script", "image", "use":
+		s.add(t.src, embedURL)
+		if s.foreign > 0 {
+			s.add(t.anyHref(), embedURL)
+		}
+	case "object":
+		s.add(t.data, embedURL)
+		s.showContent()
+	case "input":
+		if equalFold(t.kind.in(s.text), "image") {
+			s.add(t.src, embedURL)
+		}
+	case "body", "table", "tr", "td", "th":
+		s.add(t.background, embedURL)
+	case "link":
+		switch relationHop(t.rel.in(s.text), t.kind.in(s.text)) {
+		case crawl.HopEmbed:
+			s.add(t.href, embedURL)
+			s.add(t.srcset, sourceSet)
+		case crawl.HopLink:
+			s.add(t.href, linkURL)
+		}
+	case "base":
+		if !s.base.present() {
+			s.base = t.href
+		}
+	case "meta":
+		s.meta(t)
+	default:
+		if isImagePath(t.lazySrc.in(s.text)) {
+			s.add(t.lazySrc, likelyEmbedURL)
+		}
+	}
+	s.add(t.style, styleAttribute)
+	s.add(t.lazyOther, likelyEmbedURL)
+	if hasPrefixFold(t.lazyBackground.in(s.text), "url(") {
+		s.add(t.lazyBackground, styleAttribute)
+	} else {
+		s.add(t.lazyBackground, likelyEmbedURL)
+	}
+}
+
+// script notes the text of a script element, unless that is only data.
+func (s *htmlScanner) script(t *tag, text span) {
+	switch kind := t.kind.in(s.text); {
+	case equalFold(kind, "importmap"):
+		s.add(text, importMap)
+	case len(kind) == 0, hasWord(kind, "module", "text/javascript", "application/javascript"):
+		s.hasScript = true
+		src, _, _ := bytes.Cut(t.src.in(s.text), []byte("?"))
+		s.scripts += outline(src) + outline(text.in(s.text))
+		s.add(text, scriptElement)
+	}
+}
+
+// Pages are told apart by so much of each script, and so many names of data attributes.
+const outlineBytes, maxDataNames = 4 << 10, 128
+
+// dataAttribute notes a name by which the page may tell a common script what to load.
+func (s *htmlScanner) dataAttribute(name []byte) {
+	if hash := outline(name); len(s.dataNames) < maxDataNames && !slices.Contains(s.dataNames, hash) {
+		s.dataNames = append(s.dataNames, hash)
+	}
+}
+
+// fingerprint is Summary.Scripts.
+func (s *htmlScanner) fingerprint() uint64 {
+	if s.scripts == 0 {
+		return 0
+	}
+	sum := s.scripts
+	for _, name := range s.dataNames {
+		sum += name
+	}
+	return sum
+}
+
+const fnvOffset, fnvPrime = 14695981039346656037, 1099511628211
+
+// outline hashes a script without its numbers and strings, in which the pages of one template differ.
+func outline(script []byte) uint64 {
+	hash, quote := uint64(fnvOffset), byte(0)
+	script = script[:min(len(script), outlineBytes)]
+	for i := 0; i < len(script); i++ {
+		switch c := script[i]; {
+		case c == '\\':
+			i++
+		case c == quote:
+			quote = 0
+		case quote != 0, isDigit(c):
+		case c == '"' || c == '\'':
+			quote = c
+		default:
+			hash = (hash ^ uint64(c)) * fnvPrime
+		}
+	}
+	return hash
+}
+
+// looksLikeURL tells a URL from the flags, numbers and unfilled templates that sites also put in data attributes.
+func looksLikeURL(value []byte) bool {
+	return bytes.ContainsAny(value, "./") && !bytes.ContainsAny(value, `{}<>"`) && bytes.ContainsFunc(value, unicode.IsLetter)
+}
+
+// isImagePath reports whether value has a folder and the extension of an image. A bare name is often only a label.
+func isImagePath(value []byte) bool {
+	value, _, _ = bytes.Cut(value, []byte("?"))
+	extension := value[bytes.LastIndexByte(value, '.')+1:]
+	return bytes.IndexByte(value, '/') >= 0 && bytes.IndexByte(value, ' ') < 0 && hasWord(extension, "jpg", "jpeg", "png", "gif", "webp", "avif", "svg")
+}
+
+func (s *htmlScanner) add(at span, syntax syntax) {
+	switch {
+	case !at.present():
+	case s.follow != nil:
+		s.follow(ref{at, syntax})
+	case len(s.refs) < maxRefs:
+		s.refs = append(s.refs, ref{at, syntax})
+	}
+}
+
+func (s *htmlScanner) meta(t *tag) {
+	switch equiv := t.httpEquiv.in(s.text); {
+	case equalFold(equiv, "refresh"):
+		s.add(t.content, refresh)
+		s.showContent()
+	case hasWord(t.name.in(s.text), "robots", robots.Token):
+		s.nofollow = s.nofollow || saysNofollow(string(t.content.in(s.text)))
+	case isPreview(t.property.in(s.text)), isPreview(t.name.in(s.text)):
+		s.add(t.content, likelyEmbedURL)
+	case s.charset != "":
+	case t.charset.present():
+		s.charset = string(t.charset.in(s.text))
+	case equalFold(equiv, "content-type"):
+		s.charset = parameter(string(t.content.in(s.text)), "charset")
+	}
+}
+
+// isPreview reports whether a meta element names the media with which other sites show a link to the page.
+func isPreview(property []byte) bool {
+	property = bytes.TrimSuffix(bytes.TrimSuffix(property, []byte(":url")), []byte(":secure_url"))
+	return hasWord(property, "og:image", "og:video", "og:audio", "twitter:image")
+}
+
+// relationHop says how a link element or header is followed: as an embed if a browser loads
+// it with the page, as a link if it leads to further pages, and otherwise (zero) not at all.
+func relationHop(rel, mediaType []byte) crawl.Hop {
+	switch {
+	case hasWord(rel, "stylesheet", "preload", "modulepreload", "prefetch", "manifest", "icon", "mask-icon", "apple-touch-icon", "apple-touch-icon-precomposed"),
+		hasWord(rel, "search") && equalFold(mediaType, "application/opensearchdescription+xml"):
+		return crawl.HopEmbed
+	case hasWord(rel, "next", "prev", "sitemap"),
+		hasWord(rel, "alternate") && hasWord(mediaType, "application/rss+xml", "application/atom+xml"):
+		return crawl.HopLink
+	}
+	return 0
+}
+
+// sourceSetURLs yields the URLs of a srcset. They may hold commas, but no spaces.
+func sourceSetURLs(value []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for at := 0; at < len(value); {
+			if isSpace(value[at]) || value[at] == ',' {
+				at++
+				continue
+			}
+			start := at
+			for at < len(value) && !isSpace(value[at]) {
+				at++
+			}
+			if !yield(bytes.TrimRight(value[start:at], ",")) {
+				return
+			}
+			if value[at-1] != ',' {
+				at = descriptorsEnd(value, at)
+			}
+		}
+	}
+}
+
+func descriptorsEnd(value []byte, at int) int {
+	for inParentheses := false; at < len(value) && (inParentheses || value[at] != ','); at++ {
+		inParentheses = value[at] == '(' || inParentheses && value[at] != ')'
+	}
+	return at
+}
+
+// refreshURL returns the URL in a value such as "5; url='next.html'", if there is one.
+func refreshURL(value []byte) []byte {
+	value = trimSpace(value)
+	rest := bytes.TrimLeft(value, "0123456789.")
+	if len(rest) == len(value) || len(rest) == 0 || !isSpace(rest[0]) && rest[0] != ';' && rest[0] != ',' {
+		return nil
+	}
+	if rest = trimSpace(rest); len(rest) > 0 && (rest[0] == ';' || rest[0] == ',') {
+		rest = trimSpace(rest[1:])
+	}
+	if hasPrefixFold(rest, "url") {
+		if url, ok := bytes.CutPrefix(trimSpace(rest[len("url"):]), []byte("=")); ok {
+			rest = trimSpace(url)
+		}
+	}
+	if len(rest) > 0 && (rest[0] == '"' || rest[0] == '\'') {
+		rest, _, _ = bytes.Cut(rest[1:], rest[:1])
+	}
+	return rest
+}

@@ -1,0 +1,361 @@
+package links
+
+import "bytes"
+
+// A span is a part of the document. None starts at zero, so the zero span means "absent".
+type span struct{ start, end int32 }
+
+func (s span) present() bool         { return s.start != 0 }
+func (s span) in(text []byte) []byte { return text[s.start:s.end] }
+
+// A ref is text that holds URLs.
+type ref struct {
+	span
+	syntax syntax
+}
+
+// maxRefs take 768 KiB.
+const maxRefs = 64 << 10
+
+type syntax byte
+
+const (
+	linkURL        syntax = iota
+	literalLinkURL        // without character references
+	embedURL
+	likelyEmbedURL // by a convention that not every site keeps to
+	sourceSet
+	refresh
+	styleAttribute
+	styleElement
+	scriptElement
+	importMap
+)
+
+// littleText is the most characters that a page may show and still count as blank. "Loading, please wait" has fewer.
+const littleText = 64
+
+// An htmlScanner finds refs by the rules of the HTML tokenizer. It differs from
+// a browser in reading the fallbacks (noscript, noframes, noembed) as markup,
+// since an archive may be replayed with or without what they stand in for.
+type htmlScanner struct {
+	text    []byte
+	format  format
+	foreign int // how many svg and math elements are open
+
+	follow func(ref) // if set, it takes the refs as they are found
+
+	refs    []ref  // or else the first maxRefs are kept
+	base    span   // of the first base element that has an href
+	charset string // as first declared
+	title   span   // the text of the first title element
+
+	nofollow   bool
+	hasRoot    bool
+	inFeed     bool // the root element is that of a feed or a sitemap
+	inNoscript bool
+	hasScript  bool
+	hasContent bool
+	hasMount   bool     // an empty div with an id, which is where a script puts a map or an application
+	scripts    uint64   // see Summary.Scripts
+	dataNames  []uint64 // the outlines of the names of its data attributes, once each
+	named      []span   // the values of the first maxRefs class and id attributes
+	shown      int      // characters that a browser shows before any script has run, counted up to littleText
+}
+
+func (s *htmlScanner) isXML() bool { return s.format == formatXHTML || s.format == formatFeed }
+
+func (s *htmlScanner) needsBrowser() bool {
+	return s.hasScript && s.shown < littleText && (!s.hasContent || s.hasMount) && !s.isXML()
+}
+
+// show counts text that lies between tags.
+func (s *htmlScanner) show(text []byte) {
+	for i := 0; i < len(text) && s.shown < littleText && !s.inNoscript; i++ {
+		if !isSpace(text[i]) {
+			s.shown++
+		}
+	}
+}
+
+// showContent notes a link, a picture or a frame.
+func (s *htmlScanner) showContent() { s.hasContent = s.hasContent || !s.inNoscript }
+
+func (s *htmlScanner) scan(text []byte, format format) {
+	s.text, s.format = text, format
+	if s.isXML() {
+		s.foreign = len(text) // More than can be closed.
+		s.charset = xmlEncoding(text)
+	}
+	for at := 0; at < len(text); {
+		if text[at] != '<' {
+			skip := bytes.IndexByte(text[at:], '<')
+			if skip < 0 {
+				s.show(text[at:])
+				return
+			}
+			s.show(text[at : at+skip])
+			at += skip
+		}
+		at = s.markup(at + 1)
+	}
+}
+
+// markup reads what follows a '<', and returns where text resumes. So do the
+// methods that it calls.
+func (s *htmlScanner) markup(at int) int {
+	rest := s.text[at:]
+	switch {
+	case len(rest) == 0:
+		return at
+	case isLetter(rest[0]):
+		return s.startTag(at)
+	case rest[0] == '/' && len(rest) > 1 && isLetter(rest[1]):
+		return s.endTag(at + 1)
+	case bytes.HasPrefix(rest, []byte("!--")):
+		return s.comment(at + len("!--"))
+	case s.foreign > 0 && bytes.HasPrefix(rest, []byte("![CDATA[")):
+		return s.after(at, "]]>")
+	case rest[0] == '!' || rest[0] == '?' || rest[0] == '/':
+		return s.after(at, ">")
+	}
+	return at
+}
+
+func (s *htmlScanner) after(at int, end string) int {
+	if i := bytes.Index(s.text[at:], []byte(end)); i >= 0 {
+		return at + i + len(end)
+	}
+	return len(s.text)
+}
+
+func (s *htmlScanner) comment(start int) int {
+	for at := s.after(start, ">"); at < len(s.text); at = s.after(at, ">") {
+		// The opening dashes can close it too, as in "<!-->", but not with a '!'.
+		if bytes.HasSuffix(s.text[:at], []byte("-->")) || bytes.HasSuffix(s.text[start:at], []byte("--!>")) {
+			return at
+		}
+	}
+	return len(s.text)
+}
+
+func (s *htmlScanner) endTag(at int) int {
+	end := s.nameEnd(at)
+	if name := s.text[at:end]; s.foreign > 0 && (equalFold(name, "svg") || equalFold(name, "math")) {
+		s.foreign--
+	} else if s.inNoscript && equalFold(name, "noscript") {
+		s.inNoscript = false
+	}
+	if end < len(s.text) && s.text[end] == '>' {
+		return end + 1
+	}
+	var ignored tag
+	end, _ = s.attributes(end, &ignored)
+	return end
+}
+
+func (s *htmlScanner) startTag(at int) int {
+	var t tag
+	var buffer nameBuffer
+	end := s.nameEnd(at)
+	name := buffer.lower(s.text[at:end])
+	end, closed := s.attributes(end, &t)
+	if !closed {
+		return end
+	}
+	if !s.hasRoot && (string(name) == "urlset" || string(name) == "sitemapindex" || string(name) == "rss") {
+		s.format = formatFeed // A program that makes these often forgets to say that they are no HTML.
+	}
+	if s.hasRoot = true; s.format == formatFeed {
+		return s.feedElement(name, &t, end)
+	}
+	if t.interesting {
+		s.element(name, &t)
+	}
+	if t.selfClosing && s.foreign > 0 {
+		return end
+	}
+	if string(name) == "title" && !s.title.present() && (s.foreign == 0 || s.isXML()) {
+		s.title = span{int32(end), int32(min(s.rawTextEnd(end, "title"), end+maxTitleBytes))}
+	}
+	switch string(name) {
+	case "svg", "math":
+		if !t.selfClosing {
+			s.foreign++
+		}
+	case "div":
+		if s.shown < littleText && hasPrefixFold(trimSpace(s.text[end:]), "</div") && bytes.Contains(s.text[at:end], []byte(" id=")) {
+			s.hasMount = true
+		}
+	case "noscript":
+		s.inNoscript = true
+	case "script":
+		textEnd := s.scriptEnd(end)
+		s.script(&t, span{int32(end), int32(textEnd)})
+		return textEnd
+	case "style":
+		textEnd := s.rawTextEnd(end, "style")
+		s.add(span{int32(end), int32(textEnd)}, styleElement)
+		return textEnd
+	case "title", "textarea", "xmp", "iframe":
+		if s.foreign == 0 {
+			return s.rawTextEnd(end, string(name))
+		}
+	case "plaintext":
+		return len(s.text)
+	}
+	return end
+}
+
+func (s *htmlScanner) nameEnd(at int) int {
+	text := s.text
+	for at < len(text) && stops[text[at]]&stopsTagName == 0 {
+		at++
+	}
+	return at
+}
+
+// attributes reads the rest of a tag into t. It reports false if the document ends first.
+func (s *htmlScanner) attributes(at int, t *tag) (end int, closed bool) {
+	text := s.text
+	for at < len(text) {
+		switch c := text[at]; {
+		case c == '>':
+			return at + 1, true
+		case c == '/':
+			at++
+			t.selfClosing = at < len(text) && text[at] == '>'
+			continue
+		case isSpace(c):
+			at++
+			continue
+		}
+		start := at
+		for at++; at < len(text) && stops[text[at]]&stopsAttributeName == 0; {
+			at++
+		}
+		name := text[start:at]
+		value := span{int32(at), int32(at)}
+		if at = s.skipSpace(at); at < len(text) && text[at] == '=' {
+			value, at = s.value(s.skipSpace(at + 1))
+		}
+		if equalFold(name, "class") || equalFold(name, "id") {
+			if len(s.named) < maxRefs {
+				s.named = append(s.named, value)
+			}
+			continue
+		}
+		t.set(name, value, text)
+		if hasPrefixFold(name, "data-") {
+			s.dataAttribute(name)
+		}
+	}
+	return len(text), false
+}
+
+func (s *htmlScanner) skipSpace(at int) int {
+	for at < len(s.text) && stops[s.text[at]]&space != 0 {
+		at++
+	}
+	return at
+}
+
+func (s *htmlScanner) value(start int) (value span, next int) {
+	text := s.text
+	if start < len(text) && (text[start] == '"' || text[start] == '\'') {
+		length := bytes.IndexByte(text[start+1:], text[start])
+		if length < 0 {
+			return span{}, len(text)
+		}
+		end := start + 1 + length
+		return span{int32(start + 1), int32(end)}, end + 1
+	}
+	end := start
+	for end < len(text) && stops[text[end]]&stopsValue == 0 {
+		end++
+	}
+	return span{int32(start), int32(end)}, end
+}
+
+// rawTextEnd returns where the end tag of an element that holds only text begins.
+func (s *htmlScanner) rawTextEnd(at int, name string) int {
+	for at = s.after(at, "</"); at < len(s.text); at = s.after(at, "</") {
+		if isTagName(s.text[at:], name) {
+			return at - len("</")
+		}
+	}
+	return len(s.text)
+}
+
+// scriptEnd is rawTextEnd for a script, in which "<!--" followed by "<script"
+// hides the next end tag: old pages write scripts from scripts that way.
+func (s *htmlScanner) scriptEnd(at int) int {
+	escaped, hidden := false, false
+	for {
+		var skip int
+		if escaped {
+			skip = bytes.IndexAny(s.text[at:], "<>")
+		} else {
+			skip = bytes.IndexByte(s.text[at:], '<')
+		}
+		if skip < 0 {
+			return len(s.text)
+		}
+		at += skip + 1
+		switch rest := s.text[at:]; {
+		case s.text[at-1] == '>':
+			if bytes.HasSuffix(s.text[:at], []byte("-->")) {
+				escaped, hidden = false, false
+			}
+		case bytes.HasPrefix(rest, []byte("/")) && isTagName(rest[1:], "script"):
+			if !hidden {
+				return at - 1
+			}
+			hidden = false
+		case bytes.HasPrefix(rest, []byte("!--")):
+			escaped = true
+		case escaped && isTagName(rest, "script"):
+			hidden = true
+		}
+	}
+}
+
+// isTagName reports whether text begins with the whole of a tag's name.
+func isTagName(text []byte, name string) bool {
+	return len(text) > len(name) && hasPrefixFold(text, name) && stops[text[len(name)]]&stopsTagName != 0
+}
+
+// The bits of stops.
+const (
+	space = 1 << iota
+	stopsTagName
+	stopsAttributeName
+	stopsValue
+
+	stopsAll = stopsTagName | stopsAttributeName | stopsValue
+)
+
+// stops says which parts of a tag each byte ends.
+var stops = [256]byte{
+	' ': space | stopsAll, '\t': space | stopsAll, '\n': space | stopsAll, '\r': space | stopsAll, '\f': space | stopsAll,
+	'>': stopsAll,
+	'/': stopsTagName | stopsAttributeName,
+	'=': stopsAttributeName,
+}
+
+// A nameBuffer is long enough for any name that we look for.
+type nameBuffer [len("data-background-image")]byte
+
+// lower returns name in lower case, or nothing if it is too long to matter.
+func (b *nameBuffer) lower(name []byte) []byte {
+	if len(name) > len(b) {
+		return nil
+	}
+	for i, c := range name {
+		if 'A' <= c && c <= 'Z' {
+			c |= 0x20
+		}
+		b[i] = c
+	}
+	return b[:len(name)]
+}

@@ -1,0 +1,265 @@
+// Package links finds the URLs that a response refers to: in HTML, CSS, scripts,
+// manifests, feeds, sitemaps, HLS playlists and headers. It reports only what a
+// format's own rules say is a URL, and guesses none.
+//
+// It follows the HTML and CSS tokenizers' rules for where markup begins and
+// ends, but builds no tokens: one pass over the bytes notes where the
+// interesting attribute values lie. They are decoded and resolved afterwards,
+// when the page's base URL and character encoding are known, either of which
+// may be declared after the first link. Nothing is allocated for a link that
+// is ASCII.
+package links
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
+
+// MaxBytes is how much of a document is searched.
+const MaxBytes = 16 << 20
+
+// maxBaseBytes bounds what each relative link costs. URLs half as long are
+// already traps, so cutting a base short changes little but that cost.
+const maxBaseBytes = 2 * crawl.MaxURLBytes
+
+// maxTitleBytes is how much of a title's source is kept.
+const maxTitleBytes = 512
+
+// stepsPerPause is how many tokens, lines or bytes of references are read between calls of Document.Proceed.
+const stepsPerPause = 16 << 10
+
+// A Document is a response, with its body's content encoding undone.
+type Document struct {
+	URL         string // normalised
+	ContentType string
+	Body        []byte
+
+	Refresh         string   // the header of that name
+	Link, RobotsTag []string // likewise
+
+	// ObeyNofollow withholds the links, but not the embeds, of a document that asks crawlers not to follow them.
+	ObeyNofollow bool
+	// Proceed, unless nil, is called now and then during slow work. If it reports false, the search is cut short.
+	Proceed func() bool
+}
+
+// A Summary is what Find learns about a document beside its URLs.
+type Summary struct {
+	Title        string
+	Withheld     int64 // links, because of nofollow
+	NeedsBrowser bool  // it has scripts, and nothing to see until they have run
+	// Scripts is the same for pages whose scripts differ only in numbers and strings, and whose data
+	// attributes have the same names. It is zero if there is no script, and no frame.
+	Scripts uint64
+	Names   crawl.Names // its class names and ids, unless Scripts is zero
+}
+
+// A Finder searches one document at a time, and keeps its memory for the next.
+// The zero value is ready to use.
+type Finder struct {
+	scanner  htmlScanner
+	resolver weburl.Resolver
+	charset  charset
+	doc      Document
+	yield    func(url []byte, hop crawl.Hop)
+	nofollow bool
+	withheld int64
+	steps    int  // since the latest pause
+	stopped  bool // by Document.Proceed
+
+	value, cssValue []byte // a value without its character references; without its CSS escapes
+}
+
+// Find calls yield with each http or https URL in doc, normalised, in document order
+// and with repeats. The headers' come last. The URL is valid only during the call.
+func (f *Finder) Find(doc Document, yield func(url []byte, hop crawl.Hop)) Summary {
+	f.doc, f.yield, f.withheld, f.steps, f.stopped = doc, yield, 0, 0, false
+	f.nofollow = slices.ContainsFunc(doc.RobotsTag, saysNofollow)
+	defer f.forget()
+	if format := formatOf(doc.URL, doc.ContentType); format != formatOther {
+		f.resolver.SetBase(doc.URL)
+		f.findInBody(f.charset.open(doc.Body[:min(len(doc.Body), MaxBytes)], doc.ContentType), format)
+	}
+	title := f.title()
+	if doc.Refresh != "" || len(doc.Link) > 0 {
+		f.findInHeaders(doc)
+	}
+	return Summary{Title: title, Withheld: f.withheld, NeedsBrowser: f.scanner.needsBrowser(), Scripts: f.scanner.fingerprint(), Names: f.scanner.names()}
+}
+
+func (f *Finder) findInBody(body []byte, format format) {
+	switch format {
+	case formatCSS:
+		f.charset.declare(charsetRule(body))
+		body = f.charset.toUTF8(body)
+		f.charset = charset{settled: true} // A sheet's queries are in UTF-8, whatever it is in.
+		f.findInCSS(body)
+	case formatScript:
+		f.findInScript(body)
+	case formatManifest:
+		f.findInManifest(body)
+	case formatPlaylist:
+		f.findInPlaylist(body)
+	case formatHTML, formatXHTML:
+		f.findInMarkup(body, format)
+	default:
+		if start := trimSpace(body); bytes.HasPrefix(start, []byte("<")) {
+			f.findInMarkup(body, format)
+		} else if hasPrefixFold(start, "http") {
+			f.findInURLList(start)
+		}
+	}
+}
+
+// proceed counts steps of slow work, and reports whether to go on.
+func (f *Finder) proceed(steps int) bool {
+	f.steps += steps
+	if f.steps >= stepsPerPause && f.doc.Proceed != nil && !f.stopped {
+		f.steps, f.stopped = 0, !f.doc.Proceed()
+	}
+	return !f.stopped
+}
+
+// title reads the title's text as a browser would, and cuts it short where a character ends.
+func (f *Finder) title() string {
+	title := strings.Join(strings.FieldsFunc(string(f.attribute(f.scanner.title)), func(r rune) bool { return r <= ' ' || r == 0x7f }), " ")
+	return strings.TrimRight(title, "\uFFFD ")
+}
+
+// forget lets go of the document, and of memory that only a huge one needs.
+func (f *Finder) forget() {
+	if len(f.scanner.text) > 1<<20 || cap(f.cssValue) > 1<<20 {
+		*f = Finder{}
+	}
+	f.scanner = htmlScanner{refs: f.scanner.refs[:0], named: f.scanner.named[:0]}
+	f.charset, f.doc, f.yield = charset{}, Document{}, nil
+}
+
+func (f *Finder) findInMarkup(body []byte, format format) {
+	s := &f.scanner
+	s.scan(body, format)
+	f.nofollow = f.nofollow || s.nofollow
+	f.charset.declare(s.charset)
+	if s.base.present() {
+		f.setBase(f.attribute(s.base))
+	}
+	if len(s.refs) == maxRefs { // A second scan costs less than the memory for them all.
+		*s = htmlScanner{follow: f.follow}
+		s.scan(body, format)
+	}
+	for _, r := range s.refs {
+		f.follow(r)
+	}
+}
+
+// follow reports the URLs in r. The base and the charset, which may come after it, must be known.
+func (f *Finder) follow(r ref) {
+	switch r.syntax {
+	case linkURL:
+		f.report(f.attribute(r.span), crawl.HopLink)
+	case literalLinkURL:
+		f.report(f.charset.toUTF8(r.in(f.scanner.text)), crawl.HopLink)
+	case embedURL:
+		f.reportEmbed(f.attribute(r.span))
+	case likelyEmbedURL:
+		if value := f.attribute(r.span); looksLikeURL(value) {
+			f.reportEmbed(value)
+		}
+	case sourceSet:
+		for url := range sourceSetURLs(f.attribute(r.span)) {
+			f.reportEmbed(url)
+		}
+	case refresh:
+		if url := refreshURL(f.attribute(r.span)); len(url) > 0 {
+			f.report(url, crawl.HopLink)
+		}
+	case styleAttribute:
+		f.findInCSS(f.attribute(r.span))
+	case styleElement:
+		f.findInCSS(f.charset.toUTF8(r.in(f.scanner.text)))
+	case scriptElement:
+		f.findInScript(f.charset.toUTF8(r.in(f.scanner.text)))
+	case importMap:
+		f.findInImportMap(f.charset.toUTF8(r.in(f.scanner.text)))
+	}
+}
+
+// attribute returns a value as a browser sees it. It is valid until the next call.
+func (f *Finder) attribute(at span) []byte {
+	value := f.charset.toUTF8(at.in(f.scanner.text))
+	if bytes.IndexByte(value, '&') < 0 {
+		return value
+	}
+	f.value = appendUnescaped(f.value[:0], value)
+	return f.value
+}
+
+// setBase ignores a base that is not an http or https URL.
+func (f *Finder) setBase(href []byte) {
+	if url, ok := f.resolver.Resolve(f.charset.encodeQuery(href)); ok {
+		f.resolver.SetBase(string(url[:min(len(url), maxBaseBytes)]))
+	}
+}
+
+func (f *Finder) report(ref []byte, hop crawl.Hop) {
+	if !f.proceed(len(ref)) { // Those that turn out to be no URLs can cost the most.
+		return
+	}
+	switch url, ok := f.resolver.Resolve(f.charset.encodeQuery(ref)); {
+	case !ok:
+	case hop == crawl.HopLink && f.nofollow && f.doc.ObeyNofollow:
+		f.withheld++
+	default:
+		f.yield(url, hop)
+	}
+}
+
+// reportEmbed leaves out what a browser would not fetch: nothing, or a part of the document itself.
+func (f *Finder) reportEmbed(ref []byte) {
+	if ref = trimSpace(ref); len(ref) > 0 && ref[0] != '#' {
+		f.report(ref, crawl.HopEmbed)
+	}
+}
+
+func isSpace(c byte) bool  { return c == ' ' || c == '\n' || c == '\t' || c == '\r' || c == '\f' }
+func isLetter(c byte) bool { return 'a' <= c|0x20 && c|0x20 <= 'z' }
+func isDigit(c byte) bool  { return '0' <= c && c <= '9' }
+
+// trimSpace drops the white space at the start of text.
+func trimSpace(text []byte) []byte {
+	for len(text) > 0 && isSpace(text[0]) {
+		text = text[1:]
+	}
+	return text
+}
+
+// hasPrefixFold reports whether text begins with a lower-case prefix, in any case.
+func hasPrefixFold(text []byte, prefix string) bool {
+	if len(text) < len(prefix) {
+		return false
+	}
+	for i := range len(prefix) {
+		if c := text[i]; c != prefix[i] && (!isLetter(c) || c|0x20 != prefix[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+func equalFold(text []byte, lower string) bool {
+	return len(text) == len(lower) && hasPrefixFold(text, lower)
+}
+
+// hasWord reports whether a list with spaces between its members has one of the lower-case words.
+func hasWord(list []byte, words ...string) bool {
+	for member := range bytes.FieldsSeq(list) {
+		if slices.ContainsFunc(words, func(word string) bool { return equalFold(member, word) }) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,131 @@
+package links
+
+// This file has the formats that are little more than lists of URLs: feeds,
+// sitemaps, HLS playlists, and the headers of a response.
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/web/robots"
+)
+
+// feedElement notes the refs of a start tag in a feed or a sitemap, and returns
+// where to go on. Any other XML is left at its root element.
+func (s *htmlScanner) feedElement(name []byte, t *tag, end int) int {
+	switch string(name) {
+	case "urlset", "sitemapindex", "rss", "feed", "rdf:rdf":
+		s.inFeed = true
+	case "enclosure":
+		s.add(t.url, linkURL)
+	case "link", "atom:link", "loc":
+		if t.href.present() {
+			if rel := t.rel.in(s.text); len(rel) == 0 || hasWord(rel, "alternate", "enclosure", "next", "prev-archive") {
+				s.add(t.href, linkURL)
+			}
+		} else if !t.selfClosing {
+			return s.urlText(end)
+		}
+	}
+	if !s.inFeed {
+		return len(s.text)
+	}
+	return end
+}
+
+// urlText notes the text of an element as a link, and returns where the text ends.
+func (s *htmlScanner) urlText(at int) int {
+	const cdata = "<![CDATA["
+	start, closer, syntax := s.skipSpace(at), "<", linkURL
+	if bytes.HasPrefix(s.text[start:], []byte(cdata)) {
+		start, closer, syntax = start+len(cdata), "]]>", literalLinkURL
+	}
+	length := bytes.Index(s.text[start:], []byte(closer))
+	if length < 0 {
+		return len(s.text) // It was cut short, and so perhaps was the URL.
+	}
+	if length > 0 {
+		s.add(span{int32(start), int32(start + length)}, syntax)
+	}
+	return start + length
+}
+
+// findInPlaylist reports the segments, keys and further playlists that an HLS playlist names (RFC 8216).
+func (f *Finder) findInPlaylist(playlist []byte) {
+	if !bytes.HasPrefix(playlist, []byte("#EXTM3U")) || !bytes.Contains(playlist, []byte("#EXT-X-")) {
+		return // A plain M3U file tends to name a radio station's endless stream.
+	}
+	for line := range bytes.Lines(playlist) {
+		if bytes.HasPrefix(line, []byte("#EXT-X-")) {
+			_, line, _ = bytes.Cut(line, []byte(`URI="`))
+			line, _, _ = bytes.Cut(line, []byte(`"`))
+		}
+		if !f.proceed(1) {
+			return
+		}
+		f.reportEmbed(line)
+	}
+}
+
+// findInURLList reads a sitemap in plain text.
+func (f *Finder) findInURLList(list []byte) {
+	for line := range bytes.Lines(list) {
+		if !f.proceed(1) {
+			return
+		}
+		if hasPrefixFold(line, "http://") || hasPrefixFold(line, "https://") {
+			f.report(line, crawl.HopLink)
+		}
+	}
+}
+
+// findInHeaders reports the URLs of the Refresh and Link (RFC 8288) headers.
+func (f *Finder) findInHeaders(doc Document) {
+	f.resolver.SetBase(doc.URL) // A base element does not apply to them.
+	f.charset = charset{settled: true}
+	if url := refreshURL([]byte(doc.Refresh)); len(url) > 0 {
+		f.report(url, crawl.HopLink)
+	}
+	for _, header := range doc.Link {
+		for link := range strings.SplitSeq(header, "<") {
+			url, parameters, _ := strings.Cut(link, ">")
+			switch relationHop(linkParameter(parameters, "rel"), linkParameter(parameters, "type")) {
+			case crawl.HopEmbed:
+				f.reportEmbed([]byte(url))
+			case crawl.HopLink:
+				f.report([]byte(url), crawl.HopLink)
+			}
+		}
+	}
+}
+
+// linkParameter returns one of the parameters that follow a URL in a Link header. Package
+// mime is too strict for them: it refuses those without a value, such as crossorigin.
+func linkParameter(parameters, name string) []byte {
+	for parameter := range strings.SplitSeq(parameters, ";") {
+		if key, value, _ := strings.Cut(parameter, "="); strings.EqualFold(strings.TrimSpace(key), name) {
+			return []byte(strings.Trim(value, "\" \t,"))
+		}
+	}
+	return nil
+}
+
+// saysNofollow reads a robots meta tag or an X-Robots-Tag header, in which a crawler's name may precede the rules for it.
+func saysNofollow(rules string) bool {
+	forUs := true
+	for rule := range strings.SplitSeq(strings.ToLower(rules), ",") {
+		if name, rest, named := strings.Cut(rule, ":"); named {
+			name = strings.TrimSpace(name)
+			if strings.HasPrefix(name, "max-") || name == "unavailable_after" || strings.ContainsAny(name, " 0123456789") {
+				continue // These rules have values, and a date has colons.
+			}
+			forUs, rule = name == robots.Token, rest
+		}
+		if forUs && slices.ContainsFunc(strings.Fields(rule), func(word string) bool { return word == "nofollow" || word == "none" }) {
+			return true
+		}
+	}
+	return false
+}

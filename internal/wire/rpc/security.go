@@ -1,0 +1,128 @@
+package rpc
+
+import (
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/hex"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"math/big"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// ServerName is the name in every node's certificate. Addresses play no part in trust.
+const ServerName = "node.fairshare.invalid"
+
+// workerTokenPrefix tells a workers' token from the cluster's secret.
+const workerTokenPrefix = "fairshare-worker-"
+
+// ErrWorkerToken means that the workers' token was given where only the cluster's secret will do.
+var ErrWorkerToken = errors.New("FAIRSHARE_TOKEN is the workers' token, and this needs the cluster's secret")
+
+var errNoSecret = errors.New("the cluster's secret is empty: set FAIRSHARE_TOKEN")
+
+// WorkerToken returns the token that workers are given in place of the cluster's secret.
+// It does not give the secret away, and is the same in every release. Given that token, it returns it.
+func WorkerToken(secret string) string {
+	if strings.HasPrefix(secret, workerTokenPrefix) {
+		return secret
+	}
+	mac := hmac.New(sha256.New, []byte(secret))
+	mac.Write([]byte("fairshare worker token"))
+	return workerTokenPrefix + hex.EncodeToString(mac.Sum(nil))
+}
+
+// Security is a credential that all who may use a port share.
+type Security struct {
+	certificate tls.Certificate
+	keyDER      []byte
+}
+
+// NewSecurity returns the credential for calls between nodes, from the cluster's secret or the workers' token.
+func NewSecurity(token string) (*Security, error) {
+	if token == "" {
+		return nil, errNoSecret
+	}
+	return derive(WorkerToken(token), "fairshare node key ")
+}
+
+// NewLedgerSecurity returns the credential for the ledger's own ports, which no worker has.
+func NewLedgerSecurity(secret string) (*Security, error) {
+	switch {
+	case secret == "":
+		return nil, errNoSecret
+	case strings.HasPrefix(secret, workerTokenPrefix):
+		return nil, ErrWorkerToken
+	}
+	return derive(secret, "fairshare ledger key ")
+}
+
+// derive makes a credential for one purpose. The key does not give the token away.
+//
+// wire.Format goes into the key too, so nodes that differ in it cannot connect at
+// all: no call has to remember to check, and etcd's peers are covered as well.
+func derive(token, purpose string) (*Security, error) {
+	seed, err := hkdf.Key(sha256.New, []byte(token), nil, fmt.Sprint(purpose, wire.Format), ed25519.SeedSize)
+	if err != nil {
+		return nil, fmt.Errorf("derive node key: %w", err)
+	}
+	key := ed25519.NewKeyFromSeed(seed)
+	// Ed25519 signs deterministically, so every node makes the very same
+	// certificate, and can take its own as the only root. No clock falls outside it.
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1),
+		Subject:      pkix.Name{CommonName: ServerName},
+		DNSNames:     []string{ServerName},
+		NotBefore:    time.Date(1960, 1, 1, 0, 0, 0, 0, time.UTC),
+		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC),
+		KeyUsage:     x509.KeyUsageDigitalSignature,
+		ExtKeyUsage:  []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return nil, fmt.Errorf("make node certificate: %w", err)
+	}
+	leaf, leafErr := x509.ParseCertificate(der)
+	keyDER, keyErr := x509.MarshalPKCS8PrivateKey(key)
+	if err := errors.Join(leafErr, keyErr); err != nil {
+		return nil, fmt.Errorf("make node certificate: %w", err)
+	}
+	return &Security{tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf}, keyDER}, nil
+}
+
+// TLS returns a configuration for either end of a connection between nodes.
+func (s *Security) TLS() *tls.Config {
+	roots := x509.NewCertPool()
+	roots.AddCert(s.certificate.Leaf)
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{s.certificate},
+		ServerName:             ServerName,
+		RootCAs:                roots,
+		ClientCAs:              roots,
+		ClientAuth:             tls.RequireAndVerifyClientCert,
+		SessionTicketsDisabled: true,
+	}
+}
+
+// KeyRefused reports whether a call failed because the other node has another secret, or another wire.Format.
+// gRPC passes on nothing of a handshake's error but its text.
+func KeyRefused(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "tls: failed to verify certificate")
+}
+
+// PEM returns the certificate and its key, for etcd, which reads them from files.
+func (s *Security) PEM() (certificate, key []byte) {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: s.certificate.Leaf.Raw}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: s.keyDER})
+}

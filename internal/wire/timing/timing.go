@@ -1,0 +1,83 @@
+// Package timing holds the deadlines on which two nodes must agree.
+//
+// Each is derived from the one that it depends on, and the package's test states what must
+// hold between them and what would break otherwise. A duration that concerns one node alone
+// stays with the code that uses it. Nodes of one cluster must have the same values, so a
+// change here may call for a new wire.Format.
+package timing
+
+import "time"
+
+// A worker's lease.
+const (
+	// RenewEvery is how often a worker renews its lease, and how often it reports to the leader.
+	RenewEvery = 500 * time.Millisecond
+	// SilentAfter is two missed renewals. The worker has probably died and is given
+	// nothing new, although its lease must stand for longer.
+	SilentAfter = 2 * RenewEvery
+	// LeaseTTL is the least time for which a lease outlives the sending of its last acknowledged renewal.
+	LeaseTTL = 6 * RenewEvery
+	// RenewTimeout is how long a worker waits for an answer, since a later one would be of little use.
+	RenewTimeout = LeaseTTL - RenewEvery
+	// ClockMargin is how long before its lease could end that a worker stops its requests.
+	// It allows for timers that fire late, and clocks that run apart.
+	ClockMargin = LeaseTTL / 20
+)
+
+// A loan of visits from a crawl's holder to a borrower.
+const (
+	// ExchangeEvery is how often, at the least, a borrower calls the holder.
+	ExchangeEvery = RenewEvery
+	// LoanTTL is how long a borrower may keep requests open after it sent an exchange that was answered.
+	LoanTTL = LeaseTTL - RenewEvery
+	// LoanOverAfter is how long after the last exchange the holder is certain that a loan is over.
+	LoanOverAfter = LoanTTL + RenewEvery/2
+	// BorrowerGivesUpAfter is how long a borrower repeats an exchange that is not answered.
+	BorrowerGivesUpAfter = LeaseTTL + SilentAfter
+)
+
+// Orders to stop, which are a user's or a site's Retry-After.
+const (
+	// ObeyedWithin is the API's promise of how soon after its answer no request is begun.
+	ObeyedWithin = 2 * time.Second
+	// AwaitHolderFor is how long a coordinator holds that answer back until the holder has obeyed.
+	AwaitHolderFor = LeaseTTL + SilentAfter - ObeyedWithin
+	// BorrowerStopsAfter is how long after it last asked for recalls a borrower may begin a request.
+	BorrowerStopsAfter = ObeyedWithin - RenewEvery
+)
+
+// Calls that a coordinator holds open until it has news.
+const (
+	// WatchWait is how long it waits for a change to a worker's assignments. The caller allows RenewTimeout.
+	WatchWait = SilentAfter - SilentAfter/10
+	// LongPollWait is how long the leader waits for the gate's orders, or for a job.
+	LongPollWait = 5 * time.Second
+	// LongPollTimeout is how long the worker waits for that answer.
+	LongPollTimeout = LongPollWait + 2*SilentAfter
+)
+
+// A worker's health, as it reports it and as the leader judges it.
+const (
+	// ProbeAfter is how long a worker lets ordinary work end a doubt about the store, its
+	// disk or the web before it probes, and the time between its probes.
+	ProbeAfter = 2 * time.Second
+	// WellBelow is how long anything may fail a worker that the leader still counts as well.
+	WellBelow = ProbeAfter + RenewEvery
+	// WebDownWithin is how soon after a failed request a worker knows that it may reach no site.
+	// A partition gives no host up sooner.
+	WebDownWithin = 2 * ProbeAfter
+
+	// DismissAfter is how long a worker may be out of touch with the leader, either way, before
+	// it loses its lease. Until then the gate can take no host back from it.
+	DismissAfter = 2 * WellBelow
+	// OutOfTouchAfter is when the worker itself concludes that, and wants no crawls under its next lease.
+	OutOfTouchAfter = DismissAfter - 2*RenewEvery
+
+	// BarAfter is how long the store, its disk or the web may fail a worker before it loses
+	// its partitions. Ceph stalls for less when it loses a machine.
+	BarAfter = 4 * WellBelow
+	// StoreTooSlow is the duration of a call that shows no health, even if it succeeds.
+	StoreTooSlow = BarAfter - ProbeAfter
+	// BorrowerUploadTimeout is how long a borrower keeps a crawl waiting for an upload.
+	BorrowerUploadTimeout = BarAfter * 3 / 2
+)

@@ -1,0 +1,129 @@
+package bulkhead
+
+import (
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestSpentBudgetStopsOnlyTheCrawlThatSpentIt(t *testing.T) {
+	b := NewBudget(1000)
+	resumed := false
+	hog, small := b.Open(func() { resumed = true }), b.Open(func() {})
+	charge := hog.Reserve(1200)
+	small.Reserve(100)
+	if hog.MayFetch() || !small.MayFetch() {
+		t.Fatalf("hog may fetch: %v; small crawl: %v", hog.MayFetch(), small.MayFetch())
+	}
+	charge.Resize(800)
+	if !resumed {
+		t.Error("the hog was not told that it has room again")
+	}
+}
+
+func TestNoOrderOfCallsReturnsMemoryTwice(t *testing.T) {
+	b := NewBudget(1000)
+	ending, other := b.Open(func() {}), b.Open(func() {})
+	other.Reserve(7)
+	records, links := ending.Reserve(100), ending.ReserveLinks(20)
+	for _, step := range []struct {
+		name        string
+		do          func()
+		used, links int64
+	}{
+		{"release", records.Release, 27, 20},
+		{"release again", records.Release, 27, 20},
+		{"close", ending.Close, 7, 0},
+		{"release after close", links.Release, 7, 0},
+		{"reserve after close", func() { ending.ReserveLinks(50) }, 7, 0},
+		{"close again", ending.Close, 7, 0},
+	} {
+		step.do()
+		if b.Used() != step.used || ending.LinkBytes() != step.links {
+			t.Fatalf("%s: %d bytes are in use, %d for links; want %d and %d", step.name, b.Used(), ending.LinkBytes(), step.used, step.links)
+		}
+	}
+}
+
+func TestCheapPageWaitsForOneCostlyPageAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewScheduler(1, 1, 0, nil)
+		var costly, cheap Queue
+		for range 20 {
+			s.Submit(&costly, func() { time.Sleep(time.Second) })
+		}
+		time.Sleep(2500 * time.Millisecond)
+		start, done := time.Now(), make(chan time.Duration, 1)
+		for range 10 {
+			s.Submit(&cheap, func() { time.Sleep(time.Millisecond) })
+		}
+		s.Submit(&cheap, func() { done <- time.Since(start) })
+		if waited := <-done; waited > time.Second {
+			t.Errorf("eleven cheap pages took %v", waited)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestStepThatNeverYieldsHoldsUpOnlyItsCrawl(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewScheduler(1, 1, 4, nil)
+		var stuck, cheap Queue
+		start, done := time.Now(), make(chan time.Duration)
+		s.Submit(&stuck, func() { time.Sleep(time.Hour) })
+		s.Submit(&stuck, func() { done <- time.Since(start) })
+		s.Submit(&cheap, func() { done <- time.Since(start) })
+		if other, own := <-done, <-done; other > overrunTime || own < time.Hour {
+			t.Errorf("another crawl's step ran after %v, its own next after %v", other, own)
+		}
+	})
+}
+
+func TestLargeResponsesAllFinishOnASmallDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, size, crawls, each = 400 << 20, 300 << 20, 8, 8
+		d := NewDisk(limit, nil)
+		var responses sync.WaitGroup
+		for i := range crawls * each {
+			responses.Go(func() {
+				p := d.Allocate(strconv.Itoa(i % crawls))
+				defer p.Release()
+				for range size >> 20 {
+					time.Sleep(time.Millisecond)
+					_ = p.Grow(t.Context(), 1<<20)
+				}
+				d.mu.Lock()
+				defer d.mu.Unlock()
+				if d.used > limit+maxOverdrafts*size+crawls*each*freeBytes {
+					t.Errorf("%d MiB in use", d.used>>20)
+				}
+			})
+		}
+		responses.Wait()
+		if d.used != 0 || len(d.byCrawl)+len(d.waiting)+len(d.overdrafts) != 0 {
+			t.Errorf("left over: %+v", d)
+		}
+	})
+}
+
+func TestATenantsCrawlsShareOnePartOfTheCPU(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, step := NewScheduler(1, 1, 0, nil), func() { time.Sleep(time.Millisecond) }
+		queues := []*Queue{{Tenant: "library"}}
+		for range 20 {
+			queues = append(queues, &Queue{Tenant: "attacker"})
+		}
+		for _, q := range queues {
+			for range 1000 {
+				s.Submit(q, step)
+			}
+		}
+		time.Sleep(time.Second)
+		if got := queues[0].Spent(); got < 450*time.Millisecond || got > 550*time.Millisecond {
+			t.Errorf("the library had %v of a second", got)
+		}
+		time.Sleep(time.Minute)
+	})
+}

@@ -1,0 +1,89 @@
+package health
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+)
+
+// fullMemory outlasts the pause between two tries of an upload, since smaller ones may succeed meanwhile.
+const fullMemory = 3 * time.Second
+
+// A Store notices when uploads or reads stop getting through. Reads count too,
+// since a worker that cannot load its partitions has nothing to upload.
+type Store struct {
+	store.Store
+	uploads, reads streak
+	fullAt         atomic.Pointer[time.Time] // when an upload last found no room
+}
+
+// watch counts a call as failing from its start, since a store that is cut off may never answer.
+// A slow success does not end that, or the worker would be given crawls only to lose them to the next call.
+func watch(calls *streak, call func() error) error {
+	began := time.Now()
+	calls.begin()
+	err := call()
+	if (err == nil || errors.Is(err, store.ErrNotFound)) && time.Since(began) < timing.StoreTooSlow {
+		calls.end()
+	}
+	return err
+}
+
+// Put is the store's own.
+func (s *Store) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
+	err := watch(&s.uploads, func() error { return s.Store.Put(ctx, name, data, size) })
+	if errors.Is(err, store.ErrFull) {
+		s.fullAt.Store(new(time.Now()))
+	}
+	return err
+}
+
+// Get is the store's own.
+func (s *Store) Get(ctx context.Context, name string, offset, length int64) (body io.ReadCloser, err error) {
+	err = watch(&s.reads, func() (err error) {
+		body, err = s.Store.Get(ctx, name, offset, length)
+		return err
+	})
+	return body, err
+}
+
+// Failing returns for how long no upload, or no read, has succeeded.
+func (s *Store) Failing() time.Duration { return max(s.uploads.length(), s.reads.length()) }
+
+func (s *Store) full() bool {
+	at := s.fullAt.Load()
+	return at != nil && time.Since(*at) < fullMemory
+}
+
+// run finds out when a store that seems to fail works after all: the call in doubt may
+// just be large, or stuck, or its crawl may have been taken away. A probe does not wait
+// for the one before it, which may be stuck too.
+func (s *Store) run(ctx context.Context, newName func() string, log *slog.Logger) {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	var warnAt time.Time
+	for wait.Sleep(ctx, timing.ProbeAfter) {
+		if s.Failing() <= timing.ProbeAfter {
+			continue
+		}
+		warn := time.Now().After(warnAt)
+		if warn {
+			warnAt = time.Now().Add(timing.BorrowerUploadTimeout)
+		}
+		probes.Go(func() {
+			bounded, cancel := context.WithTimeout(ctx, timing.BorrowerUploadTimeout)
+			defer cancel()
+			if err := store.Probe(bounded, s, newName()); err != nil && warn && ctx.Err() == nil {
+				log.Warn("calls to the store are not getting through", "for", s.Failing().Round(time.Second), "error", err)
+			}
+		})
+	}
+}

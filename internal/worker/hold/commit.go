@@ -1,0 +1,84 @@
+package hold
+
+import (
+	"errors"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/worker/bulkhead"
+	"github.com/harborlight/fairshare/internal/worker/crash"
+)
+
+// minCommitGap keeps a crawl that is always in a hurry from flooding the ledger.
+const minCommitGap = 20 * time.Millisecond
+
+// keepCommitting makes the partition's commits, one at a time, and stops the holder after the last.
+func (h *holder) keepCommitting(p *partition.Partition) {
+	defer crash.Recover(h.Crashed)
+	defer h.cfg.Repacker.Forget(p)
+	for start := (time.Time{}); h.awaitFlush() && wait.Sleep(h.ctx, minCommitGap-time.Since(start)); {
+		start = time.Now()
+		charges := h.takeCharges()
+		if pending := p.BeginCommit(start); pending != nil {
+			if err := h.commit(p, pending); err != nil {
+				h.stop(err)
+			}
+		}
+		bulkhead.ReleaseAll(charges)
+	}
+}
+
+func (h *holder) takeCharges() []*bulkhead.Charge {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	charges := h.uncommitted
+	h.uncommitted = nil
+	return charges
+}
+
+// commit returns nil if the pages are saved and the partition is still held here.
+func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit) error {
+	hopeless := func(err error) bool {
+		return partition.Damaged(err) || errors.Is(err, frontier.ErrLost) || errors.Is(err, frontier.ErrPanic)
+	}
+	if err := wait.Retry(h.ctx, hopeless, func() error { return pending.Prepare(h.ctx) }); err != nil {
+		return err
+	}
+	result, err := h.cfg.Shipper.Ship(h.ctx, h.crawl, pending.Size(), pending.Write)
+	if err != nil || pending.Ends() {
+		return errNotHeld
+	}
+	if result.Rejected {
+		h.log.Warn("commit rejected", "token", h.token, "why", result.Why)
+		return errNotHeld
+	}
+	p.Committed(time.Now(), pending, result)
+	if section := pending.Section(); section != nil {
+		h.cfg.Repacker.Keep(time.Now(), p, *section, result.SealedBytes)
+	}
+	return nil
+}
+
+// giveUp pauses a crawl whose state is broken. What it has committed stays as it is.
+// If only uncommitted work is lost, the partition is released, and the next holder does that work again.
+func (h *holder) giveUp(cause error) {
+	a, _ := h.orders()
+	commit := &wire.Commit{Crawl: h.crawl, Token: h.token, Version: a.Version, Ending: wire.Ending_PAUSE, Reason: crawl.ReasonPanic}
+	if errors.Is(cause, frontier.ErrLost) {
+		commit.Ending, commit.Reason = wire.Ending_RELEASE, ""
+	} else if partition.Damaged(cause) {
+		commit.Reason = crawl.ReasonDamaged
+	}
+	result, err := h.cfg.Shipper.Commit(h.cfg.Session.Context(), commit)
+	if err == nil && !result.Rejected && commit.Ending == wire.Ending_PAUSE {
+		h.log.Error("pausing the crawl", "reason", commit.Reason, "error", cause)
+		return
+	}
+	// A holder that was replaced without knowing it finds its objects collected, which
+	// is no damage. If there is any, the next holder finds out for itself.
+	h.log.Warn("giving up the partition", "error", cause)
+}

@@ -1,0 +1,308 @@
+// Package hold drives the crawls that a worker has under one lease.
+//
+// A worker fetches for a crawl in one of two roles, and in both it runs the visits in a
+// pipeline.Pipeline and stores the records through a ship.Shipper.
+//
+// A holder (holder.go) has been assigned the crawl's partition by the ledger, and is the
+// crawl's only writer. One of its goroutines takes visits from the partition, to which their
+// pages return. Another commits what has returned (commit.go).
+//
+// A borrower (borrower.go) runs visits that another worker's holder lends it (lend.go),
+// when the crawl's share is more than its holder has slots for. It stores the records
+// itself, and only then reports the pages, which the holder commits.
+//
+// [Crawls] starts and stops them, as the ledger assigns partitions and the leader grants slots,
+// and holds them back while the worker is short of CPU (brake.go).
+// Each has its own goroutines and locks, and survives a panic in any other. One that
+// ends is thrown away with all that it had not committed, so there is no recovery but that
+// from a crash: the next holder reads the last commit.
+package hold
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harborlight/fairshare/internal/worker/health"
+
+	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
+	"github.com/harborlight/fairshare/internal/worker/pipeline"
+	"github.com/harborlight/fairshare/internal/worker/session"
+	"github.com/harborlight/fairshare/internal/worker/ship"
+)
+
+// Config is what holders and borrowers work with. None of the functions may block, except Trial.
+type Config struct {
+	Session   *session.Session
+	Shipper   *ship.Shipper
+	Repacker  *ship.Repacker
+	Resources *pipeline.Resources
+	Health    *health.Monitor // its Store is the way to the store
+	Network   rpc.Network
+	Frontiers *frontier.Pool
+	Robots    *partition.RobotsPool
+	Grants    *atomic.Pointer[wire.Grants] // the leader's latest, under any lease
+
+	// ReportNow is called when a crawl's demand has grown, so that the leader should plan again.
+	ReportNow func()
+	// Started is called at the first request of a new crawl.
+	Started func(crawl string)
+
+	// Trial, unless nil, is run in place of a holder for a crawl that is suspected of killing workers.
+	// The context ends if the crawl is stopped or leaves this lease, as it does when it enters its cell.
+	Trial func(context.Context, *wire.Assignment)
+	// TrialSlots, unless zero, says that this process is such a trial, and has so many slots.
+	TrialSlots int
+
+	// New makes these.
+	takeoverReads *semaphore.Weighted
+	limit         *visitLimit
+}
+
+// Crawls are the holders and borrowers under one lease. They all stop when its session ends.
+// Crawls is safe for concurrent use.
+type Crawls struct {
+	cfg     *Config
+	running sync.WaitGroup
+	ended   wait.Signal // a holder, borrower or trial has ended
+
+	mu sync.Mutex
+	// A crawl's latest holder comes last. Earlier ones are waiting for their borrowers to stop.
+	holders   map[string][]*holder
+	borrowers map[string]*borrower // without those that are winding down
+	trials    map[string]context.CancelFunc
+	active    int // holders, borrowers and trials that have not ended
+	draining  bool
+}
+
+// New returns an empty set of crawls.
+func New(cfg Config) *Crawls {
+	cfg.takeoverReads, cfg.limit = semaphore.NewWeighted(maxTakeoverReads), newVisitLimit()
+	return &Crawls{
+		cfg: &cfg, ended: wait.NewSignal(), holders: map[string][]*holder{}, borrowers: map[string]*borrower{},
+		trials: map[string]context.CancelFunc{},
+	}
+}
+
+// Wait returns when everything has stopped. The session must have ended, and Assign and Borrow must have returned.
+func (c *Crawls) Wait() { c.running.Wait() }
+
+// Assign makes the holders follow the ledger.
+func (c *Crawls) Assign(update session.Update) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, crawl := range update.Removed {
+		c.dropLocked(crawl)
+	}
+	for _, a := range update.New {
+		c.dropLocked(a.Crawl)
+		c.holdLocked(a)
+	}
+	for _, a := range update.Changed {
+		if h := c.currentLocked(a.Crawl); h != nil {
+			h.update(a)
+		} else if !a.Run {
+			c.dropLocked(a.Crawl)
+		}
+	}
+	if slices.ContainsFunc(slices.Concat(update.New, update.Changed), keepsLosingHolders) {
+		c.cfg.Session.RenewNow() // see awaitRenewal
+	}
+}
+
+func (c *Crawls) dropLocked(crawl string) {
+	for _, h := range c.holders[crawl] {
+		h.stop(errNotHeld)
+	}
+	if cancel := c.trials[crawl]; cancel != nil {
+		cancel()
+		delete(c.trials, crawl)
+	}
+}
+
+func (c *Crawls) holdLocked(a *wire.Assignment) {
+	c.windDownLocked(a.Crawl)
+	if a.TrialMs > 0 && a.Run && c.cfg.Trial != nil {
+		ctx, cancel := context.WithCancel(c.cfg.Session.Context())
+		c.trials[a.Crawl] = cancel
+		c.startLocked(func() { c.cfg.Trial(ctx, a) }, func() {})
+		return
+	}
+	h := newHolder(c.cfg, a)
+	if c.draining {
+		h.handOver("")
+	}
+	c.holders[a.Crawl] = append(c.holders[a.Crawl], h)
+	c.startLocked(h.run, func() {
+		c.holders[a.Crawl] = slices.DeleteFunc(c.holders[a.Crawl], func(other *holder) bool { return other == h })
+		if len(c.holders[a.Crawl]) == 0 {
+			delete(c.holders, a.Crawl)
+		}
+	})
+}
+
+// startLocked calls run in a new goroutine, and then forget under the lock.
+func (c *Crawls) startLocked(run, forget func()) {
+	c.active++
+	c.running.Go(func() {
+		run()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		forget()
+		c.active--
+		c.ended.Raise()
+	})
+}
+
+// currentLocked returns the crawl's holder, or nil if it has none that has not been stopped.
+func (c *Crawls) currentLocked(crawl string) *holder {
+	if all := c.holders[crawl]; len(all) > 0 && all[len(all)-1].ctx.Err() == nil {
+		return all[len(all)-1]
+	}
+	return nil
+}
+
+func (c *Crawls) holdersOf(crawl string) []*holder {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.holders[crawl])
+}
+
+func (c *Crawls) allHolders() []*holder {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Concat(slices.Collect(maps.Values(c.holders))...)
+}
+
+// Held implements session.Assignments.
+func (c *Crawls) Held() map[string]*wire.AssignmentVersion {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	held := make(map[string]*wire.AssignmentVersion, len(c.holders))
+	for crawl := range c.holders {
+		if h := c.currentLocked(crawl); h != nil {
+			a, _ := h.orders()
+			held[crawl] = &wire.AssignmentVersion{Token: h.token, Version: a.Version}
+		}
+	}
+	return held
+}
+
+// StopOutdated implements session.Assignments. It spares a holder that has begun since
+// the renewal was sent, of which the reply knows nothing.
+func (c *Crawls) StopOutdated(held map[string]*wire.AssignmentVersion, reply *wire.RenewReply) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, crawl := range reply.Removed {
+		if h := c.currentLocked(crawl); h != nil && h.token == held[crawl].GetToken() {
+			h.stop(errNotHeld)
+		}
+	}
+	for crawl, version := range reply.Newer {
+		if h := c.currentLocked(crawl); h != nil && h.token == held[crawl].GetToken() {
+			h.expect(version)
+		}
+	}
+}
+
+// Resume implements session.Assignments.
+func (c *Crawls) Resume() {
+	for _, h := range c.allHolders() {
+		h.wake.Raise()
+	}
+}
+
+// Demands describes the held crawls to the leader. The period is the time since the
+// last call. Only one goroutine may call it.
+func (c *Crawls) Demands(now time.Time, period time.Duration) (demands []*wire.Demand) {
+	for _, h := range c.allHolders() {
+		if d := h.demand(now, period); d != nil {
+			demands = append(demands, d)
+		}
+	}
+	return demands
+}
+
+// Move hands partitions over to the workers that the leader has chosen for them.
+func (c *Crawls) Move(moves []*wire.Move) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, move := range moves {
+		if h := c.currentLocked(move.Crawl); h != nil {
+			h.handOver(move.Successor)
+		}
+	}
+}
+
+// Borrow makes the borrowers match the leader's grants, and replaces any that have failed.
+func (c *Crawls) Borrow(grants []*wire.Grant) {
+	healthy := c.cfg.Health.MayBorrow()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wanted := map[string]*wire.Grant{}
+	for _, g := range grants {
+		if healthy && !c.draining && g.Borrowed && c.currentLocked(g.Crawl) == nil {
+			wanted[g.Crawl] = g
+		}
+	}
+	for crawl, b := range c.borrowers {
+		if wanted[crawl].GetHolderAddress() != b.holderAddress {
+			c.windDownLocked(crawl)
+		}
+	}
+	for crawl, g := range wanted {
+		if c.borrowers[crawl] == nil {
+			c.borrowLocked(g)
+		}
+	}
+}
+
+func (c *Crawls) borrowLocked(g *wire.Grant) {
+	b := newBorrower(c.cfg, g)
+	c.borrowers[g.Crawl] = b
+	c.startLocked(b.run, func() {
+		if c.borrowers[g.Crawl] == b {
+			delete(c.borrowers, g.Crawl)
+		}
+	})
+}
+
+func (c *Crawls) windDownLocked(crawl string) {
+	if b := c.borrowers[crawl]; b != nil {
+		b.windDown()
+		delete(c.borrowers, crawl)
+	}
+}
+
+// Drain hands every partition over and finishes every loan, with nothing fetched twice. It
+// reports whether that was done before ctx ended. It waits out a stall of the ledger, since that costs no lease.
+func (c *Crawls) Drain(ctx context.Context) bool {
+	c.mu.Lock()
+	c.draining = true
+	c.mu.Unlock()
+	c.Borrow(nil)
+	for _, h := range c.allHolders() {
+		h.handOver("")
+	}
+	for !c.idle() {
+		if !c.ended.Await(ctx, time.Time{}) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *Crawls) idle() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.active == 0
+}

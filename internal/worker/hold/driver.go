@@ -1,0 +1,39 @@
+package hold
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/worker/crash"
+	"github.com/harborlight/fairshare/internal/worker/pipeline"
+)
+
+// A driver is what a holder and a borrower have in common. Each has two goroutines:
+// one that supplies the pipeline with visits, and one that stores the pages.
+type driver struct {
+	cfg      *Config
+	crawl    string
+	log      *slog.Logger
+	ctx      context.Context // also names the crawl in profiles and in the evidence of a crash
+	stop     context.CancelCauseFunc
+	pipeline *pipeline.Pipeline
+
+	wake  wait.Signal // for the goroutine that supplies visits
+	flush wait.Signal // for the one that stores: it should not wait for the commit interval
+}
+
+func newDriver(cfg *Config, crawl string) driver {
+	d := driver{cfg: cfg, crawl: crawl, log: cfg.Session.Log().With("crawl", crawl), wake: wait.NewSignal(), flush: wait.NewSignal()}
+	d.ctx, d.stop = context.WithCancelCause(crash.Label(cfg.Session.Context(), crawl))
+	return d
+}
+
+// openPipeline completes the options, and opens the driver's pipeline with them.
+func (d *driver) openPipeline(opts pipeline.Options) {
+	opts.Crawl, opts.Log, opts.Wake = d.crawl, d.log, d.wake.Raise
+	d.pipeline = pipeline.New(d.ctx, d.cfg.Resources, opts)
+}
+
+// awaitFlush returns when it is time to store pages. It reports false if the driver has stopped.
+func (d *driver) awaitFlush() bool { return d.flush.Await(d.ctx, d.cfg.Shipper.NextCommit()) }

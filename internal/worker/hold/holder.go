@@ -1,0 +1,314 @@
+package hold
+
+import (
+	"context"
+	"errors"
+	"io"
+	"runtime"
+	"runtime/pprof"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/worker/bulkhead"
+	"github.com/harborlight/fairshare/internal/worker/crash"
+	"github.com/harborlight/fairshare/internal/worker/pipeline"
+)
+
+// errNotHeld is why a holder stops when nothing is wrong with its crawl.
+var errNotHeld = errors.New("the partition is no longer held here")
+
+// A holder drives one partition under one token. It is the sink of its pipeline.
+type holder struct {
+	driver
+	token    int64
+	began    time.Time
+	takeover *takeover // nil if the crawl is new
+
+	partition  atomic.Pointer[partition.Partition] // nil until it is loaded
+	spareVisit wait.Signal                         // for one of the borrowers that wait for a visit
+
+	// The holder makes no request while it knows of a later version of its assignment than the one
+	// that it follows. On a starved worker, catching up can take seconds.
+	knownVersion, followedVersion atomic.Int64
+
+	visits       atomic.Int32  // that the crawl has, here or elsewhere
+	lendingTime  atomic.Int64  // nanoseconds spent on borrowers' calls
+	reportedTime time.Duration // all of its CPU time at the last report; it belongs to the caller of demand
+
+	mu          sync.Mutex         // also guards writes to knownVersion
+	assignment  *wire.Assignment   // the latest
+	successor   *string            // set when the partition should be handed over; empty means to anyone
+	uncommitted []*bulkhead.Charge // for the pages that the next commit will take
+}
+
+func newHolder(cfg *Config, a *wire.Assignment) *holder {
+	h := &holder{driver: newDriver(cfg, a.Crawl), token: a.Head.Token, began: time.Now(), spareVisit: wait.NewSignal(), assignment: a}
+	firstRequest := func() { cfg.Started(a.Crawl) }
+	if position := a.Head.GetPosition(); position.GetSequence() > 0 {
+		h.takeover = &takeover{Store: cfg.Health.Store, open: cfg.takeoverReads, log: h.log.With("discovered", position.Discovered), began: h.began}
+		firstRequest = h.takeover.finish
+	}
+	h.openPipeline(pipeline.Options{Tenant: a.Owner.GetTenant(), Weight: 1, Sink: h, MayRequest: h.mayRequest, FirstRequest: firstRequest})
+	return h
+}
+
+// orders returns what the holder has been told. The loop in feed carries that out.
+func (h *holder) orders() (a *wire.Assignment, successor *string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.assignment, h.successor
+}
+
+func (h *holder) update(a *wire.Assignment) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.assignment = a
+	h.wake.Raise()
+}
+
+func (h *holder) handOver(successor string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.successor = &successor
+	h.wake.Raise()
+}
+
+// expect keeps the crawl from making requests until it follows that version of its assignment.
+func (h *holder) expect(version int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.knownVersion.Store(max(h.knownVersion.Load(), version))
+	h.wake.Raise()
+}
+
+func (h *holder) upToDate() bool {
+	return h.ctx.Err() == nil && h.knownVersion.Load() <= h.followedVersion.Load()
+}
+
+func (h *holder) mayRequest() bool { return h.cfg.Session.Permit().Valid() && h.upToDate() }
+
+// stopLendingIfOutdated tells the partition of orders that feed may not have carried out yet.
+func (h *holder) stopLendingIfOutdated(p *partition.Partition) {
+	if h.ctx.Err() != nil {
+		p.Close()
+	} else if !h.upToDate() {
+		p.Expect(h.knownVersion.Load())
+	}
+}
+
+// run is the holder's whole life.
+func (h *holder) run() {
+	pprof.SetGoroutineLabels(h.ctx)
+	var committer sync.WaitGroup
+	h.serve(&committer)
+	p := h.partition.Load()
+	if p != nil {
+		p.Close()
+	}
+	h.pipeline.Close()
+	committer.Wait()
+	if cause := context.Cause(h.ctx); h.cfg.Session.Context().Err() == nil && !errors.Is(cause, errNotHeld) {
+		h.giveUp(cause)
+	}
+	if p != nil {
+		h.free(p)
+	}
+}
+
+// serve loads the partition and runs it. When it returns, the holder has stopped, and its context says why.
+func (h *holder) serve(committer *sync.WaitGroup) {
+	defer h.stop(errNotHeld)
+	defer crash.Recover(h.Crashed)
+	a, _ := h.orders()
+	h.awaitRenewal(a)
+	p, err := h.load(a)
+	if err != nil {
+		h.stop(err)
+		return
+	}
+	h.partition.Store(p)
+	if origin := p.AnsweredSite(); origin != "" {
+		h.cfg.Health.Web.Learn(origin, time.Hour) // after a restart of every node, nobody else remembers one
+	}
+	committer.Go(func() { h.keepCommitting(p) })
+	h.stop(h.feed(p, a))
+}
+
+func keepsLosingHolders(a *wire.Assignment) bool { return a.Head.GetLosses().GetPoints() > 1 }
+
+// awaitRenewal holds back a crawl that keeps losing holders until the lease has been renewed.
+// Should it kill this worker too, the ledger then knows that the worker lived to take it.
+func (h *holder) awaitRenewal(a *wire.Assignment) {
+	for keepsLosingHolders(a) && h.cfg.Session.RenewedAt().Before(h.began) && wait.Sleep(h.ctx, pollInterval) {
+	}
+}
+
+func (h *holder) load(a *wire.Assignment) (p *partition.Partition, err error) {
+	cfg := partition.Config{
+		Store: h.cfg.Health.Store, Pool: h.cfg.Frontiers, Robots: h.cfg.Robots, Patterns: h.cfg.Resources.Patterns, Agent: h.cfg.Session.Agent(),
+		NewName: h.cfg.Shipper.Names.Name, Wake: h.wake.Raise, RequestCommit: h.flush.Raise,
+		WebDown: h.cfg.Health.Web.LatelyDown, WebReachedSince: h.cfg.Health.Web.ReachedSince,
+		MaxVisits: h.cfg.limit.get, Renderers: h.renderers,
+	}
+	if h.takeover != nil {
+		cfg.Store = h.takeover
+	}
+	err = wait.Retry(h.ctx, partition.Damaged, func() (err error) {
+		p, err = partition.Open(h.ctx, cfg, a, time.Now)
+		if err != nil && h.ctx.Err() == nil {
+			h.log.Warn("cannot load the partition", "error", err)
+		}
+		return err
+	})
+	return p, err
+}
+
+// feed carries out orders and supplies the pipeline with visits, until the holder stops or the partition fails.
+func (h *holder) feed(p *partition.Partition, followed *wire.Assignment) error {
+	h.pipeline.SetWeight(p.Terms().Spec.Weight)
+	handingOver := false
+	for {
+		a, successor := h.orders()
+		if a != followed {
+			if err := h.follow(p, a); err != nil {
+				return err
+			}
+			followed = a
+		}
+		h.stopLendingIfOutdated(p)
+		if successor != nil && !handingOver {
+			p.HandOver(time.Now(), *successor)
+			handingOver = true
+		}
+		tick, err := p.Tick(time.Now())
+		if err != nil {
+			return err
+		}
+		h.visits.Store(int32(tick.Visits))
+		if tick.Closed {
+			h.pipeline.AbortAll()
+		}
+		h.pipeline.Recall(tick.Recalled)
+		h.pipeline.Abort(tick.Cut)
+		if tick.Unchecked {
+			h.pipeline.Match(func(m crawl.Matcher, proceed func() bool) { p.CheckExclusions(time.Now, m, proceed) })
+		}
+		for _, call := range tick.Renders {
+			go h.render(p, call)
+		}
+		h.followedVersion.Store(followed.Version) // only now have the visits of earlier versions been recalled
+		next := h.startVisits(p)
+		if !h.wake.Await(h.ctx, wait.Earliest(tick.Next, next)) {
+			return nil
+		}
+	}
+}
+
+// follow applies a later version of the assignment.
+func (h *holder) follow(p *partition.Partition, a *wire.Assignment) error {
+	oldWeight := p.Terms().Spec.Weight
+	if err := p.Update(time.Now(), a); err != nil {
+		return err
+	}
+	weight := p.Terms().Spec.Weight
+	h.pipeline.SetWeight(weight)
+	if weight > oldWeight {
+		h.cfg.ReportNow()
+	}
+	return nil
+}
+
+// startVisits starts as many visits as there is room for, and calls a borrower if more are left.
+// It returns when to try again if nothing wakes the holder before.
+func (h *holder) startVisits(p *partition.Partition) time.Time {
+	for h.pipeline.VisitsWanted() > 0 && h.mayRequest() {
+		now := time.Now()
+		visit, terms, next := p.Lend(now)
+		if visit == nil {
+			if next.Equal(now) {
+				runtime.Gosched() // the partition is dropping URLs that it may not fetch, and has more to do
+			}
+			return next
+		}
+		h.pipeline.Start(h.cfg.Session.Permit().Context(), visit, terms)
+	}
+	now := time.Now()
+	next := p.NextVisitAt(now)
+	if next.IsZero() || next.After(now) {
+		return next
+	}
+	if h.mayRequest() { // Otherwise the borrower would get nothing, and be called again at once.
+		h.spareVisit.Raise()
+	}
+	return time.Time{}
+}
+
+// Deliver implements pipeline.Sink. The charges are noted after the partition has the page,
+// so a commit never releases the memory of a page that it does not contain.
+func (h *holder) Deliver(page pipeline.Page) {
+	h.partition.Load().Deliver(time.Now(), page.Result, page.Run, page.Spans)
+	h.mu.Lock()
+	h.uncommitted = append(h.uncommitted, page.RecordsCharge, page.LinksCharge)
+	h.mu.Unlock()
+	if h.pipeline.ShouldFlush() {
+		h.flush.Raise()
+	}
+}
+
+// EndVisit implements pipeline.Sink.
+func (h *holder) EndVisit(end *wire.VisitEnd) { h.partition.Load().EndVisit(time.Now(), end) }
+
+// Upload implements pipeline.Sink. It has no time limit: if only this worker cannot
+// reach the store, the leader moves the partition.
+func (h *holder) Upload(ctx context.Context, file io.ReaderAt, checksums *pack.Splitter, entries []byte) ([]*wire.Span, error) {
+	return h.cfg.Shipper.Upload(ctx, file, checksums, entries)
+}
+
+// Crashed implements pipeline.Sink.
+func (h *holder) Crashed(err error) { h.stop(err) }
+
+// free waits for the borrowers to stop, since until then their hosts are in use, and lets go of the partition.
+func (h *holder) free(p *partition.Partition) {
+	defer crash.Recover(func(err error) { h.log.Error("cannot free the partition", "error", err) })
+	for {
+		tick, _ := p.Tick(time.Now()) // a closed partition has no errors
+		if tick.Visits == 0 || tick.Next.IsZero() || !h.wake.Await(h.cfg.Session.Context(), tick.Next) {
+			break
+		}
+	}
+	p.Free(time.Now())
+}
+
+// demand returns nil unless the partition is open.
+func (h *holder) demand(now time.Time, period time.Duration) *wire.Demand {
+	p := h.partition.Load()
+	if p == nil {
+		return nil
+	}
+	defer crash.Recover(h.Crashed)
+	d := p.Demand(now)
+	if d == nil {
+		return nil
+	}
+	if d.Limit == string(crawl.ByDisk) {
+		h.cfg.Health.DiskFailed()
+	}
+	if h.cfg.TrialSlots > 0 {
+		d.Slots, d.Limit = min(d.Slots, float64(h.cfg.TrialSlots)), string(crawl.ByTrial)
+	}
+	if limit := h.pipeline.Limit(); limit == crawl.ByMemory && h.cfg.Health.Store.Failing() > time.Second {
+		d.Limit = string(crawl.ByStore)
+	} else if limit != "" {
+		d.Limit = string(limit)
+	}
+	spent := time.Duration(h.lendingTime.Load()) + h.pipeline.CPUTime() + p.BackgroundTime()
+	d.CpuLoad = min(1, float64(spent-h.reportedTime)/float64(period)/float64(runtime.GOMAXPROCS(0)))
+	h.reportedTime = spent
+	return d
+}

@@ -1,0 +1,47 @@
+package hold
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harborlight/fairshare/internal/store"
+)
+
+// maxTakeoverReads is how many reads a worker has open for all the crawls that it is resuming. When the
+// coordinators convene every crawl is resumed at once, and without a bound the store would serve none of them.
+const maxTakeoverReads = 16
+
+// A takeover measures what it costs to resume a crawl, from the arrival of the assignment
+// to the first request. That should not grow with the crawl. The partition reads the store through it.
+type takeover struct {
+	store.Store
+	open         *semaphore.Weighted // the reads of all takeovers
+	log          *slog.Logger
+	began        time.Time
+	reads, bytes atomic.Int64
+	finished     atomic.Bool
+}
+
+func (t *takeover) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	if !t.finished.Load() {
+		if err := t.open.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer t.open.Release(1)
+	}
+	t.reads.Add(1)
+	t.bytes.Add(max(length, 0)) // partitions always say how much they want
+	return t.Store.Get(ctx, name, offset, length)
+}
+
+// finish logs the cost, the first time that the crawl makes a request here or lends a visit.
+func (t *takeover) finish() {
+	if !t.finished.Swap(true) {
+		t.log.Info("resumed", "after", time.Since(t.began).Round(100*time.Microsecond), "reads", t.reads.Load(), "bytes", t.bytes.Load())
+	}
+}

@@ -1,0 +1,228 @@
+package pipeline
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"runtime/pprof"
+
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/web/capture"
+	"github.com/harborlight/fairshare/internal/web/cookies"
+	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/worker/bulkhead"
+	"github.com/harborlight/fairshare/internal/worker/crash"
+)
+
+// A response is a fetched URL on its way to becoming a Page, with the resources that it holds.
+type response struct {
+	*fetch.Exchange
+	task    *wire.Task
+	terms   *partition.Terms
+	cookies cookies.List // that it set
+	earlier index.Entry  // of its URL in the crawl's base; empty if there is none
+	slow    bool         // it has a goroutine of its own, and must take turns at the CPU itself
+
+	disk      *bulkhead.Allocation
+	memory    *bulkhead.Charge
+	workspace *bulkhead.Seat // nil unless it keeps one until it is delivered
+}
+
+// report delivers an outcome that has no records. It waits for the CPU like any other,
+// so that a visit never waits for the sink's lock.
+func (p *Pipeline) report(result *wire.Result) {
+	p.submit(1, func() { p.deliver(Page{Result: result}) })
+}
+
+// capture queues a response for the CPU. If the crawl has a base, it is first looked up there.
+func (p *Pipeline) capture(r *response) {
+	r.memory = p.memory.Reserve(r.Memory())
+	units, base := backlogUnits(r.Size()), r.terms.Spec.DedupAgainst
+	if base == "" || r.task.Robots {
+		p.queue(r, units)
+		return
+	}
+	lookUp := p.asBacklog(units, func() {
+		r.earlier = p.findInBase(base, r.URL)
+		p.queue(r, units)
+	})
+	go lookUp()
+}
+
+// queue has a response processed. An ordinary one is dealt with in a single turn.
+func (p *Pipeline) queue(r *response, units int32) {
+	p.submit(units, func() {
+		r.slow = p.isSlow(r) // even finding out has a cost
+		if !r.slow {
+			p.process(r)
+			return
+		}
+		if p.shared.cfg.Spill && p.memory.NearLimit() {
+			r.Spill()
+		}
+		r.memory.Resize(r.Memory())
+		process := p.asBacklog(units, func() { p.process(r) })
+		go process()
+	})
+}
+
+// submit runs step in the crawl's next turn at the CPU.
+func (p *Pipeline) submit(units int32, step func()) {
+	p.shared.CPU.Submit(&p.cpu, p.asBacklog(units, step))
+}
+
+// asBacklog counts step as the pipeline's work from now until the function that it returns has run it.
+func (p *Pipeline) asBacklog(units int32, step func()) func() {
+	p.work.Add(1)
+	p.backlog.add(units)
+	return func() {
+		pprof.SetGoroutineLabels(p.ctx)
+		defer func() {
+			pprof.SetGoroutineLabels(context.Background()) // the goroutine may go on to other crawls
+			if p.backlog.remove(units) {
+				p.resume()
+			}
+			p.finishWork()
+		}()
+		defer crash.Recover(p.opts.Sink.Crashed)
+		step()
+	}
+}
+
+// process turns a response into a page, delivers that, and frees what the response held.
+func (p *Pipeline) process(r *response) {
+	records := &recordFile{dir: p.shared.cfg.SpoolDir}
+	defer func() {
+		r.disk.Release() // only now, since its records take about as much
+		if r.workspace != nil {
+			r.workspace.Leave()
+		}
+		records.close()
+	}()
+	page := Page{Result: p.read(r, records)}
+	r.Close()
+	r.memory.Release()
+	if p.ctx.Err() != nil || p.attachRecords(&page, records) != nil {
+		return
+	}
+	if r.slow { // taking in its links is work too
+		cpu := p.cpuSeat()
+		cpu.Take()
+		defer cpu.Leave()
+	}
+	p.deliver(page)
+}
+
+// read writes a response's records and finds its links. A page that breaks the parser
+// fails alone. The result means nothing once the pipeline's context has ended.
+func (p *Pipeline) read(r *response, records *recordFile) (result *wire.Result) {
+	if p.ctx.Err() != nil {
+		return nil
+	}
+	task := r.task
+	defer crash.Recover(func(err error) {
+		p.opts.Log.Error("a response could not be read", "url", task.Url, "error", err)
+		result = &wire.Result{Task: task.Id, Outcome: wire.Outcome_UNREADABLE, Error: wire.ErrorText(err)}
+	})
+	from := capture.Provenance{
+		Entry: crawl.Entry{URL: task.Url, Via: task.Via, Path: task.Path, Depth: task.Depth, Seed: task.Seed},
+		Lease: r.terms.Lease, Base: r.terms.Spec.DedupAgainst, Earlier: r.earlier,
+	}
+	result = &wire.Result{Task: task.Id, Status: int32(r.Status), Truncated: r.Truncated != "", Cookies: r.cookies}
+	var found capture.Found
+	var err error
+	switch {
+	case task.Robots:
+		found, err = p.readRobots(r, records, from, result)
+	case r.slow:
+		found, err = p.readSlowly(r, records, from)
+	default:
+		found, err = capture.Page(records, r.Exchange, from, r.terms.Scope)
+	}
+	if err == nil {
+		err = records.finish(&found.Entry)
+	}
+	if err != nil && p.ctx.Err() == nil {
+		p.opts.Log.Warn("a response could not be kept", "url", task.Url, "error", err)
+		return &wire.Result{Task: task.Id, Outcome: wire.Outcome_UNRECORDED}
+	}
+	addFound(result, found)
+	return result
+}
+
+func addFound(result *wire.Result, found capture.Found) {
+	result.Links, result.NeedsBrowser, result.Scripts = found.Links, found.NeedsBrowser, found.Scripts
+	result.Names, result.Outside = found.Names, found.Outside
+	result.ForScripts = isForScripts(found.Entry.MIME)
+	if len(found.Skips) > 0 {
+		result.Skips = make(map[string]int64, len(found.Skips))
+		for why, n := range found.Skips {
+			result.Skips[string(why)] = n
+		}
+	}
+}
+
+// readRobots puts a robots.txt's rules into the result. Its links are its sitemaps.
+func (p *Pipeline) readRobots(r *response, records io.Writer, from capture.Provenance, result *wire.Result) (capture.Found, error) {
+	file, err := p.recordRobots(r, records, from)
+	result.RobotsRedirect = file.Redirect
+	if file.Rules != nil {
+		result.RobotsRules = file.Rules.Encode()
+	}
+	found, scope := capture.Found{Entry: file.Entry}, r.terms.Scope
+	switch {
+	case !r.task.Sitemaps:
+	case scope.HasPatterns():
+		p.match(func(m crawl.Matcher, proceed func() bool) {
+			found.Links = file.Sitemaps(from.Entry, scope.MatchingWith(m), proceed)
+		})
+	default:
+		found.Links = file.Sitemaps(from.Entry, scope, func() bool { return true })
+	}
+	p.dropRetried(&found, r.terms.Spec.Retry.Of)
+	return found, err
+}
+
+func (p *Pipeline) recordRobots(r *response, records io.Writer, from capture.Provenance) (capture.RobotsFile, error) {
+	if r.slow {
+		defer p.takeWorkspace(medium).Leave()
+		cpu := p.cpuSeat()
+		r.Pace(cpu.Yield)
+		cpu.Take()
+		defer cpu.Leave()
+	}
+	return capture.Robots(records, r.Exchange, from)
+}
+
+// attachRecords puts the records into the page, or uploads them if they did not fit in
+// memory. Only a slow page has such records, so no upload holds a turn at the CPU.
+func (p *Pipeline) attachRecords(page *Page, records *recordFile) (err error) {
+	switch {
+	case page.Result.Outcome != wire.Outcome_CAPTURED:
+	case records.file == nil:
+		page.Run = pack.Run{Records: bytes.Clone(records.memory.Bytes()), Entries: records.entries}
+	default:
+		// The file takes no memory, but charging for it bounds the crawl's use of the disk.
+		defer p.memory.Reserve(min(records.checksums.Size(), bulkhead.MaxAccountBytes/4)).Release()
+		defer p.memory.ReserveLinks(page.LinkBytes()).Release()
+		page.Spans, err = p.opts.Sink.Upload(p.ctx, records.file, &records.checksums, records.entries)
+	}
+	return err
+}
+
+func (p *Pipeline) deliver(page Page) {
+	if page.Result.Outcome == wire.Outcome_UNRECORDED {
+		p.shared.cfg.DiskFailed()
+	}
+	page.Result.RecordBytes = int64(len(page.Records))
+	for _, span := range page.Spans {
+		page.Result.RecordBytes += span.Ref.Length
+	}
+	page.RecordsCharge = p.memory.Reserve(page.Run.Size())
+	page.LinksCharge = p.memory.ReserveLinks(page.LinkBytes())
+	p.opts.Sink.Deliver(page)
+}

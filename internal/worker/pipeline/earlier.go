@@ -1,0 +1,70 @@
+package pipeline
+
+// A crawl that is deduplicated, or retries another, looks URLs up in earlier crawls. It does so without
+// a slot and without a turn at the CPU. A URL that cannot be looked up counts as new, which costs only room.
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/web/capture"
+	"github.com/harborlight/fairshare/internal/worker/bulkhead"
+)
+
+func (p *Pipeline) earlierCrawl(id string) *archive.Earlier {
+	earlier, ok := p.earlier.Load(id)
+	if !ok {
+		earlier, _ = p.earlier.LoadOrStore(id, p.shared.cfg.Index.Earlier(p.opts.Tenant, p.shared.cfg.Archives(id)))
+	}
+	return earlier.(*archive.Earlier)
+}
+
+func (p *Pipeline) logUnread(crawl string, err error) {
+	if err != nil && p.ctx.Err() == nil {
+		p.opts.Log.Info("an earlier crawl cannot be read, so for a while all pages count as new", "earlier", crawl, "error", err)
+	}
+}
+
+// findInBase returns the entry that a response to a URL may be a revisit of. It is empty if there is none.
+func (p *Pipeline) findInBase(base, url string) index.Entry {
+	entry, _, err := p.earlierCrawl(base).FindSound(p.ctx, base, url)
+	p.logUnread(base, err)
+	return entry
+}
+
+// dropRetried keeps a retry from following links to what the crawls before it have. Embeds stay, so that its pages can be replayed.
+func (p *Pipeline) dropRetried(found *capture.Found, retried []string) {
+	if len(retried) == 0 {
+		return
+	}
+	var kept crawl.LinksBuilder
+	cpu, began := p.cpuSeat(), time.Now()
+	for url, hop := range found.Links.All() {
+		has := func(crawl string) bool {
+			_, ok, err := p.earlierCrawl(crawl).Find(p.ctx, string(url))
+			p.logUnread(crawl, err)
+			return ok
+		}
+		if hop == crawl.HopLink && slices.ContainsFunc(retried, has) {
+			found.Skip(crawl.SkipRetried, 1)
+		} else {
+			kept.Add(url, hop)
+		}
+		if took := time.Since(began); took > bulkhead.TurnTime {
+			cpu.Pay(took)
+			began = time.Now()
+		}
+	}
+	found.Links = kept.Links()
+}
+
+// isForScripts reports whether a script may be of this type, or read it.
+func isForScripts(mime string) bool {
+	kind, format, _ := strings.Cut(strings.ToLower(mime), "/")
+	return kind == "text" && format != "css" || kind == "application" &&
+		slices.ContainsFunc([]string{"script", "json", "xml", "wasm"}, func(end string) bool { return strings.HasSuffix(format, end) })
+}

@@ -1,0 +1,74 @@
+package pipeline
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/worker/bulkhead"
+)
+
+const (
+	// spoolBytes is the disk for responses that do not fit in memory.
+	spoolBytes = 4 << 30
+	// maxOverruns is how many steps may overrun their turn at the CPU without keeping others waiting.
+	maxOverruns = 4
+)
+
+// Config says what a worker has for its pipelines. None of the functions may block.
+type Config struct {
+	Fetcher  *fetch.Client
+	Poller   *wait.Poller
+	Contact  string // for the User-Agent
+	SpoolDir string // for records that do not fit in memory
+	Slots    int
+
+	WorkerBytes  int64 // all of the worker's memory, which decides how many large pages are read at once
+	BudgetBytes  int64 // the part for pages that are fetched and not yet stored
+	PatternBytes int64 // and the part for compiled patterns
+	// Spill is for a worker that has no memory to spare when the budget is overdrawn.
+	// Responses then wait for the CPU on disk, which adds a tenth to their cost.
+	Spill bool
+
+	// These are for looking up URLs in earlier crawls.
+	Index    *archive.Index
+	Archives func(crawl string) archive.Source
+
+	// Observe is told the outcome of each request that was not cut short here.
+	Observe func(tenant, crawl, url string, x *fetch.Exchange, err error)
+	// RetryAfter is called as soon as a host has asked to be left alone until some time.
+	RetryAfter func(host string, until time.Time)
+	// DiskFailed is called when a response was lost because it could not be written.
+	DiskFailed func()
+}
+
+// Resources are what the pipelines of one worker share.
+type Resources struct {
+	Slots    *Slots
+	CPU      *bulkhead.Scheduler
+	Memory   *bulkhead.Budget
+	Patterns *crawl.PatternCache
+
+	cfg        Config
+	disk       *bulkhead.Disk
+	matching   sync.Map // see matchers
+	workspaces [sizeClasses]*bulkhead.Scheduler
+}
+
+// NewResources returns resources of which none is in use.
+func NewResources(cfg Config) *Resources {
+	cores := runtime.GOMAXPROCS(0)
+	return &Resources{
+		Slots:      newSlots(cfg.Slots),
+		CPU:        bulkhead.NewScheduler(cores, cores, maxOverruns, cfg.Poller),
+		Memory:     bulkhead.NewBudget(cfg.BudgetBytes),
+		Patterns:   crawl.NewPatternCache(cfg.PatternBytes),
+		cfg:        cfg,
+		disk:       bulkhead.NewDisk(spoolBytes, cfg.Poller),
+		workspaces: newWorkspaces(cfg.WorkerBytes),
+	}
+}

@@ -1,0 +1,140 @@
+package pipeline
+
+// A slow page is one that might take long to read, or much memory: it is large, or its
+// crawl has patterns or is a retry. It gets a goroutine of its own, which takes short turns at the CPU.
+// For each step that needs much memory it first takes a workspace, of which the worker
+// has a few for each size of page.
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/web/capture"
+	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/worker/bulkhead"
+)
+
+const (
+	// A page of quickBytes takes a millisecond or two to search and record.
+	quickBytes  = 128 << 10
+	mediumBytes = 3 << 20
+	// A worker has a heavy workspace, and two medium ones, for each memoryPerWorkspace that it has.
+	memoryPerWorkspace = 256 << 20
+
+	// While a crawl holds more than maxLinkBytes of links that are not stored yet, its
+	// next page waits to be searched. One page can have four times that.
+	maxLinkBytes = 4 << 20
+	linksPoll    = 20 * time.Millisecond
+)
+
+func (p *Pipeline) isSlow(r *response) bool {
+	if r.terms.Scope.HasPatterns() || r.terms.Spec.IsRetry() || p.memory.LinkBytes() > maxLinkBytes || r.Size() > quickBytes {
+		return true
+	}
+	if !r.task.Robots && !capture.Searchable(r.Exchange) {
+		return false
+	}
+	content, fits := r.SmallContent()
+	return !fits || len(content) > quickBytes
+}
+
+// A sizeClass says how much memory a step of a slow page needs. Each class has workspaces
+// of its own, so a page never waits for one that is many times as costly.
+type sizeClass int
+
+const (
+	small  sizeClass = iota // needs no workspace: it lies in memory already, or is recorded in one turn
+	medium                  // up to mediumBytes
+	heavy                   // a document of up to links.MaxBytes, and its links
+	bulk                    // a larger file, which streams through a compressor
+	sizeClasses
+)
+
+func newWorkspaces(workerBytes int64) [sizeClasses]*bulkhead.Scheduler {
+	return [sizeClasses]*bulkhead.Scheduler{
+		medium: bulkhead.NewScheduler(int(max(2, 2*workerBytes/memoryPerWorkspace)), 1, 0, nil),
+		heavy:  bulkhead.NewScheduler(int(max(1, workerBytes/memoryPerWorkspace)), 1, 0, nil),
+		bulk:   bulkhead.NewScheduler(2, 1, 0, nil),
+	}
+}
+
+// classify returns the size classes of searching a response, and of recording it.
+func classify(x *fetch.Exchange) (search, record sizeClass) {
+	if x.Size() > mediumBytes {
+		record = bulk
+	} else if x.Size() > quickBytes {
+		record = medium
+	}
+	switch {
+	case !capture.Searchable(x) || !capture.Heavy(x):
+		return small, record
+	case x.ContentFits(mediumBytes):
+		return medium, record
+	}
+	return heavy, record
+}
+
+// takeWorkspace waits for the memory that a step of the class needs.
+func (p *Pipeline) takeWorkspace(class sizeClass) *bulkhead.Seat {
+	seat := p.shared.workspaces[class].Seat(&p.workspace[class])
+	seat.Take()
+	return seat
+}
+
+func (p *Pipeline) cpuSeat() *bulkhead.Seat { return p.shared.CPU.Seat(&p.cpu) }
+
+// readSlowly does the work of capture.Page in steps. A step keeps its workspace no longer than
+// the size of the page explains, so one crawl's patterns hold up no other crawl's pages.
+func (p *Pipeline) readSlowly(r *response, records *recordFile, from capture.Provenance) (found capture.Found, err error) {
+	cpu, scope := p.cpuSeat(), r.terms.Scope
+	r.Pace(cpu.Yield)
+	proceed := func() bool {
+		cpu.Yield()
+		return p.ctx.Err() == nil
+	}
+	step := func(class sizeClass, work func()) {
+		if class != small {
+			defer p.takeWorkspace(class).Leave()
+		}
+		cpu.Take()
+		defer cpu.Leave()
+		if err == nil && p.ctx.Err() == nil {
+			work()
+		}
+	}
+
+	var search, record sizeClass
+	charge := p.searchAlone(func() crawl.Links {
+		step(small, func() { search, record = classify(r.Exchange) })
+		if search == heavy && !scope.HasPatterns() && !r.terms.Spec.IsRetry() {
+			// Its links are as large as the document, so they keep the workspace until they are delivered.
+			r.workspace, search = p.takeWorkspace(heavy), small
+		}
+		step(search, func() { found, err = capture.Search(r.Exchange, from.Entry, scope, proceed) })
+		if scope.HasPatterns() && len(found.Links) > 0 {
+			p.match(func(m crawl.Matcher, proceed func() bool) {
+				found = capture.Sift(found, from.Entry, scope.MatchingWith(m), proceed)
+			})
+		}
+		p.dropRetried(&found, r.terms.Spec.Retry.Of)
+		return found.Links
+	})
+	defer charge.Release()
+	if record == small {
+		r.Pace(nil) // without a workspace, any number of pages could wait with a compressor each
+	}
+	step(record, func() { err = capture.Record(records, r.Exchange, from, &found) })
+	return found, cmp.Or(err, p.ctx.Err())
+}
+
+// searchAlone lets the crawl search one slow page at a time, and none while the links of
+// earlier pages still fill memory. It returns the charge for the new links.
+func (p *Pipeline) searchAlone(search func() crawl.Links) *bulkhead.Charge {
+	p.searching <- struct{}{}
+	defer func() { <-p.searching }()
+	for p.memory.LinkBytes() > maxLinkBytes && wait.Sleep(p.ctx, linksPoll) {
+	}
+	return p.memory.ReserveLinks(int64(len(search())))
+}

@@ -1,0 +1,279 @@
+package pipeline
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/share"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/web/capture"
+	"github.com/harborlight/fairshare/internal/web/cookies"
+	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/web/robots"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/worker/crash"
+)
+
+// memoryWait is how long a visit waits for memory. After that its host may do better on another worker.
+const memoryWait = 500 * time.Millisecond
+
+// A visit is the state of one running wire.Visit.
+type visit struct {
+	lent  *wire.Visit
+	terms *partition.Terms
+
+	ctx      context.Context
+	abort    context.CancelFunc // ends the visit, and cuts its open request short
+	recalled chan struct{}      // closed when it must make no further request
+
+	// The rest belongs to the visit's goroutine.
+	slot     *share.Request // nil while it has none
+	slotAt   time.Time      // when it got that
+	cookies  cookies.List   // as lent, and as its responses have set them since
+	end      wire.VisitEnd
+	lastEnd  time.Time // of its latest request
+	requests int64
+	busy     time.Duration // of all its requests
+}
+
+// recallLocked needs the pipeline's lock.
+func (v *visit) recallLocked() {
+	if !wait.Closed(v.recalled) {
+		close(v.recalled)
+	}
+}
+
+// run is a visit's goroutine. Start has taken the first slot, if there was one.
+func (p *Pipeline) run(v *visit) {
+	defer p.finishWork()
+	defer crash.Recover(p.opts.Sink.Crashed)
+	defer p.endVisit(v)
+	for i, task := range v.lent.Tasks {
+		if i > 0 {
+			if !p.rest(v) {
+				return
+			}
+			p.swapSlot(v, task)
+		}
+		if v.slot == nil || !p.mayGoOn(v) || !p.fetch(v, task) {
+			return
+		}
+	}
+}
+
+func (p *Pipeline) endVisit(v *visit) {
+	v.abort()
+	p.mu.Lock()
+	delete(p.visits, v.lent.Id)
+	p.mu.Unlock()
+	p.swapSlot(v, nil)
+
+	v.end.Visit = v.lent.Id
+	if v.requests > 0 {
+		v.end.LatencyNs = int64(v.busy) / v.requests
+	}
+	if !v.lastEnd.IsZero() {
+		v.end.QuietNs = int64(time.Since(v.lastEnd))
+	}
+	p.opts.Sink.EndVisit(&v.end)
+}
+
+// rest waits between two requests, for the host's delay and for memory, without
+// a slot. Like each of the steps below, it reports whether the visit may go on.
+func (p *Pipeline) rest(v *visit) bool {
+	if v.lent.DelayNs == 0 && p.hasRoom() {
+		return true
+	}
+	p.swapSlot(v, nil)
+	if !p.await(v, nil, time.Until(v.lastEnd.Add(time.Duration(v.lent.DelayNs)))) {
+		return false
+	}
+	for !p.hasRoom() {
+		resumed := p.resumed.Next()
+		if p.hasRoom() { // it came just before we asked to be told
+			break
+		}
+		if !p.await(v, resumed, memoryWait) || !wait.Closed(resumed) {
+			return false
+		}
+	}
+	return true
+}
+
+// await returns when event is closed, or after d at the latest.
+func (p *Pipeline) await(v *visit, event <-chan struct{}, d time.Duration) bool {
+	if d > 0 && !wait.Closed(event) {
+		timer := time.NewTimer(d)
+		defer timer.Stop()
+		select {
+		case <-event:
+		case <-timer.C:
+		case <-v.recalled:
+		case <-v.ctx.Done():
+		}
+	}
+	return p.mayGoOn(v)
+}
+
+func (p *Pipeline) mayGoOn(v *visit) bool {
+	return v.ctx.Err() == nil && !wait.Closed(v.recalled) && p.opts.MayRequest()
+}
+
+// fetch makes one request, and passes its outcome to the next stage. The visit ends at its
+// first trouble, because only the partition knows whether the host needs a rest.
+func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
+	if p.opts.FirstRequest != nil {
+		p.firstRequest.Do(p.opts.FirstRequest)
+	}
+	start := time.Now()
+	r, err := p.get(v, task)
+	if located, ok := errors.AsType[fetch.Located](err); ok {
+		v.end.Address = located.Address.String()
+		return false
+	}
+	v.lastEnd = time.Now()
+	if err != nil && !p.failureCounts(v) {
+		v.end.Aborted = true
+		return false
+	}
+	elapsed := v.lastEnd.Sub(start)
+	v.requests++
+	v.busy += elapsed
+	switch {
+	case err != nil:
+		v.end.Failure = p.noResponse(task, err)
+	case showsTrouble(r.Exchange, v.terms.Spec.Limits):
+		v.end.Failure = p.badResponse(v, r)
+	default:
+		v.end.Tried++
+		if !task.Robots { // It is often a static file, and much faster than the site's pages.
+			v.end.FirstByteNs = int64(r.FirstByte)
+		}
+		p.goodResponse(r)
+		return true
+	}
+	v.end.Failure.ElapsedNs = int64(elapsed)
+	if v.end.Failure.HasResult {
+		v.end.Tried++
+	}
+	return false
+}
+
+// goodResponse saves a response, unless it only tests whether we keep cookies. A URL has one
+// record, which would then be a redirect to itself and not the page.
+func (p *Pipeline) goodResponse(r *response) {
+	if len(r.cookies) == 0 || r.task.Repeated || r.task.Robots || capture.RedirectTarget(r.Exchange) != r.URL {
+		p.capture(r)
+		return
+	}
+	r.Close()
+	r.disk.Release()
+	p.report(&wire.Result{Task: r.task.Id, Outcome: wire.Outcome_COOKIE_TEST, Cookies: r.cookies})
+}
+
+// failureCounts reports whether a failed request is a try. It is not if this worker cut it short, or cannot reach the web.
+func (p *Pipeline) failureCounts(v *visit) bool {
+	return v.ctx.Err() == nil && (p.opts.FailureCounts == nil || p.opts.FailureCounts(v.ctx))
+}
+
+func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
+	spec := &v.terms.Spec
+	request := fetch.Request{
+		URL: task.Url, UserAgent: p.userAgent, Referer: task.Via, Cookie: v.cookies.Header(time.Now(), task.Url),
+		Timeout: spec.Limits.FetchTimeout(), MaxBodyBytes: spec.Limits.MaxBodyBytes, Locate: v.lent.Locate, NewConnection: task.Retry,
+	}
+	if spec.UserAgent != "" {
+		request.UserAgent = spec.UserAgent + " crawl/" + p.opts.Crawl
+	}
+	if task.WithHeaders {
+		request.Headers = spec.Headers
+	}
+	if task.Robots {
+		request.MaxBodyBytes = robots.MaxBytes // the crawl's own limit must not cut rules off
+	}
+	if timeout := time.Duration(task.TimeoutNs); timeout > 0 {
+		request.Timeout = min(timeout, cmp.Or(request.Timeout, timeout))
+	}
+	return request
+}
+
+func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
+	request, disk := p.request(v, task), p.shared.disk.Allocate(p.opts.Crawl)
+	request.Disk = disk
+	x, err := p.shared.cfg.Fetcher.Do(v.ctx, request)
+	if _, located := errors.AsType[fetch.Located](err); !located && v.ctx.Err() == nil {
+		p.shared.cfg.Observe(p.opts.Tenant, p.opts.Crawl, task.Url, x, err)
+	}
+	if err != nil {
+		disk.Release()
+		return nil, err
+	}
+	set := cookies.Parse(x.Began, x.URL, x.Headers("Set-Cookie"))
+	v.cookies = v.cookies.With(x.Began, set)
+	return &response{Exchange: x, task: task, terms: v.terms, cookies: set, disk: disk}, nil
+}
+
+// showsTrouble tells a site's passing trouble from its answer. A body that one
+// of the crawl's own limits cut short would only be cut short again.
+func showsTrouble(x *fetch.Exchange, limits crawl.Limits) bool {
+	return capture.IsTrouble(x.Status) || x.Truncated == fetch.TruncatedDisconnect || x.Truncated == fetch.TruncatedTime && limits.FetchTimeoutMS == nil
+}
+
+// badResponse describes a response that shows trouble. It is saved only at the URL's last try.
+func (p *Pipeline) badResponse(v *visit, r *response) *wire.Failure {
+	failure := &wire.Failure{Error: fmt.Sprint("status ", r.Status), Status: int32(r.Status)}
+	if r.Truncated != "" {
+		failure.Error += ", incomplete: " + r.Truncated
+	}
+	retryAfter := r.RetryAfter()
+	if r.Status == http.StatusTooManyRequests || r.Status == http.StatusServiceUnavailable && retryAfter == 0 {
+		failure.Kind = wire.Failure_OVERLOADED // 503 is what nginx's rate limits answer
+	}
+	if retryAfter > 0 {
+		v.end.RetryAfterNs = int64(retryAfter)
+		p.shared.cfg.RetryAfter(weburl.Host(r.task.Url), v.lastEnd.Add(retryAfter))
+	}
+	failure.RetryAfter = retryAfter > 0
+	failure.HasResult = r.task.LastTry && (r.task.Postponed || !failure.RetryAfter)
+	if failure.HasResult {
+		p.capture(r)
+	} else {
+		r.Close()
+		r.disk.Release()
+	}
+	return failure
+}
+
+// noResponse describes a request that got no response. If the cause lies in this worker, the URL also gets a result.
+func (p *Pipeline) noResponse(task *wire.Task, err error) *wire.Failure {
+	failure := &wire.Failure{Error: wire.ErrorText(err)}
+	switch fetch.CauseOf(err) {
+	case fetch.NoAnswer, fetch.ResolverFailed:
+		failure.Kind = wire.Failure_UNREACHABLE
+	case fetch.Dropped:
+		failure.Kind = wire.Failure_DROPPED
+	case fetch.NoSuchName:
+		failure.Kind = wire.Failure_NO_SUCH_NAME
+	case fetch.Local:
+		failure.Kind, failure.HasResult = wire.Failure_LOCAL, true
+		p.report(&wire.Result{Task: task.Id, Outcome: localOutcome(err), Error: failure.Error})
+	}
+	return failure
+}
+
+func localOutcome(err error) wire.Outcome {
+	switch {
+	case errors.Is(err, fetch.ErrRefused):
+		return wire.Outcome_REFUSED
+	case errors.Is(err, fetch.ErrSpool):
+		return wire.Outcome_UNRECORDED
+	}
+	return wire.Outcome_UNSENT
+}

@@ -1,0 +1,113 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/filelock"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
+	"github.com/harborlight/fairshare/internal/worker/hold"
+)
+
+// Run is a worker process. When ctx ends it hands its partitions over and returns.
+func Run(ctx context.Context, cfg Config) error {
+	if err := cfg.Check(); err != nil {
+		return err
+	}
+	debug.SetMemoryLimit(heapLimit(cfg.MemoryBytes))
+	lock, err := claimDir(cfg.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	defer end()
+	evidence, err := keepEvidence(life, cfg)
+	if err != nil {
+		cfg.Log.Warn("if this worker dies, it will not know why", "error", err)
+	}
+
+	security, err := rpc.NewSecurity(cfg.Secret)
+	if err != nil {
+		return err
+	}
+	listener, advertise, err := rpc.Listen(cfg.Listen, cfg.Advertise, cfg.Join)
+	if err != nil {
+		return err
+	}
+	cfg.Advertise = advertise
+	defer listener.Close()
+	objects, err := store.Open(ctx, cfg.StoreURL)
+	if err != nil {
+		return err
+	}
+	fetcher, err := fetch.NewClient(fetch.Config{
+		AllowNets: cfg.AllowNets, ConnectTo: cfg.ConnectTo, Resolver: cfg.Resolver, SpoolDir: spoolDir(cfg.Dir),
+		MaxIdle: min(24*cfg.Slots, int(divisible(cfg.MemoryBytes, cfg.reservedBytes())/memoryPerIdleConn)),
+	})
+	if err != nil {
+		return err
+	}
+	defer fetcher.Close()
+	poller, err := wait.NewPoller()
+	if err != nil {
+		return err
+	}
+	defer poller.Close()
+	network := rpc.NewPool(security)
+	defer network.Close()
+
+	server := security.NewServer()
+	w, err := New(cfg, Parts{
+		Store: objects, Network: network, Server: server, Fetcher: fetcher, Poller: poller, Nap: napper(poller),
+		Succession: successionAt(lock), ReservedBytes: cfg.reservedBytes(),
+	})
+	if err != nil {
+		return err
+	}
+	// This also shows sealing how quick the store is without a queue.
+	if err := w.coordinators.AwaitStore(ctx, w.backgroundStore); err != nil {
+		return err
+	}
+	w.coordinators.Accuse(ctx, &wire.AccuseRequest{Crawls: evidence.Suspects}) // before it can be given them again
+	go server.Serve(listener)                                                  // it ends with Stop, and borrowers cope if it ends sooner
+	defer server.Stop()
+	w.Serve(life, ctx.Done())
+	return nil
+}
+
+// napper tells a wait for the CPU by how late a goroutine gets its turn, after the calls that have queued meanwhile.
+// That does not count as far as the worker keeps a core busy itself, since it divides its own time fairly.
+func napper(poller *wait.Poller) hold.Nap {
+	return func(ctx context.Context, d time.Duration) time.Duration {
+		began, cpuBefore := time.Now(), cpuTime()
+		wait.Sleep(ctx, d)
+		poller.Yield()
+		took := time.Since(began)
+		busy := min(1, float64(cpuTime()-cpuBefore)/float64(took))
+		return time.Duration(float64(max(0, took-d)) * (1 - busy))
+	}
+}
+
+func spoolDir(dir string) string { return filepath.Join(dir, "spool") }
+
+// claimDir keeps other processes out of dir until the result is closed.
+func claimDir(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := filelock.Take(context.Background(), filepath.Join(dir, "lock"), 5*time.Second)
+	if errors.Is(err, filelock.ErrHeld) {
+		return nil, fmt.Errorf("another worker is using %s", dir)
+	}
+	return lock, err
+}

@@ -1,0 +1,170 @@
+package session
+
+// The calls in this file are repeated until they are answered, and fail only when their context ends.
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+)
+
+// An Update is a change to the crawls that the ledger has assigned to a lease.
+type Update struct {
+	Removed []string
+	New     []*wire.Assignment // under a token that the session has not seen
+	Changed []*wire.Assignment // later versions under the same token
+	Total   int                // crawls that are assigned after this update
+}
+
+// Watch yields the changes to the lease's assignments, in order, until the session ends.
+// If there are none, it yields an empty update about once a second.
+func (s *Session) Watch() iter.Seq[Update] {
+	return func(yield func(Update) bool) {
+		request := &wire.WatchRequest{Lease: s.lease, Known: map[string]*wire.AssignmentVersion{}}
+		for s.ctx.Err() == nil {
+			reply, err := callUntilAnswered(s.ctx, s.client, timing.RenewTimeout, rpc.LedgerClient.Watch, request)
+			if err == nil && reply.Revision >= request.Revision && !yield(advance(request, reply)) {
+				return
+			}
+		}
+	}
+}
+
+// advance makes request the one that follows reply, and returns what has changed.
+func advance(request *wire.WatchRequest, reply *wire.WatchReply) Update {
+	request.Revision = reply.Revision
+	update := Update{Removed: reply.Removed}
+	for _, crawl := range reply.Removed {
+		delete(request.Known, crawl)
+	}
+	for _, a := range reply.Changed {
+		if request.Known[a.Crawl].GetToken() == a.Head.Token {
+			update.Changed = append(update.Changed, a)
+		} else {
+			update.New = append(update.New, a)
+		}
+		request.Known[a.Crawl] = &wire.AssignmentVersion{Token: a.Head.Token, Version: a.Version}
+	}
+	update.Total = len(request.Known)
+	return update
+}
+
+// Commit returns one result for each commit. If it fails, the commits may still take effect.
+func (s *Session) Commit(ctx context.Context, commits []*wire.Commit) (results []*wire.CommitResult, err error) {
+	request := &wire.CommitRequest{Lease: s.lease, Commits: commits}
+	err = wait.Retry(ctx, nil, func() error {
+		reply, err := call(ctx, s.client, callTimeout, rpc.LedgerClient.Commit, request)
+		results = reply.GetResults()
+		if err == nil && len(results) != len(commits) {
+			return fmt.Errorf("%d results for %d commits", len(results), len(commits))
+		}
+		return err
+	})
+	return results, err
+}
+
+// Seal records a WARC file that has been stored.
+func (s *Session) Seal(request *wire.SealRequest) (*wire.SealReply, error) {
+	return callUntilAnswered(s.ctx, s.client, callTimeout, rpc.LedgerClient.Seal, request)
+}
+
+// Settle records the final log of a crawl whose archive is all sealed.
+func (s *Session) Settle(request *wire.SettleRequest) error {
+	_, err := callUntilAnswered(s.ctx, s.client, callTimeout, rpc.LedgerClient.Settle, request)
+	return err
+}
+
+// ClusterID returns the identity of the coordinators' cluster. It is a worker's first
+// call, so while there is no answer it logs what an operator should check.
+func (c *Client) ClusterID(ctx context.Context) (id string, err error) {
+	complaints := c.newComplaints()
+	err = wait.Retry(ctx, nil, func() error {
+		ch := c.chosen()
+		reply, err := call(ctx, c, callTimeout, rpc.LedgerClient.Identify, &wire.IdentifyRequest{})
+		if err != nil && ctx.Err() == nil {
+			complaints.cannotJoin(ch, err)
+		}
+		id = reply.GetCluster()
+		return err
+	})
+	return id, err
+}
+
+// AwaitStore returns once the store is known to be the cluster's. A worker with
+// any other would commit packs that nobody else can read.
+func (c *Client) AwaitStore(ctx context.Context, s store.Store) error {
+	cluster, err := c.ClusterID(ctx)
+	if err != nil {
+		return err
+	}
+	foreign := func(err error) bool { return errors.Is(err, store.ErrForeign) }
+	err = wait.Retry(ctx, foreign, func() error {
+		err := store.CheckClaim(ctx, s, cluster)
+		if err != nil && !foreign(err) {
+			c.log.Warn("waiting for the store", "error", err)
+		}
+		return err
+	})
+	if foreign(err) {
+		return fmt.Errorf("check --store: %w", err)
+	}
+	return err
+}
+
+// Announce tells the leader of a renderer.
+func (c *Client) Announce(ctx context.Context, report *wire.RendererReport) error {
+	_, err := callUntilAnswered(ctx, c, timing.SilentAfter, rpc.LedgerClient.Announce, report)
+	return err
+}
+
+// Locate returns where a crawl's archive lies. It makes only one attempt, since the crawl may be gone.
+func (c *Client) Locate(ctx context.Context, crawl string) (*wire.Manifest, error) {
+	return call(ctx, c, callTimeout, rpc.LedgerClient.Locate, &wire.ManifestRequest{Crawl: crawl})
+}
+
+// Archive is Locate as an archive.Source.
+func (c *Client) Archive(crawl string) archive.Source {
+	return func(ctx context.Context) (archive.Manifest, error) {
+		m, err := c.Locate(ctx, crawl)
+		if err != nil {
+			return archive.Manifest{}, err
+		}
+		return archive.ManifestOf(m), nil
+	}
+}
+
+// Accuse reports the death of a process, and the crawls that its evidence points at.
+func (c *Client) Accuse(ctx context.Context, request *wire.AccuseRequest) {
+	if len(request.Crawls) > 0 {
+		request.Death = rand.Text()
+		_, _ = callUntilAnswered(ctx, c, callTimeout, rpc.LedgerClient.Accuse, request)
+	}
+}
+
+// EndDeadLease ends the lease of a process that is certain to have died by some time. If the
+// ledger says that the process was lending, its borrowers may still have requests open, so
+// the lease is ended only once their loans must have run out.
+func (c *Client) EndDeadLease(ctx context.Context, lease string, died time.Time) {
+	loansOver := died.Add(timing.LoanOverAfter + timing.ClockMargin)
+	for next := died.Add(timing.ClockMargin); wait.Sleep(ctx, time.Until(next)); next = loansOver {
+		var reply *wire.LeaveReply
+		err := wait.Retry(ctx, nil, func() (err error) {
+			request := &wire.LeaveRequest{Lease: lease, UnlessLending: time.Now().Before(loansOver)}
+			reply, err = call(ctx, c, callTimeout, rpc.LedgerClient.Leave, request)
+			return err
+		})
+		if err != nil || !reply.Refused {
+			return
+		}
+	}
+}

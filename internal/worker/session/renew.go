@@ -1,0 +1,153 @@
+package session
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+)
+
+const (
+	// renewRetry follows a refusal, which unlike silence is known at once.
+	renewRetry = timing.RenewEvery / 5
+	// A worker that finds itself at the leader tries another coordinator with one renewal in so many.
+	renewalsPerTry = 8
+)
+
+// Assignments are the crawls that a worker holds, as far as renewals concern them.
+type Assignments interface {
+	// Held returns the assignments under which requests may be made, by crawl.
+	Held() map[string]*wire.AssignmentVersion
+	// StopOutdated stops the requests of those among held that the reply does not cover.
+	// It is called before the reply extends the permit.
+	StopOutdated(held map[string]*wire.AssignmentVersion, reply *wire.RenewReply)
+	// Resume is called when the permit is valid again after it had run out.
+	Resume()
+}
+
+// A renewal is the outcome of one call.
+type renewal struct {
+	choice choice
+	sent   time.Time
+	reply  *wire.RenewReply
+	err    error
+}
+
+// RenewNow brings the next renewal forward.
+func (s *Session) RenewNow() { s.renewNow.Raise() }
+
+// RenewedAt returns when the latest renewal that was answered was sent.
+func (s *Session) RenewedAt() time.Time { return s.latest.Load().sent }
+
+// Generation returns the generation in which new objects are named, and the least time for which one is current.
+func (s *Session) Generation() (current int64, length time.Duration) {
+	reply := s.latest.Load().reply
+	return reply.Generation, time.Duration(reply.GenerationMs) * time.Millisecond
+}
+
+// AdvisedInterval returns the time between a crawl's commits that the ledger says it can afford.
+func (s *Session) AdvisedInterval() time.Duration {
+	return time.Duration(s.latest.Load().reply.RoundMs) * time.Millisecond
+}
+
+// keepRenewing takes the lease and keeps it, and ends the session once it has expired.
+//
+// A call that is slow is not given up: the next goes to another coordinator, and
+// whichever is answered counts. So neither a frozen coordinator nor a slow ledger
+// costs the lease.
+//
+// The leader has enough to do, so a worker moves away from it. It does so only
+// once another has answered an extra renewal, because that one may be dead.
+func (s *Session) keepRenewing(held Assignments) {
+	const none = choice(-1)
+	unanswered := none // where the latest call went, until it is answered
+	outcomes := make(chan renewal)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	complaints := s.client.newComplaints()
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.renewNow:
+			timer.Reset(0)
+		case <-timer.C:
+			s.client.moveOn(unanswered)
+			unanswered = s.client.chosen()
+			go s.renew(unanswered, !wait.Closed(s.joined), held, outcomes)
+			if other, ok := s.client.besides(unanswered, s.leader.term().address); ok && rand.N(renewalsPerTry) == 0 {
+				go s.renew(other, false, held, outcomes)
+			}
+			timer.Reset(timing.RenewEvery)
+		case r := <-outcomes:
+			if r.err != nil && !s.permit.Valid() {
+				complaints.cannotJoin(r.choice, r.err)
+			} else if r.reply.GetReplaced() && complaints.replaced.Due() {
+				s.log.Warn("a newer worker has the same --name, so this one is not listed, and is given no more crawls")
+			}
+			if r.err == nil && time.Since(r.sent) < timing.RenewEvery {
+				s.client.skipTo(r.choice)
+			}
+			switch {
+			case r.err != nil:
+				if r.choice == unanswered {
+					timer.Reset(renewRetry)
+				}
+			case r.reply.Expired:
+				s.log.Warn("the lease has expired, so whatever was not committed under it is rejected")
+				s.end()
+			case r.sent.After(s.RenewedAt()):
+				if r.choice == unanswered {
+					unanswered = none
+					s.client.confirm(r.choice)
+				}
+				s.extend(r, held)
+			}
+		}
+	}
+}
+
+// renew makes one call. Only a first call creates the lease, so that none can revive it once it has expired.
+func (s *Session) renew(ch choice, first bool, held Assignments, outcomes chan<- renewal) {
+	ctx, cancel := context.WithTimeout(s.ctx, timing.RenewTimeout)
+	defer cancel()
+	lease := &wire.Lease{
+		Id: s.lease, Name: s.cfg.Name, Rack: s.cfg.Rack, Address: s.cfg.Address,
+		Slots: int32(s.cfg.Slots), Cell: s.cfg.Cell, Lending: s.lending.declare(time.Now()),
+		Draining: s.draining.Load() || s.cfg.Cell != nil || s.beganOutOfTouch && s.cfg.OutOfTouch(),
+	}
+	r := renewal{choice: ch, sent: time.Now()}
+	request := &wire.RenewRequest{Lease: lease, First: first, Held: held.Held()}
+	r.reply, r.err = s.client.ledger(ch).Renew(ctx, request)
+	if r.err == nil && !r.reply.Expired {
+		s.lending.acknowledge(lease.Lending)
+		held.StopOutdated(request.Held, r.reply)
+	}
+	select {
+	case outcomes <- r:
+	case <-s.ctx.Done():
+	}
+}
+
+// extend applies a renewal that is later than any before it.
+func (s *Session) extend(r renewal, held Assignments) {
+	r.reply.Generation = max(r.reply.Generation, s.latest.Load().reply.Generation) // coordinators may lag
+	s.latest.Store(&r)
+	if s.leader.learn(r.reply.LeaderAddress, r.reply.LeaderEpoch) {
+		s.gate.news.Raise()
+	}
+	// The leader counts from when it saw this renewal, which is after it was sent.
+	lapsed := s.permit.Set(r.sent.Add(time.Duration(r.reply.TtlMs)*time.Millisecond - timing.ClockMargin))
+	if lapsed {
+		held.Resume()
+	}
+	if !wait.Closed(s.joined) {
+		s.log.Info("joined the cluster")
+		close(s.joined)
+	} else if lapsed {
+		s.log.Warn("the lease was renewed late, so any requests that were open have been cut and will be made again")
+	}
+}

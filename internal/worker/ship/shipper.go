@@ -1,0 +1,226 @@
+// Package ship gets a worker's records and commits into the store and the ledger.
+//
+// A page is saved in two steps: its records are uploaded, and then the ledger accepts a
+// commit that says where they are. The [Shipper] keeps that order, so the ledger never names
+// an object that the store has not acknowledged. An upload whose commit never arrives is garbage.
+//
+// Both steps cost about the same for one page as for a thousand. So all of a worker's crawls
+// commit at the same moments, once in each commit interval (schedule.go), and share one
+// object, a pack, and one call to the ledger. The ledger still decides each commit by itself.
+// Anything large travels alone, so that no other crawl waits for it.
+//
+// The [Namer] names objects so that the garbage collector cannot take them before they are
+// committed. The [Repacker] later copies slow crawls' records out of the shared packs, so
+// that those can be collected.
+package ship
+
+import (
+	"context"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// linger is how long a pack stays open for the other crawls that commit at the same moment.
+	linger = 4 * time.Millisecond
+	// A pack takes no more crawls once it has this many bytes, or commits.
+	maxPackBytes   = 8 << 20
+	maxPackCommits = 256
+	// maxSharedPacks bounds the packs on their way. When the store or the ledger is
+	// slow, the next pack stays open longer, so they get fewer and larger calls.
+	maxSharedPacks = 4
+)
+
+// Ledger is what this package needs of a lease. A session.Session is one.
+type Ledger interface {
+	// Commit returns one result for each commit. It fails only when ctx ends.
+	Commit(ctx context.Context, commits []*wire.Commit) ([]*wire.CommitResult, error)
+	AdvisedInterval() time.Duration
+	Generation() (current int64, length time.Duration)
+	UniqueName() string
+}
+
+// A Shipper gathers the crawls' sections into packs, uploads them, and commits.
+// It is safe for concurrent use.
+type Shipper struct {
+	Names *Namer
+
+	ctx    context.Context
+	ledger Ledger
+	store  store.Store
+	shared *semaphore.Weighted // the shared packs on their way
+
+	mu       sync.Mutex
+	open     *shipment // the shared pack that crawls may still write to, or nil
+	schedule schedule
+}
+
+// A shipment is one pack, and the one call that commits what is in it.
+type shipment struct {
+	ctx     context.Context // ends when nobody waits for it any more
+	cancel  context.CancelFunc
+	pack    *pack.Writer
+	commits []*wire.Commit
+	crawls  map[string]bool // those that have written to it
+	waiters int
+
+	done    chan struct{} // closed when results and err are set
+	results []*wire.CommitResult
+	err     error
+}
+
+// A WriteFunc adds a crawl's sections to a pack. It returns the commit that names them, or
+// nil if they are only to be stored. Other crawls wait meanwhile, so it must be quick.
+type WriteFunc func(*pack.Writer) *wire.Commit
+
+// New returns a shipper for one lease, which ends with ctx.
+func New(ctx context.Context, ledger Ledger, objects store.Store, commitInterval time.Duration) *Shipper {
+	return &Shipper{
+		Names: &Namer{ledger: ledger}, ctx: ctx, ledger: ledger, store: objects,
+		shared: semaphore.NewWeighted(maxSharedPacks), schedule: newSchedule(time.Now(), commitInterval),
+	}
+}
+
+// NextCommit returns when the worker's crawls commit next, unless one is in a hurry.
+func (s *Shipper) NextCommit() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.schedule.next(time.Now(), s.ledger.AdvisedInterval())
+}
+
+// Ship has write add about size bytes to a pack. It returns when that pack is stored and
+// the commit, if there is one, is decided. It fails only when ctx or the lease ends, and then
+// the commit may still take effect.
+func (s *Shipper) Ship(ctx context.Context, crawl string, size int64, write WriteFunc) (*wire.CommitResult, error) {
+	sh, index := s.add(crawl, size, write)
+	select {
+	case <-sh.done:
+	case <-ctx.Done():
+		s.abandon(sh)
+		return nil, ctx.Err()
+	}
+	if sh.err != nil || index < 0 {
+		return nil, sh.err
+	}
+	return sh.results[index], nil
+}
+
+// Commit is Ship for a commit that stores nothing, such as one that only releases a partition.
+func (s *Shipper) Commit(ctx context.Context, commit *wire.Commit) (*wire.CommitResult, error) {
+	return s.Ship(ctx, commit.Crawl, 0, func(*pack.Writer) *wire.Commit { return commit })
+}
+
+// Upload stores one large page's file as an object of its own, for a later commit to name. The file
+// holds the records that checksums has seen, and then their entries. It fails only when ctx ends.
+func (s *Shipper) Upload(ctx context.Context, file io.ReaderAt, checksums *pack.Splitter, entries []byte) ([]*wire.Span, error) {
+	var name string
+	size := checksums.Size()
+	err := wait.Retry(ctx, nil, func() error {
+		name = s.Names.NameFor(TransferTime(size))
+		return s.store.Put(ctx, name, file, size+int64(len(entries)))
+	})
+	if err != nil {
+		return nil, err
+	}
+	spans := pack.Split(name, 0, size, checksums.Checksums())
+	spans[len(spans)-1].Entries = &wire.Ref{Offset: size, Length: int64(len(entries)), Crc: pack.Checksum(0, entries)}
+	return spans, nil
+}
+
+// TransferTime is how long size bytes take over a poor link.
+func TransferTime(size int64) time.Duration { return time.Duration(size>>20) * time.Second }
+
+// add returns the shipment that write has written to, and the index of its commit there, or -1.
+func (s *Shipper) add(crawl string, size int64, write WriteFunc) (*shipment, int) {
+	if size > pack.LargeBytes {
+		sh := s.newShipment()
+		index := sh.add(crawl, write)
+		go s.send(sh)
+		return sh, index
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.open == nil || !s.open.hasRoomFor(crawl) {
+		s.open = s.newShipment()
+		go s.sendShared(s.open)
+	}
+	return s.open, s.open.add(crawl, write)
+}
+
+func (s *Shipper) newShipment() *shipment {
+	sh := &shipment{pack: pack.NewWriter(s.Names.Name()), crawls: map[string]bool{}, done: make(chan struct{})}
+	sh.ctx, sh.cancel = context.WithCancel(s.ctx)
+	return sh
+}
+
+// hasRoomFor lets each crawl in only once. A commit that was abandoned stays in its pack,
+// and the ledger would refuse the whole call if the crawl's next commit joined it there.
+func (sh *shipment) hasRoomFor(crawl string) bool {
+	return sh.pack.Size() < maxPackBytes && len(sh.commits) < maxPackCommits && !sh.crawls[crawl]
+}
+
+func (sh *shipment) add(crawl string, write WriteFunc) (index int) {
+	sh.crawls[crawl] = true
+	commit := write(sh.pack)
+	sh.waiters++
+	if commit == nil {
+		return -1
+	}
+	sh.commits = append(sh.commits, commit)
+	return len(sh.commits) - 1
+}
+
+func (s *Shipper) abandon(sh *shipment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sh.waiters--
+	if sh.waiters == 0 {
+		sh.cancel()
+		s.closeLocked(sh)
+	}
+}
+
+// closeLocked keeps further crawls out of a shipment.
+func (s *Shipper) closeLocked(sh *shipment) {
+	if s.open == sh {
+		s.open = nil
+	}
+}
+
+func (s *Shipper) sendShared(sh *shipment) {
+	wait.Sleep(sh.ctx, linger)
+	if s.shared.Acquire(sh.ctx, 1) == nil {
+		defer s.shared.Release(1)
+	}
+	s.mu.Lock()
+	s.closeLocked(sh)
+	s.mu.Unlock()
+	s.send(sh)
+}
+
+// send uploads, and only then commits.
+func (s *Shipper) send(sh *shipment) {
+	defer close(sh.done)
+	defer sh.cancel()
+	sh.err = wait.Retry(sh.ctx, nil, func() error { return sh.pack.Upload(sh.ctx, s.store) })
+	if sh.err != nil || len(sh.commits) == 0 {
+		return
+	}
+	sent := time.Now()
+	sh.results, sh.err = s.ledger.Commit(sh.ctx, sh.commits)
+	if slices.ContainsFunc(sh.results, (*wire.CommitResult).GetTooOld) {
+		s.Names.UseHeadStart()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.schedule.answered(sent, time.Now())
+}

@@ -1,76 +1,0 @@
-# Where the neighbours' time went
-
-In [the siege](a-siege-of-hostile-sites.md) the neighbours of hostile crawls had 72% to 84% of their shares, and three
-guesses had not moved that. So we stopped guessing. For each crawl we logged its grant, the slots that it held and the
-time that its requests took, and set them beside the sites' log and an execution trace.
-
-    go run ./lab/cmd/lab run siege
-
-The machine was shared, with load averages of 20 to 200 on 32 cores. From the third row on, runs had a higher
-priority than its other work (`nice -n -10`). The first three rows were on six cores. Each row is one run, unless it gives a range.
-
-| | of 128 slots, open at the sites | a neighbour's request is held but not open | worst share, median |
-|---|---|---|---|
-| before | 117 | 16 ms | 85%, 87% (and 83%, 86% without tracing) |
-| computing yields to the network | 120 | 10 ms | 88%, 90% |
-| robots.txt is parsed without sorting | 120 | 9 ms | 87%, 88% |
-| large responses stop their crawl sooner, and take turns | 123 | 7 ms | 88%, 90% |
-| no bursts after a stop; robots.txt is parsed once | 125 | 3 ms | 90.6 to 92.2%, 91 to 93% (four runs) |
-| a stopped crawl is booked only what it uses (6090569) | 125 | 4 ms | **91.4, 91.6 and 92.1%**, 93 to 94% |
-
-A further run of the last at ordinary priority gave 92.8%, and one with 256 MiB 91.6%. `hostile` gave 93.9, 94.3 and 96.4%,
-and 94.2% once before the changes.
-
-## Three causes
-**Go did not look at the sockets.** It polls the network when nothing is runnable, or else every 10 to 20 ms. The lane
-called `runtime.Gosched` between pages, believing that this let requests go first. But a goroutine that yields is runnable,
-so beside a busy lane each response lay unread, with its slot held. Sleeping had not helped, presumably because the lane and the sieve
-never slept at the same time. `bulkhead.Poller` makes work wait for a pipe that it has just written to: it goes
-on only after a real poll, and no time is left idle. The lane, the frontier's jobs and the reading of large bodies use it.
-We did not try a second thread for the network, since a worker is promised to take one core.
-
-**Steps that could not yield.** With that mended, the trace showed steps of 12 ms: a robots.txt of 500 KB was small enough to
-count as an ordinary page, and was parsed, sorted, printed and parsed again. That took 66 ms on the busy machine, and now takes 6
-(`go test ./internal/robots -bench Largest`). Responses above 128 KiB are now worked on in turns. The twelve crawls with 2.5 GB of
-robots.txt had 7 slots together; now they have 13 to 22, where their weights are worth about 26. The CPU is what limits them.
-
-**Stop and go.** A crawl that outran the CPU stopped at 48 waiting responses, whatever their size. Meanwhile it earned credit
-for slots, and spent that in a burst which stopped it again. The leader booked it a quarter more than it used, and what lay
-idle went to the quickest crawl nearby: one of weight 2 had 5.9 slots, and one of weight 4 had 8.7. Now large
-responses count up to eight times, a crawl that was stopped within 2 s may not go beyond its share, and it is booked what it uses.
-
-## Memory
-The pools were percentages of `--memory`, but the program, a buffer for each slot and one large document do not shrink
-with it. They are now set aside first, and a worker refuses less than 116 MiB and 512 KiB for each slot. A page of a million
-links no longer has all its references (15 MiB) and fingerprints (17 MiB) in memory, and keeps its place in the lane until its links are delivered.
-
-| `--set cluster.memory_mib=`, `cluster.slots=` | peak before | after, three runs | worst shares after |
-|---|---|---|---|
-| 128, 24 | 184 MiB | 105, 119, 110 | 87, 87, 86% |
-| 148, 64 | | 119, 123, 116 | 76, 86, 81% |
-| 256, 64 | 248 | 224 (one run) | 92% |
-
-The last megabytes were responses of 500 KB waiting for the CPU, which now go to the disk. Doing that on every worker made pages
-of 200 to 300 KB 9 to 13% dearer. We first blamed the short turns, and lengthening them won only two points; the profile named the files.
-Only a worker with little memory does it now, and those pages cost 3% more than before.
-
-The standard page (`lab run cost`, old and new side by side, four times) was between 0.2% cheaper and 2.9% dearer, and the same
-without the poller. Run one after the other, single pairs differed by up to 15% with the machine's load.
-
-## A full disk
-A worker whose disk was full kept its crawls, and their large pages waited for room. After a failed write it now tries to write
-8 MiB every 2 s. Once that has failed for 10 s, the leader bars it as it does one that cannot reach the store, if most others are well.
-It is then lent nothing either, although it could still fetch small pages: one rule for both was worth more to us than its slots.
-`TestCrawlsLeaveAWorkerWhoseDiskTakesNothing` breaks the spool directory in a simulated cluster; a disk that is really full was not tried again.
-
-## A giant's own share
-It was once 78%, when its holder's core was full. With its fetching [spread](a-giant-on-real-processes.md#neighbours), the command given there
-now shows 99.1% in 5 minutes, at 31,000 URLs a second. That run ends at 11 million URLs; the one to 80 million was not repeated.
-
-## What is left
-- The margin is one or two points. In the 5 s after 39 hostile crawls arrive at once, neighbours have 77 to 85%: newcomers start
-  with credit at the old level, and about ten slots are held but not open at the sites, perhaps because those are building million-link pages. After that they have 92 to 98%.
-- Near the least memory, shares **miss** 90%. With 64 slots the budget for uncommitted pages is then 6 MiB, one page's links overdraw it, and
-  neighbours are stopped for moments too.
-- The floor is measured, not proved. Each crawl with patterns may still hold one page's links, up to 16 MiB, while it matches them.
-- A page that is larger than the free room on a disk which still takes 8 MiB is tried there again and again.
