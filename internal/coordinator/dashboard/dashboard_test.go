@@ -126,6 +126,19 @@ func (b *tab) signIn(token string) {
 	b.sees("Sign out")
 }
 
+// downloaded waits for the download whose name matches the pattern. Chromium first makes an empty file
+// of that name, and then renames the whole download over it.
+func (b *tab) downloaded(pattern string) (data []byte) {
+	b.t.Helper()
+	localtest.Eventually(b.t, pattern+" is downloaded", func() bool {
+		if names, _ := filepath.Glob(filepath.Join(b.downloads, pattern)); len(names) > 0 {
+			data, _ = os.ReadFile(names[0])
+		}
+		return len(data) > 0
+	})
+	return data
+}
+
 // look checks that the page fits a desktop and a phone.
 func (b *tab) look(name string) {
 	b.t.Helper()
@@ -209,11 +222,7 @@ func TestLibrarianArchivesASiteByKeyboard(t *testing.T) {
 	}
 	done := page.Crawls[0]
 	b.press("Download WARC")
-	var archive []byte
-	localtest.Eventually(t, "the download is there", func() bool {
-		archive, err = os.ReadFile(filepath.Join(b.downloads, done.ID+".warc.gz"))
-		return err == nil
-	})
+	archive := b.downloaded(done.ID + ".warc.gz")
 	if pages := localtest.Pages(t, archive); pages == 0 || int64(pages) != done.Progress.Saved {
 		t.Errorf("downloaded %d pages of %d", pages, done.Progress.Saved)
 	}
@@ -227,10 +236,9 @@ func TestLibrarianArchivesASiteByKeyboard(t *testing.T) {
 	b.press("WACZ")
 	b.sees("The download starts")
 	b.look("downloads")
-	localtest.Eventually(t, "the WACZ is there", func() bool {
-		wacz, _ := os.ReadFile(filepath.Join(b.downloads, done.ID+".wacz"))
-		return bytes.Contains(wacz, archive)
-	})
+	if !bytes.Contains(b.downloaded(done.ID+".wacz"), archive) {
+		t.Error("the WACZ lacks the archive")
+	}
 	b.press("Done")
 
 	b.press("Sign out")
@@ -437,14 +445,9 @@ func TestLibrarianRetriesACrawlAndRepeatsIt(t *testing.T) {
 	b.fill("Store only what has changed since", whole.ID+kb.Enter)
 	b.sees("It finished")
 	b.press("Download WARC")
-	localtest.Eventually(t, "the download has three revisits and their originals", func() bool {
-		names, _ := filepath.Glob(filepath.Join(b.downloads, "*.warc.gz"))
-		if len(names) == 0 {
-			return false
-		}
-		archive, _ := os.ReadFile(names[0])
-		return localtest.Pages(t, archive) == 6
-	})
+	if pages := localtest.Pages(t, b.downloaded("*.warc.gz")); pages != 6 {
+		t.Errorf("the download has %d pages, and not three revisits and their originals", pages)
+	}
 	b.press("Other formats…")
 	b.look("originals")
 	b.press("Done")
