@@ -304,6 +304,9 @@ func (d *draft) read(at int64, buffer []byte) *window {
 		reads.SetLimit(parallelReads)
 		for _, span := range spans {
 			reads.Go(func() error {
+				if err := ctx.Err(); err != nil { // another read has failed, so the rest are of no use
+					return err
+				}
 				err := d.readSpan(ctx, span, w.data[span.Start-start:spanEnd(span)-start])
 				if isDamage(err) {
 					return damageError{err, span.Start}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -187,6 +188,31 @@ func TestSpansThatLieSideBySideCostOneRead(t *testing.T) {
 	if err != nil || request.Spans != 90 || request.File.Crcs[0] != pack.Checksum(0, want[:pack.SpanBytes]) || s.reads.Load() != 1+6 {
 		t.Errorf("after %d reads: %v, %v", s.reads.Load(), request, err)
 	}
+}
+
+// refusingStore fails every read of a run, and counts even those whose context has ended.
+type refusingStore struct {
+	store.Store
+	reads atomic.Int64
+}
+
+func (s *refusingStore) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	if name == pack.Name(1, "log") {
+		return s.Store.Get(ctx, name, offset, length)
+	}
+	s.reads.Add(1)
+	return nil, storetest.ErrInjected
+}
+
+func TestASealStopsReadingOnceAReadHasFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &refusingStore{Store: storetest.New()}
+		head, _ := commitRuns(t, s, slices.Repeat([]int{100}, 20*parallelReads)...)
+		_, err := plainSealer(s).Seal(t.Context(), &wire.Job{Crawl: "c", Head: head, FileBytes: 1 << 30})
+		if reads := s.reads.Load(); !errors.Is(err, storetest.ErrInjected) || reads > 2*parallelReads {
+			t.Errorf("after %d reads: %v", reads, err)
+		}
+	})
 }
 
 // BenchmarkSealGiant seals sections of 200 KB, each from a pack of its own, with
