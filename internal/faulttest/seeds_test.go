@@ -69,6 +69,9 @@ func TestSlowCrawlsKeepTheirPagesThroughMinutesOfRepacking(t *testing.T) {
 	slowDown := func(r *run) {
 		for _, s := range r.web.sites {
 			s.pages, s.hosts, s.latency = 80, 5, 2*second
+			if s.large >= 0 && len(s.children(s.large)) > 0 { // it is not HTML, so it must stay a leaf
+				s.large = s.pages - 1
+			}
 		}
 		// A crawl that waits makes no checkpoint, so its moves stay in the log's tail.
 		r.web.sites[0].hosts, r.web.sites[0].retryAfter = 1, 100*second
