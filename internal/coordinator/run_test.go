@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -22,7 +23,8 @@ const secret = "a secret for the tests of this package"
 
 // start runs a coordinator until the test ends or stop is called.
 func start(t testing.TB, cfg coordinator.Config) (stop func()) {
-	cfg.Secret, cfg.Listen, cfg.Log = secret, cfg.Peers[cfg.Name], slog.New(slog.DiscardHandler)
+	cfg.Secret, cfg.Listen = secret, cfg.Peers[cfg.Name]
+	cfg.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})) // an etcd that gives up ends the process
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	go func() {

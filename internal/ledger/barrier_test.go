@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -35,6 +36,7 @@ func TestPollsArePacedAndOtherReadsAreNot(t *testing.T) {
 	simulate(t, options{}, func(c *cluster) {
 		l := c.ledgers[2]
 		check(l.Sync(c.ctx))
+		synctest.Wait() // A barrier that was asked for may still be to come, and the poll would share it.
 		began := time.Now()
 		polled := make(chan time.Duration)
 		go func() {

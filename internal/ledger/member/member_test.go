@@ -29,10 +29,15 @@ func inProcess(t *testing.T, size int) []member.Config {
 	var configs []member.Config
 	objects := storetest.New()
 	for _, n := range newCluster(t, size).nodes {
-		n.Member.Store, n.Member.Log = objects, slog.New(slog.DiscardHandler)
+		n.Member.Store, n.Member.Log = objects, lastWords()
 		configs = append(configs, n.Member)
 	}
 	return configs
+}
+
+// lastWords logs errors straight to standard error. An etcd that gives up ends the whole process, and a test's own log would go with it.
+func lastWords() *slog.Logger {
+	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
 }
 
 func startAll(t *testing.T, configs ...member.Config) []*member.Member {
