@@ -10,6 +10,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -20,6 +21,7 @@ import (
 	mathrand "math/rand/v2"
 	"net/http"
 	"net/url"
+	"path"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -81,10 +83,20 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Patience == 0 {
 		cfg.Patience = defaultPatience
 	}
-	if cfg.HTTP == nil {
-		cfg.HTTP = http.DefaultClient
-	}
+	cfg.HTTP = new(*cmp.Or(cfg.HTTP, http.DefaultClient))
+	cfg.HTTP.CheckRedirect = checkRedirect
 	return &Client{cfg: cfg}, nil
+}
+
+// checkRedirect refuses to repeat a change as a GET, as net/http would after a 301, 302 or 303.
+// The answer to that would pass for the change's.
+func checkRedirect(next *http.Request, earlier []*http.Request) error {
+	const most = 10
+	if next.Method != earlier[0].Method || len(earlier) >= most {
+		return finalError{fmt.Errorf("%s redirects the call to %s://%s, so nothing was done; use that address in its place",
+			earlier[0].URL.Host, next.URL.Scheme, next.URL.Host)}
+	}
+	return nil
 }
 
 // Problem is an error that the API reported.
@@ -184,6 +196,9 @@ type request struct {
 
 // send makes one attempt. Unless it fails, the caller closes the body.
 func (c *Client) send(ctx context.Context, base string, r request) (*http.Response, error) {
+	if name, _, _ := strings.Cut(r.path, "?"); path.Clean(name) != name { // it would be redirected to another call
+		return nil, &Problem{http.StatusNotFound, "nothing has a name that is empty, or only dots"}
+	}
 	text, isText := r.body.(seedText)
 	body, contentType := bytes.NewBuffer(text), "text/plain"
 	if r.body != nil && !isText {
