@@ -28,6 +28,7 @@ const (
 	exitTryLater    = 5
 	exitIncomplete  = 6
 	exitInterrupted = 130
+	exitBrokenPipe  = 141
 )
 
 const about = `A web crawler that many institutions share fairly.
@@ -55,6 +56,8 @@ func Main(args []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), stopSignals()...)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the program at once
+	// Ctrl-C also ends whoever reads our pipe, and there is still work to do after it.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 
 	root := newRoot()
 	root.SetArgs(args)
@@ -72,6 +75,9 @@ func Main(args []string) int {
 	f := explain(err)
 	if !parsed {
 		f = &failure{err, exitUsage, fmt.Sprintf("See '%s --help'.", cmd.CommandPath())}
+	}
+	if errors.Is(err, syscall.EPIPE) && f.advice == "" { // as in 'fairshare list | head'
+		return exitBrokenPipe
 	}
 	fmt.Fprintf(os.Stderr, "fairshare: %v\n", f.error)
 	if f.advice != "" {

@@ -244,8 +244,8 @@ func TestCrawlFromSubmissionToDeletion(t *testing.T) {
 
 	// Bytes that the server never sent show that it was not asked for them again.
 	want := sh.read("all.warc.gz")
-	clear(want[:1000])
-	sh.write("again.warc.gz."+id+".part", want[:1000])
+	want[4]++ // the time in the first record's gzip header, which no checksum covers
+	sh.write("again.warc.gz."+id+".part", want[:len(want)/2])
 	sh.run(0, "download", id, "-o", "again.warc.gz")
 	if !bytes.Equal(sh.read("again.warc.gz"), want) {
 		t.Error("the download did not carry on from the part that was there")

@@ -290,6 +290,10 @@ func follow(ctx context.Context, c *client.Client, id string) (api.Crawl, error)
 func (j *crawlJob) deliver(ctx context.Context, c *client.Client, last api.Crawl) error {
 	fmt.Fprintf(os.Stderr, "%s: %s\n", stateOf(last), counts(last))
 	printWarnings(os.Stderr, last.Warnings)
+	outcome := checkOutcome(last)
+	if outcome != nil {
+		j.spareOutput(last.ID)
+	}
 	saved, err := j.save(ctx, c, last.ID)
 	if err != nil {
 		return err
@@ -302,7 +306,10 @@ func (j *crawlJob) deliver(ctx context.Context, c *client.Client, last api.Crawl
 	} else {
 		err = saved.announce()
 	}
-	return errors.Join(err, checkOutcome(last))
+	if outcome == nil && err != nil {
+		return &failure{err, exitFailure, ""} // the archive is written all the same
+	}
+	return outcome
 }
 
 // checkOutcome returns an error unless a crawl has done what a script would assume.

@@ -47,7 +47,8 @@ func (j *crawlJob) download(ctx context.Context, id string, wait bool) error {
 	if err != nil {
 		return err
 	}
-	if _, err := c.Crawl(ctx, id); err != nil { // fail soon, and before making a file
+	current, err := c.Crawl(ctx, id) // fail soon, and before making a file
+	if err != nil {
 		return err
 	}
 	c, err = j.connect(followTimeout)
@@ -61,19 +62,40 @@ func (j *crawlJob) download(ctx context.Context, id string, wait bool) error {
 		}
 		return j.deliver(ctx, c, last)
 	}
+	var outcome error
+	if !current.SeedSaved && j.spareOutput(id) {
+		outcome = &failure{errors.New("no seed is saved with a 2xx status"), exitIncomplete, ""}
+	}
 	saved, err := j.save(ctx, c, id)
 	if err != nil {
 		return err
 	}
 	if j.json {
-		return printJSON(saved)
+		return cmp.Or(outcome, printJSON(saved))
 	}
-	return saved.announce()
+	return cmp.Or(outcome, saved.announce())
+}
+
+// spareOutput is for a crawl that has gone wrong. If that would replace an archive, which may be
+// the only copy of a good one, it chooses a name beside that, and returns true.
+func (j *crawlJob) spareOutput(id string) bool {
+	info, err := os.Stat(j.output)
+	format := formatOf(j.output)
+	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 || isStdout(j.output) || format != "warc" && format != "wacz" {
+		return false
+	}
+	fmt.Fprintf(os.Stderr, "%s is left as it was, since it may be better than this crawl's archive.\n", j.output)
+	ext := filepath.Ext(j.output)
+	if strings.HasSuffix(j.output, ".warc.gz") {
+		ext = ".warc.gz"
+	}
+	j.output = strings.TrimSuffix(j.output, ext) + "." + url.PathEscape(id) + ext
+	return true
 }
 
 // checkOutput rejects an unusable --output before the crawl begins.
 func (j *crawlJob) checkOutput() error {
-	if j.output == "-" && j.json {
+	if isStdout(j.output) && j.json {
 		return usageError("--json and --output - both need standard output")
 	}
 	if strings.HasSuffix(j.output, ".warc") {
@@ -94,7 +116,7 @@ type savedFile struct {
 }
 
 func (f savedFile) announce() error {
-	if f.File == "-" {
+	if isStdout(f.File) {
 		return nil
 	}
 	_, err := fmt.Printf("%s (%s)\n", f.File, size(f.Bytes))
@@ -126,16 +148,19 @@ func (j *crawlJob) save(ctx context.Context, c *client.Client, id string) (saved
 	if err != nil {
 		return savedFile{}, err
 	}
-	defer file.Close()
+	if file != os.Stdout {
+		defer file.Close()
+	}
 	d.To = file
 	if whole == nil {
 		n, err := c.Download(ctx, d)
 		return savedFile{path, n}, err
 	}
 	if d.Format == "warc" && !d.Originals {
-		d.Offset, err = file.Seek(0, io.SeekEnd)
-	} else {
-		err = file.Truncate(0)
+		d.Offset = soundBytes(file)
+	}
+	if _, err = file.Seek(d.Offset, io.SeekStart); err == nil {
+		err = file.Truncate(d.Offset)
 	}
 	if err != nil {
 		return savedFile{}, err
@@ -148,23 +173,4 @@ func (j *crawlJob) save(ctx context.Context, c *client.Client, id string) (saved
 		return savedFile{}, err
 	}
 	return savedFile{path, n}, whole()
-}
-
-// openOutput returns where to write, and for an ordinary file the step that gives
-// it its name. A pipe or a device is written in place: renaming would replace it.
-func openOutput(path, id string) (file *os.File, whole func() error, err error) {
-	if path == "-" {
-		return os.Stdout, nil, nil
-	}
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		file, err := os.OpenFile(path, os.O_WRONLY, 0)
-		return file, nil, err
-	}
-	file, err = os.OpenFile(path+"."+url.PathEscape(id)+".part", os.O_WRONLY|os.O_CREATE, 0o666)
-	return file, func() error {
-		if err := file.Sync(); err != nil {
-			return err
-		}
-		return os.Rename(file.Name(), path)
-	}, err
 }

@@ -70,6 +70,10 @@ func (m *meter) showCrawl(c api.Crawl) {
 		text = stateOf(c) + ": " + text
 	} else if c.Standing.Limit == crawl.ByHost {
 		text += ", waiting for a host"
+	} else if c.Standing.Limit == crawl.ByStoreFull || c.Standing.Limit == crawl.ByDiskFull {
+		text += ", waiting for room on a full disk"
+	} else if c.Standing.Limit == crawl.ByStore {
+		text += ", waiting for a store that is slow, away or full"
 	} else if rate > 0 {
 		// "At least", because pending pages will find more.
 		text += fmt.Sprintf(", %.1f/s, at least %v left", rate, timeLeft(total-done, rate))

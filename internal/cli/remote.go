@@ -124,10 +124,22 @@ func (r *remote) completeCrawls(cmd *cobra.Command, _ []string, _ string) ([]cob
 }
 
 func printJSON(v any) error {
-	encoder := json.NewEncoder(os.Stdout)
+	var encoded, safe strings.Builder
+	encoder := json.NewEncoder(&encoded)
 	encoder.SetEscapeHTML(false)
 	encoder.SetIndent("", "  ")
-	return encoder.Encode(v)
+	if err := encoder.Encode(v); err != nil {
+		return err
+	}
+	for _, r := range encoded.String() {
+		if r != '\n' && steersTerminal(r) { // the encoder escapes only some of them
+			fmt.Fprintf(&safe, `\u%04x`, r)
+		} else {
+			safe.WriteRune(r)
+		}
+	}
+	_, err := os.Stdout.WriteString(safe.String())
+	return err
 }
 
 // row writes one line of a table.
@@ -142,12 +154,14 @@ func row(w io.Writer, cells ...any) {
 // printable keeps a name that a tenant chose from steering the operator's terminal.
 func printable(text string) string {
 	return strings.Map(func(r rune) rune {
-		if unicode.IsControl(r) || unicode.Is(unicode.Bidi_Control, r) {
+		if steersTerminal(r) {
 			return unicode.ReplacementChar
 		}
 		return r
 	}, text)
 }
+
+func steersTerminal(r rune) bool { return unicode.IsControl(r) || unicode.Is(unicode.Bidi_Control, r) }
 
 func clip(text string, width int) string {
 	if runes := []rune(text); len(runes) > width {
