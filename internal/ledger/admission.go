@@ -2,6 +2,7 @@ package ledger
 
 // This file is the line in which crawls wait to be admitted by this coordinator. They are
 // decided in batches, one batch at a time, so that they never conflict with each other.
+// A tenant whose batch keeps meeting conflicts gets a line of its own for a while, so that it holds up no other.
 
 import (
 	"cmp"
@@ -11,8 +12,10 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -33,7 +36,7 @@ func (l *Ledger) Submit(ctx context.Context, tenant string, spec crawl.Spec, ide
 func (l *Ledger) SubmitListed(ctx context.Context, tenant string, spec crawl.Spec, list, idempotencyKey string) (Crawl, error) {
 	s := rules.Submission{ID: newID(), Tenant: tenant, Spec: spec, SeedList: list, Request: requestDigest(tenant, idempotencyKey)}
 	var id string
-	err := l.apply(ctx, &applicant{subject: s.Request, bytes: rules.SeedBytes(spec.Seeds) + rules.SeedBytes(spec.Retry.Seeds), decide: func(a *rules.Admission) (err error) {
+	err := l.apply(ctx, &applicant{subject: s.Request, tenant: tenant, decide: func(a *rules.Admission) (err error) {
 		id, err = a.Submit(s)
 		return err
 	}})
@@ -57,14 +60,15 @@ func newID() string { return rules.CrawlIDPrefix(time.Now()) + strings.ToLower(r
 
 // Resume puts a suspended or paused crawl through admission again.
 func (l *Ledger) Resume(ctx context.Context, id, key string) (Crawl, error) {
-	err := l.apply(ctx, &applicant{subject: id, decide: func(a *rules.Admission) error { return a.Resume(id, key) }})
+	tenant, _ := l.TenantOf(id)
+	err := l.apply(ctx, &applicant{subject: id, tenant: tenant, decide: func(a *rules.Admission) error { return a.Resume(id, key) }})
 	return l.showChanged(ctx, id, err)
 }
 
 // An applicant is a call that waits in the line.
 type applicant struct {
 	subject string // if set, no two applicants of one batch have the same
-	bytes   int
+	tenant  string
 	decide  func(*rules.Admission) error
 	ctx     context.Context
 	verdict chan error
@@ -90,56 +94,111 @@ func (l *Ledger) apply(ctx context.Context, a *applicant) error {
 }
 
 func (l *Ledger) runAdmission(ctx context.Context) {
-	var next *applicant
-	for {
-		if next == nil {
+	aside := &sideLines{waiting: map[string][]*applicant{}}
+	defer aside.servers.Wait()
+	var waiting []*applicant
+	for ctx.Err() == nil {
+		if len(waiting) == 0 {
 			select {
-			case next = <-l.applicants:
+			case a := <-l.applicants:
+				waiting = append(waiting, a)
 			case <-ctx.Done():
-				return
 			}
 		}
-		var batch []*applicant
-		batch, next = l.gather(next)
-		l.admit(ctx, batch)
+		for len(l.applicants) > 0 && len(waiting) < kv.Backlog {
+			waiting = append(waiting, <-l.applicants)
+		}
+		var contended []*applicant
+		waiting, contended = l.admit(ctx, slices.DeleteFunc(waiting, aside.join), triesTogether)
+		aside.open(contended, func(own []*applicant) []*applicant {
+			rest, _ := l.admit(ctx, own, math.MaxInt)
+			return rest
+		})
 	}
 }
 
-// gather makes a batch of first and of those who wait behind it. It also returns the first that did not fit, if any.
-func (l *Ledger) gather(first *applicant) (batch []*applicant, next *applicant) {
-	batch, size := []*applicant{first}, first.bytes
-	for len(l.applicants) > 0 {
-		a := <-l.applicants
-		size += a.bytes
+// sideLines are the lines of single tenants. Each lasts until it is empty.
+type sideLines struct {
+	servers sync.WaitGroup
+	mu      sync.Mutex
+	waiting map[string][]*applicant // by tenant
+}
+
+// join puts an applicant in its tenant's line, if there is one.
+func (s *sideLines) join(a *applicant) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	line, ok := s.waiting[a.tenant]
+	if ok {
+		s.waiting[a.tenant] = append(line, a)
+	}
+	return ok
+}
+
+// open puts applicants in their tenants' lines, and has admit serve each new line.
+func (s *sideLines) open(applicants []*applicant, admit func([]*applicant) (rest []*applicant)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, a := range applicants {
+		if _, ok := s.waiting[a.tenant]; !ok {
+			s.servers.Go(func() {
+				for own := s.take(a.tenant, nil); len(own) > 0; own = s.take(a.tenant, admit(own)) {
+				}
+			})
+		}
+		s.waiting[a.tenant] = append(s.waiting[a.tenant], a)
+	}
+}
+
+// take adds those who have joined a line to the rest, and closes the line if that makes none.
+func (s *sideLines) take(tenant string, rest []*applicant) []*applicant {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	rest, s.waiting[tenant] = append(rest, s.waiting[tenant]...), nil
+	if len(rest) == 0 {
+		delete(s.waiting, tenant)
+	}
+	return rest
+}
+
+// gather makes a batch of the first who wait.
+func gather(waiting []*applicant) (batch, rest []*applicant) {
+	for i, a := range waiting {
 		repeated := a.subject != "" && slices.ContainsFunc(batch, func(b *applicant) bool { return b.subject == a.subject })
-		if repeated || size > kv.BatchBytes || len(batch) == rules.AdmissionBatch {
-			return batch, a
+		if repeated || len(batch) == rules.AdmissionBatch {
+			return batch, waiting[i:]
 		}
 		batch = append(batch, a)
 	}
 	return batch, nil
 }
 
-func (l *Ledger) admit(ctx context.Context, batch []*applicant) {
+// admit decides on one batch of those who wait, and returns the rest. It gives the batch back if all its tries meet conflicts.
+func (l *Ledger) admit(ctx context.Context, waiting []*applicant, tries int) (rest, contended []*applicant) {
 	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
-	verdicts := make([]error, len(batch))
-	err := l.update(ctx, l.control, func(t *rules.Tx) error {
+	batch, rest := gather(waiting)
+	verdicts, decided := map[*applicant]error{}, len(batch)
+	err := l.try(ctx, l.control, tries, func(t *rules.Tx) error {
 		t.Admit(func(admission *rules.Admission) {
-			for i, a := range batch {
-				verdicts[i] = a.ctx.Err()
-				if verdicts[i] == nil {
-					verdicts[i] = a.decide(admission)
+			decided = untilFull(t, batch, func(a *applicant) {
+				verdicts[a] = a.ctx.Err()
+				if verdicts[a] == nil {
+					verdicts[a] = a.decide(admission)
 				}
-			}
+			})
 		})
 		return nil
 	})
-	for i, a := range batch {
-		verdict := cmp.Or(err, verdicts[i])
+	if errors.Is(err, errContended) {
+		return rest, batch
+	}
+	for _, a := range batch[:decided] {
+		verdict := cmp.Or(err, verdicts[a])
 		if errors.Is(verdict, ErrRefused) {
 			l.refused.Add(1)
 		}
 		a.verdict <- verdict
 	}
+	return slices.Concat(batch[decided:], rest), nil
 }

@@ -16,6 +16,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -189,9 +190,7 @@ func read[T any](ctx context.Context, l *Ledger, look func(*rules.State) (T, err
 
 // update makes a decision and writes it. It may call decide more than once: see kv.Mirror.Update.
 func (l *Ledger) update(ctx context.Context, lane *kv.Lane, decide func(*rules.Tx) error) error {
-	return l.mirror.Update(ctx, lane, func(s *rules.State) (kv.Txn, error) {
-		return s.Decide(rules.Env{Now: time.Now(), Random: l.random, Loads: *l.loads.Load(), StoreCapacity: l.capacity.Load()}, decide)
-	})
+	return l.try(ctx, lane, math.MaxInt, decide)
 }
 
 // Stats are figures for monitoring.

@@ -63,16 +63,13 @@ func (term *Term) makeRuns(ctx context.Context) error {
 		if len(due) == 0 {
 			continue
 		}
-		next := make([]time.Time, len(due))
-		for i, s := range due {
-			next[i] = term.nextRun(s, began)
+		next := make(map[string]time.Time, len(due))
+		for _, s := range due {
+			next[s.ID] = term.nextRun(s, began)
 		}
-		err := term.update(ctx, func(t *rules.Tx) {
-			t.Admit(func(a *rules.Admission) {
-				for i, s := range due {
-					a.Run(s, newID(), next[i])
-				}
-			})
+		err := updateSome(ctx, term, due, func(t *rules.Tx, rest []Schedule) (n int) {
+			t.Admit(func(a *rules.Admission) { n = untilFull(t, rest, func(s Schedule) { a.Run(s, newID(), next[s.ID]) }) })
+			return n
 		})
 		if errors.Is(err, ErrDeposed) {
 			return err

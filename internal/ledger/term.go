@@ -63,19 +63,32 @@ func (term *Term) update(ctx context.Context, decide func(*rules.Tx)) error {
 	return term.updateIn(ctx, term.ledger.control, decide)
 }
 
+// try is update for a decision that is made again later. See Ledger.try.
+func (term *Term) try(ctx context.Context, tries int, decide func(*rules.Tx)) error {
+	return term.ledger.try(ctx, term.ledger.control, tries, func(t *rules.Tx) error { return t.Within(term.Term, decide) })
+}
+
+// updateSome has decide take the first few of some things, and then of the rest. One that is contended holds up no other.
+func updateSome[T any](ctx context.Context, term *Term, all []T, decide func(*rules.Tx, []T) int) error {
+	return togetherOrAlone(all, func(rest []T) (n int, err error) {
+		err = term.try(ctx, triesTogether, func(t *rules.Tx) { n = decide(t, rest) })
+		return n, err
+	}, func(one T) error {
+		return term.try(ctx, triesAlone, func(t *rules.Tx) { decide(t, []T{one}) })
+	})
+}
+
 // updateEach decides on many things, at most perTxn of them in each transaction.
-func updateEach[T any](ctx context.Context, term *Term, all []T, perTxn int, decide func(*rules.Tx, T)) error {
+func updateEach[T any](ctx context.Context, term *Term, all []T, perTxn int, decide func(*rules.Tx, T)) (contended error) {
 	for part := range slices.Chunk(all, perTxn) {
-		err := term.update(ctx, func(t *rules.Tx) {
-			for _, one := range part {
-				decide(t, one)
-			}
-		})
-		if err != nil {
+		err := updateSome(ctx, term, part, func(t *rules.Tx, rest []T) int { return untilFull(t, rest, func(one T) { decide(t, one) }) })
+		if errors.Is(err, errContended) {
+			contended = err
+		} else if err != nil {
 			return err
 		}
 	}
-	return nil
+	return contended
 }
 
 // Run does the leader's work on the ledger until ctx ends, or until it fails with
@@ -114,7 +127,10 @@ func (term *Term) whenever(ctx context.Context, cause func(*rules.State) <-chan 
 
 // startQueued starts one batch of queued crawls. If more are queued, that change has it called again.
 func (term *Term) startQueued(ctx context.Context) error {
-	return term.update(ctx, func(t *rules.Tx) { t.Admit((*rules.Admission).StartQueued) })
+	return updateSome(ctx, term, view(term.ledger, (*rules.State).NextQueued), func(t *rules.Tx, ids []string) int {
+		t.Admit(func(a *rules.Admission) { a.StartThese(ids) })
+		return len(ids)
+	})
 }
 
 func (term *Term) adoptOrphans(ctx context.Context) error {
@@ -162,13 +178,13 @@ func (term *Term) actOnSilence(ctx context.Context, from, to time.Time) error {
 		term.ledger.expired.Add(int64(len(expired)))
 		term.ledger.log.Warn("leases expired", "workers", expired)
 	}
-	return term.update(ctx, func(t *rules.Tx) { t.RescueNewCrawls(from, to) })
+	return term.try(ctx, triesAlone, func(t *rules.Tx) { t.RescueNewCrawls(from, to) })
 }
 
 // every makes a decision again and again. One that fails is simply made again later.
 func (term *Term) every(ctx context.Context, pause time.Duration, decide func(*rules.Tx)) error {
 	for wait.Sleep(ctx, pause) {
-		if err := term.update(ctx, decide); errors.Is(err, ErrDeposed) {
+		if err := term.try(ctx, triesAlone, decide); errors.Is(err, ErrDeposed) {
 			return err
 		}
 	}

@@ -5,12 +5,16 @@ package ledger
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -96,22 +100,51 @@ func (l *Ledger) Commit(ctx context.Context, request *wire.CommitRequest) (*wire
 	var parts errgroup.Group
 	for start := 0; start == 0 || start < len(results); start += rules.HeadsPerTxn {
 		end := min(start+rules.HeadsPerTxn, len(results))
-		parts.Go(func() error {
-			return l.update(ctx, l.commits, func(t *rules.Tx) error {
-				t.Commit(request.Lease, request.Commits[start:end], results[start:end], start == 0)
-				return nil
-			})
-		})
+		parts.Go(func() error { return l.commitPart(ctx, request, results, start, end) })
 	}
 	if err := parts.Wait(); err != nil {
 		return nil, err
 	}
 	for _, result := range results {
-		if result.Rejected {
+		if result.Rejected && !result.Again {
 			l.rejected.Add(1)
 		}
 	}
 	return &wire.CommitReply{Results: results}, nil
+}
+
+// commitPart fills in the results from start to end. A commit whose crawl keeps being changed is
+// handed back to the worker, unless it came alone, so that the others' answer does not wait for it.
+func (l *Ledger) commitPart(ctx context.Context, request *wire.CommitRequest, results []*wire.CommitResult, start, end int) error {
+	commit := func(lane *kv.Lane, tries, from, to int) error {
+		return l.try(ctx, lane, tries, func(t *rules.Tx) error {
+			t.Commit(request.Lease, request.Commits[from:to], results[from:to], from == 0)
+			return nil
+		})
+	}
+	if start == end {
+		return commit(l.commits, math.MaxInt, 0, 0) // it only renews
+	}
+	indexes, tries := make([]int, end-start), triesAlone
+	for i := range indexes {
+		indexes[i] = start + i
+	}
+	if len(results) == 1 {
+		tries = math.MaxInt
+	}
+	return togetherOrAlone(indexes, func(rest []int) (int, error) {
+		err := commit(l.commits, triesTogether, rest[0], end)
+		if n := slices.Index(results[rest[0]:end], nil); n >= 0 {
+			return n, err
+		}
+		return len(rest), err
+	}, func(i int) error {
+		err := commit(l.control, tries, i, i+1) // This lane has no pace, so the commit is as quick as the changes are.
+		if errors.Is(err, errContended) {
+			results[i], err = &wire.CommitResult{Rejected: true, Again: true, Why: "the crawl keeps being changed"}, nil
+		}
+		return err
+	})
 }
 
 // Seal adds a file to a crawl's archive: see rules.Tx.Seal.
@@ -132,11 +165,14 @@ func (l *Ledger) Settle(ctx context.Context, request *wire.SettleRequest) error 
 }
 
 // Accuse notes that the evidence of a worker's death points at some crawls.
-func (l *Ledger) Accuse(ctx context.Context, request *wire.AccuseRequest) error {
-	return l.update(ctx, l.control, func(t *rules.Tx) error {
-		t.Accuse(request)
-		return nil
-	})
+func (l *Ledger) Accuse(ctx context.Context, request *wire.AccuseRequest) (err error) {
+	for done := false; !done && err == nil; {
+		err = l.update(ctx, l.control, func(t *rules.Tx) error {
+			done = t.Accuse(request)
+			return nil
+		})
+	}
+	return err
 }
 
 // Leases returns all leases, and a channel that is closed when they change.

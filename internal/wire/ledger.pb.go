@@ -1102,11 +1102,13 @@ type CommitResult struct {
 	// The partition's memory must be dropped. If the lease still holds it under
 	// this token, the coordinator has raised the token, so it is assigned afresh.
 	// The repeat of a commit that ended the holding may be reported as rejected.
-	Rejected      bool   `protobuf:"varint,1,opt,name=rejected,proto3" json:"rejected,omitempty"`
-	Why           string `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
-	SealedBytes   int64  `protobuf:"varint,3,opt,name=sealed_bytes,json=sealedBytes,proto3" json:"sealed_bytes,omitempty"`
-	TooOld        bool   `protobuf:"varint,4,opt,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"` // it was rejected, and names an object below the collector's floor
-	Gaps          []*Gap `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`                    // of the same head as sealed_bytes
+	Rejected    bool   `protobuf:"varint,1,opt,name=rejected,proto3" json:"rejected,omitempty"`
+	Why         string `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
+	SealedBytes int64  `protobuf:"varint,3,opt,name=sealed_bytes,json=sealedBytes,proto3" json:"sealed_bytes,omitempty"`
+	TooOld      bool   `protobuf:"varint,4,opt,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"` // it was rejected, and names an object below the collector's floor
+	Gaps        []*Gap `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`                    // of the same head as sealed_bytes
+	// It is rejected for now only, as the crawl keeps being changed: keep the memory, and send the commit again, alone.
+	Again         bool `protobuf:"varint,6,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1174,6 +1176,13 @@ func (x *CommitResult) GetGaps() []*Gap {
 		return x.Gaps
 	}
 	return nil
+}
+
+func (x *CommitResult) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
 }
 
 var File_ledger_proto protoreflect.FileDescriptor
@@ -1274,13 +1283,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\aversion\x18\a \x01(\x03R\aversion\x12\x1c\n" +
 	"\tsuccessor\x18\b \x01(\tR\tsuccessor\"@\n" +
 	"\vCommitReply\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.fairshare.CommitResultR\aresults\"\x9c\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.fairshare.CommitResultR\aresults\"\xb2\x01\n" +
 	"\fCommitResult\x12\x1a\n" +
 	"\brejected\x18\x01 \x01(\bR\brejected\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12!\n" +
 	"\fsealed_bytes\x18\x03 \x01(\x03R\vsealedBytes\x12\x17\n" +
 	"\atoo_old\x18\x04 \x01(\bR\x06tooOld\x12\"\n" +
-	"\x04gaps\x18\x05 \x03(\v2\x0e.fairshare.GapR\x04gaps*6\n" +
+	"\x04gaps\x18\x05 \x03(\v2\x0e.fairshare.GapR\x04gaps\x12\x14\n" +
+	"\x05again\x18\x06 \x01(\bR\x05again*6\n" +
 	"\x06Ending\x12\b\n" +
 	"\x04KEEP\x10\x00\x12\v\n" +
 	"\aRELEASE\x10\x01\x12\n" +

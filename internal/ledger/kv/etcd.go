@@ -13,7 +13,7 @@ import (
 )
 
 // Etcd is the KV of a real cluster. Its server must accept transactions of
-// 4,096 operations and 8 MiB, and compact its own history.
+// 4,096 operations and MaxTxnBytes of values, and compact its own history.
 type Etcd struct {
 	Client *clientv3.Client
 	group  atomic.Uint64

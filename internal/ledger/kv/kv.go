@@ -39,6 +39,9 @@ type KV interface {
 // ErrUnavailable leaves open whether a write took effect.
 var ErrUnavailable = errors.New("the ledger is not available")
 
+// ErrTooLarge refuses a transaction of more than MaxTxnBytes. It was not sent, and to repeat it is of no use.
+var ErrTooLarge = errors.New("the change is too large for the ledger")
+
 // ErrCompacted ends a watch whose next changes have been forgotten.
 var ErrCompacted = errors.New("the revision has been compacted")
 
@@ -57,6 +60,14 @@ type Entry struct {
 type Txn struct {
 	If   []Condition
 	Then []Write
+}
+
+// Bytes is the size of the values that it writes.
+func (t Txn) Bytes() (n int) {
+	for _, w := range t.Then {
+		n += len(w.Value)
+	}
+	return n
 }
 
 // A Condition holds if Key was last written at Revision, which is zero for an

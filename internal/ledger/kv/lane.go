@@ -20,6 +20,8 @@ const (
 	// A batch is closed once it has this many conditions and writes, or bytes.
 	batchOperations = 2048
 	BatchBytes      = 1 << 20
+	// MaxTxnBytes has room for a batch and two crawls' records of 8 MiB, which an older release accepted.
+	MaxTxnBytes = 20 << 20
 )
 
 // A Lane gathers the transactions of many callers into few calls to the KV.
@@ -121,18 +123,19 @@ func (l *Lane) gather(first []*proposal) (batch, later []*proposal) {
 		if p.ctx.Err() != nil {
 			return // its caller has given up
 		}
-		if full() || writesAny(p.txn, written) || readsAny(p.txn, written) && writesAny(p.txn, read) {
+		size := p.txn.Bytes()
+		if full() || len(batch) > 0 && size > BatchBytes || writesAny(p.txn, written) || readsAny(p.txn, written) && writesAny(p.txn, read) {
 			later = append(later, p)
 			return
 		}
 		batch = append(batch, p)
 		operations += len(p.txn.If) + len(p.txn.Then)
+		bytes += size
 		for _, c := range p.txn.If {
 			read[c.Key] = true
 		}
 		for _, w := range p.txn.Then {
 			written[w.Key] = true
-			bytes += len(w.Value)
 		}
 	}
 	for _, p := range first {

@@ -22,3 +22,16 @@ func TestABatchHasTheEffectOfSomeOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeTransactionTravelsAlone(t *testing.T) {
+	propose := func(key string, bytes int) *proposal {
+		return &proposal{ctx: t.Context(), txn: Txn{Then: []Write{{Key: key, Value: make([]byte, bytes)}}}}
+	}
+	batch, later := new(Lane).gather([]*proposal{propose("a", 1), propose("b", 2*BatchBytes), propose("c", 1)})
+	if len(batch) != 2 || len(later) != 1 {
+		t.Fatalf("a batch of %d, and %d for later", len(batch), len(later))
+	}
+	if batch, _ = new(Lane).gather(append(later, propose("d", 1))); len(batch) != 1 || batch[0] != later[0] {
+		t.Errorf("the next batch has %d", len(batch))
+	}
+}

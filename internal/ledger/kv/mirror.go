@@ -174,18 +174,19 @@ func (m *Mirror[S]) apply(ctx context.Context, batch []Txn) ([]bool, error) {
 // rests on a stale mirror. Afterwards the mirror includes the writes.
 //
 // A try whose outcome is unknown is followed by another, so decide must cope with finding its own work done.
-func (m *Mirror[S]) Update(ctx context.Context, lane *Lane, decide func(S) (Txn, error)) error {
+// It is told how many of its tries have met a conflict.
+func (m *Mirror[S]) Update(ctx context.Context, lane *Lane, decide func(state S, conflicts int) (Txn, error)) error {
 	if err := m.CheckQuorum(); err != nil {
 		return err
 	}
-	for {
+	for conflicts := 0; ; {
 		var txn Txn
 		var attached bool
 		var verdict error
 		m.View(func(state S) {
 			attached = m.attached
 			if attached {
-				txn, verdict = decide(state)
+				txn, verdict = decide(state, conflicts)
 			}
 		})
 		if !attached {
@@ -200,11 +201,16 @@ func (m *Mirror[S]) Update(ctx context.Context, lane *Lane, decide func(S) (Txn,
 		if len(txn.If)+len(txn.Then) == 0 {
 			return verdict
 		}
+		if bytes := txn.Bytes(); bytes > MaxTxnBytes {
+			return fmt.Errorf("%w: it has %d bytes", ErrTooLarge, bytes)
+		}
 		held, err := lane.propose(ctx, txn)
 		if held {
 			return verdict
 		}
-		if err != nil && (!wait.Sleep(ctx, RetryPause) || m.Sync(ctx) != nil) {
+		if err == nil {
+			conflicts++
+		} else if !wait.Sleep(ctx, RetryPause) || m.Sync(ctx) != nil {
 			return err
 		}
 	}

@@ -145,6 +145,7 @@ func (c *Cluster) since(revision int64) []kv.Entry {
 type Faults struct {
 	Cut        bool          // calls and watches hang, as without a quorum
 	Delay      time.Duration // the most that a call takes on its way there, and again on its way back
+	LeastDelay time.Duration // is added to that on a write's way there
 	WatchDelay time.Duration // the most that a delivery lags
 	FailRate   float64       // a call fails without effect
 	LostRate   float64       // a write takes effect, and fails
@@ -236,6 +237,7 @@ func (c *Client) Apply(ctx context.Context, batch []kv.Txn) (held []bool, revisi
 	group := c.group.Load()
 	err = c.call(ctx, func() (err error) {
 		faults, chance := c.draw()
+		time.Sleep(faults.LeastDelay)
 		if chance < faults.LateRate {
 			c.late.Go(func() {
 				time.Sleep(time.Duration(chance / faults.LateRate * float64(faults.LateBy)))

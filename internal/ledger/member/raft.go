@@ -22,6 +22,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
@@ -55,7 +56,7 @@ func startRaft(cfg Config, d *disk, id identity) (*raftNode, error) {
 		// An election must be over well within a worker's lease.
 		TickMs: 50, ElectionTicks: 10, PreVote: true,
 
-		MaxTxnOps: 4096, MaxRequestBytes: 8 << 20, QuotaBackendBytes: 8 << 30,
+		MaxTxnOps: 4096, MaxRequestBytes: kv.MaxTxnBytes + 4<<20, QuotaBackendBytes: 8 << 30,
 		// Heads are rewritten all the time: uncompacted, they add 7 to 10 GB an hour.
 		AutoCompactionMode: "periodic", AutoCompactionRetention: 15 * time.Second,
 		BackendFreelistType: bbolt.FreelistMapType,

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -74,7 +73,7 @@ func (a *Admission) Submit(s Submission) (string, error) {
 	if s.Spec.DedupAgainst != "" {
 		a.account(s.Tenant).hasBase = true
 	}
-	record := &wire.CrawlRecord{Tenant: s.Tenant, Spec: a.encodeSpec(s.Spec), Created: a.env.Now.UnixNano(), Request: s.Request, Schedule: s.schedule, Due: s.due}
+	record := &wire.CrawlRecord{Tenant: s.Tenant, Spec: encodeSpec(s.Spec), Created: a.env.Now.UnixNano(), Request: s.Request, Schedule: s.schedule, Due: s.due}
 	if s.SeedList != "" {
 		list, err := a.attach(record, s.SeedList, 0)
 		if err != nil {
@@ -93,13 +92,7 @@ func (a *Admission) Submit(s Submission) (string, error) {
 
 // warcInfo returns what a crawl's warcinfo records say of it, as it was submitted.
 func warcInfo(s Submission) []byte {
-	asJSON := func(v any) string {
-		var text strings.Builder
-		encoder := json.NewEncoder(&text)
-		encoder.SetEscapeHTML(false)
-		_ = encoder.Encode(v) // a spec is always JSON
-		return strings.TrimSpace(text.String())
-	}
+	asJSON := func(v any) string { return string(compactJSON(v)) }
 	robots := map[string]string{crawl.RobotsObey: "classic", crawl.RobotsIgnore: "ignore"} // in the standard's words
 	return warc.InfoFields("operator", s.Tenant, "description", s.Spec.Name, "robots", robots[s.Spec.Politeness.Robots],
 		"seeds", strings.Join(s.Spec.Seeds, " "), "seed-list", s.SeedList,
@@ -253,14 +246,37 @@ func (a *Admission) guard() {
 }
 
 // StartQueued starts the first queued crawls for which there is room, or for which it can make some.
-func (a *Admission) StartQueued() {
-	n := min(a.room, AdmissionBatch)
-	next := a.firstQueued(n, math.MaxInt32)
-	if n <= 0 {
-		next = a.takePlaces()
+func (a *Admission) StartQueued() { a.StartThese(a.NextQueued()) }
+
+// NextQueued returns the ids of the queued crawls whose turn it is.
+func (s *State) NextQueued() (ids []string) {
+	room := s.maxRunning() - s.count("", crawl.Running)
+	keys := s.firstQueued(min(room, AdmissionBatch), math.MaxInt32)
+	if room <= 0 {
+		keys = s.firstQueued(AdmissionBatch, SafeRunning)
 	}
-	for _, key := range next {
-		c := a.crawl(a.crawlInQueue(key).id)
+	for _, key := range keys {
+		ids = append(ids, s.crawlInQueue(key).id)
+	}
+	return ids
+}
+
+// StartThese starts those of some crawls that are among the next, until the decision is full.
+func (a *Admission) StartThese(ids []string) {
+	next := slices.DeleteFunc(a.NextQueued(), func(id string) bool { return !slices.Contains(ids, id) })
+	var places []string
+	full := a.room <= 0 && len(next) > 0
+	if full {
+		places = a.placesToTake()
+		next = next[:min(len(next), len(places))]
+	}
+	for i := 0; i < len(next) && !a.Full(); i++ {
+		if full {
+			c := a.crawl(places[len(places)-len(next)+i])
+			a.queue(c.id, proto.CloneOf(c.record), c.head)
+			a.room++
+		}
+		c := a.crawl(next[i])
 		a.start(c.id, proto.CloneOf(c.record), copyHead(c.head))
 	}
 }
@@ -277,25 +293,15 @@ func (s *State) firstQueued(n, most int) (keys []string) {
 	return keys[:max(0, min(n, len(keys)))]
 }
 
-// takePlaces is for a full cluster, in which one tenant's idle crawls could otherwise keep all others out
-// for good. It sends the newest crawls of the tenant that runs most back to the queue, down to SafeRunning.
-// It returns the queued crawls that get their places, whose tenants run fewer than that.
-func (a *Admission) takePlaces() []string {
-	keys := a.firstQueued(AdmissionBatch, SafeRunning)
-	if len(keys) == 0 {
-		return nil
-	}
+// placesToTake is for a full cluster, in which one tenant's idle crawls could otherwise keep all others out
+// for good. It returns the newest crawls of the tenant that runs most, down to SafeRunning. They may be
+// sent back to the queue, for crawls of tenants that run fewer than that.
+func (s *State) placesToTake() []string {
 	var running []string
-	for tenant := range a.tenants {
-		if ids := a.lists[listKey{tenant, crawl.Running}]; len(ids) > len(running) {
+	for tenant := range s.tenants {
+		if ids := s.lists[listKey{tenant, crawl.Running}]; len(ids) > len(running) {
 			running = ids
 		}
 	}
-	keys = keys[:min(len(keys), max(0, len(running)-SafeRunning))]
-	for _, id := range running[len(running)-len(keys):] {
-		c := a.crawl(id)
-		a.queue(id, proto.CloneOf(c.record), c.head)
-		a.room++
-	}
-	return keys
+	return running[min(len(running), SafeRunning):]
 }

@@ -12,7 +12,9 @@ import (
 
 // Commit advances one lease's heads, each one if it passes its own checks, and fills in results.
 // A commit is accepted only from the lease that the head names, under the head's token.
+// It leaves nil the results of the last ones, if the decision is full before their turn.
 func (t *Tx) Commit(leaseID string, commits []*wire.Commit, results []*wire.CommitResult, renew bool) {
+	clear(results)
 	lease := t.lease(leaseID)
 	if lease == nil {
 		for i := range results {
@@ -21,8 +23,8 @@ func (t *Tx) Commit(leaseID string, commits []*wire.Commit, results []*wire.Comm
 		return
 	}
 	t.depend(keyGenerations)
-	for i, commit := range commits {
-		results[i] = t.commit(lease, commit)
+	for i := 0; i < len(commits) && !t.Full(); i++ {
+		results[i] = t.commit(lease, commits[i])
 	}
 	if renew && !lease.Dismissed {
 		t.touch(keyRenewal + leaseID)

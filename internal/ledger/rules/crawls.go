@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -152,7 +153,7 @@ func (t *Tx) Edit(id, key string, edit func(*crawl.Spec) error) error {
 	if saved := c.head.Position.GetSaved(); spec.Limits.MaxPages != nil && *spec.Limits.MaxPages < saved {
 		return &BoundError{"limits.max_pages", fmt.Sprintf("%d pages are saved already", saved)}
 	}
-	record.Spec = t.encodeSpec(spec)
+	record.Spec = encodeSpec(spec)
 	if err := t.checkFootprint(record.Tenant); err != nil && len(record.Spec) > len(c.record.Spec) {
 		return err
 	}
@@ -160,13 +161,18 @@ func (t *Tx) Edit(id, key string, edit func(*crawl.Spec) error) error {
 	return nil
 }
 
-func (t *Tx) encodeSpec(spec crawl.Spec) []byte {
+func encodeSpec(spec crawl.Spec) []byte {
 	spec.Seeds = nil
-	data, err := json.Marshal(spec)
-	if err != nil {
-		t.err = fmt.Errorf("encode spec: %w", err)
-	}
-	return data
+	return compactJSON(spec)
+}
+
+// compactJSON does not spend six bytes on each <, > and &.
+func compactJSON(v any) []byte {
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(v) // a spec and its parts are always JSON
+	return bytes.TrimSpace(text.Bytes())
 }
 
 // Suspend frees a crawl's place among those that run. Its holder keeps the

@@ -19,6 +19,7 @@ const (
 	keyCrawl    = "crawl/"   // + crawl: wire.CrawlRecord
 	keyHead     = "head/"    // + crawl: wire.Head
 	keySeeds    = "seeds/"   // + crawl: wire.Seeds
+	keySpec     = "spec/"    // + crawl: the spec of a record that has none; written only with that record
 	keySeedList = "list/"    // + list: wire.SeedListRecord
 	keyFile     = "file/"    // + crawl/start: wire.SealedFile
 	keyRequest  = "request/" // + digest of tenant and idempotency key: wire.RequestRecord
@@ -80,7 +81,7 @@ type change struct {
 	kv.Entry
 	kind, name string        // the key is kind + name
 	message    proto.Message // nil if the key is empty, unknown or deleted
-	spec       crawl.Spec    // of a crawl's record
+	spec       crawl.Spec    // of a crawl's record, or of its own key
 }
 
 func decode(entries []kv.Entry) ([]change, error) {
@@ -92,12 +93,14 @@ func decode(entries []kv.Entry) ([]change, error) {
 		if e.Version > 0 {
 			c.message = newMessage(kind)
 		}
-		if c.message == nil {
-			continue
+		var err error
+		if c.message != nil {
+			err = proto.Unmarshal(e.Value, c.message)
 		}
-		err := proto.Unmarshal(e.Value, c.message)
-		if record, ok := c.message.(*wire.CrawlRecord); ok && err == nil {
-			err = json.Unmarshal(record.Spec, &c.spec)
+		if spec := as[wire.CrawlRecord](c).GetSpec(); err == nil && len(spec) > 0 {
+			err = json.Unmarshal(spec, &c.spec)
+		} else if kind == keySpec && e.Version > 0 {
+			err = json.Unmarshal(e.Value, &c.spec)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("decode key %s: %w", e.Key, err)

@@ -111,7 +111,7 @@ func (t *Tx) RescueNewCrawls(from, to time.Time) {
 		}
 		for _, c := range t.held(id) {
 			isNew := c.state() == crawl.Running && c.head.Position.GetSequence() == 0 && c.head.Token <= maxRescues
-			if isNew && (len(t.txn.Then) == HeadsPerTxn || !t.move(c)) {
+			if isNew && (len(t.txn.Then) == HeadsPerTxn || t.Full() || !t.move(c)) {
 				return
 			}
 		}

@@ -102,7 +102,7 @@ func (s *State) MarkedSince() int64 { return s.retired.GetMarkedSince() }
 // forget leaves the keys of the crawl's files to LeftoverFiles, as they may be too
 // many for one transaction.
 func (t *Tx) forget(id string) {
-	for _, key := range []string{keyCrawl, keyHead, keySeeds} {
+	for _, key := range []string{keyCrawl, keyHead, keySeeds, keySpec} {
 		t.delete(key + id)
 	}
 }

@@ -135,12 +135,12 @@ func (t *Tx) CreateSchedule(s Submission, record *wire.ScheduleRecord, first tim
 	}
 	record = proto.CloneOf(record)
 	record.Tenant, record.SeedList, record.Created = s.Tenant, s.SeedList, t.env.Now.UnixNano()
-	record.Spec, err = json.Marshal(s.Spec)
+	record.Spec = compactJSON(s.Spec)
 	t.put(keySchedule+s.ID, record)
 	t.put(keyRuns+s.ID, &wire.ScheduleRuns{Due: first.UnixNano(), Base: s.Spec.DedupAgainst})
 	t.touch(keyDependents + s.Tenant)
 	t.noteRequest(s.Request, s.Tenant, s.ID)
-	return s.ID, err
+	return s.ID, nil
 }
 
 // DeleteSchedule leaves the crawls that a schedule has made as they are.

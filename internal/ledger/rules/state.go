@@ -16,6 +16,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -106,6 +108,8 @@ type crawlState struct {
 	seeds  []string
 	head   *wire.Head
 	heads  []pastHead // see rememberHead
+
+	specApart []byte // the value of its keySpec, if it has one. The record here has the spec all the same
 
 	recovery *Recovery // from the loss of its holder until its next saved page
 	loss     *Loss     // of the holder that its head still names
@@ -233,7 +237,14 @@ func (s *State) applyOne(now time.Time, c *change) {
 	case keyCrawl:
 		entry := s.crawlEntry(c.name)
 		s.witness.noteRecord(c.name, entry.state(), as[wire.CrawlRecord](c), c.Revision)
+		if record := as[wire.CrawlRecord](c); record != nil && len(record.Spec) == 0 {
+			record.Spec, c.spec = entry.specApart, entry.spec
+		}
 		s.setRecord(entry, as[wire.CrawlRecord](c), c.spec)
+	case keySpec:
+		if c.Version > 0 {
+			s.setSpec(s.crawlEntry(c.name), c.Value, c.spec)
+		}
 	case keySeeds:
 		if seeds := as[wire.Seeds](c); seeds != nil {
 			s.setSeeds(s.crawlEntry(c.name), seeds)
@@ -332,6 +343,18 @@ func (s *State) setRecord(c *crawlState, record *wire.CrawlRecord, spec crawl.Sp
 	}
 	s.wakeHolder(c.head.GetHolder())
 	s.indexOrphan(c)
+}
+
+// setSpec may come before the record of the same revision, or after it.
+func (s *State) setSpec(c *crawlState, encoded []byte, spec crawl.Spec) {
+	c.specApart = encoded
+	if c.record == nil {
+		c.spec = spec
+		return
+	}
+	record := proto.CloneOf(c.record)
+	record.Spec = encoded
+	s.setRecord(c, record, spec)
 }
 
 // editLists adds a crawl to, or removes it from, every set to which its record belongs.

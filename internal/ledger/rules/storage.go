@@ -89,7 +89,7 @@ func (t *Tx) PauseOverQuota() {
 		t.depend(keyTenant + tenant)
 		// The queued ones go first, or they would take the places of the others.
 		for _, id := range slices.Concat(t.lists[listKey{tenant, crawl.Queued}], t.lists[listKey{tenant, crawl.Running}]) {
-			if paused == HeadsPerTxn {
+			if paused == HeadsPerTxn || t.Full() {
 				return
 			}
 			c := t.crawl(id)

@@ -31,13 +31,17 @@ func trialEnd(s *wire.Suspicion) time.Time {
 }
 
 // Accuse gives a strike to each crawl that the evidence of a death points at. Only the death
-// of its cell, reported by a worker that outlived it, pauses a crawl.
-func (t *Tx) Accuse(request *wire.AccuseRequest) {
+// of its cell, reported by a worker that outlived it, pauses a crawl. It reports false if it has left some to another decision.
+func (t *Tx) Accuse(request *wire.AccuseRequest) (done bool) {
 	for _, id := range request.Crawls {
+		if t.Full() {
+			return false
+		}
 		if c := t.crawl(id); c != nil && !c.state().Ended() && c.record.Suspicion.GetDeath() != request.Death {
 			t.strike(c, request)
 		}
 	}
+	return true
 }
 
 func (t *Tx) strike(c *crawlState, request *wire.AccuseRequest) {

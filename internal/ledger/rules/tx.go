@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -16,6 +17,9 @@ import (
 // KeysPerTxn and HeadsPerTxn bound a transaction, and so the work that one conflict repeats.
 const KeysPerTxn, HeadsPerTxn = 1024, 128
 
+// maxInlineSpecBytes is far above a spec without patterns or headers.
+const maxInlineSpecBytes = 4 << 10
+
 // Env is what a decision takes from outside the ledger.
 type Env struct {
 	Now    time.Time
@@ -24,6 +28,8 @@ type Env struct {
 	Loads map[string]float64
 	// StoreCapacity is the room that the store has for all archives, in bytes. Zero means that it is not known.
 	StoreCapacity int64
+	// Contended says that the decision has met conflicts, and should take no more than one thing.
+	Contended bool
 }
 
 // A Tx is a decision in the making. It reads a State, and collects what the decision depends
@@ -34,6 +40,7 @@ type Tx struct {
 	env    Env
 	txn    kv.Txn
 	placed map[*leaseState]placed // partitions that this decision has given out
+	bytes  int                    // of the values that it writes
 	err    error
 }
 
@@ -44,6 +51,9 @@ func (s *State) Decide(env Env, decide func(*Tx) error) (kv.Txn, error) {
 	err := decide(t)
 	return t.txn, errors.Join(err, t.err)
 }
+
+// Full reports whether a decision on many things should leave the rest to another.
+func (t *Tx) Full() bool { return t.bytes >= kv.BatchBytes || t.env.Contended && len(t.txn.Then) > 0 }
 
 // depend makes the decision stand only if key is still as the mirror has it.
 func (t *Tx) depend(key string) {
@@ -60,7 +70,11 @@ func (t *Tx) put(key string, value proto.Message) {
 	if err != nil {
 		t.err = fmt.Errorf("encode key %s: %w", key, err)
 	}
-	t.txn.Then = append(t.txn.Then, kv.Write{Key: key, Value: data})
+	t.putBytes(key, data)
+}
+
+func (t *Tx) putBytes(key string, data []byte) {
+	t.txn.Then, t.bytes = append(t.txn.Then, kv.Write{Key: key, Value: data}), t.bytes+len(data)
 }
 
 func (t *Tx) touch(key string)  { t.txn.Then = append(t.txn.Then, kv.Write{Key: key}) }
@@ -87,7 +101,7 @@ func (t *Tx) tenant(name string) *wire.TenantRecord {
 // putCrawl writes a crawl's record, under a new version, its head, and whatever follows from a new state. The record must be a copy.
 func (t *Tx) putCrawl(id string, record *wire.CrawlRecord, head *wire.Head) {
 	record.Version++
-	t.put(keyCrawl+id, record)
+	t.putRecord(id, record)
 	t.put(keyHead+id, head)
 	if old := t.crawls[id]; old == nil || old.record.State != record.State {
 		t.putEvent(id, record)
@@ -95,6 +109,18 @@ func (t *Tx) putCrawl(id string, record *wire.CrawlRecord, head *wire.Head) {
 	if record.Schedule != "" && crawl.State(record.State).Ended() {
 		t.noteRunEnded(id, record, head.Position)
 	}
+}
+
+// putRecord keeps a spec that is or was large under a key of its own, which a change of state does not write.
+func (t *Tx) putRecord(id string, record *wire.CrawlRecord) {
+	if apart := t.stamps[keySpec+id].version > 0; apart || len(record.Spec) > maxInlineSpecBytes {
+		if !apart || !bytes.Equal(record.Spec, t.crawls[id].specApart) {
+			t.putBytes(keySpec+id, record.Spec)
+		}
+		defer func(spec []byte) { record.Spec = spec }(record.Spec)
+		record.Spec = nil
+	}
+	t.put(keyCrawl+id, record)
 }
 
 // earlierRequest returns the id of what was made with an idempotency key, if there is one and it has been used.

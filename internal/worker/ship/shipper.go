@@ -111,7 +111,22 @@ func (s *Shipper) Ship(ctx context.Context, crawl string, size int64, write Writ
 	if sh.err != nil || index < 0 {
 		return nil, sh.err
 	}
+	if sh.results[index].Again {
+		return s.commitAlone(ctx, sh.commits[index])
+	}
 	return sh.results[index], nil
+}
+
+// commitAlone is for a crawl that its user keeps changing. The ledger tries for as long as that takes, and no other crawl waits.
+func (s *Shipper) commitAlone(ctx context.Context, commit *wire.Commit) (*wire.CommitResult, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	results, err := s.ledger.Commit(ctx, []*wire.Commit{commit})
+	if err != nil {
+		return nil, err
+	}
+	return results[0], nil
 }
 
 // Commit is Ship for a commit that stores nothing, such as one that only releases a partition.

@@ -16,7 +16,7 @@ import (
 )
 
 // A fakeLedger refuses, like the real one, a call that has two commits for one crawl.
-// It finds the commits of the crawl called "old" too old.
+// It finds the commits of the crawl called "old" too old, and hands back those of "edited" unless they come alone.
 type fakeLedger struct {
 	names, calls atomic.Int64
 }
@@ -29,7 +29,7 @@ func (l *fakeLedger) Commit(_ context.Context, commits []*wire.Commit) (results 
 			return nil, errors.New("two commits for one crawl")
 		}
 		named[commit.Crawl] = true
-		results = append(results, &wire.CommitResult{Why: commit.Crawl, TooOld: commit.Crawl == "old"})
+		results = append(results, &wire.CommitResult{Why: commit.Crawl, TooOld: commit.Crawl == "old", Again: commit.Crawl == "edited" && len(commits) > 1})
 	}
 	return results, nil
 }
@@ -123,5 +123,22 @@ func TestNamesAllowForDelayAndForACommitThatWasTooOld(t *testing.T) {
 			t.Fatal(err)
 		}
 		check(s.Names.Name(), 10+headStart)
+	})
+}
+
+func TestACommitThatIsHandedBackIsSentAgainAlone(t *testing.T) {
+	withShipper(t, func(t *testing.T, s *Shipper, ledger *fakeLedger, _ *storetest.Store) {
+		var crawls sync.WaitGroup
+		for _, crawl := range []string{"edited", "other"} {
+			crawls.Go(func() {
+				if result, err := s.Commit(t.Context(), &wire.Commit{Crawl: crawl}); err != nil || result.Again {
+					t.Errorf("%s: %v, %v", crawl, result, err)
+				}
+			})
+		}
+		crawls.Wait()
+		if calls := ledger.calls.Load(); calls != 2 {
+			t.Errorf("%d calls to the ledger, want 2", calls)
+		}
 	})
 }
