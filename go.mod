@@ -2,6 +2,13 @@ module github.com/harborlight/fairshare
 
 go 1.26.0
 
+// Neglected sites have such certificates and handshakes, and crawls accept any.
+godebug (
+	rsa1024min=0
+	tlssha1=1
+	x509negativeserial=1
+)
+
 require (
 	github.com/andybalholm/brotli v1.3.0
 	github.com/chromedp/cdproto v0.160.1

@@ -30,7 +30,7 @@ const (
 func CauseOf(err error) Cause {
 	dns, isDNS := errors.AsType[*net.DNSError](err)
 	switch {
-	case errors.Is(err, ErrRefused), errors.Is(err, ErrSpool), OutOfSockets(err):
+	case errors.Is(err, ErrRefused), errors.Is(err, ErrSpool), errors.Is(err, errHeavyWait), OutOfSockets(err):
 		return Local
 	case isDNS && dns.IsNotFound:
 		return NoSuchName

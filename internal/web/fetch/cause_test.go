@@ -2,8 +2,11 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"net"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +17,21 @@ import (
 // serveDNS answers that "missing*" does not exist, fails for "broken*", and puts any
 // other name at 127.0.0.1. It returns its address.
 func serveDNS(t *testing.T) string {
+	return serveDNSWith(t, func(m *dnsmessage.Message) {
+		switch q := m.Questions[0]; {
+		case strings.HasPrefix(q.Name.String(), "missing"):
+			m.RCode = dnsmessage.RCodeNameError
+		case strings.HasPrefix(q.Name.String(), "broken"):
+			m.RCode = dnsmessage.RCodeServerFailure
+		case q.Type == dnsmessage.TypeA:
+			header := dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class}
+			m.Answers = []dnsmessage.Resource{{Header: header, Body: &dnsmessage.AResource{A: [4]byte{127, 0, 0, 1}}}}
+		}
+	})
+}
+
+// serveDNSWith has a function turn each query into its answer.
+func serveDNSWith(t *testing.T, answer func(*dnsmessage.Message)) string {
 	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -27,15 +45,7 @@ func serveDNS(t *testing.T) string {
 				return
 			}
 			m.Response, m.RecursionAvailable = true, true
-			switch q := m.Questions[0]; {
-			case strings.HasPrefix(q.Name.String(), "missing"):
-				m.RCode = dnsmessage.RCodeNameError
-			case strings.HasPrefix(q.Name.String(), "broken"):
-				m.RCode = dnsmessage.RCodeServerFailure
-			case q.Type == dnsmessage.TypeA:
-				header := dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class}
-				m.Answers = []dnsmessage.Resource{{Header: header, Body: &dnsmessage.AResource{A: [4]byte{127, 0, 0, 1}}}}
-			}
+			answer(&m)
 			reply, _ := m.Pack()
 			socket.WriteTo(reply, from)
 		}
@@ -85,4 +95,47 @@ func TestConnectingTakesTenSecondsAtMost(t *testing.T) {
 			t.Errorf("after %v: %v", took, err)
 		}
 	})
+}
+
+func TestHalfAnAnswerFromDNSIsNotRemembered(t *testing.T) {
+	for _, c := range []struct {
+		failing    dnsmessage.Type
+		has, first string
+	}{
+		{dnsmessage.TypeA, "8.8.8.8", ""},
+		{dnsmessage.TypeA, "8.8.8.8 2606::1", ""},
+		{dnsmessage.TypeAAAA, "2606::1", ""},
+		{dnsmessage.TypeAAAA, "8.8.8.8 2606::1", "8.8.8.8"},
+	} {
+		var well atomic.Bool
+		client := newClient(t, Config{Resolver: serveDNSWith(t, func(m *dnsmessage.Message) {
+			q := m.Questions[0]
+			if q.Type == c.failing && !well.Load() {
+				m.RCode = dnsmessage.RCodeServerFailure
+				return
+			}
+			header := dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class}
+			for _, address := range addresses(c.has) {
+				if address.Is4() && q.Type == dnsmessage.TypeA {
+					m.Answers = append(m.Answers, dnsmessage.Resource{Header: header, Body: &dnsmessage.AResource{A: address.As4()}})
+				} else if address.Is6() && q.Type == dnsmessage.TypeAAAA {
+					m.Answers = append(m.Answers, dnsmessage.Resource{Header: header, Body: &dnsmessage.AAAAResource{AAAA: address.As16()}})
+				}
+			}
+		})})
+		got, err := client.dialer.resolve(t.Context(), "a.test")
+		if !slices.Equal(got, addresses(c.first)) || err != nil && CauseOf(err) != ResolverFailed {
+			t.Errorf("%v, at first: %v, %v", c, got, err)
+		}
+		well.Store(true)
+		if got, err := client.dialer.resolve(t.Context(), "a.test"); !slices.Equal(got, addresses(c.has)) {
+			t.Errorf("%v, once DNS is well: %v, %v", c, got, err)
+		}
+	}
+}
+
+func TestARefusalDoesNotTellWhereAnInnerNameLeads(t *testing.T) {
+	if _, err := dialled(t, Config{}, "http://db.inner.test/", "10.1.2.3"); !errors.Is(err, ErrRefused) || strings.Contains(err.Error(), "10.1.2.3") {
+		t.Error(err)
+	}
 }

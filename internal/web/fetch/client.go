@@ -52,7 +52,7 @@ type Config struct {
 	ConnectTo []string       // PATTERN=HOST:PORT[,HOST:PORT...]; the first match replaces DNS
 	Resolver  string         // HOST:PORT of a DNS server; empty means the system's
 	SpoolDir  string         // for large responses; empty means the system's temporary directory
-	MaxIdle   int            // connections kept open for all crawls together
+	MaxIdle   int            // connections kept open for all crawls together; fewer if they hold much memory
 
 	// Dial, if set, replaces the network: DNS and the check of addresses included.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
@@ -61,7 +61,7 @@ type Config struct {
 // A Request is one GET.
 type Request struct {
 	URL          string        // normalised
-	UserAgent    string        // it names the crawl, so it also says whose idle connection this becomes
+	UserAgent    string        // it names the crawl, so it also says whose connections and TLS sessions may be used
 	Referer      string        // normalised, or empty
 	Cookie       string        // the value of that header, or empty
 	Headers      crawl.Headers // checked already. They replace ours of the same name, or join the cookies
@@ -132,13 +132,13 @@ func (c *Client) exchange(ctx context.Context, req Request, x *Exchange) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	origin, reader := weburl.Origin(req.URL), &timedReader{timeout: req.Timeout, began: x.Began}
+	to, reader := line{req.UserAgent, weburl.Origin(req.URL)}, &timedReader{timeout: req.Timeout, began: x.Began}
 	if req.Locate {
-		if err := c.dialer.locate(ctx, origin, reader.deadline()); err != nil {
+		if err := c.dialer.locate(ctx, to.origin, reader.deadline()); err != nil {
 			return err
 		}
 	}
-	for conn := c.idle.take(origin); conn != nil; conn = c.idle.take(origin) {
+	for conn := c.idle.take(to); conn != nil; conn = c.idle.take(to) {
 		if req.NewConnection {
 			conn.close() // The new one takes its place.
 			break
@@ -147,9 +147,9 @@ func (c *Client) exchange(ctx context.Context, req Request, x *Exchange) error {
 			return err
 		}
 	}
-	conn, err := c.dialer.connect(ctx, req.URL, reader.deadline())
+	conn, err := c.dialer.connect(ctx, to, reader.deadline())
 	if OutOfSockets(err) && c.idle.shed() { // Another crawl's idle connections must not keep this one waiting.
-		conn, err = c.dialer.connect(ctx, req.URL, reader.deadline())
+		conn, err = c.dialer.connect(ctx, to, reader.deadline())
 	}
 	if err != nil {
 		return err
@@ -169,9 +169,17 @@ func (c *Client) roundTrip(ctx context.Context, conn *conn, reader *timedReader,
 	if !stop() {
 		reusable, err = false, ctx.Err()
 	}
+	if conn.stray || errors.Is(err, ErrDropped) {
+		c.idle.distrust(conn.line)
+	}
+	if conn.releaseHeavy != nil {
+		reusable = false
+		defer conn.releaseHeavy()
+	}
 	switch {
 	case reusable:
-		c.idle.put(conn, req.UserAgent)
+		conn.plainBytes += x.Size()
+		c.idle.put(conn)
 	case err != nil:
 		abort()
 	default:
@@ -206,7 +214,9 @@ func converse(conn *conn, reader *timedReader, maxBodyBytes int64, x *Exchange) 
 	if err != nil {
 		return false, fmt.Errorf("read response: %w", err)
 	}
-	return x.readBody(reader, maxBodyBytes)
+	reusable, err = x.readBody(reader, maxBodyBytes)
+	conn.stray = x.stray
+	return reusable, err
 }
 
 func isTimeout(err error) bool {

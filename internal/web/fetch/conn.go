@@ -2,25 +2,49 @@ package fetch
 
 import (
 	"container/list"
+	"io"
 	"net"
 	"net/netip"
+	"os"
 	"syscall"
 	"time"
 )
 
-// A conn is a connection to one origin.
+// A line is one crawl's way to one origin. Connections and TLS sessions stay within their line. Nothing in HTTP/1.1
+// ties a response to its request, so what a site sends too much, or too late, would reach whoever came next.
+type line struct{ owner, origin string }
+
+func (l line) size() int64 { return int64(len(l.owner) + len(l.origin)) }
+
+// A conn is a connection of one line.
 type conn struct {
 	stream net.Conn        // what HTTP is spoken over: the socket, or TLS on it
 	socket net.Conn        // beneath TLS
 	raw    syscall.RawConn // nil if socket is not the system's
-	origin string
+	line   line
 	ip     netip.Addr
 	reused bool
+	stray  bool // the site has sent more than was asked for
+
+	// With TLS:
+	records      *recordReader
+	chainBytes   int64
+	plainBytes   int64  // of all its responses
+	releaseHeavy func() // nil unless it is heavy
 
 	// While it is idle:
-	owner  string
+	bytes  int64
 	expiry time.Time
 	place  *list.Element
+}
+
+// memory returns about how much the connection holds, and at least connBytes.
+func (c *conn) memory() int64 {
+	if c.records == nil {
+		return connBytes
+	}
+	// Whatever was no response may have been a message for which TLS has grown a buffer.
+	return max(connBytes, connBytes/2+c.chainBytes+min(c.records.received-c.plainBytes, maxBufferBytes))
 }
 
 // close ends a connection that has nothing on its way. It skips TLS's close_notify, which could block.
@@ -65,16 +89,30 @@ func (c *conn) discardOnClose(discard bool) {
 
 // isQuiet reports whether the site has neither closed an idle connection nor sent anything on it.
 func (c *conn) isQuiet() bool {
-	if c.raw == nil {
-		return true
+	read := c.poll
+	if c.records != nil {
+		read, c.records.poll = c.stream.Read, c.poll
+		defer func() { c.records.poll = nil }()
 	}
-	quiet := false
-	c.raw.Control(func(fd uintptr) {
-		var one [1]byte
-		_, err := syscall.Read(int(fd), one[:]) // Go's sockets never block.
-		quiet = err == syscall.EAGAIN
-	})
-	return quiet
+	var one [1]byte
+	n, err := read(one[:])
+	c.stray = n > 0
+	return n == 0 && isTimeout(err) && (c.records == nil || !c.records.inRecord())
+}
+
+// poll reads what the socket has got already, or times out at once.
+func (c *conn) poll(p []byte) (n int, err error) {
+	if c.raw == nil {
+		return 0, os.ErrDeadlineExceeded
+	}
+	c.raw.Control(func(fd uintptr) { n, err = syscall.Read(int(fd), p) }) // Go's sockets never block.
+	switch {
+	case n > 0:
+		return n, nil
+	case err == syscall.EAGAIN:
+		return 0, os.ErrDeadlineExceeded
+	}
+	return 0, io.EOF
 }
 
 // hasUnacknowledged reports whether the site certainly lacks some of what was written.

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/sys/lru"
 )
 
 const (
@@ -24,7 +25,6 @@ const (
 	ConnectTimeout = 10 * time.Second
 	// fallbackTimeout is how long an address gets while there is another to try.
 	fallbackTimeout = ConnectTimeout / maxAddressesTried
-	tlsSessions     = 1024
 )
 
 // errConnect marks an error that came before there was a connection.
@@ -35,9 +35,12 @@ type dialer struct {
 	routes  []route
 	policy  addressPolicy
 	names   *nameCache
-	tls     *tls.Config
 	dial    func(ctx context.Context, network, address string) (net.Conn, error)
 	virtual bool // dial is not the real network
+
+	tls      *tls.Config
+	sessions *lru.Cache
+	heavy    chan struct{} // holds a token while a heavy connection is open
 }
 
 func newDialer(cfg Config) (*dialer, error) {
@@ -47,10 +50,13 @@ func newDialer(cfg Config) (*dialer, error) {
 	}
 	d := &dialer{
 		policy:  newAddressPolicy(cfg.AllowNets),
-		names:   newNameCache(resolver.LookupNetIP),
-		tls:     newTLSConfig(),
+		names:   newNameCache(byFamily(resolver.LookupNetIP)),
 		dial:    cfg.Dial,
 		virtual: cfg.Dial != nil,
+
+		tls:      newTLSConfig(),
+		sessions: lru.New(sessionsBytes),
+		heavy:    make(chan struct{}, 1),
 	}
 	if !d.virtual {
 		d.dial = systemDial()
@@ -65,36 +71,25 @@ func newDialer(cfg Config) (*dialer, error) {
 	return d, nil
 }
 
-// newTLSConfig accepts any certificate, and old protocols and ciphers: the
-// neglected sites are the ones most in need of archiving (journal/19-the-http-client.md).
-func newTLSConfig() *tls.Config {
-	var suites []uint16
-	for _, suite := range slices.Concat(tls.CipherSuites(), tls.InsecureCipherSuites()) {
-		suites = append(suites, suite.ID)
-	}
-	return &tls.Config{
-		InsecureSkipVerify: true,
-		MinVersion:         tls.VersionTLS10,
-		CipherSuites:       suites,
-		// A post-quantum exchange buys nothing with a peer that is not authenticated.
-		CurvePreferences:   []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP521},
-		Renegotiation:      tls.RenegotiateOnceAsClient,
-		NextProtos:         []string{"http/1.1"},
-		ClientSessionCache: tls.NewLRUClientSessionCache(tlsSessions),
-	}
-}
-
-// connect opens a connection to url's origin.
-func (d *dialer) connect(ctx context.Context, url string, deadline time.Time) (*conn, error) {
+// connect opens a connection.
+func (d *dialer) connect(ctx context.Context, to line, deadline time.Time) (*conn, error) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	origin := strings.Clone(weburl.Origin(url)) // The pool and the caches outlive the URL.
-	host, port := hostAndPort(origin)
+	to.origin = strings.Clone(to.origin) // The pool and the caches outlive the URL.
+	c, err := d.connectOnce(ctx, to, nil)
+	if errors.Is(err, errHeavy) {
+		return d.connectHeavy(ctx, to)
+	}
+	return c, err
+}
+
+func (d *dialer) connectOnce(ctx context.Context, to line, releaseHeavy func()) (*conn, error) {
+	host, port := hostAndPort(to.origin)
 	socket, err := d.open(ctx, host, port)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errConnect, err)
 	}
-	c := &conn{stream: socket, socket: socket, origin: origin}
+	c := &conn{stream: socket, socket: socket, line: to, releaseHeavy: releaseHeavy}
 	c.discardOnClose(true)
 	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
 		c.ip = address.AddrPort().Addr().Unmap()
@@ -102,15 +97,11 @@ func (d *dialer) connect(ctx context.Context, url string, deadline time.Time) (*
 	if system, ok := socket.(syscall.Conn); ok {
 		c.raw, _ = system.SyscallConn() // Without it, a stale connection merely costs a try.
 	}
-	if isHTTPS(url) {
-		config := d.tls.Clone()
-		config.ServerName = host
-		secure := tls.Client(socket, config)
-		if err := secure.HandshakeContext(ctx); err != nil {
+	if isHTTPS(to.origin) {
+		if err := d.secure(ctx, c, host); err != nil {
 			c.close()
-			return nil, fmt.Errorf("TLS handshake: %w", err)
+			return nil, err
 		}
-		c.stream = secure
 	}
 	return c, nil
 }
@@ -171,14 +162,14 @@ func (d *dialer) routed(host, port string) (string, bool) {
 // checked are dialled, so DNS cannot change its mind in between.
 func (d *dialer) resolve(ctx context.Context, host string) ([]netip.Addr, error) {
 	addresses, err := d.names.resolve(ctx, host)
-	if err != nil {
+	switch allowed := slices.DeleteFunc(slices.Clone(addresses), d.policy.refuses); {
+	case len(allowed) > 0:
+		return allowed, nil
+	case err != nil:
 		return nil, err
 	}
-	allowed := slices.DeleteFunc(slices.Clone(addresses), d.policy.refuses)
-	if len(allowed) == 0 {
-		return nil, fmt.Errorf("%s is at %v: %w (--allow-net allows it)", host, addresses, ErrRefused)
-	}
-	return allowed, nil
+	// A tenant reads this, and is not to learn where the names of an inner network lead.
+	return nil, fmt.Errorf("%s: %w (--allow-net allows it)", host, ErrRefused)
 }
 
 // openFirst connects to the first of addresses that answers.

@@ -34,6 +34,7 @@ type Exchange struct {
 	sent    []byte  // the request
 	head    string  // status line, fields and the empty line
 	framing framing // at the start of the body
+	stray   bool    // more followed its end
 	wire    spool
 	decoded decoded
 }

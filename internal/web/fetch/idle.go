@@ -5,78 +5,106 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/lru"
 )
 
-const idleTimeout = 30 * time.Second
+const (
+	idleTimeout = 30 * time.Second
+	// connBytes is what an ordinary TLS connection holds. No connection counts for less.
+	connBytes = 48 << 10
 
-// An idlePool keeps a bounded number of connections open between requests. Any
-// crawl may take any connection, but when the pool is full it closes those of the
-// crawls that left the most in it. So a crawl of a million hosts cannot flush out the others.
+	// A line on which a kept connection has failed, or brought more than was asked for, keeps none for distrustTime.
+	distrustTime  = 2 * time.Minute
+	distrustBytes = 1 << 20
+)
+
+// An idlePool keeps connections open between requests, within a bound on their memory. When it is full it closes
+// those of the crawls that left the most in it. So a crawl of a million hosts cannot flush out the others.
 type idlePool struct {
-	limit int
+	limitBytes int64
+	distrusted *lru.Cache // until when, by line
 
-	mu       sync.Mutex
-	byAge    list.List          // of *conn, oldest first
-	byOrigin map[string][]*conn // oldest first
-	owned    map[string]int
-	timer    *time.Timer // for the oldest; nil when not running
-	closed   bool
+	mu     sync.Mutex
+	byAge  list.List        // of *conn, oldest first
+	byLine map[line][]*conn // oldest first
+	bytes  int64
+	owned  map[string]int64 // bytes
+	timer  *time.Timer      // for the oldest; nil when not running
+	closed bool
 }
 
-func newIdlePool(limit int) *idlePool {
-	return &idlePool{limit: limit, byOrigin: make(map[string][]*conn), owned: make(map[string]int)}
+func newIdlePool(conns int) *idlePool {
+	return &idlePool{
+		limitBytes: int64(conns) * connBytes, distrusted: lru.New(distrustBytes),
+		byLine: make(map[line][]*conn), owned: make(map[string]int64),
+	}
 }
 
-// take returns the connection to origin that was used last, or nil.
-func (p *idlePool) take(origin string) *conn {
+// take returns the line's connection that was used last, or nil.
+func (p *idlePool) take(l line) *conn {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	conns := p.byOrigin[origin]
+	conns := p.byLine[l]
 	if len(conns) == 0 {
 		return nil
 	}
 	return p.remove(conns[len(conns)-1])
 }
 
-func (p *idlePool) put(c *conn, owner string) {
-	if surplus := p.add(c, owner); surplus != nil {
+// distrust closes a line's idle connections, and keeps none of its others for a while.
+func (p *idlePool) distrust(l line) {
+	p.distrusted.Put(l, time.Now().Add(distrustTime), l.size())
+	for c := p.take(l); c != nil; c = p.take(l) {
+		c.close()
+	}
+}
+
+func (p *idlePool) put(c *conn) {
+	for _, surplus := range p.add(c) {
 		surplus.close()
 	}
 }
 
-// add returns the connection that there is no room for, if any.
-func (p *idlePool) add(c *conn, owner string) *conn {
+// add returns the connections that are not to be kept.
+func (p *idlePool) add(c *conn) (surplus []*conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.closed {
-		return c
+	if until, _ := p.distrusted.Get(c.line).(time.Time); p.closed || time.Now().Before(until) {
+		return []*conn{c}
 	}
-	c.reused, c.owner, c.expiry, c.place = true, owner, time.Now().Add(idleTimeout), p.byAge.PushBack(c)
-	p.byOrigin[c.origin] = append(p.byOrigin[c.origin], c)
-	p.owned[owner]++
+	c.reused, c.bytes, c.expiry, c.place = true, c.memory(), time.Now().Add(idleTimeout), p.byAge.PushBack(c)
+	p.byLine[c.line] = append(p.byLine[c.line], c)
+	p.bytes += c.bytes
+	p.owned[c.line.owner] += c.bytes
 	if p.timer == nil {
 		p.timer = time.AfterFunc(idleTimeout, p.expire)
 	}
-	if p.byAge.Len() <= p.limit {
-		return nil
+	for p.bytes > p.limitBytes {
+		surplus = append(surplus, p.remove(p.mostDispensable()))
 	}
+	return surplus
+}
+
+func (p *idlePool) mostDispensable() *conn {
 	for e := p.byAge.Front(); ; e = e.Next() { // Some owner has at least the mean.
-		if oldest := e.Value.(*conn); p.owned[oldest.owner]*len(p.owned) >= p.byAge.Len() {
-			return p.remove(oldest)
+		if oldest := e.Value.(*conn); p.owned[oldest.line.owner]*int64(len(p.owned)) >= p.bytes {
+			return oldest
 		}
 	}
 }
 
 func (p *idlePool) remove(c *conn) *conn {
 	p.byAge.Remove(c.place)
-	if rest := slices.DeleteFunc(p.byOrigin[c.origin], func(other *conn) bool { return other == c }); len(rest) > 0 {
-		p.byOrigin[c.origin] = rest
+	if rest := slices.DeleteFunc(p.byLine[c.line], func(other *conn) bool { return other == c }); len(rest) > 0 {
+		p.byLine[c.line] = rest
 	} else {
-		delete(p.byOrigin, c.origin)
+		delete(p.byLine, c.line)
 	}
-	p.owned[c.owner]--
-	if p.owned[c.owner] == 0 {
-		delete(p.owned, c.owner)
+	p.bytes -= c.bytes
+	p.owned[c.line.owner] -= c.bytes
+	if p.owned[c.line.owner] == 0 {
+		delete(p.owned, c.line.owner)
 	}
 	return c
 }

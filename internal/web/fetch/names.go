@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
@@ -13,6 +14,9 @@ const (
 	// The resolver does not tell a record's own time to live.
 	foundTTL   = 5 * time.Minute
 	missingTTL = 30 * time.Second
+
+	// ipv6Grace is how long a name's IPv6 addresses are waited for, once it has others. Some servers never answer for them.
+	ipv6Grace = time.Second
 
 	maxCachedNames        = 8192 // found, and as many missing
 	maxAddressesPerFamily = 4
@@ -32,13 +36,49 @@ func newResolver(address string) (*net.Resolver, error) {
 	return resolver, checkAddress(address)
 }
 
-// A nameCache remembers what DNS said.
+type lookupFunc = func(ctx context.Context, network, host string) ([]netip.Addr, error)
+
+// byFamily asks for each family of addresses apart. Asked for both, the resolver hides that one query has failed.
+// If only that for IPv6 has, the result is the IPv4 addresses together with the error: worth a try, but not the whole answer.
+func byFamily(lookup lookupFunc) lookupFunc {
+	return func(ctx context.Context, _, host string) ([]netip.Addr, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		second := make(chan answer, 1)
+		go func() {
+			addresses, err := lookup(ctx, "ip6", host)
+			second <- answer{addresses: addresses, err: err}
+		}()
+		v4, err := lookup(ctx, "ip4", host)
+		if err == nil {
+			defer time.AfterFunc(ipv6Grace, cancel).Stop()
+		} else if !hasNone(err) {
+			return nil, err
+		}
+		switch v6 := <-second; {
+		case v6.err != nil && !hasNone(v6.err):
+			return v4, v6.err
+		case len(v4)+len(v6.addresses) > 0:
+			return slices.Concat(v4, v6.addresses), nil
+		}
+		return nil, &net.DNSError{Err: "no such host", Name: host, IsNotFound: true}
+	}
+}
+
+// hasNone reports whether err is the answer that a name has no address of the family.
+func hasNone(err error) bool {
+	dnsErr, isDNS := errors.AsType[*net.DNSError](err)
+	_, otherFamily := errors.AsType[*net.AddrError](err) // in /etc/hosts
+	return isDNS && dnsErr.IsNotFound || otherFamily
+}
+
+// A nameCache remembers what DNS said, if that was a whole answer.
 //
 // One crawl's dead names cannot hurt another crawl. They have a table of their
 // own, so they evict no live name. And there is no queue for them to fill: a
 // lookup runs on the goroutine of a fetch, in that crawl's own slot.
 type nameCache struct {
-	lookup func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	lookup lookupFunc
 
 	mu             sync.Mutex
 	found, missing map[string]answer
@@ -51,7 +91,7 @@ type answer struct {
 	expiry    time.Time
 }
 
-func newNameCache(lookup func(context.Context, string, string) ([]netip.Addr, error)) *nameCache {
+func newNameCache(lookup lookupFunc) *nameCache {
 	return &nameCache{
 		lookup:  lookup,
 		found:   make(map[string]answer),
@@ -60,7 +100,7 @@ func newNameCache(lookup func(context.Context, string, string) ([]netip.Addr, er
 	}
 }
 
-// resolve returns host's addresses, which the caller must not change.
+// resolve returns host's addresses, which the caller must not change. With an error, they are only some of them.
 func (c *nameCache) resolve(ctx context.Context, host string) ([]netip.Addr, error) {
 	if address, err := netip.ParseAddr(host); err == nil {
 		return []netip.Addr{address}, nil
@@ -109,7 +149,7 @@ func (c *nameCache) ask(ctx context.Context, host string) ([]netip.Addr, error) 
 	delete(c.asking, host)
 	if err == nil {
 		remember(c.found, host, answer{addresses: addresses, expiry: time.Now().Add(foundTTL)})
-	} else if dnsErr, ok := errors.AsType[*net.DNSError](err); ok && dnsErr.IsNotFound {
+	} else if hasNone(err) {
 		remember(c.missing, host, answer{err: err, expiry: time.Now().Add(missingTTL)})
 	}
 	return addresses, err

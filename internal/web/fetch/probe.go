@@ -16,7 +16,7 @@ const probeHold = 100 * time.Millisecond
 func (c *Client) Probe(ctx context.Context, origin string, connect bool) error {
 	host, port := hostAndPort(origin)
 	if c.dialer.usesResolver(host) {
-		if _, err := c.dialer.names.lookup(ctx, "ip", host); err != nil {
+		if addresses, err := c.dialer.names.lookup(ctx, "ip", host); len(addresses) == 0 {
 			return err
 		}
 	}

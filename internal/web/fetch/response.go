@@ -216,6 +216,7 @@ func (x *Exchange) readBody(r io.Reader, maxBytes int64) (reusable bool, err err
 	default:
 		x.Truncated = TruncatedDisconnect
 	}
+	x.stray = x.Truncated == "" && surplus > 0
 	return reusable && err == nil && x.Truncated == "" && surplus == 0, x.wire.finish(surplus)
 }
 
