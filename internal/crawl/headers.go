@@ -3,6 +3,7 @@ package crawl
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -24,6 +25,14 @@ func (h Headers) Redacted() Headers {
 		shown[name] = Redacted
 	}
 	return shown
+}
+
+// Unconditional returns the headers without those such as If-Modified-Since. The 304 or 412
+// that they bring would pass for a robots.txt that allows everything.
+func (h Headers) Unconditional() Headers {
+	kept := maps.Clone(h)
+	maps.DeleteFunc(kept, func(name, _ string) bool { return strings.HasPrefix(strings.ToLower(name), "if-") })
+	return kept
 }
 
 // Check says what is wrong with the headers, if anything. Its errors are for the user, and quote no value.

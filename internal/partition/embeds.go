@@ -65,10 +65,10 @@ func (p *Partition) othersRobots(now time.Time, host, origin string) *robotsEntr
 }
 
 // speaksForOthers reports whether other crawls would have had the same outcome of a lookup. A tenant can
-// provoke a refusal with its own headers or user agent, or with more cookies than the server accepts.
+// provoke a refusal with its own headers or user agent, or with cookies that it has had the site set.
 func (p *Partition) speaksForOthers(l *lookup, status int32) bool {
 	badRequest := status == http.StatusBadRequest || status == http.StatusRequestHeaderFieldsTooLarge
-	return l.page.IsEmbed() && len(p.spec.Headers) == 0 && p.spec.UserAgent == "" && !badRequest
+	return l.page.IsEmbed() && len(p.spec.Headers) == 0 && p.spec.UserAgent == "" && !l.cookies && !badRequest
 }
 
 // shareFailure passes a failed lookup at a third party on to the crawls that wait there, unless

@@ -1,11 +1,13 @@
 package partition
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/gate"
+	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -55,6 +57,7 @@ func TestRobotsFetchedWithACrawlsOwnHeadersIsNotPassedToOthers(t *testing.T) {
 		"plain":            {func(*crawl.Spec) {}, 404, true},
 		"user agent":       {func(s *crawl.Spec) { s.UserAgent = "sqlmap" }, 403, false},
 		"too many cookies": {func(*crawl.Spec) {}, 431, false},
+		"cookies":          {func(s *crawl.Spec) { s.Seeds[0] = "http://www.cdn.test/login" }, 403, false},
 		"headers": {func(s *crawl.Spec) {
 			// The seed's other port leaves the embed to be the first URL of its origin.
 			s.Headers, s.Seeds = crawl.Headers{"If-None-Match": "*"}, append(s.Seeds, origin+":81/")
@@ -64,7 +67,9 @@ func TestRobotsFetchedWithACrawlsOwnHeadersIsNotPassedToOthers(t *testing.T) {
 		b.gate.SetHostPolicy(b.now, "cdn.test", gate.HostPolicy{Connections: 4, Widen: true})
 		b.site = func(task *wire.Task) *wire.Result {
 			if task.Url == b.spec.Seeds[0] {
-				return linking(crawl.HopEmbed, origin+"/font")
+				result := linking(crawl.HopEmbed, origin+"/font")
+				result.Cookies = cookies.Parse(b.now, task.Url, slices.Values([]string{"session=1; Domain=cdn.test"}))
+				return result
 			}
 			return &wire.Result{Status: c.status}
 		}

@@ -259,6 +259,8 @@ func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []
 		if t.lookup == nil {
 			p.reserved++
 			h.lent++
+		} else if len(lent.Cookies) > 0 {
+			t.lookup.cookies = true
 		}
 	}
 	h.probing, p.exclusions.steps = h.probing || v.probe, stepsPerVisit

@@ -37,6 +37,7 @@ type lookup struct {
 	host      *host       // blocked meanwhile
 	probe     bool        // it began while the host was in trouble
 	redirects int
+	cookies   bool // one of its requests has had some
 }
 
 // wantsSitemaps reports whether the lookup is for a site that the crawl explores. It is not, if

@@ -34,6 +34,8 @@ type rig struct {
 	began time.Time
 	site  http.HandlerFunc
 
+	verbatim string // if set, it is sent in place of what site would answer
+
 	mu           sync.Mutex
 	requests     []string // "PATH at TIME", in order
 	open, most   int      // requests at once
@@ -92,6 +94,10 @@ func (r *rig) dial(_ context.Context, _, address string) (net.Conn, error) {
 func (r *rig) serve(out io.Writer, in *bufio.Reader) error {
 	request, err := http.ReadRequest(in)
 	if err != nil {
+		return err
+	}
+	if r.verbatim != "" {
+		_, err := io.WriteString(out, r.verbatim)
 		return err
 	}
 	r.locked(func() {

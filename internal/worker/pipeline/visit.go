@@ -149,7 +149,7 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 	switch {
 	case err != nil:
 		v.end.Failure = p.noResponse(task, err)
-	case showsTrouble(r.Exchange, v.terms.Spec.Limits):
+	case showsTrouble(r.Exchange, task, v.terms.Spec.Limits):
 		v.end.Failure = p.badResponse(v, r)
 	default:
 		v.end.Tried++
@@ -197,6 +197,7 @@ func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 	}
 	if task.Robots {
 		request.MaxBodyBytes = robots.MaxBytes // the crawl's own limit must not cut rules off
+		request.Headers = request.Headers.Unconditional()
 	}
 	if timeout := time.Duration(task.TimeoutNs); timeout > 0 {
 		request.Timeout = min(timeout, cmp.Or(request.Timeout, timeout))
@@ -221,9 +222,18 @@ func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
 }
 
 // showsTrouble tells a site's passing trouble from its answer. A body that one
-// of the crawl's own limits cut short would only be cut short again.
-func showsTrouble(x *fetch.Exchange, limits crawl.Limits) bool {
-	return capture.IsTrouble(x.Status) || x.Truncated == fetch.TruncatedDisconnect || x.Truncated == fetch.TruncatedTime && limits.FetchTimeoutMS == nil
+// of the crawl's own limits cut short would only be cut short again. But part of a robots.txt is
+// no answer, whoever's limit it was, since the rules that are missing would count as permission.
+func showsTrouble(x *fetch.Exchange, task *wire.Task, limits crawl.Limits) bool {
+	switch x.Truncated {
+	case fetch.TruncatedDisconnect, fetch.TruncatedOther:
+		return true
+	case fetch.TruncatedTime:
+		if task.Robots || limits.FetchTimeoutMS == nil {
+			return true
+		}
+	}
+	return capture.IsTrouble(x.Status)
 }
 
 // badResponse describes a response that shows trouble. It is saved only at the URL's last try.

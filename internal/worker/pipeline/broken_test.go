@@ -1,0 +1,61 @@
+package pipeline
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func TestABodyThatBreaksOffIsNoAnswer(t *testing.T) {
+	const (
+		badChunk = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\ne\r\nUser-agent: *\n\r\n<h1>Error</h1>"
+		stalled  = "HTTP/1.1 200 OK\r\nContent-Length: 100\r\n\r\nUser-agent: *\n"
+	)
+	for name, c := range map[string]struct {
+		path, response string
+		saved          bool
+	}{
+		"a page with a bad chunk":         {"/", badChunk, false},
+		"robots.txt with a bad chunk":     {"/robots.txt", badChunk, false},
+		"a page at the crawl's limit":     {"/", stalled, true},
+		"robots.txt at the crawl's limit": {"/robots.txt", stalled, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, ample(t), nil, func(t *testing.T, r *rig) {
+				r.verbatim = c.response
+				p := r.crawl("c", func(spec *crawl.Spec, _ *Options) { spec.Limits.FetchTimeoutMS = new(time.Second.Milliseconds()) })
+				p.visit(t.Context(), 0, c.path)
+				if pages, ends := p.finish(); (len(pages) == 1) != c.saved || (ends[0].Failure == nil) != c.saved {
+					t.Errorf("%d pages, and the end %v", len(pages), ends[0])
+				}
+			})
+		})
+	}
+}
+
+func TestACrawlsConditionsDoNotHideRobotsRules(t *testing.T) {
+	site := func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Header.Get("Authorization") == "":
+			w.WriteHeader(http.StatusUnauthorized)
+		case r.Header.Get("If-Modified-Since") != "":
+			w.WriteHeader(http.StatusNotModified)
+		default:
+			_, _ = io.WriteString(w, "User-agent: *\nDisallow: /private\n")
+		}
+	}
+	withRig(t, ample(t), site, func(t *testing.T, r *rig) {
+		p := r.crawl("c", func(spec *crawl.Spec, _ *Options) {
+			spec.Headers = crawl.Headers{"Authorization": "Bearer a", "if-modified-since": "Fri, 01 Jan 2100 00:00:00 GMT"}
+		})
+		p.Start(t.Context(), &wire.Visit{Tasks: []*wire.Task{{Url: "http://a.test/robots.txt", Robots: true, WithHeaders: true}}}, p.terms)
+		if pages, _ := p.finish(); !strings.Contains(string(pages[0].Result.RobotsRules), "/private") {
+			t.Errorf("the result is %v", pages[0].Result)
+		}
+	})
+}

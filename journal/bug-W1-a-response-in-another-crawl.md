@@ -1,0 +1,24 @@
+# W1: a response was archived under another URL, in another tenant's crawl
+
+**How it showed.** A site answered one request twice. The second response was saved as the next URL that anyone asked of that site, or became its robots.txt.
+From then on the connection was one response behind, and a page that one tenant had fetched with a password landed in another's archive.
+
+**The causes.** Before reuse we looked at the socket, but TLS reads ahead, so the leftover lay in its buffer. And any crawl could take any idle connection,
+while no look can see a response that has yet to be sent.
+
+**The fix.**
+- Connections and TLS sessions belong to a *line*: one crawl and one origin.
+- The look before reuse reads through TLS. A reader beneath it follows the records' lengths, so half a record is noticed too.
+- A line on which a site has sent too much keeps no connection for two minutes.
+- A robots.txt that was fetched with cookies is no longer passed to other crawls at a widened host, since a tenant can choose which cookies it collects.
+- A refusal no longer names the private addresses of a host.
+
+Answers from DNS stay shared, since no tenant has a say in them, but only whole ones (W3). Cookies and headers were each crawl's own already.
+
+**What HTTP/1.1 does not allow.** If a site's first extra response comes only after the same crawl's next request has left, nothing tells it from the answer. Browsers share that limit.
+
+**Tests.** `TestWhatTLSHasReadAheadIsNotTakenForTheNextResponse`, `TestAConnectionServesOneCrawl`, `TestATLSSessionServesOneCrawl`,
+`TestASiteThatHasAnsweredTwiceGetsANewConnectionForEachRequest` and `TestARefusalDoesNotTellWhereAnInnerNameLeads` in `web/fetch`, and
+`TestRobotsFetchedWithACrawlsOwnHeadersIsNotPassedToOthers` in `partition`.
+
+**The cost.** One connection and one full handshake for each crawl, origin and worker, where crawls on a worker shared them. A host that many crawls embed sees more idle connections, but no more requests.

@@ -1,0 +1,11 @@
+# W5: a robots.txt that broke off allowed what it forbade
+
+**How it showed.** After a stall or a broken chunk, the lines that had arrived were kept for a day as the whole file. A tenant that must obey robots.txt could bring that about with a short `fetch_timeout_ms`.
+So could a header such as `If-Modified-Since`, since a 304 allows everything.
+
+**The fix.** Any cut but that at 512 KiB is trouble for robots.txt, whoever's limit it was: the host's pages wait, and the file is asked for again. Headers that begin with `If-` are left out of its request.
+A file without a length, which ends with its connection, cannot be told from a whole one.
+
+**Tests.** `TestABodyThatBreaksOffIsNoAnswer` and `TestACrawlsConditionsDoNotHideRobotsRules`.
+
+**The cost.** A crawl whose time limit is too short for a site's robots.txt gets nothing of that site, and a warning.
