@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/web/robots"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -274,6 +275,25 @@ func TestRedirectedSeedWidensTheScopeForGood(t *testing.T) {
 	b.takeOver()
 	if _, skip := b.p.Terms().Scope.Check(crawl.Entry{}, []byte("http://www.moved.test/news"), crawl.HopLink); skip != "" {
 		t.Errorf("a page of the new host is skipped: %s", skip)
+	}
+}
+
+func TestNoRedirectMakesACrawlUnloadable(t *testing.T) {
+	international, _ := weburl.Normalize("http://a%E2%89%A0b.test/")
+	for _, target := range []string{international, "http://xn--0.test/"} { // The second is as if an earlier release had accepted it.
+		b := newBench(t, func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsIgnore })
+		b.site = func(*wire.Task) *wire.Result { return linking(crawl.HopRedirect, target) }
+		for !b.visit() {
+			b.advance(time.Millisecond)
+		}
+		b.commit()
+		b.takeOver()
+		if _, err := DecodeTerms(b.p.Terms().encode()); err != nil {
+			t.Errorf("nobody can borrow after a redirect to %s: %v", target, err)
+		}
+		if b.runToEnd(); b.head.Position.Saved != 2 {
+			t.Errorf("after a redirect to %s: %v", target, b.head.Position)
+		}
 	}
 }
 

@@ -19,11 +19,12 @@ type Terms struct {
 }
 
 func newTerms(version int64, lease string, spec crawl.Spec, listed bool) (*Terms, error) {
-	seeds := make([]string, len(spec.GivenSeeds()))
-	for i, seed := range spec.GivenSeeds() {
-		var err error
-		if seeds[i], err = weburl.Normalize(seed); err != nil {
-			return nil, fmt.Errorf("seed %d: %w", i, err)
+	// Sites supply the targets of redirects, and another release may have judged a name differently.
+	// If a seed is no URL now, no link will lead to its host, so the scope can do without it.
+	var seeds []string
+	for _, seed := range spec.GivenSeeds() {
+		if url, err := weburl.Normalize(seed); err == nil {
+			seeds = append(seeds, url)
 		}
 	}
 	scope, err := crawl.NewScope(spec.Scope, seeds)

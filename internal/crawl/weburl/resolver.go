@@ -190,10 +190,12 @@ const (
 	delimiter
 )
 
-// The standard's path and special-query percent-encode sets.
+// The standard's path, special-query and userinfo percent-encode sets.
 var (
 	pathClass  = classify(" \"<>^`{}", `/\?#`)
 	queryClass = classify(` "<>'`, "#")
+
+	userinfoClass = classify(" \"#<>?^`{}/:;=@[\\]|", "")
 )
 
 func classify(escapes, delimiters string) (classes [256]class) {

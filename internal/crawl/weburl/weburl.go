@@ -3,11 +3,10 @@
 //
 // A crawler resolves far more URLs than it fetches, so the standard's rules for
 // schemes, paths, queries and ordinary host names are applied here, to bytes,
-// without allocating. Whatever else can stand in an authority (credentials,
-// international names, IPv6, IPv4 in its odd spellings) goes to a complete
-// implementation, against which the rest is fuzzed.
+// without allocating. Credentials and international names take a slower way. IPv6, and
+// IPv4 in its odd spellings, go to a complete implementation, against which the rest is fuzzed.
 //
-// A normalised URL is printable ASCII and always has a path, so its parts can
+// A normalised URL normalises to itself. It is printable ASCII and always has a path, so its parts can
 // be cut out of it by looking for delimiters.
 package weburl
 

@@ -30,6 +30,9 @@ func examples() map[string]string {
 		"//other.test:443":              "http://other.test:443/",
 		"//other.test:0080/":            "http://other.test/",
 		"//bücher.test/":                "http://xn--bcher-kva.test/",
+		"//my_photos.Bücher.test/":      "http://my_photos.xn--bcher-kva.test/",
+		"//a≠b.test/":                   "http://xn--ab-miv.test/",
+		"//xn--ab-miv.test/":            "http://xn--ab-miv.test/",
 		"//0x7f.1/":                     "http://127.0.0.1/",
 		"//010.0.0.1/":                  "http://8.0.0.1/",
 		"//[0:0::1]:81/":                "http://[::1]:81/",
@@ -72,8 +75,14 @@ func agreeWithLibrary(t *testing.T, base, ref string) string {
 		want = parsed.Href(true)
 	}
 	got, _ := Resolve(base, ref)
-	if strings.Contains(Host(got), "-") && !strings.Contains(Host(want), "-") {
+	if strings.ContainsAny(Host(got), "+-") && !strings.ContainsAny(Host(want), "+-") {
 		return "" // It also takes a label such as "-0" for a number.
+	}
+	if again, _ := Normalize(got); again != got {
+		t.Fatalf("%q is normalised again as %q", got, again)
+	}
+	if want == "" && strings.Contains(Host(got), "xn--") {
+		return "" // And it applies the strict rules for host names to international ones.
 	}
 	if got != want {
 		t.Fatalf("%q on %q: got %q, want %q", ref, base, got, want)
@@ -141,6 +150,14 @@ func TestOrdinaryReferencesAllocateNothing(t *testing.T) {
 		if n := testing.AllocsPerRun(10, func() { r.Resolve(ref) }); n > 0 {
 			t.Errorf("%s: %v allocations", ref, n)
 		}
+	}
+}
+
+// The complete parser copies the credentials for each '@', which took milliseconds for one link.
+func TestAnOddAuthorityCostsFewAllocations(t *testing.T) {
+	ref := []byte("//" + strings.Repeat("@", 1000) + "1^")
+	if n := testing.AllocsPerRun(10, func() { new(Resolver).Resolve(append([]byte("http:"), ref...)) }); n > 30 {
+		t.Errorf("%v allocations", n)
 	}
 }
 
