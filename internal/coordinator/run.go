@@ -8,17 +8,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"net/netip"
 	"sync/atomic"
-	"syscall"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/member"
@@ -86,6 +83,10 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer poller.Close()
+	secure, err := apiSecurity(cfg)
+	if err != nil {
+		return err
+	}
 	apiListener, nodeListener, err := listen(cfg)
 	if err != nil {
 		return err
@@ -104,7 +105,7 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks, running := errgroup.WithContext(ctx)
 	context.AfterFunc(running, nodeServer.Stop)
 	tasks.Go(func() error { return nodeServer.Serve(nodeListener) })
-	tasks.Go(func() error { return serveAPI(running, cfg, c, apiListener) })
+	tasks.Go(func() error { return serveAPI(running, cfg, c, apiListener, secure) })
 	tasks.Go(func() error {
 		err := runOnMember(running, cfg, c, &identity)
 		if errors.Is(err, kv.ErrSuperseded) {
@@ -140,14 +141,6 @@ func listen(cfg Config) (apiListener, nodeListener net.Listener, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	var secure *tls.Config
-	if cfg.TLSCert != "" || cfg.TLSKey != "" {
-		certificate, err := tls.LoadX509KeyPair(cfg.TLSCert, cfg.TLSKey)
-		if err != nil {
-			return nil, nil, fmt.Errorf("the API's certificate: %w", err)
-		}
-		secure = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}
-	}
 	apiListener, err = net.Listen("tcp", cfg.Listen)
 	if err != nil {
 		return nil, nil, err
@@ -156,35 +149,25 @@ func listen(cfg Config) (apiListener, nodeListener net.Listener, err error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, apiListener.Close())
 	}
-	apiListener = netutil.LimitListener(apiListener, maxAPIConnections())
-	if secure != nil {
-		apiListener = tls.NewListener(apiListener, secure)
-	}
 	return apiListener, nodeListener, nil
 }
 
-// maxAPIConnections leaves half of the process's files to the ledger and the
-// workers, which must outlast a flood of connections from anyone.
-func maxAPIConnections() int {
-	files := syscall.Rlimit{Cur: 1024}
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // it cannot fail with these arguments
-	return int(min(files.Cur/2, 1<<16))
+// apiSecurity returns nil if the API is to be served without TLS.
+func apiSecurity(cfg Config) (*tls.Config, error) {
+	if cfg.TLSCert == "" && cfg.TLSKey == "" {
+		return nil, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(cfg.TLSCert, cfg.TLSKey)
+	if err != nil {
+		return nil, fmt.Errorf("the API's certificate: %w", err)
+	}
+	return &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"http/1.1"}}, nil
 }
 
-func serveAPI(ctx context.Context, cfg Config, c *Coordinator, listener net.Listener) error {
+func serveAPI(ctx context.Context, cfg Config, c *Coordinator, listener net.Listener, secure *tls.Config) error {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(c.observer.Metrics(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	server := &http.Server{
-		Handler:           c.server.Handler(metrics),
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    64 << 10,
-		ErrorLog:          slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
-	}
-	// Open calls are cut rather than awaited. Clients must cope with a crash
-	// anyway, and a download could last for hours.
-	context.AfterFunc(ctx, func() { _ = server.Close() })
-	return server.Serve(listener)
+	return server.Serve(ctx, listener, secure, c.server.Handler(metrics), cfg.Log)
 }
 
 func runOnMember(ctx context.Context, cfg Config, c *Coordinator, identity *atomic.Pointer[string]) error {

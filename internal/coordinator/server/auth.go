@@ -22,6 +22,8 @@ type Caller struct {
 	Operator bool // sees every crawl, and has no tenant limits
 	// Key, unless it is empty, names the change to a crawl that is asked for. The change is then made only once.
 	Key string
+
+	byLink bool // it has a download link, and no token
 }
 
 // sees reports whether the caller may see what belongs to a tenant.
@@ -50,9 +52,17 @@ const linkLife = 15 * time.Minute
 
 // authorize returns who made a request, if they may use its route.
 func (s *Server) authorize(r *http.Request, rt route) (Caller, error) {
+	caller, err := s.identify(r, rt, time.Now())
+	if err == nil {
+		connOf(r).belongsTo(caller)
+	}
+	return caller, err
+}
+
+func (s *Server) identify(r *http.Request, rt route, now time.Time) (Caller, error) {
 	if rt.download {
 		if signature := r.URL.Query().Get("signature"); signature != "" {
-			return s.checkSignature(r.Context(), signature, r.URL.Path, time.Now())
+			return s.checkSignature(r.Context(), signature, r.URL.Path, now)
 		}
 	}
 	caller, err := s.authenticate(r, tokenOf(r, rt))
@@ -131,7 +141,7 @@ func (s *Server) checkSignature(ctx context.Context, signature, path string, now
 	if !hmac.Equal([]byte(signature), []byte(genuine)) || !now.Before(expiry) {
 		return Caller{}, fmt.Errorf("%w: this download link is wrong or has expired; ask for another", errUnauthorized)
 	}
-	return Caller{Tenant: tenant}, nil
+	return Caller{Tenant: tenant, byLink: true}, nil
 }
 
 // claimOf reads a signature without checking it. Parts that do not parse yield a claim with another signature.

@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/lobby"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
@@ -52,7 +53,7 @@ func (m *Member) listen(security *rpc.Security) (func(), error) {
 	}
 	serve := func(listener net.Listener, handler http.Handler) *http.Server {
 		server := &http.Server{
-			Handler: handler, ConnContext: withConn, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
+			Handler: handler, ConnContext: withConn, ConnState: boundStrangers(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
 			ErrorLog: slog.NewLogLogger(m.cfg.Log.Handler(), slog.LevelDebug),
 		}
 		go server.Serve(tls.NewListener(listener, security.TLS()))
@@ -65,6 +66,18 @@ func (m *Member) listen(security *rpc.Security) (func(), error) {
 		raftSocket.Close() // in case Serve has not begun
 		guardListener.Close()
 	}, nil
+}
+
+// boundStrangers counts a connection until it has begun a call, which it can only after its handshake.
+func boundStrangers() func(net.Conn, http.ConnState) {
+	strangers := lobby.New(128, 64)
+	return func(conn net.Conn, state http.ConnState) {
+		if socket := conn.(*tls.Conn).NetConn(); state == http.StateNew {
+			strangers.EnterStranger(socket)
+		} else {
+			strangers.Leave(socket)
+		}
+	}
 }
 
 func (m *Member) guardHandler() http.Handler {

@@ -25,6 +25,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
+
+	"github.com/harborlight/fairshare/internal/sys/lobby"
 )
 
 // MaxMessageBytes bounds a request and a reply.
@@ -58,9 +60,10 @@ type Network interface {
 
 // NewServer returns a server that admits only this cluster's nodes. A handler
 // that panics fails its call with codes.Internal.
-func (s *Security) NewServer() *grpc.Server {
-	return grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(s.TLS())),
+func (s *Security) NewServer() *Server {
+	strangers := lobby.New(maxStrangers, 16)
+	server := grpc.NewServer(
+		grpc.Creds(waryCredentials{credentials.NewTLS(s.TLS()), strangers}),
 		grpc.ConnectionTimeout(10*time.Second),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.MaxSendMsgSize(MaxMessageBytes),
@@ -73,6 +76,7 @@ func (s *Security) NewServer() *grpc.Server {
 		grpc.NumStreamWorkers(streamWorkers),
 		grpc.UnaryInterceptor(containPanic),
 	)
+	return &Server{server, strangers}
 }
 
 func containPanic(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (reply any, err error) {

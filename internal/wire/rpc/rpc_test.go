@@ -18,6 +18,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
+
+	"github.com/harborlight/fairshare/internal/sys/lobby"
 )
 
 // leader panics or waits if the lease says so, and otherwise answers.
@@ -48,9 +50,15 @@ func security(t testing.TB, secret string) *Security {
 	return s
 }
 
+type stoppable interface {
+	grpc.ServiceRegistrar
+	Serve(net.Listener) error
+	Stop()
+}
+
 type node struct {
 	leader
-	*grpc.Server
+	stoppable
 	address string
 }
 
@@ -63,7 +71,7 @@ func listen(t testing.TB, address string) net.Listener {
 	return listener
 }
 
-func serve(t testing.TB, server *grpc.Server, address string) node {
+func serve(t testing.TB, server stoppable, address string) node {
 	listener := listen(t, address)
 	n := node{leader{waiting: make(chan struct{})}, server, listener.Addr().String()}
 	RegisterLeaderServer(server, n.leader)
@@ -106,6 +114,22 @@ func TestAServerAdmitsOnlyThoseWhoKnowTheSecret(t *testing.T) {
 			t.Errorf("with %s: %v, want %v", name, got, test.want)
 		}
 		conn.Close()
+	}
+}
+
+func TestAServerKeepsLittleOfAStrangersHandshake(t *testing.T) {
+	ours, theirs := net.Pipe()
+	go func() {
+		defer theirs.Close()
+		_, _, _ = waryCredentials{credentials.NewTLS(security(t, "secret").TLS()), lobby.New(1, 1)}.ServerHandshake(theirs)
+	}()
+	defer ours.Close()
+	sent, record := 0, append([]byte{22, 3, 1, 0x10, 0, 1, 0, 0xff, 0xff}, make([]byte, 0x1000-4)...) // the start of a hello of 64 KiB
+	for _, err := ours.Write(record); err == nil; _, err = ours.Write(record) {
+		sent += len(record)
+	}
+	if sent > 2*maxHandshakeBytes {
+		t.Errorf("it read %d bytes", sent)
 	}
 }
 

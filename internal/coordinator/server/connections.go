@@ -1,0 +1,147 @@
+package server
+
+// This file bounds the API's connections. One is a stranger's until a call on it has shown a valid
+// token or link, and from then on its tenant's. Each kind has a lobby, so neither crowds out the other.
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/lobby"
+)
+
+const (
+	maxStrangers = 4096
+	maxCallers   = 16384
+
+	// A field takes over 100 bytes of memory however short it is, so a head is bounded in both.
+	maxHeadBytes = 16 << 10
+	maxHeadLines = 128
+)
+
+// Serve answers calls until ctx ends or the listener fails. It uses TLS unless secure is nil. It speaks
+// only HTTP/1, since with HTTP/2 one connection could hold hundreds of calls.
+func Serve(ctx context.Context, listener net.Listener, secure *tls.Config, handler http.Handler, log *slog.Logger) error {
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			c := connOf(r)
+			if secured, ok := c.Conn.(*tls.Conn); ok {
+				r.TLS = new(secured.ConnectionState())
+			}
+			fields := 0
+			for _, values := range r.Header {
+				fields += len(values)
+			}
+			if fields > maxHeadLines {
+				w.Header().Set("Connection", "close")
+				writeProblem(w, newProblem(http.StatusRequestHeaderFieldsTooLarge, "the request has too many header fields"))
+				return
+			}
+			handler.ServeHTTP(w, r)
+		}),
+		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		ConnState:         func(c net.Conn, state http.ConnState) { c.(*conn).follow(state) },
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    maxHeadBytes,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+	}
+	// Open calls are cut rather than awaited. Clients must cope with a crash
+	// anyway, and a download could last for hours.
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	// Over a quarter of the process's files is left to the ledger, the store and the workers.
+	return server.Serve(&apiListener{listener, secure, lobby.New(maxStrangers, 8), lobby.New(maxCallers, 2)})
+}
+
+type apiListener struct {
+	net.Listener
+	secure             *tls.Config
+	strangers, callers *lobby.Lobby
+}
+
+func (l *apiListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	l.strangers.EnterStranger(socket)
+	if l.secure != nil {
+		return &conn{Conn: tls.Server(socket, l.secure), socket: socket, listener: l}, nil
+	}
+	return &conn{Conn: socket, socket: socket, listener: l}, nil
+}
+
+// A conn counts the lines of each head as they arrive, for which net/http has no bound.
+type conn struct {
+	net.Conn
+	socket   net.Conn // beneath any TLS, so closing it never blocks
+	listener *apiListener
+
+	inCall atomic.Bool
+	lines  atomic.Int64
+}
+
+type connKey struct{}
+
+// connOf returns nil for a request that did not come through Serve.
+func connOf(r *http.Request) *conn {
+	c, _ := r.Context().Value(connKey{}).(*conn)
+	return c
+}
+
+func (c *conn) follow(state http.ConnState) {
+	c.inCall.Store(state == http.StateActive) // which begins once the head is read
+	c.lines.Store(0)
+	if state == http.StateClosed {
+		c.listener.strangers.Leave(c.socket)
+		c.listener.callers.Leave(c.socket)
+	}
+}
+
+// Read fails only when a head needs more. The lines that came with its end may be the body's.
+func (c *conn) Read(p []byte) (int, error) {
+	if c.inCall.Load() {
+		return c.Conn.Read(p)
+	}
+	if c.lines.Load() > maxHeadLines {
+		return 0, errors.New("the request has too many header fields")
+	}
+	n, err := c.Conn.Read(p)
+	c.lines.Add(int64(bytes.Count(p[:n], []byte("\n"))))
+	return n, err
+}
+
+// CloseWrite is how net/http lets a client that is still sending read its refusal.
+func (c *conn) CloseWrite() error {
+	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return half.CloseWrite()
+	}
+	return nil
+}
+
+// belongsTo notes who has called. Whoever has only a link is a party apart from the link's tenant.
+func (c *conn) belongsTo(caller Caller) {
+	if c == nil {
+		return
+	}
+	party := caller.Tenant
+	if caller.byLink {
+		party += "/link"
+	}
+	c.listener.strangers.Leave(c.socket)
+	c.listener.callers.Enter(c.socket, party)
+}
+
+// cut ends a call, even one that waits for its client.
+func (c *conn) cut() {
+	if c != nil {
+		c.socket.Close()
+	}
+}

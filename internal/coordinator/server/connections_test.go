@@ -1,0 +1,89 @@
+package server
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// A caller is one connection to a server on a simulated clock.
+type caller struct {
+	net.Conn
+	replies *bufio.Reader
+}
+
+// servePipes returns the way to connect to a server.
+func servePipes(t *testing.T, s *Server) (dial func() caller) {
+	listener := make(pipes)
+	ctx, stop := context.WithCancel(context.Background())
+	t.Cleanup(stop)
+	go Serve(ctx, listener, nil, s.Handler(prometheus.NewRegistry()), slog.New(slog.DiscardHandler))
+	return func() caller {
+		ours, theirs := net.Pipe()
+		t.Cleanup(func() { ours.Close() })
+		listener <- theirs
+		return caller{ours, bufio.NewReader(ours)}
+	}
+}
+
+// status sends a request, and returns 0 if the connection breaks.
+func (c caller) status(request string) int {
+	go io.WriteString(c, request)
+	reply, err := http.ReadResponse(c.replies, nil)
+	if err != nil {
+		return 0
+	}
+	_, _ = io.Copy(io.Discard, reply.Body)
+	return reply.StatusCode
+}
+
+func TestSilentStrangersCrowdOutNoCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const call = "GET /metrics HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer secret\r\n\r\n"
+		dial := servePipes(t, New(Config{Secret: "secret"}))
+		known, first := dial(), dial()
+		known.status(call)
+		for range maxStrangers {
+			dial()
+		}
+		if before, after := known.status(call), dial().status(call); before != 200 || after != 200 {
+			t.Errorf("a caller from before the flood gets %d, and a new one %d", before, after)
+		}
+		if first.status(call) != 0 {
+			t.Error("the oldest stranger still has its connection")
+		}
+	})
+}
+
+func TestHeadOfManyFieldsIsRefusedAsItArrives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial := servePipes(t, New(Config{}))
+		head := func(fields int) string {
+			var text strings.Builder
+			for i := range fields {
+				fmt.Fprintf(&text, "%x:\n", i)
+			}
+			return "POST /v1/crawls HTTP/1.1\r\nHost: a\r\n" + text.String()
+		}
+		if status := dial().status(head(3000)); status != 400 { // a head that is awaited gets no answer
+			t.Errorf("a head that goes on and on gets %d", status)
+		}
+		if status := dial().status(head(300) + "Content-Length: 9\r\n\r\n"); status != 431 {
+			t.Errorf("a head of 300 fields gets %d", status)
+		}
+		for c, i := dial(), 0; i < 3; i++ {
+			if status := c.status(head(100) + "Content-Length: 9000\r\n\r\n" + strings.Repeat("\n", 9000)); status != 401 {
+				t.Errorf("call %d with 100 fields, and a body of many lines, gets %d", i, status)
+			}
+		}
+	})
+}

@@ -1,0 +1,95 @@
+// Package lobby bounds a server's connections, so that nobody can use up its files or its memory.
+//
+// A plain limit would let whoever came first lock all others out. So a full lobby takes the
+// newcomer, and closes the oldest connection of the party that has most.
+package lobby
+
+import (
+	"container/list"
+	"net"
+	"net/netip"
+	"sync"
+	"syscall"
+)
+
+// A Lobby is safe for concurrent use.
+type Lobby struct {
+	limit int
+
+	mu      sync.Mutex
+	parties map[string]*list.List // of *guest, oldest first
+	guests  map[net.Conn]*list.Element
+	entered int64
+}
+
+type guest struct {
+	conn   net.Conn
+	party  string
+	serial int64
+}
+
+// New returns a lobby for at most so many connections, and at most one in so many of the process's files.
+func New(most, oneFileIn int) *Lobby {
+	files := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // it cannot fail with these arguments
+	limit := int(max(1, min(uint64(most), files.Cur/uint64(oneFileIn))))
+	return &Lobby{limit: limit, parties: map[string]*list.List{}, guests: map[net.Conn]*list.Element{}}
+}
+
+// EnterStranger is Enter for a connection that is known only by its address. An IPv6 network counts as one address.
+func (l *Lobby) EnterStranger(conn net.Conn) {
+	var from netip.Addr
+	if remote, ok := conn.RemoteAddr().(*net.TCPAddr); ok {
+		from = remote.AddrPort().Addr().Unmap()
+	}
+	network, _ := from.Prefix(min(64, from.BitLen())) // it cannot fail with these arguments
+	l.Enter(conn, network.String())
+}
+
+// Enter counts a connection as its party's newest, also if it has entered before. Closing it must not block.
+func (l *Lobby) Enter(conn net.Conn, party string) {
+	l.mu.Lock()
+	l.removeLocked(conn)
+	var ousted net.Conn
+	if len(l.guests) >= l.limit {
+		ousted = l.nextToGoLocked()
+		l.removeLocked(ousted)
+	}
+	if l.parties[party] == nil {
+		l.parties[party] = list.New()
+	}
+	l.entered++
+	l.guests[conn] = l.parties[party].PushBack(&guest{conn, party, l.entered})
+	l.mu.Unlock()
+	if ousted != nil {
+		ousted.Close()
+	}
+}
+
+// Leave stops counting a connection, if it is counted.
+func (l *Lobby) Leave(conn net.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.removeLocked(conn)
+}
+
+func (l *Lobby) removeLocked(conn net.Conn) {
+	if element := l.guests[conn]; element != nil {
+		party := element.Value.(*guest).party
+		if l.parties[party].Remove(element); l.parties[party].Len() == 0 {
+			delete(l.parties, party)
+		}
+		delete(l.guests, conn)
+	}
+}
+
+func (l *Lobby) nextToGoLocked() net.Conn {
+	var chosen *guest
+	most := 0
+	for _, party := range l.parties {
+		if oldest := party.Front().Value.(*guest); party.Len() > most || party.Len() == most && oldest.serial < chosen.serial {
+			chosen, most = oldest, party.Len()
+		}
+	}
+	return chosen.conn
+}

@@ -1,0 +1,39 @@
+package lobby
+
+import (
+	"fmt"
+	"net"
+	"testing"
+)
+
+type conn struct {
+	net.Conn
+	from   string
+	closed bool
+}
+
+func (c *conn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.from)} }
+func (c *conn) Close() error         { c.closed = true; return nil }
+
+func TestFloodOustsOnlyItsOwnOldest(t *testing.T) {
+	l := New(10, 1)
+	enter := func(from string) *conn {
+		c := &conn{from: from}
+		l.EnterStranger(c)
+		return c
+	}
+	slow, admitted := enter("192.0.2.1"), enter("2001:db8::1")
+	l.Leave(admitted)
+	var flood []*conn
+	for i := range 100 {
+		flood = append(flood, enter(fmt.Sprintf("2001:db8::%d", i)))
+	}
+	if slow.closed || admitted.closed {
+		t.Errorf("a slow neighbour was closed: %t; one that had been admitted: %t", slow.closed, admitted.closed)
+	}
+	for i, c := range flood {
+		if c.closed != (i < 91) {
+			t.Errorf("connection %d of the flood is closed: %t", i, c.closed)
+		}
+	}
+}
