@@ -60,6 +60,7 @@ type cluster struct {
 	nap                   hold.Nap // nil unless a scenario runs short of CPU
 	upkeep                upkeep.Policy
 	dir                   string
+	gateways              int // if not zero, processes that start use the real S3 client
 
 	mu        sync.Mutex
 	processes map[string]*process // each node's latest
@@ -195,8 +196,8 @@ func (c *cluster) newCoordinator(p *process, server *rpctest.Server) (run func()
 		names[name+nodePort] = name
 	}
 	node := coordinator.New(coordinator.Parts{
-		Address: p.node + nodePort, Names: names, Store: c.storeOf(p), Network: c.net.From(p.id), Dialer: c.dialerOf(p),
-		MaxRunning: 5, Upkeep: c.upkeep, Log: c.log.With("node", p.id),
+		Address: p.node + nodePort, Names: names, Store: c.openStore(p), Network: c.net.From(p.id), Dialer: c.dialerOf(p),
+		Identity: c.identity(), MaxRunning: 5, Upkeep: c.upkeep, Log: c.log.With("node", p.id),
 	})
 	node.Register(server)
 	p.api, p.kv = node.Server(), c.kv.Client(uint64(c.started))
@@ -215,7 +216,7 @@ func (c *cluster) newWorker(p *process, server *rpctest.Server) (run func() erro
 	for _, node := range c.coordinators {
 		cfg.Join = append(cfg.Join, node+apiPort)
 	}
-	drain, nap := make(chan struct{}), c.nap
+	drain, nap, objects := make(chan struct{}), c.nap, c.openStore(p)
 	p.drain = sync.OnceFunc(func() { close(drain) })
 	return func() error {
 		fetcher, err := fetch.NewClient(fetch.Config{
@@ -228,7 +229,7 @@ func (c *cluster) newWorker(p *process, server *rpctest.Server) (run func() erro
 		defer fetcher.Close()
 		network := witness{c.net.From(p.id), c, p.node}
 		succession := worker.Succession{Dead: p.predecessor, Note: func(lease string) { p.lease.Store(lease) }}
-		w, err := worker.New(cfg, worker.Parts{Store: c.storeOf(p), Network: network, Server: server, Fetcher: fetcher, Succession: succession, Nap: nap})
+		w, err := worker.New(cfg, worker.Parts{Store: objects, Network: network, Server: server, Fetcher: fetcher, Succession: succession, Nap: nap})
 		if err == nil {
 			w.Serve(p.ctx, drain)
 		}

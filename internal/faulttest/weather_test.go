@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -25,6 +26,8 @@ type condition struct {
 	garble func(node string) bool // a read of the store
 	ledger func(node string, f *ledgertest.Faults)
 	route  func(node string) route // to all sites
+	// impostor returns what answers a node in a gateway's place, or nil.
+	impostor func(node string, gateway int) http.Handler
 	// step is told of each call that a process is about to make, and may kill it.
 	// It then says whether the call got out first.
 	step func(p *process, step string) (sent bool)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -22,6 +23,8 @@ const (
 	// A temporary file that nobody has written to for this long was left by a crash.
 	tempLifetime  = time.Hour
 	maxPinnedDirs = 16
+	// The folder holds all tenants' pages. Whether a group may read them is decided by the mode of its root.
+	dirMode, fileMode = 0o750, 0o640
 )
 
 // folder keeps each object in a file. Any number of processes may share one
@@ -31,34 +34,88 @@ const (
 // when a file is renamed into another directory. On a busy machine, a lock that all uploads need passes
 // on only as fast as its next holder gets a core. So temporary files are spread over directories,
 // and are linked into place. Uploads then wait only for those that go into the same directory.
+//
+// Once it is bound, every call looks for the cluster's claim. A folder without that is unavailable.
 type folder struct {
-	root string
-	// temp is a directory of a random name in tempDir, and is never made again. So
-	// if the volume goes away, no write succeeds in what lies under its mount point.
-	temp    string
+	binding
+	root    string
 	sync    func(*os.File) error                              // tests watch it, and make it fail
 	room    func(path string) (free, total int64, known bool) // likewise
 	buffers sync.Pool                                         // of *[copyBytes]byte
 
 	mu sync.Mutex
+	// temp is a directory of a random name in tempDir, which is made only beside the cluster's claim. So
+	// if the volume goes away even during a Put, that cannot succeed in what lies under its mount point.
+	temp string
 	// pinned holds directories whose whole path this process has synced. They
 	// are kept open, so that one removed and made again cannot get the same inode.
 	pinned  map[string]*os.File
 	sweptAt time.Time
 }
 
-func openFolder(root string) (Store, error) {
+func openFolder(root string) *folder {
 	f := &folder{root: filepath.Clean(root), sync: (*os.File).Sync, room: diskRoom, pinned: map[string]*os.File{}}
 	f.buffers.New = func() any { return new([copyBytes]byte) }
-	entries, _ := os.ReadDir(filepath.Join(root, tempDir)) // there is none in a new store
-	f.temp = filepath.Join(f.root, tempDir, rand.Text())
+	return f
+}
+
+// prove returns nil if the folder has the cluster's claim, or is not bound.
+func (f *folder) prove() error {
+	o := f.owner.Load()
+	if o == nil {
+		return nil
+	}
+	_, err := os.Stat(f.path(o.claim))
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the folder %s may not be mounted: %w", f.root, errLacks(o.claim))
+	} else if err != nil {
+		return fmt.Errorf("the store's folder is unavailable: %v", err)
+	}
+	return nil
+}
+
+func (f *folder) claims(ctx context.Context) ([]Object, error) {
+	return listClaims(ctx, openFolder(f.root))
+}
+
+// prepare makes the folder private. One that the operator has made keeps its mode.
+func (f *folder) prepare(context.Context) error {
+	err := os.MkdirAll(filepath.Dir(f.root), 0o755)
+	if err == nil {
+		err = os.MkdirAll(f.root, 0o700)
+	}
+	if err == nil {
+		_, err = f.tempPath()
+	}
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EROFS) {
+		return fmt.Errorf("%w: %w", ErrForeign, err) // waiting would not help
+	}
+	return err
+}
+
+// tempPath returns the directory for temporary files. It finds or makes one if there is none, as in a copy of the store.
+func (f *folder) tempPath() (string, error) {
+	f.mu.Lock()
+	temp := f.temp
+	f.mu.Unlock()
+	if _, err := os.Stat(temp); err == nil {
+		return temp, f.prove()
+	}
+	if err := f.prove(); err != nil {
+		return "", err
+	}
+	entries, _ := os.ReadDir(filepath.Join(f.root, tempDir)) // there is none in a new store
+	temp = filepath.Join(f.root, tempDir, rand.Text())
 	if i := slices.IndexFunc(entries, fs.DirEntry.IsDir); i >= 0 {
-		f.temp = filepath.Join(f.root, tempDir, entries[i].Name())
+		temp = filepath.Join(f.root, tempDir, entries[i].Name())
 	}
-	if err := os.MkdirAll(f.temp, 0o755); err != nil {
-		return nil, folderError("open", root, err)
+	if err := errors.Join(os.MkdirAll(temp, dirMode), f.prove()); err != nil {
+		return "", err
 	}
-	return f, nil
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.temp = temp
+	return temp, nil
 }
 
 func (f *folder) path(name string) string { return filepath.Join(f.root, filepath.FromSlash(name)) }
@@ -67,10 +124,14 @@ func (f *folder) Put(ctx context.Context, name string, data io.ReaderAt, size in
 	if err := CheckName(name); err != nil {
 		return err
 	}
-	f.sweep(time.Now())
+	dir, err := f.tempPath()
+	if err != nil {
+		return folderError("put", name, err)
+	}
+	f.sweep(dir, time.Now())
 	random := rand.Text()
-	temp, path := filepath.Join(f.temp, random[:1], random), f.path(name)
-	err := f.write(ctx, temp, data, size)
+	temp, path := filepath.Join(dir, random[:1], random), f.path(name)
+	err = f.write(ctx, temp, data, size)
 	if err == nil {
 		err = moveInto(temp, path)
 	}
@@ -78,16 +139,16 @@ func (f *folder) Put(ctx context.Context, name string, data io.ReaderAt, size in
 		os.Remove(temp) // or a later sweep will
 		return folderError("put", name, err)
 	}
-	return folderError("put", name, f.syncPath(filepath.Dir(path)))
+	return folderError("put", name, errors.Join(f.syncPath(filepath.Dir(path)), f.prove()))
 }
 
 // write makes a new file and syncs its content.
 func (f *folder) write(ctx context.Context, path string, data io.ReaderAt, size int64) (err error) {
 	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
-	file, err := os.OpenFile(path, flags, 0o644)
+	file, err := os.OpenFile(path, flags, fileMode)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = os.Mkdir(filepath.Dir(path), 0o755); err == nil || errors.Is(err, fs.ErrExist) {
-			file, err = os.OpenFile(path, flags, 0o644)
+		if err = os.Mkdir(filepath.Dir(path), dirMode); err == nil || errors.Is(err, fs.ErrExist) {
+			file, err = os.OpenFile(path, flags, fileMode)
 		}
 	}
 	if err != nil {
@@ -114,7 +175,7 @@ func moveInto(from, to string) error {
 		if _, err := os.Lstat(from); err != nil {
 			return err // the whole store may have gone, and must not be made again
 		}
-		err = os.MkdirAll(filepath.Dir(to), 0o755)
+		err = os.MkdirAll(filepath.Dir(to), dirMode)
 		if err == nil || errors.Is(err, fs.ErrExist) {
 			err = move(from, to)
 		}
@@ -188,7 +249,7 @@ func (f *folder) pin(dir *os.File) {
 
 // sweep removes abandoned temporary files, now and then. Taking one from a
 // writer that was merely frozen is safe: its move fails, and so its Put.
-func (f *folder) sweep(now time.Time) {
+func (f *folder) sweep(dir string, now time.Time) {
 	f.mu.Lock()
 	due := now.Sub(f.sweptAt) >= tempLifetime
 	if due {
@@ -198,7 +259,7 @@ func (f *folder) sweep(now time.Time) {
 	if !due {
 		return
 	}
-	filepath.Walk(f.temp, func(path string, info fs.FileInfo, err error) error {
+	filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
 		if err == nil && !info.IsDir() && now.Sub(info.ModTime()) > tempLifetime {
 			os.Remove(path)
 		}
@@ -207,12 +268,12 @@ func (f *folder) sweep(now time.Time) {
 }
 
 func (f *folder) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
-	if err := errors.Join(ctx.Err(), CheckName(name)); err != nil {
+	if err := errors.Join(ctx.Err(), CheckName(name), f.prove()); err != nil {
 		return nil, err
 	}
 	file, err := os.Open(f.path(name))
 	if errors.Is(err, fs.ErrNotExist) {
-		err = f.absent(ErrNotFound)
+		err = cmp.Or(f.prove(), ErrNotFound) // the volume may just have gone
 	}
 	if err != nil {
 		return nil, folderError("get", name, err)
@@ -237,15 +298,6 @@ func (f *folder) Get(ctx context.Context, name string, offset, length int64) (io
 	return &exactReader{file, length}, nil
 }
 
-// absent returns verdict for a file that is not there, unless the whole store
-// is not there. An unmounted volume must not pass for lost objects.
-func (f *folder) absent(verdict error) error {
-	if _, err := os.Stat(f.temp); err != nil {
-		return fmt.Errorf("the store's folder is unavailable: %v", err)
-	}
-	return verdict
-}
-
 func (f *folder) List(ctx context.Context, prefix, after string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
 		// The directories above the prefix's own may have millions of entries.
@@ -261,7 +313,7 @@ func (f *folder) List(ctx context.Context, prefix, after string) iter.Seq2[Objec
 // whether to go on.
 func (f *folder) walk(ctx context.Context, dir, prefix, after string, yield func(Object, error) bool) bool {
 	names, err := f.readDir(dir)
-	if err = errors.Join(err, ctx.Err()); err != nil {
+	if err = errors.Join(err, ctx.Err(), f.prove()); err != nil {
 		yield(Object{}, folderError("list", dir, err))
 		return false
 	}
@@ -275,8 +327,11 @@ func (f *folder) walk(ctx context.Context, dir, prefix, after string, yield func
 		} else if strings.HasPrefix(name, prefix) && name > after {
 			info, err := os.Stat(f.path(name))
 			if errors.Is(err, fs.ErrNotExist) {
-				continue // deleted meanwhile
-			} else if err != nil {
+				if err = f.prove(); err == nil {
+					continue // deleted meanwhile
+				}
+			}
+			if err != nil {
 				yield(Object{}, folderError("list", name, err))
 				return false
 			}
@@ -293,7 +348,7 @@ func (f *folder) walk(ctx context.Context, dir, prefix, after string, yield func
 func (f *folder) readDir(dir string) ([]string, error) {
 	entries, err := os.ReadDir(f.path(dir))
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
-		return nil, f.absent(nil)
+		return nil, nil
 	}
 	names := make([]string, 0, len(entries))
 	for _, entry := range entries {
@@ -305,16 +360,13 @@ func (f *folder) readDir(dir string) ([]string, error) {
 			names = append(names, name)
 		}
 	}
-	if err == nil && len(names) == 0 {
-		return nil, f.absent(nil)
-	}
 	slices.Sort(names)
 	return names, err
 }
 
 // Delete syncs only for a marker. Any other that a power loss brings back is garbage still.
 func (f *folder) Delete(ctx context.Context, name string) error {
-	if err := errors.Join(ctx.Err(), CheckName(name)); err != nil {
+	if err := errors.Join(ctx.Err(), CheckName(name), f.prove()); err != nil {
 		return err
 	}
 	path := f.path(name)

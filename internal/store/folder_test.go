@@ -15,11 +15,11 @@ import (
 )
 
 func mustOpenFolder(t *testing.T, root string) *folder {
-	s, err := openFolder(root)
-	if err != nil {
+	f := openFolder(root)
+	if err := f.prepare(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	return s.(*folder)
+	return f
 }
 
 // recordSyncs returns the paths that f syncs from now on, within its root.
@@ -112,6 +112,7 @@ func TestPutsSucceedWhileOthersEmptyTheirDirectory(t *testing.T) {
 
 func TestAnUnmountedFolderTakesNoWritesAndDoesNotPassForLostObjects(t *testing.T) {
 	f := mustOpenFolder(t, t.TempDir())
+	own(t, f, "ours")
 	if err := errors.Join(os.Rename(f.root, f.root+".away"), os.Mkdir(f.root, 0o700)); err != nil {
 		t.Fatal(err)
 	}

@@ -13,9 +13,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
 const (
@@ -36,13 +39,20 @@ const (
 var errStalled = errors.New("the store did not answer in time")
 
 type gateway struct {
-	client *minio.Core
+	client    *minio.Core
+	transport *marked
+	proven    atomic.Bool // it has served the cluster's claim, and not failed since
+
+	logMu    sync.Mutex
+	reminder wait.Reminder
 
 	// Guarded by gateways.mu.
 	avoid      time.Duration // zero while it is healthy
 	avoidUntil time.Time
 	answered   time.Time // any call, last
 }
+
+func (gw *gateway) name() string { return gw.client.EndpointURL().Host }
 
 // gateways chooses where each try goes, and whether it may be made.
 type gateways struct {
@@ -53,12 +63,8 @@ type gateways struct {
 	budgetAt time.Time
 }
 
-func newGateways(clients []*minio.Core) *gateways {
-	g := &gateways{next: rand.IntN(len(clients)), budget: maxBudget, budgetAt: time.Now()}
-	for _, client := range clients {
-		g.all = append(g.all, &gateway{client: client})
-	}
-	return g
+func newGateways(all []*gateway) *gateways {
+	return &gateways{all: all, next: rand.IntN(len(all)), budget: maxBudget, budgetAt: time.Now()}
 }
 
 // pick takes gateways in turn, preferring those that this call has not used, and

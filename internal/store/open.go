@@ -12,6 +12,7 @@ import (
 
 // Open returns the store at a URL: file:///DIR, or
 // s3://BUCKET?endpoint=URL[&endpoint=URL...] with the usual AWS_* variables.
+// It makes nothing there, and believes whatever answers until Bind is called.
 func Open(ctx context.Context, rawURL string) (Store, error) {
 	u, err := url.Parse(rawURL)
 	if err != nil {
@@ -19,13 +20,9 @@ func Open(ctx context.Context, rawURL string) (Store, error) {
 	}
 	switch {
 	case u.Scheme == "file" && u.Host == "" && filepath.IsAbs(u.Path):
-		return openFolder(u.Path)
+		return openFolder(u.Path), nil
 	case u.Scheme == "s3":
-		s, err := openS3(ctx, u, newTransport())
-		if err != nil {
-			return nil, err
-		}
-		return s, nil
+		return OpenS3(ctx, u, newTransport())
 	default:
 		return nil, fmt.Errorf("store %q: want file:///DIR or s3://BUCKET?endpoint=URL", u.Redacted())
 	}

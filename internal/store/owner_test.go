@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"log/slog"
 	"strings"
 	"testing"
 )
@@ -17,4 +18,11 @@ func TestOnlyAStoreThatBearsTheClustersIdentityIsItsOwn(t *testing.T) {
 	if err := CheckOwner(t.Context(), f, "theirs"); !errors.Is(err, ErrForeign) {
 		t.Errorf("another's store: %v", err)
 	}
+}
+
+func own(t *testing.T, s Store, cluster string) {
+	if err := Claim(t.Context(), s, cluster); err != nil {
+		t.Fatal(err)
+	}
+	Bind(s, cluster, slog.New(slog.DiscardHandler))
 }

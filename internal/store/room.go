@@ -7,9 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// FreeBytes returns the room that is left on a folder's disk. It is not known for any other store.
+// FreeBytes returns the room that is left on a folder's disk. It is not known for any other store, nor while the folder is away.
 func FreeBytes(s Store) (free int64, known bool) {
-	if f, isFolder := s.(*folder); isFolder {
+	if f, isFolder := s.(*folder); isFolder && f.prove() == nil {
 		free, _, known = f.room(f.root)
 	}
 	return free, known

@@ -37,6 +37,7 @@ const (
 
 // s3 keeps objects in a bucket, which any of several gateways serves.
 type s3 struct {
+	binding
 	bucket, region string
 	gateways       *gateways
 	partBytes      int64
@@ -53,8 +54,8 @@ func newTransport() *http.Transport {
 	}
 }
 
-// openS3 fails for a wrong URL or wrong keys, but not because the store is down.
-func openS3(ctx context.Context, u *url.URL, transport http.RoundTripper) (*s3, error) {
+// OpenS3 is Open for a bucket, through a given transport. It fails for a wrong URL or wrong keys, but not because the store is down.
+func OpenS3(ctx context.Context, u *url.URL, transport http.RoundTripper) (Store, error) {
 	s, err := newS3(u, transport)
 	if err != nil {
 		return nil, fmt.Errorf("store %s: %w", u.Redacted(), err)
@@ -62,7 +63,7 @@ func openS3(ctx context.Context, u *url.URL, transport http.RoundTripper) (*s3, 
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
 	// Any call shows whether the keys are right, but only a GET says why it failed. It must not be a listing: see CheckClaim.
-	_, err = Read(ctx, s, OwnerPrefix+"none")
+	_, err = Read(ctx, s, noClaim)
 	if code := errorCode(err); code == minio.InvalidAccessKeyID || code == minio.SignatureDoesNotMatch {
 		return nil, fmt.Errorf("store %s: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY: %w", u.Redacted(), err)
 	}
@@ -84,22 +85,23 @@ func newS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 	if len(endpoints) == 0 {
 		return nil, errors.New("name at least one gateway: s3://BUCKET?endpoint=URL")
 	}
-	var clients []*minio.Core
+	var all []*gateway
 	for _, endpoint := range endpoints {
 		e, err := url.Parse(endpoint)
 		if err != nil || e.Scheme != "http" && e.Scheme != "https" || strings.Trim(e.Path, "/") != "" {
 			return nil, fmt.Errorf("endpoint %q: want http://HOST[:PORT] or https://HOST[:PORT]", endpoint)
 		}
-		client, err := minio.NewCore(e.Host, &minio.Options{
-			Creds: keys, Secure: e.Scheme == "https", Region: s.region, Transport: transport,
+		gw := &gateway{transport: &marked{RoundTripper: transport}}
+		gw.client, err = minio.NewCore(e.Host, &minio.Options{
+			Creds: keys, Secure: e.Scheme == "https", Region: s.region, Transport: gw.transport,
 			MaxRetries: 1, // we repeat requests ourselves, elsewhere and on a budget
 		})
 		if err != nil {
 			return nil, err
 		}
-		clients = append(clients, client)
+		all = append(all, gw)
 	}
-	s.gateways = newGateways(clients)
+	s.gateways = newGateways(all)
 	return s, nil
 }
 
@@ -129,15 +131,15 @@ func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64)
 	defer abandon(nil)
 	source := &fence{data: data, abandon: abandon}
 	defer source.close()
-	_, err = call(ctx, s.gateways, size, func(t try) (struct{}, error) {
+	_, err = call(ctx, s.gateways, size, proved(s, true, func(t try) (struct{}, error) {
 		err := s.upload(t, name, source, parts)
-		if errorCode(err) == minio.NoSuchBucket {
+		if errorCode(err) == minio.NoSuchBucket && s.owner.Load() == nil { // a new cluster is claiming it
 			if err = s.makeBucket(t); err == nil {
 				err = s.upload(t, name, source, parts)
 			}
 		}
 		return struct{}{}, err
-	})
+	}))
 	if cause, ok := context.Cause(ctx).(sourceError); ok && err != nil {
 		return fmt.Errorf("put %s: %w", name, cause.error)
 	}
@@ -242,8 +244,11 @@ func (r progressReader) Read(p []byte) (int, error) {
 func (s *s3) List(ctx context.Context, prefix, after string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
 		for after := after; ; {
-			objects, err := s.page(ctx, prefix, after, listPage)
-			if err != nil {
+			from := after // a try may outlive its call
+			objects, err := call(ctx, s.gateways, 0, proved(s, true, func(t try) ([]Object, error) { return s.page(t, prefix, from, listPage) }))
+			if saysAbsent(err) && s.owner.Load() == nil {
+				return // nobody has made the bucket yet
+			} else if err != nil {
 				yield(Object{}, s3Error("list", prefix, err))
 				return
 			}
@@ -260,31 +265,27 @@ func (s *s3) List(ctx context.Context, prefix, after string) iter.Seq2[Object, e
 }
 
 // page returns limit objects, or fewer if there are no more.
-func (s *s3) page(ctx context.Context, prefix, after string, limit int) ([]Object, error) {
-	return call(ctx, s.gateways, 0, func(t try) ([]Object, error) {
-		var objects []Object
-		options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, MaxKeys: limit, Recursive: true}
-		for info := range t.client.ListObjectsIter(t.ctx, s.bucket, options) {
-			if errorCode(info.Err) == minio.NoSuchBucket {
-				return nil, s.makeBucket(t)
-			} else if info.Err != nil {
-				return nil, info.Err
-			}
-			if objects = append(objects, Object{Name: info.Key, Size: info.Size}); len(objects) == limit {
-				break
-			}
+func (s *s3) page(t try, prefix, after string, limit int) ([]Object, error) {
+	var objects []Object
+	options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, MaxKeys: limit, Recursive: true}
+	for info := range t.client.ListObjectsIter(t.ctx, s.bucket, options) {
+		if info.Err != nil {
+			return nil, info.Err
 		}
-		return objects, t.ctx.Err() // the library ends a cancelled listing quietly
-	})
+		if objects = append(objects, Object{Name: info.Key, Size: info.Size}); len(objects) == limit {
+			break
+		}
+	}
+	return objects, t.ctx.Err() // the library ends a cancelled listing quietly
 }
 
 func (s *s3) Delete(ctx context.Context, name string) error {
 	if err := CheckName(name); err != nil {
 		return err
 	}
-	_, err := call(ctx, s.gateways, 0, func(t try) (struct{}, error) {
+	_, err := call(ctx, s.gateways, 0, proved(s, false, func(t try) (struct{}, error) {
 		return struct{}{}, t.client.RemoveObject(t.ctx, s.bucket, name, minio.RemoveObjectOptions{})
-	})
+	}))
 	return s3Error("delete", name, err)
 }
 

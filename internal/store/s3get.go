@@ -50,9 +50,9 @@ type body struct {
 
 func (r *s3Reader) open() error {
 	offset, length := r.offset, r.left
-	b, err := call(r.ctx, r.store.gateways, 0, func(t try) (body, error) {
+	b, err := call(r.ctx, r.store.gateways, 0, proved(r.store, false, func(t try) (body, error) {
 		return r.store.openRange(r.ctx, t, r.name, offset, length)
-	})
+	}))
 	if err == nil {
 		r.body, r.left = b, b.size
 	}
@@ -138,6 +138,7 @@ func (r *s3Reader) resume(cause error) error {
 		return r.ctx.Err()
 	}
 	r.store.gateways.blame(r.body.gateway)
+	r.body.gateway.proven.Store(false)
 	if r.failures++; r.failures >= maxTries || !r.store.gateways.spend() {
 		return fmt.Errorf("the body broke off: %v", cause)
 	}

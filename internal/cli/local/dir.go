@@ -105,6 +105,8 @@ func claimDir(ctx context.Context, dir string) (*os.File, error) {
 			return nil, err
 		}
 	}
+	// Older releases let every local user read the archives, if dir was there before them.
+	_ = os.Chmod(filepath.Join(dir, "store"), 0o700) // there may be none, or it may be another user's volume
 	lock, err := filelock.Take(ctx, filepath.Join(dir, "run", "lock"), time.Second)
 	if errors.Is(err, filelock.ErrHeld) {
 		return nil, fmt.Errorf("a cluster already runs in %s; stop it, or use another directory", dir)

@@ -23,25 +23,13 @@ const (
 	recheckTimeout = time.Second
 )
 
-// owners lists the clusters that have claimed the store.
-func (m *Member) owners(ctx context.Context) ([]string, error) {
-	var owners []string
-	for object, err := range m.cfg.Store.List(ctx, store.OwnerPrefix, "") {
-		if err != nil {
-			return nil, err
-		}
-		owners = append(owners, strings.TrimPrefix(object.Name, store.OwnerPrefix))
-	}
-	return owners, nil
-}
-
 // clusterForEmptyDisks returns the cluster that members without any data may begin: a
 // new one if nobody has claimed the store. Restoring the store's own cluster takes the
 // operator's instruction, since these may be new coordinators with a mistyped --store.
 func (m *Member) clusterForEmptyDisks(ctx context.Context, restore bool) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	owners, err := m.owners(ctx)
+	owners, err := store.Owners(ctx, m.cfg.Store)
 	if err != nil {
 		return "", fmt.Errorf("cannot tell whether the store has a cluster already: %w", err)
 	}
@@ -52,6 +40,7 @@ func (m *Member) clusterForEmptyDisks(ctx context.Context, restore bool) (string
 		return "", fmt.Errorf("no coordinator has any data, but the store belongs to cluster %s; "+
 			"to bring that back, run `fairshare ledger restore %s`; or start afresh with an empty store", owners[0], m.cfg.Advertise)
 	}
+	store.Bind(m.cfg.Store, owners[0], m.cfg.Log)
 	return owners[0], m.checkWitnessed(ctx)
 }
 
@@ -74,7 +63,7 @@ func (m *Member) claimStore(ctx context.Context, cluster string) error {
 		// It does not claim again: an empty store is an unmounted or a mistyped one.
 		ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
 		defer cancel()
-		if err := store.CheckOwner(ctx, m.cfg.Store, cluster); errors.Is(err, store.ErrForeign) {
+		if err := store.CheckOwners(ctx, m.cfg.Store, cluster); errors.Is(err, store.ErrForeign) {
 			return fmt.Errorf("check --store: %w", err)
 		}
 		return nil
@@ -100,16 +89,19 @@ func (m *Member) claimStore(ctx context.Context, cluster string) error {
 	return m.disk.save(r)
 }
 
-// claim looks again after it has written, in case another cluster did the same.
+// claim writes the claim only for a cluster that is new. A member that joins an older one on an
+// empty disk may have an unmounted or a mistyped store, and must not make that the cluster's too.
 func (m *Member) claim(ctx context.Context, cluster string) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	owners, err := m.owners(ctx)
-	if err == nil && len(owners) == 0 {
-		err = store.Write(ctx, m.cfg.Store, store.OwnerPrefix+cluster, nil)
+	members := m.survey(ctx)
+	for _, status := range members {
+		if status.Claimed && status.Cluster == cluster {
+			return store.CheckOwners(ctx, m.cfg.Store, cluster)
+		}
 	}
-	if err != nil {
-		return err
+	if 2*len(members) <= len(m.cfg.Peers) {
+		return errors.New("too few coordinators say whether the cluster has claimed a store")
 	}
-	return store.CheckOwner(ctx, m.cfg.Store, cluster)
+	return store.Claim(ctx, m.cfg.Store, cluster)
 }

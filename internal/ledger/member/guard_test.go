@@ -264,6 +264,20 @@ func TestAClusterRefusesAnothersStore(t *testing.T) {
 	}
 }
 
+func TestAMemberOnAnEmptyDiskDoesNotClaimABareMountPoint(t *testing.T) {
+	t.Parallel()
+	c, bare := startCluster(t, 3), t.TempDir()
+	n := c.nodes[0]
+	c.kill(n)
+	c.wipe(n)
+	n.StoreURL = "file://" + bare
+	c.start(n)
+	c.awaitExit(n)
+	if made, _ := os.ReadDir(bare); len(made) > 0 || !strings.Contains(n.log(), "wrong store") {
+		t.Errorf("it made %v there, or ended for another reason", made)
+	}
+}
+
 func (c *cluster) override(through *node, without ...string) {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), patience)

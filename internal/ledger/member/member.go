@@ -210,8 +210,11 @@ func (m *Member) update(change func(*Status)) {
 	change(&m.status)
 }
 
-// publishRecord copies the disk's record into the status.
+// publishRecord copies the disk's record into the status, and binds the store once that is claimed.
 func (m *Member) publishRecord() {
 	r := m.disk.record
+	if r.Claimed {
+		store.Bind(m.cfg.Store, r.Epoch.Cluster, m.cfg.Log)
+	}
 	m.update(func(s *Status) { s.Promised, s.Cluster, s.Claimed = r.Promised, r.Epoch.Cluster, r.Claimed })
 }

@@ -100,13 +100,14 @@ func (c *Client) ClusterID(ctx context.Context) (id string, err error) {
 	return id, err
 }
 
-// AwaitStore returns once the store is known to be the cluster's. A worker with
+// AwaitStore returns once the store is known to be the cluster's, and binds it. A worker with
 // any other would commit packs that nobody else can read.
 func (c *Client) AwaitStore(ctx context.Context, s store.Store) error {
 	cluster, err := c.ClusterID(ctx)
 	if err != nil {
 		return err
 	}
+	store.Bind(s, cluster, c.log)
 	foreign := func(err error) bool { return errors.Is(err, store.ErrForeign) }
 	err = wait.Retry(ctx, foreign, func() error {
 		err := store.CheckClaim(ctx, s, cluster)

@@ -1,0 +1,204 @@
+package store
+
+// A gateway proves to be the cluster's by serving its claim. It must do so before its first call, and
+// again after any failure. It can also be replaced without one, so it must do so after each answer that
+// nothing else checks: "stored", "missing", "full", or a listing. Bytes that are read have checksums,
+// and a name that is deleted is one that no other cluster has.
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// noClaim is the name of an object that no store has.
+const noClaim = OwnerPrefix + "none"
+
+var (
+	errNotS3   = errors.New("what answers there is no S3 gateway")
+	errRefused = errors.New("it refuses to show the cluster's claim")
+)
+
+// marked is the way to one gateway. Nearly all of them mark each answer with a request's id.
+// Once this one has done so, an answer without that mark comes from something in its place.
+type marked struct {
+	http.RoundTripper
+	marks atomic.Bool
+}
+
+func (m *marked) RoundTrip(r *http.Request) (*http.Response, error) {
+	response, err := m.RoundTripper.RoundTrip(r)
+	switch {
+	case err != nil:
+		return nil, err
+	case response.StatusCode == http.StatusNoContent && r.Method != http.MethodDelete: // the library would return neither a result nor an error
+	case response.Header.Get("X-Amz-Request-Id") != "":
+		m.marks.Store(true)
+		return response, nil
+	case !m.marks.Load():
+		return response, nil
+	}
+	response.Body.Close()
+	return nil, fmt.Errorf("%w: it said %d", errNotS3, response.StatusCode)
+}
+
+// saysAbsent reports whether err is an S3 error document that denies an object. The library gives the same codes to any 404.
+func saysAbsent(err error) bool {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return response.XMLName.Local != "" && (response.Code == minio.NoSuchKey || response.Code == minio.NoSuchBucket)
+}
+
+// proved makes a try that counts only at a gateway of the cluster's store. With confirm, so does its success.
+func proved[T any](s *s3, confirm bool, f func(try) (T, error)) func(try) (T, error) {
+	return func(t try) (T, error) {
+		var none T
+		o := s.owner.Load()
+		if o == nil {
+			return f(t)
+		}
+		if !t.proven.Load() {
+			if err := s.prove(t, o); err != nil {
+				return none, err
+			}
+		}
+		value, err := f(t)
+		if err == nil && confirm || isFinal(err) {
+			if err := s.prove(t, o); err != nil {
+				return none, err
+			}
+		} else if err != nil && t.ctx.Err() == nil {
+			t.doubt(o, err)
+		}
+		return value, err
+	}
+}
+
+// prove returns nil if a gateway serves the claim. Its error is never final.
+func (s *s3) prove(t try, o *owner) error {
+	t.progress()
+	err := s.find(t, o.claim)
+	if err == nil && !t.proven.Load() && !t.transport.marks.Load() {
+		err = s.checkS3(t) // it may say yes to everything
+	}
+	switch {
+	case err == nil:
+		t.proven.Store(true)
+		return nil
+	case t.ctx.Err() != nil:
+		return t.ctx.Err()
+	case saysAbsent(err):
+		err = fmt.Errorf("gateway %s: %w", t.name(), errLacks(o.claim))
+	case errorCode(err) == "RequestTimeTooSkewed":
+		err = fmt.Errorf("gateway %s: %w: this machine's clock is far from the store's", t.name(), errRefused)
+	case isFinal(err):
+		err = fmt.Errorf("gateway %s: %w: %s: %v", t.name(), errRefused, errorCode(err), err)
+	}
+	t.doubt(o, err)
+	return err
+}
+
+// doubt takes a gateway's proof away. Calls go on without it, so only the log shows that it leads elsewhere.
+func (gw *gateway) doubt(o *owner, why error) {
+	gw.proven.Store(false)
+	if !errors.Is(why, ErrForeign) && !errors.Is(why, errNotS3) && !errors.Is(why, errRefused) {
+		return
+	}
+	gw.logMu.Lock()
+	defer gw.logMu.Unlock()
+	if gw.reminder.Due() {
+		o.log.Warn("a gateway has not proved to be this cluster's store, and is not used", "gateway", gw.name(), "error", why)
+	}
+}
+
+// find returns nil if a gateway has an empty object.
+func (s *s3) find(t try, name string) error {
+	content, info, _, err := t.client.GetObject(t.ctx, s.bucket, name, minio.GetObjectOptions{})
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	if info.Size != 0 {
+		return errNotS3
+	}
+	return nil
+}
+
+// checkS3 returns nil if a gateway denies an object as S3 does.
+func (s *s3) checkS3(t try) error {
+	err := s.find(t, noClaim)
+	if saysAbsent(err) {
+		return nil
+	}
+	if err == nil || errorCode(err) == minio.NoSuchKey {
+		return errNotS3
+	}
+	return err
+}
+
+// askAll runs f at every gateway, proven or not. It fails unless that succeeds at one, and then waits only briefly for the others.
+func askAll[T any](ctx context.Context, g *gateways, f func(try) (T, error)) (answers []T, failure error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, gw := range g.all {
+		asking.Go(func() {
+			answer, err := watch(ctx, gw, 0, f)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				failure = fmt.Errorf("gateway %s: %w", gw.name(), err)
+				g.blame(gw)
+			} else if answers = append(answers, answer); len(answers) == 1 {
+				time.AfterFunc(hedgeAfter, cancel)
+			}
+		})
+	}
+	if asking.Wait(); len(answers) > 0 {
+		return answers, nil
+	}
+	return nil, failure
+}
+
+func (s *s3) claims(ctx context.Context) ([]Object, error) {
+	lists, err := askAll(ctx, s.gateways, func(t try) ([]Object, error) {
+		if err := s.checkS3(t); err != nil { // any web page would pass for an empty listing
+			return nil, err
+		}
+		objects, err := s.page(t, OwnerPrefix, "", listPage)
+		if errorCode(err) == minio.NoSuchBucket {
+			return nil, nil
+		}
+		return objects, err
+	})
+	return slices.Compact(slices.Concat(lists...)), s3Error("list", OwnerPrefix, err)
+}
+
+// prepare makes sure that all gateways lead to one store. Coordinators that
+// claim at the same time might otherwise claim two, and both would pass.
+func (s *s3) prepare(ctx context.Context) error {
+	name := "probe-" + rand.Text()
+	if err := Write(ctx, s, name, nil); err != nil {
+		return err
+	}
+	found, err := askAll(ctx, s.gateways, func(t try) (bool, error) {
+		err := s.find(t, name)
+		if saysAbsent(err) {
+			return false, nil
+		}
+		return true, err
+	})
+	_ = s.Delete(ctx, name) // it is empty, and harms nothing if it stays
+	if slices.Contains(found, false) {
+		return fmt.Errorf("%w: its gateways lead to different stores", ErrForeign)
+	}
+	return err
+}

@@ -1,0 +1,21 @@
+# L3: whatever answered as the store was believed
+
+**How it showed.** An S3 server that started without its volume got a new bucket, and the pages that were committed to it were lost. So were pages that a web server
+answered with 200, and pages under a bare mount point. A plain 404 made crawls look damaged or deleted. With one wrong gateway of three, the collector deleted another cluster's packs.
+
+**The cause.** A node looked for the cluster's claim once, at one gateway. Any node made a missing bucket at any time, and a folder made its temporary directory before it looked.
+
+**The fix.** A node binds its store to its cluster (`store.Bind`). A gateway must then serve the claim before its first call, after any failure, and after each answer that
+nothing else checks: stored, missing, full, or a listing. We first thought of a proof for each connection, but a proxy keeps its connections while the store behind it changes.
+A folder looks for the claim in every call. Only a new cluster makes a bucket or a folder, after checking that its gateways lead to one store.
+A coordinator that starts asks every gateway, and refuses if one has another cluster's claim.
+
+Three more were found on the way. A coordinator that joined on an empty disk claimed a bare mount point for the cluster. The free room of a bare mount point was taken for the store's capacity.
+A 204 in answer to a read crashed the node.
+
+**Tests.** `internal/store/proof_test.go`, of which `TestS3BelievesOnlyTheBucketThatItsClusterHasClaimed` runs on Ceph, and `TestAMemberOnAnEmptyDiskDoesNotClaimABareMountPoint`.
+`TestNothingIsLostToWhateverAnswersInTheStoresPlace` runs seeded clusters through the real S3 client among such faults.
+
+**The cost.** One read of an empty object after each upload, page of a listing, and "not found". No format changed.
+An upload that is under way when its gateway is replaced can leave one object in the other store. It is not counted, and is sent again.
+A copy of the store bears the same claim, so nothing tells it from the original.
