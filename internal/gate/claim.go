@@ -26,6 +26,9 @@ type claim struct {
 	latency   time.Duration
 	overstays int // see overstay.go
 
+	crawlDelay time.Duration // that its own crawl has read
+	toldRest   time.Duration // the longest that its table may add to the cost of an open turn
+
 	offers  []instant           // when the tickets begin that its agent has yet to collect
 	usage   instant             // see fair.go
 	failure *wire.RobotsFailure // another crawl's, for its next order
@@ -37,7 +40,6 @@ type claim struct {
 	parked    bool // its agent is silent, so it gets no tickets and its limits do not count
 	counted   bool // among the host's users
 	asking    bool // its limits are among the host's asks
-	readDelay bool // its own crawl has read a Crawl-delay
 	posted    urgency
 }
 
@@ -68,8 +70,8 @@ func (g *Gate) newClaim(t *remoteTable, l limits, r *wire.GateReport) *claim {
 	c.place.owner = c
 	t.claims[h.name] = c
 	h.claims++
-	if r.Lent && r.Capped {
-		h.reorder = true // An earlier gate's cap may have changed.
+	if r.Capped {
+		g.post(c) // An earlier gate's cap may have changed, or the delay for which it set a wait.
 	}
 	if h.rotation != nil {
 		g.post(c) // Its table needs to know that the host is shared, to estimate its demand.
@@ -87,11 +89,13 @@ func (g *Gate) update(c *claim, weight int, l limits, r *wire.GateReport) {
 	}
 	c.limits, c.weight, c.latency = l, weight, time.Duration(r.Latency)
 	c.exclusive, c.granted = r.Lent, c.granted && r.Lent
+	closed := c.open - int(r.Open)
 	c.open, c.offers = int(r.Open), c.offers[:min(len(c.offers), int(r.Want))]
 	c.want = int(r.Want) - len(c.offers)
 
 	if used := time.Duration(r.Used); used > c.used {
 		c.charge(used - c.used)
+		c.prepay(g.now, used-c.used, closed)
 	}
 	c.used = time.Duration(r.Used)
 
@@ -130,10 +134,22 @@ func (g *Gate) release(c *claim) {
 	c.clear()
 	delete(c.table.claims, h.name)
 	g.changed(c)
+	c.shortenRests() // Its delay may have been lowered since its last report.
 	h.claims--
 	c.leaveTeam()
-	if c.readDelay {
-		h.wishes.readers--
+	if s := h.wishes; c.crawlDelay > 0 {
+		if c.crawlDelay == s.crawlDelay {
+			s.vouchedUntil = s.delayUntil
+		}
+		c.setCrawlDelay(0)
+	}
+}
+
+// shortenRests is for a claim that is not among its host's users, and never will be again.
+func (c *claim) shortenRests() {
+	if c.limits.delay > maxLostRest {
+		c.limits.delay = maxLostRest
+		c.host.replaceRests(c)
 	}
 }
 
@@ -214,13 +230,17 @@ func (g *Gate) afterLoss(c *claim) instant {
 func (g *Gate) order(c *claim) *wire.GateOrder {
 	h := c.host
 	o := &wire.GateOrder{
-		Table: c.table.id, Host: h.name, Lent: c.granted, Stop: c.stop, Cut: c.cut,
+		Table: c.table.id, Host: h.name, Lent: c.granted, Stop: c.stop, Cut: c.cut, Ended: c.table.ended,
 		Hold: int64(max(h.retryAt()-g.now, 0)), Cap: g.cap(h).encode(), RobotsFailure: c.failure,
 	}
 	if c.granted {
 		o.Wait = int64(max(g.grantBegins(c)-g.now, 0))
 	} else {
 		o.Shared, o.Weight = g.limits(h).encode(), int64(float64(h.weight)*g.crowding(h)/c.scaling())
+		if c.open == 0 {
+			c.toldRest = 0
+		}
+		c.toldRest = max(c.toldRest, g.limits(h).delay)
 	}
 	if h.location != nil && !h.touched {
 		o.Address = h.address.name

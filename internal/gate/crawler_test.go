@@ -93,6 +93,10 @@ func (c *simCrawl) finished() bool {
 	return !slices.ContainsFunc(c.hosts, func(host string) bool { return c.fetched[host] < c.pages })
 }
 
+func (s *sim) ended(crawl string) bool {
+	return !slices.ContainsFunc(s.crawls, func(c *simCrawl) bool { return c.name == crawl && !c.finished() })
+}
+
 // A holding plays a partition: one crawl's table on one worker.
 type holding struct {
 	*sim
@@ -126,6 +130,9 @@ func (s *sim) addSite(name string, site site) {
 func (s *sim) add(c simCrawl) *simCrawl {
 	c.name, c.arrived, c.fetched = fmt.Sprint("crawl", len(s.crawls)), s.now, map[string]int{}
 	c.cuts = map[string]int{}
+	if len(s.tenants) > 0 {
+		c.owner = &wire.Owner{Tenant: s.tenants[len(s.crawls)%len(s.tenants)], TotalWeight: 10}
+	}
 	s.hold(&c, s.workers[len(s.crawls)%len(s.workers)])
 	s.crawls = append(s.crawls, &c)
 	return &c

@@ -159,7 +159,8 @@ func (e *entry) report(at instant) *wire.GateReport {
 	r := &wire.GateReport{
 		Host: e.host, Lent: e.exclusive, Want: int32(e.want()), Open: int32(len(e.turns) + len(e.tickets())),
 		Latency: int64(e.latency), CrawlDelay: int64(e.crawlDelay), Hold: int64(max(e.ownRetryAt-at, 0)),
-		Capped: e.cap != unlimited(), Address: e.address, AddressCounted: e.located, Overstays: int32(len(e.overstaying(at))),
+		Address: e.address, AddressCounted: e.located, Overstays: int32(len(e.overstaying(at))),
+		Capped: e.cap != unlimited() || e.exclusive && e.notBefore > at, // A new gate must confirm either.
 	}
 	if at < e.overloadedAt+holdOff {
 		r.OverloadedAgo = int64(max(at-e.overloadedAt, 1))
@@ -177,6 +178,9 @@ func (e *entry) report(at instant) *wire.GateReport {
 func (e *entry) obey(at instant, o *wire.GateOrder) {
 	if e.gone {
 		return // The gate is about to hear so, and will then take back whatever it gave.
+	}
+	if t := e.table; o.Ended && t.closed {
+		t.limits.delay = min(t.limits.delay, maxLostRest)
 	}
 	old := e.limits()
 	e.cap = decodeLimits(o.Cap)

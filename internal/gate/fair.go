@@ -122,6 +122,42 @@ func (c *claim) charge(used time.Duration) {
 	c.chargeTeam(used)
 }
 
+// A prepayment is for rests that are not over. A turn is charged with its rest when it ends, and
+// if the host's delay then falls from an hour, its crawl and its tenant must not wait that out.
+type prepayment struct {
+	claim *claim
+	from  instant
+	rest  time.Duration
+	turns int
+}
+
+// prepay notes the rests that are part of what the claim has just been charged for so many turns.
+func (c *claim) prepay(now instant, used time.Duration, turns int) {
+	if c.toldRest > quantum && used >= c.toldRest {
+		c.host.prepaid = append(c.host.prepaid, prepayment{c, now, c.toldRest, max(1, min(turns, int(used/c.toldRest)))})
+	}
+}
+
+// refund takes back the charges for rests that will not be taken.
+func (g *Gate) refund(h *host) {
+	delay := g.limits(h).delay
+	for i, p := range h.prepaid {
+		taken := max(delay, g.now-p.from)
+		if taken >= p.rest {
+			continue
+		}
+		h.prepaid[i].rest = taken
+		back := time.Duration(p.turns) * (p.rest - taken)
+		if t := p.claim.team; t != nil {
+			t.usage -= t.cost(back)
+		}
+		if r := h.rotation; r != nil {
+			r.divideAt = 0 // That bounds what the claim itself is ahead by, and ranks all anew.
+		}
+	}
+	h.prepaid = slices.DeleteFunc(h.prepaid, func(p prepayment) bool { return p.from+p.rest <= g.now })
+}
+
 // firstReady is when some claim's own rests allow a turn.
 func (h *host) firstReady() instant {
 	if r := h.rotation; len(r.newcomers)+len(r.ready) > 0 {

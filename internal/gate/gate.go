@@ -18,6 +18,8 @@ type Gate struct {
 	// Tenant returns a crawl's tenant, and the most connections that its crawls may ask for,
 	// or zero if it has no such limit.
 	Tenant func(crawl string) (name string, maxConnections int)
+	// Ended reports whether a crawl will never run again.
+	Ended func(crawl string) bool
 
 	epoch int64
 	clock clock
@@ -36,6 +38,7 @@ type Gate struct {
 	addressTimers queue[address]
 	widthExpiries queue[width]
 	lostTables    queue[remoteTable] // those of ended leases, by when their rests are over
+	slowTables    queue[remoteTable] // those with long delays, by when to ask whether their crawls have ended
 
 	touched       []*host    // changed, and not yet settled
 	toNotify      []*session // see NewOrders
@@ -85,6 +88,8 @@ type remoteTable struct {
 	token   int64
 	claims  map[string]*claim
 	expiry  place[remoteTable]
+	review  place[remoteTable]
+	ended   bool // its crawl has
 }
 
 // New returns the gate of a new leader. leases are all that exist, read after the leader was
@@ -94,7 +99,7 @@ type remoteTable struct {
 // Give the gate the ledger's inventory, host policies and notes before its first request.
 func New(now time.Time, epoch int64, leases []string, lastLeave time.Time) *Gate {
 	g := &Gate{
-		MaxWidth: DefaultMaxWidth, Tenant: func(string) (string, int) { return "", 0 },
+		MaxWidth: DefaultMaxWidth, Tenant: func(string) (string, int) { return "", 0 }, Ended: func(string) bool { return false },
 		epoch: epoch, inventory: newInventory(),
 		sessions: map[string]*session{}, crawls: map[string][]*remoteTable{}, losses: map[string]loss{},
 		hosts: map[string]*host{}, addresses: map[string]*address{}, widths: map[string]*width{},
@@ -171,7 +176,11 @@ func (g *Gate) Handle(now time.Time, req *wire.GateRequest) *wire.GateReply {
 
 	reply.Sequence = req.Sequence
 	for _, c := range s.outbox.take() {
-		if c.live() {
+		switch {
+		case !c.live():
+		case c.granted && c.host.touched: // It is put off, so the rests that the grant must wait for may not all be known.
+			c.host.reorder = true
+		default:
 			s.sent = append(s.sent, sentOrder{c, len(c.offers), c.stop})
 			reply.Orders = append(reply.Orders, g.order(c))
 		}
@@ -183,6 +192,9 @@ func (g *Gate) Handle(now time.Time, req *wire.GateRequest) *wire.GateReply {
 // Tick runs the timers that are due. It returns when to call it again, or the zero time.
 func (g *Gate) Tick(now time.Time) (next time.Time) {
 	g.now = g.clock.instant(now)
+	for g.slowTables.next() <= g.now {
+		g.reviewSlow(g.slowTables.first())
+	}
 	for g.lostTables.next() <= g.now {
 		t := g.lostTables.pop()
 		for _, c := range t.sorted() {
@@ -197,7 +209,26 @@ func (g *Gate) Tick(now time.Time) (next time.Time) {
 		g.touch(g.hostTimers.pop())
 	}
 	g.settleTouched()
-	return g.clock.time(min(g.lostTables.next(), g.widthExpiries.next(), g.hostTimers.next(), g.addressTimers.next()))
+	return g.clock.time(min(g.slowTables.next(), g.lostTables.next(), g.widthExpiries.next(), g.hostTimers.next(), g.addressTimers.next()))
+}
+
+// reviewSlow cuts the rests of a crawl that has ended to maxLostRest. They were kept in case it was
+// resumed, and a delay of a day would otherwise leave its hosts in memory for a day after it was deleted.
+func (g *Gate) reviewSlow(t *remoteTable) {
+	g.slowTables.put(&t.review, g.now+maxLostRest)
+	if t.ended = g.Ended(t.crawl); !t.ended {
+		return
+	}
+	for _, c := range t.sorted() {
+		if !c.counted {
+			c.shortenRests()
+			g.changed(c)
+			g.post(c)
+		}
+	}
+	if t.session == nil {
+		g.lostTables.put(&t.expiry, min(t.expiry.key, g.now+maxLostRest))
+	}
 }
 
 // NewOrders returns the leases that have been given orders since the last call, and have
@@ -272,12 +303,15 @@ func (g *Gate) hear(s *session, section *wire.GateTable) {
 	t := s.tables[section.Id]
 	if t == nil {
 		t = &remoteTable{session: s, id: section.Id, crawl: section.Crawl, token: section.Token, claims: map[string]*claim{}}
-		t.expiry.owner = t
+		t.expiry.owner, t.review.owner = t, t
 		s.tables[t.id] = t
 		g.crawls[t.crawl] = append(g.crawls[t.crawl], t)
 	}
 	t.owner = section.Owner
 	weight, l := max(int(section.Weight), 1), newLimits(int(section.Connections), time.Duration(section.Delay))
+	if l.delay > maxLostRest && t.review.in == nil {
+		g.slowTables.put(&t.review, g.now+maxLostRest)
+	}
 	for _, r := range section.Reports {
 		g.hearEvidence(t, r)
 		c := t.claims[r.Host]
@@ -297,6 +331,7 @@ func (g *Gate) dropIfEmpty(t *remoteTable) {
 	if len(t.claims) > 0 {
 		return
 	}
+	t.review.leave()
 	if t.session != nil {
 		delete(t.session.tables, t.id)
 	}

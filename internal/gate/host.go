@@ -27,6 +27,7 @@ type host struct {
 	busy      []*claim     // those that may be using it
 	resting   queue[claim] // those that want a ticket, by when their own rests allow one
 	rests     []rest
+	prepaid   []prepayment
 	overstays int     // the sum over its claims
 	clock     instant // the highest usage that has been given a ticket; it outlasts a rotation, as usages do
 
@@ -208,6 +209,7 @@ func (g *Gate) settle(h *host) {
 	g.noteAwaited(h)
 	g.reviewEvidence(h)
 	g.interrupt(h)
+	g.refund(h)
 	restsOver := g.pruneRests(h)
 	g.countAtAddress(h)
 	switch c := g.soleUser(h); {

@@ -36,11 +36,13 @@ type HostPolicy struct {
 
 // wishes are what a site has asked for.
 type wishes struct {
-	crawlDelay time.Duration
-	delayUntil instant
-	readers    int     // claims whose crawls have read the Crawl-delay themselves
-	retryAt    instant // from Retry-After
-	payer      string  // for their note; empty if they have none
+	crawlDelay   time.Duration // the longest that is believed
+	delayUntil   instant
+	readers      map[time.Duration]int // the claims whose crawls have read a Crawl-delay themselves, by its length
+	vouchedUntil instant               // for how long crawlDelay rests on the word of claims that are gone, or of an earlier gate
+
+	retryAt instant // from Retry-After
+	payer   string  // for their note; empty if they have none
 
 	// A tenant may be able to get a Retry-After at will, and so keep a host closed. So the tenant
 	// that got the latest stays away for as long again, though only while others want the host.
@@ -59,9 +61,25 @@ func (g *Gate) SetHostPolicy(now time.Time, name string, p HostPolicy) {
 	}
 	if h := g.hosts[name]; h != nil {
 		h.reorder = true
+		for _, c := range g.claimsOn(h) {
+			g.post(c) // An idle one would otherwise be kept for a rest that no longer applies.
+		}
 		g.touch(h)
 		g.settleTouched()
 	}
+}
+
+// claimsOn walks all tables, so it is for rare events.
+func (g *Gate) claimsOn(h *host) (claims []*claim) {
+	for _, tables := range g.crawls {
+		for _, t := range tables {
+			if c := t.claims[h.name]; c != nil {
+				claims = append(claims, c)
+			}
+		}
+	}
+	slices.SortFunc(claims, func(a, b *claim) int { return cmp.Compare(a.arrival, b.arrival) })
+	return claims
 }
 
 // cap is what the operator and the site's Crawl-delay allow.
@@ -91,15 +109,13 @@ func (h *host) retryAt() instant {
 // hearWishes takes a Crawl-delay or a Retry-After from a report.
 func (g *Gate) hearWishes(c *claim, r *wire.GateReport) {
 	h := c.host
-	if d := time.Duration(r.CrawlDelay); d > 0 {
-		s := h.makeWishes()
-		if !c.readDelay {
-			c.readDelay = true
-			s.readers++
-		}
-		if d > s.crawlDelay {
-			s.crawlDelay, s.delayUntil = d, g.now+crawlDelayMemory
-			h.reorder = true
+	if d, old := max(time.Duration(r.CrawlDelay), 0), c.crawlDelay; d != old {
+		c.setCrawlDelay(d)
+		switch s := h.wishes; {
+		case d > s.crawlDelay:
+			g.believeDelay(h, d)
+		case old == s.crawlDelay && s.readers[old] == 0: // Its last reader has taken it back.
+			s.delayUntil = s.vouchedUntil
 			g.noteWishes(h)
 		}
 	}
@@ -112,6 +128,28 @@ func (g *Gate) hearWishes(c *claim, r *wire.GateReport) {
 	if r.CrawlDelay > 0 || r.Hold > 0 {
 		g.keepWishes(h, cmp.Or(c.table.owner.GetTenant(), operatorPays))
 	}
+}
+
+func (c *claim) setCrawlDelay(d time.Duration) {
+	s := c.host.makeWishes()
+	if s.readers == nil {
+		s.readers = map[time.Duration]int{}
+	}
+	s.readers[c.crawlDelay]--
+	s.readers[d]++
+	maps.DeleteFunc(s.readers, func(d time.Duration, claims int) bool { return d == 0 || claims == 0 })
+	c.crawlDelay = d
+}
+
+// believeDelay replaces a host's Crawl-delay with one that a claim has now, or with zero.
+func (g *Gate) believeDelay(h *host, d time.Duration) {
+	s := h.wishes
+	s.crawlDelay, s.delayUntil, s.vouchedUntil = d, 0, 0
+	if d > 0 {
+		s.delayUntil = g.now + crawlDelayMemory
+	}
+	h.reorder = true
+	g.noteWishes(h)
 }
 
 // keepWishes gives a host's wishes a note, unless they have one or the payer has too many. Wishes without
@@ -175,19 +213,25 @@ func (c *claim) yieldsUntil() instant {
 // reviewWishes renews or forgets them, and returns when to look again.
 func (g *Gate) reviewWishes(h *host) instant {
 	s := h.wishes
-	switch {
-	case s == nil:
+	if s == nil {
 		return never
-	case s.readers > 0:
+	}
+	if s.crawlDelay > 0 && s.readers[s.crawlDelay] == 0 && (s.delayUntil <= g.now || s.payer == "") {
+		var longest time.Duration
+		for d := range s.readers {
+			longest = max(longest, d)
+		}
+		g.believeDelay(h, longest)
+	}
+	switch {
+	case s.readers[s.crawlDelay] > 0:
 		if s.delayUntil-crawlDelayMemory/2 <= g.now {
 			s.delayUntil = g.now + crawlDelayMemory
 			g.noteWishes(h)
 		}
 		return s.delayUntil - crawlDelayMemory/2
-	case s.delayUntil > g.now && s.payer != "":
-		return s.delayUntil
 	case s.crawlDelay > 0:
-		s.crawlDelay, h.reorder = 0, true
+		return s.delayUntil
 	}
 	if end := max(s.retryAt, s.yieldUntil); end > g.now {
 		return end
@@ -251,7 +295,7 @@ func (g *Gate) Restore(now time.Time, notes map[string]*wire.HostNote) {
 			g.restoreWidth(w, n.Width)
 		default:
 			h := g.host(name)
-			h.wishes = &wishes{crawlDelay: time.Duration(n.CrawlDelay), delayUntil: expires, retryAt: g.clock.fromUnixNano(n.Hold)}
+			h.wishes = &wishes{crawlDelay: time.Duration(n.CrawlDelay), delayUntil: expires, vouchedUntil: expires, retryAt: g.clock.fromUnixNano(n.Hold)}
 			h.wishes.payer, h.reorder = earlierGatesPay, true
 			g.noted[earlierGatesPay]++
 			g.touch(h)

@@ -60,6 +60,7 @@ type sim struct {
 	crawls  []*simCrawl
 	sites   map[string]*site
 	calls   int
+	tenants []string // own the crawls in turn, if there are any
 
 	// The ledger.
 	leases    []*worker
@@ -243,6 +244,7 @@ func (s *sim) elect() {
 	}
 	g := New(s.time(), int64(len(s.leaders)+1), listed, lastLeave)
 	g.MaxWidth = cmp.Or(s.maxWidth, g.MaxWidth)
+	g.Ended = s.ended
 	s.inherit(g)
 	for _, lease := range leases {
 		g.Join(s.time(), lease)

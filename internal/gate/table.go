@@ -19,8 +19,10 @@ const (
 	// maxIdle bounds the hosts that an agent remembers only for their rests, for all of one tenant's tables,
 	// closed ones included. A tenant that reaches it, by long delays on very many hosts, waits for some to end.
 	// A rest of over a minute counts as longRestCost hosts, since those would pile up at the gate from all workers.
+	// Those can last for a day, so crawls with such delays stop at half the bound, and leave the rest to the others.
 	maxIdle      = 100_000
-	longRestCost = 20
+	longRestCost = 10
+	maxLongRests = maxIdle / 2 / longRestCost
 )
 
 // Policy is what a crawl asks of each host.
@@ -122,7 +124,7 @@ func (t *Table) Next(now time.Time) (turn *Turn, next time.Time) {
 		if q.next() > at {
 			return nil, t.agent.clock.time(q.next())
 		}
-		if q == &t.cold && *t.idle >= maxIdle {
+		if q == &t.cold && t.remembersTooMany() {
 			return nil, now.Add(maxTick)
 		}
 		if turn := q.first().begin(at); turn != nil {
@@ -133,6 +135,10 @@ func (t *Table) Next(now time.Time) (turn *Turn, next time.Time) {
 			return turn, time.Time{}
 		}
 	}
+}
+
+func (t *Table) remembersTooMany() bool {
+	return *t.idle >= maxIdle || *t.idle >= maxLongRests*longRestCost && t.limits.delay > maxLostRest
 }
 
 // NextAt returns when Next will have a turn, or the zero time if that takes a wake.
@@ -155,7 +161,7 @@ func (t *Table) choose(at instant) *queue[entry] {
 	switch {
 	case ticketed <= max(at, min(warm, cold)):
 		return &t.ticketed
-	case warm <= at && (t.warmRun < coldEvery-1 || *t.idle >= maxIdle), warm <= cold && cold > at:
+	case warm <= at && (t.warmRun < coldEvery-1 || t.remembersTooMany()), warm <= cold && cold > at:
 		return &t.warm
 	}
 	return &t.cold
@@ -225,6 +231,18 @@ func (t *Table) SetCrawlDelay(now time.Time, host string, d time.Duration) {
 	})
 }
 
+// ForgetCrawlDelay takes back the crawl's Crawl-delay for host, because the site has lowered it
+// or the crawl no longer obeys it. One that another crawl has read stays in force.
+func (t *Table) ForgetCrawlDelay(now time.Time, host string) {
+	at := t.agent.lock(now)
+	defer t.agent.mu.Unlock()
+	if e := t.entries[host]; e != nil && e.crawlDelay > 0 {
+		e.crawlDelay = 0
+		t.agent.post(e)
+		e.settle(at)
+	}
+}
+
 // RetryAfter keeps every crawl away from host until then, and recalls the turns there.
 func (t *Table) RetryAfter(now time.Time, host string, until time.Time) {
 	if !until.After(now) {
@@ -278,6 +296,7 @@ func (t *Table) entry(host string) *entry {
 // forget drops an entry that the gate knows to be gone.
 func (t *Table) forget(e *entry) {
 	delete(t.entries, e.host)
+	e.timer.leave() // Another crawl's Retry-After may have set it, and it must not bring the entry back.
 	*t.idle -= int(e.idleCost)
 	if t.closed && len(t.entries) == 0 {
 		delete(t.agent.tables, t.id)

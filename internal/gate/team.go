@@ -89,9 +89,14 @@ func (c *claim) behindTeam(rank instant) instant {
 	return c.team.usage - (c.team.usage-rank)/1024
 }
 
-// chargeTeam allows for extraWeight, or the team's usage would outrun those of its claims, which order them.
+// cost is the usage for so much of the host's time. It allows for extraWeight, or the
+// team's usage would outrun those of its claims, which order them.
+func (t *team) cost(used time.Duration) time.Duration {
+	return scale(used, 1/(float64(t.total)*(1+extraWeight)))
+}
+
 func (c *claim) chargeTeam(used time.Duration) {
 	if t := c.team; t != nil {
-		t.usage = max(t.usage, c.host.clock-teamCredit) + scale(used, 1/(float64(t.total)*(1+extraWeight)))
+		t.usage = max(t.usage, c.host.clock-teamCredit) + t.cost(used)
 	}
 }

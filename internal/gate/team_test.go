@@ -72,7 +72,7 @@ func (r *rig) openFor(tenant, crawl string, p Policy) *Table {
 func TestTheRestsOfClosedTablesCountAgainstTheirTenant(t *testing.T) {
 	r := newRig()
 	first := r.openFor("attacker", "first", Policy{1, 1, time.Hour})
-	r.want(first, maxIdle/longRestCost+10, 1)
+	r.want(first, maxLongRests+10, 1)
 	r.sync()
 	for turn := r.next(first); turn != nil; turn = r.next(first) {
 		r.finish(first, turn, ms)
@@ -82,7 +82,7 @@ func TestTheRestsOfClosedTablesCountAgainstTheirTenant(t *testing.T) {
 	second.Want(r.now, "a.test", 1)
 	other.Want(r.now, "b.test", 1)
 	r.pass(time.Minute)
-	if r.next(second) != nil || r.next(other) == nil || len(r.gate.hosts) != maxIdle/longRestCost+2 {
+	if r.next(second) != nil || r.next(other) == nil || len(r.gate.hosts) != maxLongRests+2 {
 		t.Errorf("the wrong table got a turn, or the gate knows %d hosts", len(r.gate.hosts))
 	}
 	r.pass(time.Hour)
@@ -111,5 +111,49 @@ func TestATenantsHostsPushNoOtherNotesOrWidthsOut(t *testing.T) {
 	}
 	if len(r.gate.widths) != maxOwnWidths+1 || r.gate.widths["cdn.test"] == nil {
 		t.Errorf("%d widths; the other tenant's is %v", len(r.gate.widths), r.gate.widths["cdn.test"])
+	}
+}
+
+func TestTheRestsOfACrawlThatHasEndedAreKeptOnlyForMinutes(t *testing.T) {
+	for _, workerDies := range []bool{false, true} {
+		r := newRig()
+		ended := false
+		r.gate.Ended = func(string) bool { return ended }
+		table := r.openFor("tenant", "c", Policy{1, 1, 24 * time.Hour})
+		r.want(table, 100, 1)
+		r.sync()
+		for turn := r.next(table); turn != nil; turn = r.next(table) {
+			r.finish(table, turn, ms)
+		}
+		table.Close(r.now)
+		if r.sync(); workerDies {
+			r.gate.Leave(r.now, "lease")
+			r.agent = NewAgent("lease", func() {})
+			r.gate.Join(r.now, "lease")
+		}
+		if r.pass(time.Hour); len(r.gate.hosts) != 100 {
+			t.Errorf("the gate knows %d hosts of a suspended crawl", len(r.gate.hosts))
+		}
+		ended = true
+		r.pass(maxLostRest)
+		r.pass(maxLostRest)
+		if len(r.gate.hosts)+len(r.gate.slowTables)+len(r.agent.tables) > 0 {
+			t.Errorf("the gate still knows %d hosts, and the worker %d tables", len(r.gate.hosts), len(r.agent.tables))
+		}
+	}
+}
+
+func TestLongRestsDoNotStopTheirTenantsOrdinaryCrawls(t *testing.T) {
+	r := newRig()
+	slow := r.openFor("tenant", "slow", Policy{1, 1, 24 * time.Hour})
+	r.want(slow, maxLongRests+10, 1)
+	r.sync()
+	for turn := r.next(slow); turn != nil; turn = r.next(slow) {
+		r.finish(slow, turn, ms)
+	}
+	ordinary := r.openFor("tenant", "ordinary", polite)
+	ordinary.Want(r.now, "a.test", 1)
+	if r.sync(); r.next(ordinary) == nil {
+		t.Error("it got no turn")
 	}
 }

@@ -25,7 +25,9 @@ type host struct {
 	thirdParty bool // it is another site's, and the crawl wants only embeds of it
 	blocked    bool // its pages wait for a robots.txt
 	unchecked  bool // they wait for CheckExclusions
-	crawlDelay time.Duration
+
+	crawlDelay  time.Duration // the longest among its origins
+	delayOrigin string        // that asks for it
 
 	hostHealth
 	notBefore  time.Time // the end of its rest or gap

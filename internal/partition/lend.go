@@ -329,6 +329,9 @@ func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 		}
 	}
 	asked := end.Tried > 0 || end.Aborted || end.Failure != nil
+	if end.Tried == 1 && end.Failure.GetUnsent() {
+		asked = false // The host needs no rest from a request that it never got.
+	}
 	// A visit that only looked the host up must cost no gap. The gate would forget the address during a long one.
 	if !asked && h.notBefore.After(now) && h.notBefore.Equal(v.gapEnd) {
 		h.notBefore = now

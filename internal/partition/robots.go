@@ -176,6 +176,9 @@ func (p *Partition) obeysRobots() bool { return p.spec.Politeness.Robots == craw
 func (p *Partition) checkRobots(now time.Time, t *task) verdict {
 	origin := weburl.Origin(t.item.URL)
 	e := p.robots.get(origin)
+	if e != nil {
+		p.obeyDelay(now, t.host, e) // also from rules that have expired, so that the next ones can lower it
+	}
 	if e == nil || now.After(e.expires) {
 		e = p.othersRobots(now, t.host.name, origin)
 	}
@@ -183,7 +186,7 @@ func (p *Partition) checkRobots(now time.Time, t *task) verdict {
 		p.beginLookup(now, t.host, t.item.Entry, t)
 		return lookingUp
 	}
-	p.obeyDelay(now, t.host, e.rules)
+	p.obeyDelay(now, t.host, e)
 	if !e.rules.Allows(weburl.RequestURI(t.item.URL)) {
 		if !e.guessed {
 			p.noteEmbed(now, t, false)
@@ -195,9 +198,15 @@ func (p *Partition) checkRobots(now time.Time, t *task) verdict {
 	return allowed
 }
 
-func (p *Partition) obeyDelay(now time.Time, h *host, rules *robots.Rules) {
-	if delay := rules.CrawlDelay(); delay > h.crawlDelay && p.obeysRobots() {
-		h.crawlDelay = delay
+// obeyDelay keeps a host to the longest Crawl-delay of its origins. Only the origin that asked for that can lower it.
+func (p *Partition) obeyDelay(now time.Time, h *host, e *robotsEntry) {
+	delay := e.rules.CrawlDelay()
+	if delay < h.crawlDelay && e.origin == h.delayOrigin && !e.guessed {
+		h.crawlDelay = 0
+		p.table.ForgetCrawlDelay(now, h.name)
+	}
+	if delay > h.crawlDelay && p.obeysRobots() {
+		h.crawlDelay, h.delayOrigin = delay, e.origin
 		p.table.SetCrawlDelay(now, h.name, delay)
 	}
 }
@@ -325,7 +334,7 @@ func (p *Partition) abandonLookup(now time.Time, t *task, why crawl.Skip, detail
 func (p *Partition) finishLookup(now time.Time, t *task, e *robotsEntry) {
 	p.robots.put(e)
 	h := p.endLookup(t)
-	p.obeyDelay(now, h, e.rules)
+	p.obeyDelay(now, h, e)
 	// Settle the pages that waited now: by the host's next turn the rules may
 	// have left the cache or expired, and the crawl would never get further.
 	h.pages = slices.DeleteFunc(h.pages, func(t *task) bool {

@@ -220,7 +220,7 @@ type GateReport struct {
 	Latency        int64                  `protobuf:"varint,8,opt,name=latency,proto3" json:"latency,omitempty"`
 	CrawlDelay     int64                  `protobuf:"varint,9,opt,name=crawl_delay,json=crawlDelay,proto3" json:"crawl_delay,omitempty"`              // as its own crawl read it in robots.txt
 	Hold           int64                  `protobuf:"varint,10,opt,name=hold,proto3" json:"hold,omitempty"`                                           // what remains of a Retry-After
-	Capped         bool                   `protobuf:"varint,11,opt,name=capped,proto3" json:"capped,omitempty"`                                       // it obeys a cap from an earlier order
+	Capped         bool                   `protobuf:"varint,11,opt,name=capped,proto3" json:"capped,omitempty"`                                       // it obeys a cap or a wait from an earlier order
 	Address        string                 `protobuf:"bytes,12,opt,name=address,proto3" json:"address,omitempty"`                                      // of the host, if that is known and not exempt
 	AddressCounted bool                   `protobuf:"varint,13,opt,name=address_counted,json=addressCounted,proto3" json:"address_counted,omitempty"` // an order has named the address
 	OverloadedAgo  int64                  `protobuf:"varint,14,opt,name=overloaded_ago,json=overloadedAgo,proto3" json:"overloaded_ago,omitempty"`    // since the latest 429 or 503, if that was recent
@@ -589,6 +589,7 @@ type GateOrder struct {
 	Robots        []*RobotsRules         `protobuf:"bytes,12,rep,name=robots,proto3" json:"robots,omitempty"`                                    // that other crawls fetched, if many sites embed the host
 	RobotsFailure *RobotsFailure         `protobuf:"bytes,13,opt,name=robots_failure,json=robotsFailure,proto3" json:"robots_failure,omitempty"` // another crawl's, while this one waited
 	Cut           bool                   `protobuf:"varint,14,opt,name=cut,proto3" json:"cut,omitempty"`                                         // cut the youngest turn that overstays
+	Ended         bool                   `protobuf:"varint,15,opt,name=ended,proto3" json:"ended,omitempty"`                                     // the crawl has ended, so a closed table need keep no rest for over a minute
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -717,6 +718,13 @@ func (x *GateOrder) GetRobotsFailure() *RobotsFailure {
 func (x *GateOrder) GetCut() bool {
 	if x != nil {
 		return x.Cut
+	}
+	return false
+}
+
+func (x *GateOrder) GetEnded() bool {
+	if x != nil {
+		return x.Ended
 	}
 	return false
 }
@@ -913,7 +921,7 @@ const file_gate_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x03R\bsequence\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12,\n" +
-	"\x06orders\x18\x04 \x03(\v2\x14.fairshare.GateOrderR\x06orders\"\xac\x03\n" +
+	"\x06orders\x18\x04 \x03(\v2\x14.fairshare.GateOrderR\x06orders\"\xc2\x03\n" +
 	"\tGateOrder\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x03R\x05table\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x12\n" +
@@ -929,7 +937,8 @@ const file_gate_proto_rawDesc = "" +
 	"\aaddress\x18\v \x01(\tR\aaddress\x12.\n" +
 	"\x06robots\x18\f \x03(\v2\x16.fairshare.RobotsRulesR\x06robots\x12?\n" +
 	"\x0erobots_failure\x18\r \x01(\v2\x18.fairshare.RobotsFailureR\rrobotsFailure\x12\x10\n" +
-	"\x03cut\x18\x0e \x01(\bR\x03cut\"D\n" +
+	"\x03cut\x18\x0e \x01(\bR\x03cut\x12\x14\n" +
+	"\x05ended\x18\x0f \x01(\bR\x05ended\"D\n" +
 	"\n" +
 	"GateLimits\x12 \n" +
 	"\vconnections\x18\x01 \x01(\x05R\vconnections\x12\x14\n" +

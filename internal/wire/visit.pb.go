@@ -493,6 +493,7 @@ type Failure struct {
 	Status        int32                  `protobuf:"varint,5,opt,name=status,proto3" json:"status,omitempty"` // of the response, if there was one
 	RetryAfter    bool                   `protobuf:"varint,6,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
 	HasResult     bool                   `protobuf:"varint,4,opt,name=has_result,json=hasResult,proto3" json:"has_result,omitempty"` // its task is the last of those tried. Otherwise it is the one after them
+	Unsent        bool                   `protobuf:"varint,15,opt,name=unsent,proto3" json:"unsent,omitempty"`                       // the worker refused the address, or sent the site nothing for another reason of its own
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +566,13 @@ func (x *Failure) GetRetryAfter() bool {
 func (x *Failure) GetHasResult() bool {
 	if x != nil {
 		return x.HasResult
+	}
+	return false
+}
+
+func (x *Failure) GetUnsent() bool {
+	if x != nil {
+		return x.Unsent
 	}
 	return false
 }
@@ -1071,7 +1079,7 @@ const file_visit_proto_rawDesc = "" +
 	"\x0eretry_after_ns\x18\x06 \x01(\x03R\fretryAfterNs\x12,\n" +
 	"\afailure\x18\a \x01(\v2\x12.fairshare.FailureR\afailure\x12\"\n" +
 	"\rfirst_byte_ns\x18\b \x01(\x03R\vfirstByteNs\x12\x18\n" +
-	"\aaddress\x18\t \x01(\tR\aaddress\"\xa3\x02\n" +
+	"\aaddress\x18\t \x01(\tR\aaddress\"\xbb\x02\n" +
 	"\aFailure\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fairshare.Failure.KindR\x04kind\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1d\n" +
@@ -1081,7 +1089,8 @@ const file_visit_proto_rawDesc = "" +
 	"\vretry_after\x18\x06 \x01(\bR\n" +
 	"retryAfter\x12\x1d\n" +
 	"\n" +
-	"has_result\x18\x04 \x01(\bR\thasResult\"^\n" +
+	"has_result\x18\x04 \x01(\bR\thasResult\x12\x16\n" +
+	"\x06unsent\x18\x0f \x01(\bR\x06unsent\"^\n" +
 	"\x04Kind\x12\v\n" +
 	"\aTROUBLE\x10\x00\x12\x0e\n" +
 	"\n" +

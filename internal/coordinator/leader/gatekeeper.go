@@ -55,6 +55,7 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 		inventoryDue: wait.NewSignal(),
 	}
 	k.gate.MaxWidth, k.gate.Tenant = min(cmp.Or(maxWidth, gate.DefaultMaxWidth), gate.MaxWidth), l.TenantOf
+	k.gate.Ended = l.HasEnded
 	if hosts, ok := term.Inherited(); ok {
 		k.gate.Inherit(hosts)
 	}

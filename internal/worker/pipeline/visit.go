@@ -273,6 +273,7 @@ func (p *Pipeline) noResponse(task *wire.Task, err error) *wire.Failure {
 		failure.Kind = wire.Failure_NO_SUCH_NAME
 	case fetch.Local:
 		failure.Kind, failure.HasResult = wire.Failure_LOCAL, true
+		failure.Unsent = localOutcome(err) != wire.Outcome_UNRECORDED
 		p.report(&wire.Result{Task: task.Id, Outcome: localOutcome(err), Error: failure.Error})
 	}
 	return failure
