@@ -33,6 +33,7 @@ var httpClient = &http.Client{Transport: &http.Transport{
 type exchange struct {
 	Call
 	bearer  string // in place of the tenant's first token; "none" sends no token
+	raw     []byte // in place of Body, and not recorded
 	headers map[string]string
 	seconds float64
 	pause   float64           // for this long after the first bytes, so that what is being read is sealed and collected meanwhile
@@ -55,7 +56,11 @@ func (r *run) send(x exchange) *exchange {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(x.seconds*float64(time.Second)))
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, x.Method, "http://"+r.apis()[x.At]+x.Path, bytes.NewReader(x.Body))
+	content := x.raw
+	if content == nil {
+		content = x.Body
+	}
+	request, err := http.NewRequestWithContext(ctx, x.Method, "http://"+r.apis()[x.At]+x.Path, bytes.NewReader(content))
 	if err != nil {
 		r.history.note("no-verdict", "%v", err)
 		return &x
@@ -67,6 +72,7 @@ func (r *run) send(x exchange) *exchange {
 	}
 	set("Authorization", "Bearer "+x.bearer, x.bearer != "none")
 	set("Content-Type", "application/json", x.Body != nil)
+	set("Content-Type", "text/plain", x.raw != nil)
 	set("Idempotency-Key", x.Key, x.Key != "")
 	for name, value := range x.headers {
 		set(name, value, true)
@@ -241,6 +247,7 @@ type recKey struct {
 func (r *run) record(crawl string, offset int64, text []byte) int {
 	key := recKey{crawl, digest(text), offset}
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	id, known := r.recs[key]
 	if !known {
 		if r.lastRec[crawl] == 0 {
@@ -250,7 +257,6 @@ func (r *run) record(crawl string, offset int64, text []byte) int {
 		id = r.lastRec[crawl]
 		r.recs[key] = id
 	}
-	r.mu.Unlock()
 	if known {
 		return id
 	}
@@ -273,12 +279,19 @@ func (r *run) record(crawl string, offset int64, text []byte) int {
 	if rec.Type == "metadata" {
 		rec.Lease = fields["Fairshare-Failure"]
 	}
-	if rec.Type == "response" {
+	if rec.Type == "revisit" {
+		rec.RefersTo = strings.Trim(fields["WARC-Refers-To-Target-URI"], "<>") + " " + fields["WARC-Refers-To-Date"]
+	}
+	if rec.Type == "response" || rec.Type == "revisit" {
+		rec.Date, rec.Truncated = fields["WARC-Date"], fields["WARC-Truncated"] != ""
 		rec.Sum, rec.Lease = digest(block), fields["Fairshare-Lease"]
 		fmt.Sscanf(string(block[:min(20, len(block))]), "HTTP/1.1 %d", &rec.Status)
 		if m := nonceHeader.FindSubmatch(block[:min(200, len(block))]); m != nil {
 			rec.Nonce, _ = strconv.ParseInt(string(m[1]), 10, 64)
 		}
+	}
+	if r.crawls[crawl] == nil { // a scene's
+		r.parsed[id] = rec
 	}
 	r.history.add(Event{Rec: rec})
 	return id

@@ -6,6 +6,7 @@ import (
 	"crypto/sha1"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/url"
 	"slices"
@@ -30,6 +31,14 @@ type run struct {
 	crawls  map[string]*crawl
 	recs    map[recKey]int
 	lastRec map[string]int
+	parsed  map[int]*Rec
+
+	gateways   []*gateway
+	hookKeys   sync.Map // tenant to its webhook's key
+	scenes     sync.Map // those that are being played
+	playing    sync.WaitGroup
+	stormBegun atomic.Bool
+	calmAgain  atomic.Pointer[float64] // when the storm ended
 }
 
 // A crawl is what the clients know of one.
@@ -41,8 +50,10 @@ type crawl struct {
 }
 
 func newRun(c *cluster) *run {
-	return &run{cluster: c, web: &web{history: c.history}, store: &store{history: c.history, objects: map[string]object{}},
-		tokens: map[string]string{"operator": secret}, crawls: map[string]*crawl{}, recs: map[recKey]int{}, lastRec: map[string]int{}}
+	r := &run{cluster: c, web: &web{history: c.history}, store: &store{history: c.history, objects: map[string]object{}},
+		tokens: map[string]string{"operator": secret}, crawls: map[string]*crawl{}, recs: map[recKey]int{}, lastRec: map[string]int{}, parsed: map[int]*Rec{}}
+	r.web.receive = r.receive
+	return r
 }
 
 var libraries = []string{"lib0", "lib1", "lib2", "lib3"}
@@ -61,7 +72,13 @@ func (r *run) play() error {
 	if err := r.makeTenants(); err != nil {
 		return err
 	}
+	if r.has("webhooks") {
+		if err := r.makeWebhooks(); err != nil {
+			return err
+		}
+	}
 	r.history.note("phase", "calm")
+	r.startScenes()
 	first := r.random(10)
 	for i := range 5 {
 		r.launch(r.newPlan(first.Rand, "endless", "giant"+strconv.Itoa(i)))
@@ -75,12 +92,16 @@ func (r *run) play() error {
 	sleep(r.calm)
 	if r.stormy > 0 {
 		r.history.note("phase", "storm")
+		r.stormBegun.Store(true)
 		go r.random(30).burst(r.stormy)
 		r.storm(now() + r.stormy)
 	}
 	r.history.note("phase", "drain")
 	r.closing.Store(true)
+	calm := now()
+	r.calmAgain.Store(&calm)
 	r.drain()
+	r.awaitScenes()
 	r.history.note("phase", "audit")
 	r.audit()
 	r.history.note("phase", "end")
@@ -122,7 +143,13 @@ func (r *run) healthy() bool {
 func (r *run) makeTenants() error {
 	setup := &Setup{Seed: r.seed, Workers: r.workerCount, Slots: r.slots, MaxRunning: maxRunning, MemoryM: memoryM, With: r.with, Tenants: map[string]Limits{},
 		CoordinatorIPs: ips(r.coordinators...), WorkerIPs: ips(r.workers...)}
-	for _, name := range append([]string{"giant0", "giant1", "giant2", "giant3", "giant4", "narrow", "heavy", "changing"}, libraries...) {
+	names, own := append([]string{"giant0", "giant1", "giant2", "giant3", "giant4", "narrow", "heavy", "changing", stranger}, libraries...), map[string]fields{}
+	for _, s := range scripts {
+		if r.has(s.name) {
+			names, own[s.name] = append(names, s.name), s.limits
+		}
+	}
+	for _, name := range names {
 		limits := Limits{Running: 1000, Queued: 1000, TotalWeight: 1000}
 		if name == "narrow" {
 			limits.Running, limits.Queued = 2, 3
@@ -131,6 +158,7 @@ func (r *run) makeTenants() error {
 		if name == "heavy" { // a new tenant as it comes
 			request, limits = map[string]any{"name": name}, Limits{TotalWeight: 10}
 		}
+		maps.Copy(request, own[name])
 		var answer struct{ Token string }
 		for range 2 { // the second time without the field that older code does not know
 			x := r.insist(exchange{Call: Call{Op: "tenant", As: "operator", Method: "POST", Path: "/v1/tenants", Body: body(request)}, seconds: 20}, false)

@@ -119,6 +119,9 @@ func (c *cluster) startAll() error {
 	}
 	for _, n := range c.coordinators {
 		n.argv = append([]string{"coordinator", "--listen", n.ip + apiPort, "--peers", strings.Join(peers, ","), "--max-running", strconv.Itoa(maxRunning)}, haste...)
+		if c.has("webhooks") {
+			n.argv = append(n.argv, "--connect-to", hookHost+"="+siteIP+sitePort)
+		}
 	}
 	for i, n := range c.workers {
 		n.argv = []string{"worker", "--join", strings.Join(c.apis(), ","), "--listen", n.ip + apiPort, "--rack", fmt.Sprintf("rack%d", i%3),

@@ -187,6 +187,26 @@ var forgeries = []forgery{
 	{50, "the operator's rest is skipped", onCrawl("shared", func(j *judge, c *life) bool {
 		return c.Shared == guardedHost && j.again(c.hits[1], c.hits[1].T1+0.05, 1) != nil
 	})},
+	{74, "an end is never delivered", func(j *judge) bool {
+		return onCrawl("plain", func(j *judge, c *life) bool {
+			n := len(j.Deliveries)
+			j.Deliveries = slices.DeleteFunc(j.Deliveries, func(d *Delivery) bool { return d.Crawl == c.id && d.State == "finished" })
+			return len(j.Deliveries) < n
+		})(j)
+	}},
+	{75, "an end is delivered too early", onCrawl("plain", func(j *judge, c *life) bool {
+		i := slices.IndexFunc(j.Deliveries, func(d *Delivery) bool { return d.Crawl == c.id && d.State == "finished" })
+		if i >= 0 {
+			j.Deliveries[i].T0 = c.born
+		}
+		return i >= 0
+	})},
+	{77, "a giant goes back after a restore", onCrawl("endless", func(j *judge, c *life) bool {
+		return j.checked[77] > 0 && c.editLast(func(v *View) { v.Saved = 0 })
+	})},
+	{80, "a wrong bit is served", onCrawl("endless", func(j *judge, c *life) bool {
+		return j.checked[80] > 0 && c.editLast(func(v *View) { v.Fields["name"] = "dndless" })
+	})},
 	{49, "an old limit is shown", onCall(func(c *Call) bool { return c.Op == "me" && c.Value > 1000 }, func(c *Call) { c.Value = 1000 })},
 }
 

@@ -3,9 +3,12 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -13,7 +16,8 @@ import (
 )
 
 // The faults behind known bugs. None is used unless --with names it.
-var knownFaults = []string{"site-outage", "blind-worker", "old-majority", "third-party", "heavy-tenant", "post-after-delete"}
+var knownFaults = []string{"site-outage", "blind-worker", "old-majority", "third-party", "heavy-tenant", "post-after-delete",
+	"wrong-store-at-gateway", "wrong-store", "page-for-store", "bad-bit", "empty-disks"}
 
 // A lane does one fault after another. Four run side by side: two for workers, one for coordinators, one for the store.
 type lane struct {
@@ -280,12 +284,64 @@ var switchedFaults = []fault{
 		l.cut(f, ips(n), []string{siteIP}, 25, "its calls")
 	}},
 	{"old-majority", func(l lane, f *Fault) { l.restart(f, 1, func() string { return "old" }, l.coordinators...) }},
+	{"empty-disks", func(l lane, f *Fault) {
+		l.restart(f, 1, func() string { return "empty" }, l.coordinators...)
+		for deadline := now() + 60; now() < deadline && !l.healthy(); sleep(0.2) {
+			l.command("ledger", "restore", l.apis()[l.IntN(3)])
+		}
+	}},
+	{"bad-bit", func(l lane, f *Fault) {
+		l.killAll(l.coordinators)
+		n := pick(l.Rand, l.coordinators...)
+		if f.What = n.name; flipAll(n.dir, "endless") == 0 {
+			l.history.note("no-verdict", "the giants' name is not on the disk of %s; teach faults.go its format", n.name)
+		}
+		l.restart(f, 0, ownDisk, l.coordinators...)
+	}},
+	{"wrong-store-at-gateway", func(l lane, f *Fault) { l.wrongStore(f, pick(l.Rand, l.gateways...)) }},
+	{"wrong-store", func(l lane, f *Fault) {
+		l.history.change(Change{Kind: "store", Mode: "away"})
+		l.wrongStore(f, l.gateways...)
+		l.history.change(Change{Kind: "store"})
+	}},
+	{"page-for-store", func(l lane, f *Fault) {
+		g := pick(l.Rand, l.gateways...)
+		for _, status := range []int64{200, 404} {
+			g.page.Store(status)
+			sleep(l.between(3, 6))
+		}
+		g.page.Store(0)
+	}},
+}
+
+// appointments say in which lane each of those comes, and after what part of the storm.
+var appointments = map[string]struct {
+	lane  uint64
+	after float64
+}{
+	"blind-worker": {1, 0.5}, "bad-bit": {2, 0.2}, "old-majority": {2, 0.5}, "empty-disks": {2, 0.75},
+	"wrong-store-at-gateway": {3, 0.1}, "page-for-store": {3, 0.3}, "site-outage": {3, 0.5}, "wrong-store": {3, 0.7},
+}
+
+// flipAll changes one bit of every copy of the text in a coordinator's files, but for its write-ahead log, and counts them.
+func flipAll(dir, text string) (count int) {
+	filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() || strings.HasSuffix(path, ".wal") || strings.HasSuffix(path, ".tmp") {
+			return nil
+		}
+		data, _ := os.ReadFile(path)
+		if n := bytes.Count(data, []byte(text)); n > 0 && os.WriteFile(path, bytes.ReplaceAll(data, []byte(text), append([]byte{text[0] ^ 1}, text[1:]...)), 0) == nil {
+			count += n
+		}
+		return nil
+	})
+	return count
 }
 
 func (l lane) inflict(x fault) {
 	f := &Fault{Name: x.name}
 	// A node that starts without its store's folder rightly refuses to run.
-	if x.name == "kill-everything" || x.name == "old-majority" || x.name == "folder-away" {
+	if x.name == "kill-everything" || appointments[x.name].lane == 2 || x.name == "folder-away" {
 		allFaults.Lock()
 		defer allFaults.Unlock()
 		if x.name != "kill-everything" {
@@ -320,17 +376,18 @@ func (r *run) storm(until float64) {
 		l := lane{r, rand.New(rand.NewPCG(r.seed, number))}
 		faults = slices.DeleteFunc(slices.Clone(faults), func(x fault) bool { return !r.only.MatchString(x.name) })
 		known := slices.DeleteFunc(slices.Clone(switchedFaults), func(x fault) bool {
-			return !r.has(x.name) || number != map[string]uint64{"blind-worker": 1, "old-majority": 2, "site-outage": 3}[x.name]
+			return !r.has(x.name) || number != appointments[x.name].lane || r.storeKind == "folder" && strings.Contains(x.name, "store")
 		})
-		for due, deck := (now()+until)/2, []int(nil); ; deck = deck[1:] {
-			if sleep(l.between(low, high)); len(known) > 0 && now() > due {
+		known = sortedBy(known, func(x fault) float64 { return appointments[x.name].after })
+		for from, deck := now(), []int(nil); ; deck = deck[1:] {
+			if sleep(l.between(low, high)); len(known) > 0 && now() > from+appointments[known[0].name].after*(until-from) {
 				l.inflict(known[0])
-				known = nil
+				known = known[1:]
 			}
 			if len(deck) == 0 {
 				deck = l.Perm(max(1, len(faults)))
 			}
-			if now() > until {
+			if now() > until && len(known) == 0 {
 				return
 			} else if len(faults) > 0 {
 				l.inflict(faults[deck[0]])

@@ -23,7 +23,34 @@ type Event struct {
 	Fault *Fault `json:",omitempty"`
 	Note  *Note  `json:",omitempty"`
 
-	Change *Change `json:",omitempty"`
+	Change   *Change   `json:",omitempty"`
+	Test     *Test     `json:",omitempty"`
+	Span     *Span     `json:",omitempty"`
+	Delivery *Delivery `json:",omitempty"`
+}
+
+// A Test is a comparison that a scene or a fault made on the spot. Text says what was wrong.
+type Test struct {
+	T       float64
+	Promise int
+	Held    bool
+	Text    string `json:",omitempty"`
+}
+
+// A Span is a time in which one crawl of a scene may have counted against max_running.
+type Span struct {
+	Tenant string
+	T0, T1 float64
+}
+
+// A Delivery is one request at a tenant's webhook.
+type Delivery struct {
+	T0, T1               float64
+	Hook, ID             string
+	Crawl, Tenant, State string
+	Sequence             int64
+	Signed               bool
+	Status               int
 }
 
 // Setup is the shape of the cluster.
@@ -111,6 +138,8 @@ type Hit struct {
 	Sum         string `json:",omitempty"` // of every byte of the response
 	Gone        bool   `json:",omitempty"` // the client went away before the answer
 	RetryAfter  int    `json:",omitempty"`
+
+	Payload, Agent, Cookie, Password string `json:",omitempty"` // at a scene's site; the first is of the body alone
 }
 
 // A Rec is a WARC record, written down when a download first has it.
@@ -125,6 +154,9 @@ type Rec struct {
 	Status      int    `json:",omitempty"`
 	Lease       string `json:",omitempty"`
 	Flaw        string `json:",omitempty"`
+	Truncated   bool   `json:",omitempty"`
+	Date        string `json:",omitempty"`
+	RefersTo    string `json:",omitempty"` // the URL and date of a revisit's original
 }
 
 // A Fault lasted from T0 to T1.
@@ -189,6 +221,15 @@ func (r *recorder) note(kind, format string, args ...any) {
 	r.add(Event{Note: n})
 }
 
+func (r *recorder) test(promise int, held bool, format string, args ...any) {
+	test := &Test{T: now(), Promise: promise, Held: held}
+	if !held {
+		test.Text = fmt.Sprintf(format, args...)
+		fmt.Fprintf(os.Stderr, "%7.1f breach of %d: %s\n", test.T, promise, test.Text)
+	}
+	r.add(Event{Test: test})
+}
+
 func (r *recorder) change(c Change) {
 	c.T = now()
 	r.add(Event{Change: &c})
@@ -214,7 +255,10 @@ type History struct {
 	Faults []*Fault
 	Notes  []*Note
 
-	Changes []*Change
+	Changes    []*Change
+	Tests      []*Test
+	Spans      []*Span
+	Deliveries []*Delivery
 }
 
 func readHistory(path string) (*History, error) {
@@ -247,6 +291,12 @@ func readHistory(path string) (*History, error) {
 			h.Notes = append(h.Notes, e.Note)
 		case e.Change != nil:
 			h.Changes = append(h.Changes, e.Change)
+		case e.Test != nil:
+			h.Tests = append(h.Tests, e.Test)
+		case e.Span != nil:
+			h.Spans = append(h.Spans, e.Span)
+		case e.Delivery != nil:
+			h.Deliveries = append(h.Deliveries, e.Delivery)
 		}
 	}
 }

@@ -26,6 +26,12 @@ var promises = map[int]string{
 	36: "max_running and refusals", 37: "a crawl's politeness", 38: "all crawls' politeness", 40: "robots.txt, Crawl-delay, Retry-After",
 	41: "User-Agent", 42: "scope", 46: "other outputs agree", 47: "WASAPI", 48: "tokens stop at once", 49: "a tenant's changes are kept",
 	50: "the operator's bound on a host", 52: "a worker's memory", 53: "slots are kept busy",
+	45: "truncation", 51: "private addresses", 54: "download links", 55: "damage gives no wrong output", 61: "seed lists", 62: "added seeds",
+	63: "lookups in the index", 64: "revisits", 65: "originals stay", 66: "retries", 67: "warnings", 68: "headers", 69: "cookies",
+	70: "max_pages_per_host", 71: "each run exactly once", 72: "a schedule's base and list", 74: "events are delivered", 75: "events are true",
+	76: "no webhook to a private address", 77: "the store witnesses the ledger", 79: "no store but the cluster's own", 80: "one damaged disk",
+	81: "WASAPI's pages", 82: "quota", 84: "a host in trouble is waited for", 93: "the workers' token", 94: "large and empty patterns",
+	98: "no response is another tenant's", 99: "rough sites lose no page",
 }
 
 // A read is one crawl in one answer.
@@ -155,7 +161,36 @@ func evaluate(h *History, strict bool) *judge {
 	j.judgeHosts()
 	j.judgeAdmission()
 	j.judgeShares()
+	j.judgeWebhooks()
+	j.judgeDisks()
+	for _, test := range j.Tests {
+		j.check(test.Promise, test.Held, "at %.1f, %s", test.T, test.Text)
+	}
 	return j
+}
+
+// judgeDisks looks at the giants on both sides of each fault that harmed the disks of a stopped ledger.
+func (j *judge) judgeDisks() {
+	for _, f := range j.Faults {
+		promise := map[string]int{"old-majority": 77, "empty-disks": 77, "bad-bit": 80}[f.Name]
+		for _, c := range j.lives {
+			if promise == 0 || c.Pages != endless {
+				continue
+			}
+			var saved int64
+			var after *read
+			for i, r := range c.reads {
+				if r.T1 < f.T0 {
+					saved = max(saved, r.Saved)
+				} else if r.T0 > f.T1 && (after == nil || r.Saved < after.Saved || r.Fields["name"] != c.Kind) {
+					after = &c.reads[i]
+				}
+			}
+			if j.check(promise, after != nil, "%v was never shown after %s at %.1f", c, f.Name, f.T0) {
+				j.check(promise, after.Saved >= saved && after.Fields["name"] == c.Kind, "%v had %d saved before %s at %.1f, and %v has %d and the name %q", c, saved, f.Name, f.T0, after.Call, after.Saved, after.Fields["name"])
+			}
+		}
+	}
 }
 
 func (j *judge) judgeProcesses() {
@@ -240,6 +275,9 @@ func (j *judge) gather() {
 	for _, hit := range sortedBy(j.Hits, func(h *Hit) float64 { return h.T0 }) {
 		j.nonces[hit.Nonce] = hit
 		j.check(41, hit.Crawl != "", "%v names no crawl", hit)
+		if slices.Contains(j.Setup.With, "bounds") {
+			j.check(51, !strings.HasPrefix(hit.URL, "http://"+siteIP), "%v is at a private address", hit)
+		}
 		site, _, _ := split(hit.URL)
 		if c := j.lives[hit.Crawl]; c != nil {
 			c.hits = append(c.hits, hit)

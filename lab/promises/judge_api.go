@@ -27,7 +27,7 @@ func (j *judge) judgeAnswers() {
 			j.check(24, v.Tenant == call.As, "%v showed %s a crawl of %s", call, call.As, v.Tenant)
 			j.check(9, v.State == "queued" == (v.Position >= 1), "%v: crawl %s is %s, at position %d", call, v.ID, v.State, v.Position)
 		}
-		if call.Op == "health" || call.Op == "tenant" {
+		if call.Op == "health" || call.Op == "tenant" || call.Op == "scene-damaged" {
 			continue
 		}
 		if j.quiet(call.T0, call.T1) && (c == nil || c.doomed > call.T1) {
@@ -38,13 +38,16 @@ func (j *judge) judgeAnswers() {
 				401: call.Token > 0, 403: call.Op == "trespass" || call.Op == "use-link", 404: call.Crawl != "" || call.Op == "use-link",
 				409: call.Sets != nil || strings.HasPrefix(call.Op, "delete"), 422: call.Sets["pages"] != "", 429: call.Op == "submit" || call.Op == "resume", 503: true,
 			}[call.Status]
+			if call.Op == "scene" { // which knows what it expects
+				expected = call.Status < 500 || call.Status == 503
+			}
 			if call.Op == "submit" && deleted[call.Site] { // its key's crawl is gone
 				expected = expected || call.Status == 404 || call.Status == 409 || call.Status == 410
 			}
 			j.check(map[bool]int{true: 48, false: 20}[call.Status == 401], expected, "%v of %s got %d: %s", call, call.Path, call.Status, call.Text)
 			j.check(20, strings.HasPrefix(call.Type, "application/problem+json"), "%v of %s: %d is no problem document: %s", call, call.Path, call.Status, call.Text)
 			j.check(20, call.Status != 503 && call.Status != 429 || call.RetryAfter != "", "%v of %s: %d without Retry-After: %s", call, call.Path, call.Status, call.Text)
-			j.check(20, !strings.Contains(call.Text, "damaged"), "%v of %s, though nothing was damaged: %s", call, call.Path, call.Text)
+			j.check(20, !strings.Contains(call.Text, "damaged") || call.As == "damage", "%v of %s, though nothing was damaged: %s", call, call.Path, call.Text)
 		}
 		promise := cmp.Or(map[string]int{"warc": 31, "resumed": 31, "wacz": 46, "cdxj": 46, "log": 46, "sealed": 47, "list": 25}[call.Op], 20)
 		j.check(promise, call.Flaw == "", "%v of %s ended without an error, but %s", call, call.Path, call.Flaw)

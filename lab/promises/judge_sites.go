@@ -199,6 +199,10 @@ func (j *judge) judgeAdmission() {
 			}
 		}
 	}
+	for _, s := range j.Spans {
+		add(alive, s.Tenant, s.T0-step, s.T1+step, 1)
+		add(maybe, s.Tenant, s.T0-step, s.T1+step, 1)
+	}
 	limit := func(tenant string) int {
 		if tenant == all {
 			return j.Setup.MaxRunning
@@ -269,6 +273,7 @@ func (j *judge) judgeShares() {
 		}
 	}
 	spread(total, j.Hits)
+	spread(others, slices.DeleteFunc(slices.Clone(j.Hits), func(h *Hit) bool { return h.Payload == "" })) // the scenes'
 	claims := map[string]*claim{}
 	for _, c := range j.lives {
 		if c.Pages != endless {

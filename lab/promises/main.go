@@ -9,7 +9,6 @@ import (
 	"flag"
 	"fmt"
 	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -40,6 +39,15 @@ type options struct {
 
 func (o options) has(fault string) bool { return slices.Contains(o.with, fault) }
 
+// switches are all that --with can name.
+func switches() []string {
+	names := append(slices.Clone(knownFaults), "webhooks")
+	for _, s := range scripts {
+		names = append(names, s.name)
+	}
+	return names
+}
+
 func main() {
 	var o options
 	flag.StringVar(&o.bin, "bin", "", "the fairshare `program`")
@@ -52,7 +60,7 @@ func main() {
 	flag.IntVar(&o.slots, "slots", 24, "of each worker")
 	flag.StringVar(&o.storeKind, "store", "s3", "s3 (a stand-in that can fail) or folder")
 	flag.IntVar(&o.haste, "haste", 1, "how soon records are sealed, collected and retired: 0 by the defaults, 1 in about 20 s, 2 in about 2 s")
-	with := flag.String("with", "", "add the faults behind known bugs: all, or some of "+strings.Join(knownFaults, ","))
+	with := flag.String("with", "", "add faults and scripts: all, or some of "+strings.Join(switches(), ","))
 	only := flag.String("only", "", "use only the ordinary faults, or the forgeries, whose names match this `pattern`")
 	strict := flag.Bool("strict", false, "judge shares and starts during the faults too, against the capacity that the faults left")
 	judged := flag.String("judge", "", "run nothing, but judge this history `file`")
@@ -65,10 +73,10 @@ func main() {
 			return noVerdict, err
 		}
 		if o.with = strings.FieldsFunc(*with, func(r rune) bool { return r == ',' }); *with == "all" {
-			o.with = knownFaults
+			o.with = switches()
 		}
 		switch {
-		case slices.ContainsFunc(o.with, func(f string) bool { return !slices.Contains(knownFaults, f) }):
+		case slices.ContainsFunc(o.with, func(f string) bool { return !slices.Contains(switches(), f) }):
 			return noVerdict, fmt.Errorf("--with %s: no such fault", *with)
 		case *judged != "" && *doctor:
 			return doctorAll(*judged, o.only)
@@ -151,7 +159,9 @@ func record(o options) error {
 		if listener, err = net.Listen("tcp4", ip+storePort); err != nil {
 			return err
 		}
-		go http.Serve(listener, r.store)
+		g := &gateway{behind: r.store, conns: map[net.Conn]bool{}}
+		r.gateways = append(r.gateways, g)
+		go g.serve(listener)
 	}
 	done := make(chan error, 1)
 	go func() { done <- r.play() }()

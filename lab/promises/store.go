@@ -26,6 +26,8 @@ type store struct {
 	mu      sync.Mutex
 	objects map[string]object
 	unknown sync.Once
+
+	noBucket atomic.Bool
 }
 
 type object struct {
@@ -50,6 +52,7 @@ func (s *store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		panic(http.ErrAbortHandler)
 	}
+	w.Header().Set("X-Amz-Request-Id", strconv.FormatUint(rand.Uint64(), 16))
 	writes, unlucky := r.Method != "GET" && r.Method != "HEAD", rand.IntN(3) == 0
 	switch {
 	case s.is("errors"), s.is("no-writes") && writes, s.is("no-reads") && !writes:
@@ -75,11 +78,15 @@ func (s *store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	_, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
 	switch query := r.URL.Query(); {
+	case r.Method == "PUT" && key == "":
+		s.noBucket.Store(false)
+	case s.noBucket.Load():
+		s3Error(w, 404, "NoSuchBucket")
 	case query.Has("uploads"), query.Has("uploadId"), r.Header.Get("X-Amz-Copy-Source") != "":
 		s.refuse(w, r)
 	case key != "":
 		s.serveObject(w, r, key, body)
-	case r.Method == "PUT", r.Method == "HEAD":
+	case r.Method == "HEAD":
 	case query.Has("location"):
 		io.WriteString(w, "<LocationConstraint></LocationConstraint>")
 	case query.Get("list-type") == "2":

@@ -10,6 +10,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -45,6 +46,7 @@ const (
 	thirdPartyHost = "cdn.common.test"
 	guardedHost    = "guarded.test" // the operator allows it one connection, with this rest
 	guardedRestMs  = 120
+	passwordHeader = "X-Password"
 	endless        = 1 << 40
 	skipPattern    = `/skip\d+$`
 	latePattern    = `/late\d+$`
@@ -218,6 +220,10 @@ type web struct {
 	asked   sync.Map // URLs that fail the first time, and have
 	harm    sync.Map // site to a status, or to -1 for a reset
 	nonce   atomic.Int64
+
+	sites   sync.Map                   // a scene's host to its func(visit) reply
+	served  sync.Map                   // the nonces of those hosts to their *Hit
+	receive func(*http.Request) string // answers at hookHost
 }
 
 func (w *web) serve(listener net.Listener) {
@@ -234,17 +240,28 @@ func (w *web) serve(listener net.Listener) {
 func (w *web) converse(conn *net.TCPConn) {
 	defer conn.Close()
 	from, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
+	var previous *Hit
 	for reader := bufio.NewReaderSize(conn, 1024); ; {
 		conn.SetReadDeadline(time.Now().Add(time.Minute))
 		request, err := http.ReadRequest(reader)
 		if err != nil {
 			return
 		}
+		if request.Host == hookHost {
+			io.WriteString(conn, w.receive(request))
+			continue
+		}
 		hit := &Hit{T0: now(), Nonce: w.nonce.Add(1), From: from, URL: "http://" + request.Host + request.RequestURI}
 		if at := strings.LastIndex(request.UserAgent(), "crawl/"); at >= 0 {
 			hit.Crawl = request.UserAgent()[at+len("crawl/"):]
 		}
-		latency, response := w.answer(hit)
+		latency := 20 * time.Millisecond
+		response, manner := w.answerScene(hit, previous)
+		if previous = hit; response != nil {
+			hit.Agent, hit.Cookie, hit.Password = request.UserAgent(), request.Header.Get("Cookie"), request.Header.Get(passwordHeader)
+		} else {
+			latency, response = w.answer(hit)
+		}
 		conn.SetReadDeadline(time.Now().Add(latency))
 		_, err = reader.Peek(1)
 		hit.T1 = now() // before the write, so that the client had the request open for longer
@@ -255,7 +272,13 @@ func (w *web) converse(conn *net.TCPConn) {
 		}
 		hit.Sum = digest(response)
 		w.history.add(Event{Hit: hit})
-		if _, err := conn.Write(response); err != nil {
+		if hit.Payload != "" {
+			w.served.Store(hit.Nonce, hit)
+		}
+		if _, err := conn.Write(append(response, manner.extra...)); err != nil || manner.raw != "" {
+			return
+		} else if manner.hangUp {
+			sleep(0.03)
 			return
 		}
 	}
