@@ -10,6 +10,7 @@ type WebdataPage struct {
 	IncludesExtra bool          `json:"includes-extra"`
 	RequestURL    string        `json:"request-url"`
 	Files         []WebdataFile `json:"files"`
+	Damaged       []string      `json:"damaged,omitzero" doc:"The ids of crawls whose files cannot be listed. The link after the last page then gives 503."`
 }
 
 // WebdataFile is a sealed WARC file, under WASAPI's field names.

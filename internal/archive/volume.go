@@ -68,6 +68,9 @@ func (s Sealer) writeVolume(ctx context.Context, job *wire.Job, indexed bool) (*
 	}
 	w := index.NewWriter(ctx, s.Store, volume.Object, s.Compute)
 	volume.Parts = w.Section(list)
+	if err := store.Write(ctx, s.Store, spareParts(volume), list); err != nil {
+		return nil, err
+	}
 	if !indexed {
 		_, err = w.Write()
 		return volume, err
@@ -87,8 +90,14 @@ func (s Sealer) writeVolume(ctx context.Context, job *wire.Job, indexed bool) (*
 	return volume, err
 }
 
+// spareParts names a second copy of a volume's list, without which none of its files could be found.
+func spareParts(volume *wire.SealedFile) string { return volume.Object + ".parts" }
+
 func readParts(ctx context.Context, s store.Store, volume *wire.SealedFile) ([]*wire.SealedFile, error) {
 	data, err := pack.Read(ctx, s, volume.Parts)
+	if isDamage(err) {
+		data, err = pack.Read(ctx, s, &wire.Ref{Object: spareParts(volume), Length: volume.Parts.Length, Crc: volume.Parts.Crc})
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -365,8 +365,16 @@ func damagedRecord(s shell, h harm) {
 	}
 	if len(objects(s.dir, "store/ended")) > len(others) {
 		owner.call(200, "GET", "/v1/crawls", "").has(s.T, "damaged", []string{j.id}, "crawls.#", 1)
+		files := owner.call(200, "GET", "/wasapi/v1/webdata", "")
+		files.has(s.T, "damaged", []string{j.id})
+		owner.call(503, "GET", files.text("next")[len(u.API[0]):], "")
 	}
 	s.neighbourThrives(u)
 	restore()
 	j.finishes("retired.test", "/ /1 /2 /3", 0)
+
+	s.damage(record, func(object, _ []byte) []byte { return h(object, other) })
+	u.call(204, "DELETE", path, "")
+	owner.call(200, "GET", "/wasapi/v1/webdata", "").has(s.T, "next", nil)
+	eventually(s.T, "its files are gone", func() bool { return len(objects(s.dir, "store/warc/"+j.id)) == 0 })
 }

@@ -28,13 +28,13 @@ func (c Catalog) CheckBase(ctx context.Context, tenant, base string) error {
 func (c Catalog) Delete(ctx context.Context, doomed ledger.Crawl) error {
 	return c.Ledger.Delete(ctx, doomed, func() error {
 		prefix := dependentsOf(doomed.ID)
-		for mark, err := range c.Store.List(ctx, prefix, "") {
+		for mark, err := range listBoth(ctx, c.Store, prefix, "") {
 			if err != nil {
 				return err
 			}
 			// A deleted crawl's mark stays until it is purged, or for good if its record was damaged.
-			dependent := mark.Name[len(prefix):]
-			if _, err := c.Crawl(ctx, dependent); !errors.Is(err, ledger.ErrNoCrawl) {
+			dependent := mark[len(prefix):]
+			if _, err := c.CrawlOf(ctx, doomed.Record.Tenant, dependent); !errors.Is(err, ledger.ErrNoCrawl) {
 				return cmp.Or(err, rules.ErrHasDependent(dependent))
 			}
 		}

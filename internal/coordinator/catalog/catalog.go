@@ -33,6 +33,8 @@ import (
 //
 //	ended/all/STATE/KEY            wire.RetiredCrawl, and its CRC-32C
 //	ended/tenant/DIGEST/STATE/KEY  empty
+//
+// Each has a spare (twice.go).
 type Catalog struct {
 	Ledger *ledger.Ledger
 	Cache  *Cache // which must listen to that Ledger
@@ -83,21 +85,17 @@ func PutRecord(ctx context.Context, s store.Store, id string, retired *wire.Reti
 	if err != nil {
 		return err
 	}
-	state := crawl.State(retired.Record.State)
-	if err := store.Write(ctx, s, listPrefix("", state)+keyOf(id), pack.AppendChecksum(data)); err != nil {
+	state, data := crawl.State(retired.Record.State), pack.AppendChecksum(data)
+	if err := eachCopy([]string{listPrefix("", state) + keyOf(id)}, func(name string) error { return store.Write(ctx, s, name, data) }); err != nil {
 		return err
 	}
-	for _, mark := range marksOf(found) {
-		if err := store.Write(ctx, s, mark, nil); err != nil {
-			return err
-		}
-	}
-	return store.Write(ctx, s, listPrefix(retired.Record.Tenant, state)+keyOf(id), nil)
+	marks := append(marksOf(found), listPrefix(retired.Record.Tenant, state)+keyOf(id))
+	return eachCopy(marks, func(name string) error { return store.Write(ctx, s, name, nil) })
 }
 
 // marksOf names the empty objects by which a retired crawl is found, other than in a list.
 func marksOf(c ledger.Crawl) (marks []string) {
-	if mark := lateMark(c.ID, c.Record.GetTenant(), c.Files); mark != "" {
+	if mark := sealedMark(c.ID, c.Record.GetTenant(), c.Files); mark != "" {
 		marks = append(marks, mark)
 	}
 	if base := c.Spec.DedupAgainst; base != "" {
@@ -106,37 +104,50 @@ func marksOf(c ledger.Crawl) (marks []string) {
 	return marks
 }
 
-// DeleteRecord removes what PutRecord stored, if it ever did.
-func DeleteRecord(ctx context.Context, s store.Store, id, tenant string) (err error) {
+// DeleteRecord removes what PutRecord stored, if it ever did. The record goes last, or its crawl would look damaged.
+func DeleteRecord(ctx context.Context, s store.Store, id, tenant string) error {
+	remove := func(name string) error { return s.Delete(ctx, name) }
 	for _, state := range endedStates() {
 		// Only the record tells the names of the marks. One that stays because that is damaged does no harm.
-		found, unread := Catalog{Store: s}.getListed(ctx, id, state)
-		for _, mark := range marksOf(found) {
-			unread = errors.Join(unread, s.Delete(ctx, mark))
+		found, err := readRecord(ctx, s, id, state)
+		if err != nil && !errors.Is(err, ledger.ErrNoCrawl) && !errors.Is(err, pack.ErrDamaged) {
+			return err
 		}
-		if unread != nil {
-			return unread
+		if err := eachCopy(append(marksOf(found), listPrefix(tenant, state)+keyOf(id)), remove); err != nil {
+			return err
 		}
-		for _, owner := range []string{tenant, ""} {
-			err = errors.Join(err, s.Delete(ctx, listPrefix(owner, state)+keyOf(id)))
+		if err := eachCopy([]string{listPrefix("", state) + keyOf(id)}, remove); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
-// get returns ledger.ErrNoCrawl unless the store has the crawl in this state.
-func (c Catalog) get(ctx context.Context, id string, state crawl.State) (ledger.Crawl, error) {
-	data, err := store.Read(ctx, c.Store, listPrefix("", state)+keyOf(id))
-	if errors.Is(err, store.ErrNotFound) {
-		return ledger.Crawl{}, ledger.ErrNoCrawl
-	} else if err != nil {
-		return ledger.Crawl{}, err
+// ReadRecord returns ledger.ErrNoCrawl unless the store has a crawl's record. The crawl may have been deleted since.
+func ReadRecord(ctx context.Context, s store.Store, id string) (ledger.Crawl, error) {
+	return readRecord(ctx, s, id, endedStates()...)
+}
+
+// readRecord returns the first sound copy in any of the states.
+func readRecord(ctx context.Context, s store.Store, id string, states ...crawl.State) (ledger.Crawl, error) {
+	failure := ledger.ErrNoCrawl
+	for i := range 2 {
+		for _, state := range states {
+			data, err := store.Read(ctx, s, bothOf(listPrefix("", state) + keyOf(id))[i])
+			if errors.Is(err, store.ErrNotFound) {
+				continue
+			} else if err != nil {
+				return ledger.Crawl{}, err
+			}
+			if data, ok := pack.CutChecksum(data); ok {
+				if found, err := decode(id, data); err == nil {
+					return found, nil
+				}
+			}
+			failure = errDamaged(id)
+		}
 	}
-	data, ok := pack.CutChecksum(data)
-	if !ok {
-		return ledger.Crawl{}, errDamaged(id)
-	}
-	return decode(id, data)
+	return ledger.Crawl{}, failure
 }
 
 func errDamaged(id string) error {
@@ -158,24 +169,25 @@ func decode(id string, data []byte) (ledger.Crawl, error) {
 
 // Crawl returns a crawl of any tenant.
 func (c Catalog) Crawl(ctx context.Context, id string) (ledger.Crawl, error) {
-	found, err := c.Ledger.Crawl(ctx, id)
+	found, _, err := c.find(ctx, id)
+	return found, err
+}
+
+func (c Catalog) find(ctx context.Context, id string) (found ledger.Crawl, askedStore bool, err error) {
+	found, err = c.Ledger.Crawl(ctx, id)
 	if !errors.Is(err, ledger.ErrRetired) || !IsID(id) {
-		return found, err
+		return found, false, err
 	}
 	data, askStore := c.Cache.get(id)
-	if data != nil {
-		return decode(id, data)
+	switch {
+	case data != nil:
+		found, err = decode(id, data)
+	case askStore:
+		found, err = ReadRecord(ctx, c.Store, id)
+	default:
+		err = ledger.ErrNoCrawl
 	}
-	if !askStore {
-		return ledger.Crawl{}, ledger.ErrNoCrawl
-	}
-	for _, state := range endedStates() {
-		found, err = c.get(ctx, id, state)
-		if !errors.Is(err, ledger.ErrNoCrawl) {
-			break
-		}
-	}
-	return found, err
+	return found, askStore, err
 }
 
 // Crawls returns the newest that match, and a value for Query.Before if there may be more.
@@ -199,7 +211,7 @@ func (c Catalog) crawlsDownTo(ctx context.Context, query ledger.Query, oldest st
 	ids := newestFirst(slices.AppendSeq(slices.Collect(maps.Keys(known)), maps.Keys(cached)))
 	var stored map[string]crawl.State
 	full := more || len(ids) > query.Limit
-	if floor > oldest && (!full || ids[query.Limit-1] <= floor) {
+	if floor != "" && floor >= oldest && (!full || ids[query.Limit-1] <= floor) {
 		stored, err = c.list(ctx, query)
 		if err != nil {
 			return nil, "", err
@@ -238,10 +250,17 @@ func (c Catalog) crawlsDownTo(ctx context.Context, query ledger.Query, oldest st
 	return slices.DeleteFunc(page, func(found ledger.Crawl) bool { return found.ID == "" }), next, nil
 }
 
-// getListed is get for a page of a list. It returns no ID for a crawl that has been deleted
-// meanwhile, and only the ID for one whose record is damaged.
+// getListed reads a crawl for a page of a list. It returns no ID for a crawl that has been deleted
+// meanwhile, and only the ID for one whose record is damaged or missing.
 func (c Catalog) getListed(ctx context.Context, id string, state crawl.State) (ledger.Crawl, error) {
-	found, err := c.get(ctx, id, state)
+	found, err := readRecord(ctx, c.Store, id, state)
+	if errors.Is(err, ledger.ErrNoCrawl) {
+		err = c.whyUnread(ctx, id)
+	}
+	return listed(id, found, err)
+}
+
+func listed(id string, found ledger.Crawl, err error) (ledger.Crawl, error) {
 	switch {
 	case errors.Is(err, ledger.ErrNoCrawl):
 		return ledger.Crawl{}, nil
@@ -286,11 +305,11 @@ func (c Catalog) listIDs(ctx context.Context, prefix, before string, enough int)
 	if before != "" {
 		after = prefix + keyOf(before)
 	}
-	for object, err := range c.Store.List(ctx, prefix, after) {
+	for name, err := range listBoth(ctx, c.Store, prefix, after) {
 		if err != nil {
 			return nil, err
 		}
-		if key := strings.Replace(object.Name[len(prefix):], "/", "", 1); IsID(key) && !c.Ledger.IsDeleted(invert(key)) {
+		if key := strings.Replace(name[len(prefix):], "/", "", 1); IsID(key) && !c.Ledger.IsDeleted(invert(key)) {
 			ids = append(ids, invert(key))
 		}
 		if len(ids) == enough {

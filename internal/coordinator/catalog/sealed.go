@@ -1,45 +1,50 @@
 package catalog
 
-// WASAPI's clients ask for the files that were sealed since their last visit. Ids sort by
-// time, so most crawls that have such files are simply the newest. A crawl that was
-// sealed long after it was made leaves an empty object when it retires, by which it is found too:
+// WASAPI's clients ask for the files that were sealed since their last visit. Ids sort by time, so most
+// crawls that have such files are simply those that were made since. The others are found by an empty object
+// that each crawl leaves when it retires, and whose name says when it was last sealed:
 //
-//	ended/late/DAY/TIME-DIGEST-ID
+//	ended/soon/DAY/TIME-DIGEST-ID  if that was within lateAfter of its making
+//	ended/late/DAY/TIME-DIGEST-ID  otherwise
+//
+// The first kind are many, but a list needs only those of one lateAfter.
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
-	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
-	latePrefix = "ended/late/"
-	lateAfter  = time.Hour
+	soonPrefix, latePrefix = "ended/soon/", "ended/late/"
+	lateAfter              = time.Hour
 )
 
-// lateFrom begins the names of the marks from a time on.
-func lateFrom(t time.Time) string { return latePrefix + t.UTC().Format("20060102/150405") }
+// markTime follows a prefix in the names of the marks of a time.
+func markTime(t time.Time) string { return t.UTC().Format("20060102/150405") }
 
-// oldestUnmarked is the least id of a crawl that can have been sealed from a time on, and yet have no mark.
-func oldestUnmarked(sealed time.Time) string { return rules.CrawlIDPrefix(sealed.Add(-lateAfter)) }
-
-// lateMark returns the name of a crawl's mark, or "" if it needs none.
-func lateMark(id, tenant string, files []*wire.SealedFile) string {
+// sealedMark returns the name of a crawl's mark, or "" if it has no files.
+func sealedMark(id, tenant string, files []*wire.SealedFile) string {
 	var last int64
 	for _, file := range files {
 		last = max(last, file.SealedUnix)
 	}
-	if last == 0 || id >= oldestUnmarked(time.Unix(last, 0)) {
+	if last == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%s-%s-%s", lateFrom(time.Unix(last, 0)), tenantDigest(tenant), id)
+	prefix, sealed := soonPrefix, time.Unix(last, 0)
+	if id < rules.CrawlIDPrefix(sealed.Add(-lateAfter)) {
+		prefix = latePrefix
+	}
+	return fmt.Sprintf("%s%s-%s-%s", prefix, markTime(sealed), tenantDigest(tenant), id)
 }
 
 // SealedBetween calls visit with each crawl of a tenant, or of all, that may have a file that was sealed between
@@ -50,52 +55,62 @@ func (c Catalog) SealedBetween(ctx context.Context, tenant string, from, until t
 		query.Before = rules.CrawlIDPrefix(until.Add(lateAfter)) // ids and seals are dated by different clocks
 	}
 	if since := c.Ledger.MarkedSince(); since > 0 && from.Unix() > since {
-		oldest = oldestUnmarked(from)
-	}
-	seen := map[string]bool{}
-	once := func(found ledger.Crawl) error {
-		if seen[found.ID] {
-			return nil
-		}
-		seen[found.ID] = true
-		return visit(found)
+		oldest = rules.CrawlIDPrefix(from)
 	}
 	newest := func(ctx context.Context, q ledger.Query) ([]ledger.Crawl, string, error) {
 		return c.crawlsDownTo(ctx, q, oldest)
 	}
-	if err := eachCrawl(ctx, query, newest, once); err != nil || oldest == "" {
+	if err := eachCrawl(ctx, query, newest, visit); err != nil || oldest == "" {
 		return err
 	}
 	// The ledger comes before the marks, since that is the order in which a crawl moves.
-	if err := eachCrawl(ctx, query, c.liveCrawls, once); err != nil {
+	query.Before = min(cmp.Or(query.Before, oldest), oldest)
+	seen := map[string]bool{}
+	err := eachCrawl(ctx, query, c.liveCrawls, func(found ledger.Crawl) error {
+		seen[found.ID] = true
+		return visit(found)
+	})
+	if err != nil {
 		return err
 	}
-	for object, err := range c.Store.List(ctx, latePrefix, lateFrom(from)) {
+	var ids []string
+	for prefix, end := range map[string]string{soonPrefix: markTime(from.Add(lateAfter + time.Second)), latePrefix: "~"} {
+		for mark, err := range listBoth(ctx, c.Store, prefix, prefix+markTime(from)) {
+			if err != nil {
+				return err
+			}
+			if mark >= prefix+end {
+				break
+			}
+			if id := mark[strings.LastIndexByte(mark, '-')+1:]; !seen[id] && id < query.Before && (tenant == "" || strings.Contains(mark, tenantDigest(tenant))) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return c.visitMarked(ctx, tenant, newestFirst(ids), visit)
+}
+
+func (c Catalog) visitMarked(ctx context.Context, tenant string, ids []string, visit func(ledger.Crawl) error) error {
+	for ids := range slices.Chunk(ids, 1000) {
+		page, reads := make([]ledger.Crawl, len(ids)), store.NewGroup(ctx)
+		for i, id := range ids {
+			reads.Go(func(ctx context.Context) error {
+				found, err := c.CrawlOf(ctx, tenant, id)
+				page[i], err = listed(id, found, err)
+				return err
+			})
+		}
+		err := reads.Wait()
+		for _, found := range page {
+			if err == nil && found.ID != "" {
+				err = visit(found)
+			}
+		}
 		if err != nil {
-			return err
-		}
-		id := object.Name[strings.LastIndexByte(object.Name, '-')+1:]
-		if seen[id] || query.Before != "" && id >= query.Before || tenant != "" && !strings.Contains(object.Name, tenantDigest(tenant)) {
-			continue
-		}
-		if err := c.visitMarked(ctx, id, once); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (c Catalog) visitMarked(ctx context.Context, id string, visit func(ledger.Crawl) error) error {
-	found, err := c.Crawl(ctx, id)
-	switch {
-	case errors.Is(err, ledger.ErrNoCrawl):
-		return nil
-	case errors.Is(err, pack.ErrDamaged):
-		return visit(ledger.Crawl{ID: id})
-	case err != nil:
-		return err
-	}
-	return visit(found)
 }
 
 func (c Catalog) liveCrawls(ctx context.Context, query ledger.Query) (page []ledger.Crawl, next string, err error) {

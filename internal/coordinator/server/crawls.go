@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/store/pack"
 )
 
 func (s *Server) addCrawlRoutes() {
@@ -55,11 +56,10 @@ func onCrawl(call crawlCall) func(context.Context, Caller, *CrawlPath) (*reply[a
 // owned returns a crawl if it is the caller's. Another tenant's is not found, exactly like one
 // that does not exist. A crawl's tenant never changes, so the answer holds for a write that follows.
 func (s *Server) owned(ctx context.Context, caller Caller, id string) (ledger.Crawl, error) {
-	c, err := s.cfg.Catalog.Crawl(ctx, id)
-	if err == nil && !caller.sees(c.Record.Tenant) {
+	if !caller.Operator && caller.Tenant == "" {
 		return ledger.Crawl{}, ledger.ErrNoCrawl
 	}
-	return c, err
+	return s.cfg.Catalog.CrawlOf(ctx, caller.listsFor(""), id)
 }
 
 // Crawl returns one of the caller's crawls.
@@ -189,10 +189,27 @@ func (s *Server) deleteCrawl(ctx context.Context, caller Caller, in *CrawlPath) 
 // DeleteCrawl forgets a crawl that has ended, and its archive.
 func (s *Server) DeleteCrawl(ctx context.Context, caller Caller, id string) error {
 	c, err := s.owned(ctx, caller, id)
-	if err != nil {
+	if errors.Is(err, pack.ErrDamaged) {
+		return s.deleteDamaged(ctx, caller, id)
+	} else if err != nil {
 		return err
 	}
 	return s.cfg.Catalog.Delete(ctx, c)
+}
+
+// deleteDamaged deletes a crawl whose record cannot be read, and so does not say whose it is.
+func (s *Server) deleteDamaged(ctx context.Context, caller Caller, id string) error {
+	owners := []string{caller.Tenant}
+	if caller.Operator {
+		tenants, err := s.cfg.Ledger.Tenants(ctx)
+		if err != nil {
+			return err
+		}
+		for _, tenant := range tenants {
+			owners = append(owners, tenant.Name)
+		}
+	}
+	return s.cfg.Catalog.DeleteDamaged(ctx, id, owners)
 }
 
 func (s *Server) listPartitions(ctx context.Context, caller Caller, in *CrawlPath) (*reply[api.PartitionList], error) {

@@ -1,8 +1,10 @@
 package server_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
@@ -38,4 +40,20 @@ func TestOnceADownloadHasMetADamagedOriginalTheNextCrawlStoresThePageAgain(t *te
 	if next(3); !download() {
 		t.Error("the chain is still broken")
 	}
+}
+
+func TestWASAPIsNextPageIsNotShiftedByADeletion(t *testing.T) {
+	cluster, operator := start(t)
+	for i := range 3 {
+		cluster.Finished(t, localtest.Hasty(localtest.Seed(fmt.Sprint("h", i, ".test"), 1)))
+	}
+	localtest.Eventually(t, "they are sealed", func() bool { return operator.want(200, "GET /wasapi/v1/webdata", "").json["count"] == 3.0 })
+	first := operator.want(200, "GET /wasapi/v1/webdata?page_size=2", "").json
+	operator.want(204, fmt.Sprint("DELETE /v1/crawls/", first["files"].([]any)[0].(map[string]any)["crawl"]), "")
+	operator.want(200, "GET /wasapi/v1/webdata?page_size=1", "")
+	second := operator.want(200, "GET "+strings.TrimPrefix(first["next"].(string), cluster.URL), "")
+	if second.has(t, `{"next": null}`); len(second.json["files"].([]any)) != 1 {
+		t.Errorf("the second page is %s", second.raw)
+	}
+	operator.want(422, "GET /wasapi/v1/webdata?cursor=x", "")
 }

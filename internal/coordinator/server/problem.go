@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 )
 
@@ -31,7 +32,13 @@ var (
 	errUnauthorized = errors.New("the token is not valid")
 	errForbidden    = errors.New("only the operator may do this")
 	errUnavailable  = errors.New("the cluster is not available")
+	errIncomplete   = errors.New("incomplete")
 )
+
+// isDamage reports whether an object that a crawl needs is damaged or missing.
+func isDamage(err error) bool {
+	return errors.Is(err, pack.ErrDamaged) || errors.Is(err, store.ErrNotFound)
+}
 
 // invalidError blames one field of a request.
 type invalidError struct{ location, message string }
@@ -84,10 +91,10 @@ func (s *Server) problemFor(operation string, err error) *huma.ErrorModel {
 	switch {
 	case field != nil:
 		p.Detail, p.Errors = field.Error(), []*huma.ErrorDetail{{Location: field.location, Message: field.message}}
-	case p.Status != http.StatusServiceUnavailable, errors.Is(err, errUnavailable):
+	case p.Status != http.StatusServiceUnavailable, errors.Is(err, errUnavailable), errors.Is(err, errIncomplete):
 	case errors.Is(err, ledger.ErrUnavailable), errors.Is(err, context.Canceled):
 		p.Detail = errUnavailable.Error()
-	case errors.Is(err, pack.ErrDamaged):
+	case isDamage(err):
 		s.cfg.Log.Warn("an API call met damaged data", "operation", operation, "error", err)
 		p.Detail = "some of this crawl's data in the store is damaged; tell the operator"
 	default:

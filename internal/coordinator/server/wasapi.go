@@ -12,9 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
-	"weak"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -22,13 +20,13 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // WASAPI is how preservation systems fetch from Archive-It and its like. Its names are theirs.
 const wasapiPath = "/wasapi/v1/webdata"
+
+const maxPage = 1_000_000 // as in webdataInput
 
 func (s *Server) addWASAPIRoutes() {
 	add(s, route{id: "list-webdata", method: http.MethodGet, path: wasapiPath, basic: true, download: true,
@@ -53,11 +51,7 @@ func (s *Server) filesOf(ctx context.Context, c ledger.Crawl, in *webdataInput) 
 	if !within(started, in.startAfter, in.startBefore) || len(in.Collections) > 0 && !slices.Contains(in.Collections, c.Spec.Name) {
 		return nil, nil
 	}
-	found, err := archive.Files(ctx, s.cfg.Store, c.Files, func(f *wire.SealedFile) bool { return f.SealedUnix >= in.timeAfter.Unix() })
-	if errors.Is(err, pack.ErrDamaged) || errors.Is(err, store.ErrNotFound) { // one crawl must not hide all others
-		s.cfg.Log.Error("a list of sealed files is damaged", "crawl", c.ID, "error", err)
-		return nil, nil
-	}
+	found, err := archive.Files(ctx, s.cfg.Store, c.Files, func(f *wire.SealedFile) bool { return f.SealedUnix >= in.from().Unix() })
 	for _, file := range found {
 		f := sealedFile{
 			Crawl: c.ID, Tenant: c.Record.Tenant, Collection: c.Spec.Name, Name: path.Base(file.Object),
@@ -83,7 +77,9 @@ type webdataInput struct {
 	StartBefore string   `query:"crawl-start-before"`
 	Page        int      `query:"page" minimum:"1" maximum:"1000000" default:"1"`
 	PageSize    int      `query:"page_size" minimum:"1" maximum:"2000" default:"100"`
+	Cursor      string   `query:"cursor" maxLength:"200" doc:"From the link to the next page. Pages that are asked for by their number alone shift when a crawl is deleted."`
 
+	cursor                                         cursor
 	url                                            url.URL // absolute, as WASAPI's links must be
 	timeAfter, timeBefore, startAfter, startBefore time.Time
 }
@@ -105,6 +101,10 @@ func (in *webdataInput) Resolve(ctx huma.Context) (problems []error) {
 	}
 	in.timeAfter, in.timeBefore = parse("crawl-time-after", in.TimeAfter), parse("crawl-time-before", in.TimeBefore)
 	in.startAfter, in.startBefore = parse("crawl-start-after", in.StartAfter), parse("crawl-start-before", in.StartBefore)
+	var ok bool
+	if in.cursor, ok = parseCursor(in.Cursor); !ok {
+		problems = append(problems, &huma.ErrorDetail{Location: "query.cursor", Message: "not from a link to the next page"})
+	}
 	return problems
 }
 
@@ -118,87 +118,76 @@ func parseLooseTime(text string) (time.Time, bool) {
 	return time.Time{}, text == ""
 }
 
-func (in *webdataInput) pageURL(page int) *string {
+// from is the time before which no file that is wanted was sealed.
+func (in *webdataInput) from() time.Time {
+	return slices.MaxFunc([]time.Time{in.timeAfter, in.cursor.after.Sealed}, time.Time.Compare)
+}
+
+func (in *webdataInput) pageURL(page int, cursor string) *string {
 	u := in.url
 	query := u.Query()
-	query.Set("page", strconv.Itoa(page))
+	query.Set("page", strconv.Itoa(min(page, maxPage)))
+	if query.Set("cursor", cursor); cursor == "" {
+		query.Del("cursor")
+	}
 	u.RawQuery = query.Encode()
 	return new(u.String())
 }
 
-// listingLife is how long the later pages of a list may come from what was found for its first.
-const listingLife = 5 * time.Minute
-
-// listings hold each tenant's latest list. Making one may read a record from the store
-// for every old crawl, which is too much to do for each page.
-type listings struct{ byTenant sync.Map }
-
-type listing struct {
-	firstPage string // its URL
-	files     []sealedFile
-}
-
-func (l *listings) remember(tenant string, found *listing) {
-	l.byTenant.Store(tenant, found)
-	unheld := weak.Make(found) // or a list that has been replaced would stay until its timer fires
-	time.AfterFunc(listingLife, func() { l.byTenant.CompareAndDelete(tenant, unheld.Value()) })
-}
-
-// sealedFiles orders files by their sealing, so that new ones do not shift the pages.
-func (s *Server) sealedFiles(ctx context.Context, caller Caller, in *webdataInput) ([]sealedFile, error) {
-	firstPage := *in.pageURL(1)
-	if last, ok := s.listings.byTenant.Load(caller.Tenant); ok && in.Page > 1 && last.(*listing).firstPage == firstPage {
-		return last.(*listing).files, nil
-	}
-	files, err := s.readFiles(ctx, caller, in)
-	slices.SortFunc(files, func(a, b sealedFile) int { return cmp.Or(a.Sealed.Compare(b.Sealed), strings.Compare(a.Name, b.Name)) })
-	if err == nil {
-		s.listings.remember(caller.Tenant, &listing{firstPage, files})
-	}
-	return files, err
-}
-
-// readFiles returns the caller's files that match.
-func (s *Server) readFiles(ctx context.Context, caller Caller, in *webdataInput) (files []sealedFile, _ error) {
+// readFiles adds the caller's files that match to a listing.
+func (s *Server) readFiles(ctx context.Context, caller Caller, in *webdataInput, found *listing) error {
 	if in.Filetype != "" && !slices.Contains(strings.Split(in.Filetype, ","), "warc") {
-		return nil, nil
+		return nil
 	}
 	if in.Crawl != "" {
 		c, err := s.owned(ctx, caller, in.Crawl)
 		if errors.Is(err, ledger.ErrNotFound) {
-			return nil, nil // it is only a filter
+			return nil // it is only a filter
 		} else if err != nil {
-			return nil, err
+			return err
 		}
-		return s.filesOf(ctx, c, in)
+		files, err := s.filesOf(ctx, c, in)
+		found.add(files)
+		return err
 	}
 	// A file is sealed after its crawl has started, and so either bound of the start will do as well.
-	from := slices.MaxFunc([]time.Time{in.timeAfter, in.startAfter}, time.Time.Compare)
-	err := s.cfg.Catalog.SealedBetween(ctx, caller.listsFor(""), from, cmp.Or(in.startBefore, in.timeBefore), func(c ledger.Crawl) error {
+	from := slices.MaxFunc([]time.Time{in.from(), in.startAfter}, time.Time.Compare)
+	return s.cfg.Catalog.SealedBetween(ctx, caller.listsFor(""), from, cmp.Or(in.startBefore, in.timeBefore), func(c ledger.Crawl) error {
 		if s.recordIsDamaged(c) {
+			found.damaged = append(found.damaged, c.ID)
 			return nil
 		}
-		more, err := s.filesOf(ctx, c, in)
-		files = append(files, more...)
+		files, err := s.filesOf(ctx, c, in)
+		if isDamage(err) { // one crawl must not hide all others
+			s.cfg.Log.Error("a list of sealed files is damaged", "crawl", c.ID, "error", err)
+			found.damaged = append(found.damaged, c.ID)
+			return nil
+		}
+		found.add(files)
 		return err
 	})
-	return files, err
 }
 
+// listWebdata gives a list that lacks a damaged crawl's files one page more, which is an error.
+// A client that knows only WASAPI so gets all that can be had, and cannot take it for whole.
 func (s *Server) listWebdata(ctx context.Context, caller Caller, in *webdataInput) (*reply[api.WebdataPage], error) {
-	files, err := s.sealedFiles(ctx, caller, in)
+	if id := in.cursor.damaged; id != "" && in.cursor.walk == endOfWalk {
+		return nil, fmt.Errorf("%w: this list lacks the files of crawl %s, whose data in the store is damaged; tell the operator, or delete that crawl, and list again", errIncomplete, id)
+	}
+	found, err := s.listingFor(ctx, caller, in)
 	if err != nil {
 		return nil, err
 	}
-	page := api.WebdataPage{Count: len(files), RequestURL: in.url.String(), Files: []api.WebdataFile{}}
-	from, to := min(len(files), (in.Page-1)*in.PageSize), min(len(files), in.Page*in.PageSize)
+	files, next := found.page(in)
+	page := api.WebdataPage{Count: found.count, RequestURL: in.url.String(), Files: []api.WebdataFile{}, Damaged: found.damaged}
 	if in.Page > 1 {
-		page.Previous = in.pageURL(in.Page - 1)
+		page.Previous = in.pageURL(in.Page-1, "")
 	}
-	if to < len(files) {
-		page.Next = in.pageURL(in.Page + 1)
+	if next != "" {
+		page.Next = in.pageURL(in.Page+1, next)
+		s.listings.remember(caller.Tenant, found)
 	}
-	for _, f := range files[from:to] {
+	for _, f := range files {
 		location := url.URL{Scheme: in.url.Scheme, Host: in.url.Host, Path: wasapiPath + "/" + f.Crawl + "/" + f.Name}
 		page.Files = append(page.Files, api.WebdataFile{
 			Filename: f.Name, Filetype: "warc", Size: f.Size, Locations: []string{location.String()},

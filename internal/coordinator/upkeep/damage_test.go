@@ -2,13 +2,18 @@ package upkeep_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -69,5 +74,92 @@ func TestSealingPassesOverDamageAndReturnsToItOnceItIsRestored(t *testing.T) {
 		if _, inLedger := w.ledger.Crawl(w.ctx, h.id); h.audit(0) != nil || len(packs) > 0 || inLedger == nil {
 			w.Errorf("want it sealed and retired; audit: %v; packs: %v", h.audit(0), packs)
 		}
+	})
+}
+
+// unreadable returns the crawls of which a list has only the ids.
+func (w *world) unreadable(tenant string) (ids []string) {
+	check(w.catalog.SealedBetween(w.ctx, tenant, time.Time{}, time.Time{}, func(c ledger.Crawl) error {
+		if c.Record == nil {
+			ids = append(ids, c.ID)
+		}
+		return nil
+	}))
+	return ids
+}
+
+func TestNoOneObjectCostsAnEndedCrawlItsPlaceInAListOrItsOtherFiles(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{SealBytes: 1, KeepEnded: time.Second}, func(w *world) {
+		w.finish("neighbour", "")
+		time.Sleep(time.Minute)
+		h := w.submit("library", "")
+		time.Sleep(time.Minute)
+		visit := time.Now()
+		h.commit(0, wire.Ending_KEEP)
+		time.Sleep(time.Minute)
+		h.commit(0, wire.Ending_FINISH)
+		time.Sleep(5 * time.Minute)
+		records, _ := w.objects("ended/")
+		volumes, _ := w.objects(archive.Folder(h.id) + "volume-")
+		for _, name := range append(records, volumes...) {
+			sound := must(store.Read(w.ctx, w.store, name))
+			for _, harm := range []func(){func() { w.store.Corrupt(name, 0) }, func() { check(w.store.Delete(w.ctx, name)) }} {
+				harm()
+				for _, tenant := range []string{"library", ""} {
+					for _, from := range []time.Time{{}, visit} {
+						if got := w.filesSince(tenant, from); len(slices.DeleteFunc(got, func(id string) bool { return id != h.id })) != 2 {
+							w.Fatalf("without %s, tenant %q has %v since %v", name, tenant, got, from)
+						}
+					}
+				}
+				check(h.audit(0))
+			}
+			check(store.Write(w.ctx, w.store, name, sound))
+		}
+	})
+}
+
+func TestACrawlWithoutAReadableRecordIsKnownAsDamagedAndCanBeDeleted(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		simulate(t, 1, upkeep.Policy{KeepEnded: time.Second}, func(w *world) {
+			h := w.finish("library", "")
+			time.Sleep(time.Minute)
+			names, _ := w.objects("ended/")
+			for _, name := range names {
+				if w.store.Corrupt(name, 0) && lost {
+					check(w.store.Delete(w.ctx, name))
+				}
+			}
+			for tenant, want := range map[string]error{"library": pack.ErrDamaged, "": pack.ErrDamaged, "neighbour": ledger.ErrNoCrawl} {
+				if _, err := w.catalog.CrawlOf(w.ctx, tenant, h.id); !errors.Is(err, want) {
+					w.Errorf("lost: %t: tenant %q gets %v", lost, tenant, err)
+				}
+			}
+			if got := w.unreadable("library"); !slices.Equal(got, []string{h.id}) {
+				w.Errorf("lost: %t: the list has %v as damaged", lost, got)
+			}
+			check(w.catalog.DeleteDamaged(w.ctx, h.id, []string{"neighbour", "library"}))
+			time.Sleep(2 * time.Hour)
+			files, _ := w.objects("warc/")
+			if _, err := w.catalog.CrawlOf(w.ctx, "library", h.id); !errors.Is(err, ledger.ErrNoCrawl) || len(files)+len(w.unreadable("library")) > 0 || w.ledger.SealedBytes() != 0 {
+				w.Errorf("lost: %t: after its deletion: %v, %v, %d bytes", lost, err, files, w.ledger.SealedBytes())
+			}
+		})
+	}
+}
+
+func TestAskingForNewFilesReadsNoRecordOfTheLastHour(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second}, func(w *world) {
+		for range 30 {
+			w.finish("library", "")
+		}
+		time.Sleep(time.Minute)
+		w.catalog.Store = w.store.View(func(call storetest.Call) storetest.Fault {
+			if call.Op == storetest.Get {
+				w.Errorf("it read %s", call.Name)
+			}
+			return storetest.Fault{}
+		})
+		w.filesSince("library", time.Now())
 	})
 }

@@ -143,6 +143,9 @@ func TestCollectionWithoutGraceRemovesNothingNeededAndAllTheRest(t *testing.T) {
 				}
 				must(archive.Files(w.ctx, w.store, must(w.catalog.Crawl(w.ctx, h.id)).Files, func(file *wire.SealedFile) bool {
 					want = append(want, cmp.Or(file.Parts.GetObject(), file.Object), cmp.Or(file.Index.GetObject(), file.Parts.GetObject(), file.Object))
+					if file.Parts != nil {
+						want = append(want, file.Object+".parts")
+					}
 					return true
 				}))
 			}
@@ -320,7 +323,7 @@ func TestRetiredCrawlsLeaveTheLedgerAndCanStillBeListedReadAndDeleted(t *testing
 				}
 			}
 		}
-		if records, _ := w.objects("ended/"); len(records) != 2*49 {
+		if records, _ := w.objects("ended/"); len(records) != 2*3*49 { // a record and two marks, with their spares
 			w.Errorf("%d objects for 49 retired crawls", len(records))
 		}
 	})

@@ -1,0 +1,10 @@
+# H8: sealed files piled up in the ledger, and WASAPI read every crawl
+
+**How it showed.** Each sealed file of a running crawl was a key in the ledger. WASAPI's first page read the record of every retired crawl, even to answer that nothing was new, and kept all files in memory.
+
+**The fix.** [Volumes](32-index-at-capture.md) merge sixteen files into one key, and sixteen of those again. A list with `crawl-time-after` had come to read only the crawls of the hour before that time.
+Now every crawl leaves a mark with the time of its last seal when it retires, so a list reads only the crawls that can have a file in it. A list keeps at most 200,000 files in memory, and goes on from its cursor.
+
+**Tests.** `TestAskingForNewFilesReadsNoRecordOfTheLastHour` and `TestFilesAreFoundByTimeWithoutReadingOlderCrawls`. The others in `upkeep/weeks_test.go` bound the ledger's keys.
+
+**The cost.** One more empty object, and its spare, for each crawl. A list without a time still reads all of the tenant's crawls, since WASAPI's `count` is of all pages.

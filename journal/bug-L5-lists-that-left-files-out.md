@@ -1,0 +1,16 @@
+# L5: WASAPI's lists silently left files out
+
+**How it showed.** A backup that followed `next` missed files if a crawl was deleted meanwhile, or if a second coordinator held an older list.
+A crawl whose stored record was damaged or missing was left out without a word. It could not be deleted, and a missing one was a 404.
+
+**The cause.** Pages were offsets into whichever list the coordinator had made last. A retired crawl's record, its mark in its tenant's list, and a volume's list of files were each one object.
+
+**The fix.** `next` has a cursor with the last file and a random name for the walk, and a coordinator uses only a list that it made for that walk.
+Each of those objects has a spare, and lists take in both, so one lost object costs nothing. If both copies of a record are gone, the crawl is known as damaged by what else it left, and can be deleted.
+WASAPI then lists all other files, and its last `next` is an error. A field alone would not do, since WASAPI's clients do not know it.
+
+**Tests.** `TestAWalkYieldsEveryFileThatWasThereAllAlongOnce`, `TestWASAPIsNextPageIsNotShiftedByADeletion`, `TestNoOneObjectCostsAnEndedCrawlItsPlaceInAListOrItsOtherFiles`,
+`TestACrawlWithoutAReadableRecordIsKnownAsDamagedAndCanBeDeleted`, and `TestContractOfDamage/its_record`.
+
+**The cost.** With [H8](bug-H8-wasapi-and-sealed-files.md), a retired crawl is six small objects where it was two, and a list of old crawls takes twice the listings. A page that is asked for by number alone makes its list afresh.
+Crawls that an older release retired have no spares. If such a record is missing, its tenant's lists show that, but the operator's list of all crawls cannot.
