@@ -57,7 +57,8 @@ type ScopeRequest struct {
 
 // ScopePatch is the part of a scope that can change.
 type ScopePatch struct {
-	Exclude []string `json:"exclude,omitzero" maxItems:"1000" doc:"Replaces the list. Queued URLs that it excludes count as failed."`
+	Exclude    []string `json:"exclude,omitzero" maxItems:"1000" doc:"Replaces the list. Queued URLs that it excludes count as failed."`
+	ExcludeWas []string `json:"exclude_was,omitzero" maxItems:"1000" doc:"The list as you read it. If it has changed since, a PATCH gets 409 and changes nothing."`
 }
 
 // LimitsRequest sets crawl.Limits.
@@ -122,7 +123,7 @@ func (r CrawlRequest) Spec() crawl.Spec {
 	overlay(&spec.Scope.MaxDepth, r.Scope.MaxDepth)
 	overlay(&spec.Scope.Embeds, r.Scope.Embeds)
 	overlay(&spec.Scope.SkipTraps, r.Scope.SkipTraps)
-	CrawlPatch{r.Name, r.Weight, ScopePatch{r.Scope.Exclude}, r.Limits, r.Politeness}.ApplyTo(&spec)
+	CrawlPatch{r.Name, r.Weight, ScopePatch{Exclude: r.Scope.Exclude}, r.Limits, r.Politeness}.ApplyTo(&spec)
 	return spec
 }
 

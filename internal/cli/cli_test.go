@@ -5,11 +5,14 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -306,4 +309,25 @@ func TestWebhookReachesLoopbackIfUpAllowsIt(t *testing.T) {
 		t.Errorf("it printed\n%s\nand\n%s", made, list)
 	}
 	sh.run(0, "webhook", "delete", "--cluster", "c", id)
+}
+
+func TestExclusionThatIsAddedMeanwhileIsKept(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t)
+	direct := newShell(t, "FAIRSHARE_URL="+cluster.URL, "FAIRSHARE_TOKEN="+cluster.Token)
+	id := direct.crawl("crawl", "--detach", localtest.Seed("a.test", 1000)).ID
+	target, _ := url.Parse(cluster.URL)
+	var meanwhile sync.Once
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPatch {
+			meanwhile.Do(func() { _ = direct.command("set", id, "--exclude", "theirs").Run() })
+		}
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	got := direct.crawl("set", "--url", proxy.URL, id, "--exclude", "ours").Scope.Exclude
+	if strings.Join(got, " ") != "theirs ours" {
+		t.Errorf("it excludes %q", got)
+	}
+	direct.run(2, "set", id, "--unexclude", "their")
 }

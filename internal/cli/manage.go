@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -152,17 +153,36 @@ func setCommand() *cobra.Command {
 	cmd.Flags().StringArrayVar(&exclude, "exclude", nil, "also leave out URLs that match this RE2 `pattern` (repeatable)")
 	cmd.Flags().StringArrayVar(&unexclude, "unexclude", nil, "remove this `pattern` from the exclusions (repeatable)")
 	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
-		if len(exclude)+len(unexclude) > 0 {
-			current, err := c.Crawl(ctx, args[0])
-			if err != nil {
-				return current, err
-			}
-			patch.Scope.Exclude = append(slices.DeleteFunc(current.Scope.Exclude, func(pattern string) bool {
-				return slices.Contains(unexclude, pattern) || slices.Contains(exclude, pattern)
-			}), exclude...)
+		if len(exclude)+len(unexclude) == 0 {
+			return c.UpdateCrawl(ctx, args[0], patch)
 		}
-		return c.UpdateCrawl(ctx, args[0], patch)
+		return updateExclusions(ctx, c, args[0], patch, exclude, unexclude)
 	}, showCrawl)
+}
+
+// updateExclusions reads the list and writes it back, and begins again if someone else has changed it in between.
+func updateExclusions(ctx context.Context, c *client.Client, id string, patch api.CrawlPatch, add, remove []string) (api.Crawl, error) {
+	const maxTries = 100
+	for tries := 1; ; tries++ {
+		current, err := c.Crawl(ctx, id)
+		if err != nil {
+			return current, err
+		}
+		was := current.Scope.Exclude
+		for _, pattern := range remove {
+			if tries == 1 && !slices.Contains(was, pattern) {
+				return current, usageError("--unexclude: the crawl has no pattern %q", pattern)
+			}
+		}
+		patch.Scope.ExcludeWas = was
+		patch.Scope.Exclude = append(slices.DeleteFunc(slices.Clone(was), func(pattern string) bool {
+			return slices.Contains(remove, pattern) || slices.Contains(add, pattern)
+		}), add...)
+		changed, err := c.UpdateCrawl(ctx, id, patch)
+		if client.StatusOf(err) != http.StatusConflict || current.State.Ended() || tries == maxTries {
+			return changed, err
+		}
+	}
 }
 
 func retryCommand() *cobra.Command {

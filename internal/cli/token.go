@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -19,6 +20,9 @@ has to be running, and it changes when the secret does.`,
 			secret, err := clusterSecret()
 			if err != nil {
 				return err
+			}
+			if err := rpc.CheckSecret(secret); err != nil && !errors.Is(err, rpc.ErrWorkerToken) {
+				return usageError("%w", err)
 			}
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), rpc.WorkerToken(secret))
 			return err

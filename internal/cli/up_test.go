@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/sys/ports"
 	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 // startLogged starts a process in a group that ends with the test, however that goes.
@@ -234,5 +235,25 @@ func TestUpShowsWhyANodeDoesNotStart(t *testing.T) {
 	}
 	if _, err := local.ReadInfo(filepath.Join(sh.dir, "c")); err == nil {
 		t.Error("there is a cluster.json")
+	}
+}
+
+func TestOnlyASecretOfItsOwnBecomesTheClusters(t *testing.T) {
+	t.Parallel()
+	sh := newShell(t)
+	first := sh.up("--workers", "0")
+	tenants, _ := sh.run(0, "tenant", "create", "--cluster", "c", "library")
+	first.signal(first.cmd.Process.Pid, syscall.SIGTERM)
+	_ = first.cmd.Wait()
+	kept := sh.read("c/identity.json")
+	for _, token := range []string{strings.TrimSpace(tenants), rpc.WorkerToken(first.Token)} {
+		sh.env = append(sh.env, "FAIRSHARE_TOKEN="+token)
+		// The store is of no use, so that a command which takes the token ends too.
+		for _, args := range []string{"up --data c", "coordinator --name c --data d"} {
+			_, stderr := sh.run(1, strings.Fields(args+" --listen 127.0.0.1:0 --store gopher://hole")...)
+			if !strings.Contains(stderr, "needs the cluster's secret") || !bytes.Equal(sh.read("c/identity.json"), kept) {
+				t.Fatalf("fairshare %s took %.8s... for the secret: %s", args, token, stderr)
+			}
+		}
 	}
 }

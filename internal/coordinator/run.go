@@ -56,8 +56,8 @@ type Config struct {
 func Run(ctx context.Context, cfg Config) error {
 	cfg.Advertise = cmp.Or(cfg.Advertise, cfg.Peers[cfg.Name], cfg.Listen)
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
-	if cfg.Secret == rpc.WorkerToken(cfg.Secret) {
-		return rpc.ErrWorkerToken // before the API could take it for the operator's
+	if err := rpc.CheckSecret(cfg.Secret); err != nil {
+		return err // before the API could take it for the operator's
 	}
 	security, err := rpc.NewSecurity(cfg.Secret)
 	if err != nil {

@@ -10,10 +10,11 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 // newToken returns a tenant's secret. It has 130 random bits, so a fast hash without salt gives nothing away.
-func newToken() string { return "fs_" + rand.Text() }
+func newToken() string { return rpc.TenantTokenPrefix + rand.Text() }
 
 func hashToken(token string) []byte {
 	sum := sha256.Sum256([]byte(token))

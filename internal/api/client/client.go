@@ -42,7 +42,7 @@ const (
 	hedgeAfter = 500 * time.Millisecond
 
 	// leastUploadRate, in bytes a second, gives a long list of seeds more time than attemptTimeout.
-	leastUploadRate = 32 << 10
+	leastUploadRate = 8 << 10
 
 	defaultPatience = 30 * time.Second
 	firstPause      = 50 * time.Millisecond
@@ -194,6 +194,15 @@ type request struct {
 	extraTime    time.Duration // that an attempt may take
 }
 
+// sendingTime is how long the body may take on a slow line.
+func (r request) sendingTime() time.Duration {
+	text, isText := r.body.(seedText)
+	if !isText {
+		text, _ = json.Marshal(r.body) // send reports a failure
+	}
+	return time.Duration(len(text)) * time.Second / leastUploadRate
+}
+
 // send makes one attempt. Unless it fails, the caller closes the body.
 func (c *Client) send(ctx context.Context, base string, r request) (*http.Response, error) {
 	if name, _, _ := strings.Cut(r.path, "?"); path.Clean(name) != name { // it would be redirected to another call
@@ -236,8 +245,7 @@ func call[T any](ctx context.Context, c *Client, r request) (T, error) {
 func callFrom[T any](ctx context.Context, c *Client, first int, r request) (T, error) {
 	var out T
 	err := c.persistFrom(ctx, first, func(base string) (bool, error) {
-		text, _ := r.body.(seedText)
-		ctx, cancel := context.WithTimeout(ctx, attemptTimeout+r.extraTime+time.Duration(len(text))*time.Second/leastUploadRate)
+		ctx, cancel := context.WithTimeout(ctx, attemptTimeout+r.extraTime+r.sendingTime())
 		defer cancel()
 		resp, err := c.send(ctx, base, r)
 		if err != nil {

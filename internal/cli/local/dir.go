@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/sys/filelock"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 // Info is the content of cluster.json.
@@ -64,10 +65,19 @@ func loadIdentity(cfg *Config) error {
 		return err
 	}
 	cfg.Token = cmp.Or(cfg.Token, last.Token, rand.Text())
+	if err := rpc.CheckSecret(cfg.Token); err != nil {
+		if cfg.Token == last.Token { // an older release took it
+			return fmt.Errorf("the secret in %s is a token that others hold; set FAIRSHARE_TOKEN to a new secret", path)
+		}
+		return fmt.Errorf("%w; unset it", err)
+	}
 	cfg.Coordinators = cmp.Or(cfg.Coordinators, last.Coordinators, 1)
 	if last.Coordinators != 0 && last.Coordinators != cfg.Coordinators {
 		return fmt.Errorf("the cluster in %s has %d coordinators, and that cannot change; leave out --coordinators, or use another directory",
 			cfg.Dir, last.Coordinators)
+	}
+	if last.Token != "" && last.Token != cfg.Token {
+		cfg.Log.Warn("FAIRSHARE_TOKEN replaces the cluster's secret, so download links and webhooks must be made again")
 	}
 	return writeJSON(path, identity{cfg.Token, cfg.Coordinators})
 }

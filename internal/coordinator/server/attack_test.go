@@ -1,8 +1,16 @@
 package server_test
 
 import (
+	"bytes"
+	"crypto/rand"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 )
 
 func TestChangingATokenRecallsItsDownloadLinks(t *testing.T) {
@@ -50,4 +58,76 @@ func TestListOfHugeCrawlsComesInPagesOfBoundedSize(t *testing.T) {
 	if len(listed) != crawls {
 		t.Errorf("%d of %d crawls were listed", len(listed), crawls)
 	}
+}
+
+func TestNoSlipOfAKeyMakesAPatternForEverything(t *testing.T) {
+	_, operator := start(t)
+	path := operator.submit(endless)
+	for _, slip := range []string{``, `/calendar/|`, `|/calendar/`, `(a|)`, `/?`, `(?i)`, `a*b*`} {
+		operator.want(422, "PATCH "+path, `{"scope": {"exclude": ["x", "`+slip+`"]}}`)
+		operator.want(422, "POST /v1/crawls", `{"seeds": ["http://a.test/"], "scope": {"include": ["`+slip+`"]}}`)
+	}
+	operator.want(200, "PATCH "+path, `{"scope": {"exclude": ["/a(b|)", "^$", "/x?$"]}}`)
+	operator.want(200, "PATCH "+path, `{"scope": {"exclude": [".*"]}}`)
+}
+
+func TestBodyOfCountlessFaultsIsRefusedBeforeItIsDecoded(t *testing.T) {
+	cluster, operator := start(t)
+	tenant := operator.as(cluster.Tenant(t, "a"))
+	for _, item := range []string{`1,`, `{},`, `[],`, `null,`, `"",`} {
+		body := `{"seeds": [` + strings.Repeat(item, 150_000) + `""]}`
+		if a := tenant.want(400, "POST /v1/crawls", body); !strings.Contains(string(a.raw), "too many values") {
+			t.Errorf("of many %s it says %.200s", item, a.raw)
+		}
+	}
+	tenant.want(400, "POST /v1/crawls", `{`+strings.Repeat(`"a": "",`, 2000)+`"b": ""}`)
+	tenant.want(201, "POST /v1/crawls", `{"seeds": [`+strings.Repeat(`"http://a.test/?\\\"[1]:{",`, 2000)+`"http://a.test/"]}`)
+}
+
+func TestAnswersAreCountedWhateverTheCallerAccepts(t *testing.T) {
+	_, operator := start(t)
+	for _, accept := range []string{"json", "application/x+json"} {
+		// Only this type is counted, since downloads are not.
+		if got := operator.want(200, "GET /v1/me", "", "Accept", accept).Header.Get("Content-Type"); got != "application/json" {
+			t.Errorf("Accept: %s gets %s", accept, got)
+		}
+	}
+}
+
+func TestSeedsAfterTheFirstObjectAreNotDroppedInSilence(t *testing.T) {
+	_, operator := start(t)
+	operator.want(422, "POST "+operator.submit(endless)+"/seeds", `{"seeds": ["http://a.test/"]}`+"\n"+`{"seeds": ["http://b.test/"]}`)
+}
+
+func TestRecalledLinkEndsItsDownloadsAndNeverTakesItsTenantsTurns(t *testing.T) {
+	t.Parallel()
+	film := make([]byte, 16<<20) // more than a socket holds
+	rand.Read(film)
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(film) }))
+	defer site.Close()
+	cluster := localtest.StartWith(t, "*.test="+site.Listener.Addr().String())
+	operator := user{t, cluster.URL, cluster.Token}
+	library := operator.as(cluster.Tenant(t, "library"))
+	crawl := library.submit(`{"seeds": ["http://a.test/"], "politeness": {"robots": "ignore"}}`)
+	cluster.Await(t, filepath.Base(crawl))
+	link := cluster.URL + library.want(200, "POST "+crawl+"/download-link", "").json["url"].(string)
+	var stalled io.Reader
+	for range 64 {
+		resp, err := http.Get(link)
+		if err != nil || resp.StatusCode != 200 {
+			t.Fatal(resp, err)
+		}
+		defer resp.Body.Close()
+		stalled = resp.Body
+	}
+	library.want(200, "GET "+crawl+"/log", "")
+
+	library = operator.as(operator.want(200, "POST /v1/tenants/library/token", "").json["token"])
+	localtest.Eventually(t, "the old link's downloads have all ended", func() bool {
+		return bytes.Contains(operator.want(200, "GET /metrics", "").raw, []byte(`fairshare_api_calls_total{operation="download-warc",status="200"} 64`))
+	})
+	if _, err := io.Copy(io.Discard, stalled); err == nil {
+		t.Error("the recalled link has delivered the whole archive")
+	}
+	operator.as("").want(200, "GET "+library.want(200, "POST "+crawl+"/download-link", "").json["url"].(string), "")
 }

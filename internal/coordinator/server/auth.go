@@ -10,10 +10,12 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
 // A Caller is whoever made a request.
@@ -50,6 +52,9 @@ const (
 // proxies keep.
 const linkLife = 15 * time.Minute
 
+// recheckEvery is how long a download or an upload can outlast its token.
+const recheckEvery = 2 * time.Second
+
 // authorize returns who made a request, if they may use its route.
 func (s *Server) authorize(r *http.Request, rt route) (Caller, error) {
 	caller, err := s.identify(r, rt, time.Now())
@@ -70,6 +75,22 @@ func (s *Server) identify(r *http.Request, rt route, now time.Time) (Caller, err
 		return Caller{}, errForbidden
 	}
 	return caller, err
+}
+
+// cutOnRecall ends a long call if its token or link is recalled, until stop is called. A link may expire meanwhile.
+func (s *Server) cutOnRecall(r *http.Request, rt route, arrived time.Time) (stop func()) {
+	ctx, cancel := context.WithCancel(r.Context())
+	r = r.Clone(ctx) // handlers change their headers
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for wait.Sleep(ctx, recheckEvery) {
+			if _, err := s.identify(r, rt, arrived); errors.Is(err, errUnauthorized) {
+				connOf(r).cut()
+				return
+			}
+		}
+	})
+	return func() { cancel(); watcher.Wait() }
 }
 
 // tokenOf takes a password on few routes, none of which changes anything: a browser

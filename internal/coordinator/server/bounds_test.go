@@ -191,3 +191,21 @@ func TestRetriesOfATenantHaveATenthOfACoreAfterTheFirstMinute(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeBodiesAreBoundedTogetherAndEachTenantKeepsRoomForOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, held := New(Config{}), 0
+		for range 2 * spareBodies {
+			if _, err := s.roomForBody(t.Context(), "hoarder"); err == nil {
+				held++
+			}
+		}
+		began := time.Now()
+		decoded, free, err := s.receive(httptest.NewRequest(http.MethodPost, "/", strings.NewReader("{}")), "neighbour")
+		if held != spareBodies+1 || err != nil || time.Since(began) > 0 {
+			t.Fatalf("one tenant holds %d bodies, and another waited %v: %v", held, time.Since(began), err)
+		}
+		decoded()
+		free()
+	})
+}

@@ -62,6 +62,9 @@ func (s *Server) updateCrawl(ctx context.Context, caller Caller, in *updateCrawl
 		return nil, err
 	}
 	return replyWith(s.UpdateCrawl(ctx, in.keyed(caller, string(content)), in.ID, func(spec *crawl.Spec) error {
+		if was := in.Body.Scope.ExcludeWas; was != nil && !slices.Equal(was, spec.Scope.Exclude) {
+			return fmt.Errorf("%w: scope.exclude is no longer what exclude_was says", ledger.ErrConflict)
+		}
 		in.Body.ApplyTo(spec)
 		return nil
 	}))

@@ -24,8 +24,11 @@ const (
 	downloads
 	uploads
 	previews
-	checks     // not calls, but the checking of their seeds and patterns
-	uploadWork // not calls either, but the work on their uploads, and on the indexes that retries read
+	links       // downloads by a link, which may have leaked
+	largeBodies // not calls, but their bodies, while those are in memory
+	decodings   // and while they are decoded
+	checks      // not calls, but the checking of their seeds and patterns
+	uploadWork  // not calls either, but the work on their uploads, and on the indexes that retries read
 )
 
 func (rt route) kind() callKind {
@@ -57,7 +60,7 @@ func (k callKind) bounds() bounds {
 		return bounds{running: 32, perSecond: 5000, burst: 20_000}
 	case writes:
 		return bounds{running: 32, perSecond: 500, burst: 5000}
-	case checks:
+	case checks, largeBodies, decodings:
 		return bounds{running: 1, perSecond: 500, burst: 5000}
 	case uploads:
 		return bounds{running: 2, perSecond: 500, burst: 5000}

@@ -154,9 +154,14 @@ type replyWriter struct {
 	status    int
 	jsonBytes int
 	replaced  bool
+
+	beforeReply func() // unless nil; what follows may wait for the client
 }
 
 func (w *replyWriter) WriteHeader(status int) {
+	if w.beforeReply != nil {
+		w.beforeReply()
+	}
 	w.status = status
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(clientTimeout)) // not every writer has deadlines
 	if status < http.StatusBadRequest || w.Header().Get("Content-Type") == problemType {

@@ -45,9 +45,10 @@ func replyWith[T any](body T, err error) (*reply[T], error) { return &reply[T]{b
 
 // An admission is a call that admit has let through.
 type admission struct {
-	caller Caller
-	leave  func()                         // frees its place in the limiter; it may be called twice
-	pay    func(work time.Duration) error // returns once its tenant has paid for that
+	caller  Caller
+	decoded func()                         // says that its body is, or will never be; it may be called twice
+	leave   func()                         // frees its place in the limiter; it may be called twice
+	pay     func(work time.Duration) error // returns once its tenant has paid for that
 }
 
 type admissionKey struct{}
@@ -55,15 +56,16 @@ type admissionKey struct{}
 // add serves a route with a handler, whose errors problemFor turns into answers.
 func add[I, O any](s *Server, rt route, handler func(context.Context, Caller, *I) (*O, error)) {
 	op := huma.Operation{
-		OperationID:   rt.id,
-		Method:        rt.method,
-		Path:          rt.path,
-		Summary:       rt.summary,
-		Description:   rt.details,
-		DefaultStatus: rt.status,
-		Responses:     rt.replies,
-		MaxBodyBytes:  maxBodyBytes,
-		Middlewares:   huma.Middlewares{s.measure, s.admit(rt)},
+		OperationID:     rt.id,
+		Method:          rt.method,
+		Path:            rt.path,
+		Summary:         rt.summary,
+		Description:     rt.details,
+		DefaultStatus:   rt.status,
+		Responses:       rt.replies,
+		MaxBodyBytes:    maxBodyBytes,
+		BodyReadTimeout: clientTimeout + maxBodyBytes*time.Second/leastBodyRate,
+		Middlewares:     huma.Middlewares{s.measure, s.admit(rt)},
 	}
 	if rt.access != anyone {
 		op.Security = []map[string][]string{{"token": {}}}
@@ -84,6 +86,9 @@ func add[I, O any](s *Server, rt route, handler func(context.Context, Caller, *I
 			defer cancel()
 		}
 		admitted, _ := ctx.Value(admissionKey{}).(admission)
+		if admitted.decoded != nil {
+			admitted.decoded()
+		}
 		out, err := handler(ctx, admitted.caller, in)
 		if err != nil {
 			p := s.problemFor(rt.id, err)
@@ -117,6 +122,7 @@ func (s *Server) admit(rt route) func(huma.Context, func(huma.Context)) {
 		if rt.download {
 			allowOtherOrigins(w.Header())
 		}
+		arrived := time.Now()
 		caller, err := s.authorize(r, rt)
 		if err != nil {
 			if strings.HasPrefix(rt.path, wasapiPath) { // Some clients send a password only when they are asked.
@@ -128,6 +134,9 @@ func (s *Server) admit(rt route) func(huma.Context, func(huma.Context)) {
 		admitted := admission{caller: caller, leave: func() {}, pay: func(time.Duration) error { return nil }}
 		if !caller.Operator {
 			limiter := s.limiters.of(caller.Tenant, rt.kind())
+			if caller.byLink {
+				limiter = s.limiters.of(caller.Tenant, links)
+			}
 			if err := limiter.enter(r.Context()); err != nil {
 				s.refuse(ctx, err)
 				return
@@ -136,6 +145,19 @@ func (s *Server) admit(rt route) func(huma.Context, func(huma.Context)) {
 			admitted.pay = s.limiters.of(caller.Tenant, uploadWork).meter(r.Context())
 			defer admitted.leave()
 			defer func() { limiter.charge((bodyBytes(r) + w.(*replyWriter).jsonBytes) / bytesPerCall) }()
+			if rt.kind() == uploads || rt.download {
+				defer s.cutOnRecall(r, rt, arrived)()
+			}
+			if rt.upload == nil && bodyBytes(r) > smallBodyBytes {
+				decoded, free, err := s.receive(r, caller.Tenant)
+				if err != nil {
+					s.refuse(ctx, err)
+					return
+				}
+				defer free()
+				defer decoded()
+				admitted.decoded, w.(*replyWriter).beforeReply = decoded, decoded
+			}
 		}
 		next(huma.WithValue(ctx, admissionKey{}, admitted))
 	}

@@ -199,6 +199,9 @@ func (s *Server) addSeeds(ctx context.Context, caller Caller, in *addSeedsInput)
 	if err := decoder.Decode(&request); err != nil {
 		return nil, invalid("body", "%v; as JSON it may have %d bytes", err, maxBodyBytes)
 	}
+	if _, err := decoder.Token(); err != io.EOF {
+		return nil, invalid("body", "something follows its JSON object")
+	}
 	in.drain()
 	if err := s.runCheck(ctx, caller, func() error { return checkSeeds(request.Seeds, request.SeedList) }); err != nil {
 		return nil, err

@@ -68,6 +68,8 @@ type Server struct {
 	limiters limiters
 	listings listings
 
+	spareBodies, decoding chan struct{} // see bodies.go
+
 	// Handler sets these.
 	mux     *http.ServeMux
 	routes  huma.API
@@ -76,7 +78,9 @@ type Server struct {
 }
 
 // New returns a Server. It is cheap until Handler is called.
-func New(cfg Config) *Server { return &Server{cfg: cfg} }
+func New(cfg Config) *Server {
+	return &Server{cfg: cfg, spareBodies: make(chan struct{}, spareBodies), decoding: make(chan struct{}, maxDecoding)}
+}
 
 // Handler returns everything that a coordinator serves at its API port. It may be called once.
 // It adds figures of its own to metrics, and serves all of them at /metrics.
@@ -124,8 +128,9 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	// Bodies are JSON whatever they claim, so that a bare `curl -d` works. No
 	// cookie carries authority here, so a form on another site gains nothing.
 	r.Header.Set("Content-Type", "application/json")
+	r.Header.Del("Accept")    // So are answers, and their bytes are counted by that type.
 	if r.ContentLength != 0 { // net/http reads even the body of a call that is refused
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(clientTimeout)) // not every writer has deadlines
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout(r))) // not every writer has deadlines
 	}
 	if r.Method == http.MethodGet { // the ledger serves these more cheaply, by letting them share a barrier
 		r = r.WithContext(kv.Polling(r.Context()))

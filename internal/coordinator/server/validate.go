@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"regexp/syntax"
+	"slices"
 	"strings"
 	"time"
 
@@ -45,7 +47,30 @@ func checkPatterns(location string, patterns []string) error {
 	if i, err := crawl.CheckPatterns(patterns); err != nil {
 		return invalid(fmt.Sprintf("%s[%d]", location, i), "%v", err)
 	}
+	for i, pattern := range patterns {
+		if parsed, _ := syntax.Parse(pattern, syntax.Perl); asksForNothing(parsed) {
+			return invalid(fmt.Sprintf("%s[%d]", location, i), "it matches every URL, since it or one of its alternatives can be empty; if you mean that, write .*")
+		}
+	}
 	return nil
+}
+
+// asksForNothing reports whether a pattern matches every text, and does not say so with ".*".
+// That is a slip, such as an unset variable or a stray |, and would fail a crawl's whole queue for good.
+func asksForNothing(re *syntax.Regexp) bool {
+	switch re.Op {
+	case syntax.OpEmptyMatch, syntax.OpQuest:
+		return true
+	case syntax.OpStar:
+		return re.Sub[0].Op != syntax.OpAnyCharNotNL && re.Sub[0].Op != syntax.OpAnyChar
+	case syntax.OpRepeat:
+		return re.Min == 0 || asksForNothing(re.Sub[0])
+	case syntax.OpCapture, syntax.OpPlus, syntax.OpAlternate:
+		return slices.ContainsFunc(re.Sub, asksForNothing)
+	case syntax.OpConcat:
+		return !slices.ContainsFunc(re.Sub, func(part *syntax.Regexp) bool { return !asksForNothing(part) })
+	}
+	return false
 }
 
 // runCheck runs a check whose cost depends on the request. A tenant's checks
@@ -78,6 +103,9 @@ func (s *Server) runCharged(ctx context.Context, caller Caller, kind callKind, w
 // into a struct, where encoding/json merges repeated keys and ignores their case.
 // {"weight": 1, "Weight": -1} would pass as 1, and arrive as -1.
 func unmarshalAsValidated(data []byte, v any) error {
+	if err := checkShape(data); err != nil {
+		return err
+	}
 	if generic, ok := v.(*any); ok {
 		if err := json.Unmarshal(data, generic); err != nil {
 			return err

@@ -29,6 +29,23 @@ const workerTokenPrefix = "fairshare-worker-"
 // ErrWorkerToken means that the workers' token was given where only the cluster's secret will do.
 var ErrWorkerToken = errors.New("FAIRSHARE_TOKEN is the workers' token, and this needs the cluster's secret")
 
+// TenantTokenPrefix begins every tenant's token.
+const TenantTokenPrefix = "fs_"
+
+// CheckSecret refuses the tokens that others hold too, and which would make them operators.
+// All of them come in one variable, so it takes only a shell in which another was tried.
+func CheckSecret(secret string) error {
+	switch {
+	case secret == "":
+		return errNoSecret
+	case strings.HasPrefix(secret, workerTokenPrefix):
+		return ErrWorkerToken
+	case strings.HasPrefix(secret, TenantTokenPrefix):
+		return errors.New("FAIRSHARE_TOKEN begins with " + TenantTokenPrefix + " like a tenant's token, and this needs the cluster's secret")
+	}
+	return nil
+}
+
 var errNoSecret = errors.New("the cluster's secret is empty: set FAIRSHARE_TOKEN")
 
 // WorkerToken returns the token that workers are given in place of the cluster's secret.
@@ -50,19 +67,16 @@ type Security struct {
 
 // NewSecurity returns the credential for calls between nodes, from the cluster's secret or the workers' token.
 func NewSecurity(token string) (*Security, error) {
-	if token == "" {
-		return nil, errNoSecret
+	if err := CheckSecret(token); err != nil && !errors.Is(err, ErrWorkerToken) {
+		return nil, err
 	}
 	return derive(WorkerToken(token), "fairshare node key ")
 }
 
 // NewLedgerSecurity returns the credential for the ledger's own ports, which no worker has.
 func NewLedgerSecurity(secret string) (*Security, error) {
-	switch {
-	case secret == "":
-		return nil, errNoSecret
-	case strings.HasPrefix(secret, workerTokenPrefix):
-		return nil, ErrWorkerToken
+	if err := CheckSecret(secret); err != nil {
+		return nil, err
 	}
 	return derive(secret, "fairshare ledger key ")
 }

@@ -16,10 +16,10 @@ export function exclusionCard(url, changed, signal) {
     name: "scope.exclude", required: true, placeholder: "/calendar/", spellcheck: "false", autocapitalize: "off", autocomplete: "off", oninput: typed,
   });
 
-  // The list is read afresh, so as not to undo what someone else has just added.
+  // The list is read afresh, and named in the change, so as not to undo what someone else has just added.
   async function edit(change) {
     const { scope } = await call("GET", url);
-    await call("PATCH", url, { body: { scope: { exclude: change(scope.exclude) } } });
+    await call("PATCH", url, { body: { scope: { exclude: change(scope.exclude), exclude_was: scope.exclude } } });
     changed();
   }
   const remove = (gone) => () => edit((all) => all.filter((each) => each !== gone))
