@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -114,7 +115,7 @@ func (j *round) search(document record) (embeds []string, _ error) {
 	}
 	saved, err := io.ReadAll(io.LimitReader(response, links.MaxBytes))
 	_, header, body := fetch.ParseSaved(saved, links.MaxBytes)
-	doc := links.Document{URL: j.from.URL, ContentType: header.Get("Content-Type"), Body: body, Proceed: func() bool { return len(j.known) < maxKnown }}
+	doc := links.Document{URL: j.from.URL, ContentType: strings.Join(header.Values("Content-Type"), ","), Body: body, Proceed: func() bool { return len(j.known) < maxKnown }}
 	new(links.Finder).Find(doc, func(url []byte, hop crawl.Hop) {
 		if link := (browser.Link{URL: string(url), Hop: hop}); len(url) <= crawl.MaxURLBytes && !j.known[link] {
 			j.known[link] = true

@@ -136,10 +136,8 @@ func (s *scanner) readResponse(e *Entry, blockBytes int64) error {
 	if err != nil {
 		return err
 	}
-	if _, rest, ok := strings.Cut(line, " "); ok {
-		rest = strings.TrimLeft(rest, " \t")
-		e.Status = number(rest[:min(len(rest), 3)])
-	}
+	_, status := warc.StatusLine(line)
+	e.Status = int64(status)
 	header, err := s.readFields()
 	e.MIME, e.Bytes = MIME(header("Content-Type")), max(0, blockBytes-(s.position()-start))
 	return err

@@ -104,7 +104,7 @@ func Page(w io.Writer, x *fetch.Exchange, p Provenance, scope *crawl.Scope) (Fou
 // has reported false the result is incomplete.
 func Search(x *fetch.Exchange, from crawl.Entry, scope *crawl.Scope, proceed func() bool) (Found, error) {
 	doc := links.Document{
-		URL: x.URL, ContentType: x.Header("Content-Type"), ObeyNofollow: scope.ObeysNofollow(), Proceed: proceed,
+		URL: x.URL, ContentType: contentType(x), ObeyNofollow: scope.ObeysNofollow(), Proceed: proceed,
 		Refresh: x.Header("Refresh"), Link: slices.Collect(x.Headers("Link")), RobotsTag: slices.Collect(x.Headers("X-Robots-Tag")),
 	}
 	if scope.HasPatterns() {
@@ -137,7 +137,11 @@ func Search(x *fetch.Exchange, from crawl.Entry, scope *crawl.Scope, proceed fun
 }
 
 // Searchable reports whether x's body can have links.
-func Searchable(x *fetch.Exchange) bool { return links.Searchable(x.URL, x.Header("Content-Type")) }
+func Searchable(x *fetch.Exchange) bool { return links.Searchable(x.URL, contentType(x)) }
+
+func contentType(x *fetch.Exchange) string {
+	return strings.Join(slices.Collect(x.Headers("Content-Type")), ",")
+}
 
 // Sift makes the checks that Search left out. It calls proceed likewise, before each link.
 func Sift(found Found, from crawl.Entry, scope *crawl.Scope, proceed func() bool) Found {

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -23,6 +24,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 )
 
@@ -170,7 +172,7 @@ func TestAnEntryIsWhatReadingItsRecordsGives(t *testing.T) {
 	for _, response := range []string{
 		respond(200, strings.Repeat("<title> x\x01&eacute; </title>", 20_000)), respond(404, ""),
 		"HTTP/1.1 200 OK\r\ncontent-type:  Text/Plain;charset=x\r\nContent-Type: b\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n",
-		"HTTP/1.0 200 OK\nContent-Type: \xff\"\nContent-Length: 9\n\ncut",
+		"HTTP/1.0 200 OK\nContent-Type: \xff\"\nContent-Length: 9\n\ncut", "http/2\t404Gone\n\n", "HTTP/1.1\r\n\r\n",
 	} {
 		found, pageErr := Page(&out, exchange(t, response), p, hostScope(t, pageURL))
 		robots, robotsErr := Robots(&out, exchange(t, response), p)
@@ -243,6 +245,22 @@ func TestJwarcFaultsNothingButChunksThatNeverEnded(t *testing.T) {
 		if strings.Contains(line, "ERROR") && !strings.Contains(line, "chunked encoding") {
 			t.Error(line)
 		}
+	}
+}
+
+// The standard allows these records, and no way to content the validators keeps both the site's bytes and the page (journal/bug-adm-21-validators.md).
+func TestValidatorsAcceptChunkedRecords(t *testing.T) {
+	jar, pytools := os.Getenv("FAIRSHARE_JWARC"), os.Getenv("FAIRSHARE_PYTOOLS")
+	needTool(t, jar != "" && pytools != "", "FAIRSHARE_JWARC=$(scripts/jwarc.sh) FAIRSHARE_PYTOOLS=$(scripts/pytools.sh)")
+	for name, command := range map[string][]string{"cut in a chunk": {"java", "-jar", jar, "validate"}, "chunked": {filepath.Join(pytools, "warcio"), "check"}} {
+		validate := func(name string) error {
+			path, _ := awkwardArchive(t, slices.DeleteFunc(awkwardCases(), func(c awkwardCase) bool { return c.name != name }))
+			return exec.Command(command[0], append(command[1:], path)...).Run()
+		}
+		if err := validate("plain"); err != nil {
+			t.Fatalf("%v: %v", command, err)
+		}
+		knownbug.Shows(t, "W11", validate(name))
 	}
 }
 

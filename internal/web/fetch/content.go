@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	maxCodings         = 2
+	maxCodings         = 5
+	maxLargeWindows    = 2
 	maxZstdWindowBytes = 8 << 20 // RFC 9659
 )
 
@@ -73,7 +74,16 @@ func (x *Exchange) ContentFits(limit int64) bool {
 
 // hasLargeWindow reports whether a few bytes in these codings can ask for megabytes.
 func hasLargeWindow(codings []string) bool {
-	return len(codings) > 1 || slices.Contains(codings, "br") || slices.Contains(codings, "zstd")
+	return len(codings) > 1 || largeWindows(codings) > 0
+}
+
+func largeWindows(codings []string) (n int) {
+	for _, coding := range codings {
+		if coding == "br" || coding == "zstd" {
+			n++
+		}
+	}
+	return n
 }
 
 // Content returns at most limit bytes of the body with its content encoding
@@ -115,7 +125,7 @@ func (x *Exchange) codings() []string {
 // decode calls use with a reader of at most limit decoded bytes.
 func (x *Exchange) decode(limit int64, use func(io.Reader)) {
 	content, codings := x.Payload(), x.codings()
-	if len(codings) > maxCodings {
+	if len(codings) > maxCodings || largeWindows(codings) > maxLargeWindows {
 		codings, limit = nil, 0
 	}
 	for _, coding := range slices.Backward(codings) {

@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"strconv"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/archive/warc"
 )
 
 // Why a response is incomplete, in the words of WARC-Truncated.
@@ -46,7 +48,10 @@ func (x *Exchange) Size() int64 { return x.wire.size() }
 func (x *Exchange) BodySize() int64 { return x.Size() - int64(len(x.head)) }
 
 // Version returns the response's version of HTTP, such as "1.1".
-func (x *Exchange) Version() string { return x.head[len("HTTP/"):len("HTTP/1.1")] }
+func (x *Exchange) Version() string {
+	version, _ := warc.StatusLine(x.head)
+	return version
+}
 
 // Header returns the value of the response's first field of that name.
 func (x *Exchange) Header(name string) string {

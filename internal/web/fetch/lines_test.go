@@ -24,6 +24,8 @@ import (
 	"testing/synctest"
 	"time"
 	"weak"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func responseWith(body string) string {
@@ -269,4 +271,12 @@ func TestTheCertificatesOfNeglectedSitesAreAccepted(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+// crypto/tls parses a chain that it does not verify, and has no setting for this.
+func TestACertificateWithANameThatIsNotASCIIIsAccepted(t *testing.T) {
+	certificate := selfSigned(t, x509.Certificate{DNSNames: []string{"bucher.test"}}, nil)
+	certificate.Certificate[0] = bytes.Replace(certificate.Certificate[0], []byte("bucher"), []byte("b\xfccher"), 1)
+	_, err := secureClient(t, Config{}, presenting(certificate), echoPath).Do(t.Context(), Request{URL: "https://a.test/"})
+	knownbug.Shows(t, "W6", err)
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/harborlight/fairshare/internal/archive/warc"
 )
 
 const (
@@ -36,7 +38,7 @@ func (x *Exchange) readHead(r io.Reader) error {
 			return err
 		}
 		x.head = string(x.wire.tail[:size])
-		x.Status = parseStatus(x.head)
+		_, x.Status = warc.StatusLine(x.head)
 		if x.Status == 0 {
 			return fmt.Errorf("%w: %.40q", errNotHTTP, x.head)
 		}
@@ -52,12 +54,12 @@ func (x *Exchange) readHead(r io.Reader) error {
 func (x *Exchange) awaitHead(r io.Reader, budget *int) (int, error) {
 	var err error
 	for scanned := 0; ; _, err = x.wire.fill(r) {
-		// Stray line ends follow some servers' bodies, and so precede the next response.
-		x.dropFront(len(x.wire.tail)-len(bytes.TrimLeft(x.wire.tail, "\r\n")), budget)
+		// Stray line ends follow some servers' bodies, and so precede the next response. Some scripts begin with a byte order mark.
+		x.dropFront(len(x.wire.tail)-len(trimBeforeHead(x.wire.tail)), budget)
 		text := x.wire.tail
 		size := headSize(text, scanned)
 		switch n := min(len(text), len("HTTP/")); {
-		case string(text[:n]) != "HTTP/"[:n]:
+		case !strings.EqualFold(string(text[:n]), "HTTP/"[:n]):
 			return 0, fmt.Errorf("%w: %.40q", errNotHTTP, text)
 		case size > 0 && size <= *budget:
 			return size, nil
@@ -68,6 +70,14 @@ func (x *Exchange) awaitHead(r io.Reader, budget *int) (int, error) {
 		}
 		scanned = max(0, len(text)-len("\n\r"))
 	}
+}
+
+// trimBeforeHead goes byte by byte, since a mark may arrive in pieces.
+func trimBeforeHead(text []byte) []byte {
+	for len(text) > 0 && strings.IndexByte("\r\n\uFEFF", text[0]) >= 0 {
+		text = text[1:]
+	}
+	return text
 }
 
 func (x *Exchange) dropFront(n int, budget *int) {
@@ -93,24 +103,6 @@ func headSize(text []byte, from int) int {
 		}
 	}
 }
-
-// parseStatus returns the code in "HTTP/1.1 200 OK", or zero.
-func parseStatus(head string) int {
-	version, rest, _ := strings.Cut(head, " ")
-	if len(version) != len("HTTP/1.1") || !isDigit(version[5]) || version[6] != '.' || !isDigit(version[7]) {
-		return 0
-	}
-	rest = strings.TrimLeft(rest, " ")
-	if strings.IndexAny(rest, " \r\n") != 3 {
-		return 0
-	}
-	if status, err := strconv.Atoi(rest[:3]); err == nil && status >= 100 {
-		return status
-	}
-	return 0
-}
-
-func isDigit(c byte) bool { return '0' <= c && c <= '9' }
 
 // Headers yields the value of each header field of that name, with folded lines joined.
 func (x *Exchange) Headers(name string) iter.Seq[string] {
@@ -166,7 +158,7 @@ func (x *Exchange) chooseFraming() (f framing, keepAlive bool) {
 	options := x.tokens("Connection", buffer[:0])
 	keepAlive = !slices.Contains(options, "close") && (!old || slices.Contains(options, "keep-alive"))
 	length, hasLength := x.contentLength()
-	codings := x.tokens("Transfer-Encoding", buffer[:0])
+	codings := slices.DeleteFunc(x.tokens("Transfer-Encoding", buffer[:0]), func(coding string) bool { return coding == "identity" })
 	switch {
 	case x.Status == 101 || x.Status == 204 || x.Status == 304:
 		// A body that was announced all the same might yet be sent.

@@ -72,6 +72,7 @@ func framingCases() []framingCase {
 		{"HTTP/1.1 101 Switching Protocols\r\n\r\nhello", "", "", false},
 		{chunked + "2;a=b\r\nhe\r\n003 \nllo\n0\r\nA: b\r\n\r\n", "hello", "", true},
 		{ok + "Content-Length: 2\r\nTransfer-Encoding: Chunked\r\n\r\n5\r\nhello\r\n0\r\n\r\n", "hello", "", false},
+		{ok + "Transfer-Encoding: chunked\r\nTransfer-Encoding: identity\r\n\r\n5\r\nhello\r\n0\r\n\r\n", "hello", "", true},
 		{ok + "\r\nhello!", "hello", TruncatedLength, false},
 		{ok + "Content-Length: 6\r\n\r\nhello!", "hello", TruncatedLength, false},
 		{chunked + "A\r\nhello, you\r\n0\r\n\r\n", "hello", TruncatedLength, false},
@@ -118,6 +119,20 @@ func TestWhatIsNotAResponseIsAnError(t *testing.T) {
 	for _, endless := range []string{"\r\n", ok, "HTTP/1.1 100 Continue\r\n\r\n"} {
 		if _, _, err := parse(t, &repeating{text: endless}, 5); err == nil {
 			t.Errorf("%q for ever is a response", endless)
+		}
+	}
+}
+
+func TestStatusLinesAreReadAsBrowsersDo(t *testing.T) {
+	for line, want := range map[string]int{
+		"HTTP/1.1 404Not Found": 404, "http/1.1 404 Not Found": 404, "HTTP/2 404": 404, "HTTP/1.1\t404\tNot Found": 404,
+		"\uFEFFHTTP/1.1 404 Not Found": 404, "HTTP/1.1": 200, "HTTP/1.1 OK": 200,
+	} {
+		x, _, err := parse(t, iotest.OneByteReader(strings.NewReader(line+"\r\nContent-Length: 5\r\n\r\nhello")), 5)
+		if err != nil {
+			t.Errorf("%q: %v", line, err)
+		} else if status, _, content := ParseSaved([]byte(text(x.Response())), 5); x.Status != want || status != want || string(content) != "hello" {
+			t.Errorf("%q: status %d, and once saved %d with %q", line, x.Status, status, content)
 		}
 	}
 }
@@ -204,7 +219,7 @@ func TestContentUndoesTheEncodingUpToALimit(t *testing.T) {
 	for _, plain := range []string{"a small page", strings.Repeat("a large page", limit/8)} {
 		for _, c := range [][]string{
 			{"identity"}, {"gzip"}, {"GZIP", "gzip"}, {"deflate", "zlib"}, {"deflate", "flate"},
-			{"br", "br"}, {"zstd", "zstd"}, {"gzip, br", "gzip", "br"},
+			{"br", "br"}, {"zstd", "zstd"}, {"gzip, br", "gzip", "br"}, {"gzip, gzip, br", "gzip", "gzip", "br"},
 		} {
 			x := mustParse(t, ok+"Content-Encoding: "+c[0]+"\r\n\r\n"+encode(plain, c[1:]...))
 			if got, err := x.Content(limit); err != nil || string(got) != plain[:min(len(plain), limit)] {

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/harborlight/fairshare/internal/archive/warc"
 )
 
 // ParseSaved reads a response that was kept as it arrived, as leniently as it was read then. It returns
@@ -13,7 +15,7 @@ import (
 func ParseSaved(wire []byte, limit int) (status int, header http.Header, content []byte) {
 	storage, _ := newStorage("") // Only files can fail, here and below.
 	x := &Exchange{head: string(wire[:headSize(wire, 0)]), wire: spool{storage: storage, tail: wire}}
-	if x.Status = parseStatus(x.head); x.Status == 0 {
+	if _, x.Status = warc.StatusLine(x.head); x.Status == 0 {
 		return 0, nil, nil
 	}
 	x.framing, _ = x.chooseFraming()

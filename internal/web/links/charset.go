@@ -2,6 +2,7 @@ package links
 
 import (
 	"bytes"
+	"cmp"
 	"strings"
 	"unicode/utf8"
 
@@ -25,7 +26,7 @@ type charset struct {
 
 // open applies a byte order mark or the Content-Type, and returns the text to scan.
 func (c *charset) open(body []byte, contentType string) []byte {
-	label := parameter(contentType, "charset")
+	label := cmp.Or(parameter(lastType(contentType), "charset"), parameter(contentType, "charset"))
 	for _, mark := range [...]struct{ bytes, label string }{
 		{"\xef\xbb\xbf", "utf-8"}, {"\xfe\xff", "utf-16be"}, {"\xff\xfe", "utf-16le"},
 	} {
@@ -40,13 +41,21 @@ func (c *charset) open(body []byte, contentType string) []byte {
 	case isUTF16(named):
 		c.settled = true
 		return decode(named, body)
-	case named == japanese.ISO2022JP: // Its characters are made of bytes such as '<'.
-		c.settled, c.query = true, named
-		return decode(named, body)
 	default:
 		c.settle(named)
 	}
-	return body
+	return c.unshift(body)
+}
+
+// isShifted reports whether the text has characters that are made of bytes such as '<', and so cannot be scanned as it is.
+func (c *charset) isShifted() bool { return c.source == japanese.ISO2022JP }
+
+// unshift decodes the whole text, if it is shifted.
+func (c *charset) unshift(text []byte) []byte {
+	if c.isShifted() {
+		text, c.source = decode(c.source, text), nil
+	}
+	return text
 }
 
 // declare applies what the document says of itself, unless that is settled.
@@ -141,10 +150,30 @@ func isUTF16(e encoding.Encoding) bool {
 	return strings.HasPrefix(name, "utf-16")
 }
 
-// decode cannot fail: decoders replace what they do not understand.
+// decode cannot fail: decoders replace what they do not understand. It stops at MaxBytes.
 func decode(from encoding.Encoding, text []byte) []byte {
-	decoded, _ := from.NewDecoder().Bytes(text)
-	return decoded
+	decoded := make([]byte, min(3*len(text)+utf8.UTFMax, MaxBytes))
+	n, _, _ := from.NewDecoder().Transform(decoded, text, true)
+	return decoded[:n]
+}
+
+// looksLikeShiftJIS is for a style sheet that names no encoding, and so has its page's, which we do not know. A wrong guess
+// costs most with this one, in which a character can end in a backslash. Its usual first bytes are rare in all the others.
+func looksLikeShiftJIS(text []byte) (likely bool) {
+	if isUTF8(text) {
+		return false
+	}
+	for i := 0; i < len(text)-1; i++ {
+		switch first, second := text[i], text[i+1]; {
+		case first < 0x80, 0xa1 <= first && first <= 0xdf: // a character by itself
+		case first == 0x80, first == 0xa0, first > 0xfc, second < 0x40, second == 0x7f, second > 0xfc:
+			return false
+		default:
+			likely = likely || first < 0xa0 && (second >= 0x80 || second == '\\')
+			i++
+		}
+	}
+	return likely
 }
 
 func isASCII(text []byte) bool {

@@ -2,13 +2,26 @@ package links
 
 import (
 	"bytes"
+	"regexp"
 	"unicode/utf8"
 )
 
-// findInCSS reports each url() and @import outside comments and strings.
+// looksLikeCSS reports whether text begins with an at-rule, or with a selector and a declaration. No script does.
+func looksLikeCSS(text []byte) bool {
+	for bytes.HasPrefix(text, []byte("/*")) {
+		_, text, _ = bytes.Cut(text[2:], []byte("*/"))
+		text = trimSpace(text)
+	}
+	return cssStart.Match(text[:min(len(text), 1024)])
+}
+
+var cssStart = regexp.MustCompile(`^(?i:@(charset|import|font-face|media|layer|namespace|supports)\b|[-\w\s.#*:,>+~]+\{\s*[-\w]+\s*:)`)
+
+// findInCSS reports each url(), @import and string of an image-set() outside other comments and strings.
 func (f *Finder) findInCSS(css []byte) {
 	importing := false // the last token was @import
 	namespace := false // within @namespace, whose URL is only a name
+	inSet := 0         // how many parentheses are open, from that of an image-set on
 	for at := 0; at < len(css); {
 		rest, wasImporting := css[at:], importing
 		importing = false
@@ -22,34 +35,71 @@ func (f *Finder) findInCSS(css []byte) {
 			at = len(css) - len(rest)
 		case c == '"' || c == '\'':
 			length, ok := f.readCSSString(rest)
-			if at += length; ok && wasImporting {
-				f.reportEmbed(f.cssValue)
-			}
-		case hasPrefixFold(rest, "url("):
-			length, ok := f.readCSSURL(rest)
-			if at += length; ok && !namespace {
+			if at += length; ok && (wasImporting || inSet == 1) {
 				f.reportEmbed(f.cssValue)
 			}
 		case c == '@':
-			word := rest[:1+cssWordLength(rest[1:])]
-			importing, namespace = equalFold(word, "@import"), equalFold(word, "@namespace")
-			at += len(word)
+			name, length := f.readCSSName(rest[1:])
+			importing, namespace = equalFold(name, "import"), equalFold(name, "namespace")
+			at += 1 + length
+		case c == ';' || c == '}':
+			namespace, inSet = false, 0
+			at++
+		case c == '(' && inSet > 0:
+			inSet++
+			at++
+		case c == ')' && inSet > 0:
+			inSet--
+			at++
 		default:
-			namespace = namespace && c != ';'
-			at += max(1, cssWordLength(rest))
+			name, length := f.readCSSName(rest)
+			if at += max(1, length); length == 0 || at == len(css) || css[at] != '(' {
+				continue
+			}
+			if equalFold(name, "url") {
+				length, ok := f.readCSSURL(css[at:])
+				if at += length; ok && !namespace {
+					f.reportEmbed(f.cssValue)
+				}
+				if inSet > 0 && css[at-1] != ')' {
+					inSet++ // It ended with its string.
+				}
+			} else if equalFold(name, "image-set") || equalFold(name, "-webkit-image-set") {
+				inSet = 1
+				at++
+			}
 		}
 	}
 }
 
-func cssWordLength(text []byte) (n int) {
-	for ; n < len(text); n++ {
-		if c := text[n]; c == '\\' && n+1 < len(text) {
-			n++
-		} else if !isLetter(c) && !isDigit(c) && c != '-' && c != '_' && c < utf8.RuneSelf {
-			break
+// readCSSName returns the name that text begins with, without its escapes, and how much of text that is.
+func (f *Finder) readCSSName(text []byte) (name []byte, length int) {
+	for length < len(text) && isCSSNameByte(text[length]) {
+		length++
+	}
+	if length == len(text) || text[length] != '\\' {
+		return text[:length], length
+	}
+	f.cssValue = append(f.cssValue[:0], text[:min(length, maxRefBytes)]...)
+	for length < len(text) && (text[length] == '\\' || isCSSNameByte(text[length])) {
+		if length++; text[length-1] == '\\' {
+			length += f.readCSSEscape(text[length:])
+		} else {
+			f.keepCSS(text[length-1])
 		}
 	}
-	return n
+	return f.cssValue, length
+}
+
+func isCSSNameByte(c byte) bool {
+	return isLetter(c) || isDigit(c) || c == '-' || c == '_' || c >= utf8.RuneSelf
+}
+
+// keepCSS adds to f.cssValue, unless that is too long for a URL already.
+func (f *Finder) keepCSS(c byte) {
+	if len(f.cssValue) < maxRefBytes {
+		f.cssValue = append(f.cssValue, c)
+	}
 }
 
 // readCSSString puts the string that text begins with into f.cssValue. It
@@ -65,16 +115,16 @@ func (f *Finder) readCSSString(text []byte) (length int, ok bool) {
 		case '\\':
 			at += 1 + f.readCSSEscape(text[at+1:])
 		default:
-			f.cssValue = append(f.cssValue, c)
+			f.keepCSS(c)
 			at++
 		}
 	}
 	return len(text), true
 }
 
-// readCSSURL is readCSSString for text that begins with "url(".
+// readCSSURL is readCSSString for text that begins with the parenthesis of a url().
 func (f *Finder) readCSSURL(text []byte) (length int, ok bool) {
-	at := len(text) - len(trimSpace(text[len("url("):]))
+	at := len(text) - len(trimSpace(text[1:]))
 	if at < len(text) && (text[at] == '"' || text[at] == '\'') {
 		length, ok = f.readCSSString(text[at:])
 		return at + length, ok
@@ -94,7 +144,7 @@ func (f *Finder) readCSSURL(text []byte) (length int, ok bool) {
 		case ended || c == '"' || c == '\'' || c == '(':
 			ok = false
 		default:
-			f.cssValue = append(f.cssValue, c)
+			f.keepCSS(c)
 		}
 	}
 	return at, false // The sheet was cut short, and so perhaps was the URL.
@@ -103,7 +153,7 @@ func (f *Finder) readCSSURL(text []byte) (length int, ok bool) {
 // readCSSEscape adds what follows a backslash to f.cssValue, and returns its length.
 func (f *Finder) readCSSEscape(text []byte) int {
 	code, length := parseCodePoint(text[:min(len(text), 6)], 16)
-	if length > 0 {
+	if length > 0 && len(f.cssValue) < maxRefBytes {
 		f.cssValue = utf8.AppendRune(f.cssValue, code)
 	}
 	switch rest := text[length:]; {
@@ -114,7 +164,7 @@ func (f *Finder) readCSSEscape(text []byte) int {
 	case length > 0 && !isSpace(rest[0]):
 		return length
 	case length == 0 && rest[0] != '\n' && rest[0] != '\r' && rest[0] != '\f':
-		f.cssValue = append(f.cssValue, rest[0])
+		f.keepCSS(rest[0])
 	}
 	return length + 1
 }

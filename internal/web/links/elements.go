@@ -118,7 +118,7 @@ func (s *htmlScanner) element(name []byte, t *tag) {
 		if equalFold(t.kind.in(s.text), "image") {
 			s.add(t.src, embedURL)
 		}
-	case "body", "table", "tr", "td", "th":
+	case "body", "table", "thead", "tbody", "tfoot", "tr", "td", "th":
 		s.add(t.background, embedURL)
 	case "link":
 		switch relationHop(t.rel.in(s.text), t.kind.in(s.text)) {
@@ -129,7 +129,7 @@ func (s *htmlScanner) element(name []byte, t *tag) {
 			s.add(t.href, linkURL)
 		}
 	case "base":
-		if !s.base.present() {
+		if !s.base.present() && s.templates == 0 {
 			s.base = t.href
 		}
 	case "meta":
@@ -233,14 +233,14 @@ func (s *htmlScanner) meta(t *tag) {
 		s.add(t.content, refresh)
 		s.showContent()
 	case hasWord(t.name.in(s.text), "robots", robots.Token):
-		s.nofollow = s.nofollow || saysNofollow(string(t.content.in(s.text)))
+		s.nofollow = s.nofollow || saysNofollow(string(t.content.cut(maxRefBytes).in(s.text)))
 	case isPreview(t.property.in(s.text)), isPreview(t.name.in(s.text)):
 		s.add(t.content, likelyEmbedURL)
 	case s.charset != "":
 	case t.charset.present():
-		s.charset = string(t.charset.in(s.text))
+		s.charset = string(t.charset.cut(maxRefBytes).in(s.text))
 	case equalFold(equiv, "content-type"):
-		s.charset = parameter(string(t.content.in(s.text)), "charset")
+		s.charset = parameter(string(t.content.cut(maxRefBytes).in(s.text)), "charset")
 	}
 }
 

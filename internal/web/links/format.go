@@ -10,6 +10,7 @@ type format int
 const (
 	formatOther format = iota
 	formatUnstated
+	formatPlain // text, which a page in quirks mode may use as a style sheet
 	formatHTML
 	formatXHTML // and SVG: any element can close itself
 	formatCSS
@@ -23,10 +24,7 @@ const (
 func Searchable(url, contentType string) bool { return formatOf(url, contentType) != formatOther }
 
 func formatOf(url, contentType string) format {
-	if end := strings.IndexAny(contentType, ";,"); end >= 0 {
-		contentType = contentType[:end]
-	}
-	switch strings.ToLower(strings.TrimSpace(contentType)) {
+	switch strings.ToLower(essence(lastType(contentType))) {
 	case "text/html":
 		return formatHTML
 	case "application/xhtml+xml", "image/svg+xml":
@@ -41,10 +39,37 @@ func formatOf(url, contentType string) format {
 		return formatFeed
 	case "application/vnd.apple.mpegurl", "application/x-mpegurl", "audio/mpegurl", "audio/x-mpegurl":
 		return formatPlaylist
-	case "", "unknown/unknown", "application/unknown", "*/*":
+	case "text/plain":
+		return max(formatOfName(url), formatPlain)
+	case "", "unknown/unknown", "application/unknown":
 		return max(formatOfName(url), formatUnstated)
 	}
 	return formatOfName(url)
+}
+
+// lastType returns the member of a Content-Type that browsers go by, with its parameters: the last that names a type.
+func lastType(contentType string) (last string) {
+	start, quoted := 0, false
+	for i := 0; i <= len(contentType); i++ {
+		if i < len(contentType) && (quoted || contentType[i] != ',') {
+			quoted = quoted != (contentType[i] == '"')
+			continue
+		}
+		member := strings.TrimSpace(contentType[start:i])
+		if name := essence(member); strings.Contains(name, "/") && name != "*/*" {
+			last = member
+		}
+		start = i + 1
+	}
+	return last
+}
+
+// essence returns a type without its parameters, which some sites append without a semicolon.
+func essence(mediaType string) string {
+	if end := strings.IndexAny(mediaType, "; \t("); end >= 0 {
+		return mediaType[:end]
+	}
+	return mediaType
 }
 
 // formatOfName knows the files that servers often send with a type that says nothing.
@@ -54,6 +79,8 @@ func formatOfName(url string) format {
 	switch extension := path.Ext(name); {
 	case extension == ".webmanifest", extension == ".json" && strings.HasPrefix(name, "manifest"):
 		return formatManifest
+	case extension == ".css":
+		return formatCSS
 	case extension == ".m3u8":
 		return formatPlaylist
 	case extension == ".xml", extension == ".rss", extension == ".atom", extension == ".txt", strings.HasSuffix(name, ".xml.gz"), strings.Contains(name, "sitemap"):

@@ -7,6 +7,7 @@ type span struct{ start, end int32 }
 
 func (s span) present() bool         { return s.start != 0 }
 func (s span) in(text []byte) []byte { return text[s.start:s.end] }
+func (s span) cut(bytes int32) span  { return span{s.start, min(s.end, s.start+bytes)} }
 
 // A ref is text that holds URLs.
 type ref struct {
@@ -28,6 +29,7 @@ const (
 	refresh
 	styleAttribute
 	styleElement
+	foreignStyleElement // of SVG or XHTML, in which character references count
 	scriptElement
 	importMap
 )
@@ -42,6 +44,9 @@ type htmlScanner struct {
 	text    []byte
 	format  format
 	foreign int // how many svg and math elements are open
+
+	templates  int // likewise
+	inFallback bool
 
 	follow func(ref) // if set, it takes the refs as they are found
 
@@ -87,7 +92,11 @@ func (s *htmlScanner) scan(text []byte, format format) {
 		s.foreign = len(text) // More than can be closed.
 		s.charset = xmlEncoding(text)
 	}
-	for at := 0; at < len(text); {
+	s.scanFrom(0)
+}
+
+func (s *htmlScanner) scanFrom(at int) {
+	for text := s.text; at < len(text); {
 		if text[at] != '<' {
 			skip := bytes.IndexByte(text[at:], '<')
 			if skip < 0 {
@@ -116,6 +125,11 @@ func (s *htmlScanner) markup(at int) int {
 		return s.comment(at + len("!--"))
 	case s.foreign > 0 && bytes.HasPrefix(rest, []byte("![CDATA[")):
 		return s.after(at, "]]>")
+	case s.isXML() && !s.hasRoot && isTagName(rest, "?xml-stylesheet"):
+		var t tag
+		end, _ := s.attributes(at+len("?xml-stylesheet"), &t)
+		s.add(t.href, embedURL)
+		return end
 	case rest[0] == '!' || rest[0] == '?' || rest[0] == '/':
 		return s.after(at, ">")
 	}
@@ -145,6 +159,8 @@ func (s *htmlScanner) endTag(at int) int {
 		s.foreign--
 	} else if s.inNoscript && equalFold(name, "noscript") {
 		s.inNoscript = false
+	} else if s.templates > 0 && equalFold(name, "template") {
+		s.templates--
 	}
 	if end < len(s.text) && s.text[end] == '>' {
 		return end + 1
@@ -165,6 +181,9 @@ func (s *htmlScanner) startTag(at int) int {
 	}
 	if !s.hasRoot && (string(name) == "urlset" || string(name) == "sitemapindex" || string(name) == "rss") {
 		s.format = formatFeed // A program that makes these often forgets to say that they are no HTML.
+	}
+	if !s.hasRoot && s.format == formatFeed && isDocumentRoot(name, s.text[at:end]) {
+		s.format = formatXHTML
 	}
 	if s.hasRoot = true; s.format == formatFeed {
 		return s.feedElement(name, &t, end)
@@ -187,15 +206,24 @@ func (s *htmlScanner) startTag(at int) int {
 		if s.shown < littleText && hasPrefixFold(trimSpace(s.text[end:]), "</div") && bytes.Contains(s.text[at:end], []byte(" id=")) {
 			s.hasMount = true
 		}
-	case "noscript":
-		s.inNoscript = true
+	case "template":
+		s.templates++
+	case "noscript", "noframes", "noembed":
+		s.inNoscript = s.inNoscript || string(name) == "noscript"
+		if s.foreign == 0 && !s.inFallback {
+			return s.fallback(end, s.rawTextEnd(end, string(name)))
+		}
 	case "script":
 		textEnd := s.scriptEnd(end)
 		s.script(&t, span{int32(end), int32(textEnd)})
 		return textEnd
 	case "style":
 		textEnd := s.rawTextEnd(end, "style")
-		s.add(span{int32(end), int32(textEnd)}, styleElement)
+		if text := (span{int32(end), int32(textEnd)}); s.foreign > 0 {
+			s.add(text, foreignStyleElement)
+		} else {
+			s.add(text, styleElement)
+		}
 		return textEnd
 	case "title", "textarea", "xmp", "iframe":
 		if s.foreign == 0 {
@@ -205,6 +233,20 @@ func (s *htmlScanner) startTag(at int) int {
 		return len(s.text)
 	}
 	return end
+}
+
+// fallback reads a fallback's content. To most browsers that is only text, so nothing in it reaches beyond its end.
+func (s *htmlScanner) fallback(start, end int) int {
+	text, templates := s.text, s.templates
+	s.text, s.inFallback = text[:end], true
+	s.scanFrom(start)
+	s.text, s.inFallback, s.foreign, s.templates = text, false, 0, templates
+	return end
+}
+
+// isDocumentRoot reports whether a browser shows the XML that begins with this tag as XHTML or SVG.
+func isDocumentRoot(name, tag []byte) bool {
+	return (string(name) == "html" || string(name) == "svg") && bytes.Contains(tag, []byte("http://www.w3.org/"))
 }
 
 func (s *htmlScanner) nameEnd(at int) int {

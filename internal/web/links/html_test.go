@@ -20,22 +20,34 @@ import (
 // It shares only the list of elements and attributes with it.
 func tokenizerRefs(page []byte) (refs []string) {
 	s := htmlScanner{text: []byte(" ")}
+	tokenize(&s, page)
+	return describe(&s, func(r ref) []byte { return r.in(s.text) })
+}
+
+func tokenize(s *htmlScanner, page []byte) {
 	keep := func(value string) span {
 		s.text = append(s.text, value...)
 		return span{int32(len(s.text) - len(value)), int32(len(s.text))}
 	}
 	z := html.NewTokenizer(bytes.NewReader(page))
-	for inStyle := false; z.Next() != html.ErrorToken; z.AllowCDATA(s.foreign > 0) {
+	for inStyle, inFallback := false, false; z.Next() != html.ErrorToken; z.AllowCDATA(s.foreign > 0) {
 		token := z.Token()
 		if inStyle && token.Type == html.TextToken {
 			s.add(keep(token.Data), styleElement)
 		}
-		inStyle = false
+		if templates := s.templates; inFallback && token.Type == html.TextToken {
+			s.inFallback = true
+			tokenize(s, []byte(token.Data))
+			s.inFallback, s.foreign, s.templates = false, 0, templates
+		}
+		inStyle, inFallback = false, false
 		isForeignRoot := token.Data == "svg" || token.Data == "math"
 		switch token.Type {
 		case html.EndTagToken:
 			if isForeignRoot && s.foreign > 0 {
 				s.foreign--
+			} else if token.Data == "template" && s.templates > 0 {
+				s.templates--
 			}
 		case html.StartTagToken, html.SelfClosingTagToken:
 			var t tag
@@ -45,17 +57,19 @@ func tokenizerRefs(page []byte) (refs []string) {
 			}
 			s.element([]byte(token.Data), &t)
 			closed := token.Type == html.SelfClosingTagToken
-			if strings.HasPrefix(token.Data, "no") || s.foreign > 0 && (closed || !slices.Contains([]string{"script", "style", "plaintext"}, token.Data)) {
+			isFallback := slices.Contains([]string{"noscript", "noframes", "noembed"}, token.Data)
+			if isFallback && s.inFallback || s.foreign > 0 && (closed || !slices.Contains([]string{"script", "style", "plaintext"}, token.Data)) {
 				z.NextIsNotRawText()
 			} else {
-				inStyle = token.Data == "style"
+				inStyle, inFallback = token.Data == "style", isFallback
 			}
 			if isForeignRoot && !closed {
 				s.foreign++
+			} else if token.Data == "template" && !(closed && s.foreign > 0) {
+				s.templates++
 			}
 		}
 	}
-	return describe(&s, func(r ref) []byte { return r.in(s.text) })
 }
 
 func scannerRefs(page []byte) []string {
@@ -63,6 +77,11 @@ func scannerRefs(page []byte) []string {
 	s.scan(page, formatHTML)
 	// Scripts are tested with the examples. Where they end shows in the refs that follow them.
 	s.refs = slices.DeleteFunc(s.refs, func(r ref) bool { return r.syntax == scriptElement || r.syntax == importMap })
+	for i := range s.refs {
+		if s.refs[i].syntax == foreignStyleElement {
+			s.refs[i].syntax = styleElement
+		}
+	}
 	return describe(&s, func(r ref) []byte {
 		if r.syntax == styleElement {
 			return r.in(page)
@@ -90,7 +109,7 @@ func agreeWithTokenizer(t *testing.T, page []byte) {
 
 func TestRandomMarkupAgreesWithTheTokenizer(t *testing.T) {
 	pieces := strings.Split(`<a href=x>,<a href=x>,<a , href,=,",',>,>,<,/,</, ,-,--,!,<!--,-->,<script,</script,<script>,</script>,<style>,</style>,`+
-		`<title>,</title>,<svg>,</svg>,<![CDATA[,]]>,<noscript>,&,amp,;,&#,65,copy,x`, ",")
+		`<title>,</title>,<svg>,</svg>,<![CDATA[,]]>,<noscript>,</noscript>,&,amp,;,&#,65,copy,x`, ",")
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 30_000 {
 		var page []byte

@@ -26,6 +26,14 @@ const MaxBytes = 16 << 20
 // already traps, so cutting a base short changes little but that cost.
 const maxBaseBytes = 2 * crawl.MaxURLBytes
 
+// Decoding makes a text up to three times as long, and escaping a reference up to fourteen, so both are cut before that.
+const (
+	// A reference that is cut here is still far too long, and so is counted as a trap.
+	maxRefBytes = 8 * crawl.MaxURLBytes
+	// maxValueBytes is for a style or a srcset that is not plain ASCII.
+	maxValueBytes = 4 << 20
+)
+
 // maxTitleBytes is how much of a title's source is kept.
 const maxTitleBytes = 512
 
@@ -35,7 +43,7 @@ const stepsPerPause = 16 << 10
 // A Document is a response, with its body's content encoding undone.
 type Document struct {
 	URL         string // normalised
-	ContentType string
+	ContentType string // all fields of that name, joined by commas
 	Body        []byte
 
 	Refresh         string   // the header of that name
@@ -94,10 +102,7 @@ func (f *Finder) Find(doc Document, yield func(url []byte, hop crawl.Hop)) Summa
 func (f *Finder) findInBody(body []byte, format format) {
 	switch format {
 	case formatCSS:
-		f.charset.declare(charsetRule(body))
-		body = f.charset.toUTF8(body)
-		f.charset = charset{settled: true} // A sheet's queries are in UTF-8, whatever it is in.
-		f.findInCSS(body)
+		f.findInSheet(body)
 	case formatScript:
 		f.findInScript(body)
 	case formatManifest:
@@ -107,12 +112,26 @@ func (f *Finder) findInBody(body []byte, format format) {
 	case formatHTML, formatXHTML:
 		f.findInMarkup(body, format)
 	default:
-		if start := trimSpace(body); bytes.HasPrefix(start, []byte("<")) {
+		switch start := trimSpace(body); {
+		case format != formatFeed && looksLikeCSS(start):
+			f.findInSheet(body)
+		case format == formatPlain:
+		case bytes.HasPrefix(start, []byte("<")):
 			f.findInMarkup(body, format)
-		} else if hasPrefixFold(start, "http") {
+		case hasPrefixFold(start, "http"):
 			f.findInURLList(start)
 		}
 	}
+}
+
+func (f *Finder) findInSheet(sheet []byte) {
+	f.charset.declare(charsetRule(sheet))
+	if !f.charset.settled && looksLikeShiftJIS(sheet) {
+		f.charset.declare("shift_jis")
+	}
+	sheet = f.charset.toUTF8(f.charset.unshift(sheet))
+	f.charset = charset{settled: true} // A sheet's queries are in UTF-8, whatever it is in.
+	f.findInCSS(sheet)
 }
 
 // proceed counts steps of slow work, and reports whether to go on.
@@ -132,7 +151,7 @@ func (f *Finder) title() string {
 
 // forget lets go of the document, and of memory that only a huge one needs.
 func (f *Finder) forget() {
-	if len(f.scanner.text) > 1<<20 || cap(f.cssValue) > 1<<20 {
+	if len(f.scanner.text) > 1<<20 {
 		*f = Finder{}
 	}
 	f.scanner = htmlScanner{refs: f.scanner.refs[:0], named: f.scanner.named[:0]}
@@ -142,10 +161,13 @@ func (f *Finder) forget() {
 func (f *Finder) findInMarkup(body []byte, format format) {
 	s := &f.scanner
 	s.scan(body, format)
+	if f.charset.declare(s.charset); f.charset.isShifted() {
+		body, *s = f.charset.unshift(body), htmlScanner{refs: s.refs[:0], named: s.named[:0]}
+		s.scan(body, format)
+	}
 	f.nofollow = f.nofollow || s.nofollow
-	f.charset.declare(s.charset)
 	if s.base.present() {
-		f.setBase(f.attribute(s.base))
+		f.setBase(f.attribute(f.reference(s.base)))
 	}
 	if len(s.refs) == maxRefs { // A second scan costs less than the memory for them all.
 		*s = htmlScanner{follow: f.follow}
@@ -160,13 +182,13 @@ func (f *Finder) findInMarkup(body []byte, format format) {
 func (f *Finder) follow(r ref) {
 	switch r.syntax {
 	case linkURL:
-		f.report(f.attribute(r.span), crawl.HopLink)
+		f.report(f.attribute(f.reference(r.span)), crawl.HopLink)
 	case literalLinkURL:
-		f.report(f.charset.toUTF8(r.in(f.scanner.text)), crawl.HopLink)
+		f.report(f.charset.toUTF8(f.reference(r.span).in(f.scanner.text)), crawl.HopLink)
 	case embedURL:
-		f.reportEmbed(f.attribute(r.span))
+		f.reportEmbed(f.attribute(f.reference(r.span)))
 	case likelyEmbedURL:
-		if value := f.attribute(r.span); looksLikeURL(value) {
+		if value := f.attribute(f.reference(r.span)); looksLikeURL(value) {
 			f.reportEmbed(value)
 		}
 	case sourceSet:
@@ -174,23 +196,39 @@ func (f *Finder) follow(r ref) {
 			f.reportEmbed(url)
 		}
 	case refresh:
-		if url := refreshURL(f.attribute(r.span)); len(url) > 0 {
+		if url := refreshURL(f.attribute(f.reference(r.span))); len(url) > 0 {
 			f.report(url, crawl.HopLink)
 		}
 	case styleAttribute:
 		f.findInCSS(f.attribute(r.span))
+	case foreignStyleElement:
+		if !bytes.Contains(r.in(f.scanner.text), []byte("<![CDATA[")) {
+			f.findInCSS(f.attribute(r.span))
+			return
+		}
+		fallthrough
 	case styleElement:
 		f.findInCSS(f.charset.toUTF8(r.in(f.scanner.text)))
 	case scriptElement:
-		f.findInScript(f.charset.toUTF8(r.in(f.scanner.text)))
+		f.findInScript(f.charset.toUTF8(r.cut(maxScriptBytes).in(f.scanner.text)))
 	case importMap:
-		f.findInImportMap(f.charset.toUTF8(r.in(f.scanner.text)))
+		f.findInImportMap(f.charset.toUTF8(r.cut(maxScriptBytes).in(f.scanner.text)))
 	}
+}
+
+// reference returns the part of a span that is worth decoding, if it holds a single URL.
+func (f *Finder) reference(at span) span {
+	at.start = at.end - int32(len(trimSpace(at.in(f.scanner.text))))
+	return at.cut(maxRefBytes)
 }
 
 // attribute returns a value as a browser sees it. It is valid until the next call.
 func (f *Finder) attribute(at span) []byte {
-	value := f.charset.toUTF8(at.in(f.scanner.text))
+	value := at.in(f.scanner.text)
+	if bytes.IndexByte(value, '&') < 0 && isASCII(value) {
+		return value
+	}
+	value = f.charset.toUTF8(value[:min(len(value), maxValueBytes)])
 	if bytes.IndexByte(value, '&') < 0 {
 		return value
 	}
@@ -206,7 +244,7 @@ func (f *Finder) setBase(href []byte) {
 }
 
 func (f *Finder) report(ref []byte, hop crawl.Hop) {
-	if !f.proceed(len(ref)) { // Those that turn out to be no URLs can cost the most.
+	if ref = ref[:min(len(ref), maxRefBytes)]; !f.proceed(len(ref)) { // Those that turn out to be no URLs can cost the most.
 		return
 	}
 	switch url, ok := f.resolver.Resolve(f.charset.encodeQuery(ref)); {

@@ -1,0 +1,31 @@
+package warc
+
+import (
+	"strconv"
+	"strings"
+)
+
+// StatusLine reads the line that an HTTP response begins with, as leniently as browsers do: it takes "http/2 200OK", and
+// a line without a code for 200. A version that is not like "1.1" counts as "1.0". The status is zero if head is no response.
+func StatusLine(head string) (version string, status int) {
+	line, _, _ := strings.Cut(head, "\n")
+	if len(line) <= len("HTTP/") || !strings.EqualFold(line[:len("HTTP/")], "HTTP/") || !isDigit(line[len("HTTP/")]) {
+		return "", 0
+	}
+	line = line[len("HTTP/"):]
+	rest := strings.TrimLeft(line, "0123456789.")
+	if version = line[:len(line)-len(rest)]; len(version) != len("1.1") || version[1] != '.' || !isDigit(version[2]) {
+		version = "1.0"
+	}
+	rest = strings.TrimLeft(rest, " \t\r")
+	code := rest[:len(rest)-len(strings.TrimLeft(rest, "0123456789"))]
+	if code == "" && !strings.ContainsAny(rest, "0123456789") {
+		return version, 200
+	}
+	if status, _ = strconv.Atoi(code); len(code) != 3 || status < 100 {
+		return "", 0
+	}
+	return version, status
+}
+
+func isDigit(c byte) bool { return '0' <= c && c <= '9' }

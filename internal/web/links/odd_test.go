@@ -1,0 +1,89 @@
+package links
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/japanese"
+	"golang.org/x/text/encoding/korean"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
+)
+
+func encodeIn(t *testing.T, e encoding.Encoding, text string) string {
+	encoded, err := e.NewEncoder().String(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return encoded
+}
+
+func TestWhatBrowsersLoadIsFoundInOddDocuments(t *testing.T) {
+	const (
+		page  = `<html><a href="a"/>`
+		xhtml = `<html xmlns="http://www.w3.org/1999/xhtml"><script src="a"/><a href="b"/>`
+		sheet = `/* A sheet */ body, p.a { background: url(a) }`
+	)
+	for _, c := range []struct{ name, contentType, body, want string }{
+		{"p", "text/html", `<noscript><iframe src="a"/></noscript><a href=b>`, "E:a L:b"},
+		{"p", "text/html", `<noscript><!-- </noscript><a href=a><noframes><svg></noframes><title><a href=no></title>`, "L:a"},
+		{"p", "text/html", `<template><base href=/no/></template><a href=a>`, "L:a"},
+		{"p", "text/html", `<template></template><base href=b/><a href=a>`, "L:b/a"},
+		{"p", "text/html", `<table><thead background=a><tbody background=b><tfoot background=c>`, "E:a E:b E:c"},
+		{"p", "text/html", encodeIn(t, japanese.ISO2022JP, `<meta charset=iso-2022-jp>次<a href="あ?あ">`), "L:%E3%81%82?%1B$B$%22%1B(B"},
+		{"p", "text/plain,text/html", page, "L:a"},
+		{"p", `text/html; a="b,c/d", */*, nonsense`, page, "L:a"},
+		{"p", "text/html, image/png", page, ""},
+		{"p", "text/html charset=utf-8", page, "L:a"},
+		{"p", "charset=utf-8", page, "L:a"},
+		{"p", "html", page, "L:a"},
+		{"p", "application/xml", xhtml, "E:a L:b"},
+		{"p", "text/xml", `<?xml version="1.0"?><svg xmlns="http://www.w3.org/2000/svg"><image href="a"/></svg>`, "E:a"},
+		{"p", "text/xml", `<?xml-stylesheet type="text/css" href="a?b&amp;c"?><data/>`, "E:a?b&c"},
+		{"p", "image/svg+xml", `<svg><style>p{b:url(&quot;a?b&amp;c&quot;)}</style><style><![CDATA[p{b:url(d&amp;)}]]></style></svg>`, "E:a?b&c E:d&amp;"},
+		{"s.css", "", `a[b="c"]{d:url(a)}`, "E:a"},
+		{"s", "", sheet, "E:a"},
+		{"s", "text/plain", sheet, "E:a"},
+		{"s", "text/plain", `try { new URL(no) } finally {}`, ""},
+		{"s", "text/css", `@\69mport "a"; p{b:u\72l(b);c:\75 rl("c")}`, "E:a E:b E:c"},
+		{"s", "text/css", `p{b:image-set("a" 1x, url("b") type("no/no"), url(c) 2x, "d" 3x) "no"}`, "E:a E:b E:c E:d"},
+		{"s", "text/css", encodeIn(t, japanese.ShiftJIS, `p{font:"表";b:url("写真")}`), "E:%E5%86%99%E7%9C%9F"},
+		{"s", "text/css", "/* \x93a\x94 */ p{b:url(\xe9a)}", "E:%C3%A9a"},
+	} {
+		if got, _ := findIn(Document{URL: dir + c.name, ContentType: c.contentType, Body: []byte(c.body)}); got != c.want {
+			t.Errorf("%q as %q\n got %s\nwant %s", c.body, c.contentType, got, c.want)
+		}
+	}
+}
+
+// Such a sheet has the encoding of its page, which does not travel with a link.
+func TestASheetThatNamesNoEncodingIsReadInItsPages(t *testing.T) {
+	var breach error
+	if got := find("text/css", encodeIn(t, korean.EUCKR, `p{b:url(사진)}`)); got != "E:%EC%82%AC%EC%A7%84" {
+		breach = fmt.Errorf("found %s", got)
+	}
+	knownbug.Shows(t, "W6", breach)
+}
+
+func TestNoDocumentSwellsWhileItIsSearched(t *testing.T) {
+	for _, c := range [][2]string{
+		{"text/html;charset=shift_jis", `<a href="?`}, {"text/html;charset=utf-8", `<a href="`}, {"text/html", `<base href="`}, {"text/html", `<img srcset="&`},
+		{"text/html", `<meta name=robots content="`}, {"text/html", `<meta charset="`}, {"text/css", `p{b:url("`}, {"audio/mpegurl", "#EXTM3U\n#EXT-X-\n"},
+	} {
+		doc := Document{URL: dir, ContentType: c[0], Body: []byte(c[1] + strings.Repeat("\x80\xff", MaxBytes/2-50) + `">`)}
+		var before, after runtime.MemStats // No test of this package runs beside another.
+		runtime.ReadMemStats(&before)
+		new(Finder).Find(doc, func(url []byte, _ crawl.Hop) {
+			if len(url) <= crawl.MaxURLBytes {
+				t.Errorf("%q: found %s", c, url)
+			}
+		})
+		if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 2*MaxBytes {
+			t.Errorf("%q: %d MiB were allocated", c, (after.TotalAlloc-before.TotalAlloc)>>20)
+		}
+	}
+}

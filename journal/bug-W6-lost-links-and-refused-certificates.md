@@ -1,0 +1,26 @@
+# W6: links of legal pages were lost, and some certificates were refused
+
+**Links.** Each of these made a crawl finish, without a word, lacking what browsers load.
+
+| the document | the fix |
+|---|---|
+| an open frame or comment in `noscript` hid the rest of the page | a fallback is scanned by itself, up to its end tag |
+| ISO-2022-JP, named only in the document | it is decoded, and scanned again |
+| several types in `Content-Type`, no semicolon, or no type | the last real type counts, and otherwise the body is sniffed |
+| XHTML or SVG as plain XML; `xml-stylesheet`; entities in their `style` | the root's namespace decides; both are now read |
+| a style sheet without a type, or as `text/plain` | it is known by its name, or by how it begins |
+| `base` in a `template`, `background` on `tbody`, escapes in CSS names, `image-set()` | as in browsers |
+| an underscore in an international host name | see [L7](bug-L7-a-redirect-made-a-crawl-unloadable.md) |
+| three content codings; `chunked` followed by `identity`; status lines such as `HTTP/2 200` | as in browsers. A byte order mark before the status line is dropped |
+| a sheet in Shift_JIS that relies on its page's encoding | it is recognised by its bytes |
+
+The tests are `TestWhatBrowsersLoadIsFoundInOddDocuments`, `TestStatusLinesAreReadAsBrowsersDo`, and new cases in the tests of framing, codings and URLs.
+
+**Certificates.** Go refuses negative serial numbers, RSA keys under 1,024 bits and SHA-1 handshakes even when it verifies nothing. `go.mod` now allows them (`TestTheCertificatesOfNeglectedSitesAreAccepted`).
+That holds for the whole program, but the store's and webhooks' certificates are still verified.
+
+**Still open,** each with a test that is expected to fail:
+- A certificate with a name that is not ASCII. `crypto/tls` has no setting or hook before it parses the chain, and the handshake covers those bytes, so they cannot be mended on the way. It would take a second TLS library. The crawl warns that the site failed.
+- A sheet that relies on its page for any other legacy encoding. Those cannot be told apart by their bytes, so the page's encoding would have to be stored with each link in the frontier.
+
+**The cost.** Responses of type `text/plain` are now decoded, to see whether they are style sheets. jwarc rejects the records with the oddest status lines, which used to be failures.
