@@ -86,7 +86,7 @@ func TestWebhookNeverReachesAPrivateAddress(t *testing.T) {
 		if q := query.Question[0]; rebound.Load() && q.Qtype == dns.TypeA {
 			reply.Rcode, reply.Answer = dns.RcodeSuccess, []dns.RR{&dns.A{Hdr: dns.RR_Header{Name: q.Name, Rrtype: q.Qtype, Class: q.Qclass}, A: net.IPv4(127, 0, 0, 1)}}
 		} else if rebound.Load() {
-			reply.Rcode = dns.RcodeSuccess // it has no other address
+			reply.Rcode, reply.Authoritative = dns.RcodeSuccess, true // it has no other address
 		}
 		_ = w.WriteMsg(reply)
 	}))
