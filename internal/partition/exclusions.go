@@ -3,22 +3,29 @@ package partition
 // Every URL is checked against the crawl's exclusions just before it is lent, since they can change.
 // That happens under the partition's lock and outside the crawl's turns at the CPU, where it could
 // starve other crawls. So each visit pays for only a little matching. If more is needed, the host
-// waits until CheckExclusions has done it, in the crawl's own time.
+// waits until CheckExclusions has done it, in the crawl's own time. The same holds for the rules of robots.txt.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/web/robots"
 )
 
 // stepsPerVisit take 2 ms at worst, and are enough for a dozen URLs and ordinary patterns.
 const stepsPerVisit = 200_000
 
+// Hosts that wait keep their rules, which might otherwise leave the cache each time. Beyond this the crawl begins no visits.
+const maxWaitingRulesBytes = 2 * robots.MaxBytes
+
 type exclusions struct {
-	steps    int     // that are left for matching under the lock
-	waiting  []*host // for CheckExclusions
-	checking bool    // Tick has asked for CheckExclusions, and that has not ended
-	sweeping bool    // the last URL that it checked was excluded, so many more may be
+	rulesBytes int     // that the waiting hosts keep
+	steps      int     // that are left for matching under the lock
+	waiting    []*host // for CheckExclusions
+	checking   bool    // Tick has asked for CheckExclusions, and that has not ended
+	sweeping   bool    // the last URL that it checked was excluded, so many more may be
 }
 
 // excludedAtOnce matches a URL against the exclusions, if there are steps left for that.
@@ -35,15 +42,26 @@ func (p *Partition) checkExcluded(now time.Time, t *task) verdict {
 	t.awaited = !known
 	switch {
 	case !known:
-		t.host.unchecked = true
-		p.exclusions.waiting = append(p.exclusions.waiting, t.host)
-		p.cfg.Wake()
+		p.awaitCheck(t.host, nil)
 		return postponed
 	case excluded:
 		p.fail(now, t, crawl.FailExcluded, "")
 		return givenUp
 	}
 	return allowed
+}
+
+// awaitCheck makes a host wait for CheckExclusions. Unless rules is nil, that matches its pages against them too.
+func (p *Partition) awaitCheck(h *host, rules *robotsEntry) {
+	if h.rules == nil && rules != nil {
+		h.rules = rules
+		p.exclusions.rulesBytes += rules.size()
+	}
+	if !h.unchecked {
+		h.unchecked = true
+		p.exclusions.waiting = append(p.exclusions.waiting, h)
+		p.cfg.Wake()
+	}
 }
 
 // needsCheck reports, once, that the holder must call CheckExclusions.
@@ -53,57 +71,88 @@ func (e *exclusions) needsCheck() bool {
 	return needed
 }
 
+// A check is the matching that one host waits for.
+type check struct {
+	host     *host
+	patterns crawl.Patterns
+	tasks    []*task
+	excluded []bool // for each of tasks
+
+	rules  *robotsEntry
+	allows map[*task]bool // has the pages that the rules are for
+}
+
 // CheckExclusions does the matching that hosts wait for, without the lock. It calls proceed
 // before each URL, and stops for good if that reports false.
 func (p *Partition) CheckExclusions(clock func() time.Time, matcher crawl.Matcher, proceed func() bool) {
-	for {
-		h, tasks, patterns := p.nextUnchecked()
-		if h == nil {
-			return
-		}
-		excluded := make([]bool, len(tasks))
-		for i, t := range tasks {
+	for c := p.nextUnchecked(); c != nil; c = p.nextUnchecked() {
+		for _, t := range c.tasks {
 			if !proceed() {
 				return
 			}
-			excluded[i] = matcher.Match(patterns, []byte(t.item.URL))
+			c.excluded = append(c.excluded, matcher.Match(c.patterns, []byte(t.item.URL)))
 		}
-		p.noteChecked(clock(), h, tasks, excluded, patterns)
+		for t := range c.allows {
+			if !proceed() {
+				return
+			}
+			c.allows[t] = c.rules.rules.AllowsYielding(weburl.RequestURI(t.item.URL), matcher.Yield)
+		}
+		p.noteChecked(clock(), c)
 	}
 }
 
-// nextUnchecked returns a host that waits, and its next pages. It returns nil if there is none.
-func (p *Partition) nextUnchecked() (*host, []*task, crawl.Patterns) {
+// nextUnchecked returns the check of the next pages of a host that waits. It returns nil if there is none.
+func (p *Partition) nextUnchecked() *check {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	e := &p.exclusions
 	if len(e.waiting) == 0 || p.closed {
 		e.checking = false
-		return nil, nil, crawl.Patterns{}
+		return nil
 	}
 	h := e.waiting[0]
 	e.waiting = e.waiting[1:]
 	if e.sweeping && p.queue.tasks < maxSkipped && p.queue.hosts[h.name] == h {
 		p.takeFromFrontier(h, maxFailedAtOnce)
 	}
-	var tasks []*task
-	patterns := p.terms.Scope.Exclusions()
+	c := &check{host: h, patterns: p.terms.Scope.Exclusions(), rules: h.rules, allows: map[*task]bool{}}
 	for _, t := range h.pages[:min(len(h.pages), maxFailedAtOnce)] {
-		if t.checkedUnder != patterns.ID() {
-			tasks = append(tasks, t)
+		if t.checkedUnder != c.patterns.ID() {
+			c.tasks = append(c.tasks, t)
+		}
+		if c.rules != nil && !t.allowed && weburl.Origin(t.item.URL) == c.rules.origin {
+			c.allows[t] = false
 		}
 	}
-	return h, tasks, patterns
+	return c
 }
 
-func (p *Partition) noteChecked(now time.Time, h *host, tasks []*task, excluded []bool, patterns crawl.Patterns) {
+func (p *Partition) noteChecked(now time.Time, c *check) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for i, t := range tasks {
-		t.checkedUnder, t.excluded, p.exclusions.sweeping = patterns.ID(), excluded[i], excluded[i]
+	h, e := c.host, &p.exclusions
+	for i, t := range c.tasks {
+		t.checkedUnder, t.excluded, e.sweeping = c.patterns.ID(), c.excluded[i], c.excluded[i]
 	}
 	h.unchecked = false
-	if !p.closed && p.queue.hosts[h.name] == h {
-		p.hostChanged(now, h)
+	if c.rules != nil {
+		h.rules, e.rulesBytes = nil, e.rulesBytes-c.rules.size()
+	} else if h.rules != nil { // They came during this check.
+		p.awaitCheck(h, nil)
 	}
+	p.cfg.Wake()
+	if p.closed || p.queue.hosts[h.name] != h {
+		return
+	}
+	h.pages = slices.DeleteFunc(h.pages, func(t *task) bool {
+		allows, checked := c.allows[t]
+		if !checked || !p.obeysRobots() {
+			return false
+		}
+		e.sweeping = !allows || t.excluded
+		return p.applyRobots(now, t, c.rules, allows) == givenUp
+	})
+	p.hostChanged(now, h)
+	p.checkEnding(now) // Those may have been the last URLs.
 }

@@ -22,9 +22,10 @@ type host struct {
 	tasks      int // alive, wherever they are
 	lent       int // pages on loans
 
-	thirdParty bool // it is another site's, and the crawl wants only embeds of it
-	blocked    bool // its pages wait for a robots.txt
-	unchecked  bool // they wait for CheckExclusions
+	thirdParty bool         // it is another site's, and the crawl wants only embeds of it
+	blocked    bool         // its pages wait for a robots.txt
+	unchecked  bool         // they wait for CheckExclusions
+	rules      *robotsEntry // against which that is to match them too, if any
 
 	crawlDelay  time.Duration // the longest among its origins
 	delayOrigin string        // that asks for it

@@ -95,6 +95,8 @@ func (p *Partition) throttled() crawl.Bottleneck {
 		return crawl.ByStore
 	case p.unsealed > maxUnsealedSpans:
 		return crawl.BySealing
+	case p.exclusions.rulesBytes > maxWaitingRulesBytes:
+		return crawl.ByCPU
 	default:
 		return p.frontier.Stats().Throttled
 	}
@@ -228,6 +230,7 @@ func (p *Partition) check(now time.Time, t *task, turn *gate.Turn, chosen int) v
 	}
 	if p.obeysRobots() && !t.allowed {
 		if v := p.checkRobots(now, t); v != allowed {
+			t.awaited = v == postponed
 			return v
 		}
 	}

@@ -187,7 +187,19 @@ func (p *Partition) checkRobots(now time.Time, t *task) verdict {
 		return lookingUp
 	}
 	p.obeyDelay(now, t.host, e)
-	if !e.rules.Allows(weburl.RequestURI(t.item.URL)) {
+	uri := weburl.RequestURI(t.item.URL)
+	steps := e.rules.Steps(len(uri))
+	if steps > p.exclusions.steps {
+		p.awaitCheck(t.host, e)
+		return postponed
+	}
+	p.exclusions.steps -= steps
+	return p.applyRobots(now, t, e, e.rules.Allows(uri))
+}
+
+// applyRobots acts on what the rules say of a page.
+func (p *Partition) applyRobots(now time.Time, t *task, e *robotsEntry, allows bool) verdict {
+	if !allows {
 		if !e.guessed {
 			p.noteEmbed(now, t, false)
 		}

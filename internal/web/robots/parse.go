@@ -132,4 +132,4 @@ func appendPattern(out []byte, pattern string) []byte {
 	return out
 }
 
-func (a *audience) rules() *Rules { return &Rules{lines: string(a.lines), delay: a.delay} }
+func (a *audience) rules() *Rules { return newRules(string(a.lines), a.delay) }

@@ -19,6 +19,8 @@ const MaxBytes = 512 << 10
 
 const maxCrawlDelay = 60 * time.Second
 
+const linesPerYield = 128
+
 // The first byte of each line of Rules.lines.
 const (
 	allowMark    = '+'
@@ -29,6 +31,18 @@ const (
 type Rules struct {
 	lines string // a mark, a canonical pattern and a newline each
 	delay time.Duration
+
+	wildcards int // lines that have any, and so may search the whole of a URL
+}
+
+func newRules(lines string, delay time.Duration) *Rules {
+	r := &Rules{lines: lines, delay: delay}
+	for line := range strings.Lines(lines) {
+		if strings.Contains(line, "*") {
+			r.wildcards++
+		}
+	}
+	return r
 }
 
 // AllowAll returns the rules of a site that has no robots.txt.
@@ -38,14 +52,26 @@ func AllowAll() *Rules { return &Rules{} }
 func DenyAll() *Rules { return &Rules{lines: string(disallowMark) + "/\n"} }
 
 // Allows reports whether a URL with this path and query may be fetched.
-func (r *Rules) Allows(requestURI string) bool {
+func (r *Rules) Allows(requestURI string) bool { return r.AllowsYielding(requestURI, nil) }
+
+// Steps returns the most work that Allows may have with a path and query of this length. A step takes about 10 ns.
+// The worst file takes a fifth of a second over one URL.
+func (r *Rules) Steps(uriBytes int) int {
+	return (len(r.lines) + r.wildcards*uriBytes) / 4
+}
+
+// AllowsYielding is Allows for a caller that shares its CPU. It calls yield now and then, unless that is nil.
+func (r *Rules) AllowsYielding(requestURI string, yield func()) bool {
 	if r.lines == "" || requestURI == "/robots.txt" {
 		return true
 	}
 	uri := canonical(requestURI)
 	// The longest pattern that matches decides, and allow wins a tie.
-	allowed, longest := true, 0
+	allowed, longest, read := true, 0, 0
 	for line := range strings.Lines(r.lines) {
+		if read++; yield != nil && read%linesPerYield == 0 {
+			yield()
+		}
 		allows := line[0] == allowMark
 		if (len(line) > longest || len(line) == longest && allows) && matches(line[1:len(line)-1], uri) {
 			allowed, longest = allows, len(line)
@@ -75,7 +101,7 @@ func Decode(encoded []byte) (*Rules, bool) {
 	if err != nil || !strings.HasSuffix(text, "\n") || strings.Contains(text, "\n\n") {
 		return nil, false
 	}
-	return &Rules{lines: lines, delay: time.Duration(milliseconds) * time.Millisecond}, true
+	return newRules(lines, time.Duration(milliseconds)*time.Millisecond), true
 }
 
 // matches reports whether a canonical pattern matches the start of uri. Taking
