@@ -20,7 +20,7 @@ excused that, as they judged this promise only when no fault was near.
 ## Options
 - **Begin no request on news that is 2 s old.** It bounds the delay whatever happens. But every crawl would pause in
   each election, and stop altogether under a ledger that takes 2 s to answer, for the sake of one that might have been
-  cancelled. Not built.
+  cancelled. Not built then, but [it is now](bug-P5-cancel-and-slow-body.md).
 - **Let the one who cancels wait.** The coordinator asks the holder to say when it and its borrowers have stopped, and
   answers then, or after 2 s. Together with the contract's 2 s, that outlasts a lease and a loan. Chosen (ebb68e2).
 

@@ -97,3 +97,11 @@ func orderUnheard(t *testing.T, order func(*user)) {
 		})
 	}
 }
+
+// The other tests count from the answer, which is held back for a holder that is cut off. This counts from the call.
+func TestRequestsStopWithinTwoSecondsOfTheCallToCancel(t *testing.T) {
+	orderUnheard(t, func(u *user) {
+		u.locked(func() { u.quiet = append(u.quiet, interval{u.c.now(), never}) })
+		u.cancel()
+	})
+}

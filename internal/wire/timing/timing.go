@@ -38,8 +38,11 @@ const (
 
 // Orders to stop, which are a user's or a site's Retry-After.
 const (
-	// ObeyedWithin is the API's promise of how soon after its answer no request is begun.
+	// ObeyedWithin is the API's promise of how soon after a change no request is begun against it.
 	ObeyedWithin = 2 * time.Second
+	// StaleFor is the end of a lease or a loan in which open requests go on, but none is begun.
+	// The last renewal was sent ObeyedWithin before then, so it may have missed an order that is due.
+	StaleFor = LeaseTTL - ObeyedWithin
 	// AwaitHolderFor is how long a coordinator holds that answer back until the holder has obeyed.
 	AwaitHolderFor = LeaseTTL + SilentAfter - ObeyedWithin
 	// BorrowerStopsAfter is how long after it last asked for recalls a borrower may begin a request.

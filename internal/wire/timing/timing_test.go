@@ -22,6 +22,8 @@ func TestDeadlinesAreInOrder(t *testing.T) {
 		{LoanOverAfter, BorrowerGivesUpAfter, "a borrower throws away pages that the holder still waits for"},
 
 		{LeaseTTL, AwaitHolderFor + ObeyedWithin, "a silent holder makes requests after a user was promised none"},
+		{SilentAfter + RenewEvery, LeaseTTL - ClockMargin - StaleFor, "two lost renewals stop every crawl"},
+		{ExchangeEvery + RenewEvery, LeaseTTL - ClockMargin - StaleFor, "a healthy holder's borrower stops between two exchanges"},
 		{BorrowerStopsAfter, ObeyedWithin, "a borrower that is cut off ignores a Retry-After"},
 
 		{WatchWait, RenewTimeout, "a worker takes a coordinator without news for a dead one"},

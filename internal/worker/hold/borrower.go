@@ -103,7 +103,7 @@ func newBorrower(cfg *Config, grant *wire.Grant) *borrower {
 }
 
 func (b *borrower) mayRequest() bool {
-	return b.permit.Valid() && time.Since(*b.askedAt.Load()) < timing.BorrowerStopsAfter
+	return b.permit.MayBegin() && time.Since(*b.askedAt.Load()) < timing.BorrowerStopsAfter
 }
 
 // windDown lets open requests finish, reports everything, and ends the loan.

@@ -91,7 +91,7 @@ func (h *holder) upToDate() bool {
 	return h.ctx.Err() == nil && h.knownVersion.Load() <= h.followedVersion.Load()
 }
 
-func (h *holder) mayRequest() bool { return h.cfg.Session.Permit().Valid() && h.upToDate() }
+func (h *holder) mayRequest() bool { return h.cfg.Session.Permit().MayBegin() && h.upToDate() }
 
 // stopLendingIfOutdated tells the partition of orders that feed may not have carried out yet.
 func (h *holder) stopLendingIfOutdated(p *partition.Partition) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 	"github.com/harborlight/fairshare/internal/worker/crash"
 )
 
@@ -40,6 +41,9 @@ func (h *holder) exchange(request *wire.ExchangeRequest) (reply *wire.ExchangeRe
 	// whoever has seen the longer permit will also see that.
 	p, lendable := h.partition.Load(), h.cfg.Session.Lendable(start)
 	h.stopLendingIfOutdated(p)
+	if lendable <= timing.StaleFor {
+		request.Want = 0 // it could begin none of them
+	}
 	reply = p.Exchange(start, request, lendable)
 	reply.NameAhead = h.cfg.Shipper.Names.HasHeadStart()
 	if len(reply.Visits) > 0 && h.takeover != nil {

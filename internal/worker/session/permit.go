@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
 // A Permit is the right to have requests open until some time. A lease gives one, and so
@@ -51,8 +53,11 @@ func (p *Permit) Left() time.Duration {
 	return max(0, time.Until(p.until))
 }
 
-// Valid reports whether a request may begin now.
+// Valid reports whether a request may be open now.
 func (p *Permit) Valid() bool { return p.Left() > 0 }
+
+// MayBegin reports whether a request may begin now.
+func (p *Permit) MayBegin() bool { return p.Left() > timing.StaleFor }
 
 // Context returns a context that ends when the permit next runs out.
 func (p *Permit) Context() context.Context {

@@ -24,7 +24,7 @@ type Assignments interface {
 	// StopOutdated stops the requests of those among held that the reply does not cover.
 	// It is called before the reply extends the permit.
 	StopOutdated(held map[string]*wire.AssignmentVersion, reply *wire.RenewReply)
-	// Resume is called when the permit is valid again after it had run out.
+	// Resume is called when the permit lets requests begin again.
 	Resume()
 }
 
@@ -34,6 +34,11 @@ type renewal struct {
 	sent   time.Time
 	reply  *wire.RenewReply
 	err    error
+}
+
+// permitsUntil is safe, as the leader counts from when it saw the renewal, which is after it was sent.
+func (r *renewal) permitsUntil() time.Time {
+	return r.sent.Add(time.Duration(r.reply.TtlMs)*time.Millisecond - timing.ClockMargin)
 }
 
 // RenewNow brings the next renewal forward.
@@ -135,13 +140,12 @@ func (s *Session) renew(ch choice, first bool, held Assignments, outcomes chan<-
 // extend applies a renewal that is later than any before it.
 func (s *Session) extend(r renewal, held Assignments) {
 	r.reply.Generation = max(r.reply.Generation, s.latest.Load().reply.Generation) // coordinators may lag
-	s.latest.Store(&r)
+	earlier := s.latest.Swap(&r)
 	if s.leader.learn(r.reply.LeaderAddress, r.reply.LeaderEpoch) {
 		s.gate.news.Raise()
 	}
-	// The leader counts from when it saw this renewal, which is after it was sent.
-	lapsed := s.permit.Set(r.sent.Add(time.Duration(r.reply.TtlMs)*time.Millisecond - timing.ClockMargin))
-	if lapsed {
+	lapsed := s.permit.Set(r.permitsUntil())
+	if lapsed || time.Until(earlier.permitsUntil()) <= timing.StaleFor {
 		held.Resume()
 	}
 	if !wait.Closed(s.joined) {

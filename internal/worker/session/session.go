@@ -8,7 +8,7 @@
 // when the leader could give its crawls to another. Each renewal extends the session's
 // [Permit], counting from when it was sent, and when the permit runs out it cuts the
 // requests short. A renewal also names the assignments that it does not cover, so even a
-// worker that can do nothing but renew obeys a change within the length of a lease.
+// worker that can do nothing but renew obeys a change at once, and one that cannot renew begins no request after 2 s.
 //
 // Calls go one of two ways. Any coordinator serves the ledger, and a [Client], which
 // outlasts sessions, picks one that answers. Only the leader divides slots and hosts, and
