@@ -30,6 +30,9 @@ const (
 	// A file of up to wholeBytes is read once and held in memory, however often the
 	// store asks for it. A larger one passes through two windows of one span's size.
 	wholeBytes = 16 << 20
+	// A job for a file of up to SafeFileBytes has read it before its upload begins, unless it is one large record.
+	// So that cannot stall, however many reads it takes and however slow they are.
+	SafeFileBytes = wholeBytes / 2
 	// parallelReads is how many spans a sealer reads at once.
 	parallelReads = 32
 	// digestBytes is the most that is hashed in one turn at the CPU: half a millisecond.
@@ -38,9 +41,12 @@ const (
 	MaxEntryBytes = 8 << 20
 )
 
+// Prefix begins the names of all sealed files.
+const Prefix = "warc/"
+
 // Folder begins the names of a crawl's sealed files. An object whose name begins
 // with that of a sealed file, such as its index, lives as long as the file does.
-func Folder(crawl string) string { return "warc/" + crawl + "/" }
+func Folder(crawl string) string { return Prefix + crawl + "/" }
 
 // uniqueName is needed since two workers that seal from the same start may not end at the same place.
 func uniqueName(prefix string, start int64) string {
@@ -62,6 +68,28 @@ type Sealer struct {
 	Store store.Store
 	// Compute runs a short piece of work for the CPU, when its turn has come.
 	Compute func(work func())
+}
+
+// WhileProgressing returns a Sealer for one job, and a context that ends once that has read nothing for so long.
+// A job keeps nothing if it fails, so a limit on its whole time could make it begin again for ever.
+func (s Sealer) WhileProgressing(ctx context.Context, patience time.Duration) (context.Context, Sealer, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	watchdog := time.AfterFunc(patience, cancel)
+	s.Store = watchedStore{s.Store, func() { watchdog.Reset(patience) }}
+	return ctx, s, func() { watchdog.Stop(); cancel() }
+}
+
+type watchedStore struct {
+	store.Store
+	progress func()
+}
+
+func (s watchedStore) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	body, err := s.Store.Get(ctx, name, offset, length)
+	if err == nil {
+		s.progress()
+	}
+	return body, err
 }
 
 // BytesToSeal is the most that a job may have to copy. If it is zero, the job is to Settle.
@@ -176,9 +204,16 @@ func (s Sealer) nextSpans(ctx context.Context, job *wire.Job) ([]*wire.Span, err
 	}
 	spans := slices.DeleteFunc(log.Unsealed(job.Head), func(span *wire.Span) bool { return span.Start < start })
 	var entryBytes int64
+	whole := 0 // spans, up to the end of a record
 	for i, span := range spans {
 		if spans[0].Start != start || span.Ref.Length > pack.SpanBytes {
 			break
+		}
+		if job.Gap == nil && fileBytes <= SafeFileBytes && whole > 1 && spanEnd(span)-start > SafeFileBytes+pack.SpanBytes {
+			return spans[:whole], nil
+		}
+		if !span.Continued {
+			whole = i + 1
 		}
 		entryBytes += span.Entries.GetLength()
 		full := spanEnd(span)-start >= fileBytes || entryBytes >= MaxEntryBytes && job.Gap == nil

@@ -99,6 +99,30 @@ func TestSealedFilesEndBetweenRecordsAndMatchTheirDigests(t *testing.T) {
 	}
 }
 
+func TestAJobEndsOnlyIfItStandsStill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := storetest.New()
+		head, _ := commitRuns(t, s, slices.Repeat([]int{100}, 700)...)
+		for delay, seals := range map[time.Duration]bool{10 * time.Second: true, time.Hour: false} {
+			slow := s.View(func(storetest.Call) storetest.Fault { return storetest.Fault{Delay: delay} })
+			ctx, sealer, cancel := plainSealer(slow).WhileProgressing(t.Context(), time.Minute)
+			if _, err := sealer.Seal(ctx, &wire.Job{Crawl: "c", Head: head, FileBytes: 1 << 30}); (err == nil) != seals {
+				t.Errorf("with reads of %v: %v", delay, err)
+			}
+			cancel()
+		}
+	})
+}
+
+func TestASafeFileDoesNotJoinManyReadsToALargeRecord(t *testing.T) {
+	s := storetest.New()
+	head, _ := commitRuns(t, s, 10, 20, 30, 17<<20)
+	request, err := plainSealer(s).Seal(t.Context(), &wire.Job{Crawl: "c", Head: head, FileBytes: SafeFileBytes})
+	if err != nil || request.File.Length != 60 {
+		t.Errorf("got %d bytes, %v", request.GetFile().GetLength(), err)
+	}
+}
+
 func TestDamagedRecordsAreNeverSealedAndTheOthersAre(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const large = 2*pack.SpanBytes + 1

@@ -10,10 +10,14 @@ import (
 )
 
 const (
-	// A call that takes this much longer than 1.25 times the quickest has stood in a queue.
+	// A call that takes this much longer than 1.25 times what is usual may have stood in a queue.
 	// The factor is small because a node that begins in a flood has never seen the store idle.
-	queueing  = 50 * time.Millisecond
-	maxWindow = 64
+	queueing = 50 * time.Millisecond
+	// If a quarter of the calls are slow for this long, which is longer than any recovery, sparing the store has
+	// not helped. It is uneven, or has become slower. Such calls then count as usual for a while, so that the work keeps up.
+	learnAfter, learnedFor = 90 * time.Second, 15 * time.Minute
+	learnCalls             = 20 // at least
+	maxWindow              = 64
 )
 
 // Yielding is the way to a store for work that can wait. S3 knows no priorities, so the
@@ -23,13 +27,13 @@ const (
 type Yielding struct {
 	Store
 
-	mu       sync.Mutex
-	until    time.Time
-	open     int
-	reserve  int
-	extra    float64        // calls that may be open, beyond one and the reserve
-	quickest time.Duration  // zero until a call has succeeded
-	ended    wait.Broadcast // some call has ended
+	mu             sync.Mutex
+	until          time.Time
+	open           int
+	reserve        int
+	extra          float64        // calls that may be open, beyond one and the reserve
+	reads, deletes latency        // a delete may always take much longer than a read
+	ended          wait.Broadcast // some call has ended
 }
 
 // Yield holds all calls back for d from now, in place of any earlier wish.
@@ -56,7 +60,7 @@ func (y *Yielding) Left() time.Duration {
 
 // Get implements Store. Only the wait for the first byte counts.
 func (y *Yielding) Get(ctx context.Context, name string, offset, length int64) (body io.ReadCloser, err error) {
-	err = y.do(ctx, func() (err error) {
+	err = y.do(ctx, &y.reads, func() (err error) {
 		body, err = y.Store.Get(ctx, name, offset, length)
 		return err
 	})
@@ -65,10 +69,10 @@ func (y *Yielding) Get(ctx context.Context, name string, offset, length int64) (
 
 // Delete implements Store.
 func (y *Yielding) Delete(ctx context.Context, name string) error {
-	return y.do(ctx, func() error { return y.Store.Delete(ctx, name) })
+	return y.do(ctx, &y.deletes, func() error { return y.Store.Delete(ctx, name) })
 }
 
-func (y *Yielding) do(ctx context.Context, call func() error) error {
+func (y *Yielding) do(ctx context.Context, kind *latency, call func() error) error {
 	for {
 		pause, ended, admitted := y.admit()
 		if admitted {
@@ -83,7 +87,7 @@ func (y *Yielding) do(ctx context.Context, call func() error) error {
 	}
 	began := time.Now()
 	err := call()
-	y.end(time.Since(began), err)
+	y.end(kind, time.Since(began), err)
 	return err
 }
 
@@ -101,17 +105,49 @@ func (y *Yielding) admit() (pause <-chan time.Time, ended <-chan struct{}, admit
 	return nil, y.ended.Next(), false
 }
 
-func (y *Yielding) end(took time.Duration, err error) {
+func (y *Yielding) end(kind *latency, took time.Duration, err error) {
 	y.mu.Lock()
 	defer y.mu.Unlock()
-	if err == nil && (y.quickest == 0 || took < y.quickest) {
-		y.quickest = max(took, 1)
-	}
-	if took > y.quickest+y.quickest/4+queueing {
+	if kind.isSlow(time.Now(), took, err == nil) {
 		y.extra /= 2
 	} else if y.open > int(y.extra)+y.reserve { // a window that is not used proves nothing
 		y.extra = min(y.extra+1/(1+y.extra), maxWindow-1)
 	}
 	y.open--
 	y.ended.Fire()
+}
+
+// A latency is what is known of how long one kind of call takes.
+type latency struct {
+	quickest     time.Duration // zero until a call has succeeded
+	learned      time.Duration // what is usual in its place
+	learnedUntil time.Time
+
+	since       time.Time // these count the calls that have succeeded since then
+	calls, slow int
+	slowTime    time.Duration
+}
+
+// isSlow takes in a call, and reports whether it seems to have stood in a queue.
+func (l *latency) isSlow(now time.Time, took time.Duration, succeeded bool) bool {
+	if now.Sub(l.since) >= learnAfter {
+		if l.slow >= learnCalls && 4*l.slow >= l.calls {
+			l.learned, l.learnedUntil = l.slowTime/time.Duration(l.slow), now.Add(learnedFor)
+		}
+		l.since, l.calls, l.slow, l.slowTime = now, 0, 0, 0
+	}
+	if succeeded && (l.quickest == 0 || took < l.quickest) {
+		l.quickest = max(took, 1)
+	}
+	usual := l.quickest
+	if now.Before(l.learnedUntil) {
+		usual = l.learned
+	}
+	slow := took > usual+usual/4+queueing
+	if succeeded {
+		if l.calls++; slow {
+			l.slow, l.slowTime = l.slow+1, l.slowTime+took
+		}
+	}
+	return slow
 }

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/storetest"
 )
 
 // A queueingStore serves deletes in order of arrival, at a limited rate.
@@ -93,4 +95,45 @@ func TestReserveKeepsUpWithAStoreThatOthersKeepBusy(t *testing.T) {
 			t.Errorf("500 calls, 50 at a time, took %v", time.Since(began))
 		}
 	})
+}
+
+// Nothing queues in these stores, so only the caller's own caution can hold it back.
+func TestYieldingKeepsUpWithAStoreThatIsOnlyUneven(t *testing.T) {
+	const slow = 150 * time.Millisecond
+	oneIn := func(n int) func(storetest.Op, time.Duration, int) bool {
+		return func(_ storetest.Op, _ time.Duration, dice int) bool { return dice%n == 0 }
+	}
+	for name, quick := range map[string]func(op storetest.Op, age time.Duration, dice int) bool{
+		"every other call": oneIn(2), "one in five": oneIn(5), "one in ten": oneIn(10), "one in a hundred": oneIn(100),
+		"reads":    func(op storetest.Op, _ time.Duration, _ int) bool { return op == storetest.Get },
+		"at first": func(_ storetest.Op, age time.Duration, _ int) bool { return age < 50*time.Millisecond },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var mu sync.Mutex
+			began, random, objects := time.Now(), rand.New(rand.NewPCG(1, 2)), storetest.New()
+			put(t, objects, "kept", nil)
+			y := &store.Yielding{Store: objects.View(func(call storetest.Call) storetest.Fault {
+				mu.Lock()
+				defer mu.Unlock()
+				if quick(call.Op, time.Since(began), random.IntN(100)) {
+					return storetest.Fault{Delay: time.Millisecond}
+				}
+				return storetest.Fault{Delay: slow}
+			})}
+			const period = 3 * time.Minute
+			var callers sync.WaitGroup
+			for range 32 {
+				callers.Go(func() {
+					for time.Since(began) < period {
+						_, _ = store.Read(t.Context(), y, "kept")
+						_ = y.Delete(t.Context(), "garbage")
+					}
+				})
+			}
+			callers.Wait()
+			if stats := objects.Stats(); stats.Gets+stats.Deletes < 4*int(period/slow) {
+				t.Errorf("quick for %s: %d calls, where one at a time would make %d", name, stats.Gets+stats.Deletes, period/slow)
+			}
+		})
+	}
 }

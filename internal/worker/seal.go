@@ -20,7 +20,7 @@ const (
 	sealers = 2
 	// failureRest lets workers whose jobs succeed take the next ones.
 	failureRest = time.Second
-	sealTimeout = time.Minute // and the time for its bytes
+	sealTimeout = time.Minute // without a read, and the time for its bytes
 )
 
 // A sealer does the leader's jobs, one at a time. A job is for any crawl, held here or not: it
@@ -66,20 +66,20 @@ func (s *sealer) run(serving context.Context, cpuLoad func() float64) {
 func (s *sealer) do(job *wire.Job) (err error) {
 	defer crash.Recover(func(cause error) { err = cause })
 	unsealed := archive.BytesToSeal(job)
-	ctx, cancel := context.WithTimeout(s.session.Context(), sealTimeout+ship.TransferTime(unsealed))
+	ctx, sealer, cancel := s.archive.WhileProgressing(s.session.Context(), sealTimeout+ship.TransferTime(unsealed))
 	defer cancel()
 	if unsealed > 0 {
-		return s.seal(ctx, job)
+		return s.seal(ctx, sealer, job)
 	}
-	request, err := s.archive.Settle(ctx, job, s.names.Name())
+	request, err := sealer.Settle(ctx, job, s.names.Name())
 	if err != nil {
 		return err
 	}
 	return s.session.Settle(request)
 }
 
-func (s *sealer) seal(ctx context.Context, job *wire.Job) error {
-	request, err := s.archive.Seal(ctx, job)
+func (s *sealer) seal(ctx context.Context, sealer archive.Sealer, job *wire.Job) error {
+	request, err := sealer.Seal(ctx, job)
 	if err != nil {
 		return err
 	}

@@ -35,6 +35,7 @@ const (
 	// logsPerSecond spreads those reads out. All at once, they would take every core
 	// of a coordinator for seconds, and every call to the ledger would wait for that.
 	logsPerSecond, logsAtOnce = 1000, 100
+	logTries, logPause        = 5, 50 * time.Millisecond
 	// sweptAtOnce is how many generations are swept side by side.
 	sweptAtOnce = 6
 	// slowPass is how long a pass may take before the operator is told, and how long its survey begins further generations.
@@ -129,13 +130,17 @@ func (c *Collector) Collect(ctx context.Context) error {
 			"deleted", c.deleted.Load()-deleted)
 	}
 	// Damage does not fail the pass, or the leader would have every coordinator repeat it.
-	if errors.Is(unread, pack.ErrDamaged) || errors.Is(unread, store.ErrNotFound) {
+	if isDamage(unread) {
 		if c.damage.Due() {
 			c.cfg.Log.Warn("cannot collect all garbage for now", "error", unread)
 		}
 		return err
 	}
 	return errors.Join(unread, err)
+}
+
+func isDamage(err error) bool {
+	return errors.Is(err, pack.ErrDamaged) || errors.Is(err, store.ErrNotFound)
 }
 
 // mark finds the objects that the heads need. Its result is safe to sweep by even if it also returns an error.
@@ -177,7 +182,11 @@ func (c *Collector) needs(ctx context.Context, head *wire.Head) ([]mark, error) 
 	if err := c.pace.Wait(ctx); err != nil {
 		return nil, err
 	}
+	// One unread log can keep every generation, and among thousands of reads from a busy store some always fail.
 	log, err := pack.ReadLog(ctx, c.cfg.Store, head.Position)
+	for try := 1; err != nil && !isDamage(err) && try < logTries && wait.Sleep(ctx, wait.Backoff(try, logPause, time.Second)); try++ {
+		log, err = pack.ReadLog(ctx, c.cfg.Store, head.Position)
+	}
 	if err != nil {
 		return nil, err
 	}

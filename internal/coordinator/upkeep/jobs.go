@@ -28,6 +28,7 @@ const (
 	earlyAge, earlyFraction = 2 * time.Minute, 10
 	// A crawl whose job has failed waits for its next, twice as long each time.
 	firstPause, longestPause = time.Second, time.Minute
+	maxShrunk                = 12
 	// failureMemory is how long the upload of a job that failed may be expected to land.
 	failureMemory = 10 * time.Minute
 )
@@ -75,6 +76,7 @@ type backlog struct {
 	running       bool
 	notBefore     time.Time // no plan that began before this may give it a job
 	failures      int       // of its latest jobs, in a row
+	shrunk        int       // how often its files are halved. A large one is read while it is uploaded, which stalls if the reads are many and slow
 
 	// Whoever looks a URL up holds all unsealed entries in memory, and long URLs make those far larger than their
 	// records. So a mark is set after each file's worth of entries, and what lies before the last but one is due.
@@ -195,7 +197,7 @@ func (j *jobs) startLocked(r runner) *wire.Job {
 	c := j.due[0]
 	j.due = j.due[1:]
 	c.running, j.running[r] = true, c
-	job := &wire.Job{Crawl: c.Crawl, Head: c.Head, FileBytes: j.cfg.SealBytes, Epoch: j.cfg.Term.Epoch, Merge: c.merge,
+	job := &wire.Job{Crawl: c.Crawl, Head: c.Head, FileBytes: max(j.cfg.SealBytes>>c.shrunk, min(j.cfg.SealBytes, archive.SafeFileBytes)), Epoch: j.cfg.Term.Epoch, Merge: c.merge,
 		Created: c.Record.Created, Info: c.Record.Info}
 	if gaps := c.Head.Gaps; len(gaps) > 0 && !c.needsJob(time.Now(), j.cfg.Policy) {
 		job.Gap = gaps[rand.N(len(gaps))] // at random, so that one which stays damaged holds up no other
@@ -218,11 +220,13 @@ func (j *jobs) endLocked(r runner, failure string) {
 	delete(j.running, r)
 	c.running, c.notBefore = false, time.Now()
 	if failure == "" {
-		c.failures = 0
+		c.failures, c.shrunk = 0, max(0, c.shrunk-1)
 		return
 	}
 	pause := wait.Backoff(c.failures, firstPause, longestPause)
-	c.failures++
+	if c.failures++; c.failures > 1 && c.needsJob(time.Now(), j.cfg.Policy) { // a gap fails for its damage
+		c.shrunk = min(c.shrunk+4, maxShrunk)
+	}
 	c.notBefore, j.failed[c.Crawl] = time.Now().Add(pause), time.Now()
 	j.cfg.Log.Warn("sealing failed, and will be tried again", "crawl", c.Crawl, "lease", r.lease, "after", pause, "error", failure)
 }

@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
@@ -26,5 +27,22 @@ func TestLongURLsAreSealedBeforeTheirEntriesFillAReadersMemory(t *testing.T) {
 				t.Fatalf("a file of only %d bytes is due", c.unsealed())
 			}
 		}
+	}
+}
+
+func TestFilesShrinkWhileSealingKeepsFailingAndGrowBack(t *testing.T) {
+	policy := DefaultPolicy()
+	j := newJobs(Config{Policy: policy, Term: &ledger.Term{}, Log: slog.New(slog.DiscardHandler)})
+	c := &backlog{Root: ledger.Root{State: crawl.Finished, Record: &wire.CrawlRecord{}, Head: &wire.Head{Position: &wire.Position{ArchiveBytes: 1 << 40}}}}
+	run := func(jobs int, failure string) (fileBytes int64) {
+		for range jobs {
+			j.due = []*backlog{c}
+			fileBytes = j.startLocked(runner{}).FileBytes
+			j.endLocked(runner{}, failure)
+		}
+		return fileBytes
+	}
+	if failing, well := run(5, "stalled"), run(15, ""); failing != archive.SafeFileBytes || well != policy.SealBytes {
+		t.Errorf("files of %d bytes after failures, and of %d once all is well", failing, well)
 	}
 }

@@ -119,6 +119,8 @@ func (k *Keeper) Run(ctx context.Context) error {
 	loops.Go(func() error { return k.repeat(ctx, "retire ended crawls", retireInterval, retirer.retire) })
 	loops.Go(func() error { return k.repeat(ctx, "remove deleted crawls", retireInterval, retirer.purge) })
 	loops.Go(func() error { return k.repeat(ctx, "expire idempotency keys", expireInterval, retirer.expireKeys) })
+	strays := newStraySweeper(k.cfg)
+	loops.Go(func() error { return k.repeat(ctx, "delete stray files", strayInterval, strays.sweep) })
 	lists := &listSweeper{cfg: k.cfg}
 	loops.Go(func() error { return k.repeat(ctx, "delete seed lists", retireInterval, lists.sweep) })
 	return loops.Wait()

@@ -33,13 +33,18 @@ func noGrace() upkeep.Policy {
 // the first loss that a download or an audit meets.
 func (w *world) storm(tamper func(*wire.Commit)) (holders []*holder, loss error) {
 	w.client.SetFaults(ledgertest.Faults{Delay: 20 * time.Millisecond, WatchDelay: 200 * time.Millisecond, FailRate: 0.02, LostRate: 0.05, LateRate: 0.05, LateBy: 3 * time.Second})
-	w.shaky.SetHook(func(storetest.Call) (fault storetest.Fault) {
+	var unreadable sync.Map // until when, by name: a read that fails outlasts the collector's further tries
+	w.shaky.SetHook(func(call storetest.Call) (fault storetest.Fault) {
+		if until, ok := unreadable.Load(call.Name); ok && call.Op == storetest.Get && time.Now().Before(until.(time.Time)) {
+			fault.Err = storetest.ErrInjected
+		}
 		switch w.intN(40) {
 		case 0:
 			time.Sleep(w.upTo(10 * time.Second)) // frozen, with the call as good as sent
 			fault.Lands = true
 		case 1:
 			fault.Err, fault.Lands = storetest.ErrInjected, w.intN(2) == 0
+			unreadable.Store(call.Name, time.Now().Add(2*time.Second))
 		}
 		return fault
 	})

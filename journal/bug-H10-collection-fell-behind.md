@@ -1,0 +1,12 @@
+# H10: garbage collection could stop on a busy store
+
+**How it showed.** At the design target collection stopped, and the store filled. [The likely cause](18-scale.md#the-collector-had-to-list-everything-before-it-deleted-anything) was mended then. A review found two more ways to fall behind for good.
+
+**The causes.** A pass reads every running crawl's log, and keeps all generations that an unread log may name. Among thousands of reads from a busy store some always fail, so one failure in fifty stopped all deleting.
+And `store.Yielding` judged deletes by the quickest read. A delete that always takes 50 ms longer looked like a queue, so deletes went one at a time.
+
+**The fix.** A log is tried five times in a pass, unless it is damaged. Reads and deletes are timed apart, and a speed that lasts [is learnt](bug-H5-sealing-began-again-for-ever.md).
+
+**Tests.** `TestGarbageIsCollectedAlthoughSomeReadsOfEachPassFail` and `TestYieldingKeepsUpWithAStoreThatIsOnlyUneven`. The design target itself has not been run again.
+
+**The cost.** None on a store that is well.
