@@ -100,6 +100,7 @@ func (c *Coordinator) Server() *server.Server { return c.server }
 func (c *Coordinator) Register(services grpc.ServiceRegistrar) {
 	rpc.RegisterLedgerServer(services, ledgerService{c})
 	rpc.RegisterLeaderServer(services, c.leader)
+	rpc.RegisterLeaderRelay(services, leaderRelay{c: c})
 }
 
 // Run works on data, and leads whenever isLeader says so, until ctx ends, the ledger

@@ -3,6 +3,7 @@ package faulttest
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 // Some of the crawls are placed on the dead worker, and the new gate never hears from it.
@@ -25,13 +26,38 @@ func TestCrawlsStartInTimeWhenAWorkerIsLostWithTheLeader(t *testing.T) {
 			r.lead("c1")
 		})
 		r.awaitCrawls()
-		log := r.web.requests()
-		for _, u := range r.users {
-			if i := slices.IndexFunc(log, func(q request) bool { return q.site == u.site }); i < 0 {
-				r.breach("%s's crawl made no request", u.name)
-			} else if start := log[i].start - u.arrival; start > startWithin {
-				r.breach("%s's crawl, submitted at %v, started after %v", u.name, u.arrival, start)
-			}
-		}
+		r.judgeStarts(startWithin)
 	})
+}
+
+func TestCrawlsStartInTimeOnWorkersThatReachOnlyTheOtherCoordinators(t *testing.T) {
+	const cutAt, cutFor, startWithin = 10 * second, 8 * second, 2 * second
+	arriveMeanwhile := func(r *run) {
+		r.users = r.users[:4]
+		for i, u := range r.users {
+			u.site, u.plan, u.arrival = r.web.sites[i], nil, cutAt+r.dice.between(ms, 3*second)
+			u.site.pages, u.site.latency = min(u.site.pages, 20), 20*ms
+			u.spec.Seeds = []string{u.site.url(0)}
+		}
+	}
+	forSeeds(t, seeds(t)/4, arriveMeanwhile, func(r *run, d *dice) {
+		r.sleep(cutAt)
+		r.during("no worker reaches the leader", func() {
+			leader := r.leading()[0]
+			r.endure(cutFor, dropCalls(func(from, to, _ string) bool { return isWorker(from) && to == leader }, d.chance(0.5)))
+		})
+		r.awaitCrawls()
+		r.judgeStarts(startWithin)
+	})
+}
+
+func (r *run) judgeStarts(startWithin time.Duration) {
+	log := r.web.requests()
+	for _, u := range r.users {
+		if i := slices.IndexFunc(log, func(q request) bool { return q.site == u.site }); i < 0 {
+			r.breach("%s's crawl made no request", u.name)
+		} else if start := log[i].start - u.arrival; start > startWithin {
+			r.breach("%s's crawl, submitted at %v, started after %v", u.name, u.arrival, start)
+		}
+	}
 }

@@ -118,6 +118,9 @@ func (s *Service) Hold(ctx context.Context, request *wire.HoldRequest) (*wire.Ho
 	if l == nil {
 		return nil, errNotLeader
 	}
+	if len(request.Holds) == 0 { // A worker is trying its way here.
+		return &wire.HoldReply{}, nil
+	}
 	return orUnavailable(&wire.HoldReply{}, l.gate.retryAfter(ctx, request.Holds))
 }
 

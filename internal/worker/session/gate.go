@@ -49,7 +49,7 @@ func (g *gateLink) exchange() error {
 	if t.address == "" {
 		return errNoLeader // the agent is not asked for a request that cannot be sent
 	}
-	reply, err := callLeader(t, leaderTimeout, rpc.LeaderClient.Gate, g.agent.Request(time.Now(), t.epoch))
+	reply, err := askLeader(g.leader, t, rpc.LeaderClient.Gate, g.agent.Request(time.Now(), t.epoch))
 	if err == nil {
 		g.agent.Deliver(time.Now(), reply)
 	}

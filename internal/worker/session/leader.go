@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -23,6 +24,7 @@ type leader struct {
 	ctx     context.Context // of the session
 	network rpc.Network
 	current atomic.Pointer[term] // only the loop that renews writes it
+	doubt   wait.Signal          // a call has failed or is slow: see route.go
 }
 
 // A term is one leader's time in office.
@@ -32,17 +34,22 @@ type term struct {
 	epoch   int64
 	ctx     context.Context // ends, and so ends the calls to this leader, when there is another
 	end     context.CancelFunc
+	route   atomic.Pointer[route] // nil if there is no leader
 }
 
 func newLeader(ctx context.Context, network rpc.Network) *leader {
-	l := &leader{ctx: ctx, network: network}
+	l := &leader{ctx: ctx, network: network, doubt: wait.NewSignal()}
 	l.begin("", 0)
 	return l
 }
 
 func (l *leader) begin(address string, epoch int64) {
-	ctx, end := context.WithCancel(l.ctx)
-	l.current.Store(&term{l.network, address, epoch, ctx, end})
+	t := &term{network: l.network, address: address, epoch: epoch}
+	t.ctx, t.end = context.WithCancel(l.ctx)
+	if address != "" {
+		t.route.Store(t.newRoute(""))
+	}
+	l.current.Store(t)
 }
 
 func (l *leader) term() *term { return l.current.Load() }
@@ -63,16 +70,27 @@ func callLeader[Request, Reply any](t *term, timeout time.Duration, m method[rpc
 	if t.address == "" {
 		return reply, errNoLeader
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, timeout)
+	r := t.route.Load()
+	ctx, cancel := context.WithTimeout(r.ctx, timeout)
 	defer cancel()
-	return m(rpc.NewLeaderClient(t.network.Conn(t.address)), ctx, request)
+	return m(r.client, ctx, request)
+}
+
+// askLeader makes one attempt at a call that the leader answers at once, and so shows whether the way to it works.
+func askLeader[Request, Reply any](l *leader, t *term, m method[rpc.LeaderClient, Request, Reply], request Request) (Reply, error) {
+	defer time.AfterFunc(doubtAfter, l.doubt.Raise).Stop()
+	reply, err := callLeader(t, leaderTimeout, m, request)
+	if err != nil {
+		l.doubt.Raise()
+	}
+	return reply, err
 }
 
 // Report sends the leader the worker's demand and use. It returns the grants, or nil if the current leader did not answer.
 func (s *Session) Report(usage *wire.Usage) *wire.Grants {
 	usage.Lease = s.lease
 	t := s.leader.term()
-	grants, err := callLeader(t, leaderTimeout, rpc.LeaderClient.Report, usage)
+	grants, err := askLeader(s.leader, t, rpc.LeaderClient.Report, usage)
 	if err != nil || grants.Epoch < t.epoch {
 		return nil
 	}

@@ -12,7 +12,7 @@
 //
 // Calls go one of two ways. Any coordinator serves the ledger, and a [Client], which
 // outlasts sessions, picks one that answers. Only the leader divides slots and hosts, and
-// each renewal says who that is.
+// each renewal says who that is. If it cannot be reached, another passes those calls on (route.go).
 package session
 
 import (
@@ -92,6 +92,7 @@ func (s *Session) Run(held Assignments) {
 	select {
 	case <-s.joined:
 		loops.Go(func() { s.gate.send(s.ctx) })
+		loops.Go(s.keepRouting)
 		s.gate.listen(s.ctx)
 	case <-s.ctx.Done():
 	}
