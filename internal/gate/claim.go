@@ -12,6 +12,7 @@ import (
 type claim struct {
 	table   *remoteTable
 	host    *host
+	name    string       // of the host, as its table spells it
 	team    *team        // nil unless its tenant has a total weight
 	place   place[claim] // in one of the host's queues while it wants a ticket
 	arrival int64        // its number among all claims
@@ -26,6 +27,7 @@ type claim struct {
 	latency   time.Duration
 	overstays int // see overstay.go
 
+	lostEnd    instant       // of a request that an earlier holder may have made, unknown to this gate
 	crawlDelay time.Duration // that its own crawl has read
 	toldRest   time.Duration // the longest that its table may add to the cost of an open turn
 
@@ -50,7 +52,7 @@ func (c *claim) busy() bool { return c.granted || c.exclusive || c.out() > 0 }
 
 func (c *claim) tenant() string { return c.table.owner.GetTenant() }
 
-func (c *claim) live() bool { return c.table.claims[c.host.name] == c }
+func (c *claim) live() bool { return c.table.claims[c.name] == c }
 
 // newcomer reports whether the claim has yet to have a chance at the host, and may go first for that.
 func (c *claim) newcomer() bool {
@@ -66,10 +68,16 @@ func (c *claim) withdraw() {
 func (g *Gate) newClaim(t *remoteTable, l limits, r *wire.GateReport) *claim {
 	h := g.host(r.Host)
 	g.arrivals++
-	c := &claim{table: t, host: h, arrival: g.arrivals, limits: l, used: time.Duration(r.Used), usage: h.clock, granted: r.Lent}
+	c := &claim{table: t, host: h, name: r.Host, arrival: g.arrivals, limits: l, used: time.Duration(r.Used), usage: h.clock, granted: r.Lent}
 	c.place.owner = c
-	t.claims[h.name] = c
+	t.claims[c.name] = c
+	if c.name != h.name && !slices.Contains(h.spellings, c.name) {
+		h.spellings = append(h.spellings, c.name)
+	}
 	h.claims++
+	if t.token > 1 && l.delay > maxLostRest && g.now < g.lastLoss+l.delay && g.mayBeInUse(h) {
+		c.lostEnd = g.lastLoss
+	}
 	if r.Capped {
 		g.post(c) // An earlier gate's cap may have changed, or the delay for which it set a wait.
 	}
@@ -132,7 +140,7 @@ func (g *Gate) assumeWorst(c *claim) {
 func (g *Gate) release(c *claim) {
 	h := c.host
 	c.clear()
-	delete(c.table.claims, h.name)
+	delete(c.table.claims, c.name)
 	g.changed(c)
 	c.shortenRests() // Its delay may have been lowered since its last report.
 	h.claims--
@@ -191,13 +199,14 @@ func (g *Gate) enqueue(c *claim) {
 	c.host.resting.put(&c.place, g.free(c))
 }
 
-// siblings yields the claims on c's host by other tables of c's crawl.
+// siblings yields the claims on c's host by other tables of c's crawl, or under another spelling.
 func (g *Gate) siblings(c *claim) iter.Seq[*claim] {
 	return func(yield func(*claim) bool) {
 		for _, t := range g.crawls[c.table.crawl] {
-			sibling := t.claims[c.host.name]
-			if sibling != nil && t != c.table && !yield(sibling) {
-				return
+			for sibling := range t.claimsOn(c.host) {
+				if sibling != c && !yield(sibling) {
+					return
+				}
 			}
 		}
 	}
@@ -230,7 +239,7 @@ func (g *Gate) afterLoss(c *claim) instant {
 func (g *Gate) order(c *claim) *wire.GateOrder {
 	h := c.host
 	o := &wire.GateOrder{
-		Table: c.table.id, Host: h.name, Lent: c.granted, Stop: c.stop, Cut: c.cut, Ended: c.table.ended,
+		Table: c.table.id, Host: c.name, Lent: c.granted, Stop: c.stop, Cut: c.cut, Ended: c.table.ended,
 		Hold: int64(max(h.retryAt()-g.now, 0)), Cap: g.cap(h).encode(), RobotsFailure: c.failure,
 	}
 	if c.granted {

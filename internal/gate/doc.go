@@ -47,6 +47,6 @@
 //
 // Agents keep a claim until its rests are over, even for a closed table. So the only rests
 // that a new gate cannot learn are those of leases that have ended, and for these it assumes
-// a request to every host at the moment when the last one did. What lasts too long for that
+// a request to every such host at the moment when the last one did. What lasts too long for that
 // assumption is kept in the ledger: Retry-After, Crawl-delay and widths (notes.go).
 package gate

@@ -62,10 +62,10 @@ func registeredDomain(host string) string {
 // hearEvidence takes the embeds and the robots.txt from a crawl's report.
 func (g *Gate) hearEvidence(t *remoteTable, r *wire.GateReport) {
 	for _, embed := range r.Embeds {
-		g.addEmbedder(g.width(r.Host, 1, t.owner.GetTenant()), t.crawl, embed)
+		g.addEmbedder(g.width(HostName(r.Host), 1, t.owner.GetTenant()), t.crawl, embed)
 	}
 	if r.Robots != nil {
-		g.width(r.Host, 1, t.owner.GetTenant()).keepRobots(r.Robots)
+		g.width(HostName(r.Host), 1, t.owner.GetTenant()).keepRobots(r.Robots)
 	}
 }
 

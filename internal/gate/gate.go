@@ -2,6 +2,7 @@ package gate
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -338,6 +339,20 @@ func (g *Gate) dropIfEmpty(t *remoteTable) {
 	g.crawls[t.crawl] = without(g.crawls[t.crawl], t)
 	if len(g.crawls[t.crawl]) == 0 {
 		delete(g.crawls, t.crawl)
+	}
+}
+
+// claimsOn yields the table's claims on a host, of which there is one for each spelling.
+func (t *remoteTable) claimsOn(h *host) iter.Seq[*claim] {
+	return func(yield func(*claim) bool) {
+		if c := t.claims[h.name]; c != nil && !yield(c) {
+			return
+		}
+		for _, name := range h.spellings {
+			if c := t.claims[name]; c != nil && !yield(c) {
+				return
+			}
+		}
 	}
 }
 

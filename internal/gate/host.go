@@ -3,6 +3,7 @@ package gate
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -16,8 +17,9 @@ const (
 
 // A host is what the gate knows of one host name while crawls claim it.
 type host struct {
-	name  string
-	timer place[host]
+	name      string
+	spellings []string // the other ones under which it has been claimed
+	timer     place[host]
 
 	claims    int
 	users     int // claims that want it or may be using it
@@ -60,7 +62,12 @@ func (r rest) over(delay, floor time.Duration) instant {
 	return r.end + max(min(r.delay, delay), floor)
 }
 
+// HostName is the name under which a host's politeness is counted. A final dot makes
+// another URL, which is archived as it is spelt, but it leads to the same site.
+func HostName(spelt string) string { return strings.TrimRight(spelt, ".") }
+
 func (g *Gate) host(name string) *host {
+	name = HostName(name)
 	h := g.hosts[name]
 	if h == nil {
 		h = &host{name: name, listed: g.inventory.lists(name)}
@@ -121,6 +128,9 @@ func (g *Gate) limits(h *host) limits {
 // replaceRests updates the rests that follow a claim's requests.
 func (h *host) replaceRests(c *claim) {
 	h.rests = slices.DeleteFunc(h.rests, func(r rest) bool { return r.by == c.arrival })
+	if c.lostEnd != 0 { // Others wait for only maxLostRest of it, unless they are told of its delay.
+		h.rests = append(h.rests, rest{c.arrival, c.lostEnd, c.limits.delay, c.limits.connections})
+	}
 	for i, end := range c.ends {
 		if i > 0 && end == c.ends[i-1] {
 			h.rests[len(h.rests)-1].count++
@@ -154,8 +164,11 @@ func (g *Gate) pruneRests(h *host) (allOver instant) {
 }
 
 // earliest is when the host may be used at all, as far as Retry-After and the requests of
-// lost leases go.
+// lost leases go. Those can have been only to hosts in the inherited inventory.
 func (g *Gate) earliest(h *host, delay time.Duration) instant {
+	if !g.mayBeInUse(h) {
+		delay = 0
+	}
 	return max(h.retryAt(), g.lastLoss+max(min(delay, maxLostRest), g.cap(h).delay))
 }
 

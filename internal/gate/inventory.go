@@ -30,7 +30,7 @@ type InventoryChange struct {
 // This struct is the gate's account of what the ledger lists for its epoch. An epoch that
 // has written nothing counts as listing AnyHost.
 type inventory struct {
-	// inherited is the previous gate's. It stays in this one's while any lease is unheard.
+	// inherited is the previous gate's. It stays in this one's while any lease is unheard, or may have left a rest.
 	inherited map[uint32]bool
 	boundless bool // the ledger lists AnyHost, and no write is under way that ends that
 
@@ -93,10 +93,13 @@ func (g *Gate) mayBeInUse(h *host) bool {
 func (g *Gate) InventoryDue() bool {
 	v := &g.inventory
 	if v.boundless {
-		return len(g.hosts)+len(g.addresses) <= maxInventory/2 && (g.unheard == 0 || !v.inherited[AnyHost])
+		return len(g.hosts)+len(g.addresses) <= maxInventory/2 && (g.knowsAll() || !v.inherited[AnyHost])
 	}
 	return len(v.unlisted) > 0
 }
+
+// knowsAll reports whether the gate has no more need of the inventory that it inherited.
+func (g *Gate) knowsAll() bool { return g.unheard == 0 && g.now >= g.lastLoss+maxLostRest }
 
 // InventoryChange returns the next write, if one is due. The caller makes it, fenced by the
 // epoch, and calls [Gate.InventorySaved] before it asks again. A caller that never asks
@@ -106,6 +109,7 @@ func (g *Gate) InventoryChange(now time.Time) (change InventoryChange, due bool)
 		return change, false
 	}
 	at, v := g.clock.instant(now), &g.inventory
+	g.now = max(g.now, at)
 	v.listing, v.unlisted = v.unlisted, nil
 	for _, h := range v.listing {
 		if !h.listed {
@@ -128,7 +132,7 @@ func (g *Gate) InventoryChange(now time.Time) (change InventoryChange, due bool)
 // wholeInventory returns what a fresh write lists.
 func (g *Gate) wholeInventory() []uint32 {
 	v := &g.inventory
-	if g.unheard == 0 {
+	if g.knowsAll() {
 		v.inherited = nil
 	}
 	if len(g.hosts)+len(g.addresses) > maxInventory {

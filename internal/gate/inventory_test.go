@@ -156,3 +156,40 @@ func TestInventoryIsBoundedAndForgetsIdleHosts(t *testing.T) {
 	report(3, many+1, true)
 	save("few again", true, 1)
 }
+
+func TestALostLeaseCostsARestOnlyAtHostsThatWereInUse(t *testing.T) {
+	for _, terms := range []int{1, 3} {
+		s := newSim(simConfig{workers: 3, inventories: true})
+		slow := Policy{1, 1, 30 * second}
+		for _, host := range []string{"used", "new", "newer"} {
+			s.addSite(host, site{latency: 20 * ms})
+		}
+		s.add(simCrawl{Policy: slow, hosts: []string{"used"}, pages: 1})
+		s.run(second)
+		s.kill(s.workers[0], 0)
+		s.run(leaseTTL)
+		for range terms {
+			s.replaceLeader(0, 0)
+			s.run(3 * second)
+		}
+		rival, newcomer := s.add(simCrawl{Policy: slow, hosts: []string{"used"}, pages: 1}), s.add(simCrawl{Policy: slow, hosts: []string{"new"}, pages: 1})
+		s.run(time.Minute)
+		if began := rival.arrived + s.start(rival); began < s.log[0].end+slow.Delay || s.start(newcomer) > 2*second {
+			t.Errorf("after %d new gates: the used host was asked at %v, and the new one after %v", terms, began, s.start(newcomer))
+		}
+	}
+}
+
+func TestALostRestOfOverAMinuteHoldsForOtherCrawlsToo(t *testing.T) {
+	s := oneSite(t, simConfig{inventories: true}, site{latency: 20 * ms})
+	slow := Policy{1, 1, 10 * time.Minute}
+	s.crawl(slow)
+	s.run(5 * second)
+	s.kill(s.workers[0], 0)
+	s.replaceLeader(second, 0)
+	s.run(10 * second)
+	s.crawl(slow)
+	if s.run(11 * time.Minute); len(s.log) != 2 || s.log[1].start < s.log[0].end+slow.Delay {
+		t.Errorf("%d requests, the last at %v", len(s.log), s.log[len(s.log)-1].start)
+	}
+}

@@ -73,9 +73,7 @@ func (g *Gate) SetHostPolicy(now time.Time, name string, p HostPolicy) {
 func (g *Gate) claimsOn(h *host) (claims []*claim) {
 	for _, tables := range g.crawls {
 		for _, t := range tables {
-			if c := t.claims[h.name]; c != nil {
-				claims = append(claims, c)
-			}
+			claims = slices.AppendSeq(claims, t.claimsOn(h))
 		}
 	}
 	slices.SortFunc(claims, func(a, b *claim) int { return cmp.Compare(a.arrival, b.arrival) })

@@ -197,6 +197,35 @@ func TestOperatorCapsAHostThatIsGrantedExclusively(t *testing.T) {
 	}
 }
 
+func TestAFinalDotMakesNoOtherHost(t *testing.T) {
+	for name, tc := range map[string]struct {
+		policy HostPolicy
+		crawls [][]string
+	}{
+		"the operator's setting": {HostPolicy{Connections: 1, Delay: 5 * second}, [][]string{{"a."}}},
+		"two crawls":             {crawls: [][]string{{"a"}, {"a."}}},
+		"one crawl":              {crawls: [][]string{{"a", "a."}}},
+		"one beside a bolder":    {crawls: [][]string{{"a", "a."}, {"a"}, {"a."}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := oneSite(t, simConfig{}, site{latency: 20 * ms, policy: tc.policy})
+			s.addSite("a.", site{latency: 20 * ms})
+			for i, hosts := range tc.crawls {
+				s.add(simCrawl{Policy: Policy{1, 1, second >> i}, hosts: hosts, pages: 20})
+			}
+			if s.run(3 * time.Minute); !s.crawls[0].finished() {
+				t.Errorf("only %v were fetched", s.crawls[0].fetched)
+			}
+			for _, r := range s.log { // for the audit
+				r.host = "a"
+			}
+			for _, c := range s.crawls {
+				c.hosts, c.fetched["a"] = []string{"a"}, c.pages
+			}
+		})
+	}
+}
+
 func TestLongRestsOutliveWorkerAndLeader(t *testing.T) {
 	s := oneSite(t, simConfig{}, site{latency: 20 * ms, retryAfter: 10 * time.Minute, refuses: 1})
 	s.crawl(Policy{1, 1, second})

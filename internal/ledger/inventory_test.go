@@ -55,3 +55,18 @@ func TestCoordinatorThatSawNoLeaderAtWorkInheritsNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestARestartedCoordinatorKnowsThatALeaseEndedLongAgo(t *testing.T) {
+	simulate(t, options{}, func(c *cluster) {
+		c.join("w").kill()
+		time.Sleep(10 * time.Second)
+		left := c.ledgers[0].LastLeave()
+		time.Sleep(10 * time.Minute)
+		restarted := ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
+		c.tasks.Go(func() { _ = restarted.Run(c.ctx, c.clients[1]) })
+		check(restarted.Sync(c.ctx))
+		if got := restarted.LastLeave(); left.IsZero() || got.Before(left) || time.Since(got) < 4*time.Minute || !c.ledgers[0].LastLeave().Equal(left) {
+			c.Errorf("a lease ended %v ago, and it takes that for %v", time.Since(left), time.Since(got))
+		}
+	})
+}

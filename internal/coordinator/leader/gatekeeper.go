@@ -166,7 +166,13 @@ func (k *gatekeeper) run(ctx context.Context) error {
 
 // updatePolicies tells the gate how the operator's settings have changed.
 func (k *gatekeeper) updatePolicies() <-chan struct{} {
-	policies, changed := k.ledger.Hosts()
+	stored, changed := k.ledger.Hosts()
+	policies := make(map[string]*wire.HostRecord, len(stored))
+	for spelt, p := range stored { // Earlier releases kept a final dot.
+		if name := gate.HostName(spelt); name == spelt || stored[name] == nil {
+			policies[name] = p
+		}
+	}
 	k.do(func(now time.Time) {
 		for host, p := range policies {
 			if k.policies[host] != p {

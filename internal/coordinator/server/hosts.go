@@ -36,7 +36,17 @@ func (p HostPath) name() (string, error) {
 	if err != nil || strings.ContainsAny(p.Host, `/\?#@`) {
 		return "", invalid("path.host", "expected a host name like example.org, without scheme, port or path")
 	}
-	return weburl.Host(url), nil
+	if name := gate.HostName(weburl.Host(url)); name != "" {
+		return name, nil
+	}
+	return "", invalid("path.host", "expected a host name like example.org")
+}
+
+// storedNames returns the names under which a host has a politeness. Earlier releases kept a final dot.
+func (s *Server) storedNames(ctx context.Context, host string) ([]string, error) {
+	err := s.cfg.Ledger.Sync(ctx)
+	hosts, _ := s.cfg.Ledger.Hosts()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(hosts)), func(name string) bool { return gate.HostName(name) != host }), err
 }
 
 func (s *Server) listHosts(ctx context.Context, _ Caller, _ *struct{}) (*reply[api.HostList], error) {
@@ -73,7 +83,11 @@ func (s *Server) getHost(ctx context.Context, _ Caller, in *HostPath) (*reply[ap
 	if err != nil {
 		return nil, err
 	}
-	record, err := s.cfg.Ledger.Host(ctx, host)
+	names, err := s.storedNames(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	record, err := s.cfg.Ledger.Host(ctx, append(names, host)[0])
 	return replyWith(describeHost(host, record), err)
 }
 
@@ -82,7 +96,13 @@ func (s *Server) deleteHost(ctx context.Context, caller Caller, in *HostPath) (*
 	if err != nil {
 		return nil, err
 	}
-	return nil, s.cfg.Ledger.SetHost(ctx, found.Body.Host, nil)
+	names, err := s.storedNames(ctx, found.Body.Host)
+	for _, name := range names {
+		if err == nil {
+			err = s.cfg.Ledger.SetHost(ctx, name, nil)
+		}
+	}
+	return nil, err
 }
 
 func describeHost(host string, record *wire.HostRecord) api.HostPolicy {

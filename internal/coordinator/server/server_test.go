@@ -311,6 +311,10 @@ func TestHostsAreSpeltAsInURLs(t *testing.T) {
 	operator.want(422, "PUT /v1/hosts/a.test:8080", `{"delay_ms": 0, "connections": 2}`)
 	operator.want(204, "DELETE /v1/hosts/xn--bcher-kva.test", "")
 	operator.want(404, "GET /v1/hosts/xn--bcher-kva.test", "")
+	operator.want(200, "PUT /v1/hosts/a.test.", `{"delay_ms": 0, "connections": 2}`)
+	operator.want(200, "GET /v1/hosts/a.test", "").has(t, `{"host": "a.test", "connections": 2}`)
+	operator.want(204, "DELETE /v1/hosts/a.test.", "")
+	operator.want(404, "GET /v1/hosts/a.test", "")
 }
 
 func TestDownloadResumesTheVersionThatItBegan(t *testing.T) {

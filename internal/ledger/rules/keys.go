@@ -41,7 +41,7 @@ const (
 	// Renewals write a key of their own, so that they conflict only with a lease's expiry.
 	keyLease   = "lease/"   // + lease: wire.LeaseRecord
 	keyRenewal = "renewal/" // + lease: empty
-	keyEnded   = "ended/"   // + lease: empty; so that a late first renewal cannot bring it back
+	keyEnded   = "ended/"   // + lease: its least age, if any; so that a late first renewal cannot bring it back
 
 	keyLeader      = "leader/"      // wire.LeaderRecord
 	keyGenerations = "generations/" // wire.Generations

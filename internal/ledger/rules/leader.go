@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
@@ -129,11 +130,16 @@ func (t *Tx) move(c *crawlState) bool {
 	return next != nil
 }
 
-// ForgetEndedLeases deletes the marks of leases that ended long ago.
+// ForgetEndedLeases deletes the marks of leases that ended long ago. It notes the age of the others
+// whenever that has doubled, or a restarted coordinator would have hosts rest as if they had only just ended.
 func (t *Tx) ForgetEndedLeases() {
-	for id, at := range t.ended {
-		if t.env.Now.Sub(at) > endedMemory && len(t.txn.Then) < leasesPerTxn {
+	for id, mark := range t.ended {
+		switch age := t.env.Now.Sub(mark.at).Truncate(time.Second); {
+		case len(t.txn.Then) == leasesPerTxn:
+		case age > endedMemory:
 			t.delete(keyEnded + id)
+		case age >= max(2*mark.age, timing.LeaseTTL):
+			t.txn.Then = append(t.txn.Then, kv.Write{Key: keyEnded + id, Value: []byte(age.String())})
 		}
 	}
 }

@@ -78,13 +78,35 @@ func (t *Tx) Leave(request *wire.LeaveRequest) (refused bool) {
 
 func (t *Tx) hasEnded(lease string) bool {
 	t.depend(keyEnded + lease)
-	return !t.ended[lease].IsZero()
+	return !t.ended[lease].at.IsZero()
 }
 
 func (t *Tx) endLease(id string) {
 	t.delete(keyLease + id)
 	t.delete(keyRenewal + id)
 	t.touch(keyEnded + id)
+}
+
+// An endedLease is the mark of a lease's end.
+type endedLease struct {
+	at  time.Time     // no earlier than that, on this coordinator's clock
+	age time.Duration // what the mark says that it has at least, for a coordinator that did not see it made
+}
+
+func (s *State) setEnded(now time.Time, c *change) {
+	known, ok := s.ended[c.name]
+	if c.Version == 0 {
+		delete(s.ended, c.name)
+		return
+	}
+	known.age, _ = time.ParseDuration(string(c.Value)) // A new mark is empty.
+	if !ok {
+		known.at = now.Add(-known.age)
+	}
+	s.ended[c.name] = known
+	if known.at.After(s.lastLeave) {
+		s.lastLeave = known.at
+	}
 }
 
 // NoNews returns the answer for a worker whose assignments are as it knows them, and

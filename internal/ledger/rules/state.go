@@ -51,8 +51,8 @@ type State struct {
 	notes       map[string]*wire.HostNote
 	inventory   map[string][]byte // its parts, by name
 	leases      map[string]*leaseState
-	ended       map[string]time.Time // when this State learned of each lease's end
-	lastLeave   time.Time            // the latest of those
+	ended       map[string]endedLease
+	lastLeave   time.Time // the latest of their times
 	leader      *wire.LeaderRecord
 	generations *wire.Generations
 	retired     *wire.Retirement
@@ -161,7 +161,7 @@ func NewState(config Config) *State {
 		notes:        map[string]*wire.HostNote{},
 		inventory:    map[string][]byte{},
 		leases:       map[string]*leaseState{},
-		ended:        map[string]time.Time{},
+		ended:        map[string]endedLease{},
 		deleted:      map[string]*wire.Deletion{},
 		tokens:       map[string]string{},
 		lists:        sortedSets[listKey]{},
@@ -278,10 +278,7 @@ func (s *State) applyOne(now time.Time, c *change) {
 			s.inventory[c.name] = c.Value
 		}
 	case keyEnded:
-		delete(s.ended, c.name)
-		if c.Version > 0 {
-			s.ended[c.name], s.lastLeave = now, now
-		}
+		s.setEnded(now, c)
 	case keyRetired:
 		s.retired = as[wire.Retirement](c)
 	case keyRetiredBytes:

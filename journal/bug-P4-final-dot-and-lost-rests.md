@@ -1,0 +1,16 @@
+# P4: politeness was escaped by a final dot, and after a lost lease
+
+**How it showed.** The operator allowed `site.test` one request in 5 s, and a crawl of `site.test.` made 172 in 21 s.
+And if a worker was lost with the leader, another crawl could ask a host one minute after that worker's request, though both crawls had longer delays.
+
+**Cause.** The gate counted hosts as they were spelt. A new gate assumed at most a minute's rest after requests that it knew nothing of.
+
+**Fix.** The gate and `/v1/hosts` drop final dots. URLs and frontiers keep them, so a crawl can have two claims on one host, which share its connections and delay.
+A setting that an earlier release stored with a dot applies to the host, unless that has one of its own, and is deleted with it.
+When a crawl with a longer delay comes back to a host that was in use, the rest that it must assume now holds for the other crawls too.
+
+**Tests.** `TestAFinalDotMakesNoOtherHost` and `TestALostRestOfOverAMinuteHoldsForOtherCrawlsToo` in `internal/gate`, and `TestHostsAreSpeltAsInURLs` in the server.
+
+A `Retry-After` or a host's setting also used to reach a worker that was cut off from the leader 8 s late. [It now hears through another coordinator](bug-P2-late-starts.md).
+
+**Cost.** None in speed or formats.
