@@ -60,7 +60,8 @@ func plantedBugs() map[string][]plant.Edit {
 			plant.Replace("internal/worker/bulkhead/budget.go", "if a.closed {", "if false {"),
 		},
 		"a URL is tried again before its host has answered another": {
-			plant.Replace("internal/partition/trouble.go", "t.tries > 0 && !probe && !blameless", "t.tries > 0"),
+			plant.Replace("internal/partition/trouble.go", "t.failures() > 0 && !probe && !blameless", "t.failures() > 0"),
+			plant.Replace("internal/partition/host.go", "return h.answerID > t.failedID", "return true"),
 			plant.Replace("internal/partition/pace.go", "max(p.passed-1, 0)", "0"),
 		},
 		"a borrower outlasts its loan": {

@@ -29,7 +29,8 @@ type site struct {
 	retryAfter          time.Duration
 	large               int // a page, or -1
 	outages             []siteOutage
-	scripted            bool // its pages name their URLs only in scripts: see renders_test.go
+	atLastPage          *siteOutage // it begins when that page is first asked for
+	scripted            bool        // its pages name their URLs only in scripts: see renders_test.go
 }
 
 // What a page is. Those that cannot be fetched are leaves.
@@ -219,7 +220,11 @@ func (w *web) begin(asked *http.Request) *request {
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	r.outage = r.site.outageAt(w.c.now())
+	if o := r.site.atLastPage; o != nil && r.page == r.site.pages-1 {
+		o.interval = interval{w.c.now(), w.c.now() + o.to}
+		r.site.outages, r.site.atLastPage = append(r.site.outages, *o), nil
+	}
+	r.outage = r.site.outageAt(w.c.now(), r.page < 0)
 	if r.outage == nil && r.page >= 0 && r.site.kind(r.page) == busy && !w.refused[r.crawl+r.url] {
 		r.refused, w.refused[r.crawl+r.url] = true, true
 	}

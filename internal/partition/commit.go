@@ -89,7 +89,6 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		SeedsRead:     c.frontier.SeedsRead,
 		RanMs:         p.limits.commit(now).Milliseconds(),
 		FrontierBytes: c.frontier.StoredBytes,
-		Tries:         maps.Clone(p.history.tries),
 	}
 	p.cfg.Wake() // it may have been throttled
 	return c

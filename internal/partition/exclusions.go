@@ -85,7 +85,7 @@ type check struct {
 // CheckExclusions does the matching that hosts wait for, without the lock. It calls proceed
 // before each URL, and stops for good if that reports false.
 func (p *Partition) CheckExclusions(clock func() time.Time, matcher crawl.Matcher, proceed func() bool) {
-	for c := p.nextUnchecked(); c != nil; c = p.nextUnchecked() {
+	for c := p.nextUnchecked(clock()); c != nil; c = p.nextUnchecked(clock()) {
 		for _, t := range c.tasks {
 			if !proceed() {
 				return
@@ -103,7 +103,7 @@ func (p *Partition) CheckExclusions(clock func() time.Time, matcher crawl.Matche
 }
 
 // nextUnchecked returns the check of the next pages of a host that waits. It returns nil if there is none.
-func (p *Partition) nextUnchecked() *check {
+func (p *Partition) nextUnchecked(now time.Time) *check {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	e := &p.exclusions
@@ -114,7 +114,7 @@ func (p *Partition) nextUnchecked() *check {
 	h := e.waiting[0]
 	e.waiting = e.waiting[1:]
 	if e.sweeping && p.queue.tasks < maxSkipped && p.queue.hosts[h.name] == h {
-		p.takeFromFrontier(h, maxFailedAtOnce)
+		p.takeFromFrontier(now, h, maxFailedAtOnce)
 	}
 	c := &check{host: h, patterns: p.terms.Scope.Exclusions(), rules: h.rules, allows: map[*task]bool{}}
 	for _, t := range h.pages[:min(len(h.pages), maxFailedAtOnce)] {

@@ -95,7 +95,7 @@ func (h *hostHealth) encode() *wire.Trouble {
 	return &wire.Trouble{
 		Failures: int32(h.failures), FailedUnixMs: h.failedAt.UnixMilli(), Standing: h.standing, Excused: h.excused,
 		LastedMs: h.lasted.Milliseconds(), ChargedMs: h.charged.Milliseconds(),
-		GapMs: h.gap.Milliseconds(), Recovered: int32(h.passed),
+		GapMs: h.gap.Milliseconds(), Recovered: int32(h.passed), Limiting: h.limiting,
 	}
 }
 
@@ -105,7 +105,7 @@ func (h *hostHealth) restore(now time.Time, t *wire.Trouble) {
 	*h = hostHealth{
 		failures: int(t.Failures), standing: t.Standing, excused: t.Excused, inherited: t.Excused,
 		lasted: time.Duration(t.LastedMs) * time.Millisecond, charged: time.Duration(t.ChargedMs) * time.Millisecond,
-		pace: pace{gap: time.Duration(t.GapMs) * time.Millisecond, passed: int(t.Recovered)},
+		pace: pace{gap: time.Duration(t.GapMs) * time.Millisecond, passed: int(t.Recovered), limiting: t.Limiting},
 	}
 	if h.troubled() {
 		h.failedAt = now.Add(-min(max(now.Sub(time.UnixMilli(t.FailedUnixMs)), 0), h.rest()))

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// maxTried bounds the URLs whose tries a head carries, since every commit rewrites it in the
-	// ledger. A URL that finds no room begins its tries again if the crawl moves.
-	maxTried = 128
+	// maxTried bounds the URLs whose tries a checkpoint holds, to about 400 KiB. A URL that
+	// finds no room begins its tries again if the crawl moves.
+	maxTried = 16 << 10
 
 	// A crawl remembers that a site has answered until between one and two times
 	// maxAnswered others have. That bounds a checkpoint to 256 KiB of them.
@@ -21,7 +21,7 @@ const (
 // history is what a crawl's next holder must know about its failures, so that it neither gives
 // up too soon nor waits for ever. Everything is kept under a digest of its name.
 type history struct {
-	tries                   map[uint64]int32         // of pending URLs; committed in the head
+	tries                   map[uint64]*wire.Tries   // of pending URLs
 	troubles                map[uint64]*wire.Trouble // of hosts
 	answered, answeredEarly map[uint64]struct{}      // origins, in two generations
 
@@ -34,15 +34,22 @@ func digest(name string) uint64 {
 	return h.Sum64()
 }
 
+// newHistory takes the tries that an older head holds, and the log.
 func newHistory(tries map[uint64]int32, log []*wire.LogEntry) *history {
-	h := &history{tries: map[uint64]int32{}, troubles: map[uint64]*wire.Trouble{}, answered: map[uint64]struct{}{}}
-	maps.Copy(h.tries, tries)
+	h := &history{tries: map[uint64]*wire.Tries{}, troubles: map[uint64]*wire.Trouble{}, answered: map[uint64]struct{}{}}
+	for key, spent := range tries {
+		h.tries[key] = &wire.Tries{Spent: spent}
+		h.changed().Tries[key] = h.tries[key]
+	}
 	for _, entry := range log {
 		for _, key := range entry.Hosts.GetAnswered() {
 			h.addAnswered(key)
 		}
 		for key, trouble := range entry.Hosts.GetTroubles() {
 			h.putTrouble(key, trouble)
+		}
+		for key, tries := range entry.Hosts.GetTries() {
+			h.putTries(key, tries)
 		}
 	}
 	return h
@@ -54,14 +61,14 @@ func (h *history) take(checkpoint bool) *wire.HostHistory {
 	h.changes = nil
 	if checkpoint {
 		answered := slices.AppendSeq(slices.Collect(maps.Keys(h.answeredEarly)), maps.Keys(h.answered))
-		return &wire.HostHistory{Answered: answered, Troubles: maps.Clone(h.troubles)}
+		return &wire.HostHistory{Answered: answered, Troubles: maps.Clone(h.troubles), Tries: maps.Clone(h.tries)}
 	}
 	return changes
 }
 
 func (h *history) changed() *wire.HostHistory {
 	if h.changes == nil {
-		h.changes = &wire.HostHistory{Troubles: map[uint64]*wire.Trouble{}}
+		h.changes = &wire.HostHistory{Troubles: map[uint64]*wire.Trouble{}, Tries: map[uint64]*wire.Tries{}}
 	}
 	return h.changes
 }
@@ -120,19 +127,26 @@ func (h *history) putTrouble(key uint64, trouble *wire.Trouble) {
 	}
 }
 
-// noteTries records how many tries a URL has used. Zero forgets it.
-func (h *history) noteTries(url string, tries int) {
-	switch key := digest(url); {
-	case tries == 0:
-		delete(h.tries, key)
-	case len(h.tries) < maxTried || h.tries[key] > 0:
-		h.tries[key] = int32(tries)
+// noteTries records a URL's failures. An empty record forgets it.
+func (h *history) noteTries(url string, tries *wire.Tries) {
+	if key := digest(url); h.tries[key] != nil || len(h.tries) < maxTried {
+		h.putTries(key, tries)
+		h.changed().Tries[key] = tries
 	}
 }
 
-func (h *history) triesOf(url string) int {
-	if len(h.tries) == 0 {
-		return 0
+func (h *history) putTries(key uint64, tries *wire.Tries) {
+	if tries.Spent+tries.Refusals == 0 {
+		delete(h.tries, key)
+	} else {
+		h.tries[key] = tries
 	}
-	return int(h.tries[digest(url)])
+}
+
+// triesOf returns nil for a URL that has not failed.
+func (h *history) triesOf(url string) *wire.Tries {
+	if len(h.tries) == 0 {
+		return nil
+	}
+	return h.tries[digest(url)]
 }

@@ -8,8 +8,12 @@ import (
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
-// maxHostRetries is how many of a host's URLs may wait for a retry before it gets no new ones.
-const maxHostRetries = 64
+const (
+	// maxHostRetries is how many of a host's URLs may wait for a retry before it gets no new ones.
+	// Those that have only been refused can wait for long, and have a wider bound.
+	maxHostRetries = 64
+	maxHostRefused = 1024
+)
 
 // A host is the crawl's work at one host name. It is known only while there is some.
 type host struct {
@@ -18,9 +22,11 @@ type host struct {
 	pages      []*task // in hand and never failed; they go before the frontier's
 	holderOnly []*task // likewise, but never lent to a borrower; see maxLostLoans
 	retries    []*task // failed, oldest first
+	control    *task   // a page that is kept back: see wantsControl
 	lookups    []*task
 	tasks      int // alive, wherever they are
 	lent       int // pages on loans
+	retrying   int // those of them that will need a control if they fail
 
 	thirdParty bool         // it is another site's, and the crawl wants only embeds of it
 	blocked    bool         // its pages wait for a robots.txt
@@ -32,11 +38,11 @@ type host struct {
 
 	hostHealth
 	notBefore  time.Time // the end of its rest or gap
+	answeredAt time.Time // its latest good answer under this holder
 	quietUntil time.Time // a rate limit may still be used up by its latest good answer
 	probing    bool      // a visit that began during the trouble is running
 	inOutage   bool      // the web was down when its latest visit began
-	answerID   int64     // the latest visit that got a good answer
-	vouchedFor bool      // an earlier holder got one after every failure of its own
+	answerID   int64     // the latest visit in which it served a page
 	failure    failures  // during this trouble
 	overdue    bool
 	givenUp    crawl.Skip // why its URLs are being failed, if they are
@@ -60,8 +66,7 @@ type failures struct {
 	origins   []string  // whose URLs are given up if the host is
 	detail    string    // of the latest
 	lastProbe time.Time // when it was granted the probe after which it may be given up
-	count     int       // under this holder
-	robots    int       // what count was when a request for robots.txt last failed
+	robots    bool      // the latest was of a request for robots.txt
 }
 
 // A phase says what a host means for the end of the crawl.
@@ -82,8 +87,8 @@ func (h *host) waitUntil(then time.Time) {
 	}
 }
 
-// answeredSince reports whether the host has answered another request since t failed. Only
-// then can a further failure be t's own, so only then is it tried again.
+// answeredSince reports whether the host has served another page since t failed. Only
+// then can a further failure be t's own.
 func (h *host) answeredSince(t *task) bool { return h.answerID > t.failedID }
 
 // failedInARow counts the pages that have failed since the host's latest good answer.
@@ -99,15 +104,39 @@ func (h *host) failedInARow() (n int) {
 // failedAgain counts the waiting pages that have failed more than once.
 func (h *host) failedAgain() (n int) {
 	for _, t := range h.retries {
-		if t.tries > 1 {
+		if t.failures() > 1 {
 			n++
 		}
 	}
 	return n
 }
 
+// newPages is how many pages that have never failed can be had at once, apart from the control.
+func (h *host) newPages() int { return h.ready + len(h.pages) + len(h.holderOnly) }
+
+// mayRetry reports whether t may be asked for again now. That waits until the host has served another
+// page, if any is left. The control is kept for the last try.
 func (h *host) mayRetry(now time.Time, t *task) bool {
-	return !t.due.After(now) && h.answeredSince(t) && !(h.holdsLastTries && h.isLastTry(t))
+	switch {
+	case t.due.After(now):
+		return false
+	case t.refusals >= minTries && h.newPages() > 0 && len(h.retries) < maxHostRefused:
+		return false // Pages that are always refused must not take all of the host's turns.
+	case h.answeredSince(t):
+		return !(h.holdsLastTries && h.isLastTry(t))
+	}
+	return h.newPages()+h.lent == 0 && !h.loading && (h.control == nil || !h.isLastTry(t))
+}
+
+// wantsControl reports whether one new page should be kept back. A last try needs another page to have been
+// served just before it, and a quick crawl would otherwise have none left by then.
+func (h *host) wantsControl(now time.Time) bool {
+	if h.troubled() || h.givenUp != "" || h.limit != "" || h.held {
+		return false
+	}
+	return h.retrying > 0 || slices.ContainsFunc(h.retries, func(t *task) bool {
+		return t.mayBeBad() && (!h.isLastTry(t) || t.due.After(now))
+	})
 }
 
 // dueRetries counts the retries that may be made now.
@@ -121,31 +150,21 @@ func (h *host) dueRetries(now time.Time) (n int) {
 }
 
 func (h *host) hasMoreThanLastTries() bool {
-	return h.ready+len(h.pages)+len(h.holderOnly) > 0 || slices.ContainsFunc(h.retries, func(t *task) bool { return !h.isLastTry(t) })
-}
-
-// lastTriesAt is when the host's last tries may be made, if they are all that it has and wait only for
-// the time to pass. A new holder that began that wait again might never see its end. It is zero
-// at a host with the usual tries, where the wait is short, and a second one may save a page.
-func (h *host) lastTriesAt() (at time.Time) {
-	if h.gap == 0 || h.tries() == minTries || h.troubled() || h.failedInARow() > 0 || h.hasMoreThanLastTries() {
-		return at
-	}
-	for _, t := range h.retries {
-		at = slices.MaxFunc([]time.Time{at, t.due, h.quietUntil}, time.Time.Compare)
-	}
-	return at
+	return h.newPages() > 0 || h.control != nil || slices.ContainsFunc(h.retries, func(t *task) bool { return !h.isLastTry(t) })
 }
 
 // takesNew reports whether the host may have more of the frontier's URLs.
 func (h *host) takesNew() bool {
-	return len(h.retries) < maxHostRetries || !h.answeredSince(h.retries[0])
-}
-
-// needsRobotsProbe reports whether retries wait for a good answer from the host, and no
-// other page is left that could get one.
-func (h *host) needsRobotsProbe(now time.Time) bool {
-	return h.tasks == len(h.retries) && h.ready == 0 && !h.loading && h.failedInARow() > 0 && h.dueRetries(now) == 0
+	if len(h.retries) < maxHostRetries || !h.answeredSince(h.retries[0]) {
+		return true
+	}
+	notRefused := 0
+	for _, t := range h.retries {
+		if t.refusals < minTries {
+			notRefused++
+		}
+	}
+	return notRefused < maxHostRetries && len(h.retries) < maxHostRefused
 }
 
 // waiting is how many requests could be lent now.
@@ -154,12 +173,10 @@ func (h *host) waiting(now time.Time) int {
 	case h.blocked, h.unchecked, h.held, h.givenUp != "", now.Before(h.notBefore):
 		return len(h.lookups)
 	case h.troubled():
-		if h.probing || h.loading && len(h.pages) == 0 || h.ready+len(h.pages)+len(h.holderOnly)+len(h.retries) == 0 {
+		if h.probing || h.loading && len(h.pages) == 0 || h.newPages()+len(h.retries) == 0 {
 			return len(h.lookups)
 		}
 		return max(len(h.lookups), 1)
-	case h.needsRobotsProbe(now):
-		return 1
 	}
 	waiting := len(h.lookups) + len(h.holderOnly) + len(h.pages) + h.dueRetries(now)
 	if h.takesNew() && h.limit == "" { // otherwise dropLinks finds the embeds among them

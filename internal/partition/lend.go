@@ -161,7 +161,15 @@ func (p *Partition) chooseTasks(now time.Time, h *host, turn *gate.Turn, local b
 		if t == nil {
 			break
 		}
-		switch p.check(now, t, turn, len(tasks)) {
+		verdict := p.check(now, t, turn, len(tasks))
+		if verdict == allowed && t.failures()+t.lost == 0 && t.due.IsZero() && h.wantsControl(now) {
+			// Each page takes the place of the one before, so that they keep their order.
+			if t, h.control = h.control, t; t == nil {
+				continue
+			}
+			verdict = p.check(now, t, turn, len(tasks))
+		}
+		switch verdict {
 		case allowed:
 			tasks = append(tasks, t)
 		case givenUp:
@@ -179,8 +187,7 @@ func (p *Partition) chooseTasks(now time.Time, h *host, turn *gate.Turn, local b
 	return tasks
 }
 
-// nextPage takes the host's next page, and more from the frontier if it must. It
-// returns nil if there is none, or if robots.txt is to be asked for in place of one.
+// nextPage takes the host's next page, and more from the frontier if it must. It returns nil if there is none.
 func (p *Partition) nextPage(now time.Time, h *host, local bool, more int) *task {
 	switch {
 	case len(h.pages) > 0 && h.pages[0].awaited:
@@ -189,9 +196,6 @@ func (p *Partition) nextPage(now time.Time, h *host, local bool, more int) *task
 		return takeAt(&h.retries, 0) // It fails without a request, so it needs no probe.
 	case h.troubled():
 		return p.chooseProbe(now, h, local)
-	case h.needsRobotsProbe(now):
-		p.beginLookup(now, h, h.retries[0].item.Entry, nil)
-		return nil
 	case local && len(h.holderOnly) > 0:
 		return takeAt(&h.holderOnly, 0)
 	}
@@ -201,9 +205,9 @@ func (p *Partition) nextPage(now time.Time, h *host, local bool, more int) *task
 	switch {
 	case !h.takesNew():
 	case len(h.pages) == 0:
-		p.takeFromFrontier(h, more)
+		p.takeFromFrontier(now, h, more)
 	case !h.pages[0].item.IsEmbed():
-		p.takeFromFrontier(h, min(more, p.frontier.Embeds(h.name)))
+		p.takeFromFrontier(now, h, min(more, p.frontier.Embeds(h.name)))
 	}
 	if len(h.pages) == 0 {
 		return nil
@@ -254,7 +258,7 @@ func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []
 		p.lastID++
 		lent.Tasks[i] = &wire.Task{
 			Id: p.lastID, Url: t.item.URL, Via: t.item.Via, Path: t.item.Path, Depth: t.item.Depth, Seed: t.item.Seed,
-			Robots: t.lookup != nil, LastTry: !v.probe && h.isLastTry(t), Retry: t.tries > 0, Aborts: t.aborts, Postponed: t.postponed,
+			Robots: t.lookup != nil, LastTry: v.isLastTry(t), Retry: t.failures() > 0, Aborts: t.aborts, Postponed: t.postponed,
 			TimeoutNs: int64(p.timeout(now, t)), Sitemaps: t.lookup.wantsSitemaps(), WithHeaders: p.trusted.cover(t.item.URL), Repeated: t.repeated,
 		}
 		l.tasks[p.lastID] = t
@@ -264,6 +268,9 @@ func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []
 			h.lent++
 		} else if len(lent.Cookies) > 0 {
 			t.lookup.cookies = true
+		}
+		if t.retrying = t.mayBeBad() && !lent.Tasks[i].LastTry; t.retrying {
+			h.retrying++
 		}
 	}
 	h.probing, p.exclusions.steps = h.probing || v.probe, stepsPerVisit
@@ -276,6 +283,15 @@ func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []
 	}
 	p.hostChanged(now, h)
 	return lent
+}
+
+// isLastTry reports whether t's response is to be saved even if it shows trouble. When a host's
+// patience is over, part of a page is better than none.
+func (v *visit) isLastTry(t *task) bool {
+	if v.probe {
+		return t.broken && t.host.overdue
+	}
+	return t.host.isLastTry(t) && t.host.answeredSince(t) && (!t.host.limiting || t.faulted)
 }
 
 // taskID is the id of the visit's i-th task. They follow the visit's own.
@@ -292,6 +308,9 @@ func (p *Partition) takeBack(l *loan, id int64) *task {
 	if t.lookup == nil {
 		p.reserved--
 		t.host.lent--
+	}
+	if t.retrying {
+		t.host.retrying--
 	}
 	return t
 }
@@ -317,10 +336,11 @@ func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 	h.probing = h.probing && !v.probe
 	tried := min(int(end.Tried), len(v.tasks))
 	p.visitEnded(v, tried)
-	if !p.closed {
-		p.applyOutcomes(now, h, v, tried, end.Failure)
+	unsent := tried
+	if end.Failure != nil && !end.Failure.HasResult && !p.closed {
+		unsent++
 	}
-	for i := tried; i < len(v.tasks); i++ {
+	for i := unsent; i < len(v.tasks); i++ {
 		if t := p.takeBack(l, v.taskID(i)); t != nil {
 			if i == tried && end.Aborted {
 				t.aborts++
@@ -330,6 +350,9 @@ func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 			}
 			p.queue.putBack(t)
 		}
+	}
+	if !p.closed {
+		p.applyOutcomes(now, h, v, tried, end.Failure)
 	}
 	asked := end.Tried > 0 || end.Aborted || end.Failure != nil
 	if end.Tried == 1 && end.Failure.GetUnsent() {

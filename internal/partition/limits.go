@@ -157,9 +157,9 @@ func (p *Partition) hasLinksToDrop(h *host) bool {
 }
 
 // dropLinks drops some links of a host that has reached a limit, and returns how many.
-func (p *Partition) dropLinks(h *host) int {
+func (p *Partition) dropLinks(now time.Time, h *host) int {
 	if len(h.pages) == 0 {
-		p.takeFromFrontier(h, maxFailedAtOnce)
+		p.takeFromFrontier(now, h, maxFailedAtOnce)
 	}
 	before := h.tasks
 	for _, list := range []*[]*task{&h.pages, &h.holderOnly, &h.retries} {

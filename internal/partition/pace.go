@@ -29,8 +29,9 @@ const (
 
 // pace is what a host's failures have taught a crawl. It outlasts each spell of trouble.
 type pace struct {
-	gap    time.Duration // between the starts of requests, once the host has said that it is overloaded
-	passed int           // failures that turned out to be the host's: one for each page, and minTries for an outage
+	gap      time.Duration // between the starts of requests, once the host has said that it is overloaded
+	passed   int           // failures that turned out to be the host's: one for each page, and minTries for an outage
+	limiting bool          // it has served a page after refusing it as often as a bad one, so its 503s are like 429s
 
 	// A host that limits our rate refuses us only at a pace that it has never kept up. Others refuse
 	// some requests at any pace, and there the gap would grow for ever. These tell the two apart.

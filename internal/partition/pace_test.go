@@ -117,7 +117,7 @@ func TestARateLimitCostsATinySiteNoPageWhenTheHolderChangesEarly(t *testing.T) {
 }
 
 func TestAPageThatAlwaysSaysTooManyRequestsEndsEvenAtAHostThatLimitsItsRate(t *testing.T) {
-	w := newTroubledWeb(t, 1, 0, nil)
+	w := newTroubledWeb(t, 1, 0, func(s *crawl.Spec) { s.Limits.HostPatienceS = 60 })
 	w.site = index(crawl.HopLink, numbered("http://h0.test/%d", 100)...)
 	served := map[time.Duration]int{}
 	w.status = func(url string, at time.Duration) int {
@@ -128,8 +128,10 @@ func TestAPageThatAlwaysSaysTooManyRequestsEndsEvenAtAHostThatLimitsItsRate(t *t
 		return statusIf(url == "http://h0.test/50" || served[at/time.Second] > 4, 429)
 	}
 	t.Log(w.crawl(10 * time.Minute))
-	w.want(99, 0)
-	if tries := w.requests(func(r loggedRequest) bool { return r.url == "http://h0.test/50" }); len(tries) > maxTries {
+	if got := w.head.Position; len(w.archived()) != 99 || got.Saved+got.Failed != 101 || got.Failed == 0 {
+		t.Errorf("%d pages are archived: %v", len(w.archived()), got)
+	}
+	if tries := w.requests(func(r loggedRequest) bool { return r.url == "http://h0.test/50" }); len(tries) > 2*maxTries {
 		t.Errorf("tries: %v", tries)
 	}
 }
@@ -141,7 +143,7 @@ func TestBadPagesAfterAnOutageLetACrawlEndHoweverOftenTheHolderChanges(t *testin
 		for seed := range uint64(4) {
 			t.Run(fmt.Sprint("a crash every ", every, ", seed ", seed), func(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 7))
-				w, urls := newTroubledWeb(t, 1, 200, nil), numbered("http://h0.test/%d", 44)
+				w, urls := newTroubledWeb(t, 1, 200, func(s *crawl.Spec) { s.Limits.HostPatienceS = 120 }), numbered("http://h0.test/%d", 44)
 				w.site, w.address = index(crawl.HopLink, urls...), "192.0.2.1"
 				from, refusals := between(random, 3*time.Second, 9*time.Second), map[string]int{}
 				for i, n := range random.Perm(len(urls))[:14] {
@@ -163,7 +165,7 @@ func TestBadPagesAfterAnOutageLetACrawlEndHoweverOftenTheHolderChanges(t *testin
 					}
 				}
 				t.Log(w.crawl(8 * time.Minute))
-				w.want(41, 0)
+				w.want(41, min(w.head.Position.Failed, 4)) // They are given up if they outlast all other pages.
 			})
 		}
 	}
@@ -187,6 +189,7 @@ func TestHostsThatShareARateLimitAreNotSlowedToAStandstill(t *testing.T) {
 			return 200
 		}
 		t.Log(w.crawl(15 * time.Minute))
+		w.want(121, 0)
 	}
 }
 
@@ -221,8 +224,33 @@ func TestNoHostIsGivenUpBecauseOthersUsedUpTheirCommonRateLimit(t *testing.T) {
 			return 200
 		}
 		t.Log(w.crawl(time.Hour))
-		if failed := w.p.counts.Failed; failed > 0 {
-			t.Errorf("seed %d: %d URLs were given up", seed, failed)
+		w.want(81, 0)
+	}
+}
+
+func TestHostsThatShareARateLimitLoseNoPage(t *testing.T) {
+	for _, status := range []int{429, 503} {
+		for seed := range uint64(3) {
+			random, w := rand.New(rand.NewPCG(seed, 7)), newTroubledWeb(t, 16, 0, nil)
+			var urls []string
+			for host := range 8 {
+				urls = append(urls, numbered(fmt.Sprintf("http://h%d.test/%%d", host), 28)...)
+			}
+			w.site = index(crawl.HopLink, urls...)
+			served := -time.Second
+			w.status = func(url string, at time.Duration) int {
+				w.latency = between(random, 2*step, 20*step).Truncate(step)
+				if isRobots(url) {
+					return 200
+				}
+				if at < served+time.Second {
+					return status
+				}
+				served = at
+				return 200
+			}
+			t.Log(status, w.crawl(time.Hour))
+			w.want(1+len(urls), 0)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/gate"
@@ -37,6 +38,11 @@ type task struct {
 	awaited      bool // its turn had come when it had to wait for that
 
 	tries     int       // that have failed
+	refusals  int       // with 429. They say nothing about the page, and are no tries
+	refusedAt time.Time // the first under this holder
+	retrying  bool      // it is counted in host.retrying
+	faulted   bool      // its latest failure was no sign of overload
+	broken    bool      // its latest response was a good one, but broke off
 	failedID  int64     // the last id that had been given out when it last failed
 	due       time.Time // of its retry
 	postponed bool      // it has had a Retry-After
@@ -46,6 +52,11 @@ type task struct {
 
 	lookup *lookup // set if it fetches a robots.txt
 }
+
+func (t *task) failures() int { return t.tries + t.refusals }
+
+// mayBeBad reports whether t has failed, and never in a way that its host has owned up to.
+func (t *task) mayBeBad() bool { return t.tries > 0 && t.refusals == 0 }
 
 // A queue is the partition's work between the frontier and the loans.
 type queue struct {
@@ -62,6 +73,7 @@ type queue struct {
 	alarms    alarms      // hosts that wait for a time, except for:
 	overdue   alarms      // overdue hosts, by the ends of their rests
 
+	limited    bool      // some host has been limiting: see pace
 	answeredAt time.Time // the latest good answer from any host
 	webDownAt  time.Time // when overdue hosts last had to wait for the web
 	troubledAt time.Time // when a host last began to fail under this holder
@@ -82,9 +94,7 @@ func (p *Partition) host(now time.Time, name string) *host {
 			h.restore(now, trouble)
 			h.waitUntil(now) // It is remembered from now on.
 			if trouble.LastTriesUnixMs != 0 {
-				p.lastID++
-				h.answerID, h.vouchedFor = p.lastID, true
-				h.waitUntil(now.Add(min(time.UnixMilli(trouble.LastTriesUnixMs).Sub(now), maxGap)))
+				h.quietUntil = now.Add(min(time.UnixMilli(trouble.LastTriesUnixMs).Sub(now), maxGap))
 			}
 		}
 		if h.troubled() {
@@ -101,7 +111,7 @@ func (q *queue) newTask(h *host, item frontier.Item) *task {
 }
 
 // takeFromFrontier puts up to n more of a host's URLs in its lists.
-func (p *Partition) takeFromFrontier(h *host, n int) {
+func (p *Partition) takeFromFrontier(now time.Time, h *host, n int) {
 	if h.ready == 0 || p.queue.tasks >= maxTasks {
 		return
 	}
@@ -113,9 +123,12 @@ func (p *Partition) takeFromFrontier(h *host, n int) {
 			p.queue.reserve.taken++
 		}
 		t := p.queue.newTask(h, item)
-		t.tries = p.history.triesOf(item.URL)
-		if t.tries > 0 && !h.vouchedFor {
-			t.failedID = p.lastID
+		if tries := p.history.triesOf(item.URL); tries != nil {
+			t.tries, t.refusals, t.failedID = int(tries.Spent), int(tries.Refusals), p.lastID
+			t.due = now.Add(min(time.UnixMilli(tries.DueUnixMs).Sub(now), maxGap))
+			if tries.Controlled {
+				t.failedID = -1
+			}
 		}
 		p.queue.putBack(t)
 	}
@@ -124,8 +137,8 @@ func (p *Partition) takeFromFrontier(h *host, n int) {
 func (p *Partition) drop(t *task) {
 	t.host.tasks--
 	p.queue.tasks--
-	if t.tries > 0 {
-		p.history.noteTries(t.item.URL, 0)
+	if t.failures() > 0 {
+		p.history.noteTries(t.item.URL, &wire.Tries{})
 	}
 }
 
@@ -136,7 +149,7 @@ func (q *queue) putBack(t *task) {
 		h.lookups = append(h.lookups, t)
 	case t.lost >= maxLostLoans:
 		h.holderOnly = append(h.holderOnly, t)
-	case t.tries > 0 || !t.due.IsZero():
+	case t.failures() > 0 || !t.due.IsZero():
 		h.retries = append(h.retries, t)
 	default:
 		h.addPage(t)
@@ -147,6 +160,12 @@ func (q *queue) putBack(t *task) {
 // host wants, sets its alarm, and forgets it once it has no work left.
 func (p *Partition) hostChanged(now time.Time, h *host) {
 	q := &p.queue
+	if h.control != nil && !h.wantsControl(now) {
+		h.pages, h.control = slices.Insert(h.pages, 0, h.control), nil
+	}
+	// Hosts often share a limit, so one that has served a refused page is taken to be like the others.
+	q.limited = q.limited || h.limiting
+	h.limiting = h.limiting || q.limited && h.passed > 0 && h.gap > 0
 	p.checkRoom(h)
 	aside := h.troubled() && h.givenUp == "" && h.limit == "" && now.Before(h.notBefore) && h.rest() >= minRest
 	if aside != h.aside {
@@ -246,7 +265,7 @@ func (p *Partition) refresh(now time.Time) time.Time {
 			continue
 		}
 		if h.limit != "" {
-			failed += max(p.dropLinks(h), 1)
+			failed += max(p.dropLinks(now, h), 1)
 		}
 		if h.givenUp != "" {
 			failed += max(p.abandonURLs(now, h), 1)

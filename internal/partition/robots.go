@@ -33,7 +33,7 @@ const (
 type lookup struct {
 	origin    string
 	page      crawl.Entry // for whose sake it began
-	waiting   *task       // that page, unless the lookup only tests the host
+	waiting   *task       // that page, until it has failed
 	host      *host       // blocked meanwhile
 	probe     bool        // it began while the host was in trouble
 	redirects int
@@ -41,8 +41,8 @@ type lookup struct {
 }
 
 // wantsSitemaps reports whether the lookup is for a site that the crawl explores. It is not, if
-// it only tests the host, or if the crawl came there for an embed. A nil lookup wants none.
-func (l *lookup) wantsSitemaps() bool { return l != nil && l.waiting != nil && !l.page.IsEmbed() }
+// the crawl came there for an embed. A nil lookup wants none.
+func (l *lookup) wantsSitemaps() bool { return l != nil && !l.page.IsEmbed() }
 
 // robotsEntry is what is known of an origin's robots.txt.
 type robotsEntry struct {
@@ -183,7 +183,7 @@ func (p *Partition) checkRobots(now time.Time, t *task) verdict {
 		e = p.othersRobots(now, t.host.name, origin)
 	}
 	if e == nil {
-		p.beginLookup(now, t.host, t.item.Entry, t)
+		p.beginLookup(now, t)
 		return lookingUp
 	}
 	p.obeyDelay(now, t.host, e)
@@ -223,9 +223,10 @@ func (p *Partition) obeyDelay(now time.Time, h *host, e *robotsEntry) {
 	}
 }
 
-// beginLookup begins a lookup for the origin of page. The host's pages wait for it.
-func (p *Partition) beginLookup(now time.Time, h *host, page crawl.Entry, waiting *task) {
-	l := &lookup{origin: weburl.Origin(page.URL), page: page, waiting: waiting, host: h, probe: h.troubled()}
+// beginLookup begins a lookup for the origin of a page. The host's pages wait for it.
+func (p *Partition) beginLookup(now time.Time, t *task) {
+	h := t.host
+	l := &lookup{origin: weburl.Origin(t.item.URL), page: t.item.Entry, waiting: t, host: h, probe: h.troubled()}
 	h.blocked = true
 	p.queueLookup(now, l, l.origin+robotsPath)
 }
@@ -272,20 +273,16 @@ func (p *Partition) cancelIfExcluded(now time.Time, t *task) bool {
 // failure is that of the host whose rules were sought, and of the page that waits for them.
 func (p *Partition) lookupFailed(now time.Time, t *task, f *wire.Failure) {
 	l, old := t.lookup, p.robots.get(t.lookup.origin)
-	if l.waiting != nil && old != nil && !old.guessed {
+	if old != nil && !old.guessed {
 		p.abandonLookup(now, t, crawl.FailFetch, f.Error) // The page can go by the old rules.
 		return
 	}
-	page, detail := l.waiting, f.Error
+	detail := f.Error
 	f.Error = robotsError + detail
 	p.shareFailure(now, l, f)
-	if page != nil && p.pageFailed(now, page, f, l.probe) {
+	if p.pageFailed(now, l.waiting, f, l.probe, true) {
 		p.abandonLookup(now, t, crawl.FailFetch, detail) // The host is well, but not at this scheme or port.
 		return
-	}
-	if page == nil {
-		l.host.passed += minTries // No bad page can explain this.
-		p.hostFailed(now, l.host, l.page, f)
 	}
 	l.waiting = nil
 	p.hostChanged(now, p.endLookup(t))
@@ -312,7 +309,8 @@ func (p *Partition) lookupAnswered(now time.Time, t *task, result *wire.Result) 
 		p.hostChanged(now, p.queueLookup(now, l, result.RobotsRedirect))
 		return
 	}
-	p.hostAnswered(now, l.host, l.origin, result.Task, l.probe)
+	// The file ends only trouble of its own. It says nothing of the host's pages.
+	p.hostAnswered(now, l.host, l.origin, l.probe && (l.host.failure.robots || l.host.standing != wire.HostStanding_ANSWERED))
 	if len(result.Links) > 0 {
 		from := l.page
 		from.URL = t.item.URL
@@ -336,10 +334,6 @@ func (p *Partition) abandonLookup(now time.Time, t *task, why crawl.Skip, detail
 		e = *old
 	}
 	e.expires = now.Add(unansweredLifetime)
-	if l := t.lookup; l.waiting == nil {
-		// This lookup was a probe, and repeating it would show no more. Let the pages be tried.
-		p.hostAnswered(now, l.host, l.origin, p.lastID, l.probe)
-	}
 	p.finishLookup(now, t, &e)
 }
 

@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"cmp"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -18,15 +20,16 @@ import (
 // The best test would be a page that the host has served before, but a saved page is never
 // fetched again. So a URL keeps its error only if these rules all fail to clear it:
 //
-//   - A URL is tried again only once its host has answered another request, the control. That is
-//     a pending page, or robots.txt if there is none. So no outage costs a URL more than one try.
-//   - robots.txt is asked for right after a failure, so that it meets the same trouble. A page is asked
-//     for after a rest, so that it gets the one request that a rate limit may allow.
+//   - A URL gets its last try only once its host has served another page, the control. An answer for
+//     robots.txt shows nothing, since many sites serve it while they are down. Without a control the
+//     host is in trouble, and the URL is its probe until the host's patience ends.
+//   - A 429 spends no try. Nor does a 503, at a host that has been seen to limit its rate with that.
+//   - A probe is made after a rest, so that it gets the one request that a rate limit may allow.
 //   - Failures that turn out to have been the host's give all its URLs more tries.
 //   - A last try waits until the crawl has no other work, and until a host that refuses requests has had a rest.
 
 const (
-	// So many bad pages may well be the last of a crawl. More are likelier to mean an outage.
+	// So many pages that are refused again may well be bad ones. More are likelier to mean a rate limit.
 	fewPages = 5
 
 	// Bad pages come in runs, so each probe is taken from twice as far down the host's queue.
@@ -69,11 +72,12 @@ func (p *Partition) applyOutcomes(now time.Time, h *host, v *visit, tried int, f
 	}
 	for _, t := range v.tasks[:answered] {
 		if t.lookup == nil { // A lookup is judged when it has its rules.
-			if v.probe && t.tries > 0 {
+			if v.probe && t.failures() > 0 {
 				h.passed += minTries // The host was down, and now it is back.
 			}
 			h.speedUp(t.gapIfServed)
-			p.hostAnswered(now, h, weburl.Origin(t.item.URL), v.id, v.probe)
+			p.noteControl(h, v.id)
+			p.hostAnswered(now, h, weburl.Origin(t.item.URL), v.probe)
 		}
 	}
 	if f == nil || f.Kind == wire.Failure_LOCAL {
@@ -88,17 +92,39 @@ func (p *Partition) applyOutcomes(now time.Time, h *host, v *visit, tried int, f
 	case t.lookup != nil:
 		p.lookupFailed(now, t, f)
 	case f.HasResult: // It was the last try, and its response is saved.
-	case p.pageFailed(now, t, f, v.probe):
+	case p.pageFailed(now, t, f, v.probe, f.Status == 0):
 		p.fail(now, t, crawl.FailFetch, f.Error)
 	}
 }
 
-func (p *Partition) hostAnswered(now time.Time, h *host, origin string, visitID int64, probe bool) {
-	p.history.noteAnswer(origin)
-	p.queue.answeredAt, h.answerID = now, max(h.answerID, visitID)
-	if h.gap > 0 {
-		h.quietUntil = now.Add(h.quiet(p.spec.Politeness.Delay()))
+// noteControl notes that a host has served a page in that visit.
+func (p *Partition) noteControl(h *host, visitID int64) {
+	before := h.answerID
+	h.answerID = max(before, visitID)
+	for _, t := range h.retries {
+		if t.failedID >= before && h.answeredSince(t) {
+			p.rememberTries(t)
+		}
 	}
+}
+
+// rememberTries has the next commit hold what is known of a page's failures.
+func (p *Partition) rememberTries(t *task) {
+	p.history.noteTries(t.item.URL, &wire.Tries{
+		Spent: int32(t.tries), Refusals: int32(t.refusals), DueUnixMs: t.due.UnixMilli(), Controlled: t.host.answeredSince(t),
+	})
+}
+
+// hostAnswered follows a good answer. Only a probe's ends the host's trouble.
+func (p *Partition) hostAnswered(now time.Time, h *host, origin string, probe bool) {
+	p.history.noteAnswer(origin)
+	p.queue.answeredAt = now
+	if h.gap > 0 {
+		// A limit that has just let a request through may take as long for the next.
+		took := min(now.Sub(cmp.Or(h.answeredAt, now)), maxGap)
+		h.quietUntil = now.Add(max(h.quiet(p.spec.Politeness.Delay()), took))
+	}
+	h.answeredAt = now
 	if h.troubled() && !probe || h.hostHealth == (hostHealth{}) {
 		return
 	}
@@ -112,8 +138,8 @@ func (p *Partition) hostAnswered(now time.Time, h *host, origin string, visitID 
 // remember has the next commit hold what is known of a host.
 func (p *Partition) remember(now time.Time, h *host) {
 	record := h.encode()
-	if at := h.lastTriesAt(); !at.IsZero() {
-		record.LastTriesUnixMs = at.UnixMilli()
+	if h.quietUntil.After(now) {
+		record.LastTriesUnixMs = h.quietUntil.UnixMilli()
 	}
 	p.history.noteTrouble(h.name, record)
 	if h.hostHealth != (hostHealth{}) {
@@ -124,15 +150,16 @@ func (p *Partition) remember(now time.Time, h *host) {
 // notePassed learns from a page that is served although it had failed. It goes by the
 // result, and not by the end of the visit, so that the lesson is committed with the page.
 func (p *Partition) notePassed(now time.Time, t *task, result *wire.Result) {
-	if t.tries > 0 && !capture.IsTrouble(int(result.Status)) && !result.Truncated {
+	if t.failures() > 0 && !capture.IsTrouble(int(result.Status)) && !result.Truncated {
 		t.host.passed++
+		t.host.limiting = t.host.limiting || t.tries >= minTries && t.gapIfServed > 0
 		p.remember(now, t.host)
 	}
 }
 
 // pageFailed settles a failed request for a page, or for the robots.txt that it waited for.
-// It reports whether that was the page's last try. If not, the page waits for its next.
-func (p *Partition) pageFailed(now time.Time, t *task, f *wire.Failure, probe bool) (last bool) {
+// It reports whether that was the page's last try, if it may be. If not, the page waits for its next.
+func (p *Partition) pageFailed(now time.Time, t *task, f *wire.Failure, probe, mayBeLast bool) (last bool) {
 	h := t.host
 	// If a site that has answered takes no connection, the fault is not this page's.
 	unreachable := f.Kind == wire.Failure_UNREACHABLE && p.history.hasAnswered(weburl.Origin(t.item.URL))
@@ -148,27 +175,39 @@ func (p *Partition) pageFailed(now time.Time, t *task, f *wire.Failure, probe bo
 	}
 	t.dropped = f.Kind == wire.Failure_DROPPED
 
-	retried := t.tries > 0 && !probe && !blameless
-	if retried || t.tries == 0 && !blameless {
+	t.faulted = f.Kind != wire.Failure_OVERLOADED
+	t.broken = f.Status != 0 && !capture.IsTrouble(int(f.Status))
+
+	controlled := h.answeredSince(t)
+	retried := t.failures() > 0 && !probe && !blameless && (controlled || !h.troubled() && p.onePageLeft(h))
+	switch {
+	case f.Status == http.StatusTooManyRequests, h.limiting && !t.faulted:
+		t.refusals++
+		t.refusedAt = cmp.Or(t.refusedAt, now)
+		if retried && p.refusedTooLong(now, t) {
+			return true
+		}
+	case retried && controlled && mayBeLast && h.isLastTry(t):
+		return true
+	case retried && !h.isLastTry(t), t.tries == 0 && !blameless:
 		t.tries++
 	}
-	if retried && t.tries >= h.tries() {
-		return true
-	}
 	t.failedID = p.lastID
-	t.due = now.Add(retryIn(t.tries, f.Status))
+	t.due = now.Add(retryIn(t.failures(), f.Status))
 	if f.Kind == wire.Failure_OVERLOADED && !h.troubled() {
 		// A page that is refused again may simply be bad, so that counts only once it is served.
 		// But more than a few such pages, at a host whose failures pass, would use up their tries meanwhile.
-		if !retried || h.tries() > minTries && t.tries <= minTries && h.failedAgain() >= fewPages {
+		if !retried || h.tries() > minTries && t.failures() <= minTries && h.failedAgain() >= fewPages {
 			h.slowDown(now)
 		} else {
 			t.gapIfServed = h.widerGap()
 		}
 	}
-	p.history.noteTries(t.item.URL, t.tries)
+	p.rememberTries(t)
+	// A probe would use up the host's only other page, which is needed as the control.
+	alone := t.failures() == 1 && t.mayBeBad() && !blameless && !h.troubled() && h.failedInARow() == 0 && p.onePageLeft(h) && p.history.hasAnswered(weburl.Origin(t.item.URL))
 	p.queue.putBack(t)
-	if retried {
+	if retried || alone {
 		p.remember(now, h)
 	} else {
 		p.hostFailed(now, h, t.item.Entry, f)
@@ -176,8 +215,22 @@ func (p *Partition) pageFailed(now time.Time, t *task, f *wire.Failure, probe bo
 	return false
 }
 
+// onePageLeft reports whether a host has exactly one page that is still to be asked for.
+func (p *Partition) onePageLeft(h *host) bool {
+	if h.control != nil {
+		return p.frontier.Queued(h.name)+int64(len(h.pages)+len(h.holderOnly)) == 0
+	}
+	return p.frontier.Queued(h.name)+int64(len(h.pages)+len(h.holderOnly)) == 1
+}
+
+// refusedTooLong reports whether a page must make room at a host that has served others between its refusals.
+func (p *Partition) refusedTooLong(now time.Time, t *task) bool {
+	crowded := len(t.host.retries)+1 >= maxHostRefused || p.queue.tasks >= maxTasks
+	return crowded && t.refusals >= maxTries && now.Sub(t.refusedAt) > p.spec.Limits.HostPatience()
+}
+
 // holdsLastTries reports whether a host's last tries should wait. While the crawl has other work that costs no
-// time, and the trouble may pass or show itself. But no more URLs wait than the head can count tries for.
+// time, and the trouble may pass or show itself. But no more URLs wait than the log can count tries for.
 func (p *Partition) holdsLastTries(now time.Time, h *host) bool {
 	if len(h.retries) == 0 || !h.takesNew() || h.limit != "" || len(p.history.tries) >= maxTried || p.queue.tasks >= maxTasks {
 		return false
@@ -197,11 +250,7 @@ func (p *Partition) hostFailed(now time.Time, h *host, page crawl.Entry, f *wire
 	if !slices.Contains(h.failure.origins, origin) {
 		h.failure.origins = append(h.failure.origins, strings.Clone(origin))
 	}
-	h.failure.detail = f.Error
-	h.failure.count++
-	if strings.HasPrefix(f.Error, robotsError) {
-		h.failure.robots = h.failure.count
-	}
+	h.failure.detail, h.failure.robots = f.Error, strings.HasPrefix(f.Error, robotsError)
 	p.remember(now, h)
 	p.scheduleProbe(now, h)
 
@@ -248,11 +297,11 @@ func (p *Partition) scheduleProbe(now time.Time, h *host) {
 	if !h.excused && (h.overdue || h.standing == wire.HostStanding_STRANGER) {
 		rest = max(rest, time.Duration(p.queue.inPhase[resting]+p.queue.inPhase[overdue])*probeGap)
 	}
+	if h.standing == wire.HostStanding_ANSWERED && len(h.retries) == 1 && h.tasks == 1 && p.frontier.Queued(h.name) == 0 {
+		rest = max(rest, firstRetry) // The probe is the page that has just failed.
+	}
 	if !h.excused && !h.overdue {
 		rest = min(rest, left)
-	}
-	if h.tasks == len(h.retries) && p.frontier.Queued(h.name) == 0 && p.robotsMayProbe(now, h) {
-		rest = firstRest // It is the control of the page that has just failed.
 	}
 	h.notBefore = h.failedAt.Add(rest)
 }
@@ -279,14 +328,13 @@ func (p *Partition) retriesExcluded(h *host) bool {
 	return excluded
 }
 
-// chooseProbe returns the page with which to probe a host. It returns nil if
-// it has queued a request for robots.txt instead, or if there is nothing to ask for.
+// chooseProbe returns the page with which to probe a host. It returns nil if there is nothing to ask for.
 func (p *Partition) chooseProbe(now time.Time, h *host, local bool) *task {
 	switch {
 	case p.queue.tasks < maxSkipped:
-		p.takeFromFrontier(h, min(1<<min(h.failures-1, 12), maxSkipped/4))
+		p.takeFromFrontier(now, h, min(1<<min(h.failures-1, 12), maxSkipped/4))
 	case len(h.retries) == 0 || h.standing == wire.HostStanding_ANSWERED:
-		p.takeFromFrontier(h, 1)
+		p.takeFromFrontier(now, h, 1)
 	}
 	switch {
 	case len(h.pages) > 0:
@@ -295,33 +343,20 @@ func (p *Partition) chooseProbe(now time.Time, h *host, local bool) *task {
 		return takeAt(&h.holderOnly, 0)
 	case len(h.retries) == 0:
 		return nil
-	case p.robotsMayProbe(now, h):
-		p.beginLookup(now, h, h.retries[0].item.Entry, nil)
-		return nil
 	}
-	return takeAt(&h.retries, 0)
+	return takeAt(&h.retries, slices.Index(h.retries, slices.MinFunc(h.retries, h.compareAsProbes)))
 }
 
-// robotsMayProbe reports whether robots.txt should stand in for pages that have all failed. In a
-// long outage it is only every third request. It is weak evidence, as many sites serve it while they
-// are down. So it is not believed at first if more than a few pages have failed in a row, or if
-// the whole crawl may hang on the page.
-func (p *Partition) robotsMayProbe(now time.Time, h *host) bool {
-	itsTurn := h.failure.robots == 0 || h.failure.count > h.failure.robots+1
-	if !itsTurn || h.ready > 0 || len(h.retries) == 0 || h.standing != wire.HostStanding_ANSWERED {
-		return false
+// compareAsProbes puts first the pages that have not failed during this trouble, and of those the ones that have failed
+// least. The others take turns. A new holder comes to the same order, so a bad page does not remain the only probe.
+func (h *host) compareAsProbes(a, b *task) int {
+	rank := func(t *task) int {
+		if h.answeredSince(t) {
+			return t.tries
+		}
+		return math.MaxInt
 	}
-	doubtful := h.failedInARow() > fewPages || p.mayHangOn(h.retries[0].item.Entry)
-	return !doubtful || h.charged+now.Sub(h.failedAt) >= min(seedPatience, p.spec.Limits.HostPatience()/2)
-}
-
-// mayHangOn reports whether a page is likely to be the only way on: it is its site's first seed, or
-// the next link of a chain, which is so when every page that the crawl has saved lies on the way to it.
-func (p *Partition) mayHangOn(page crawl.Entry) bool {
-	if p.spec.Retry.WasSeed(page) {
-		return !p.history.hasAnswered(seedKey(weburl.Origin(page.URL)))
-	}
-	return !page.IsEmbed() && page.Depth > 1 && max(int64(page.Depth), int64(len(page.Path))) >= p.counts.Saved
+	return cmp.Or(cmp.Compare(rank(a), rank(b)), a.due.Compare(b.due))
 }
 
 // reviewOverdue gives up overdue hosts if the crawl has nothing else to do, or no memory for
@@ -397,7 +432,7 @@ func (p *Partition) giveUp(now time.Time, h *host, why crawl.Skip) {
 // abandonURLs fails some of the URLs of a host that was given up, and returns how many.
 // It ends at a URL that the reason does not cover, which gets its own chance.
 func (p *Partition) abandonURLs(now time.Time, h *host) (abandoned int) {
-	p.takeFromFrontier(h, maxFailedAtOnce)
+	p.takeFromFrontier(now, h, maxFailedAtOnce)
 	for _, list := range []*[]*task{&h.pages, &h.holderOnly, &h.retries} {
 		*list = slices.DeleteFunc(*list, func(t *task) bool {
 			if !h.abandons(t.item.Entry) {

@@ -20,9 +20,10 @@ import (
 const (
 	reset      = 0
 	noSuchName = -1
-	timeOut    = -2 // after 10 s, or the task's time-out
-	hang       = -3 // for a minute, or for the task's time-out
-	dropped    = -4 // a reset, which at a first try looks like the closing of an idle connection
+	timeOut    = -2  // after 10 s, or the task's time-out
+	hang       = -3  // for a minute, or for the task's time-out
+	dropped    = -4  // a reset, which at a first try looks like the closing of an idle connection
+	brokenOff  = 206 // a good response that ends too soon
 )
 
 const step = 10 * time.Millisecond
@@ -138,7 +139,7 @@ func (w *troubledWeb) proceed(v *runningVisit) bool {
 }
 
 func (w *troubledWeb) failure(task *wire.Task, r loggedRequest) *wire.Failure {
-	f := &wire.Failure{Status: int32(max(r.status, 0)), HasResult: task.LastTry && r.status > 0, ElapsedNs: int64(w.elapsed() - r.at)}
+	f := &wire.Failure{Status: int32(max(r.status, 0)), HasResult: task.LastTry && r.status > 0 && r.status != 429, ElapsedNs: int64(w.elapsed() - r.at)}
 	switch r.status {
 	case 200:
 		return nil
@@ -176,7 +177,7 @@ func (w *troubledWeb) want(pages int, failed int64) {
 			w.t.Errorf("%s is archived %d times", url, times)
 		}
 	}
-	if len(archived) != pages || got.Failed != failed || got.Saved+got.Failed != got.Discovered || len(got.Tries) > 0 {
+	if len(archived) != pages || got.Failed != failed || got.Saved+got.Failed != got.Discovered || len(w.p.history.tries) > 0 {
 		w.t.Errorf("%d pages archived, want %d, and %d failed: %v", len(archived), pages, failed, got)
 	}
 }
@@ -284,12 +285,12 @@ func TestOutagesThatAllBeginAtOnePageDoNotUseUpItsTries(t *testing.T) {
 }
 
 func TestASeedIsWaitedForWhileOnlyItsRobotsFileIsServed(t *testing.T) {
-	for until, pages := range map[time.Duration]int{90 * time.Second: 10, time.Hour: 0} {
-		w := newTroubledWeb(t, 1, 0, nil)
+	for until, pages := range map[time.Duration]int{90 * time.Second: 10, 280 * time.Second: 10, time.Hour: 0} {
+		w := newTroubledWeb(t, 1, 0, func(s *crawl.Spec) { s.Limits.HostPatienceS = 290 })
 		w.site = tree(10, 1)
 		w.status = func(url string, at time.Duration) int { return statusIf(at < until && !isRobots(url), 503) }
 		w.crawl(5 * time.Minute)
-		w.want(pages, 0)
+		w.want(pages, int64(1-pages/10))
 	}
 }
 
@@ -337,8 +338,8 @@ func TestSixPagesInARowOutweighARobotsFileThatIsServed(t *testing.T) {
 }
 
 func TestPagesThatAlwaysFailGetThreeTriesAndCostLittleTime(t *testing.T) {
-	for name, bad := range map[string][]int{"spread": {5, 20, 35}, "in a row": {10, 11, 12, 13, 14}, "the last": {40}, "the last few": {37, 38, 39, 40}} {
-		for _, status := range []int{500, 503, 429, reset} {
+	for name, bad := range map[string][]int{"spread": {5, 20, 35}, "in a row": {10, 11, 12, 13, 14}, "the last but one": {39}} {
+		for _, status := range []int{500, 503, reset} {
 			for _, delayMS := range []int64{0, 1000} {
 				t.Run(fmt.Sprint(name, " ", status, " delay ", delayMS), func(t *testing.T) {
 					urls := numbered("http://h0.test/%d", 40)
@@ -364,15 +365,77 @@ func TestPagesThatAlwaysFailGetThreeTriesAndCostLittleTime(t *testing.T) {
 	}
 }
 
-func TestAFewPagesThatAlwaysFailCostTheirRetryLittleTime(t *testing.T) {
+// No other page shows that their host is well, or else the host says that the fault is not theirs.
+func TestPagesThatMayNotBeBadWaitForTheHostsPatienceAndNoLonger(t *testing.T) {
+	const patience = 10 * time.Minute
+	for name, c := range map[string]struct {
+		bad      []int
+		statuses []int
+	}{
+		"the last":     {[]int{40}, []int{500, 503, 429, reset}},
+		"the last few": {[]int{37, 38, 39, 40}, []int{500, 503, 429, reset}},
+		"spread":       {[]int{5, 20, 35}, []int{429}},
+		"in a row":     {[]int{10, 11, 12, 13, 14}, []int{429}},
+	} {
+		for _, status := range c.statuses {
+			for _, length := range []time.Duration{patience, time.Hour} {
+				for _, crashEvery := range []time.Duration{time.Hour, 7 * time.Second} {
+					t.Run(fmt.Sprint(name, " ", status, " for ", length, ", a crash every ", crashEvery), func(t *testing.T) {
+						urls := numbered("http://h0.test/%d", 40)
+						w := newTroubledWeb(t, 1, 0, func(s *crawl.Spec) { s.Limits.HostPatienceS = int64(patience.Seconds()) })
+						w.site = index(crawl.HopLink, urls...)
+						w.status = func(url string, at time.Duration) int {
+							return statusIf(at < length && slices.Contains(c.bad, slices.Index(urls, url)+1), status)
+						}
+						w.everySecond = func(at time.Duration) {
+							if limit := w.p.Demand(w.now).Limit; at == 5*time.Minute && limit != string(crawl.ByHost) {
+								t.Errorf("while it waits, its limit is %s", limit)
+							}
+							if at%crashEvery == 0 {
+								w.crash()
+							}
+						}
+						w.crawl(patience + 2*time.Minute)
+						if length == patience {
+							w.want(41, 0)
+						} else if w.want(41-len(c.bad), int64(len(c.bad))); w.warnings()[crawl.WarnHostGivenUp] == "" {
+							t.Errorf("it warns of %v", w.warnings())
+						}
+						if asked := len(w.requests(func(r loggedRequest) bool { return r.status != 200 })); asked > 20+minTries*len(c.bad) {
+							t.Errorf("%d requests failed", asked)
+						}
+					})
+				}
+			}
+		}
+	}
+}
+
+func TestPagesThatAreAlwaysRefusedDoNotStopTheOthers(t *testing.T) {
+	const pages = 2000
+	w := newTroubledWeb(t, 1, 100, func(s *crawl.Spec) { s.Limits.HostPatienceS = 60 })
+	w.site = index(crawl.HopLink, numbered("http://h0.test/%d", pages)...)
+	w.status = func(url string, _ time.Duration) int { return statusIf(strings.HasSuffix(url, "5"), 429) }
+	t.Log(w.crawl(20 * time.Minute))
+	w.want(1+pages*9/10, pages/10)
+}
+
+func TestPartOfAPageIsSavedWhenItsHostsPatienceIsOver(t *testing.T) {
+	w := newTroubledWeb(t, 1, 0, func(s *crawl.Spec) { s.Limits.HostPatienceS = 60 })
+	w.status = func(url string, _ time.Duration) int { return statusIf(!isRobots(url), brokenOff) }
+	if took, got := w.crawl(2*time.Minute), w.head.Position; took < time.Minute || got.Saved != 1 {
+		t.Errorf("after %v: %v", took, got)
+	}
+}
+
+func TestAFewPagesThatAlwaysFailCostTheirRetryTheHostsPatience(t *testing.T) {
 	w := newTroubledWeb(t, 1, 1000, func(s *crawl.Spec) {
+		s.Limits.HostPatienceS = 15
 		s.Retry, s.Seeds = crawl.Retry{Of: []string{"old"}, Seeds: s.Seeds, Links: 3}, numbered("http://h0.test/%d", 3)
 	})
 	w.status = func(url string, _ time.Duration) int { return statusIf(!isRobots(url), 503) }
-	t.Log(w.crawl(20 * time.Second))
-	if tries := len(w.requests(func(r loggedRequest) bool { return r.status == 503 })); tries != 3*minTries {
-		t.Errorf("it made %d tries", tries)
-	}
+	t.Log(w.crawl(25 * time.Second))
+	w.want(0, 3)
 }
 
 func TestARetryDoesNotWaitAnHourForAnEmbedsHostThatStillFails(t *testing.T) {
@@ -407,7 +470,7 @@ func TestAHostWithALongGapIsStillAskedIfItsAddressMustBeLookedUp(t *testing.T) {
 
 // The outage earns them ten tries, and each refusal of theirs would make the host's gap half as long again.
 func TestPagesThatAlwaysFailDoNotSlowTheirHostEverMoreAfterAnOutage(t *testing.T) {
-	w := newTroubledWeb(t, 1, 200, nil)
+	w := newTroubledWeb(t, 1, 200, func(s *crawl.Spec) { s.Limits.HostPatienceS = 60 })
 	w.site = index(crawl.HopLink, numbered("http://h0.test/%d", 20)...)
 	flaked := map[string]bool{}
 	w.status = func(url string, at time.Duration) int {
@@ -417,7 +480,7 @@ func TestPagesThatAlwaysFailDoNotSlowTheirHostEverMoreAfterAnOutage(t *testing.T
 		return statusIf(5*time.Second < at && at < 20*time.Second || n == 3 || n == 9 || first && n%5 == 0, 503)
 	}
 	t.Log(w.crawl(2 * time.Minute))
-	w.want(19, 0)
+	w.want(19, 2) // They outlast all other pages, so nothing shows that they are bad.
 }
 
 func TestALongRunOfBadPagesIsNotTakenForAnOutage(t *testing.T) {
@@ -686,13 +749,31 @@ func TestExcludingWhatFailsEndsTheWaitWithoutARequest(t *testing.T) {
 func TestCommittedTriesCountUnderTheNextHolder(t *testing.T) {
 	const bad = "http://h0.test/bad"
 	w := newTroubledWeb(t, 1, 0, nil)
-	w.site = index(crawl.HopLink, bad)
+	w.site = index(crawl.HopLink, bad, "http://h0.test/good")
 	w.status = func(url string, _ time.Duration) int { return statusIf(url == bad, reset) }
 	w.everySecond = func(time.Duration) { w.crash() }
 	w.crawl(time.Minute)
-	w.want(1, 1)
-	if tries := w.requests(func(r loggedRequest) bool { return r.url == bad }); len(tries) != 3 {
+	w.want(2, 1)
+	tries := w.requests(func(r loggedRequest) bool { return r.url == bad })
+	if len(tries) != 3 || tries[1].at-tries[0].at < firstRetry || tries[2].at-tries[1].at < 2*firstRetry {
 		t.Errorf("tries: %v", tries)
+	}
+}
+
+func TestTheTriesOfHundredsOfURLsCountUnderTheNextHolder(t *testing.T) {
+	const hosts = 300
+	w := newTroubledWeb(t, 1, 0, nil)
+	w.site = index(crawl.HopLink, slices.Concat(numbered("http://h%d.test/bad", hosts), numbered("http://h%d.test/good", hosts))...)
+	w.status = func(url string, _ time.Duration) int { return statusIf(strings.HasSuffix(url, "bad"), reset) }
+	w.everySecond = func(at time.Duration) {
+		if at == 2*time.Second || at == 5*time.Second {
+			w.crash()
+		}
+	}
+	w.crawl(time.Minute)
+	w.want(1+hosts, hosts)
+	if tries := len(w.requests(func(r loggedRequest) bool { return r.status == reset })); tries != minTries*hosts {
+		t.Errorf("it made %d tries", tries)
 	}
 }
 
@@ -732,7 +813,7 @@ func TestAnIdleConnectionThatIsClosedCostsNoTryButHangingUpDoes(t *testing.T) {
 	} {
 		const page = "http://h0.test/1"
 		w := newTroubledWeb(t, 1, 0, nil)
-		w.site = index(crawl.HopLink, page)
+		w.site = index(crawl.HopLink, page, "http://h0.test/good")
 		asked := func() int { return len(w.requests(func(r loggedRequest) bool { return r.url == page })) }
 		w.status = func(url string, _ time.Duration) int {
 			return statusIf(url == page, answers[min(asked(), len(answers)-1)])

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // A weather decides the status of each request that it applies to.
@@ -94,12 +95,12 @@ func TestSmallSitesLoseOnlyPagesThatLookBad(t *testing.T) {
 	}{
 		"a quick limit":          {weather: quick},
 		"a quick limit on pages": {weather: quick, robotsExempt: true},
-		"a slow limit":           {weather: slow, excuse: (*troubledWeb).hostLookedWell, incomplete: 0.001},
-		"a slow limit on pages":  {weather: slow, robotsExempt: true, excuse: (*troubledWeb).lostPagesLookBad, incomplete: 0.35},
+		"a slow limit":           {weather: slow},
+		"a slow limit on pages":  {weather: slow, robotsExempt: true, excuse: (*troubledWeb).lostPagesLookBad, incomplete: 0.001},
 		"an outage":              {weather: oneOutage},
-		"an outage of pages":     {weather: oneOutage, robotsExempt: true, excuse: (*troubledWeb).lostPagesLookBad, incomplete: 0.16},
-		"flapping":               {weather: flapping, excuse: (*troubledWeb).lostPagesLookBad, incomplete: 0.01},
-		"flapping pages":         {weather: flapping, robotsExempt: true, excuse: (*troubledWeb).lostPagesLookBad, incomplete: 0.06},
+		"an outage of pages":     {weather: oneOutage, robotsExempt: true},
+		"flapping":               {weather: flapping, excuse: (*troubledWeb).lostPagesLookBad, incomplete: 0.004},
+		"flapping pages":         {weather: flapping, robotsExempt: true, excuse: (*troubledWeb).lostPagesLookBad, incomplete: 0.004},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -124,35 +125,32 @@ func TestSmallSitesLoseOnlyPagesThatLookBad(t *testing.T) {
 	}
 }
 
-// lostPagesLookBad reports whether the host gave a good answer between three of the tries of each page that it never served.
+// lostPagesLookBad reports whether each page that the host never served failed three times, never
+// with 429, and the host served another page before the last.
 func (w *troubledWeb) lostPagesLookBad() bool {
-	tries, sinceAnswer, archived := map[string]int{}, map[string]bool{}, w.archived()
+	tries, sinceAnswer, controlled, archived := map[string]int{}, map[string]bool{}, map[string]bool{}, w.archived()
 	for _, r := range w.log {
-		if r.status == 200 {
+		switch {
+		case isRobots(r.url):
+		case r.status == 200:
 			clear(sinceAnswer)
-		} else if !isRobots(r.url) && archived[r.url] == 0 && !sinceAnswer[r.url] {
+		case archived[r.url] == 0 && r.status != 429:
 			tries[r.url]++
-			sinceAnswer[r.url] = true
+			controlled[r.url], sinceAnswer[r.url] = !sinceAnswer[r.url], true
 		}
 	}
-	return len(tries) > 0 && slices.Min(slices.Collect(maps.Values(tries))) >= minTries
+	return len(tries) > 0 && slices.Min(slices.Collect(maps.Values(tries))) >= minTries && !slices.Contains(slices.Collect(maps.Values(controlled)), false)
 }
 
-// hostLookedWell reports whether, beyond that, at most one page had failed and then been served, and robots.txt
-// had never failed, when the first page was lost. A well site may have one such page beside its bad ones.
-func (w *troubledWeb) hostLookedWell() bool {
-	archived, failed, passed := w.archived(), map[string]bool{}, 0
-	for i, r := range w.log {
-		askedAgain := slices.ContainsFunc(w.log[i+1:], func(later loggedRequest) bool { return later.url == r.url })
-		switch {
-		case r.status == 200 && failed[r.url]:
-			passed++
-		case r.status != 200 && isRobots(r.url):
-			return false
-		case r.status != 200 && archived[r.url] == 0 && !askedAgain:
-			return passed <= 1 && w.lostPagesLookBad()
-		}
-		failed[r.url] = r.status != 200
+// The page fails three times while the host serves another between the tries, just as a bad page would.
+func TestASiteThatFlapsInStepWithOurRequestsLosesNoPage(t *testing.T) {
+	w := newTroubledWeb(t, 1, 3000, nil)
+	w.site = index(crawl.HopLink, numbered("http://h0.test/%d", 3)...)
+	w.status = func(string, time.Duration) int { return statusIf(slices.Contains([]int{2, 4, 6}, len(w.log)), 502) }
+	w.crawl(time.Hour)
+	var breach error
+	if len(w.archived()) < 4 {
+		breach = fmt.Errorf("a page was taken for a bad one: %v", w.log)
 	}
-	return false
+	knownbug.Shows(t, "L2", breach)
 }

@@ -438,7 +438,7 @@ type Position struct {
 	// Every object that the log lies in, or names, is of these generations or between them.
 	OldestGeneration int64            `protobuf:"varint,11,opt,name=oldest_generation,json=oldestGeneration,proto3" json:"oldest_generation,omitempty"`
 	NewestGeneration int64            `protobuf:"varint,12,opt,name=newest_generation,json=newestGeneration,proto3" json:"newest_generation,omitempty"`
-	Tries            map[uint64]int32 `protobuf:"bytes,13,rep,name=tries,proto3" json:"tries,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // that have failed, by the digests of a few pending URLs
+	Tries            map[uint64]int32 `protobuf:"bytes,13,rep,name=tries,proto3" json:"tries,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // only in older heads: see HostHistory.tries
 	EmbedWaitMs      int64            `protobuf:"varint,14,opt,name=embed_wait_ms,json=embedWaitMs,proto3" json:"embed_wait_ms,omitempty"`                                            // for how long it has waited with only other sites' embeds left
 	Warnings         []*Warning       `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`                                                                        // at most one for each code
 	NoSeedSaved      bool             `protobuf:"varint,21,opt,name=no_seed_saved,json=noSeedSaved,proto3" json:"no_seed_saved,omitempty"`                                            // with a 2xx status; false in crawls from before this field
@@ -1330,6 +1330,7 @@ type HostHistory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Answered      []uint64               `protobuf:"fixed64,1,rep,packed,name=answered,proto3" json:"answered,omitempty"` // origins that have given a good answer, oldest first
 	Troubles      map[uint64]*Trouble    `protobuf:"bytes,2,rep,name=troubles,proto3" json:"troubles,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Tries         map[uint64]*Tries      `protobuf:"bytes,3,rep,name=tries,proto3" json:"tries,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by the digests of pending URLs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1378,6 +1379,82 @@ func (x *HostHistory) GetTroubles() map[uint64]*Trouble {
 	return nil
 }
 
+func (x *HostHistory) GetTries() map[uint64]*Tries {
+	if x != nil {
+		return x.Tries
+	}
+	return nil
+}
+
+// Tries are a pending URL's failed requests. An empty one says that the URL has an outcome.
+type Tries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spent         int32                  `protobuf:"varint,1,opt,name=spent,proto3" json:"spent,omitempty"`
+	Refusals      int32                  `protobuf:"varint,2,opt,name=refusals,proto3" json:"refusals,omitempty"`                      // with 429, which spend no try
+	DueUnixMs     int64                  `protobuf:"varint,3,opt,name=due_unix_ms,json=dueUnixMs,proto3" json:"due_unix_ms,omitempty"` // of the next
+	Controlled    bool                   `protobuf:"varint,4,opt,name=controlled,proto3" json:"controlled,omitempty"`                  // its host has served another page since the latest
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tries) Reset() {
+	*x = Tries{}
+	mi := &file_head_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tries) ProtoMessage() {}
+
+func (x *Tries) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tries.ProtoReflect.Descriptor instead.
+func (*Tries) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Tries) GetSpent() int32 {
+	if x != nil {
+		return x.Spent
+	}
+	return 0
+}
+
+func (x *Tries) GetRefusals() int32 {
+	if x != nil {
+		return x.Refusals
+	}
+	return 0
+}
+
+func (x *Tries) GetDueUnixMs() int64 {
+	if x != nil {
+		return x.DueUnixMs
+	}
+	return 0
+}
+
+func (x *Tries) GetControlled() bool {
+	if x != nil {
+		return x.Controlled
+	}
+	return false
+}
+
 // Trouble is a host's run of failures. One without failures says that it is over.
 type Trouble struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1390,15 +1467,16 @@ type Trouble struct {
 	// These outlast the failures, so that a new holder does not begin at full speed.
 	GapMs     int64 `protobuf:"varint,11,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"` // between requests, since the host said that it was overloaded
 	Recovered int32 `protobuf:"varint,12,opt,name=recovered,proto3" json:"recovered,omitempty"`      // failed requests that turned out to be the host's fault
-	// Set if only last tries are left, and the host has answered since they failed: when they may be made.
+	// At a host that has refused requests: no last try is made before then.
 	LastTriesUnixMs int64 `protobuf:"varint,14,opt,name=last_tries_unix_ms,json=lastTriesUnixMs,proto3" json:"last_tries_unix_ms,omitempty"`
+	Limiting        bool  `protobuf:"varint,15,opt,name=limiting,proto3" json:"limiting,omitempty"` // it has been seen to limit its rate with 503
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1488,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1501,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{15}
+	return file_head_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -1489,6 +1567,13 @@ func (x *Trouble) GetLastTriesUnixMs() int64 {
 	return 0
 }
 
+func (x *Trouble) GetLimiting() bool {
+	if x != nil {
+		return x.Limiting
+	}
+	return false
+}
+
 // Span is a run of WARC records, and its place in the crawl's archive. It is
 // small enough to be checked in memory before any of it is used.
 type Span struct {
@@ -1505,7 +1590,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1602,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1615,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{16}
+	return file_head_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Span) GetStart() int64 {
@@ -1573,7 +1658,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1670,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1683,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{17}
+	return file_head_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -1645,7 +1730,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1742,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1755,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{18}
+	return file_head_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -1767,7 +1852,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1864,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1877,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{19}
+	return file_head_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -1813,7 +1898,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1910,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1923,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{20}
+	return file_head_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -1869,7 +1954,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1966,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1979,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{21}
+	return file_head_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -1943,7 +2028,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2040,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2053,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{22}
+	return file_head_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Owner) GetTenant() string {
@@ -2113,13 +2198,25 @@ const file_head_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\tR\x04path\x12\x1b\n" +
 	"\thost_only\x18\x05 \x01(\bR\bhostOnly\x12\x16\n" +
 	"\x06secure\x18\x06 \x01(\bR\x06secure\x12!\n" +
-	"\fexpires_unix\x18\a \x01(\x03R\vexpiresUnix\"\xbc\x01\n" +
+	"\fexpires_unix\x18\a \x01(\x03R\vexpiresUnix\"\xc1\x02\n" +
 	"\vHostHistory\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\x06R\banswered\x12@\n" +
-	"\btroubles\x18\x02 \x03(\v2$.fairshare.HostHistory.TroublesEntryR\btroubles\x1aO\n" +
+	"\btroubles\x18\x02 \x03(\v2$.fairshare.HostHistory.TroublesEntryR\btroubles\x127\n" +
+	"\x05tries\x18\x03 \x03(\v2!.fairshare.HostHistory.TriesEntryR\x05tries\x1aO\n" +
 	"\rTroublesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12(\n" +
-	"\x05value\x18\x02 \x01(\v2\x12.fairshare.TroubleR\x05value:\x028\x01\"\xbe\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.fairshare.TroubleR\x05value:\x028\x01\x1aJ\n" +
+	"\n" +
+	"TriesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
+	"\x05value\x18\x02 \x01(\v2\x10.fairshare.TriesR\x05value:\x028\x01\"y\n" +
+	"\x05Tries\x12\x14\n" +
+	"\x05spent\x18\x01 \x01(\x05R\x05spent\x12\x1a\n" +
+	"\brefusals\x18\x02 \x01(\x05R\brefusals\x12\x1e\n" +
+	"\vdue_unix_ms\x18\x03 \x01(\x03R\tdueUnixMs\x12\x1e\n" +
+	"\n" +
+	"controlled\x18\x04 \x01(\bR\n" +
+	"controlled\"\xda\x02\n" +
 	"\aTrouble\x12\x1a\n" +
 	"\bfailures\x18\x01 \x01(\x05R\bfailures\x12$\n" +
 	"\x0efailed_unix_ms\x18\x02 \x01(\x03R\ffailedUnixMs\x12\x1b\n" +
@@ -2131,7 +2228,8 @@ const file_head_proto_rawDesc = "" +
 	" \x01(\bR\aexcused\x12\x15\n" +
 	"\x06gap_ms\x18\v \x01(\x03R\x05gapMs\x12\x1c\n" +
 	"\trecovered\x18\f \x01(\x05R\trecovered\x12+\n" +
-	"\x12last_tries_unix_ms\x18\x0e \x01(\x03R\x0flastTriesUnixMsJ\x04\b\r\x10\x0e\"\x86\x01\n" +
+	"\x12last_tries_unix_ms\x18\x0e \x01(\x03R\x0flastTriesUnixMs\x12\x1a\n" +
+	"\blimiting\x18\x0f \x01(\bR\blimitingJ\x04\b\r\x10\x0e\"\x86\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12 \n" +
 	"\x03ref\x18\x02 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\x1c\n" +
@@ -2190,7 +2288,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),   // 0: fairshare.HostStanding
 	(*Ref)(nil),         // 1: fairshare.Ref
@@ -2208,54 +2306,58 @@ var file_head_proto_goTypes = []any{
 	(*SiteCookies)(nil), // 13: fairshare.SiteCookies
 	(*Cookie)(nil),      // 14: fairshare.Cookie
 	(*HostHistory)(nil), // 15: fairshare.HostHistory
-	(*Trouble)(nil),     // 16: fairshare.Trouble
-	(*Span)(nil),        // 17: fairshare.Span
-	(*RobotsRules)(nil), // 18: fairshare.RobotsRules
-	(*SealedFile)(nil),  // 19: fairshare.SealedFile
-	(*Volume)(nil),      // 20: fairshare.Volume
-	(*Digests)(nil),     // 21: fairshare.Digests
-	(*Manifest)(nil),    // 22: fairshare.Manifest
-	(*Owner)(nil),       // 23: fairshare.Owner
-	nil,                 // 24: fairshare.Position.SkipsEntry
-	nil,                 // 25: fairshare.Position.TriesEntry
-	nil,                 // 26: fairshare.HostHistory.TroublesEntry
+	(*Tries)(nil),       // 16: fairshare.Tries
+	(*Trouble)(nil),     // 17: fairshare.Trouble
+	(*Span)(nil),        // 18: fairshare.Span
+	(*RobotsRules)(nil), // 19: fairshare.RobotsRules
+	(*SealedFile)(nil),  // 20: fairshare.SealedFile
+	(*Volume)(nil),      // 21: fairshare.Volume
+	(*Digests)(nil),     // 22: fairshare.Digests
+	(*Manifest)(nil),    // 23: fairshare.Manifest
+	(*Owner)(nil),       // 24: fairshare.Owner
+	nil,                 // 25: fairshare.Position.SkipsEntry
+	nil,                 // 26: fairshare.Position.TriesEntry
+	nil,                 // 27: fairshare.HostHistory.TroublesEntry
+	nil,                 // 28: fairshare.HostHistory.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
 	5,  // 0: fairshare.Head.position:type_name -> fairshare.Position
 	4,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
 	3,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
 	2,  // 3: fairshare.Head.witnessed:type_name -> fairshare.Head
-	24, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	25, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	1,  // 5: fairshare.Position.log:type_name -> fairshare.Ref
-	25, // 6: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	26, // 6: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
 	8,  // 7: fairshare.Position.warnings:type_name -> fairshare.Warning
 	6,  // 8: fairshare.Position.outside:type_name -> fairshare.OutsideHost
 	10, // 9: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	17, // 10: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	18, // 11: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	17, // 12: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	17, // 13: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	18, // 10: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	19, // 11: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	18, // 12: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	18, // 13: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
 	15, // 14: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
 	13, // 15: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
 	11, // 16: fairshare.LogEntry.renders:type_name -> fairshare.Renders
 	12, // 17: fairshare.Renders.pages:type_name -> fairshare.RenderPage
 	14, // 18: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	26, // 19: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	0,  // 20: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	1,  // 21: fairshare.Span.ref:type_name -> fairshare.Ref
-	1,  // 22: fairshare.Span.entries:type_name -> fairshare.Ref
-	1,  // 23: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	21, // 24: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	1,  // 25: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	19, // 26: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	2,  // 27: fairshare.Manifest.head:type_name -> fairshare.Head
-	19, // 28: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	16, // 29: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	27, // 19: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	28, // 20: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	0,  // 21: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	1,  // 22: fairshare.Span.ref:type_name -> fairshare.Ref
+	1,  // 23: fairshare.Span.entries:type_name -> fairshare.Ref
+	1,  // 24: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	22, // 25: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	1,  // 26: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	20, // 27: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	2,  // 28: fairshare.Manifest.head:type_name -> fairshare.Head
+	20, // 29: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	17, // 30: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	16, // 31: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -2269,7 +2371,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -134,34 +134,38 @@ func traps(u user) {
 func retriesAcrossHolders(u user) {
 	const host = "retried.test"
 	busy := func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }
-	j := u.submit(u.web.site(host, routes{"/": linksTo("/busy"), "/busy": busy}), hasty)
+	j := u.submit(u.web.site(host, routes{"/": linksTo("/busy /well"), "/busy": busy, "/well": respond(200, "")}), hasty)
 	for try := 1; try <= 2; try++ {
 		eventually(u.T, "it is tried", func() bool { return len(u.web.requests(host, "/busy")) >= try })
 		j.do("suspend")
 		j.awaitRelease()
 		j.do("resume")
 	}
-	j.finishes(host, "/ /busy", 0)
+	j.finishes(host, "/ /busy /well", 0)
 	same(u.T, "tries", len(u.web.requests(host, "/busy")), 3)
 }
 
 // retries has two hosts, since one on which more than five pages fail in a row is not well, and gives its URLs more tries.
+// Each has good pages too, which show that it is well.
 func retries(u user) {
 	const host, other = "retries.test", "statuses.test"
-	statuses := routes{"/": linksTo("/429 /502 /503 /504 /500 /501")}
-	for _, status := range []int{429, 502, 503, 504, 500, 501} {
+	well := numbered("/well%d", 6)
+	statuses := routes{"/": linksTo("/502 /503 /504 /500 /501 " + well), "*": respond(200, "")}
+	for _, status := range []int{502, 503, 504, 500, 501} {
 		statuses[fmt.Sprint("/", status)] = respond(status, "")
 	}
 	j := u.submit(u.web.site(other, statuses), hasty)
+	refused := u.submit(u.web.site("refusing.test", routes{"/": linksTo("/429 /well"), "/429": respond(429, ""), "/well": respond(200, "")}), hasty, `"limits": {"host_patience_s": 5}`)
+	defer refused.finishes("refusing.test", "/ /well", 1)
 	seed := u.web.site(host, routes{
-		"/": linksTo("/404 /third /dead /mixed /fading"), "/404": respond(404, ""),
+		"/": linksTo("/404 /third /dead /mixed /fading " + well), "*": respond(200, ""), "/404": respond(404, ""),
 		"/third": inTurn(respond(503, ""), raw(""), respond(200, "at last", "Connection", "close")),
 		"/dead":  raw(""), "/mixed": inTurn(raw(""), raw(""), respond(502, "", "Connection", "close")),
 		"/fading": inTurn(respond(503, "", "Connection", "close"), raw("")),
 	})
-	pages := u.submit(seed, hasty).finishes(host, "/ /404 /third /mixed", 2)
-	j.finishes(other, "/ /429 /502 /503 /504 /500 /501", 0)
-	for path, tries := range map[string]int{"/429": 3, "/502": 3, "/503": 3, "/504": 3, "/500": 3, "/501": 1, "/404": 1, "/third": 3, "/dead": 3, "/mixed": 3, "/fading": 3} {
+	pages := u.submit(seed, hasty).finishes(host, "/ /404 /third /mixed "+well, 2)
+	j.finishes(other, "/ /502 /503 /504 /500 /501 "+well, 0)
+	for path, tries := range map[string]int{"/502": 3, "/503": 3, "/504": 3, "/500": 3, "/501": 1, "/404": 1, "/third": 3, "/dead": 3, "/mixed": 3, "/fading": 3} {
 		same(u.T, "tries of "+path, len(u.web.requests(host, path))+len(u.web.requests(other, path)), tries)
 	}
 	same(u.T, "tries without a backoff", mostAtOnce(u.web.requests(other, "/503"), 100*time.Millisecond), 1)
@@ -171,7 +175,7 @@ func retries(u user) {
 // closedConnection looks to the crawl like a site that closes an idle connection just as a request arrives.
 func closedConnection(u user) {
 	const host = "closing.test"
-	u.submit(u.web.site(host, routes{"/": linksTo("/bad"), "/bad": inTurn(raw(""), respond(503, ""))}), hasty).finishes(host, "/ /bad", 0)
+	u.submit(u.web.site(host, routes{"/": linksTo("/bad /well"), "/bad": inTurn(raw(""), respond(503, "")), "/well": respond(200, "")}), hasty).finishes(host, "/ /bad /well", 0)
 	same(u.T, "answers", len(u.web.requests(host, "/bad"))-1, 3)
 }
 

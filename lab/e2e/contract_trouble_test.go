@@ -92,7 +92,6 @@ type outage struct {
 
 	mu               sync.Mutex
 	answered, failed int
-	refused          map[string]bool // paths that have met the outage
 	began            time.Time
 }
 
@@ -113,13 +112,12 @@ func (o *outage) refusesHandshake() bool {
 func (o *outage) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	o.mu.Lock()
 	if o.answered == o.after && o.began.IsZero() {
-		o.began, o.refused = time.Now(), map[string]bool{}
+		o.began = time.Now()
 	}
 	handler := shapes[o.shape].serve
 	if o.downLocked() && !(o.robotsServed && r.URL.Path == "/robots.txt") {
 		handler = troubles[o.trouble]
 		o.failed++
-		o.refused[r.URL.Path] = true
 	} else {
 		o.answered++
 	}
@@ -127,18 +125,9 @@ func (o *outage) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	handler(w, r)
 }
 
-// decidable reports whether docs/api.md promises to tell this outage from a few bad pages, given the paths that are missing.
-func (o *outage) decidable(missing []string, disturbed bool) bool {
-	bad := slices.DeleteFunc(slices.Clone(missing), func(path string) bool { return !o.refused[path] })
-	leadsOn := func(path string) bool { return path == "/" || path == "/home" || o.shape == "chain" && path != "/1" }
-	if !o.robotsServed || len(bad) == 0 || len(bad) > 5 || slices.ContainsFunc(bad, leadsOn) {
-		return true
-	}
-	// An outage that is noticed where it begins is waited out. A flapping site has later ones, and a disturbed chain may go back to /1.
-	atSeed := o.after == 1 || o.shape == "redirect" && o.after == 2
-	inChain, amongMany := o.shape == "chain" && o.after >= 3 && !disturbed, o.shape == "wide" && o.after <= 9
-	return o.trouble != "flap" && (atSeed || inChain || amongMany)
-}
+// decidable reports whether docs/api.md promises to tell this outage from a few bad pages. A site that
+// flaps in step with a page's tries looks just like one.
+func (o *outage) decidable() bool { return o.trouble != "flap" || !o.robotsServed }
 
 // allOutages has each shape fail in each way, at robots.txt and at its first, second, middle and last pages. They are by host name.
 func allOutages() map[string]*outage {
@@ -201,7 +190,7 @@ func smallSitesInTrouble(in *installation, disturb func([]job)) {
 	seen.awaitEnds(4 * time.Minute)
 	lost := 0
 	for seed, o := range seeds {
-		if !o.judge(jobs[seed], seed, disturb != nil) {
+		if !o.judge(jobs[seed], seed) {
 			lost++
 		}
 	}
@@ -209,7 +198,7 @@ func smallSitesInTrouble(in *installation, disturb func([]job)) {
 }
 
 // judge reports whether the archive is complete. Even if it need not be, the crawl must warn of that.
-func (o *outage) judge(j job, seed string, disturbed bool) (complete bool) {
+func (o *outage) judge(j job, seed string) (complete bool) {
 	status := j.get("")
 	urls, pages := j.archive()
 	missing := slices.DeleteFunc(shapes[o.shape].paths(), func(path string) bool {
@@ -218,7 +207,7 @@ func (o *outage) judge(j job, seed string, disturbed bool) (complete bool) {
 	})
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if len(missing) > 0 && o.decidable(missing, disturbed) || (len(missing) > 0) != (status.number("warnings.#") > 0) {
+	if len(missing) > 0 && o.decidable() || (len(missing) > 0) != (status.number("warnings.#") > 0) {
 		j.Errorf("%s lacks %v, and is %s with the warning %s", seed, missing, status.text("state"), status.text("warnings.0.code"))
 	}
 	same(j.T, seed+": records, and distinct ones", []int{len(urls), len(slices.Compact(urls))}, []int{status.number("progress.saved"), status.number("progress.saved")})

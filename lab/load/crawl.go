@@ -177,6 +177,9 @@ func (c *crawl) submit(ctx context.Context) bool {
 	case workload.Retry:
 		r.kind, r.path = "retry", "/v1/crawls/"+c.before.id()+"/retry"
 		r.body = object{"name": name, "limits": object{"host_patience_s": 3600}}
+		if c.Plan.Site.Failing > 0 { // It has only pages that always fail, and so waits out its patience.
+			r.body = object{"name": name}
+		}
 	}
 	c.Submit.Sent = d.now()
 	var view crawlView

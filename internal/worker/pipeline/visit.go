@@ -236,7 +236,8 @@ func showsTrouble(x *fetch.Exchange, task *wire.Task, limits crawl.Limits) bool 
 	return capture.IsTrouble(x.Status)
 }
 
-// badResponse describes a response that shows trouble. It is saved only at the URL's last try.
+// badResponse describes a response that shows trouble. It is saved only at the URL's last try,
+// and never if it is a 429, which says nothing about the page.
 func (p *Pipeline) badResponse(v *visit, r *response) *wire.Failure {
 	failure := &wire.Failure{Error: fmt.Sprint("status ", r.Status), Status: int32(r.Status)}
 	if r.Truncated != "" {
@@ -251,7 +252,7 @@ func (p *Pipeline) badResponse(v *visit, r *response) *wire.Failure {
 		p.shared.cfg.RetryAfter(weburl.Host(r.task.Url), v.lastEnd.Add(retryAfter))
 	}
 	failure.RetryAfter = retryAfter > 0
-	failure.HasResult = r.task.LastTry && (r.task.Postponed || !failure.RetryAfter)
+	failure.HasResult = r.task.LastTry && r.Status != http.StatusTooManyRequests && (r.task.Postponed || !failure.RetryAfter)
 	if failure.HasResult {
 		p.capture(r)
 	} else {

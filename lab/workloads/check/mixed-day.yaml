@@ -21,11 +21,11 @@ groups:
   - {name: small, per_minute: 40, delay_ms: 1000, site: {<<: *real, pages: 5..90, redirects: 17}}
   - {name: platform, per_minute: 6, delay_ms: 500, site: {<<: *real, pages: 10..60, server: 1}}
   - {name: slow-name, per_minute: 3, delay_ms: 500, site: {<<: *real, pages: 10..60, name_ms: 500..3000}}
-  - {name: bad-pages, per_minute: 5, delay_ms: 300, site: {pages: 20..80, latency_ms: 30..200, failing: 9..30, private: 11, flaky: 13, kb: 4}}
+  - {name: bad-pages, per_minute: 5, delay_ms: 300, host_patience_s: 15, site: {pages: 20..80, latency_ms: 30..200, failing: 9..30, private: 11, flaky: 13, kb: 4}}
   - {name: outage, per_minute: 5, delay_ms: 500, site: {<<: *real, pages: 10..60, trouble: 503, trouble_after_s: 2..20, trouble_for_s: 10..70}}
   - {name: hangs, per_minute: 2, delay_ms: 500, site: {pages: 10..60, latency_ms: 50, kb: 4, trouble: hangs, trouble_after_s: 2..9, trouble_for_s: 20..70}}
   - {name: limited, per_minute: 2, connections: 2..6, site: {pages: 40..120, latency_ms: 20, kb: 4, limit_per_second: 3..6}}
-  - {name: ailing, per_minute: 2, until: 4m, delay_ms: 200, site: {pages: 20..40, flaky: 4, failing: 9, latency_ms: 30, kb: 2, trouble: 503, trouble_after_s: 3..9, trouble_for_s: 15}}
+  - {name: ailing, per_minute: 2, until: 4m, delay_ms: 200, host_patience_s: 60, site: {pages: 20..40, flaky: 4, failing: 9, latency_ms: 30, kb: 2, trouble: 503, trouble_after_s: 3..9, trouble_for_s: 15}}
   - {name: popular, per_minute: 8, sites: 8, delay_ms: 100..400, weight: 1..10, site: {pages: 10..30, tls: 1, latency_ms: 20..100, kb: 4}}
   - {name: built, per_minute: 3, delay_ms: 200, site: {pages: 4..14, built: 1..3, fresh: 2, links: 10, kb: 3, latency_ms: 20..100, encoding: 1..2}}
 
@@ -49,7 +49,7 @@ groups:
     host_patience_s: 8
     delay_ms: 500
     site: {pages: 30..70, hosts: 1..3, images: 4, latency_ms: 50, kb: 4, trouble: resets, trouble_after_s: 2..12, trouble_for_s: 30..60}
-  - {name: retried-bad, per_minute: 2, until: 5m, then: [retry], delay_ms: 200, site: {pages: 10..60, failing: 20, latency_ms: 50, kb: 4}}
+  - {name: retried-bad, per_minute: 2, until: 5m, then: [retry], delay_ms: 200, host_patience_s: 15, site: {pages: 10..60, failing: 20, latency_ms: 50, kb: 4}}
   - {name: retried-embed, count: 2, until: 4m, then: [retry], delay_ms: 200, site: {pages: 10, embeds: unavailable, latency_ms: 50, kb: 4}}
   # Some of these take over a minute, so that a run is skipped.
   - {name: scheduled, count: 10, until: 90s, runs: 5, delay_ms: 600, site: {<<: *real, pages: 5..120, changing: 3}}

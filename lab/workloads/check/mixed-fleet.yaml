@@ -23,7 +23,7 @@ groups:
   - {name: outage, per_minute: 8, delay_ms: 500, site: {<<: *real, pages: 10..60, trouble: 503, trouble_after_s: 2..20, trouble_for_s: 10..60}}
   - {name: resets, per_minute: 4, delay_ms: 500, site: {<<: *real, pages: 10..60, trouble: resets, trouble_after_s: 2..20, trouble_for_s: 10..60}}
   - {name: name-fails, per_minute: 3, delay_ms: 500, site: {pages: 5..40, latency_ms: 50, kb: 3, trouble: name-fails, trouble_for_s: 5..40}}
-  - {name: ailing, per_minute: 3, until: 9m, delay_ms: 200, site: {pages: 20..40, flaky: 4, failing: 9, latency_ms: 30, kb: 2, trouble: 503, trouble_after_s: 3..9, trouble_for_s: 15}}
+  - {name: ailing, per_minute: 3, until: 9m, delay_ms: 200, host_patience_s: 60, site: {pages: 20..40, flaky: 4, failing: 9, latency_ms: 30, kb: 2, trouble: 503, trouble_after_s: 3..9, trouble_for_s: 15}}
   - {name: popular, per_minute: 14, sites: 8, delay_ms: 100..400, weight: 1..10, site: {pages: 10..30, latency_ms: 20..100, kb: 3}}
   - {name: heavy, per_minute: 2, delay_ms: 1000, site: {pages: 4, latency_ms: 100, links: 8, kb: 400..3000}}
   - {name: built, per_minute: 8, delay_ms: 200, site: {pages: 4..14, built: 1..3, fresh: 2, links: 10, kb: 3, latency_ms: 20..100}}

@@ -19,7 +19,7 @@ groups:
   - {name: bad-pages, per_minute: 5, delay_ms: 300, site: {pages: 20..80, latency_ms: 30..200, redirects: 7, private: 11, flaky: 13, kb: 3}}
   - {name: outage, per_minute: 4, delay_ms: 500, site: {<<: *real, trouble: 500, trouble_after_s: 2..20, trouble_for_s: 10..70}}
   - {name: name-fails, per_minute: 2, delay_ms: 500, site: {pages: 5..40, latency_ms: 50, kb: 3, trouble: name-times-out, trouble_for_s: 5..40}}
-  - {name: ailing, per_minute: 2, until: 5m, delay_ms: 200, site: {pages: 20..40, flaky: 4, failing: 9, latency_ms: 30, kb: 2, trouble: 503, trouble_after_s: 3..9, trouble_for_s: 15}}
+  - {name: ailing, per_minute: 2, until: 5m, delay_ms: 200, host_patience_s: 60, site: {pages: 20..40, flaky: 4, failing: 9, latency_ms: 30, kb: 2, trouble: 503, trouble_after_s: 3..9, trouble_for_s: 15}}
   - {name: popular, per_minute: 6, sites: 5, delay_ms: 100..400, weight: 1..10, site: {pages: 10..30, latency_ms: 20..100, kb: 3}}
   - {name: built, per_minute: 3, delay_ms: 200, site: {pages: 4..14, built: 1..3, fresh: 2, links: 10, kb: 3, latency_ms: 20..100}}
   - {name: exact, per_minute: 3, delay_ms: 200, max_pages: 10..150, site: {hosts: 5, images: 3, latency_ms: 100, kb: 2}}

@@ -26,7 +26,7 @@ groups:
 
   # The small crawls have the default weight and politeness, and come to 300 a minute.
   - {name: small, per_minute: 231, delay_ms: 1000, site: {<<: *real, pages: 100..400, redirects: 40}}
-  - {name: plain, per_minute: 30, delay_ms: 1000, site: {<<: *real, pages: 100..400, tls: 0, encoding: 0, failing: 150}}
+  - {name: plain, per_minute: 30, delay_ms: 1000, host_patience_s: 15, site: {<<: *real, pages: 100..400, tls: 0, encoding: 0, failing: 150}}
   - {name: platform, per_minute: 12, delay_ms: 1000, site: {<<: *real, pages: 100..400, server: 1}}
   - {name: slow-name, per_minute: 15, delay_ms: 1000, site: {<<: *real, pages: 100..400, name_ms: 500..3000}}
   - {name: name-fails, per_minute: 3, delay_ms: 1000, site: {<<: *real, pages: 100..400, trouble: name-fails, trouble_for_s: 5..30}}
