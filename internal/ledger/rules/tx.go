@@ -139,10 +139,12 @@ func (t *Tx) noteRequest(digest, tenant, id string) {
 
 // copyHead returns a head that may be changed. It shares its position, losses and gaps.
 func copyHead(h *wire.Head) *wire.Head {
-	return &wire.Head{
+	head := &wire.Head{
 		Partition: h.Partition, Holder: h.Holder, Token: h.Token, Position: h.Position,
 		SealedBytes: h.SealedBytes, SealedSpans: h.SealedSpans, SettledSequence: h.SettledSequence, Losses: h.Losses, Gaps: h.Gaps,
 	}
+	head.ProtoReflect().SetUnknown(h.ProtoReflect().GetUnknown()) // in case a newer release has not raised wire.Format
+	return head
 }
 
 // handOver gives a partition to a lease under a new token, or to nobody.

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -94,7 +96,7 @@ type Log struct {
 // ReadLog reads the pieces of a log side by side, and checks that they lead up
 // to position without a gap.
 //
-// It refuses a log that it does not wholly understand, in case wire.Format was not
+// It refuses a log or a position that it does not wholly understand, in case wire.Format was not
 // raised: whoever rewrote that, or collected by it, could lose saved pages. That is
 // no damage, so the crawl waits, with all its objects, for the newer release.
 func ReadLog(ctx context.Context, s store.Store, position *wire.Position) (*Log, error) {
@@ -119,7 +121,7 @@ func decodeLog(pieces [][]byte, position *wire.Position) (*Log, error) {
 			return nil, fmt.Errorf("log: %w: %w", ErrDamaged, err)
 		}
 	}
-	if hasUnknown(&log) {
+	if hasUnknown(log.ProtoReflect()) || hasUnknown(position.ProtoReflect()) {
 		return nil, errNewer
 	}
 	end := int64(-1) // of the archive; unknown until a span says
@@ -143,13 +145,33 @@ func decodeLog(pieces [][]byte, position *wire.Position) (*Log, error) {
 	return &Log{Pieces: pieces, Entries: log.Entries}, nil
 }
 
-func hasUnknown(log *wire.Log) bool {
-	unknown := func(m proto.Message) bool { return len(m.ProtoReflect().GetUnknown()) > 0 }
-	inSpan := func(s *wire.Span) bool { return unknown(s) || unknown(s.Ref) }
-	return unknown(log) || slices.ContainsFunc(log.Entries, func(e *wire.LogEntry) bool {
-		return unknown(e) || slices.ContainsFunc(e.Spans, inSpan) || slices.ContainsFunc(e.GapSpans, inSpan) ||
-			slices.ContainsFunc(e.Moved, inSpan) || slices.ContainsFunc(e.Robots, func(r *wire.RobotsRules) bool { return unknown(r) })
+// hasUnknown looks at any depth. A field whose number is reserved is an older release's, and does not count.
+func hasUnknown(m protoreflect.Message) (found bool) {
+	for rest := m.GetUnknown(); len(rest) > 0; {
+		number, _, n := protowire.ConsumeField(rest)
+		if n < 0 || !m.Descriptor().ReservedRanges().Has(number) {
+			return true
+		}
+		rest = rest[n:]
+	}
+	m.Range(func(field protoreflect.FieldDescriptor, v protoreflect.Value) bool {
+		switch {
+		case field.Message() == nil, field.IsMap() && field.MapValue().Message() == nil:
+		case field.IsMap():
+			v.Map().Range(func(_ protoreflect.MapKey, v protoreflect.Value) bool {
+				found = hasUnknown(v.Message())
+				return !found
+			})
+		case field.IsList():
+			for i := 0; i < v.List().Len() && !found; i++ {
+				found = hasUnknown(v.List().Get(i).Message())
+			}
+		default:
+			found = hasUnknown(v.Message())
+		}
+		return !found
 	})
+	return found
 }
 
 // IsSealed reports whether the byte of a head's archive at this offset lies in a sealed file.
