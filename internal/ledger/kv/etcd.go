@@ -76,7 +76,7 @@ func etcdTxn(txn Txn) clientv3.Op {
 		if w.Delete {
 			writes[i] = clientv3.OpDelete(w.Key)
 		} else {
-			writes[i] = clientv3.OpPut(w.Key, string(w.Value))
+			writes[i] = clientv3.OpPut(w.Key, string(withChecksum(w.Key, w.Value)))
 		}
 	}
 	return clientv3.OpTxn(compares, writes, nil)
@@ -100,7 +100,9 @@ func (e *Etcd) Snapshot(ctx context.Context) ([]Entry, int64, error) {
 	}
 	entries := make([]Entry, len(reply.Kvs))
 	for i, kv := range reply.Kvs {
-		entries[i] = etcdEntry(kv)
+		if entries[i], err = etcdEntry(kv); err != nil {
+			return nil, 0, err
+		}
 	}
 	return entries, reply.Header.Revision, e.checkGroup(reply.Header)
 }
@@ -121,13 +123,17 @@ func (e *Etcd) Watch(ctx context.Context, after int64, deliver func([]Entry)) er
 		}
 		entries := make([]Entry, len(reply.Events))
 		for i, event := range reply.Events {
-			entries[i] = etcdEntry(event.Kv)
+			var err error
+			if entries[i], err = etcdEntry(event.Kv); err != nil {
+				return err
+			}
 		}
 		deliver(entries)
 	}
 	return cmp.Or(ctx.Err(), errors.New("etcd ended the watch"))
 }
 
-func etcdEntry(kv *mvccpb.KeyValue) Entry {
-	return Entry{Key: string(kv.Key), Value: kv.Value, Revision: kv.ModRevision, Version: kv.Version}
+func etcdEntry(kv *mvccpb.KeyValue) (Entry, error) {
+	value, unchecked, err := CutChecksum(kv.Key, kv.Value)
+	return Entry{Key: string(kv.Key), Value: value, Revision: kv.ModRevision, Version: kv.Version, Unchecked: unchecked && kv.Version > 0}, err
 }

@@ -54,6 +54,8 @@ type Entry struct {
 	Value    []byte
 	Revision int64
 	Version  int64 // writes since the key was created; zero if it was deleted
+	// Unchecked is set if an older release wrote it, without a checksum. Writing it again adds one.
+	Unchecked bool
 }
 
 // Txn is writes that depend on conditions.

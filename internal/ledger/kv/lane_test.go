@@ -35,3 +35,19 @@ func TestALargeTransactionTravelsAlone(t *testing.T) {
 		t.Errorf("the next batch has %d", len(batch))
 	}
 }
+
+func TestAnyWrongBitOfAValueIsNoticedOrHarmless(t *testing.T) {
+	stored := withChecksum("key", []byte("value"))
+	for bit := range 8 * len(stored) {
+		stored[bit/8] ^= 1 << (bit % 8)
+		if value, _, err := CutChecksum([]byte("key"), stored); err == nil && string(value) != "value" {
+			t.Errorf("bit %d gives %q", bit, value)
+		}
+		stored[bit/8] ^= 1 << (bit % 8)
+	}
+	for _, old := range []string{"", "a value that an older release wrote"} {
+		if value, unchecked, err := CutChecksum([]byte("key"), []byte(old)); err != nil || !unchecked || string(value) != old {
+			t.Errorf("%q gives %q, %v, %v", old, value, unchecked, err)
+		}
+	}
+}

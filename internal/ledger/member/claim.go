@@ -25,18 +25,23 @@ const (
 
 // clusterForEmptyDisks returns the cluster that members without any data may begin: a
 // new one if nobody has claimed the store. Restoring the store's own cluster takes the
-// operator's instruction, since these may be new coordinators with a mistyped --store.
-func (m *Member) clusterForEmptyDisks(ctx context.Context, restore bool) (string, error) {
+// operator's instruction, since these may be new coordinators with a mistyped --store,
+// unless one of them remembers that it is of that cluster.
+func (m *Member) clusterForEmptyDisks(ctx context.Context, s survey) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	owners, err := store.Owners(ctx, m.cfg.Store)
 	if err != nil {
 		return "", fmt.Errorf("cannot tell whether the store has a cluster already: %w", err)
 	}
+	known := s.claimedCluster()
+	if len(owners) == 0 && known != "" {
+		return "", fmt.Errorf("no coordinator has any data left of cluster %s, and the store is not that cluster's; check --store", known)
+	}
 	if len(owners) == 0 {
 		return strings.ToLower(rand.Text()), nil
 	}
-	if !restore {
+	if !s.restoreWanted() && known != owners[0] {
 		return "", fmt.Errorf("no coordinator has any data, but the store belongs to cluster %s; "+
 			"to bring that back, run `fairshare ledger restore %s`; or start afresh with an empty store", owners[0], m.cfg.Advertise)
 	}

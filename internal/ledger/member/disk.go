@@ -23,6 +23,7 @@ const (
 	certificateFile = "node.crt"
 	keyFile         = "node.key"
 	probeFile       = "probe"
+	keptDir         = "kept"
 	dataPrefix      = "etcd-"
 )
 
@@ -56,6 +57,9 @@ type disk struct {
 	dir    string
 	lock   *fileutil.LockedFile
 	record record
+	// keep has the current data moved to keptDir when it is replaced. It is damaged, or has no checksums,
+	// so that nothing proves its replacement to be better.
+	keep bool
 }
 
 func openDisk(parent string, security *rpc.Security, log *slog.Logger) (*disk, error) {
@@ -120,9 +124,14 @@ func (d *disk) save(r record) error {
 
 // adopt makes an identity, whose data is durable, the current one.
 func (d *disk) adopt(id identity, claimed bool) error {
+	old := d.dataDir(d.record.ID)
 	if err := d.save(record{identity: id, Promised: max(d.record.Promised, id.Epoch.Number), Claimed: claimed}); err != nil {
 		return err
 	}
+	if _, err := os.Stat(old); err == nil && d.keep && os.RemoveAll(d.path(keptDir)) == nil {
+		_ = os.Rename(old, d.path(keptDir)) // it is only for the operator
+	}
+	d.keep = false
 	d.tidy()
 	return nil
 }

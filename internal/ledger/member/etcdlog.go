@@ -42,7 +42,7 @@ func slogLevel(entry zapcore.Entry) slog.Level {
 	switch {
 	case entry.Level > zapcore.ErrorLevel: // the process is about to end
 		return slog.LevelError
-	case entry.Message == "slow fdatasync", entry.Message == "alarm raised":
+	case entry.Message == "slow fdatasync":
 		return slog.LevelWarn
 	case entry.Level == zapcore.ErrorLevel:
 		return slog.LevelInfo

@@ -36,7 +36,8 @@ type history struct {
 	RaftTerm    uint64   // the highest that the member saw
 	Size        int64    // of the database
 
-	database string // its path, on the member that read it
+	database  string // its path, on the member that read it
+	unchecked bool   // an older release wrote some of its values, without checksums
 }
 
 // last returns the term and index of the last entry.
@@ -70,7 +71,7 @@ func readHistory(dir string) (h history, err error) {
 		if snapshot.GetIndex() > 0 {
 			return history{}, fmt.Errorf("read database: %w", err)
 		}
-		h = history{} // etcd died while making it, and the log goes back to the start
+		h = history{} // it is damaged, or etcd died while making it, but the log goes back to the start
 	}
 	if h.Index < snapshot.GetIndex() {
 		return history{}, fmt.Errorf("the database ends at entry %d, but the log begins after %d", h.Index, snapshot.GetIndex())
@@ -141,10 +142,16 @@ func readDatabase(path string) (history, error) {
 			h.Index = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
 			h.Term = binary.BigEndian.Uint64(meta.Get(schema.MetaTermKeyName))
 		}
-		// Visit every page, so that a broken tree is found before all members copy it.
+		// Visit every page, so that a broken tree or value is found before all members copy it.
 		return tx.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
 			isMembers := slices.Equal(name, schema.Members.Name())
-			return bucket.ForEach(func(key, _ []byte) error {
+			isValues := slices.Equal(name, schema.Key.Name())
+			return bucket.ForEach(func(key, value []byte) error {
+				if isValues {
+					unchecked, err := checkValue(key, value)
+					h.unchecked = h.unchecked || unchecked
+					return err
+				}
 				if !isMembers {
 					return nil
 				}

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -34,6 +35,10 @@ type raftNode struct {
 	handler http.Handler // for the other members
 	replays bool         // it began with a log and no database
 	streams sync.Map     // from each raftConn that carries a stream to the ID of the member that reads it
+
+	scrubMu    sync.Mutex
+	soundUntil time.Time             // when the last scrub is due again
+	damage     atomic.Pointer[error] // that a scrub has found
 }
 
 func startRaft(cfg Config, d *disk, id identity) (*raftNode, error) {
@@ -56,7 +61,9 @@ func startRaft(cfg Config, d *disk, id identity) (*raftNode, error) {
 		// An election must be over well within a worker's lease.
 		TickMs: 50, ElectionTicks: 10, PreVote: true,
 
-		MaxTxnOps: 4096, MaxRequestBytes: kv.MaxTxnBytes + 4<<20, QuotaBackendBytes: 8 << 30,
+		MaxTxnOps: 4096, MaxRequestBytes: kv.MaxTxnBytes + 4<<20,
+		// At its quota etcd takes no write, not even one that would make room. Package rules refuses new crawls instead.
+		QuotaBackendBytes: -1,
 		// Heads are rewritten all the time: uncompacted, they add 7 to 10 GB an hour.
 		AutoCompactionMode: "periodic", AutoCompactionRetention: 15 * time.Second,
 		BackendFreelistType: bbolt.FreelistMapType,
@@ -146,6 +153,21 @@ func (n *raftNode) campaignIfAlone(ctx context.Context) {
 		prompt := &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &n.id.ID, To: &n.id.ID}
 		_ = n.server.Process(ctx, prompt) // the timeout remains
 	}
+}
+
+// liftAlarms lets a ledger take writes again that reached the quota of an older release.
+func (n *raftNode) liftAlarms(ctx context.Context) error {
+	ctx, cancel := n.underThisLeader(ctx)
+	defer cancel()
+	for _, alarm := range n.server.Alarms() {
+		if alarm.Alarm == etcdserverpb.AlarmType_NOSPACE {
+			_, err := n.server.Alarm(ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // handOver spares the others an election timeout, if that is quickly done.

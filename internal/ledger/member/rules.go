@@ -86,6 +86,16 @@ func (s survey) restoreWanted() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(s)), func(status Status) bool { return status.Restore })
 }
 
+// claimedCluster returns the cluster as which some member has served, if any has.
+func (s survey) claimedCluster() string {
+	for _, status := range s {
+		if status.Claimed {
+			return status.Cluster
+		}
+	}
+	return ""
+}
+
 // convener returns the member whose log a new epoch must begin with. Its error
 // says why none may begin yet.
 func (s survey) convener(roster []string) (Status, error) {

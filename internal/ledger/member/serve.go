@@ -47,6 +47,7 @@ func (m *Member) serve(life context.Context, id identity) error {
 	var watcher sync.WaitGroup
 	watcher.Go(func() { end(m.watch(ctx, node)) })
 	watcher.Go(func() { m.shunSlowDisk(ctx, node) })
+	watcher.Go(func() { node.keepScrubbing(ctx) })
 	for name := range m.cfg.Peers {
 		if name != m.cfg.Name {
 			watcher.Go(func() { m.mendStreams(ctx, node, name) })
@@ -119,7 +120,13 @@ func (m *Member) trySeat(ctx context.Context, node *raftNode) (seated bool, err 
 	if err != nil {
 		return false, err
 	}
+	if err := node.scrub(); err != nil { // before it votes with the copy that it was sent
+		return false, err
+	}
 	step, err := nextChange(seats, node.id.ID, len(node.id.Epoch.Roster))
+	if err == nil && step == (change{}) {
+		err = node.liftAlarms(ctx)
+	}
 	if err != nil || step == (change{}) {
 		return err == nil, err
 	}
@@ -143,6 +150,10 @@ func (m *Member) watch(ctx context.Context, node *raftNode) error {
 		case <-node.server.StoppingNotify():
 			return identityLost("the others have removed it")
 		case <-time.After(watchInterval):
+		}
+		if damage := node.damage.Load(); damage != nil {
+			m.cfg.Log.Error("ledger: this disk is damaged", "error", *damage)
+			return identityLost("its database is damaged")
 		}
 		// A learner never campaigns, and so never notices that its leader has gone.
 		if node.hasLeader() && m.Status().Serving {
@@ -197,6 +208,10 @@ type admitRequest struct {
 
 // admit gives a coordinator a new identity, as a learner. It touches no voter.
 func (m *Member) admit(ctx context.Context, r admitRequest) (id identity, err error) {
+	// The newcomer will drop its own disk for a copy of this one.
+	if node := m.running(); node != nil && node.scrub() != nil {
+		return id, errors.New("its database is damaged")
+	}
 	err = m.lead(ctx, func(ctx context.Context, node *raftNode, seats []Seat) error {
 		roster := node.id.Epoch.Roster
 		if !slices.Contains(roster, r.Name) {

@@ -78,7 +78,7 @@ func (m *Member) tryConvening(ctx context.Context, s survey, own history) (time.
 	}
 	cluster := convener.Cluster
 	if convener.Disk.Epoch == 0 {
-		cluster, err = m.clusterForEmptyDisks(ctx, s.restoreWanted())
+		cluster, err = m.clusterForEmptyDisks(ctx, s)
 		if err != nil {
 			return retryInterval, err
 		}
@@ -105,8 +105,9 @@ func (m *Member) beginSession() *history {
 	if r.ID != 0 {
 		var err error
 		own, err = readHistory(m.disk.dataDir(r.ID))
+		m.disk.keep = err != nil || own.unchecked
 		if err != nil {
-			m.cfg.Log.Error("ledger: this disk is unreadable, and counts as empty", "error", err)
+			m.cfg.Log.Error("ledger: this disk is unreadable, and counts as empty", "error", err, "will_be_kept_in", m.disk.path(keptDir))
 			status.Lost = true
 		} else {
 			status.Epoch, status.Roster = r.Epoch.Number, r.Epoch.Roster
@@ -261,6 +262,9 @@ func (m *Member) promise(o offer, database io.Reader) error {
 	m.publishRecord()
 	m.disk.tidy()
 	if err := o.History.write(m.disk.dataDir(o.Identity.ID), o.Identity, database); err != nil {
+		return err
+	}
+	if err := checkCopy(m.disk.dataDir(o.Identity.ID), o.History); err != nil {
 		return err
 	}
 	m.offered = &o.Identity

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/harborlight/fairshare/internal/wire"
@@ -10,7 +11,10 @@ import (
 // counts against no other limit. So one tenant could fill every coordinator's
 // memory, and etcd, unless the bytes that it keeps there were bounded too.
 const (
-	maxTenantBytes  = 256 << 20
+	maxTenantBytes = 256 << 20
+	// Beyond half of defaultMaxBytes in all, only tenants with less than an equal part may grow. etcd itself has no
+	// quota, so crawls that have been admitted can always commit, end and be deleted.
+	defaultMaxBytes = 4 << 30
 	bytesPerListRef = 128
 	bytesPerCrawl   = 1 << 10 // apart from its spec and seeds
 )
@@ -48,6 +52,15 @@ func (s *State) setSeeds(c *crawlState, seeds *wire.Seeds) {
 func (s *State) checkFootprint(tenant string) error {
 	if s.tenants[tenant] != nil && s.footprints[tenant] >= maxTenantBytes {
 		return errTenantFull
+	}
+	return s.checkRoom(tenant)
+}
+
+// checkRoom refuses to let a ledger grow that is nearly full, even for the operator.
+func (s *State) checkRoom(tenant string) error {
+	most, own := cmp.Or(s.config.MaxBytes, defaultMaxBytes), int64(s.footprints[tenant]+s.schedules.bytes[tenant])
+	if s.bytes >= most || s.bytes >= most/2 && own > most/2/int64(len(s.tenants)+1) {
+		return fmt.Errorf("%w: the ledger is nearly full; delete some crawls or schedules, or wait until those that have ended move to the store", ErrRefused)
 	}
 	return nil
 }

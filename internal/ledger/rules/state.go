@@ -41,6 +41,7 @@ type State struct {
 	revision int64
 	loaded   int64            // the revision since which it has followed every change
 	stamps   map[string]stamp // of every key
+	bytes    int64            // of all keys and values
 
 	crawls      map[string]*crawlState
 	files       map[string][]*wire.SealedFile // by crawl, in order
@@ -89,11 +90,12 @@ type Config struct {
 	// MaxRunning bounds the running crawls; zero derives the bound from the live
 	// slots. All coordinators should agree on it.
 	MaxRunning  int
+	MaxBytes    int64              // of the ledger; zero: defaultMaxBytes
 	Retirements RetirementListener // may be nil
 }
 
-// A stamp is a key's last revision, and how often it has been written.
-type stamp struct{ revision, version int64 }
+// A stamp is a key's last revision, how often it has been written, and its size with its value.
+type stamp struct{ revision, version, bytes int64 }
 
 // listKey selects crawls. An empty field matches all.
 type listKey struct {
@@ -204,11 +206,13 @@ func (s *State) apply(now time.Time, changes []change) {
 	for i := range changes {
 		c := &changes[i]
 		s.revision = max(s.revision, c.Revision)
+		s.bytes -= s.stamps[c.Key].bytes
 		if c.Version == 0 {
 			delete(s.stamps, c.Key)
 		} else {
-			s.stamps[c.Key] = stamp{c.Revision, c.Version}
+			s.stamps[c.Key] = stamp{c.Revision, c.Version, int64(len(c.Key) + len(c.Value))}
 		}
+		s.bytes += s.stamps[c.Key].bytes
 		if Durable(c.Key) {
 			s.witness.noteChange(now, c.Revision)
 		}

@@ -9,6 +9,7 @@ package witness
 //	ledger/EPOCH/spare              nobody has used this number, which is set aside for a full store
 //
 // FROM is always the revision that the ledger called witnessed when the object was made.
+// An object with data is stored twice, the second time with ".twin" after its name, and either will do.
 
 import (
 	"context"
@@ -35,6 +36,8 @@ const (
 	kindClaim, kindClosed     = "claim", "closed"
 	kindSpare                 = "spare" // see spareEpoch
 
+	twinSuffix = ".twin"
+
 	// storeTimeout bounds a call to the store, apart from a second for each MiB.
 	storeTimeout = 10 * time.Second
 	// storeCalls is how many objects are read or deleted at once.
@@ -55,6 +58,7 @@ type object struct {
 	kind     string
 	to, from int64
 	size     int64
+	copies   int // that were listed
 }
 
 func (o object) hasData() bool { return o.kind == kindChanges || o.kind == kindSnapshot }
@@ -71,14 +75,22 @@ func (o object) name() string {
 	return fmt.Sprintf("%s%013d-%013d.%s", folder, o.to, o.from, o.kind)
 }
 
+// names returns those of all its copies.
+func (o object) names() []string {
+	if !o.hasData() {
+		return []string{o.name()}
+	}
+	return []string{o.name(), o.name() + twinSuffix}
+}
+
 // parse reports false for a name that the witness did not make.
 func parse(stored store.Object) (object, bool) {
-	o := object{size: stored.Size}
-	_, err := fmt.Sscanf(stored.Name, prefix+"%d-%x/%s", &o.epoch.number, &o.epoch.group, &o.kind)
+	o := object{size: stored.Size, copies: 1}
+	_, err := fmt.Sscanf(strings.TrimSuffix(stored.Name, twinSuffix), prefix+"%d-%x/%s", &o.epoch.number, &o.epoch.group, &o.kind)
 	if err == nil && o.kind != kindClaim && o.kind != kindClosed && o.kind != kindSpare {
 		_, err = fmt.Sscanf(o.kind, "%d-%d.%s", &o.to, &o.from, &o.kind)
 	}
-	return o, err == nil && o.name() == stored.Name
+	return o, err == nil && slices.Contains(o.names(), stored.Name)
 }
 
 // objects is the store, as the witness uses it.
@@ -101,7 +113,10 @@ func (s objects) list(ctx context.Context) (all []object, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		if o, ok := parse(stored); ok {
+		o, ok := parse(stored)
+		if n := len(all); ok && n > 0 && all[n-1].name() == o.name() {
+			all[n-1].size, all[n-1].copies = max(all[n-1].size, o.size), 2
+		} else if ok {
 			all = append(all, o)
 		}
 	}
@@ -124,20 +139,50 @@ func (s objects) put(ctx context.Context, o object, entries []kv.Entry) error {
 	}
 	ctx, cancel := withTimeout(ctx, int64(len(data)))
 	defer cancel()
-	return store.Write(ctx, s.store, o.name(), pack.AppendChecksum(data))
+	data = pack.AppendChecksum(data)
+	var puts errgroup.Group
+	for _, name := range o.names() {
+		puts.Go(func() error { return store.Write(ctx, s.store, name, data) })
+	}
+	return puts.Wait()
 }
 
+// get reads whichever copy is sound.
 func (s objects) get(ctx context.Context, o object) ([]*wire.LedgerChange, error) {
+	var failures error
+	for _, name := range o.names() {
+		changes, err := s.getCopy(ctx, o, name)
+		if err == nil {
+			return changes, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return nil, failures
+}
+
+// verify reads every copy of some objects.
+func (s objects) verify(ctx context.Context, data ...object) error {
+	return each(ctx, data, func(ctx context.Context, _ int, o object) error {
+		for _, name := range o.names() {
+			if _, err := s.getCopy(ctx, o, name); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s objects) getCopy(ctx context.Context, o object, name string) ([]*wire.LedgerChange, error) {
 	ctx, cancel := withTimeout(ctx, o.size)
 	defer cancel()
-	data, err := store.Read(ctx, s.store, o.name())
+	data, err := store.Read(ctx, s.store, name)
 	if err != nil {
 		return nil, err
 	}
 	var content wire.LedgerChanges
 	data, ok := pack.CutChecksum(data)
 	if !ok || proto.Unmarshal(data, &content) != nil || content.Name != o.name() {
-		return nil, fmt.Errorf("%s: %w", o.name(), pack.ErrDamaged)
+		return nil, fmt.Errorf("%s: %w", name, pack.ErrDamaged)
 	}
 	if content.Format > wire.Format {
 		return nil, fmt.Errorf("%s has format %d, and this release knows only up to %d; run the newer release", o.name(), content.Format, wire.Format)
@@ -171,7 +216,11 @@ func (s objects) deleteIf(ctx context.Context, all []object, doomed func(object)
 		}
 		ctx, cancel := withTimeout(ctx, 0)
 		defer cancel()
-		return s.store.Delete(ctx, o.name())
+		var err error
+		for _, name := range o.names() {
+			err = errors.Join(err, s.store.Delete(ctx, name))
+		}
+		return err
 	})
 }
 

@@ -268,7 +268,7 @@ func differences(entries []kv.Entry, values map[string][]byte) (writes []kv.Writ
 	for _, e := range entries {
 		revisions[e.Key] = e.Revision
 		value, keep := values[e.Key]
-		if e.Key != rules.WitnessKey && (!keep || !bytes.Equal(value, e.Value)) {
+		if e.Key != rules.WitnessKey && (!keep || e.Unchecked || !bytes.Equal(value, e.Value)) {
 			writes = append(writes, kv.Write{Key: e.Key, Value: value, Delete: !keep})
 		}
 	}

@@ -5,6 +5,8 @@ package witness
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -12,6 +14,8 @@ import (
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -26,7 +30,9 @@ const (
 	// ledgerTimeout ends a write that was sent to a raft leader which has just died.
 	ledgerTimeout = time.Second
 	// compactInterval is how often the recorder sees whether a snapshot is due.
-	compactInterval = 15 * time.Second
+	compactInterval = 7500 * time.Millisecond
+	// verifyInterval is how often it also reads all that a restore would need.
+	verifyInterval = 5 * time.Minute
 	// requestBytes is how many bytes take about as long to read as one more object does.
 	requestBytes = 16 << 10
 	// keptEpochs is for how many further numbers the store remembers that an epoch is closed.
@@ -41,6 +47,7 @@ type recorder struct {
 	wake      wait.Signal // its turn may have come nearer
 	triedAt   time.Time   // belongs to the goroutine that records
 	compacted int64       // own as of the last compaction; belongs to the goroutine that compacts
+	verified  time.Time   // likewise
 
 	mu      sync.Mutex
 	record  record
@@ -54,7 +61,7 @@ type recorder struct {
 func newRecorder(data kv.KV, objects objects, current record, revision int64) *recorder {
 	return &recorder{
 		kv: data, objects: objects, began: revision, wake: wait.NewSignal(),
-		record: current, seen: revision, pending: map[string]kv.Entry{}, since: time.Now(),
+		record: current, seen: revision, pending: map[string]kv.Entry{}, since: time.Now(), verified: time.Now(),
 	}
 }
 
@@ -136,7 +143,9 @@ func (r *recorder) storeChanges(ctx context.Context, claimLate func(context.Cont
 		}
 	}
 	if current.Witnessed < r.began { // it cannot know which keys were deleted before its watch began
-		to, err = r.storeSnapshot(ctx, current)
+		var snapshot object
+		snapshot, err = r.storeSnapshot(ctx, current)
+		to = snapshot.to
 	} else {
 		err = r.store(ctx, object{epoch: current.epoch(), kind: kindChanges, to: to, from: current.Witnessed}, changes)
 	}
@@ -162,17 +171,41 @@ func (r *recorder) store(ctx context.Context, o object, entries []kv.Entry) erro
 	return r.objects.checkOpen(ctx, o.epoch)
 }
 
-func (r *recorder) storeSnapshot(ctx context.Context, current record) (revision int64, err error) {
+func (r *recorder) storeSnapshot(ctx context.Context, current record) (object, error) {
 	entries, revision, err := r.kv.Snapshot(ctx)
 	if err != nil {
-		return 0, err
+		return object{}, err
 	}
-	return revision, r.store(ctx, object{epoch: current.epoch(), kind: kindSnapshot, to: revision, from: current.Witnessed}, entries)
+	snapshot := object{epoch: current.epoch(), kind: kindSnapshot, to: revision, from: current.Witnessed}
+	for _, e := range entries {
+		snapshot.size += int64(len(e.Key) + len(e.Value)) // about
+	}
+	return snapshot, r.store(ctx, snapshot, entries)
+}
+
+// check returns nil if a listing has both copies of all that leads to the witnessed revision. Now and then it reads them too.
+func (r *recorder) check(ctx context.Context, current record, all []object) error {
+	own := slices.DeleteFunc(slices.Clone(all), func(o object) bool { return !o.hasData() || o.epoch != current.epoch() })
+	if len(own) == 0 || own[len(own)-1].to < current.Witnessed {
+		return fmt.Errorf("the store lacks revision %d: %w", current.Witnessed, pack.ErrDamaged)
+	}
+	needed, err := chain(own)
+	needed = slices.DeleteFunc(needed, func(o object) bool { return o.to > current.Witnessed }) // Those may be on their way.
+	if i := slices.IndexFunc(needed, func(o object) bool { return o.copies < 2 }); i >= 0 {
+		return fmt.Errorf("a copy of %s is missing: %w", needed[i].name(), pack.ErrDamaged)
+	}
+	if err != nil || time.Since(r.verified) < verifyInterval {
+		return err
+	}
+	if err = r.objects.verify(ctx, needed...); err == nil {
+		r.verified = time.Now()
+	}
+	return err
 }
 
 // compact replaces the objects by one snapshot, once the others cost more to read than the
 // last snapshot does. That bounds the store's space, the time of a restore, and the bytes
-// written, each to a small multiple of what is needed.
+// written, each to a small multiple of what is needed. It also does so if any is damaged or missing.
 func (r *recorder) compact(ctx context.Context) error {
 	r.mu.Lock()
 	current, own := r.record, r.own
@@ -193,15 +226,22 @@ func (r *recorder) compact(ctx context.Context) error {
 		}
 	}
 	if total <= 2*snapshot {
-		return nil
+		if err := r.check(ctx, current, all); !errors.Is(err, pack.ErrDamaged) && !errors.Is(err, store.ErrNotFound) {
+			return err
+		}
 	}
-	revision, err := r.storeSnapshot(ctx, current)
+	stored, err := r.storeSnapshot(ctx, current)
+	if err == nil { // Nothing is deleted for a snapshot that cannot be read.
+		err = r.objects.verify(ctx, stored)
+	}
 	if err != nil {
+		r.compacted = 0
 		return err
 	}
+	r.verified = time.Now()
 	return r.objects.deleteIf(ctx, all, func(o object) bool {
 		if o.epoch == current.epoch() {
-			return o.hasData() && o.to < revision
+			return o.hasData() && o.to < stored.to
 		}
 		return o.epoch.number < current.Epoch && (o.kind != kindClosed || o.epoch.number < current.Epoch-keptEpochs)
 	})

@@ -626,6 +626,7 @@ func TestADamagedOrMissingObjectStopsTheRestore(t *testing.T) {
 				changes := s.objects(".changes")
 				last := changes[len(changes)-3:]
 				spoil(s, last[0])
+				spoil(s, last[0]+".twin")
 				s.restart(ledgertest.Disk{})
 				time.Sleep(time.Minute)
 				if s.members[0].Sync(s.ctx) == nil {
@@ -633,6 +634,7 @@ func TestADamagedOrMissingObjectStopsTheRestore(t *testing.T) {
 				}
 				for _, name := range last { // as the guide says
 					_ = s.bucket.Delete(s.ctx, name)
+					_ = s.bucket.Delete(s.ctx, name+".twin")
 				}
 				s.awaitService()
 				s.wantShown(h, crawl.Running, 17)

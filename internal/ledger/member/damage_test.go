@@ -1,0 +1,131 @@
+package member_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/member"
+	"github.com/harborlight/fairshare/internal/store"
+)
+
+const markerKey, markerValue = "the-key/", "the value"
+
+func writeMarker(t *testing.T, m *member.Member) {
+	(&cluster{t: t}).eventually("a write", func() bool {
+		data := &kv.Etcd{Client: m.Client()}
+		_, _ = data.Attach(t.Context()) // if this fails, so does the write
+		// A database of less than a page may be read from a copy in memory, which flipBit would not reach.
+		filler := kv.Write{Key: "filler", Value: make([]byte, 64<<10)}
+		_, _, err := data.Apply(t.Context(), []kv.Txn{{Then: []kv.Write{{Key: markerKey, Value: []byte(markerValue)}, filler}}})
+		return err == nil
+	})
+}
+
+// hasMarker waits until a member answers.
+func hasMarker(t *testing.T, m *member.Member) bool {
+	var entries []kv.Entry
+	(&cluster{t: t}).eventually("a read", func() bool {
+		data := &kv.Etcd{Client: m.Client()}
+		_, err := data.Attach(t.Context())
+		if err == nil {
+			entries, _, err = data.Snapshot(t.Context())
+		}
+		return err == nil
+	})
+	return slices.ContainsFunc(entries, func(e kv.Entry) bool { return e.Key == markerKey && string(e.Value) == markerValue })
+}
+
+// flipBit changes a bit of each copy of a text in a member's database, once that has any.
+func flipBit(t *testing.T, cfg member.Config, text string) {
+	c := &cluster{t: t}
+	c.eventually("the database to have "+text, func() (found bool) {
+		files, _ := filepath.Glob(cfg.Dir + "/ledger/etcd-*/member/snap/db")
+		for _, name := range files {
+			data, _ := os.ReadFile(name)
+			file, err := os.OpenFile(name, os.O_WRONLY, 0)
+			c.must(err)
+			for at := bytes.Index(data, []byte(text)); at >= 0; at = bytes.Index(data, []byte(text)) {
+				data[at] ^= 1
+				_, err := file.WriteAt(data[at:at+1], int64(at))
+				c.must(err)
+				found = true
+			}
+			c.must(file.Close())
+		}
+		return found
+	})
+}
+
+func closeAll(members []*member.Member) {
+	for _, m := range members {
+		m.Close()
+	}
+}
+
+func wantMarker(t *testing.T, members []*member.Member) {
+	t.Helper()
+	for _, m := range members {
+		if !hasMarker(t, m) {
+			t.Fatalf("%s has lost the value", m.Status().Name)
+		}
+	}
+}
+
+func TestOneWrongBitIsNotCopiedOverTheGoodDisks(t *testing.T) {
+	configs := inProcess(t, 3)
+	members := startAll(t, configs...)
+	writeMarker(t, members[0])
+	for i, text := range []string{markerValue, markerKey, markerValue} {
+		wantMarker(t, members)
+		members[(i+1)%3].Close() // The bad disk is then among the freshest.
+		members[(i+2)%3].Close()
+		members[i].Close()
+		flipBit(t, configs[i], text)
+		members = startAll(t, configs...)
+	}
+	wantMarker(t, members)
+}
+
+func TestALeaderDoesNotHandItsDamageToAMemberThatRejoins(t *testing.T) {
+	configs := inProcess(t, 3)
+	members := startAll(t, configs...)
+	writeMarker(t, members[0])
+	wantMarker(t, members)
+	closeAll(members)
+	members = startAll(t, configs...) // The log no longer has the value, so a newcomer is sent a database.
+	var leader int
+	(&cluster{t: t}).eventually("a leader", func() bool {
+		leader = slices.IndexFunc(members, (*member.Member).IsLeader)
+		return leader >= 0
+	})
+	flipBit(t, configs[leader], markerValue)
+	other := (leader + 1) % 3
+	members[other].Close()
+	members[other] = startAll(t, configs[other])[0]
+	wantMarker(t, members)
+}
+
+func TestALoneCoordinatorKeepsItsDamagedDiskAndTurnsToTheStore(t *testing.T) {
+	cfg := inProcess(t, 1)[0]
+	m := startAll(t, cfg)[0]
+	writeMarker(t, m)
+	cluster := m.Status().Cluster
+	m.Close()
+	startAll(t, cfg)[0].Close() // or its log would still have all that the database has
+	flipBit(t, cfg, markerValue)
+	if err := store.Write(t.Context(), cfg.Store, "ledger/0000000001-0000000000000001/0000000000001-0000000000000.snapshot", nil); err != nil {
+		t.Fatal(err)
+	}
+	m = startAll(t, cfg)[0]
+	reply, err := m.Client().Get(t.Context(), markerKey)
+	if err != nil || len(reply.Kvs) > 0 || m.Status().Cluster != cluster {
+		t.Errorf("it serves %v, %v, as cluster %s; want an empty ledger of %s, for the witness to restore", reply, err, m.Status().Cluster, cluster)
+	}
+	if _, err := os.Stat(cfg.Dir + "/ledger/kept/member/snap/db"); err != nil {
+		t.Error(err)
+	}
+}

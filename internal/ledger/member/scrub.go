@@ -1,0 +1,123 @@
+package member
+
+// This file finds damage in a member's database before another member copies it. A member
+// whose database is damaged is like one that has lost its disk, and gets a new copy from the others.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	etcdbackend "go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+)
+
+const (
+	// A running member reads its database every scrubInterval, or less often if that would take over a hundredth of its time.
+	scrubInterval = 10 * time.Second
+	// scrubPage is how many values it reads at a time. Other reads wait meanwhile.
+	scrubPage = 1000
+)
+
+// checkValue judges one revision of one key, as the database has it. Like etcd, it panics on a malformed revision.
+func checkValue(revision, data []byte) (unchecked bool, err error) {
+	var stored mvccpb.KeyValue
+	deleted, number := mvcc.IsTombstone(revision), mvcc.BytesToRev(revision).Main
+	if proto.Unmarshal(data, &stored) != nil || len(stored.ProtoReflect().GetUnknown()) > 0 || stored.Lease != 0 ||
+		deleted != (stored.Version == 0) || !deleted && stored.ModRevision != number {
+		return false, fmt.Errorf("revision %d is damaged", number)
+	}
+	if !deleted {
+		_, unchecked, err = kv.CutChecksum(stored.Key, stored.Value)
+	}
+	return unchecked, err
+}
+
+// scrub checks the database, and returns the first damage that has ever been found in it. A check
+// of a large one is not repeated at once, so a caller that gave up meanwhile succeeds at its next try.
+func (n *raftNode) scrub() error {
+	n.scrubMu.Lock()
+	defer n.scrubMu.Unlock()
+	if began := time.Now(); n.damage.Load() == nil && began.After(n.soundUntil) {
+		if err := n.checkDatabase(); err != nil {
+			n.damage.Store(&err)
+		} else if took := time.Since(began); took > changeTimeout/10 {
+			n.soundUntil = time.Now().Add(10 * took)
+		}
+	}
+	if err := n.damage.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (n *raftNode) checkDatabase() (err error) {
+	database := n.server.Backend()
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("damaged: %v", cause)
+		}
+		if n.server.Backend() != database || wait.Closed(n.server.StoppingNotify()) {
+			err = nil // etcd has closed it meanwhile
+		}
+	}()
+	end := mvcc.RevToBytes(mvcc.Revision{Main: n.server.KV().Rev() + 1}, mvcc.NewRevBytes())
+	// etcd puts the latest values, which are still in memory, in front of any page. So the pages end before those.
+	if first, _ := readPage(database, []byte{0}, end, 1); len(first) > 0 {
+		if earlier, _ := readPage(database, []byte{0}, first[0], 1); len(earlier) > 0 {
+			end = first[0]
+		}
+	}
+	for from := []byte{0}; ; {
+		revisions, err := readPage(database, from, end, scrubPage)
+		if err != nil || len(revisions) < scrubPage {
+			return err
+		}
+		from = append(revisions[scrubPage-1], 0)
+	}
+}
+
+// readPage checks some values, and returns their revisions.
+func readPage(database etcdbackend.Backend, from, end []byte, limit int64) (revisions [][]byte, err error) {
+	tx := database.ConcurrentReadTx()
+	defer tx.RUnlock()
+	keys, values := tx.UnsafeRange(schema.Key, from, end, limit)
+	for i, key := range keys {
+		if _, err := checkValue(key, values[i]); err != nil {
+			return nil, err
+		}
+		revisions = append(revisions, bytes.Clone(key))
+	}
+	return revisions, nil
+}
+
+// keepScrubbing finds damage while the other disks are likely to be sound still.
+func (n *raftNode) keepScrubbing(ctx context.Context) {
+	for pause := scrubInterval; wait.Sleep(ctx, pause); {
+		began := time.Now()
+		_ = n.scrub() // Member.watch acts on it
+		pause = max(scrubInterval, 100*time.Since(began))
+	}
+}
+
+// checkCopy returns nil if a member's data directory, which it has just been sent, is sound.
+func checkCopy(dir string, sent history) error {
+	got, err := readHistory(dir)
+	if err == nil && got.Index != sent.Index {
+		err = errors.New("it differs from what was sent")
+	}
+	if err != nil {
+		return fmt.Errorf("the copy of the log is damaged: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package witness_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+)
+
+func spoilers() map[string]func(s *set, name string) {
+	return map[string]func(s *set, name string){
+		"damaged": func(s *set, name string) { s.bucket.Corrupt(name, 70) },
+		"missing": func(s *set, name string) { _ = s.bucket.Delete(s.ctx, name) },
+	}
+}
+
+func (s *set) wantRestored(h *holding) {
+	s.Helper()
+	s.restart(ledgertest.Disk{})
+	s.awaitService()
+	s.wantShown(h, crawl.Running, h.saved)
+}
+
+func TestNoSingleObjectIsNeededForARestore(t *testing.T) {
+	for how, spoil := range spoilers() {
+		for _, suffix := range []string{".changes", ".snapshot"} {
+			t.Run(how+suffix, func(t *testing.T) {
+				simulate(t, func(s *set) {
+					h := s.submit()
+					s.saveMany(h, 20)
+					spoil(s, slices.Max(s.objects(suffix)))
+					s.wantRestored(h)
+				})
+			})
+		}
+	}
+}
+
+func TestARunningLedgerMendsItsCopy(t *testing.T) {
+	for how, spoil := range spoilers() {
+		t.Run(how, func(t *testing.T) {
+			simulate(t, func(s *set) {
+				h := s.submit()
+				for range 60 { // so that the snapshot is not soon replaced anyway
+					must(s.members[0].CreateTenant(s.ctx, fmt.Sprint(time.Now(), strings.Repeat("x", 20_000)), nil))
+				}
+				s.restart(s.kv.Disk())
+				s.awaitService()
+				h.token = must(s.members[0].Crawl(s.ctx, h.id)).Head.Token
+				s.saveMany(h, 1)
+				time.Sleep(time.Minute)
+				for _, name := range slices.Concat(s.objects(".snapshot"), s.objects(".snapshot.twin")) {
+					spoil(s, name)
+				}
+				for range 12 {
+					s.saveMany(h, 1)
+					time.Sleep(30 * time.Second)
+				}
+				s.wantRestored(h)
+			})
+		})
+	}
+}
+
+func TestNothingIsDeletedForASnapshotThatCannotBeRead(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		s.saveMany(h, 20)
+		sound := s.objects(".snapshot")
+		for _, m := range s.members {
+			m.store.SetHook(func(call storetest.Call) storetest.Fault {
+				if call.Op == storetest.Get && strings.Contains(call.Name, ".snapshot") {
+					return storetest.Fault{Err: store.ErrNotFound}
+				}
+				return storetest.Fault{}
+			})
+		}
+		s.saveMany(h, 200)
+		if now := s.objects(".snapshot"); !slices.Contains(now, slices.Max(sound)) {
+			t.Errorf("the snapshots were %v, and are %v", sound, now)
+		}
+	})
+}
+
+func TestObjectsOfAnOlderEpochThatComeBackAreIgnored(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		s.saveMany(h, 20)
+		disk, old := s.kv.Disk(), map[string][]byte{}
+		for _, name := range s.objects("") {
+			old[name] = must(store.Read(s.ctx, s.bucket, name))
+		}
+		s.restart(disk)
+		s.awaitService()
+		h.token = must(s.members[0].Crawl(s.ctx, h.id)).Head.Token
+		s.saveMany(h, 100)
+		for _, disk := range []ledgertest.Disk{disk, {}} {
+			for name, data := range old {
+				must(0, store.Write(s.ctx, s.bucket, name, data))
+			}
+			s.restart(disk)
+			s.awaitService()
+			s.wantShown(h, crawl.Running, h.saved)
+		}
+	})
+}

@@ -1,0 +1,20 @@
+# L4: one wrong bit on one coordinator's disk was copied over the good ones
+
+**How it showed.** One bit of a crawl's record was flipped on one disk of three, and all were restarted. The ledger then served the wrong name, or every
+coordinator exited at each start, and no disk had the true record. A leader likewise sent its damage to each member that rejoined.
+One damaged object of the store's copy stopped a restore, and a missing last one made counts fall without a word.
+
+**Cause.** etcd's database has no checksums, and members drop their own disks for a copy of one. The witness stored each object once, never read
+it again, and deleted older objects for a snapshot that nobody had read.
+
+**Fix.** Each value is followed by a checksum of itself and its key (`kv/checksum.go`). A member checks its database before it offers it, after it has been sent one, before it admits
+a newcomer, and every ten seconds (`member/scrub.go`). A damaged disk counts as empty, and a lone coordinator then restores from the store. A snapshot for the store fails on a damaged value.
+The witness stores each object twice, reads a snapshot back before it deletes anything, and stores a new one whenever a copy is missing or damaged.
+
+Older values get their checksums when the coordinators first convene. Until then nothing can judge them, so each member keeps its old directory as `ledger/kept`.
+The checksums do not notice damage to the database's own structure that drops whole values and leaves a valid tree.
+
+**Tests.** `member/damage_test.go`, `witness/damage_test.go`, and `TestAnyWrongBitOfAValueIsNoticedOrHarmless`. Objects of an older epoch that come back did no harm before either.
+`TestADamagedOrMissingObjectStopsTheRestore` now spoils both copies.
+
+**Cost.** 12 bytes for each value, and at most a hundredth of a core. The witness makes twice as many uploads, in parallel, and compacts twice as often, so the store holds no more objects.
