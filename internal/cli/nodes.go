@@ -58,7 +58,7 @@ func upkeepFlags(p *upkeep.Policy) *pflag.FlagSet {
 	flags.DurationVar(&p.KeepEnded, "keep-ended", p.KeepEnded, "move an ended crawl's record from the ledger to the store after this time")
 	flags.IntVar(&p.MaxEnded, "max-ended", p.MaxEnded, "and whenever the ledger has more ended crawls than this")
 	flags.Var((*byteSize)(&p.CacheBytes), "recall-ended", "keep the latest of the moved records in memory, up to this `size`, so that lists need no store")
-	flags.DurationVar(&p.KeepKeys, "keep-keys", p.KeepKeys, "remember an Idempotency-Key for this long, unless there are 500,000 newer ones")
+	flags.DurationVar(&p.KeepKeys, "keep-keys", p.KeepKeys, "remember an Idempotency-Key for this long")
 	return flags
 }
 

@@ -61,6 +61,8 @@ type Parts struct {
 	// Identity returns the identity that the cluster's store bears, or nothing while
 	// that is unknown. If it is nil, any store is taken for the cluster's.
 	Identity func() string
+	// HandOver asks the coordinator at an address of Names to lead. It may be nil.
+	HandOver func(ctx context.Context, address string)
 	Log      *slog.Logger
 }
 
@@ -81,7 +83,7 @@ func New(parts Parts) *Coordinator {
 	c.ledger = ledger.New(ledger.Config{MaxRunning: parts.MaxRunning, Retirements: retired, Log: parts.Log})
 	others := slices.DeleteFunc(slices.Sorted(maps.Keys(parts.Names)), func(address string) bool { return address == parts.Address })
 	c.leader = leader.New(leader.Config{
-		Address: parts.Address, Others: others, Network: parts.Network, Ledger: c.ledger, Store: parts.Store, CheckStore: c.checkStore,
+		Address: parts.Address, Others: others, Network: parts.Network, Ledger: c.ledger, Store: parts.Store, CheckStore: c.checkStore, HandOver: parts.HandOver,
 		MaxWidth: parts.MaxWidth, WarmRate: parts.WarmRate, Upkeep: parts.Upkeep, Dialer: parts.Dialer, Secrets: ledger.Cipher(parts.Secret), Log: parts.Log,
 	})
 	c.observer = monitor.NewObserver(c.ledger, c.leader.Leads)

@@ -41,7 +41,8 @@ type cluster struct {
 	network  rpc.Network
 	servers  []*server.Server
 	handlers []http.Handler
-	leader   atomic.Int64 // an index, or -1 for none
+	stores   []*storetest.Store // each one's view
+	leader   atomic.Int64       // an index, or -1 for none
 }
 
 func nodeAddress(i int64) string { return fmt.Sprint("coordinator", i) }
@@ -54,7 +55,12 @@ func simulate(t *testing.T, test func(*cluster)) {
 		defer func() { cancel(); c.tasks.Wait(); net.Close() }()
 		for i := range int64(3) {
 			address := nodeAddress(i)
-			node := coordinator.New(coordinator.Parts{Address: address, Store: objects, Network: net.From(address), Secret: secret, Log: slog.New(slog.DiscardHandler)})
+			c.stores = append(c.stores, objects.View(nil))
+			node := coordinator.New(coordinator.Parts{
+				Names:    map[string]string{nodeAddress(0): "0", nodeAddress(1): "1", nodeAddress(2): "2"},
+				HandOver: func(_ context.Context, to string) { c.leader.Store(int64(to[len(to)-1] - '0')) },
+				Address:  address, Store: c.stores[i], Network: net.From(address), Secret: secret, Log: slog.New(slog.DiscardHandler),
+			})
 			node.Register(net.Listen(address))
 			c.servers = append(c.servers, node.Server())
 			c.handlers = append(c.handlers, node.Server().Handler(prometheus.NewRegistry()))
@@ -347,6 +353,25 @@ func TestUpkeepYieldsOnlyWhenManyCrawlsLoseTheirHolder(t *testing.T) {
 				if grants := must(c.leaderClient().Report(c.ctx, &wire.Usage{Lease: "w1"})); grants.YieldMs > 0 != step.yield {
 					c.Errorf("%d crawls, another %v later: yield for %d ms", crawls, step.wait, grants.YieldMs)
 				}
+			}
+		})
+	}
+}
+
+func TestALeaderHandsOverOnlyIfAnotherHasTheStoreThatItLacks(t *testing.T) {
+	for _, fault := range []storetest.Fault{{Err: storetest.ErrInjected}, {Delay: time.Hour}} {
+		simulate(t, func(c *cluster) {
+			for _, view := range c.stores {
+				view.SetHook(func(storetest.Call) storetest.Fault { return fault })
+			}
+			time.Sleep(time.Minute)
+			if leader := c.leader.Load(); leader != 0 {
+				c.Errorf("in an outage, the lead went to %d", leader)
+			}
+			c.stores[2].SetHook(nil)
+			time.Sleep(10 * time.Minute)
+			if leader := c.leader.Load(); leader != 2 {
+				c.Errorf("%d leads, and has no store", leader)
 			}
 		})
 	}

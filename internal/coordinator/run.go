@@ -95,8 +95,10 @@ func Run(ctx context.Context, cfg Config) error {
 	defer pool.Close()
 	var identity atomic.Pointer[string]
 	identity.Store(new(""))
+	var joined atomic.Pointer[member.Member] // set before the coordinator can lead
 	c := New(Parts{
-		Address: address, Names: names(cfg), Store: objects, Network: pool, Poller: poller, MaxRunning: cfg.MaxRunning, MaxWidth: cfg.MaxWidth, WarmRate: cfg.WarmRate,
+		HandOver: func(ctx context.Context, to string) { joined.Load().HandOver(ctx, names(cfg)[to]) },
+		Address:  address, Names: names(cfg), Store: objects, Network: pool, Poller: poller, MaxRunning: cfg.MaxRunning, MaxWidth: cfg.MaxWidth, WarmRate: cfg.WarmRate,
 		StoreCapacity: cfg.StoreCapacity, Dialer: dialer, Upkeep: cfg.Upkeep, ReplayURL: cfg.ReplayURL, Secret: cfg.Secret, Identity: func() string { return *identity.Load() }, Log: cfg.Log,
 	})
 	nodeServer := security.NewServer()
@@ -107,7 +109,7 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() error { return nodeServer.Serve(nodeListener) })
 	tasks.Go(func() error { return serveAPI(running, cfg, c, apiListener, secure) })
 	tasks.Go(func() error {
-		err := runOnMember(running, cfg, c, &identity)
+		err := runOnMember(running, cfg, c, &identity, &joined)
 		if errors.Is(err, kv.ErrSuperseded) {
 			// If it ended, a supervisor would restart it, and the two sets would take turns.
 			cfg.Log.Error("this coordinator will do nothing more; restart it only if the other set is gone", "because", err)
@@ -170,7 +172,7 @@ func serveAPI(ctx context.Context, cfg Config, c *Coordinator, listener net.List
 	return server.Serve(ctx, listener, secure, c.server.Handler(metrics), cfg.Log)
 }
 
-func runOnMember(ctx context.Context, cfg Config, c *Coordinator, identity *atomic.Pointer[string]) error {
+func runOnMember(ctx context.Context, cfg Config, c *Coordinator, identity *atomic.Pointer[string], joined *atomic.Pointer[member.Member]) error {
 	m, err := member.Start(ctx, member.Config{
 		Name: cfg.Name, Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise,
 		Peers: cfg.Peers, Replaces: cfg.Replaces, Secret: cfg.Secret, Store: c.parts.Store, Log: cfg.Log,
@@ -179,6 +181,7 @@ func runOnMember(ctx context.Context, cfg Config, c *Coordinator, identity *atom
 		return fmt.Errorf("join the ledger: %w", err)
 	}
 	defer m.Close()
+	joined.Store(m)
 	identity.Store(new(m.Status().Cluster))
 	cfg.Log.Info("serving", "api", cfg.Advertise)
 

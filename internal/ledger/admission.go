@@ -43,8 +43,15 @@ func (l *Ledger) SubmitListed(ctx context.Context, tenant string, spec crawl.Spe
 	if err != nil {
 		return Crawl{}, err
 	}
-	return l.show(ctx, id)
+	c, err := l.show(ctx, id)
+	if errors.Is(err, ErrNoCrawl) && !errors.Is(err, ErrRetired) {
+		err = ErrKeyOfDeleted
+	}
+	return c, err
 }
+
+// ErrKeyOfDeleted is the ErrNoCrawl of a repeated submission.
+var ErrKeyOfDeleted = fmt.Errorf("%w: this Idempotency-Key made a crawl that has since been deleted; use a new key for a new one", ErrNoCrawl)
 
 // requestDigest is empty if there is no key. The scope of a crawl's key is its tenant, whose name has no slash.
 func requestDigest(scope, idempotencyKey string) string {

@@ -241,7 +241,7 @@ func TestPagesMissNothingWhileCrawlsComeAndGo(t *testing.T) {
 	})
 }
 
-func TestDeletedCrawlLeavesNoKey(t *testing.T) {
+func TestDeletedCrawlLeavesNoKeyOnceItsIdempotencyKeyHasExpired(t *testing.T) {
 	simulate(t, options{}, func(c *cluster) {
 		id := must(c.ledgers[0].Submit(c.ctx, "library", newSpec(), "key")).ID
 		if err := c.ledgers[0].Delete(c.ctx, must(c.ledgers[0].Crawl(c.ctx, id)), nil); !errors.Is(err, ledger.ErrConflict) {
@@ -256,6 +256,7 @@ func TestDeletedCrawlLeavesNoKey(t *testing.T) {
 		term := must(c.ledgers[0].Lead(c.ctx, "leader"))
 		check(term.DropFiles(c.ctx))
 		check(term.ForgetDeletions(c.ctx, []string{id}))
+		check(term.ExpireRequests(c.ctx, time.Now().Add(time.Second)))
 		entries, _, err := c.clients[0].Snapshot(c.ctx)
 		check(err)
 		for _, e := range entries {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"fmt"
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
@@ -19,6 +20,24 @@ func newToken() string { return rpc.TenantTokenPrefix + rand.Text() }
 func hashToken(token string) []byte {
 	sum := sha256.Sum256([]byte(token))
 	return sum[:]
+}
+
+type orderKey struct{}
+
+// WithKey gives an idempotency key to the change of a tenant or a host that is made with the context. It may be empty.
+func WithKey(ctx context.Context, key string) context.Context {
+	return context.WithValue(ctx, orderKey{}, key)
+}
+
+// order makes such a change, and reports whether an earlier call with its key has made it.
+func (l *Ledger) order(ctx context.Context, decide func(*rules.Tx) error) (repeated bool, err error) {
+	key, _ := ctx.Value(orderKey{}).(string)
+	digest, id := requestDigest("order/", key), newID()
+	err = l.update(ctx, l.control, func(t *rules.Tx) (err error) {
+		repeated, err = t.Once(digest, id, decide)
+		return err
+	})
+	return repeated, err
 }
 
 // Authenticate returns the tenant whose token this is, or ErrNotFound.
@@ -49,26 +68,33 @@ func (l *Ledger) Tenants(ctx context.Context) ([]Tenant, error) {
 
 // SetLimits replaces a tenant's limits with what edit makes of them. It may call edit more than once.
 func (l *Ledger) SetLimits(ctx context.Context, name string, edit func(*wire.TenantLimits) *wire.TenantLimits) error {
-	return l.update(ctx, l.control, func(t *rules.Tx) error { return t.SetLimits(name, edit) })
+	_, err := l.order(ctx, func(t *rules.Tx) error { return t.SetLimits(name, edit) })
+	return err
 }
 
 // RotateToken gives a tenant a new token, in place of any other.
 func (l *Ledger) RotateToken(ctx context.Context, name string) (string, error) {
 	token := newToken()
-	return token, l.update(ctx, l.control, func(t *rules.Tx) error { return t.SetToken(name, hashToken(token)) })
+	repeated, err := l.order(ctx, func(t *rules.Tx) error { return t.SetToken(name, hashToken(token)) })
+	if err == nil && repeated {
+		return "", fmt.Errorf("%w: an earlier try has replaced the token, which is shown only once; replace it again, with a new Idempotency-Key", ErrConflict)
+	}
+	return token, err
 }
 
 // RevokeToken leaves a tenant without a token.
 func (l *Ledger) RevokeToken(ctx context.Context, name string) error {
-	return l.update(ctx, l.control, func(t *rules.Tx) error { return t.SetToken(name, nil) })
+	_, err := l.order(ctx, func(t *rules.Tx) error { return t.SetToken(name, nil) })
+	return err
 }
 
 // SetHost records the operator's politeness for a host, or removes it if policy is nil.
 func (l *Ledger) SetHost(ctx context.Context, host string, policy *wire.HostRecord) error {
-	return l.update(ctx, l.control, func(t *rules.Tx) error {
+	_, err := l.order(ctx, func(t *rules.Tx) error {
 		t.SetHost(host, policy)
 		return nil
 	})
+	return err
 }
 
 // Host returns the operator's politeness for a host, or ErrNotFound.

@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"context"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/rules"
@@ -60,7 +62,31 @@ func (l *Ledger) Retirable(ctx context.Context, before time.Time, keep, limit in
 
 // Retire forgets crawls that Retirable returned, once the store has their records.
 func (term *Term) Retire(ctx context.Context, ids []string) error {
-	return updateEach(ctx, term, slices.Collect(slices.Chunk(ids, rules.HeadsPerTxn)), 1, (*rules.Tx).Retire)
+	return updateEach(ctx, term, slices.Collect(slices.Chunk(ids, rules.HeadsPerTxn)), 1, func(t *rules.Tx, ids []string) {
+		t.Retire(ids)
+		for _, id := range ids {
+			t.EndRetiring(id, term.Term)
+		}
+	})
+}
+
+// BeginRetiring must come before the records of due crawls are stored. It takes out those that have left the ledger meanwhile.
+func (term *Term) BeginRetiring(ctx context.Context, due map[string]*wire.RetiredCrawl) error {
+	var gone sync.Map
+	err := updateEach(ctx, term, slices.Collect(maps.Keys(due)), rules.HeadsPerTxn, func(t *rules.Tx, id string) {
+		if !t.BeginRetiring(id, term.Term) {
+			gone.Store(id, true)
+		}
+	})
+	for id := range gone.Range {
+		delete(due, id.(string))
+	}
+	return err
+}
+
+// MayComeBack reports whether some leader may yet store a crawl's record, so that its deletion must be remembered.
+func (l *Ledger) MayComeBack(id string) bool {
+	return view(l, func(s *rules.State) bool { return s.MayComeBack(id) })
 }
 
 // MarkedSince tells which retired crawls can be found by time: see rules.State.MarkedSince.
@@ -71,10 +97,9 @@ func (term *Term) DropFiles(ctx context.Context) error {
 	return updateEach(ctx, term, view(term.ledger, (*rules.State).LeftoverFiles), rules.KeysPerTxn, (*rules.Tx).Drop)
 }
 
-// ExpireRequests forgets the idempotency keys of retired crawls: those that were
-// made before a time, and any beyond the latest keep.
-func (term *Term) ExpireRequests(ctx context.Context, before time.Time, keep int) error {
-	keys := view(term.ledger, func(s *rules.State) []rules.Leftover { return s.LeftoverRequests(before, keep) })
+// ExpireRequests forgets the idempotency keys that were first used before a time, unless their crawls are in the ledger.
+func (term *Term) ExpireRequests(ctx context.Context, before time.Time) error {
+	keys := view(term.ledger, func(s *rules.State) []rules.Leftover { return s.LeftoverRequests(before) })
 	return updateEach(ctx, term, keys, rules.KeysPerTxn, (*rules.Tx).Drop)
 }
 

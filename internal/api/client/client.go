@@ -299,7 +299,7 @@ func get[T any](ctx context.Context, c *Client, path string) (T, error) {
 }
 
 func (c *Client) remove(ctx context.Context, path string) error {
-	_, err := call[struct{}](ctx, c, request{method: http.MethodDelete, path: path})
+	_, err := call[struct{}](ctx, c, request{method: http.MethodDelete, path: path, header: newKey()})
 	return err
 }
 
@@ -429,12 +429,18 @@ func (c *Client) ListTenants(ctx context.Context) ([]api.Tenant, error) {
 
 // UpdateTenant changes a tenant's limits.
 func (c *Client) UpdateTenant(ctx context.Context, name string, patch api.TenantPatch) (api.Tenant, error) {
-	return call[api.Tenant](ctx, c, request{method: http.MethodPatch, path: tenantPath(name), body: patch})
+	return call[api.Tenant](ctx, c, request{method: http.MethodPatch, path: tenantPath(name), header: newKey(), body: patch})
 }
 
 // RotateToken replaces a tenant's token.
 func (c *Client) RotateToken(ctx context.Context, name string) (api.Credentials, error) {
-	return call[api.Credentials](ctx, c, request{method: http.MethodPost, path: tenantPath(name) + "/token"})
+	for {
+		// A 409 says that a try took effect, and that its answer was lost.
+		fresh, err := call[api.Credentials](ctx, c, request{method: http.MethodPost, path: tenantPath(name) + "/token", header: newKey()})
+		if StatusOf(err) != http.StatusConflict {
+			return fresh, err
+		}
+	}
 }
 
 // RevokeToken leaves a tenant without a token.
@@ -444,7 +450,7 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 
 // SetHostPolicy sets the most that all crawls together may ask of a host.
 func (c *Client) SetHostPolicy(ctx context.Context, host string, r api.HostRequest) (api.HostPolicy, error) {
-	return call[api.HostPolicy](ctx, c, request{method: http.MethodPut, path: hostPath(host), body: r})
+	return call[api.HostPolicy](ctx, c, request{method: http.MethodPut, path: hostPath(host), header: newKey(), body: r})
 }
 
 // ListHostPolicies returns the hosts that have a politeness of their own.

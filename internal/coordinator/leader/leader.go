@@ -77,12 +77,13 @@ func (s *Service) lead(ctx context.Context) error {
 	log := s.cfg.Log.With("epoch", term.Epoch)
 	tasks, ctx := errgroup.WithContext(ctx)
 	leases, _ := s.cfg.Ledger.Leases()
+	ownStore := &storeWatch{checkStore: s.cfg.CheckStore}
 	l := &leader{
 		ledger: s.cfg.Ledger, term: term, log: log, leases: map[string]*wire.LeaseRecord{},
 		renderers: renderers{byName: map[string]renderer{}},
 		shares:    newShares(cmp.Or(s.cfg.WarmRate, DefaultWarmRate)), gate: newGatekeeper(s.cfg.Ledger, term, leases, s.cfg.MaxWidth),
 		upkeep: upkeep.New(upkeep.Config{
-			Policy: s.cfg.Upkeep, Ledger: s.cfg.Ledger, Term: term, Store: s.background, CheckStore: s.cfg.CheckStore, Collect: s.delegateCollecting, Log: log,
+			Policy: s.cfg.Upkeep, Ledger: s.cfg.Ledger, Term: term, Store: s.background, CheckStore: ownStore.check, Collect: s.delegateCollecting, Log: log,
 		}),
 	}
 	for _, lease := range leases {
@@ -101,6 +102,7 @@ func (s *Service) lead(ctx context.Context) error {
 	tasks.Go(func() error { return l.upkeep.Run(ctx) })
 	tasks.Go(func() error { return courier.Run(ctx, term, s.cfg.Dialer, s.cfg.Secrets) })
 	tasks.Go(func() error { return l.noteRenderers(ctx) })
+	tasks.Go(func() error { return s.shunLostStore(ctx, ownStore) })
 	tasks.Go(func() error { return s.yieldToRecovery(ctx) })
 	tasks.Go(func() error { return wait.Every(ctx, planInterval, l.shares.plan) })
 	tasks.Go(func() error { return wait.Every(ctx, planInterval, func() error { return l.judgeWorkers(ctx) }) })

@@ -27,12 +27,14 @@ type Config struct {
 	Store   store.Store
 	// CheckStore returns nil if the store answers and is this cluster's.
 	CheckStore func(context.Context) error
-	MaxWidth   int           // zero: gate.DefaultMaxWidth
-	WarmRate   int64         // zero: DefaultWarmRate
-	Dialer     *fetch.Dialer // to webhooks
-	Secrets    ledger.Cipher // of webhooks
-	Upkeep     upkeep.Policy
-	Log        *slog.Logger
+	// HandOver asks the coordinator at one of Others to lead. It may be nil.
+	HandOver func(ctx context.Context, address string)
+	MaxWidth int           // zero: gate.DefaultMaxWidth
+	WarmRate int64         // zero: DefaultWarmRate
+	Dialer   *fetch.Dialer // to webhooks
+	Secrets  ledger.Cipher // of webhooks
+	Upkeep   upkeep.Policy
+	Log      *slog.Logger
 }
 
 // A Service answers the calls for the leader while its coordinator leads, and refuses them otherwise.

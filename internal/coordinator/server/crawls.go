@@ -110,7 +110,9 @@ func (s *Server) CreateCrawl(ctx context.Context, caller Caller, spec crawl.Spec
 		return err
 	})
 	if errors.Is(err, ledger.ErrRetired) {
-		c, err = s.cfg.Catalog.Crawl(ctx, c.ID)
+		if c, err = s.cfg.Catalog.Crawl(ctx, c.ID); errors.Is(err, ledger.ErrNoCrawl) {
+			err = ledger.ErrKeyOfDeleted
+		}
 	}
 	return s.answer(c, err)
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/gate"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -63,6 +65,7 @@ func (s *Server) listHosts(ctx context.Context, _ Caller, _ *struct{}) (*reply[a
 
 type setHostInput struct {
 	HostPath
+	OrderKey
 	Body api.HostRequest
 }
 
@@ -75,7 +78,7 @@ func (s *Server) setHost(ctx context.Context, _ Caller, in *setHostInput) (*repl
 		return nil, invalid("body.connections", "no crawl can ask for more than %d, so set widen", gate.MaxConnections)
 	}
 	record := &wire.HostRecord{DelayMs: in.Body.DelayMS, Connections: int64(in.Body.Connections), Widen: in.Body.Widen}
-	return replyWith(describeHost(host, record), s.cfg.Ledger.SetHost(ctx, host, record))
+	return replyWith(describeHost(host, record), s.cfg.Ledger.SetHost(in.keyed(ctx, "host", host, in.Body), host, record))
 }
 
 func (s *Server) getHost(ctx context.Context, _ Caller, in *HostPath) (*reply[api.HostPolicy], error) {
@@ -91,15 +94,27 @@ func (s *Server) getHost(ctx context.Context, _ Caller, in *HostPath) (*reply[ap
 	return replyWith(describeHost(host, record), err)
 }
 
-func (s *Server) deleteHost(ctx context.Context, caller Caller, in *HostPath) (*struct{}, error) {
-	found, err := s.getHost(ctx, caller, in)
+type deleteHostInput struct {
+	HostPath
+	OrderKey
+}
+
+// deleteHost leaves its key even if there is nothing to delete, or a late copy could delete a later setting.
+func (s *Server) deleteHost(ctx context.Context, _ Caller, in *deleteHostInput) (*struct{}, error) {
+	host, err := in.name()
 	if err != nil {
 		return nil, err
 	}
-	names, err := s.storedNames(ctx, found.Body.Host)
+	names, err := s.storedNames(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	if len(names) == 0 {
+		names, err = []string{host}, fmt.Errorf("host policy %w", ledger.ErrNotFound)
+	}
 	for _, name := range names {
-		if err == nil {
-			err = s.cfg.Ledger.SetHost(ctx, name, nil)
+		if err := s.cfg.Ledger.SetHost(in.keyed(ctx, "no host", name), name, nil); err != nil {
+			return nil, err
 		}
 	}
 	return nil, err

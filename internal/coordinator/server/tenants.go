@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 
@@ -28,6 +29,25 @@ func (s *Server) addTenantRoutes() {
 // TenantPath names a tenant.
 type TenantPath struct {
 	Name string `path:"name"`
+}
+
+// OrderKey is the idempotency key of a change to a tenant or a host. It is exported because huma reads only such embedded fields.
+type OrderKey struct {
+	Key string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a change with its key does nothing, so a try that arrives late undoes nothing."`
+}
+
+// keyed makes the change's content part of its key, like ChangeInput.keyed.
+func (k OrderKey) keyed(ctx context.Context, content ...any) context.Context {
+	if k.Key == "" {
+		return ctx
+	}
+	text, _ := json.Marshal(content) // it came as JSON
+	return ledger.WithKey(ctx, k.Key+"\x00"+string(text))
+}
+
+type tokenInput struct {
+	TenantPath
+	OrderKey
 }
 
 func unbounded() api.TenantLimits { return api.TenantLimits{MayIgnoreRobots: true} }
@@ -68,11 +88,12 @@ func (s *Server) getTenant(ctx context.Context, _ Caller, in *TenantPath) (*repl
 
 type updateTenantInput struct {
 	TenantPath
+	OrderKey
 	Body api.TenantPatch
 }
 
 func (s *Server) updateTenant(ctx context.Context, caller Caller, in *updateTenantInput) (*reply[api.Tenant], error) {
-	err := s.cfg.Ledger.SetLimits(ctx, in.Name, func(stored *wire.TenantLimits) *wire.TenantLimits {
+	err := s.cfg.Ledger.SetLimits(in.keyed(ctx, "limits", in.Name, in.Body), in.Name, func(stored *wire.TenantLimits) *wire.TenantLimits {
 		limits := publicLimits(stored)
 		in.Body.ApplyTo(&limits)
 		return storedLimits(limits)
@@ -83,13 +104,13 @@ func (s *Server) updateTenant(ctx context.Context, caller Caller, in *updateTena
 	return s.getTenant(ctx, caller, &in.TenantPath)
 }
 
-func (s *Server) rotateToken(ctx context.Context, _ Caller, in *TenantPath) (*reply[api.Credentials], error) {
-	token, err := s.cfg.Ledger.RotateToken(ctx, in.Name)
+func (s *Server) rotateToken(ctx context.Context, _ Caller, in *tokenInput) (*reply[api.Credentials], error) {
+	token, err := s.cfg.Ledger.RotateToken(in.keyed(ctx, "rotate", in.Name), in.Name)
 	return replyWith(api.Credentials{Name: in.Name, Token: token}, err)
 }
 
-func (s *Server) revokeToken(ctx context.Context, _ Caller, in *TenantPath) (*struct{}, error) {
-	return nil, s.cfg.Ledger.RevokeToken(ctx, in.Name)
+func (s *Server) revokeToken(ctx context.Context, _ Caller, in *tokenInput) (*struct{}, error) {
+	return nil, s.cfg.Ledger.RevokeToken(in.keyed(ctx, "revoke", in.Name), in.Name)
 }
 
 func describeTenant(t ledger.Tenant) api.Tenant {

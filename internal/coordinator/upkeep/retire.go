@@ -23,9 +23,6 @@ const (
 	// recheckAfter is how long after a crawl's retirement its files are looked at again,
 	// if an upload that nobody waits for may have been on its way.
 	recheckAfter = 30 * time.Second
-
-	// maxRequests cuts Policy.KeepKeys short, as the ledger is held in memory.
-	maxRequests = 500_000
 )
 
 // A retirer takes ended and deleted crawls out of the ledger, for one term. Its loops may run at the
@@ -52,6 +49,9 @@ func newRetirer(cfg Config, jobs *jobs) *retirer {
 // the ledger forgets it, so whoever looks in the ledger first never misses one.
 func (r *retirer) retire(ctx context.Context) error {
 	due, err := r.cfg.Ledger.Retirable(ctx, time.Now().Add(-r.cfg.KeepEnded), r.cfg.MaxEnded, retireBatch)
+	if err == nil {
+		err = r.cfg.Term.BeginRetiring(ctx, due)
+	}
 	if err != nil {
 		return err
 	}
@@ -87,10 +87,13 @@ func (r *retirer) removeLateFiles(ctx context.Context) error {
 // purge removes the objects of deleted crawls, apart from packs, which are collected.
 func (r *retirer) purge(ctx context.Context) error {
 	now, deletions := time.Now(), r.cfg.Ledger.Deletions()
-	over := func(d *wire.Deletion) bool { return now.Sub(time.Unix(0, d.At)) > deletionLife }
+	expired := map[string]bool{} // before the objects are removed, so that none can land in between
+	for id, d := range deletions {
+		expired[id] = now.Sub(time.Unix(0, d.At)) > deletionLife && !r.cfg.Ledger.MayComeBack(id)
+	}
 	due, purged := map[string]*wire.Deletion{}, map[string]bool{}
 	for id, d := range deletions {
-		if r.purged[id] && !over(d) {
+		if r.purged[id] && !expired[id] {
 			purged[id] = true
 		} else {
 			due[id] = d
@@ -102,7 +105,7 @@ func (r *retirer) purge(ctx context.Context) error {
 	var forget []string
 	for _, id := range done {
 		purged[id] = true
-		if over(due[id]) {
+		if expired[id] {
 			forget = append(forget, id)
 		}
 	}
@@ -152,7 +155,7 @@ func (r *retirer) deleteFiles(ctx context.Context, id string, doomed func(name s
 
 // expireKeys forgets old idempotency keys.
 func (r *retirer) expireKeys(ctx context.Context) error {
-	return r.cfg.Term.ExpireRequests(ctx, time.Now().Add(-r.cfg.KeepKeys), maxRequests)
+	return r.cfg.Term.ExpireRequests(ctx, time.Now().Add(-r.cfg.KeepKeys))
 }
 
 // forEach works on crawls in the store, and returns those for which that succeeded.

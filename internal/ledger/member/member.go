@@ -173,6 +173,19 @@ func (m *Member) IsLeader() bool {
 	return m.status.Serving && m.raft.leads()
 }
 
+// HandOver asks the member of that name to lead in this one's place. It may fail without a word.
+func (m *Member) HandOver(ctx context.Context, name string) {
+	_ = m.lead(ctx, func(ctx context.Context, node *raftNode, seats []Seat) error {
+		var next Seat
+		for _, seat := range seats {
+			if seat.Name == name && !seat.Learner && seat.Since >= next.Since {
+				next = seat
+			}
+		}
+		return node.server.MoveLeader(ctx, node.id.ID, next.ID)
+	})
+}
+
 // Done is closed when the member has stopped for good.
 func (m *Member) Done() <-chan struct{} { return m.done }
 

@@ -194,3 +194,16 @@ func TestLargeWritesPushEarlierOnesOutOfTheLog(t *testing.T) {
 		t.Errorf("the log would keep %d MiB of such writes, and two of them made %d revisions", kept>>20, last.Header.Revision-first.Header.Revision)
 	}
 }
+
+func TestTheLeadCanBeHandedToANamedMember(t *testing.T) {
+	t.Parallel()
+	members := startAll(t, inProcess(t, 3)...)
+	for _, next := range members {
+		(&cluster{t: t}).eventually("the lead to move", func() bool {
+			for _, m := range members {
+				m.HandOver(t.Context(), next.Status().Name)
+			}
+			return next.IsLeader()
+		})
+	}
+}

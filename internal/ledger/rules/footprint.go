@@ -16,10 +16,11 @@ const (
 	// quota, so crawls that have been admitted can always commit, end and be deleted.
 	defaultMaxBytes = 4 << 30
 	bytesPerListRef = 128
+	bytesPerRequest = 128     // so a tenant may use two million idempotency keys a day
 	bytesPerCrawl   = 1 << 10 // apart from its spec and seeds
 )
 
-var errTenantFull = fmt.Errorf("%w: the tenant's crawls take all of its %d MiB of the ledger; "+
+var errTenantFull = fmt.Errorf("%w: the tenant's crawls and its last day's idempotency keys take all of its %d MiB of the ledger; "+
 	"delete some, or wait until those that have ended move to the store",
 	ErrRefused, maxTenantBytes>>20)
 
@@ -40,6 +41,17 @@ func (s *State) setDeletion(id string, deletion *wire.Deletion) {
 		s.footprints[deletion.Tenant] += bytesPerCrawl
 	}
 	setOrDelete(s.deleted, id, deletion)
+}
+
+// setRequest charges for an idempotency key. None is forgotten early, so the tenant that has too many must wait.
+func (s *State) setRequest(digest string, request *wire.RequestRecord) {
+	if old := s.requests[digest]; old != nil {
+		s.footprints[old.Tenant] -= bytesPerRequest
+	}
+	if request != nil {
+		s.footprints[request.Tenant] += bytesPerRequest
+	}
+	setOrDelete(s.requests, digest, request)
 }
 
 func (s *State) setSeeds(c *crawlState, seeds *wire.Seeds) {

@@ -16,17 +16,18 @@ import (
 const (
 	// Whatever writes a crawl's record also writes its head, so one condition,
 	// on the head, covers both.
-	keyCrawl    = "crawl/"   // + crawl: wire.CrawlRecord
-	keyHead     = "head/"    // + crawl: wire.Head
-	keySeeds    = "seeds/"   // + crawl: wire.Seeds
-	keySpec     = "spec/"    // + crawl: the spec of a record that has none; written only with that record
-	keySeedList = "list/"    // + list: wire.SeedListRecord
-	keyFile     = "file/"    // + crawl/start: wire.SealedFile
-	keyRequest  = "request/" // + digest of tenant and idempotency key: wire.RequestRecord
-	keyDeleted  = "deleted/" // + crawl: wire.Deletion
-	keyTenant   = "tenant/"  // + name: wire.TenantRecord
-	keyHost     = "host/"    // + host: wire.HostRecord
-	keyNote     = "note/"    // + host: wire.HostNote
+	keyCrawl    = "crawl/"    // + crawl: wire.CrawlRecord
+	keyHead     = "head/"     // + crawl: wire.Head
+	keySeeds    = "seeds/"    // + crawl: wire.Seeds
+	keySpec     = "spec/"     // + crawl: the spec of a record that has none; written only with that record
+	keySeedList = "list/"     // + list: wire.SeedListRecord
+	keyFile     = "file/"     // + crawl/start: wire.SealedFile
+	keyRequest  = "request/"  // + digest of tenant and idempotency key: wire.RequestRecord
+	keyDeleted  = "deleted/"  // + crawl: wire.Deletion
+	keyRetiring = "retiring/" // + crawl: the name of the first term that began to store its record
+	keyTenant   = "tenant/"   // + name: wire.TenantRecord
+	keyHost     = "host/"     // + host: wire.HostRecord
+	keyNote     = "note/"     // + host: wire.HostNote
 
 	// Whatever writes a schedule's record also writes its runs.
 	keySchedule = "schedule/" // + schedule: wire.ScheduleRecord

@@ -3,6 +3,7 @@ package rules
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -33,6 +34,8 @@ type Term struct {
 	// follows is set if this coordinator saw the last leader at work, and so knows that no term is missing.
 	follows bool
 }
+
+func (t Term) name() string { return strconv.FormatInt(t.Epoch, 10) }
 
 // Lead makes the coordinator at address the leader, and returns its term's number for Term.
 func (t *Tx) Lead(address string) (number int64) {

@@ -79,6 +79,30 @@ func (s *State) Retirable(before time.Time, keep, limit int) map[string]*wire.Re
 	return due
 }
 
+// BeginRetiring must come before a term stores a crawl's record. It reports false if the crawl has left.
+//
+// A leader can freeze at any point, and store the record long after the crawl was deleted. So the
+// deletion is not forgotten unless the term that began has said, by EndRetiring, that its uploads are over.
+func (t *Tx) BeginRetiring(id string, term Term) bool {
+	if t.crawl(id) == nil {
+		return false
+	}
+	if t.depend(keyRetiring + id); t.retiring[id] == "" {
+		t.putBytes(keyRetiring+id, []byte(term.name()))
+	}
+	return true
+}
+
+// EndRetiring says that a term has stored a crawl's record, and will not do so again.
+func (t *Tx) EndRetiring(id string, term Term) {
+	if t.retiring[id] == term.name() {
+		t.delete(keyRetiring + id)
+	}
+}
+
+// MayComeBack reports whether a leader may yet store a crawl's record.
+func (s *State) MayComeBack(id string) bool { return s.retiring[id] != "" }
+
 // Retire forgets crawls that Retirable returned, once the store has their
 // records. Nothing but deletion can have changed them since.
 func (t *Tx) Retire(ids []string) {
@@ -135,39 +159,15 @@ func (s *State) LeftoverFiles() (keys []Leftover) {
 	return keys
 }
 
-// LeftoverRequests returns the idempotency keys of retired crawls: those that were made before
-// a time, and any beyond keep. The latter are the oldest of the tenants that have most.
-func (s *State) LeftoverRequests(before time.Time, keep int) (keys []Leftover) {
-	oldest, oldestOf := CrawlIDPrefix(before), s.oldestRequestsKept(keep)
+// LeftoverRequests returns the idempotency keys that were first used before a time, unless their crawls are in the ledger.
+func (s *State) LeftoverRequests(before time.Time) (keys []Leftover) {
+	oldest := CrawlIDPrefix(before)
 	for digest, request := range s.requests {
-		if request.Crawl < max(oldest, oldestOf[request.Tenant]) && s.crawls[request.Crawl] == nil {
+		if request.Crawl < oldest && s.crawls[request.Crawl] == nil {
 			keys = append(keys, s.leftover(keyRequest+digest))
 		}
 	}
 	return keys
-}
-
-// oldestRequestsKept divides room for keep keys among the tenants. For each
-// that has too many, it returns a bound below which their crawls' ids lie.
-func (s *State) oldestRequestsKept(keep int) map[string]string {
-	if len(s.requests) <= keep {
-		return nil
-	}
-	ids, oldest := map[string][]string{}, map[string]string{}
-	for _, request := range s.requests {
-		ids[request.Tenant] = append(ids[request.Tenant], request.Crawl)
-	}
-	fewestFirst := slices.SortedFunc(maps.Keys(ids), func(a, b string) int { return len(ids[a]) - len(ids[b]) })
-	for i, tenant := range fewestFirst {
-		own := ids[tenant]
-		part := min(len(own), keep/(len(ids)-i))
-		keep -= part
-		if part < len(own) {
-			slices.Sort(own)
-			oldest[tenant] = own[len(own)-part-1] + "\x00"
-		}
-	}
-	return oldest
 }
 
 // Delete forgets a crawl that has ended, in the ledger or retired, and notes that
@@ -189,10 +189,6 @@ func (t *Tx) Delete(doomed Crawl, asked int64) error {
 	t.forget(id)
 	t.noteRunDeleted(doomed)
 	t.put(keyDeleted+id, &wire.Deletion{Tenant: record.Tenant, At: t.env.Now.UnixNano()})
-	t.depend(keyRequest + record.Request)
-	if t.requests[record.Request].GetCrawl() == id {
-		t.delete(keyRequest + record.Request)
-	}
 	return nil
 }
 

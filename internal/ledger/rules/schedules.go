@@ -126,7 +126,7 @@ func (t *Tx) CreateSchedule(s Submission, record *wire.ScheduleRecord, first tim
 	if tenant != nil && t.schedules.bytes[s.Tenant] >= maxScheduleBytes { // Writes in flight may pass it by a little.
 		return "", fmt.Errorf("%w: the tenant's schedules take all of their %d MiB; delete some", ErrRefused, maxScheduleBytes>>20)
 	}
-	if err := t.checkRoom(s.Tenant); err != nil {
+	if err := t.checkFootprint(s.Tenant); err != nil {
 		return "", err
 	}
 	if s.SeedList != "" {

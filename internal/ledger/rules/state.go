@@ -58,6 +58,7 @@ type State struct {
 	generations *wire.Generations
 	retired     *wire.Retirement
 	deleted     map[string]*wire.Deletion
+	retiring    map[string]string
 	witness     witnessState
 	schedules   scheduleState
 	webhooks    webhookState
@@ -165,6 +166,7 @@ func NewState(config Config) *State {
 		leases:       map[string]*leaseState{},
 		ended:        map[string]endedLease{},
 		deleted:      map[string]*wire.Deletion{},
+		retiring:     map[string]string{},
 		tokens:       map[string]string{},
 		lists:        sortedSets[listKey]{},
 		queues:       sortedSets[string]{},
@@ -270,7 +272,12 @@ func (s *State) applyOne(now time.Time, c *change) {
 	case keyTenant:
 		s.setTenant(c.name, as[wire.TenantRecord](c))
 	case keyRequest:
-		setOrDelete(s.requests, c.name, as[wire.RequestRecord](c))
+		s.setRequest(c.name, as[wire.RequestRecord](c))
+	case keyRetiring:
+		delete(s.retiring, c.name)
+		if c.Version > 0 {
+			s.retiring[c.name] = string(c.Value)
+		}
 	case keyHost:
 		setOrDelete(s.hosts, c.name, as[wire.HostRecord](c))
 		s.hostsChanged.Fire()

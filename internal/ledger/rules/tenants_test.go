@@ -115,25 +115,41 @@ func TestATenantThatFillsTheClusterGivesWayToOthers(t *testing.T) {
 	}
 }
 
-func TestAFloodOfIdempotencyKeysExpiresOnlyItsOwn(t *testing.T) {
-	b := newBookOfTenants(t, 100, nil)
-	submit := func(tenant, id, key string) (got string) {
-		s := rules.Submission{ID: id, Tenant: tenant, Spec: crawl.DefaultSpec(), Request: key}
-		b.do(func(t *rules.Tx) { t.Admit(func(a *rules.Admission) { got, _ = a.Submit(s) }) })
-		return got
+func TestAFloodOfIdempotencyKeysExpiresNoneEarlyAndIsRefused(t *testing.T) {
+	b := newBook(t, 100)
+	b.State = rules.NewState(rules.Config{MaxRunning: 100, MaxBytes: 8 << 10})
+	for _, tenant := range []string{"flooder", "other"} {
+		b.do(func(t *rules.Tx) { b.check(t.CreateTenant(tenant, nil, nil)) })
 	}
-	ids := []string{submit("other", "crawl0", "kept")}
-	for i := 10; i < 30; i++ {
-		ids = append(ids, submit("flooder", fmt.Sprint("crawl", i), fmt.Sprint(i)))
+	submit := func(tenant, id, key string) (got string, err error) {
+		s := rules.Submission{ID: rules.CrawlIDPrefix(b.env.Now) + id, Tenant: tenant, Spec: crawl.DefaultSpec(), Request: key}
+		b.do(func(t *rules.Tx) { t.Admit(func(a *rules.Admission) { got, err = a.Submit(s) }) })
+		if err == nil {
+			b.do(func(t *rules.Tx) { t.Retire([]string{got}) })
+		}
+		return got, err
 	}
-	b.do(func(t *rules.Tx) { t.Retire(ids) })
-	for _, key := range b.LeftoverRequests(time.Unix(0, 0), 5) {
-		b.do(func(t *rules.Tx) { t.Drop(key) })
+	expire := func(before time.Time) {
+		for _, key := range b.LeftoverRequests(before) {
+			b.do(func(t *rules.Tx) { t.Drop(key) })
+		}
 	}
-	got := fmt.Sprint(submit("other", "new1", "kept"), " ", submit("flooder", "new2", "25"), " ", submit("flooder", "new3", "26"))
-	if got != "crawl0 new2 crawl26" {
-		t.Errorf("repeating the keys gave %s", got)
+	first, err := submit("flooder", "first", "0")
+	for i := 1; err == nil && i < 1000; i++ {
+		_, err = submit("flooder", fmt.Sprint(i), fmt.Sprint(i))
 	}
+	if !errors.Is(err, rules.ErrRefused) {
+		t.Fatalf("the flood ended with %v", err)
+	}
+	expire(b.env.Now)
+	if again, err := submit("flooder", "again", "0"); again != first {
+		t.Errorf("repeating the first key gave %s, %v", again, err)
+	}
+	_, err = submit("other", "new", "other's")
+	b.check(err)
+	expire(b.env.Now.Add(time.Second))
+	_, err = submit("flooder", "later", "later")
+	b.check(err)
 }
 
 func TestATenantPaysForItsFrontiersAndForIndexesThatOutgrowTheirRecords(t *testing.T) {

@@ -123,6 +123,16 @@ func (t *Tx) putRecord(id string, record *wire.CrawlRecord) {
 	t.put(keyCrawl+id, record)
 }
 
+// Once makes an order of the operator's, under a new id, unless it has been made with the same idempotency key.
+// It reports whether another call did that.
+func (t *Tx) Once(digest, id string, decide func(*Tx) error) (repeated bool, err error) {
+	if earlier := t.earlierRequest(digest); earlier != "" {
+		return earlier != id, nil
+	}
+	t.noteRequest(digest, "", id)
+	return false, decide(t)
+}
+
 // earlierRequest returns the id of what was made with an idempotency key, if there is one and it has been used.
 func (t *Tx) earlierRequest(digest string) string {
 	if digest != "" {

@@ -110,6 +110,9 @@ func (t *Tx) CreateWebhook(tenant string, hook *wire.Webhook, request string) (s
 	if len(hooks) >= maxWebhooks {
 		return "", fmt.Errorf("%w: the tenant has %d webhooks; delete one", ErrRefused, len(hooks))
 	}
+	if err := t.checkFootprint(tenant); err != nil {
+		return "", err
+	}
 	t.put(keyWebhooks+tenant, &wire.Webhooks{Webhooks: append(slices.Clone(hooks), hook)})
 	t.noteRequest(request, tenant, hook.Id)
 	return hook.Id, nil

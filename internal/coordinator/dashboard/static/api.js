@@ -36,6 +36,19 @@ export async function call(method, path, { body, headers, signal, token = sessio
 
 export const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
+// order makes a change that a later one can undo. It repeats it under one key until it is
+// answered, for up to half a minute, since a try that got no answer may still arrive.
+export async function order(method, path, options) {
+  const headers = { "Idempotency-Key": newKey() };
+  for (const deadline = Date.now() + 30_000; ; await new Promise((wake) => setTimeout(wake, 500))) {
+    try {
+      return await call(method, path, { ...options, headers });
+    } catch (problem) {
+      if (!problem.passing || problem.status === 429 || Date.now() > deadline) throw problem;
+    }
+  }
+}
+
 // path fills a template with escaped path segments.
 export const path = (parts, ...segments) => String.raw({ raw: parts }, ...segments.map(encodeURIComponent));
 

@@ -1,6 +1,6 @@
 // One crawl: how it is going, and what its owner can do about it.
 
-import { call, newKey, path, poll } from "./api.js";
+import { call, newKey, order, path, poll } from "./api.js";
 import { findCard, outsideCard, view } from "./archive.js";
 import { h, render } from "./dom.js";
 import { exclusionCard } from "./exclusions.js";
@@ -31,8 +31,8 @@ export function crawlPage(main, { me, id, signal }) {
     refresh();
   };
   const actions = {
-    suspend: act(() => call("POST", `${url}/suspend`)),
-    resume: act(() => call("POST", `${url}/resume`)),
+    suspend: act(() => order("POST", `${url}/suspend`)),
+    resume: act(() => order("POST", `${url}/resume`)),
     download: act(() => download(id, "warc")),
     view: act(() => view(me, id, frontPage(crawl))),
     edit: () => editCrawl(crawl, me, refresh),

@@ -1,6 +1,6 @@
 // Excluding a trap, with a look at what the pattern would take from the queue.
 
-import { call } from "./api.js";
+import { call, order } from "./api.js";
 import { h, render } from "./dom.js";
 import * as format from "./format.js";
 import { card, field, form, hasEnded } from "./widgets.js";
@@ -19,7 +19,7 @@ export function exclusionCard(url, changed, signal) {
   // The list is read afresh, and named in the change, so as not to undo what someone else has just added.
   async function edit(change) {
     const { scope } = await call("GET", url);
-    await call("PATCH", url, { body: { scope: { exclude: change(scope.exclude), exclude_was: scope.exclude } } });
+    await order("PATCH", url, { body: { scope: { exclude: change(scope.exclude), exclude_was: scope.exclude } } });
     changed();
   }
   const remove = (gone) => () => edit((all) => all.filter((each) => each !== gone))

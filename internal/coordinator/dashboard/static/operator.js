@@ -1,6 +1,6 @@
 // The operator's pages: tenants and hosts.
 
-import { call, path } from "./api.js";
+import { call, order, path } from "./api.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
 import { dialog, directory, empty, field, numberInput, outOf, rowAction } from "./widgets.js";
@@ -55,7 +55,7 @@ function editTenant(tenant, changed) {
     // A new tenant gets the API's defaults for what is left empty.
     if (!tenant) for (const [name] of tenantLimits) body[name] ??= undefined;
     body.may_ignore_robots = read.checked("may_ignore_robots");
-    if (tenant) await call("PATCH", path`/v1/tenants/${tenant.name}`, { body });
+    if (tenant) await order("PATCH", path`/v1/tenants/${tenant.name}`, { body });
     else showToken(await call("POST", "/v1/tenants", { body: { name: read.text("name"), ...body } }));
     changed();
   }
@@ -73,12 +73,12 @@ function showToken({ name, token }) {
 }
 
 function rotateToken({ name }, changed) {
-  const submit = () => call("POST", path`/v1/tenants/${name}/token`).then(showToken).then(changed);
+  const submit = () => order("POST", path`/v1/tenants/${name}/token`).then(showToken).then(changed);
   dialog({ title: `Give ${name} a new token?`, verb: "Make a new token", submit }, h("p", {}, "The old one stops working. Crawls carry on."));
 }
 
 function revokeToken({ name }, changed) {
-  const submit = () => call("DELETE", path`/v1/tenants/${name}/token`).then(changed);
+  const submit = () => order("DELETE", path`/v1/tenants/${name}/token`).then(changed);
   dialog({ title: `Revoke the token of ${name}?`, verb: "Revoke", danger: true, submit },
     h("p", {}, "Nobody can sign in as this tenant until you make a new token. Crawls carry on."));
 }
@@ -106,7 +106,7 @@ export function hostsPage(main, { signal }) {
 }
 
 function editHost(policy, changed) {
-  const submit = (read) => call("PUT", path`/v1/hosts/${policy?.host ?? read.text("host")}`, {
+  const submit = (read) => order("PUT", path`/v1/hosts/${policy?.host ?? read.text("host")}`, {
     body: { delay_ms: read.number("delay_ms"), connections: read.number("connections") },
   }).then(changed);
   dialog({ title: policy ? `Politeness at ${policy.host}` : "Add a host", verb: "Save", submit },
@@ -117,6 +117,6 @@ function editHost(policy, changed) {
 }
 
 function removeHost({ host }, changed) {
-  dialog({ title: `Remove the politeness of ${host}?`, verb: "Remove", danger: true, submit: () => call("DELETE", path`/v1/hosts/${host}`).then(changed) },
+  dialog({ title: `Remove the politeness of ${host}?`, verb: "Remove", danger: true, submit: () => order("DELETE", path`/v1/hosts/${host}`).then(changed) },
     h("p", {}, "Crawls will again be as bold there as their own settings allow."));
 }

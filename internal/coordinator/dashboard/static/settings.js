@@ -1,6 +1,6 @@
 // The forms that start a crawl and change one.
 
-import { call, newKey, path } from "./api.js";
+import { call, newKey, order, path } from "./api.js";
 import { h, render } from "./dom.js";
 import * as format from "./format.js";
 import { dialog, field, form, heading, numberInput, select } from "./widgets.js";
@@ -117,7 +117,7 @@ export function editCrawl(crawl, me, changed) {
   dialog({
     title: "Change settings",
     verb: "Save",
-    submit: (read) => call("PATCH", path`/v1/crawls/${crawl.id}`, { body: readPace(read) }).then(changed),
+    submit: (read) => order("PATCH", path`/v1/crawls/${crawl.id}`, { body: readPace(read) }).then(changed),
   },
   row(
     field("Name", h("input", { name: "name", value: crawl.name, maxlength: 1000 })),

@@ -1,0 +1,13 @@
+# W8: a key made a second crawl, a late order undid a newer one, and a deleted crawl came back
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| A copy of a `POST` made a second crawl once the first was deleted | Deleting a crawl deleted its `Idempotency-Key` | The key stays for its day, and a copy gets 404 | `TestAKeyMakesNoSecondCrawlAfterTheFirstIsDeleted` |
+| At the design target a key lasted for under three hours | Only 500,000 were kept | None goes early. Each counts against its tenant's bytes in the ledger, so a tenant gets 429 beyond two million a day | `TestAFloodOfIdempotencyKeysExpiresNoneEarlyAndIsRefused` |
+| A late copy undid a newer change of a tenant's limits or token, or of a host | The operator's calls took no keys, and the dashboard sent none | They take them now. The client and the dashboard send them, and repeat the call until it is answered | `TestALateCopyOfAnOperatorsOrderUndoesNothing` |
+| A leader that froze for over an hour while it retired a crawl stored its record after it had been deleted | The ledger forgot the deletion after an hour | A leader notes in the ledger which records it is about to store. Unless that same term says that it is done, the crawl's deletion is never forgotten | `TestALeaderThatThawsHoursLaterBringsNoDeletedCrawlBack` |
+
+A late copy that has no key cannot be told from a new order, and still takes effect.
+
+**Cost.** Keys take the coordinators' memory for a whole day: by estimate, 2 to 3 GiB if 50 crawls a second all have one. `--keep-keys` shortens that.
+Retiring takes one more transaction for each 128 crawls, and a leader that dies in the middle leaves a small key for each of its batch.
