@@ -73,17 +73,15 @@ func (s *Slicer) pour(elapsed float64) {
 		f.horizon = bufferSeconds + latency/2 // A request that starts now goes on draining for so long, on average.
 	}
 	// The overdraft is bounded too, or a few downloads that last for hours could starve their neighbours.
-	s.reserve = max(-longestSeconds*s.slots, min(s.reserve, bufferSeconds*s.slots))
+	// Repaying it takes at most the margin of their shares.
+	s.reserve = max(-margin*windowSeconds*s.slots, min(s.reserve, bufferSeconds*s.slots))
 }
 
 // brim is the most credit that the flow can hold. It grows with what the flow runs beyond its booking,
 // so that one flow can fill an idle worker. A rate above the booking takes the place of credit,
 // since a flow whose demand is met would never spend that, and its neighbours would have paid for it.
 func (f *Flow) brim() float64 {
-	booked := f.rate
-	if f.grant != nil {
-		booked = f.grant.Slots
-	}
+	booked := f.booked()
 	return f.deposit() + bufferSeconds*max(0, max(booked, float64(len(f.running)))-(f.rate-booked))
 }
 
@@ -115,10 +113,19 @@ func (s *Slicer) room(f *Flow, leeway float64) int {
 	if f.broke {
 		room = 0
 	}
-	if f.Tenant != "" && float64(s.starting[f.Tenant]) > s.burst { // They would keep the last slot from other tenants' new crawls.
-		return max(room, 0)
+	if s.now < f.benchedUntil {
+		return max(min(room, int(s.slots)-s.open), 0)
 	}
-	return max(room, min(f.fresh, free, 1), 0)
+	if s.startsFresh(f) {
+		room = max(room, min(free, 1))
+	}
+	return max(room, 0)
+}
+
+// startsFresh reports whether the flow's next request needs no credit. Too many of
+// one tenant's would keep the last slot from other tenants' new crawls.
+func (s *Slicer) startsFresh(f *Flow) bool {
+	return f.fresh > 0 && (f.Tenant == "" || float64(s.starting[f.Tenant]) <= s.burst)
 }
 
 // untilRoom estimates the seconds until a blocked flow has earned room.

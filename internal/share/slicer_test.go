@@ -45,7 +45,11 @@ func TestSlicerKeepsItsInvariantsUnderRandomCalls(t *testing.T) {
 				t.Fatalf("seed %d: %d requests on %d slots, or one that had room did not start", seed, len(open), slots)
 			}
 			orders := s.Step(now)
-			if r := orders.Abort; r != nil && (!slices.Contains(open, r) || r.Owner.(int) >= maxAborts) {
+			// A URL that has lost often enough loses again only if its flow is slow and over its booking, and another waits.
+			evictable := func(f *Flow) bool {
+				return len(s.blocked) > 0 && len(open) > slots && f.age(s.now) >= starvedSeconds && float64(f.Running()) > f.booked()
+			}
+			if r := orders.Abort; r != nil && (!slices.Contains(open, r) || r.Owner.(int) >= maxAborts && !evictable(r.flow)) {
 				t.Fatalf("seed %d: aborted a request that may not be", seed)
 			}
 			if slices.ContainsFunc(orders.Wake, func(f *Flow) bool { return s.Room(now, f) == 0 }) {
