@@ -145,6 +145,7 @@ func (s *sim) hold(c *simCrawl, w *worker) {
 	h.table.SetOwner(c.owner)
 	c.holding, w.held = h, append(w.held, h)
 	for _, host := range c.hosts {
+		h.table.Embedded(h.time(), host, c.embedder, false)
 		h.announce(host)
 	}
 	s.every(heartbeat, func() bool {
@@ -261,7 +262,7 @@ func (h *holding) answered(r *request) {
 		h.table.OfferRobots(h.time(), r.host, &wire.RobotsRules{Origin: r.host, ExpiresUnix: h.time().Add(24 * time.Hour).Unix()})
 	default:
 		h.crawl.fetched[r.host]++
-		h.table.Embedded(h.time(), r.host, h.crawl.embedder, true)
+		h.after(parseTime, func() { h.table.Embedded(h.time(), r.host, h.crawl.embedder, true) }) // so after the turn's end
 	}
 }
 

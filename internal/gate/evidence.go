@@ -36,7 +36,7 @@ type evidence struct {
 
 type embedder struct {
 	domain, tenant uint32 // digests
-	fetched        bool   // otherwise robots.txt forbade the file, which counts only towards sharing robots.txt
+	fetched        bool   // otherwise the file waits or is forbidden, which counts only towards sharing robots.txt
 	seen           instant
 }
 
@@ -76,12 +76,15 @@ func (g *Gate) addEmbedder(w *width, crawl string, embed *wire.GateEmbed) {
 	for i, other := range w.embedders {
 		if other.domain == e.domain {
 			known = i
-		} else if other.tenant == e.tenant {
+		} else if other.tenant == e.tenant && (other.fetched || !e.fetched) {
 			fromTenant++
 		}
 	}
 	if limit > 0 && fromTenant >= limit*domainsPerConnection || known >= 0 && w.embedders[known].fetched && !e.fetched {
 		return
+	}
+	if known < 0 && !e.fetched && w.served > 0 && len(w.embedders) >= minDomains {
+		return // It would add nothing, and might push out one that counts.
 	}
 	if known >= 0 {
 		w.embedders = slices.Delete(w.embedders, known, known+1)

@@ -16,6 +16,7 @@ const maxEmbeds = 16
 // embedded is what an entry needs only at a host that serves embeds to other sites.
 type embedded struct {
 	embeds       []*wire.GateEmbed
+	served       bool // the host has served one of them
 	ownRobots    *wire.RobotsRules
 	ownFailure   *wire.RobotsFailure
 	othersRobots []*wire.RobotsRules
@@ -66,7 +67,7 @@ func (t *Table) Answered(now time.Time, host string, firstByte time.Duration, ov
 }
 
 // Embedded records that a page at pageHost embeds a file at host, and whether the host served
-// the file or its robots.txt forbade it.
+// the file or it is yet to be asked for, or robots.txt forbade it.
 func (t *Table) Embedded(now time.Time, host, pageHost string, fetched bool) {
 	domain := registeredDomain(pageHost)
 	if domain == "" || domain == registeredDomain(host) {
@@ -78,6 +79,11 @@ func (t *Table) Embedded(now time.Time, host, pageHost string, fetched bool) {
 		if !known && len(news.embeds) < maxEmbeds {
 			news.embeds = append(news.embeds, embed)
 		}
+		// A file is known to be served only after its turn, and at a narrow host the next turn is far off.
+		if fetched && !news.served && e.shared != nil && e.shared.limits.connections < minDomains {
+			t.agent.post(e)
+		}
+		news.served = news.served || fetched
 	})
 }
 

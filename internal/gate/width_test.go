@@ -93,6 +93,16 @@ func TestHostThatManySitesEmbedHoldsNoCrawlUp(t *testing.T) {
 	}
 }
 
+// Alone, each of these crawls would need four seconds.
+func TestARushAtAHostThatNobodyHasAskedYetIsSoonOver(t *testing.T) {
+	s := oneSite(t, simConfig{}, site{latency: 20 * ms})
+	s.embedders(40, 670*ms, 3, func(i int) string { return fmt.Sprintf("site%d.test", i) })
+	s.run(2 * time.Minute)
+	if lives := s.lives(0); lives[len(lives)-1] > 30*second {
+		t.Errorf("the slowest crawl took %v", lives[len(lives)-1])
+	}
+}
+
 func TestWhatWidensAHost(t *testing.T) {
 	everyCrawl := func(name string, limit int) func(string) (string, int) {
 		return func(crawl string) (string, int) { return fmt.Sprintf(name, crawl), limit }

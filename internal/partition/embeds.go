@@ -27,27 +27,39 @@ func (p *Partition) tellGate(now time.Time, host string, end *wire.VisitEnd) {
 	}
 }
 
-// noteEmbed reports a URL that was fetched, or that robots.txt forbids, if it is an embed.
+// noteEmbed reports a URL that was fetched, that waits, or that robots.txt forbids, if it is an embed.
 //
 // An embed may have been found in another embed, as a font is in a third party's stylesheet. It
 // still counts for the page, so the partition remembers whose page last embedded each host.
-func (p *Partition) noteEmbed(now time.Time, t *task, fetched bool) {
-	if !t.item.IsEmbed() {
+func (p *Partition) noteEmbed(now time.Time, h *host, e crawl.Entry, fetched bool) {
+	if !e.IsEmbed() {
 		return
 	}
-	page := weburl.Host(t.item.Via)
-	via := crawl.Entry{Path: t.item.Path[:len(t.item.Path)-1]}
+	page := weburl.Host(e.Via)
+	via := crawl.Entry{Path: e.Path[:len(e.Path)-1]}
 	if via.IsEmbed() {
 		page = p.embedders[page]
 	}
-	if page != t.host.name {
-		p.table.Embedded(now, t.host.name, page, fetched)
+	if page != h.name {
+		p.table.Embedded(now, h.name, page, fetched)
 	}
 	if p.embedders == nil || len(p.embedders) == maxEmbedders {
 		p.embedders = map[string]string{}
 	}
-	if p.embedders[t.host.name] != page {
-		p.embedders[strings.Clone(t.host.name)] = strings.Clone(page)
+	if p.embedders[h.name] != page {
+		p.embedders[strings.Clone(h.name)] = strings.Clone(page)
+	}
+}
+
+// announceEmbed reports the first embed that waits at a third party. When many sites' do, one robots.txt
+// serves them all, and a host that nobody has asked yet need not first give each crawl a turn for that.
+func (p *Partition) announceEmbed(now time.Time, h *host) {
+	if h.announced || !h.thirdParty || h.ready == 0 {
+		return
+	}
+	h.announced = true
+	if e, ok := p.frontier.Peek(h.name); ok {
+		p.noteEmbed(now, h, e, false)
 	}
 }
 

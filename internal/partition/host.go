@@ -29,6 +29,7 @@ type host struct {
 	retrying   int // those of them that will need a control if they fail
 
 	thirdParty bool         // it is another site's, and the crawl wants only embeds of it
+	announced  bool         // the gate has been told of that
 	blocked    bool         // its pages wait for a robots.txt
 	unchecked  bool         // they wait for CheckExclusions
 	rules      *robotsEntry // against which that is to match them too, if any

@@ -50,3 +50,20 @@ func TestARequestThatWasNeverSentEarnsNoRest(t *testing.T) {
 		t.Errorf("the host rests for %v", b.p.table.NextAt(b.now).Sub(b.now))
 	}
 }
+
+func TestTheGateHearsOfAnEmbedBeforeItsHostIsAsked(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsIgnore })
+	b.site = func(*wire.Task) *wire.Result { return linking(crawl.HopEmbed, "http://cdn.test/a.png") }
+	if b.advance(time.Second); !b.visit() {
+		t.Fatal("no visit")
+	}
+	if _, err := b.p.Tick(b.now); err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range b.agent.Request(b.now, 1).Tables[0].Reports {
+		if r.Host == "cdn.test" && len(r.Embeds) == 1 && !r.Embeds[0].Fetched {
+			return
+		}
+	}
+	t.Error("no report has it")
+}

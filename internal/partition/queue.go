@@ -174,6 +174,7 @@ func (p *Partition) hostChanged(now time.Time, h *host) {
 	h.loading = h.ready == 0 && (h.troubled() || len(h.retries) > 0 || h.givenUp != "") && p.frontier.Queued(h.name) > 0
 	q.count(h)
 	h.holdsLastTries = p.holdsLastTries(now, h)
+	p.announceEmbed(now, h)
 	p.table.Want(now, h.name, h.waiting(now))
 
 	forgetAt := h.notBefore.Add(hostMemory)

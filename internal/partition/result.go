@@ -70,7 +70,7 @@ func (p *Partition) applyResult(now time.Time, t *task, result *wire.Result) {
 			p.lookupAnswered(now, t, result)
 		} else {
 			if result.Status < http.StatusBadRequest {
-				p.noteEmbed(now, t, true)
+				p.noteEmbed(now, t.host, t.item.Entry, true)
 			}
 			p.notePassed(now, t, result)
 			p.save(t, result)

@@ -201,7 +201,7 @@ func (p *Partition) checkRobots(now time.Time, t *task) verdict {
 func (p *Partition) applyRobots(now time.Time, t *task, e *robotsEntry, allows bool) verdict {
 	if !allows {
 		if !e.guessed {
-			p.noteEmbed(now, t, false)
+			p.noteEmbed(now, t.host, t.item.Entry, false)
 		}
 		p.fail(now, t, e.why, e.detail)
 		return givenUp
