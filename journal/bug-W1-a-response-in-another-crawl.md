@@ -11,14 +11,15 @@ while no look can see a response that has yet to be sent.
 - The look before reuse reads through TLS. A reader beneath it follows the records' lengths, so half a record is noticed too.
 - A line on which a site has sent too much keeps no connection for two minutes.
 - A robots.txt that was fetched with cookies is no longer passed to other crawls at a widened host, since a tenant can choose which cookies it collects.
-- A refusal no longer names the private addresses of a host.
+- Each webhook has connections of its own, since a stray answer could have confirmed another tenant's event.
+- No failure names the private addresses of a host, of the worker or of its resolver any more.
 
-Answers from DNS stay shared, since no tenant has a say in them, but only whole ones (W3). Cookies and headers were each crawl's own already.
+Answers from DNS stay shared, since no tenant has a say in them, but only whole ones (W3). Cookies, headers and a browser's state were each crawl's own already.
 
 **What HTTP/1.1 does not allow.** If a site's first extra response comes only after the same crawl's next request has left, nothing tells it from the answer. Browsers share that limit.
 
 **Tests.** `TestWhatTLSHasReadAheadIsNotTakenForTheNextResponse`, `TestAConnectionServesOneCrawl`, `TestATLSSessionServesOneCrawl`,
 `TestASiteThatHasAnsweredTwiceGetsANewConnectionForEachRequest` and `TestARefusalDoesNotTellWhereAnInnerNameLeads` in `web/fetch`, and
-`TestRobotsFetchedWithACrawlsOwnHeadersIsNotPassedToOthers` in `partition`.
+`TestRobotsFetchedWithACrawlsOwnHeadersIsNotPassedToOthers` in `partition`, `TestAFailureDoesNotNameTheOperatorsAddresses` in `pipeline`, and `TestAConnectionServesOneWebhook` in `courier`.
 
 **The cost.** One connection and one full handshake for each crawl, origin and worker, where crawls on a worker shared them. A host that many crawls embed sees more idle connections, but no more requests.

@@ -46,7 +46,7 @@ const (
 type courier struct {
 	term    *ledger.Term
 	secrets ledger.Cipher
-	client  *http.Client
+	dialer  *fetch.Dialer
 
 	saved, steady wait.Paces // of all requests, and of those whose webhook is not the one that is hurrying
 	hurrying      sync.Map   // the tenants that have such a webhook
@@ -54,18 +54,9 @@ type courier struct {
 
 // Run delivers events until ctx ends. It connects only where the dialer may.
 func Run(ctx context.Context, term *ledger.Term, dialer *fetch.Dialer, secrets ledger.Cipher) error {
-	c := &courier{term: term, secrets: secrets,
+	c := &courier{term: term, secrets: secrets, dialer: dialer,
 		saved: wait.Paces{PerSecond: requestsPerSecond, Burst: requestBurst}, steady: wait.Paces{PerSecond: requestsPerSecond, Burst: requestsPerSecond},
 	}
-	c.client = &http.Client{
-		Transport: &http.Transport{
-			DialContext: dialer.DialContext, DisableCompression: true, MaxResponseHeaderBytes: maxReplyBytes,
-			TLSHandshakeTimeout: fetch.ConnectTimeout, IdleConnTimeout: timeout, MaxIdleConns: 100,
-		},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Timeout:       timeout,
-	}
-	defer c.client.CloseIdleConnections()
 	var servers sync.WaitGroup
 	defer servers.Wait()
 	stops := map[string]context.CancelFunc{}
@@ -88,16 +79,30 @@ func Run(ctx context.Context, term *ledger.Term, dialer *fetch.Dialer, secrets l
 	})
 }
 
+// newClient returns a client for one webhook. On a connection that served several, an answer
+// that a receiver sent too many could confirm another tenant's event.
+func (c *courier) newClient() *http.Client {
+	return &http.Client{
+		Transport: &http.Transport{
+			DialContext: c.dialer.DialContext, DisableCompression: true, MaxResponseHeaderBytes: maxReplyBytes,
+			TLSHandshakeTimeout: fetch.ConnectTimeout, IdleConnTimeout: timeout,
+		},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Timeout:       timeout,
+	}
+}
+
 // serve delivers one webhook's events until ctx ends.
 func (c *courier) serve(ctx context.Context, id string) {
-	failures := 0
+	failures, client := 0, c.newClient()
+	defer client.CloseIdleConnections()
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		pause = pollInterval
 		hook, events, err := c.term.Events(ctx, id)
 		if err != nil || len(events) == 0 {
 			continue
 		}
-		n, err := c.sendSome(ctx, hook, events)
+		n, err := c.sendSome(ctx, client, hook, events)
 		if n > 0 {
 			failures = 0
 		}
@@ -112,7 +117,7 @@ func (c *courier) serve(ctx context.Context, id string) {
 }
 
 // sendSome sends events in order, for a second or until one fails. It returns how many were received.
-func (c *courier) sendSome(ctx context.Context, hook ledger.Webhook, events []*wire.Event) (n int, err error) {
+func (c *courier) sendSome(ctx context.Context, client *http.Client, hook ledger.Webhook, events []*wire.Event) (n int, err error) {
 	paces := []*wait.Paces{&c.saved}
 	if hook.Tenant == api.OperatorTenant {
 		paces = nil
@@ -125,14 +130,14 @@ func (c *courier) sendSome(ctx context.Context, hook ledger.Webhook, events []*w
 		for _, pace := range paces {
 			_ = pace.Of(hook.Tenant).Wait(ctx) // it fails only if ctx ends, and so does the request then
 		}
-		if err := c.send(ctx, hook, events[n]); err != nil {
+		if err := c.send(ctx, client, hook, events[n]); err != nil {
 			return n, err
 		}
 	}
 	return n, nil
 }
 
-func (c *courier) send(ctx context.Context, hook ledger.Webhook, e *wire.Event) error {
+func (c *courier) send(ctx context.Context, client *http.Client, hook ledger.Webhook, e *wire.Event) error {
 	body, err := json.Marshal(api.Event{Type: "crawl." + e.State, Timestamp: time.Unix(0, e.At).UTC(), Data: api.EventData{
 		ID: e.Crawl, Tenant: e.Tenant, State: crawl.State(e.State), Reason: e.Reason, Schedule: e.Schedule, Sequence: e.Version,
 	}})
@@ -161,7 +166,7 @@ func (c *courier) send(ctx context.Context, hook ledger.Webhook, e *wire.Event) 
 	request.Header.Set(standardwebhooks.HeaderWebhookID, id)
 	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
 	request.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)
-	response, err := c.client.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return err
 	}

@@ -92,3 +92,34 @@ func TestWebhooksCannotFloodASiteUnderManyNamesAndLoseNoEvent(t *testing.T) {
 		}
 	})
 }
+
+func TestAConnectionServesOneWebhook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		client, l := ledgertest.NewCluster().Client(0), ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
+		var tasks sync.WaitGroup
+		defer func() { cancel(); tasks.Wait(); client.Settle() }()
+		tasks.Go(func() { _ = l.Run(ctx, client) })
+		term := must(l.Lead(ctx, "leader"))
+		tasks.Go(func() { _ = term.Run(ctx) })
+
+		var posts, connections atomic.Int64
+		dialer := must(fetch.NewDialer(fetch.Config{Dial: func(context.Context, string, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			connections.Add(1)
+			go accept(far, &posts)
+			return near, nil
+		}}))
+		tasks.Go(func() { _ = courier.Run(ctx, term, dialer, "secret") })
+		spec := crawl.DefaultSpec()
+		spec.Seeds = []string{"http://a.test/"}
+		for _, tenant := range []string{"one", "two"} {
+			must(l.CreateWebhook(ctx, tenant, &wire.Webhook{Url: "http://hooks.test/" + tenant, Secret: "whsec_c2VjcmV0"}, ""))
+			must(l.Submit(ctx, tenant, spec, ""))
+			time.Sleep(2 * time.Second)
+		}
+		if posts.Load() != 2 || connections.Load() != 2 {
+			t.Errorf("%d events came on %d connections", posts.Load(), connections.Load())
+		}
+	})
+}

@@ -3,6 +3,7 @@ package fetch
 import (
 	"errors"
 	"net"
+	"strings"
 )
 
 // A Cause says how far a failed request got. It is the evidence from which a crawl
@@ -25,6 +26,21 @@ const (
 	// ErrRefused, ErrSpool and OutOfSockets.
 	Local
 )
+
+// Explain returns an error of Client.Do as a tenant may read it: without the addresses of the worker and its resolver.
+func Explain(err error) error {
+	text := err.Error()
+	if dns, ok := errors.AsType[*net.DNSError](err); ok {
+		plain := net.DNSError{Name: dns.Name, Err: dns.Err}
+		if i := strings.LastIndex(dns.Err, ": "); i >= 0 { // What goes before describes the socket.
+			plain.Err = dns.Err[i+len(": "):]
+		}
+		text = strings.Replace(text, dns.Error(), plain.Error(), 1)
+	} else if op, ok := errors.AsType[*net.OpError](err); ok && op.Source != nil {
+		text = strings.Replace(text, op.Source.String()+"->", "", 1)
+	}
+	return errors.New(text)
+}
 
 // CauseOf classifies an error from Client.Do whose context had not ended.
 func CauseOf(err error) Cause {

@@ -139,3 +139,16 @@ func TestARefusalDoesNotTellWhereAnInnerNameLeads(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestANameWithAHyphenAtTheEndOfALabelIsLookedUp(t *testing.T) {
+	client := newClient(t, Config{Resolver: serveDNSWith(t, func(m *dnsmessage.Message) {
+		if q := m.Questions[0]; q.Type == dnsmessage.TypeA && !strings.Contains(q.Name.String(), "_") {
+			m.Answers = []dnsmessage.Resource{{Header: dnsmessage.ResourceHeader{Name: q.Name, Class: q.Class}, Body: &dnsmessage.AResource{A: [4]byte{8, 8, 8, 8}}}}
+		}
+	})})
+	for _, host := range []string{"my-blog-.a.test", "-blog.a.test", "www.-.a.test."} {
+		if got, err := client.dialer.resolve(t.Context(), host); !slices.Equal(got, addresses("8.8.8.8")) {
+			t.Errorf("%s: %v, %v", host, got, err)
+		}
+	}
+}

@@ -50,7 +50,7 @@ func newDialer(cfg Config) (*dialer, error) {
 	}
 	d := &dialer{
 		policy:  newAddressPolicy(cfg.AllowNets),
-		names:   newNameCache(byFamily(resolver.LookupNetIP)),
+		names:   newNameCache(byFamily(lookupWith(resolver))),
 		dial:    cfg.Dial,
 		virtual: cfg.Dial != nil,
 

@@ -1,7 +1,10 @@
 package pipeline
 
 import (
+	"errors"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -58,4 +61,16 @@ func TestACrawlsConditionsDoNotHideRobotsRules(t *testing.T) {
 			t.Errorf("the result is %v", pages[0].Result)
 		}
 	})
+}
+
+func TestAFailureDoesNotNameTheOperatorsAddresses(t *testing.T) {
+	worker, site := &net.TCPAddr{IP: net.IPv4(10, 1, 2, 3), Port: 4}, &net.TCPAddr{IP: net.IPv4(8, 8, 8, 8), Port: 80}
+	for want, err := range map[string]error{
+		"read tcp 8.8.8.8:80: reset": &net.OpError{Op: "read", Net: "tcp", Source: worker, Addr: site, Err: errors.New("reset")},
+		"lookup a.test: i/o timeout": &net.DNSError{Name: "a.test", Server: "10.0.0.2:53", Err: "read udp 10.1.2.3:4->10.0.0.2:53: i/o timeout"},
+	} {
+		if got := new(Pipeline).noResponse(&wire.Task{}, fmt.Errorf("failed: %w", err)).Error; got != "failed: "+want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
 }

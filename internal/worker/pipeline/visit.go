@@ -264,7 +264,7 @@ func (p *Pipeline) badResponse(v *visit, r *response) *wire.Failure {
 
 // noResponse describes a request that got no response. If the cause lies in this worker, the URL also gets a result.
 func (p *Pipeline) noResponse(task *wire.Task, err error) *wire.Failure {
-	failure := &wire.Failure{Error: wire.ErrorText(err)}
+	failure := &wire.Failure{Error: wire.ErrorText(fetch.Explain(err))}
 	switch fetch.CauseOf(err) {
 	case fetch.NoAnswer, fetch.ResolverFailed:
 		failure.Kind = wire.Failure_UNREACHABLE
