@@ -11,4 +11,6 @@ The tests are `TestLargeCertificatesAreAcceptedButNotKept` and `TestOneConnectio
 A reference is now cut at 16 KiB before it is decoded, and still counts as too long. A style or a `srcset` that needs decoding is cut at 4 MiB, and no decoded text exceeds 16 MiB.
 `TestNoDocumentSwellsWhileItIsSearched` allows 32 MiB for a document.
 
+**A robots.txt in brotli or zstd** can ask for windows of tens of MiB, and was read in a workspace for 3 MiB. It now takes a heavy one (`TestARobotsFileThatMayNeedMuchMemoryWaitsForIt`).
+
 **The cost.** A heavy site gets two handshakes for each request.

@@ -17,6 +17,7 @@ while no look can see a response that has yet to be sent.
 Answers from DNS stay shared, since no tenant has a say in them, but only whole ones (W3). Cookies, headers and a browser's state were each crawl's own already.
 
 **What HTTP/1.1 does not allow.** If a site's first extra response comes only after the same crawl's next request has left, nothing tells it from the answer. Browsers share that limit.
+`TestAnExtraResponseThatWaitsForTheNextRequestIsNotTakenForItsAnswer` shows it, and is expected to fail.
 
 **Tests.** `TestWhatTLSHasReadAheadIsNotTakenForTheNextResponse`, `TestAConnectionServesOneCrawl`, `TestATLSSessionServesOneCrawl`,
 `TestASiteThatHasAnsweredTwiceGetsANewConnectionForEachRequest` and `TestARefusalDoesNotTellWhereAnInnerNameLeads` in `web/fetch`, and

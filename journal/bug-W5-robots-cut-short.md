@@ -4,7 +4,7 @@
 So could a header such as `If-Modified-Since`, since a 304 allows everything.
 
 **The fix.** Any cut but that at 512 KiB is trouble for robots.txt, whoever's limit it was: the host's pages wait, and the file is asked for again. Headers that begin with `If-` are left out of its request.
-A file without a length, which ends with its connection, cannot be told from a whole one.
+A file without a length, which ends with its connection, cannot be told from a whole one, unless it is compressed. Then its coding must have ended too.
 
 **Tests.** `TestABodyThatBreaksOffIsNoAnswer` and `TestACrawlsConditionsDoNotHideRobotsRules`.
 

@@ -23,6 +23,7 @@ const (
 // decoded is what SmallContent found out.
 type decoded struct {
 	tried, fits bool
+	unfinished  bool   // the coding had more to come
 	buffer      []byte // from storage
 }
 
@@ -47,6 +48,7 @@ func (x *Exchange) SmallContent() ([]byte, bool) {
 			for err == nil && len(into.tail) < MemoryBytes {
 				_, err = into.fill(content)
 			}
+			d.unfinished = errors.Is(err, io.ErrUnexpectedEOF)
 			d.fits = len(into.tail) < MemoryBytes
 			if d.fits {
 				d.buffer = into.tail
@@ -57,6 +59,18 @@ func (x *Exchange) SmallContent() ([]byte, bool) {
 	}
 	return x.decoded.buffer, x.decoded.fits
 }
+
+// CodingBreaksOff reports whether a small body ended with its connection, and before the end of its
+// content encoding. Nothing else shows that such a body is incomplete.
+func (x *Exchange) CodingBreaksOff() bool {
+	if x.framing.left == untilClose {
+		x.SmallContent()
+	}
+	return x.framing.left == untilClose && x.decoded.unfinished
+}
+
+// NeedsWindow reports whether decoding even a little of the body may take tens of megabytes.
+func (x *Exchange) NeedsWindow() bool { return largeWindows(x.codings()) > 0 }
 
 // ContentFits reports whether the body, with its content encoding undone, is
 // certainly no longer than limit. Finding out takes little memory.

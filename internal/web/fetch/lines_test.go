@@ -16,6 +16,7 @@ import (
 	"math/big"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"runtime"
 	"slices"
@@ -279,4 +280,48 @@ func TestACertificateWithANameThatIsNotASCIIIsAccepted(t *testing.T) {
 	certificate.Certificate[0] = bytes.Replace(certificate.Certificate[0], []byte("bucher"), []byte("b\xfccher"), 1)
 	_, err := secureClient(t, Config{}, presenting(certificate), echoPath).Do(t.Context(), Request{URL: "https://a.test/"})
 	knownbug.Shows(t, "W6", err)
+}
+
+// Nothing in HTTP/1.1 tells this from an answer. Only a new connection for every request to every site would help.
+func TestAnExtraResponseThatWaitsForTheNextRequestIsNotTakenForItsAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newClient(t, Config{Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			s := &site{}
+			s.answer = func(conn net.Conn) {
+				if s.asked.Load() == 2 {
+					io.WriteString(conn, responseWith("extra"))
+				} else {
+					io.WriteString(conn, hello)
+				}
+			}
+			return s.dial(ctx, "", "")
+		}})
+		mustFetch(t, client, Request{URL: "http://a.test/twice"})
+		var breach error
+		if got := text(mustFetch(t, client, Request{URL: "http://a.test/news"}).Payload()); got != "hello" {
+			breach = fmt.Errorf("got %q", got)
+		}
+		knownbug.Shows(t, "W1", breach)
+	})
+}
+
+// BenchmarkHandshake includes the site's own work.
+func BenchmarkHandshake(b *testing.B) {
+	server := httptest.NewTLSServer(http.NotFoundHandler())
+	defer server.Close()
+	for _, how := range []string{"kept", "resumed", "another crawl"} {
+		b.Run(how, func(b *testing.B) {
+			client, req := newClient(b, Config{}), Request{URL: server.URL + "/", NewConnection: how == "resumed"}
+			for i := 0; b.Loop(); i++ {
+				if how == "another crawl" {
+					req.UserAgent = fmt.Sprint(i)
+				}
+				x, err := client.Do(b.Context(), req)
+				if err != nil {
+					b.Fatal(err)
+				}
+				x.Close()
+			}
+		})
+	}
 }

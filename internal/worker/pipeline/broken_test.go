@@ -1,6 +1,8 @@
 package pipeline
 
 import (
+	"bytes"
+	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/worker/bulkhead"
 )
 
 func TestABodyThatBreaksOffIsNoAnswer(t *testing.T) {
@@ -19,6 +22,11 @@ func TestABodyThatBreaksOffIsNoAnswer(t *testing.T) {
 		badChunk = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\ne\r\nUser-agent: *\n\r\n<h1>Error</h1>"
 		stalled  = "HTTP/1.1 200 OK\r\nContent-Length: 100\r\n\r\nUser-agent: *\n"
 	)
+	var zipped bytes.Buffer
+	w := gzip.NewWriter(&zipped)
+	_, _ = io.WriteString(w, "User-agent: *\nDisallow: /private\n")
+	_ = w.Close()
+	untilClose := "HTTP/1.0 200 OK\r\nContent-Encoding: gzip\r\n\r\n" + zipped.String()
 	for name, c := range map[string]struct {
 		path, response string
 		saved          bool
@@ -27,6 +35,8 @@ func TestABodyThatBreaksOffIsNoAnswer(t *testing.T) {
 		"robots.txt with a bad chunk":     {"/robots.txt", badChunk, false},
 		"a page at the crawl's limit":     {"/", stalled, true},
 		"robots.txt at the crawl's limit": {"/robots.txt", stalled, false},
+		"robots.txt in gzip":              {"/robots.txt", untilClose, true},
+		"robots.txt in half of that":      {"/robots.txt", untilClose[:len(untilClose)-25], false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, ample(t), nil, func(t *testing.T, r *rig) {
@@ -73,4 +83,23 @@ func TestAFailureDoesNotNameTheOperatorsAddresses(t *testing.T) {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}
+}
+
+// A few bytes of brotli can ask for a window of 16 MiB.
+func TestARobotsFileThatMayNeedMuchMemoryWaitsForIt(t *testing.T) {
+	cfg := ample(t)
+	cfg.WorkerBytes = memoryPerWorkspace
+	withRig(t, cfg, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Content-Encoding", "br") }, func(t *testing.T, r *rig) {
+		other := r.workspaces[heavy].Seat(new(bulkhead.Queue))
+		other.Take()
+		p := r.crawl("c")
+		p.visit(t.Context(), 0, "/robots.txt")
+		if time.Sleep(time.Second); p.Idle() {
+			t.Error("it was read beside a heavy page")
+		}
+		other.Leave()
+		if pages, _ := p.finish(); len(pages) != 1 {
+			t.Errorf("%d pages", len(pages))
+		}
+	})
 }

@@ -189,7 +189,11 @@ func (p *Pipeline) readRobots(r *response, records io.Writer, from capture.Prove
 
 func (p *Pipeline) recordRobots(r *response, records io.Writer, from capture.Provenance) (capture.RobotsFile, error) {
 	if r.slow {
-		defer p.takeWorkspace(medium).Leave()
+		class := medium
+		if r.NeedsWindow() {
+			class = heavy
+		}
+		defer p.takeWorkspace(class).Leave()
 		cpu := p.cpuSeat()
 		r.Pace(cpu.Yield)
 		cpu.Take()

@@ -98,6 +98,9 @@ func (r *rig) serve(out io.Writer, in *bufio.Reader) error {
 	}
 	if r.verbatim != "" {
 		_, err := io.WriteString(out, r.verbatim)
+		if strings.HasPrefix(r.verbatim, "HTTP/1.0") {
+			return io.EOF
+		}
 		return err
 	}
 	r.locked(func() {

@@ -226,6 +226,11 @@ func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
 // no answer, whoever's limit it was, since the rules that are missing would count as permission.
 func showsTrouble(x *fetch.Exchange, task *wire.Task, limits crawl.Limits) bool {
 	switch x.Truncated {
+	case "":
+		if task.Robots && x.Status/100 == 2 && x.CodingBreaksOff() {
+			x.Truncated = fetch.TruncatedDisconnect
+			return true
+		}
 	case fetch.TruncatedDisconnect, fetch.TruncatedOther:
 		return true
 	case fetch.TruncatedTime:
