@@ -181,7 +181,7 @@ func (c Catalog) find(ctx context.Context, id string) (found ledger.Crawl, asked
 	data, askStore := c.Cache.get(id)
 	switch {
 	case data != nil:
-		found, err = decode(id, data)
+		found, err = c.decodeCached(id, data)
 	case askStore:
 		found, err = ReadRecord(ctx, c.Store, id)
 	default:
@@ -226,28 +226,23 @@ func (c Catalog) crawlsDownTo(ctx context.Context, query ledger.Query, oldest st
 		ids, next = ids[:old], ""
 	}
 
-	page = make([]ledger.Crawl, len(ids))
-	reads := store.NewGroup(ctx)
-	for i, id := range ids {
-		switch found, ok := known[id]; {
-		case ok:
-			page[i] = found
-		case cached[id] != nil:
-			page[i], err = decode(id, cached[id])
-			if err != nil {
-				return nil, "", errors.Join(err, reads.Wait())
-			}
-		default:
-			reads.Go(func(ctx context.Context) (err error) {
-				page[i], err = c.getListed(ctx, id, stored[id])
-				return err
-			})
+	read := func(ctx context.Context, c Catalog, id string) (ledger.Crawl, error) {
+		if data := cached[id]; data != nil {
+			return c.decodeCached(id, data)
+		}
+		return c.getListed(ctx, id, stored[id])
+	}
+	size := 0
+	for found, err := range c.readEach(ctx, ids, known, read) {
+		if err != nil {
+			return nil, "", err
+		}
+		page, size = append(page, found), size+bytesOf(found)
+		if size > maxPageBytes && found.ID != ids[len(ids)-1] {
+			return page, found.ID, nil
 		}
 	}
-	if err := reads.Wait(); err != nil {
-		return nil, "", err
-	}
-	return slices.DeleteFunc(page, func(found ledger.Crawl) bool { return found.ID == "" }), next, nil
+	return page, next, nil
 }
 
 // getListed reads a crawl for a page of a list. It returns no ID for a crawl that has been deleted

@@ -13,13 +13,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
-	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -91,20 +89,13 @@ func (c Catalog) SealedBetween(ctx context.Context, tenant string, from, until t
 }
 
 func (c Catalog) visitMarked(ctx context.Context, tenant string, ids []string, visit func(ledger.Crawl) error) error {
-	for ids := range slices.Chunk(ids, 1000) {
-		page, reads := make([]ledger.Crawl, len(ids)), store.NewGroup(ctx)
-		for i, id := range ids {
-			reads.Go(func(ctx context.Context) error {
-				found, err := c.CrawlOf(ctx, tenant, id)
-				page[i], err = listed(id, found, err)
-				return err
-			})
-		}
-		err := reads.Wait()
-		for _, found := range page {
-			if err == nil && found.ID != "" {
-				err = visit(found)
-			}
+	read := func(ctx context.Context, c Catalog, id string) (ledger.Crawl, error) {
+		found, err := c.CrawlOf(ctx, tenant, id)
+		return listed(id, found, err)
+	}
+	for found, err := range c.readEach(ctx, ids, nil, read) {
+		if err == nil {
+			err = visit(found)
 		}
 		if err != nil {
 			return err

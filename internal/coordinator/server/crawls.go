@@ -141,7 +141,7 @@ func (s *Server) listCrawls(ctx context.Context, caller Caller, query *api.Crawl
 
 // maxPageBytes ends a page early. A reply is encoded in memory, and 1,000 crawls
 // may have a megabyte of seeds each.
-const maxPageBytes = 8 << 20
+const maxPageBytes = 2 << 20
 
 // ListCrawls returns a page of the caller's crawls, newest first. The cursor is the page's
 // last id, so crawls that come and go meanwhile move no other crawl to another page.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -186,6 +187,32 @@ func TestRecentCrawlsAreListedAndReadWhileTheStoreIsDown(t *testing.T) {
 		}
 		if _, err := r.list(w.ctx, ledger.Query{Tenant: "museum", Limit: 100}); !errors.Is(err, storetest.ErrInjected) {
 			w.Errorf("the museum's crawls do not all fit, so its list should fail with the store: %v", err)
+		}
+	})
+}
+
+func TestPageOfLargeRecordsEndsByItsBytes(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second, Grace: time.Minute}, func(w *world) {
+		forgetful, recalling := w.startReader(0), w.startReader(64<<20)
+		spec := crawl.DefaultSpec()
+		spec.Seeds = slices.Repeat([]string{"http://news.test/" + strings.Repeat("a", 2000)}, 500)
+		var want []string
+		for range 12 {
+			time.Sleep(time.Second)
+			id := must(w.ledger.Submit(w.ctx, "library", spec, "")).ID
+			must(w.ledger.Cancel(w.ctx, id))
+			time.Sleep(time.Second)
+			want = slices.Insert(want, 0, w.finish("library", "").id, id)
+		}
+		time.Sleep(5 * time.Minute)
+		for _, r := range []*reader{forgetful, recalling} {
+			query := ledger.Query{Tenant: "library", Limit: 1000}
+			if page, _, err := r.Crawls(w.ctx, query); err != nil || len(page) > 12 {
+				w.Errorf("a page has %d crawls, of which every other has a megabyte: %v", len(page), err)
+			}
+			if got, err := r.list(w.ctx, query); err != nil || !slices.Equal(got, want) {
+				w.Errorf("the pages list %v, %v; want %v", got, err, want)
+			}
 		}
 	})
 }
