@@ -49,6 +49,8 @@ func (h Headers) Check() error {
 			return errors.New("a name is empty, or has a character that HTTP does not allow")
 		case slices.Contains(reserved, strings.ToLower(name)):
 			return fmt.Errorf("%s cannot be set here", name)
+		case value == Redacted:
+			return fmt.Errorf("the value of %s is %s, which only stands for a secret in our answers; give the secret itself", name, Redacted)
 		case !httpguts.ValidHeaderFieldValue(value):
 			return fmt.Errorf("the value of %s has a control character", name)
 		}

@@ -3,6 +3,7 @@ package dashboard_test
 import (
 	"testing"
 
+	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 )
 
@@ -51,4 +52,28 @@ func TestWebhookShowsItsSecretOnceAndWhyItFails(t *testing.T) {
 	b.press("Delete")
 	b.press("Delete webhook")
 	b.sees("No webhooks yet")
+}
+
+func TestChangeOfOneSettingUndoesNoOther(t *testing.T) {
+	cluster, b := open(t)
+	c, err := cluster.Operator.CreateCrawl(t.Context(), api.CrawlRequest{Name: new("Gazette"), Seeds: []string{localtest.Seed("a.test", 100_000)}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.signIn(cluster.Token)
+	b.press("Gazette")
+	b.press("Change settings")
+	b.fill("Name", "Courier")
+	slower := api.CrawlPatch{Politeness: api.PolitenessRequest{DelayMS: new(int64(60_000))}}
+	if _, err := cluster.Operator.UpdateCrawl(t.Context(), c.ID, slower); err != nil {
+		t.Fatal(err)
+	}
+	b.press("Save")
+	localtest.Eventually(t, "it is renamed", func() bool {
+		c, err = cluster.Operator.Crawl(t.Context(), c.ID)
+		return err == nil && c.Name == "Courier"
+	})
+	if c.Politeness.DelayMS != 60_000 {
+		t.Errorf("renaming it has put the delay back to %d ms", c.Politeness.DelayMS)
+	}
 }

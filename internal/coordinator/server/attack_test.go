@@ -131,3 +131,13 @@ func TestRecalledLinkEndsItsDownloadsAndNeverTakesItsTenantsTurns(t *testing.T) 
 	}
 	operator.as("").want(200, "GET "+library.want(200, "POST "+crawl+"/download-link", "").json["url"].(string), "")
 }
+
+func TestWhatOnlyLooksLikeASettingIsRefused(t *testing.T) {
+	_, operator := start(t)
+	// A client that copies a crawl would otherwise archive the site's login page.
+	operator.want(422, "POST /v1/crawls", `{"seeds": ["http://a.test/"], "headers": {"Authorization": "[redacted]"}}`)
+	// The URL standard would drop the breaks, and make one seed of them all.
+	operator.want(422, "POST /v1/seed-lists", "http://a.test/\rhttp://b.test/\r")
+	operator.want(422, "POST /v1/seed-lists", "# ours\rhttp://b.test/\nhttp://a.test/\n")
+	operator.want(422, "POST /v1/seed-lists", "http://a.test/\tThe Gazette\n")
+}

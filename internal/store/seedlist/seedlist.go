@@ -63,6 +63,11 @@ func Parse(text io.Reader, parseSeed func(string) (string, error)) iter.Seq2[str
 		for ; lines.Scan() && lines.Err() == nil; number++ {
 			// Spreadsheets begin their exports with a byte order mark.
 			line := strings.TrimSpace(strings.TrimPrefix(lines.Text(), "\ufeff"))
+			// The URL standard would drop these, and so join two lines, or a spreadsheet's columns.
+			if strings.Contains(line, "\r") || strings.Contains(line, "\t") && line[0] != '#' {
+				yield("", &LineError{number, errors.New("it has a tab or a carriage return within it; give one URL a line, and nothing else")})
+				return
+			}
 			if limited.N > 0 && (line == "" || line[0] == '#') {
 				continue
 			}

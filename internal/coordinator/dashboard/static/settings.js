@@ -113,11 +113,17 @@ export function newCrawlPage(main, { me }) {
   seeds.focus();
 }
 
+// changesTo leaves out the settings that are as they were shown, since someone else may have changed those meanwhile.
+const changesTo = (shown, wanted) => Object.fromEntries(Object.entries(wanted).flatMap(([name, value]) => {
+  if (value !== null && typeof value === "object") return [[name, changesTo(shown[name], value)]];
+  return value === shown[name] ? [] : [[name, value]];
+}));
+
 export function editCrawl(crawl, me, changed) {
   dialog({
     title: "Change settings",
     verb: "Save",
-    submit: (read) => order("PATCH", path`/v1/crawls/${crawl.id}`, { body: readPace(read) }).then(changed),
+    submit: (read) => order("PATCH", path`/v1/crawls/${crawl.id}`, { body: changesTo(crawl, readPace(read)) }).then(changed),
   },
   row(
     field("Name", h("input", { name: "name", value: crawl.name, maxlength: 1000 })),
