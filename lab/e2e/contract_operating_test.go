@@ -40,6 +40,7 @@ type installation struct {
 	address map[string]string
 	running map[string]*exec.Cmd
 	env     []string
+	store   string // a URL, unless it is a folder of the installation's
 
 	coordinatorFlags, workerFlags []string
 }
@@ -103,7 +104,7 @@ func (in *installation) start(names string, flags ...string) {
 		if name[0] == 'w' {
 			args = slices.Concat([]string{"worker", "--join", strings.Join(in.each(coordinators, "%[2]s"), ",")}, in.workerFlags, []string{"--connect-to", in.web.rule()})
 		}
-		args = append(args, "--name", name, "--data", in.path(name), "--listen", in.address[name], "--store", "file://"+in.path("store"))
+		args = append(args, "--name", name, "--data", in.path(name), "--listen", in.address[name], "--store", cmp.Or(in.store, "file://"+in.path("store")))
 		log, err := os.OpenFile(in.path(name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 		noError(in.T, err)
 		defer log.Close()
