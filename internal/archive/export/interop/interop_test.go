@@ -48,7 +48,9 @@ func python(t *testing.T, dir, tool string, args ...string) *exec.Cmd {
 	need(t, tools != "", "FAIRSHARE_PYTOOLS=$(scripts/pytools.sh)")
 	cmd := exec.CommandContext(t.Context(), filepath.Join(tools, tool), args...)
 	cmd.Dir = dir
-	cmd.Env = append(os.Environ(), "HOME="+dir, "TMPDIR="+dir, "http_proxy=http://127.0.0.1:1", "https_proxy=http://127.0.0.1:1", "no_proxy=127.0.0.1,localhost")
+	short := must(os.MkdirTemp("", "py")) // Python puts sockets there, and a test's own folder has too long a name for that
+	t.Cleanup(func() { os.RemoveAll(short) })
+	cmd.Env = append(os.Environ(), "HOME="+dir, "TMPDIR="+short, "http_proxy=http://127.0.0.1:1", "https_proxy=http://127.0.0.1:1", "no_proxy=127.0.0.1,localhost")
 	return cmd
 }
 
