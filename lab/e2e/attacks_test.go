@@ -36,7 +36,7 @@ func TestRetriesOfManyScriptsDoNotSwellAWorker(t *testing.T) {
 		"/": linksTo("/x /y /z /all"), "/x": spoiled, "/y": spoiled, "/z": html(numbered(`<img src="//scripts.test/%d">`, 2000)),
 		"/all": linksTo(numbered("/%d", 50_000)), "*": html("a page"),
 	}), `"politeness": {"delay_ms": 0, "connections": 64}`)
-	for state := ""; state != "finished"; state = first.get("").text("state") {
+	for state := ""; state != "finished"; state = first.progress().text("state") {
 		time.Sleep(100 * time.Millisecond)
 	}
 	mended.Store(true)

@@ -143,7 +143,7 @@ func (j job) rightOrRefused(path string, want []byte, headers ...string) {
 }
 
 func (j job) awaitRelease() {
-	eventually(j.T, "nobody holds it", func() bool { return j.get("/partitions").at("partitions.0.worker") == nil })
+	eventually(j.T, "nobody holds it", func() bool { return j.poll("/v1/crawls/"+j.id+"/partitions").at("partitions.0.worker") == nil })
 }
 
 // namedAhead is how long after a crawl stops its log may still name an object. If the log is unreadable, all from that time are kept.
@@ -288,9 +288,9 @@ func damagedPages(s shell, h harm) {
 // sealed returns the URLs in a crawl's sealed files, and checks their sums.
 func (j job) sealed() (urls []string) {
 	j.Helper()
-	list := j.call(200, "GET", "/wasapi/v1/webdata?page_size=1000&crawl="+j.id, "")
+	list := j.poll("/wasapi/v1/webdata?page_size=1000&crawl=" + j.id)
 	for i := range list.number("files.#") {
-		file := j.call(200, "GET", list.text(fmt.Sprintf("files.%d.locations.0", i))[len(j.API[0]):], "").body
+		file := j.poll(list.text(fmt.Sprintf("files.%d.locations.0", i))[len(j.API[0]):]).body
 		list.has(j.T, fmt.Sprintf("files.%d.checksums.sha1", i), fmt.Sprintf("%x", sha1.Sum(file)))
 		more, _ := readWARC(j.T, file)
 		urls = append(urls, more...)

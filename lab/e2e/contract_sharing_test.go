@@ -31,8 +31,8 @@ func (web *internet) agents() (ids []string) {
 	return ids
 }
 
-// divides requires that of the next n requests each crawl makes its part by weight, give or take a fifth.
-func (web *internet) divides(t *testing.T, n int, jobs []job, weights ...int) {
+// divides requires that of the next n requests each crawl makes its part by weight, give or take so many percent.
+func (web *internet) divides(t *testing.T, n, percent int, jobs []job, weights ...int) {
 	t.Helper()
 	from, sum, made := len(web.agents()), 0, map[string]int{}
 	for i := range n {
@@ -45,13 +45,14 @@ func (web *internet) divides(t *testing.T, n int, jobs []job, weights ...int) {
 		sum += weight
 	}
 	for i, j := range jobs {
-		if got, want := made[j.id], n*weights[i]/sum; got < want*4/5 || got > want*6/5 {
+		if got, want := made[j.id], n*weights[i]/sum; got < want*(100-percent)/100 || got > want*(100+percent)/100 {
 			t.Errorf("with weight %d of %d, a crawl made %d of %d requests", weights[i], sum, got, n)
 		}
 	}
 }
 
-// turnsByWeight watches for long, since one turn can be dozens of requests.
+// turnsByWeight watches for long. One turn is up to 32 requests, and what the gate divides is the host's time,
+// so the lighter crawl's count is a turn or two off wherever the watch ends. It is due 24 turns here.
 func turnsByWeight(s shell) {
 	u := s.up("--workers", "3")
 	seed := s.web.site("contested.test", broad(5000, 10*time.Millisecond))
@@ -62,7 +63,7 @@ func turnsByWeight(s shell) {
 	for _, j := range jobs {
 		j.saves(40)
 	}
-	s.web.divides(s.T, 1024, jobs, 1, 3)
+	s.web.divides(s.T, 3072, 15, jobs, 1, 3)
 	same(s.T, "connections", mostAtOnce(s.web.requests("contested.test", ""), 5*time.Millisecond), 1)
 }
 
@@ -94,10 +95,10 @@ func patchingWeight(s shell) {
 		jobs = append(jobs, u.submit(seed, fmt.Sprintf(`"weight": %d, "politeness": {"delay_ms": 0, "connections": 16}`, weight)))
 	}
 	jobs[1].saves(20)
-	s.web.divides(s.T, 240, jobs, 3, 1)
+	s.web.divides(s.T, 240, 20, jobs, 3, 1)
 	jobs[1].patch(`{"weight": 9}`)
 	time.Sleep(takesEffect)
-	s.web.divides(s.T, 240, jobs, 3, 9)
+	s.web.divides(s.T, 240, 20, jobs, 3, 9)
 }
 
 // rates floods the call that has the lowest rate.

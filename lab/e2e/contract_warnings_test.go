@@ -107,7 +107,7 @@ const downloadSeconds = 70
 // downloads waits for a crawl of files that are sent steadily, and requires them whole.
 func (j job) downloads(host, paths string) {
 	j.Helper()
-	for began := time.Now(); j.get("").text("state") != "finished" && time.Since(began) < 8*downloadSeconds*time.Second; {
+	for began := time.Now(); j.progress().text("state") != "finished" && time.Since(began) < 8*downloadSeconds*time.Second; {
 		time.Sleep(time.Second)
 	}
 	pages := j.finishes(host, paths, 0)
@@ -147,7 +147,7 @@ func downloadsAmongNewcomers(s shell) {
 	u := s.up("--workers", "1", "--slots", "2")
 	s.web.site("busy.test", routes{"*": steadily(downloadSeconds)})
 	j := u.submit(numbered("http://busy.test/%d", 2), `"politeness": {"delay_ms": 0, "connections": 2}`)
-	for i := 0; i < 100 && j.get("").text("state") != "finished"; i++ {
+	for i := 0; i < 100 && j.progress().text("state") != "finished"; i++ {
 		time.Sleep(3 * time.Second)
 		u.submit(fmt.Sprintf("http://new%d.test/", i), hasty)
 	}

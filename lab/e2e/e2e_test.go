@@ -42,14 +42,9 @@ func long(t *testing.T) {
 // run fails the test unless the audit passes. It returns the report and the folder of results.
 func run(t *testing.T, o lab.Options, workload string, overrides ...string) (*audit.Report, string) {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("starts a cluster")
-	}
+	o.Binary = program(t)
 	var err error
 	if o.Workload, err = lab.Workload(workload, overrides...); err != nil {
-		t.Fatal(err)
-	}
-	if o.Binary, err = lab.Build(t.Context(), t.TempDir()); err != nil {
 		t.Fatal(err)
 	}
 	if o.Dir, err = os.MkdirTemp("", "e2e-"+workload+"-"); err != nil {

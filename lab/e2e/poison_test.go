@@ -150,7 +150,7 @@ func TestSiteThatHasItsHolderKilled(t *testing.T) {
 			}}), hasty)
 			const maxDeaths = 15
 			deaths, cells, began := 0, 0, time.Now()
-			for culprit.get("").at("state") == "running" {
+			for culprit.progress().at("state") == "running" {
 				select {
 				case <-asked:
 					if u.killHolder(culprit) {
@@ -257,13 +257,14 @@ type answer struct {
 
 func (s *supervised) call(method, path, body string) (a answer) {
 	s.Helper()
-	request := must(http.NewRequest(method, s.api+path, strings.NewReader(body)))
-	request.Header.Set("Authorization", "Bearer "+s.token)
-	request.Header.Set("Content-Type", "application/json")
-	response := must(http.DefaultClient.Do(request))
-	defer response.Body.Close()
-	if err := json.NewDecoder(response.Body).Decode(&a); err != nil || response.StatusCode >= 300 {
-		s.Fatalf("%s %s: %s, %v", method, path, response.Status, err)
+	var r reply
+	if method == "GET" {
+		r = user{s.T, &deployment{API: []string{s.api}}, s.token}.poll(path)
+	} else {
+		r = ask(s.api, s.token, method, path, body)
+	}
+	if err := json.Unmarshal(r.body, &a); err != nil || r.status >= 300 {
+		s.Fatalf("%s %s: %d %.300s", method, path, r.status, r.body)
 	}
 	return a
 }

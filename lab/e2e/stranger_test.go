@@ -7,6 +7,7 @@ import (
 	"bufio"
 	"bytes"
 	"compress/gzip"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -28,12 +29,22 @@ import (
 	"github.com/harborlight/fairshare/lab"
 )
 
+// build makes the program once. Dozens of linkers would take the cores from the clusters that already run.
+var build func() (string, error)
+
+func TestMain(m *testing.M) {
+	dir := must(os.MkdirTemp("", "e2e-program-"))
+	defer os.RemoveAll(dir)
+	build = sync.OnceValues(func() (string, error) { return lab.Build(context.Background(), dir) })
+	m.Run()
+}
+
 func program(t *testing.T) string {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("starts a cluster")
 	}
-	binary, err := lab.Build(t.Context(), t.TempDir())
+	binary, err := build()
 	noError(t, err)
 	return binary
 }
@@ -213,6 +224,23 @@ func (u user) call(status int, method, path, body string, headers ...string) rep
 	return r
 }
 
+// poll is a GET for those who only wait for something. A machine that stalls the ledger makes the API say
+// 503, as it should, and then poll asks again. Where availability is the point, use call.
+func (u user) poll(path string) (r reply) {
+	u.Helper()
+	eventually(u.T, "GET "+path+" is no longer refused with 503", func() bool {
+		if r = ask(u.API[0], u.token, "GET", path, ""); r.status == 503 {
+			isProblem(u.T, r)
+			u.Logf("GET %s: %s", path, r.body)
+		}
+		return r.status != 503
+	})
+	if r.status != 200 {
+		u.Fatalf("GET %s: got %d, want 200: %.300s", path, r.status, r.body)
+	}
+	return r
+}
+
 func isProblem(t *testing.T, r reply) {
 	t.Helper()
 	same(t, "an error's type", r.header.Get("Content-Type"), "application/problem+json")
@@ -246,6 +274,12 @@ func (j job) get(suffix string) reply {
 	return j.call(200, "GET", "/v1/crawls/"+j.id+suffix, "")
 }
 
+// progress polls the crawl's status.
+func (j job) progress() reply {
+	j.Helper()
+	return j.poll("/v1/crawls/" + j.id)
+}
+
 func (j job) do(verb string) reply {
 	j.Helper()
 	return j.call(200, "POST", "/v1/crawls/"+j.id+"/"+verb, "")
@@ -258,14 +292,14 @@ func (j job) patch(body string) reply {
 
 func (j job) until(state string) (r reply) {
 	j.Helper()
-	eventually(j.T, j.id+" is "+state, func() bool { r = j.get(""); return r.text("state") == state })
+	eventually(j.T, j.id+" is "+state, func() bool { r = j.progress(); return r.text("state") == state })
 	return r
 }
 
 func (j job) saves(more int) {
 	j.Helper()
-	want := j.get("").number("progress.saved") + more
-	eventually(j.T, j.id+" saves more", func() bool { return j.get("").number("progress.saved") >= want })
+	want := j.progress().number("progress.saved") + more
+	eventually(j.T, j.id+" saves more", func() bool { return j.progress().number("progress.saved") >= want })
 }
 
 // finishes requires that exactly these URLs are saved, once each, and that so many others failed.

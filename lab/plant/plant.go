@@ -61,7 +61,9 @@ func (o Overlay) Tests(t testing.TB) string {
 func (o Overlay) compile(t testing.TB, name, pkg string, command ...string) string {
 	t.Helper()
 	binary := filepath.Join(filepath.Dir(string(o)), name)
-	if out, err := exec.Command("go", append(command, "-overlay", string(o), "-o", binary, pkg)...).CombinedOutput(); err != nil {
+	// The compiler must not take the cores from other tests' clusters.
+	command = append([]string{"-n", "19", "go"}, command...)
+	if out, err := exec.Command("nice", append(command, "-overlay", string(o), "-o", binary, pkg)...).CombinedOutput(); err != nil {
 		t.Fatalf("it does not compile: %v\n%s", err, out)
 	}
 	return binary
