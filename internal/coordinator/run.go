@@ -64,7 +64,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	if len(cfg.Secret) < minSecretBytes {
-		cfg.Log.Warn("FAIRSHARE_TOKEN is short: whoever reaches a node's port can test guesses of it offline")
+		cfg.Log.Warn("FAIRSHARE_TOKEN is short: it can be guessed at the API, or offline by whoever overhears nodes or has the workers' token")
 	}
 	address, err := rpc.NodeAddress(cfg.Advertise)
 	if err != nil {

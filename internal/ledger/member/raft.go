@@ -50,12 +50,16 @@ func startRaft(cfg Config, d *disk, id identity) (*raftNode, error) {
 	if err != nil {
 		return nil, err
 	}
+	security, err := rpc.NewLedgerSecurity(cfg.Secret)
+	if err != nil {
+		return nil, err
+	}
 	log := newEtcdLogger(cfg.Log)
 	server, err := etcdserver.NewServer(config.ServerConfig{
 		Name: cfg.Name, DataDir: d.dataDir(id.ID), PeerURLs: urls, Logger: log,
 		PeerTLSInfo: transport.TLSInfo{
 			CertFile: d.path(certificateFile), KeyFile: d.path(keyFile), TrustedCAFile: d.path(certificateFile),
-			ServerName: rpc.ServerName,
+			ServerName: security.ServerName(),
 		},
 
 		// An election must be over well within a worker's lease.

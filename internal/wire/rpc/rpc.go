@@ -96,7 +96,7 @@ func (s *Security) Dial(address string) (*grpc.ClientConn, error) {
 	// keep a moved node's old address for 30 s.
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(credentials.NewTLS(s.TLS())),
-		grpc.WithAuthority(ServerName),
+		grpc.WithAuthority(s.ServerName()),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageBytes), grpc.MaxCallSendMsgSize(MaxMessageBytes)),

@@ -2,7 +2,10 @@ package rpc
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"io"
 	"log/slog"
 	"net"
@@ -96,7 +99,7 @@ func ask(t testing.TB, conn grpc.ClientConnInterface, lease string, options ...g
 func TestAServerAdmitsOnlyThoseWhoKnowTheSecret(t *testing.T) {
 	n, _ := newPair(t)
 	stranger := security(t, "guess").TLS()
-	stranger.InsecureSkipVerify = true
+	stranger.InsecureSkipVerify, stranger.ServerName = true, "" // it has overheard the name
 	for name, test := range map[string]struct {
 		credentials credentials.TransportCredentials
 		want        codes.Code
@@ -106,7 +109,7 @@ func TestAServerAdmitsOnlyThoseWhoKnowTheSecret(t *testing.T) {
 		"no certificate": {credentials.NewTLS(&tls.Config{InsecureSkipVerify: true}), codes.Unavailable},
 		"no TLS":         {insecure.NewCredentials(), codes.Unavailable},
 	} {
-		conn, err := grpc.NewClient(n.address, grpc.WithTransportCredentials(test.credentials), grpc.WithAuthority(ServerName))
+		conn, err := grpc.NewClient(n.address, grpc.WithTransportCredentials(test.credentials), grpc.WithAuthority(security(t, "secret").ServerName()))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -292,5 +295,26 @@ func BenchmarkCall(b *testing.B) {
 	lease := strings.Repeat("x", 1500)
 	for b.Loop() {
 		ask(b, pool.Conn(n.address), lease)
+	}
+}
+
+func TestAStrangerGetsNothingAgainstWhichToTestGuesses(t *testing.T) {
+	n, _ := newPair(t)
+	_, genuine := security(t, "secret").PEM()
+	block, _ := pem.Decode(genuine)
+	key, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"", "node.fairshare.invalid", security(t, "guess").TLS().ServerName} {
+		conn, err := tls.Dial("tcp", n.address, &tls.Config{ServerName: name, InsecureSkipVerify: true, NextProtos: []string{"h2"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		shown := conn.ConnectionState().PeerCertificates[0]
+		conn.Close()
+		if key.(ed25519.PrivateKey).Public().(ed25519.PublicKey).Equal(shown.PublicKey) {
+			t.Errorf("whoever asks for %q is shown the key that the secret gives", name)
+		}
 	}
 }

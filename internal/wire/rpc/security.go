@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/hmac"
@@ -20,8 +21,8 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// ServerName is the name in every node's certificate. Addresses play no part in trust.
-const ServerName = "node.fairshare.invalid"
+// domain ends the name in every node's certificate. Addresses play no part in trust.
+const domain = "node.fairshare.invalid"
 
 // workerTokenPrefix tells a workers' token from the cluster's secret.
 const workerTokenPrefix = "fairshare-worker-"
@@ -63,6 +64,7 @@ func WorkerToken(secret string) string {
 type Security struct {
 	certificate tls.Certificate
 	keyDER      []byte
+	decoy       tls.Certificate // of a random key
 }
 
 // NewSecurity returns the credential for calls between nodes, from the cluster's secret or the workers' token.
@@ -90,13 +92,23 @@ func derive(token, purpose string) (*Security, error) {
 	if err != nil {
 		return nil, fmt.Errorf("derive node key: %w", err)
 	}
-	key := ed25519.NewKeyFromSeed(seed)
+	genuine, err := certify(seed)
+	decoy, decoyErr := certify([]byte(rand.Text() + rand.Text())[:ed25519.SeedSize])
+	keyDER, keyErr := x509.MarshalPKCS8PrivateKey(genuine.PrivateKey)
+	if err := cmp.Or(err, decoyErr, keyErr); err != nil {
+		return nil, fmt.Errorf("make node certificate: %w", err)
+	}
+	return &Security{genuine, keyDER, decoy}, nil
+}
+
+func certify(seed []byte) (tls.Certificate, error) {
+	key, name := ed25519.NewKeyFromSeed(seed), sha256.Sum256(seed)
 	// Ed25519 signs deterministically, so every node makes the very same
 	// certificate, and can take its own as the only root. No clock falls outside it.
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(1),
-		Subject:      pkix.Name{CommonName: ServerName},
-		DNSNames:     []string{ServerName},
+		Subject:      pkix.Name{CommonName: domain},
+		DNSNames:     []string{hex.EncodeToString(name[:16]) + "." + domain},
 		NotBefore:    time.Date(1960, 1, 1, 0, 0, 0, 0, time.UTC),
 		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC),
 		KeyUsage:     x509.KeyUsageDigitalSignature,
@@ -104,24 +116,32 @@ func derive(token, purpose string) (*Security, error) {
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
-		return nil, fmt.Errorf("make node certificate: %w", err)
+		return tls.Certificate{}, err
 	}
-	leaf, leafErr := x509.ParseCertificate(der)
-	keyDER, keyErr := x509.MarshalPKCS8PrivateKey(key)
-	if err := errors.Join(leafErr, keyErr); err != nil {
-		return nil, fmt.Errorf("make node certificate: %w", err)
-	}
-	return &Security{tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf}, keyDER}, nil
+	leaf, err := x509.ParseCertificate(der)
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf}, err
 }
 
+// ServerName is the name for which a caller must ask. Only those who have the key can know it.
+func (s *Security) ServerName() string { return s.certificate.Leaf.DNSNames[0] }
+
 // TLS returns a configuration for either end of a connection between nodes.
+//
+// A server shows its certificate before it sees the caller's, and guesses of the secret could be
+// tested against that offline. So whoever asks for another name is shown the decoy.
 func (s *Security) TLS() *tls.Config {
 	roots := x509.NewCertPool()
 	roots.AddCert(s.certificate.Leaf)
 	return &tls.Config{
-		MinVersion:             tls.VersionTLS13,
-		Certificates:           []tls.Certificate{s.certificate},
-		ServerName:             ServerName,
+		MinVersion: tls.VersionTLS13,
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			if !hmac.Equal([]byte(hello.ServerName), []byte(s.ServerName())) {
+				return &s.decoy, nil
+			}
+			return &s.certificate, nil
+		},
+		GetClientCertificate:   func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &s.certificate, nil },
+		ServerName:             s.ServerName(),
 		RootCAs:                roots,
 		ClientCAs:              roots,
 		ClientAuth:             tls.RequireAndVerifyClientCert,
