@@ -1,9 +1,8 @@
 package archive
 
 import (
-	"bytes"
-	"compress/gzip"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -33,26 +33,22 @@ func OpenFile(ctx context.Context, s store.Store, file *wire.SealedFile) (*Reade
 		return nil, err
 	}
 	r.info, r.size = make([]byte, file.HeaderBytes), file.HeaderBytes+file.Length
-	if err := retry(r.ctx, func(int) error { return readMember(ctx, s, file.Object, 0, r.info) }); err != nil {
+	if err := retry(r.ctx, func(int) error { return readMember(ctx, s, file.Object, 0, r.info, warc.IsInfo) }); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("header of %s: %w", file.Object, err)
 	}
 	return r, nil
 }
 
-// readMember fills data with a gzip member of an object, and checks it.
-func readMember(ctx context.Context, s store.Store, object string, offset int64, data []byte) error {
+// readMember fills data with whole records of an object, and checks them.
+func readMember(ctx context.Context, s store.Store, object string, offset int64, data []byte, sound func([]byte) bool) error {
 	body, err := s.Get(ctx, object, offset, int64(len(data)))
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	if _, err := io.ReadFull(body, data); err != nil {
-		return err
-	}
-	member, err := gzip.NewReader(bytes.NewReader(data))
 	if err == nil {
-		_, err = io.Copy(io.Discard, member)
+		defer body.Close()
+		_, err = io.ReadFull(body, data)
+	}
+	if errors.Is(err, io.ErrUnexpectedEOF) || err == nil && !sound(data) {
+		return pack.ErrDamaged
 	}
 	return err
 }

@@ -64,6 +64,7 @@ type Reader struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	store  store.Store
+	shared *Shared // the store, if it is one
 	source Source
 
 	crawl  string
@@ -75,20 +76,15 @@ type Reader struct {
 	spans  []*wire.Span // those of one file, or some of the tail, without a gap
 
 	current []byte  // the bytes from offset on, as far as they are at hand
-	ahead   []*read // spans being fetched, in order, from the one after current
+	piece   []byte  // their memory, if the store is Shared
+	ahead   []*read // spans being fetched, in order, from the one in which current ends
 	streak  int     // spans read since the last seek; random access fetches nothing ahead
-}
-
-type read struct {
-	span *wire.Span
-	done chan struct{}
-	data []byte
-	err  error
 }
 
 // Open starts reading an archive. The Reader is bound to ctx.
 func Open(ctx context.Context, s store.Store, source Source) (*Reader, error) {
 	r := &Reader{store: s, source: source}
+	r.shared, _ = s.(*Shared)
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	var manifest Manifest
 	err := retry(r.ctx, func(int) (err error) {
@@ -122,7 +118,8 @@ func (r *Reader) locate() (Manifest, error) {
 		}
 		tail = pack.Join(log.Unsealed(m.Head))
 	}
-	r.files, r.tail, r.spans, r.ahead = m.Files, tail, nil, nil
+	r.files, r.tail, r.spans = m.Files, tail, nil
+	r.drop()
 	return m, nil
 }
 
@@ -210,32 +207,37 @@ func (r *Reader) fill(try int) error {
 	if err := r.findSpans(at); err != nil {
 		return err
 	}
-	r.fetchAhead(at)
-	next := r.ahead[0]
-	r.ahead = r.ahead[1:]
-	<-next.done
-	if next.err != nil {
-		r.ahead, r.streak = nil, 0 // they begin after this span, which has yet to be read
-		return next.err
+	spans := r.spans[sort.Search(len(r.spans), func(i int) bool { return spanEnd(r.spans[i]) > at }):]
+	r.fetchAhead(spans, at)
+	data, err := r.await(spans[0])
+	if err != nil {
+		r.drop()
+		return err
 	}
-	r.current = next.data[at-next.span.Start:]
-	r.streak++
+	r.current = data[at-spans[0].Start:]
+	if r.shared != nil {
+		r.piece = append(r.piece[:0], r.current[:min(len(r.current), pieceBytes)]...)
+		r.current = r.piece
+	}
+	if at+int64(len(r.current)) == spanEnd(spans[0]) {
+		r.ahead[0].cancel()
+		r.ahead[0], r.ahead = nil, r.ahead[1:]
+		r.streak++
+	}
 	return nil
 }
 
-// fetchAhead makes sure that the span which holds at is being read, and some after it.
-func (r *Reader) fetchAhead(at int64) {
-	first := sort.Search(len(r.spans), func(i int) bool { return r.spans[i].Start > at }) - 1
-	for _, span := range r.spans[first+len(r.ahead):] {
+// fetchAhead has the first of some spans read, which holds at, and some after it, as far as there is memory.
+func (r *Reader) fetchAhead(spans []*wire.Span, at int64) {
+	for _, span := range spans[len(r.ahead):] {
 		if len(r.ahead) > 0 && (len(r.ahead) >= min(aheadSpans, 2*r.streak) || span.Start-at > aheadBytes) {
 			return
 		}
-		next := &read{span: span, done: make(chan struct{})}
+		next := r.startRead(span)
+		if next == nil {
+			return
+		}
 		r.ahead = append(r.ahead, next)
-		go func() {
-			defer close(next.done)
-			next.data, next.err = pack.Read(r.ctx, r.store, span.Ref)
-		}()
 	}
 }
 
@@ -251,7 +253,8 @@ func (r *Reader) Seek(offset int64, whence int) (int64, error) {
 		return 0, errors.New("seek before the start of the archive")
 	}
 	if offset != r.offset {
-		r.offset, r.current, r.ahead, r.streak = offset, nil, nil, 0
+		r.offset = offset
+		r.drop()
 	}
 	return offset, nil
 }

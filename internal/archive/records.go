@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -45,7 +46,8 @@ func (r *Records) Read(data []byte, record index.Place, from int64) error {
 	r.busy <- struct{}{}
 	defer func() { <-r.busy }()
 	if r.last != nil && r.last != a { // only one keeps a span in memory
-		r.last.current, r.last.ahead = nil, nil
+		r.last.drop()
+		r.last.piece = nil
 	}
 	r.last = a
 	if _, err = a.Seek(record.Offset+from, io.SeekStart); err == nil {
@@ -81,5 +83,5 @@ func (r *Records) readAlone(a *located, data []byte, at int64) bool {
 		return false
 	}
 	file := a.files[i]
-	return readMember(r.ctx, r.store, file.Object, file.HeaderBytes+at-file.Start, data) == nil
+	return readMember(r.ctx, r.store, file.Object, file.HeaderBytes+at-file.Start, data, warc.IsSound) == nil
 }

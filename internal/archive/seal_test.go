@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -97,6 +98,28 @@ func TestSealedFilesEndBetweenRecordsAndMatchTheirDigests(t *testing.T) {
 	if got, err := io.ReadAll(reader); err != nil || !bytes.HasSuffix(got, want) {
 		t.Errorf("the sealed archive differs: %v", err)
 	}
+}
+
+func TestSealingPassesOverAnyNumberOfGaps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := storetest.New()
+		head, _ := commitRuns(t, s, slices.Repeat([]int{10}, 2*maxGaps+2)...)
+		for i := range maxGaps + 1 {
+			s.Corrupt(pack.Name(1, fmt.Sprint(2*i)), 0)
+		}
+		var err error
+		for err == nil && head.SealedBytes < head.Position.ArchiveBytes {
+			var request *wire.SealRequest
+			request, err = plainSealer(s).Seal(t.Context(), &wire.Job{Crawl: "c", Head: head, FileBytes: 10})
+			if head.SealedBytes += request.GetFile().GetLength() + request.GetGap().GetLength(); request.GetGap() != nil {
+				head.Gaps = append(head.Gaps, request.Gap)
+			}
+		}
+		if len(head.Gaps) < maxGaps {
+			t.Fatalf("it stopped at %d gaps: %v", len(head.Gaps), err)
+		}
+		knownbug.Shows(t, "L6", err)
+	})
 }
 
 func TestAJobEndsOnlyIfItStandsStill(t *testing.T) {

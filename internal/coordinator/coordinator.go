@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/export"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/leader"
@@ -41,6 +42,8 @@ const (
 	standingsInterval = time.Second
 	// standingsLife is how long standings are believed without a leader.
 	standingsLife = 5 * time.Second
+	// downloadBytes is for what all downloads together have read from the store.
+	downloadBytes = 384 << 20
 )
 
 // Parts are what a Coordinator is made of, apart from what Run is given.
@@ -87,9 +90,10 @@ func New(parts Parts) *Coordinator {
 		MaxWidth: parts.MaxWidth, WarmRate: parts.WarmRate, Upkeep: parts.Upkeep, Dialer: parts.Dialer, Secrets: ledger.Cipher(parts.Secret), Log: parts.Log,
 	})
 	c.observer = monitor.NewObserver(c.ledger, c.leader.Leads)
+	downloads := archive.Share(parts.Store, downloadBytes)
 	c.server = server.New(server.Config{
-		Ledger: c.ledger, Catalog: catalog.Catalog{Ledger: c.ledger, Cache: retired, Store: parts.Store}, Store: parts.Store, Network: parts.Network,
-		Observer: c.observer, Exports: export.New(parts.Store), Poller: parts.Poller, Names: parts.Names, Secret: parts.Secret, Log: parts.Log,
+		Ledger: c.ledger, Catalog: catalog.Catalog{Ledger: c.ledger, Cache: retired, Store: parts.Store}, Store: downloads, Network: parts.Network,
+		Observer: c.observer, Exports: export.New(downloads), Poller: parts.Poller, Names: parts.Names, Secret: parts.Secret, Log: parts.Log,
 		ReplayURL: parts.ReplayURL, Dialer: parts.Dialer,
 	})
 	return c

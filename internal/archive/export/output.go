@@ -20,6 +20,8 @@ type Output struct {
 	// Tag differs between outputs that differ, even if they are of the same
 	// version: nodes may run different releases.
 	Tag string
+	// AsOf is empty but for a report. It has what that shows besides its version, for Crawl.AsOf.
+	AsOf string
 	// Large says that laying it out takes seconds or minutes.
 	Large bool
 	Size  int64 // once it has been laid out
@@ -67,7 +69,16 @@ func (e *Exporter) Open(ctx context.Context, c Crawl, format Format, version int
 		sum = crc32.Update(sum+uint32(len(c.Seeds)), crc32.IEEETable, opening) // these change without a new version
 	}
 	o.Tag = fmt.Sprintf("%d-%08x", version, sum)
+	if format == FormatReport {
+		o.AsOf = c.Now()
+		o.Tag += "-" + o.AsOf
+	}
 	return o, nil
+}
+
+// Salvage writes the sound records of a damaged crawl.
+func (e *Exporter) Salvage(ctx context.Context, c Crawl, w io.Writer) error {
+	return e.index.Salvage(ctx, c.Source, w)
 }
 
 func (o *Output) beginLayout() error {

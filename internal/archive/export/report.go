@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
+	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 // A Report is a crawl's totals.
@@ -23,7 +27,7 @@ type Report struct {
 // ReportHead is the part of a report whose size is bounded.
 type ReportHead struct {
 	Crawl       string               `json:"crawl"`
-	Skips       map[crawl.Skip]int64 `json:"skips" doc:"Links not followed and URLs given up, by reason, as of now."`
+	Skips       map[crawl.Skip]int64 `json:"skips" doc:"Links not followed and URLs given up, by reason, as of now or of as_of."`
 	Total       index.Counts         `json:"total" doc:"URLs excluded while queued leave no record, so they count as failed here and in no table."`
 	Version     int64                `json:"version" doc:"The length of the WARC that is reported on."`
 	ReadBytes   int64                `json:"read_bytes" doc:"How much of that is counted. It can be less only with ?top=, while an archive from an older release is being indexed."`
@@ -43,6 +47,35 @@ type SeedRow struct {
 	Row
 	Status   int64  `json:"status" doc:"Of the seed itself; 0 until it has been tried."`
 	Redirect string `json:"redirect,omitempty"`
+}
+
+// Now describes what a report shows that the archive does not say, and that changes without a new version:
+// the number of seeds, and the skips. It is like "3.out_of_scope.40".
+func (c Crawl) Now() string {
+	text := strconv.Itoa(len(c.Seeds))
+	for _, why := range slices.Sorted(maps.Keys(c.Skips)) {
+		text += fmt.Sprintf(".%s.%d", why, c.Skips[why])
+	}
+	return text
+}
+
+// AsOf returns c as it was when one of its reports had this Output.AsOf. It reports false if that cannot have been.
+func (c Crawl) AsOf(text string) (_ Crawl, ok bool) {
+	fields := strings.Split(text, ".")
+	seeds, err := strconv.ParseUint(fields[0], 10, 31)
+	if err != nil || int(seeds) > len(c.Seeds) || len(fields)%2 == 0 {
+		return c, false
+	}
+	then := c
+	then.Seeds, then.Skips = c.Seeds[:seeds], map[crawl.Skip]int64{}
+	for pair := range slices.Chunk(fields[1:], 2) {
+		n, err := strconv.ParseUint(pair[1], 10, 63)
+		if _, known := c.Skips[crawl.Skip(pair[0])]; err != nil || !known {
+			return c, false
+		}
+		then.Skips[crawl.Skip(pair[0])] = int64(n)
+	}
+	return then, true
 }
 
 func first[T any](list []T, n int) []T { return list[:min(len(list), n)] }
@@ -68,8 +101,8 @@ func (c Crawl) seedRow(t index.Keyed) SeedRow {
 func (c Crawl) emptySeeds(prefix string, n int) (rows []index.Row) {
 	listed := map[string]bool{}
 	for number, seed := range first(c.Seeds, n) {
-		if !listed[seed] {
-			listed[seed] = true
+		if normal, _ := weburl.Normalize(seed); !listed[cmp.Or(normal, seed)] { // the first of its spellings has the counts
+			listed[cmp.Or(normal, seed)] = true
 			rows = append(rows, index.Row{Key: prefix + index.NumberKey(index.Seeds, int64(number))})
 		}
 	}

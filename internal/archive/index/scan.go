@@ -2,7 +2,6 @@ package index
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -155,7 +154,7 @@ func (s *scanner) readFields() (func(name string) string, error) {
 		name, value, _ := strings.Cut(line, ":")
 		name = strings.ToLower(strings.TrimRight(name, " \t"))
 		if _, seen := fields[name]; !seen {
-			fields[name] = strings.Trim(value, " \t")
+			fields[name] = strings.Trim(value, " \t\r")
 		}
 	}
 }
@@ -165,7 +164,7 @@ func (s *scanner) readLine() (string, error) {
 		part, err := s.text.ReadSlice('\n')
 		s.line = append(s.line, part[:min(len(part), maxFieldBytes-len(s.line))]...)
 		if err != bufio.ErrBufferFull {
-			return string(bytes.TrimRight(s.line, "\r\n")), err
+			return strings.TrimSuffix(strings.TrimSuffix(string(s.line), "\n"), "\r"), err
 		}
 	}
 }

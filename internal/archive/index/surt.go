@@ -45,6 +45,9 @@ func surtHost(authority string) string {
 	if i := strings.LastIndexByte(authority, ':'); i > strings.LastIndexByte(authority, ']') {
 		host, port = authority[:i], authority[i:]
 	}
+	if port == ":0" {
+		port = ""
+	}
 	host = strings.Trim(strings.ReplaceAll(strings.Trim(host, "[]"), "..", "."), ".")
 	labels := strings.Split(host, ".")
 	if len(labels) > 1 && strings.TrimRight(labels[0], "0123456789") == "www" {

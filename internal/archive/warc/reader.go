@@ -2,6 +2,7 @@ package warc
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"io"
 	"strconv"
@@ -30,3 +31,28 @@ func Block(record io.Reader) (io.Reader, error) {
 		}
 	}
 }
+
+// IsSound reports whether data is whole records as this package writes them. Gzip's checksum
+// leaves out a member's header, so that must be one of ours, which differ only in their time.
+func IsSound(data []byte) bool {
+	var member gzip.Reader
+	for rest := bytes.NewReader(data); rest.Len() > 0; {
+		header := string(data[len(data)-rest.Len():][:min(rest.Len(), len(ownHeader))])
+		if header != ownHeader && header != libraryHeader || member.Reset(rest) != nil {
+			return false
+		}
+		member.Multistream(false)
+		if _, err := io.Copy(io.Discard, &member); err != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// IsInfo reports whether data is exactly what Info would return for the text in it.
+func IsInfo(data []byte) bool {
+	const before, after = len(ownHeader) + 5, 8
+	return len(data) >= before+after && bytes.Equal(data, storedMember(data[before:len(data)-after]))
+}
+
+const ownHeader, libraryHeader = "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff", "\x1f\x8b\x08\x00\x00\x09\x6e\x88\x00\xff"

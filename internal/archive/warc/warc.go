@@ -169,7 +169,7 @@ func InfoFields(pairs ...string) []byte {
 // does this for us, because the result's length fixes every later offset of an archive, and
 // so must not change with a library's version.
 func storedMember(text []byte) []byte {
-	const header, finalStoredBlock = "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff", "\x01"
+	const header, finalStoredBlock = ownHeader, "\x01"
 	member := binary.LittleEndian.AppendUint16([]byte(header+finalStoredBlock), uint16(len(text)))
 	member = append(binary.LittleEndian.AppendUint16(member, ^uint16(len(text))), text...)
 	member = binary.LittleEndian.AppendUint32(member, crc32.ChecksumIEEE(text))

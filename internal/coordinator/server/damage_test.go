@@ -57,3 +57,19 @@ func TestWASAPIsNextPageIsNotShiftedByADeletion(t *testing.T) {
 	}
 	operator.want(422, "GET /wasapi/v1/webdata?cursor=x", "")
 }
+
+func TestAMissingFileIsCalledDamageAndTheRestCanBeDownloaded(t *testing.T) {
+	cluster, operator := start(t)
+	id := cluster.Finished(t, localtest.Hasty(localtest.Seed("h.test", 3))).ID
+	localtest.Eventually(t, "it is sealed", func() bool { return operator.want(200, "GET /wasapi/v1/webdata", "").json["count"] == 1.0 })
+	call := "GET /v1/crawls/" + id + "/warc"
+	if pages := localtest.Pages(t, operator.want(200, call+"?skip_damaged=true", "").raw); pages != 3 {
+		t.Errorf("%d pages of a sound crawl", pages)
+	}
+	if err := os.RemoveAll(filepath.Join(cluster.Dir, "store", "warc", id)); err != nil {
+		t.Fatal(err)
+	}
+	if got := operator.want(503, "GET /v1/crawls/"+id+"/cdxj", ""); !strings.Contains(string(got.raw), "damaged") {
+		t.Errorf("got %s", got.raw)
+	}
+}

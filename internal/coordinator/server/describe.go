@@ -148,6 +148,9 @@ func whyNotFaster(c api.Crawl) string {
 	case crawl.ByStoreFull:
 		return "The object store is full. Nothing saved is lost, and it carries on once there is room; deleting a crawl makes some."
 	case crawl.BySealing:
+		if slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code == crawl.WarnDamaged }) {
+			return "Its pages wait to be copied into WARC files, and some of them are damaged in the store. Tell the operator."
+		}
 		return "Its pages are saved faster than they can be copied into WARC files, so it waits for that."
 	case crawl.ByStore:
 		return "The object store is slow, unreachable or full, so it waits for what it has fetched to be saved."

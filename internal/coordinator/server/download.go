@@ -77,6 +77,8 @@ type RangeInput struct {
 type downloadInput struct {
 	OutputInput
 	Name string `query:"name" doc:"The filename in a line from /cdx. If that is another of your crawls' WARC, that is served instead."`
+
+	SkipDamaged bool `query:"skip_damaged" doc:"For a crawl whose download breaks: all its sound records, and a metadata record for each hole. It has no ranges, and no originals."`
 }
 
 // OpenArchive returns all that one of the caller's crawls has saved so far. The reader is bound to ctx.
@@ -100,6 +102,9 @@ func (s *Server) downloadWARC(ctx context.Context, caller Caller, in *downloadIn
 	if other, ok := strings.CutSuffix(in.Name, ".warc.gz"); ok && in.Signature == "" && catalog.IsID(other) {
 		in.ID = other
 	}
+	if in.SkipDamaged {
+		return s.salvage(ctx, caller, in)
+	}
 	if in.Originals {
 		if c, err := s.owned(ctx, caller, in.ID); err != nil {
 			return nil, err
@@ -118,6 +123,20 @@ func (s *Server) downloadWARC(ctx context.Context, caller Caller, in *downloadIn
 	}), nil
 }
 
+func (s *Server) salvage(ctx context.Context, caller Caller, in *downloadInput) (*huma.StreamResponse, error) {
+	if in.Originals || in.Range != "" {
+		return nil, invalid("query.skip_damaged", "it cannot be had with originals, or in ranges")
+	}
+	c, err := s.exportable(ctx, caller, in.ID)
+	return stream(func(w http.ResponseWriter, r *http.Request) {
+		attach(w, warcType, c.ID+".sound.warc.gz")
+		sandbox(w)
+		if r.Method == http.MethodGet {
+			s.abortIf(r, s.cfg.Exports.Salvage(ctx, c, patientWriter{w}))
+		}
+	}), err
+}
+
 // attach makes a browser save the reply. The name must be of our own making.
 func attach(w http.ResponseWriter, mediaType, filename string) {
 	w.Header().Set("Content-Type", mediaType)
@@ -129,7 +148,7 @@ func attach(w http.ResponseWriter, mediaType, filename string) {
 // rest of that one, where it would otherwise have to start again.
 func (s *Server) serveGrowing(w http.ResponseWriter, r *http.Request, content io.ReadSeeker, size int64) {
 	earlier, err := strconv.ParseInt(strings.Trim(r.Header.Get("If-Range"), `"`), 10, 64)
-	if err == nil && 0 < earlier && earlier < size && hasOneRange(r.Header.Get("Range")) {
+	if err == nil && r.Header.Get("If-Range") == fmt.Sprintf(`"%d"`, earlier) && 0 < earlier && earlier < size && hasOneRange(r.Header.Get("Range")) {
 		size = earlier
 	}
 	s.serve(w, r, content, size, strconv.FormatInt(size, 10))
@@ -151,6 +170,10 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request, content io.ReadSe
 
 func identify(w http.ResponseWriter, tag string) {
 	w.Header().Set("ETag", `"`+tag+`"`)
+	sandbox(w)
+}
+
+func sandbox(w http.ResponseWriter) {
 	// Archived pages are hostile. Should a browser ever render them, it must not
 	// be with the dashboard's origin.
 	w.Header().Set("Content-Security-Policy", "sandbox; default-src 'none'")

@@ -79,6 +79,7 @@ type OutputInput struct {
 	RangeInput
 	Signature string `query:"signature" doc:"From a download link, in place of a token."`
 	Version   int64  `query:"version" minimum:"1" doc:"The output as it was when the WARC had this length."`
+	AsOf      string `query:"as_of" maxLength:"2000" doc:"For a report, from its Content-Location: the skips and seeds that it showed then."`
 	Originals bool   `query:"originals" doc:"For a deduplicated crawl's WARC, WACZ or CDXJ: with the originals of its revisits at the WARC's end, so that it stands alone."`
 	Retried   bool   `query:"retried" doc:"For a WACZ or CDXJ that is replayed together with a retry: its index leaves out the responses that were cut short or have a 5xx or a 429."`
 	Prefer    string `header:"Prefer" doc:"With wait=SECONDS, an output that takes longer to prepare is answered with 202."`
@@ -129,12 +130,21 @@ func (s *Server) exportable(ctx context.Context, caller Caller, id string) (expo
 // openOutput opens the version that is asked for, or being resumed, or else the latest.
 func (s *Server) openOutput(ctx context.Context, c export.Crawl, format export.Format, in *OutputInput) (*export.Output, error) {
 	giveUp := in.giveUp()
-	if in.Version != 0 {
-		return s.cfg.Exports.Open(ctx, c, format, in.Version, giveUp)
+	tag := strings.SplitN(strings.Trim(in.IfRange, `"`), "-", 3)
+	then := c
+	if in.AsOf != "" {
+		var ok bool
+		if then, ok = c.AsOf(in.AsOf); !ok {
+			return nil, archive.ErrNoVersion
+		}
+	} else if len(tag) == 3 && hasOneRange(in.Range) && (in.Version == 0 || tag[0] == strconv.FormatInt(in.Version, 10)) {
+		then, _ = c.AsOf(tag[2])
 	}
-	text, _, _ := strings.Cut(strings.Trim(in.IfRange, `"`), "-")
-	if resumed, err := strconv.ParseInt(text, 10, 64); err == nil && hasOneRange(in.Range) {
-		if out, err := s.cfg.Exports.Open(ctx, c, format, resumed, giveUp); !errors.Is(err, archive.ErrNoVersion) {
+	if in.Version != 0 {
+		return s.cfg.Exports.Open(ctx, then, format, in.Version, giveUp)
+	}
+	if resumed, err := strconv.ParseInt(tag[0], 10, 64); err == nil && hasOneRange(in.Range) {
+		if out, err := s.cfg.Exports.Open(ctx, then, format, resumed, giveUp); !errors.Is(err, archive.ErrNoVersion) {
 			return out, err
 		}
 	}
@@ -161,14 +171,14 @@ func (s *Server) downloadOutput(ctx context.Context, caller Caller, o output, in
 	}
 	if pending, ok := errors.AsType[*export.Pending](err); ok {
 		return stream(func(w http.ResponseWriter, r *http.Request) {
-			w.Header().Set("Location", atVersion(*r.URL, pending.Version))
+			w.Header().Set("Location", atVersion(*r.URL, pending.Version, in.AsOf))
 			writeJSON(w, http.StatusAccepted, pending)
 		}), nil
 	}
 	return stream(func(w http.ResponseWriter, r *http.Request) {
 		defer out.Close()
 		attach(w, o.mediaType, c.ID+o.extension)
-		w.Header().Set("Content-Location", atVersion(*r.URL, out.Version))
+		w.Header().Set("Content-Location", atVersion(*r.URL, out.Version, out.AsOf))
 		if !streams {
 			s.serve(w, r, out, out.Size, out.Tag)
 			return
@@ -179,8 +189,11 @@ func (s *Server) downloadOutput(ctx context.Context, caller Caller, o output, in
 	}), err
 }
 
-func atVersion(u url.URL, version int64) string {
+func atVersion(u url.URL, version int64, asOf string) string {
 	query := u.Query()
+	if asOf != "" {
+		query.Set("as_of", asOf)
+	}
 	query.Set("version", strconv.FormatInt(version, 10))
 	return u.EscapedPath() + "?" + query.Encode()
 }
@@ -248,6 +261,9 @@ func (s *Server) createDownloadLink(ctx context.Context, caller Caller, in *down
 	link := path + "?signature=" + signature
 	if in.Format != "warc" { // A replay tool reads a WACZ in hundreds of pieces, which must be of one version.
 		link += fmt.Sprintf("&version=%d", c.Version)
+	}
+	if in.Format == string(export.FormatReport) {
+		link += "&as_of=" + c.Now()
 	}
 	if in.Originals && c.Deduplicated {
 		link += "&originals=true"

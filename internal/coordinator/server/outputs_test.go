@@ -144,3 +144,33 @@ func TestWASAPIServesATenantItsOwnFiles(t *testing.T) {
 	}
 	stranger.want(401, "POST /v1/crawls/"+ids[0]+"/cancel", "", password...) // A browser would send it unasked.
 }
+
+func TestAVersionOfTheReportKeepsItsSkipsAndSeeds(t *testing.T) {
+	_, operator := start(t)
+	crawl := operator.submit(`{"seeds": ["http://a.test/100000/1"], "politeness": {"delay_ms": 20}, "scope": {"exclude": ["7$"]}}`)
+	skips := func() string { return fmt.Sprint(operator.want(200, "GET "+crawl+"/report", "").json["skips"]) }
+	localtest.Eventually(t, "a link is skipped", func() bool { return skips() != "map[]" })
+	first := operator.want(200, "GET "+crawl+"/report", "")
+	localtest.Eventually(t, "more are skipped", func() bool { return skips() != fmt.Sprint(first.json["skips"]) })
+	operator.want(200, "POST "+crawl+"/seeds", "http://b.test/1/1\n")
+	again := operator.want(200, "GET "+first.Header.Get("Content-Location"), "")
+	rest := operator.want(206, "GET "+crawl+"/report", "", "Range", "bytes=10-", "If-Range", first.Header.Get("ETag"))
+	if !bytes.Equal(again.raw, first.raw) || !bytes.Equal(rest.raw, first.raw[10:]) {
+		t.Errorf("it was %s, and is %s", first.raw, again.raw)
+	}
+	operator.want(404, "GET "+crawl+"/report?version=1&as_of=1.forged.1", "")
+}
+
+func TestTwoSpellingsOfASeedAreReportedAsOne(t *testing.T) {
+	cluster, operator := start(t)
+	c := cluster.Finished(t, localtest.Hasty("http://a.test/1/1", "HTTP://A.test:80/1/1#top"))
+	for _, query := range []string{"", "?top=5"} {
+		if seeds := operator.want(200, "GET /v1/crawls/"+c.ID+"/report"+query, "").json["seeds"].([]any); len(seeds) != 1 || seeds[0].(map[string]any)["status"] != 200.0 {
+			t.Errorf("the seeds are %v", seeds)
+		}
+	}
+	whole := operator.want(200, "GET /v1/crawls/"+c.ID+"/warc", "")
+	if got := operator.want(200, "GET /v1/crawls/"+c.ID+"/warc", "", "Range", "bytes=1-", "If-Range", "500"); !bytes.Equal(got.raw, whole.raw) {
+		t.Errorf("an If-Range that is no tag gave %d of %d bytes", len(got.raw), len(whole.raw))
+	}
+}

@@ -55,6 +55,15 @@ func (c *Cache) Put(key, value any, bytes int64) {
 	c.roomBytes -= bytes
 }
 
+// Delete removes the value under a key, if there is one.
+func (c *Cache) Delete(key any) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e := c.byKey[key]; e != nil {
+		c.removeLocked(e)
+	}
+}
+
 func (c *Cache) removeLocked(e *list.Element) {
 	it := c.order.Remove(e).(item)
 	delete(c.byKey, it.key)

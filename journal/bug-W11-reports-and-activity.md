@@ -1,0 +1,15 @@
+# W11: forged activity, a report's version that changed, and smaller wrong answers
+
+| how it showed | the cause, and the fix | test |
+|---|---|---|
+| A site could forge lines in `/activity` | That looked for gzip headers in the archive. It comes from [the index](32-index-at-capture.md) now | `TestAPageCannotForgeActivity` |
+| A report's `Content-Location` gave other bytes later, and its download could not resume | Skips and seeds are not in the archive, and were always today's. The `ETag` and that URL (`as_of`) now carry them | `TestAVersionOfTheReportKeepsItsSkipsAndSeeds` |
+| A missing sealed file was reported as "the cluster is not available" | A missing object now counts as damage | `TestAMissingFileIsCalledDamageAndTheRestCanBeDownloaded` |
+| The second spelling of a seed stayed at status 0 | Seeds that normalise alike have one row | `TestTwoSpellingsOfASeedAreReportedAsOne` |
+| An `If-Range` of bare digits got a 200 that ended at that length | Only a real tag names a version | the same |
+| A header line of `\r\r\n` gave the wrong size and type, and port 0 the wrong key | The scanner ends a head where the fetcher does, and the key leaves that port out | `TestAnIndexMadeFromRecordsEndsAHeadWhereTheFetcherDoes` |
+| Rot in the first bytes of a sealed file was served | Gzip's checksum leaves out the header, which is now compared too | `TestRotInTheHeaderOfASealedFileIsNeverServed` |
+
+The CDXJ's `mime` still differs from `cdxj-indexer`'s if it is empty, over 100 bytes or not ASCII. That is on purpose, since a site chooses it, and [the guide](../docs/outputs.md) says so.
+
+**The cost.** A report's `ETag` is longer.
