@@ -66,6 +66,8 @@ func showMembers(statuses []member.Status) error {
 		}
 		if len(s.Leads) > 0 {
 			state = "leader"
+		} else if s.Serving && s.Unled {
+			state = "waiting: it hears no leader"
 		} else if s.Serving {
 			state = "voter"
 		}

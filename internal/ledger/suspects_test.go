@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -67,6 +68,19 @@ func TestCellTakesItsCrawlOnlyFromTheHolderThatStartedIt(t *testing.T) {
 			if holder := c.crawl(id).Head.Holder; holder != step.holder {
 				c.Errorf("after %s has joined, %s holds the crawl", step.lease, holder)
 			}
+		}
+	})
+}
+
+func TestACrawlThatIsNamedTwiceGetsOneStrike(t *testing.T) {
+	simulate(t, options{}, func(c *cluster) {
+		c.join("w")
+		id := c.submit("library").ID
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+		defer cancel()
+		err := c.ledgers[0].Accuse(ctx, &wire.AccuseRequest{Death: "d", Crawls: []string{id, id}})
+		if strikes := c.crawl(id).Record.Suspicion.GetStrikes(); err != nil || strikes != 1 {
+			c.Errorf("%d strikes: %v", strikes, err)
 		}
 	})
 }

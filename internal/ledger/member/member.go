@@ -211,6 +211,7 @@ func (m *Member) Status() Status {
 		s.Waived, s.Restore = nil, false
 	}
 	m.mu.Unlock()
+	s.Unled = node != nil && !node.hasLeader()
 	if node != nil && node.leads() {
 		s.Leads = node.seats()
 	}

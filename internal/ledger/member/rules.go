@@ -31,6 +31,7 @@ type Status struct {
 	ID      uint64 `json:"id,omitempty"`    // its raft identity; zero while it waits
 	Leads   []Seat `json:"leads,omitempty"` // the membership, if it is the leader
 	Serving bool   `json:"serving"`
+	Unled   bool   `json:"unled,omitempty"`   // it runs raft, but hears no leader
 	Waiting string `json:"waiting,omitempty"` // for what, in words
 }
 

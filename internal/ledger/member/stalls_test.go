@@ -139,3 +139,13 @@ func TestATransactionThatWentToALostLeaderIsGivenUp(t *testing.T) {
 		t.Errorf("it was left to time out: %v", err)
 	}
 }
+
+// An operator takes "voter" for the sign that the next coordinator may be restarted.
+func TestAMemberThatHearsNoLeaderSaysSo(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.signal(syscall.SIGSTOP, c.nodes[1:]...)
+	c.eventually("it to say so", func() bool { return c.nodes[0].status().Unled })
+	c.signal(syscall.SIGCONT, c.nodes[1:]...)
+	c.eventually("it to hear one", func() bool { s := c.nodes[0].status(); return s.Serving && !s.Unled })
+}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -33,7 +34,7 @@ func trialEnd(s *wire.Suspicion) time.Time {
 // Accuse gives a strike to each crawl that the evidence of a death points at. Only the death
 // of its cell, reported by a worker that outlived it, pauses a crawl. It reports false if it has left some to another decision.
 func (t *Tx) Accuse(request *wire.AccuseRequest) (done bool) {
-	for _, id := range request.Crawls {
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(request.Crawls))) { // etcd refuses to write a key twice
 		if t.Full() {
 			return false
 		}

@@ -36,12 +36,13 @@ type webhookState struct {
 	events   map[string]*wire.Event // by name, which sorts by time
 	waiting  sortedSets[string]     // the names of events, by webhook
 	owed     sortedSets[string]     // likewise, by tenant
+	ofCrawl  sortedSets[string]     // and by crawl
 }
 
 func newWebhookState() webhookState {
 	return webhookState{
 		byTenant: map[string]*wire.Webhooks{}, byID: map[string]Webhook{}, statuses: map[string]*wire.WebhookStatus{},
-		events: map[string]*wire.Event{}, waiting: sortedSets[string]{}, owed: sortedSets[string]{},
+		events: map[string]*wire.Event{}, waiting: sortedSets[string]{}, owed: sortedSets[string]{}, ofCrawl: sortedSets[string]{},
 	}
 }
 
@@ -68,8 +69,10 @@ func (s *webhookState) setEvent(name string, event *wire.Event) {
 	}
 	if event != nil {
 		s.owed.edit(event.Tenant, name, (*sortedSet).add)
+		s.ofCrawl.edit(event.Crawl, name, (*sortedSet).add)
 	} else if old != nil {
 		s.owed.edit(old.Tenant, name, (*sortedSet).remove)
+		s.ofCrawl.edit(old.Crawl, name, (*sortedSet).remove)
 	}
 	setOrDelete(s.events, name, event)
 }
@@ -130,6 +133,9 @@ func (t *Tx) putEvent(id string, record *wire.CrawlRecord) {
 	event := &wire.Event{
 		Tenant: record.Tenant, Crawl: id, Version: record.Version, At: t.env.Now.UnixNano(),
 		State: record.State, Reason: record.Reason, Schedule: record.Schedule,
+	}
+	for _, name := range t.webhooks.ofCrawl[id].last(1, "") { // Another coordinator's clock may be ahead.
+		event.At = max(event.At, t.webhooks.events[name].At)
 	}
 	wanted := func(name string) bool { return strings.TrimPrefix(name, "crawl.") == event.State }
 	for _, hook := range t.webhooksOf(record.Tenant) {

@@ -82,3 +82,14 @@ func TestATenantsWebhooksAndEventsAreBounded(t *testing.T) {
 	}
 	b.wantEvents("1", "[running]")
 }
+
+func TestACrawlsEventsKeepTheirOrderWhateverTheCoordinatorsClocks(t *testing.T) {
+	b := newBookOfTenants(t, 10, map[string]*wire.TenantLimits{"library": nil})
+	b.check(b.addWebhook("library", "all"))
+	id := b.submit("library")
+	b.env.Now = b.env.Now.Add(-time.Second)
+	b.do(func(t *rules.Tx) { b.check(t.Suspend(id, "")) })
+	b.env.Now = b.env.Now.Add(-time.Second)
+	b.do(func(t *rules.Tx) { b.check(t.Cancel(id)) })
+	b.wantEvents("all", "[running suspended cancelled]")
+}

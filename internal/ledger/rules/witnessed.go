@@ -6,6 +6,7 @@ package rules
 // lose their disks. All coordinators read the same note, so they show the same counts.
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -211,6 +212,36 @@ func (s *State) globalRevision(revision int64) int64 {
 
 // fromEarlierEpoch takes a number from globalRevision.
 func (s *State) fromEarlierEpoch(global int64) bool { return global < s.globalRevision(0) }
+
+// Lacks reports whether a ledger's entries, by key, cannot have followed from a revision at which a key was as the change
+// says. In doubt it says no. If the change is recent, the ledger has not heard that it was witnessed, and so has not retired its crawl.
+func Lacks(entries map[string]kv.Entry, change *wire.LedgerChange, revision int64, recent bool) bool {
+	kind := kindOf(change.Key)
+	e, exists := entries[change.Key]
+	switch {
+	case !exists:
+		_, deleted := entries[keyDeleted+change.Key[len(kind):]]
+		return !change.Deleted && (kind == keyTenant || kind == keyWebhooks || kind == keyCrawl && recent && !deleted)
+	case !change.Deleted && bytes.Equal(e.Value, change.Value):
+		return false
+	case e.Revision <= revision:
+		return true
+	}
+	// It has been written since. Some things in it only grow.
+	own, stored := newMessage(kind), newMessage(kind)
+	if own == nil || proto.Unmarshal(e.Value, own) != nil || proto.Unmarshal(change.Value, stored) != nil {
+		return false
+	}
+	switch stored := stored.(type) {
+	case *wire.Head:
+		own := own.(*wire.Head)
+		return own.Token < stored.Token || own.SealedBytes < stored.SealedBytes ||
+			own.Position.GetSequence() < stored.Position.GetSequence() || own.Position.GetSaved() < stored.Position.GetSaved()
+	case *wire.CrawlRecord:
+		return own.(*wire.CrawlRecord).Version <= stored.Version
+	}
+	return false
+}
 
 // PrepareHeads prepares the ledger's values, by key, for a new epoch. Each crawl that has not
 // ended gets a token that no earlier epoch can have issued. So a holder that knows of commits,

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
@@ -108,5 +109,59 @@ func TestObjectsOfAnOlderEpochThatComeBackAreIgnored(t *testing.T) {
 			s.awaitService()
 			s.wantShown(h, crawl.Running, h.saved)
 		}
+	})
+}
+
+// The deposed leader's disk has seen all but the store's last object, and has more revisions than that.
+func TestALongerHistoryDoesNotWinOverASingleLaterObject(t *testing.T) {
+	for _, change := range []string{"a commit", "a new crawl", "a cancel"} {
+		t.Run(change, func(t *testing.T) {
+			simulate(t, func(s *set) {
+				h, state := s.submit(), crawl.Running
+				time.Sleep(time.Second / 2)
+				deposed := ledgertest.NewCluster()
+				deposed.Convene(s.kv.Disk())
+				for range 100 {
+					_, _, _ = deposed.Client(0).Apply(s.ctx, []kv.Txn{{Then: []kv.Write{{Key: "pulse/"}}}})
+				}
+				switch change {
+				case "a commit":
+					s.saveMany(h, 1)
+				case "a new crawl":
+					h = s.submit()
+				default:
+					must(s.members[0].Cancel(s.ctx, h.id))
+					s.members[0].Confirm(s.ctx)
+					state = crawl.Cancelled
+				}
+				s.wantShown(h, state, h.saved)
+				s.restart(deposed.Disk())
+				s.awaitService()
+				s.wantShown(h, state, h.saved)
+			})
+		})
+	}
+}
+
+func TestGoodDisksWinOverAnObjectThatWasStoredAndNeverAnnounced(t *testing.T) {
+	simulate(t, func(s *set) {
+		h, gone := s.submit(), s.submit()
+		for _, m := range s.members {
+			m.store.SetHook(func(call storetest.Call) (fault storetest.Fault) {
+				if call.Op == storetest.Get && strings.HasSuffix(call.Name, "/claim") {
+					fault.Err = storetest.ErrInjected // The recorder stores objects, and cannot tell whether they count.
+				}
+				return fault
+			})
+		}
+		s.saveMany(h, 3)
+		cancelled := must(s.members[0].Cancel(s.ctx, gone.id))
+		time.Sleep(2 * time.Second)
+		s.cutStore()
+		must(0, s.members[0].Delete(s.ctx, cancelled, nil))
+		s.saveMany(h, 3)
+		s.restart(s.kv.Disk())
+		s.awaitService()
+		s.wantShown(h, crawl.Running, 6)
 	})
 }

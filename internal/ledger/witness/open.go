@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -46,6 +47,12 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 		return errOvertaken // the epoch was opened after these entries were read
 	}
 	restoring := isBehind(w.record, revision, stored)
+	if !restoring {
+		restoring, err = w.hasDiverged(ctx, entries, stored)
+		if err != nil {
+			return err
+		}
+	}
 	if restoring {
 		values, err = w.objects.load(ctx, stored)
 		if err != nil {
@@ -230,6 +237,28 @@ func isBehind(own record, revision int64, stored []object) bool {
 		return own.GetEpoch() <= stored[0].epoch.number
 	}
 	return slices.ContainsFunc(stored, func(o object) bool { return o.to > revision || o.from > own.GetWitnessed() })
+}
+
+// hasDiverged is for a ledger that has as many revisions as the store, but never heard that the last object
+// was stored. Its latest revisions may be a deposed leader's, and not those of the object. Only the contents can tell.
+func (w *Witness) hasDiverged(ctx context.Context, entries []kv.Entry, stored []object) (bool, error) {
+	if len(stored) == 0 {
+		return false, nil
+	}
+	last := stored[len(stored)-1]
+	if last.epoch != w.record.epoch() || last.to <= w.record.GetWitnessed() {
+		return false, nil
+	}
+	changes, err := w.objects.get(ctx, last)
+	if errors.Is(err, pack.ErrDamaged) || errors.Is(err, store.ErrNotFound) {
+		return false, nil // nothing could be restored from it
+	}
+	own := make(map[string]kv.Entry, len(entries))
+	for _, e := range entries {
+		own[e.Key] = e
+	}
+	recent := last.kind == kindChanges && last.from == w.record.GetWitnessed()
+	return slices.ContainsFunc(changes, func(c *wire.LedgerChange) bool { return rules.Lacks(own, c, last.to, recent) }), err
 }
 
 func durableValues(entries []kv.Entry) map[string][]byte {

@@ -1,0 +1,13 @@
+# ledger 1: a deposed leader's disk won over the store's last object
+
+**How it showed.** Found by reading. A leader is cut off with writes that nobody accepted. The others commit, the store witnesses that in one object, and users see it. If the others then lose
+their disks before a second object is stored, the ledger went on from the deposed leader's disk: a count fell, a cancel was undone, or a new crawl was gone.
+
+**Cause.** The disk's own writes gave it as many revisions as the store had, and only a second object would have shown that it had missed an announcement.
+
+**Fix.** If the disk never heard of the store's last object, the coordinators read that and compare it with the ledger (`rules.Lacks`). They restore if the ledger cannot have followed from it.
+Doubt counts for the disks, since good ones may hold writes that the store never got. So a deposed leader that wrote the very same key can still win, unless it is a crawl's record or head.
+
+**Tests.** `TestALongerHistoryDoesNotWinOverASingleLaterObject`, and `TestGoodDisksWinOverAnObjectThatWasStoredAndNeverAnnounced` for the other side.
+
+**Cost.** At most one more read when the coordinators convene.
