@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -13,12 +14,15 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
 	// earlierPatience is how long a lookup may take, and for how long none is tried after one has failed.
 	earlierPatience = 5 * time.Second
+	// outagePatience is for how long Has waits for lookups to work again.
+	outagePatience = 10 * time.Minute
 	// earlierLife is how long a manifest is used while it works. A later one may have more records, or fewer tables.
 	earlierLife = 3 * earlierPatience
 )
@@ -32,8 +36,10 @@ type Earlier struct {
 	reads  *rate.Limiter // its tenant's, for the bytes of unsealed entries
 	sound  sync.Map      // by crawl: whether it had no damageMark when that was first asked
 
-	mu      sync.Mutex
-	retryAt time.Time // zero while lookups work
+	mu       sync.Mutex
+	retryAt  time.Time // zero while lookups work
+	failure  error     // the latest, while they fail
+	failedAt time.Time // the first, likewise
 
 	locating  *semaphore.Weighted // guards these three
 	manifest  Manifest
@@ -48,8 +54,30 @@ func (x *Index) Earlier(tenant string, source Source) *Earlier {
 
 // Find is like Index.Find. It fails only if it has tried.
 func (e *Earlier) Find(ctx context.Context, url string) (_ index.Entry, found bool, _ error) {
-	return e.find(ctx, url, func(context.Context, index.Entry) (bool, error) { return true, nil })
+	return e.find(ctx, url, acceptAny)
 }
+
+// Has is Find for a crawl that had rather wait out an outage than do without the answer. It does not wait for what is
+// damaged or missing, nor after an error of the source that gone accepts. It says for how long it has waited.
+func (e *Earlier) Has(ctx context.Context, url string, gone func(error) bool) (found bool, waited time.Duration, _ error) {
+	for began := time.Now(); ; waited = time.Since(began) {
+		var err error
+		if e.mayTry() {
+			if _, found, err = e.lookUp(ctx, url, acceptAny); err == nil {
+				return found, waited, nil
+			}
+		}
+		e.mu.Lock()
+		failure, since := e.failure, e.failedAt
+		e.mu.Unlock()
+		lasting := errors.Is(failure, pack.ErrDamaged) || errors.Is(failure, store.ErrNotFound) || gone(failure) || time.Since(since) > outagePatience
+		if failure != nil && (lasting || !wait.Sleep(ctx, earlierPatience/5)) {
+			return false, waited, err
+		}
+	}
+}
+
+func acceptAny(context.Context, index.Entry) (bool, error) { return true, nil }
 
 // FindSound is like Find, for a base with this id. It passes over an entry whose payload lies in a crawl that is known to be damaged.
 func (e *Earlier) FindSound(ctx context.Context, base, url string) (_ index.Entry, found bool, _ error) {
@@ -71,6 +99,10 @@ func (e *Earlier) find(ctx context.Context, url string, accept func(context.Cont
 	if !e.mayTry() {
 		return index.Entry{}, false, nil
 	}
+	return e.lookUp(ctx, url, accept)
+}
+
+func (e *Earlier) lookUp(ctx context.Context, url string, accept func(context.Context, index.Entry) (bool, error)) (index.Entry, bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, earlierPatience)
 	defer cancel()
 	age := earlierLife
@@ -85,7 +117,10 @@ func (e *Earlier) find(ctx context.Context, url string, accept func(context.Cont
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.retryAt = time.Time{}
+	if e.failure == nil {
+		e.failedAt = time.Now()
+	}
+	e.retryAt, e.failure = time.Time{}, err
 	if err != nil {
 		e.retryAt = time.Now().Add(earlierPatience)
 	}
@@ -111,7 +146,17 @@ func (e *Earlier) locate(ctx context.Context, age time.Duration) (_ Manifest, er
 	}
 	defer e.locating.Release(1)
 	if time.Since(e.located) > age {
-		err = retry(ctx, func(int) error { return e.refresh(ctx) })
+		var cause error // which says more than that the time has run out
+		err = retry(ctx, func(int) error {
+			err := e.refresh(ctx)
+			if ctx.Err() == nil {
+				cause = err
+			}
+			return err
+		})
+		if err != nil {
+			err = cmp.Or(cause, err)
+		}
 	}
 	return e.affordable(), err
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
@@ -84,6 +85,9 @@ func (s ledgerService) Locate(ctx context.Context, request *wire.ManifestRequest
 	manifest, err := s.server.Manifests(server.Caller{Operator: true}, request.Crawl)(ctx)
 	if errors.Is(err, ledger.ErrNotFound) {
 		return nil, status.Error(codes.NotFound, err.Error())
+	}
+	if errors.Is(err, pack.ErrDamaged) {
+		return nil, status.Error(codes.DataLoss, err.Error())
 	}
 	return withStatus(manifest.Proto(), err)
 }

@@ -2,11 +2,15 @@ package pipeline
 
 // A crawl that is deduplicated, or retries another, looks URLs up in earlier crawls. It does so without
 // a slot and without a turn at the CPU. A URL that cannot be looked up counts as new, which costs only room.
+// A retry first waits out an outage, since it would otherwise crawl the whole site again.
 
 import (
 	"slices"
 	"strings"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
@@ -45,7 +49,8 @@ func (p *Pipeline) dropRetried(found *capture.Found, retried []string) {
 	cpu, began := p.cpuSeat(), time.Now()
 	for url, hop := range found.Links.All() {
 		has := func(crawl string) bool {
-			_, ok, err := p.earlierCrawl(crawl).Find(p.ctx, string(url))
+			ok, waited, err := p.earlierCrawl(crawl).Has(p.ctx, string(url), isGone)
+			began = began.Add(waited)
 			p.logUnread(crawl, err)
 			return ok
 		}
@@ -60,6 +65,11 @@ func (p *Pipeline) dropRetried(found *capture.Found, retried []string) {
 		}
 	}
 	found.Links = kept.Links()
+}
+
+// isGone takes an error of locating an archive.
+func isGone(err error) bool {
+	return status.Code(err) == codes.NotFound || status.Code(err) == codes.DataLoss
 }
 
 // isForScripts reports whether a script may be of this type, or read it.

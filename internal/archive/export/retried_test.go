@@ -1,0 +1,53 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+)
+
+func TestARetrysLookupWaitsOutAnOutage(t *testing.T) {
+	errGone := errors.New("deleted")
+	for name, c := range map[string]struct {
+		fault       storetest.Fault
+		source      error
+		lasts, most time.Duration
+		found       bool
+	}{
+		"a stall":         {fault: storetest.Fault{Delay: time.Hour}, lasts: time.Minute, most: 2 * time.Minute, found: true},
+		"errors":          {fault: storetest.Fault{Err: storetest.ErrInjected}, lasts: time.Minute, most: 2 * time.Minute, found: true},
+		"errors for long": {fault: storetest.Fault{Err: storetest.ErrInjected}, lasts: time.Hour, most: 11 * time.Minute},
+		"a missing table": {fault: storetest.Fault{Err: store.ErrNotFound}, lasts: time.Hour, most: 5 * time.Second},
+		"a deleted crawl": {source: errGone, lasts: time.Hour, most: 6 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := storetest.New()
+			old := newFixture(s, "old")
+			old.respond("http://h.test/", "", htmlHead, nil)
+			old.seal(1000, true)
+			earlier := archive.NewIndex(s, 1<<20).Earlier("", func(ctx context.Context) (archive.Manifest, error) {
+				if c.source != nil {
+					return archive.Manifest{}, c.source
+				}
+				return old.crawl().Source(ctx)
+			})
+			s.SetHook(func(storetest.Call) storetest.Fault { return c.fault })
+			defer time.AfterFunc(c.lasts, func() { s.SetHook(nil) }).Stop()
+			began := time.Now()
+			for range 100 {
+				if found, _, err := earlier.Has(t.Context(), "http://h.test/", func(err error) bool { return errors.Is(err, errGone) }); found != c.found {
+					t.Fatalf("%s: found is %v: %v", name, found, err)
+				}
+			}
+			if took := time.Since(began); took > c.most {
+				t.Errorf("%s: the lookups took %v", name, took)
+			}
+		})
+	}
+}
