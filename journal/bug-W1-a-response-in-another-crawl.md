@@ -23,4 +23,5 @@ Answers from DNS stay shared, since no tenant has a say in them, but only whole 
 `TestASiteThatHasAnsweredTwiceGetsANewConnectionForEachRequest` and `TestARefusalDoesNotTellWhereAnInnerNameLeads` in `web/fetch`, and
 `TestRobotsFetchedWithACrawlsOwnHeadersIsNotPassedToOthers` in `partition`, `TestAFailureDoesNotNameTheOperatorsAddresses` in `pipeline`, and `TestAConnectionServesOneWebhook` in `courier`.
 
-**The cost.** One connection and one full handshake for each crawl, origin and worker, where crawls on a worker shared them. A host that many crawls embed sees more idle connections, but no more requests.
+**The cost.** One connection and one full handshake for each crawl, origin and worker, where crawls on a worker shared them. On loopback a request with a full handshake took 2.5 ms, with a resumed one 1.2 ms, and on a kept connection 0.06 ms, for both ends together (`go test ./internal/web/fetch -run xxx -bench Handshake`, one run on a busy machine).
+A host that many crawls embed sees more idle connections, but no more requests.
