@@ -86,6 +86,9 @@ func (r *run) play() error {
 	for i := 0; i < 20 && r.has("heavy-tenant"); i++ {
 		r.launch(r.newPlan(first.Rand, "endless", "heavy"))
 	}
+	if r.has("slow-giant") {
+		r.launch(r.newPlan(first.Rand, "endless", "slow"))
+	}
 	for i, client := range []func(lane){lane.submitSmall, lane.submitNarrow, lane.submitLong, lane.list, lane.list, lane.trespass, lane.changeTenant} {
 		go client(r.random(uint64(20 + i)))
 	}
@@ -143,7 +146,7 @@ func (r *run) healthy() bool {
 func (r *run) makeTenants() error {
 	setup := &Setup{Seed: r.seed, Workers: r.workerCount, Slots: r.slots, MaxRunning: maxRunning, MemoryM: memoryM, With: r.with, Tenants: map[string]Limits{},
 		CoordinatorIPs: ips(r.coordinators...), WorkerIPs: ips(r.workers...)}
-	names, own := append([]string{"giant0", "giant1", "giant2", "giant3", "giant4", "narrow", "heavy", "changing", stranger}, libraries...), map[string]fields{}
+	names, own := append([]string{"giant0", "giant1", "giant2", "giant3", "giant4", "narrow", "heavy", "slow", "changing", stranger}, libraries...), map[string]fields{}
 	for _, s := range scripts {
 		if r.has(s.name) {
 			names, own[s.name] = append(names, s.name), s.limits
@@ -229,6 +232,8 @@ func (r *run) newPlan(random *rand.Rand, kind, tenant string) *Plan {
 			p.Weight, p.LatencyMs, p.Fan, p.MaxSlots = 5, 500, 5, 10
 		case "giant4": // its politeness bounds its demand
 			p.Weight, p.LatencyMs, p.Fan, p.Hosts, p.Conns, p.DelayMs = 3, 400, 7, 8, 1, 400
+		case "slow": // it would keep every slot that it once got
+			p.Weight, p.LatencyMs, p.Fan, p.QuickPages = 1, 25_000, 400, 1
 		default:
 			p.Weight, p.LatencyMs, p.Fan = 10, 800, 5
 		}

@@ -17,7 +17,7 @@ import (
 
 // The faults behind known bugs. None is used unless --with names it.
 var knownFaults = []string{"site-outage", "blind-worker", "old-majority", "third-party", "heavy-tenant", "post-after-delete",
-	"wrong-store-at-gateway", "wrong-store", "page-for-store", "bad-bit", "empty-disks"}
+	"wrong-store-at-gateway", "wrong-store", "page-for-store", "bad-bit", "empty-disks", "slow-giant"}
 
 // A lane does one fault after another. Four run side by side: two for workers, one for coordinators, one for the store.
 type lane struct {
@@ -292,7 +292,7 @@ var switchedFaults = []fault{
 	}},
 	{"bad-bit", func(l lane, f *Fault) {
 		l.killAll(l.coordinators)
-		n := pick(l.Rand, l.coordinators...)
+		n := l.coordinators[0] // whose disk is preferred to equally recent ones
 		if f.What = n.name; flipAll(n.dir, "endless") == 0 {
 			l.history.note("no-verdict", "the giants' name is not on the disk of %s; teach faults.go its format", n.name)
 		}

@@ -26,6 +26,7 @@ var promises = map[int]string{
 	36: "max_running and refusals", 37: "a crawl's politeness", 38: "all crawls' politeness", 40: "robots.txt, Crawl-delay, Retry-After",
 	41: "User-Agent", 42: "scope", 46: "other outputs agree", 47: "WASAPI", 48: "tokens stop at once", 49: "a tenant's changes are kept",
 	50: "the operator's bound on a host", 52: "a worker's memory", 53: "slots are kept busy",
+	39: "turns by weight", 78: "answers while the store is away", 85: "a host that is down is left in peace", 102: "a worker's mean of slots",
 	45: "truncation", 51: "private addresses", 54: "download links", 55: "damage gives no wrong output", 61: "seed lists", 62: "added seeds",
 	63: "lookups in the index", 64: "revisits", 65: "originals stay", 66: "retries", 67: "warnings", 68: "headers", 69: "cookies",
 	70: "max_pages_per_host", 71: "each run exactly once", 72: "a schedule's base and list", 74: "events are delivered", 75: "events are true",
@@ -163,6 +164,9 @@ func evaluate(h *History, strict bool) *judge {
 	j.judgeShares()
 	j.judgeWebhooks()
 	j.judgeDisks()
+	j.judgeStoreAway()
+	j.judgePeace()
+	j.judgeMeans()
 	for _, test := range j.Tests {
 		j.check(test.Promise, test.Held, "at %.1f, %s", test.T, test.Text)
 	}
@@ -182,12 +186,12 @@ func (j *judge) judgeDisks() {
 			for i, r := range c.reads {
 				if r.T1 < f.T0 {
 					saved = max(saved, r.Saved)
-				} else if r.T0 > f.T1 && (after == nil || r.Saved < after.Saved || r.Fields["name"] != c.Kind) {
+				} else if r.T0 > f.T1 && (after == nil || r.Saved < after.Saved || promise == 80 && r.Fields["name"] != c.Kind) {
 					after = &c.reads[i]
 				}
 			}
 			if j.check(promise, after != nil, "%v was never shown after %s at %.1f", c, f.Name, f.T0) {
-				j.check(promise, after.Saved >= saved && after.Fields["name"] == c.Kind, "%v had %d saved before %s at %.1f, and %v has %d and the name %q", c, saved, f.Name, f.T0, after.Call, after.Saved, after.Fields["name"])
+				j.check(promise, after.Saved >= saved && (promise == 77 || after.Fields["name"] == c.Kind), "%v had %d saved before %s at %.1f, and %v has %d and the name %q", c, saved, f.Name, f.T0, after.Call, after.Saved, after.Fields["name"])
 			}
 		}
 	}
@@ -202,6 +206,11 @@ func (j *judge) judgeProcesses() {
 		case "no-verdict":
 			j.doubts = append(j.doubts, n.Text)
 		case "died", "stuck":
+			if strings.Contains(n.Text, "wrong store") && slices.ContainsFunc(j.Faults, func(f *Fault) bool {
+				return strings.HasPrefix(f.Name, "wrong-store") && f.T0 < n.T && n.T < f.T1+bootWithin && j.startedDuring(f, n)
+			}) {
+				continue // a node that starts on a wrong store rightly refuses to run
+			}
 			j.check(19, false, "at %.1f, %s: %s", n.T, n.Kind, n.Text)
 		case "memory":
 			peak = max(peak, n.Value)
@@ -217,6 +226,20 @@ func (j *judge) judgeProcesses() {
 		kinds[f.Name] = true
 	}
 	j.figure("%d faults of %d kinds; %d calls; %d requests at the sites; a worker's peak memory %d MiB", len(j.Faults), len(kinds), len(j.Calls), len(j.Hits), peak)
+}
+
+// startedDuring reports whether the node that the note names was last started during the fault, or just before it.
+func (j *judge) startedDuring(f *Fault, n *Note) bool {
+	var role rune
+	var number int
+	fmt.Sscanf(n.Text, "%c%d:", &role, &number)
+	addresses := j.Setup.CoordinatorIPs
+	if role == 'w' {
+		addresses, number = j.Setup.WorkerIPs, number-1
+	}
+	return slices.ContainsFunc(j.Changes, func(c *Change) bool {
+		return c.Kind == "start" && c.Node == addresses[number] && c.T > f.T0-bootWithin && c.T < n.T
+	})
 }
 
 func (j *judge) gather() {

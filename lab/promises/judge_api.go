@@ -297,3 +297,24 @@ func (j *judge) judgeTokens() {
 		}
 	}
 }
+
+// judgeStoreAway looks at the calls about live crawls while the store failed, and the coordinators had been well for 15 s.
+// A suspend or a cancel may wait 2 s for its worker, and a second for the store. Half a second is for the rest.
+func (j *judge) judgeStoreAway() {
+	harmless := func(f *Fault) bool {
+		return strings.Contains(f.Name, "worker") && !strings.Contains(f.Name, "coordinator") || strings.Contains(f.Name, "store") || f.Name == "cut-gateway" || f.Name == "site-outage"
+	}
+	for _, away := range j.Faults {
+		if !strings.HasPrefix(away.Name, "store-") && away.Name != "cut-store" && away.Name != "wrong-store" && away.Name != "folder-away" {
+			continue
+		}
+		for _, call := range j.Calls {
+			within := map[string]float64{"submit": 1.5, "get": 1.5, "suspend": 3.5, "cancel": 3.5}[call.Op]
+			if c := j.lives[call.Crawl]; within == 0 || call.Replay || call.T0 < away.T0 || call.T0 > away.T1 || c != nil && c.endedAt < call.T1 ||
+				slices.ContainsFunc(j.Faults, func(f *Fault) bool { return f.T0 < call.T1 && f.T1 > call.T0-15 && !harmless(f) }) {
+				continue
+			}
+			j.check(78, call.definite() && call.T1-call.T0 < within, "during %s, %v of %s got %d %s %s", away.Name, call, call.Path, call.Status, call.Err, call.Text)
+		}
+	}
+}

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -174,6 +175,24 @@ func percentile(values []float64, p float64) float64 {
 	return slices.Sorted(slices.Values(values))[int(math.Ceil(p*float64(len(values))))-1]
 }
 
+// ranUntil is the end of a stretch in which a crawl was shown as running, unless the store was away then. A crawl that has
+// finished is shown as running until the store has a copy, so only its requests and the current answers prove that it ran.
+func (j *judge) ranUntil(c *life, stretch [2]float64) float64 {
+	until := stretch[0]
+	for _, r := range slices.Backward(c.reads) {
+		if r.T0 <= stretch[1] && r.State == "running" && j.current(r.Call) {
+			until = max(until, r.T0)
+			break
+		}
+	}
+	for _, hit := range slices.Backward(c.hits) {
+		if !j.late(hit) && hit.T0 <= stretch[1] {
+			return max(until, hit.T0)
+		}
+	}
+	return until
+}
+
 // judgeAdmission counts, ten times a second, the crawls that surely ran and those that may have.
 func (j *judge) judgeAdmission() {
 	const step, all = 0.1, ""
@@ -195,6 +214,9 @@ func (j *judge) judgeAdmission() {
 		add(maybe, c.Tenant, c.born-step, min(c.endedAt, c.gone)+step, 1)
 		for state, counts := range map[string]map[string][]int{"running": surely, "queued": maybe, "suspended": maybe, "paused": maybe} {
 			for _, s := range c.stretches(state) {
+				if state == "running" {
+					s[1] = j.ranUntil(c, s)
+				}
 				add(counts, c.Tenant, s[0], s[1], map[bool]int{true: 1, false: -1}[state == "running"])
 			}
 		}
@@ -354,5 +376,34 @@ func (j *judge) judgeShares() {
 	report("among faults, the old figure, with dead workers' slots (not judged)", false, false, all, func(k *claim) []float64 { return k.owedOfAll })
 	if len(j.Changes) > 0 {
 		report("among faults, of the live slots", false, j.strict, capacity, owed)
+	}
+}
+
+// judgePeace counts the requests that a site got while it was down. They are promised to be about 15 in five minutes.
+func (j *judge) judgePeace() {
+	for _, c := range j.lives {
+		if c.Kind != "outage" {
+			continue
+		}
+		refused := slices.DeleteFunc(slices.Clone(c.hits), func(h *Hit) bool { return h.Status != 503 && h.Status != -1 })
+		j.check(85, len(refused) <= 15, "%v sent %d requests to a site that was down for under half a minute", c, len(refused))
+	}
+}
+
+// judgeMeans takes the last five minutes of the calm. The documents allow 2% over, or 7% beside slow requests.
+func (j *judge) judgeMeans() {
+	to := cmp.Or(j.phases["storm"], j.phases["drain"])
+	from, over := to-300, 1.02
+	if from < j.phases["calm"] {
+		return
+	} else if slices.Contains(j.Setup.With, "slow-giant") {
+		over = 1.07
+	}
+	for worker, hits := range groupBy(j.Hits, func(h *Hit) string { return h.From }) {
+		mean := 0.0
+		for _, h := range hits {
+			mean += max(0, min(h.closed(), to)-max(h.T0, from)) / (to - from)
+		}
+		j.check(102, mean <= over*float64(j.Setup.Slots), "worker %s had %.2f requests open on average, and has %d slots", worker, mean, j.Setup.Slots)
 	}
 }

@@ -38,6 +38,8 @@ var scripts = []script{
 	{name: "rough-sites", play: (*scene).roughSites},
 	{name: "tiny-outage", play: (*scene).tinyOutage},
 	{name: "ignore-robots", play: (*scene).ignoreRobots},
+	{name: "turns", play: (*scene).turns},
+	{name: "backup", play: (*scene).backup},
 }
 
 // chain is a site of so many pages, from /p0, each of which links to the next.
@@ -420,5 +422,64 @@ func (s *scene) bounds() {
 	s.must(93, err == nil, "fairshare token worker: %v: %s", err, token)
 	for _, path := range []string{"/v1/crawls", "/v1/tenants", "/v1/crawls/" + id + "/warc", "/metrics"} {
 		s.want(93, try(strings.TrimSpace(token), path), 401, 403)
+	}
+}
+
+// turns has two tenants' crawls, of weights 1 and 3, at one host. Their parts are judged while there has been no fault.
+func (s *scene) turns() {
+	site := s.site(func(v visit) reply {
+		if isRobots(v.URL) {
+			return reply{}
+		}
+		return page(v.path, "/p"+strconv.Itoa(2*v.number+1), "/p"+strconv.Itoa(2*v.number+2))
+	})
+	var ids []string
+	tenants := []string{s.tenant, stranger}
+	for i, tenant := range tenants {
+		s.tenant = tenant
+		ids = append(ids, s.submit(21, spec(fields{"weight": 1 + 2*i, "politeness": fields{"delay_ms": 50}}, site+"/p0")))
+	}
+	from := now() + 3
+	sleep(33)
+	hits := slices.DeleteFunc(s.web.hitsAt(site+"/"), func(h *Hit) bool { return h.T0 < from })
+	parts := groupBy(hits, func(h *Hit) string { return h.Crawl })
+	for i, id := range ids {
+		if owed := float64(len(hits)*(1+2*i)) / 4; !s.stormBegun.Load() {
+			s.check(39, len(hits) > 0 && float64(len(parts[id])) >= 0.9*owed, "crawl %s was owed %.0f of %d turns at %s, and had %d", id, owed, len(hits), site, len(parts[id]))
+		}
+		s.tenant = tenants[i]
+		s.want(28, s.api("POST", "/v1/crawls/"+id+"/cancel", nil), 200)
+		s.closed(id)
+	}
+}
+
+// backup collects a busy tenant's new files as the guide says, visit by visit. In the end it must have all of them.
+func (s *scene) backup() {
+	s.tenant = libraries[0]
+	walk := func(query string, into map[string]bool) {
+		for path := "/wasapi/v1/webdata?page_size=50" + query; path != ""; {
+			var list webdata
+			json.Unmarshal(s.want(81, s.api("GET", path, nil), 200).data, &list)
+			for _, file := range list.Files {
+				into[file.Filename] = true
+			}
+			path = list.next()
+		}
+	}
+	collected, all, last := map[string]bool{}, map[string]bool{}, time.Now()
+	visit := func() {
+		began := time.Now()
+		walk("&crawl-time-after="+last.Add(-time.Minute).UTC().Format(time.RFC3339), collected)
+		last = began
+	}
+	for ; !s.closing.Load(); sleep(s.between(10, 70)) {
+		visit()
+	}
+	walk("", all)
+	visit()
+	remaining := map[string]bool{} // since its crawls are deleted all the time
+	walk("", remaining)
+	for name := range all {
+		s.check(81, collected[name] || !remaining[name], "no visit with crawl-time-after had %s", name)
 	}
 }

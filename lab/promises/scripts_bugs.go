@@ -20,6 +20,14 @@ type webdata struct {
 	Files []struct{ Filename, Crawl string }
 }
 
+// next is the path of the next page, which any coordinator must serve, or empty after the last.
+func (list webdata) next() string {
+	if next, err := url.Parse(list.Next); err == nil && list.Next != "" {
+		return next.RequestURI()
+	}
+	return ""
+}
+
 // sealed waits until WASAPI lists a file of an ended crawl.
 func (s *scene) sealed(id string) (name string) {
 	var list webdata
@@ -45,7 +53,7 @@ func (s *scene) wasapiPages() {
 	}
 	sleep(pick(s.Rand, 0, s.between(8, 20)))
 	const first = "/wasapi/v1/webdata?page_size=2"
-	for path := first; ; {
+	for path := first; path != ""; {
 		var list webdata
 		json.Unmarshal(s.want(81, s.api("GET", path, nil), 200).data, &list)
 		for i, file := range list.Files {
@@ -53,11 +61,7 @@ func (s *scene) wasapiPages() {
 				s.remove(29, "/v1/crawls/"+file.Crawl)
 			}
 		}
-		next, err := url.Parse(list.Next)
-		if list.Next == "" || err != nil {
-			break
-		}
-		path = next.RequestURI()
+		path = list.next()
 		s.api("GET", first, nil) // another program with the same token
 	}
 	s.check(81, len(due) == 0, "a walk through WASAPI's pages ended without an error, and without %v", due)
@@ -184,7 +188,7 @@ func (s *scene) roughSites() {
 	}
 	odd := s.site(func(v visit) reply {
 		if v.path == "/odd" {
-			return redirect("http://a\u2260b.test/")
+			return redirect("http://a\u2260b." + hostOf(v.URL) + "/target")
 		}
 		return chain(pages)(v)
 	})

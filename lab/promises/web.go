@@ -36,6 +36,7 @@ type Plan struct {
 	Cross                        bool   `json:",omitempty"` // links across the tree
 	CrawlDelay, RetryAfter       int    `json:",omitempty"`
 	ThirdParty                   bool   `json:",omitempty"`
+	QuickPages                   int    `json:",omitempty"` // so many have no latency
 
 	Weight, DelayMs, Conns, MaxDepth int
 	MaxPages, MaxFrontier, MaxSlots  int  `json:",omitempty"`
@@ -302,6 +303,9 @@ func (w *web) answer(hit *Hit) (time.Duration, []byte) {
 		plan = p.(*Plan)
 	}
 	latency := time.Duration(plan.LatencyMs) * time.Millisecond * time.Duration(75+rand.IntN(51)) / 100
+	if name == "p" && i < plan.QuickPages {
+		latency = time.Millisecond
+	}
 	headers, body := "Content-Type: text/html\r\n", []byte(nil)
 	first := func() bool { _, again := w.asked.LoadOrStore(hit.URL, true); return !again }
 	harm, harmed := w.harm.Load(site)
