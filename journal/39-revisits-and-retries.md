@@ -147,7 +147,7 @@ once for each crawl in which it finds originals. The mark does not say where the
 - A WACZ's index took the originals' offsets from a pooled buffer, which carried on from the last download. pywb did not notice. A test that reads ranges at another node did.
 
 ## Limits
-- An original is never read when a revisit is written, so damage that nobody has noticed is inherited. A worker that meets a damaged table makes it again, as a coordinator would.
+- An original was not read when a revisit was written, until [a later fix](bug-store-1-revisits-of-lost-originals.md). A worker that meets a damaged table makes it again, as a coordinator would.
 - A WACZ with originals, or a range of any download with them, waits while they are all read.
 - A chain is deleted newest first. A base that cannot be sealed keeps its dependents in the ledger.
 - A retry reads the old index while its caller waits, at 0.8 s for each million URLs, and up to four times if its seeds need a list.

@@ -9,4 +9,4 @@ One that finds its span gone reads it again. We did not choose a bound on the nu
 
 **Test.** `TestPausedReadersShareOneBoundAndGoOnWhereTheyWere`.
 
-**The cost.** One more copy of each byte. With more than about sixty slow downloads at one coordinator, a span can be read up to sixteen times.
+**The cost.** The bound is 256 MiB, which is up to four times that resident. One more copy of each byte. With more than about forty slow downloads at one coordinator, a span can be read up to sixteen times.

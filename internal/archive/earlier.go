@@ -41,9 +41,10 @@ type Earlier struct {
 	failure  error     // the latest, while they fail
 	failedAt time.Time // the first, likewise
 
-	locating  *semaphore.Weighted // guards these three
+	locating  *semaphore.Weighted // guards these four
 	manifest  Manifest
-	tailBytes int // of its unsealed records' entries, as stored
+	tail      []*wire.Span // its unsealed records
+	tailBytes int          // of its unsealed records' entries, as stored
 	located   time.Time
 }
 
@@ -115,6 +116,11 @@ func (e *Earlier) lookUp(ctx context.Context, url string, accept func(context.Co
 			entry = index.Entry{}
 		}
 	}
+	e.noteOutcome(err)
+	return entry, found, err
+}
+
+func (e *Earlier) noteOutcome(err error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.failure == nil {
@@ -124,7 +130,6 @@ func (e *Earlier) lookUp(ctx context.Context, url string, accept func(context.Co
 	if err != nil {
 		e.retryAt = time.Now().Add(earlierPatience)
 	}
-	return entry, found, err
 }
 
 func (e *Earlier) mayTry() bool {
@@ -161,22 +166,37 @@ func (e *Earlier) locate(ctx context.Context, age time.Duration) (_ Manifest, er
 	return e.affordable(), err
 }
 
+// layout is locate for where the records lie. An archive that is all sealed has no log, and never changes.
+func (e *Earlier) layout(ctx context.Context, age time.Duration) (_ Manifest, tail []*wire.Span, err error) {
+	if err := e.locating.Acquire(ctx, 1); err != nil {
+		return Manifest{}, nil, err
+	}
+	defer e.locating.Release(1)
+	final := e.manifest.Head.GetSealedBytes() > 0 && len(e.manifest.Head.GetPosition().GetLog()) == 0
+	if !final && time.Since(e.located) > age {
+		err = retry(ctx, func(int) error { return e.refresh(ctx) })
+	}
+	return e.manifest, e.tail, err
+}
+
 func (e *Earlier) refresh(ctx context.Context) error {
 	m, err := e.source(ctx)
 	if err != nil {
 		return err
 	}
+	var tail []*wire.Span
 	tailBytes := 0
 	if m.Head.GetPosition().GetArchiveBytes() > m.Head.GetSealedBytes() {
 		log, err := pack.ReadLog(ctx, e.index.store, m.Head.Position)
 		if err != nil {
 			return err
 		}
-		for _, span := range log.Unsealed(m.Head) {
+		tail = log.Unsealed(m.Head)
+		for _, span := range tail {
 			tailBytes += int(span.Entries.GetLength())
 		}
 	}
-	e.manifest, e.tailBytes, e.located = m, tailBytes, time.Now()
+	e.manifest, e.tail, e.tailBytes, e.located = m, tail, tailBytes, time.Now()
 	return nil
 }
 

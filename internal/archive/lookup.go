@@ -41,6 +41,7 @@ type Index struct {
 	cache     *lru.Cache
 	tailReads *wait.Paces // the bytes of unsealed entries that a tenant's Earliers may read
 	tables    index.Reader
+	inflaters sync.Pool // of *gzip.Reader
 
 	mu       sync.Mutex // makes one tail for each key
 	late     singleflight.Group
@@ -235,8 +236,10 @@ type damagedKey string
 // hasTable is false also for a table that this node has lately found damaged. A view then turns to
 // a volume's parts, or has a file's table made again, so damage to an index fails only the calls that meet it.
 func (x *Index) hasTable(file *wire.SealedFile) bool {
-	return file.Index != nil && x.cache.Get(damagedKey(file.Index.Object)) == nil
+	return file.Index != nil && !x.isDamaged(file.Index)
 }
+
+func (x *Index) isDamaged(root *wire.Ref) bool { return x.cache.Get(damagedKey(root.Object)) != nil }
 
 // tableRows yields the rows of a file's table. If that is damaged, it also blames the volume through which the file was found.
 func (x *Index) tableRows(ctx context.Context, file *wire.SealedFile, from string, through *wire.SealedFile) index.Rows {
@@ -258,7 +261,7 @@ type lateKey string
 // lateTable returns the table of a file that was sealed without one, or whose own is damaged. The first node that needs it reads the file,
 // and leaves the table beside it for all. That goes on after giveUp has delivered, when it returns nil.
 func (x *Index) lateTable(ctx context.Context, file *wire.SealedFile, base int64, giveUp <-chan time.Time) (*wire.Ref, error) {
-	if root, ok := x.cache.Get(lateKey(file.Object)).(*wire.Ref); ok {
+	if root, ok := x.cache.Get(lateKey(file.Object)).(*wire.Ref); ok && !x.isDamaged(root) {
 		return root, nil
 	}
 	done := x.late.DoChan(file.Object, func() (any, error) {
@@ -288,9 +291,10 @@ func (x *Index) findOrMakeTable(ctx context.Context, file *wire.SealedFile, base
 	if err != nil && !errors.Is(err, store.ErrNotFound) {
 		return nil, err
 	}
-	if proto.Unmarshal(data, root) == nil && strings.HasPrefix(root.Object, file.Object) {
+	if proto.Unmarshal(data, root) == nil && strings.HasPrefix(root.Object, file.Object) && !x.isDamaged(root) {
 		return root, nil
 	}
+	replaces := err == nil
 	spans, batch := fileSpans(file), index.NewBatch(base+file.Start)
 	entries, err := x.scan(ctx, spans)
 	if err == nil {
@@ -301,6 +305,9 @@ func (x *Index) findOrMakeTable(ctx context.Context, file *wire.SealedFile, base
 	}
 	if err == nil {
 		data, err = proto.Marshal(root)
+	}
+	if err == nil && replaces {
+		err = x.store.Delete(ctx, name)
 	}
 	if err != nil {
 		return nil, err

@@ -43,7 +43,7 @@ const (
 	// standingsLife is how long standings are believed without a leader.
 	standingsLife = 5 * time.Second
 	// downloadBytes is for what all downloads together have read from the store.
-	downloadBytes = 384 << 20
+	downloadBytes = 256 << 20
 )
 
 // Parts are what a Coordinator is made of, apart from what Run is given.

@@ -92,6 +92,28 @@ func TestATenantWhoseExportsHangDelaysNoOtherAndIsCalledOff(t *testing.T) {
 	})
 }
 
+func TestManyTenantsWhoseExportsHangDelayNoOther(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := &hangingStore{Store: storetest.New()}
+		small := newFixture(s, "small")
+		e := small.roomy()
+		for i := range 30 {
+			f := newFixture(s, fmt.Sprint("greedy", i))
+			f.tenant = fmt.Sprint("greedy", i%10)
+			f.respond("http://seed.test/", "", htmlHead, nil)
+			out := must(e.Open(t.Context(), f.crawl(), FormatWACZ, f.crawl().Version, nil))
+			_ = out.LayOut(time.After(time.Millisecond))
+			out.Close()
+		}
+		began := time.Now()
+		if latest(t, e, small.crawl(), FormatWACZ); time.Since(began) > 0 {
+			t.Errorf("the other tenant waited %v", time.Since(began))
+		}
+		time.Sleep(2 * abandonAfter)
+	})
+}
+
 func TestIndexingAnOldArchiveGoesOnBetweenPolls(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

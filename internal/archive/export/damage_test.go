@@ -3,6 +3,7 @@ package export
 import (
 	"bytes"
 	"compress/gzip"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 func TestDamageCostsADownloadOnlyThePagesThatAreDamaged(t *testing.T) {
@@ -86,4 +88,57 @@ func TestAPageCannotForgeActivity(t *testing.T) {
 	if a := must(f.roomy().Activity(t.Context(), f.crawl(), 10, nil)); len(a.Entries) != 1 || a.Entries[0].URL != "http://h.test/" {
 		t.Errorf("got %+v", a.Entries)
 	}
+}
+
+func TestOnlyAnOriginalThatCanBeReadCountsAsHeld(t *testing.T) {
+	for _, sealed := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			s, random := storetest.New(), rand.New(rand.NewPCG(1, 1))
+			f := newFixture(s, "base")
+			sizes := []int{100, 100, 100, 2 << 20, 2 << 20}
+			for i, size := range sizes {
+				f.respond(fmt.Sprint("http://h.test/", i), "L", htmlHead, noise(random, size))
+			}
+			places := f.spans
+			if sealed {
+				f.seal(1, true)
+				places = nil
+				for _, file := range must(archive.Files(t.Context(), s, f.files, func(*wire.SealedFile) bool { return true })) {
+					places = append(places, &wire.Span{Ref: &wire.Ref{Object: file.Object, Offset: file.HeaderBytes, Length: file.Length}})
+				}
+			}
+			for _, ref := range []*wire.Ref{places[1].Ref, places[3].Ref} {
+				s.Corrupt(ref.Object, ref.Offset+ref.Length-50)
+			}
+			check(s.Delete(t.Context(), places[2].Ref.Object))
+			earlier := archive.NewIndex(s, 1<<20).Earlier(f.tenant, f.crawl().Source)
+			for i, want := range []bool{true, false, false, false, true} {
+				start := f.versions[i]
+				entry := index.Decode(string(must(index.Scan(bytes.NewReader(f.data.Bytes()[start:f.versions[i+1]])))))
+				entry.Offset += start
+				if held, err := earlier.Holds(t.Context(), entry.Payload(f.id), entry.Bytes); held != want || err != nil {
+					t.Errorf("sealed: %t: record %d: %t, %v", sealed, i, held, err)
+				}
+			}
+		})
+	}
+}
+
+func TestATableThatWasMadeLateIsMadeAgainIfItIsLostToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := storetest.New()
+		f := newFixture(s, "c")
+		f.old = true
+		f.grow(rand.New(rand.NewPCG(3, 0)), 10, 10)
+		f.seal(1<<30, true)
+		want := latest(t, f.roomy(), f.crawl(), FormatWACZ)
+		for _, object := range s.Objects() {
+			if strings.Contains(object.Name, ".index-") {
+				check(s.Delete(t.Context(), object.Name))
+			}
+		}
+		if e := f.roomy(); layOut(t, e, f.crawl()) == nil || !bytes.Equal(latest(t, e, f.crawl(), FormatWACZ), want) {
+			t.Error("the loss did not show, or the WACZ has changed")
+		}
+	})
 }

@@ -99,7 +99,7 @@ func New(s store.Store) *Exporter {
 	program, _ := debug.ReadBuildInfo()
 	return &Exporter{
 		store: s, index: archive.NewIndex(s, indexCacheBytes), views: newViews(indexCacheBytes), layouts: lru.New(layoutCacheBytes),
-		pacer: newPacer(runtime.GOMAXPROCS(0)), building: newFairLimit(3, 12), release: crc32.ChecksumIEEE(fmt.Append(nil, program)),
+		pacer: newPacer(runtime.GOMAXPROCS(0)), building: newFairLimit(3, 12).withFirsts(), release: crc32.ChecksumIEEE(fmt.Append(nil, program)),
 		sizes:  sizes{chunkBytes: 256 << 10, keptBytes: 4 << 20, mainPages: 10_000, largeURLs: 100_000, largeBytes: 256 << 20},
 		builds: map[layoutKey]*build{}, byTenant: map[string]int{},
 	}

@@ -21,16 +21,29 @@ type fairLimit struct {
 	perTenant int64
 	tenants   sync.Map // of *semaphore.Weighted, by name
 	common    *semaphore.Weighted
+	firsts    *sync.Map // unless nil, each tenant has one place outside the common limit, which is taken while its name is here
 }
 
 func newFairLimit(perTenant, total int64) *fairLimit {
 	return &fairLimit{perTenant: perTenant, common: semaphore.NewWeighted(total)}
 }
 
+// withFirsts is for work that can take minutes, so that a few tenants cannot keep all others waiting.
+func (l *fairLimit) withFirsts() *fairLimit {
+	l.firsts = new(sync.Map)
+	return l
+}
+
 // do runs work once there is room under both limits. A semaphore serves its callers in order.
 func (l *fairLimit) do(ctx context.Context, tenant string, work func() error) error {
 	own, _ := l.tenants.LoadOrStore(tenant, semaphore.NewWeighted(l.perTenant))
 	for _, limit := range [...]*semaphore.Weighted{own.(*semaphore.Weighted), l.common} {
+		if limit == l.common && l.firsts != nil {
+			if _, taken := l.firsts.LoadOrStore(tenant, nil); !taken {
+				defer l.firsts.Delete(tenant)
+				break
+			}
+		}
 		if err := limit.Acquire(ctx, 1); err != nil {
 			return err
 		}

@@ -73,3 +73,18 @@ func TestAMissingFileIsCalledDamageAndTheRestCanBeDownloaded(t *testing.T) {
 		t.Errorf("got %s", got.raw)
 	}
 }
+
+func TestNoRevisitNamesAnOriginalThatWasLostUnnoticed(t *testing.T) {
+	cluster, operator := start(t)
+	request := localtest.Hasty(localtest.Seed("h.test", 3))
+	request.DedupAgainst = cluster.Finished(t, request).ID
+	localtest.Eventually(t, "it is sealed", func() bool { return operator.want(200, "GET /wasapi/v1/webdata", "").json["count"] == 1.0 })
+	files, _ := filepath.Glob(filepath.Join(cluster.Dir, "store", "warc", request.DedupAgainst, "*.warc.gz"))
+	if len(files) != 1 || os.Remove(files[0]) != nil {
+		t.Fatalf("cannot remove %v", files)
+	}
+	report, err := cluster.Operator.Report(t.Context(), cluster.Finished(t, request).ID, 1, nil)
+	if err != nil || report.Total.Saved != 3 || report.Total.Revisits != 0 {
+		t.Errorf("got %+v, %v", report.Total, err)
+	}
+}

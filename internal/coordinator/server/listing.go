@@ -17,6 +17,7 @@ import (
 	"weak"
 
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/ledger"
 )
 
 const (
@@ -24,19 +25,21 @@ const (
 	listingLife = 5 * time.Minute
 	// maxListed bounds the files that a listing keeps, at about 300 bytes each. A walk that has passed them makes another.
 	maxListed = 100_000
-	endOfWalk = "end"
+	// maxUnshown is half of the minute that clients are told to allow.
+	maxUnshown = 30 * time.Second
+	endOfWalk  = "end"
 )
 
 // A cursor says how far a walk has got.
 type cursor struct {
-	walk    string     // random, so that only a listing that was made since the walk began has it
-	passed  int        // files
-	damaged string     // one crawl that the walk has had to leave out
-	after   sealedFile // only its time and name
+	walk   string     // random, so that only a listing that was made since the walk began has it
+	passed int        // files
+	lacks  string     // one crawl whose files the walk has had to leave out
+	after  sealedFile // only its time and name
 }
 
 func (c cursor) String() string {
-	return fmt.Sprintf("%s.%d.%s.%d.%s", c.walk, c.passed, c.damaged, c.after.Sealed.Unix(), c.after.Name)
+	return fmt.Sprintf("%s.%d.%s.%d.%s", c.walk, c.passed, c.lacks, c.after.Sealed.Unix(), c.after.Name)
 }
 
 // parseCursor begins a walk if the text is empty.
@@ -48,7 +51,7 @@ func parseCursor(text string) (c cursor, ok bool) {
 	passed, passedErr := strconv.ParseUint(fields[1], 10, 40)
 	sealed, sealedErr := strconv.ParseUint(fields[3], 10, 36)
 	c = cursor{fields[0], int(passed), fields[2], sealedFile{Sealed: time.Unix(int64(sealed), 0), Name: fields[4]}}
-	return c, passedErr == nil && sealedErr == nil && (c.damaged == "" || catalog.IsID(c.damaged))
+	return c, passedErr == nil && sealedErr == nil && (c.lacks == "" || catalog.IsID(c.lacks))
 }
 
 // bySealing is the list's order, in which new files come last.
@@ -64,6 +67,7 @@ type listing struct {
 	files   []sealedFile
 	count   int // of the files on all pages
 	damaged []string
+	unshown string // a crawl
 }
 
 func (l *listing) add(files []sealedFile) {
@@ -74,6 +78,13 @@ func (l *listing) add(files []sealedFile) {
 	}
 	if len(l.files) >= 2*l.limit {
 		l.trim()
+	}
+}
+
+// noteUnshown looks for a file that will appear with a time so early that a client who asks for new files would pass over it.
+func (l *listing) noteUnshown(c ledger.Crawl) {
+	if c.UnshownSince != 0 && time.Since(time.Unix(c.UnshownSince, 0)) > maxUnshown {
+		l.unshown = c.ID
 	}
 }
 
@@ -100,14 +111,14 @@ func (l *listing) has(in *webdataInput) bool {
 func (l *listing) page(in *webdataInput) (files []sealedFile, next string) {
 	from := min(len(l.files), l.start(in))
 	to := min(len(l.files), from+in.PageSize)
-	c := cursor{walk: l.from.walk, passed: l.from.passed + to, damaged: in.cursor.damaged, after: sealedFile{Sealed: time.Unix(0, 0)}}
+	c := cursor{walk: l.from.walk, passed: l.from.passed + to, lacks: cmp.Or(in.cursor.lacks, l.unshown), after: sealedFile{Sealed: time.Unix(0, 0)}}
 	if len(l.damaged) > 0 {
-		c.damaged = l.damaged[0]
+		c.lacks = l.damaged[0]
 	}
 	switch {
 	case c.passed < l.count:
 		c.after = l.files[to-1]
-	case c.damaged != "":
+	case c.lacks != "":
 		c.walk = endOfWalk
 	default:
 		return l.files[from:to], ""

@@ -148,6 +148,7 @@ func (s *Server) readFiles(ctx context.Context, caller Caller, in *webdataInput,
 		}
 		files, err := s.filesOf(ctx, c, in)
 		found.add(files)
+		found.noteUnshown(c)
 		return err
 	}
 	// A file is sealed after its crawl has started, and so either bound of the start will do as well.
@@ -164,15 +165,16 @@ func (s *Server) readFiles(ctx context.Context, caller Caller, in *webdataInput,
 			return nil
 		}
 		found.add(files)
+		found.noteUnshown(c)
 		return err
 	})
 }
 
-// listWebdata gives a list that lacks a damaged crawl's files one page more, which is an error.
+// listWebdata gives a list that lacks some files one page more, which is an error.
 // A client that knows only WASAPI so gets all that can be had, and cannot take it for whole.
 func (s *Server) listWebdata(ctx context.Context, caller Caller, in *webdataInput) (*reply[api.WebdataPage], error) {
-	if id := in.cursor.damaged; id != "" && in.cursor.walk == endOfWalk {
-		return nil, fmt.Errorf("%w: this list lacks the files of crawl %s, whose data in the store is damaged; tell the operator, or delete that crawl, and list again", errIncomplete, id)
+	if id := in.cursor.lacks; id != "" && in.cursor.walk == endOfWalk {
+		return nil, fmt.Errorf("%w: this list lacks files of crawl %s: its data in the store is damaged, or the store cannot be written; tell the operator, and list again", errIncomplete, id)
 	}
 	found, err := s.listingFor(ctx, caller, in)
 	if err != nil {

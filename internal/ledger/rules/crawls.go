@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -24,6 +25,7 @@ type Crawl struct {
 	Spec          crawl.Spec // within the tenant's bounds
 	Head          *wire.Head
 	Files         []*wire.SealedFile // and volumes of them, in the archive's order
+	UnshownSince  int64              // the earliest SealedUnix of the files that the store has yet to witness, or zero
 	Recovering    bool               // it has saved no page since it lost a holder
 	QueuePosition int                // from 1 while it is queued
 
@@ -58,6 +60,11 @@ func (s *State) Crawl(id string) (Crawl, error) {
 	result := Crawl{
 		ID: id, Version: s.version(c), Record: s.shownRecord(c), Spec: s.boundSpec(c), Head: head, Files: s.shownFiles(id, head),
 		Token: witnessed.last.Token, Recovering: c.recovery != nil,
+	}
+	for i := 0; len(result.Files) < len(s.files[id]) && i < len(s.files[id]); i++ {
+		if file := s.files[id][i]; !slices.Contains(result.Files, file) {
+			result.UnshownSince = min(cmp.Or(result.UnshownSince, file.SealedUnix), file.SealedUnix)
+		}
 	}
 	if lease := s.leases[witnessed.last.Holder]; lease != nil {
 		result.Worker = lease.Lease.Name

@@ -47,7 +47,7 @@ func (p *Pipeline) capture(r *response) {
 		return
 	}
 	lookUp := p.asBacklog(units, func() {
-		r.earlier = p.findInBase(base, r.URL)
+		r.earlier = p.findInBase(base, r.URL, r.Size())
 		p.queue(r, units)
 	})
 	go lookUp()

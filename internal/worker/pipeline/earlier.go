@@ -33,10 +33,18 @@ func (p *Pipeline) logUnread(crawl string, err error) {
 	}
 }
 
-// findInBase returns the entry that a response to a URL may be a revisit of. It is empty if there is none.
-func (p *Pipeline) findInBase(base, url string) index.Entry {
-	entry, _, err := p.earlierCrawl(base).FindSound(p.ctx, base, url)
+// findInBase returns the entry that a response of some size may be a revisit of. It is empty if there is none, or its payload cannot be read.
+func (p *Pipeline) findInBase(base, url string, size int64) index.Entry {
+	entry, found, err := p.earlierCrawl(base).FindSound(p.ctx, base, url)
 	p.logUnread(base, err)
+	if !found || entry.Failure != "" || entry.Bytes > 2*size+4096 { // a small page must not have a large one read
+		return index.Entry{}
+	}
+	original := entry.Payload(base)
+	sound, err := p.earlierCrawl(original.Crawl).Holds(p.ctx, original, entry.Bytes)
+	if p.logUnread(original.Crawl, err); !sound {
+		return index.Entry{}
+	}
 	return entry
 }
 

@@ -1,0 +1,166 @@
+package archive
+
+// A revisit throws away a page that is at hand. So the copy that it names is read first, or
+// damage that nobody has noticed would cost every later crawl of the chain that page too.
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"sort"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// A sealed record with a payload of up to aloneBytes is read by itself, and judged by gzip's checksum. A larger
+	// one would take too long to inflate, and is judged by the checksums of the spans that it lies in.
+	aloneBytes = 1 << 20
+	// checkedPerSecond is the least speed at which a large record is waited for.
+	checkedPerSecond = 8 << 20
+	// checkedLife is how long a span that has been read counts as sound.
+	checkedLife = time.Minute
+)
+
+// Holds reports whether one of the crawl's records can be read, and is sound. Like Find, it fails only if it has tried.
+func (e *Earlier) Holds(ctx context.Context, record index.Place, payloadBytes int64) (bool, error) {
+	if !e.mayTry() {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, earlierPatience+time.Duration(record.Length/checkedPerSecond)*time.Second)
+	defer cancel()
+	err := e.check(ctx, earlierLife, record, payloadBytes)
+	if isDamage(err) { // it may have been sealed or repacked, or be later than the manifest
+		err = e.check(ctx, retryPause, record, payloadBytes)
+	}
+	if isDamage(err) {
+		e.noteOutcome(nil) // the other records may be sound
+		return false, nil
+	}
+	e.noteOutcome(err)
+	return err == nil, err
+}
+
+func (e *Earlier) check(ctx context.Context, age time.Duration, record index.Place, payloadBytes int64) error {
+	m, spans, err := e.layout(ctx, age)
+	if err != nil {
+		return err
+	}
+	at := record.Offset - int64(len(m.info()))
+	file, err := e.index.fileAt(ctx, m.Files, at)
+	if err != nil {
+		return err
+	}
+	if file != nil && payloadBytes <= aloneBytes {
+		return e.index.checkMember(ctx, file.Object, file.HeaderBytes+at-file.Start, record.Length)
+	} else if file != nil {
+		spans = fileSpans(file)
+	}
+	for end := at + record.Length; at < end; {
+		i := sort.Search(len(spans), func(i int) bool { return spanEnd(spans[i]) > at })
+		if i == len(spans) || spans[i].Start > at {
+			return errMissingSpans(m.Crawl, at)
+		}
+		if err := e.index.checkSpan(ctx, spans[i].Ref); err != nil {
+			return err
+		}
+		at = spanEnd(spans[i])
+	}
+	return nil
+}
+
+type partsKey string
+
+// fileAt is FileAt with volumes' lists from the cache.
+func (x *Index) fileAt(ctx context.Context, among []*wire.SealedFile, at int64) (*wire.SealedFile, error) {
+	i := sort.Search(len(among), func(i int) bool { return fileEnd(among[i]) > at })
+	if i == len(among) || among[i].Start > at {
+		return nil, nil
+	}
+	file := among[i]
+	if file.Parts == nil {
+		return file, nil
+	}
+	parts, ok := x.cache.Get(partsKey(file.Object)).([]*wire.SealedFile)
+	if !ok {
+		var err error
+		if parts, err = readParts(ctx, x.store, file); err != nil {
+			return nil, err
+		}
+		x.cache.Put(partsKey(file.Object), parts, 4*file.Parts.Length)
+	}
+	return x.fileAt(ctx, parts, at)
+}
+
+// A checkedReader keeps a failure of the store apart from what its bytes turn out to be.
+type checkedReader struct {
+	io.Reader
+	crc uint32
+	err error
+}
+
+func (r *checkedReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if r.crc = pack.Checksum(r.crc, p[:n]); err != io.EOF {
+		r.err = err
+	}
+	return n, err
+}
+
+// checkRange holds none of the bytes in memory, since the pages of many crawls may be waiting for it.
+func (x *Index) checkRange(ctx context.Context, object string, offset, length int64, sound func(*checkedReader) bool) error {
+	body, err := x.store.Get(ctx, object, offset, length)
+	if err == nil {
+		defer body.Close()
+		r := &checkedReader{Reader: body}
+		if sound(r) {
+			return nil
+		}
+		err = r.err
+	}
+	if err == nil || errors.Is(err, io.ErrUnexpectedEOF) {
+		return pack.ErrDamaged
+	}
+	return err
+}
+
+func (x *Index) checkMember(ctx context.Context, object string, offset, length int64) error {
+	return x.checkRange(ctx, object, offset, length, func(r *checkedReader) bool {
+		member, _ := x.inflaters.Get().(*gzip.Reader)
+		if member == nil {
+			member = new(gzip.Reader)
+		}
+		defer x.inflaters.Put(member)
+		err := member.Reset(bufio.NewReaderSize(r, int(min(length, 32<<10))))
+		if err == nil {
+			_, err = member.WriteTo(io.Discard)
+		}
+		return err == nil
+	})
+}
+
+type checkedKey struct {
+	object string
+	offset int64
+}
+
+func (x *Index) checkSpan(ctx context.Context, ref *wire.Ref) error {
+	key := checkedKey{ref.Object, ref.Offset}
+	if at, ok := x.cache.Get(key).(time.Time); ok && time.Since(at) < checkedLife {
+		return nil
+	}
+	err := x.checkRange(ctx, ref.Object, ref.Offset, ref.Length, func(r *checkedReader) bool {
+		_, err := io.Copy(io.Discard, r)
+		return err == nil && r.crc == ref.Crc
+	})
+	if err == nil {
+		x.cache.Put(key, time.Now(), int64(len(ref.Object)))
+	}
+	return err
+}
