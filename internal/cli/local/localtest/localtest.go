@@ -94,7 +94,8 @@ func StartRendering(t testing.TB, connectTo string) *Cluster {
 func start(t testing.TB, connectTo, browserProgram string) *Cluster {
 	t.Helper()
 	dir := t.TempDir()
-	log := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError}))
+	// Not the test's own log, which is lost if an etcd that gives up ends the process.
+	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})).With("test", t.Name())
 	embedded, err := local.Embed(t.Context(), dir, worker.Config{Slots: 16, MemoryBytes: 1 << 30, ConnectTo: []string{connectTo}, Log: log}, renderer.Config{Program: browserProgram, Browsers: 2, Log: log})
 	if err != nil {
 		t.Fatal(err)
