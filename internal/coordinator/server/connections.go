@@ -7,7 +7,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -32,6 +34,7 @@ func Serve(ctx context.Context, listener net.Listener, secure *tls.Config, handl
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			c := connOf(r)
+			c.answering.Store(true)
 			if secured, ok := c.Conn.(*tls.Conn); ok {
 				r.TLS = new(secured.ConnectionState())
 			}
@@ -84,8 +87,9 @@ type conn struct {
 	socket   net.Conn // beneath any TLS, so closing it never blocks
 	listener *apiListener
 
-	inCall atomic.Bool
-	lines  atomic.Int64
+	inCall    atomic.Bool
+	answering atomic.Bool // the call has reached the handler, so what is written may be anything, such as an archive
+	lines     atomic.Int64
 }
 
 type connKey struct{}
@@ -98,6 +102,7 @@ func connOf(r *http.Request) *conn {
 
 func (c *conn) follow(state http.ConnState) {
 	c.inCall.Store(state == http.StateActive) // which begins once the head is read
+	c.answering.Store(false)
 	c.lines.Store(0)
 	if state == http.StateClosed {
 		c.listener.strangers.Leave(c.socket)
@@ -116,6 +121,17 @@ func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	c.lines.Add(int64(bytes.Count(p[:n], []byte("\n"))))
 	return n, err
+}
+
+// Write replaces the plain text with which net/http refuses a head of too many bytes, since every error of the API is a problem.
+func (c *conn) Write(p []byte) (int, error) {
+	const status = "HTTP/1.1 431 Request Header Fields Too Large\r\n"
+	if !bytes.HasPrefix(p, []byte(status+"Content-Type: text/plain")) || c.answering.Load() {
+		return c.Conn.Write(p)
+	}
+	problem, _ := json.Marshal(newProblem(http.StatusRequestHeaderFieldsTooLarge, fmt.Sprintf("the request's URL and header fields may have %d bytes", maxHeadBytes)))
+	_, err := fmt.Fprintf(c.Conn, "%sContent-Type: %s\r\nContent-Length: %d\r\nConnection: close\r\n\r\n%s", status, problemType, len(problem), problem)
+	return len(p), err
 }
 
 // CloseWrite is how net/http lets a client that is still sending read its refusal.

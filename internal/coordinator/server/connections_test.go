@@ -3,6 +3,7 @@ package server
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 )
@@ -85,5 +87,32 @@ func TestHeadOfManyFieldsIsRefusedAsItArrives(t *testing.T) {
 				t.Errorf("call %d with 100 fields, and a body of many lines, gets %d", i, status)
 			}
 		}
+	})
+}
+
+func TestHeadThatIsTooLongGetsAProblemLikeAnyOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial := servePipes(t, New(Config{}))
+		request := func(bytes int) string {
+			return "GET /v1/crawls?a=" + strings.Repeat("a", bytes) + " HTTP/1.1\r\nHost: a\r\n\r\n"
+		}
+		for _, bytes := range []int{2 * maxHeadBytes, 50_000} {
+			c := dial()
+			for range 2 {
+				if status := c.status(request(maxHeadBytes - 100)); status != 401 {
+					t.Errorf("a head that just fits gets %d", status)
+				}
+			}
+			go io.WriteString(c, request(bytes))
+			reply, err := http.ReadResponse(c.replies, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			body, err := io.ReadAll(reply.Body)
+			if err != nil || reply.StatusCode != 431 || reply.Header.Get("Content-Type") != problemType || !json.Valid(body) {
+				t.Errorf("a head of %d bytes gets %s as %s: %s, %v", bytes, reply.Status, reply.Header.Get("Content-Type"), body, err)
+			}
+		}
+		time.Sleep(time.Second) // net/http lingers, so that the client can read its refusal
 	})
 }
