@@ -1,7 +1,7 @@
 package store
 
-// A gateway proves to be the cluster's by serving its claim. It must do so before its first call, and
-// again after any failure. It can also be replaced without one, so it must do so after each answer that
+// A gateway proves to be the cluster's by serving its claim. It must do so before its first call, and again after
+// any failure or closed connection. Behind a proxy it can be replaced without either, so it must do so after each answer that
 // nothing else checks: "stored", "missing", "full", or a listing. Bytes that are read have checksums,
 // and a name that is deleted is one that no other cluster has.
 
@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -48,6 +49,34 @@ func (m *marked) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	response.Body.Close()
 	return nil, fmt.Errorf("%w: it said %d", errNotS3, response.StatusCode)
+}
+
+// watchConnections returns a transport of the gateway's own, which takes its proof away whenever a connection
+// ends. One that is replaced between two calls fails neither, and the next upload would go to whatever took its place.
+func (gw *gateway) watchConnections(transport http.RoundTripper) http.RoundTripper {
+	shared, ok := transport.(*http.Transport)
+	if !ok {
+		return transport
+	}
+	own := shared.Clone()
+	own.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := shared.DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return watchedConn{conn, gw}, nil
+	}
+	return own
+}
+
+type watchedConn struct {
+	net.Conn
+	gateway *gateway
+}
+
+func (c watchedConn) Close() error {
+	c.gateway.proven.Store(false)
+	return c.Conn.Close()
 }
 
 // saysAbsent reports whether err is an S3 error document that denies an object. The library gives the same codes to any 404.

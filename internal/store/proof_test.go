@@ -1,10 +1,13 @@
 package store_test
 
 import (
+	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -13,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -150,6 +154,49 @@ func TestACoordinatorRefusesGatewaysThatLeadToDifferentStores(t *testing.T) {
 		}
 		if owners, err := store.Owners(t.Context(), through(t, storetest.WebServer(200, "<html></html>"))); err == nil {
 			t.Errorf("a web page listed the owners %q", owners)
+		}
+	})
+}
+
+func TestAGatewayThatIsReplacedBetweenTwoCallsGetsNoWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		theirs := storetest.New()
+		gateway := new(switched).to(storetest.Gateway(storetest.New()))
+		var conns sync.Map
+		transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
+			client, server := net.Pipe()
+			conns.Store(server, nil)
+			go func() {
+				for requests := bufio.NewReader(server); ; {
+					r, err := http.ReadRequest(requests)
+					if err != nil {
+						return
+					}
+					w := httptest.NewRecorder()
+					gateway.ServeHTTP(w, r)
+					response := w.Result()
+					response.ContentLength = int64(w.Body.Len())
+					response.Write(server)
+				}
+			}()
+			return client, nil
+		}}
+		closeAll := func() {
+			for conn := range conns.Range {
+				conn.(net.Conn).Close()
+			}
+			synctest.Wait()
+		}
+		defer closeAll()
+		s, err := store.OpenS3(t.Context(), &url.URL{Host: "bucket", RawQuery: "endpoint=http://g"}, transport)
+		if err != nil {
+			t.Fatal(err)
+		}
+		put(t, claimed(t, s, "ours"), "old", []byte("x"))
+		gateway.to(storetest.Gateway(theirs))
+		closeAll()
+		if err := store.Write(t.Context(), s, "new", []byte("x")); err == nil || len(theirs.Objects()) > 0 {
+			t.Errorf("the other store has %v; %v", theirs.Objects(), err)
 		}
 	})
 }

@@ -91,7 +91,8 @@ func newS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 		if err != nil || e.Scheme != "http" && e.Scheme != "https" || strings.Trim(e.Path, "/") != "" {
 			return nil, fmt.Errorf("endpoint %q: want http://HOST[:PORT] or https://HOST[:PORT]", endpoint)
 		}
-		gw := &gateway{transport: &marked{RoundTripper: transport}}
+		gw := new(gateway)
+		gw.transport = &marked{RoundTripper: gw.watchConnections(transport)}
 		gw.client, err = minio.NewCore(e.Host, &minio.Options{
 			Creds: keys, Secure: e.Scheme == "https", Region: s.region, Transport: gw.transport,
 			MaxRetries: 1, // we repeat requests ourselves, elsewhere and on a budget
