@@ -4,10 +4,13 @@
 and its gate assumed a request to every host at that moment.
 
 - The gate now assumes that only for the hosts in the inventory that it inherited, and passes that inventory on for as long as the rest can last (`TestALostLeaseCostsARestOnlyAtHostsThatWereInUse`).
-- The leader writes a mark's age into it whenever that has doubled, so no clocks need agree (`TestARestartedCoordinatorKnowsThatALeaseEndedLongAgo`). Older marks are empty, and count as new.
+- The leader writes a mark's age into it whenever that has grown by a quarter, so no clocks need agree (`TestARestartedCoordinatorKnowsThatALeaseEndedLongAgo`). Older marks are empty, and count as new.
+- Every convening also counted as the loss of a lease, since old disks can lack one. Now only a restore from the store does (`TestOnlyARestoreCountsAsTheLossOfALease`).
+  Otherwise a rest of up to 1.5 s is assumed (`TestADoubtCostsANewCrawlItsRestButNotItsStart`). That falls short only if the disks are put back to a copy as new as the store's,
+  and a worker that joined after that copy, unseen by the store, had just asked a host with a longer delay.
 
 **Cut off from the leader.** A worker that reached only the other coordinators kept its lease and got new crawls, but no host for them. Starts took 5 to 10 s.
 After 200 ms of silence a worker now probes the leader directly, and then through another coordinator. If only that works, its calls go that way, and it tries the direct one every 5 s.
 `TestCrawlsStartInTimeOnWorkersThatReachOnlyTheOtherCoordinators` had starts of over 6 s, and now holds them to 2 s.
 
-**Cost.** About twelve small writes for each lease that ends. A slow leader gets up to two empty calls a second from each worker. Nodes have one more service, `LeaderRelay`.
+**Cost.** About thirty small writes for each lease that ends. A slow leader gets up to two empty calls a second from each worker. Nodes have one more service, `LeaderRelay`.

@@ -50,6 +50,7 @@ type Gate struct {
 
 	unheard  int     // leases that may hold something that the gate does not know of
 	lastLoss instant // a request that the gate knows nothing of may have ended this late
+	doubtAt  instant // see Doubt
 	arrivals int64   // claims so far
 }
 
@@ -117,6 +118,14 @@ func New(now time.Time, epoch int64, leases []string, lastLeave time.Time) *Gate
 	}
 	g.unheard = len(g.sessions)
 	return g
+}
+
+// Doubt says that a lease may have been lost until then, though nothing shows it. That is so after each
+// restart, so the rest that is assumed for it is no longer than a new crawl can wait. The zero time says nothing.
+func (g *Gate) Doubt(until time.Time) {
+	if !until.IsZero() {
+		g.doubtAt = max(0, min(g.clock.instant(until), g.now))
+	}
 }
 
 // Join admits a lease that began after the gate did. Repeating it does no harm.

@@ -13,6 +13,8 @@ const (
 	// maxLostRest bounds the rest that is assumed after another crawl's request which the
 	// gate knows nothing of.
 	maxLostRest = time.Minute
+	// maxDoubtedRest does the same where nothing shows that there was such a request.
+	maxDoubtedRest = 1500 * time.Millisecond
 )
 
 // A host is what the gate knows of one host name while crawls claim it.
@@ -169,7 +171,7 @@ func (g *Gate) earliest(h *host, delay time.Duration) instant {
 	if !g.mayBeInUse(h) {
 		delay = 0
 	}
-	return max(h.retryAt(), g.lastLoss+max(min(delay, maxLostRest), g.cap(h).delay))
+	return max(h.retryAt(), g.doubtAt+min(delay, maxDoubtedRest), g.lastLoss+max(min(delay, maxLostRest), g.cap(h).delay))
 }
 
 // grantBegins is when every rest is over that c's table does not know of.

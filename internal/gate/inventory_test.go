@@ -193,3 +193,15 @@ func TestALostRestOfOverAMinuteHoldsForOtherCrawlsToo(t *testing.T) {
 		t.Errorf("%d requests, the last at %v", len(s.log), s.log[len(s.log)-1].start)
 	}
 }
+
+func TestADoubtCostsANewCrawlItsRestButNotItsStart(t *testing.T) {
+	for _, delay := range []time.Duration{second, time.Minute} {
+		s := oneSite(t, simConfig{}, site{latency: 20 * ms})
+		s.leader().gate.Tick(s.time())
+		s.leader().gate.Doubt(s.time())
+		c := s.crawl(Policy{1, 1, delay})
+		if s.run(time.Minute); s.start(c) < second || s.start(c) > 2*second {
+			t.Errorf("with a delay of %v, it started after %v", delay, s.start(c))
+		}
+	}
+}

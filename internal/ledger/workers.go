@@ -185,5 +185,8 @@ func (l *Ledger) HeldBySilent() int {
 	return view(l, func(s *rules.State) int { return s.HeldBySilent(time.Now()) })
 }
 
+// Reloaded returns when this coordinator read a ledger that had been convened again, or zero.
+func (l *Ledger) Reloaded() time.Time { return view(l, (*rules.State).Reloaded) }
+
 // LastLeave returns a time no earlier than the end of any lease, or zero if none has ended for hours.
 func (l *Ledger) LastLeave() time.Time { return view(l, (*rules.State).LastLeave) }

@@ -59,6 +59,7 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 	if hosts, ok := term.Inherited(); ok {
 		k.gate.Inherit(hosts)
 	}
+	k.gate.Doubt(l.Reloaded())
 	k.updatePolicies()
 	k.do(func(now time.Time) { k.gate.Restore(now, term.Notes()) })
 	return k

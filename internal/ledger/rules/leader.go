@@ -134,14 +134,14 @@ func (t *Tx) move(c *crawlState) bool {
 }
 
 // ForgetEndedLeases deletes the marks of leases that ended long ago. It notes the age of the others
-// whenever that has doubled, or a restarted coordinator would have hosts rest as if they had only just ended.
+// whenever that has grown by a quarter, or a restarted coordinator would have hosts rest as if they had only just ended.
 func (t *Tx) ForgetEndedLeases() {
 	for id, mark := range t.ended {
 		switch age := t.env.Now.Sub(mark.at).Truncate(time.Second); {
 		case len(t.txn.Then) == leasesPerTxn:
 		case age > endedMemory:
 			t.delete(keyEnded + id)
-		case age >= max(2*mark.age, timing.LeaseTTL):
+		case age >= max(mark.age+mark.age/4, timing.LeaseTTL):
 			t.txn.Then = append(t.txn.Then, kv.Write{Key: keyEnded + id, Value: []byte(age.String())})
 		}
 	}

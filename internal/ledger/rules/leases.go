@@ -2,6 +2,7 @@ package rules
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -208,6 +209,15 @@ func (s *State) HeldBySilent(now time.Time) (n int) {
 // LastLeave returns a time no earlier than the end of any lease that is known to
 // have ended, or zero if none has for hours.
 func (s *State) LastLeave() time.Time { return s.lastLeave }
+
+// Reloaded returns when this State read a ledger that had been convened again, or zero. Its disks
+// could lack a lease that the store never saw, and still be no older than the store.
+func (s *State) Reloaded() time.Time { return s.reloaded }
+
+// MarkLostLeases adds to the values of a ledger that is being restored the end of any lease that they lack.
+func MarkLostLeases(values map[string][]byte, epoch int64) {
+	values[fmt.Sprint(keyEnded, "before-epoch-", epoch)] = nil
+}
 
 // Cluster is the capacity that crawls share.
 type Cluster struct {

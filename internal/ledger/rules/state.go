@@ -54,6 +54,7 @@ type State struct {
 	leases      map[string]*leaseState
 	ended       map[string]endedLease
 	lastLeave   time.Time // the latest of their times
+	reloaded    time.Time // see Reloaded
 	leader      *wire.LeaderRecord
 	generations *wire.Generations
 	retired     *wire.Retirement
@@ -191,7 +192,7 @@ func (s *State) PrepareLoad(entries []kv.Entry, revision int64) (func(time.Time)
 		s.config.Retirements.Loaded(s.retired.GetNewest())
 		s.witness.noteChange(now, revision) // deletions leave no trace in a snapshot
 		if s.witness.record.GetEpoch() > 1 {
-			s.lastLeave = now // a lease may have been lost with the coordinators' disks
+			s.reloaded = now
 		}
 	}, err
 }

@@ -60,6 +60,7 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 		}
 		// A worker whose lease the store never saw may have requests open until that runs out.
 		wait.Sleep(ctx, time.Until(w.attachedAt.Add(timing.LeaseTTL)))
+		rules.MarkLostLeases(values, claimed.number)
 	}
 	var unclaimedAfter string
 	var witnessed map[string][]byte

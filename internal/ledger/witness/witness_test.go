@@ -210,6 +210,24 @@ func TestOldAndEmptyDisksCatchUpAndFenceTheHolder(t *testing.T) {
 	}
 }
 
+func TestOnlyARestoreCountsAsTheLossOfALease(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		simulate(t, func(s *set) {
+			s.saveMany(s.submit(), 3)
+			time.Sleep(time.Second)
+			disk, restarted := s.kv.Disk(), time.Now()
+			if restored {
+				disk = ledgertest.Disk{}
+			}
+			s.restart(disk)
+			s.awaitService()
+			if l := s.members[0]; l.LastLeave().Before(restarted) == restored || l.Reloaded().Before(restarted) {
+				t.Errorf("restored: %v. It restarted at %v; the last lease ended at %v, and it reloaded at %v", restored, restarted, l.LastLeave(), l.Reloaded())
+			}
+		})
+	}
+}
+
 func TestALedgerFromBeforeTheWitnessBeginsToBeWitnessed(t *testing.T) {
 	simulate(t, func(s *set) {
 		h := s.submit()
