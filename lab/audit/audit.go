@@ -117,7 +117,7 @@ func each[T any](items []T, do func(T)) {
 
 func (a *auditor) open(names ...string) {
 	for _, name := range names {
-		a.checks = append(a.checks, Check{Name: name})
+		a.checks = append(a.checks, Check{Name: name, Known: a.Workload.Judge.Known[name]})
 	}
 }
 

@@ -358,6 +358,17 @@ func TestSharesAreWeightedMaxMinOfCapacity(t *testing.T) {
 	}
 }
 
+func TestAKnownBugIsReportedAndFailsNoRun(t *testing.T) {
+	m := newModel(4, 6*time.Minute)
+	m.Workload.Judge = workload.Judge{Share5m: 0.9, Known: map[string]string{Shares: "P2"}}
+	m.submit(workload.Crawl{Site: web.Site{Name: "one", LatencyMS: 100}, Terms: workload.Terms{Connections: 9}, IgnoreRobots: true, Background: true})
+	var page int64
+	m.occupy(2, 0, m.End+time.Second, &page)
+	if report := Judge(&m.Run); !report.Passed() || !strings.Contains(report.String(), "known bug P2") {
+		t.Error(report)
+	}
+}
+
 func TestBurstFlattersNoShare(t *testing.T) {
 	// On twelve slots the light crawls would be owed 2.5 and 2, and the heavy one 7.5.
 	burst := contend([3]int{4, 6, 2}, 6)

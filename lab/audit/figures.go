@@ -243,7 +243,7 @@ func (a *auditor) applyBars(r *Report) {
 		a.open(Turns)
 		hold(Turns, "its turns at a shared host", r.Turns, bars.Turns)
 	}
-	if bars.Starts {
+	if bars.Starts || bars.StartsInFaults {
 		a.open(Starts)
 		a.checkStarts(r)
 	}
@@ -268,7 +268,7 @@ func (a *auditor) checkStarts(r *Report) {
 	var w Waits
 	for _, s := range a.stories {
 		held := s.site.NameMS > 0 || s.site.Trouble != web.Well && s.site.TroubleAfterS == 0 || s.Plan.How == workload.Retry
-		if s.timed() && !held && !s.isAttacker() && a.calm(s.Submit.Sent, s.Submit.Sent+startsWithin) {
+		if s.timed() && !held && !s.isAttacker() && (a.Workload.Judge.StartsInFaults || a.calm(s.Submit.Sent, s.Submit.Sent+startsWithin)) {
 			s.addWaits(&w)
 		}
 	}

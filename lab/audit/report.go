@@ -57,6 +57,7 @@ type Check struct {
 	Name     string   `json:"name"`
 	Breaches int      `json:"breaches"`
 	Examples []string `json:"examples,omitempty"`
+	Known    string   `json:"known,omitempty"` // the open bug that is expected to break it
 }
 
 // Totals say how much there was to judge.
@@ -183,11 +184,11 @@ func (s Sample) MarshalJSON() ([]byte, error) {
 	return json.Marshal(summary)
 }
 
-// Broken names the checks that failed.
+// Broken names the checks that failed, other than those that were expected to.
 func (r *Report) Broken() []string {
 	var names []string
 	for _, c := range r.Checks {
-		if c.Breaches > 0 {
+		if c.Breaches > 0 && c.Known == "" {
 			names = append(names, c.Name)
 		}
 	}
@@ -352,7 +353,11 @@ func (r *Report) printVerdict(p *printer) {
 			held = append(held, c.Name)
 			continue
 		}
-		p.row("BROKEN: "+c.Name, "%d times", c.Breaches)
+		if c.Known != "" {
+			p.row("BROKEN: "+c.Name, "%d times, as expected of known bug %s", c.Breaches, c.Known)
+		} else {
+			p.row("BROKEN: "+c.Name, "%d times", c.Breaches)
+		}
 		for _, example := range c.Examples {
 			fmt.Fprintf(p, "    %s\n", example)
 		}

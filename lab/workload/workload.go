@@ -306,16 +306,20 @@ type Random struct {
 // Judge turns figures into verdicts. Wrong answers and breaches of politeness always
 // fail a run; these depend on the machine having CPU to spare, or on the sort of run.
 type Judge struct {
-	Share5m   float64 `yaml:"share_5m"` // the least fraction of its share that a crawl may get
-	Share30s  float64 `yaml:"share_30s"`
-	Busy      float64 `yaml:"busy"`       // the least fraction of usable slots in use
-	Turns     float64 `yaml:"turns"`      // the least fraction of its turns at a shared host
-	Starts    bool    `yaml:"starts"`     // 99 in 100 crawls start within 2 s, of those that no fault and no site held up
-	Memory    bool    `yaml:"memory"`     // no worker's resident memory passes its limit
-	NoRefetch bool    `yaml:"no_refetch"` // no page is served twice to a crawl
-	Frontier  bool    `yaml:"frontier"`   // even unfinished crawls have discovered all that their pages imply
-	Fenced    bool    `yaml:"fenced"`     // a frozen worker was in fact replaced, so that fencing was put to the test
-	Collected bool    `yaml:"collected"`  // garbage was in fact deleted from the store after the first fault
+	Share5m        float64 `yaml:"share_5m"` // the least fraction of its share that a crawl may get
+	Share30s       float64 `yaml:"share_30s"`
+	Busy           float64 `yaml:"busy"`             // the least fraction of usable slots in use
+	Turns          float64 `yaml:"turns"`            // the least fraction of its turns at a shared host
+	Starts         bool    `yaml:"starts"`           // 99 in 100 crawls start within 2 s, of those that no fault and no site held up
+	StartsInFaults bool    `yaml:"starts_in_faults"` // the same, with those that met a fault
+	Memory         bool    `yaml:"memory"`           // no worker's resident memory passes its limit
+	NoRefetch      bool    `yaml:"no_refetch"`       // no page is served twice to a crawl
+	Frontier       bool    `yaml:"frontier"`         // even unfinished crawls have discovered all that their pages imply
+	Fenced         bool    `yaml:"fenced"`           // a frozen worker was in fact replaced, so that fencing was put to the test
+	Collected      bool    `yaml:"collected"`        // garbage was in fact deleted from the store after the first fault
+
+	// Known names the open bugs, by the check that each is expected to break. Such a check is reported, and does not fail the run.
+	Known map[string]string `yaml:"known"`
 }
 
 // Parse reads a workload. Each override is PATH=YAML, such as cluster.workers=10 or

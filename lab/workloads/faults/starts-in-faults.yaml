@@ -4,7 +4,8 @@ duration: 140s
 drain: 60s
 seed: 2203
 cluster: {coordinators: 3, workers: 8, racks: 4, slots: 19, memory_mib: 256}
-watch: {status: 1s, partitions: 1s}
+watch: {status: 1s, partitions: 1s, hedge: 500ms}
+judge: {starts_in_faults: true}
 
 groups:
   - {name: wide, count: 2, background: true, site: {hosts: 300, pages: 40000, latency_ms: 900, links: 20, kb: 2}, weight: 100}

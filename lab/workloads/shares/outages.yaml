@@ -1,9 +1,10 @@
 about: lasting crawls through an outage every 25 s, to see what becomes of their shares
-# No bar is set: see "Shares across outages" in docs/operating.md.
+# See "Shares across outages" in docs/operating.md.
 warmup: 20s
 duration: 330s
 cluster: {coordinators: 3, workers: 6, racks: 3, slots: 32}
 watch: {status: 1s, partitions: 2s}
+judge: {share_5m: 0.9, known: {shares: P2}}
 
 groups:
   - {name: giant, count: 2, background: true, site: {hosts: 250, links: 20, latency_ms: 1500..2500, kb: 2}, weight: 10..100}

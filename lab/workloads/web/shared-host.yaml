@@ -4,7 +4,7 @@ duration: 90s
 cluster: {coordinators: 3, workers: 6}
 tenants: {count: 10}
 watch: {status: 1s, partitions: 2s}
-judge: {turns: 0.85}
+judge: {turns: 0.9}
 
 groups:
   # The site answers 429 to anything bolder than one of these crawls alone.

@@ -1,0 +1,16 @@
+# P6: tests and workloads passed while a promise broke
+
+Some had bars below the promised 90%, and no workload could fail on starts among faults.
+
+| where | before | now |
+|---|---|---|
+| `TestNobodyKeepsAHostFromOthers`, out of slots | 75% | 90%, after [a fix](bug-P1-shares.md) |
+| `TestLongDownloadsLeavePartOfAnAddressToOtherTenants` | 85% | 90% |
+| the mixes of delays, and rushes with slow messages | benchmarks without a bar | two tests at 90%, expected to fail (P1) |
+| starts beside a worker that reaches no site | no test | `TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite`, expected to fail (P2) |
+| `lab run shared-host` | 85% of the turns | 90% |
+| `lab run starts-in-faults` | no bar | 2 s at p99, by `judge.starts_in_faults`. Its client now hedges, as the API's guide advises |
+| `lab run outages`, `mixed-storm` and `failing-parts` | no bar | 90%, expected to fail (P2), by `judge.known` |
+
+`TestDelaysThatDoNotFitCostBothCrawlsAlike` keeps 84%, since 85.4% is proved to be the best for its mix.
+The lab counts seconds without a quorum against shares, so its three marked workloads ask for more than the promise does.
