@@ -1,9 +1,14 @@
 package faulttest
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // Some of the crawls are placed on the dead worker, and the new gate never hears from it.
@@ -60,4 +65,32 @@ func (r *run) judgeStarts(startWithin time.Duration) {
 			r.breach("%s's crawl, submitted at %v, started after %v", u.name, u.arrival, start)
 		}
 	}
+}
+
+// It takes 2 s to doubt the way to the web, and 10 s before the leader takes the worker's crawls.
+func TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite(t *testing.T) {
+	const cutAt, startWithin = 10 * second, 2 * second
+	arriveMeanwhile := func(r *run) {
+		r.users = r.users[:2]
+		for i, u := range r.users {
+			u.site, u.plan, u.arrival = r.web.sites[i], nil, time.Duration(i)*(cutAt+second)
+			u.site.pages, u.site.latency = min(u.site.pages, 3), 20*ms
+			u.spec.Seeds = []string{u.site.url(0)}
+		}
+	}
+	var breach atomic.Pointer[error]
+	t.Cleanup(func() { knownbug.MayShow(t, "P2", *cmp.Or(breach.Load(), new(error))) })
+	forSeeds(t, 1, arriveMeanwhile, func(r *run, d *dice) {
+		r.sleep(cutAt)
+		var victim atomic.Value // whoever next goes to a site
+		r.during("the holder reaches no site", func() {
+			defer r.impose(cutWeb(d, func(node string) bool { return victim.CompareAndSwap(nil, node) || victim.Load() == node }))()
+			r.awaitCrawls()
+		})
+		r.awaitReadmission()
+		u, log := r.users[1], r.web.requests()
+		if i := slices.IndexFunc(log, func(q request) bool { return q.site == u.site }); i >= 0 && log[i].start-u.arrival > startWithin {
+			breach.Store(new(fmt.Errorf("the crawl started after %v", log[i].start-u.arrival)))
+		}
+	})
 }

@@ -39,6 +39,7 @@ type claim struct {
 	exclusive bool // its table may believe that it has
 	stop      bool // its next order recalls its turns
 	cut       bool // its next order cuts one of them
+	late      bool // its tenant had had too many first turns when it came
 	parked    bool // its agent is silent, so it gets no tickets and its limits do not count
 	counted   bool // among the host's users
 	asking    bool // its limits are among the host's asks
@@ -56,7 +57,7 @@ func (c *claim) live() bool { return c.table.claims[c.name] == c }
 
 // newcomer reports whether the claim has yet to have a chance at the host, and may go first for that.
 func (c *claim) newcomer() bool {
-	return len(c.ends) == 0 && c.used == 0 && c.out() == 0 && !c.teamIsAhead()
+	return len(c.ends) == 0 && c.used == 0 && c.out() == 0 && !c.late && !c.teamIsAhead()
 }
 
 // withdraw takes back the tickets that have not been sent.
@@ -256,6 +257,9 @@ func (g *Gate) order(c *claim) *wire.GateOrder {
 	}
 	if w := g.widths[h.name]; w != nil && g.popular(w) && len(c.ends) == 0 && (c.granted || len(c.offers) > 0) {
 		o.Robots = w.robots
+	}
+	if len(c.offers) > 0 {
+		o.LongestTurn = int64(c.longestTurn(c.offers[0]))
 	}
 	for _, begin := range c.offers {
 		o.Tickets = append(o.Tickets, int64(max(begin-g.now, 0)))

@@ -26,6 +26,7 @@ type site struct {
 	server     *server // nil if it bears any load
 	noise      float64 // the standard deviation of the logarithm of its latency, beyond that quarter
 	forbids    bool    // its robots.txt forbids everything
+	steady     bool    // its latency is always the same
 }
 
 // A server works on one request for each core, and the rest queue. Beyond its limit of
@@ -290,6 +291,9 @@ func (h *holding) fetch(v *visit) {
 	host := v.turn.Host
 	site := h.sites[host]
 	work := h.between(site.latency*3/4, site.latency*5/4)
+	if site.steady {
+		work = site.latency
+	}
 	if site.noise > 0 {
 		work = scale(work, math.Exp(site.noise*(h.rng.NormFloat64()-site.noise/2)))
 	}

@@ -203,6 +203,9 @@ func (e *entry) obey(at instant, o *wire.GateOrder) {
 	}
 	if s := e.shared; s != nil {
 		s.limits, s.weight = decodeLimits(o.Shared), int(o.Weight)
+		if len(o.Tickets) > 0 {
+			s.longest = time.Duration(o.LongestTurn)
+		}
 		for _, wait := range o.Tickets {
 			s.tickets = append(s.tickets, at+time.Duration(wait))
 		}

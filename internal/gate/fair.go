@@ -18,6 +18,9 @@ const (
 	extraWeight = 0.025
 	// maxRivals is how many resting crawls are considered for keeping a connection idle.
 	maxRivals = 32
+	// A connection is kept idle for a whole turn only for a crawl that is idlePrice of its own turns further behind.
+	// So the short waits are taken first, and a crawl that can catch up later does.
+	idlePrice = 2
 )
 
 // A fairQueue orders the crawls at a host by weighted fair queueing. A claim's usage is the
@@ -150,6 +153,7 @@ func (g *Gate) refund(h *host) {
 		back := time.Duration(p.turns) * (p.rest - taken)
 		if t := p.claim.team; t != nil {
 			t.usage -= t.cost(back)
+			t.firstTurns, t.newFrom = min(t.firstTurns, h.clock), min(t.newFrom, h.clock)
 		}
 		if r := h.rotation; r != nil {
 			r.divideAt = 0 // That bounds what the claim itself is ahead by, and ranks all anew.
@@ -197,13 +201,38 @@ func (g *Gate) choose(h *host, begin instant) (*claim, instant) {
 
 	// The connection is kept for a crawl that is further behind, if that would otherwise have to wait.
 	another := g.nextConnection(h, limits{r.limits.connections - 1, r.limits.delay})
-	chosen, from := first, begin
+	chosen, from, least := first, begin, first.rank()
 	for _, p := range h.resting[:min(len(h.resting), maxRivals)] {
-		if p.key < min(begin+first.turn(), another) && p.owner.yieldsUntil() <= p.key && p.owner.rank() < chosen.rank() {
-			chosen, from = p.owner, p.key
+		if p.key >= min(begin+first.turn(), another) || p.owner.yieldsUntil() > p.key {
+			continue
+		}
+		idle := float64(p.key-begin) / float64(first.turn())
+		if rank := p.owner.rank() + scale(p.owner.stride(), idlePrice*idle); rank < least {
+			chosen, from, least = p.owner, p.key, rank
 		}
 	}
 	return chosen, from
+}
+
+// longestTurn is how long a turn that begins then may last, before it holds up a crawl whose own
+// delay is longer than the host's. That one could not make up for it. Zero means that there is none.
+func (c *claim) longestTurn(begin instant) (longest time.Duration) {
+	h := c.host
+	if h.rotation == nil || len(h.asks) < 2 {
+		return 0
+	}
+	for _, q := range []queue[claim]{h.resting, h.rotation.ready} {
+		for _, p := range q[:min(len(q), maxRivals)] {
+			rival, until := p.owner, time.Duration(1)
+			if p.in == &h.resting {
+				until = max(p.key-begin, until)
+			}
+			if rival != c && rival.limits.delay > h.rotation.limits.delay {
+				longest = min(cmp.Or(longest, until), until)
+			}
+		}
+	}
+	return longest
 }
 
 // noteTurn records that a claim is about to be offered a ticket.

@@ -64,7 +64,7 @@ func TestLongDownloadsLeavePartOfAnAddressToOtherTenants(t *testing.T) {
 				got, alone := s.requests(victim, 0, s.now), 2*float64(window)/float64(200*ms+delay)
 				cuts := len(slices.DeleteFunc(slices.Clone(s.log), func(r *request) bool { return r.crawl != attacker.name || r.end-r.start >= hangs }))
 				t.Logf("%.0f of %.0f requests, the first after %v; %d downloads were cut", got, alone, s.start(victim), cuts)
-				if got < 0.85*alone || cuts > addressWidth/4 {
+				if got < 0.9*alone || cuts > addressWidth/4 {
 					t.Error("too few, or too many")
 				}
 			})

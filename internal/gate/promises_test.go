@@ -156,7 +156,7 @@ func TestNobodyKeepsAHostFromOthers(t *testing.T) {
 	}{
 		"a huge delay":    {rival: simCrawl{Policy: Policy{1000, 1, time.Hour}}, want: 0.97},
 		"throttled":       {rival: simCrawl{Policy: Policy{1000, 1, 100 * ms}, throttled: true}, want: 0.97},
-		"out of slots":    {rival: simCrawl{Policy: Policy{1000, 1, 100 * ms}, starved: true}, want: 0.75},
+		"out of slots":    {rival: simCrawl{Policy: Policy{1000, 1, 100 * ms}, starved: true}, want: 0.9},
 		"a silent worker": {rival: simCrawl{Policy: Policy{1000, 1, 5 * second}}, want: 0.95, fault: func(s *sim) { s.cut(s.workers[0], time.Hour) }},
 	} {
 		t.Run(name, func(t *testing.T) {

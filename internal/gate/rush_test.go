@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // rush sends short crawls to one host for twenty minutes, beside an endless one of weight 1.
@@ -62,6 +64,15 @@ func TestQueueAtANearlyFullHostDoesNotFeedItself(t *testing.T) {
 	if _, starts, lives := rushes(t, simConfig{oneWay: 45 * ms}, 0.8, 2); p99(lives) > 90*second || p99(starts) > 2*second {
 		t.Errorf("crawls started within %v, and finished within %v", p99(starts), p99(lives))
 	}
+}
+
+// The handovers take so much of the host's time that it is overloaded, and all its crawls lose.
+func TestCrawlThatStaysKeepsItsShareWhenPassingTheHostOnIsSlow(t *testing.T) {
+	var breach error
+	if share, _, _ := rushes(t, simConfig{oneWay: 45 * ms}, 0.86, 1); share < 0.9 {
+		breach = fmt.Errorf("it got %.1f%% of its share", 100*share)
+	}
+	knownbug.Shows(t, "P1", breach)
 }
 
 func TestSharingAHostEarlierCostsACrawlNothingLater(t *testing.T) {

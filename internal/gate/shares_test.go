@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 const (
@@ -144,6 +146,35 @@ func TestCrawlWithALongerDelayGetsItsShare(t *testing.T) {
 	}
 }
 
+// For each of these mixes there is an order of turns that gives every crawl over 95% of its share.
+func TestAHostIdlesForACrawlOnlyWhenThatCannotCatchUpLater(t *testing.T) {
+	for latency, crawls := range map[time.Duration][]Policy{
+		160 * ms: {{1, 1, 120 * ms}, {7, 1, 690 * ms}, {5, 1, 130 * ms}},
+		140 * ms: {{1, 1, 100 * ms}, {2, 1, 110 * ms}, {9, 1, 110 * ms}, {6, 1, 590 * ms}},
+		100 * ms: {{1, 1, 1070 * ms}, {4, 1, 340 * ms}, {2, 1, 260 * ms}, {1, 1, 130 * ms}},
+		150 * ms: {{8, 1, 550 * ms}, {1, 1, 90 * ms}, {6, 1, 100 * ms}},
+	} {
+		for _, steady := range []bool{false, true} {
+			s := oneSite(t, simConfig{oneWay: 3 * ms}, site{latency: latency, steady: steady})
+			for _, p := range crawls {
+				s.crawl(p)
+			}
+			if s.run(window + 20*second); worstShare(s.tallies()) < 0.93 {
+				t.Errorf("among %v, a crawl got %.1f%% of its share", crawls, 100*worstShare(s.tallies()))
+			}
+		}
+	}
+}
+
+// When messages are slow, turns have several requests. In these mixes that left a crawl 53% to 69% of its part.
+func TestLongTurnsDoNotHoldUpACrawlWithALongerDelay(t *testing.T) {
+	for _, seed := range []uint64{69, 127, 225, 281, 332, 393} {
+		if part := worstPart(mix(seed, 5*ms).tallies()); part < 0.9 {
+			t.Errorf("seed %d: a crawl got %.1f%% of its part", seed, 100*part)
+		}
+	}
+}
+
 // The heavy crawl is ready every 1.41 turns. No order of turns gives both more than 85.4% of
 // their shares, since each turn of the light one makes the other 0.59 of a turn late.
 func TestDelaysThatDoNotFitCostBothCrawlsAlike(t *testing.T) {
@@ -154,6 +185,17 @@ func TestDelaysThatDoNotFitCostBothCrawlsAlike(t *testing.T) {
 	if share, part := worstShare(s.tallies()), worstPart(s.tallies()); share < 0.84 || part < 0.98 {
 		t.Errorf("a crawl got %.1f%% of its share, and %.1f%% of its part of the host's turns", 100*share, 100*part)
 	}
+}
+
+// Nothing proves that these mixes, the worst of 400, have no better order of turns.
+func TestEveryCrawlGetsItsShareWhateverTheDelays(t *testing.T) {
+	var breach error
+	for _, seed := range []uint64{203, 318} {
+		if share := worstShare(mix(seed, ms/2).tallies()); share < 0.9 {
+			breach = fmt.Errorf("seed %d: a crawl got %.1f%% of its share", seed, 100*share)
+		}
+	}
+	knownbug.Shows(t, "P1", breach)
 }
 
 func TestEveryCrawlGetsItsPartOfTheTurnsWhateverTheDelays(t *testing.T) {

@@ -22,6 +22,10 @@ type team struct {
 	claims int
 	weight int // of those that are users
 	usage  instant
+
+	// A crawl of one page goes first, and leaves before it has paid. So first turns have a usage too, which goes
+	// by the weight that the team really has. Once it is creditTurns ahead, further crawls begin there.
+	firstTurns, newFrom instant
 }
 
 // joinTeam follows the claim's tenant's total weight. The claim must not be counted among the users.
@@ -34,18 +38,20 @@ func (c *claim) joinTeam() {
 		}
 		c.team = h.teams[i]
 		c.team.claims++
+		if len(c.ends) == 0 && c.team.newFrom > c.usage {
+			c.usage, c.late = c.team.newFrom, true
+		}
 	}
 	if c.team != nil {
 		h.changeTeam(c.team, 0, cmp.Or(int(owner.GetTotalWeight()), math.MaxInt32))
 	}
 }
 
+// leaveTeam keeps a team that is ahead, or its tenant could shed that by pausing between crawls.
 func (c *claim) leaveTeam() {
-	if c.team != nil {
+	if h := c.host; c.team != nil {
 		c.team.claims--
-		if c.team.claims == 0 {
-			c.host.teams = without(c.host.teams, c.team)
-		}
+		h.teams = slices.DeleteFunc(h.teams, func(t *team) bool { return t.claims == 0 && max(t.usage, t.firstTurns) <= h.clock })
 	}
 }
 
@@ -98,5 +104,10 @@ func (t *team) cost(used time.Duration) time.Duration {
 func (c *claim) chargeTeam(used time.Duration) {
 	if t := c.team; t != nil {
 		t.usage = max(t.usage, c.host.clock-teamCredit) + t.cost(used)
+		if c.used == 0 && c.host.rotation != nil {
+			turn := min(used, c.length()) // Its claim pays for more, if it stays.
+			t.firstTurns = max(t.firstTurns, c.host.clock) + scale(turn, 1/float64(min(max(t.weight, c.weight), t.total)))
+			t.newFrom = t.firstTurns - scale(turn, creditTurns/c.effectiveWeight())
+		}
 	}
 }

@@ -157,3 +157,22 @@ func TestLongRestsDoNotStopTheirTenantsOrdinaryCrawls(t *testing.T) {
 		t.Error("it got no turn")
 	}
 }
+
+func TestOnePageCrawlsGainATenantNoTurns(t *testing.T) {
+	s := oneSite(t, simConfig{}, site{latency: 50 * ms})
+	p := Policy{10, 1, 500 * ms}
+	victim := s.add(simCrawl{Policy: p, hosts: []string{"a"}, pages: endless, owner: tenant("victim")})
+	for range 2 {
+		var latest *simCrawl
+		s.every(10*ms, func() bool {
+			if latest == nil || latest.finished() {
+				latest = s.add(simCrawl{Policy: Policy{1, 1, p.Delay}, hosts: []string{"a"}, pages: 1, owner: tenant("attacker")})
+			}
+			return true
+		})
+	}
+	s.run(window)
+	if got := s.busy(victim, p, 0, s.now) * 12 / 10; got < 0.9 {
+		t.Errorf("beside two crawls of weight 1 at a time, it had %.0f%% of its share", 100*got)
+	}
+}

@@ -18,8 +18,9 @@ const (
 	ticketPatience = 100 * time.Millisecond
 	// turnPatience is how long a turn on a ticket may take to reach the worker that makes its requests.
 	turnPatience = 500 * time.Millisecond
-	// A crawl whose turn got no slot stays away for awayFactor times as long as it kept the host idle.
-	awayFactor = 4
+	// A crawl whose turn got no slot stays away for awayFactor times as long as it kept the host idle,
+	// and twice as long for each further such turn in a row, up to maxAwayFactor.
+	awayFactor, maxAwayFactor = 4, 16
 )
 
 // A Turn is the use of one connection to a host. It must be ended with
@@ -49,12 +50,14 @@ type ticketing struct {
 	tickets  []instant     // when each unused one begins, in order
 	used     time.Duration // the host's time that its turns have taken so far, rests included
 	slotWait time.Duration // by how much its turns have lately outlasted their requests and rests
+	longest  time.Duration // unless zero, the most that a turn should aim for
 	remindAt instant       // see reportOverstays
 
 	// An entry that wastes a ticket asks for no more until a call of Next, no sooner than
 	// awayUntil, shows that the crawl could use one.
-	away      bool
-	awayUntil instant
+	away       bool
+	awayUntil  instant
+	awayFactor time.Duration // the latest; zero after a turn that made a request
 }
 
 func (e *entry) tickets() []instant {
@@ -105,6 +108,9 @@ func (e *entry) sharedTurn(l limits) time.Duration {
 	if !finishes {
 		length = min(length, maxRound*time.Duration(e.table.weight)/time.Duration(max(s.weight, 1)))
 	}
+	if s.longest > 0 {
+		length = min(length, s.longest)
+	}
 	if l.delay < notice { // The messages between turns have no rest to hide in.
 		length = max(length, quantum)
 	}
@@ -153,12 +159,14 @@ func (e *entry) charge(at instant, turn *Turn, end instant) {
 		usual := time.Duration(turn.urls)*(e.estimate()+turn.Delay) - turn.Delay
 		s.slotWait = blend(s.slotWait, max(end-turn.begin-usual, time.Microsecond), 4)
 		s.used += max(end-turn.begin, time.Microsecond) + s.limits.delay
+		s.awayFactor = 0
 		return
 	}
 	wasted := max(at-turn.begin, 0)
 	s.used += wasted
 	if at >= turn.overdue {
-		s.away, s.awayUntil = true, at+awayFactor*wasted
+		s.awayFactor = min(max(2*s.awayFactor, awayFactor), maxAwayFactor)
+		s.away, s.awayUntil = true, at+s.awayFactor*wasted
 	}
 }
 

@@ -1,11 +1,12 @@
 package share
 
 // This file decides which partitions should change holders. A move pauses its crawl
-// for a commit and a resume, so it needs one of three reasons:
+// for a commit and a resume, so it needs one of four reasons:
 //
 //   - A narrow crawl is being lent, and would fit whole on another worker.
 //   - Its holder has over twice the partitions of another worker, which is probably new.
 //   - Its holder's CPU is needed by a giant.
+//   - No borrower can reach its holder, and it is owed much more than that can give.
 
 import (
 	"cmp"
@@ -28,7 +29,7 @@ func (p *Planner) planMoves(now time.Time) {
 		w.partitions = len(w.held)
 		w.shedding = slices.ContainsFunc(w.held, func(a *account) bool { return a.homeLimit > 0 })
 	}
-	var movable []*account
+	var movable, stranded []*account
 	for _, a := range p.accounts {
 		if now.Sub(a.ordered) > orphanTime {
 			a.successor = nil
@@ -38,6 +39,8 @@ func (p *Planner) planMoves(now time.Time) {
 		}
 		if a.successor != nil {
 			a.countAsMoved()
+		} else if p.stranded(now, a) {
+			stranded = append(stranded, a)
 		} else if a.holder != nil && a.homeLimit == 0 && duration(a.demand.LatencyS) < reactionTime {
 			movable = append(movable, a) // A hand-over would cut slower fetches off.
 		}
@@ -45,6 +48,18 @@ func (p *Planner) planMoves(now time.Time) {
 	homes := slices.DeleteFunc(slices.Clone(p.workers), func(w *worker) bool {
 		return !w.mayBorrow() || w.shedding || w.usage.MemoryLoad > highLoad || now.Sub(w.heard) > silenceTime
 	})
+	if len(homes) == 0 {
+		return
+	}
+	for _, a := range stranded {
+		others := slices.DeleteFunc(slices.Clone(homes), func(w *worker) bool { return w == a.holder || now.Sub(w.strandedAt) < settleTime })
+		if a.holder.strandedAt = now; len(others) > 0 {
+			_, a.successor = extremes(others)
+			a.ordered, a.rescued = now, now
+			a.countAsMoved()
+		}
+	}
+	homes = slices.DeleteFunc(homes, func(w *worker) bool { return now.Sub(w.strandedAt) < settleTime })
 	if len(homes) == 0 {
 		return
 	}
@@ -57,6 +72,31 @@ func (p *Planner) planMoves(now time.Time) {
 			roomiest, emptiest = extremes(homes)
 		}
 	}
+}
+
+// watchLoans notes whether the crawl's loans lie idle while it takes all that it can at home.
+func (a *account) watchLoans(now time.Time) {
+	idle := 0
+	for _, pt := range a.parts[1:] {
+		if pt.usage.GetBusy() > 0 {
+			a.idleLoansAt = time.Time{}
+			return
+		} else if pt.usage.GetFull() {
+			idle++
+		}
+	}
+	if home := a.parts[0]; home.usage.GetBusy() < (1-margin)*home.booked {
+		a.idleLoansAt = time.Time{}
+	} else if idle >= 2 && a.idleLoansAt.IsZero() {
+		a.idleLoansAt = now
+	}
+}
+
+// stranded reports whether that has lasted, and costs it half of what it is owed. Its share is no
+// guide, since that follows its use. If the trouble is everywhere, moving mends nothing, so it is seldom tried again.
+func (p *Planner) stranded(now time.Time, a *account) bool {
+	return a.holder != nil && !a.idleLoansAt.IsZero() && now.Sub(a.idleLoansAt) > 2*reactionTime &&
+		now.Sub(a.rescued) > 2*settleTime && !a.capped && 2*a.inUse < min(a.demand.Slots, p.level*a.weight())
 }
 
 func extremes(homes []*worker) (roomiest, emptiest *worker) {

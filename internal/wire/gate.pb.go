@@ -590,6 +590,7 @@ type GateOrder struct {
 	RobotsFailure *RobotsFailure         `protobuf:"bytes,13,opt,name=robots_failure,json=robotsFailure,proto3" json:"robots_failure,omitempty"` // another crawl's, while this one waited
 	Cut           bool                   `protobuf:"varint,14,opt,name=cut,proto3" json:"cut,omitempty"`                                         // cut the youngest turn that overstays
 	Ended         bool                   `protobuf:"varint,15,opt,name=ended,proto3" json:"ended,omitempty"`                                     // the crawl has ended, so a closed table need keep no rest for over a minute
+	LongestTurn   int64                  `protobuf:"varint,16,opt,name=longest_turn,json=longestTurn,proto3" json:"longest_turn,omitempty"`      // unless 0, the most that a turn on these tickets should aim for
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +728,13 @@ func (x *GateOrder) GetEnded() bool {
 		return x.Ended
 	}
 	return false
+}
+
+func (x *GateOrder) GetLongestTurn() int64 {
+	if x != nil {
+		return x.LongestTurn
+	}
+	return 0
 }
 
 type GateLimits struct {
@@ -921,7 +929,7 @@ const file_gate_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x03R\bsequence\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12,\n" +
-	"\x06orders\x18\x04 \x03(\v2\x14.fairshare.GateOrderR\x06orders\"\xc2\x03\n" +
+	"\x06orders\x18\x04 \x03(\v2\x14.fairshare.GateOrderR\x06orders\"\xe5\x03\n" +
 	"\tGateOrder\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x03R\x05table\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x12\n" +
@@ -938,7 +946,8 @@ const file_gate_proto_rawDesc = "" +
 	"\x06robots\x18\f \x03(\v2\x16.fairshare.RobotsRulesR\x06robots\x12?\n" +
 	"\x0erobots_failure\x18\r \x01(\v2\x18.fairshare.RobotsFailureR\rrobotsFailure\x12\x10\n" +
 	"\x03cut\x18\x0e \x01(\bR\x03cut\x12\x14\n" +
-	"\x05ended\x18\x0f \x01(\bR\x05ended\"D\n" +
+	"\x05ended\x18\x0f \x01(\bR\x05ended\x12!\n" +
+	"\flongest_turn\x18\x10 \x01(\x03R\vlongestTurn\"D\n" +
 	"\n" +
 	"GateLimits\x12 \n" +
 	"\vconnections\x18\x01 \x01(\x05R\vconnections\x12\x14\n" +
