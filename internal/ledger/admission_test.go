@@ -64,6 +64,18 @@ func TestBurstFarFromTheLimitsHasNoConflicts(t *testing.T) {
 	})
 }
 
+func TestAWorkerAddsNoMoreCrawlsToMaxRunningThanItsMemoryHolds(t *testing.T) {
+	simulate(t, options{}, func(c *cluster) {
+		small := renewal("small", true)
+		small.Lease.MaxCrawls = 5
+		must(c.ledgers[1].Renew(c.ctx, small))
+		c.join("large")
+		if got := must(c.ledgers[1].Cluster(c.ctx)).MaxRunning; got != 5+8*16 {
+			c.Errorf("max_running is %d", got)
+		}
+	})
+}
+
 func TestQueueServesTenantsInTurnAndInTheOrderShown(t *testing.T) {
 	simulate(t, options{maxRunning: 1}, func(c *cluster) {
 		c.join("w1")

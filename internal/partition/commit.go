@@ -204,8 +204,9 @@ func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.Comm
 	l.sealedBytes = max(l.sealedBytes, result.SealedBytes)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.unsealed > maxUnsealedSpans || len(p.renders.open) > 0 {
+	if p.unsealed > maxUnsealedSpans || len(p.renders.open) > 0 || p.failureBytes > freeFailureBytes {
 		p.cfg.Wake()
 	}
+	p.failureBytes -= c.changes.failureBytes
 	p.unsealed, p.renders.committed = len(l.spans), l.position
 }

@@ -113,7 +113,7 @@ func (p *Partition) nextUnchecked(now time.Time) *check {
 	}
 	h := e.waiting[0]
 	e.waiting = e.waiting[1:]
-	if e.sweeping && p.queue.tasks < maxSkipped && p.queue.hosts[h.name] == h {
+	if e.sweeping && p.mayTakeAhead() && p.queue.hosts[h.name] == h {
 		p.takeFromFrontier(now, h, maxFailedAtOnce)
 	}
 	c := &check{host: h, patterns: p.terms.Scope.Exclusions(), rules: h.rules, allows: map[*task]bool{}}

@@ -57,6 +57,7 @@ type host struct {
 	embeds  int64      // counted in embedReserve.waiting
 	held    bool       // those on loans might reach a limit, so its other pages wait for their results
 	limit   crawl.Skip // the limit that has stopped its links, if any
+	cramped bool       // it has many retries, and the crawl has no memory for more
 	alarm   alarm
 
 	holdsLastTries bool
@@ -121,7 +122,7 @@ func (h *host) mayRetry(now time.Time, t *task) bool {
 	switch {
 	case t.due.After(now):
 		return false
-	case t.refusals >= minTries && h.newPages() > 0 && len(h.retries) < maxHostRefused:
+	case t.refusals >= minTries && h.newPages() > 0 && len(h.retries) < maxHostRefused && !h.cramped:
 		return false // Pages that are always refused must not take all of the host's turns.
 	case h.answeredSince(t):
 		return !(h.holdsLastTries && h.isLastTry(t))
@@ -156,7 +157,7 @@ func (h *host) hasMoreThanLastTries() bool {
 
 // takesNew reports whether the host may have more of the frontier's URLs.
 func (h *host) takesNew() bool {
-	if len(h.retries) < maxHostRetries || !h.answeredSince(h.retries[0]) {
+	if len(h.retries) == 0 || len(h.retries) < maxHostRetries && !h.cramped || !h.answeredSince(h.retries[0]) {
 		return true
 	}
 	notRefused := 0
@@ -165,7 +166,7 @@ func (h *host) takesNew() bool {
 			notRefused++
 		}
 	}
-	return notRefused < maxHostRetries && len(h.retries) < maxHostRefused
+	return notRefused < maxHostRetries && len(h.retries) < maxHostRefused && !h.cramped
 }
 
 // waiting is how many requests could be lent now.

@@ -20,6 +20,9 @@ const (
 	maxUncommittedResults = 500_000
 	maxUnsealedSpans      = 50_000
 
+	// Failures need no request, so a want of memory must stop the whole crawl, borrowers and all. A few do not.
+	freeFailureBytes = 16 << 10
+
 	// abortMargin is how long a site may take to notice that we hung up. The packet that
 	// tells it may be lost, and TCP repeats it after 200 ms, and after 400 more.
 	abortMargin = 700 * time.Millisecond
@@ -93,6 +96,8 @@ func (p *Partition) throttled() crawl.Bottleneck {
 	switch {
 	case p.changes.bytes > maxUncommittedBytes, p.changes.results > maxUncommittedResults:
 		return crawl.ByStore
+	case p.failureBytes > freeFailureBytes && p.cfg.HasMemory != nil && !p.cfg.HasMemory():
+		return crawl.ByMemory
 	case p.unsealed > maxUnsealedSpans:
 		return crawl.BySealing
 	case p.exclusions.rulesBytes > maxWaitingRulesBytes:
@@ -174,6 +179,9 @@ func (p *Partition) chooseTasks(now time.Time, h *host, turn *gate.Turn, local b
 			tasks = append(tasks, t)
 		case givenUp:
 			*failed++
+			if p.throttled() != "" {
+				*failed = maxFailedAtOnce
+			}
 		case postponed:
 			h.pages = slices.Insert(h.pages, 0, t)
 			size = 0

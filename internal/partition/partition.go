@@ -67,6 +67,11 @@ type Config struct {
 	// not, it sets out to get some. No host is given up without it. Nil means always.
 	WebReachedSince func(then time.Time, host string) bool
 
+	// ChargeRecords is told of the records of failures, which stay in memory until they are committed.
+	// HasMemory reports whether there is room for more, and otherwise has Wake called once there is. Both may be nil.
+	ChargeRecords func(bytes int64)
+	HasMemory     func() bool
+
 	// MaxVisits returns how many visits the crawl may have, on all workers together, before it begins no more. Nil means any number.
 	MaxVisits func() int
 
@@ -129,6 +134,8 @@ type Partition struct {
 	changes  changes
 	resumed  bool // it was taken over from another holder, and has not saved a page since
 	unsealed int  // spans that are not yet in sealed files
+
+	failureBytes int64 // of the records of failures that are not committed yet
 
 	unrecorded time.Time // when a worker last had no room for a response
 

@@ -110,6 +110,11 @@ func (q *queue) newTask(h *host, item frontier.Item) *task {
 	return &task{item: item, host: h}
 }
 
+// mayTakeAhead reports whether the crawl has room for URLs that it will not fetch at once.
+func (p *Partition) mayTakeAhead() bool {
+	return p.queue.tasks < maxSkipped && !p.frontier.Stats().HandFull
+}
+
 // takeFromFrontier puts up to n more of a host's URLs in its lists.
 func (p *Partition) takeFromFrontier(now time.Time, h *host, n int) {
 	if h.ready == 0 || p.queue.tasks >= maxTasks {
@@ -166,6 +171,7 @@ func (p *Partition) hostChanged(now time.Time, h *host) {
 	// Hosts often share a limit, so one that has served a refused page is taken to be like the others.
 	q.limited = q.limited || h.limiting
 	h.limiting = h.limiting || q.limited && h.passed > 0 && h.gap > 0
+	h.cramped = len(h.retries) > fewPages && p.frontier.Stats().HandFull
 	p.checkRoom(h)
 	aside := h.troubled() && h.givenUp == "" && h.limit == "" && now.Before(h.notBefore) && h.rest() >= minRest
 	if aside != h.aside {

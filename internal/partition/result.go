@@ -33,8 +33,9 @@ type changes struct {
 	seeds   []string
 	robots  []*wire.RobotsRules
 
-	bytes   int64 // of records
-	results int
+	bytes        int64 // of records
+	failureBytes int64 // the part of that for failures
+	results      int
 }
 
 func (c *changes) addRecords(records pack.Run) {
@@ -165,7 +166,13 @@ func (p *Partition) fail(now time.Time, t *task, why crawl.Skip, detail string) 
 		var record bytes.Buffer
 		// A bytes.Buffer does not fail.
 		entry, _ := capture.Failure(&record, capture.Provenance{Entry: t.item.Entry, Lease: p.lease}, why, detail, now)
-		p.changes.addRecords(pack.Run{Records: record.Bytes(), Entries: entry.Append(nil)})
+		run := pack.Run{Records: bytes.Clone(record.Bytes()), Entries: entry.Append(nil)}
+		p.changes.addRecords(run)
+		p.changes.failureBytes += run.Size()
+		p.failureBytes += run.Size()
+		if p.cfg.ChargeRecords != nil {
+			p.cfg.ChargeRecords(run.Size())
+		}
 	}
 	p.frontier.Done(t.item)
 	p.drop(t)

@@ -225,7 +225,7 @@ func (p *Partition) onePageLeft(h *host) bool {
 
 // refusedTooLong reports whether a page must make room at a host that has served others between its refusals.
 func (p *Partition) refusedTooLong(now time.Time, t *task) bool {
-	crowded := len(t.host.retries)+1 >= maxHostRefused || p.queue.tasks >= maxTasks
+	crowded := len(t.host.retries)+1 >= maxHostRefused || t.host.cramped || p.queue.tasks >= maxTasks
 	return crowded && t.refusals >= maxTries && now.Sub(t.refusedAt) > p.spec.Limits.HostPatience()
 }
 
@@ -331,7 +331,7 @@ func (p *Partition) retriesExcluded(h *host) bool {
 // chooseProbe returns the page with which to probe a host. It returns nil if there is nothing to ask for.
 func (p *Partition) chooseProbe(now time.Time, h *host, local bool) *task {
 	switch {
-	case p.queue.tasks < maxSkipped:
+	case p.mayTakeAhead():
 		p.takeFromFrontier(now, h, min(1<<min(h.failures-1, 12), maxSkipped/4))
 	case len(h.retries) == 0 || h.standing == wire.HostStanding_ANSWERED:
 		p.takeFromFrontier(now, h, 1)

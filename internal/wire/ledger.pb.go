@@ -89,6 +89,7 @@ type Lease struct {
 	// Odd while borrowers may have requests of its partitions open. It only grows,
 	// so that a renewal which arrives late cannot take that back.
 	Lending       int64 `protobuf:"varint,20,opt,name=lending,proto3" json:"lending,omitempty"`
+	MaxCrawls     int32 `protobuf:"varint,21,opt,name=max_crawls,json=maxCrawls,proto3" json:"max_crawls,omitempty"` // that its memory holds; zero if it does not say
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +176,13 @@ func (x *Lease) GetCell() *Cell {
 func (x *Lease) GetLending() int64 {
 	if x != nil {
 		return x.Lending
+	}
+	return 0
+}
+
+func (x *Lease) GetMaxCrawls() int32 {
+	if x != nil {
+		return x.MaxCrawls
 	}
 	return 0
 }
@@ -1190,7 +1198,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\tfairshare\x1a\n" +
-	"head.proto\"\xca\x01\n" +
+	"head.proto\"\xe9\x01\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1199,7 +1207,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05slots\x18\x05 \x01(\x05R\x05slots\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12#\n" +
 	"\x04cell\x18\a \x01(\v2\x0f.fairshare.CellR\x04cell\x12\x18\n" +
-	"\alending\x18\x14 \x01(\x03R\alending\"2\n" +
+	"\alending\x18\x14 \x01(\x03R\alending\x12\x1d\n" +
+	"\n" +
+	"max_crawls\x18\x15 \x01(\x05R\tmaxCrawls\"2\n" +
 	"\x04Cell\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x03R\x05token\"u\n" +

@@ -102,6 +102,7 @@ type Worker struct {
 	frontiers   *frontier.Pool
 	robots      *partition.RobotsPool
 	repackBytes int64
+	maxCrawls   int
 	cells       *semaphore.Weighted // those that are running
 
 	lender *lender
@@ -140,6 +141,9 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		cells:           semaphore.NewWeighted(wire.CellsPerWorker),
 		lender:          &lender{inCell: cfg.Cell != nil},
 	}
+	if parts.ReservedBytes > 0 { // Otherwise it shares its process, and its memory is only a budget.
+		w.maxCrawls = int(memory / crawlBytes)
+	}
 	w.resources = pipeline.NewResources(pipeline.Config{
 		Fetcher: parts.Fetcher, Poller: parts.Poller, Contact: cfg.Contact, SpoolDir: spoolDir(cfg.Dir), Slots: cfg.Slots,
 		WorkerBytes: cfg.MemoryBytes, BudgetBytes: memory / 100 * budgetPercent, Spill: memory < cfg.MemoryBytes,
@@ -176,7 +180,7 @@ func (w *Worker) Serve(ctx context.Context, drain <-chan struct{}) {
 // runSession returns when one lease has expired or been given back, and all work under it has stopped.
 func (w *Worker) runSession(ctx context.Context, drain <-chan struct{}) {
 	s := session.New(ctx, w.coordinators, session.Config{
-		Name: w.cfg.Name, Rack: w.cfg.Rack, Address: w.cfg.Advertise, Slots: w.cfg.Slots, Cell: w.cfg.Cell,
+		Name: w.cfg.Name, Rack: w.cfg.Rack, Address: w.cfg.Advertise, Slots: w.cfg.Slots, MaxCrawls: w.maxCrawls, Cell: w.cfg.Cell,
 		OutOfTouch: w.health.OutOfTouch,
 	})
 	ctx = s.Context()

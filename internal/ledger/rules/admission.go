@@ -32,7 +32,15 @@ func (s *State) maxRunning() int {
 	if s.config.MaxRunning > 0 {
 		return s.config.MaxRunning
 	}
-	return s.slots * crawlsPerSlot
+	return s.room
+}
+
+// roomOf is how many crawls a worker adds to the default max_running.
+func roomOf(l *wire.Lease) int {
+	if l.MaxCrawls > 0 {
+		return min(int(l.Slots)*crawlsPerSlot, int(l.MaxCrawls))
+	}
+	return int(l.Slots) * crawlsPerSlot
 }
 
 // CrawlIDPrefix begins the ids of the crawls that are made at t. It makes ids sort by time.

@@ -84,7 +84,7 @@ func (t *Tx) notePlaced(l *leaseState, giant bool) {
 	t.placed[l] = p
 }
 
-// cost is a worker's partitions for each slot, multiplied by up to four as the worker nears
+// cost is a worker's partitions for each slot that it has the memory for, multiplied by up to four as the worker nears
 // its limits. For a giant, the number of other giants on the worker comes first.
 func (t *Tx) cost(l *leaseState, giant bool) float64 {
 	p := t.placed[l]
@@ -93,7 +93,7 @@ func (t *Tx) cost(l *leaseState, giant bool) float64 {
 		p.giants += h.giants
 	}
 	load := min(1, t.env.Loads[l.Lease.Id])
-	cost := float64(1+p.partitions+p.giants*giantWeight) / float64(l.Lease.Slots) * (1 + 3*load*load)
+	cost := float64(1+p.partitions+p.giants*giantWeight) * crawlsPerSlot / float64(roomOf(l.Lease)) * (1 + 3*load*load)
 	if giant {
 		return float64(p.giants) + cost/(1+cost)
 	}

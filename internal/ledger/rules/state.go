@@ -74,6 +74,7 @@ type State struct {
 	logged   map[string]*crawlState // crawls whose head names a log
 	workers  []*leaseState          // the newest lease of each worker's name, by name
 	slots    int                    // of the workers' usable leases
+	room     int                    // for crawls, on those
 
 	dependents sortedSets[string] // by base: the crawls in the ledger that are deduplicated against it
 
@@ -476,7 +477,7 @@ func (s *State) recountWorkers() {
 		}
 		return cmp.Or(cmp.Compare(b.Serial, a.Serial), strings.Compare(a.Lease.Id, b.Lease.Id))
 	})
-	s.workers, s.slots = s.workers[:0], 0
+	s.workers, s.slots, s.room = s.workers[:0], 0, 0
 	for i, l := range all {
 		l.replaced = i > 0 && all[i-1].Lease.Name == l.Lease.Name
 		if !l.replaced {
@@ -484,6 +485,7 @@ func (s *State) recountWorkers() {
 		}
 		if l.usable() {
 			s.slots += int(l.Lease.Slots)
+			s.room += roomOf(l.Lease)
 		}
 	}
 	s.leasesChanged.Fire()

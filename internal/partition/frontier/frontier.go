@@ -51,6 +51,7 @@ type Stats struct {
 	Throttled crawl.Bottleneck // why to take no more for now; commits must go on
 	Spilled   bool
 	Crowded   bool // so many hosts are set aside that no further one enters the window
+	HandFull  bool // the URLs that are taken and not done use up their part of its memory
 	// Err ends the frontier's background work. It is ErrDamaged, ErrPanic or ErrLost,
 	// and after the last the frontier should be opened again from its last commit.
 	Err error
@@ -341,6 +342,7 @@ func (f *Frontier) Stats() Stats {
 		Throttled: f.throttled(),
 		Spilled:   f.spilled,
 		Crowded:   f.crowded(),
+		HandFull:  f.spilled && f.takenBytes > f.budget.windowBytes(),
 		Err:       f.err,
 	}
 }

@@ -2,8 +2,14 @@ package bulkhead
 
 import "sync"
 
-// MaxAccountBytes is the most that one crawl may hold however much is free.
-const MaxAccountBytes = 40 << 20
+const (
+	// MaxAccountBytes is the most that one crawl may hold however much is free.
+	MaxAccountBytes = 40 << 20
+	// pageBytes is about the most that one page takes of a budget. Larger ones lie on disk.
+	pageBytes = 1 << 20
+	// Up to minCrowd crawls never stop one that holds little, however small the budget.
+	minCrowd = 8
+)
 
 // A Budget divides the memory for pages that are fetched and not yet stored.
 //
@@ -12,20 +18,26 @@ const MaxAccountBytes = 40 << 20
 // that is stuck on its uploads stops itself and nobody else. What was fetched is
 // always taken in: use can pass the limit by a half, and one page for each slot.
 //
+// A page for each of a thousand crawls would be far more than that. So the first pageBytes of the accounts are
+// added up too. A tenant stops once its sum passes an equal part of half the limit, and all do once the total passes the limit by a half.
+//
 // The bytes in use are always the sum of the charges of the open accounts. No caller
 // subtracts a number, so no order of calls can return the same bytes twice.
 type Budget struct {
 	limit int64
 
-	mu      sync.Mutex // also guards every Account and Charge
-	used    int64
-	active  int64                 // accounts that hold anything
-	stopped map[*Account]struct{} // waiting for room
+	mu       sync.Mutex // also guards every Account and Charge
+	used     int64
+	active   int64                 // accounts that hold anything
+	floors   int64                 // the sum of their first pageBytes
+	floorsOf map[string]int64      // by tenant
+	stopped  map[*Account]struct{} // waiting for room
 }
 
 // An Account is one crawl's part of a budget.
 type Account struct {
 	budget *Budget
+	tenant string
 	resume func()
 	used   int64
 	links  int64 // the part of used that ReserveLinks charged
@@ -42,7 +54,7 @@ type Charge struct {
 
 // NewBudget returns a budget of limit bytes.
 func NewBudget(limit int64) *Budget {
-	return &Budget{limit: limit, stopped: map[*Account]struct{}{}}
+	return &Budget{limit: limit, floorsOf: map[string]int64{}, stopped: map[*Account]struct{}{}}
 }
 
 // Used returns the bytes that all accounts hold together.
@@ -53,7 +65,9 @@ func (b *Budget) Used() int64 {
 }
 
 // Open returns an empty account. Resume must not block; see MayFetch.
-func (b *Budget) Open(resume func()) *Account { return &Account{budget: b, resume: resume} }
+func (b *Budget) Open(tenant string, resume func()) *Account {
+	return &Account{budget: b, tenant: tenant, resume: resume}
+}
 
 // Reserve charges size bytes to the account. It never waits or fails, because the
 // data exists already: MayFetch is what holds a crawl back.
@@ -117,6 +131,11 @@ func (a *Account) addLocked(change int64) {
 	if a.used > 0 {
 		b.active--
 	}
+	floor := min(a.used+change, pageBytes) - min(a.used, pageBytes)
+	b.floors += floor
+	if b.floorsOf[a.tenant] += floor; b.floorsOf[a.tenant] == 0 {
+		delete(b.floorsOf, a.tenant)
+	}
 	a.used += change
 	b.used += change
 	if a.used > 0 {
@@ -135,6 +154,9 @@ func (a *Account) addLocked(change int64) {
 
 func (a *Account) hasRoomLocked() bool {
 	b := a.budget
+	if b.used >= b.limit && b.active > minCrowd && (b.floors >= b.limit+b.limit/2 || b.floorsOf[a.tenant] >= b.limit/2/int64(len(b.floorsOf))) {
+		return false
+	}
 	return a.used == 0 || a.used < MaxAccountBytes && (b.used < b.limit || a.used < b.limit/2/b.active)
 }
 

@@ -11,7 +11,7 @@ import (
 func TestSpentBudgetStopsOnlyTheCrawlThatSpentIt(t *testing.T) {
 	b := NewBudget(1000)
 	resumed := false
-	hog, small := b.Open(func() { resumed = true }), b.Open(func() {})
+	hog, small := b.Open("", func() { resumed = true }), b.Open("", func() {})
 	charge := hog.Reserve(1200)
 	small.Reserve(100)
 	if hog.MayFetch() || !small.MayFetch() {
@@ -23,9 +23,34 @@ func TestSpentBudgetStopsOnlyTheCrawlThatSpentIt(t *testing.T) {
 	}
 }
 
+func TestAPageForEachOfManyCrawlsDoesNotOverdrawTheBudget(t *testing.T) {
+	const limit = 64 << 20
+	for name, tenant := range map[string]func(int) string{"one tenant": func(int) string { return "many" }, "a tenant each": strconv.Itoa} {
+		b := NewBudget(limit)
+		for i := range 1000 {
+			if a := b.Open(tenant(i), func() {}); a.MayFetch() {
+				a.Reserve(pageBytes / 2)
+			}
+		}
+		if b.Used() > limit+limit/2+pageBytes {
+			t.Errorf("%s: %d MiB are in use", name, b.Used()>>20)
+		}
+	}
+}
+
+func TestManyCrawlsThatSpendTheBudgetStopOnlyTheirTenant(t *testing.T) {
+	b := NewBudget(64 << 20)
+	for range 40 {
+		b.Open("many", func() {}).Reserve(2 * pageBytes)
+	}
+	if own, other := b.Open("many", func() {}).MayFetch(), b.Open("other", func() {}).MayFetch(); own || !other {
+		t.Errorf("a new crawl of that tenant may fetch: %v; of another: %v", own, other)
+	}
+}
+
 func TestNoOrderOfCallsReturnsMemoryTwice(t *testing.T) {
 	b := NewBudget(1000)
-	ending, other := b.Open(func() {}), b.Open(func() {})
+	ending, other := b.Open("", func() {}), b.Open("", func() {})
 	other.Reserve(7)
 	records, links := ending.Reserve(100), ending.ReserveLinks(20)
 	for _, step := range []struct {

@@ -154,7 +154,7 @@ func (h *holder) load(a *wire.Assignment) (p *partition.Partition, err error) {
 		Store: h.cfg.Health.Store, Pool: h.cfg.Frontiers, Robots: h.cfg.Robots, Patterns: h.cfg.Resources.Patterns, Agent: h.cfg.Session.Agent(),
 		NewName: h.cfg.Shipper.Names.Name, Wake: h.wake.Raise, RequestCommit: h.flush.Raise,
 		WebDown: h.cfg.Health.Web.LatelyDown, WebReachedSince: h.cfg.Health.Web.ReachedSince,
-		MaxVisits: h.cfg.limit.get, Renderers: h.renderers,
+		ChargeRecords: h.chargeRecords, HasMemory: h.pipeline.HasMemory, MaxVisits: h.cfg.limit.get, Renderers: h.renderers,
 	}
 	if h.takeover != nil {
 		cfg.Store = h.takeover
@@ -255,6 +255,16 @@ func (h *holder) Deliver(page pipeline.Page) {
 	h.partition.Load().Deliver(time.Now(), page.Result, page.Run, page.Spans)
 	h.mu.Lock()
 	h.uncommitted = append(h.uncommitted, page.RecordsCharge, page.LinksCharge)
+	h.mu.Unlock()
+	if h.pipeline.ShouldFlush() {
+		h.flush.Raise()
+	}
+}
+
+// chargeRecords is for records that the partition has just made itself.
+func (h *holder) chargeRecords(size int64) {
+	h.mu.Lock()
+	h.uncommitted = append(h.uncommitted, h.pipeline.Reserve(size))
 	h.mu.Unlock()
 	if h.pipeline.ShouldFlush() {
 		h.flush.Raise()

@@ -128,7 +128,7 @@ func New(ctx context.Context, shared *Resources, opts Options) *Pipeline {
 	for class := range p.workspace {
 		p.workspace[class].Tenant = opts.Tenant
 	}
-	p.memory = shared.Memory.Open(p.resume)
+	p.memory = shared.Memory.Open(opts.Tenant, p.resume)
 	return p
 }
 
@@ -214,6 +214,12 @@ func (p *Pipeline) finishWork() {
 func (p *Pipeline) ShouldFlush() bool {
 	return p.memory.LinkBytes() > maxLinkBytes/2 || p.memory.NearLimit()
 }
+
+// Reserve charges the crawl for records that its sink has made itself.
+func (p *Pipeline) Reserve(size int64) *bulkhead.Charge { return p.memory.Reserve(size) }
+
+// HasMemory reports whether the crawl has room for more records. If not, Options.Wake is called once it has.
+func (p *Pipeline) HasMemory() bool { return p.memory.MayFetch() }
 
 // Limit returns the resource of this worker, other than slots, that holds the crawl
 // back. It is empty if there is none.

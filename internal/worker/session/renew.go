@@ -121,7 +121,7 @@ func (s *Session) renew(ch choice, first bool, held Assignments, outcomes chan<-
 	defer cancel()
 	lease := &wire.Lease{
 		Id: s.lease, Name: s.cfg.Name, Rack: s.cfg.Rack, Address: s.cfg.Address,
-		Slots: int32(s.cfg.Slots), Cell: s.cfg.Cell, Lending: s.lending.declare(time.Now()),
+		Slots: int32(s.cfg.Slots), MaxCrawls: int32(s.cfg.MaxCrawls), Cell: s.cfg.Cell, Lending: s.lending.declare(time.Now()),
 		Draining: s.draining.Load() || s.cfg.Cell != nil || s.beganOutOfTouch && s.cfg.OutOfTouch(),
 	}
 	r := renewal{choice: ch, sent: time.Now()}

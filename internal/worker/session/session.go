@@ -36,6 +36,7 @@ type Config struct {
 	Name, Rack string
 	Address    string // where it serves other workers
 	Slots      int
+	MaxCrawls  int        // that its memory holds; zero means as many as its slots allow
 	Cell       *wire.Cell // set in a process that runs one suspect crawl by itself
 
 	// OutOfTouch reports whether the leader has stopped answering. A session that begins

@@ -1,0 +1,66 @@
+package partition
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/web/robots"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func TestRecordsOfFailuresWaitForMemoryWhileNothingIsCommitted(t *testing.T) {
+	const urls, room = 2000, 100 << 10
+	b := newBench(t, func(s *crawl.Spec) { s.Politeness.DelayMS = 0 })
+	var charged int64
+	b.p.cfg.ChargeRecords = func(bytes int64) { charged += bytes }
+	b.p.cfg.HasMemory = func() bool { return charged < room }
+	b.site = func(task *wire.Task) *wire.Result {
+		if task.Robots {
+			return &wire.Result{RobotsRules: robots.Parse([]byte("user-agent: *\ndisallow: /private")).Encode()}
+		}
+		return linking(crawl.HopLink, numbered("http://h0.test/private%d", urls)...)
+	}
+	for range 100 {
+		b.advance(100 * time.Millisecond)
+		b.visit()
+	}
+	if held := b.p.changes.bytes; held > room+4<<10 || charged < room {
+		t.Fatalf("it holds %d bytes, and has been charged %d", held, charged)
+	}
+	for steps := 0; b.ending == nil && steps < 1000; steps++ {
+		b.commit()
+		charged = 0
+		b.advance(100 * time.Millisecond)
+		b.visit()
+	}
+	if b.head.Position.Failed != urls {
+		t.Errorf("it ended at %v", b.head.Position)
+	}
+}
+
+func TestProbesDoNotFillTheMemoryWithLongURLs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const poolBytes = 1 << 20
+		pool, err := frontier.NewPool(t.TempDir(), poolBytes, func() {})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(pool.Close)
+		w := newTroubledWeb(t, 1, 0, nil)
+		w.pool = pool
+		w.crash()
+		w.site = index(crawl.HopLink, numbered("http://h0.test/%d?"+strings.Repeat("x", 2000), 3000)...)
+		w.status = func(_ string, _ time.Duration) int { return statusIf(len(w.log) >= 2, 500) }
+		for w.elapsed() < 10*time.Minute {
+			w.tick()
+			time.Sleep(step) // for the frontier's background work
+		}
+		if inHand := w.p.queue.tasks * 2000; inHand > poolBytes/2 || len(w.log) < 12 {
+			t.Errorf("after %d requests it has %d bytes of URLs in hand", len(w.log), inHand)
+		}
+	})
+}

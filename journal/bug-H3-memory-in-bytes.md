@@ -1,0 +1,19 @@
+# H3: ordinary crawls took a worker beyond its memory
+
+**How it showed.** A default worker of 512 MiB passed 768 MiB with 1,000 ordinary crawls, which is fewer than the cluster admits. With the store away,
+twelve crawls whose URLs robots.txt forbids took a worker of 256 MiB to 537.
+
+**Causes, and their fixes.**
+
+- A crawl that held nothing could always fetch a page, so the budget was overdrawn by a page for each crawl. In a heap profile 396 responses of 600 KB waited for the CPU.
+  The budget now adds up those first pages for each tenant. Once it is spent, a tenant stops at an equal part of half of it, and all stop at one and a half.
+- The records of failures were in no budget. They are now charged like pages, and a crawl that has more than 16 KiB of them waits for room.
+- Each frontier has a floor, and `max_running` went by slots alone. A worker now tells the ledger how many crawls its memory holds, at 512 KiB each, and the cluster queues the rest. Placement goes by the same number.
+- The URLs that probes skip, and those that wait for a retry, were bounded by their number. They now also stop at their part of the frontier's memory.
+
+URLs that wait for a redirected robots.txt were bounded already, by the hosts that a frontier lets into its window.
+
+**Tests.** `TestAPageForEachOfManyCrawlsDoesNotOverdrawTheBudget` in `internal/worker/bulkhead`; `TestRecordsOfFailuresWaitForMemoryWhileNothingIsCommitted` and
+`TestProbesDoNotFillTheMemoryWithLongURLs` in `internal/partition`; `TestAWorkerAddsNoMoreCrawlsToMaxRunningThanItsMemoryHolds` in `internal/ledger`.
+
+**Cost.** A default worker still runs 1,024 crawls. With 64 slots, one of 256 MiB runs 352, and the smallest runs 64. While a tenant's crawls on a worker wait for the CPU with a large page each, its new ones there start late.
