@@ -188,7 +188,7 @@ func (p *Partition) chooseTasks(now time.Time, h *host, turn *gate.Turn, local b
 		}
 	}
 	for len(tasks) == 0 && len(h.lookups) > 0 {
-		if t := takeAt(&h.lookups, 0); !p.cancelIfExcluded(now, t) {
+		if t := takeAt(&h.lookups, 0); !p.cancelIfNeedless(now, t) {
 			tasks = []*task{t}
 		}
 	}

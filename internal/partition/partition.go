@@ -238,6 +238,9 @@ func (p *Partition) Update(now time.Time, a *wire.Assignment) error {
 	p.updatedTerms = p.terms.Version
 	p.table.SetOwner(p.owner)
 	p.table.SetPolicy(now, p.policy())
+	if !p.obeysRobots() {
+		p.ignoreRobots(now)
+	}
 	p.rescheduleProbes(now)
 	p.applyLimits(now) // It recalls the visits, which were also made under the old delay and exclusions.
 	p.checkEnding(now)

@@ -171,6 +171,25 @@ func decodeRobotsEntry(r *wire.RobotsRules) *robotsEntry {
 
 func (p *Partition) obeysRobots() bool { return p.spec.Politeness.Robots == crawl.RobotsObey }
 
+// ignoreRobots ends all that robots.txt has set going: its lookups, its delays, and trouble that was the file's alone.
+func (p *Partition) ignoreRobots(now time.Time) {
+	for _, v := range p.queue.turns {
+		if v.tasks[0].lookup != nil {
+			v.loan.cut = append(v.loan.cut, v.id)
+		}
+	}
+	for _, h := range p.queue.hosts {
+		if h.failure.robots {
+			h.endTrouble()
+			h.notBefore = now
+			p.remember(now, h)
+		}
+		h.crawlDelay = 0
+		p.table.ForgetCrawlDelay(now, h.name)
+		p.cancelLookups(now, h)
+	}
+}
+
 // checkRobots checks a page against its origin's rules, and starts a lookup if
 // they are not known. That lookup then has the page.
 func (p *Partition) checkRobots(now time.Time, t *task) verdict {
@@ -258,11 +277,11 @@ func (p *Partition) cancelLookups(now time.Time, h *host) {
 	}
 }
 
-// cancelIfExcluded ends a lookup whose page has been excluded since it began, and reports whether
-// it did. If the host has other pages, the next of them begins a new one.
-func (p *Partition) cancelIfExcluded(now time.Time, t *task) bool {
+// cancelIfNeedless ends a lookup if its page has been excluded since it began, or robots.txt is now ignored, and
+// reports whether it did. If the host has other pages, the next of them begins a new one.
+func (p *Partition) cancelIfNeedless(now time.Time, t *task) bool {
 	l := t.lookup
-	if excluded, _ := p.excludedAtOnce(l.page.URL); !excluded {
+	if excluded, _ := p.excludedAtOnce(l.page.URL); !excluded && p.obeysRobots() {
 		return false
 	}
 	p.hostChanged(now, p.endLookup(t))
@@ -272,6 +291,10 @@ func (p *Partition) cancelIfExcluded(now time.Time, t *task) bool {
 // lookupFailed settles a failed request of a lookup. Wherever redirects have led it, the
 // failure is that of the host whose rules were sought, and of the page that waits for them.
 func (p *Partition) lookupFailed(now time.Time, t *task, f *wire.Failure) {
+	if !p.obeysRobots() {
+		p.hostChanged(now, p.endLookup(t))
+		return
+	}
 	l, old := t.lookup, p.robots.get(t.lookup.origin)
 	if old != nil && !old.guessed {
 		p.abandonLookup(now, t, crawl.FailFetch, f.Error) // The page can go by the old rules.

@@ -128,11 +128,15 @@ func (p *Partition) hostAnswered(now time.Time, h *host, origin string, probe bo
 	if h.troubled() && !probe || h.hostHealth == (hostHealth{}) {
 		return
 	}
+	h.endTrouble()
+	p.remember(now, h)
+}
+
+func (h *host) endTrouble() {
 	if !h.failedAt.IsZero() {
 		h.recover()
 		h.failure, h.overdue, h.givenUp = failures{}, false, ""
 	}
-	p.remember(now, h)
 }
 
 // remember has the next commit hold what is known of a host.

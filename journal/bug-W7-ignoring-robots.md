@@ -1,0 +1,13 @@
+# W7: a PATCH to ignore robots.txt was answered, but not obeyed
+
+**How it showed.** A `Crawl-delay` stayed in force after the PATCH. A host whose robots.txt hung or failed stayed blocked, or went on resting for up to five minutes.
+A file that arrived after the PATCH once failed the waiting pages too, which had been mended before.
+
+**Cause.** The setting was read only when a page was checked. Nothing undid what robots.txt had already set going.
+
+**Fix.** When the crawl comes to ignore robots.txt, it calls its lookups off, cuts those short that are open, takes its delays back from the gate, and ends the trouble of hosts where only that file had failed.
+A delay that another crawl has read stays in force.
+
+**Tests.** `TestIgnoringRobotsTakesEffectAtOnce` and `TestARobotsFileThatIsBeingFetchedIsCalledOffAndForbidsNothingOnceItIsIgnored` in `internal/partition`.
+
+**Cost.** None.
