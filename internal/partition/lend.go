@@ -166,6 +166,10 @@ func (p *Partition) chooseTasks(now time.Time, h *host, turn *gate.Turn, local b
 		if t == nil {
 			break
 		}
+		if len(tasks) > 0 && tasks[0].item.IsSeed() && !t.item.IsSeed() { // It may turn out to be that seed's target.
+			h.pages = slices.Insert(h.pages, 0, t)
+			break
+		}
 		verdict := p.check(now, t, turn, len(tasks))
 		if verdict == allowed && t.failures()+t.lost == 0 && t.due.IsZero() && h.wantsControl(now) {
 			// Each page takes the place of the one before, so that they keep their order.
@@ -263,6 +267,7 @@ func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []
 	lent := &wire.Visit{Id: v.id, DelayNs: int64(turn.Delay), Locate: turn.Locate, Cookies: p.cookies.For(h.name), Tasks: make([]*wire.Task, len(tasks))}
 	p.table.Prolong(turn, slices.MaxFunc(tasks, func(a, b *task) int { return a.cuts - b.cuts }).cuts)
 	for i, t := range tasks {
+		p.promote(t)
 		p.lastID++
 		lent.Tasks[i] = &wire.Task{
 			Id: p.lastID, Url: t.item.URL, Via: t.item.Via, Path: t.item.Path, Depth: t.item.Depth, Seed: t.item.Seed,

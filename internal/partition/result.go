@@ -18,7 +18,7 @@ const (
 	unrecordedBackoff = 5 * time.Second
 
 	// maxAddedSeedBytes bounds the redirects that widen the scope: they are written into every
-	// checkpoint, and go to every borrower. Further targets are only fetched.
+	// checkpoint, and go to every borrower. Further targets go into the frontier, as those of a list do.
 	maxAddedSeedBytes = 2 << 20
 
 	// urgentBytes of records are worth a commit of their own.
@@ -113,6 +113,9 @@ func (p *Partition) save(t *task, result *wire.Result) {
 		for url, hop := range links.All() {
 			if hop == crawl.HopRedirect {
 				p.addSeed(string(url))
+				if len(p.lists) == 0 && !p.spec.IsRetry() { // Lists have too many, and their seeds are fetched before any link.
+					p.history.noteAnswer(targetKey(string(url)))
+				}
 				redirects = true
 			}
 		}
@@ -141,17 +144,28 @@ func (p *Partition) addSeed(url string) {
 	if p.spec.IsRetry() {
 		return // Its seeds do not decide its scope.
 	}
-	if len(p.lists) > 0 {
+	if p.terms.Scope.Listed() {
 		p.frontier.Widen(url)
-		return
-	}
-	if p.addedSeedBytes+len(url) > maxAddedSeedBytes {
 		return
 	}
 	if wider := p.terms.widen(url); wider != p.terms {
 		p.addedSeeds, p.addedSeedBytes = append(p.addedSeeds, url), p.addedSeedBytes+len(url)
 		p.changes.seeds = append(p.changes.seeds, url)
 		p.terms = wider
+	}
+	if p.addedSeedBytes > maxAddedSeedBytes {
+		p.terms = p.terms.withLists()
+		p.frontier.KeepScope()
+	}
+}
+
+// targetKey is the name under which history remembers that a seed has redirected to a URL.
+func targetKey(url string) string { return url + " target" }
+
+// promote makes t a seed if it is a seed's target, although the crawl had found it in another way before.
+func (p *Partition) promote(t *task) {
+	if t.lookup == nil && !t.item.IsSeed() && p.history.hasAnswered(targetKey(t.item.URL)) {
+		t.item.Path, t.item.Depth = string(crawl.HopRedirect), 0
 	}
 }
 

@@ -75,3 +75,11 @@ func (t *Terms) widen(url string) *Terms {
 	wider.Spec.Seeds = append(t.Spec.Seeds, url)
 	return &wider
 }
+
+// withLists returns terms under which the frontier has the last word on the scope.
+func (t *Terms) withLists() *Terms {
+	listed := *t
+	listed.Version++
+	listed.Scope = t.Scope.WithLists()
+	return &listed
+}

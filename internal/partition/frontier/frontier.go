@@ -35,8 +35,9 @@ type Config struct {
 // An Item is a URL that was taken from the queue.
 type Item struct {
 	crawl.Entry
-	host   uint64
-	number uint64 // how many URLs were admitted before it
+	host       uint64
+	number     uint64 // how many URLs were admitted before it
+	takenBytes int32  // what it counts for while it is taken, so that the caller may change its Entry
 }
 
 func (i *Item) bytes() int64 { return int64(itemBytes + len(i.URL) + len(i.Via) + len(i.Path)) }
@@ -161,6 +162,7 @@ func newFrontier(cfg Config, s secret) *Frontier {
 	f := &Frontier{cfg: cfg, secret: s, hasher: newHasher(s), hosts: map[uint64]*host{}, epoch: 1, siblings: cfg.Pool.siblings(cfg.Tenant)}
 	f.young.seen = map[key]struct{}{}
 	f.trees, f.queued, f.lists.refs = &trees{}, -1, cfg.Lists
+	f.lists.keepsScope = cfg.Scope != nil && cfg.Scope.Listed()
 	return f
 }
 
@@ -257,7 +259,9 @@ func (f *Frontier) Take(host string, n int) (items []Item, ready int) {
 	}
 	items = make([]Item, 0, max(min(n, len(h.ready)), 0))
 	for len(items) < n && len(h.ready)+h.earlyEmbeds() > 0 {
-		items = append(items, f.takeNext(h))
+		item := f.takeNext(h)
+		item.takenBytes = int32(item.bytes())
+		items = append(items, item)
 	}
 	if h.untaken() == 0 {
 		f.deactivate(h)
@@ -317,7 +321,7 @@ func (f *Frontier) Done(item Item) {
 	}
 	f.pending--
 	f.taken--
-	f.takenBytes -= item.bytes()
+	f.takenBytes -= int64(item.takenBytes)
 	if item.number >= f.young.first {
 		f.young.finish(item.number)
 		if item.number < f.delta.firstURL {

@@ -25,11 +25,15 @@ func (l link) isScopeKey() bool { return l.seed && bytes.HasPrefix(l.url, []byte
 
 // lists is how far a frontier has got with its seed lists.
 type lists struct {
-	refs []*wire.SeedListRef
-	skip bool  // the crawl wants no more seeds, for now
-	next int64 // the crawl's number for the next seed to read
-	keys int64 // of the scope, among the fingerprints that have been admitted
+	refs       []*wire.SeedListRef
+	keepsScope bool  // it may have keys of the scope, although it has no lists
+	skip       bool  // the crawl wants no more seeds, for now
+	next       int64 // the crawl's number for the next seed to read
+	keys       int64 // of the scope, among the fingerprints that have been admitted
 }
+
+// scoped reports whether the frontier judges unchecked links.
+func (l *lists) scoped() bool { return len(l.refs) > 0 || l.keepsScope }
 
 // unread returns the list to read next, or nil.
 func (l *lists) unread() *wire.SeedListRef {
@@ -53,12 +57,20 @@ func (f *Frontier) SetLists(refs []*wire.SeedListRef, skip bool) {
 
 // spillForLists starts the sieve of a frontier that has lists, however short they are.
 func (f *Frontier) spillForLists() {
-	if len(f.lists.refs) > 0 {
+	if f.lists.scoped() {
 		f.spillNow()
 	}
 }
 
-// Widen adds one more seed to the scope of a frontier with lists, but not to its queue.
+// KeepScope has a frontier without lists take Widen and unchecked links. After Open, Config.Scope says whether it does.
+func (f *Frontier) KeepScope() {
+	f.locked(func() {
+		f.lists.keepsScope = true
+		f.spillForLists()
+	})
+}
+
+// Widen adds one more seed to the scope that the frontier keeps, but not to its queue.
 func (f *Frontier) Widen(url string) {
 	f.locked(func() {
 		f.addScopeKey(&f.backlog, url, f.budget)

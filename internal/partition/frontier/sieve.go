@@ -73,7 +73,7 @@ func (s *sieve) step(j *job) (time.Duration, error) {
 // sift admits what is new in a batch, which is either the front of the backlog or seeds.
 func (s *sieve) sift(j *job, batch []*block, fromBacklog bool) error {
 	var checkScope bool
-	s.locked(func() { j.reading, checkScope = s.trees, fromBacklog && len(s.lists.refs) > 0 })
+	s.locked(func() { j.reading, checkScope = s.trees, fromBacklog && s.lists.scoped() })
 	before, began := j.computed(), time.Now()
 	verdicts, err := s.check(j, batch, checkScope)
 	if err != nil {

@@ -1,0 +1,97 @@
+package partition
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// inScope answers a task with those of the URLs that a worker would pass on.
+func (b *bench) inScope(task *wire.Task, hop crawl.Hop, urls ...string) *wire.Result {
+	from, result := crawl.Entry{URL: task.Url, Path: task.Path, Depth: task.Depth}, &wire.Result{Status: 200}
+	var links crawl.LinksBuilder
+	for _, url := range urls {
+		if hop, skip := b.p.Terms().Scope.At(from).Check(from, []byte(url), hop); skip == "" {
+			links.Add([]byte(url), hop)
+		}
+	}
+	result.Links = links.Links()
+	return result
+}
+
+// Too few for a list, the seeds lead to more bytes of targets than the terms can carry.
+func TestEveryRedirectedSeedWidensTheScopeHoweverManyThereAre(t *testing.T) {
+	const seeds, hops = 120, 10
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t, func(s *crawl.Spec) {
+			s.Politeness.Robots, s.Politeness.DelayMS, s.Seeds = crawl.RobotsIgnore, 0, numbered("http://s%d-0.test/", seeds)
+		})
+		b.site = func(task *wire.Task) *wire.Result {
+			var site, hop int
+			_, _ = fmt.Sscanf(task.Url, "http://s%d-%d.test/", &site, &hop)
+			switch {
+			case strings.HasSuffix(task.Url, "story"):
+				return &wire.Result{}
+			case hop < hops:
+				return b.inScope(task, crawl.HopRedirect, fmt.Sprintf("http://s%d-%d.test/?%s", site, hop+1, strings.Repeat("x", 2000)))
+			}
+			return b.inScope(task, crawl.HopLink, fmt.Sprintf("http://s%d-%d.test/story", site, hop), fmt.Sprintf("http://s%d-%d.test/story", site, hop-1), "http://out.test/story")
+		}
+		for step, moved := 0, false; b.ending == nil && step < 1000; step++ {
+			time.Sleep(time.Second)
+			b.advance(time.Second)
+			for b.visit() {
+			}
+			if b.commit(); !moved && b.ending == nil && b.p.counts.Saved >= seeds*hops {
+				moved = true
+				b.takeOver()
+			}
+		}
+		if archived := b.archived(); len(archived) != seeds*(hops+3) || archived["http://out.test/story"] > 0 {
+			t.Errorf("it saved %d pages, and ended at %v", len(archived), b.head.Position)
+		}
+	})
+}
+
+// crawlTargetFoundBefore has the first seed link to the URL to which the second redirects. Only as a seed is that followed further.
+func crawlTargetFoundBefore(t *testing.T, secondIsLate bool) (complete bool) {
+	b := newBench(t, func(s *crawl.Spec) {
+		s.Politeness.Robots, s.Scope.MaxDepth = crawl.RobotsIgnore, 1
+		s.Seeds = []string{"http://a.test/", "http://a.test/old"}
+	})
+	b.site = func(task *wire.Task) *wire.Result {
+		switch task.Url {
+		case "http://a.test/":
+			return b.inScope(task, crawl.HopLink, "http://a.test/new")
+		case "http://a.test/old":
+			if secondIsLate && b.archived()["http://a.test/new"] == 0 {
+				return &wire.Result{Outcome: wire.Outcome_UNSENT}
+			}
+			return b.inScope(task, crawl.HopRedirect, "http://a.test/new")
+		}
+		return b.inScope(task, crawl.HopLink, "http://a.test/story")
+	}
+	b.runToEnd()
+	return b.archived()["http://a.test/story"] == 1
+}
+
+func TestASeedsTargetIsASeedAlthoughItWasQueuedBefore(t *testing.T) {
+	if !crawlTargetFoundBefore(t, false) {
+		t.Error("its links were not followed")
+	}
+}
+
+func TestASeedsTargetIsASeedAlthoughItWasSavedBefore(t *testing.T) {
+	var breach error
+	if !crawlTargetFoundBefore(t, true) {
+		breach = errors.New("its links were not followed")
+	}
+	knownbug.Shows(t, "W10", breach)
+}
