@@ -3,6 +3,7 @@ package bulkhead
 import (
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -113,7 +114,7 @@ func TestLargeResponsesAllFinishOnASmallDisk(t *testing.T) {
 		var responses sync.WaitGroup
 		for i := range crawls * each {
 			responses.Go(func() {
-				p := d.Allocate(strconv.Itoa(i % crawls))
+				p := d.Allocate("", strconv.Itoa(i%crawls))
 				defer p.Release()
 				for range size >> 20 {
 					time.Sleep(time.Millisecond)
@@ -127,10 +128,57 @@ func TestLargeResponsesAllFinishOnASmallDisk(t *testing.T) {
 			})
 		}
 		responses.Wait()
-		if d.used != 0 || len(d.byCrawl)+len(d.waiting)+len(d.overdrafts) != 0 {
+		if d.used != 0 || len(d.tenants)+len(d.waiting)+len(d.overdrafts) != 0 {
 			t.Errorf("left over: %+v", d)
 		}
 	})
+}
+
+func TestDownloadsThatNeverEndKeepNoOtherTenantsWaiting(t *testing.T) {
+	const limit = 4 << 30
+	type downloads struct {
+		count int
+		size  int64
+	}
+	for name, c := range map[string]struct {
+		endless downloads
+		tenant  func(int) string
+		wanted  downloads // of one crawl of another tenant
+	}{
+		"two beyond all bounds":                 {downloads{2, limit}, strconv.Itoa, downloads{2, limit / 4}},
+		"many that fill the disk":               {downloads{40, limit / 8}, func(int) string { return "many" }, downloads{1, limit}},
+		"many that fill it, of several tenants": {downloads{8, limit / 4}, strconv.Itoa, downloads{3, 100 << 20}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				d := NewDisk(limit, nil)
+				download := func(a *Allocation, size int64) {
+					for range size >> 22 {
+						time.Sleep(time.Millisecond)
+						if a.Grow(t.Context(), 1<<22) != nil {
+							return
+						}
+					}
+				}
+				for i := range c.endless.count {
+					go download(d.Allocate(c.tenant(i), strconv.Itoa(i)), c.endless.size)
+				}
+				time.Sleep(time.Minute)
+				var whole atomic.Int32
+				for range c.wanted.count {
+					go func() {
+						a := d.Allocate("library", "library's")
+						download(a, c.wanted.size)
+						a.Release()
+						whole.Add(1)
+					}()
+				}
+				if time.Sleep(time.Minute); int(whole.Load()) < c.wanted.count {
+					t.Errorf("%d of %d downloads have ended", whole.Load(), c.wanted.count)
+				}
+			})
+		})
+	}
 }
 
 func TestATenantsCrawlsShareOnePartOfTheCPU(t *testing.T) {

@@ -1,6 +1,7 @@
 package bulkhead
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -17,37 +18,47 @@ const (
 // A Disk divides the space for responses that do not fit in memory, until their
 // records are stored.
 //
-// A response waits to grow while the disk, or its crawl's quarter of it, is full.
+// A response waits to grow while the disk, or its crawl's quarter of it, is full. The crawl's first
+// large response has that quarter to itself, and an equal part of half the disk is never refused.
 // Nothing is freed before a response is whole, so all could wait for ever. Hence
-// a few, of different crawls, get an overdraft: they may grow to their crawl's
-// max_body_bytes, and so make room for the next.
+// a few, of different tenants, get an overdraft: they may grow to their crawl's
+// max_body_bytes, and so make room for the next. Overdrafts take no room from the others.
 type Disk struct {
 	limit  int64
 	poller *wait.Poller
 
 	mu         sync.Mutex
-	used       int64
-	byCrawl    map[string]int64
-	waiting    map[string]int // responses, by crawl
-	overdrafts map[string]*Allocation
+	used       int64                          // without overdrafts
+	tenants    map[string]map[string]*diskUse // by crawl
+	waiting    map[string]int                 // responses, by crawl
+	overdrafts map[string]*Allocation         // by tenant
 	freed      wait.Broadcast
+}
+
+// diskUse is what one crawl holds of a disk.
+type diskUse struct {
+	bytes int64
+	first *Allocation // of those beyond freeBytes
 }
 
 // An Allocation is one response's part of a disk.
 type Allocation struct {
-	disk  *Disk
-	crawl string
-	size  int64
+	disk          *Disk
+	tenant, crawl string
+	size          int64 // zero once it has an overdraft
+	grown         bool
 }
 
 // NewDisk returns a disk of limit bytes. A response that grows yields to poller, since
 // a site that sends faster than we read never makes its reader wait.
 func NewDisk(limit int64, poller *wait.Poller) *Disk {
-	return &Disk{limit: limit, poller: poller, byCrawl: map[string]int64{}, waiting: map[string]int{}, overdrafts: map[string]*Allocation{}}
+	return &Disk{limit: limit, poller: poller, tenants: map[string]map[string]*diskUse{}, waiting: map[string]int{}, overdrafts: map[string]*Allocation{}}
 }
 
-// Allocate returns an empty allocation for a response of the crawl.
-func (d *Disk) Allocate(crawl string) *Allocation { return &Allocation{disk: d, crawl: crawl} }
+// Allocate returns an empty allocation for a response of the crawl. A crawl without a tenant counts as one.
+func (d *Disk) Allocate(tenant, crawl string) *Allocation {
+	return &Allocation{disk: d, tenant: cmp.Or(tenant, "crawl/"+crawl), crawl: crawl}
+}
 
 // Grow implements fetch.Meter.
 func (a *Allocation) Grow(ctx context.Context, size int64) error {
@@ -55,26 +66,65 @@ func (a *Allocation) Grow(ctx context.Context, size int64) error {
 	d.poller.Yield()
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	a.grown = true
 	for !a.mayGrow(size) {
 		if err := d.awaitFreed(ctx, a.crawl); err != nil {
 			return err
 		}
 	}
-	a.size += size
-	d.used += size
-	d.byCrawl[a.crawl] += size
+	if !a.overdrawn() {
+		a.count(size)
+	}
 	return nil
+}
+
+func (a *Allocation) overdrawn() bool { return a.disk.overdrafts[a.tenant] == a }
+
+// count adds bytes to the allocation and to the sums that it is in.
+func (a *Allocation) count(bytes int64) {
+	d := a.disk
+	if d.tenants[a.tenant] == nil {
+		d.tenants[a.tenant] = map[string]*diskUse{}
+	}
+	crawls := d.tenants[a.tenant]
+	use := cmp.Or(crawls[a.crawl], &diskUse{})
+	a.size, use.bytes, d.used, crawls[a.crawl] = a.size+bytes, use.bytes+bytes, d.used+bytes, use
+	switch {
+	case use.first == nil && a.size > freeBytes:
+		use.first = a
+	case use.first == a && a.size == 0:
+		use.first = nil
+	}
+	if use.bytes == 0 {
+		delete(crawls, a.crawl)
+	}
+	if len(crawls) == 0 {
+		delete(d.tenants, a.tenant)
+	}
 }
 
 func (a *Allocation) mayGrow(size int64) bool {
 	d := a.disk
-	if a.size+size <= freeBytes || d.used+size <= d.limit && d.byCrawl[a.crawl]+size <= d.limit/4 {
+	if a.size+size <= freeBytes || a.overdrawn() {
 		return true
 	}
-	if d.overdrafts[a.crawl] == nil && len(d.overdrafts) < maxOverdrafts {
-		d.overdrafts[a.crawl] = a
+	crawls := d.tenants[a.tenant]
+	use := cmp.Or(crawls[a.crawl], &diskUse{})
+	held := use.bytes
+	if use.first == a {
+		held = a.size - freeBytes // The default max_body_bytes is a quarter, without the response's head.
 	}
-	return d.overdrafts[a.crawl] == a
+	equalPart := d.limit / 2 / int64(max(len(d.tenants)*len(crawls), 1))
+	if held+size <= d.limit/4 && (d.used+size <= d.limit || use.bytes+size <= equalPart) {
+		return true
+	}
+	if d.overdrafts[a.tenant] != nil || len(d.overdrafts) == maxOverdrafts {
+		return false
+	}
+	d.overdrafts[a.tenant] = a
+	a.count(-a.size)
+	d.freed.Fire()
+	return true
 }
 
 // awaitFreed gives up the lock meanwhile.
@@ -96,21 +146,17 @@ func (d *Disk) awaitFreed(ctx context.Context, crawl string) error {
 
 // Release frees the allocation. It may be called twice.
 func (a *Allocation) Release() {
-	if a.size == 0 {
+	if !a.grown {
 		return
 	}
 	d := a.disk
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.used -= a.size
-	d.byCrawl[a.crawl] -= a.size
-	if d.byCrawl[a.crawl] == 0 {
-		delete(d.byCrawl, a.crawl)
+	if a.overdrawn() {
+		delete(d.overdrafts, a.tenant)
 	}
-	a.size = 0
-	if d.overdrafts[a.crawl] == a {
-		delete(d.overdrafts, a.crawl)
-	}
+	a.count(-a.size)
+	a.grown = false
 	d.freed.Fire()
 }
 

@@ -206,7 +206,7 @@ func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 }
 
 func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
-	request, disk := p.request(v, task), p.shared.disk.Allocate(p.opts.Crawl)
+	request, disk := p.request(v, task), p.shared.disk.Allocate(p.opts.Tenant, p.opts.Crawl)
 	request.Disk = disk
 	x, err := p.shared.cfg.Fetcher.Do(v.ctx, request)
 	if _, located := errors.AsType[fetch.Located](err); !located && v.ctx.Err() == nil {
