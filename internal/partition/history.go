@@ -136,7 +136,7 @@ func (h *history) noteTries(url string, tries *wire.Tries) {
 }
 
 func (h *history) putTries(key uint64, tries *wire.Tries) {
-	if tries.Spent+tries.Refusals == 0 {
+	if tries.Spent+tries.Refusals+tries.Unrecorded == 0 {
 		delete(h.tries, key)
 	} else {
 		h.tries[key] = tries

@@ -137,7 +137,7 @@ type Partition struct {
 
 	failureBytes int64 // of the records of failures that are not committed yet
 
-	unrecorded time.Time // when a worker last had no room for a response
+	unrecorded time.Time // until when it counts as waiting for a worker that has room for a response
 
 	leaving   bool
 	successor string
@@ -459,7 +459,7 @@ func (p *Partition) measureDemand(now time.Time) *wire.Demand {
 	if len(p.renders.pages) > 0 && d.Pending == 0 {
 		why = crawl.ByRenderer
 	}
-	if now.Sub(p.unrecorded) < 2*unrecordedBackoff {
+	if now.Before(p.unrecorded) {
 		why = crawl.ByDiskFull
 	}
 	d.Limit = string(cmp.Or(p.throttled(), why))

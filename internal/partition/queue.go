@@ -37,16 +37,17 @@ type task struct {
 	excluded     bool
 	awaited      bool // its turn had come when it had to wait for that
 
-	tries     int       // that have failed
-	refusals  int       // with 429. They say nothing about the page, and are no tries
-	refusedAt time.Time // the first under this holder
-	retrying  bool      // it is counted in host.retrying
-	faulted   bool      // its latest failure was no sign of overload
-	broken    bool      // its latest response was a good one, but broke off
-	failedID  int64     // the last id that had been given out when it last failed
-	due       time.Time // of its retry
-	postponed bool      // it has had a Retry-After
-	dropped   bool      // its latest failure may have been that of an idle connection
+	tries      int       // that have failed
+	refusals   int       // with 429. They say nothing about the page, and are no tries
+	unrecorded int       // responses for which a worker had no room
+	refusedAt  time.Time // the first under this holder
+	retrying   bool      // it is counted in host.retrying
+	faulted    bool      // its latest failure was no sign of overload
+	broken     bool      // its latest response was a good one, but broke off
+	failedID   int64     // the last id that had been given out when it last failed
+	due        time.Time // of its retry
+	postponed  bool      // it has had a Retry-After
+	dropped    bool      // its latest failure may have been that of an idle connection
 
 	gapIfServed time.Duration // what its latest refusal asks of the host's gap, unless the page is simply bad
 
@@ -129,8 +130,8 @@ func (p *Partition) takeFromFrontier(now time.Time, h *host, n int) {
 		}
 		t := p.queue.newTask(h, item)
 		if tries := p.history.triesOf(item.URL); tries != nil {
-			t.tries, t.refusals, t.failedID = int(tries.Spent), int(tries.Refusals), p.lastID
-			t.due = now.Add(min(time.UnixMilli(tries.DueUnixMs).Sub(now), maxGap))
+			t.tries, t.refusals, t.unrecorded, t.failedID = int(tries.Spent), int(tries.Refusals), int(tries.Unrecorded), p.lastID
+			t.due = now.Add(min(time.UnixMilli(tries.DueUnixMs).Sub(now), maxRest))
 			if tries.Controlled {
 				t.failedID = -1
 			}
@@ -142,7 +143,7 @@ func (p *Partition) takeFromFrontier(now time.Time, h *host, n int) {
 func (p *Partition) drop(t *task) {
 	t.host.tasks--
 	p.queue.tasks--
-	if t.failures() > 0 {
+	if t.failures()+t.unrecorded > 0 {
 		p.history.noteTries(t.item.URL, &wire.Tries{})
 	}
 }

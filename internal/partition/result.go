@@ -3,11 +3,13 @@ package partition
 import (
 	"bytes"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/capture"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -80,8 +82,8 @@ func (p *Partition) applyResult(now time.Time, t *task, result *wire.Result) {
 		t.repeated = true
 		p.queue.putBack(t)
 	case wire.Outcome_UNRECORDED:
-		p.unrecorded = now
-		fallthrough
+		p.retryUnrecorded(now, t)
+		p.unrecorded = slices.MaxFunc([]time.Time{now.Add(unrecordedBackoff), t.due}, time.Time.Compare).Add(unrecordedBackoff)
 	case wire.Outcome_UNSENT:
 		p.retryLater(now, t)
 	case wire.Outcome_REFUSED:
@@ -93,6 +95,27 @@ func (p *Partition) applyResult(now time.Time, t *task, result *wire.Result) {
 	if p.changes.bytes > urgentBytes {
 		p.cfg.RequestCommit()
 	}
+}
+
+// retryUnrecorded makes a page wait, ever longer, for a worker that has room for it. A page
+// may be larger than any disk, so it fails once those waits add up to the host's patience.
+func (p *Partition) retryUnrecorded(now time.Time, t *task) {
+	if t.lookup != nil {
+		p.retryLater(now, t)
+		return
+	}
+	var waited time.Duration
+	for i := range t.unrecorded {
+		waited += wait.Backoff(i, unrecordedBackoff, maxRest)
+	}
+	if t.unrecorded >= minTries && waited >= p.spec.Limits.HostPatience() {
+		p.fail(now, t, crawl.FailFetch, "no worker has had the disk for it")
+		return
+	}
+	t.due, t.failedID = now.Add(wait.Backoff(t.unrecorded, unrecordedBackoff, maxRest)), -1
+	t.unrecorded++
+	p.rememberTries(t)
+	p.queue.putBack(t)
 }
 
 // retryLater makes a task wait after trouble of the worker's own, which costs it no try.

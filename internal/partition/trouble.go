@@ -111,7 +111,8 @@ func (p *Partition) noteControl(h *host, visitID int64) {
 // rememberTries has the next commit hold what is known of a page's failures.
 func (p *Partition) rememberTries(t *task) {
 	p.history.noteTries(t.item.URL, &wire.Tries{
-		Spent: int32(t.tries), Refusals: int32(t.refusals), DueUnixMs: t.due.UnixMilli(), Controlled: t.host.answeredSince(t),
+		Spent: int32(t.tries), Refusals: int32(t.refusals), Unrecorded: int32(t.unrecorded),
+		DueUnixMs: t.due.UnixMilli(), Controlled: t.host.answeredSince(t),
 	})
 }
 

@@ -1393,6 +1393,7 @@ type Tries struct {
 	Refusals      int32                  `protobuf:"varint,2,opt,name=refusals,proto3" json:"refusals,omitempty"`                      // with 429, which spend no try
 	DueUnixMs     int64                  `protobuf:"varint,3,opt,name=due_unix_ms,json=dueUnixMs,proto3" json:"due_unix_ms,omitempty"` // of the next
 	Controlled    bool                   `protobuf:"varint,4,opt,name=controlled,proto3" json:"controlled,omitempty"`                  // its host has served another page since the latest
+	Unrecorded    int32                  `protobuf:"varint,5,opt,name=unrecorded,proto3" json:"unrecorded,omitempty"`                  // responses for which a worker had no room
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1453,6 +1454,13 @@ func (x *Tries) GetControlled() bool {
 		return x.Controlled
 	}
 	return false
+}
+
+func (x *Tries) GetUnrecorded() int32 {
+	if x != nil {
+		return x.Unrecorded
+	}
+	return 0
 }
 
 // Trouble is a host's run of failures. One without failures says that it is over.
@@ -2209,14 +2217,17 @@ const file_head_proto_rawDesc = "" +
 	"\n" +
 	"TriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
-	"\x05value\x18\x02 \x01(\v2\x10.fairshare.TriesR\x05value:\x028\x01\"y\n" +
+	"\x05value\x18\x02 \x01(\v2\x10.fairshare.TriesR\x05value:\x028\x01\"\x99\x01\n" +
 	"\x05Tries\x12\x14\n" +
 	"\x05spent\x18\x01 \x01(\x05R\x05spent\x12\x1a\n" +
 	"\brefusals\x18\x02 \x01(\x05R\brefusals\x12\x1e\n" +
 	"\vdue_unix_ms\x18\x03 \x01(\x03R\tdueUnixMs\x12\x1e\n" +
 	"\n" +
 	"controlled\x18\x04 \x01(\bR\n" +
-	"controlled\"\xda\x02\n" +
+	"controlled\x12\x1e\n" +
+	"\n" +
+	"unrecorded\x18\x05 \x01(\x05R\n" +
+	"unrecorded\"\xda\x02\n" +
 	"\aTrouble\x12\x1a\n" +
 	"\bfailures\x18\x01 \x01(\x05R\bfailures\x12$\n" +
 	"\x0efailed_unix_ms\x18\x02 \x01(\x03R\ffailedUnixMs\x12\x1b\n" +
