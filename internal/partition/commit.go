@@ -24,6 +24,7 @@ type PendingCommit struct {
 	hosts    *wire.HostHistory
 	cookies  []*wire.SiteCookies
 	renders  *wire.Renders
+	held     *wire.HeldLinks
 	frontier *frontier.PendingCommit // nil if the position stays
 	keep     int                     // pieces of the log
 
@@ -75,7 +76,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		p.counts.Skips[string(crawl.SkipScope)] += n
 	}
 	c.hosts, c.cookies = p.history.take(c.keep == 0), p.cookies.Take(c.keep == 0)
-	c.renders = p.renders.take(c.keep == 0)
+	c.renders, c.held = p.renders.take(c.keep == 0), p.depths.take(c.keep == 0)
 	c.commit.Position = &wire.Position{
 		Sequence:      p.log.position.GetSequence() + 1,
 		Saved:         p.counts.Saved,
@@ -148,7 +149,7 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 
 	entry := &wire.LogEntry{
 		Sequence: position.Sequence, Frontier: c.data, Objects: c.frontier.Objects,
-		Spans: added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.changes.robots, Hosts: c.hosts, Cookies: c.cookies, Renders: c.renders,
+		Spans: added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.changes.robots, Hosts: c.hosts, Cookies: c.cookies, Renders: c.renders, Held: c.held,
 	}
 	if c.keep == 0 {
 		pack.Checkpoint(entry, c.spans, c.log.sealedBytes)

@@ -171,7 +171,7 @@ func (p *Partition) chooseTasks(now time.Time, h *host, turn *gate.Turn, local b
 			break
 		}
 		verdict := p.check(now, t, turn, len(tasks))
-		if verdict == allowed && t.failures()+t.lost == 0 && t.due.IsZero() && h.wantsControl(now) {
+		if verdict == allowed && t.failures()+t.lost == 0 && t.due.IsZero() && (h.control != nil || h.wantsControl(now)) {
 			// Each page takes the place of the one before, so that they keep their order.
 			if t, h.control = h.control, t; t == nil {
 				continue

@@ -18,7 +18,7 @@
 // limits.go, exclusions.go and robots.go check it, lend.go puts it in a visit, loan.go deals with borrowers,
 // result.go takes its outcome, and commit.go and log.go make that durable. If its
 // request fails, trouble.go and health.go decide whether the URL or its host is at fault.
-// If it has scripts, renders.go has a browser find what they load.
+// Meanwhile depths.go holds deeper links back. If it has scripts, renders.go has a browser find what they load.
 //
 // Only Open and PendingCommit.Prepare do I/O. Time is an argument.
 package partition
@@ -113,6 +113,7 @@ type Partition struct {
 	robots     *robotsCache
 	cookies    cookies.Jar
 	renders    renders
+	depths     depths
 	local      *loan
 	loans      map[string]*loan // to other workers
 	reserved   int64            // pages on loans; they count against max_pages
@@ -188,6 +189,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 		p.cookies.Restore(entry.Cookies)
 	}
 	p.restoreRenders(position, stored.Entries)
+	p.restoreHeld(clock(), stored.Entries)
 	p.table = cfg.Agent.Open(p.crawl, p.token, p.policy(), cfg.Wake)
 	p.table.SetOwner(p.owner)
 	return p, nil
@@ -293,7 +295,7 @@ func (p *Partition) ending() (wire.Ending, string) {
 		return wire.Ending_RELEASE, ""
 	case limits.MaxPages != nil && p.counts.Saved >= *limits.MaxPages:
 		return wire.Ending_FINISH, crawl.ReasonMaxPages
-	case stats.Exhausted && len(p.renders.pages) == 0:
+	case stats.Exhausted && len(p.renders.pages)+len(p.depths.held) == 0:
 		return wire.Ending_FINISH, p.finishReason()
 	case limits.MaxFrontier != nil && stats.Pending > *limits.MaxFrontier:
 		return wire.Ending_PAUSE, crawl.ReasonMaxFrontier
@@ -310,6 +312,9 @@ func (p *Partition) checkEnding(now time.Time) (stopped bool) {
 		return false
 	}
 	ending, _ := p.ending()
+	if ending == wire.Ending_FINISH || ending == wire.Ending_PAUSE || !p.run {
+		p.releaseAllLinks() // so that they are counted
+	}
 	unsieved := p.hurrySieve(ending)
 	if ending == wire.Ending_KEEP {
 		if !p.stopBy.IsZero() {
@@ -413,6 +418,7 @@ func (p *Partition) Free(now time.Time) {
 	p.robots.free()
 	p.cfg.Pool.ChargeBeside(p.owner.GetTenant(), -p.renders.charged)
 	p.renders.charged = 0
+	p.chargeHeld(-p.depths.bytes)
 }
 
 // Demand describes the crawl to the leader. It is nil once the partition is closed.

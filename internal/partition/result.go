@@ -151,6 +151,7 @@ func (p *Partition) save(t *task, result *wire.Result) {
 	if p.obeysRobots() {
 		links = withoutRobotsFiles(links)
 	}
+	links = p.holdBack(t.item.Entry, links)
 	p.chargeLimits(t, result, p.frontier.Add(t.item.Entry, links))
 	p.frontier.Done(t.item)
 	p.drop(t)

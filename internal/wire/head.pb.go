@@ -867,6 +867,7 @@ type LogEntry struct {
 	Hosts         *HostHistory           `protobuf:"bytes,8,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	Cookies       []*SiteCookies         `protobuf:"bytes,50,rep,name=cookies,proto3" json:"cookies,omitempty"` // each replaces what its site had
 	Renders       *Renders               `protobuf:"bytes,60,opt,name=renders,proto3" json:"renders,omitempty"`
+	Held          *HeldLinks             `protobuf:"bytes,61,opt,name=held,proto3" json:"held,omitempty"` // replaces the earlier ones; absent if nothing has changed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -978,6 +979,142 @@ func (x *LogEntry) GetRenders() *Renders {
 	return nil
 }
 
+func (x *LogEntry) GetHeld() *HeldLinks {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+// HeldLinks are links of saved pages that have yet to enter the frontier, oldest first.
+type HeldLinks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pages         []*HeldPage            `protobuf:"bytes,1,rep,name=pages,proto3" json:"pages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldLinks) Reset() {
+	*x = HeldLinks{}
+	mi := &file_head_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldLinks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldLinks) ProtoMessage() {}
+
+func (x *HeldLinks) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldLinks.ProtoReflect.Descriptor instead.
+func (*HeldLinks) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HeldLinks) GetPages() []*HeldPage {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+type HeldPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Depth         uint32                 `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"`
+	Seed          uint32                 `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`
+	Links         []byte                 `protobuf:"bytes,5,opt,name=links,proto3" json:"links,omitempty"`
+	UntilUnixMs   int64                  `protobuf:"varint,6,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"` // when they enter it at the latest
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldPage) Reset() {
+	*x = HeldPage{}
+	mi := &file_head_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldPage) ProtoMessage() {}
+
+func (x *HeldPage) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldPage.ProtoReflect.Descriptor instead.
+func (*HeldPage) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *HeldPage) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *HeldPage) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *HeldPage) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+func (x *HeldPage) GetSeed() uint32 {
+	if x != nil {
+		return x.Seed
+	}
+	return 0
+}
+
+func (x *HeldPage) GetLinks() []byte {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *HeldPage) GetUntilUnixMs() int64 {
+	if x != nil {
+		return x.UntilUnixMs
+	}
+	return 0
+}
+
 // Renders are changes to the pages that await a render. They are known by the digests of their URLs.
 type Renders struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -991,7 +1128,7 @@ type Renders struct {
 
 func (x *Renders) Reset() {
 	*x = Renders{}
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1140,7 @@ func (x *Renders) String() string {
 func (*Renders) ProtoMessage() {}
 
 func (x *Renders) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1153,7 @@ func (x *Renders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renders.ProtoReflect.Descriptor instead.
 func (*Renders) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{10}
+	return file_head_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Renders) GetPages() []*RenderPage {
@@ -1068,7 +1205,7 @@ type RenderPage struct {
 
 func (x *RenderPage) Reset() {
 	*x = RenderPage{}
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1217,7 @@ func (x *RenderPage) String() string {
 func (*RenderPage) ProtoMessage() {}
 
 func (x *RenderPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1230,7 @@ func (x *RenderPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderPage.ProtoReflect.Descriptor instead.
 func (*RenderPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{11}
+	return file_head_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RenderPage) GetUrl() string {
@@ -1191,7 +1328,7 @@ type SiteCookies struct {
 
 func (x *SiteCookies) Reset() {
 	*x = SiteCookies{}
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1340,7 @@ func (x *SiteCookies) String() string {
 func (*SiteCookies) ProtoMessage() {}
 
 func (x *SiteCookies) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1353,7 @@ func (x *SiteCookies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCookies.ProtoReflect.Descriptor instead.
 func (*SiteCookies) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{12}
+	return file_head_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SiteCookies) GetSite() string {
@@ -1248,7 +1385,7 @@ type Cookie struct {
 
 func (x *Cookie) Reset() {
 	*x = Cookie{}
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1397,7 @@ func (x *Cookie) String() string {
 func (*Cookie) ProtoMessage() {}
 
 func (x *Cookie) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1410,7 @@ func (x *Cookie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cookie.ProtoReflect.Descriptor instead.
 func (*Cookie) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{13}
+	return file_head_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Cookie) GetName() string {
@@ -1337,7 +1474,7 @@ type HostHistory struct {
 
 func (x *HostHistory) Reset() {
 	*x = HostHistory{}
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1486,7 @@ func (x *HostHistory) String() string {
 func (*HostHistory) ProtoMessage() {}
 
 func (x *HostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1499,7 @@ func (x *HostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHistory.ProtoReflect.Descriptor instead.
 func (*HostHistory) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{14}
+	return file_head_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HostHistory) GetAnswered() []uint64 {
@@ -1400,7 +1537,7 @@ type Tries struct {
 
 func (x *Tries) Reset() {
 	*x = Tries{}
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1549,7 @@ func (x *Tries) String() string {
 func (*Tries) ProtoMessage() {}
 
 func (x *Tries) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1562,7 @@ func (x *Tries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tries.ProtoReflect.Descriptor instead.
 func (*Tries) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{15}
+	return file_head_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Tries) GetSpent() int32 {
@@ -1484,7 +1621,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1633,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1646,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{16}
+	return file_head_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -1598,7 +1735,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1747,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1760,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{17}
+	return file_head_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Span) GetStart() int64 {
@@ -1666,7 +1803,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1815,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1828,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{18}
+	return file_head_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -1738,7 +1875,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1887,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1900,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{19}
+	return file_head_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -1860,7 +1997,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +2009,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +2022,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{20}
+	return file_head_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -1906,7 +2043,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2055,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2068,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{21}
+	return file_head_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -1962,7 +2099,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2111,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2124,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{22}
+	return file_head_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -2036,7 +2173,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2185,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2198,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{23}
+	return file_head_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Owner) GetTenant() string {
@@ -2161,7 +2298,7 @@ const file_head_proto_rawDesc = "" +
 	"\aexample\x18\x03 \x01(\tR\aexample\x12\x18\n" +
 	"\aexclude\x182 \x01(\tR\aexclude\"4\n" +
 	"\x03Log\x12-\n" +
-	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xac\x03\n" +
+	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xd6\x03\n" +
 	"\bLogEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\fR\bfrontier\x12\x18\n" +
@@ -2173,7 +2310,17 @@ const file_head_proto_rawDesc = "" +
 	"\tgap_spans\x18\x14 \x03(\v2\x0f.fairshare.SpanR\bgapSpans\x12,\n" +
 	"\x05hosts\x18\b \x01(\v2\x16.fairshare.HostHistoryR\x05hosts\x120\n" +
 	"\acookies\x182 \x03(\v2\x16.fairshare.SiteCookiesR\acookies\x12,\n" +
-	"\arenders\x18< \x01(\v2\x12.fairshare.RendersR\arenders\"z\n" +
+	"\arenders\x18< \x01(\v2\x12.fairshare.RendersR\arenders\x12(\n" +
+	"\x04held\x18= \x01(\v2\x14.fairshare.HeldLinksR\x04held\"6\n" +
+	"\tHeldLinks\x12)\n" +
+	"\x05pages\x18\x01 \x03(\v2\x13.fairshare.HeldPageR\x05pages\"\x94\x01\n" +
+	"\bHeldPage\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
+	"\x05depth\x18\x03 \x01(\rR\x05depth\x12\x12\n" +
+	"\x04seed\x18\x04 \x01(\rR\x04seed\x12\x14\n" +
+	"\x05links\x18\x05 \x01(\fR\x05links\x12\"\n" +
+	"\runtil_unix_ms\x18\x06 \x01(\x03R\vuntilUnixMs\"z\n" +
 	"\aRenders\x12+\n" +
 	"\x05pages\x18\x01 \x03(\v2\x15.fairshare.RenderPageR\x05pages\x12\x12\n" +
 	"\x04done\x18\x02 \x03(\x06R\x04done\x12\x16\n" +
@@ -2299,7 +2446,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),   // 0: fairshare.HostStanding
 	(*Ref)(nil),         // 1: fairshare.Ref
@@ -2312,63 +2459,67 @@ var file_head_proto_goTypes = []any{
 	(*Warning)(nil),     // 8: fairshare.Warning
 	(*Log)(nil),         // 9: fairshare.Log
 	(*LogEntry)(nil),    // 10: fairshare.LogEntry
-	(*Renders)(nil),     // 11: fairshare.Renders
-	(*RenderPage)(nil),  // 12: fairshare.RenderPage
-	(*SiteCookies)(nil), // 13: fairshare.SiteCookies
-	(*Cookie)(nil),      // 14: fairshare.Cookie
-	(*HostHistory)(nil), // 15: fairshare.HostHistory
-	(*Tries)(nil),       // 16: fairshare.Tries
-	(*Trouble)(nil),     // 17: fairshare.Trouble
-	(*Span)(nil),        // 18: fairshare.Span
-	(*RobotsRules)(nil), // 19: fairshare.RobotsRules
-	(*SealedFile)(nil),  // 20: fairshare.SealedFile
-	(*Volume)(nil),      // 21: fairshare.Volume
-	(*Digests)(nil),     // 22: fairshare.Digests
-	(*Manifest)(nil),    // 23: fairshare.Manifest
-	(*Owner)(nil),       // 24: fairshare.Owner
-	nil,                 // 25: fairshare.Position.SkipsEntry
-	nil,                 // 26: fairshare.Position.TriesEntry
-	nil,                 // 27: fairshare.HostHistory.TroublesEntry
-	nil,                 // 28: fairshare.HostHistory.TriesEntry
+	(*HeldLinks)(nil),   // 11: fairshare.HeldLinks
+	(*HeldPage)(nil),    // 12: fairshare.HeldPage
+	(*Renders)(nil),     // 13: fairshare.Renders
+	(*RenderPage)(nil),  // 14: fairshare.RenderPage
+	(*SiteCookies)(nil), // 15: fairshare.SiteCookies
+	(*Cookie)(nil),      // 16: fairshare.Cookie
+	(*HostHistory)(nil), // 17: fairshare.HostHistory
+	(*Tries)(nil),       // 18: fairshare.Tries
+	(*Trouble)(nil),     // 19: fairshare.Trouble
+	(*Span)(nil),        // 20: fairshare.Span
+	(*RobotsRules)(nil), // 21: fairshare.RobotsRules
+	(*SealedFile)(nil),  // 22: fairshare.SealedFile
+	(*Volume)(nil),      // 23: fairshare.Volume
+	(*Digests)(nil),     // 24: fairshare.Digests
+	(*Manifest)(nil),    // 25: fairshare.Manifest
+	(*Owner)(nil),       // 26: fairshare.Owner
+	nil,                 // 27: fairshare.Position.SkipsEntry
+	nil,                 // 28: fairshare.Position.TriesEntry
+	nil,                 // 29: fairshare.HostHistory.TroublesEntry
+	nil,                 // 30: fairshare.HostHistory.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
 	5,  // 0: fairshare.Head.position:type_name -> fairshare.Position
 	4,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
 	3,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
 	2,  // 3: fairshare.Head.witnessed:type_name -> fairshare.Head
-	25, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	27, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	1,  // 5: fairshare.Position.log:type_name -> fairshare.Ref
-	26, // 6: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	28, // 6: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
 	8,  // 7: fairshare.Position.warnings:type_name -> fairshare.Warning
 	6,  // 8: fairshare.Position.outside:type_name -> fairshare.OutsideHost
 	10, // 9: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	18, // 10: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	19, // 11: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	18, // 12: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	18, // 13: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	15, // 14: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	13, // 15: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	11, // 16: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	12, // 17: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	14, // 18: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	27, // 19: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	28, // 20: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	0,  // 21: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	1,  // 22: fairshare.Span.ref:type_name -> fairshare.Ref
-	1,  // 23: fairshare.Span.entries:type_name -> fairshare.Ref
-	1,  // 24: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	22, // 25: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	1,  // 26: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	20, // 27: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	2,  // 28: fairshare.Manifest.head:type_name -> fairshare.Head
-	20, // 29: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	17, // 30: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	16, // 31: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	20, // 10: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	21, // 11: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	20, // 12: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	20, // 13: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	17, // 14: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	15, // 15: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	13, // 16: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	11, // 17: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	12, // 18: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	14, // 19: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	16, // 20: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	29, // 21: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	30, // 22: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	0,  // 23: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	1,  // 24: fairshare.Span.ref:type_name -> fairshare.Ref
+	1,  // 25: fairshare.Span.entries:type_name -> fairshare.Ref
+	1,  // 26: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	24, // 27: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	1,  // 28: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	22, // 29: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	2,  // 30: fairshare.Manifest.head:type_name -> fairshare.Head
+	22, // 31: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	19, // 32: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	18, // 33: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -2382,7 +2533,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,154 @@
+package partition
+
+// This file keeps passing trouble from changing what max_depth lets in. A URL keeps the depth at which it is first
+// found. So while a page that has failed may yet be served, the links of deeper pages are held back, and its own go first.
+// The deeper pages themselves are fetched and saved meanwhile, and their links are committed with them.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// Links wait for a page for so long, and only so many bytes of them.
+	maxHold      = 2 * time.Minute
+	maxHeldBytes = 512 << 10
+	// A new holder has this long to come upon the pages that had failed.
+	holdAfterMove = 3 * time.Second
+	// From the default on, max_depth only ends traps, and is not worth a wait.
+	unboundDepth = 20
+
+	heldPageBytes = 150 // beside its URL and its links
+)
+
+type depths struct {
+	awaited map[*task]time.Time // pages that have failed, and until when links wait for each
+	held    []*wire.HeldPage
+	bytes   int64
+	crowded bool      // the tenant has no memory for more
+	changed bool      // since the last commit
+	movedAt time.Time // when this holder took over
+}
+
+// awaitPage has deeper pages' links wait for one that has failed, unless its site has never answered.
+func (p *Partition) awaitPage(now time.Time, t *task) {
+	d := &p.depths
+	if t.awaitedOnce || int(t.item.Depth)+1 >= p.spec.Scope.MaxDepth || p.spec.Scope.MaxDepth >= unboundDepth {
+		return
+	}
+	if !t.item.IsEmbed() && len(d.awaited) < maxHostRefused && p.history.hasAnswered(weburl.Origin(t.item.URL)) {
+		if d.awaited == nil {
+			d.awaited = map[*task]time.Time{}
+		}
+		d.awaited[t], t.awaitedOnce = now.Add(maxHold), true
+	}
+}
+
+// waits reports whether the links of a page at that depth must be held back.
+func (d *depths) waits(depth uint32) bool {
+	for t := range d.awaited {
+		if t.item.Depth < depth {
+			return true
+		}
+	}
+	return slices.ContainsFunc(d.held, func(page *wire.HeldPage) bool { return page.Depth < depth })
+}
+
+// holdBack keeps those of a saved page's links that must wait, and returns the others.
+func (p *Partition) holdBack(from crawl.Entry, links crawl.Links) crawl.Links {
+	if !p.depths.waits(from.Depth) {
+		return links
+	}
+	var held, others crawl.LinksBuilder
+	for url, hop := range links.All() {
+		if from.Child("", hop).Depth > from.Depth {
+			held.Add(url, hop)
+		} else {
+			others.Add(url, hop)
+		}
+	}
+	if len(held.Links()) > 0 {
+		p.hold(&wire.HeldPage{Url: from.URL, Path: from.Path, Depth: from.Depth, Seed: from.Seed, Links: slices.Clone(held.Links())})
+	}
+	return others.Links()
+}
+
+func heldSize(page *wire.HeldPage) int64 {
+	return int64(heldPageBytes + len(page.Url) + len(page.Links))
+}
+
+func (p *Partition) hold(page *wire.HeldPage) {
+	p.depths.held = append(p.depths.held, page)
+	p.chargeHeld(heldSize(page))
+}
+
+func (p *Partition) chargeHeld(bytes int64) {
+	d := &p.depths
+	d.bytes, d.changed, d.crowded = d.bytes+bytes, true, p.cfg.Pool.ChargeBeside(p.owner.GetTenant(), bytes)
+}
+
+// reviewHeld lets the links go that need not or cannot wait any longer. It returns when to look again, or zero.
+func (p *Partition) reviewHeld(now time.Time) time.Time {
+	d := &p.depths
+	for t, until := range d.awaited {
+		if now.After(until) {
+			delete(d.awaited, t)
+		}
+	}
+	for i, page := range d.held {
+		if page.UntilUnixMs == 0 { // A commit that is under way may have the old one.
+			d.held[i] = &wire.HeldPage{Url: page.Url, Path: page.Path, Depth: page.Depth, Seed: page.Seed, Links: page.Links, UntilUnixMs: now.Add(maxHold).UnixMilli()}
+			d.changed = true
+		}
+	}
+	p.releaseLinks(func(page *wire.HeldPage) bool {
+		left := time.UnixMilli(page.UntilUnixMs).Sub(now)
+		return d.bytes > maxHeldBytes || d.crowded || left.Abs() > maxHold || left <= 0 || !d.waits(page.Depth) && now.Sub(d.movedAt) > holdAfterMove
+	})
+	if len(d.held) == 0 {
+		return time.Time{}
+	}
+	return now.Add(minRest)
+}
+
+func (p *Partition) releaseLinks(due func(*wire.HeldPage) bool) {
+	p.depths.held = slices.DeleteFunc(slices.Clone(p.depths.held), func(page *wire.HeldPage) bool { // due may read them
+		if !due(page) {
+			return false
+		}
+		p.frontier.Add(crawl.Entry{URL: page.Url, Path: page.Path, Depth: page.Depth, Seed: page.Seed}, page.Links)
+		p.chargeHeld(-heldSize(page))
+		p.changes.results++
+		return true
+	})
+}
+
+func (p *Partition) releaseAllLinks() { p.releaseLinks(func(*wire.HeldPage) bool { return true }) }
+
+// take returns what a commit has to hold, or nil.
+func (d *depths) take(checkpoint bool) *wire.HeldLinks {
+	changed := d.changed
+	if d.changed = false; !changed && (!checkpoint || len(d.held) == 0) {
+		return nil
+	}
+	return &wire.HeldLinks{Pages: slices.Clone(d.held)}
+}
+
+func (p *Partition) restoreHeld(now time.Time, log []*wire.LogEntry) {
+	var latest *wire.HeldLinks
+	for _, entry := range log {
+		if entry.Held != nil {
+			latest = entry.Held
+		}
+	}
+	for _, page := range latest.GetPages() {
+		p.hold(page)
+	}
+	if len(p.depths.held) > 0 {
+		p.depths.movedAt = now
+	}
+}
