@@ -86,6 +86,11 @@ func (l *Ledger) Cancel(ctx context.Context, id string) (Crawl, error) {
 	return l.updateCrawl(ctx, id, func(t *rules.Tx) error { return t.Cancel(id) })
 }
 
+// BeginCancel is Cancel, except that a large crawl only stops at first: see [rules.Tx.BeginCancel].
+func (l *Ledger) BeginCancel(ctx context.Context, id string) (Crawl, error) {
+	return l.updateCrawl(ctx, id, func(t *rules.Tx) error { return t.BeginCancel(id) })
+}
+
 // Delete forgets a crawl that has ended, and notes that its objects are to be removed. If the crawl
 // has retired, checkStore must fail if the store has a crawl that is deduplicated against it.
 func (l *Ledger) Delete(ctx context.Context, c Crawl, checkStore func() error) error {

@@ -85,6 +85,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		Skips:         maps.Clone(p.counts.Skips),
 		Warnings:      cloneEach(p.counts.Warnings),
 		Outside:       cloneEach(p.counts.Outside),
+		CountsLate:    p.frontier.Stats().Spilled || len(p.depths.held) > 0,
 		NoSeedSaved:   p.counts.NoSeedSaved,
 		EmbedWaitMs:   max(p.embedWait.waited, 0).Milliseconds(),
 		SeedsRead:     c.frontier.SeedsRead,

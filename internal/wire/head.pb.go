@@ -448,6 +448,7 @@ type Position struct {
 	FrontierBytes int64          `protobuf:"varint,42,opt,name=frontier_bytes,json=frontierBytes,proto3" json:"frontier_bytes,omitempty"` // in objects of the frontier's own
 	EntryBytes    int64          `protobuf:"varint,43,opt,name=entry_bytes,json=entryBytes,proto3" json:"entry_bytes,omitempty"`          // of all records' entries, from which its index is made
 	Outside       []*OutsideHost `protobuf:"bytes,70,rep,name=outside,proto3" json:"outside,omitempty"`
+	CountsLate    bool           `protobuf:"varint,71,opt,name=counts_late,json=countsLate,proto3" json:"counts_late,omitempty"` // it commits links before it has counted them in discovered
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +614,13 @@ func (x *Position) GetOutside() []*OutsideHost {
 		return x.Outside
 	}
 	return nil
+}
+
+func (x *Position) GetCountsLate() bool {
+	if x != nil {
+		return x.CountsLate
+	}
+	return false
 }
 
 // OutsideHost is a host out of scope that saved pages link to.
@@ -2250,7 +2258,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05saved\x18\x05 \x01(\x03R\x05saved\x12\x16\n" +
 	"\x06streak\x18\x06 \x01(\x05R\x06streak\x12\x19\n" +
 	"\btrial_ns\x18\a \x01(\x03R\atrialNs\x12\x16\n" +
-	"\x06trials\x18\b \x01(\x05R\x06trials\"\xb3\x06\n" +
+	"\x06trials\x18\b \x01(\x05R\x06trials\"\xd4\x06\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -2275,7 +2283,9 @@ const file_head_proto_rawDesc = "" +
 	"\x0efrontier_bytes\x18* \x01(\x03R\rfrontierBytes\x12\x1f\n" +
 	"\ventry_bytes\x18+ \x01(\x03R\n" +
 	"entryBytes\x120\n" +
-	"\aoutside\x18F \x03(\v2\x16.fairshare.OutsideHostR\aoutside\x1a8\n" +
+	"\aoutside\x18F \x03(\v2\x16.fairshare.OutsideHostR\aoutside\x12\x1f\n" +
+	"\vcounts_late\x18G \x01(\bR\n" +
+	"countsLate\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -40,8 +40,9 @@ type CrawlRecord struct {
 	Info      []byte                 `protobuf:"bytes,30,opt,name=info,proto3" json:"info,omitempty"` // further fields of its warcinfo records. They fix its records' offsets, so they never change
 	// The seeds that lie in the store, in order. Adding a list drops those that the crawl has read.
 	Lists         []*SeedListRef `protobuf:"bytes,40,rep,name=lists,proto3" json:"lists,omitempty"`
-	Schedule      string         `protobuf:"bytes,50,opt,name=schedule,proto3" json:"schedule,omitempty"` // that made it, if any
-	Due           int64          `protobuf:"varint,51,opt,name=due,proto3" json:"due,omitempty"`          // the time of that run
+	Schedule      string         `protobuf:"bytes,50,opt,name=schedule,proto3" json:"schedule,omitempty"`      // that made it, if any
+	Due           int64          `protobuf:"varint,51,opt,name=due,proto3" json:"due,omitempty"`               // the time of that run
+	Cancelling    bool           `protobuf:"varint,90,opt,name=cancelling,proto3" json:"cancelling,omitempty"` // its holder is to stop and count its links, and its release then cancels it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +194,13 @@ func (x *CrawlRecord) GetDue() int64 {
 		return x.Due
 	}
 	return 0
+}
+
+func (x *CrawlRecord) GetCancelling() bool {
+	if x != nil {
+		return x.Cancelling
+	}
+	return false
 }
 
 // Suspicion counts the deaths of workers whose evidence pointed at a crawl.
@@ -1962,7 +1970,7 @@ var File_records_proto protoreflect.FileDescriptor
 const file_records_proto_rawDesc = "" +
 	"\n" +
 	"\rrecords.proto\x12\tfairshare\x1a\n" +
-	"head.proto\x1a\fledger.proto\"\xd5\x03\n" +
+	"head.proto\x1a\fledger.proto\"\xf5\x03\n" +
 	"\vCrawlRecord\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -1981,7 +1989,10 @@ const file_records_proto_rawDesc = "" +
 	"\x04info\x18\x1e \x01(\fR\x04info\x12,\n" +
 	"\x05lists\x18( \x03(\v2\x16.fairshare.SeedListRefR\x05lists\x12\x1a\n" +
 	"\bschedule\x182 \x01(\tR\bschedule\x12\x10\n" +
-	"\x03due\x183 \x01(\x03R\x03due\"n\n" +
+	"\x03due\x183 \x01(\x03R\x03due\x12\x1e\n" +
+	"\n" +
+	"cancelling\x18Z \x01(\bR\n" +
+	"cancelling\"n\n" +
 	"\tSuspicion\x12\x18\n" +
 	"\astrikes\x18\x01 \x01(\x05R\astrikes\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +

@@ -25,6 +25,9 @@ import (
 // recentCancel is far longer than a cancel takes to land and be obeyed, even by two clocks.
 const recentCancel = time.Minute
 
+// cancelPoll is how often a cancel looks whether the holder has let go.
+const cancelPoll = 20 * time.Millisecond
+
 // ChangeInput is what the changes to a crawl that a later one can undo have in common.
 // It is exported because huma reads only such embedded fields.
 type ChangeInput struct {
@@ -90,8 +93,24 @@ func (s *Server) ResumeCrawl(ctx context.Context, caller Caller, id string) (api
 // CancelCrawl ends a crawl, and keeps what it has saved.
 func (s *Server) CancelCrawl(ctx context.Context, caller Caller, id string) (api.Crawl, error) {
 	// It needs no key, since nothing can follow it that a late try would undo.
-	cancel := func(ctx context.Context, id, _ string) (ledger.Crawl, error) { return s.cfg.Ledger.Cancel(ctx, id) }
-	return s.changeState(ctx, caller, id, s.awaitingHolder(cancel), crawl.Finished, crawl.Cancelled)
+	return s.changeState(ctx, caller, id, s.cancel, crawl.Finished, crawl.Cancelled)
+}
+
+// cancel gives the holder of a large crawl some time to count its links, since nothing does that afterwards.
+func (s *Server) cancel(ctx context.Context, id, key string) (ledger.Crawl, error) {
+	begin := func(ctx context.Context, id, _ string) (ledger.Crawl, error) {
+		return s.cfg.Ledger.BeginCancel(ctx, id)
+	}
+	counting, stop := context.WithTimeout(ctx, timing.CountLinksFor)
+	defer stop()
+	c, err := s.awaitingHolder(begin)(ctx, id, key)
+	if err != nil || crawl.State(c.Record.State).Ended() {
+		return c, err
+	}
+	for address, _ := s.cfg.Ledger.Holder(id); address != "" && wait.Sleep(counting, cancelPoll); {
+		address, _ = s.cfg.Ledger.Holder(id)
+	}
+	return s.cfg.Ledger.Cancel(ctx, id) // The requests have stopped already.
 }
 
 // A write changes one crawl in the ledger, unless a change with the same idempotency key has been made.

@@ -92,6 +92,8 @@ func (t *Tx) endHolding(c *crawlState, head *wire.Head, holder *leaseState, comm
 	head.Holder = ""
 	endTrial(head, t.env.Now)
 	switch {
+	case c.record.Cancelling:
+		t.cancel(c, head)
 	case c.state() != crawl.Running:
 		t.put(keyHead+c.id, head)
 	case commit.Ending == wire.Ending_RELEASE || commit.Version != t.version(c):

@@ -205,10 +205,29 @@ func (t *Tx) Cancel(id string) error {
 	if err != nil {
 		return err
 	}
-	record, head := proto.CloneOf(c.record), copyHead(c.head)
+	t.cancel(c, copyHead(c.head))
+	return nil
+}
+
+func (t *Tx) cancel(c *crawlState, head *wire.Head) {
+	record := proto.CloneOf(c.record)
 	record.State, record.Reason, record.Finished = string(crawl.Cancelled), "", t.env.Now.UnixNano()
 	head.Holder = ""
 	head.Token++
-	t.putCrawl(id, record, head)
+	t.putCrawl(c.id, record, head)
+}
+
+// BeginCancel is Cancel, unless the crawl has a holder and may have links that are not counted yet. That
+// holder then stops and counts them, as for a suspension, and the crawl is cancelled when it is released.
+func (t *Tx) BeginCancel(id string) error {
+	c, err := t.unended(id)
+	if err != nil || c.head.Holder == "" || !c.head.Position.GetCountsLate() {
+		return t.Cancel(id)
+	}
+	if !c.record.Cancelling {
+		record := proto.CloneOf(c.record)
+		record.Cancelling = true
+		t.putCrawl(id, record, c.head)
+	}
 	return nil
 }

@@ -45,6 +45,8 @@ const (
 	StaleFor = LeaseTTL - ObeyedWithin
 	// AwaitHolderFor is how long a coordinator holds that answer back until the holder has obeyed.
 	AwaitHolderFor = LeaseTTL + SilentAfter - ObeyedWithin
+	// CountLinksFor is how long a cancel waits for a large crawl to count its links.
+	CountLinksFor = 6 * time.Second
 	// BorrowerStopsAfter is how long after it last asked for recalls a borrower may begin a request.
 	BorrowerStopsAfter = ObeyedWithin - RenewEvery
 )

@@ -1,0 +1,34 @@
+package server_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+)
+
+func TestCancelledCrawlHasCountedEveryLinkOfItsSavedPages(t *testing.T) {
+	const linksEach = 500
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "text/html")
+		for i := range linksEach {
+			fmt.Fprintf(w, `<a href="%s-%d"></a>`, r.URL.Path, i)
+		}
+	}))
+	t.Cleanup(site.Close)
+	cluster := localtest.StartWith(t, "*.test="+site.Listener.Addr().String())
+	u := user{t, cluster.URL, cluster.Token}
+	path := u.submit(`{"seeds": ["http://wide.test/p"], "politeness": {"delay_ms": 20, "robots": "ignore"}}`)
+	count := func(a answer, name string) float64 { return a.json["progress"].(map[string]any)[name].(float64) }
+	for count(u.want(200, "GET "+path, ""), "saved") < 100 { // By then its frontier has spilled.
+		time.Sleep(20 * time.Millisecond)
+	}
+	u.want(200, "POST "+path+"/cancel", "")
+	got := u.want(200, "GET "+path, "")
+	if saved, discovered := count(got, "saved"), count(got, "discovered"); discovered != 1+saved*linksEach {
+		t.Errorf("it has saved %v pages, and discovered %v", saved, discovered)
+	}
+}
