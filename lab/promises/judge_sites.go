@@ -175,24 +175,6 @@ func percentile(values []float64, p float64) float64 {
 	return slices.Sorted(slices.Values(values))[int(math.Ceil(p*float64(len(values))))-1]
 }
 
-// ranUntil is the end of a stretch in which a crawl was shown as running, unless the store was away then. A crawl that has
-// finished is shown as running until the store has a copy, so only its requests and the current answers prove that it ran.
-func (j *judge) ranUntil(c *life, stretch [2]float64) float64 {
-	until := stretch[0]
-	for _, r := range slices.Backward(c.reads) {
-		if r.T0 <= stretch[1] && r.State == "running" && j.current(r.Call) {
-			until = max(until, r.T0)
-			break
-		}
-	}
-	for _, hit := range slices.Backward(c.hits) {
-		if !j.late(hit) && hit.T0 <= stretch[1] {
-			return max(until, hit.T0)
-		}
-	}
-	return until
-}
-
 // judgeAdmission counts, ten times a second, the crawls that surely ran and those that may have.
 func (j *judge) judgeAdmission() {
 	const step, all = 0.1, ""
@@ -214,9 +196,6 @@ func (j *judge) judgeAdmission() {
 		add(maybe, c.Tenant, c.born-step, min(c.endedAt, c.gone)+step, 1)
 		for state, counts := range map[string]map[string][]int{"running": surely, "queued": maybe, "suspended": maybe, "paused": maybe} {
 			for _, s := range c.stretches(state) {
-				if state == "running" {
-					s[1] = j.ranUntil(c, s)
-				}
 				add(counts, c.Tenant, s[0], s[1], map[bool]int{true: 1, false: -1}[state == "running"])
 			}
 		}
