@@ -13,7 +13,7 @@ was 248 to 281. The gate divides time, in turns of up to 32 requests, and the wi
 
 **`TestSlowCrawlsKeepTheirPagesThroughMinutesOfRepacking`** reported a lost page for 3 of 300 new seeds. It had grown a site below a page that is not HTML, so no link led there. That page now stays a leaf.
 
-**The tests of `internal/ledger/member`** twice ended with status 1 and no output. An etcd that gives up ends its process, and its log was discarded. Errors of an etcd within a test now go to standard error.
+**The tests of `internal/ledger/member`** twice ended with status 1 and no output. An etcd that gives up ends its process, and its log was discarded. Errors of an etcd within a test now go to standard error, and that [showed the cause](bug-tests-3-a-child-holds-the-log.md).
 
 **`wasapi-client`** failed wherever `TMPDIR` had a longer name than `/tmp`, since the path of its socket grew too long. It now gets a short one.
 

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"syscall"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -212,6 +213,9 @@ func (h history) write(dir string, id identity, database io.Reader) error {
 	if err != nil {
 		return err
 	}
+	// A child that is forked while the log is open keeps its lock until it executes, and etcd ends the process if it finds the log locked.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	log, err := wal.Create(zap.NewNop(), datadir.ToWALDir(dir), metadata)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package member_test
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -8,8 +9,10 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -205,5 +208,23 @@ func TestTheLeadCanBeHandedToANamedMember(t *testing.T) {
 			}
 			return next.IsLeader()
 		})
+	}
+}
+
+// Until a child executes, it has a copy of each open file, and with it the lock on a log that has just been written and closed.
+func TestAMemberStartsWhileItsProcessStartsOthers(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	var forks sync.WaitGroup
+	defer forks.Wait()
+	defer stop()
+	for range 8 {
+		forks.Go(func() {
+			for ctx.Err() == nil {
+				exec.Command("true").Run()
+			}
+		})
+	}
+	for range 12 {
+		startAll(t, inProcess(t, 1)...)[0].Close()
 	}
 }
