@@ -185,7 +185,7 @@ func keysAreKept(s shell) {
 func activityAndHistory(s shell) {
 	u := s.up("--workers", "1")
 	site := broad(700, 0)
-	site["/robots.txt"], site["/3"], site["/698"] = respond(200, "User-agent: *\nDisallow: /699"), respond(404, ""), respond(500, "")
+	site["/robots.txt"], site["/3"], site["/600"] = respond(200, "User-agent: *\nDisallow: /699"), respond(404, ""), respond(500, "")
 	j := u.submit(s.web.site("active.test", site), `"politeness": {"delay_ms": 100}`)
 	eventually(s.T, "history shows a speed", func() bool {
 		points := j.get("/history")

@@ -156,16 +156,16 @@ func downloadsAmongNewcomers(s shell) {
 	same(s.T, "no file was asked for more than three times", max(len(s.web.requests("busy.test", "/1")), len(s.web.requests("busy.test", "/2"))) <= 3, true)
 }
 
-// stalledDownload ends each try after a minute of silence, and saves what the last one brought.
+// stalledDownload ends each try after a minute of silence, and saves what the last one brought. Another page shows that the host is well.
 func stalledDownload(s shell) {
-	seed := s.web.site("stalled.test", routes{"/": linksTo("/file"), "/file": func(w http.ResponseWriter, r *http.Request) {
+	seed := s.web.site("stalled.test", routes{"/": linksTo("/file /well"), "/well": respond(200, ""), "/file": func(w http.ResponseWriter, r *http.Request) {
 		io.CopyN(w, rand.Reader, 8<<20)
 		<-r.Context().Done()
 	}})
 	j := s.up("--workers", "1").submit(seed, hasty)
 	time.Sleep(3*time.Minute - 5*time.Second)
 	j.get("").has(s.T, "state", "running")
-	same(s.T, "WARC-Truncated", j.finishes("stalled.test", "/ /file", 0)[seed+"file"].header.Get("WARC-Truncated"), "time")
+	same(s.T, "WARC-Truncated", j.finishes("stalled.test", "/ /file /well", 0)[seed+"file"].header.Get("WARC-Truncated"), "time")
 	j.warns(map[string]string{"truncated": "1 " + seed + "file"})
 	tries := s.web.requests("stalled.test", "/file")
 	same(s.T, "tries", len(tries), 3)
