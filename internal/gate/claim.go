@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -12,7 +13,8 @@ import (
 type claim struct {
 	table   *remoteTable
 	host    *host
-	name    string       // of the host, as its table spells it
+	name    string // of the host, as its table spells it
+	kin     *kin
 	team    *team        // nil unless its tenant has a total weight
 	place   place[claim] // in one of the host's queues while it wants a ticket
 	arrival int64        // its number among all claims
@@ -72,9 +74,8 @@ func (g *Gate) newClaim(t *remoteTable, l limits, r *wire.GateReport) *claim {
 	c := &claim{table: t, host: h, name: r.Host, arrival: g.arrivals, limits: l, used: time.Duration(r.Used), usage: h.clock, granted: r.Lent}
 	c.place.owner = c
 	t.claims[c.name] = c
-	if c.name != h.name && !slices.Contains(h.spellings, c.name) {
-		h.spellings = append(h.spellings, c.name)
-	}
+	c.kin = cmp.Or(g.kin[kinship{t.crawl, h}], &kin{})
+	c.kin.claims, g.kin[kinship{t.crawl, h}] = append(c.kin.claims, c), c.kin
 	h.claims++
 	if t.token > 1 && l.delay > maxLostRest && g.now < g.lastLoss+l.delay && g.mayBeInUse(h) {
 		c.lostEnd = g.lastLoss
@@ -142,6 +143,9 @@ func (g *Gate) release(c *claim) {
 	h := c.host
 	c.clear()
 	delete(c.table.claims, c.name)
+	if c.kin.claims = without(c.kin.claims, c); len(c.kin.claims) == 0 {
+		delete(g.kin, kinship{c.table.crawl, h})
+	}
 	g.changed(c)
 	c.shortenRests() // Its delay may have been lowered since its last report.
 	h.claims--
@@ -187,7 +191,7 @@ func (g *Gate) reindex(c *claim) {
 		h.busy = append(h.busy, c)
 	}
 	g.enqueue(c)
-	for sibling := range g.siblings(c) {
+	for sibling := range c.siblings() {
 		g.enqueue(sibling)
 	}
 }
@@ -200,14 +204,20 @@ func (g *Gate) enqueue(c *claim) {
 	c.host.resting.put(&c.place, g.free(c))
 }
 
-// siblings yields the claims on c's host by other tables of c's crawl, or under another spelling.
-func (g *Gate) siblings(c *claim) iter.Seq[*claim] {
+// kin are one crawl's claims on one host. It has several around a hand-over, or if it spells the host in two ways.
+type kin struct{ claims []*claim }
+
+type kinship struct {
+	crawl string
+	host  *host
+}
+
+// siblings yields the others of c's kin.
+func (c *claim) siblings() iter.Seq[*claim] {
 	return func(yield func(*claim) bool) {
-		for _, t := range g.crawls[c.table.crawl] {
-			for sibling := range t.claimsOn(c.host) {
-				if sibling != c && !yield(sibling) {
-					return
-				}
+		for _, sibling := range c.kin.claims {
+			if sibling != c && !yield(sibling) {
+				return
 			}
 		}
 	}
@@ -216,7 +226,7 @@ func (g *Gate) siblings(c *claim) iter.Seq[*claim] {
 // free is when the crawl's own politeness allows it another turn, over all its tables, and its tenant need not yield.
 func (g *Gate) free(c *claim) instant {
 	all, open := c.ends, c.out()
-	for sibling := range g.siblings(c) {
+	for sibling := range c.siblings() {
 		all, open = slices.Concat(all, sibling.ends), open+sibling.out()
 		slices.Sort(all)
 		slices.Reverse(all)

@@ -103,7 +103,10 @@ func (e *entry) enqueue(at instant) {
 	t := e.table
 	q, key := &t.cold, never
 	switch {
-	case e.urls == 0, e.address != "" && !e.located:
+	case e.urls == 0:
+	case e.away() && len(e.tickets()) == 0: // also while its address is not counted, since only a ticket may tell it of that
+		q, key = &t.ticketed, e.shared.awayUntil
+	case e.address != "" && !e.located:
 	case e.exclusive:
 		key = max(e.free(), e.notBefore, e.since)
 		if e.warm(max(key, at)) {
@@ -111,8 +114,6 @@ func (e *entry) enqueue(at instant) {
 		}
 	case len(e.tickets()) > 0:
 		q, key = &t.ticketed, max(e.free(), e.tickets()[0])
-	case e.away():
-		q, key = &t.ticketed, e.shared.awayUntil
 	}
 	earliest := q.next()
 	q.put(&e.place, key)

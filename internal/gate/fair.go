@@ -143,6 +143,9 @@ func (c *claim) prepay(now instant, used time.Duration, turns int) {
 
 // refund takes back the charges for rests that will not be taken.
 func (g *Gate) refund(h *host) {
+	if len(h.prepaid) == 0 {
+		return
+	}
 	delay := g.limits(h).delay
 	for i, p := range h.prepaid {
 		taken := max(delay, g.now-p.from)

@@ -2,7 +2,6 @@ package gate
 
 import (
 	"cmp"
-	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -29,6 +28,7 @@ type Gate struct {
 	sessions  map[string]*session
 	crawls    map[string][]*remoteTable // a crawl has more than one around a hand-over
 	losses    map[string]loss           // by crawl
+	kin       map[kinship]*kin
 	hosts     map[string]*host
 	addresses map[string]*address
 	widths    map[string]*width // of hosts and of addresses
@@ -104,7 +104,7 @@ func New(now time.Time, epoch int64, leases []string, lastLeave time.Time) *Gate
 		MaxWidth: DefaultMaxWidth, Tenant: func(string) (string, int) { return "", 0 }, Ended: func(string) bool { return false },
 		epoch: epoch, inventory: newInventory(),
 		sessions: map[string]*session{}, crawls: map[string][]*remoteTable{}, losses: map[string]loss{},
-		hosts: map[string]*host{}, addresses: map[string]*address{}, widths: map[string]*width{},
+		kin: map[kinship]*kin{}, hosts: map[string]*host{}, addresses: map[string]*address{}, widths: map[string]*width{},
 		policies: map[string]HostPolicy{}, notes: map[string]*wire.HostNote{}, unsavedWidths: map[*width]struct{}{},
 		noted: map[string]int{}, ownWidths: map[string]*queue[width]{},
 	}
@@ -323,6 +323,7 @@ func (g *Gate) hear(s *session, section *wire.GateTable) {
 		g.slowTables.put(&t.review, g.now+maxLostRest)
 	}
 	for _, r := range section.Reports {
+		r.Want, r.Open, r.Overstays = max(r.Want, 0), max(r.Open, 0), max(r.Overstays, 0)
 		g.hearEvidence(t, r)
 		c := t.claims[r.Host]
 		switch {
@@ -348,20 +349,6 @@ func (g *Gate) dropIfEmpty(t *remoteTable) {
 	g.crawls[t.crawl] = without(g.crawls[t.crawl], t)
 	if len(g.crawls[t.crawl]) == 0 {
 		delete(g.crawls, t.crawl)
-	}
-}
-
-// claimsOn yields the table's claims on a host, of which there is one for each spelling.
-func (t *remoteTable) claimsOn(h *host) iter.Seq[*claim] {
-	return func(yield func(*claim) bool) {
-		if c := t.claims[h.name]; c != nil && !yield(c) {
-			return
-		}
-		for _, name := range h.spellings {
-			if c := t.claims[name]; c != nil && !yield(c) {
-				return
-			}
-		}
 	}
 }
 

@@ -19,9 +19,8 @@ const (
 
 // A host is what the gate knows of one host name while crawls claim it.
 type host struct {
-	name      string
-	spellings []string // the other ones under which it has been claimed
-	timer     place[host]
+	name  string
+	timer place[host]
 
 	claims    int
 	users     int // claims that want it or may be using it
@@ -184,7 +183,7 @@ func (g *Gate) grantBegins(c *claim) instant {
 			begin = max(begin, r.over(c.limits.delay, floor))
 		}
 	}
-	for sibling := range g.siblings(c) {
+	for sibling := range c.siblings() {
 		begin = max(begin, sibling.ends.latest()+c.limits.delay)
 	}
 	return begin

@@ -69,11 +69,11 @@ func (g *Gate) SetHostPolicy(now time.Time, name string, p HostPolicy) {
 	}
 }
 
-// claimsOn walks all tables, so it is for rare events.
+// claimsOn walks all crawls, so it is for rare events.
 func (g *Gate) claimsOn(h *host) (claims []*claim) {
-	for _, tables := range g.crawls {
-		for _, t := range tables {
-			claims = slices.AppendSeq(claims, t.claimsOn(h))
+	for crawl := range g.crawls {
+		if k := g.kin[kinship{crawl, h}]; k != nil {
+			claims = append(claims, k.claims...)
 		}
 	}
 	slices.SortFunc(claims, func(a, b *claim) int { return cmp.Compare(a.arrival, b.arrival) })

@@ -256,7 +256,7 @@ func (t *Table) RetryAfter(now time.Time, host string, until time.Time) {
 	})
 }
 
-// Close gives up the table's hosts. Call it after every turn has ended. The
+// Close gives up the table's hosts. No request may be open. The
 // agent remembers their rests for the crawl's next table, wherever that is.
 func (t *Table) Close(now time.Time) {
 	at := t.agent.lock(now)
@@ -264,6 +264,9 @@ func (t *Table) Close(now time.Time) {
 	t.closed = true
 	for _, e := range t.sorted() {
 		e.urls = 0
+		for len(e.turns) > 0 { // A panic can leave one, which would keep its host from everybody.
+			e.end(at, e.turns[0], at)
+		}
 		e.settle(at)
 	}
 	if len(t.entries) == 0 {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // A rig is one agent wired straight to a gate.
@@ -392,5 +394,91 @@ func TestNextHolderRestsByADelayThatTheLostOneCouldNotReport(t *testing.T) {
 	}
 	if r.pass(2 * ms); r.next(table) == nil {
 		t.Error("the new holder still rests")
+	}
+}
+
+func TestATicketThatLapsesWhileTheAddressIsBeingListedStallsNobody(t *testing.T) {
+	r := newRig()
+	save := func() {
+		for _, due := r.gate.InventoryChange(r.now); due; _, due = r.gate.InventoryChange(r.now) {
+			r.gate.InventorySaved(r.now)
+		}
+	}
+	save()
+	r.gate.Join(r.now, "other")
+	other := func(sequence int64, report *wire.GateReport) {
+		tables := []*wire.GateTable{{Id: 1, Crawl: "other", Token: 1, Reports: []*wire.GateReport{report}}}
+		r.gate.Handle(r.now, &wire.GateRequest{Lease: "other", Epoch: 1, Sequence: sequence, Answered: sequence - 1, Tables: tables})
+	}
+	other(1, &wire.GateReport{Host: "a", Open: 1})
+	table := r.open("c", Policy{1, 2, 0})
+	table.Want(r.now, "a", 5)
+	r.sync()
+	save()
+	r.sync()
+	turn := r.next(table)
+	if turn == nil || !turn.Locate {
+		t.Fatalf("the first turn is %+v", turn)
+	}
+	other(2, &wire.GateReport{Host: "a"}) // Its connection is offered just as the address becomes known.
+	table.Located(r.now, "a", "192.0.2.1")
+	table.End(r.now, turn, time.Time{})
+	r.sync()
+	r.pass(2 * ticketPatience) // The ledger is slow.
+	save()
+	for range 100 {
+		if r.pass(100 * ms); r.next(table) != nil {
+			return
+		}
+	}
+	t.Error("the crawl got no further turn")
+}
+
+func TestClosingATableFreesAHostWhoseTurnWasNeverEnded(t *testing.T) {
+	r := newRig()
+	table, other := r.open("c", polite), r.open("other", polite)
+	table.Want(r.now, "a", 1)
+	r.sync()
+	r.next(table) // Its partition then panics.
+	table.Close(r.now)
+	other.Want(r.now, "a", 1)
+	if r.sync(); r.next(other) != nil {
+		t.Error("the host got no rest")
+	}
+	if r.pass(polite.Delay); r.next(other) == nil {
+		t.Error("the host is still taken")
+	}
+}
+
+func TestAReportWithNegativeCountsHarmsNoOtherCrawl(t *testing.T) {
+	r := newRig()
+	r.gate.Join(r.now, "forger")
+	forged := &wire.GateTable{Id: 1, Crawl: "forged", Reports: []*wire.GateReport{{Host: "a", Want: -1, Open: -5, Overstays: -1}}}
+	r.gate.Handle(r.now, &wire.GateRequest{Lease: "forger", Epoch: 1, Sequence: 1, Tables: []*wire.GateTable{forged}})
+	table := r.open("c", polite)
+	table.Want(r.now, "a", 1)
+	if r.sync(); r.next(table) == nil {
+		t.Error("no turn")
+	}
+}
+
+// A crawl with a long delay leaves a table each time that it is suspended.
+func TestAClaimMeetsOnlyItsCrawlsOtherClaimsOnTheSameHost(t *testing.T) {
+	r := newRig()
+	for i := range 1000 {
+		table := r.open("c", Policy{1, 1, time.Hour})
+		table.Want(r.now, fmt.Sprint("host", i%500), 1)
+		r.sync()
+		if turn := r.next(table); turn != nil {
+			r.finish(table, turn, ms)
+		}
+		table.Close(r.now)
+	}
+	r.sync()
+	if kin := r.gate.kin[kinship{"c", r.gate.hosts["host7"]}]; len(r.gate.crawls["c"]) != 1000 || len(kin.claims) != 2 {
+		t.Errorf("%d tables, and %d claims on one host", len(r.gate.crawls["c"]), len(kin.claims))
+	}
+	if r.pass(2 * time.Hour); len(r.gate.kin) > 0 {
+		t.Errorf("%d are left", len(r.gate.kin))
 	}
 }
