@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
 // largestWrite returns what tells the bytes of the largest revision since it was last asked.
@@ -230,6 +231,26 @@ func TestAChangeThatIsTooLargeIsRefusedAndNotRepeated(t *testing.T) {
 		_, err := c.ledgers[0].Submit(c.ctx, "library", spec, "")
 		if _, refused := errors.AsType[*ledger.BoundError](err); !refused {
 			c.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestALedgerWhoseEveryWriteIsSlowStillAnswers(t *testing.T) {
+	simulate(t, options{}, func(c *cluster) {
+		w := c.join("w")
+		c.submit("library")
+		a := w.assignment()
+		c.setFaults(ledgertest.Faults{LeastDelay: 700 * time.Millisecond})
+		time.Sleep(5 * time.Second)
+		for i := range int64(10) {
+			ctx, cancel := context.WithTimeout(c.ctx, timing.RenewTimeout)
+			defer cancel()
+			if reply, err := c.ledgers[1].Renew(ctx, renewal(w.id, false)); err != nil || reply.Expired {
+				c.Fatalf("renewal %d: %v, %v", i, reply, err)
+			}
+			if w.commit(advance(a, i+1, i+1)).Rejected {
+				c.Fatalf("commit %d was rejected", i)
+			}
 		}
 	})
 }

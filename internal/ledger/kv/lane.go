@@ -30,6 +30,8 @@ const (
 type Lane struct {
 	pace    time.Duration // the least time between batches; an idle lane sends at once
 	timeout time.Duration
+	// extra is added to the timeout while writes are slow, and would otherwise all land without ever being acknowledged.
+	extra   atomic.Int64
 	waiting chan *proposal
 	sending *semaphore.Weighted // the batches under way
 
@@ -147,6 +149,9 @@ func (l *Lane) gather(first []*proposal) (batch, later []*proposal) {
 	return batch, later
 }
 
+// allowLonger follows a batch that timed out although the ledger answers reads.
+func (l *Lane) allowLonger() { l.extra.Store(min(l.extra.Load()+int64(l.timeout), 3*int64(l.timeout))) }
+
 func readsAny(txn Txn, keys map[string]bool) bool {
 	return slices.ContainsFunc(txn.If, func(c Condition) bool { return keys[c.Key] })
 }
@@ -166,9 +171,15 @@ func (l *Lane) send(ctx context.Context, apply applier, batch []*proposal) {
 	l.batches.Add(1)
 	l.transactions.Add(int64(len(batch)))
 
-	ctx, cancel := context.WithTimeout(ctx, l.timeout)
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, l.timeout+time.Duration(l.extra.Load()))
 	defer cancel()
 	held, err := apply(ctx, txns)
+	if err == nil {
+		l.extra.Store(int64(min(max(0, 2*time.Since(began)-l.timeout), 3*l.timeout)))
+	} else if ctx.Err() != nil {
+		err = ctx.Err() // etcd has several errors for that
+	}
 	for i, p := range batch {
 		switch {
 		case err != nil:

@@ -212,6 +212,8 @@ func (m *Mirror[S]) Update(ctx context.Context, lane *Lane, decide func(state S,
 			conflicts++
 		} else if !wait.Sleep(ctx, RetryPause) || m.Sync(ctx) != nil {
 			return err
+		} else if errors.Is(err, context.DeadlineExceeded) {
+			lane.allowLonger()
 		}
 	}
 }
