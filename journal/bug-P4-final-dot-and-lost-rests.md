@@ -13,4 +13,7 @@ When a crawl with a longer delay comes back to a host that was in use, the rest 
 
 A `Retry-After` or a host's setting also used to reach a worker that was cut off from the leader 8 s late. [It now hears through another coordinator](bug-P2-late-starts.md).
 
-**Cost.** None in speed or formats.
+**A bold crawl that had stopped** while it waited for its turn, and whose worker could not tell the gate, kept the other crawls bold: 8 connections where each wanted 1.
+Only claims with open turns were probed. Now one that waits is too, if the host's limits rest on it, and its limits stop counting within a second (`TestCrawlThatStopsUnheardWhileItWaitsEmboldensNobody`).
+
+**Cost.** A worker with such a waiting claim calls the gate about twice a second. No format changed.

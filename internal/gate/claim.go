@@ -33,9 +33,10 @@ type claim struct {
 	crawlDelay time.Duration // that its own crawl has read
 	toldRest   time.Duration // the longest that its table may add to the cost of an open turn
 
-	offers  []instant           // when the tickets begin that its agent has yet to collect
-	usage   instant             // see fair.go
-	failure *wire.RobotsFailure // another crawl's, for its next order
+	offers   []instant           // when the tickets begin that its agent has yet to collect
+	probedAt instant             // when its agent was last asked to call, while it waited
+	usage    instant             // see fair.go
+	failure  *wire.RobotsFailure // another crawl's, for its next order
 
 	granted   bool // the gate means it to have the host exclusively
 	exclusive bool // its table may believe that it has

@@ -331,3 +331,37 @@ func BenchmarkRotation(b *testing.B) {
 		}
 	}
 }
+
+// The bold crawl is waiting for its turn when it stops, and its worker cannot tell the gate.
+// Those that remain each ask for one connection, so the host must see no more.
+func TestCrawlThatStopsUnheardWhileItWaitsEmboldensNobody(t *testing.T) {
+	for _, cut := range []time.Duration{0, 5 * second} {
+		t.Run(fmt.Sprint("cut for ", cut), func(t *testing.T) {
+			s := newSim(simConfig{seed: 1, workers: 10})
+			s.addSite("a", site{latency: 100 * ms})
+			bold := s.crawl(Policy{Weight: 1, Connections: 8})
+			for range 9 {
+				s.crawl(Policy{Weight: 1000, Connections: 1})
+			}
+			s.run(20 * second)
+			if len(bold.holding.visits) > 0 {
+				t.Fatal("the bold crawl should be waiting")
+			}
+			s.cut(bold.holding.worker, cut)
+			bold.holding.close()
+			stopped := s.now
+			s.run(10 * second)
+
+			most, last := 0, stopped
+			for i, r := range s.log {
+				open := 1 + len(slices.DeleteFunc(slices.Clone(s.log[max(0, i-20):i]), func(p *request) bool { return p.end <= r.start }))
+				if r.start > stopped+wantSlack && open > 1 {
+					most, last = max(most, open), r.start
+				}
+			}
+			if most > 0 {
+				t.Errorf("the host had up to %d connections, where each crawl that wants it has 1, until %v after the bold one stopped", most, last-stopped)
+			}
+		})
+	}
+}

@@ -17,6 +17,8 @@ const (
 	// call after probeAfter of silence. After doubtAfter its limits no longer count.
 	probeAfter = 100 * time.Millisecond
 	doubtAfter = 250 * time.Millisecond
+	// One that only waits is asked after waiterProbeAfter, if the host's limits rest on it, and has doubtAfter to answer.
+	waiterProbeAfter = 400 * time.Millisecond
 )
 
 // A rotation hands out the tickets of a host that is not granted exclusively.
@@ -27,6 +29,7 @@ type rotation struct {
 	limits    limits  // under which the tickets that are out were given
 	contended bool    // when it was last settled
 	calmAt    instant // when it may be granted exclusively again
+	waitersAt instant // when reviewWaiters is next due
 	fairQueue
 }
 
@@ -59,6 +62,7 @@ func (g *Gate) rotate(h *host) instant {
 	for _, c := range slices.Clone(h.busy) {
 		g.review(c)
 	}
+	waitersAt := g.reviewWaiters(h)
 	// When the boldest crawl leaves, or the width is halved, what was allowed before ends too.
 	old := r.limits
 	r.limits = g.limits(h)
@@ -68,7 +72,7 @@ func (g *Gate) rotate(h *host) instant {
 		}
 	}
 	h.divide(g.now)
-	next := g.offerTickets(h)
+	next := min(waitersAt, g.offerTickets(h))
 	for _, c := range h.busy {
 		next = min(next, g.nextReview(c))
 	}
@@ -94,6 +98,39 @@ func (g *Gate) review(c *claim) {
 	case s.heardAt+probeAfter <= g.now:
 		g.post(c)
 	}
+}
+
+// reviewWaiters parks the waiting claims that make the others bolder, if their agents do not answer. Their
+// crawls may have stopped. It visits every user, so it runs only now and then, and returns when it is due again.
+func (g *Gate) reviewWaiters(h *host) instant {
+	r := h.rotation
+	if len(h.asks) < 2 {
+		return never
+	}
+	if from := before(max(h.firstReady(), h.retryAt()), time.Second); len(h.busy) == 0 && from > g.now {
+		return from // Nobody is about to use the host.
+	}
+	if g.now < r.waitersAt {
+		return r.waitersAt
+	}
+	r.waitersAt = g.now + doubtAfter/2
+	waiting, vouched := slices.Collect(h.waiting()), limits{1, maxDelay}
+	for _, c := range slices.Concat(waiting, h.busy) {
+		if c.asking && (c.open > 0 || g.now < c.table.session.heardAt+waiterProbeAfter) {
+			vouched = limits{max(vouched.connections, c.limits.connections), min(vouched.delay, c.limits.delay)}
+		}
+	}
+	for _, c := range waiting {
+		switch heard := c.table.session.heardAt; {
+		case !vouched.tighter(c.limits):
+		case c.probedAt <= heard:
+			c.probedAt = g.now
+			g.post(c)
+		case c.probedAt+doubtAfter <= g.now:
+			g.park(c)
+		}
+	}
+	return r.waitersAt
 }
 
 // watched reports whether others may be bolder on account of one of c's turns. That turn
