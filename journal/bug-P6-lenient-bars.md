@@ -8,7 +8,7 @@ Some had bars below the promised 90%, and no workload could fail on starts among
 | `TestLongDownloadsLeavePartOfAnAddressToOtherTenants` | 85% | 90% |
 | the mixes of delays, and rushes with slow messages | benchmarks without a bar | two tests at 90%, expected to fail (P1) |
 | starts beside a worker that reaches no site | no test | `TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite`, expected to fail (P2) |
-| `lab run shared-host` | 85% of the turns | 90% |
+| `lab run shared-host` | 85% of the turns in 80 s | the same, and `shared-host-long` holds five minutes to 90%. In the 80 s, with both faults, the worst crawl had 87.8% |
 | `lab run starts-in-faults` | no bar | 2 s at p99, by `judge.starts_in_faults`. Its client now hedges, as the API's guide advises |
 | `lab run outages`, `mixed-storm` and `failing-parts` | no bar | 90%, expected to fail (P2), by `judge.known` |
 

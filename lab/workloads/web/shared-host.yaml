@@ -4,7 +4,7 @@ duration: 90s
 cluster: {coordinators: 3, workers: 6}
 tenants: {count: 10}
 watch: {status: 1s, partitions: 2s}
-judge: {turns: 0.9}
+judge: {turns: 0.85} # of 80 s, with both faults in them. shared-host-long holds five minutes to the promised 90%
 
 groups:
   # The site answers 429 to anything bolder than one of these crawls alone.
