@@ -11,7 +11,8 @@ it again, and deleted older objects for a snapshot that nobody had read.
 a newcomer, and every ten seconds (`member/scrub.go`). A damaged disk counts as empty, and a lone coordinator then restores from the store. A snapshot for the store fails on a damaged value.
 The witness stores each object twice, reads a snapshot back before it deletes anything, and stores a new one whenever a copy is missing or damaged.
 
-Older values get their checksums when the coordinators first convene. Until then nothing can judge them, so each member keeps its old directory as `ledger/kept`.
+Older values get their checksums when the coordinators first convene. At that convening the members compare the offered database with their own, and a majority
+outvotes a convener that differs (`member/dissent.go`). A lone coordinator has nothing to compare with. Each member keeps its old directory as `ledger/kept`.
 The checksums do not notice damage to the database's own structure that drops whole values and leaves a valid tree.
 
 **Tests.** `member/damage_test.go`, `witness/damage_test.go`, and `TestAnyWrongBitOfAValueIsNoticedOrHarmless`. Objects of an older epoch that come back did no harm before either.

@@ -94,7 +94,10 @@ func (m *Member) guardHandler() http.Handler {
 		if err := x.control.SetReadDeadline(time.Now().Add(offerTimeout(o.History.Size))); err != nil {
 			return nil, err
 		}
-		return nil, m.promise(o, x.rest)
+		if err := m.promise(o, x.rest); err != nil {
+			return nil, err
+		}
+		return m.compare(o), nil
 	})
 	return mux
 }

@@ -129,3 +129,21 @@ func TestALoneCoordinatorKeepsItsDamagedDiskAndTurnsToTheStore(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestOneWrongBitFromAReleaseWithoutChecksumsIsOutvoted(t *testing.T) {
+	configs := inProcess(t, 3)
+	members := startAll(t, configs...)
+	(&cluster{t: t}).eventually("a write", func() bool {
+		_, err := members[0].Client().Put(t.Context(), markerKey, markerValue)
+		return err == nil
+	})
+	for i := range configs {
+		wantMarker(t, members)
+		members[(i+1)%3].Close()
+		members[(i+2)%3].Close()
+		members[i].Close()
+		flipBit(t, configs[i], markerValue)
+		members = startAll(t, configs...)
+	}
+	wantMarker(t, members)
+}

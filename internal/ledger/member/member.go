@@ -80,9 +80,10 @@ type Member struct {
 	err   error // set before done is closed
 
 	// diskMu is held while the disk changes, and is taken before mu. It guards
-	// offered, and no session begins or ends without it.
-	diskMu  sync.Mutex
-	offered *identity
+	// offered and unchecked, and no session begins or ends without it.
+	diskMu    sync.Mutex
+	offered   *identity
+	unchecked string // the database of this session, if some of its values have no checksums
 
 	// changeMu makes a leader change the membership one step at a time.
 	changeMu sync.Mutex

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -101,11 +102,15 @@ func (m *Member) beginSession() *history {
 	defer m.diskMu.Unlock()
 	r := m.disk.record
 	var own history
+	m.unchecked = ""
 	status := DiskStatus{Lost: r.Promised == 0}
 	if r.ID != 0 {
 		var err error
 		own, err = readHistory(m.disk.dataDir(r.ID))
 		m.disk.keep = err != nil || own.unchecked
+		if err == nil && own.unchecked {
+			m.unchecked = own.database
+		}
 		if err != nil {
 			m.cfg.Log.Error("ledger: this disk is unreadable, and counts as empty", "error", err, "will_be_kept_in", m.disk.path(keptDir))
 			status.Lost = true
@@ -168,6 +173,7 @@ type offer struct {
 	Session  string
 	Identity identity
 	History  history
+	From     uint64 // the epoch of that log
 }
 
 // beginRequest is the second step.
@@ -193,10 +199,18 @@ func (m *Member) convene(ctx context.Context, s survey, own history, cluster str
 	if err != nil {
 		return err
 	}
-	if err := each(seats, func(seat Seat) error {
-		return m.sendOffer(ctx, seat.Name, offer{s[seat.Name].Session, identity{next, seat.ID}, seed})
+	dissents := make([][]string, len(seats))
+	if err := each(seats, func(seat Seat) (err error) {
+		o := offer{Session: s[seat.Name].Session, Identity: identity{next, seat.ID}, History: seed, From: self.Disk.Epoch}
+		dissents[slices.Index(seats, seat)], err = m.sendOffer(ctx, seat.Name, o)
+		return err
 	}); err != nil {
 		return fmt.Errorf("offer epoch %d: %w", next.Number, err)
+	}
+	if outvoted(dissents, len(next.Roster)) {
+		m.cfg.Log.Error("ledger: this disk differs from most others, and counts as empty", "will_be_kept_in", m.disk.path(keptDir))
+		m.update(func(s *Status) { s.Disk = DiskStatus{Lost: true} })
+		return errors.New("this disk is damaged")
 	}
 	m.cfg.Log.Info("ledger: beginning an epoch from this member's log", "epoch", next.Number,
 		"members", sortedNames(s), "last_index", self.Disk.Index)
@@ -229,20 +243,36 @@ func newID(roster []string, name string) uint64 {
 	return mathrand.Uint64()<<8 | uint64(slices.Index(roster, name)+1)
 }
 
-func (m *Member) sendOffer(ctx context.Context, name string, o offer) error {
+// sendOffer returns where the member's own database differs: see dissent.
+func (m *Member) sendOffer(ctx context.Context, name string, o offer) (differences []string, err error) {
 	var database io.Reader = strings.NewReader("")
 	if o.History.Size > 0 {
 		file, err := os.Open(o.History.database)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		defer file.Close()
 		database = file
 	}
 	if name == m.cfg.Name {
-		return m.promise(o, database)
+		return nil, m.promise(o, database)
 	}
-	return m.caller.stream(ctx, m.cfg.Peers[name], offerPath, offerTimeout(o.History.Size), o, database, nil)
+	err = m.caller.stream(ctx, m.cfg.Peers[name], offerPath, offerTimeout(o.History.Size), o, database, &differences)
+	return differences, err
+}
+
+// compare follows a promise. It compares the offered database with this member's own, if that has values without checksums.
+func (m *Member) compare(o offer) []string {
+	m.diskMu.Lock()
+	defer m.diskMu.Unlock()
+	if m.unchecked == "" || o.History.Size == 0 || o.From != m.disk.record.Epoch.Number || m.offered == nil || m.offered.ID != o.Identity.ID {
+		return nil
+	}
+	differences, err := dissent(m.unchecked, datadir.ToBackendFileName(m.disk.dataDir(o.Identity.ID)))
+	if err != nil {
+		m.cfg.Log.Warn("ledger: cannot compare the offered database with this one", "error", err)
+	}
+	return differences
 }
 
 // promise accepts an offer: it stores the offered log beside this member's own.
