@@ -14,6 +14,6 @@ twelve crawls whose URLs robots.txt forbids took a worker of 256 MiB to 537.
 URLs that wait for a redirected robots.txt were bounded already, by the hosts that a frontier lets into its window.
 
 **Tests.** `TestAPageForEachOfManyCrawlsDoesNotOverdrawTheBudget` in `internal/worker/bulkhead`; `TestRecordsOfFailuresWaitForMemoryWhileNothingIsCommitted` and
-`TestProbesDoNotFillTheMemoryWithLongURLs` in `internal/partition`; `TestAWorkerAddsNoMoreCrawlsToMaxRunningThanItsMemoryHolds` in `internal/ledger`.
+`TestLongURLsThatAreRefusedDoNotFillTheMemory` in `internal/partition`; `TestAWorkerAddsNoMoreCrawlsToMaxRunningThanItsMemoryHolds` in `internal/ledger`.
 
 **Cost.** A default worker still runs 1,024 crawls. With 64 slots, one of 256 MiB runs 352, and the smallest runs 64. While a tenant's crawls on a worker wait for the CPU with a large page each, its new ones there start late.

@@ -42,7 +42,7 @@ func TestRecordsOfFailuresWaitForMemoryWhileNothingIsCommitted(t *testing.T) {
 	}
 }
 
-func TestProbesDoNotFillTheMemoryWithLongURLs(t *testing.T) {
+func TestLongURLsThatAreRefusedDoNotFillTheMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const poolBytes = 1 << 20
 		pool, err := frontier.NewPool(t.TempDir(), poolBytes, func() {})
@@ -53,8 +53,8 @@ func TestProbesDoNotFillTheMemoryWithLongURLs(t *testing.T) {
 		w := newTroubledWeb(t, 1, 0, nil)
 		w.pool = pool
 		w.crash()
-		w.site = index(crawl.HopLink, numbered("http://h0.test/%d?"+strings.Repeat("x", 2000), 3000)...)
-		w.status = func(_ string, _ time.Duration) int { return statusIf(len(w.log) >= 2, 500) }
+		w.site = index(crawl.HopLink, numbered("http://h0.test/%d?"+strings.Repeat("x", 2000), 5000)...)
+		w.status = func(url string, _ time.Duration) int { return statusIf(strings.Contains(url, "5?"), 429) }
 		for w.elapsed() < 10*time.Minute {
 			w.tick()
 			time.Sleep(step) // for the frontier's background work
