@@ -102,6 +102,9 @@ func (p *Partition) host(now time.Time, name string) *host {
 		if h.troubled() {
 			p.scheduleProbe(now, h)
 		}
+		if h.inherited { // The last holder reached no site, and this one may well.
+			h.notBefore = now
+		}
 	}
 	return h
 }

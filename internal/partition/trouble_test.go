@@ -702,6 +702,19 @@ func TestANewHolderGivesNoHostUpBeforeItCanKnowThatTheWebIsDown(t *testing.T) {
 	w.want(2, 0)
 }
 
+func TestANewHolderDoesNotSitOutARestThatOneWithoutTheWebBuiltUp(t *testing.T) {
+	const moved = 30 * time.Second
+	w := newTroubledWeb(t, 1, 0, nil)
+	w.status = func(_ string, at time.Duration) int { return statusIf(at < moved, reset) }
+	w.everySecond = func(at time.Duration) {
+		if w.webDown = 3*time.Second < at && at < moved; at == moved {
+			w.crash()
+		}
+	}
+	w.crawl(moved + 2*time.Second)
+	w.want(1, 0)
+}
+
 func TestLoweringThePatienceEndsTheWait(t *testing.T) {
 	w := newTroubledWeb(t, 1, 0, nil)
 	w.status = func(string, time.Duration) int { return 500 }
