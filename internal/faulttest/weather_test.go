@@ -21,11 +21,12 @@ import (
 // A condition is a fault while it lasts. Each of its functions may be nil, and
 // otherwise adds to what the other conditions have decided.
 type condition struct {
-	call   func(from, to, method string, f *rpctest.Fault)
-	store  func(node string, op storetest.Op, f *storetest.Fault)
-	garble func(node string) bool // a read of the store
-	ledger func(node string, f *ledgertest.Faults)
-	route  func(node string) route // to all sites
+	call     func(from, to, method string, f *rpctest.Fault)
+	store    func(node string, op storetest.Op, f *storetest.Fault)
+	garble   func(node string) bool // a read of the store
+	steadily bool                   // it garbles the same bit of each
+	ledger   func(node string, f *ledgertest.Faults)
+	route    func(node string) route // to all sites
 	// impostor returns what answers a node in a gateway's place, or nil.
 	impostor func(node string, gateway int) http.Handler
 	// step is told of each call that a process is about to make, and may kill it.
@@ -212,7 +213,9 @@ func (s storeView) Get(ctx context.Context, name string, offset, length int64) (
 	}
 	defer body.Close()
 	data, err := io.ReadAll(body)
-	if len(data) > 0 {
+	if steady := func(cond *condition) bool { return cond.steadily }; len(data) > 0 && slices.ContainsFunc(s.c.weather.current(), steady) {
+		data[len(data)/2] ^= 1
+	} else if len(data) > 0 {
 		data[s.c.dice.below(len(data))] ^= 1 << s.c.dice.below(8)
 	}
 	return io.NopCloser(bytes.NewReader(data)), err

@@ -72,6 +72,9 @@ type Config struct {
 	ChargeRecords func(bytes int64)
 	HasMemory     func() bool
 
+	// Garbled, unless nil, is told when reads of one object have each brought other bytes.
+	Garbled func()
+
 	// MaxVisits returns how many visits the crawl may have, on all workers together, before it begins no more. Nil means any number.
 	MaxVisits func() int
 
@@ -198,7 +201,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 func (p *Partition) openFrontier(ctx context.Context, entries []*wire.LogEntry) (err error) {
 	cfg := frontier.Config{
 		Pool: p.cfg.Pool, Tenant: p.owner.GetTenant(), Store: p.cfg.Store, NewName: p.cfg.NewName, Wake: p.cfg.Wake,
-		Scope: p.terms.Scope, Lists: p.lists,
+		Scope: p.terms.Scope, Lists: p.lists, Garbled: p.cfg.Garbled,
 	}
 	if p.log.position.GetSequence() > 0 {
 		if len(entries) == 0 {

@@ -19,7 +19,7 @@ import (
 // ErrDamaged means that the crawl's committed state cannot be read back.
 var ErrDamaged = errors.New("damaged frontier")
 
-// Config is what a Frontier needs from its partition. Both functions are called
+// Config is what a Frontier needs from its partition. The functions are called
 // from any goroutine, and may still be running when Close returns.
 type Config struct {
 	Pool    *Pool
@@ -27,6 +27,7 @@ type Config struct {
 	Store   store.Store
 	NewName func() string // returns a fresh object name; must not block
 	Wake    func()        // background work changed something; must not block
+	Garbled func()        // reads of one object have each brought other bytes; may be nil
 
 	Scope *crawl.Scope        // for its kind, which never changes
 	Lists []*wire.SeedListRef // until SetLists

@@ -216,6 +216,9 @@ func (j *job) readVerified(get func(context.Context) ([]byte, error), verify fun
 			wrong[checksum(data)] = true
 			switch {
 			case try == readTries && len(wrong) > 1:
+				if garbled := j.f.cfg.Garbled; garbled != nil {
+					garbled()
+				}
 				return err
 			case try == readTries:
 				return damaged(err)

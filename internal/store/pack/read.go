@@ -23,7 +23,8 @@ import (
 var ErrDamaged = errors.New("damaged")
 
 var (
-	errGarbled = errors.New("each read brings other bytes")
+	// ErrGarbled means that the fault lies on the way from the store.
+	ErrGarbled = errors.New("each read brings other bytes")
 	errNewer   = errors.New("the log has fields that only a newer release knows")
 )
 
@@ -62,7 +63,7 @@ func ReadInto(ctx context.Context, s store.Store, ref *wire.Ref, buffers ...[]by
 			return fmt.Errorf("read %s: %w", ref.Object, err)
 		}
 		if wrong[crc] = true; try == rereads && len(wrong) > 1 {
-			return fmt.Errorf("%s at %d: %w", ref.Object, ref.Offset, errGarbled)
+			return fmt.Errorf("%s at %d: %w", ref.Object, ref.Offset, ErrGarbled)
 		} else if try == rereads {
 			return fmt.Errorf("%s at %d: %w", ref.Object, ref.Offset, ErrDamaged)
 		}

@@ -1,7 +1,9 @@
 package health
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"log/slog"
@@ -17,11 +19,16 @@ import (
 // fullMemory outlasts the pause between two tries of an upload, since smaller ones may succeed meanwhile.
 const fullMemory = 3 * time.Second
 
+// testBytes are read back to see whether reads are garbled.
+const testBytes = 64 << 10
+
 // A Store notices when uploads or reads stop getting through. Reads count too,
 // since a worker that cannot load its partitions has nothing to upload.
 type Store struct {
 	store.Store
 	uploads, reads streak
+	garbled        streak // reads succeed, but bring other bytes than were written
+	doubted        atomic.Bool
 	fullAt         atomic.Pointer[time.Time] // when an upload last found no room
 }
 
@@ -56,7 +63,34 @@ func (s *Store) Get(ctx context.Context, name string, offset, length int64) (bod
 }
 
 // Failing returns for how long no upload, or no read, has succeeded.
-func (s *Store) Failing() time.Duration { return max(s.uploads.length(), s.reads.length()) }
+func (s *Store) Failing() time.Duration {
+	return max(s.uploads.length(), s.reads.length(), s.garbled.length())
+}
+
+// Doubt has the worker's reads tested soon, since some have brought the wrong bytes.
+func (s *Store) Doubt() { s.doubted.Store(true) }
+
+// Garbles reads back an object that it stores under a fresh name, and reports whether it has got other bytes.
+// Only that tells damage in the store from a fault on this worker's way to it.
+func (s *Store) Garbles(ctx context.Context, name string) bool {
+	ctx, cancel := context.WithTimeout(ctx, timing.BorrowerUploadTimeout)
+	defer cancel()
+	written := make([]byte, testBytes)
+	rand.Read(written)
+	if store.Write(ctx, s, name, written) != nil {
+		return false
+	}
+	read, err := store.Read(ctx, s, name)
+	switch {
+	case err != nil:
+		return false
+	case bytes.Equal(read, written):
+		s.garbled.end()
+		return false
+	}
+	s.garbled.begin()
+	return true
+}
 
 func (s *Store) full() bool {
 	at := s.fullAt.Load()
@@ -71,7 +105,10 @@ func (s *Store) run(ctx context.Context, newName func() string, log *slog.Logger
 	defer probes.Wait()
 	var warnAt time.Time
 	for wait.Sleep(ctx, timing.ProbeAfter) {
-		if s.Failing() <= timing.ProbeAfter {
+		if s.doubted.Swap(false) || s.garbled.length() > 0 {
+			probes.Go(func() { s.Garbles(ctx, newName()) })
+		}
+		if max(s.uploads.length(), s.reads.length()) <= timing.ProbeAfter {
 			continue
 		}
 		warn := time.Now().After(warnAt)

@@ -65,10 +65,11 @@ func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit
 
 // giveUp pauses a crawl whose state is broken. What it has committed stays as it is.
 // If only uncommitted work is lost, the partition is released, and the next holder does that work again.
+// So it is if the fault lies in this worker's reads.
 func (h *holder) giveUp(cause error) {
 	a, _ := h.orders()
 	commit := &wire.Commit{Crawl: h.crawl, Token: h.token, Version: a.Version, Ending: wire.Ending_PAUSE, Reason: crawl.ReasonPanic}
-	if errors.Is(cause, frontier.ErrLost) {
+	if errors.Is(cause, frontier.ErrLost) || partition.Damaged(cause) && h.cfg.Health.Store.Garbles(h.cfg.Session.Context(), h.cfg.Shipper.Names.Name()) {
 		commit.Ending, commit.Reason = wire.Ending_RELEASE, ""
 	} else if partition.Damaged(cause) {
 		commit.Reason = crawl.ReasonDamaged

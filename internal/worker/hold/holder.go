@@ -154,13 +154,16 @@ func (h *holder) load(a *wire.Assignment) (p *partition.Partition, err error) {
 		Store: h.cfg.Health.Store, Pool: h.cfg.Frontiers, Robots: h.cfg.Robots, Patterns: h.cfg.Resources.Patterns, Agent: h.cfg.Session.Agent(),
 		NewName: h.cfg.Shipper.Names.Name, Wake: h.wake.Raise, RequestCommit: h.flush.Raise,
 		WebDown: h.cfg.Health.Web.LatelyDown, WebReachedSince: h.cfg.Health.Web.ReachedSince,
-		ChargeRecords: h.chargeRecords, HasMemory: h.pipeline.HasMemory, MaxVisits: h.cfg.limit.get, Renderers: h.renderers,
+		ChargeRecords: h.chargeRecords, HasMemory: h.pipeline.HasMemory, Garbled: h.cfg.Health.Store.Doubt, MaxVisits: h.cfg.limit.get, Renderers: h.renderers,
 	}
 	if h.takeover != nil {
 		cfg.Store = h.takeover
 	}
 	err = wait.Retry(h.ctx, partition.Damaged, func() (err error) {
 		p, err = partition.Open(h.ctx, cfg, a, time.Now)
+		if errors.Is(err, pack.ErrGarbled) {
+			h.cfg.Health.Store.Doubt()
+		}
 		if err != nil && h.ctx.Err() == nil {
 			h.log.Warn("cannot load the partition", "error", err)
 		}
