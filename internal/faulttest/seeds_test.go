@@ -181,6 +181,23 @@ func TestCrawlsFinishWhileAGreyFailureLasts(t *testing.T) {
 	})
 }
 
+// No worker can be blamed then, and a new gate must hear from every one.
+func TestCrawlsFinishWhileMostWorkersCannotReachTheLeader(t *testing.T) {
+	forSeeds(t, seeds(t)/4, nil, func(r *run, d *dice) {
+		r.sleep(d.between(0, 15*second))
+		r.during("most workers cannot reach the leader", func() {
+			cut := func(from, to, _ string) bool {
+				return isWorker(from) && from != r.workers[0] && to == r.coordinators[0]
+			}
+			defer r.impose(dropCalls(cut, true))()
+			r.lead()
+			r.sleep(second)
+			r.lead(r.coordinators[0])
+			r.awaitCrawls()
+		})
+	})
+}
+
 // Most seeds collect without grace, so the floor is never more than seconds behind a slow commit.
 func TestCollectorSeldomOvertakesASlowLedger(t *testing.T) {
 	forSeeds(t, seeds(t)/4, nil, func(r *run, d *dice) {

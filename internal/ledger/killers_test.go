@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -248,6 +249,20 @@ func TestCrawlThatKillsWithoutEvidenceIsStoppedAlone(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Its holders die as seldom as they do in TestKillsFromOutsideCostNoCrawlAnything, where no crawl may be tried.
+func TestCrawlThatKillsSlowlyWithoutEvidenceIsStopped(t *testing.T) {
+	simulate(t, options{maxRunning: 100}, func(c *cluster) {
+		w := newWard(c, 3)
+		innocents, guilty := w.unleash([]habit{{savesAfter: 100 * time.Millisecond, killsAfter: 10 * time.Second}}, true)
+		time.Sleep(10 * time.Minute)
+		var breach error
+		if c.crawl(guilty[0]).Record.State != string(crawl.Paused) {
+			breach = fmt.Errorf("it still runs, after %v", w.harmTo(innocents))
+		}
+		knownbug.Shows(c, "H11", breach)
+	})
 }
 
 // unleash starts 30 innocent crawls and the culprits. Those either arrive last, or are older

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -83,4 +84,22 @@ func TestWorkerIsBlamedOnlyWhileOthersAreWell(t *testing.T) {
 			t.Errorf("%s: %q, want %q", name, got, c.want)
 		}
 	}
+}
+
+func TestWorkerThatIsCutFromASwampedStoreIsBarredAsSoonAsAnyOther(t *testing.T) {
+	const s = time.Second
+	stalled := func(from, to time.Duration) life {
+		return func(t time.Duration) *wire.Usage {
+			if t < from || t >= to {
+				return idle(t)
+			}
+			return &wire.Usage{StoreFailingMs: (t - from).Milliseconds()}
+		}
+	}
+	var breach error
+	got := verdictsOn(stalled(30*s, time.Hour), stalled(0, 10*s), stalled(15*s, 25*s), idle, idle, idle)
+	if !slices.Equal(got, []string{"w0 barred at 40s"}) {
+		breach = fmt.Errorf("it was cut off at 30s: %q", got)
+	}
+	knownbug.Shows(t, "H11", breach)
 }

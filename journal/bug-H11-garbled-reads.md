@@ -1,0 +1,21 @@
+# H11: a worker whose reads were garbled kept its crawls, or paused them
+
+**How it showed.** A worker whose every read brought other bytes tried for ever to load its crawls, and reported no fault. If the same bit was wrong each time, it paused sound crawls as damaged (admitted defect 25).
+
+**Cause.** A read counted as a success once the store had answered, and damage was told from garbling only by whether it read the same each time.
+
+**Fix.** After garbled reads, and before it pauses a crawl as damaged, the worker stores 64 KiB of random bytes and reads them back. If they differ, it releases the crawl, and reports the store as failing until they no longer do.
+The leader then bars it, as it does a worker that cannot reach the store. Garbling that spares that object is still taken for damage, and a resume mends it.
+
+The same defect says that a new gate waits for ever if half the workers cannot reach the leader. They now reach it by way of another coordinator.
+
+**Tests.** `TestCrawlsFinishWhileAWorkersReadsAreGarbledForEver` and `TestCrawlsFinishWhileMostWorkersCannotReachTheLeader` in `internal/faulttest`.
+
+**Cost.** One small upload and read for each crawl that is paused as damaged.
+
+## What stays open
+| what | why | test that is expected to fail |
+|---|---|---|
+| A crawl that kills its holder without evidence, and needs over 5 s for it, is never paused (admitted defect 18) | It looks like a machine that is killed from outside every few seconds, which must cost no crawl anything | `TestCrawlThatKillsSlowlyWithoutEvidenceIsStopped` |
+| A worker that is cut from a swamped store keeps its crawls for up to a minute (19) | It looks like one that is waiting its turn, and moving those adds to the load | `TestWorkerThatIsCutFromASwampedStoreIsBarredAsSoonAsAnyOther` |
+| A worker whose uploads only trickle is never barred (19) | Its small probes get through. Large ones from every worker would load a store that is in trouble | `TestUploadsThatOnlyTrickleCountAsFailing` |
