@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -24,9 +25,11 @@ type host struct {
 	retries    []*task // failed, oldest first
 	control    *task   // a page that is kept back: see wantsControl
 	lookups    []*task
-	tasks      int // alive, wherever they are
-	lent       int // pages on loans
-	retrying   int // those of them that will need a control if they fail
+	postponed  []frontier.Ticket // hosts whose lookups found no room here: see parking.go
+	recallAt   time.Time         // when more of them may come
+	tasks      int               // alive, wherever they are
+	lent       int               // pages on loans
+	retrying   int               // those of them that will need a control if they fail
 
 	thirdParty bool         // it is another site's, and the crawl wants only embeds of it
 	announced  bool         // the gate has been told of that

@@ -1,12 +1,14 @@
 package partition
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/web/robots"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -86,5 +88,49 @@ func TestAPageThatNoDiskHoldsIsAskedForEverMoreRarelyAndThenFails(t *testing.T) 
 		if got := b.head.Position; b.ending == nil || asked > 10 || (got.Saved == 1) != (roomAt < time.Hour) {
 			t.Errorf("with room after %v, it was asked for %d times: %v", roomAt, asked, got)
 		}
+	}
+}
+
+// Each parked host's robots.txt redirects to the same host, which answers once a second.
+func TestHostsThatWaitForARedirectedRobotsFileStopNoOthersAndLoseNothing(t *testing.T) {
+	const parked, good = 1000, 100
+	for _, crashEvery := range []time.Duration{time.Hour, 200 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			pool, err := frontier.NewPool(t.TempDir(), 1<<20, func() {})
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(pool.Close)
+			w := newTroubledWeb(t, 1, 1000, nil)
+			w.pool = pool
+			w.crash()
+			seed := index(crawl.HopLink, slices.Concat(numbered("http://parked%d.test/", parked), numbered("http://good%d.test/", good))...)
+			w.site = func(task *wire.Task) *wire.Result {
+				switch {
+				case task.Robots && strings.Contains(task.Url, "//parked"):
+					return &wire.Result{RobotsRedirect: "http://parking.test/" + weburl.Host(task.Url) + robotsPath}
+				case task.Url == "http://good1.test/": // These come while their hosts are postponed.
+					return linking(crawl.HopLink, numbered("http://parked%d.test/more", parked)...)
+				}
+				return seed(task)
+			}
+			w.status = func(string, time.Duration) int { return 200 }
+			w.everySecond = func(at time.Duration) {
+				if at%crashEvery == 0 {
+					w.crash()
+				}
+			}
+			for w.ending == nil && w.elapsed() < 30*time.Minute {
+				w.tick()
+				time.Sleep(step) // for the frontier's background work
+			}
+			w.want(1+good+2*parked, 0)
+			early := w.requests(func(r loggedRequest) bool {
+				return strings.Contains(r.url, "good") && !isRobots(r.url) && r.at < time.Minute
+			})
+			if t.Log(w.elapsed(), len(w.log)); len(early) < good {
+				t.Errorf("%d good pages were fetched in the first minute", len(early))
+			}
+		})
 	}
 }

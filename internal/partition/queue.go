@@ -172,6 +172,10 @@ func (q *queue) putBack(t *task) {
 // host wants, sets its alarm, and forgets it once it has no work left.
 func (p *Partition) hostChanged(now time.Time, h *host) {
 	q := &p.queue
+	if q.hosts[h.name] != h {
+		return // It has just been forgotten.
+	}
+	p.recallPostponed(now, h)
 	if h.control != nil && !h.wantsControl(now) {
 		h.pages, h.control = slices.Insert(h.pages, 0, h.control), nil
 	}
@@ -198,6 +202,8 @@ func (p *Partition) hostChanged(now time.Time, h *host) {
 		p.forget(h)
 	case h.givenUp != "" && h.ready+len(h.pages)+len(h.holderOnly)+len(h.retries) > 0, p.hasLinksToDrop(h):
 		q.alarms.set(h, now)
+	case len(h.postponed) > 0:
+		q.alarms.set(h, wait.Earliest(h.nextChange(now), now.Add(minRest)))
 	case h.overdue && h.givenUp == "" && now.Before(h.notBefore):
 		q.overdue.set(h, h.notBefore)
 	default:
@@ -228,7 +234,7 @@ func (q *queue) count(h *host) {
 
 func (h *host) currentPhase() phase {
 	switch {
-	case h.ready == 0 && h.tasks == 0 && !h.loading && !h.blocked:
+	case h.ready == 0 && h.tasks+len(h.postponed) == 0 && !h.loading && !h.blocked:
 		return noWork
 	case h.overdue, h.givenUp != "":
 		return overdue

@@ -329,7 +329,9 @@ func (p *Partition) lookupAnswered(now time.Time, t *task, result *wire.Result) 
 	if result.RobotsRedirect != "" && l.redirects < robotsRedirects {
 		p.drop(t)
 		l.redirects++
-		p.hostChanged(now, p.queueLookup(now, l, result.RobotsRedirect))
+		if !p.postpone(now, l, weburl.Host(result.RobotsRedirect)) {
+			p.hostChanged(now, p.queueLookup(now, l, result.RobotsRedirect))
+		}
 		return
 	}
 	// The file ends only trouble of its own. It says nothing of the host's pages.

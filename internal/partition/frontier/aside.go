@@ -15,7 +15,7 @@ func (f *Frontier) SetAside(host string, aside bool) (ready int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	h := f.hosts[f.hasher.hostID([]byte(host))]
-	if h == nil || !h.whole {
+	if h == nil || !h.whole || h.postponed {
 		return 0 // It is outside the window, and has no URL taken.
 	}
 	defer f.afterChange()
@@ -44,7 +44,7 @@ func (f *Frontier) SetAside(host string, aside bool) (ready int) {
 func (f *Frontier) Queued(host string) int64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if h := f.hosts[f.hasher.hostID([]byte(host))]; h != nil {
+	if h := f.hosts[f.hasher.hostID([]byte(host))]; h != nil && !h.postponed {
 		return h.untaken()
 	}
 	return 0
@@ -55,7 +55,7 @@ func (f *Frontier) AllReported() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	loading := len(f.window.low) > 0 || f.spilled && f.loader.reading != nil
-	return !loading && f.window.waiting == 0 && len(f.window.changed) == 0 && f.backlog.links == 0 && f.lists.unread() == nil
+	return !loading && f.window.waiting == 0 && len(f.window.postponed)+len(f.window.changed) == 0 && f.backlog.links == 0 && f.lists.unread() == nil
 }
 
 // crowded reports whether the hosts that are set aside, and the URLs that the caller has in hand, leave no room for more.

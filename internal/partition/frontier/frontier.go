@@ -405,7 +405,7 @@ func (f *Frontier) afterChange() {
 	}
 	used := f.young.bytes() + int64(len(f.hosts))*hostBytes + int64(f.window.hosts+max(f.window.inHand, f.window.aside))*callerHostBytes
 	if f.spilled {
-		used += f.takenBytes
+		used += f.takenBytes + int64(len(f.window.postponed))*postponedBytes
 		used += f.window.readyBytes + f.backlog.memoryBytes + int64(len(f.backlog.recent))*keyBytes + f.scratchBytes
 	}
 	f.budget, f.chargedBytes = f.cfg.Pool.charge(f.siblings, f.chargedBytes, used), used

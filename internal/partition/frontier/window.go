@@ -40,6 +40,7 @@ type host struct {
 	entered     time.Time
 	active      bool // in the window: its record is whole, and it has URLs to take
 	aside       bool // kept out of the window by SetAside; its record is whole
+	postponed   bool // see postpone.go
 	served      bool // since it entered
 	low         bool // in window.low
 	changed     bool // in window.changed
@@ -50,7 +51,7 @@ func (h *host) untaken() int64 { return h.count - h.taken }
 func (h *host) stored() int64  { return h.untaken() - int64(len(h.ready)+len(h.tail)) }
 
 // waits reports whether the host should be brought into the window.
-func (h *host) waits() bool { return !h.active && !h.aside && h.untaken() > 0 }
+func (h *host) waits() bool { return !h.active && !h.aside && !h.postponed && h.untaken() > 0 }
 
 // loadFrom is the number from which ready continues.
 func (h *host) loadFrom() uint64 {
@@ -64,11 +65,12 @@ func (h *host) loadFrom() uint64 {
 type window struct {
 	hosts      int
 	readyBytes int64
-	waiting    int64   // untaken URLs of the hosts outside, except those set aside
-	aside      int     // hosts
-	inHand     int     // hosts with URLs taken, which may have left the window
-	low        []*host // to be loaded
-	changed    []*host // to be reported
+	waiting    int64            // untaken URLs of the hosts outside, except those set aside or postponed
+	postponed  map[uint64]int64 // their URLs, by host
+	aside      int              // hosts
+	inHand     int              // hosts with URLs taken, which may have left the window
+	low        []*host          // to be loaded
+	changed    []*host          // to be reported
 }
 
 // depthBytes is how much of each host's queue the window has room for.
@@ -79,7 +81,7 @@ func (f *Frontier) depthBytes() int64 {
 func (f *Frontier) host(id uint64) *host {
 	h := f.hosts[id]
 	if h == nil {
-		h = &host{id: id}
+		h = &host{id: id, postponed: f.window.postponed[id] > 0}
 		f.hosts[id] = h
 	}
 	return h
@@ -106,7 +108,10 @@ func (f *Frontier) enqueue(item *Item) {
 		f.supply(h)
 		return
 	}
-	if h.aside {
+	if h.postponed {
+		f.window.postponed[h.id]++
+	}
+	if h.aside || h.postponed {
 		return
 	}
 	// The sweep brings h in if it has to wait its turn, or if its record must be read.
