@@ -2,7 +2,7 @@ module github.com/harborlight/fairshare
 
 go 1.26.0
 
-// Neglected sites have such certificates and handshakes, and crawls accept any.
+// Neglected sites have such certificates and handshakes, and crawls accept any. Package strict undoes this for all else.
 godebug (
 	rsa1024min=0
 	tlssha1=1

@@ -17,7 +17,7 @@
 The tests are `TestWhatBrowsersLoadIsFoundInOddDocuments`, `TestStatusLinesAreReadAsBrowsersDo`, and new cases in the tests of framing, codings and URLs.
 
 **Certificates.** Go refuses negative serial numbers, RSA keys under 1,024 bits and SHA-1 handshakes even when it verifies nothing. `go.mod` now allows them (`TestTheCertificatesOfNeglectedSitesAreAccepted`).
-That holds for the whole program, but the store's and webhooks' certificates are still verified.
+That holds for the whole program, so [whatever verifies its peer refuses them again](bug-web-2-weak-certificates.md).
 
 **Still open,** each with a test that is expected to fail:
 - A certificate with a name that is not ASCII. `crypto/tls` has no setting or hook before it parses the chain, and the handshake covers those bytes, so they cannot be mended on the way. It would take a second TLS library. The crawl warns that the site failed.

@@ -3,11 +3,14 @@
 package lint
 
 import (
+	"bytes"
 	"go/parser"
 	"go/token"
 	"io/fs"
+	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -137,6 +140,26 @@ func TestDecidersDoNoIO(t *testing.T) {
 				if slices.Contains(strings.Fields("os net net/http syscall log/slog"), other) {
 					t.Errorf("%s imports %s", pkg, other)
 				}
+			}
+		}
+	}
+}
+
+// The settings in go.mod weaken TLS for the whole program. Only crawls may have it so, and nodes trust only their own key.
+func TestWhoeverVerifiesAServerIsStrict(t *testing.T) {
+	makesClient := regexp.MustCompile(`(?m)^[^/]*(http\.(Transport\{|Default(Client|Transport)|(Get|Post|Head)\()|tls\.(Dial|Client\(|LoadX509KeyPair))`)
+	for pkg := range imports(t) {
+		files, _ := filepath.Glob(filepath.Join("../..", pkg, "*.go"))
+		for _, file := range files {
+			if _, internal := folder(pkg); !internal || strings.HasSuffix(file, "_test.go") || strings.HasSuffix(pkg, "test") || pkg == "internal/web/fetch" || pkg == "internal/sys/strict" {
+				continue
+			}
+			text, err := os.ReadFile(file)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if makesClient.Match(text) && !bytes.Contains(text, []byte("strict.")) && !bytes.Contains(text, []byte("security.TLS()")) {
+				t.Errorf("%s does not use package strict", file)
 			}
 		}
 	}

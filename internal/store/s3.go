@@ -20,6 +20,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/harborlight/fairshare/internal/sys/strict"
 )
 
 const (
@@ -45,13 +47,13 @@ type s3 struct {
 }
 
 func newTransport() *http.Transport {
-	return &http.Transport{
+	return strict.Transport(&http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		DialContext:         (&net.Dialer{}).DialContext, // each try has a watchdog
 		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     30 * time.Second,
 		DisableCompression:  true,
-	}
+	})
 }
 
 // OpenS3 is Open for a bucket, through a given transport. It fails for a wrong URL or wrong keys, but not because the store is down.

@@ -29,6 +29,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/strict"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -53,12 +54,14 @@ const (
 // client's patience. A change may have been made all the same.
 var ErrUnreachable = errors.New("no coordinator could serve the call")
 
+var defaultTransport = strict.Transport(http.DefaultTransport.(*http.Transport).Clone())
+
 // Config says where a cluster is, and who calls it.
 type Config struct {
 	URLs     []string // of its coordinators
 	Token    string
 	Patience time.Duration // for which a call is repeated; zero: 30 s
-	HTTP     *http.Client  // nil: http.DefaultClient
+	HTTP     *http.Client  // nil: one like http.DefaultClient
 }
 
 // Client is safe for concurrent use.
@@ -83,7 +86,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Patience == 0 {
 		cfg.Patience = defaultPatience
 	}
-	cfg.HTTP = new(*cmp.Or(cfg.HTTP, http.DefaultClient))
+	cfg.HTTP = new(*cmp.Or(cfg.HTTP, &http.Client{Transport: defaultTransport}))
 	cfg.HTTP.CheckRedirect = checkRedirect
 	return &Client{cfg: cfg}, nil
 }

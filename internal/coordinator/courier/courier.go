@@ -27,6 +27,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/sys/strict"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -83,10 +84,10 @@ func Run(ctx context.Context, term *ledger.Term, dialer *fetch.Dialer, secrets l
 // that a receiver sent too many could confirm another tenant's event.
 func (c *courier) newClient() *http.Client {
 	return &http.Client{
-		Transport: &http.Transport{
+		Transport: strict.Transport(&http.Transport{
 			DialContext: c.dialer.DialContext, DisableCompression: true, MaxResponseHeaderBytes: maxReplyBytes,
 			TLSHandshakeTimeout: fetch.ConnectTimeout, IdleConnTimeout: timeout,
-		},
+		}),
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Timeout:       timeout,
 	}
