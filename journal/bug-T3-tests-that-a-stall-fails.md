@@ -4,7 +4,7 @@
 - Helpers that only wait for something (`job.until`, `job.saves`, `job.sealed`, and the reads of `TestPoison`) now ask again after a well-formed 503, through `user.poll`. Every other call still fails on one.
 - The stalls were mostly of the tests' own making. The package now links the program once, and not thirty times beside running clusters. Planted bugs compile at a low priority.
 - `.ci/run` builds everything first, and keeps the tests' files in memory if there is enough. It then runs three lanes, each on cores of its own and with its own Ceph: the clusters of `lab/e2e`,
-  the other tests on a real clock, and the simulations. On fewer than 24 cores the lanes take turns.
+  the other tests on a real clock, and the simulations. On fewer than 32 cores the lanes take turns.
 
 **`TestContractOfSharing/turns by weight`** once counted 308 of 1,024 requests where 204 to 307 were allowed. In 32 runs on two swamped cores the count was 221 to 281, and the same crawl's part of the host's *time*
 was 248 to 281. The gate divides time, in turns of up to 32 requests, and the window held only eight of that crawl's turns. The test now watches 3,072 requests, and allows 15% rather than 20%.
