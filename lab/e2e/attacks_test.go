@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"slices"
@@ -62,16 +63,25 @@ func TestASiteThatDropsKeptConnectionsCannotKeepAPageBeingTried(t *testing.T) {
 	long(t)
 	t.Parallel()
 	s := shell{t, program(t), newInternet(t), t.TempDir()}
-	site := routes{"/": linksTo("/408 /429 /500 " + numbered("/%d", 10))}
-	answers := routes{"/408": respond(408, ""), "/429": respond(429, "", "Retry-After", "1"), "/500": respond(500, "")}
-	for path, answer := range answers {
-		site[path] = func(w http.ResponseWriter, r *http.Request) {
-			if len(s.web.requests("a.test", path))%2 == 1 {
-				raw("")(w, r)
-			} else {
-				answer(w, r)
+	u, well := s.up("--workers", "1"), numbered("/%d", 100)
+	// Good pages go on coming for longer than the waits between tries, to show that the host is well.
+	submit := func(host string, answers routes, fields ...string) job {
+		site := routes{"/": linksTo(strings.Join(slices.Sorted(maps.Keys(answers)), " ") + " " + well)}
+		for path, answer := range answers {
+			site[path] = func(w http.ResponseWriter, r *http.Request) {
+				if len(s.web.requests(host, path))%2 == 1 {
+					raw("")(w, r)
+				} else {
+					answer(w, r)
+				}
 			}
 		}
+		return u.submit(s.web.site(host, site), append(fields, `"politeness": {"delay_ms": 100}`)...)
 	}
-	s.up("--workers", "1").submit(s.web.site("a.test", site), hasty).until("finished")
+	failing := submit("a.test", routes{"/408": respond(408, ""), "/500": respond(500, "")})
+	// A 429 is never a try, so only the host's patience ends that page.
+	refusing := submit("b.test", routes{"/429": respond(429, "", "Retry-After", "1")}, `"limits": {"host_patience_s": 5}`)
+	failing.until("finished").has(t, "progress.discovered", 103)
+	eventually(t, "the good pages are saved", func() bool { return refusing.progress().number("progress.saved") == 101 })
+	refusing.finishes("b.test", "/ "+well, 1)
 }
