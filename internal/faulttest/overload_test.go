@@ -2,10 +2,12 @@ package faulttest
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
 )
 
@@ -71,6 +73,50 @@ func TestWorkersThatAreShortOfCPUGetSlowerAndWasteNothing(t *testing.T) {
 		open := count(func(q request) bool { return q.start < recovered && q.end > recovered })
 		if open < 3*bearable {
 			r.breach("only %d requests are open %v after the shortage", open, recovered-until)
+		}
+	})
+}
+
+// The brake limits every crawl alike, so two giants get the same, whatever their weights.
+func TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU(t *testing.T) {
+	const bearable, latency, judgedFrom, until = 32, 6 * second, 30 * second, 70 * second
+	twoGiants := func(r *run) {
+		r.users = r.users[:2]
+		for i, u := range r.users {
+			u.site, u.plan, u.arrival = r.web.sites[i], nil, 0
+			u.site.pages, u.site.hosts, u.site.latency, u.site.crawlDelay, u.site.retryAfter = 700, 32, latency, 0, 0
+			u.spec.Seeds, u.spec.Weight, u.spec.Limits.MaxPages, u.spec.Limits.MaxSlots = []string{u.site.url(0)}, 1+2*i, nil, nil
+			u.spec.Politeness.Connections, u.spec.Politeness.DelayMS = 8, 0
+		}
+	}
+	var breach error
+	t.Cleanup(func() { knownbug.MayShow(t, "P1", breach) })
+	forSeeds(t, 1, twoGiants, func(r *run, _ *dice) {
+		r.slots, r.memoryBytes = 4*bearable/len(r.workers), 64<<20
+		r.nap = func(_ context.Context, d time.Duration) (late time.Duration) {
+			if r.now() < until {
+				late = r.cpuWait(bearable)
+			}
+			r.sleep(d + late)
+			return late
+		}
+		for _, node := range r.workers {
+			r.process(node).kill()
+			r.start(node)
+		}
+		r.during("the workers are short of CPU", func() { r.sleep(until + latency) })
+		r.awaitCrawls()
+
+		var heavy, all float64
+		for _, q := range r.web.requests() {
+			if q.start > judgedFrom && q.start < until {
+				if all++; q.site == r.users[1].site {
+					heavy++
+				}
+			}
+		}
+		if part := heavy / (0.75 * all); part < 0.9 {
+			breach = fmt.Errorf("the heavier giant had %.0f%% of its part of %.0f requests", 100*part, all)
 		}
 	})
 }
