@@ -6,10 +6,11 @@
 | With messages of 5 ms, 16 of 400 simulated mixes left a crawl under 90% of its part of the turns, and one at 55% | Turns grow to hide slow messages, and held up crawls with longer delays | A ticket says when such a crawl will be ready, and its turn ends by then | `TestLongTurnsDoNotHoldUpACrawlWithALongerDelay` |
 | A crawl that took turns but got no slot cost its neighbour a fifth of the host | It stayed away for only four times what it wasted | That doubles up to sixteen while it goes on | `TestNobodyKeepsAHostFromOthers`: 80% became 94% |
 | A giant whose holder no other worker could reach had 27 of its 96 slots | Its loans lay idle, so its demand was doubted | The leader moves it after 4 s of that, at most once a minute | `TestAGiantLeavesAHolderThatItsBorrowersCannotReach` |
+| On workers of three slots, light crawls had 87% | They alone repaid a worker's overdraft, at a pace meant for the whole worker | The pace falls with their part of the worker | `TestLightCrawlsDoNotRepayAWholeWorkersOverdraft`: 87% became 92% |
 
-Small workers were mended by [slots as a mean](31-slots-as-a-mean.md), as `TestTinyWorkersKeepThePromiseAndLetSlowPagesFinish` shows.
+Small workers were otherwise mended by [slots as a mean](31-slots-as-a-mean.md), as `TestTinyWorkersKeepThePromiseAndLetSlowPagesFinish` shows.
 
 **Still open.** Some mixes of delays give about 80% (`TestEveryCrawlGetsItsShareWhateverTheDelays`), and [for one mix 85.4% is proved to be the best](30-turns-and-addresses.md#ninety-percent-of-what).
 A nearly full host that takes 56 ms to pass on gives 67% (`TestCrawlThatStaysKeepsItsShareWhenPassingTheHostOnIsSlow`). Both tests are expected to fail.
 
-**Cost.** Hosts whose crawls have different delays change hands more often. The gate's orders have a new field. A move cuts the giant's slow requests.
+**Cost.** Hosts whose crawls have different delays change hands more often. The gate's orders have a new field. A move cuts the giant's slow requests. A worker takes longer to repay an overdraft: in simulation the fullest of two slots averaged 1.04 N, where it averaged 1.03.

@@ -53,14 +53,21 @@ func (f *Flow) meter(now float64) {
 // Every slot-second is in a bucket, in the reserve or spent, which is what bounds the worker's mean.
 func (s *Slicer) pour(elapsed float64) {
 	s.vessels = s.vessels[:0]
+	var paying float64 // the slots that are booked for flows with no rate to spare
 	for _, f := range s.flows {
 		f.meter(s.now)
 		f.credit, f.busy, f.used = f.credit-f.used, f.busy+f.used, 0
 		s.vessels = append(s.vessels, vessel{want: f.brim() - f.credit, weight: f.rate})
+		if f.rate <= f.booked() {
+			paying += f.rate
+		}
 	}
 	// An overdraft is repaid slowly, or the few crawls that happen to be here would pay before their lags could spread the cost.
 	income := s.slots * elapsed
-	level := waterLevel(s.vessels, income+max(s.reserve, s.reserve*elapsed/windowSeconds))
+	// It falls on those whose demand is not met. The smaller their part of the worker, the more slowly
+	// they pay, since they also bear all that the others leave idle.
+	part := min(paying/s.slots, 1)
+	level := waterLevel(s.vessels, income+max(s.reserve, s.reserve*elapsed/windowSeconds*part*part))
 	s.reserve, s.pace = s.reserve+income, level/elapsed
 	for i, f := range s.flows {
 		earned, latency := s.vessels[i].at(level), min(f.latency(s.now), longestSeconds)
@@ -73,7 +80,6 @@ func (s *Slicer) pour(elapsed float64) {
 		f.horizon = bufferSeconds + latency/2 // A request that starts now goes on draining for so long, on average.
 	}
 	// The overdraft is bounded too, or a few downloads that last for hours could starve their neighbours.
-	// Repaying it takes at most the margin of their shares.
 	s.reserve = max(-margin*windowSeconds*s.slots, min(s.reserve, bufferSeconds*s.slots))
 }
 
