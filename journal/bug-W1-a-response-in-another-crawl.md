@@ -16,7 +16,7 @@ while no look can see a response that has yet to be sent.
 
 Answers from DNS stay shared, since no tenant has a say in them, but only whole ones (W3). Cookies, headers and a browser's state were each crawl's own already.
 
-**What HTTP/1.1 does not allow.** If a site's first extra response comes only after the same crawl's next request has left, nothing tells it from the answer. Browsers share that limit.
+**What HTTP/1.1 does not allow.** If a site sends its first extra response only after it has received the same crawl's next request, and the true answer is not right behind, nothing tells it from the answer. Browsers share that limit.
 `TestAnExtraResponseThatWaitsForTheNextRequestIsNotTakenForItsAnswer` shows it, and is expected to fail.
 
 **Tests.** `TestWhatTLSHasReadAheadIsNotTakenForTheNextResponse`, `TestAConnectionServesOneCrawl`, `TestATLSSessionServesOneCrawl`,
@@ -25,3 +25,8 @@ Answers from DNS stay shared, since no tenant has a say in them, but only whole 
 
 **The cost.** One connection and one full handshake for each crawl, origin and worker, where crawls on a worker shared them. On loopback a request with a full handshake took 2.5 ms, with a resumed one 1.2 ms, and on a kept connection 0.06 ms, for both ends together (`go test ./internal/web/fetch -run xxx -bench Handshake`, one run on a busy machine).
 A host that many crawls embed sees more idle connections, but no more requests.
+
+**Checked independently.** Idle connections are bounded in number for all crawls together, and no crawl can choose another's line. Three things were mended:
+- An extra response that crossed the next request on the network was believed. An answer acknowledges its request in TCP, so on Linux one that does not is now no answer (`TestAResponseThatCrossedARequestIsNotItsAnswer`).
+- Of two responses that came together on a kept connection the first was saved, though it may have been the extra one. The page is now asked for again on a new connection, which costs it one request (`TestOfTwoResponsesOnAKeptConnectionNeitherIsBelieved`).
+- A distrusted line, or a full pool, closed a connection for each request, and each held its port for a minute. At about 470 requests a second no crawl would have had a port for that address. They are now reset (`TestAConnectionForWhichThePoolHasNoRoomIsReset`).

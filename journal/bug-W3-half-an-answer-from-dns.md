@@ -10,3 +10,5 @@ If only that for IPv6 fails, or is a second late, the fetch that asked uses the 
 **The test** is `TestHalfAnAnswerFromDNSIsNotRemembered`.
 
 **The cost.** A host whose servers never answer for IPv6 is looked up for each new connection, which takes up to a second.
+
+**Checked independently.** Fetches that waited for such a lookup then each made their own, in turn, so all but ten of a host's 64 failed for lack of time. They now share the one that they waited for (`TestManyFetchesReachAHostWhoseServersNeverAnswerForIPv6`).

@@ -20,7 +20,10 @@ The tests are `TestWhatBrowsersLoadIsFoundInOddDocuments`, `TestStatusLinesAreRe
 That holds for the whole program, so [whatever verifies its peer refuses them again](bug-web-2-weak-certificates.md).
 
 **Still open,** each with a test that is expected to fail:
-- A certificate with a name that is not ASCII. `crypto/tls` has no setting or hook before it parses the chain, and the handshake covers those bytes, so they cannot be mended on the way. It would take a second TLS library. The crawl warns that the site failed.
+- A certificate with a name that is not ASCII. `crypto/tls` has no setting or hook before it parses the chain, and the handshake covers those bytes, so they cannot be mended on the way. We tried zcrypto, a library for research that has its own parser, and DHE too. Before any hook is called it checks a certificate's own signature, with a key of any size. One of 12 KB took 13 s of CPU, which nothing can cancel, and twice the size costs six times as much. That would let any site stop a worker. The crawl warns that the site failed.
 - A sheet that relies on its page for any other legacy encoding. Those cannot be told apart by their bytes, so the page's encoding would have to be stored with each link in the frontier.
 
-**The cost.** Responses of type `text/plain` are now decoded, to see whether they are style sheets. jwarc rejects the records with the oddest status lines, which used to be failures.
+**The cost.** Responses of type `text/plain` are now decoded, to see whether they are style sheets.
+
+**Checked independently.** jwarc rejected the records with odd status lines, and warcio misread their status. Such a line is now put into its usual form in the record, and kept in the field `Fairshare-Status-Line`.
+`TestJwarcFaultsNothingButChunksThatNeverEnded` and `TestRecordsHoldTheBytesThatCrossedTheWire` have six of them.

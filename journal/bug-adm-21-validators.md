@@ -12,3 +12,5 @@ This stays open. `TestValidatorsAcceptChunkedRecords` shows both, and is expecte
 
 A page that an index lacks is worse than a complaint. And deduplication needs the digest, whose definition in the standard jwarc follows and warcio does not, so no value contents both.
 WARC 1.1 allows these records (section 6.3.2).
+
+**Checked independently.** Two more ways failed. With a digest of each kind warcio is content, but jwarc rejects the record. Marking a cut record as a first segment changes nothing for jwarc.

@@ -1,6 +1,7 @@
 package warc
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 )
@@ -26,6 +27,22 @@ func StatusLine(head string) (version string, status int) {
 		return "", 0
 	}
 	return version, status
+}
+
+// MendStatusLine returns head as a record must hold it. Readers of archives give up on a status line that only
+// browsers accept, and lose its page. Such a line is put into its usual form, and returned as odd.
+func MendStatusLine(head string) (mended, odd string) {
+	line, rest, _ := strings.Cut(head, "\n")
+	line = strings.TrimRight(line, "\r")
+	version, status := StatusLine(head)
+	protocol, after, _ := strings.Cut(line, " ")
+	code, reason, _ := strings.Cut(strings.TrimLeft(after, " "), " ")
+	given, _ := strings.CutPrefix(protocol, "HTTP/")
+	isControl := func(c rune) bool { return c < ' ' && c != '\t' || c == 0x7f }
+	if number, _ := strconv.Atoi(code); given == version && number == status && !strings.ContainsFunc(reason, isControl) {
+		return head, ""
+	}
+	return fmt.Sprintf("HTTP/%s %d \r\n%s", version, status, rest), line
 }
 
 func isDigit(c byte) bool { return '0' <= c && c <= '9' }

@@ -35,16 +35,17 @@ const ProfileIdentical = "http://netpreserve.org/warc/1.1/revisit/identical-payl
 // Fields of our own on response, revisit and metadata records. With them, an index, a
 // crawl log and a report can be made from the archive alone.
 const (
-	FieldLease    = "Fairshare-Lease"    // PARTITION/TOKEN
-	FieldHops     = "Fairshare-Hops"     // the latest hops from the seed; absent for a seed
-	FieldVia      = "Fairshare-Via"      // where the URL was found; absent for a seed
-	FieldSeed     = "Fairshare-Seed"     // index into the crawl's seeds
-	FieldDuration = "Fairshare-Fetch-Ms" // on a response: milliseconds from WARC-Date to its end
-	FieldTitle    = "Fairshare-Title"    // on a response: the title of its page
-	FieldRobots   = "Fairshare-Robots"   // "true" on a response that was fetched as a robots.txt, not as a page
-	FieldFailure  = "Fairshare-Failure"  // on a metadata record: why the URL was given up
-	FieldOriginal = "Fairshare-Original" // on a revisit: where its original lies, as index.Place writes it
-	FieldBytes    = "Fairshare-Bytes"    // on a revisit: the length of the body that it leaves out
+	FieldLease      = "Fairshare-Lease"       // PARTITION/TOKEN
+	FieldHops       = "Fairshare-Hops"        // the latest hops from the seed; absent for a seed
+	FieldVia        = "Fairshare-Via"         // where the URL was found; absent for a seed
+	FieldSeed       = "Fairshare-Seed"        // index into the crawl's seeds
+	FieldDuration   = "Fairshare-Fetch-Ms"    // on a response: milliseconds from WARC-Date to its end
+	FieldTitle      = "Fairshare-Title"       // on a response: the title of its page
+	FieldRobots     = "Fairshare-Robots"      // "true" on a response that was fetched as a robots.txt, not as a page
+	FieldFailure    = "Fairshare-Failure"     // on a metadata record: why the URL was given up
+	FieldOriginal   = "Fairshare-Original"    // on a revisit: where its original lies, as index.Place writes it
+	FieldStatusLine = "Fairshare-Status-Line" // on a response or revisit: the line that MendStatusLine replaced, quoted
+	FieldBytes      = "Fairshare-Bytes"       // on a revisit: the length of the body that it leaves out
 )
 
 // An ID names a record. It is a UUID.

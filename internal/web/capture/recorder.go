@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"strconv"
 	"strings"
 	"time"
 
@@ -38,9 +39,13 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title 
 	e := p.entry(x.URL, x.Began)
 	e.DurationMS, e.Status, e.Bytes = x.Duration.Milliseconds(), int64(x.Status), x.BodySize()
 	e.MIME, e.Digest, e.Truncated, e.Title = index.MIME(x.Header("Content-Type")), payloadDigest.String(), x.Truncated, title
+	head, oddLine := warc.MendStatusLine(x.Head())
 	kind, block := warc.TypeResponse, x.Response
+	if oddLine != "" {
+		block = func() io.Reader { return io.MultiReader(strings.NewReader(head), x.Body()) }
+	}
 	if repeats(&e, &p.Earlier, payloadBytes) {
-		kind, block = warc.TypeRevisit, func() io.Reader { return strings.NewReader(x.Head()) }
+		kind, block = warc.TypeRevisit, func() io.Reader { return strings.NewReader(head) }
 	}
 	blockDigest, blockBytes, err := r.digest(block())
 	if err != nil {
@@ -68,6 +73,9 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title 
 	p.addTo(h)
 	h.AddInt(warc.FieldDuration, x.Duration.Milliseconds())
 	h.Add(warc.FieldTitle, title)
+	if oddLine != "" {
+		h.Add(warc.FieldStatusLine, strconv.QuoteToASCII(oddLine[:min(len(oddLine), maxDetailBytes)]))
+	}
 	if isRobots {
 		h.Add(warc.FieldRobots, "true")
 		e.Hops += index.HopRobots

@@ -66,6 +66,7 @@ type awkwardCase struct {
 	maxBody             int64
 	block               string // if not the response
 	payload, truncated  string
+	oddLine             string
 }
 
 func awkwardCases() []awkwardCase {
@@ -73,7 +74,14 @@ func awkwardCases() []awkwardCase {
 	noise := make([]byte, 3*fetch.MemoryBytes)
 	rand.NewChaCha8([32]byte{}).Read(noise)
 	hello := respond(200, "hello", isHTML)
+	odd := func(line, mended string) awkwardCase {
+		const rest = "\r\nContent-Length: 5\r\n\r\nhello"
+		return awkwardCase{name: line, response: line + rest, block: mended + rest, payload: "hello", oddLine: strconv.Quote(line)}
+	}
 	return []awkwardCase{
+		odd("HTTP/1.1 404Gone", "HTTP/1.1 404 "), odd("http/1.1 200 OK", "HTTP/1.1 200 "), odd("HTTP/1.1\t200\tOK", "HTTP/1.1 200 "),
+		odd("HTTP/1.1", "HTTP/1.1 200 "), odd("HTTP/1.10 200 OK", "HTTP/1.0 200 "), odd("HTTP/1.1 200 O\x01K", "HTTP/1.1 200 "),
+		{name: "spaces and Latin-1", response: "HTTP/1.0  404 Non trouv\xe9\r\n\r\nhello", payload: "hello"},
 		{name: "plain", response: hello, payload: "hello"},
 		{name: "empty", response: "HTTP/1.1 204 No Content\r\n\r\n"},
 		{name: "not modified", response: "HTTP/1.1 304 Not Modified\r\nETag: x\r\n\r\n"},
@@ -129,7 +137,7 @@ func TestRecordsHoldTheBytesThatCrossedTheWire(t *testing.T) {
 				t.Errorf("block: %.200q", response.block)
 			}
 			wantFields(t, response, "WARC-Type", "response", "WARC-Target-URI", cmp.Or(c.url, pageURL),
-				"WARC-Payload-Digest", digest(c.payload), "WARC-Truncated", c.truncated, "Fairshare-Lease", "p7/3", "Fairshare-Robots", "")
+				"WARC-Payload-Digest", digest(c.payload), "WARC-Truncated", c.truncated, "Fairshare-Lease", "p7/3", "Fairshare-Robots", "", warc.FieldStatusLine, c.oddLine)
 		})
 	}
 }

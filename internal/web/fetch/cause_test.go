@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -151,4 +153,26 @@ func TestANameWithAHyphenAtTheEndOfALabelIsLookedUp(t *testing.T) {
 			t.Errorf("%s: %v, %v", host, got, err)
 		}
 	}
+}
+
+func TestManyFetchesReachAHostWhoseServersNeverAnswerForIPv6(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		names := newNameCache(byFamily(func(ctx context.Context, network, _ string) ([]netip.Addr, error) {
+			if network == "ip6" {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return addresses("8.8.8.8"), nil
+		}))
+		var fetches sync.WaitGroup
+		began := time.Now()
+		for range 64 {
+			fetches.Go(func() {
+				if got, err := names.resolve(t.Context(), "a.test"); len(got) == 0 || time.Since(began) > ipv6Grace {
+					t.Errorf("after %v: %v, %v", time.Since(began), got, err)
+				}
+			})
+		}
+		fetches.Wait()
+	})
 }

@@ -128,6 +128,9 @@ func (c *Client) Do(ctx context.Context, req Request) (*Exchange, error) {
 // errStale means that the site closed a connection before it got the request.
 var errStale = errors.New("connection closed before the request arrived")
 
+// errOutOfStep means that a kept connection brought a response which may belong to an earlier request.
+var errOutOfStep = fmt.Errorf("%w that can be trusted", ErrDropped)
+
 func (c *Client) exchange(ctx context.Context, req Request, x *Exchange) error {
 	if err := ctx.Err(); err != nil {
 		return err
@@ -214,8 +217,14 @@ func converse(conn *conn, reader *timedReader, maxBodyBytes int64, x *Exchange) 
 	if err != nil {
 		return false, fmt.Errorf("read response: %w", err)
 	}
+	// An answer acknowledges its request. This one left before the request arrived.
+	if conn.reused && conn.hasUnacknowledged() {
+		return false, errOutOfStep
+	}
 	reusable, err = x.readBody(reader, maxBodyBytes)
-	conn.stray = x.stray
+	if conn.stray = x.stray; conn.reused && x.twice { // Either may be the answer. On a new connection it is the first.
+		return false, errOutOfStep
+	}
 	return reusable, err
 }
 

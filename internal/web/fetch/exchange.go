@@ -37,6 +37,7 @@ type Exchange struct {
 	head    string  // status line, fields and the empty line
 	framing framing // at the start of the body
 	stray   bool    // more followed its end
+	twice   bool    // and that began like another response
 	wire    spool
 	decoded decoded
 }
@@ -67,9 +68,12 @@ func (x *Exchange) Response() io.Reader { return x.wire.from(0) }
 // Head returns the response up to its body.
 func (x *Exchange) Head() string { return x.head }
 
+// Body reads the rest of the response as it arrived.
+func (x *Exchange) Body() io.Reader { return x.wire.from(int64(len(x.head))) }
+
 // Payload reads the body without chunk framing, but still in its content encoding.
 func (x *Exchange) Payload() io.Reader {
-	body := x.wire.from(int64(len(x.head)))
+	body := x.Body()
 	if x.framing.chunked {
 		return &dechunker{framing: x.framing, wire: body}
 	}

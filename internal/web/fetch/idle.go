@@ -60,9 +60,11 @@ func (p *idlePool) distrust(l line) {
 	}
 }
 
+// put resets the connections that it does not keep. There may be one for each request, and after an ordinary
+// close each would hold its port for a minute, which all crawls need for that address.
 func (p *idlePool) put(c *conn) {
 	for _, surplus := range p.add(c) {
-		surplus.close()
+		surplus.socket.Close() // see discardOnClose
 	}
 }
 

@@ -282,6 +282,24 @@ func TestACertificateWithANameThatIsNotASCIIIsAccepted(t *testing.T) {
 	knownbug.Shows(t, "W6", err)
 }
 
+func TestOfTwoResponsesOnAKeptConnectionNeitherIsBelieved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &site{}
+		s.answer = func(conn net.Conn) {
+			if s.asked.Load() == 2 {
+				io.WriteString(conn, responseWith("extra")+hello)
+			} else {
+				io.WriteString(conn, hello)
+			}
+		}
+		client := newClient(t, Config{Dial: s.dial})
+		mustFetch(t, client, Request{URL: "http://a.test/twice"})
+		if _, err := client.Do(t.Context(), Request{URL: "http://a.test/news"}); !errors.Is(err, ErrDropped) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
 // Nothing in HTTP/1.1 tells this from an answer. Only a new connection for every request to every site would help.
 func TestAnExtraResponseThatWaitsForTheNextRequestIsNotTakenForItsAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -82,7 +82,13 @@ type nameCache struct {
 
 	mu             sync.Mutex
 	found, missing map[string]answer
-	asking         map[string]chan struct{} // closed when the lookup has ended
+	asking         map[string]*question
+}
+
+// A question is a lookup that is under way.
+type question struct {
+	ended chan struct{}
+	answer
 }
 
 type answer struct {
@@ -96,7 +102,7 @@ func newNameCache(lookup lookupFunc) *nameCache {
 		lookup:  lookup,
 		found:   make(map[string]answer),
 		missing: make(map[string]answer),
-		asking:  make(map[string]chan struct{}),
+		asking:  make(map[string]*question),
 	}
 }
 
@@ -116,7 +122,12 @@ func (c *nameCache) resolve(ctx context.Context, host string) ([]netip.Addr, err
 			return c.ask(ctx, host)
 		}
 		select {
-		case <-wait: // If that fetch was cancelled, this one asks next.
+		case <-wait.ended:
+			// Half an answer serves those who waited for it too, or they would each ask in turn until their time was up.
+			// If there is none, that fetch may have been cancelled, so this one asks next.
+			if len(wait.addresses) > 0 {
+				return wait.addresses, wait.err
+			}
 		case <-ctx.Done():
 			return nil, &net.DNSError{Err: ctx.Err().Error(), Name: host, IsTimeout: true}
 		}
@@ -124,7 +135,7 @@ func (c *nameCache) resolve(ctx context.Context, host string) ([]netip.Addr, err
 }
 
 // consult returns a fresh answer, or a lookup to wait for, or neither: then the caller must ask.
-func (c *nameCache) consult(host string) (*answer, <-chan struct{}) {
+func (c *nameCache) consult(host string) (*answer, *question) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, known := range [...]answer{c.found[host], c.missing[host]} {
@@ -134,7 +145,7 @@ func (c *nameCache) consult(host string) (*answer, <-chan struct{}) {
 	}
 	wait := c.asking[host]
 	if wait == nil {
-		c.asking[host] = make(chan struct{})
+		c.asking[host] = &question{ended: make(chan struct{})}
 	}
 	return nil, wait
 }
@@ -145,7 +156,8 @@ func (c *nameCache) ask(ctx context.Context, host string) ([]netip.Addr, error) 
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	close(c.asking[host])
+	c.asking[host].answer = answer{addresses: addresses, err: err}
+	close(c.asking[host].ended)
 	delete(c.asking, host)
 	if err == nil {
 		remember(c.found, host, answer{addresses: addresses, expiry: time.Now().Add(foundTTL)})

@@ -209,6 +209,7 @@ func (x *Exchange) readBody(r io.Reader, maxBytes int64) (reusable bool, err err
 		x.Truncated = TruncatedDisconnect
 	}
 	x.stray = x.Truncated == "" && surplus > 0
+	x.twice = x.stray && bytes.HasPrefix(trimBeforeHead(x.wire.tail[len(x.wire.tail)-surplus:]), []byte("HTTP/"))
 	return reusable && err == nil && x.Truncated == "" && surplus == 0, x.wire.finish(surplus)
 }
 
