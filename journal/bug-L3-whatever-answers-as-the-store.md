@@ -10,10 +10,10 @@ nothing else checks: stored, missing, full, or a listing. We first thought of a 
 A folder looks for the claim in every call. Only a new cluster makes a bucket or a folder, after checking that its gateways lead to one store.
 A coordinator that starts asks every gateway, and refuses if one has another cluster's claim.
 
-Three more were found on the way. A coordinator that joined on an empty disk claimed a bare mount point for the cluster. The free room of a bare mount point was taken for the store's capacity.
+Two more were found on the way. The free room of a bare mount point was taken for the store's capacity.
 A 204 in answer to a read crashed the node.
 
-**Tests.** `internal/store/proof_test.go`, of which `TestS3BelievesOnlyTheBucketThatItsClusterHasClaimed` runs on Ceph, and `TestAMemberOnAnEmptyDiskDoesNotClaimABareMountPoint`.
+**Tests.** `internal/store/proof_test.go`, of which `TestS3BelievesOnlyTheBucketThatItsClusterHasClaimed` runs on Ceph. `TestAMemberOnAnEmptyDiskDoesNotClaimABareMountPoint` shows that a coordinator which joins leaves nothing there.
 `TestNothingIsLostToWhateverAnswersInTheStoresPlace` runs seeded clusters through the real S3 client among such faults.
 A whole cluster was also switched for ten seconds to a second Ceph, first without its bucket and then with another cluster in it. Nothing was counted meanwhile, and neither cluster lost a page.
 

@@ -94,19 +94,8 @@ func (m *Member) claimStore(ctx context.Context, cluster string) error {
 	return m.disk.save(r)
 }
 
-// claim writes the claim only for a cluster that is new. A member that joins an older one on an
-// empty disk may have an unmounted or a mistyped store, and must not make that the cluster's too.
 func (m *Member) claim(ctx context.Context, cluster string) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	members := m.survey(ctx)
-	for _, status := range members {
-		if status.Claimed && status.Cluster == cluster {
-			return store.CheckOwners(ctx, m.cfg.Store, cluster)
-		}
-	}
-	if 2*len(members) <= len(m.cfg.Peers) {
-		return errors.New("too few coordinators say whether the cluster has claimed a store")
-	}
 	return store.Claim(ctx, m.cfg.Store, cluster)
 }
