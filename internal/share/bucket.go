@@ -57,7 +57,7 @@ func (s *Slicer) pour(elapsed float64) {
 	for _, f := range s.flows {
 		f.meter(s.now)
 		f.credit, f.busy, f.used = f.credit-f.used, f.busy+f.used, 0
-		s.vessels = append(s.vessels, vessel{want: f.brim() - f.credit, weight: f.rate})
+		s.vessels = append(s.vessels, vessel{want: f.brim() - f.credit, weight: f.earning()})
 		if f.rate <= f.booked() {
 			paying += f.rate
 		}
@@ -81,6 +81,16 @@ func (s *Slicer) pour(elapsed float64) {
 	}
 	// The overdraft is bounded too, or a few downloads that last for hours could starve their neighbours.
 	s.reserve = max(-margin*windowSeconds*s.slots, min(s.reserve, bufferSeconds*s.slots))
+}
+
+// earning is the flow's weight in a pour. A rate above the booking is meant for a crawl that needs no more than that,
+// and so keeps its credit. One that is in debt has understated its demand, and many such would halve their
+// neighbours' slots. It gets only enough more for the leader to notice.
+func (f *Flow) earning() float64 {
+	if booked := f.booked(); f.credit < 0 {
+		return min(f.rate, booked+margin*(booked+1))
+	}
+	return f.rate
 }
 
 // brim is the most credit that the flow can hold. It grows with what the flow runs beyond its booking,
@@ -137,7 +147,7 @@ func (s *Slicer) startsFresh(f *Flow) bool {
 // untilRoom estimates the seconds until a blocked flow has earned room.
 // It is infinite if only the end of a request can help.
 func (s *Slicer) untilRoom(f *Flow) float64 {
-	lack, inflow := max(0, s.crowding())-f.shortfall(), f.rate*s.pace-float64(len(f.running))
+	lack, inflow := max(0, s.crowding())-f.shortfall(), f.earning()*s.pace-float64(len(f.running))
 	if f.full || inflow <= 0 || lack < 0 && !f.broke {
 		return math.Inf(1)
 	}

@@ -67,3 +67,33 @@ func TestAFloodOfNewCrawlsLeavesASlotForAnotherTenantsFirstRequest(t *testing.T)
 		t.Errorf("the other tenant's crawl could not start, beside %d requests", s.open)
 	}
 }
+
+// Crawls of long seed lists and long delays report far less demand than they have, and are taken for polite ones.
+func TestCrawlsThatUnderstateTheirDemandLeaveANeighbourItsBooking(t *testing.T) {
+	const ticks, tick, ticksPerRequest = 6000, 0.01, 20
+	s, grants := NewSlicer(64), &wire.Grants{Grants: []*wire.Grant{{Crawl: "victim", Slots: 16, Rate: 16}}}
+	victim := s.Open(simTime(0), FlowOptions{Crawl: "victim", Weight: 1})
+	flows := []*Flow{victim}
+	for i := range 24 {
+		flows = append(flows, s.Open(simTime(0), FlowOptions{Crawl: fmt.Sprint(i), Weight: 1}))
+		grants.Grants = append(grants.Grants, &wire.Grant{Crawl: fmt.Sprint(i), Slots: 2, Rate: 5})
+	}
+	s.Apply(simTime(0), grants)
+	ending, got := map[int][]*Request{}, 0.0
+	for n := range ticks {
+		now := simTime(float64(n) * tick)
+		for _, r := range ending[n] {
+			s.Release(now, r, 0)
+		}
+		for i := range flows {
+			if f := flows[(n+i)%len(flows)]; s.Room(now, f) > 0 {
+				end := n + ticksPerRequest + (n+i)%7
+				ending[end] = append(ending[end], s.Start(now, f, 0, nil))
+			}
+		}
+		got += float64(victim.Running()) / ticks
+	}
+	if got < 0.9*16 {
+		t.Errorf("it got %.1f of the 16 slots that are booked for it", got)
+	}
+}
