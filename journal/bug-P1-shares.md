@@ -5,7 +5,7 @@
 | Where delays differ, crawls had 82% to 88% of their shares, though an order of turns exists that gives over 95% | The host was kept idle for any crawl that was the least bit behind, even if that could catch up later | Idling has a price: a whole idle turn needs the crawl to be two of its own turns behind. So the short waits are taken first | `TestAHostIdlesForACrawlOnlyWhenThatCannotCatchUpLater`: 87% became 96% |
 | With messages of 5 ms, 16 of 400 simulated mixes left a crawl under 90% of its part of the turns, and one at 55% | Turns grow to hide slow messages, and held up crawls with longer delays | A ticket says when such a crawl will be ready, and its turn ends by then | `TestLongTurnsDoNotHoldUpACrawlWithALongerDelay` |
 | A crawl that took turns but got no slot cost its neighbour a fifth of the host | It stayed away for only four times what it wasted | That doubles up to sixteen while it goes on | `TestNobodyKeepsAHostFromOthers`: 80% became 94% |
-| A giant whose holder no other worker could reach had 27 of its 96 slots | Its loans lay idle, so its demand was doubted | The leader moves it after 4 s of that, at most once a minute | `TestAGiantLeavesAHolderThatItsBorrowersCannotReach` |
+| A giant whose holder no other worker could reach had 7 of its 96 slots | Its loans lay idle, so its demand was doubted | The leader moves it after 4 s of that, at most once a minute | `TestAGiantLeavesAHolderThatItsBorrowersCannotReach` |
 | On workers of three slots, light crawls had 87% | They alone repaid a worker's overdraft, at a pace meant for the whole worker | The pace falls with their part of the worker | `TestLightCrawlsDoNotRepayAWholeWorkersOverdraft`: 87% became 92% |
 
 Small workers were otherwise mended by [slots as a mean](31-slots-as-a-mean.md), as `TestTinyWorkersKeepThePromiseAndLetSlowPagesFinish` shows.
