@@ -30,7 +30,7 @@ const maxPathHops = 24
 // An Entry is a normalised URL and how the crawl came to it.
 type Entry struct {
 	URL   string
-	Via   string // the page that it was first found on; empty for a seed
+	Via   string // the page that it was first found on; empty for a seed. In a frontier, read it with Parent
 	Path  string // the latest hops from the seed, oldest first
 	Depth uint32
 	Seed  uint32 // the number of the seed that led here, in the order in which the crawl got them
@@ -47,6 +47,21 @@ func (e Entry) Child(url string, hop Hop) Entry {
 		child.Depth++
 	}
 	return child
+}
+
+// InCharset returns e such that its children remember its character encoding, in which a style sheet that names none is read.
+// The name follows the URL in their Via, so that the frontier stores it once for all the links of a page.
+func (e Entry) InCharset(charset string) Entry {
+	if charset != "" {
+		e.URL += " " + charset
+	}
+	return e
+}
+
+// Parent returns the page that e was first found on, and its character encoding if that was remembered.
+func (e Entry) Parent() (url, charset string) {
+	url, charset, _ = strings.Cut(e.Via, " ")
+	return url, charset
 }
 
 // IsSeed reports whether e is a seed, or was reached from one by redirects alone.

@@ -269,8 +269,9 @@ func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []
 	for i, t := range tasks {
 		p.promote(t)
 		p.lastID++
+		via, charset := t.item.Parent()
 		lent.Tasks[i] = &wire.Task{
-			Id: p.lastID, Url: t.item.URL, Via: t.item.Via, Path: t.item.Path, Depth: t.item.Depth, Seed: t.item.Seed,
+			Id: p.lastID, Url: t.item.URL, Via: via, Charset: charset, Path: t.item.Path, Depth: t.item.Depth, Seed: t.item.Seed,
 			Robots: t.lookup != nil, LastTry: v.isLastTry(t), Retry: t.failures() > 0, Aborts: t.aborts, Postponed: t.postponed,
 			TimeoutNs: int64(p.timeout(now, t)), Sitemaps: t.lookup.wantsSitemaps(), WithHeaders: p.trusted.cover(t.item.URL), Repeated: t.repeated,
 		}

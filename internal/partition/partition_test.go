@@ -297,6 +297,31 @@ func TestNoRedirectMakesACrawlUnloadable(t *testing.T) {
 	}
 }
 
+func TestAnEmbedKeepsItsPagesEncodingAcrossHolders(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsIgnore })
+	var sheet *wire.Task
+	b.site = func(task *wire.Task) *wire.Result {
+		if task.Via != "" {
+			sheet = task
+			return &wire.Result{}
+		}
+		result := linking(crawl.HopEmbed, "http://h1.test/a.css")
+		result.Charset = "euc-kr"
+		return result
+	}
+	for !b.visit() {
+		b.advance(time.Millisecond)
+	}
+	b.commit()
+	if sheet != nil {
+		t.Fatal("the first holder has fetched the sheet")
+	}
+	b.takeOver()
+	if b.runToEnd(); sheet.GetVia() != "http://h0.test/0" || sheet.GetCharset() != "euc-kr" {
+		t.Errorf("the sheet's task: %v", sheet)
+	}
+}
+
 func TestExclusionFailsQueuedURLs(t *testing.T) {
 	b := newBench(t, func(*crawl.Spec) {})
 	b.site = tree(4, 1)

@@ -152,7 +152,7 @@ func (p *Partition) save(t *task, result *wire.Result) {
 		links = withoutRobotsFiles(links)
 	}
 	links = p.holdBack(t.item.Entry, links)
-	p.chargeLimits(t, result, p.frontier.Add(t.item.Entry, links))
+	p.chargeLimits(t, result, p.frontier.Add(t.item.InCharset(result.Charset), links))
 	p.frontier.Done(t.item)
 	p.drop(t)
 	p.counts.Saved++
@@ -202,8 +202,10 @@ func (p *Partition) fail(now time.Time, t *task, why crawl.Skip, detail string) 
 	}
 	if why != crawl.FailExcluded {
 		var record bytes.Buffer
+		from := t.item.Entry
+		from.Via, _ = from.Parent()
 		// A bytes.Buffer does not fail.
-		entry, _ := capture.Failure(&record, capture.Provenance{Entry: t.item.Entry, Lease: p.lease}, why, detail, now)
+		entry, _ := capture.Failure(&record, capture.Provenance{Entry: from, Lease: p.lease}, why, detail, now)
 		run := pack.Run{Records: bytes.Clone(record.Bytes()), Entries: entry.Append(nil)}
 		p.changes.addRecords(run)
 		p.changes.failureBytes += run.Size()

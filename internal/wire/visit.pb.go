@@ -235,6 +235,7 @@ type Task struct {
 	Sitemaps      bool                   `protobuf:"varint,50,opt,name=sitemaps,proto3" json:"sitemaps,omitempty"`                          // it is a robots.txt whose sitemaps the crawl wants as links
 	WithHeaders   bool                   `protobuf:"varint,51,opt,name=with_headers,json=withHeaders,proto3" json:"with_headers,omitempty"` // the crawl's own headers go with it
 	Repeated      bool                   `protobuf:"varint,52,opt,name=repeated,proto3" json:"repeated,omitempty"`                          // it has had the outcome COOKIE_TEST, and must not have it again
+	Charset       string                 `protobuf:"bytes,53,opt,name=charset,proto3" json:"charset,omitempty"`                             // of the document that embeds it, unless that is UTF-8 or unknown
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +373,13 @@ func (x *Task) GetRepeated() bool {
 		return x.Repeated
 	}
 	return false
+}
+
+func (x *Task) GetCharset() string {
+	if x != nil {
+		return x.Charset
+	}
+	return ""
 }
 
 // VisitEnd frees the host. Each of the first `tried` tasks gets a Result, before
@@ -596,6 +604,7 @@ type Result struct {
 	ForScripts     bool                   `protobuf:"varint,62,opt,name=for_scripts,json=forScripts,proto3" json:"for_scripts,omitempty"`       // by its type it is a script, or data for one
 	RecordBytes    int64                  `protobuf:"varint,40,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`    // what it adds to the archive
 	Outside        []string               `protobuf:"bytes,70,rep,name=outside,proto3" json:"outside,omitempty"`                                // origins of links that are out of scope, each once
+	Charset        string                 `protobuf:"bytes,71,opt,name=charset,proto3" json:"charset,omitempty"`                                // that its style sheets inherit, unless that is UTF-8 or unknown
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -740,6 +749,13 @@ func (x *Result) GetOutside() []string {
 		return x.Outside
 	}
 	return nil
+}
+
+func (x *Result) GetCharset() string {
+	if x != nil {
+		return x.Charset
+	}
+	return ""
 }
 
 // Terms are what a worker needs to know to run a crawl's visits.
@@ -1050,7 +1066,7 @@ const file_visit_proto_rawDesc = "" +
 	"\x05tasks\x18\x02 \x03(\v2\x0f.fairshare.TaskR\x05tasks\x12\x19\n" +
 	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\x12\x16\n" +
 	"\x06locate\x18\x04 \x01(\bR\x06locate\x12+\n" +
-	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b\x05\x10\x06\"\xf1\x02\n" +
+	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b\x05\x10\x06\"\x8b\x03\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x10\n" +
@@ -1068,7 +1084,8 @@ const file_visit_proto_rawDesc = "" +
 	"\x05retry\x18\f \x01(\bR\x05retry\x12\x1a\n" +
 	"\bsitemaps\x182 \x01(\bR\bsitemaps\x12!\n" +
 	"\fwith_headers\x183 \x01(\bR\vwithHeaders\x12\x1a\n" +
-	"\brepeated\x184 \x01(\bR\brepeated\"\x9c\x02\n" +
+	"\brepeated\x184 \x01(\bR\brepeated\x12\x18\n" +
+	"\acharset\x185 \x01(\tR\acharset\"\x9c\x02\n" +
 	"\bVisitEnd\x12\x14\n" +
 	"\x05visit\x18\x01 \x01(\x03R\x05visit\x12\x14\n" +
 	"\x05tried\x18\x02 \x01(\x05R\x05tried\x12\x18\n" +
@@ -1098,7 +1115,7 @@ const file_visit_proto_rawDesc = "" +
 	"\fNO_SUCH_NAME\x10\x02\x12\t\n" +
 	"\x05LOCAL\x10\x03\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x04\x12\v\n" +
-	"\aDROPPED\x10\x05\"\xc6\x04\n" +
+	"\aDROPPED\x10\x05\"\xe0\x04\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x03R\x04task\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.fairshare.OutcomeR\aoutcome\x12\x14\n" +
@@ -1116,7 +1133,8 @@ const file_visit_proto_rawDesc = "" +
 	"\vfor_scripts\x18> \x01(\bR\n" +
 	"forScripts\x12!\n" +
 	"\frecord_bytes\x18( \x01(\x03R\vrecordBytes\x12\x18\n" +
-	"\aoutside\x18F \x03(\tR\aoutside\x1a8\n" +
+	"\aoutside\x18F \x03(\tR\aoutside\x12\x18\n" +
+	"\acharset\x18G \x01(\tR\acharset\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

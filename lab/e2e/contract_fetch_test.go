@@ -20,7 +20,7 @@ func TestContractOfFetching(t *testing.T) {
 	together(t, d.operator, map[string]func(user){
 		"scope kinds": scopeKinds, "include and exclude": includeAndExclude, "depth": depth,
 		"links and embeds": linksAndEmbeds, "normalisation": normalisation, "redirects": redirects, "traps": traps,
-		"modern embeds": modernEmbeds, "sitemaps": sitemaps, "nofollow and known traps": nofollowAndKnownTraps,
+		"modern embeds": modernEmbeds, "inherited encodings": inheritedEncodings, "sitemaps": sitemaps, "nofollow and known traps": nofollowAndKnownTraps,
 		"a growing trap": growingTrap, "needs a browser": needsBrowser, "cookies": cookiesAreKept, "own headers": ownHeaders,
 		"outages": outages, "patience": patience, "the wait for embeds": embedWait, "a closed connection": closedConnection,
 		"retries": retries, "retries across holders": retriesAcrossHolders, "Retry-After": retryAfter, "truncation": truncation, "bytes as they came": wireBytes,

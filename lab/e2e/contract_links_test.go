@@ -31,6 +31,16 @@ func modernEmbeds(u user) {
 		/lazy.png /v/all.m3u8 /v/low.m3u8 /v/1.ts /font /later`, 0)
 }
 
+func inheritedEncodings(u user) {
+	seed := u.web.site("korean.test", routes{
+		"/":      typed("text/html", `<meta charset=euc-kr><link rel=stylesheet href=/moved>`),
+		"/moved": respond(302, "", "Location", "/a.css"),
+		"/a.css": typed("text/css", `@import "/b.css";`),
+		"/b.css": typed("text/css", "p{background:url(/\xbb\xe7\xc1\xf8)}"),
+	})
+	u.submit(seed, hasty).finishes("korean.test", "/ /moved /a.css /b.css /%EC%82%AC%EC%A7%84", 0)
+}
+
 func sitemaps(u user) {
 	const host = "mapped.test"
 	u.web.site("cdn.mapped.test", routes{"/robots.txt": respond(200, "Sitemap: http://mapped.test/cdn.xml")})

@@ -25,8 +25,9 @@ import (
 
 // Provenance is what a record says about how its URL came to be fetched.
 type Provenance struct {
-	Entry crawl.Entry
-	Lease string // PARTITION/TOKEN
+	Entry   crawl.Entry
+	Lease   string // PARTITION/TOKEN
+	Charset string // of the document that embeds it; see links.Document
 
 	// Earlier is the URL's entry in the crawl Base, if there is one. A response with the same payload becomes a revisit.
 	Base    string
@@ -44,6 +45,7 @@ type Found struct {
 	NeedsBrowser bool        // scripts build all that the page shows
 	Scripts      uint64      // see links.Summary
 	Names        crawl.Names // likewise
+	Charset      string      // likewise
 }
 
 // Skip counts links that are not followed.
@@ -90,7 +92,7 @@ var (
 // It is Search, Sift and Record, which a caller can also pace one by one.
 func Page(w io.Writer, x *fetch.Exchange, p Provenance, scope *crawl.Scope) (Found, error) {
 	always := func() bool { return true }
-	found, err := Search(x, p.Entry, scope, always)
+	found, err := Search(x, p, scope, always)
 	if err != nil {
 		return Found{}, err
 	}
@@ -102,9 +104,10 @@ func Page(w io.Writer, x *fetch.Exchange, p Provenance, scope *crawl.Scope) (Fou
 // Search finds x's links. It holds the whole document in memory, so if the scope has
 // patterns it leaves the checks to Sift. It calls proceed now and then, and once that
 // has reported false the result is incomplete.
-func Search(x *fetch.Exchange, from crawl.Entry, scope *crawl.Scope, proceed func() bool) (Found, error) {
+func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() bool) (Found, error) {
+	from := p.Entry
 	doc := links.Document{
-		URL: x.URL, ContentType: contentType(x), ObeyNofollow: scope.ObeysNofollow(), Proceed: proceed,
+		URL: x.URL, ContentType: contentType(x), ObeyNofollow: scope.ObeysNofollow(), Proceed: proceed, Inherited: p.Charset,
 		Refresh: x.Header("Refresh"), Link: slices.Collect(x.Headers("Link")), RobotsTag: slices.Collect(x.Headers("X-Robots-Tag")),
 	}
 	if scope.HasPatterns() {
@@ -124,12 +127,14 @@ func Search(x *fetch.Exchange, from crawl.Entry, scope *crawl.Scope, proceed fun
 	var summary links.Summary
 	if target != "" {
 		s.add([]byte(target), crawl.HopRedirect)
+		summary.Charset = p.Charset
 	} else {
 		summary = s.finder.Find(doc, s.add)
 	}
 	found := s.end()
 	searchers.Put(s)
 	found.Entry.Title, found.NeedsBrowser, found.Scripts, found.Names = summary.Title, summary.NeedsBrowser, summary.Scripts, summary.Names
+	found.Charset = summary.Charset
 	if summary.Withheld > 0 {
 		found.Skip(crawl.SkipNofollow, summary.Withheld)
 	}

@@ -18,6 +18,7 @@ import (
 // decoded that hold other bytes.
 type charset struct {
 	settled bool
+	name    string // empty for UTF-8, and for a mere guess
 	// source is what values are decoded from, and query what the queries of URLs
 	// are encoded in. Nil means UTF-8.
 	source, query encoding.Encoding
@@ -72,13 +73,14 @@ func (c *charset) settle(named encoding.Encoding) {
 	// A declaration that could be read as ASCII is not in UTF-16, whatever it says.
 	if c.settled = true; named != unicode.UTF8 && !isUTF16(named) {
 		c.source, c.query = named, named
+		c.name, _ = htmlindex.Name(named)
 	}
 }
 
 // guess settles the encoding of a document that declares none.
 func (c *charset) guess() {
 	if !c.settled && !isUTF8(c.body) {
-		c.settle(charmap.Windows1252)
+		c.source, c.query = charmap.Windows1252, charmap.Windows1252
 	}
 	c.settled = true
 }
@@ -157,7 +159,7 @@ func decode(from encoding.Encoding, text []byte) []byte {
 	return decoded[:n]
 }
 
-// looksLikeShiftJIS is for a style sheet that names no encoding, and so has its page's, which we do not know. A wrong guess
+// looksLikeShiftJIS is for a style sheet that names no encoding, and whose page named none either. A wrong guess
 // costs most with this one, in which a character can end in a backslash. Its usual first bytes are rare in all the others.
 func looksLikeShiftJIS(text []byte) (likely bool) {
 	if isUTF8(text) {

@@ -45,6 +45,7 @@ type Document struct {
 	URL         string // normalised
 	ContentType string // all fields of that name, joined by commas
 	Body        []byte
+	Inherited   string // the Charset of the document that embeds it, for a style sheet that names none
 
 	Refresh         string   // the header of that name
 	Link, RobotsTag []string // likewise
@@ -64,6 +65,7 @@ type Summary struct {
 	// attributes have the same names. It is zero if there is no script, and no frame.
 	Scripts uint64
 	Names   crawl.Names // its class names and ids, unless Scripts is zero
+	Charset string      // the encoding that it names or has inherited, unless that is UTF-8
 }
 
 // A Finder searches one document at a time, and keeps its memory for the next.
@@ -92,11 +94,11 @@ func (f *Finder) Find(doc Document, yield func(url []byte, hop crawl.Hop)) Summa
 		f.resolver.SetBase(doc.URL)
 		f.findInBody(f.charset.open(doc.Body[:min(len(doc.Body), MaxBytes)], doc.ContentType), format)
 	}
-	title := f.title()
+	title, charset := f.title(), f.charset.name
 	if doc.Refresh != "" || len(doc.Link) > 0 {
 		f.findInHeaders(doc)
 	}
-	return Summary{Title: title, Withheld: f.withheld, NeedsBrowser: f.scanner.needsBrowser(), Scripts: f.scanner.fingerprint(), Names: f.scanner.names()}
+	return Summary{Title: title, Charset: charset, Withheld: f.withheld, NeedsBrowser: f.scanner.needsBrowser(), Scripts: f.scanner.fingerprint(), Names: f.scanner.names()}
 }
 
 func (f *Finder) findInBody(body []byte, format format) {
@@ -126,11 +128,12 @@ func (f *Finder) findInBody(body []byte, format format) {
 
 func (f *Finder) findInSheet(sheet []byte) {
 	f.charset.declare(charsetRule(sheet))
+	f.charset.declare(f.doc.Inherited)
 	if !f.charset.settled && looksLikeShiftJIS(sheet) {
 		f.charset.declare("shift_jis")
 	}
 	sheet = f.charset.toUTF8(f.charset.unshift(sheet))
-	f.charset = charset{settled: true} // A sheet's queries are in UTF-8, whatever it is in.
+	f.charset = charset{settled: true, name: f.charset.name} // A sheet's queries are in UTF-8, whatever it is in.
 	f.findInCSS(sheet)
 }
 

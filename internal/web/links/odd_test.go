@@ -1,7 +1,6 @@
 package links
 
 import (
-	"fmt"
 	"runtime"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"golang.org/x/text/encoding/korean"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func encodeIn(t *testing.T, e encoding.Encoding, text string) string {
@@ -60,13 +58,17 @@ func TestWhatBrowsersLoadIsFoundInOddDocuments(t *testing.T) {
 	}
 }
 
-// Such a sheet has the encoding of its page, which does not travel with a link.
 func TestASheetThatNamesNoEncodingIsReadInItsPages(t *testing.T) {
-	var breach error
-	if got := find("text/css", encodeIn(t, korean.EUCKR, `p{b:url(사진)}`)); got != "E:%EC%82%AC%EC%A7%84" {
-		breach = fmt.Errorf("found %s", got)
+	const want = "E:%EC%82%AC%EC%A7%84"
+	_, page := findIn(Document{URL: dir, ContentType: "text/html", Body: []byte(`<meta charset=ks_c_5601-1987><link rel=stylesheet href=a.css>`)})
+	got, sheet := findIn(Document{URL: dir, ContentType: "text/css", Body: []byte(encodeIn(t, korean.EUCKR, `p{b:url(사진)}`)), Inherited: page.Charset})
+	if got != want || sheet.Charset != "euc-kr" {
+		t.Errorf("found %s, and its imports inherit %q", got, sheet.Charset)
 	}
-	knownbug.Shows(t, "W6", breach)
+	got, sheet = findIn(Document{URL: dir, ContentType: "text/css", Body: []byte(`@charset "utf-8";p{b:url(사진)}`), Inherited: page.Charset})
+	if got != want || sheet.Charset != "" {
+		t.Errorf("with an encoding of its own: found %s, and its imports inherit %q", got, sheet.Charset)
+	}
 }
 
 func TestNoDocumentSwellsWhileItIsSearched(t *testing.T) {

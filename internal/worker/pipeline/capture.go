@@ -130,7 +130,7 @@ func (p *Pipeline) read(r *response, records *recordFile) (result *wire.Result) 
 	})
 	from := capture.Provenance{
 		Entry: crawl.Entry{URL: task.Url, Via: task.Via, Path: task.Path, Depth: task.Depth, Seed: task.Seed},
-		Lease: r.terms.Lease, Base: r.terms.Spec.DedupAgainst, Earlier: r.earlier,
+		Lease: r.terms.Lease, Base: r.terms.Spec.DedupAgainst, Earlier: r.earlier, Charset: task.Charset,
 	}
 	result = &wire.Result{Task: task.Id, Status: int32(r.Status), Truncated: r.Truncated != "", Cookies: r.cookies}
 	var found capture.Found
@@ -156,7 +156,7 @@ func (p *Pipeline) read(r *response, records *recordFile) (result *wire.Result) 
 
 func addFound(result *wire.Result, found capture.Found) {
 	result.Links, result.NeedsBrowser, result.Scripts = found.Links, found.NeedsBrowser, found.Scripts
-	result.Names, result.Outside = found.Names, found.Outside
+	result.Names, result.Outside, result.Charset = found.Names, found.Outside, found.Charset
 	result.ForScripts = isForScripts(found.Entry.MIME)
 	if len(found.Skips) > 0 {
 		result.Skips = make(map[string]int64, len(found.Skips))

@@ -112,7 +112,7 @@ func (p *Pipeline) readSlowly(r *response, records *recordFile, from capture.Pro
 			// Its links are as large as the document, so they keep the workspace until they are delivered.
 			r.workspace, search = p.takeWorkspace(heavy), small
 		}
-		step(search, func() { found, err = capture.Search(r.Exchange, from.Entry, scope, proceed) })
+		step(search, func() { found, err = capture.Search(r.Exchange, from, scope, proceed) })
 		if scope.HasPatterns() && len(found.Links) > 0 {
 			p.match(func(m crawl.Matcher, proceed func() bool) {
 				found = capture.Sift(found, from.Entry, scope.MatchingWith(m), proceed)
