@@ -10,3 +10,12 @@ A flow that is in debt is now poured by its booking, and only a little more (`Fl
 The victim then holds its 16 slots. With the whole attack, its sites and the cluster on four cores, it saves 71 of its 80 pages a second, where it saved 50.
 
 **Test:** `TestCrawlsThatUnderstateTheirDemandLeaveANeighbourItsBooking`. **Cost:** on a full worker, a crawl that understates its demand waits for the leader to correct that.
+
+## Two more ways at the API
+| how it showed | fix | test |
+|---|---|---|
+| Lists of ended crawls, and calls for ids that never were, made reads of the store that nothing bounded | Each tenant gets 2,000 such reads a second, and may save up 50,000 | `TestReadsOfEndedCrawlsArePacedForEachTenant` |
+| One tenant's ended crawls pushed all others' out of a coordinator's memory, so their lists needed the store | The tenant that takes most loses its oldest | `TestOneTenantsCrawlsPushNoOthersOutOfMemory` |
+
+**Still open:** nothing bounds the rate of strangers' calls (`TestStrangersCallsArePaced`). A caller is known only once its call has been read, which is most of the cost.
+Pacing by address would let one stranger behind the operator's proxy hold up every user's new connections.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -27,9 +28,15 @@ type Cache struct {
 	mu        sync.RWMutex
 	usedBytes int64
 	byTenant  map[string][]*entry // in order of id; the tenant "" has all
-	queue     []*entry            // in order of retirement; a deleted crawl keeps its place
+	parts     map[string]*part    // by tenant
 	unseen    string              // the newest crawl that retired before the ledger was loaded
 	evicted   map[listKey]string  // the newest of each list for which there was no more room
+}
+
+// A part is what one tenant's crawls take.
+type part struct {
+	queue []*entry // in order of retirement; a deleted crawl keeps its place
+	bytes int64
 }
 
 // A listKey selects crawls. An empty field matches all.
@@ -55,11 +62,11 @@ func NewCache(limitBytes int64) *Cache {
 func (c *Cache) Loaded(newestRetired string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.usedBytes, c.queue, c.unseen = 0, nil, newestRetired
+	c.usedBytes, c.parts, c.unseen = 0, map[string]*part{}, newestRetired
 	c.byTenant, c.evicted = map[string][]*entry{}, map[listKey]string{}
 }
 
-// Retired adds a crawl, and evicts those that retired longest ago if it must.
+// Retired adds a crawl, and if it must evicts those that retired longest ago, of the tenants that take most.
 func (c *Cache) Retired(id string, retired *wire.RetiredCrawl) {
 	data, err := proto.Marshal(retired)
 	e := &entry{id, listKey{retired.Record.Tenant, crawl.State(retired.Record.State)}, data}
@@ -73,15 +80,31 @@ func (c *Cache) Retired(id string, retired *wire.RetiredCrawl) {
 		i, _ := search(c.byTenant[tenant], id)
 		c.byTenant[tenant] = slices.Insert(c.byTenant[tenant], i, e)
 	}
-	c.queue = append(c.queue, e)
-	c.usedBytes += bytesPerEntry + int64(cap(data))
+	own := cmp.Or(c.parts[e.tenant], &part{})
+	own.queue, own.bytes = append(own.queue, e), own.bytes+e.bytes()
+	c.parts[e.tenant], c.usedBytes = own, c.usedBytes+e.bytes()
 	for c.usedBytes > c.limitBytes {
-		oldest := c.queue[0]
-		c.queue[0], c.queue = nil, c.queue[1:]
-		c.usedBytes -= bytesPerEntry + int64(cap(oldest.data))
-		if c.remove(oldest.id) {
-			c.raiseFloors(oldest)
+		c.evict()
+	}
+}
+
+func (e *entry) bytes() int64 { return bytesPerEntry + int64(cap(e.data)) }
+
+func (c *Cache) evict() {
+	var largest *part
+	for _, p := range c.parts {
+		if largest == nil || p.bytes > largest.bytes || p.bytes == largest.bytes && p.queue[0].id < largest.queue[0].id {
+			largest = p
 		}
+	}
+	oldest := largest.queue[0]
+	largest.queue[0], largest.queue = nil, largest.queue[1:]
+	largest.bytes, c.usedBytes = largest.bytes-oldest.bytes(), c.usedBytes-oldest.bytes()
+	if len(largest.queue) == 0 {
+		delete(c.parts, oldest.tenant)
+	}
+	if c.remove(oldest.id) {
+		c.raiseFloors(oldest)
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // A caller is one connection to a server on a simulated clock.
@@ -114,5 +116,22 @@ func TestHeadThatIsTooLongGetsAProblemLikeAnyOther(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Second) // net/http lingers, so that the client can read its refusal
+	})
+}
+
+func TestStrangersCallsArePaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stranger, began := servePipes(t, New(Config{}))(), time.Now()
+		calls := writes.bounds().burst + 1000
+		for range calls {
+			if status := stranger.status("POST /v1/crawls HTTP/1.1\r\nHost: a\r\n\r\n"); status != 401 && status != 429 {
+				t.Fatalf("a stranger gets %d", status)
+			}
+		}
+		var breach error
+		if time.Since(began) == 0 {
+			breach = fmt.Errorf("a stranger made %d calls without waiting, which no tenant may", calls)
+		}
+		knownbug.Shows(t, "S5", breach)
 	})
 }

@@ -27,6 +27,7 @@ const (
 	links       // downloads by a link, which may have leaked
 	largeBodies // not calls, but their bodies, while those are in memory
 	decodings   // and while they are decoded
+	recordReads // not calls, but their reads of ended crawls from the store
 	checks      // not calls, but the checking of their seeds and patterns
 	uploadWork  // not calls either, but the work on their uploads, and on the indexes that retries read
 )
@@ -66,6 +67,8 @@ func (k callKind) bounds() bounds {
 		return bounds{running: 2, perSecond: 500, burst: 5000}
 	case uploadWork: // a tenth of a core, as for checks, but with enough saved up for the longest list
 		return bounds{running: 2, perSecond: 500, burst: int(time.Minute / timePerCall)}
+	case recordReads:
+		return bounds{perSecond: 2000, burst: 50_000}
 	case previews:
 		return bounds{running: 1, perSecond: 2, burst: 20}
 	default:

@@ -79,7 +79,9 @@ type Server struct {
 
 // New returns a Server. It is cheap until Handler is called.
 func New(cfg Config) *Server {
-	return &Server{cfg: cfg, spareBodies: make(chan struct{}, spareBodies), decoding: make(chan struct{}, maxDecoding)}
+	s := &Server{cfg: cfg, spareBodies: make(chan struct{}, spareBodies), decoding: make(chan struct{}, maxDecoding)}
+	s.cfg.Catalog.Store = pacedStore{cfg.Catalog.Store, &s.limiters}
+	return s
 }
 
 // Handler returns everything that a coordinator serves at its API port. It may be called once.

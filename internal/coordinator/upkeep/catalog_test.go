@@ -216,3 +216,19 @@ func TestPageOfLargeRecordsEndsByItsBytes(t *testing.T) {
 		}
 	})
 }
+
+func TestOneTenantsCrawlsPushNoOthersOutOfMemory(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second, Grace: time.Minute}, func(w *world) {
+		r := w.startReader(10 << 10)
+		r.loseStore()
+		first := w.finish("library", "").id
+		for range 60 {
+			time.Sleep(3 * time.Second)
+			w.finish("museum", "")
+		}
+		time.Sleep(time.Minute)
+		if got, err := r.list(w.ctx, ledger.Query{Tenant: "library", Limit: 100}); err != nil || !slices.Equal(got, []string{first}) {
+			w.Errorf("without the store, the library has %v, %v", got, err)
+		}
+	})
+}
