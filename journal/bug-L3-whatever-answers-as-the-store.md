@@ -5,8 +5,8 @@ answered with 200, and pages under a bare mount point. A plain 404 made crawls l
 
 **The cause.** A node looked for the cluster's claim once, at one gateway. Any node made a missing bucket at any time, and a folder made its temporary directory before it looked.
 
-**The fix.** A node binds its store to its cluster (`store.Bind`). A gateway must then serve the claim before its first call, after any failure or closed connection, and after each answer that
-nothing else checks: stored, missing, full, or a listing. We first thought of a proof for each connection, but a proxy keeps its connections while the store behind it changes.
+**The fix.** A node binds its store to its cluster (`store.Bind`). A gateway must then serve the claim before its first call, for each new connection, after any failure, and after each answer that
+nothing else checks: stored, missing, full, or a listing. A proof for each connection is not enough, since a proxy keeps its connections while the store behind it changes.
 A folder looks for the claim in every call. Only a new cluster makes a bucket or a folder, after checking that its gateways lead to one store.
 A coordinator that starts asks every gateway, and refuses if one has another cluster's claim.
 
@@ -17,6 +17,6 @@ A 204 in answer to a read crashed the node.
 `TestNothingIsLostToWhateverAnswersInTheStoresPlace` runs seeded clusters through the real S3 client among such faults.
 A whole cluster was also switched for ten seconds to a second Ceph, first without its bucket and then with another cluster in it. Nothing was counted meanwhile, and neither cluster lost a page.
 
-**The cost.** One read of an empty object after each upload, page of a listing, and "not found". On a small Ceph an upload of 256 KiB took 7.1 and 9.2 ms, against 5.9 and 6.3 ms. No format changed.
+**The cost.** One read of an empty object after each upload, page of a listing, and "not found", and one on a connection of its own for each new connection. On a small Ceph an upload of 256 KiB took 7.1 and 9.2 ms, against 5.9 and 6.3 ms. No format changed.
 An upload that is under way when its gateway is replaced, or the first behind a proxy that keeps its connections, can leave one object in the other store. It is not counted, and is sent again.
 A copy of the store bears the same claim, so nothing tells it from the original.

@@ -40,6 +40,7 @@ var errStalled = errors.New("the store did not answer in time")
 
 type gateway struct {
 	client    *minio.Core
+	direct    *minio.Core // only reads claims, and needs no proof
 	transport *marked
 	proven    atomic.Bool // it has served the cluster's claim, and not failed since
 

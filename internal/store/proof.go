@@ -1,11 +1,12 @@
 package store
 
-// A gateway proves to be the cluster's by serving its claim. It must do so before its first call, and again after
-// any failure or closed connection. Behind a proxy it can be replaced without either, so it must do so after each answer that
+// A gateway proves to be the cluster's by serving its claim. It must do so before its first call, for each new
+// connection, and after any failure. Behind a proxy it can be replaced without either, so it must do so after each answer that
 // nothing else checks: "stored", "missing", "full", or a listing. Bytes that are read have checksums,
 // and a name that is deleted is one that no other cluster has.
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -32,7 +33,7 @@ var (
 // Once this one has done so, an answer without that mark comes from something in its place.
 type marked struct {
 	http.RoundTripper
-	marks atomic.Bool
+	marks *atomic.Bool
 }
 
 func (m *marked) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -51,32 +52,38 @@ func (m *marked) RoundTrip(r *http.Request) (*http.Response, error) {
 	return nil, fmt.Errorf("%w: it said %d", errNotS3, response.StatusCode)
 }
 
-// watchConnections returns a transport of the gateway's own, which takes its proof away whenever a connection
-// ends. One that is replaced between two calls fails neither, and the next upload would go to whatever took its place.
-func (gw *gateway) watchConnections(transport http.RoundTripper) http.RoundTripper {
+type addressKey struct{}
+
+// guardDials returns two transports. The first opens a connection only once the address that it has reached has served the
+// claim, since a gateway that is replaced between two calls, or during a dial, fails none. The second is for that proof, and keeps no connection.
+func (s *s3) guardDials(gw *gateway, transport http.RoundTripper) (guarded, direct http.RoundTripper) {
 	shared, ok := transport.(*http.Transport)
 	if !ok {
-		return transport
+		return transport, transport
 	}
-	own := shared.Clone()
+	own, once := shared.Clone(), shared.Clone()
+	once.DisableKeepAlives = true
+	once.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		reached, _ := ctx.Value(addressKey{}).(string)
+		return shared.DialContext(ctx, network, cmp.Or(reached, address))
+	}
 	own.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := shared.DialContext(ctx, network, address)
-		if err != nil {
-			return nil, err
+		o := s.owner.Load()
+		if err != nil || o == nil {
+			return conn, err
 		}
-		return watchedConn{conn, gw}, nil
+		// Not of ctx, whose values would trace this request as the one that is waiting.
+		proving, cancel := context.WithTimeout(context.WithValue(context.Background(), addressKey{}, conn.RemoteAddr().String()), stallAfter)
+		defer cancel()
+		defer context.AfterFunc(ctx, cancel)()
+		if err := s.find(proving, gw.direct, o.claim); err != nil {
+			conn.Close()
+			return nil, gw.unproved(o, err)
+		}
+		return conn, nil
 	}
-	return own
-}
-
-type watchedConn struct {
-	net.Conn
-	gateway *gateway
-}
-
-func (c watchedConn) Close() error {
-	c.gateway.proven.Store(false)
-	return c.Conn.Close()
+	return own, once
 }
 
 // saysAbsent reports whether err is an S3 error document that denies an object. The library gives the same codes to any 404.
@@ -113,7 +120,7 @@ func proved[T any](s *s3, confirm bool, f func(try) (T, error)) func(try) (T, er
 // prove returns nil if a gateway serves the claim. Its error is never final.
 func (s *s3) prove(t try, o *owner) error {
 	t.progress()
-	err := s.find(t, o.claim)
+	err := s.find(t.ctx, t.client, o.claim)
 	if err == nil && !t.proven.Load() && !t.transport.marks.Load() {
 		err = s.checkS3(t) // it may say yes to everything
 	}
@@ -123,14 +130,21 @@ func (s *s3) prove(t try, o *owner) error {
 		return nil
 	case t.ctx.Err() != nil:
 		return t.ctx.Err()
-	case saysAbsent(err):
-		err = fmt.Errorf("gateway %s: %w", t.name(), errLacks(o.claim))
-	case errorCode(err) == "RequestTimeTooSkewed":
-		err = fmt.Errorf("gateway %s: %w: this machine's clock is far from the store's", t.name(), errRefused)
-	case isFinal(err):
-		err = fmt.Errorf("gateway %s: %w: %s: %v", t.name(), errRefused, errorCode(err), err)
 	}
-	t.doubt(o, err)
+	return t.unproved(o, err)
+}
+
+// unproved takes in why a gateway did not serve the claim, and says so in an error that is not final.
+func (gw *gateway) unproved(o *owner, err error) error {
+	switch {
+	case saysAbsent(err):
+		err = fmt.Errorf("gateway %s: %w", gw.name(), errLacks(o.claim))
+	case errorCode(err) == "RequestTimeTooSkewed":
+		err = fmt.Errorf("gateway %s: %w: this machine's clock is far from the store's", gw.name(), errRefused)
+	case isFinal(err):
+		err = fmt.Errorf("gateway %s: %w: %s: %v", gw.name(), errRefused, errorCode(err), err)
+	}
+	gw.doubt(o, err)
 	return err
 }
 
@@ -148,8 +162,8 @@ func (gw *gateway) doubt(o *owner, why error) {
 }
 
 // find returns nil if a gateway has an empty object.
-func (s *s3) find(t try, name string) error {
-	content, info, _, err := t.client.GetObject(t.ctx, s.bucket, name, minio.GetObjectOptions{})
+func (s *s3) find(ctx context.Context, client *minio.Core, name string) error {
+	content, info, _, err := client.GetObject(ctx, s.bucket, name, minio.GetObjectOptions{})
 	if err != nil {
 		return err
 	}
@@ -162,7 +176,7 @@ func (s *s3) find(t try, name string) error {
 
 // checkS3 returns nil if a gateway denies an object as S3 does.
 func (s *s3) checkS3(t try) error {
-	err := s.find(t, noClaim)
+	err := s.find(t.ctx, t.client, noClaim)
 	if saysAbsent(err) {
 		return nil
 	}
@@ -180,7 +194,7 @@ func askAll[T any](ctx context.Context, g *gateways, f func(try) (T, error)) (an
 	var asking sync.WaitGroup
 	for _, gw := range g.all {
 		asking.Go(func() {
-			answer, err := watch(ctx, gw, 0, f)
+			answer, err := watch(ctx, &gateway{client: gw.direct}, 0, f)
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
@@ -219,7 +233,7 @@ func (s *s3) prepare(ctx context.Context) error {
 		return err
 	}
 	found, err := askAll(ctx, s.gateways, func(t try) (bool, error) {
-		err := s.find(t, name)
+		err := s.find(t.ctx, t.client, name)
 		if saysAbsent(err) {
 			return false, nil
 		}

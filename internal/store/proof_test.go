@@ -163,7 +163,14 @@ func TestAGatewayThatIsReplacedBetweenTwoCallsGetsNoWrite(t *testing.T) {
 		theirs := storetest.New()
 		gateway := new(switched).to(storetest.Gateway(storetest.New()))
 		var conns sync.Map
+		var cut sync.RWMutex // guards reachable
+		reachable := make(chan struct{})
+		close(reachable)
 		transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
+			cut.RLock()
+			wait := reachable
+			cut.RUnlock()
+			<-wait
 			client, server := net.Pipe()
 			conns.Store(server, nil)
 			go func() {
@@ -193,10 +200,34 @@ func TestAGatewayThatIsReplacedBetweenTwoCallsGetsNoWrite(t *testing.T) {
 			t.Fatal(err)
 		}
 		put(t, claimed(t, s, "ours"), "old", []byte("x"))
+		ours := *gateway.Load()
 		gateway.to(storetest.Gateway(theirs))
 		closeAll()
 		if err := store.Write(t.Context(), s, "new", []byte("x")); err == nil || len(theirs.Objects()) > 0 {
 			t.Errorf("the other store has %v; %v", theirs.Objects(), err)
+		}
+		if owners, err := store.Owners(t.Context(), s); err != nil || len(owners) > 0 {
+			t.Errorf("its owners are %q, %v", owners, err)
+		}
+
+		// Now the only connection is busy, and the gateway is replaced while an upload waits for another.
+		gateway.to(ours)
+		put(t, s, "old", []byte("x"))
+		busy, err := s.Get(t.Context(), "old", 0, -1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer busy.Close()
+		cut.Lock()
+		reachable = make(chan struct{})
+		cut.Unlock()
+		go func() {
+			synctest.Wait()
+			gateway.to(storetest.Gateway(theirs))
+			close(reachable)
+		}()
+		if err := store.Write(t.Context(), s, "new", []byte("x")); err == nil || len(theirs.Objects()) > 0 {
+			t.Errorf("after a dial, the other store has %v; %v", theirs.Objects(), err)
 		}
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -94,13 +95,16 @@ func newS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 			return nil, fmt.Errorf("endpoint %q: want http://HOST[:PORT] or https://HOST[:PORT]", endpoint)
 		}
 		gw := new(gateway)
-		gw.transport = &marked{RoundTripper: gw.watchConnections(transport)}
-		gw.client, err = minio.NewCore(e.Host, &minio.Options{
-			Creds: keys, Secure: e.Scheme == "https", Region: s.region, Transport: gw.transport,
-			MaxRetries: 1, // we repeat requests ourselves, elsewhere and on a budget
-		})
-		if err != nil {
-			return nil, err
+		guarded, direct := s.guardDials(gw, transport)
+		gw.transport = &marked{guarded, new(atomic.Bool)}
+		for client, way := range map[**minio.Core]*marked{&gw.client: gw.transport, &gw.direct: {direct, gw.transport.marks}} {
+			*client, err = minio.NewCore(e.Host, &minio.Options{
+				Creds: keys, Secure: e.Scheme == "https", Region: s.region, Transport: way,
+				MaxRetries: 1, // we repeat requests ourselves, elsewhere and on a budget
+			})
+			if err != nil {
+				return nil, err
+			}
 		}
 		all = append(all, gw)
 	}
