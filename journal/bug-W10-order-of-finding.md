@@ -14,6 +14,6 @@ for two minutes, and for 512 KiB of links.
 **What is left.** Longer trouble, and pages that overtake each other without any failure, on several hosts or connections. `TestTroubleOfAnyLengthDoesNotChangeWhatMaxDepthLetsIn` and
 `TestASeedsTargetIsASeedAlthoughItWasSavedBefore` are expected to fail.
 
-**Tests.** `TestPassingTroubleDoesNotChangeWhatMaxDepthLetsIn` and `TestLinksThatWaitForAPageThatAlwaysFailsAreFollowedInTheEnd` in `internal/partition`.
+**Tests.** `TestPassingTroubleDoesNotChangeWhatMaxDepthLetsIn` and `TestLinksThatWaitForAPageThatAlwaysFailsAreFollowedInTheEnd` in `internal/partition`, and `TestBorrowerPassesOnEveryLinkOfARetriedPage` in `internal/worker/hold`.
 
 **Cost.** In such a crawl a failure can put the next level off by a few seconds, and by two minutes at worst. The log has a new field.

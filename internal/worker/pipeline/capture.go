@@ -103,7 +103,7 @@ func (p *Pipeline) process(r *response) {
 		}
 		records.close()
 	}()
-	page := Page{Result: p.read(r, records)}
+	page := Page{Result: p.read(r, records), Retried: r.task.Retry}
 	r.Close()
 	r.memory.Release()
 	if p.ctx.Err() != nil || p.attachRecords(&page, records) != nil {
