@@ -18,4 +18,3 @@ The same defect says that a new gate waits for ever if half the workers cannot r
 |---|---|---|
 | A crawl that kills its holder without evidence, and needs over 5 s for it, is never paused (admitted defect 18) | It looks like a machine that is killed from outside every few seconds, which must cost no crawl anything | `TestCrawlThatKillsSlowlyWithoutEvidenceIsStopped` |
 | A worker that is cut from a swamped store keeps its crawls for up to a minute (19) | It looks like one that is waiting its turn, and moving those adds to the load | `TestWorkerThatIsCutFromASwampedStoreIsBarredAsSoonAsAnyOther` |
-| A worker whose uploads only trickle is never barred (19) | Its small probes get through. Large ones from every worker would load a store that is in trouble | `TestUploadsThatOnlyTrickleCountAsFailing` |

@@ -19,15 +19,21 @@ import (
 // fullMemory outlasts the pause between two tries of an upload, since smaller ones may succeed meanwhile.
 const fullMemory = 3 * time.Second
 
-// testBytes are read back to see whether reads are garbled.
-const testBytes = 64 << 10
+const (
+	// testBytes are stored to see whether reads are garbled, or uploads trickle.
+	testBytes = 64 << 10
+	// Uploads trickle if those take so much longer than one byte does.
+	trickleTime = 4 * time.Second
+)
 
 // A Store notices when uploads or reads stop getting through. Reads count too,
 // since a worker that cannot load its partitions has nothing to upload.
 type Store struct {
 	store.Store
 	uploads, reads streak
-	garbled        streak // reads succeed, but bring other bytes than were written
+	garbled        streak       // reads succeed, but bring other bytes than were written
+	trickling      streak       // small uploads get through, and larger ones hardly do
+	overdue        atomic.Int32 // uploads that have been running for long
 	doubted        atomic.Bool
 	fullAt         atomic.Pointer[time.Time] // when an upload last found no room
 }
@@ -46,6 +52,12 @@ func watch(calls *streak, call func() error) error {
 
 // Put is the store's own.
 func (s *Store) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
+	overdue := time.AfterFunc(timing.StoreTooSlow, func() { s.overdue.Add(1) })
+	defer func() {
+		if !overdue.Stop() {
+			s.overdue.Add(-1)
+		}
+	}()
 	err := watch(&s.uploads, func() error { return s.Store.Put(ctx, name, data, size) })
 	if errors.Is(err, store.ErrFull) {
 		s.fullAt.Store(new(time.Now()))
@@ -64,7 +76,7 @@ func (s *Store) Get(ctx context.Context, name string, offset, length int64) (bod
 
 // Failing returns for how long no upload, or no read, has succeeded.
 func (s *Store) Failing() time.Duration {
-	return max(s.uploads.length(), s.reads.length(), s.garbled.length())
+	return max(s.uploads.length(), s.reads.length(), s.garbled.length(), s.trickling.length())
 }
 
 // Doubt has the worker's reads tested soon, since some have brought the wrong bytes.
@@ -92,6 +104,30 @@ func (s *Store) Garbles(ctx context.Context, name string) bool {
 	return true
 }
 
+// watchForTrickle measures the way to the store while an upload takes long. A store that is swamped
+// or away is as slow for one byte as for many, and a large upload on a good link leaves room for another.
+func (s *Store) watchForTrickle(ctx context.Context, newName func() string) {
+	upload := func(size int) (took time.Duration, err error) {
+		bounded, cancel := context.WithTimeout(ctx, 2*trickleTime)
+		defer cancel()
+		began := time.Now()
+		err = store.Write(bounded, s.Store, newName(), make([]byte, size))
+		return time.Since(began), err
+	}
+	for wait.Sleep(ctx, timing.ProbeAfter) {
+		if s.overdue.Load() <= 0 && s.trickling.length() == 0 {
+			continue
+		}
+		if small, err := upload(1); err != nil || small > trickleTime/2 {
+			s.trickling.end()
+		} else if large, _ := upload(testBytes); large > small+trickleTime {
+			s.trickling.begin()
+		} else {
+			s.trickling.end()
+		}
+	}
+}
+
 func (s *Store) full() bool {
 	at := s.fullAt.Load()
 	return at != nil && time.Since(*at) < fullMemory
@@ -103,6 +139,7 @@ func (s *Store) full() bool {
 func (s *Store) run(ctx context.Context, newName func() string, log *slog.Logger) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
+	probes.Go(func() { s.watchForTrickle(ctx, newName) })
 	var warnAt time.Time
 	for wait.Sleep(ctx, timing.ProbeAfter) {
 		if s.doubted.Swap(false) || s.garbled.length() > 0 {

@@ -2,17 +2,19 @@ package health
 
 import (
 	"context"
-	"errors"
+	"crypto/rand"
 	"io"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
 func TestOnlyAQuickCallShowsThatTheStoreWorksAgain(t *testing.T) {
@@ -33,29 +35,41 @@ func TestOnlyAQuickCallShowsThatTheStoreWorksAgain(t *testing.T) {
 	})
 }
 
-// A trickle uploads 8 KB a second.
-type trickle struct{ store.Store }
-
-func (s trickle) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
-	time.Sleep(time.Duration(size) * time.Second / 8000)
-	return s.Store.Put(ctx, name, data, size)
+// A link uploads so many bytes a second.
+type link struct {
+	store.Store
+	rate *atomic.Int64
 }
 
-// Its probes of one byte get through at once.
+func (l link) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
+	if !wait.Sleep(ctx, time.Duration(size)*time.Second/time.Duration(l.rate.Load())) {
+		return ctx.Err()
+	}
+	return l.Store.Put(ctx, name, data, size)
+}
+
+// Probes of one byte get through in every case.
 func TestUploadsThatOnlyTrickleCountAsFailing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const size = 1 << 20
-		watched := &Store{Store: trickle{storetest.New()}}
-		ctx, stop := context.WithCancel(t.Context())
-		defer stop()
-		go watched.run(ctx, func() string { return "probe" }, slog.New(slog.DiscardHandler))
-		go watched.Put(ctx, "pack", strings.NewReader(strings.Repeat("?", size)), size)
-		time.Sleep(time.Minute)
-		var breach error
-		if watched.Failing() < 10*time.Second {
-			breach = errors.New("a pack has been on its way for a minute, and the worker reports no failure")
-		}
-		knownbug.Shows(t, "H11", breach)
-		time.Sleep(2 * time.Minute)
-	})
+	for name, c := range map[string]struct {
+		size, rate int64
+		failing    bool
+	}{"a trickle": {1 << 20, 8000, true}, "a large upload on a poor link": {1 << 30, 1 << 20, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			var rate atomic.Int64
+			rate.Store(c.rate)
+			watched := &Store{Store: link{storetest.New(), &rate}}
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			go watched.run(ctx, func() string { return rand.Text() }, slog.New(slog.DiscardHandler))
+			go watched.Put(ctx, "pack", strings.NewReader(""), c.size)
+			time.Sleep(time.Minute)
+			if failing := watched.Failing(); (failing >= timing.BarAfter) != c.failing {
+				t.Errorf("%s has been failing for %v", name, failing)
+			}
+			rate.Store(1 << 20)
+			if time.Sleep(20 * time.Second); watched.Failing() > 0 {
+				t.Errorf("%s still fails once the link is good", name)
+			}
+		})
+	}
 }
