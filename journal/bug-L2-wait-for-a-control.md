@@ -20,6 +20,8 @@ with 25% to 75% of the site. Eight hosts under one rate limit had 5% to 9% of th
 | down and up by turns | 0.7% | 0.3% |
 | the same, while robots.txt is served | 5.2% | 0.3% |
 
+At first a new holder slept through a retry that it found while lending, since nothing woke it for the due time. `TestContractOfTrouble` showed that, and `TestANewHolderIsWokenForARetryThatItFindsWhileLending` now does.
+
 **What is left.** A site that fails a page three times, and serves another in between, cannot be told from a well site with a bad page, and such a page must stay quick.
 `TestASiteThatFlapsInStepWithOurRequestsLosesNoPage` is expected to fail.
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/gate"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -138,6 +139,11 @@ func (p *Partition) lend(now time.Time, l *loan) (*wire.Visit, time.Time) {
 		return nil, time.Time{}
 	}
 	defer p.checkEnding(now) // URLs that failed here may have been the last
+	defer func(known time.Time) {
+		if first := p.queue.alarms.next(); !wait.Earliest(first, known).Equal(known) {
+			p.cfg.Wake() // Tick must learn of that alarm.
+		}
+	}(p.queue.alarms.next())
 	for failed := 0; failed < maxFailedAtOnce; failed++ {
 		turn, next := p.table.Next(now)
 		p.embedWait.noHostReady = turn == nil

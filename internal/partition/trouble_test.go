@@ -773,6 +773,31 @@ func TestCommittedTriesCountUnderTheNextHolder(t *testing.T) {
 	}
 }
 
+// A holder sleeps until the time that Tick or Lend has named, unless it is woken.
+func TestANewHolderIsWokenForARetryThatItFindsWhileLending(t *testing.T) {
+	w := newTroubledWeb(t, 1, 0, ignoringRobots)
+	w.site = index(crawl.HopLink, numbered("http://h0.test/%d", 2)...)
+	w.status = func(url string, _ time.Duration) int { return statusIf(strings.HasSuffix(url, "/1"), 429) }
+	for w.head.Position.GetSaved() < 2 {
+		w.tick()
+	}
+	w.crash()
+	for range 100 {
+		w.advance(step)
+		tick, _ := w.p.Tick(w.now)
+		woken := false
+		w.p.cfg.Wake = func() { woken = true }
+		w.p.Lend(w.now)
+		if due := w.p.queue.alarms.next(); w.p.queue.tasks > 0 {
+			if due.IsZero() || !woken && (tick.Next.IsZero() || tick.Next.After(due)) {
+				t.Errorf("it sleeps until %v, and the retry is due at %v", tick.Next, due)
+			}
+			return
+		}
+	}
+	t.Fatal("it has not come upon the page")
+}
+
 func TestTheTriesOfHundredsOfURLsCountUnderTheNextHolder(t *testing.T) {
 	const hosts = 300
 	w := newTroubledWeb(t, 1, 0, nil)
