@@ -41,8 +41,8 @@ var plantedBugs = []plantedBug{
 	{"links committed apart from their page", "crash", []string{"nothing lost"}, []plant.Edit{
 		plant.Replace("internal/partition/partition.go", "type Partition struct {", "type Partition struct {\n late []func()"),
 		plant.Replace("internal/partition/partition.go", "case stats.Exhausted &&", "case stats.Exhausted && len(p.late) == 0 &&"),
-		plant.Replace("internal/partition/result.go", "p.chargeLimits(t, result, p.frontier.Add(t.item.Entry, links))",
-			"p.late = append(p.late, func() { p.chargeLimits(t, result, p.frontier.Add(t.item.Entry, links)) })"),
+		plant.Replace("internal/partition/result.go", "p.chargeLimits(t, result, p.frontier.Add(t.item.InCharset(result.Charset), links))",
+			"p.late = append(p.late, func() { p.chargeLimits(t, result, p.frontier.Add(t.item.InCharset(result.Charset), links)) })"),
 		plant.Replace("internal/partition/commit.go", "	p.cfg.Wake() // it may", "for _, add := range p.late { add() }\n p.late = nil\n p.cfg.Wake() // it may"),
 	}},
 	{"plain round robin", "uneven", []string{"shares"}, []plant.Edit{
