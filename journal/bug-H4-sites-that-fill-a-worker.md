@@ -14,3 +14,5 @@ A reference is now cut at 16 KiB before it is decoded, and still counts as too l
 **A robots.txt in brotli or zstd** can ask for windows of tens of MiB, and was read in a workspace for 3 MiB. It now takes a heavy one (`TestARobotsFileThatMayNeedMuchMemoryWaitsForIt`).
 
 **The cost.** A heavy site gets two handshakes for each request.
+
+**Checked independently.** The tests of certificates and of references fail without their bounds. By reading, neither a resumed session nor a renegotiation gets round them.

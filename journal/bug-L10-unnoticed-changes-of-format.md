@@ -13,3 +13,5 @@ A log or a position with an unknown field at any depth is now refused, which is 
 The tests are `TestACrawlWithFieldsOfANewerReleaseIsNotOpened` and `TestAChangedHeadKeepsAllItsFieldsAndThoseOfANewerRelease`.
 
 **The cost.** No format changed. The number of a field that goes must be reserved, or old logs would pass for newer ones.
+
+**Checked independently.** No stored message has lost a field since f72ae09, so none of its logs can pass for a newer one. The two tests of unknown fields fail without their fixes.

@@ -10,3 +10,5 @@ The test is `TestCostlyRobotsRulesAreMatchedOutsideLendAndStillHold`.
 and `weburl` reads credentials itself, in one pass (`TestAnOddAuthorityCostsFewAllocations`). An international name of over 254 characters, which DNS could not hold, is refused before it is encoded.
 
 **The cost.** A host with a very large robots.txt waits for a turn at the CPU before its visits. Ordinary files are matched at once, as before.
+
+**Checked independently.** The test of rules fails without the fix. By reading, a host that is dropped while it waits gives back its rules' bytes.

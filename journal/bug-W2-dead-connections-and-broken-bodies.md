@@ -9,3 +9,5 @@ That costs a handshake for each request meanwhile.
 It is now trouble like any other broken body, and is saved only at its last try (`TestABodyThatBreaksOffIsNoAnswer`).
 
 **Long downloads** were cut after 60 s without a word. That was mended with the new default for `fetch_timeout_ms`, and the warning `truncated` (`TestWithoutATimeoutAFetchEndsOnlyWhenItsSiteStalls`).
+
+**Checked independently.** Both tests fail without their fixes. The connections of those two minutes could use up a worker's ports, which [is mended](bug-W1-a-response-in-another-crawl.md).

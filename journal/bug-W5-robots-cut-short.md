@@ -9,3 +9,5 @@ A file without a length, which ends with its connection, cannot be told from a w
 **Tests.** `TestABodyThatBreaksOffIsNoAnswer` and `TestACrawlsConditionsDoNotHideRobotsRules`.
 
 **The cost.** A crawl whose time limit is too short for a site's robots.txt gets nothing of that site, and a warning.
+
+**Checked independently.** A crawl cannot set `Range` or `Accept-Encoding` to hide rules. But a 404 or a redirect whose body broke off had become trouble too, so a site with a faulty error page was never crawled. Their heads say all, and count again.

@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	whatwg "github.com/nlnwa/whatwg-url/url"
+	"golang.org/x/net/idna"
 )
 
 const base = "http://site.test/a/b/page.html?q=1"
@@ -75,13 +76,14 @@ func agreeWithLibrary(t *testing.T, base, ref string) string {
 		want = parsed.Href(true)
 	}
 	got, _ := Resolve(base, ref)
-	if strings.ContainsAny(Host(got), "+-") && !strings.ContainsAny(Host(want), "+-") {
-		return "" // It also takes a label such as "-0" for a number.
-	}
 	if again, _ := Normalize(got); again != got {
 		t.Fatalf("%q is normalised again as %q", got, again)
 	}
-	if want == "" && strings.Contains(Host(got), "xn--") {
+	if strings.ContainsAny(Host(got), "+-") && !strings.ContainsAny(Host(want), "+-") {
+		return "" // It also takes a label such as "-0" for a number.
+	}
+	name, _ := idna.Punycode.ToUnicode(Host(got))
+	if want == "" && strings.Contains(Host(got), "xn--") && strings.ContainsAny(name, "!\"$&'()*+,;=_`{}~≠≮≯") {
 		return "" // And it applies the strict rules for host names to international ones.
 	}
 	if got != want {

@@ -35,6 +35,8 @@ func TestABodyThatBreaksOffIsNoAnswer(t *testing.T) {
 		"robots.txt with a bad chunk":     {"/robots.txt", badChunk, false},
 		"a page at the crawl's limit":     {"/", stalled, true},
 		"robots.txt at the crawl's limit": {"/robots.txt", stalled, false},
+		"a 404 for it that stalls":        {"/robots.txt", strings.Replace(stalled, "200", "404", 1), true},
+		"a 503 for it that stalls":        {"/robots.txt", strings.Replace(stalled, "200", "503", 1), false},
 		"robots.txt in gzip":              {"/robots.txt", untilClose, true},
 		"robots.txt in half of that":      {"/robots.txt", untilClose[:len(untilClose)-25], false},
 	} {

@@ -225,9 +225,12 @@ func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
 // of the crawl's own limits cut short would only be cut short again. But part of a robots.txt is
 // no answer, whoever's limit it was, since the rules that are missing would count as permission.
 func showsTrouble(x *fetch.Exchange, task *wire.Task, limits crawl.Limits) bool {
+	if task.Robots && x.Status/100 != 2 { // Its head says all.
+		return capture.IsTrouble(x.Status)
+	}
 	switch x.Truncated {
 	case "":
-		if task.Robots && x.Status/100 == 2 && x.CodingBreaksOff() {
+		if task.Robots && x.CodingBreaksOff() {
 			x.Truncated = fetch.TruncatedDisconnect
 			return true
 		}
