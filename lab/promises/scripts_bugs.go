@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/url"
 	"slices"
 	"strings"
@@ -226,12 +227,14 @@ func (s *scene) tinyOutage() {
 	s.finish(84, id, numbered(site+"/p", 5)...)
 }
 
-// ignoreRobots links to a forbidden page only once a PATCH has told the crawl to ignore robots.txt.
+// ignoreRobots asks for a minute between requests, and links to forbidden pages once a PATCH has told the crawl to ignore robots.txt.
 func (s *scene) ignoreRobots() {
 	var told atomic.Bool
 	site := s.site(func(v visit) reply {
-		if told.Load() && !isRobots(v.URL) {
-			return page(v.path, "/secret")
+		if isRobots(v.URL) {
+			return reply{status: 200, body: "User-agent: *\nDisallow: /secret\nCrawl-delay: 60\n"}
+		} else if told.Load() {
+			return page(v.path, numbered("/secret", 2)...)
 		}
 		return chain(5000)(v)
 	})
@@ -241,5 +244,8 @@ func (s *scene) ignoreRobots() {
 	sleep(obeyWithin + 1)
 	told.Store(true)
 	_, pages := s.finish(12, id)
-	s.check(26, pages[site+"/secret"] != nil, "crawl %s was told to ignore robots.txt, and then left out a link that it forbids", id)
+	a, b := pages[site+"/secret0"], pages[site+"/secret1"]
+	s.must(26, a != nil && b != nil, "crawl %s was told to ignore robots.txt, and then left out a link that it forbids", id)
+	gap := math.Abs(s.web.sent(a.Nonce).T0 - s.web.sent(b.Nonce).T0)
+	s.check(26, gap < 59, "crawl %s was told to ignore robots.txt, and then rested for %.0f s", id, gap)
 }
