@@ -11,6 +11,9 @@
 Small workers were otherwise mended by [slots as a mean](31-slots-as-a-mean.md), as `TestTinyWorkersKeepThePromiseAndLetSlowPagesFinish` shows.
 
 **Still open.** Some mixes of delays give about 80% (`TestEveryCrawlGetsItsShareWhateverTheDelays`), and [for one mix 85.4% is proved to be the best](30-turns-and-addresses.md#ninety-percent-of-what).
-A nearly full host that takes 56 ms to pass on gives 67% (`TestCrawlThatStaysKeepsItsShareWhenPassingTheHostOnIsSlow`). Both tests are expected to fail.
+A nearly full host that takes 56 ms to pass on gives 67% (`TestCrawlThatStaysKeepsItsShareWhenPassingTheHostOnIsSlow`). A worker that is cut off from the others still counts as capacity, and the giant that is booked on it bears the loss alone: 72% of its part, with one worker of six (`TestGiantsShareTheLossOfAWorkerThatIsCutOffFromTheOthers`).
+Workers that are short of CPU limit giants alike, whatever their weights (`TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU`). These four tests are expected to fail.
+
+On real processes, checked independently, the worst share is now 90.9% on workers of three slots, 94.5% on four, and 94.2% in four mixes of delays.
 
 **Cost.** Hosts whose crawls have different delays change hands more often. The gate's orders have a new field. A move cuts the giant's slow requests. A worker takes longer to repay an overdraft: in simulation the fullest of two slots averaged 1.04 N, where it averaged 1.03.
