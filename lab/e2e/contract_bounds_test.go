@@ -54,9 +54,13 @@ func eachRate(s shell) {
 		var served, refused atomic.Int64
 		var flood sync.WaitGroup
 		began := time.Now()
+		// A slow machine needs longer to use up the burst, and to fill the queue.
+		floods := func() bool {
+			return time.Since(began) < 15*time.Second || refused.Load() == 0 && time.Since(began) < time.Minute
+		}
 		for range kind.callers {
 			flood.Go(func() {
-				for time.Since(began) < 15*time.Second {
+				for floods() {
 					switch r := ask(u.API[0], owner.token, kind.method, "/v1/crawls/"+kind.path, kind.body); r.status {
 					case 200:
 						served.Add(int64(kind.cost))
@@ -71,7 +75,7 @@ func eachRate(s shell) {
 				}
 			})
 		}
-		for time.Since(began) < 15*time.Second {
+		for floods() {
 			other.get("")
 			other.patch(`{"weight": 2}`)
 			other.get("/warc")

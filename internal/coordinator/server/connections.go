@@ -60,7 +60,9 @@ func Serve(ctx context.Context, listener net.Listener, secure *tls.Config, handl
 	// anyway, and a download could last for hours.
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	// Over a quarter of the process's files is left to the ledger, the store and the workers.
-	return server.Serve(&apiListener{listener, secure, lobby.New(maxStrangers, 8), lobby.New(maxCallers, 2)})
+	// Callers are strangers at first, and a burst of them must reach their tenant's limiter, which answers each.
+	callers := lobby.New(maxCallers, 2)
+	return server.Serve(&apiListener{listener, secure, lobby.New(maxStrangers, 8).LeadingTo(callers), callers})
 }
 
 type apiListener struct {

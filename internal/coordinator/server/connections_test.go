@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,7 +57,7 @@ func TestSilentStrangersCrowdOutNoCaller(t *testing.T) {
 		dial := servePipes(t, New(Config{Secret: "secret"}))
 		known, first := dial(), dial()
 		known.status(call)
-		for range maxStrangers {
+		for range 3 * maxStrangers { // with the room that they may borrow
 			dial()
 		}
 		if before, after := known.status(call), dial().status(call); before != 200 || after != 200 {
@@ -64,6 +65,24 @@ func TestSilentStrangersCrowdOutNoCaller(t *testing.T) {
 		}
 		if first.status(call) != 0 {
 			t.Error("the oldest stranger still has its connection")
+		}
+	})
+}
+
+// A tenant may have so many calls waiting, and all their connections can arrive before the first has shown its token.
+func TestABurstOfCallersIsNotTakenForAFlood(t *testing.T) {
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		dial := servePipes(t, New(Config{Secret: "secret"}))
+		first := dial()
+		for range min(maxWaiting+100, files.Cur/4) {
+			dial()
+		}
+		if status := first.status("GET /metrics HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer secret\r\n\r\n"); status != 200 {
+			t.Errorf("the first of them gets %d", status)
 		}
 	})
 }

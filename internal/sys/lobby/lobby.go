@@ -15,6 +15,7 @@ import (
 // A Lobby is safe for concurrent use.
 type Lobby struct {
 	limit int
+	next  *Lobby // whose spare room it may use, or nil
 
 	mu      sync.Mutex
 	parties map[string]*list.List // of *guest, oldest first
@@ -36,6 +37,22 @@ func New(most, oneFileIn int) *Lobby {
 	return &Lobby{limit: limit, parties: map[string]*list.List{}, guests: map[net.Conn]*list.Element{}}
 }
 
+// LeadingTo lets a new lobby take up to three times its limit, as far as the one that its guests move on to has
+// room to spare. The two together then have no more guests than before. It returns l.
+func (l *Lobby) LeadingTo(next *Lobby) *Lobby {
+	l.next = next
+	return l
+}
+
+func (l *Lobby) borrowable() int {
+	if l.next == nil {
+		return 0
+	}
+	l.next.mu.Lock()
+	defer l.next.mu.Unlock()
+	return min(2*l.limit, l.next.limit-len(l.next.guests))
+}
+
 // EnterStranger is Enter for a connection that is known only by its address. An IPv6 network counts as one address.
 func (l *Lobby) EnterStranger(conn net.Conn) {
 	var from netip.Addr
@@ -51,7 +68,7 @@ func (l *Lobby) Enter(conn net.Conn, party string) {
 	l.mu.Lock()
 	l.removeLocked(conn)
 	var ousted net.Conn
-	if len(l.guests) >= l.limit {
+	if len(l.guests) >= l.limit+l.borrowable() {
 		ousted = l.nextToGoLocked()
 		l.removeLocked(ousted)
 	}
