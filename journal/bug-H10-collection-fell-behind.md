@@ -7,6 +7,9 @@ And `store.Yielding` judged deletes by the quickest read. A delete that always t
 
 **The fix.** A log is tried five times in a pass, unless it is damaged. Reads and deletes are timed apart, and a speed that lasts [is learnt](bug-H5-sealing-began-again-for-ever.md).
 
-**Tests.** `TestGarbageIsCollectedAlthoughSomeReadsOfEachPassFail` and `TestYieldingKeepsUpWithAStoreThatIsOnlyUneven`. The design target itself has not been run again.
+**Tests.** `TestGarbageIsCollectedAlthoughSomeReadsOfEachPassFail` and `TestYieldingKeepsUpWithAStoreThatIsOnlyUneven`.
+
+**On real processes,** 12 workers and a folder store, on four cores that other tests used too, ran 12,123 crawls in 20 minutes at 441 pages a second, with `--seal-age=2m` and a rack lost for a minute.
+From the second minute on the store had 1,822 to 2,354 packs, without a trend, and 8 a minute and a half after the load stopped. Every crawl ended, and the audit passed; it did not judge shares. The design target itself has not been run again.
 
 **The cost.** None on a store that is well.
