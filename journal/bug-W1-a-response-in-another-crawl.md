@@ -29,4 +29,4 @@ A host that many crawls embed sees more idle connections, but no more requests.
 **Checked independently.** Idle connections are bounded in number for all crawls together, and no crawl can choose another's line. Three things were mended:
 - An extra response that crossed the next request on the network was believed. An answer acknowledges its request in TCP, so on Linux one that does not is now no answer (`TestAResponseThatCrossedARequestIsNotItsAnswer`).
 - Of two responses that came together on a kept connection the first was saved, though it may have been the extra one. The page is now asked for again on a new connection, which costs it one request (`TestOfTwoResponsesOnAKeptConnectionNeitherIsBelieved`).
-- A distrusted line, or a full pool, closed a connection for each request, and each held its port for a minute. At about 470 requests a second no crawl would have had a port for that address. They are now reset (`TestAConnectionForWhichThePoolHasNoRoomIsReset`).
+- A distrusted line, or a full pool, closed a connection for each request, and each held its port for a minute. At about 470 requests a second no crawl would have had a port for that address. With 1,000 ports, 5,000 of 6,000 requests by 2,000 crawls failed. They are now reset, and none fails (`TestAConnectionForWhichThePoolHasNoRoomIsReset`).

@@ -19,7 +19,7 @@ The tests are `TestWhatBrowsersLoadIsFoundInOddDocuments`, `TestStatusLinesAreRe
 **Certificates.** Go refuses negative serial numbers, RSA keys under 1,024 bits and SHA-1 handshakes even when it verifies nothing. `go.mod` now allows them (`TestTheCertificatesOfNeglectedSitesAreAccepted`).
 That holds for the whole program, so [whatever verifies its peer refuses them again](bug-web-2-weak-certificates.md).
 
-**Still open,** with a test that is expected to fail: a certificate with a name that is not ASCII. `crypto/tls` has no setting or hook before it parses the chain, and the handshake covers those bytes, so they cannot be mended on the way. We tried zcrypto, a library for research that has its own parser, and DHE too. Before any hook is called it checks a certificate's own signature, with a key of any size. One of 12 KB took 13 s of CPU, which nothing can cancel, and twice the size costs six times as much. That would let any site stop a worker. The crawl warns that the site failed.
+**Still open,** each with a test that is expected to fail: a site that has only DHE ciphers, and a certificate with a name that is not ASCII. `crypto/tls` has no DHE, and no setting or hook before it parses the chain, and the handshake covers those bytes, so they cannot be mended on the way. We tried zcrypto, a library for research that has its own parser, and DHE too. Before any hook is called it checks a certificate's own signature, with a key of any size. One of 12 KB took 13 s of CPU, which nothing can cancel, and twice the size costs six times as much. That would let any site stop a worker. The crawl warns that the site failed.
 
 **The cost.** Responses of type `text/plain` are now decoded, to see whether they are style sheets.
 

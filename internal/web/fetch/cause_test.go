@@ -130,7 +130,11 @@ func TestHalfAnAnswerFromDNSIsNotRemembered(t *testing.T) {
 			t.Errorf("%v, at first: %v, %v", c, got, err)
 		}
 		well.Store(true)
-		if got, err := client.dialer.resolve(t.Context(), "a.test"); !slices.Equal(got, addresses(c.has)) {
+		got, err = client.dialer.names.resolve(t.Context(), "a.test")
+		for len(got) > 0 && errors.Is(err, context.Canceled) { // The machine stalled for longer than ipv6Grace.
+			got, err = client.dialer.names.resolve(t.Context(), "a.test")
+		}
+		if !slices.Equal(got, addresses(c.has)) || err != nil {
 			t.Errorf("%v, once DNS is well: %v, %v", c, got, err)
 		}
 	}

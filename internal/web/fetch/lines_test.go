@@ -282,6 +282,19 @@ func TestACertificateWithANameThatIsNotASCIIIsAccepted(t *testing.T) {
 	knownbug.Shows(t, "W6", err)
 }
 
+// crypto/tls has no such cipher, so the site can only look for one, as a real one does.
+func TestASiteWithOnlyDHECiphersIsOfferedOne(t *testing.T) {
+	config := presenting(selfSigned(t, x509.Certificate{}, nil))
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if !slices.ContainsFunc(hello.CipherSuites, func(id uint16) bool { return slices.Contains([]uint16{0x33, 0x39, 0x67, 0x6b, 0x9e, 0x9f}, id) }) {
+			return nil, errors.New("no cipher in common")
+		}
+		return nil, nil
+	}
+	_, err := secureClient(t, Config{}, config, echoPath).Do(t.Context(), Request{URL: "https://a.test/"})
+	knownbug.Shows(t, "W6", err)
+}
+
 func TestOfTwoResponsesOnAKeptConnectionNeitherIsBelieved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &site{}
