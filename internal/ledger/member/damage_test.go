@@ -2,13 +2,20 @@ package member_test
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/member"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 )
 
@@ -146,4 +153,92 @@ func TestOneWrongBitFromAReleaseWithoutChecksumsIsOutvoted(t *testing.T) {
 		members = startAll(t, configs...)
 	}
 	wantMarker(t, members)
+}
+
+// hideValues lowers the count of values in each leaf of a member's database that has a text. The tree stays valid.
+func hideValues(t *testing.T, cfg member.Config, text string) {
+	const header, leaf = 16, 2
+	c := &cluster{t: t}
+	c.eventually("the database to have "+text, func() (found bool) {
+		files, _ := filepath.Glob(cfg.Dir + "/ledger/etcd-*/member/snap/db")
+		for _, name := range files {
+			data, _ := os.ReadFile(name)
+			file, err := os.OpenFile(name, os.O_WRONLY, 0)
+			c.must(err)
+			for at := 0; at+os.Getpagesize() <= len(data); at += os.Getpagesize() {
+				page := data[at : at+os.Getpagesize()]
+				if binary.NativeEndian.Uint16(page[8:]) == leaf && bytes.Contains(page[header:], []byte(text)) {
+					_, err := file.WriteAt(binary.NativeEndian.AppendUint16(nil, binary.NativeEndian.Uint16(page[10:])-1), int64(at+10))
+					c.must(err)
+					found = true
+				}
+			}
+			c.must(file.Close())
+		}
+		return found
+	})
+}
+
+// writeCounted writes keys that fill many pages, and then what a leader's pulse would. It returns how many keys there are.
+func writeCounted(t *testing.T, m *member.Member) int {
+	var txn kv.Txn
+	for i := range 100 {
+		txn.Then = append(txn.Then, kv.Write{Key: fmt.Sprint("counted/", i), Value: make([]byte, 300)})
+	}
+	txn.Then[50].Value = []byte(markerValue)
+	(&cluster{t: t}).eventually("a census", func() bool {
+		data, state := &kv.Etcd{Client: m.Client()}, rules.NewState(rules.Config{})
+		_, _ = data.Attach(t.Context()) // if this fails, so does the write
+		_, _, writeErr := data.Apply(t.Context(), []kv.Txn{txn})
+		entries, revision, readErr := data.Snapshot(t.Context())
+		load, _ := state.PrepareLoad(entries, revision)
+		load(time.Now())
+		pulse, _ := state.Decide(rules.Env{}, func(t *rules.Tx) error {
+			t.Pulse()
+			return nil
+		})
+		_, _, err := data.Apply(t.Context(), []kv.Txn{pulse})
+		return errors.Join(writeErr, readErr, err) == nil
+	})
+	return len(txn.Then) + 1
+}
+
+func wantKeys(t *testing.T, members []*member.Member, want int) {
+	t.Helper()
+	for _, m := range members {
+		var reply *clientv3.GetResponse
+		(&cluster{t: t}).eventually("a read", func() bool {
+			reply, _ = m.Client().Get(t.Context(), "", clientv3.WithPrefix(), clientv3.WithCountOnly())
+			return reply != nil
+		})
+		if int(reply.Count) != want {
+			t.Fatalf("%s has %d keys of %d", m.Status().Name, reply.Count, want)
+		}
+	}
+}
+
+func TestADiskThatHasLostAWholeValueIsNotCopied(t *testing.T) {
+	configs := inProcess(t, 3)
+	members := startAll(t, configs...)
+	keys := writeCounted(t, members[0])
+	for i := range configs {
+		wantKeys(t, members, keys)
+		members[(i+1)%3].Close()
+		members[(i+2)%3].Close()
+		members[i].Close()
+		hideValues(t, configs[i], markerValue)
+		members = startAll(t, configs...)
+	}
+	wantKeys(t, members, keys)
+
+	var leader int
+	(&cluster{t: t}).eventually("a leader", func() bool {
+		leader = slices.IndexFunc(members, (*member.Member).IsLeader)
+		return leader >= 0
+	})
+	hideValues(t, configs[leader], markerValue)
+	other := (leader + 1) % 3
+	members[other].Close()
+	members[other] = startAll(t, configs[other])[0]
+	wantKeys(t, members, keys)
 }

@@ -39,7 +39,7 @@
 // that no cluster has claimed, or on the operator's instruction (see Restore). A lone
 // coordinator convenes by itself.
 //
-// Each value has a checksum. A disk on which one is wrong counts as empty, so it is never copied (see scrub.go).
+// Each value has a checksum. A disk on which one is wrong or missing counts as empty, so it is never copied (see scrub.go).
 //
 // If most disks are old or empty, even the freshest log lacks acknowledged writes.
 // That cannot be seen from here: package witness finds it out, and mends it.

@@ -3,6 +3,7 @@ package member
 // This file reads and writes etcd's formats on disk.
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -20,6 +21,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/pkg/v3/pbutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
@@ -137,11 +139,14 @@ func readDatabase(path string) (history, error) {
 		return history{}, err
 	}
 	defer db.Close()
-	h := history{Size: info.Size(), database: path}
+	h, values := history{Size: info.Size(), database: path}, newAudit(0)
 	err = db.View(func(tx *bbolt.Tx) error {
 		if meta := tx.Bucket(schema.Meta.Name()); meta != nil && meta.Get(schema.MetaConsistentIndexKeyName) != nil {
 			h.Index = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
 			h.Term = binary.BigEndian.Uint64(meta.Get(schema.MetaTermKeyName))
+		}
+		if meta := tx.Bucket(schema.Meta.Name()); meta != nil && meta.Get(schema.ScheduledCompactKeyName) != nil {
+			values.compacted = mvcc.BytesToRev(meta.Get(schema.ScheduledCompactKeyName)).Main
 		}
 		// Visit every page, so that a broken tree or value is found before all members copy it.
 		return tx.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
@@ -149,9 +154,7 @@ func readDatabase(path string) (history, error) {
 			isValues := slices.Equal(name, schema.Key.Name())
 			return bucket.ForEach(func(key, value []byte) error {
 				if isValues {
-					unchecked, err := checkValue(key, value)
-					h.unchecked = h.unchecked || unchecked
-					return err
+					return values.add(key, value)
 				}
 				if !isMembers {
 					return nil
@@ -162,7 +165,8 @@ func readDatabase(path string) (history, error) {
 			})
 		})
 	})
-	return h, err
+	h.unchecked = values.unchecked
+	return h, cmp.Or(err, values.end())
 }
 
 // reseat returns the history with entries added that replace all its members.

@@ -11,13 +11,10 @@ import (
 	"runtime/debug"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	etcdbackend "go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -27,20 +24,6 @@ const (
 	// scrubPage is how many values it reads at a time. Other reads wait meanwhile.
 	scrubPage = 1000
 )
-
-// checkValue judges one revision of one key, as the database has it. Like etcd, it panics on a malformed revision.
-func checkValue(revision, data []byte) (unchecked bool, err error) {
-	var stored mvccpb.KeyValue
-	deleted, number := mvcc.IsTombstone(revision), mvcc.BytesToRev(revision).Main
-	if proto.Unmarshal(data, &stored) != nil || len(stored.ProtoReflect().GetUnknown()) > 0 || stored.Lease != 0 ||
-		deleted != (stored.Version == 0) || !deleted && stored.ModRevision != number {
-		return false, fmt.Errorf("revision %d is damaged", number)
-	}
-	if !deleted {
-		_, unchecked, err = kv.CutChecksum(stored.Key, stored.Value)
-	}
-	return unchecked, err
-}
 
 // scrub checks the database, and returns the first damage that has ever been found in it. A check
 // of a large one is not repeated at once, so a caller that gave up meanwhile succeeds at its next try.
@@ -71,29 +54,47 @@ func (n *raftNode) checkDatabase() (err error) {
 			err = nil // etcd has closed it meanwhile
 		}
 	}()
+	compacted, settled := readCompaction(database)
 	end := mvcc.RevToBytes(mvcc.Revision{Main: n.server.KV().Rev() + 1}, mvcc.NewRevBytes())
 	// etcd puts the latest values, which are still in memory, in front of any page. So the pages end before those.
-	if first, _ := readPage(database, []byte{0}, end, 1); len(first) > 0 {
-		if earlier, _ := readPage(database, []byte{0}, first[0], 1); len(earlier) > 0 {
+	if first, _ := readPage(database, []byte{0}, end, 1, newAudit(0)); len(first) > 0 {
+		if earlier, _ := readPage(database, []byte{0}, first[0], 1, newAudit(0)); len(earlier) > 0 {
 			end = first[0]
 		}
 	}
+	values := newAudit(compacted)
 	for from := []byte{0}; ; {
-		revisions, err := readPage(database, from, end, scrubPage)
-		if err != nil || len(revisions) < scrubPage {
+		revisions, err := readPage(database, from, end, scrubPage, values)
+		if err != nil {
 			return err
+		}
+		if len(revisions) < scrubPage {
+			break
 		}
 		from = append(revisions[scrubPage-1], 0)
 	}
+	if now, _ := readCompaction(database); !settled || now != compacted {
+		return nil // A value may have been read, and the mark of its deletion been dropped before its turn.
+	}
+	return values.end()
 }
 
-// readPage checks some values, and returns their revisions.
-func readPage(database etcdbackend.Backend, from, end []byte, limit int64) (revisions [][]byte, err error) {
+// readCompaction returns the revision up to which etcd may drop what has been replaced, and whether it is done with that.
+func readCompaction(database etcdbackend.Backend) (revision int64, settled bool) {
+	tx := database.ConcurrentReadTx()
+	defer tx.RUnlock()
+	revision, _ = mvcc.UnsafeReadScheduledCompact(tx)
+	finished, _ := mvcc.UnsafeReadFinishedCompact(tx)
+	return revision, finished == revision
+}
+
+// readPage adds some values to an audit, and returns their revisions.
+func readPage(database etcdbackend.Backend, from, end []byte, limit int64, to *audit) (revisions [][]byte, err error) {
 	tx := database.ConcurrentReadTx()
 	defer tx.RUnlock()
 	keys, values := tx.UnsafeRange(schema.Key, from, end, limit)
 	for i, key := range keys {
-		if _, err := checkValue(key, values[i]); err != nil {
+		if err := to.add(key, values[i]); err != nil {
 			return nil, err
 		}
 		revisions = append(revisions, bytes.Clone(key))

@@ -50,12 +50,13 @@ const (
 
 	WitnessKey = "witness/" // wire.WitnessRecord; package witness writes it
 
+	keyPulse = kv.CensusKey // kv.Census; the leader writes it to learn that writes work
+
 	keyInventory = "inventory/" // + term's number/serial: digests of hosts, four bytes each
 
 	// These have no value. All that matters is that they were written.
 	keyAdmissions = "admissions/" // + tenant, or nothing for the cluster: by each batch that admits or queues
 	keyDependents = "resting/"    // + tenant: by each batch in which one of its new crawls has a base
-	keyPulse      = "pulse/"      // by the leader, to learn that writes work
 	keyRenderers  = "renderers/"  // it exists while the cluster has renderers, and for a while after
 )
 

@@ -74,7 +74,8 @@ func (t *Tx) Within(term Term, decide func(*Tx)) error {
 }
 
 // Pulse is a write that changes nothing. It tells the leader that writes get through.
-func (t *Tx) Pulse() { t.touch(keyPulse) }
+// It carries a census, by which a coordinator can tell that its disk has lost a key.
+func (t *Tx) Pulse() { t.putBytes(keyPulse, kv.Census{Revision: t.revision, Sum: t.marks}.Encode()) }
 
 // hear notes a renewal. A worker that is late and yet comes back is probably short of CPU, and to end its lease would
 // add to the work. So it may be silent for three times as long as it lately was, which fades by half in 17 s.

@@ -42,6 +42,7 @@ type State struct {
 	loaded   int64            // the revision since which it has followed every change
 	stamps   map[string]stamp // of every key
 	bytes    int64            // of all keys and values
+	marks    uint64           // of all keys, summed: see kv.Census
 
 	crawls      map[string]*crawlState
 	files       map[string][]*wire.SealedFile // by crawl, in order
@@ -210,13 +211,14 @@ func (s *State) apply(now time.Time, changes []change) {
 	for i := range changes {
 		c := &changes[i]
 		s.revision = max(s.revision, c.Revision)
-		s.bytes -= s.stamps[c.Key].bytes
+		old, digest := s.stamps[c.Key], kv.KeyDigest([]byte(c.Key))
 		if c.Version == 0 {
 			delete(s.stamps, c.Key)
 		} else {
 			s.stamps[c.Key] = stamp{c.Revision, c.Version, int64(len(c.Key) + len(c.Value))}
 		}
-		s.bytes += s.stamps[c.Key].bytes
+		s.bytes += s.stamps[c.Key].bytes - old.bytes
+		s.marks += kv.Mark(digest, s.stamps[c.Key].revision) - kv.Mark(digest, old.revision)
 		if Durable(c.Key) {
 			s.witness.noteChange(now, c.Revision)
 		}
