@@ -13,9 +13,17 @@ The witness stores each object twice, reads a snapshot back before it deletes an
 
 Older values get their checksums when the coordinators first convene. At that convening the members compare the offered database with their own, and a majority
 outvotes a convener that differs (`member/dissent.go`). A lone coordinator has nothing to compare with. Each member keeps its old directory as `ledger/kept`.
-The checksums do not notice damage to the database's own structure that drops whole values and leaves a valid tree.
+
+**Checked independently,** by flipping a bit in each of 50,000 bytes of a real database. Checksums were not enough. A wrong bit in bbolt's own structure made the check loop until it had taken 13 GB, at every start.
+Others hid whole values, or passed and would have made etcd panic on each member that got the copy. So there are three more checks, at rest and in each scrub.
+- `member/tree.go` reads the pages' structure before bbolt does.
+- The leader's pulse carries a census, a sum over all keys and their revisions (`kv/census.go`). The database must match it, and must have each revision since its last compaction (`member/audit.go`).
+- etcd's own records, of members and versions, must be readable.
+
+Still unchecked are etcd's note of the last entry that it applied, the end of a database that has never been compacted, and `guard.json`. Damage there can make an older log win, which the witness mends as it does for an old disk.
 
 **Tests.** `member/damage_test.go`, `witness/damage_test.go`, and `TestAnyWrongBitOfAValueIsNoticedOrHarmless`. Objects of an older epoch that come back did no harm before either.
+`TestAWrongBitInADatabasesStructureIsNoticedOrHarmless` has the structure, and `TestUsersLoseNothingToBadCopiesOfTheLedger` of `internal/faulttest` spoils the witness's objects under seeds.
 `TestADamagedOrMissingObjectStopsTheRestore` now spoils both copies.
 
-**Cost.** 12 bytes for each value, and at most a hundredth of a core. The witness makes twice as many uploads, in parallel, and compacts twice as often, so the store holds no more objects.
+**Cost.** 12 bytes for each value, some tens of bytes of memory for each key during a check, and at most a hundredth of a core. The witness makes twice as many uploads, in parallel, and compacts twice as often, so the store holds no more objects.

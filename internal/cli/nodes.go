@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/gate"
+	"github.com/harborlight/fairshare/internal/ledger/member"
 	"github.com/harborlight/fairshare/internal/worker"
 )
 
@@ -110,7 +111,7 @@ func coordinatorCommand() *cobra.Command {
 				return usageError("--peers must list every coordinator, this one (%s) included", cfg.Name)
 			}
 			tuneForCoordinator()
-			cfg.Log = logs.logger().With("node", cfg.Name)
+			cfg.Log, cfg.Restart = logs.logger().With("node", cfg.Name), member.RestartProcess
 			return stopped(cmd.Context(), coordinator.Run(cmd.Context(), cfg))
 		},
 	}

@@ -43,6 +43,7 @@ type Config struct {
 	TLSCert, TLSKey   string // files, if the API is to serve TLS
 	ReplayURL         string // of a copy of ReplayWeb.page, if there is one to link to
 	Upkeep            upkeep.Policy
+	Restart           func() error // as in member.Config
 	Log               *slog.Logger
 
 	// Where the receivers of webhooks may be, as in fetch.Config.
@@ -176,7 +177,7 @@ func serveAPI(ctx context.Context, cfg Config, c *Coordinator, listener net.List
 func runOnMember(ctx context.Context, cfg Config, c *Coordinator, identity *atomic.Pointer[string], joined *atomic.Pointer[member.Member]) error {
 	m, err := member.Start(ctx, member.Config{
 		Name: cfg.Name, Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise,
-		Peers: cfg.Peers, Replaces: cfg.Replaces, Secret: cfg.Secret, Store: c.parts.Store, Log: cfg.Log,
+		Peers: cfg.Peers, Replaces: cfg.Replaces, Secret: cfg.Secret, Store: c.parts.Store, Log: cfg.Log, Restart: cfg.Restart,
 	})
 	if err != nil {
 		return fmt.Errorf("join the ledger: %w", err)

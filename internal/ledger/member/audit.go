@@ -1,10 +1,18 @@
 package member
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/version"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
@@ -19,6 +27,7 @@ type audit struct {
 	marks  map[uint64]uint64 // by the digest of each key that exists
 	sum    uint64
 	sums   map[int64]uint64 // after each revision, from compacted on
+	last   int64            // the latest revision
 	census kv.Census
 }
 
@@ -46,14 +55,49 @@ func (a *audit) add(revision, data []byte) error {
 		a.marks[key] = kv.Mark(key, number)
 		a.sum += a.marks[key]
 	}
-	a.sums[max(number, a.compacted)] = a.sum
+	a.last, a.sums[max(number, a.compacted)] = number, a.sum
 	return err
 }
 
 // end follows the last value.
 func (a *audit) end() error {
+	// These two need no census, which may be among what is lost. Revision 1 is that of an empty ledger.
+	if a.last < a.compacted && a.compacted > 1 {
+		return fmt.Errorf("its values end before revision %d", a.compacted)
+	}
+	for revision := max(a.compacted, 1) + 1; revision < a.last; revision++ {
+		if _, ok := a.sums[revision]; !ok {
+			return fmt.Errorf("revision %d is missing", revision)
+		}
+	}
 	if at := a.census.Revision; at > 0 && at >= a.compacted && a.sums[at] != a.census.Sum {
 		return fmt.Errorf("it does not have the keys that it had at revision %d", at)
+	}
+	return nil
+}
+
+// checkRecord fails for one of etcd's own records on which etcd would end the process. They have no checksums.
+func checkRecord(bucket, key, value []byte) error {
+	sound := true
+	switch {
+	case bytes.Equal(bucket, schema.Members.Name()):
+		var m membership.Member
+		err := json.Unmarshal(value, &m)
+		_, urlErr := types.NewURLs(m.PeerURLs)
+		sound = err == nil && urlErr == nil && m.ID.String() == string(key)
+	case bytes.Equal(bucket, schema.MembersRemoved.Name()):
+		_, err := types.IDFromString(string(key))
+		sound = err == nil
+	case bytes.Equal(key, schema.MetaConfStateName):
+		sound = json.Unmarshal(value, new(raftpb.ConfState)) == nil
+	case bytes.Equal(key, schema.ScheduledCompactKeyName), bytes.Equal(key, schema.FinishedCompactKeyName):
+		sound = mvcc.BytesToRev(value).Main >= 0
+	case bytes.Equal(key, schema.ClusterClusterVersionKeyName), bytes.Equal(key, schema.MetaStorageVersionName):
+		// The first release wrote those in the middle, and its data must stay readable.
+		sound = slices.Contains([]string{version.MinClusterVersion, "3.6.0", "3.7.0", version.Cluster(version.Version) + ".0"}, string(value))
+	}
+	if !sound {
+		return fmt.Errorf("etcd's record %q is damaged", key)
 	}
 	return nil
 }

@@ -70,6 +70,7 @@ func runChild(encoded string) error {
 		return err
 	}
 	cfg.Member.Log = slog.New(crashingHandler{slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug}), cfg.CrashAt})
+	cfg.Member.Restart = member.RestartProcess
 	cfg.Member.BeforeSync(slowSyncs(cfg.Member))
 	m, err := member.Start(ctx, cfg.Member)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -65,13 +66,7 @@ func (m *Member) checkWitnessed(ctx context.Context) error {
 // without a ledger; and before it answers, so that none has data without a claim.
 func (m *Member) claimStore(ctx context.Context, cluster string) error {
 	if m.Status().Claimed {
-		// It does not claim again: an empty store is an unmounted or a mistyped one.
-		ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
-		defer cancel()
-		if err := store.CheckOwners(ctx, m.cfg.Store, cluster); errors.Is(err, store.ErrForeign) {
-			return fmt.Errorf("check --store: %w", err)
-		}
-		return nil
+		return m.recheckStore(ctx, cluster)
 	}
 	for {
 		err := m.claim(ctx, cluster)
@@ -92,6 +87,24 @@ func (m *Member) claimStore(ctx context.Context, cluster string) error {
 	r.Claimed = true
 	defer m.publishRecord()
 	return m.disk.save(r)
+}
+
+// recheckStore stops a member that has just been started with a mistyped or an unmounted store. Once it has
+// served, a wrong store is an outage like any other, and so is one wrong gateway: store.Bind keeps calls from those.
+func (m *Member) recheckStore(ctx context.Context, cluster string) error {
+	if wait.Closed(m.ready) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
+	defer cancel()
+	check := store.CheckOwners
+	if owners, _ := store.Owners(ctx, m.cfg.Store); slices.Contains(owners, cluster) {
+		check = store.CheckOwner // which asks only a gateway that has the claim
+	}
+	if err := check(ctx, m.cfg.Store, cluster); errors.Is(err, store.ErrForeign) {
+		return fmt.Errorf("check --store: %w", err)
+	}
+	return nil
 }
 
 func (m *Member) claim(ctx context.Context, cluster string) error {

@@ -11,12 +11,14 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/bbolt"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/member"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 const markerKey, markerValue = "the-key/", "the value"
@@ -155,7 +157,7 @@ func TestOneWrongBitFromAReleaseWithoutChecksumsIsOutvoted(t *testing.T) {
 	wantMarker(t, members)
 }
 
-// hideValues lowers the count of values in each leaf of a member's database that has a text. The tree stays valid.
+// hideValues lowers the count of values in each leaf of a member's database that has a text.
 func hideValues(t *testing.T, cfg member.Config, text string) {
 	const header, leaf = 16, 2
 	c := &cluster{t: t}
@@ -177,6 +179,25 @@ func hideValues(t *testing.T, cfg member.Config, text string) {
 		}
 		return found
 	})
+}
+
+// dropValue takes a value out of a stopped member's database, as a page from an earlier time would, and leaves a perfect tree.
+func dropValue(t *testing.T, cfg member.Config, text string) {
+	c := &cluster{t: t}
+	files, _ := filepath.Glob(cfg.Dir + "/ledger/etcd-*/member/snap/db")
+	for _, name := range files {
+		db, err := bbolt.Open(name, 0o600, nil)
+		c.must(err)
+		c.must(errors.Join(db.Update(func(tx *bbolt.Tx) error {
+			values := tx.Bucket([]byte("key")).Cursor()
+			for revision, value := values.Last(); revision != nil; revision, value = values.Prev() {
+				if bytes.Contains(value, []byte(text)) {
+					return values.Delete()
+				}
+			}
+			return errors.New("the database lacks the value")
+		}), db.Close()))
+	}
 }
 
 // writeCounted writes keys that fill many pages, and then what a leader's pulse would. It returns how many keys there are.
@@ -226,7 +247,7 @@ func TestADiskThatHasLostAWholeValueIsNotCopied(t *testing.T) {
 		members[(i+1)%3].Close()
 		members[(i+2)%3].Close()
 		members[i].Close()
-		hideValues(t, configs[i], markerValue)
+		dropValue(t, configs[i], markerValue)
 		members = startAll(t, configs...)
 	}
 	wantKeys(t, members, keys)
@@ -241,4 +262,21 @@ func TestADiskThatHasLostAWholeValueIsNotCopied(t *testing.T) {
 	members[other].Close()
 	members[other] = startAll(t, configs[other])[0]
 	wantKeys(t, members, keys)
+}
+
+func TestALoneCoordinatorNoticesAWrongBitFromAReleaseWithoutChecksums(t *testing.T) {
+	cfg := inProcess(t, 1)[0]
+	m := startAll(t, cfg)[0]
+	(&cluster{t: t}).eventually("a write", func() bool {
+		_, err := m.Client().Put(t.Context(), markerKey, markerValue)
+		return err == nil
+	})
+	m.Close()
+	startAll(t, cfg)[0].Close()
+	flipBit(t, cfg, markerValue)
+	var breach error
+	if !hasMarker(t, startAll(t, cfg)[0]) {
+		breach = errors.New("it serves a wrong value")
+	}
+	knownbug.Shows(t, "L4 (a lone coordinator's damage at the upgrade)", breach)
 }

@@ -12,9 +12,9 @@ import (
 	"strings"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"github.com/harborlight/fairshare/internal/wire"
-	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 // Within DIR/ledger.
@@ -23,6 +23,7 @@ const (
 	certificateFile = "node.crt"
 	keyFile         = "node.key"
 	probeFile       = "probe"
+	roomFile        = "room"
 	keptDir         = "kept"
 	dataPrefix      = "etcd-"
 )
@@ -62,7 +63,7 @@ type disk struct {
 	keep bool
 }
 
-func openDisk(parent string, security *rpc.Security, log *slog.Logger) (*disk, error) {
+func openDisk(parent string, log *slog.Logger) (*disk, error) {
 	d := &disk{dir: filepath.Join(parent, "ledger")}
 	if err := makeDir(d.dir); err != nil {
 		return nil, err
@@ -84,8 +85,6 @@ func openDisk(parent string, security *rpc.Security, log *slog.Logger) (*disk, e
 		return nil, fmt.Errorf("%s has data of format %d, and this release knows only up to %d; run the newer release, as this one could lose saved pages",
 			parent, d.record.Format, wire.Format)
 	}
-	certificate, key := security.PEM()
-	err = errors.Join(err, os.WriteFile(d.path(certificateFile), certificate, 0o600), os.WriteFile(d.path(keyFile), key, 0o600))
 	if err != nil {
 		d.close()
 		return nil, err
@@ -99,6 +98,18 @@ func (d *disk) path(name string) string { return filepath.Join(d.dir, name) }
 
 // dataDir is where etcd keeps an identity's data.
 func (d *disk) dataDir(id uint64) string { return d.path(fmt.Sprintf("%s%016x", dataPrefix, id)) }
+
+// checkRoom fails if the disk could not hold a new identity's log and as much again, which etcd sets aside at once.
+func (d *disk) checkRoom() error {
+	file, err := os.Create(d.path(roomFile))
+	if err == nil {
+		err = errors.Join(fileutil.Preallocate(file, 2*wal.SegmentSizeBytes, true), file.Close(), os.Remove(file.Name()))
+	}
+	if isFull(err) {
+		return fmt.Errorf("this coordinator's disk is full: %w", err)
+	}
+	return nil // The step that follows will report anything else.
+}
 
 // save replaces the record, atomically and durably. After an error either may be
 // on the disk, so the data of both must be kept.

@@ -12,8 +12,9 @@ import (
 // newEtcdLogger routes etcd's log to ours. etcd warns of every failed message to
 // a member that is down, and logs errors for changes of membership that are
 // simply tried again, so all that is demoted, and sampled too.
-func newEtcdLogger(log *slog.Logger) *zap.Logger {
-	return zap.New(zapcore.NewSamplerWithOptions(slogCore{log.With("from", "etcd")}, 10*time.Second, 3, 0))
+func newEtcdLogger(cfg Config) *zap.Logger {
+	return zap.New(zapcore.NewSamplerWithOptions(slogCore{cfg.Log.With("from", "etcd")}, 10*time.Second, 3, 0),
+		zap.WithFatalHook(lastResort{cfg, zapcore.WriteThenFatal}), zap.WithPanicHook(lastResort{cfg, zapcore.WriteThenPanic}))
 }
 
 type slogCore struct{ log *slog.Logger }

@@ -20,6 +20,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/pkg/v3/pbutil"
+	etcdbackend "go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
@@ -134,6 +135,9 @@ func readDatabase(path string) (history, error) {
 	if err != nil {
 		return history{}, err
 	}
+	if err := checkTree(path); err != nil {
+		return history{}, err
+	}
 	db, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
 	if err != nil {
 		return history{}, err
@@ -150,14 +154,17 @@ func readDatabase(path string) (history, error) {
 		}
 		// Visit every page, so that a broken tree or value is found before all members copy it.
 		return tx.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
+			if !slices.ContainsFunc(schema.AllBuckets, func(known etcdbackend.Bucket) bool { return slices.Equal(name, known.Name()) }) {
+				return fmt.Errorf("the name of bucket %q is damaged", name)
+			}
 			isMembers := slices.Equal(name, schema.Members.Name())
 			isValues := slices.Equal(name, schema.Key.Name())
 			return bucket.ForEach(func(key, value []byte) error {
 				if isValues {
 					return values.add(key, value)
 				}
-				if !isMembers {
-					return nil
+				if err := checkRecord(name, key, value); err != nil || !isMembers {
+					return err
 				}
 				id, err := types.IDFromString(string(key))
 				h.Members = append(h.Members, uint64(id))

@@ -38,6 +38,8 @@ type Config struct {
 	Secret   string
 	Store    store.Store
 	Log      *slog.Logger
+	// Restart is RestartProcess if the process is the member's own. If it is nil, a full disk ends the process.
+	Restart func() error `json:"-"`
 
 	beforeSync func() // if set, a test makes the disk seem slow with it
 }
@@ -105,7 +107,7 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	disk, err := openDisk(cfg.Dir, security, cfg.Log)
+	disk, err := openDisk(cfg.Dir, cfg.Log)
 	if err != nil {
 		return nil, err
 	}
@@ -127,6 +129,7 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 	go func() {
 		defer close(m.done)
 		m.err = m.run(life)
+		cfg.restartIfFull(m.err)
 		closePorts()
 		m.caller.close()
 		m.client.Close()

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/fairshare/internal/ledger/member"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -227,4 +228,39 @@ func TestAMemberStartsWhileItsProcessStartsOthers(t *testing.T) {
 	for range 12 {
 		startAll(t, inProcess(t, 1)...)[0].Close()
 	}
+}
+
+func TestAWrongStoreIsOnlyAnOutageToAMemberThatHasServed(t *testing.T) {
+	configs := inProcess(t, 3)
+	own := storetest.New()
+	members := startAll(t, configs...)
+	claim := store.OwnerPrefix + members[0].Status().Cluster
+	closeAll(members)
+	configs[0].Store = own
+	(&cluster{t: t}).must(store.Write(t.Context(), own, claim, nil))
+	members = startAll(t, configs...)
+	writeMarker(t, members[0])
+
+	(&cluster{t: t}).must(own.Delete(t.Context(), claim))
+	closeAll(members[1:])
+	before := members[0].Status().Promised
+	startAll(t, configs[1:]...)
+	(&cluster{t: t}).eventually("it to serve again, or to stop", func() bool {
+		status := members[0].Status()
+		return status.Promised > before && status.Serving || members[0].Err() != nil
+	})
+	if err := members[0].Err(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestOneWrongGatewayDoesNotKeepACoordinatorFromStarting(t *testing.T) {
+	cfg, theirs := inProcess(t, 1)[0], storetest.New()
+	startAll(t, cfg)[0].Close()
+	(&cluster{t: t}).must(store.Write(t.Context(), theirs, store.OwnerPrefix+"theirs", nil))
+	gateways := []http.Handler{storetest.Gateway(cfg.Store), storetest.Gateway(theirs)}
+	var err error
+	cfg.Store, err = storetest.OpenS3(t.Context(), len(gateways), func(i int) http.Handler { return gateways[i] })
+	(&cluster{t: t}).must(err)
+	startAll(t, cfg)
 }

@@ -3,18 +3,13 @@ package member
 import (
 	"log/slog"
 	"testing"
-
-	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
 // restart returns a waiting member on dir, without ports or goroutines.
 func restart(t *testing.T, dir string) *Member {
-	security, err := rpc.NewLedgerSecurity("secret")
-	if err != nil {
-		t.Fatal(err)
-	}
+	var err error
 	m := &Member{cfg: Config{Log: slog.Default()}}
-	if m.disk, err = openDisk(dir, security, m.cfg.Log); err != nil {
+	if m.disk, err = openDisk(dir, m.cfg.Log); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(m.disk.close)

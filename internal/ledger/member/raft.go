@@ -2,9 +2,11 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -54,7 +56,11 @@ func startRaft(cfg Config, d *disk, id identity) (*raftNode, error) {
 	if err != nil {
 		return nil, err
 	}
-	log := newEtcdLogger(cfg.Log)
+	certificate, key := security.PEM()
+	if err := errors.Join(os.WriteFile(d.path(certificateFile), certificate, 0o600), os.WriteFile(d.path(keyFile), key, 0o600)); err != nil {
+		return nil, err
+	}
+	log := newEtcdLogger(cfg)
 	server, err := etcdserver.NewServer(config.ServerConfig{
 		Name: cfg.Name, DataDir: d.dataDir(id.ID), PeerURLs: urls, Logger: log,
 		PeerTLSInfo: transport.TLSInfo{

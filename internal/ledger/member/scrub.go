@@ -5,6 +5,7 @@ package member
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	etcdbackend "go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 
@@ -54,6 +56,12 @@ func (n *raftNode) checkDatabase() (err error) {
 			err = nil // etcd has closed it meanwhile
 		}
 	}()
+	if err := checkLiveTree(datadir.ToBackendFileName(n.server.Cfg.DataDir)); err != nil {
+		return err
+	}
+	if err := checkRecords(database); err != nil {
+		return err
+	}
 	compacted, settled := readCompaction(database)
 	end := mvcc.RevToBytes(mvcc.Revision{Main: n.server.KV().Rev() + 1}, mvcc.NewRevBytes())
 	// etcd puts the latest values, which are still in memory, in front of any page. So the pages end before those.
@@ -77,6 +85,16 @@ func (n *raftNode) checkDatabase() (err error) {
 		return nil // A value may have been read, and the mark of its deletion been dropped before its turn.
 	}
 	return values.end()
+}
+
+// checkRecords checks those of etcd's own that a newcomer would be sent.
+func checkRecords(database etcdbackend.Backend) (err error) {
+	tx := database.ConcurrentReadTx()
+	defer tx.RUnlock()
+	for _, bucket := range []etcdbackend.Bucket{schema.Meta, schema.Cluster, schema.Members, schema.MembersRemoved} {
+		err = cmp.Or(err, tx.UnsafeForEach(bucket, func(key, value []byte) error { return checkRecord(bucket.Name(), key, value) }))
+	}
+	return err
 }
 
 // readCompaction returns the revision up to which etcd may drop what has been replaced, and whether it is done with that.

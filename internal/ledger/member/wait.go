@@ -148,6 +148,9 @@ func (m *Member) join(ctx context.Context, s survey) error {
 	if self := s[m.cfg.Name]; self.Claimed && self.Cluster != leader.Cluster {
 		return fmt.Errorf("%s belongs to another cluster than %s does; empty it to join", m.cfg.Dir, leader.Name)
 	}
+	if err := m.disk.checkRoom(); err != nil { // or each try would change the membership
+		return err
+	}
 	var id identity
 	request := admitRequest{Name: m.cfg.Name, Address: m.cfg.Advertise, Replaces: m.cfg.Replaces}
 	if err := m.caller.call(ctx, m.cfg.Peers[leader.Name], admitPath, changeTimeout, request, &id); err != nil {
@@ -292,6 +295,7 @@ func (m *Member) promise(o offer, database io.Reader) error {
 	m.publishRecord()
 	m.disk.tidy()
 	if err := o.History.write(m.disk.dataDir(o.Identity.ID), o.Identity, database); err != nil {
+		os.RemoveAll(m.disk.dataDir(o.Identity.ID)) // or a disk that it has filled would have no room for the next promise
 		return err
 	}
 	if err := checkCopy(m.disk.dataDir(o.Identity.ID), o.History); err != nil {
