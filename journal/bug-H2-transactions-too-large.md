@@ -14,3 +14,5 @@ accepts enough for the largest old records. Anything beyond that is logged and r
 in `internal/ledger`, and `TestALargeTransactionTravelsAlone` in `ledger/kv`.
 
 **Cost.** One more kind of key. Old records are read as they are.
+
+**Checked independently.** The diff was read for decisions that could still exceed a transaction, and none was found.

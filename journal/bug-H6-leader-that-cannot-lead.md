@@ -9,3 +9,5 @@
 | 300 workers that started together wedged a well-used Ceph by listing it | It was mended before: a worker reads one object (`store.CheckClaim`). That has not been tried again with 300 workers | the store's tests of `CheckClaim` |
 
 **Cost.** None while the store works. A leader that has lost it is replaced within about half a minute, or within minutes if calls to the store hang.
+
+**Checked independently.** The tests of the handover and of the status failed with their fixes taken out.

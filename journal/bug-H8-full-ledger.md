@@ -10,3 +10,5 @@ of whoever has more than an equal part, and from 4 GiB on everyone's. Commits, c
 **Tests.** `TestALedgerThatWasOnceFullTakesWritesAgain` in `ledger/member`, and `TestANearlyFullLedgerRefusesNewCrawlsUntilThereIsRoom` in `ledger/rules`. The real 4 GiB were not filled.
 
 **Cost.** Eight bytes of memory for each key.
+
+**Checked independently.** Both tests failed with their fixes taken out.

@@ -9,3 +9,5 @@
 **Tests.** `TestOldAndEmptyDisksCatchUpAndFenceTheHolder` and `TestNoCountFallsUnderSeededFaults`. One of the planted bugs of `internal/faulttest` takes the comparison with the store out.
 
 **Cost.** Counts trail by about 100 ms, and coordinators that have lost their quorum to restarts serve only once the store answers.
+
+**Checked independently.** Old and empty disks are among the seeded faults of `internal/faulttest`. What the witness cannot cover has tests that are expected to fail, in `witness/limits_test.go`.

@@ -12,3 +12,5 @@ with `again`, so that the others' answer does not wait, and its worker sends it 
 and `TestACommitThatIsHandedBackIsSentAgainAlone` in `worker/ship`.
 
 **Cost.** Nothing without conflicts. Beside such a tenant a commit takes about 100 ms longer. `CommitResult` has a new field.
+
+**Checked independently.** The diff was read, and the resend's test failed with the resend taken out.

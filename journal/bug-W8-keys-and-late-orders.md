@@ -6,8 +6,11 @@
 | At the design target a key lasted for under three hours | Only 500,000 were kept | None goes early. Each counts against its tenant's bytes in the ledger, so a tenant gets 429 beyond two million a day | `TestAFloodOfIdempotencyKeysExpiresNoneEarlyAndIsRefused` |
 | A late copy undid a newer change of a tenant's limits or token, or of a host | The operator's calls took no keys, and the dashboard sent none | They take them now. The client and the dashboard send them, and repeat the call until it is answered | `TestALateCopyOfAnOperatorsOrderUndoesNothing` |
 | A leader that froze for over an hour while it retired a crawl stored its record after it had been deleted | The ledger forgot the deletion after an hour | A leader notes in the ledger which records it is about to store. Unless that same term says that it is done, the crawl's deletion is never forgotten | `TestALeaderThatThawsHoursLaterBringsNoDeletedCrawlBack` |
+| A late copy took effect after 64 later changes of its crawl | The record holds only 64 keys | A key that leaves the record stays in the ledger for another day, and counts as the others do | `TestAChangesKeyOutlastsAnyNumberOfLaterOnesAndThenExpires` |
 
-A late copy that has no key cannot be told from a new order, and still takes effect.
+A late copy that has no key cannot be told from a new order, and still takes effect (`TestALateChangeWithoutAKeyUndoesNothing`, expected to fail).
 
 **Cost.** Keys take the coordinators' memory for a whole day: by estimate, 2 to 3 GiB if 50 crawls a second all have one. `--keep-keys` shortens that.
 Retiring takes one more transaction for each 128 crawls, and a leader that dies in the middle leaves a small key for each of its batch.
+
+**Checked independently.** That added the last row, and a test of the dashboard's repeats, `TestAnOrderThatGetsNoAnswerIsRepeatedUnderItsKey`. Each test failed with its fix taken out.

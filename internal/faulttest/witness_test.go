@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
@@ -324,4 +325,65 @@ func (h *heads) judgeDelays(calm func(interval) bool) {
 	if len(h.unwitnessed) > 0 {
 		h.c.breach("a commit at %v was never shown", h.unwitnessed[0].written)
 	}
+}
+
+func TestAReadShowsNoChangeThatTheStoreIsAboutToWitness(t *testing.T) {
+	oneCrawl := func(r *run) {
+		r.users, r.users[0].plan, r.users[0].arrival = r.users[:1], nil, 0
+		r.users[0].site.latency = max(r.users[0].site.latency, second)
+	}
+	forSeeds(t, 1, oneCrawl, func(r *run, _ *dice) {
+		r.sleep(2 * second)
+		u, server := r.users[0], r.process("c0").api
+		r.during("the witness is slow", func() {
+			defer r.impose(condition{store: func(node string, op storetest.Op, f *storetest.Fault) {
+				if !isWorker(node) && op == storetest.Put {
+					f.Delay = 200 * ms
+				}
+			}})()
+			for name, read := range map[string]func(){
+				"a status": func() { _, _ = server.Crawl(r.ctx, u.caller(), u.crawlID()) },
+				"a list":   func() { _, _ = server.ListCrawls(r.ctx, u.caller(), api.CrawlQuery{Limit: 10}) },
+			} {
+				_, err := server.UpdateCrawl(r.ctx, u.caller(), u.crawlID(), func(*crawl.Spec) error { return nil })
+				check(err)
+				began := r.now()
+				if read(); r.now()-began < 50*ms {
+					r.breach("%s showed a change before the store could have it", name)
+				}
+			}
+		})
+		r.awaitCrawls()
+	})
+}
+
+// One copy of many of the ledger's objects is damaged or lost, and the coordinators return on other disks.
+func TestUsersLoseNothingToBadCopiesOfTheLedger(t *testing.T) {
+	forSeeds(t, seeds(t)/4, nil, func(r *run, d *dice) {
+		own := d.split()
+		var done atomic.Bool
+		r.beside(func() {
+			for judged := map[string]bool{}; !done.Load(); r.sleep(d.between(0, 300*ms)) {
+				objects := r.objects.Objects()
+				for i := 1; i < len(objects); i++ {
+					first, twin := objects[i-1], objects[i]
+					if !strings.HasPrefix(first.Name, "ledger/") || twin.Name != first.Name+".twin" || judged[first.Name] {
+						continue
+					}
+					judged[first.Name] = true
+					switch name := pick(d, first.Name, twin.Name); d.below(3) {
+					case 0:
+						r.objects.Corrupt(name, int64(d.below(int(first.Size))))
+					case 1:
+						_ = r.objects.Store.Delete(r.ctx, name) // this view has no faults
+					}
+				}
+			}
+		}, func() {
+			defer done.Store(true)
+			for range 3 {
+				r.during("the coordinators return on other disks", func() { r.swapDisks(own, r.coordinators) })
+			}
+		})
+	})
 }

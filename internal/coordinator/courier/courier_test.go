@@ -3,6 +3,7 @@ package courier_test
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -19,6 +20,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -122,4 +124,46 @@ func TestAConnectionServesOneWebhook(t *testing.T) {
 			t.Errorf("%d events came on %d connections", posts.Load(), connections.Load())
 		}
 	})
+}
+
+func TestAWebhookGetsLaterEventsWhateverBecameOfOne(t *testing.T) {
+	for bug, secret := range map[string]string{"H11 (a receiver refuses one event)": "old", "H11 (webhooks after a change of the cluster's secret)": "new"} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			client, l := ledgertest.NewCluster().Client(0), ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
+			var tasks sync.WaitGroup
+			defer func() { cancel(); tasks.Wait(); client.Settle() }()
+			tasks.Go(func() { _ = l.Run(ctx, client) })
+			term := must(l.Lead(ctx, "leader"))
+			must(l.CreateWebhook(ctx, "library", &wire.Webhook{Url: "http://hooks.test/", Secret: ledger.Cipher("old").Encrypt("whsec_c2VjcmV0")}, ""))
+			spec := crawl.DefaultSpec()
+			spec.Seeds = []string{"http://a.test/"}
+			first := must(l.Submit(ctx, "library", spec, "")).ID
+			time.Sleep(time.Second)
+			must(l.Submit(ctx, "library", spec, ""))
+
+			var accepted atomic.Bool
+			dialer := must(fetch.NewDialer(fetch.Config{Dial: func(context.Context, string, string) (net.Conn, error) {
+				near, far := net.Pipe()
+				tasks.Go(func() {
+					defer far.Close()
+					status, request := 204, must(http.ReadRequest(bufio.NewReader(far)))
+					if refused := strings.Contains(string(must(io.ReadAll(request.Body))), first); refused && secret == "old" {
+						status = 400
+					} else if !refused {
+						accepted.Store(true)
+					}
+					fmt.Fprintf(far, "HTTP/1.1 %d\r\nConnection: close\r\nContent-Length: 0\r\n\r\n", status)
+				})
+				return near, nil
+			}}))
+			tasks.Go(func() { _ = courier.Run(ctx, term, dialer, ledger.Cipher(secret)) })
+			time.Sleep(10 * time.Minute)
+			var breach error
+			if !accepted.Load() {
+				breach = errors.New("the second crawl's event has not arrived")
+			}
+			knownbug.Shows(t, bug, breach)
+		})
+	}
 }

@@ -457,3 +457,27 @@ func TestLibrarianRetriesACrawlAndRepeatsIt(t *testing.T) {
 	b.press("Delete for good")
 	b.sees("is deduplicated against this one")
 }
+
+func TestAnOrderThatGetsNoAnswerIsRepeatedUnderItsKey(t *testing.T) {
+	cluster, b := open(t)
+	b.signIn(cluster.Token)
+	b.press("New crawl")
+	b.fill("Seeds", localtest.Seed("slow.test", 100_000))
+	b.press("Start crawl")
+	b.focus("Suspend")
+	b.js(`window.keys = [];
+		const send = fetch;
+		window.fetch = async (url, request) => {
+			if (request.method !== "POST") return send(url, request);
+			const tries = keys.push(request.headers["Idempotency-Key"]);
+			if (tries === 1) throw new TypeError("no answer");
+			return tries === 2 ? new Response("{}", { status: 503 }) : send(url, request);
+		}; 0`)
+	b.press("Suspend")
+	b.sees("It was suspended")
+	b.press("Resume")
+	b.focus("Suspend")
+	if got := b.js(`[keys.slice(0, 3), keys].map((some) => new Set(some.filter(Boolean)).size).join()`); got != "1,2" {
+		t.Errorf("two orders had the keys %s", b.js(`keys.join()`))
+	}
+}

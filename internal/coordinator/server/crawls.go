@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -64,7 +65,16 @@ func (s *Server) owned(ctx context.Context, caller Caller, id string) (ledger.Cr
 
 // Crawl returns one of the caller's crawls.
 func (s *Server) Crawl(ctx context.Context, caller Caller, id string) (api.Crawl, error) {
-	return s.answer(s.owned(ctx, caller, id))
+	c, err := s.owned(ctx, caller, id)
+	s.confirmShown(ctx, c)
+	return s.answer(c, err)
+}
+
+// confirmShown has a read wait as the answer to a change does, if it shows one that the loss of disks could still undo.
+func (s *Server) confirmShown(ctx context.Context, crawls ...ledger.Crawl) {
+	if slices.ContainsFunc(crawls, func(c ledger.Crawl) bool { return c.Unwitnessed }) {
+		s.Confirm(ctx)
+	}
 }
 
 type createCrawlInput struct {
@@ -147,6 +157,7 @@ const maxPageBytes = 2 << 20
 // last id, so crawls that come and go meanwhile move no other crawl to another page.
 func (s *Server) ListCrawls(ctx context.Context, caller Caller, query api.CrawlQuery) (api.CrawlPage, error) {
 	crawls, next, err := s.cfg.Catalog.Crawls(ctx, ledger.Query{Tenant: caller.listsFor(query.Tenant), State: query.State, Before: query.Cursor, Limit: query.Limit})
+	s.confirmShown(ctx, crawls...)
 	page, size := api.CrawlPage{Crawls: make([]api.Crawl, 0, len(crawls)), Next: optional(next)}, 0
 	for i, c := range crawls {
 		if size > maxPageBytes {

@@ -115,7 +115,7 @@ func (a *Admission) Resume(id, key string) error {
 		return err
 	}
 	stopped := c.state() != crawl.Running && c.state() != crawl.Queued
-	record := c.recordForChange(key, stopped)
+	record, err := a.recordForChange(c, key, stopped)
 	switch {
 	case record == nil:
 	case stopped:
@@ -123,15 +123,16 @@ func (a *Admission) Resume(id, key string) error {
 	default:
 		a.putCrawl(id, record, c.head)
 	}
-	return nil
+	return err
 }
 
 // An Admission is a decision on a batch of crawls, which counts the places that it gives out.
 // A call of it that fails writes nothing, and so does not affect the others.
 type Admission struct {
 	*Tx
-	room     int // for more running crawls in the cluster
-	owed     int // of that room, to queued crawls that the leader is about to start
+	room     int            // for more running crawls in the cluster
+	owed     int            // of that room, to queued crawls that the leader is about to start
+	hidden   map[string]int // see hiddenStops
 	started  bool
 	accounts map[string]*account
 }
@@ -148,10 +149,11 @@ type account struct {
 
 // Admit lets admit decide on at most AdmissionBatch crawls, of which no two may be the same.
 func (t *Tx) Admit(admit func(*Admission)) {
-	a := &Admission{Tx: t, room: t.maxRunning() - t.count("", crawl.Running), accounts: map[string]*account{}}
+	a := &Admission{Tx: t, hidden: t.hiddenStops(), accounts: map[string]*account{}}
+	a.room = t.maxRunning() - t.count("", crawl.Running) - a.hidden[""]
 	for tenant, queue := range t.queues {
 		if tenant != "" {
-			a.owed += min(len(queue), max(0, t.tenantRoom(tenant)))
+			a.owed += min(len(queue), max(0, t.tenantRoom(tenant)-a.hidden[tenant]))
 		}
 	}
 	admit(a)
@@ -169,7 +171,7 @@ func (s *State) tenantRoom(tenant string) int {
 func (a *Admission) account(tenant string) *account {
 	if a.accounts[tenant] == nil {
 		queue := a.queues[tenant]
-		acc := &account{limits: a.tenant(tenant).GetLimits(), room: a.tenantRoom(tenant), queued: len(queue), round: a.round}
+		acc := &account{limits: a.tenant(tenant).GetLimits(), room: a.tenantRoom(tenant) - a.hidden[tenant], queued: len(queue), round: a.round}
 		if len(queue) > 0 {
 			acc.round = max(acc.round, a.crawlInQueue(queue[len(queue)-1]).record.Round)
 		}
@@ -258,10 +260,10 @@ func (a *Admission) StartQueued() { a.StartThese(a.NextQueued()) }
 
 // NextQueued returns the ids of the queued crawls whose turn it is.
 func (s *State) NextQueued() (ids []string) {
-	room := s.maxRunning() - s.count("", crawl.Running)
-	keys := s.firstQueued(min(room, AdmissionBatch), math.MaxInt32)
+	room, hidden := s.maxRunning()-s.count("", crawl.Running), s.hiddenStops()
+	keys := s.firstQueued(min(room-hidden[""], AdmissionBatch), math.MaxInt32, hidden)
 	if room <= 0 {
-		keys = s.firstQueued(AdmissionBatch, SafeRunning)
+		keys = s.firstQueued(AdmissionBatch, SafeRunning, hidden)
 	}
 	for _, key := range keys {
 		ids = append(ids, s.crawlInQueue(key).id)
@@ -290,10 +292,10 @@ func (a *Admission) StartThese(ids []string) {
 }
 
 // firstQueued returns the first n queue keys of crawls that their tenants have room for, if none may run more than most.
-func (s *State) firstQueued(n, most int) (keys []string) {
+func (s *State) firstQueued(n, most int, hidden map[string]int) (keys []string) {
 	for tenant, queue := range s.queues {
 		if tenant != "" {
-			room := min(s.tenantRoom(tenant), most-s.count(tenant, crawl.Running))
+			room := min(s.tenantRoom(tenant), most-s.count(tenant, crawl.Running)) - hidden[tenant]
 			keys = append(keys, queue[:max(0, min(len(queue), n, room))]...)
 		}
 	}

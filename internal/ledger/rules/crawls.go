@@ -26,6 +26,7 @@ type Crawl struct {
 	Head          *wire.Head
 	Files         []*wire.SealedFile // and volumes of them, in the archive's order
 	UnshownSince  int64              // the earliest SealedUnix of the files that the store has yet to witness, or zero
+	Unwitnessed   bool               // the store has yet to witness its state or its settings
 	Recovering    bool               // it has saved no page since it lost a holder
 	QueuePosition int                // from 1 while it is queued
 
@@ -61,6 +62,7 @@ func (s *State) Crawl(id string) (Crawl, error) {
 		ID: id, Version: s.version(c), Record: s.shownRecord(c), Spec: s.boundSpec(c), Head: head, Files: s.shownFiles(id, head),
 		Token: witnessed.last.Token, Recovering: c.recovery != nil,
 	}
+	result.Unwitnessed = !s.HasWitnessed(s.stamps[keyCrawl+id].revision) && !s.hidesStop(c)
 	for i := 0; len(result.Files) < len(s.files[id]) && i < len(s.files[id]); i++ {
 		if file := s.files[id][i]; !slices.Contains(result.Files, file) {
 			result.UnshownSince = min(cmp.Or(result.UnshownSince, file.SealedUnix), file.SealedUnix)
@@ -110,7 +112,7 @@ func (t *Tx) unended(id string) (*crawlState, error) {
 	return c, nil
 }
 
-// maxChangeKeys is how many idempotency keys of changes a crawl remembers.
+// maxChangeKeys is how many idempotency keys of changes a crawl's record has. For the others see olderChange.
 const maxChangeKeys = 64
 
 func changeKeyDigest(key string) uint64 {
@@ -122,17 +124,26 @@ func changeKeyDigest(key string) uint64 {
 // if there is nothing to write. A change with the same key as an earlier one does nothing. That matters
 // because a try that its client gave up can arrive much later, and would undo what was ordered since.
 // For the same reason, a change that is not needed must still leave its key.
-func (c *crawlState) recordForChange(key string, needed bool) *wire.CrawlRecord {
+func (t *Tx) recordForChange(c *crawlState, key string, needed bool) (*wire.CrawlRecord, error) {
 	digest, keyed := changeKeyDigest(key), key != ""
-	if keyed && slices.Contains(c.record.Orders, digest) || !keyed && !needed {
-		return nil
+	if keyed && (slices.Contains(c.record.Orders, digest) || t.requests[olderChange(c.id, digest)] != nil) || !keyed && !needed {
+		return nil, nil
 	}
 	record := proto.CloneOf(c.record)
-	if keyed {
-		record.Orders = append(record.Orders[max(0, len(record.Orders)+1-maxChangeKeys):], digest)
+	if keyed && len(record.Orders) >= maxChangeKeys {
+		if err := t.checkFootprint(record.Tenant); err != nil {
+			return nil, err
+		}
+		record.Orders = record.Orders[1:]
 	}
-	return record
+	if keyed {
+		record.Orders = append(record.Orders, digest)
+	}
+	return record, nil
 }
+
+// olderChange names the request that keeps a change's key for another day, once the crawl's record has dropped it.
+func olderChange(id string, digest uint64) string { return fmt.Sprintf("%s-%x", id, digest) }
 
 // Edit changes a crawl's spec, apart from its seeds. It fails with edit's error or a *BoundError.
 func (t *Tx) Edit(id, key string, edit func(*crawl.Spec) error) error {
@@ -140,9 +151,9 @@ func (t *Tx) Edit(id, key string, edit func(*crawl.Spec) error) error {
 	if err != nil {
 		return err
 	}
-	record := c.recordForChange(key, true)
+	record, err := t.recordForChange(c, key, true)
 	if record == nil {
-		return nil
+		return err
 	}
 	var spec crawl.Spec // a deep copy
 	if err := json.Unmarshal(c.record.Spec, &spec); err != nil {
@@ -189,11 +200,12 @@ func (t *Tx) Suspend(id, key string) error {
 	if err != nil {
 		return err
 	}
-	if record := c.recordForChange(key, c.state() != crawl.Suspended); record != nil {
+	record, err := t.recordForChange(c, key, c.state() != crawl.Suspended)
+	if record != nil {
 		record.State, record.Reason = string(crawl.Suspended), ""
 		t.putCrawl(id, record, c.head)
 	}
-	return nil
+	return err
 }
 
 // Cancel ends a crawl and fences its holder, so its counts are final at once.

@@ -9,6 +9,7 @@ package rules
 // A schedule that has named a list keeps it, and its runs may name it although it is closed.
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -172,11 +173,11 @@ func (t *Tx) AddSeeds(id, key, list string) error {
 	if c == nil {
 		return err
 	}
-	record := c.recordForChange(key, true)
-	if record == nil {
+	record, refusal := t.recordForChange(c, key, true)
+	if record == nil && refusal == nil {
 		return nil // An earlier try has landed, and the crawl may have ended since.
 	}
-	if err != nil {
+	if err := cmp.Or(err, refusal); err != nil {
 		return err
 	}
 	record.Lists = c.unreadLists()

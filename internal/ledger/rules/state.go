@@ -304,6 +304,9 @@ func (s *State) applyOne(now time.Time, c *change) {
 	case keyLeader:
 		s.leader = as[wire.LeaderRecord](c)
 	case WitnessKey:
+		if len(s.witness.stopping) > 0 && len(s.queues[""]) > 0 {
+			s.roomChanged.Fire()
+		}
 		s.witness.advance(now, as[wire.WitnessRecord](c))
 	case keyGenerations:
 		s.generations = as[wire.Generations](c)

@@ -103,8 +103,12 @@ func (t *Tx) putCrawl(id string, record *wire.CrawlRecord, head *wire.Head) {
 	record.Version++
 	t.putRecord(id, record)
 	t.put(keyHead+id, head)
-	if old := t.crawls[id]; old == nil || old.record.State != record.State {
+	old := t.crawls[id]
+	if old == nil || old.record.State != record.State {
 		t.putEvent(id, record)
+	}
+	if old != nil && len(old.record.Orders) > 0 && old.record.Orders[0] != record.Orders[0] {
+		t.noteRequest(olderChange(id, old.record.Orders[0]), record.Tenant, CrawlIDPrefix(t.env.Now))
 	}
 	if record.Schedule != "" && crawl.State(record.State).Ended() {
 		t.noteRunEnded(id, record, head.Position)

@@ -92,6 +92,22 @@ func (s *State) hidesStop(c *crawlState) bool {
 	}))
 }
 
+// hiddenStops counts the crawls of which hidesStop is true: by tenant, and all under "". They
+// keep their places, or users would be shown more running crawls than a limit allows.
+func (s *State) hiddenStops() map[string]int {
+	if s.witness.record == nil {
+		return nil
+	}
+	counts := map[string]int{}
+	for id := range s.witness.stopping {
+		if c := s.crawls[id]; s.hidesStop(c) {
+			counts[c.record.Tenant]++
+			counts[""]++
+		}
+	}
+	return counts
+}
+
 // A pastHead was a crawl's head from one revision until just before another.
 type pastHead struct {
 	*wire.Head

@@ -1,10 +1,20 @@
 package witness_test
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 func TestACrawlThatWasAcceptedWhileTheStoreWasAwayOutlastsAllDisks(t *testing.T) {
@@ -16,5 +26,89 @@ func TestACrawlThatWasAcceptedWhileTheStoreWasAwayOutlastsAllDisks(t *testing.T)
 		s.awaitService()
 		_, err := s.members[0].Crawl(s.ctx, h.id)
 		knownbug.Shows(t, "L1 (the store away, and then all disks lost)", err)
+	})
+}
+
+func breachIf(broken bool, how string) error {
+	if broken {
+		return errors.New(how)
+	}
+	return nil
+}
+
+func TestARestoreNoticesThatBothCopiesOfTheLastObjectAreGone(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		s.saveMany(h, 20)
+		last := slices.Max(s.objects(".changes"))
+		must(0, errors.Join(s.bucket.Delete(s.ctx, last), s.bucket.Delete(s.ctx, last+".twin")))
+		s.restart(ledgertest.Disk{})
+		time.Sleep(time.Minute)
+		c, err := s.members[0].Crawl(s.ctx, h.id)
+		knownbug.Shows(t, "L4 (both copies of the last object lost, and all disks)", breachIf(err == nil && c.Head.Position.Saved < h.saved, "a count has fallen"))
+	})
+}
+
+func TestCoordinatorsThatRestartWhileTheStoreIsAwayServe(t *testing.T) {
+	simulate(t, func(s *set) {
+		s.submit()
+		s.restart(s.kv.Disk())
+		s.cutStore()
+		time.Sleep(time.Minute)
+		knownbug.Shows(t, "H11 (a restart of all while the store is away)", s.members[0].Sync(s.ctx))
+	})
+}
+
+// A POST is answered, and a run is shown for good, only once the store has its crawl.
+func TestNoCrawlStartsThatTheLossOfAllDisksCouldMakeAgain(t *testing.T) {
+	for name, create := range map[string]func(*set, crawl.Spec){
+		"a POST": func(s *set, spec crawl.Spec) { must(s.members[0].Submit(s.ctx, "tenant", spec, "key")) },
+		"a run": func(s *set, spec crawl.Spec) {
+			must(s.members[0].CreateSchedule(s.ctx, "tenant", spec, "", "", &wire.ScheduleRecord{Cron: "* * * * *", Timezone: "UTC"}, time.Now()))
+			term := must(s.members[0].Lead(s.ctx, "a"))
+			s.tasks.Go(func() { _ = term.Run(s.ctx) })
+			time.Sleep(2 * time.Second)
+		},
+	} {
+		simulate(t, func(s *set) {
+			first, spec := s.submit(), crawl.DefaultSpec()
+			spec.Seeds = []string{"http://news.test/"}
+			s.setStoreFault(storetest.Fault{Delay: 5 * time.Second}, s.members[:]...)
+			create(s, spec)
+			news := must(s.members[0].Watch(s.ctx, &wire.WatchRequest{Lease: "w"}))
+			s.restart(ledgertest.Disk{})
+			s.awaitService()
+			lost := slices.ContainsFunc(news.Changed, func(a *wire.Assignment) bool {
+				_, err := s.members[0].Crawl(s.ctx, a.Head.Partition)
+				return errors.Is(err, ledger.ErrNoCrawl) && a.Head.Partition != first.id
+			})
+			knownbug.Shows(t, "L1 (a crawl starts before the store has it)", breachIf(lost, name+" gave a worker a crawl that is gone"))
+		})
+	}
+}
+
+func TestASetThatHasBeenReplacedShowsNothingStale(t *testing.T) {
+	simulate(t, func(old *set) {
+		h := old.submit()
+		time.Sleep(time.Minute)
+		next := &set{T: t, ctx: old.ctx, tasks: old.tasks, bucket: old.bucket, kv: ledgertest.NewCluster()}
+		next.startAll()
+		next.awaitService()
+		must(next.members[0].Cancel(old.ctx, h.id))
+		time.Sleep(time.Minute)
+		c, err := old.members[0].Crawl(old.ctx, h.id)
+		knownbug.Shows(t, "L1 (two sets of coordinators)", breachIf(err == nil, fmt.Sprint("the old set shows the crawl as ", c.Record.GetState())))
+	})
+}
+
+func TestTheStoresCopyHasNoPasswordOfATenant(t *testing.T) {
+	simulate(t, func(s *set) {
+		must(s.members[0].CreateWebhook(s.ctx, "tenant", &wire.Webhook{Url: "http://me:hunter2@hooks.test/"}, ""))
+		s.members[0].Confirm(s.ctx)
+		readable := slices.ContainsFunc(s.objects(""), func(name string) bool {
+			data, _ := store.Read(s.ctx, s.bucket, name)
+			return bytes.Contains(data, []byte("hunter2"))
+		})
+		knownbug.Shows(t, "S7 (passwords in the ledger's copy)", breachIf(readable, "whoever reads the store has the password"))
 	})
 }

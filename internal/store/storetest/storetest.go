@@ -66,11 +66,14 @@ type Store struct {
 type bucket struct {
 	mu      sync.Mutex
 	objects map[string][]byte // the slices are never modified
+	written map[string][]byte // what was put, whatever Corrupt has done to it since
 	stats   Stats
 }
 
 // New returns an empty store without faults.
-func New() *Store { return &Store{bucket: &bucket{objects: map[string][]byte{}}} }
+func New() *Store {
+	return &Store{bucket: &bucket{objects: map[string][]byte{}, written: map[string][]byte{}}}
+}
 
 // View returns another client of the same objects, with faults of its own.
 func (s *Store) View(hook Hook) *Store { return &Store{bucket: s.bucket, hook: hook} }
@@ -144,10 +147,10 @@ func (s *Store) Put(ctx context.Context, name string, data io.ReaderAt, size int
 		return fmt.Errorf("put %s: %w", name, err)
 	}
 	return s.do(ctx, Call{Put, name, size}, func() error {
-		if old, ok := s.objects[name]; ok && !bytes.Equal(old, content) {
+		if old, ok := s.written[name]; ok && !bytes.Equal(old, content) {
 			panic(fmt.Sprintf("storetest: %s written with two contents", name))
 		}
-		s.objects[name] = content
+		s.objects[name], s.written[name] = content, content
 		s.stats.Puts++
 		s.stats.PutBytes += size
 		return nil
@@ -214,6 +217,7 @@ func (s *Store) listLocked(prefix, after string) []store.Object {
 func (s *Store) Delete(ctx context.Context, name string) error {
 	return s.do(ctx, Call{Op: Delete, Name: name}, func() error {
 		delete(s.objects, name)
+		delete(s.written, name)
 		s.stats.Deletes++
 		return nil
 	})
