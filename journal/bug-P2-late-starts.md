@@ -13,7 +13,7 @@ and its gate assumed a request to every host at that moment.
 After 200 ms of silence a worker now probes the leader directly, and then through another coordinator. If only that works, its calls go that way, and it tries the direct one every 5 s.
 `TestCrawlsStartInTimeOnWorkersThatReachOnlyTheOtherCoordinators` had starts of over 6 s, and now holds them to 2 s.
 
-**Still open.** In a storm of faults, starts take about 5 s at p99, and giants get 81% to 89% of their shares of the live slots. The slowest starts come while coordinators convene with a slow or failing store,
+**Still open.** In a storm of faults, starts take about 5 s at p99, and the worst giant gets 81% to 85% of its share of the live slots. The slowest starts come while coordinators convene with a slow or failing store, when the cluster is split with the leader and some workers on the small side,
 and on a worker that has just lost its way to the web (`TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite`, expected to fail). Such a worker also keeps its giants for 10 s.
 That wait cannot fall below about 7 s without barring workers in a general outage, before the others have reported it. `lab run outages` shows the shares, at 83%.
 
