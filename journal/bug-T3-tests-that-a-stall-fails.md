@@ -15,6 +15,8 @@ was 248 to 281. The gate divides time, in turns of up to 32 requests, and the wi
 
 **The tests of `internal/ledger/member`** twice ended with status 1 and no output. An etcd that gives up ends its process, and its log was discarded. Errors of an etcd within a test now go to standard error, and that [showed the cause](bug-tests-3-a-child-holds-the-log.md).
 
+**`TestDamagedArchiveNeverLooksWhole`** suspended a crawl and then damaged its packs. A suspended crawl is sealed at once, so on a slow machine the download came from a sound file, and was rightly whole. The test now keeps the crawl from being sealed.
+
 **`wasapi-client`** failed wherever `TMPDIR` had a longer name than `/tmp`, since the path of its socket grew too long. It now gets a short one.
 
 **The cost** is half a minute more for one clause, which runs beside the others.

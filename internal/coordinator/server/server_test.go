@@ -345,11 +345,15 @@ func TestDamagedArchiveNeverLooksWhole(t *testing.T) {
 		t.Skip("the reader tries the store again for a minute: set FAIRSHARE_TEST_LONG=1")
 	}
 	cluster, operator := start(t)
-	// A suspended crawl is not sealed behind the test's back.
 	path := operator.submit(`{"seeds": ["http://a.test/100000/1"], "politeness": {"delay_ms": 10}}`)
 	localtest.Eventually(t, "pages are saved", func() bool {
 		return operator.want(200, "GET "+path, "").json["progress"].(map[string]any)["saved"].(float64) > 5
 	})
+	// No sound copy may be made behind the test's back. A running crawl is repacked from its holder's
+	// memory, and one that has stopped is sealed at once, unless a file lies where the folder for that should.
+	if err := os.WriteFile(filepath.Join(cluster.Dir, "store", "warc"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
 	operator.want(200, "POST "+path+"/suspend", "")
 	damaged := 0
 	err := filepath.WalkDir(filepath.Join(cluster.Dir, "store", "data"), func(name string, entry fs.DirEntry, err error) error {
