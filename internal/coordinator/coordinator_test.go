@@ -28,6 +28,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
@@ -375,4 +376,18 @@ func TestALeaderHandsOverOnlyIfAnotherHasTheStoreThatItLacks(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACrawlOfManySeedsStartsWhileTheStoreIsAway(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		for _, view := range c.stores {
+			view.SetHook(func(storetest.Call) storetest.Fault { return storetest.Fault{Err: storetest.ErrInjected} })
+		}
+		spec := crawl.DefaultSpec()
+		for i := range crawl.MaxInlineSeeds + 1 {
+			spec.Seeds = append(spec.Seeds, fmt.Sprint("http://news.test/", i))
+		}
+		_, err := c.servers[0].CreateCrawl(c.Context(), server.Caller{Tenant: "operator", Operator: true}, spec, "")
+		knownbug.Shows(t, "H11 (seed lists and retries need the store)", err)
+	})
 }

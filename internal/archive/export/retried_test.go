@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestARetrysLookupWaitsOutAnOutage(t *testing.T) {
@@ -44,6 +45,9 @@ func TestARetrysLookupWaitsOutAnOutage(t *testing.T) {
 				if found, _, err := earlier.Has(t.Context(), "http://h.test/", func(err error) bool { return errors.Is(err, errGone) }); found != c.found {
 					t.Fatalf("%s: found is %v: %v", name, found, err)
 				}
+			}
+			if c.fault.Err == storetest.ErrInjected && !c.found {
+				knownbug.Shows(t, "H11 (a retry in an outage of over ten minutes)", errors.New("a page that the old crawl has counts as new"))
 			}
 			if took := time.Since(began); took > c.most {
 				t.Errorf("%s: the lookups took %v", name, took)

@@ -47,9 +47,18 @@ func (s *State) setDeletion(id string, deletion *wire.Deletion) {
 func (s *State) setRequest(digest string, request *wire.RequestRecord) {
 	if old := s.requests[digest]; old != nil {
 		s.footprints[old.Tenant] -= bytesPerRequest
+		age := ageOf(old.Crawl)
+		if delete(s.requestsByAge[age], digest); len(s.requestsByAge[age]) == 0 {
+			delete(s.requestsByAge, age)
+		}
 	}
 	if request != nil {
 		s.footprints[request.Tenant] += bytesPerRequest
+		age := ageOf(request.Crawl)
+		if s.requestsByAge[age] == nil {
+			s.requestsByAge[age] = map[string]struct{}{}
+		}
+		s.requestsByAge[age][digest] = struct{}{}
 	}
 	setOrDelete(s.requests, digest, request)
 }

@@ -162,13 +162,21 @@ func (s *State) LeftoverFiles() (keys []Leftover) {
 // LeftoverRequests returns the idempotency keys that were first used before a time, unless their crawls are in the ledger.
 func (s *State) LeftoverRequests(before time.Time) (keys []Leftover) {
 	oldest := CrawlIDPrefix(before)
-	for digest, request := range s.requests {
-		if request.Crawl < oldest && s.crawls[request.Crawl] == nil {
-			keys = append(keys, s.leftover(keyRequest+digest))
+	for age, digests := range s.requestsByAge { // A day has millions, and every change waits while they are looked at.
+		if age > oldest {
+			continue
+		}
+		for digest := range digests {
+			if id := s.requests[digest].Crawl; id < oldest && s.crawls[id] == nil {
+				keys = append(keys, s.leftover(keyRequest+digest))
+			}
 		}
 	}
 	return keys
 }
+
+// ageOf returns the part of an id that it shares with those of the same half minute.
+func ageOf(id string) string { return id[:min(len(id), 6)] }
 
 // Delete forgets a crawl that has ended, in the ledger or retired, and notes that
 // its objects are to be removed. It needs no room in the store. For asked, see checkNoDependents.

@@ -77,6 +77,8 @@ type State struct {
 	slots    int                    // of the workers' usable leases
 	room     int                    // for crawls, on those
 
+	requestsByAge map[string]map[string]struct{} // their digests, by ageOf
+
 	dependents sortedSets[string] // by base: the crawls in the ledger that are deduplicated against it
 
 	footprints   map[string]int                // by tenant: see countFootprint
@@ -153,33 +155,34 @@ func NewState(config Config) *State {
 		config.Retirements = noListener{}
 	}
 	return &State{
-		config:       config,
-		witness:      witnessState{stopping: map[string]int64{}},
-		schedules:    scheduleState{map[string]Schedule{}, sortedSets[string]{}, sortedSets[string]{}, sortedSets[string]{}, map[string]int{}},
-		webhooks:     newWebhookState(),
-		stamps:       map[string]stamp{},
-		crawls:       map[string]*crawlState{},
-		files:        map[string][]*wire.SealedFile{},
-		seedLists:    map[string]*wire.SeedListRecord{},
-		requests:     map[string]*wire.RequestRecord{},
-		tenants:      map[string]*wire.TenantRecord{},
-		hosts:        map[string]*wire.HostRecord{},
-		notes:        map[string]*wire.HostNote{},
-		inventory:    map[string][]byte{},
-		leases:       map[string]*leaseState{},
-		ended:        map[string]endedLease{},
-		deleted:      map[string]*wire.Deletion{},
-		retiring:     map[string]string{},
-		tokens:       map[string]string{},
-		lists:        sortedSets[listKey]{},
-		queues:       sortedSets[string]{},
-		dependents:   sortedSets[string]{},
-		holdings:     map[string]*holding{},
-		footprints:   map[string]int{},
-		retiredBytes: map[string]*wire.RetiredBytes{},
-		stored:       map[string]int64{},
-		orphans:      map[string]bool{},
-		logged:       map[string]*crawlState{},
+		config:        config,
+		witness:       witnessState{stopping: map[string]int64{}},
+		schedules:     scheduleState{map[string]Schedule{}, sortedSets[string]{}, sortedSets[string]{}, sortedSets[string]{}, map[string]int{}},
+		webhooks:      newWebhookState(),
+		stamps:        map[string]stamp{},
+		crawls:        map[string]*crawlState{},
+		files:         map[string][]*wire.SealedFile{},
+		seedLists:     map[string]*wire.SeedListRecord{},
+		requestsByAge: map[string]map[string]struct{}{},
+		requests:      map[string]*wire.RequestRecord{},
+		tenants:       map[string]*wire.TenantRecord{},
+		hosts:         map[string]*wire.HostRecord{},
+		notes:         map[string]*wire.HostNote{},
+		inventory:     map[string][]byte{},
+		leases:        map[string]*leaseState{},
+		ended:         map[string]endedLease{},
+		deleted:       map[string]*wire.Deletion{},
+		retiring:      map[string]string{},
+		tokens:        map[string]string{},
+		lists:         sortedSets[listKey]{},
+		queues:        sortedSets[string]{},
+		dependents:    sortedSets[string]{},
+		holdings:      map[string]*holding{},
+		footprints:    map[string]int{},
+		retiredBytes:  map[string]*wire.RetiredBytes{},
+		stored:        map[string]int64{},
+		orphans:       map[string]bool{},
+		logged:        map[string]*crawlState{},
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -81,6 +82,11 @@ func TestATenantsWebhooksAndEventsAreBounded(t *testing.T) {
 		t.Errorf("%d events are pending, and the status is %v: %v", dead.Pending, dead.Status, err)
 	}
 	b.wantEvents("1", "[running]")
+	var breach error
+	if dead, _ := b.Webhook("0"); dead.Status.GetDropped() > 0 {
+		breach = errors.New("an event was dropped")
+	}
+	knownbug.Shows(t, "H11 (over 100,000 undelivered events)", breach)
 }
 
 func TestACrawlsEventsKeepTheirOrderWhateverTheCoordinatorsClocks(t *testing.T) {

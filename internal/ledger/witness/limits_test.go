@@ -90,12 +90,10 @@ func TestNoCrawlStartsThatTheLossOfAllDisksCouldMakeAgain(t *testing.T) {
 func TestASetThatHasBeenReplacedShowsNothingStale(t *testing.T) {
 	simulate(t, func(old *set) {
 		h := old.submit()
-		time.Sleep(time.Minute)
 		next := &set{T: t, ctx: old.ctx, tasks: old.tasks, bucket: old.bucket, kv: ledgertest.NewCluster()}
 		next.startAll()
 		next.awaitService()
 		must(next.members[0].Cancel(old.ctx, h.id))
-		time.Sleep(time.Minute)
 		c, err := old.members[0].Crawl(old.ctx, h.id)
 		knownbug.Shows(t, "L1 (two sets of coordinators)", breachIf(err == nil, fmt.Sprint("the old set shows the crawl as ", c.Record.GetState())))
 	})

@@ -31,6 +31,8 @@ const (
 	ledgerTimeout = time.Second
 	// compactInterval is how often the recorder sees whether a snapshot is due.
 	compactInterval = 7500 * time.Millisecond
+	// idleCheckInterval is how soon coordinators that have nothing to record learn that another set has taken over.
+	idleCheckInterval = 5 * time.Second
 	// verifyInterval is how often it also reads all that a restore would need.
 	verifyInterval = 5 * time.Minute
 	// requestBytes is how many bytes take about as long to read as one more object does.
@@ -169,6 +171,14 @@ func (r *recorder) store(ctx context.Context, o object, entries []kv.Entry) erro
 		return err
 	}
 	return r.objects.checkOpen(ctx, o.epoch)
+}
+
+// isClosed asks the store whether the epoch is closed, unless changes are being witnessed, which shows that it is not.
+func (r *recorder) isClosed(ctx context.Context) bool {
+	r.mu.Lock()
+	current, idle := r.record, len(r.pending) == 0 && time.Since(r.since) > idleCheckInterval
+	r.mu.Unlock()
+	return idle && current.UnclaimedAfter == "" && errors.Is(r.objects.checkOpen(ctx, current.epoch()), errClosed)
 }
 
 func (r *recorder) storeSnapshot(ctx context.Context, current record) (object, error) {

@@ -170,6 +170,14 @@ func (w *Witness) Watch(ctx context.Context, after int64, deliver func([]kv.Entr
 		}
 		return ctx.Err()
 	})
+	tasks.Go(func() error {
+		for wait.Sleep(ctx, idleCheckInterval) {
+			if r.isClosed(ctx) && w.checkQuorum(ctx) == nil {
+				return kv.ErrSuperseded
+			}
+		}
+		return ctx.Err()
+	})
 	return tasks.Wait()
 }
 

@@ -785,3 +785,18 @@ func (s *set) strike(random *rand.Rand, disks *[]ledgertest.Disk) {
 		m.client.SetFaults(ledgertest.Faults{})
 	}
 }
+
+func TestAnOldSetStopsAlthoughItHasNothingToWrite(t *testing.T) {
+	simulate(t, func(old *set) {
+		old.submit()
+		time.Sleep(time.Minute)
+		next := &set{T: t, ctx: old.ctx, tasks: old.tasks, bucket: old.bucket, kv: ledgertest.NewCluster()}
+		next.startAll()
+		time.Sleep(6 * time.Second)
+		for i, m := range old.members {
+			if len(m.ended) == 0 || len(next.members[i].ended) > 0 {
+				t.Errorf("the old coordinator %d carries on, or the new one does not", i)
+			}
+		}
+	})
+}
