@@ -14,5 +14,5 @@ A late copy that has no key cannot be told from a new order, and still takes eff
 Retiring takes one more transaction for each 128 crawls, and a leader that dies in the middle leaves a small key for each of its batch.
 
 **Checked independently.** That added the last row, and a test of the dashboard's repeats, `TestAnOrderThatGetsNoAnswerIsRepeatedUnderItsKey`. Each test failed with its fix taken out.
-A day's 4.3 million keys took 1.3 GiB in the ledger's state alone, without etcd's index. Looking for the expired ones among them held up every change on the leader for 2 s each minute, on a busy machine. They are now indexed by age.
+A day's 4.3 million keys took 1.5 GiB in the ledger's state alone, without etcd's index. Looking for the expired ones among them held up every change on the leader for 2 s each minute, on a busy machine. They are now indexed by age, and it takes 8 ms.
 A coordinator that starts must still load them all, and each of the witness's snapshots has them; neither has been timed at that size.

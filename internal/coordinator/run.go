@@ -43,7 +43,7 @@ type Config struct {
 	TLSCert, TLSKey   string // files, if the API is to serve TLS
 	ReplayURL         string // of a copy of ReplayWeb.page, if there is one to link to
 	Upkeep            upkeep.Policy
-	Restart           func() error // as in member.Config
+	Restart           func() error `json:"-"` // as in member.Config
 	Log               *slog.Logger
 
 	// Where the receivers of webhooks may be, as in fetch.Config.
