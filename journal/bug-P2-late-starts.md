@@ -6,8 +6,10 @@ and its gate assumed a request to every host at that moment.
 - The gate now assumes that only for the hosts in the inventory that it inherited, and passes that inventory on for as long as the rest can last (`TestALostLeaseCostsARestOnlyAtHostsThatWereInUse`).
 - The leader writes a mark's age into it whenever that has grown by a quarter, so no clocks need agree (`TestARestartedCoordinatorKnowsThatALeaseEndedLongAgo`). Older marks are empty, and count as new.
 - Every convening also counted as the loss of a lease, since old disks can lack one. Now only a restore from the store does (`TestOnlyARestoreCountsAsTheLossOfALease`).
-  Otherwise a rest of up to 1.5 s is assumed (`TestADoubtCostsANewCrawlItsRestButNotItsStart`). That falls short only if the disks are put back to a copy as new as the store's,
-  and a worker that joined after that copy, unseen by the store, had just asked a host with a longer delay.
+  Otherwise a rest of up to 1.5 s is assumed (`TestADoubtCostsANewCrawlItsRestButNotItsStart`).
+- Checked independently, that broke politeness: old disks that are as new as the store lack the workers that joined while it was away, and a site had 10 s of a rest of 30 s.
+  So a crawl with a delay of over 1.5 s now gets no host on a worker until the store has witnessed its lease (`TestARestHoldsWhenOldDisksLackTheLeaseThatMadeIt`). While the store is away, crawls are placed on workers that it has witnessed
+  (`TestTimidCrawlsStartInTimeBesideWorkersThatJoinedWhileTheStoreIsAway`). If there is none, such a crawl waits for the store. The operator's delay for a host is assumed in full.
 
 **Cut off from the leader.** A worker that reached only the other coordinators kept its lease and got new crawls, but no host for them. Starts took 5 to 10 s.
 After 200 ms of silence a worker now probes the leader directly, and then through another coordinator. If only that works, its calls go that way, and it tries the direct one every 5 s.

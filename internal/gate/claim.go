@@ -198,11 +198,16 @@ func (g *Gate) reindex(c *claim) {
 }
 
 func (g *Gate) enqueue(c *claim) {
-	if c.want == 0 || c.granted || c.exclusive || c.parked {
+	if c.want == 0 || c.granted || c.exclusive || c.parked || g.awaitsWitness(c) {
 		c.place.leave()
 		return
 	}
 	c.host.resting.put(&c.place, g.free(c))
+}
+
+// awaitsWitness is for a claim that wants its host, and so has a lease. See SetUnwitnessed.
+func (g *Gate) awaitsWitness(c *claim) bool {
+	return c.limits.delay > maxDoubtedRest && g.unwitnessed[c.table.session.lease]
 }
 
 // kin are one crawl's claims on one host. It has several around a hand-over, or if it spells the host in two ways.

@@ -48,5 +48,5 @@
 // Agents keep a claim until its rests are over, even for a closed table. So the only rests
 // that a new gate cannot learn are those of leases that have ended, and for these it assumes
 // a request to every such host at the moment when the last one did. What lasts too long for that
-// assumption is kept in the ledger: Retry-After, Crawl-delay and widths (notes.go).
+// assumption is kept in the ledger: Retry-After, Crawl-delay and widths (notes.go), and the long rests of ended crawls (ended.go).
 package gate

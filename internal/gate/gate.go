@@ -35,6 +35,9 @@ type Gate struct {
 	policies  map[string]HostPolicy
 	inventory inventory
 
+	notedRests  notedRests
+	unwitnessed map[string]bool // leases: see SetUnwitnessed
+
 	hostTimers    queue[host]
 	addressTimers queue[address]
 	widthExpiries queue[width]
@@ -91,7 +94,8 @@ type remoteTable struct {
 	claims  map[string]*claim
 	expiry  place[remoteTable]
 	review  place[remoteTable]
-	ended   bool // its crawl has
+	noted   bool // its crawl has ended, and its rests are in a note
+	ended   bool // the note has had time to reach the ledger
 }
 
 // New returns the gate of a new leader. leases are all that exist, read after the leader was
@@ -120,12 +124,30 @@ func New(now time.Time, epoch int64, leases []string, lastLeave time.Time) *Gate
 	return g
 }
 
-// Doubt says that a lease may have been lost until then, though nothing shows it. That is so after each
-// restart, so the rest that is assumed for it is no longer than a new crawl can wait. The zero time says nothing.
+// Doubt says that a lease which the store never witnessed may have been lost until then, though nothing shows it.
+// That is so after each restart, so such leases may leave no longer rests than a new crawl can wait. The zero time says nothing.
 func (g *Gate) Doubt(until time.Time) {
 	if !until.IsZero() {
 		g.doubtAt = max(0, min(g.clock.instant(until), g.now))
 	}
+}
+
+// SetUnwitnessed names the leases that the store has yet to witness, before any of them joins. Should the coordinators
+// return on old disks, nothing would show that those had been. So their crawls get no host if their delays exceed maxDoubtedRest.
+func (g *Gate) SetUnwitnessed(now time.Time, leases map[string]bool) {
+	g.now = g.clock.instant(now)
+	before := g.unwitnessed
+	g.unwitnessed = leases
+	for _, lease := range slices.Sorted(maps.Keys(before)) {
+		if s := g.sessions[lease]; s != nil && !leases[lease] {
+			for _, id := range slices.Sorted(maps.Keys(s.tables)) {
+				for _, c := range s.tables[id].sorted() {
+					g.changed(c)
+				}
+			}
+		}
+	}
+	g.settleTouched()
 }
 
 // Join admits a lease that began after the gate did. Repeating it does no harm.
@@ -212,6 +234,9 @@ func (g *Gate) Tick(now time.Time) (next time.Time) {
 		}
 		g.dropIfEmpty(t)
 	}
+	for g.notedRests.notes.next() <= g.now {
+		g.forgetRests()
+	}
 	for g.widthExpiries.next() <= g.now {
 		g.forgetWidth(g.widthExpiries.first())
 	}
@@ -219,26 +244,7 @@ func (g *Gate) Tick(now time.Time) (next time.Time) {
 		g.touch(g.hostTimers.pop())
 	}
 	g.settleTouched()
-	return g.clock.time(min(g.slowTables.next(), g.lostTables.next(), g.widthExpiries.next(), g.hostTimers.next(), g.addressTimers.next()))
-}
-
-// reviewSlow cuts the rests of a crawl that has ended to maxLostRest. They were kept in case it was
-// resumed, and a delay of a day would otherwise leave its hosts in memory for a day after it was deleted.
-func (g *Gate) reviewSlow(t *remoteTable) {
-	g.slowTables.put(&t.review, g.now+maxLostRest)
-	if t.ended = g.Ended(t.crawl); !t.ended {
-		return
-	}
-	for _, c := range t.sorted() {
-		if !c.counted {
-			c.shortenRests()
-			g.changed(c)
-			g.post(c)
-		}
-	}
-	if t.session == nil {
-		g.lostTables.put(&t.expiry, min(t.expiry.key, g.now+maxLostRest))
-	}
+	return g.clock.time(min(g.slowTables.next(), g.notedRests.notes.next(), g.lostTables.next(), g.widthExpiries.next(), g.hostTimers.next(), g.addressTimers.next()))
 }
 
 // NewOrders returns the leases that have been given orders since the last call, and have

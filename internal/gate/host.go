@@ -13,7 +13,7 @@ const (
 	// maxLostRest bounds the rest that is assumed after another crawl's request which the
 	// gate knows nothing of.
 	maxLostRest = time.Minute
-	// maxDoubtedRest does the same where nothing shows that there was such a request.
+	// maxDoubtedRest is the longest delay of a crawl whose requests could be lost without a trace: see Gate.SetUnwitnessed.
 	maxDoubtedRest = 1500 * time.Millisecond
 )
 
@@ -165,12 +165,13 @@ func (g *Gate) pruneRests(h *host) (allOver instant) {
 }
 
 // earliest is when the host may be used at all, as far as Retry-After and the requests of
-// lost leases go. Those can have been only to hosts in the inherited inventory.
+// ended crawls and lost leases go. The last can have been only to hosts in the inherited inventory.
 func (g *Gate) earliest(h *host, delay time.Duration) instant {
+	known, floor := max(h.retryAt(), g.notedRests.over(h, delay)), g.cap(h).delay
 	if !g.mayBeInUse(h) {
 		delay = 0
 	}
-	return max(h.retryAt(), g.doubtAt+min(delay, maxDoubtedRest), g.lastLoss+max(min(delay, maxLostRest), g.cap(h).delay))
+	return max(known, g.doubtAt+max(min(delay, maxDoubtedRest), floor), g.lastLoss+max(min(delay, maxLostRest), floor))
 }
 
 // grantBegins is when every rest is over that c's table does not know of.

@@ -287,6 +287,8 @@ func (g *Gate) Restore(now time.Time, notes map[string]*wire.HostNote) {
 		expires := g.clock.fromUnixNano(n.Expires)
 		switch {
 		case expires <= g.now:
+		case n.Rests != nil:
+			g.keepRests(name, n.Rests, expires)
 		case n.Width != nil:
 			w := g.width(strings.TrimPrefix(name, widthNote), 1, "")
 			g.widthExpiries.put(&w.expiry, expires)

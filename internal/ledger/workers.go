@@ -185,6 +185,11 @@ func (l *Ledger) HeldBySilent() int {
 	return view(l, func(s *rules.State) int { return s.HeldBySilent(time.Now()) })
 }
 
+// UnwitnessedLeases returns those that the store has yet to hold. A change is one of Leases.
+func (l *Ledger) UnwitnessedLeases() map[string]bool {
+	return view(l, (*rules.State).UnwitnessedLeases)
+}
+
 // Reloaded returns when this coordinator read a ledger that had been convened again, or zero.
 func (l *Ledger) Reloaded() time.Time { return view(l, (*rules.State).Reloaded) }
 

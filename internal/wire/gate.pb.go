@@ -589,7 +589,7 @@ type GateOrder struct {
 	Robots        []*RobotsRules         `protobuf:"bytes,12,rep,name=robots,proto3" json:"robots,omitempty"`                                    // that other crawls fetched, if many sites embed the host
 	RobotsFailure *RobotsFailure         `protobuf:"bytes,13,opt,name=robots_failure,json=robotsFailure,proto3" json:"robots_failure,omitempty"` // another crawl's, while this one waited
 	Cut           bool                   `protobuf:"varint,14,opt,name=cut,proto3" json:"cut,omitempty"`                                         // cut the youngest turn that overstays
-	Ended         bool                   `protobuf:"varint,15,opt,name=ended,proto3" json:"ended,omitempty"`                                     // the crawl has ended, so a closed table need keep no rest for over a minute
+	Ended         bool                   `protobuf:"varint,15,opt,name=ended,proto3" json:"ended,omitempty"`                                     // the crawl has ended and the gate has noted its rests, so a closed table need keep no rest for over a minute
 	LongestTurn   int64                  `protobuf:"varint,16,opt,name=longest_turn,json=longestTurn,proto3" json:"longest_turn,omitempty"`      // unless 0, the most that a turn on these tickets should aim for
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1059,6 +1059,7 @@ type HostNote struct {
 	Hold          int64                  `protobuf:"varint,2,opt,name=hold,proto3" json:"hold,omitempty"`                               // when its Retry-After ends
 	Expires       int64                  `protobuf:"varint,3,opt,name=expires,proto3" json:"expires,omitempty"`
 	Width         *HostWidth             `protobuf:"bytes,4,opt,name=width,proto3" json:"width,omitempty"` // a note that has this has neither of the first two
+	Rests         *HostRests             `protobuf:"bytes,5,opt,name=rests,proto3" json:"rests,omitempty"` // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1121,6 +1122,82 @@ func (x *HostNote) GetWidth() *HostWidth {
 	return nil
 }
 
+func (x *HostNote) GetRests() *HostRests {
+	if x != nil {
+		return x.Rests
+	}
+	return nil
+}
+
+// HostRests are the long rests that an ended crawl has left at its hosts.
+type HostRests struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Delay         int64                  `protobuf:"varint,2,opt,name=delay,proto3" json:"delay,omitempty"`         // in nanoseconds
+	Hosts         []uint32               `protobuf:"fixed32,3,rep,packed,name=hosts,proto3" json:"hosts,omitempty"` // digests of their names
+	Ended         []int64                `protobuf:"varint,4,rep,packed,name=ended,proto3" json:"ended,omitempty"`  // when the last request to each did
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostRests) Reset() {
+	*x = HostRests{}
+	mi := &file_records_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostRests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostRests) ProtoMessage() {}
+
+func (x *HostRests) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostRests.ProtoReflect.Descriptor instead.
+func (*HostRests) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *HostRests) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *HostRests) GetDelay() int64 {
+	if x != nil {
+		return x.Delay
+	}
+	return 0
+}
+
+func (x *HostRests) GetHosts() []uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *HostRests) GetEnded() []int64 {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
 // HostWidth is how many connections a host or an address has been found to bear.
 type HostWidth struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1137,7 +1214,7 @@ type HostWidth struct {
 
 func (x *HostWidth) Reset() {
 	*x = HostWidth{}
-	mi := &file_records_proto_msgTypes[15]
+	mi := &file_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1226,7 @@ func (x *HostWidth) String() string {
 func (*HostWidth) ProtoMessage() {}
 
 func (x *HostWidth) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[15]
+	mi := &file_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1239,7 @@ func (x *HostWidth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostWidth.ProtoReflect.Descriptor instead.
 func (*HostWidth) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{15}
+	return file_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HostWidth) GetConnections() int32 {
@@ -1227,7 +1304,7 @@ type Embedder struct {
 
 func (x *Embedder) Reset() {
 	*x = Embedder{}
-	mi := &file_records_proto_msgTypes[16]
+	mi := &file_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1316,7 @@ func (x *Embedder) String() string {
 func (*Embedder) ProtoMessage() {}
 
 func (x *Embedder) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[16]
+	mi := &file_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1329,7 @@ func (x *Embedder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embedder.ProtoReflect.Descriptor instead.
 func (*Embedder) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{16}
+	return file_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Embedder) GetDomain() uint32 {
@@ -1294,7 +1371,7 @@ type Retirement struct {
 
 func (x *Retirement) Reset() {
 	*x = Retirement{}
-	mi := &file_records_proto_msgTypes[17]
+	mi := &file_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1383,7 @@ func (x *Retirement) String() string {
 func (*Retirement) ProtoMessage() {}
 
 func (x *Retirement) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[17]
+	mi := &file_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1396,7 @@ func (x *Retirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
 func (*Retirement) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{17}
+	return file_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Retirement) GetNewest() string {
@@ -1346,7 +1423,7 @@ type RetiredBytes struct {
 
 func (x *RetiredBytes) Reset() {
 	*x = RetiredBytes{}
-	mi := &file_records_proto_msgTypes[18]
+	mi := &file_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1435,7 @@ func (x *RetiredBytes) String() string {
 func (*RetiredBytes) ProtoMessage() {}
 
 func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[18]
+	mi := &file_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1448,7 @@ func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredBytes.ProtoReflect.Descriptor instead.
 func (*RetiredBytes) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{18}
+	return file_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RetiredBytes) GetBytes() int64 {
@@ -1392,7 +1469,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1481,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1494,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{19}
+	return file_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Deletion) GetTenant() string {
@@ -1447,7 +1524,7 @@ type RetiredCrawl struct {
 
 func (x *RetiredCrawl) Reset() {
 	*x = RetiredCrawl{}
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1536,7 @@ func (x *RetiredCrawl) String() string {
 func (*RetiredCrawl) ProtoMessage() {}
 
 func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1549,7 @@ func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredCrawl.ProtoReflect.Descriptor instead.
 func (*RetiredCrawl) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{20}
+	return file_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RetiredCrawl) GetRecord() *CrawlRecord {
@@ -1519,7 +1596,7 @@ type ScheduleRecord struct {
 
 func (x *ScheduleRecord) Reset() {
 	*x = ScheduleRecord{}
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1608,7 @@ func (x *ScheduleRecord) String() string {
 func (*ScheduleRecord) ProtoMessage() {}
 
 func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1621,7 @@ func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRecord.ProtoReflect.Descriptor instead.
 func (*ScheduleRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{21}
+	return file_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScheduleRecord) GetTenant() string {
@@ -1613,7 +1690,7 @@ type ScheduleRuns struct {
 
 func (x *ScheduleRuns) Reset() {
 	*x = ScheduleRuns{}
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1702,7 @@ func (x *ScheduleRuns) String() string {
 func (*ScheduleRuns) ProtoMessage() {}
 
 func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1715,7 @@ func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRuns.ProtoReflect.Descriptor instead.
 func (*ScheduleRuns) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{22}
+	return file_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScheduleRuns) GetDue() int64 {
@@ -1700,7 +1777,7 @@ type Webhooks struct {
 
 func (x *Webhooks) Reset() {
 	*x = Webhooks{}
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1789,7 @@ func (x *Webhooks) String() string {
 func (*Webhooks) ProtoMessage() {}
 
 func (x *Webhooks) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1802,7 @@ func (x *Webhooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhooks.ProtoReflect.Descriptor instead.
 func (*Webhooks) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{23}
+	return file_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Webhooks) GetWebhooks() []*Webhook {
@@ -1748,7 +1825,7 @@ type Webhook struct {
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1837,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1850,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{24}
+	return file_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Webhook) GetId() string {
@@ -1822,7 +1899,7 @@ type WebhookStatus struct {
 
 func (x *WebhookStatus) Reset() {
 	*x = WebhookStatus{}
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1911,7 @@ func (x *WebhookStatus) String() string {
 func (*WebhookStatus) ProtoMessage() {}
 
 func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1924,7 @@ func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WebhookStatus.ProtoReflect.Descriptor instead.
 func (*WebhookStatus) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{25}
+	return file_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WebhookStatus) GetError() string {
@@ -1881,7 +1958,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1970,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +1983,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{26}
+	return file_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Event) GetWaiting() []string {
@@ -2064,13 +2141,19 @@ const file_records_proto_rawDesc = "" +
 	"HostRecord\x12\x19\n" +
 	"\bdelay_ms\x18\x01 \x01(\x03R\adelayMs\x12 \n" +
 	"\vconnections\x18\x02 \x01(\x03R\vconnections\x12\x14\n" +
-	"\x05widen\x18\x03 \x01(\bR\x05widen\"\x85\x01\n" +
+	"\x05widen\x18\x03 \x01(\bR\x05widen\"\xb1\x01\n" +
 	"\bHostNote\x12\x1f\n" +
 	"\vcrawl_delay\x18\x01 \x01(\x03R\n" +
 	"crawlDelay\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\x03R\x04hold\x12\x18\n" +
 	"\aexpires\x18\x03 \x01(\x03R\aexpires\x12*\n" +
-	"\x05width\x18\x04 \x01(\v2\x14.fairshare.HostWidthR\x05width\"\xee\x01\n" +
+	"\x05width\x18\x04 \x01(\v2\x14.fairshare.HostWidthR\x05width\x12*\n" +
+	"\x05rests\x18\x05 \x01(\v2\x14.fairshare.HostRestsR\x05rests\"e\n" +
+	"\tHostRests\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05delay\x18\x02 \x01(\x03R\x05delay\x12\x14\n" +
+	"\x05hosts\x18\x03 \x03(\aR\x05hosts\x12\x14\n" +
+	"\x05ended\x18\x04 \x03(\x03R\x05ended\"\xee\x01\n" +
 	"\tHostWidth\x12 \n" +
 	"\vconnections\x18\x01 \x01(\x05R\vconnections\x12\x16\n" +
 	"\x06halved\x18\x02 \x01(\x03R\x06halved\x12\x14\n" +
@@ -2147,7 +2230,7 @@ func file_records_proto_rawDescGZIP() []byte {
 	return file_records_proto_rawDescData
 }
 
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_records_proto_goTypes = []any{
 	(*CrawlRecord)(nil),    // 0: fairshare.CrawlRecord
 	(*Suspicion)(nil),      // 1: fairshare.Suspicion
@@ -2164,42 +2247,44 @@ var file_records_proto_goTypes = []any{
 	(*Generations)(nil),    // 12: fairshare.Generations
 	(*HostRecord)(nil),     // 13: fairshare.HostRecord
 	(*HostNote)(nil),       // 14: fairshare.HostNote
-	(*HostWidth)(nil),      // 15: fairshare.HostWidth
-	(*Embedder)(nil),       // 16: fairshare.Embedder
-	(*Retirement)(nil),     // 17: fairshare.Retirement
-	(*RetiredBytes)(nil),   // 18: fairshare.RetiredBytes
-	(*Deletion)(nil),       // 19: fairshare.Deletion
-	(*RetiredCrawl)(nil),   // 20: fairshare.RetiredCrawl
-	(*ScheduleRecord)(nil), // 21: fairshare.ScheduleRecord
-	(*ScheduleRuns)(nil),   // 22: fairshare.ScheduleRuns
-	(*Webhooks)(nil),       // 23: fairshare.Webhooks
-	(*Webhook)(nil),        // 24: fairshare.Webhook
-	(*WebhookStatus)(nil),  // 25: fairshare.WebhookStatus
-	(*Event)(nil),          // 26: fairshare.Event
-	(*SeedListRef)(nil),    // 27: fairshare.SeedListRef
-	(*Lease)(nil),          // 28: fairshare.Lease
-	(*RobotsRules)(nil),    // 29: fairshare.RobotsRules
-	(*Head)(nil),           // 30: fairshare.Head
-	(*SealedFile)(nil),     // 31: fairshare.SealedFile
+	(*HostRests)(nil),      // 15: fairshare.HostRests
+	(*HostWidth)(nil),      // 16: fairshare.HostWidth
+	(*Embedder)(nil),       // 17: fairshare.Embedder
+	(*Retirement)(nil),     // 18: fairshare.Retirement
+	(*RetiredBytes)(nil),   // 19: fairshare.RetiredBytes
+	(*Deletion)(nil),       // 20: fairshare.Deletion
+	(*RetiredCrawl)(nil),   // 21: fairshare.RetiredCrawl
+	(*ScheduleRecord)(nil), // 22: fairshare.ScheduleRecord
+	(*ScheduleRuns)(nil),   // 23: fairshare.ScheduleRuns
+	(*Webhooks)(nil),       // 24: fairshare.Webhooks
+	(*Webhook)(nil),        // 25: fairshare.Webhook
+	(*WebhookStatus)(nil),  // 26: fairshare.WebhookStatus
+	(*Event)(nil),          // 27: fairshare.Event
+	(*SeedListRef)(nil),    // 28: fairshare.SeedListRef
+	(*Lease)(nil),          // 29: fairshare.Lease
+	(*RobotsRules)(nil),    // 30: fairshare.RobotsRules
+	(*Head)(nil),           // 31: fairshare.Head
+	(*SealedFile)(nil),     // 32: fairshare.SealedFile
 }
 var file_records_proto_depIdxs = []int32{
 	1,  // 0: fairshare.CrawlRecord.suspicion:type_name -> fairshare.Suspicion
-	27, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
+	28, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
 	6,  // 2: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
-	28, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
+	29, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
 	11, // 4: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
-	15, // 5: fairshare.HostNote.width:type_name -> fairshare.HostWidth
-	16, // 6: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
-	29, // 7: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
-	0,  // 8: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
-	30, // 9: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
-	31, // 10: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
-	24, // 11: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 5: fairshare.HostNote.width:type_name -> fairshare.HostWidth
+	15, // 6: fairshare.HostNote.rests:type_name -> fairshare.HostRests
+	17, // 7: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
+	30, // 8: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
+	0,  // 9: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
+	31, // 10: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
+	32, // 11: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
+	25, // 12: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -2216,7 +2301,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

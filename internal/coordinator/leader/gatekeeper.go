@@ -61,6 +61,7 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 	}
 	k.gate.Doubt(l.Reloaded())
 	k.updatePolicies()
+	k.updateUnwitnessed()
 	k.do(func(now time.Time) { k.gate.Restore(now, term.Notes()) })
 	return k
 }
@@ -87,6 +88,12 @@ func (k *gatekeeper) ringLocked(lease string) {
 		close(bell)
 		delete(k.bells, lease)
 	}
+}
+
+// updateUnwitnessed must be called after leases are read, and before they join.
+func (k *gatekeeper) updateUnwitnessed() {
+	leases := k.ledger.UnwitnessedLeases()
+	k.do(func(now time.Time) { k.gate.SetUnwitnessed(now, leases) })
 }
 
 func (k *gatekeeper) join(lease string) {

@@ -128,6 +128,7 @@ func (l *leader) updateLeases() <-chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	records, changed := l.ledger.Leases()
+	l.gate.updateUnwitnessed()
 	leases := make(map[string]*wire.LeaseRecord, len(records))
 	for _, record := range records {
 		id := record.Lease.Id

@@ -184,6 +184,17 @@ func (s *State) Leases() (leases []*wire.LeaseRecord, changed <-chan struct{}) {
 	return leases, s.leasesChanged.Next()
 }
 
+// UnwitnessedLeases returns those that the store has yet to hold. A change is one of Leases.
+func (s *State) UnwitnessedLeases() map[string]bool {
+	unwitnessed := map[string]bool{}
+	for id, lease := range s.leases {
+		if !s.HasWitnessed(lease.begun) {
+			unwitnessed[id] = true
+		}
+	}
+	return unwitnessed
+}
+
 // Holder says where a crawl's holder listens, and the crawl's token. The address is empty if there is no holder.
 func (s *State) Holder(id string) (address string, token int64) {
 	c := s.crawls[id]

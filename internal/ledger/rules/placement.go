@@ -43,6 +43,16 @@ func (t *Tx) placeAnywhere(head *wire.Head) *leaseState {
 // The decision does not depend on the chosen lease: should that have just ended,
 // the partition is an orphan like the others that it held.
 func (t *Tx) place(head *wire.Head, eligible func(*leaseState) bool) *leaseState {
+	// Crawls with long delays get no host on a worker that the store has not witnessed, and it may be away for long.
+	if !t.HasWitnessed(t.witness.lastChange) && t.env.Now.Sub(t.witness.since) > timing.SilentAfter {
+		if lease := t.choose(head, func(l *leaseState) bool { return t.HasWitnessed(l.begun) && eligible(l) }); lease != nil {
+			return lease
+		}
+	}
+	return t.choose(head, eligible)
+}
+
+func (t *Tx) choose(head *wire.Head, eligible func(*leaseState) bool) *leaseState {
 	giant, choices := isGiant(head), smallChoices
 	if giant {
 		choices = giantChoices

@@ -134,6 +134,7 @@ func (s *State) crawlInQueue(key string) *crawlState { return s.crawls[key[32:]]
 
 type leaseState struct {
 	*wire.LeaseRecord
+	begun    int64          // a revision no earlier than its first
 	heard    time.Time      // when this State saw the last renewal, which is after it was sent
 	pulse    int64          // the leader's latest at that moment; zero before the first
 	patience time.Duration  // for its silence, if that is more than timing.LeaseTTL
@@ -275,7 +276,7 @@ func (s *State) applyOne(now time.Time, c *change) {
 	case keyFile:
 		s.setFile(c.Key, as[wire.SealedFile](c))
 	case keyLease:
-		s.setLease(now, c.name, as[wire.LeaseRecord](c))
+		s.setLease(now, c.name, c.Revision, as[wire.LeaseRecord](c))
 	case keyTenant:
 		s.setTenant(c.name, as[wire.TenantRecord](c))
 	case keyRequest:
@@ -310,7 +311,10 @@ func (s *State) applyOne(now time.Time, c *change) {
 		if len(s.witness.stopping) > 0 && len(s.queues[""]) > 0 {
 			s.roomChanged.Fire()
 		}
-		s.witness.advance(now, as[wire.WitnessRecord](c))
+		unwitnessed := len(s.UnwitnessedLeases())
+		if s.witness.advance(now, as[wire.WitnessRecord](c)); len(s.UnwitnessedLeases()) != unwitnessed {
+			s.leasesChanged.Fire()
+		}
 	case keyGenerations:
 		s.generations = as[wire.Generations](c)
 	}
@@ -459,7 +463,7 @@ func (s *State) indexOrphan(c *crawlState) {
 	}
 }
 
-func (s *State) setLease(now time.Time, id string, record *wire.LeaseRecord) {
+func (s *State) setLease(now time.Time, id string, revision int64, record *wire.LeaseRecord) {
 	s.wakeHolder(id)
 	switch l := s.leases[id]; {
 	case record == nil:
@@ -468,7 +472,7 @@ func (s *State) setLease(now time.Time, id string, record *wire.LeaseRecord) {
 		}
 		delete(s.leases, id)
 	case l == nil:
-		s.leases[id] = &leaseState{LeaseRecord: record, heard: now}
+		s.leases[id] = &leaseState{LeaseRecord: record, begun: revision, heard: now}
 	default:
 		l.LeaseRecord = record
 	}
