@@ -32,6 +32,10 @@ type response struct {
 	workspace *bulkhead.Seat // nil unless it keeps one until it is delivered
 }
 
+// charge is what a response counts for while it waits. One that lies on disk must count too, since its links will
+// take memory before it is delivered, and by then it is too late to stop a thousand others.
+func (r *response) charge() int64 { return max(r.Memory(), min(r.Size(), fetch.MemoryBytes)) }
+
 // report delivers an outcome that has no records. It waits for the CPU like any other,
 // so that a visit never waits for the sink's lock.
 func (p *Pipeline) report(result *wire.Result) {
@@ -40,7 +44,7 @@ func (p *Pipeline) report(result *wire.Result) {
 
 // capture queues a response for the CPU. If the crawl has a base, it is first looked up there.
 func (p *Pipeline) capture(r *response) {
-	r.memory = p.memory.Reserve(r.Memory())
+	r.memory = p.memory.Reserve(r.charge())
 	units, base := backlogUnits(r.Size()), r.terms.Spec.DedupAgainst
 	if base == "" || r.task.Robots {
 		p.queue(r, units)
@@ -64,7 +68,7 @@ func (p *Pipeline) queue(r *response, units int32) {
 		if p.shared.cfg.Spill && p.memory.NearLimit() {
 			r.Spill()
 		}
-		r.memory.Resize(r.Memory())
+		r.memory.Resize(r.charge())
 		process := p.asBacklog(units, func() { p.process(r) })
 		go process()
 	})

@@ -87,6 +87,20 @@ func TestLargeRecordsAreUploadedBeforeTheirPageIsDelivered(t *testing.T) {
 	})
 }
 
+func TestPageThatWaitsOnDiskIsChargedForTheLinksThatItMayHave(t *testing.T) {
+	withRig(t, ample(t), html(strings.Repeat(`<a href="/story">a story</a>`, 30_000)), func(t *testing.T, r *rig) {
+		p := r.crawl("c")
+		p.searching <- struct{}{} // as if another page were being searched
+		p.visit(t.Context(), 0, "/index")
+		time.Sleep(time.Minute)
+		if used := r.Memory.Used(); used < 256<<10 {
+			t.Errorf("%d bytes are charged", used)
+		}
+		<-p.searching
+		p.finish()
+	})
+}
+
 func TestPageThatTheDiskCannotTakeIsNotBlamedOnItsSite(t *testing.T) {
 	cfg := ample(t)
 	cfg.SpoolDir = os.DevNull // no file can be made in it
