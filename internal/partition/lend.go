@@ -71,7 +71,7 @@ func (p *Partition) NextVisitAt(now time.Time) time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.mayLend() {
-		return time.Time{}
+		return p.throttledUntil(now)
 	}
 	at := p.table.NextAt(now)
 	if !at.IsZero() && !at.After(now) {
@@ -83,6 +83,14 @@ func (p *Partition) NextVisitAt(now time.Time) time.Time {
 
 func (p *Partition) mayLend() bool {
 	return !p.closed && p.stopBy.IsZero() && p.version >= p.expected && p.throttled() == "" && p.pagesAllowed() > 0 && len(p.queue.turns) < p.maxVisits()
+}
+
+// throttledUntil is when to ask again, or zero. Nothing wakes a crawl when other frontiers have made room.
+func (p *Partition) throttledUntil(now time.Time) time.Time {
+	if !p.closed && p.throttled() == crawl.ByMemory {
+		return now.Add(minRest / 2)
+	}
+	return time.Time{}
 }
 
 func (p *Partition) maxVisits() int {
@@ -136,7 +144,7 @@ func (p *Partition) visitSize(h *host, turn *gate.Turn) int {
 
 func (p *Partition) lend(now time.Time, l *loan) (*wire.Visit, time.Time) {
 	if !p.mayLend() {
-		return nil, time.Time{}
+		return nil, p.throttledUntil(now)
 	}
 	defer p.checkEnding(now) // URLs that failed here may have been the last
 	defer func(known time.Time) {

@@ -2,6 +2,7 @@ package frontier
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -12,6 +13,9 @@ const (
 	blockLinks = 1024
 	blockBytes = 64 << 10
 )
+
+// A frontier whose backlog may have less than smallBacklogBytes keeps no large buffers between pages.
+const smallBacklogBytes = 8 * blockBytes
 
 // maxInherited, in budgets, bounds the backlog of a crawl that keeps losing its holder.
 const maxInherited = 3
@@ -116,6 +120,9 @@ func (f *Frontier) addToBacklog(from *crawl.Entry, links crawl.Links) {
 	}
 	if kept > 0 {
 		endPage()
+	}
+	if f.budget.backlogBytes() < smallBacklogBytes && cap(b.open.plain) > blockBytes/8 {
+		b.open.plain, b.page, b.fingerprints = slices.Clone(b.open.plain), crawl.LinksBuilder{}, nil
 	}
 	if b.links > before && (before == 0 || b.awaited != wasAwaited || f.sieveIsBehind()) {
 		f.siever.wake()

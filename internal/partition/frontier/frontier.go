@@ -87,11 +87,13 @@ type Frontier struct {
 	editedHosts         int64  // since flushedEpoch
 	flushBelow          uint64 // the number up to which the latest flush, perhaps unfinished, takes URLs
 
-	budget       budget
-	chargedBytes int64
-	siblings     *atomic.Int64 // see Pool.charge
-	closed       bool
-	err          error
+	budget        budget
+	chargedBytes  int64
+	excessBytes   int64 // what it holds only until its background work catches up
+	tenantsExcess *atomic.Int64
+	siblings      *atomic.Int64 // see Pool.charge
+	closed        bool
+	err           error
 
 	spill
 }
@@ -161,7 +163,7 @@ func New(cfg Config) *Frontier {
 
 func newFrontier(cfg Config, s secret) *Frontier {
 	f := &Frontier{cfg: cfg, secret: s, hasher: newHasher(s), hosts: map[uint64]*host{}, epoch: 1, siblings: cfg.Pool.siblings(cfg.Tenant)}
-	f.young.seen = map[key]struct{}{}
+	f.young.seen, f.tenantsExcess = map[key]struct{}{}, cfg.Pool.excessAt(cfg.Tenant)
 	f.trees, f.queued, f.lists.refs = &trees{}, -1, cfg.Lists
 	f.lists.keepsScope = cfg.Scope != nil && cfg.Scope.Listed()
 	return f
@@ -360,6 +362,9 @@ func (f *Frontier) Review() { f.locked(func() {}) }
 func (f *Frontier) BackgroundTime() time.Duration { return time.Duration(f.backgroundNanos.Load()) }
 
 func (f *Frontier) throttled() crawl.Bottleneck {
+	if f.cfg.Pool.swamped(f.tenantsExcess.Load() - f.excessBytes) { // Its own excess has the bounds below.
+		return crawl.ByMemory
+	}
 	if !f.spilled {
 		return ""
 	}
@@ -388,6 +393,7 @@ func (f *Frontier) Close() {
 	}
 	f.closed = true
 	f.cfg.Pool.charge(f.siblings, f.chargedBytes, 0)
+	f.setExcess(0)
 	if f.spilled {
 		f.stop()
 	}
@@ -409,9 +415,12 @@ func (f *Frontier) afterChange() {
 		used += f.window.readyBytes + f.backlog.memoryBytes + int64(len(f.backlog.recent))*keyBytes + f.scratchBytes
 	}
 	f.budget, f.chargedBytes = f.cfg.Pool.charge(f.siblings, f.chargedBytes, used), used
+	excess := f.backlog.memoryBytes
 	if f.needsFlush() {
+		excess += f.unflushedBytes()
 		f.spillNow()
 	}
+	f.setExcess(excess)
 	if f.sieveIsBehind() {
 		f.behind.Store(f.siever)
 	} else if f.behind.Load() != nil {
@@ -419,6 +428,14 @@ func (f *Frontier) afterChange() {
 	}
 	if f.spilled && f.loadDue() {
 		f.loader.wake()
+	}
+}
+
+func (f *Frontier) setExcess(bytes int64) {
+	if change := bytes - f.excessBytes; change != 0 {
+		f.cfg.Pool.excess.Add(change)
+		f.tenantsExcess.Add(change)
+		f.excessBytes = bytes
 	}
 }
 

@@ -25,6 +25,9 @@ const (
 	// flushes. A checkpoint takes up to a third of it.
 	maxYoungBytes = 3 << 20
 
+	// minSwampBytes of excess are more than one frontier has before it stops by itself.
+	minSwampBytes = 5 * maxYoungBytes
+
 	// maxWindowHosts feed 10,000 pages a second at a delay of 1 s and a latency of 0.6 s.
 	maxWindowHosts = 16 << 10
 )
@@ -37,6 +40,8 @@ type Pool struct {
 	usedBytes  atomic.Int64
 	large      atomic.Int64 // frontiers that use enough to count in a fair division
 	tenants    sync.Map     // see siblings
+	excess     atomic.Int64 // see Frontier.excessBytes
+	excessOf   sync.Map     // the same, by tenant
 	beside     sync.Map     // by tenant: the bytes given to ChargeBeside
 
 	yield     func()
@@ -140,6 +145,18 @@ func (p *Pool) charge(siblings *atomic.Int64, fromBytes, toBytes int64) budget {
 		least /= 8 // A thousand crawls may share a worker, and cannot all have that much.
 	}
 	return max(least, budget(min(max(fair, shared-others), most)))
+}
+
+// excessAt returns a tenant's part of the excess.
+func (p *Pool) excessAt(tenant string) *atomic.Int64 {
+	sum, _ := p.excessOf.LoadOrStore(tenant, new(atomic.Int64))
+	return sum.(*atomic.Int64)
+}
+
+// swamped reports whether a tenant's crawls must wait for background work. One page can bring a frontier
+// far more than its part, and hundreds of crawls can do that faster than it is flushed.
+func (p *Pool) swamped(tenantsExcess int64) bool {
+	return p.Load() > 0.75 && (tenantsExcess > max(p.limitBytes/8, minSwampBytes) || p.excess.Load() > max(p.limitBytes/2, minSwampBytes))
 }
 
 // ChargeBeside counts more or fewer bytes that a tenant's crawls keep beside their frontiers, and cannot spill.

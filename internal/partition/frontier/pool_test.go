@@ -1,8 +1,12 @@
 package frontier
 
 import (
+	"crypto/rand"
 	"testing"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/store/storetest"
 )
 
 func TestATenantsFrontiersDivideWhatOneMayHave(t *testing.T) {
@@ -38,4 +42,35 @@ func TestHostsThatTheCallerKeepsHoldFurtherOnesBack(t *testing.T) {
 			t.Errorf("%d more came out", rest)
 		}
 	})
+}
+
+// Nothing can be flushed here, as on a worker whose background work is far behind.
+func TestCrawlsStopWhileTheirTenantsFrontiersWaitToBeFlushed(t *testing.T) {
+	const limit = 64 << 20
+	pool, err := NewPool(t.TempDir(), limit, func() {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer pool.Close()
+	turn := <-pool.turn
+	defer func() { pool.turn <- turn }()
+	open := func(tenant string) *Frontier {
+		return New(Config{Pool: pool, Tenant: tenant, Store: storetest.New(), NewName: rand.Text, Wake: func() {}})
+	}
+	var urls []string
+	for i := range 8000 {
+		urls = append(urls, pageURL(0, i))
+	}
+	for range 400 {
+		f := open("many")
+		defer f.Close()
+		if f.Stats().Throttled == "" {
+			f.Add(crawl.Entry{URL: urls[0]}, linksOf(urls...))
+		}
+	}
+	other := open("other")
+	defer other.Close()
+	if pool.Load() > 1 || other.Stats().Throttled != "" {
+		t.Errorf("the pool's load is %.2f, and another tenant's crawl is held back by %q", pool.Load(), other.Stats().Throttled)
+	}
 }
