@@ -6,7 +6,7 @@ A later bound on the hosts in hand spared a site that was being crawled already.
 **Cause.** Each waiting host kept a URL in hand, and with it one of the places in the frontier's window.
 
 **Fix.** At most 32 lookups wait at one host. A further one is dropped, and its host gives its URLs back to the frontier, which keeps only the host's id and passes it by.
-Those hosts are recalled in order as there is room, and ask for their robots.txt again. The ids may take a quarter of the frontier's memory, which is about 400,000 hosts on a default worker. Beyond that they wait as before.
+Those hosts are recalled in order as there is room, and ask for their robots.txt again. The ids may take a quarter of the frontier's memory, which is about 350,000 hosts on a default worker. Beyond that they wait as before.
 
 **Test.** `TestHostsThatWaitForARedirectedRobotsFileStopNoOthersAndLoseNothing` in `internal/partition`.
 
