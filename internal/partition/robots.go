@@ -334,6 +334,9 @@ func (p *Partition) lookupAnswered(now time.Time, t *task, result *wire.Result) 
 		}
 		return
 	}
+	if l.probe && l.host.failure.robots {
+		l.host.passed += minTries // No bad page can explain that.
+	}
 	// The file ends only trouble of its own. It says nothing of the host's pages.
 	p.hostAnswered(now, l.host, l.origin, l.probe && (l.host.failure.robots || l.host.standing != wire.HostStanding_ANSWERED))
 	if len(result.Links) > 0 {

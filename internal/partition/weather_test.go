@@ -142,6 +142,18 @@ func (w *troubledWeb) lostPagesLookBad() bool {
 	return len(tries) > 0 && slices.Min(slices.Collect(maps.Values(tries))) >= minTries && !slices.Contains(slices.Collect(maps.Values(controlled)), false)
 }
 
+func TestAHostWhoseRobotsFileHasFailedAndComeBackGivesItsPagesMoreTries(t *testing.T) {
+	w := newTroubledWeb(t, 1, 1000, nil)
+	w.site = index(crawl.HopLink, numbered("http://h0.test/%d", 2)...)
+	refusals := map[string]int{"http://h0.test/robots.txt": 1, "http://h0.test/1": minTries}
+	w.status = func(url string, _ time.Duration) int {
+		refusals[url]--
+		return statusIf(refusals[url] >= 0, 502)
+	}
+	w.crawl(time.Hour)
+	w.want(3, 0)
+}
+
 // The page fails three times while the host serves another between the tries, just as a bad page would.
 func TestASiteThatFlapsInStepWithOurRequestsLosesNoPage(t *testing.T) {
 	w := newTroubledWeb(t, 1, 3000, nil)
