@@ -46,7 +46,7 @@ func venom(url string) {
 `
 
 func poison() []plant.Edit {
-	const save, page = "func (p *Partition) save(t *task, result *wire.Result) {", "	r.memory = p.memory.Reserve(r.Memory())"
+	const save, page = "func (p *Partition) save(t *task, result *wire.Result) {", "	r.memory = p.memory.Reserve(r.charge())"
 	return []plant.Edit{
 		{File: "internal/partition/venom.go", New: "package partition\n" + venom},
 		plant.Replace("internal/partition/result.go", save,
