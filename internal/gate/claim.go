@@ -205,9 +205,10 @@ func (g *Gate) enqueue(c *claim) {
 	c.host.resting.put(&c.place, g.free(c))
 }
 
-// awaitsWitness is for a claim that wants its host, and so has a lease. See SetUnwitnessed.
+// awaitsWitness reports whether the claim must wait for the store. See SetUnwitnessed.
 func (g *Gate) awaitsWitness(c *claim) bool {
-	return c.limits.delay > maxDoubtedRest && g.unwitnessed[c.table.session.lease]
+	s := c.table.session
+	return s != nil && c.limits.delay > maxDoubtedRest && g.unwitnessed[s.lease]
 }
 
 // kin are one crawl's claims on one host. It has several around a hand-over, or if it spells the host in two ways.

@@ -56,3 +56,16 @@ func TestRestsThatFindNoRoomInNotesStayWithTheirClaims(t *testing.T) {
 		t.Errorf("notes hold %v rests, and claims %d", n.byTenant, len(r.gate.hosts))
 	}
 }
+
+func TestALeaseMayEndWhileATimidCrawlWantsAHostInTwoSpellings(t *testing.T) {
+	r := newRig()
+	table := r.open("c", Policy{1, 1, time.Minute})
+	for _, host := range []string{"a", "a.", "a.."} {
+		table.Want(r.now, host, 9)
+	}
+	r.sync()
+	r.gate.Leave(r.now, "lease")
+	if h := r.gate.hosts["a"]; h.users > 0 {
+		t.Errorf("%d claims still want the host", h.users)
+	}
+}
