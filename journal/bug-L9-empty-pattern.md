@@ -6,3 +6,5 @@ The API now answers 422 to any pattern that matches everything because it can be
 Whoever means every URL writes `.*`. Patterns that are stored already are left as they are.
 
 **Test:** `TestNoSlipOfAKeyMakesAPatternForEverything`. **Cost:** none.
+
+**Checked independently:** the same slip got through beside an anchor or `.*`, as in `(jpg|png|)$`, and is now refused too. `^`, `.` and `^.*$` say what they mean, and are accepted. Schedules' runs and retries do not check stored patterns again.

@@ -10,4 +10,8 @@ A node's handshake may have 16 KiB, and a head 16 KiB and 128 lines, which are c
 **Tests:** `TestSilentStrangersCannotUseUpACoordinatorsFiles`, `TestSilentStrangersCrowdOutNoCaller`, `TestHeadOfManyFieldsIsRefusedAsItArrives`,
 `TestAServerKeepsLittleOfAStrangersHandshake` and `TestFloodOustsOnlyItsOwnOldest`.
 
-**Cost:** with `--tls-cert` the API no longer offers HTTP/2, on which one connection could hold 250 calls. The CPU that strangers' handshakes and calls take is not bounded.
+**Cost:** with `--tls-cert` the API no longer offers HTTP/2, on which one connection could hold 250 calls. The CPU that strangers' handshakes take is not bounded.
+
+**Checked independently,** with floods at a real coordinator, which found two holes.
+- A head that was sent right behind another call was read ahead before its lines were counted, and 7,400 connections so held 1 GB. The server now reads ahead by one packet at most (`TestHeadThatIsSentAheadIsCountedToo`).
+- In a flood with one connection from each of many addresses, a user with two had most, and lost one at once. Addresses with few connections now count alike, so the oldest of all goes, and an IPv6 /48 is one address (`TestFloodFromManyAddressesOustsNoBurstAtOnce`).

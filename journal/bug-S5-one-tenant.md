@@ -17,5 +17,12 @@ The victim then holds its 16 slots. With the whole attack, its sites and the clu
 | Lists of ended crawls, and calls for ids that never were, made reads of the store that nothing bounded | Each tenant gets 2,000 such reads a second, and may save up 50,000 | `TestReadsOfEndedCrawlsArePacedForEachTenant` |
 | One tenant's ended crawls pushed all others' out of a coordinator's memory, so their lists needed the store | The tenant that takes most loses its oldest | `TestOneTenantsCrawlsPushNoOthersOutOfMemory` |
 
-**Still open:** nothing bounds the rate of strangers' calls (`TestStrangersCallsArePaced`). A caller is known only once its call has been read, which is most of the cost.
-Pacing by address would let one stranger behind the operator's proxy hold up every user's new connections.
+## Strangers' calls
+Checked independently, a stranger who asked for `/openapi.json` on 1,000 connections kept users waiting for over 5 s. One who never read the answers held 8 GB of the kernel's memory, and one who asked for thousands of ranges of a dashboard's file took 1 GB of the coordinator's.
+A tenant could do the same outside its own limits.
+
+The answer to any call without a valid token or link is now paced, by address and in sum, and by its bytes. Only that answer waits, so a stranger behind the operator's proxy delays no user. The dashboard's files are served whole.
+In the same flood, users' calls take 3 ms at the median, and 0.4 s at worst. **Tests:** `TestStrangersCallsArePaced`, `TestFloodOfStrangersGetsFewBytesAndDelaysNoUser` and `TestFloodOfHealthChecksIsSlowedAndNeverRefused`.
+**Cost:** during a flood, the dashboard may not load for whoever shares its address, or for anyone if it comes from four addresses or more.
+
+**Still open:** nothing bounds the rate of new connections and their handshakes (`TestStrangersConnectionsArePaced`). A caller is known only after those, and pacing them by address would hold up every user behind a proxy.

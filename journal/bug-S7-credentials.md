@@ -11,4 +11,6 @@ That name crosses the network in the clear, so an eavesdropper can still test gu
 
 Two parts had been mended before: workers have [a token of their own](33-no-tenant-can-hurt-another.md), and a link opens only the output that it names (`TestDownloadLinkOpensOneArchiveAndNothingElse`).
 
-**Cost:** one read of the ledger every 2 s for each long download. A cluster whose secret begins with `fs_` must be given another.
+**Cost:** one read of the ledger every 2 s for each long download.
+
+**Checked independently:** the first fix refused every secret that began with `fs_`, so a cluster with such a one could not be upgraded. Only the exact form of a tenant's token is refused now (`TestSecretMayBeginLikeATenantsToken`).

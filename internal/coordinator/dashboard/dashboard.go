@@ -35,5 +35,6 @@ func serve(w http.ResponseWriter, r *http.Request, name string) {
 	w.Header().Set("Content-Security-Policy", policy)
 	w.Header().Set("Referrer-Policy", "no-referrer")
 	w.Header().Set("Cross-Origin-Opener-Policy", "same-origin")
+	r.Header.Del("Range") // Anyone may ask, and thousands of ranges would make a small file a large answer.
 	http.ServeFileFS(w, r, files, "static/"+name)
 }

@@ -63,11 +63,12 @@ func TestListOfHugeCrawlsComesInPagesOfBoundedSize(t *testing.T) {
 func TestNoSlipOfAKeyMakesAPatternForEverything(t *testing.T) {
 	_, operator := start(t)
 	path := operator.submit(endless)
-	for _, slip := range []string{``, `/calendar/|`, `|/calendar/`, `(a|)`, `/?`, `(?i)`, `a*b*`} {
+	for _, slip := range []string{``, `/calendar/|`, `|/calendar/`, `(a|)`, `/?`, `(?i)`, `a*b*`, `(jpg|png|)$`, `^(a|)`, `.*(a|).*`, `^(a|).*$`} {
 		operator.want(422, "PATCH "+path, `{"scope": {"exclude": ["x", "`+slip+`"]}}`)
 		operator.want(422, "POST /v1/crawls", `{"seeds": ["http://a.test/"], "scope": {"include": ["`+slip+`"]}}`)
 	}
-	operator.want(200, "PATCH "+path, `{"scope": {"exclude": ["/a(b|)", "^$", "/x?$"]}}`)
+	operator.want(200, "PATCH "+path, `{"scope": {"exclude": ["/a(b|)", "^$", "/x?$", "^(a|)$", "^[^?]*$", ".*(a|)b"]}}`)
+	operator.want(200, "PATCH "+operator.submit(endless), `{"scope": {"exclude": ["^", "^.*$", ".", "(?s).*"]}}`)
 	operator.want(200, "PATCH "+path, `{"scope": {"exclude": [".*"]}}`)
 }
 

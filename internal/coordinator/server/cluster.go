@@ -9,7 +9,7 @@ import (
 )
 
 func (s *Server) addClusterRoutes() {
-	add(s, route{id: "health", method: http.MethodGet, path: "/healthz", access: anyone,
+	add(s, route{id: "health", method: http.MethodGet, path: healthPath, access: anyone,
 		summary: "Answer 200 once this coordinator can serve"}, s.health)
 	add(s, route{id: "who-am-i", method: http.MethodGet, path: "/v1/me",
 		summary: "Show whose token this is, its limits, and its use of them"}, s.whoAmI)

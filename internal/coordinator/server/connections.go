@@ -26,6 +26,11 @@ const (
 	// A field takes over 100 bytes of memory however short it is, so a head is bounded in both.
 	maxHeadBytes = 16 << 10
 	maxHeadLines = 128
+
+	// net/http reads ahead into a buffer of this size, and may so have the next head before its lines are
+	// counted. It gets only readAheadBytes at a time. Larger reads are of a body, and end with that.
+	httpBufferBytes = 4 << 10
+	readAheadBytes  = 1500 // about one packet
 )
 
 // Serve answers calls until ctx ends or the listener fails. It uses TLS unless secure is nil. It speaks
@@ -91,6 +96,7 @@ type conn struct {
 
 	inCall    atomic.Bool
 	answering atomic.Bool // the call has reached the handler, so what is written may be anything, such as an archive
+	vouched   atomic.Bool // the call has shown a valid token or link
 	lines     atomic.Int64
 }
 
@@ -105,6 +111,7 @@ func connOf(r *http.Request) *conn {
 func (c *conn) follow(state http.ConnState) {
 	c.inCall.Store(state == http.StateActive) // which begins once the head is read
 	c.answering.Store(false)
+	c.vouched.Store(false)
 	c.lines.Store(0)
 	if state == http.StateClosed {
 		c.listener.strangers.Leave(c.socket)
@@ -114,6 +121,9 @@ func (c *conn) follow(state http.ConnState) {
 
 // Read fails only when a head needs more. The lines that came with its end may be the body's.
 func (c *conn) Read(p []byte) (int, error) {
+	if len(p) <= httpBufferBytes {
+		p = p[:min(len(p), readAheadBytes)]
+	}
 	if c.inCall.Load() {
 		return c.Conn.Read(p)
 	}
@@ -149,6 +159,7 @@ func (c *conn) belongsTo(caller Caller) {
 	if c == nil {
 		return
 	}
+	c.vouched.Store(true)
 	party := caller.Tenant
 	if caller.byLink {
 		party += "/link"

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"syscall"
 	"testing"
@@ -138,18 +139,87 @@ func TestHeadThatIsTooLongGetsAProblemLikeAnyOther(t *testing.T) {
 	})
 }
 
+func TestHeadThatIsSentAheadIsCountedToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, began := servePipes(t, New(Config{}))(), time.Now()
+		c.status("GET /a HTTP/1.1\r\nHost: a\r\n\r\nGET / HTTP/1.1\r\n" + strings.Repeat("a:\n", 1300))
+		if status := c.status(""); status != 400 || time.Since(began) > 0 {
+			t.Errorf("1,300 fields behind another call get %d after %v", status, time.Since(began))
+		}
+	})
+}
+
 func TestStrangersCallsArePaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stranger, began := servePipes(t, New(Config{}))(), time.Now()
-		calls := writes.bounds().burst + 1000
-		for range calls {
-			if status := stranger.status("POST /v1/crawls HTTP/1.1\r\nHost: a\r\n\r\n"); status != 401 && status != 429 {
+		for range writes.bounds().burst + 1000 {
+			if status := stranger.status("POST /v1/crawls HTTP/1.1\r\nHost: a\r\n\r\n"); status != 401 {
 				t.Fatalf("a stranger gets %d", status)
 			}
 		}
+		if took := time.Since(began); took < time.Second {
+			t.Errorf("a stranger made in %v the calls that take a tenant 2 s", took)
+		}
+	})
+}
+
+// All come from one address here, as they do behind a proxy.
+func TestFloodOfStrangersGetsFewBytesAndDelaysNoUser(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flood, head = 200, " HTTP/1.1\r\nHost: a\r\n"
+		dial := servePipes(t, New(Config{Secret: "secret"}))
+		statuses := make(chan int, flood)
+		for range flood {
+			go func() {
+				c := dial()
+				c.status("GET /debug/pprof/" + head + "Authorization: Bearer secret\r\n\r\n") // A token vouches for one call only.
+				statuses <- c.status("GET /openapi.json" + head + "\r\n")
+			}()
+			synctest.Wait()
+		}
+		began := time.Now()
+		if status := dial().status("GET /metrics" + head + "Authorization: Bearer secret\r\n\r\n"); status != 200 || time.Since(began) > 0 {
+			t.Errorf("a user gets %d after %v", status, time.Since(began))
+		}
+		count := map[int]int{}
+		for range flood {
+			count[<-statuses]++
+		}
+		if count[200] > flood/4 || count[200]+count[429] != flood {
+			t.Errorf("the flood's answers are %v", count)
+		}
+		if status := dial().status("GET /static/api.js" + head + "Range: bytes=0-0,0-0\r\n\r\n"); status != 200 {
+			t.Errorf("a stranger who asks for ranges afterwards gets %d", status)
+		}
+	})
+}
+
+func TestFloodOfHealthChecksIsSlowedAndNeverRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, began := New(Config{}), time.Now()
+		r := httptest.NewRequestWithContext(context.WithValue(t.Context(), connKey{}, &conn{}), http.MethodGet, healthPath, nil)
+		for range probes.bounds().burst + 1 {
+			if !s.paceStranger(r, http.StatusOK, http.Header{}) {
+				t.Fatal("one was refused")
+			}
+		}
+		if took := time.Since(began); took != probeWait {
+			t.Errorf("they took %v", took)
+		}
+	})
+}
+
+// A caller is known only once its handshake is over and its call has been read. Pacing those by address would hold up all users behind a proxy.
+func TestStrangersConnectionsArePaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dial, began := servePipes(t, New(Config{})), time.Now()
+		connections := writes.bounds().burst + 1000
+		for range connections {
+			dial().Close()
+		}
 		var breach error
 		if time.Since(began) == 0 {
-			breach = fmt.Errorf("a stranger made %d calls without waiting, which no tenant may", calls)
+			breach = fmt.Errorf("a stranger made %d connections without waiting", connections)
 		}
 		knownbug.Shows(t, "S5", breach)
 	})

@@ -24,12 +24,15 @@ const (
 	downloads
 	uploads
 	previews
-	links       // downloads by a link, which may have leaked
-	largeBodies // not calls, but their bodies, while those are in memory
-	decodings   // and while they are decoded
-	recordReads // not calls, but their reads of ended crawls from the store
-	checks      // not calls, but the checking of their seeds and patterns
-	uploadWork  // not calls either, but the work on their uploads, and on the indexes that retries read
+	links        // downloads by a link, which may have leaked
+	largeBodies  // not calls, but their bodies, while those are in memory
+	decodings    // and while they are decoded
+	recordReads  // not calls, but their reads of ended crawls from the store
+	checks       // not calls, but the checking of their seeds and patterns
+	uploadWork   // not calls either, but the work on their uploads, and on the indexes that retries read
+	strangers    // calls without a token, from one address; see strangers.go
+	allStrangers // and from all together
+	probes       // those of them that ask whether the coordinator can serve
 )
 
 func (rt route) kind() callKind {
@@ -69,6 +72,10 @@ func (k callKind) bounds() bounds {
 		return bounds{running: 2, perSecond: 500, burst: int(time.Minute / timePerCall)}
 	case recordReads:
 		return bounds{perSecond: 2000, burst: 50_000}
+	case strangers:
+		return bounds{perSecond: 500, burst: 5000}
+	case allStrangers, probes:
+		return bounds{perSecond: 2000, burst: 20_000}
 	case previews:
 		return bounds{running: 1, perSecond: 2, burst: 20}
 	default:
@@ -141,6 +148,13 @@ func (l *limiter) await(ctx context.Context, calls int) error {
 	return ctx.Err()
 }
 
+// allow pays for a call only if that takes no wait.
+func (l *limiter) allow() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.pace.Allow()
+}
+
 // charge counts a call as so many more: what a list or a crawl with many seeds costs is known only afterwards.
 func (l *limiter) charge(calls int) {
 	l.mu.Lock()
@@ -162,8 +176,8 @@ func (l *limiter) meter(ctx context.Context) func(work time.Duration) error {
 // leave lets the next call run.
 func (l *limiter) leave() { <-l.running }
 
-// limiters has entries only for tenants that have shown a valid token, so
-// strangers cannot make it grow. The zero value is ready to use.
+// limiters has entries only for tenants that have shown a valid token, and a fixed number for
+// strangers, who so cannot make it grow. The zero value is ready to use.
 type limiters struct{ byKey sync.Map }
 
 type limiterKey struct {

@@ -150,6 +150,7 @@ func nameFieldsInDetail(_ huma.Context, _ string, body any) (any, error) {
 // method, bad range) with problem documents, and notes what was sent.
 type replyWriter struct {
 	http.ResponseWriter
+	server    *Server
 	request   *http.Request
 	status    int
 	jsonBytes int
@@ -162,6 +163,10 @@ func (w *replyWriter) WriteHeader(status int) {
 	if w.beforeReply != nil {
 		w.beforeReply()
 	}
+	refused := !w.server.paceStranger(w.request, status, w.Header())
+	if refused {
+		status = http.StatusTooManyRequests
+	}
 	w.status = status
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(clientTimeout)) // not every writer has deadlines
 	if status < http.StatusBadRequest || w.Header().Get("Content-Type") == problemType {
@@ -173,6 +178,9 @@ func (w *replyWriter) WriteHeader(status int) {
 	detail := fmt.Sprintf("cannot %s %s; /openapi.json describes the API", w.request.Method, w.request.URL.Path)
 	if status == http.StatusRequestedRangeNotSatisfiable {
 		detail = "header.Range: malformed, or beyond the end"
+	} else if refused {
+		w.Header().Del("Content-Length")
+		detail = "too many calls come without a token"
 	}
 	writeProblem(w.ResponseWriter, newProblem(status, detail))
 }

@@ -63,7 +63,8 @@ type Upload struct {
 // Resolve implements huma.Resolver.
 func (u *Upload) Resolve(ctx huma.Context) []error {
 	r, w := humago.Unwrap(ctx)
-	u.body, u.deadline = io.LimitReader(r.Body, 2*seedlist.MaxBytes), http.NewResponseController(w)
+	u.body = bufio.NewReaderSize(io.LimitReader(r.Body, 2*seedlist.MaxBytes), 8*httpBufferBytes) // a connection cuts small reads short
+	u.deadline = http.NewResponseController(w)
 	u.pay = ctx.Context().Value(admissionKey{}).(admission).pay
 	return nil
 }

@@ -11,6 +11,7 @@
 package server
 
 import (
+	"hash/maphash"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
@@ -69,6 +70,7 @@ type Server struct {
 	listings listings
 
 	spareBodies, decoding chan struct{} // see bodies.go
+	seed                  maphash.Seed  // see strangers.go
 
 	// Handler sets these.
 	mux     *http.ServeMux
@@ -79,7 +81,7 @@ type Server struct {
 
 // New returns a Server. It is cheap until Handler is called.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, spareBodies: make(chan struct{}, spareBodies), decoding: make(chan struct{}, maxDecoding)}
+	s := &Server{cfg: cfg, seed: maphash.MakeSeed(), spareBodies: make(chan struct{}, spareBodies), decoding: make(chan struct{}, maxDecoding)}
 	s.cfg.Catalog.Store = pacedStore{cfg.Catalog.Store, &s.limiters}
 	return s
 }
@@ -137,7 +139,7 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.Method == http.MethodGet { // the ledger serves these more cheaply, by letting them share a barrier
 		r = r.WithContext(kv.Polling(r.Context()))
 	}
-	s.mux.ServeHTTP(&replyWriter{ResponseWriter: w, request: r}, r)
+	s.mux.ServeHTTP(&replyWriter{ResponseWriter: w, request: r, server: s}, r)
 }
 
 func humaConfig() huma.Config {

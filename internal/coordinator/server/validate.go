@@ -68,9 +68,29 @@ func asksForNothing(re *syntax.Regexp) bool {
 	case syntax.OpCapture, syntax.OpPlus, syntax.OpAlternate:
 		return slices.ContainsFunc(re.Sub, asksForNothing)
 	case syntax.OpConcat:
-		return !slices.ContainsFunc(re.Sub, func(part *syntax.Regexp) bool { return !asksForNothing(part) })
+		return asksForNothingInTurn(re.Sub)
 	}
 	return false
+}
+
+// asksForNothingInTurn also sees through ".*" and anchors, as in `(jpg|png|)$` or `^(a|).*$`.
+func asksForNothingInTurn(parts []*syntax.Regexp) bool {
+	var slip, begins, ends, anything bool
+	for _, part := range parts {
+		switch {
+		case asksForNothing(part):
+			slip = true
+		case part.Op == syntax.OpBeginText && !ends:
+			begins = true
+		case part.Op == syntax.OpEndText:
+			ends = true
+		case part.Op == syntax.OpStar:
+			anything = anything || begins && !ends
+		default:
+			return false
+		}
+	}
+	return slip && (!begins || !ends || anything)
 }
 
 // runCheck runs a check whose cost depends on the request. A tenant's checks

@@ -12,6 +12,9 @@ import (
 	"syscall"
 )
 
+// A party is small if it has at most one in so many of the guests.
+const smallPartyOneIn = 32
+
 // A Lobby is safe for concurrent use.
 type Lobby struct {
 	limit int
@@ -53,14 +56,17 @@ func (l *Lobby) borrowable() int {
 	return min(2*l.limit, l.next.limit-len(l.next.guests))
 }
 
-// EnterStranger is Enter for a connection that is known only by its address. An IPv6 network counts as one address.
-func (l *Lobby) EnterStranger(conn net.Conn) {
+// EnterStranger is Enter for a connection that is known only by its address.
+func (l *Lobby) EnterStranger(conn net.Conn) { l.Enter(conn, PartyOf(conn)) }
+
+// PartyOf names a stranger by its address. An IPv6 site, which is as easy to get as one IPv4 address, counts as one.
+func PartyOf(conn net.Conn) string {
 	var from netip.Addr
 	if remote, ok := conn.RemoteAddr().(*net.TCPAddr); ok {
 		from = remote.AddrPort().Addr().Unmap()
 	}
-	network, _ := from.Prefix(min(64, from.BitLen())) // it cannot fail with these arguments
-	l.Enter(conn, network.String())
+	network, _ := from.Prefix(min(48, from.BitLen())) // it cannot fail with these arguments
+	return network.String()
 }
 
 // Enter counts a connection as its party's newest, also if it has entered before. Closing it must not block.
@@ -100,12 +106,15 @@ func (l *Lobby) removeLocked(conn net.Conn) {
 	}
 }
 
+// nextToGoLocked counts small parties alike, and so takes the oldest of them all. Otherwise
+// a flood with one connection from each address would cost any user with two the older one at once.
 func (l *Lobby) nextToGoLocked() net.Conn {
 	var chosen *guest
-	most := 0
+	most, small := 0, len(l.guests)/smallPartyOneIn
 	for _, party := range l.parties {
-		if oldest := party.Front().Value.(*guest); party.Len() > most || party.Len() == most && oldest.serial < chosen.serial {
-			chosen, most = oldest, party.Len()
+		oldest, size := party.Front().Value.(*guest), max(small, party.Len())
+		if size > most || size == most && oldest.serial < chosen.serial {
+			chosen, most = oldest, size
 		}
 	}
 	return chosen.conn

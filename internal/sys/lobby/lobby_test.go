@@ -37,3 +37,23 @@ func TestFloodOustsOnlyItsOwnOldest(t *testing.T) {
 		}
 	}
 }
+
+func TestFloodFromManyAddressesOustsNoBurstAtOnce(t *testing.T) {
+	for _, format := range []string{"10.0.%d.%d", "2001:db8:0:%x%02x::1"} {
+		l, n := New(512, 1), 0
+		flood := func(connections int) {
+			for end := n + connections; n < end; n++ {
+				l.EnterStranger(&conn{from: fmt.Sprintf(format, n/256, n%256)})
+			}
+		}
+		flood(512)
+		var burst [6]conn // as a browser opens
+		for i := range burst {
+			burst[i].from = "192.0.2.1"
+			l.EnterStranger(&burst[i])
+		}
+		if flood(l.limit / 2); burst[0].closed {
+			t.Errorf("a flood from %s ousts a user's connections before its own older ones", format)
+		}
+	}
+}

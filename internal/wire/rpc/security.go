@@ -33,6 +33,12 @@ var ErrWorkerToken = errors.New("FAIRSHARE_TOKEN is the workers' token, and this
 // TenantTokenPrefix begins every tenant's token.
 const TenantTokenPrefix = "fs_"
 
+// isTenantToken looks at the whole shape, which is that of rand.Text, since an operator's own secret may begin alike.
+func isTenantToken(text string) bool {
+	random, found := strings.CutPrefix(strings.TrimSpace(text), TenantTokenPrefix)
+	return found && len(random) == len(rand.Text()) && strings.Trim(random, "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567") == ""
+}
+
 // CheckSecret refuses the tokens that others hold too, and which would make them operators.
 // All of them come in one variable, so it takes only a shell in which another was tried.
 func CheckSecret(secret string) error {
@@ -41,8 +47,8 @@ func CheckSecret(secret string) error {
 		return errNoSecret
 	case strings.HasPrefix(secret, workerTokenPrefix):
 		return ErrWorkerToken
-	case strings.HasPrefix(secret, TenantTokenPrefix):
-		return errors.New("FAIRSHARE_TOKEN begins with " + TenantTokenPrefix + " like a tenant's token, and this needs the cluster's secret")
+	case isTenantToken(secret):
+		return errors.New("FAIRSHARE_TOKEN has the form of a tenant's token, and this needs the cluster's secret")
 	}
 	return nil
 }
