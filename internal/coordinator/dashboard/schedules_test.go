@@ -77,3 +77,25 @@ func TestChangeOfOneSettingUndoesNoOther(t *testing.T) {
 		t.Errorf("renaming it has put the delay back to %d ms", c.Politeness.DelayMS)
 	}
 }
+
+func TestScheduleThatIsEditedAfterALostAnswerIsMadeAsEdited(t *testing.T) {
+	cluster, b := open(t)
+	request := localtest.Hasty(localtest.Seed("a.test", 3))
+	request.Name = new("Gazette")
+	cluster.Finished(t, request)
+	b.signIn(cluster.Token)
+	b.press("Gazette")
+	b.press("Schedule")
+	b.js(`const real = fetch;
+		window.fetch = async (path, call) => {
+			const answer = await real(path, call);
+			if (call.method !== "POST") return answer;
+			window.fetch = real;
+			throw new Error("lost");
+		}; 0`)
+	b.press("Make schedule")
+	b.sees("does not answer")
+	b.fill("As a cron line", "0 5 * * MON")
+	b.press("Make schedule")
+	b.sees("Every Monday at 05:00")
+}

@@ -1,6 +1,6 @@
 // Schedules: their list, and the dialog that makes one of a crawl.
 
-import { call, path } from "./api.js";
+import { call, newKey, path } from "./api.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
 import { dialog, directory, empty, field, rowAction, select, titleOf } from "./widgets.js";
@@ -73,7 +73,7 @@ export function scheduleCrawl(crawl, me) {
       h("p", {}, "It has secret headers or a list of seeds, which the dashboard cannot read. Give them to “fairshare schedule create”."));
   }
   const { name, seeds, weight, scope, limits, politeness, render, user_agent } = crawl;
-  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  let sent = {}; // as for a new crawl, the key stays only while the request does
   async function submit(read) {
     const dedup = read.checked("dedup");
     const dedup_against = dedup && crawl.tenant === me.tenant ? crawl.id : undefined;
@@ -81,7 +81,9 @@ export function scheduleCrawl(crawl, me) {
       cron: read.text("cron"), timezone: read.text("timezone"), dedup,
       crawl: { name, seeds, weight, scope, limits, politeness, render, user_agent, dedup_against },
     };
-    await call("POST", "/v1/schedules", { body, headers: { "Idempotency-Key": key } });
+    const text = JSON.stringify(body);
+    if (sent.text !== text) sent = { text, key: newKey() };
+    await call("POST", "/v1/schedules", { body, headers: { "Idempotency-Key": sent.key } });
     location.hash = "/schedules";
   }
   const every = select("every", repeats, "* * MON");
