@@ -62,7 +62,7 @@ func (s ledgerService) Settle(ctx context.Context, request *wire.SettleRequest) 
 
 func (s ledgerService) Identify(context.Context, *wire.IdentifyRequest) (*wire.IdentifyReply, error) {
 	cluster, err := s.identity()
-	return withStatus(&wire.IdentifyReply{Cluster: cluster}, err)
+	return withStatus(&wire.IdentifyReply{Cluster: cluster, Address: s.parts.Address}, err)
 }
 
 // Hold passes a Retry-After on to the leader, for a worker that may not be able to reach it.

@@ -84,18 +84,18 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	listener, advertise, err := rpc.Listen(cfg.Listen, cfg.Advertise, cfg.Join)
+	port, err := rpc.Listen(cfg.Listen, cfg.Advertise, cfg.Join)
 	if err != nil {
 		return err
 	}
-	defer listener.Close()
+	defer port.Close()
 	parts.Store, err = store.Open(ctx, cfg.StoreURL)
 	if err != nil {
 		return err
 	}
 	network, server := rpc.NewPool(security), security.NewServer()
 	defer network.Close()
-	cfg.Advertise, parts.Network, parts.Server = advertise, network, server
+	parts.Network, parts.Server = network, server
 	r, err := New(ctx, cfg, parts)
 	if err != nil {
 		return err
@@ -104,7 +104,11 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := r.coordinators.AwaitStore(ctx, parts.Store); err != nil {
 		return err
 	}
-	go server.Serve(listener) // it ends with Stop, and holders cope if it ends sooner
+	if err := port.Follow(r.coordinators.Advertised()); err != nil {
+		return err
+	}
+	r.cfg.Advertise = port.Address
+	go server.Serve(port) // it ends with Stop, and holders cope if it ends sooner
 	defer server.Stop()
 	return r.Announce(ctx)
 }

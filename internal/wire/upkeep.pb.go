@@ -519,6 +519,7 @@ func (*IdentifyRequest) Descriptor() ([]byte, []int) {
 type IdentifyReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"` // the identity that the cluster's store bears
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"` // at which this coordinator tells other nodes to reach it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,6 +557,13 @@ func (*IdentifyReply) Descriptor() ([]byte, []int) {
 func (x *IdentifyReply) GetCluster() string {
 	if x != nil {
 		return x.Cluster
+	}
+	return ""
+}
+
+func (x *IdentifyReply) GetAddress() string {
+	if x != nil {
+		return x.Address
 	}
 	return ""
 }
@@ -599,9 +607,10 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x03log\x18\x03 \x01(\v2\x0e.fairshare.RefR\x03log\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x03R\x05epoch\"\r\n" +
 	"\vSettleReply\"\x11\n" +
-	"\x0fIdentifyRequest\")\n" +
+	"\x0fIdentifyRequest\"C\n" +
 	"\rIdentifyReply\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\aclusterB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddressB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_upkeep_proto_rawDescOnce sync.Once

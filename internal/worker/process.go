@@ -40,12 +40,11 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	listener, advertise, err := rpc.Listen(cfg.Listen, cfg.Advertise, cfg.Join)
+	port, err := rpc.Listen(cfg.Listen, cfg.Advertise, cfg.Join)
 	if err != nil {
 		return err
 	}
-	cfg.Advertise = advertise
-	defer listener.Close()
+	defer port.Close()
 	objects, err := store.Open(ctx, cfg.StoreURL)
 	if err != nil {
 		return err
@@ -78,8 +77,12 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := w.coordinators.AwaitStore(ctx, w.backgroundStore); err != nil {
 		return err
 	}
+	if err := port.Follow(w.coordinators.Advertised()); err != nil {
+		return err
+	}
+	w.cfg.Advertise = port.Address
 	w.coordinators.Accuse(ctx, &wire.AccuseRequest{Crawls: evidence.Suspects}) // before it can be given them again
-	go server.Serve(listener)                                                  // it ends with Stop, and borrowers cope if it ends sooner
+	go server.Serve(port)                                                      // it ends with Stop, and borrowers cope if it ends sooner
 	defer server.Stop()
 	w.Serve(life, ctx.Done())
 	return nil

@@ -8,9 +8,47 @@ import (
 	"strings"
 )
 
-// Listen opens the port of a node that joins these coordinators, and returns where others reach it.
-// By default that is any port, on the interface that leads to them.
-func Listen(address, advertise string, join []string) (net.Listener, string, error) {
+// A Port is where a worker or a renderer serves other nodes.
+type Port struct {
+	net.Listener
+	Address string // at which they reach it
+
+	listen, advertise string // as they were given
+	route             func(address string) (net.IP, error)
+}
+
+// Listen opens the port of a node that joins these coordinators. By default that is any port, on the interface that leads to them.
+func Listen(address, advertise string, join []string) (*Port, error) {
+	p := &Port{listen: address, advertise: advertise, route: routeTo}
+	return p, p.open(join)
+}
+
+// Follow is for a port that does not serve yet. A node that was told to join 127.0.0.1 learns only from its
+// coordinator, by the address that this advertises, whether the cluster has other machines. If so, it leaves loopback.
+func (p *Port) Follow(coordinator string) error {
+	host, _, _ := net.SplitHostPort(p.Address)
+	if p.advertise != "" || !net.ParseIP(host).IsLoopback() {
+		return nil
+	}
+	if _, better, err := hostTowards([]string{coordinator}, p.route); err != nil || net.ParseIP(better).IsLoopback() {
+		return nil
+	}
+	p.Listener.Close()
+	return p.open([]string{coordinator})
+}
+
+// Close closes whichever listener the port has by then.
+func (p *Port) Close() error { return p.Listener.Close() }
+
+func (p *Port) open(join []string) error {
+	listener, address, err := listenTowards(p.listen, p.advertise, join, p.route)
+	if err == nil {
+		p.Listener, p.Address = listener, address
+	}
+	return err
+}
+
+func listenTowards(address, advertise string, join []string, route func(string) (net.IP, error)) (net.Listener, string, error) {
 	if address == "" && advertise != "" {
 		_, port, err := net.SplitHostPort(advertise)
 		if err != nil {
@@ -19,7 +57,7 @@ func Listen(address, advertise string, join []string) (net.Listener, string, err
 		address = ":" + port
 	}
 	if address == "" {
-		host, _, err := hostTowards(join, routeTo)
+		host, _, err := hostTowards(join, route)
 		if err != nil {
 			return nil, "", err
 		}
@@ -32,7 +70,7 @@ func Listen(address, advertise string, join []string) (net.Listener, string, err
 	bound := listener.Addr().(*net.TCPAddr)
 	host := bound.IP.String()
 	if bound.IP.IsUnspecified() {
-		_, host, err = hostTowards(join, routeTo)
+		_, host, err = hostTowards(join, route)
 		if err != nil {
 			listener.Close()
 			return nil, "", err

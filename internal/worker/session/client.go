@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -24,6 +25,7 @@ type Client struct {
 	log          *slog.Logger
 	coordinators []coordinator
 	retryAfters  retryAfters
+	advertised   atomic.Pointer[string]
 
 	mu      sync.Mutex // also guards each coordinator's calls and hangUp
 	current choice

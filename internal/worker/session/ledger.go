@@ -95,10 +95,14 @@ func (c *Client) ClusterID(ctx context.Context) (id string, err error) {
 			complaints.cannotJoin(ch, err)
 		}
 		id = reply.GetCluster()
+		c.advertised.Store(new(reply.GetAddress()))
 		return err
 	})
 	return id, err
 }
+
+// Advertised returns the address that a coordinator gave as its own. It must follow AwaitStore.
+func (c *Client) Advertised() string { return *c.advertised.Load() }
 
 // AwaitStore returns once the store is known to be the cluster's, and binds it. A worker with
 // any other would commit packs that nobody else can read.
