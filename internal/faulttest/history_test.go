@@ -32,6 +32,8 @@ type history struct {
 	calls   map[load]int
 	expired []string // leases
 	lent    int      // results that holders have taken from borrowers
+
+	refusals []string // the users' calls that got a 503
 }
 
 // A load is the calls that one node made to the ledger or the store in one second.

@@ -40,6 +40,23 @@ func TestPromisesHoldThroughAStormOfFaults(t *testing.T) {
 	})
 }
 
+// On a real clock a busy machine may cause a 503, so the waits of lab/e2e ask again. Here nothing excuses one.
+func TestNoCallIsRefusedWithoutAFault(t *testing.T) {
+	whenAllAreUp := func(r *run) {
+		for _, u := range r.users {
+			u.arrival += 5 * second
+		}
+	}
+	forSeeds(t, seeds(t)/4, whenAllAreUp, func(r *run, _ *dice) {
+		r.awaitCrawls()
+		r.history.mu.Lock()
+		defer r.history.mu.Unlock()
+		for _, refusal := range r.history.refusals {
+			r.breach("a call got 503 at %s", refusal)
+		}
+	})
+}
+
 // A breach of politeness shows only if a request is open, or resting, at the very
 // moment when its host changes hands. Slow sites and timid crawls make that the rule.
 func TestTimidCrawlsStayPoliteWhenLendersAndLeadersFail(t *testing.T) {

@@ -98,6 +98,11 @@ func try[T any](c *cluster, call func(context.Context, *server.Server) (T, error
 	if p.dead() {
 		err = ledger.ErrUnavailable
 	}
+	if !isAnswer(err) {
+		c.history.mu.Lock()
+		c.history.refusals = append(c.history.refusals, fmt.Sprint(c.now(), ": ", err))
+		c.history.mu.Unlock()
+	}
 	return answer, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -183,19 +184,29 @@ func (j *judge) judgeDisks() {
 			}
 			var saved int64
 			var after *read
-			for i, r := range c.reads {
+			names := map[string]bool{c.Kind: true}
+			for _, r := range c.reads {
 				if r.T1 < f.T0 {
 					saved = max(saved, r.Saved)
-				} else if r.T0 > f.T1 && (after == nil || r.Saved < after.Saved || promise == 80 && r.Fields["name"] != c.Kind) {
+					if promise == 77 { // the witness is not to blame for a name that was wrong before
+						names[r.Fields["name"]] = true
+					}
+				}
+			}
+			for i, r := range c.reads {
+				if r.T0 > f.T1 && (after == nil || r.Saved < after.Saved || !names[r.Fields["name"]]) {
 					after = &c.reads[i]
 				}
 			}
 			if j.check(promise, after != nil, "%v was never shown after %s at %.1f", c, f.Name, f.T0) {
-				j.check(promise, after.Saved >= saved && (promise == 77 || after.Fields["name"] == c.Kind), "%v had %d saved before %s at %.1f, and %v has %d and the name %q", c, saved, f.Name, f.T0, after.Call, after.Saved, after.Fields["name"])
+				j.check(promise, after.Saved >= saved && names[after.Fields["name"]], "%v had %d saved before %s at %.1f, and %v has %d and the name %q", c, saved, f.Name, f.T0, after.Call, after.Saved, after.Fields["name"])
 			}
 		}
 	}
 }
+
+// refusesToStart matches the last words of a node that finds a wrong store before it has served.
+var refusesToStart = regexp.MustCompile(`exit status 1: fairshare: (join the ledger: )?check --store: .*wrong store`)
 
 func (j *judge) judgeProcesses() {
 	peak := 0
@@ -206,7 +217,7 @@ func (j *judge) judgeProcesses() {
 		case "no-verdict":
 			j.doubts = append(j.doubts, n.Text)
 		case "died", "stuck":
-			if strings.Contains(n.Text, "wrong store") && slices.ContainsFunc(j.Faults, func(f *Fault) bool {
+			if refusesToStart.MatchString(n.Text) && slices.ContainsFunc(j.Faults, func(f *Fault) bool {
 				return strings.HasPrefix(f.Name, "wrong-store") && f.T0 < n.T && n.T < f.T1+bootWithin && j.startedDuring(f, n)
 			}) {
 				continue // a node that starts on a wrong store rightly refuses to run

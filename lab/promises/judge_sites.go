@@ -27,10 +27,13 @@ func (h *Hit) closed() float64 {
 
 // heldUntil is like closed, but ends a slow request 2 s after its worker was frozen or cut off from the sites.
 // What a frozen worker has begun is excused, and a site cannot hear that one which is cut off has hung up.
-func (j *judge) heldUntil(h *Hit) float64 {
+// But a worker that has thawed knows what it has open, so a freeze is no excuse for its own next request.
+func (j *judge) heldUntil(h, next *Hit) float64 {
 	until := h.closed()
 	for i := 0; i < len(j.Faults) && until > h.T0+obeyWithin; i++ {
-		if f := j.Faults[i]; f.T0 > h.T0 && f.T1 > f.T0+obeyWithin && slices.Contains(f.Late, h.From) {
+		f := j.Faults[i]
+		cut := f.Name == "blind-worker" || f.Name == "cut-worker-from-all"
+		if f.T0 > h.T0 && f.T1 > f.T0+obeyWithin && slices.Contains(f.Late, h.From) && (cut || next.From != h.From) {
 			until = min(until, f.T0+obeyWithin)
 		}
 	}
@@ -62,7 +65,7 @@ func (j *judge) crowd(promise int, who any, hits []*Hit, bound func(*Hit) (most 
 		recent = slices.DeleteFunc(recent, func(h *Hit) bool { return h.T1 < hit.T0-2 })
 		busy, last := 0, hit
 		for _, h := range recent {
-			if j.heldUntil(h)+rest-tolerance > hit.T0 {
+			if j.heldUntil(h, hit)+rest-tolerance > hit.T0 {
 				busy, last = busy+1, h
 			}
 		}
