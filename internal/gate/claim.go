@@ -78,7 +78,7 @@ func (g *Gate) newClaim(t *remoteTable, l limits, r *wire.GateReport) *claim {
 	c.kin = cmp.Or(g.kin[kinship{t.crawl, h}], &kin{})
 	c.kin.claims, g.kin[kinship{t.crawl, h}] = append(c.kin.claims, c), c.kin
 	h.claims++
-	if t.token > 1 && l.delay > maxLostRest && g.now < g.lastLoss+l.delay && g.mayBeInUse(h) {
+	if t.token > 1 && l.delay > maxLostRest && g.now < g.lastLoss+l.delay && g.mayHaveLostRest(h) {
 		c.lostEnd = g.lastLoss
 	}
 	if r.Capped {

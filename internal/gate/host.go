@@ -168,7 +168,7 @@ func (g *Gate) pruneRests(h *host) (allOver instant) {
 // ended crawls and lost leases go. The last can have been only to hosts in the inherited inventory.
 func (g *Gate) earliest(h *host, delay time.Duration) instant {
 	known, floor := max(h.retryAt(), g.notedRests.over(h, delay)), g.cap(h).delay
-	if !g.mayBeInUse(h) {
+	if !g.mayHaveLostRest(h) {
 		delay = 0
 	}
 	return max(known, g.doubtAt+max(min(delay, maxDoubtedRest), floor), g.lastLoss+max(min(delay, maxLostRest), floor))

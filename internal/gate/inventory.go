@@ -10,6 +10,8 @@ import (
 const (
 	// AnyHost stands in an inventory for all hosts.
 	AnyHost uint32 = 0
+	// anyRest says that a lost lease may have left a rest at any host, although only those listed are in use.
+	anyRest = AnyHost + 1
 	// maxInventory is the most hosts that are listed one by one, in 400 KB. Beyond it
 	// nothing is written, and the next gate waits for every lease.
 	maxInventory = 100_000
@@ -51,7 +53,7 @@ func newInventory() inventory {
 }
 
 // digest may be the same for two hosts, which only makes one of them wait needlessly.
-func digest(name string) uint32 { return max(crc32.ChecksumIEEE([]byte(name)), AnyHost+1) }
+func digest(name string) uint32 { return max(crc32.ChecksumIEEE([]byte(name)), anyRest+1) }
 
 func (a *address) digest() uint32 { return digest(addressPrefix + a.name) }
 
@@ -89,11 +91,16 @@ func (g *Gate) mayBeInUse(h *host) bool {
 	return inherited[AnyHost] || inherited[digest(h.name)] || h.location != nil && inherited[h.address.digest()]
 }
 
+// mayHaveLostRest reports whether a lease that ended unknown to this gate may have asked the host.
+func (g *Gate) mayHaveLostRest(h *host) bool {
+	return g.inventory.inherited[anyRest] || g.mayBeInUse(h)
+}
+
 // InventoryDue reports whether [Gate.InventoryChange] has something to write.
 func (g *Gate) InventoryDue() bool {
 	v := &g.inventory
 	if v.boundless {
-		return len(g.hosts)+len(g.addresses) <= maxInventory/2 && (g.knowsAll() || !v.inherited[AnyHost])
+		return len(g.hosts)+len(g.addresses) <= maxInventory/2 && (g.unheard == 0 || !v.inherited[AnyHost])
 	}
 	return len(v.unlisted) > 0
 }
@@ -134,6 +141,8 @@ func (g *Gate) wholeInventory() []uint32 {
 	v := &g.inventory
 	if g.knowsAll() {
 		v.inherited = nil
+	} else if g.unheard == 0 && v.inherited[AnyHost] { // The next gate need not wait for every lease.
+		v.inherited = map[uint32]bool{anyRest: true}
 	}
 	if len(g.hosts)+len(g.addresses) > maxInventory {
 		return []uint32{AnyHost}

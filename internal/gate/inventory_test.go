@@ -205,3 +205,27 @@ func TestADoubtCostsANewCrawlItsRestButNotItsStart(t *testing.T) {
 		}
 	}
 }
+
+// The first gate after a restart inherits nothing, and must assume a lost rest at every host.
+func TestALostRestDoesNotMakeTheNextGateWaitForEveryLease(t *testing.T) {
+	s := newSim(simConfig{workers: 3, inventories: true})
+	slow := Policy{1, 1, 50 * second}
+	for _, host := range []string{"used", "new"} {
+		s.addSite(host, site{latency: 20 * ms})
+	}
+	s.add(simCrawl{Policy: slow, hosts: []string{"used"}, pages: 1})
+	s.run(second)
+	s.kill(s.workers[0], 0)
+	s.run(leaseTTL + second)
+	s.leader().inventory = nil
+	s.replaceLeader(0, 0)
+	s.run(10 * second)
+	s.cut(s.workers[0], 10*second)
+	s.replaceLeader(0, 0)
+	s.run(2 * second)
+	newcomer, rival := s.add(simCrawl{Policy: polite, hosts: []string{"new"}, pages: 1}), s.add(simCrawl{Policy: slow, hosts: []string{"used"}, pages: 1})
+	s.run(time.Minute)
+	if began := rival.arrived + s.start(rival); began < s.log[0].end+slow.Delay || s.start(newcomer) > 2*second {
+		t.Errorf("the used host was asked at %v, and the new one after %v", began, s.start(newcomer))
+	}
+}
