@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
@@ -67,30 +68,81 @@ func (r *run) judgeStarts(startWithin time.Duration) {
 	}
 }
 
-// It takes 2 s to doubt the way to the web, and 10 s before the leader takes the worker's crawls.
-func TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite(t *testing.T) {
-	const cutAt, startWithin = 10 * second, 2 * second
-	arriveMeanwhile := func(r *run) {
-		r.users = r.users[:2]
+// arriveAt leaves n users with small sites of their own. The first comes at once, so that the cluster has seen a site answer.
+func arriveAt(n int, from, to time.Duration) func(*run) {
+	return func(r *run) {
+		r.users = r.users[:n]
 		for i, u := range r.users {
-			u.site, u.plan, u.arrival = r.web.sites[i], nil, time.Duration(i)*(cutAt+second)
+			u.site, u.plan, u.arrival = r.web.sites[i], nil, r.dice.between(from, to)*time.Duration(min(i, 1))
 			u.site.pages, u.site.latency = min(u.site.pages, 3), 20*ms
 			u.spec.Seeds = []string{u.site.url(0)}
 		}
 	}
+}
+
+// expectLateStarts marks the test with P2, and returns what judges the starts of a run in place of judgeStarts.
+func expectLateStarts(t *testing.T) (judge func(*run)) {
 	var breach atomic.Pointer[error]
 	t.Cleanup(func() { knownbug.MayShow(t, "P2", *cmp.Or(breach.Load(), new(error))) })
-	forSeeds(t, 1, arriveMeanwhile, func(r *run, d *dice) {
-		r.sleep(cutAt)
-		var victim atomic.Value // whoever next goes to a site
-		r.during("the holder reaches no site", func() {
-			defer r.impose(cutWeb(d, func(node string) bool { return victim.CompareAndSwap(nil, node) || victim.Load() == node }))()
+	return func(r *run) {
+		log := r.web.requests()
+		for _, u := range r.users {
+			if i := slices.IndexFunc(log, func(q request) bool { return q.site == u.site }); i >= 0 && log[i].start-u.arrival > 2*second {
+				breach.Store(new(fmt.Errorf("a crawl started after %v", log[i].start-u.arrival)))
+			}
+		}
+	}
+}
+
+// blindNextHolder cuts whichever worker next goes to a site off from the web, until the crawls have ended.
+func (r *run) blindNextHolder(cut route) {
+	var victim atomic.Value
+	r.during("the holder reaches no site", func() {
+		defer r.impose(condition{route: func(node string) route {
+			if victim.CompareAndSwap(nil, node) || victim.Load() == node {
+				return cut
+			}
+			return open
+		}})()
+		r.awaitCrawls()
+	})
+	r.awaitReadmission()
+}
+
+func TestCrawlsStartInTimeBesideAWorkerWhoseConnectionsAreRefused(t *testing.T) {
+	forSeeds(t, seeds(t)/4, arriveAt(2, 11*second, 12*second), func(r *run, _ *dice) {
+		r.sleep(10 * second)
+		r.blindNextHolder(refusing)
+		r.judgeStarts(2 * second)
+	})
+}
+
+// Its packets vanish, so nothing fails until a connection times out after 10 s.
+func TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite(t *testing.T) {
+	judge := expectLateStarts(t)
+	forSeeds(t, 1, arriveAt(2, 11*second, 12*second), func(r *run, _ *dice) {
+		r.sleep(10 * second)
+		r.blindNextHolder(dropping)
+		judge(r)
+	})
+}
+
+// Opening an epoch takes several calls to the store, one after another.
+func TestCrawlsStartInTimeWhileCoordinatorsConveneWithASlowStore(t *testing.T) {
+	judge := expectLateStarts(t)
+	forSeeds(t, 1, arriveAt(2, 10*second+ms, 10*second+100*ms), func(r *run, _ *dice) {
+		r.sleep(10 * second)
+		r.during("the coordinators restart while the store is slow", func() {
+			defer r.impose(condition{store: func(_ string, _ storetest.Op, f *storetest.Fault) { f.Delay = 500 * ms }})()
+			for _, node := range r.coordinators {
+				r.process(node).kill()
+			}
+			r.kv.Convene(r.kv.Disk())
+			for _, node := range r.coordinators {
+				r.start(node)
+			}
 			r.awaitCrawls()
 		})
-		r.awaitReadmission()
-		u, log := r.users[1], r.web.requests()
-		if i := slices.IndexFunc(log, func(q request) bool { return q.site == u.site }); i >= 0 && log[i].start-u.arrival > startWithin {
-			breach.Store(new(fmt.Errorf("the crawl started after %v", log[i].start-u.arrival)))
-		}
+		judge(r)
 	})
 }

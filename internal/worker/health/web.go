@@ -245,6 +245,16 @@ func (w *Web) Reachable(ctx context.Context) bool {
 	return w.doubt != d && !d.confirmed
 }
 
+// Hurry has a doubt tested at once, and reports whether there is one.
+func (w *Web) Hurry() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.doubt != nil {
+		w.doubt.urgent = true
+	}
+	return w.doubt != nil
+}
+
 // ReachedSince reports whether any site has answered the worker, or taken a probe, since then. If none has, one is
 // probed at once, because of a failure at host. A worker that has no other site to try must assume the best.
 func (w *Web) ReachedSince(then time.Time, host string) bool {

@@ -15,10 +15,14 @@ import (
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 	"github.com/harborlight/fairshare/internal/worker/bulkhead"
 	"github.com/harborlight/fairshare/internal/worker/crash"
 	"github.com/harborlight/fairshare/internal/worker/pipeline"
 )
+
+// maxBlindHolders bounds the moves of a new crawl while no worker reaches any site.
+const maxBlindHolders = 2
 
 // errNotHeld is why a holder stops when nothing is wrong with its crawl.
 var errNotHeld = errors.New("the partition is no longer held here")
@@ -37,6 +41,7 @@ type holder struct {
 	// that it follows. On a starved worker, catching up can take seconds.
 	knownVersion, followedVersion atomic.Int64
 
+	hurried      atomic.Bool   // see leaveIfBlind
 	visits       atomic.Int32  // that the crawl has, here or elsewhere
 	lendingTime  atomic.Int64  // nanoseconds spent on borrowers' calls
 	reportedTime time.Duration // all of its CPU time at the last report; it belongs to the caller of demand
@@ -136,8 +141,24 @@ func (h *holder) serve(committer *sync.WaitGroup) {
 	if origin := p.AnsweredSite(); origin != "" {
 		h.cfg.Health.Web.Learn(origin, time.Hour) // after a restart of every node, nobody else remembers one
 	}
+	h.leaveIfBlind(p)
 	committer.Go(func() { h.keepCommitting(p) })
 	h.stop(h.feed(p, a))
+}
+
+// leaveIfBlind hands over a new crawl that no site has answered yet, if this worker reaches none. The leader would
+// take ten seconds over that, since it must be sure. Such a crawl has nothing to lose by a needless move.
+func (h *holder) leaveIfBlind(p *partition.Partition) {
+	a, _ := h.orders()
+	if h.token > maxBlindHolders || a.Head.GetPosition().GetSaved() > 0 || time.Since(h.began) > timing.BarAfter || p.AnsweredSite() != "" {
+		return
+	}
+	if !h.hurried.Load() { // A probe costs some site a connection.
+		h.hurried.Store(h.cfg.Health.Web.Hurry())
+	}
+	if h.cfg.Health.Web.Down() {
+		h.handOver("")
+	}
 }
 
 func keepsLosingHolders(a *wire.Assignment) bool { return a.Head.GetLosses().GetPoints() > 1 }
@@ -305,6 +326,7 @@ func (h *holder) demand(now time.Time, period time.Duration) *wire.Demand {
 		return nil
 	}
 	defer crash.Recover(h.Crashed)
+	h.leaveIfBlind(p)
 	d := p.Demand(now)
 	if d == nil {
 		return nil
