@@ -15,8 +15,20 @@ and its gate assumed a request to every host at that moment.
 After 200 ms of silence a worker now probes the leader directly, and then through another coordinator. If only that works, its calls go that way, and it tries the direct one every 5 s.
 `TestCrawlsStartInTimeOnWorkersThatReachOnlyTheOtherCoordinators` had starts of over 6 s, and now holds them to 2 s.
 
-**Still open.** In a storm of faults, starts take about 5 s at p99, and the worst giant gets 81% to 85% of its share of the live slots. The slowest starts come while coordinators convene with a slow or failing store, when the cluster is split with the leader and some workers on the small side,
-and on a worker that has just lost its way to the web (`TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite`, expected to fail). Such a worker also keeps its giants for 10 s.
-That wait cannot fall below about 7 s without barring workers in a general outage, before the others have reported it. `lab run outages` shows the shares, at 83%.
+Checked independently, the relay passes no call on twice, admits only the cluster's nodes, and leaves a stale leader fenced by its epoch, as a direct call does.
 
-**Cost.** About thirty small writes for each lease that ends. A slow leader gets up to two empty calls a second from each worker. Nodes have one more service, `LeaderRelay`.
+**A split, within a minute of a lost lease.** Passing the inventory on had a flaw. After a restart it lists every host, and it went on doing so for as long as leases kept ending. The next gate then granted nothing until it had heard from every worker,
+which took about 5 s if one was cut off. The inventory now says apart that any host may have a rest, and which are in use (`TestALostRestDoesNotMakeTheNextGateWaitForEveryLease`: 8 s became under 2).
+
+**A worker whose connections are refused** kept a new crawl for over 10 s, until the leader barred it. A crawl that no site has answered yet now has its worker test its way to the web at the first failure,
+and leaves if that fails, at most twice (`TestCrawlsStartInTimeBesideAWorkerWhoseConnectionsAreRefused`).
+
+**Still open**, each with a test in `internal/faulttest` that is expected to fail:
+
+- A worker whose packets vanish sees no failure for 10 s, and a new crawl there starts after about 20 s (`TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite`). Probing sooner would cost sites a connection whenever another is slow.
+- Convening takes about a dozen calls to the store in a row, so with 500 ms for each a start takes 6 s (`TestCrawlsStartInTimeWhileCoordinatorsConveneWithASlowStore`).
+- A giant whose holder reaches no site stays there for 10 s, and is not repaid. Six such faults in five minutes leave it 77% (`TestAGiantKeepsItsShareThoughItsHoldersReachNoSite`).
+  Other cuts of its holder are made up for (`TestAGiantKeepsItsShareThoughItsHoldersAreCutOff`). Letting the others give up 5% of their shares, and not 2%, did not help.
+  The wait cannot fall below about 7 s without barring workers in a general outage. `lab run outages` shows shares among faults too, at 83%.
+
+**Cost.** About thirty small writes for each lease that ends. A slow leader gets up to two empty calls a second from each worker. Nodes have one more service, `LeaderRelay`. A new crawl whose seed is dead can cost some other site one probe.

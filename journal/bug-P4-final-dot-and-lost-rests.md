@@ -16,4 +16,10 @@ A `Retry-After` or a host's setting also used to reach a worker that was cut off
 **A bold crawl that had stopped** while it waited for its turn, and whose worker could not tell the gate, kept the other crawls bold: 8 connections where each wanted 1.
 Only claims with open turns were probed. Now one that waits is too, if the host's limits rest on it, and its limits stop counting within a second (`TestCrawlThatStopsUnheardWhileItWaitsEmboldensNobody`).
 
+Checked independently, a lease was ended while one crawl wanted a host in three spellings (`TestALeaseMayEndWhileATimidCrawlWantsAHostInTwoSpellings`).
+
+**Still open**, with tests that are expected to fail. A `Retry-After` is lost if its reader dies before it can send one message (`TestRetryAfterHoldsThoughItsReaderDiesBeforeItCanTellAnybody`).
+Only ten minutes' rest at every host of a dead worker could prevent that. A worker that gets no CPU cannot hang up when its lease ends, so the rest after its request can be short
+(`TestARestHoldsAfterARequestThatOutlastsItsLease`). Nothing bounds how long such a request lasts, and the next holder cannot see it.
+
 **Cost.** A worker with such a waiting claim calls the gate about twice a second. No format changed.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // oneAddress returns a cluster and some hosts that share an address, and audits it at the end.
@@ -153,6 +155,29 @@ func TestNewCrawlsCannotTakeAllOfACrowdedAddress(t *testing.T) {
 	if during < before/(addressWidth+2) {
 		t.Errorf("the older crawls made %.0f requests in 20 s, and %.0f before the new ones came", during, before)
 	}
+}
+
+// The first turns go before all weights. Even all the new crawls at once would leave the older ones ten thirteenths.
+func TestOlderCrawlsKeepTheirShareOfAnAddressBesideAStreamOfNewOnes(t *testing.T) {
+	s, names := oneAddress(t, 620, site{latency: 3 * second})
+	s.leader().gate.MaxWidth = 8
+	for _, name := range names[:20] {
+		s.add(simCrawl{Policy: Policy{100, 1, 0}, hosts: []string{name}, pages: endless})
+	}
+	s.run(30 * second)
+	for _, name := range names[20:] {
+		s.add(simCrawl{Policy: Policy{1, 1, 0}, hosts: []string{name}, pages: 1})
+		s.run(window / 600)
+	}
+	var older float64
+	for _, c := range s.crawls[:20] {
+		older += s.requests(c, s.now-window, s.now)
+	}
+	var breach error
+	if part := older / s.requests(nil, s.now-window, s.now); part < 0.9*2000/(2000+600) {
+		breach = fmt.Errorf("they had %.0f%% of its requests", 100*part)
+	}
+	knownbug.Shows(t, "P1", breach)
 }
 
 // BenchmarkFeedback reports how much of what a server could bear it is asked for, and how much
