@@ -309,7 +309,7 @@ We had held that keeping a whole tenant away would punish honest ones. It need n
 | Charge the closure to the tenant as time at the host | The queue gives any idle moment to whoever is there, and one request in the victim's rest closes the host again |
 | Keep every tenant that has had one away for longer | A site that limits its rate answers so to all of them, and would then stand idle |
 | Begin only at a tenant's second in a row, or double each time | The first leaves the others a third. The second costs an honest tenant most, at a site that is often busy |
-| **The tenant that got the latest stays away for as long again, while another wants the host** | Chosen, and the only one built. The others get half of the host's time. Two tenants that take turns can still keep it closed |
+| **The tenant that got the latest stays away for as long again, while another wants the host** | Chosen, and the only one built. The others get half of the host's time. Two tenants that took turns could keep it closed, [which was mended later](bug-S5-one-tenant.md#tenants-that-take-turns) |
 
 On simulated time the victim makes 500 of the 1,000 requests that it would alone. It first made 124 against an attacker that kept starting crawls, because the rule that keeps a connection for a resting crawl did not ask whether that crawl had to yield.
 The gate holds this in memory only, so a new leader may let the tenant back early, once.

@@ -18,6 +18,8 @@ const (
 	// whose crawl heard them, or else one of these, which no tenant's name can be.
 	maxNotes                                  = 2000
 	operatorPays, workersPay, earlierGatesPay = "/operator", "/workers", "/earlier"
+	// maxRefused is how many of a host's latest Retry-Afters are held against the tenants that got them.
+	maxRefused = 8
 	// widthNote begins the name of a note that holds a width.
 	widthNote = "width/"
 	// A width that changes is saved at most every saveWidthEvery, except after a halving.
@@ -46,10 +48,33 @@ type wishes struct {
 
 	// A tenant may be able to get a Retry-After at will, and so keep a host closed. So the tenant
 	// that got the latest stays away for as long again, though only while others want the host.
-	refused    string
-	yieldUntil instant
-	awaited    bool    // another tenant was a user when the host was last settled
-	awaitedAt  instant // when one last was
+	// Tenants could take turns at that, so those that got the ones just before stay away too, while any want it that got none.
+	refused                []string // the latest last
+	yieldUntil             instant
+	byOther, byUnconcerned awaiting
+}
+
+// awaiting says whether the host has users of some kind.
+type awaiting struct {
+	now bool    // when the host was last settled
+	at  instant // when it last had
+}
+
+func (a *awaiting) note(h *host, now instant, counts func(*claim) bool) {
+	was := a.now
+	a.now = slices.ContainsFunc(h.busy, counts) || slices.ContainsFunc(slices.Collect(h.waiting()), counts)
+	if was || a.now {
+		a.at = now
+	}
+}
+
+// refuse notes who got a Retry-After. It continues a run of them, unless the last has been made up for.
+func (s *wishes) refuse(tenant string, now, yieldUntil instant) {
+	if s.yieldUntil <= now {
+		s.refused = nil
+	}
+	s.refused, s.yieldUntil = slices.Compact(append(s.refused, tenant)), yieldUntil // One answer may be reported several times.
+	s.refused = s.refused[max(0, len(s.refused)-maxRefused):]
 }
 
 // SetHostPolicy applies at once, also to an exclusive grant. The zero policy lifts the cap.
@@ -120,7 +145,7 @@ func (g *Gate) hearWishes(c *claim, r *wire.GateReport) {
 	if d := time.Duration(r.Hold); d > 0 {
 		g.retryAfter(h, d)
 		if s := h.wishes; g.now+2*d > s.yieldUntil {
-			s.refused, s.yieldUntil = c.tenant(), g.now+2*d
+			s.refuse(c.tenant(), g.now, g.now+2*d)
 		}
 	}
 	if r.CrawlDelay > 0 || r.Hold > 0 {
@@ -184,28 +209,31 @@ func (g *Gate) retryAfter(h *host, d time.Duration) {
 	g.noteWishes(h)
 }
 
-// noteAwaited looks for the tenants that the refused one yields to.
+// noteAwaited looks for the tenants that the refused ones yield to.
 func (g *Gate) noteAwaited(h *host) {
 	s := h.wishes
 	if s == nil || s.yieldUntil <= g.now {
 		return
 	}
-	other := func(c *claim) bool { return c.tenant() != s.refused }
-	was := s.awaited
-	s.awaited = slices.ContainsFunc(h.busy, other) || slices.ContainsFunc(slices.Collect(h.waiting()), other)
-	if was || s.awaited {
-		s.awaitedAt = g.now
-	}
+	s.byOther.note(h, g.now, func(c *claim) bool { return c.tenant() != s.refused[len(s.refused)-1] })
+	s.byUnconcerned.note(h, g.now, func(c *claim) bool { return !slices.Contains(s.refused, c.tenant()) })
 }
 
 // yieldsUntil is when the claim may next be considered for a ticket, as far as its tenant's last Retry-After goes.
 // It lingers, because a crawl wants nothing between a page and the links on it.
 func (c *claim) yieldsUntil() instant {
 	s := c.host.wishes
-	if s == nil || s.awaitedAt == 0 || c.tenant() != s.refused {
+	if s == nil || !slices.Contains(s.refused, c.tenant()) {
 		return 0
 	}
-	return min(s.yieldUntil, s.awaitedAt+linger)
+	awaited := s.byUnconcerned
+	if c.tenant() == s.refused[len(s.refused)-1] {
+		awaited = s.byOther
+	}
+	if awaited.at == 0 {
+		return 0
+	}
+	return min(s.yieldUntil, awaited.at+linger)
 }
 
 // reviewWishes renews or forgets them, and returns when to look again.

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -44,6 +45,22 @@ func TestARetryAfterIsNotProlongedUnlessAnotherTenantWantsTheHost(t *testing.T) 
 		s.add(other)
 		if s.run(closure + 10*second); s.requests(refused, 0, s.now) != 2 {
 			t.Errorf("it had to wait longer, although %s", name)
+		}
+	}
+}
+
+func TestTenantsThatTakeTurnsAtProvokingRetryAftersCannotKeepAHostClosed(t *testing.T) {
+	for attackers := 2; attackers <= 4; attackers++ {
+		s := oneSite(t, simConfig{}, site{})
+		s.addSite("host", site{latency: 200 * ms})
+		victim := s.add(simCrawl{Policy: polite, hosts: []string{"host"}, pages: endless, owner: tenant("victim")})
+		for i := range attackers {
+			s.add(simCrawl{Policy: polite, hosts: []string{"host"}, pages: endless, owner: tenant(fmt.Sprint("attacker", i)), banned: time.Minute})
+		}
+		s.run(time.Duration(5*(attackers+1)) * time.Minute)
+		got, part := s.requests(victim, 0, s.now), float64(s.now)/float64(200*ms+polite.Delay)/float64(attackers+1)
+		if got < 0.9*part {
+			t.Errorf("beside %d of them the victim made %.0f requests, and its part is %.0f", attackers, got, part)
 		}
 	}
 }
