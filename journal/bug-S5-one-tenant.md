@@ -25,4 +25,20 @@ The answer to any call without a valid token or link is now paced, by address an
 In the same flood, users' calls take 3 ms at the median, and 0.4 s at worst. **Tests:** `TestStrangersCallsArePaced`, `TestFloodOfStrangersGetsFewBytesAndDelaysNoUser` and `TestFloodOfHealthChecksIsSlowedAndNeverRefused`.
 **Cost:** during a flood, the dashboard may not load for whoever shares its address, or for anyone if it comes from four addresses or more.
 
-**Still open:** nothing bounds the rate of new connections and their handshakes (`TestStrangersConnectionsArePaced`). A caller is known only after those, and pacing them by address would hold up every user behind a proxy.
+## Tenants that take turns
+Only the tenant that got a host's latest `Retry-After` stayed away. So two tenants whose `user_agent` a site bans kept it closed, and a third made 2 requests in ten minutes.
+Now all that got one of the last eight stay away too, if those followed each other closely, but only while a tenant that got none wants the host. A site that refuses everyone is treated as before.
+**Test:** `TestTenantsThatTakeTurnsAtProvokingRetryAftersCannotKeepAHostClosed`. **Cost:** an honest tenant whose `Retry-After` is followed at once by another's waits that one out twice too.
+
+## What stays open
+[The promises](../docs/promises.md#what-one-tenant-can-still-do-to-another) describe each. These tests are expected to fail.
+
+| what | why | test |
+|---|---|---|
+| The rate of strangers' connections | A caller is known only after its handshake, and pacing by address would hold up every user behind a proxy | `TestStrangersConnectionsArePaced` |
+| A coordinator's cores | Each tenant has bounds, and their sum has none. The longest honest list needs the whole burst | `TestTenantsCannotTakeACoordinatorsCores` |
+| Waits at a shared host | Politeness allows no second connection, and a `Retry-After` binds everyone | `TestNoTenantKeepsAnotherWaitingAtAHost` |
+| Narrowing a widened host | A slow answer may be the site's own trouble, whoever gets it | `TestOneTenantsSlowAnswersNarrowAWidenedHostForNoOther` |
+| Passing a quota | What is stored must be committed | `TestAFastTenantStopsAtItsQuota` |
+| Webhooks at a bystander | Standard Webhooks has no step in which a receiver consents | `TestASiteThatForbidsUsGetsNoStreamOfWebhooks` |
+| A renderer's threads, and its only browser | The first needs a cgroup, and the second another browser | `TestAPageCannotRunManyThreads`, `TestAHostilePageOnTheOnlyBrowserDelaysNoOtherTenant` |

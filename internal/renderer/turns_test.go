@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -71,5 +72,18 @@ func TestAJobThatIsGivenUpOrTooLargeLeavesNothingBehind(t *testing.T) {
 		if all := ts.all; all.jobs+all.running+all.bytes+len(ts.waiting) != 0 || all.used != time.Minute {
 			t.Errorf("%+v is left", all)
 		}
+	})
+}
+
+func TestAHostilePageOnTheOnlyBrowserDelaysNoOtherTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ts, began := newTurns(1), time.Now()
+		go ts.run(t.Context(), &wire.RenderJob{Tenant: "a", Crawl: "loop"}, func() { time.Sleep(10 * time.Second) })
+		synctest.Wait()
+		breach := ts.run(t.Context(), &wire.RenderJob{Tenant: "b", Crawl: "other"}, func() {})
+		if waited := time.Since(began); waited > 2*time.Second {
+			breach = fmt.Errorf("the other tenant waited %v", waited)
+		}
+		knownbug.Shows(t, "S5 (a renderer with one browser)", breach)
 	})
 }

@@ -167,3 +167,46 @@ func TestAWebhookGetsLaterEventsWhateverBecameOfOne(t *testing.T) {
 		})
 	}
 }
+
+func TestASiteThatForbidsUsGetsNoStreamOfWebhooks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		client, l := ledgertest.NewCluster().Client(0), ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
+		var tasks sync.WaitGroup
+		defer func() { cancel(); tasks.Wait(); client.Settle() }()
+		tasks.Go(func() { _ = l.Run(ctx, client) })
+		term := must(l.Lead(ctx, "leader"))
+		tasks.Go(func() { _ = term.Run(ctx) })
+
+		var posts atomic.Int64
+		dialer := must(fetch.NewDialer(fetch.Config{Dial: func(context.Context, string, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			tasks.Go(func() {
+				for in := bufio.NewReader(far); ; { // Like many sites, it answers a POST with its page.
+					request, err := http.ReadRequest(in)
+					if err != nil {
+						return
+					}
+					_, _ = io.Copy(io.Discard, request.Body)
+					posts.Add(1)
+					const text = "User-agent: *\nDisallow: /\n"
+					fmt.Fprintf(far, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(text), text)
+				}
+			})
+			return near, nil
+		}}))
+		must(l.CreateWebhook(ctx, "a", &wire.Webhook{Url: "http://bystander.test/", Secret: "whsec_c2VjcmV0"}, ""))
+		spec := crawl.DefaultSpec()
+		spec.Seeds = []string{"http://a.test/"}
+		for range 100 {
+			must(l.Submit(ctx, "a", spec, ""))
+		}
+		tasks.Go(func() { _ = courier.Run(ctx, term, dialer, "secret") })
+		time.Sleep(2 * time.Second)
+		var breach error
+		if posts.Load() > 10 {
+			breach = fmt.Errorf("it got %d requests in 2 s", posts.Load())
+		}
+		knownbug.Shows(t, "S5 (webhooks at a bystander)", breach)
+	})
+}

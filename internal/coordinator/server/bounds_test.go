@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -13,9 +14,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -207,5 +211,61 @@ func TestLargeBodiesAreBoundedTogetherAndEachTenantKeepsRoomForOne(t *testing.T)
 		}
 		decoded()
 		free()
+	})
+}
+
+func TestTenantsCannotTakeACoordinatorsCores(t *testing.T) {
+	for name, attack := range map[string]struct {
+		tenants, atOnce int
+		kind            callKind
+	}{
+		"one with its uploads":  {1, uploads.bounds().running, uploadWork},
+		"many with their reads": {20, 1, reads},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const span, piece = 10 * time.Second, 10 * time.Millisecond
+			var all limiters
+			var worked atomic.Int64
+			var callers sync.WaitGroup
+			for i, began := 0, time.Now(); i < attack.tenants*attack.atOnce; i++ {
+				callers.Go(func() {
+					for pay := all.of(fmt.Sprint(i%attack.tenants), attack.kind).meter(t.Context()); time.Since(began) < span && pay(piece) == nil; {
+						worked.Add(int64(piece))
+						time.Sleep(piece)
+					}
+				})
+			}
+			callers.Wait()
+			var breach error
+			if cores := float64(worked.Load()) / float64(span); cores > 1.5 {
+				breach = fmt.Errorf("%s took %.1f cores for %v", name, cores, span)
+			}
+			knownbug.Shows(t, "S5 (a coordinator's cores)", breach)
+		})
+	}
+}
+
+func TestALargeBodyWaitsForRoomBeforeItIsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
+		go l.Run(t.Context(), ledgertest.NewCluster().Client(0))
+		token, err := l.CreateTenant(t.Context(), "hoarder", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := New(Config{Ledger: l})
+		for range spareBodies + 1 {
+			if _, err := s.roomForBody(t.Context(), "hoarder"); err != nil {
+				t.Fatal(err)
+			}
+		}
+		handler := s.Handler(prometheus.NewRegistry())
+		for size, want := range map[int]int{smallBodyBytes - 2: 422, smallBodyBytes: 429} {
+			r, w := httptest.NewRequest(http.MethodPost, "/v1/crawls", strings.NewReader(strings.Repeat(" ", size)+"{}")), httptest.NewRecorder()
+			r.Header.Set("Authorization", "Bearer "+token)
+			if handler.ServeHTTP(w, r); w.Code != want {
+				t.Errorf("a body of %d bytes gets %d", size+2, w.Code)
+			}
+		}
 	})
 }

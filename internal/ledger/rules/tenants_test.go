@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -171,4 +172,16 @@ func TestATenantPaysForItsFrontiersAndForIndexesThatOutgrowTheirRecords(t *testi
 	if left := b.tenant("hoarder").Bytes; held != 100 || left != 0 {
 		t.Errorf("it had %d bytes, and %d after deleting the crawl", held, left)
 	}
+}
+
+// A worker does not know the quota, and what it has stored must be committed.
+func TestAFastTenantStopsAtItsQuota(t *testing.T) {
+	b := newBookOfTenants(t, 10, map[string]*wire.TenantLimits{"fast": {MaxBytes: new(int64(100))}})
+	b.store(b.submit("fast"), 1000)
+	b.do((*rules.Tx).PauseOverQuota)
+	var breach error
+	if bytes := b.tenant("fast").Bytes; bytes > 100 {
+		breach = fmt.Errorf("it has %d bytes of 100", bytes)
+	}
+	knownbug.Shows(t, "S5 (passing a quota)", breach)
 }

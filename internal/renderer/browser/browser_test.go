@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/web/links"
 )
 
@@ -396,4 +397,17 @@ func TestFind(t *testing.T) {
 			t.Errorf("%q: %v, want %v", setting, err, want)
 		}
 	}
+}
+
+// Each of these workers is a thread, which gets as much of the machine as a worker's does. They stay idle, to spare other tests.
+func TestAPageCannotRunManyThreads(t *testing.T) {
+	page := scripted(`let left = 32; const code = URL.createObjectURL(new Blob(['postMessage(0)']));
+		for (let i = left; i > 0; i--) new Worker(code).onmessage = () => { if (--left == 0) goal() };
+		const wait = () => { if (left > 0) get('/wait').then(wait) }; wait()`)
+	page.whole = true
+	_, breach := start(t, Config{}).Render(t.Context(), Page{URL: home, Captured: captured, UserAgent: "tester"}, page)
+	if page.saved[home+"goal"] {
+		breach = errors.New("it started 32")
+	}
+	knownbug.MayShow(t, "S5 (a page's threads)", breach)
 }
