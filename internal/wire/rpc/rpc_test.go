@@ -127,7 +127,7 @@ func TestAServerKeepsLittleOfAStrangersHandshake(t *testing.T) {
 		_, _, _ = waryCredentials{credentials.NewTLS(security(t, "secret").TLS()), lobby.New(1, 1)}.ServerHandshake(theirs)
 	}()
 	defer ours.Close()
-	go io.Copy(io.Discard, ours) // or the server's alert would wait for ever
+	go io.Copy(io.Discard, ours)                                                                      // or the server's alert would wait for ever
 	sent, record := 0, append([]byte{22, 3, 1, 0x10, 0, 1, 0, 0xff, 0xff}, make([]byte, 0x1000-4)...) // the start of a hello of 64 KiB
 	for _, err := ours.Write(record); err == nil; _, err = ours.Write(record) {
 		sent += len(record)
