@@ -28,6 +28,7 @@ type bench struct {
 	gate  *gate.Gate
 	agent *gate.Agent
 	names atomic.Int64 // the frontier takes them in the background
+	woken atomic.Bool
 
 	spec    crawl.Spec
 	lists   []*wire.SeedListRef
@@ -74,7 +75,7 @@ func (b *bench) assignment() *wire.Assignment {
 
 func (b *bench) open() (*Partition, error) {
 	cfg := Config{Store: b.store, Pool: b.pool, Robots: NewRobotsPool(1 << 30), Patterns: crawl.NewPatternCache(1 << 20), Agent: b.agent,
-		NewName: b.newName, Wake: func() {}, RequestCommit: func() {}}
+		NewName: b.newName, Wake: func() { b.woken.Store(true) }, RequestCommit: func() {}}
 	cfg.WebReachedSince = func(time.Time, string) bool { return b.cut == nil || !b.cut() }
 	cfg.WebDown = func() bool { return b.webDown }
 	cfg.Renderers = func() (live []string, expected bool) {
@@ -93,6 +94,7 @@ func (b *bench) takeOver() {
 		b.gate.Leave(b.now, fmt.Sprint(b.head.Token))
 	}
 	b.head.Token++
+	b.woken.Store(true)
 	b.gate.Join(b.now, fmt.Sprint(b.head.Token))
 	b.agent = gate.NewAgent(fmt.Sprint(b.head.Token), func() {})
 	var err error

@@ -14,16 +14,20 @@ const (
 	// Those that have only been refused can wait for long, and have a wider bound.
 	maxHostRetries = 64
 	maxHostRefused = 1024
+
+	// maxKeptBack is how long a host's last page waits for a visit on another connection. Few visits take longer.
+	maxKeptBack = 4 * time.Second
 )
 
 // A host is the crawl's work at one host name. It is known only while there is some.
 type host struct {
 	name       string
-	ready      int     // URLs that the frontier can give at once
-	pages      []*task // in hand and never failed; they go before the frontier's
-	holderOnly []*task // likewise, but never lent to a borrower; see maxLostLoans
-	retries    []*task // failed, oldest first
-	control    *task   // a page that is kept back: see wantsControl
+	ready      int      // URLs that the frontier can give at once
+	pages      []*task  // in hand and never failed; they go before the frontier's
+	holderOnly []*task  // likewise, but never lent to a borrower; see maxLostLoans
+	retries    []*task  // failed, oldest first
+	control    *task    // a page that is kept back: see wantsControl
+	visits     []*visit // for pages, running, oldest first
 	lookups    []*task
 	postponed  []frontier.Ticket // hosts whose lookups found no room here: see parking.go
 	recallAt   time.Time         // when more of them may come
@@ -55,6 +59,7 @@ type host struct {
 	phase   phase
 	own     bool       // counted in queue.ownHosts
 	busy    bool       // counted in queue.busyHosts
+	putOff  bool       // counted in queue.putOffHosts
 	aside   bool       // taken out of the frontier's window while it rests
 	loading bool       // the frontier has URLs for it, but none is ready yet
 	embeds  int64      // counted in embedReserve.waiting
@@ -139,9 +144,17 @@ func (h *host) wantsControl(now time.Time) bool {
 	if h.troubled() || h.givenUp != "" || h.limit != "" || h.held {
 		return false
 	}
-	return h.retrying > 0 || slices.ContainsFunc(h.retries, func(t *task) bool {
+	return h.retrying > 0 || now.Before(h.lastPageAt()) || slices.ContainsFunc(h.retries, func(t *task) bool {
 		return t.mayBeBad() && (!h.isLastTry(t) || t.due.After(now))
 	})
+}
+
+// lastPageAt is until when the host's last new page waits for the pages on its other connections, which may yet fail.
+func (h *host) lastPageAt() time.Time {
+	if len(h.visits) == 0 || h.newPages() > 0 {
+		return time.Time{}
+	}
+	return h.visits[len(h.visits)-1].began.Add(maxKeptBack)
 }
 
 // dueRetries counts the retries that may be made now.
@@ -190,6 +203,14 @@ func (h *host) waiting(now time.Time) int {
 	return waiting
 }
 
+// isPutOff reports whether a host that counts as well has nothing to do but wait, because of its failures.
+func (h *host) isPutOff(now time.Time) bool {
+	if h.phase != working || len(h.visits) > 0 || h.blocked || h.unchecked || h.held {
+		return false
+	}
+	return (len(h.retries) > 0 || h.gap > 0 && now.Before(h.notBefore)) && h.waiting(now) == 0
+}
+
 // nextChange is when waiting may change by itself, or zero if never.
 func (h *host) nextChange(now time.Time) (next time.Time) {
 	if now.Before(h.notBefore) {
@@ -200,6 +221,9 @@ func (h *host) nextChange(now time.Time) (next time.Time) {
 		if h.quietUntil.After(now) {
 			next = wait.Earliest(next, h.quietUntil)
 		}
+	}
+	if at := h.lastPageAt(); h.control != nil && at.After(now) {
+		next = wait.Earliest(next, at)
 	}
 	for _, t := range h.retries {
 		if t.due.After(now) && (next.IsZero() || t.due.Before(next)) {

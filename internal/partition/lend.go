@@ -32,6 +32,7 @@ const (
 // A visit is one turn at a host, which is running on this worker or on a borrower.
 type visit struct {
 	id       int64
+	began    time.Time
 	loan     *loan
 	turn     *gate.Turn
 	tasks    []*task
@@ -276,8 +277,11 @@ func (p *Partition) check(now time.Time, t *task, turn *gate.Turn, chosen int) v
 func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []*task) *wire.Visit {
 	h := tasks[0].host
 	p.lastID++
-	v := &visit{id: p.lastID, loan: l, turn: turn, tasks: tasks, probe: h.troubled() && tasks[0].lookup == nil, fetching: !h.troubled()}
+	v := &visit{id: p.lastID, began: now, loan: l, turn: turn, tasks: tasks, probe: h.troubled() && tasks[0].lookup == nil, fetching: !h.troubled()}
 	l.visits[v.id], p.queue.turns[turn] = v, v
+	if tasks[0].lookup == nil {
+		h.visits = append(h.visits, v)
+	}
 	lent := &wire.Visit{Id: v.id, DelayNs: int64(turn.Delay), Locate: turn.Locate, Cookies: p.cookies.For(h.name), Tasks: make([]*wire.Task, len(tasks))}
 	p.table.Prolong(turn, slices.MaxFunc(tasks, func(a, b *task) int { return a.cuts - b.cuts }).cuts)
 	for i, t := range tasks {
@@ -362,6 +366,7 @@ func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 
 	h := p.host(now, v.turn.Host)
 	h.probing = h.probing && !v.probe
+	h.visits = slices.DeleteFunc(h.visits, func(other *visit) bool { return other == v })
 	tried := min(int(end.Tried), len(v.tasks))
 	p.visitEnded(v, tried)
 	unsent := tried
@@ -378,6 +383,10 @@ func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 			}
 			p.queue.putBack(t)
 		}
+	}
+	if unsent < len(v.tasks) && h.control != nil { // It came after them.
+		h.addPage(h.control)
+		h.control = nil
 	}
 	if !p.closed {
 		p.applyOutcomes(now, h, v, tried, end.Failure)

@@ -131,7 +131,7 @@ func TestAPageThatAlwaysSaysTooManyRequestsEndsEvenAtAHostThatLimitsItsRate(t *t
 	if got := w.head.Position; len(w.archived()) != 99 || got.Saved+got.Failed != 101 || got.Failed == 0 {
 		t.Errorf("%d pages are archived: %v", len(w.archived()), got)
 	}
-	if tries := w.requests(func(r loggedRequest) bool { return r.url == "http://h0.test/50" }); len(tries) > 2*maxTries {
+	if tries := w.requests(func(r loggedRequest) bool { return r.url == "http://h0.test/50" }); len(tries) > maxTries {
 		t.Errorf("tries: %v", tries)
 	}
 }
@@ -230,7 +230,7 @@ func TestNoHostIsGivenUpBecauseOthersUsedUpTheirCommonRateLimit(t *testing.T) {
 
 func TestHostsThatShareARateLimitLoseNoPage(t *testing.T) {
 	for _, status := range []int{429, 503} {
-		for seed := range uint64(3) {
+		for _, seed := range []uint64{0, 1, 2, 22, 47, 54} {
 			random, w := rand.New(rand.NewPCG(seed, 7)), newTroubledWeb(t, 16, 0, nil)
 			var urls []string
 			for host := range 8 {

@@ -68,12 +68,13 @@ type queue struct {
 	lent     int                   // tasks on loans
 	fetching int                   // visits at hosts that were well
 
-	reserve   embedReserve
-	inPhase   [phases]int // hosts
-	ownHosts  int         // those that are neither third parties nor overdue, and have work
-	busyHosts int         // those of them that are well, and have more than last tries
-	alarms    alarms      // hosts that wait for a time, except for:
-	overdue   alarms      // overdue hosts, by the ends of their rests
+	reserve     embedReserve
+	inPhase     [phases]int // hosts
+	ownHosts    int         // those that are neither third parties nor overdue, and have work
+	busyHosts   int         // those of them that are well, and have more than last tries
+	putOffHosts int         // working hosts that only wait for a retry, or for the end of a gap
+	alarms      alarms      // hosts that wait for a time, except for:
+	overdue     alarms      // overdue hosts, by the ends of their rests
 
 	limited    bool      // some host has been limiting: see pace
 	answeredAt time.Time // the latest good answer from any host
@@ -191,6 +192,7 @@ func (p *Partition) hostChanged(now time.Time, h *host) {
 	h.loading = h.ready == 0 && (h.troubled() || len(h.retries) > 0 || h.givenUp != "") && p.frontier.Queued(h.name) > 0
 	q.count(h)
 	h.holdsLastTries = p.holdsLastTries(now, h)
+	q.countPutOff(h, h.isPutOff(now))
 	p.announceEmbed(now, h)
 	p.table.Want(now, h.name, h.waiting(now))
 
@@ -229,6 +231,15 @@ func (q *queue) count(h *host) {
 	q.inPhase[h.phase]++
 	if h.own {
 		q.ownHosts++
+	}
+}
+
+func (q *queue) countPutOff(h *host, putOff bool) {
+	if h.putOff {
+		q.putOffHosts--
+	}
+	if h.putOff = putOff; putOff {
+		q.putOffHosts++
 	}
 }
 

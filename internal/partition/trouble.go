@@ -36,6 +36,9 @@ const (
 	// The pages in between wait in memory, so that stops once the crawl has maxSkipped in hand.
 	maxSkipped = 4096
 
+	// maxSpared is for how long a host in trouble is not probed with its last new page.
+	maxSpared = 15 * time.Second
+
 	// Hosts that are likely dead rest for this long for each host in trouble, so that a
 	// crawl with thousands of them does not spend its slots on probes.
 	probeGap = 100 * time.Millisecond
@@ -72,7 +75,7 @@ func (p *Partition) applyOutcomes(now time.Time, h *host, v *visit, tried int, f
 	}
 	for _, t := range v.tasks[:answered] {
 		if t.lookup == nil { // A lookup is judged when it has its rules.
-			if v.probe && t.failures() > 0 {
+			if v.probe && (t.failures() > 0 || h.gap > 0 && h.failedInARow() > fewPages) {
 				h.passed += minTries // The host was down, and now it is back.
 			}
 			h.speedUp(t.gapIfServed)
@@ -185,6 +188,7 @@ func (p *Partition) pageFailed(now time.Time, t *task, f *wire.Failure, probe, m
 
 	controlled := h.answeredSince(t)
 	retried := t.failures() > 0 && !probe && !blameless && (controlled || !h.troubled() && p.onePageLeft(h))
+	spared := probe && !blameless && t.tries > 0 && t.faulted && p.onePageLeft(h) // Only one try can follow that page.
 	switch {
 	case f.Status == http.StatusTooManyRequests, h.limiting && !t.faulted:
 		t.refusals++
@@ -194,7 +198,7 @@ func (p *Partition) pageFailed(now time.Time, t *task, f *wire.Failure, probe, m
 		}
 	case retried && controlled && mayBeLast && h.isLastTry(t):
 		return true
-	case retried && !h.isLastTry(t), t.tries == 0 && !blameless:
+	case (retried || spared) && !h.isLastTry(t), t.tries == 0 && !blameless:
 		t.tries++
 	}
 	t.failedID = p.lastID
@@ -219,6 +223,16 @@ func (p *Partition) pageFailed(now time.Time, t *task, f *wire.Failure, probe, m
 		p.hostFailed(now, h, t.item.Entry, f)
 	}
 	return false
+}
+
+// sparesLastPage reports whether a host in trouble is probed with pages that have failed, although it has one more. If they
+// are bad, that page is needed as their control. By then they have failed for too long for the host to be merely flapping.
+// Refusals do not count, since a slow rate limit would outlast that.
+func (p *Partition) sparesLastPage(now time.Time, h *host) bool {
+	if h.standing != wire.HostStanding_ANSWERED || !p.onePageLeft(h) {
+		return false
+	}
+	return h.charged+now.Sub(h.failedAt) < min(maxSpared, p.spec.Limits.HostPatience()/2) && slices.ContainsFunc(h.retries, func(t *task) bool { return t.mayBeBad() && t.faulted })
 }
 
 // onePageLeft reports whether a host has exactly one page that is still to be asked for.
@@ -343,6 +357,9 @@ func (p *Partition) chooseProbe(now time.Time, h *host, local bool) *task {
 		p.takeFromFrontier(now, h, 1)
 	}
 	switch {
+	case p.sparesLastPage(now, h):
+	case len(h.pages) > 1 && h.ready == 0: // The very last page is the likeliest to lie beyond the run, and so the best control.
+		return takeAt(&h.pages, len(h.pages)-2)
 	case len(h.pages) > 0:
 		return takeAt(&h.pages, len(h.pages)-1)
 	case len(h.holderOnly) > 0 && local:
@@ -471,5 +488,5 @@ func (p *Partition) waitsForHosts(now time.Time) bool {
 	if q.lent > 0 && (p.reserved == 0 || p.counts.Saved == 0) && now.Sub(q.answeredAt) > firstRetry {
 		return true
 	}
-	return q.inPhase[working] == 0 && q.inPhase[resting]+q.inPhase[overdue] > 0
+	return q.inPhase[working] == q.putOffHosts && q.putOffHosts+q.inPhase[resting]+q.inPhase[overdue] > 0
 }

@@ -92,6 +92,7 @@ type outage struct {
 
 	mu               sync.Mutex
 	answered, failed int
+	refused          map[string]bool // paths that have met the outage
 	began            time.Time
 }
 
@@ -112,12 +113,13 @@ func (o *outage) refusesHandshake() bool {
 func (o *outage) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	o.mu.Lock()
 	if o.answered == o.after && o.began.IsZero() {
-		o.began = time.Now()
+		o.began, o.refused = time.Now(), map[string]bool{}
 	}
 	handler := shapes[o.shape].serve
 	if o.downLocked() && !(o.robotsServed && r.URL.Path == "/robots.txt") {
 		handler = troubles[o.trouble]
 		o.failed++
+		o.refused[r.URL.Path] = true
 	} else {
 		o.answered++
 	}
@@ -125,9 +127,13 @@ func (o *outage) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	handler(w, r)
 }
 
-// decidable reports whether docs/api.md promises to tell this outage from a few bad pages. A site that
-// flaps in step with a page's tries looks just like one.
-func (o *outage) decidable() bool { return o.trouble != "flap" || !o.robotsServed }
+// decidable reports whether docs/api.md promises to tell this outage from a few bad pages, given the paths that are missing.
+// A site that flaps in step with a page's tries looks just like one, but only if it serves other pages in between.
+func (o *outage) decidable(missing []string) bool {
+	bad := slices.DeleteFunc(slices.Clone(missing), func(path string) bool { return !o.refused[path] })
+	leadsOn := func(path string) bool { return path == "/" || path == "/home" || o.shape == "chain" && path != "/1" }
+	return o.trouble != "flap" || !o.robotsServed || len(bad) == 0 || len(bad) > 5 || slices.ContainsFunc(bad, leadsOn)
+}
 
 // allOutages has each shape fail in each way, at robots.txt and at its first, second, middle and last pages. They are by host name.
 func allOutages() map[string]*outage {
@@ -207,7 +213,7 @@ func (o *outage) judge(j job, seed string) (complete bool) {
 	})
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if len(missing) > 0 && o.decidable() || (len(missing) > 0) != (status.number("warnings.#") > 0) {
+	if len(missing) > 0 && o.decidable(missing) || (len(missing) > 0) != (status.number("warnings.#") > 0) {
 		j.Errorf("%s lacks %v, and is %s with the warning %s", seed, missing, status.text("state"), status.text("warnings.0.code"))
 	}
 	same(j.T, seed+": records, and distinct ones", []int{len(urls), len(slices.Compact(urls))}, []int{status.number("progress.saved"), status.number("progress.saved")})
