@@ -103,7 +103,8 @@ func (p *Partition) host(now time.Time, name string) *host {
 		if h.troubled() {
 			p.scheduleProbe(now, h)
 		}
-		if h.inherited { // The last holder reached no site, and this one may well.
+		// The last holder may have reached no site, or have failed only at a robots.txt that no longer matters.
+		if h.inherited || h.troubled() && h.standing != wire.HostStanding_ANSWERED && !p.obeysRobots() {
 			h.notBefore = now
 		}
 	}

@@ -57,3 +57,15 @@ func TestARobotsFileThatIsBeingFetchedIsCalledOffAndForbidsNothingOnceItIsIgnore
 		t.Errorf("it ended at %v", b.head.Position)
 	}
 }
+
+func TestRobotsThatAreIgnoredDuringASuspensionLeaveNoRest(t *testing.T) {
+	w := newTroubledWeb(t, 1, 0, nil)
+	w.status = func(url string, _ time.Duration) int { return statusIf(isRobots(url), 500) }
+	for len(w.log) == 0 || w.log[len(w.log)-1].at < 3*time.Minute || w.elapsed() < w.log[len(w.log)-1].at+2*time.Second {
+		w.tick()
+	}
+	ignoringRobots(&w.spec)
+	w.crash()
+	w.crawl(w.elapsed() + 10*time.Second)
+	w.want(1, 0)
+}

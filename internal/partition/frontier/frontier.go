@@ -91,6 +91,7 @@ type Frontier struct {
 	chargedBytes  int64
 	excessBytes   int64 // what it holds only until its background work catches up
 	tenantsExcess *atomic.Int64
+	wakeDue       atomic.Bool   // see throttled
 	siblings      *atomic.Int64 // see Pool.charge
 	closed        bool
 	err           error
@@ -363,6 +364,12 @@ func (f *Frontier) BackgroundTime() time.Duration { return time.Duration(f.backg
 
 func (f *Frontier) throttled() crawl.Bottleneck {
 	if f.cfg.Pool.swamped(f.tenantsExcess.Load() - f.excessBytes) { // Its own excess has the bounds below.
+		if f.wakeDue.CompareAndSwap(false, true) { // Other frontiers end this, and they know nothing of this one.
+			time.AfterFunc(swampPoll, func() {
+				f.wakeDue.Store(false)
+				f.cfg.Wake()
+			})
+		}
 		return crawl.ByMemory
 	}
 	if !f.spilled {

@@ -28,6 +28,9 @@ const (
 	// minSwampBytes of excess are more than one frontier has before it stops by itself.
 	minSwampBytes = 5 * maxYoungBytes
 
+	// swampPoll is how often a crawl looks whether the pool is still swamped.
+	swampPoll = 250 * time.Millisecond
+
 	// maxWindowHosts feed 10,000 pages a second at a delay of 1 s and a latency of 0.6 s.
 	maxWindowHosts = 16 << 10
 )

@@ -2,7 +2,9 @@ package frontier
 
 import (
 	"crypto/rand"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -73,4 +75,30 @@ func TestCrawlsStopWhileTheirTenantsFrontiersWaitToBeFlushed(t *testing.T) {
 	if pool.Load() > 1 || other.Stats().Throttled != "" {
 		t.Errorf("the pool's load is %.2f, and another tenant's crawl is held back by %q", pool.Load(), other.Stats().Throttled)
 	}
+}
+
+func TestACrawlThatOthersFrontiersHaveStoppedIsWoken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, err := NewPool(t.TempDir(), 64<<20, func() {})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer pool.Close()
+		var woken atomic.Bool
+		f := New(Config{Pool: pool, Store: storetest.New(), NewName: rand.Text, Wake: func() { woken.Store(true) }})
+		defer f.Close()
+		for range 2 {
+			pool.usedBytes.Add(pool.limitBytes)
+			pool.excess.Add(pool.limitBytes)
+			if f.Stats().Throttled == "" {
+				t.Fatal("it is not stopped")
+			}
+			woken.Store(false)
+			pool.usedBytes.Add(-pool.limitBytes)
+			pool.excess.Add(-pool.limitBytes)
+			if time.Sleep(time.Second); !woken.Load() {
+				t.Fatal("nothing tells it that it may go on")
+			}
+		}
+	})
 }
