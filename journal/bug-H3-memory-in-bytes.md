@@ -21,3 +21,6 @@ URLs that wait for a redirected robots.txt were bounded already, by the hosts th
 `TestLongURLsThatAreRefusedDoNotFillTheMemory` in `internal/partition`; `TestAWorkerAddsNoMoreCrawlsToMaxRunningThanItsMemoryHolds` in `internal/ledger`.
 
 **Cost.** Frontiers get 36% of the memory, not 40%, and the garbage collector aims for 82%, not 85%: on cores that were shared with other work the peak was still 517 MiB. A default worker still runs 1,024 crawls. With 64 slots, one of 256 MiB runs 352, and the smallest runs 64. While a tenant's crawls on a worker wait for the CPU with a large page each, its new ones there start late.
+
+It was checked independently, by asking of each new reason to stop a crawl what lets it go on. Nothing woke a crawl that other crawls' frontiers had stopped, so one with no request open could sleep for ever.
+It now looks again four times a second: `TestACrawlThatOthersFrontiersHaveStoppedIsWoken` in `internal/partition/frontier`.

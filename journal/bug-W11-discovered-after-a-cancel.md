@@ -12,3 +12,6 @@ The count still stays short if the holder or the store fails just then, or if a 
 **Test.** `TestCancelledCrawlHasCountedEveryLinkOfItsSavedPages` in `internal/coordinator/server`.
 
 **Cost.** The answer to such a cancel comes later: by one commit, and by 6 s at worst. Requests stop as soon as before.
+
+It was checked independently against changes of holder and outages. With the store away, such a cancel always took the whole 6 s, although no answer may wait for the store for more than 1 s.
+It no longer waits once the holder has said that the store fails: `TestCancellingALargeCrawlDoesNotWaitForAStoreThatIsAway` in `internal/faulttest`.

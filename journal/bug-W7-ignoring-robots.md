@@ -11,3 +11,6 @@ A delay that another crawl has read stays in force.
 **Tests.** `TestIgnoringRobotsTakesEffectAtOnce` and `TestARobotsFileThatIsBeingFetchedIsCalledOffAndForbidsNothingOnceItIsIgnored` in `internal/partition`.
 
 **Cost.** None.
+
+It was checked independently with a change of holder. A crawl that was suspended, changed and resumed still sat out the rest that its failing robots.txt had caused, for up to five minutes.
+Such a host is now asked at once: `TestRobotsThatAreIgnoredDuringASuspensionLeaveNoRest`.

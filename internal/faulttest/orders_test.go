@@ -105,3 +105,25 @@ func TestRequestsStopWithinTwoSecondsOfTheCallToCancel(t *testing.T) {
 		u.cancel()
 	})
 }
+
+// A crawl with a seed list counts its links late, but its holder could not commit them.
+func TestCancellingALargeCrawlDoesNotWaitForAStoreThatIsAway(t *testing.T) {
+	largeAlone := func(r *run) {
+		r.users = r.users[:1]
+		r.users[0].plan, r.users[0].spec.Limits.MaxPages = nil, nil
+		r.users[0].useList(r.dice)
+		r.web.sites[0].latency = 1100 * ms
+	}
+	forSeeds(t, seeds(t)/4, largeAlone, func(r *run, d *dice) {
+		r.sleep(d.between(5*second, 10*second))
+		r.during("the store is away", func() {
+			defer r.impose(pick(d, stallStore, failStore)(everyone))()
+			r.sleep(20 * second)
+			began := r.now()
+			if r.users[0].cancel(); r.now()-began > 2*second {
+				r.breach("the cancel took %v", r.now()-began)
+			}
+		})
+		r.awaitCrawls()
+	})
+}

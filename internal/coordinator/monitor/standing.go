@@ -40,6 +40,12 @@ func (o *Observer) Standing(c ledger.Crawl) api.Standing {
 	return api.Standing{Demand: planned.GetDemand(), Share: planned.GetShare(), InUse: planned.GetInUse(), Limit: limit}
 }
 
+// StoreFailsFor reports whether a crawl's holder has said that the store is away or full.
+func (o *Observer) StoreFailsFor(c ledger.Crawl) bool {
+	standings := o.standings.Load()
+	return standings.GetStoreFull()[c.Head.Holder] || storeFails(standings.GetWorkers()[c.Head.Holder])
+}
+
 // Worker adds what a worker last reported to what the ledger knows of it.
 func (o *Observer) Worker(w ledger.Worker) api.Worker {
 	reported := o.standings.Load().GetWorkers()[w.Lease.Id]

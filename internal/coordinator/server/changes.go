@@ -99,6 +99,9 @@ func (s *Server) CancelCrawl(ctx context.Context, caller Caller, id string) (api
 // cancel gives the holder of a large crawl some time to count its links, since nothing does that afterwards.
 func (s *Server) cancel(ctx context.Context, id, key string) (ledger.Crawl, error) {
 	begin := func(ctx context.Context, id, _ string) (ledger.Crawl, error) {
+		if !s.canCommit(id) {
+			return s.cfg.Ledger.Cancel(ctx, id)
+		}
 		return s.cfg.Ledger.BeginCancel(ctx, id)
 	}
 	counting, stop := context.WithTimeout(ctx, timing.CountLinksFor)
@@ -111,6 +114,12 @@ func (s *Server) cancel(ctx context.Context, id, key string) (ledger.Crawl, erro
 		address, _ = s.cfg.Ledger.Holder(id)
 	}
 	return s.cfg.Ledger.Cancel(ctx, id) // The requests have stopped already.
+}
+
+// canCommit reports whether a crawl's holder reaches the store, as far as is known. No answer waits long for one that does not.
+func (s *Server) canCommit(id string) bool {
+	c, known := s.cfg.Ledger.CachedCrawl(id)
+	return !known || !s.cfg.Observer.StoreFailsFor(c)
 }
 
 // A write changes one crawl in the ledger, unless a change with the same idempotency key has been made.
