@@ -18,5 +18,16 @@ A 204 in answer to a read crashed the node.
 A whole cluster was also switched for ten seconds to a second Ceph, first without its bucket and then with another cluster in it. Nothing was counted meanwhile, and neither cluster lost a page.
 
 **The cost.** One read of an empty object after each upload, page of a listing, and "not found", and one on a connection of its own for each new connection. On a small Ceph an upload of 256 KiB took 7.1 and 9.2 ms, against 5.9 and 6.3 ms. No format changed.
-An upload that is under way when its gateway is replaced, or the first behind a proxy that keeps its connections, can leave one object in the other store. It is not counted, and is sent again.
+An upload that is under way when its gateway is replaced, or the first behind a proxy that keeps its connections, can leave one object in the other store. It is not counted, and is sent again (`TestNoUploadLandsInAStoreThatAProxyHasJustTurnedTo`, expected to fail).
 A copy of the store bears the same claim, so nothing tells it from the original.
+
+**Checked independently,** with TLS, a bucket's own host name, 300 calls at once, and stores that differ from Ceph. The first three held. These did not, and are mended:
+
+| what went wrong | now | test |
+|---|---|---|
+| A store that marks only some answers with `X-Amz-Request-Id` was locked out for good. So was one that marks none, once another had been in its place | A mark is due only where the gateway has given one, and each new proof learns that afresh | `TestAGatewayThatMarksFewAnswersIsUsedAndIsToldFromAnImpostor`, `TestAnotherStoresMarksDoNotLockOutOurs` |
+| In place of a store without marks, a web server's empty 200 counted as "stored" | An unmarked claim must have the `ETag` and time that it had, or the gateway must deny an object again | the first of those |
+| A proxy's "quota exceeded" was an outage, and not a full store | A refused upload needs no mark, since a proof follows | `TestAProxyMaySayThatTheStoreIsFull` |
+| Behind a proxy, a deletion at another store counted as done, so a deleted crawl's objects could stay | A proof follows each deletion but the collector's, which lists its objects again | `TestADeletionAtAnotherStoreDoesNotCountAsDone` |
+
+That costs one more small read for such a deletion, and one after each failure of a gateway.

@@ -39,10 +39,11 @@ const (
 var errStalled = errors.New("the store did not answer in time")
 
 type gateway struct {
-	client    *minio.Core
-	direct    *minio.Core // only reads claims, and needs no proof
-	transport *marked
-	proven    atomic.Bool // it has served the cluster's claim, and not failed since
+	client       *minio.Core
+	direct       *minio.Core // only reads claims, and needs no proof
+	marks        marks
+	proven       atomic.Bool  // it has served the cluster's claim, and not failed since
+	claimVersion atomic.Value // a string: see findClaim
 
 	logMu    sync.Mutex
 	reminder wait.Reminder

@@ -18,6 +18,10 @@ import (
 // cluster claims its store.
 const OwnerPrefix = "cluster/"
 
+// SweptPrefix begins the names of objects that the collector lists again and again until they are gone.
+// So their many deletions need no proof afterwards: one that went to another store is only made later.
+const SweptPrefix = "data/"
+
 // ErrForeign means that a store is not the one that the cluster has claimed.
 var ErrForeign = errors.New("wrong store")
 

@@ -2,8 +2,8 @@ package store
 
 // A gateway proves to be the cluster's by serving its claim. It must do so before its first call, for each new
 // connection, and after any failure. Behind a proxy it can be replaced without either, so it must do so after each answer that
-// nothing else checks: "stored", "missing", "full", or a listing. Bytes that are read have checksums,
-// and a name that is deleted is one that no other cluster has.
+// nothing else checks: "stored", "deleted", "missing", "full", or a listing. Bytes that are read have
+// checksums, and a name that is deleted is one that no other cluster has.
 
 import (
 	"cmp"
@@ -29,27 +29,52 @@ var (
 	errRefused = errors.New("it refuses to show the cluster's claim")
 )
 
-// marked is the way to one gateway. Nearly all of them mark each answer with a request's id.
-// Once this one has done so, an answer without that mark comes from something in its place.
-type marked struct {
-	http.RoundTripper
-	marks *atomic.Bool
+// marks says which of its answers a gateway marks with a request's id. Most mark all, but some only their
+// errors, or all but the objects that they serve. Where a mark is due, an answer without one comes from something in its place.
+type marks struct {
+	objects atomic.Bool // and so all others
+	denials atomic.Bool // of status 404
 }
 
-func (m *marked) RoundTrip(r *http.Request) (*http.Response, error) {
+// marksKey gives a request other marks than its gateway's.
+type marksKey struct{}
+
+// marked is the way to one gateway.
+type marked struct {
+	http.RoundTripper
+	*marks
+}
+
+func (m marked) RoundTrip(r *http.Request) (*http.Response, error) {
 	response, err := m.RoundTripper.RoundTrip(r)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case response.StatusCode == http.StatusNoContent && r.Method != http.MethodDelete: // the library would return neither a result nor an error
-	case response.Header.Get("X-Amz-Request-Id") != "":
-		m.marks.Store(true)
-		return response, nil
-	case !m.marks.Load():
+	}
+	if fresh, ok := r.Context().Value(marksKey{}).(*marks); ok {
+		m.marks = fresh
+	}
+	status, isMarked := response.StatusCode, response.Header.Get("X-Amz-Request-Id") != ""
+	var foreign bool
+	switch {
+	case status == http.StatusNoContent && r.Method != http.MethodDelete:
+		foreign = true // the library would return neither a result nor an error
+	case status == http.StatusNotFound && isMarked:
+		m.denials.Store(true)
+	case status == http.StatusNotFound:
+		foreign = m.denials.Load()
+	case isMarked:
+		if status == http.StatusOK && r.Method == http.MethodGet && r.URL.RawQuery == "" {
+			m.objects.Store(true)
+		}
+	case r.Method == http.MethodPut && status >= 400: // a proxy may keep a quota
+	default:
+		foreign = m.objects.Load()
+	}
+	if !foreign {
 		return response, nil
 	}
 	response.Body.Close()
-	return nil, fmt.Errorf("%w: it said %d", errNotS3, response.StatusCode)
+	return nil, fmt.Errorf("%w: it said %d", errNotS3, status)
 }
 
 type addressKey struct{}
@@ -77,7 +102,7 @@ func (s *s3) guardDials(gw *gateway, transport http.RoundTripper) (guarded, dire
 		proving, cancel := context.WithTimeout(context.WithValue(context.Background(), addressKey{}, conn.RemoteAddr().String()), stallAfter)
 		defer cancel()
 		defer context.AfterFunc(ctx, cancel)()
-		if err := s.find(proving, gw.direct, o.claim); err != nil {
+		if err := s.findClaim(proving, gw, gw.direct, o); err != nil {
 			conn.Close()
 			return nil, gw.unproved(o, err)
 		}
@@ -120,10 +145,7 @@ func proved[T any](s *s3, confirm bool, f func(try) (T, error)) func(try) (T, er
 // prove returns nil if a gateway serves the claim. Its error is never final.
 func (s *s3) prove(t try, o *owner) error {
 	t.progress()
-	err := s.find(t.ctx, t.client, o.claim)
-	if err == nil && !t.proven.Load() && !t.transport.marks.Load() {
-		err = s.checkS3(t) // it may say yes to everything
-	}
+	err := s.findClaim(t.ctx, t.gateway, t.client, o)
 	switch {
 	case err == nil:
 		t.proven.Store(true)
@@ -161,22 +183,46 @@ func (gw *gateway) doubt(o *owner, why error) {
 	}
 }
 
-// find returns nil if a gateway has an empty object.
-func (s *s3) find(ctx context.Context, client *minio.Core, name string) error {
+// findClaim returns nil if a gateway serves the claim. That is enough if it has a proof, and its answer has the mark or
+// the version that it had then. Otherwise it must also deny an object, since a web server may say yes to everything. Its marks
+// are learnt afresh from that, or those of whatever was in its place for a while would lock it out.
+func (s *s3) findClaim(ctx context.Context, gw *gateway, client *minio.Core, o *owner) error {
+	if gw.proven.Load() {
+		version, err := s.find(ctx, client, o.claim)
+		if err != nil || gw.marks.objects.Load() || gw.claimVersion.Load() == version {
+			return err
+		}
+	}
+	fresh := new(marks)
+	ctx = context.WithValue(ctx, marksKey{}, fresh)
+	version, err := s.find(ctx, client, o.claim)
+	if err == nil {
+		err = s.checkS3(ctx, client)
+	}
+	if err == nil {
+		gw.claimVersion.Store(version)
+		gw.marks.objects.Store(fresh.objects.Load())
+		gw.marks.denials.Store(fresh.denials.Load())
+	}
+	return err
+}
+
+// find fails unless a gateway has an empty object.
+func (s *s3) find(ctx context.Context, client *minio.Core, name string) (version string, _ error) {
 	content, info, _, err := client.GetObject(ctx, s.bucket, name, minio.GetObjectOptions{})
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer content.Close()
 	if info.Size != 0 {
-		return errNotS3
+		return "", errNotS3
 	}
-	return nil
+	return fmt.Sprint(info.ETag, " ", info.LastModified.Unix()), nil
 }
 
 // checkS3 returns nil if a gateway denies an object as S3 does.
-func (s *s3) checkS3(t try) error {
-	err := s.find(t.ctx, t.client, noClaim)
+func (s *s3) checkS3(ctx context.Context, client *minio.Core) error {
+	_, err := s.find(ctx, client, noClaim)
 	if saysAbsent(err) {
 		return nil
 	}
@@ -213,7 +259,7 @@ func askAll[T any](ctx context.Context, g *gateways, f func(try) (T, error)) (an
 
 func (s *s3) claims(ctx context.Context) ([]Object, error) {
 	lists, err := askAll(ctx, s.gateways, func(t try) ([]Object, error) {
-		if err := s.checkS3(t); err != nil { // any web page would pass for an empty listing
+		if err := s.checkS3(t.ctx, t.client); err != nil { // any web page would pass for an empty listing
 			return nil, err
 		}
 		objects, err := s.page(t, OwnerPrefix, "", listPage)
@@ -233,7 +279,7 @@ func (s *s3) prepare(ctx context.Context) error {
 		return err
 	}
 	found, err := askAll(ctx, s.gateways, func(t try) (bool, error) {
-		err := s.find(t.ctx, t.client, name)
+		_, err := s.find(t.ctx, t.client, name)
 		if saysAbsent(err) {
 			return false, nil
 		}

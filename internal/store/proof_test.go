@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -24,6 +25,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func claimed(t *testing.T, s store.Store, cluster string) store.Store {
@@ -300,4 +302,154 @@ func TestOtherLocalUsersCannotReadAFolder(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+// markingOnly is a gateway that leaves the request's id out of all answers but some.
+func markingOnly(gateway http.Handler, marks func(r *http.Request, status int) bool) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answer := httptest.NewRecorder()
+		gateway.ServeHTTP(answer, r)
+		maps.Copy(w.Header(), answer.Header())
+		w.Header().Set("ETag", `"its own"`)
+		if !marks(r, answer.Code) {
+			w.Header().Del("X-Amz-Request-Id")
+		}
+		w.WriteHeader(answer.Code)
+		w.Write(answer.Body.Bytes())
+	})
+}
+
+func TestAGatewayThatMarksFewAnswersIsUsedAndIsToldFromAnImpostor(t *testing.T) {
+	for name, marks := range map[string]func(*http.Request, int) bool{
+		"none":      func(*http.Request, int) bool { return false },
+		"errors":    func(_ *http.Request, status int) bool { return status >= 400 },
+		"successes": func(_ *http.Request, status int) bool { return status < 400 },
+		"all but objects": func(r *http.Request, status int) bool {
+			return r.Method != "GET" || r.URL.RawQuery != "" || status >= 400
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				for what, impostor := range impostors(t, storetest.New()) {
+					gateway := new(switched).to(markingOnly(storetest.Gateway(storetest.New()), marks))
+					s := claimed(t, through(t, gateway), "ours")
+					put(t, s, "old", []byte("x"))
+					_, absent := store.Read(t.Context(), s, "absent")
+					if got, err := store.Read(t.Context(), s, "old"); string(got) != "x" || !errors.Is(absent, store.ErrNotFound) || len(names(t, s, "", "")) != 2 {
+						t.Fatalf("read %q, %v, and an absent object: %v", got, err, absent)
+					}
+					gateway.to(impostor)
+					if err := store.Write(t.Context(), s, "first", []byte("x")); err == nil {
+						t.Errorf("%s took an upload", what)
+					}
+					checkOutage(t, s, what)
+				}
+			})
+		})
+	}
+}
+
+func TestAProxyMaySayThatTheStoreIsFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ours := storetest.Gateway(storetest.New())
+		gateway := new(switched).to(ours)
+		s := claimed(t, through(t, gateway), "ours")
+		gateway.to(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPut {
+				storetest.WebServer(http.StatusForbidden, "<Error><Code>QuotaExceeded</Code></Error>").ServeHTTP(w, r)
+			} else {
+				ours.ServeHTTP(w, r)
+			}
+		}))
+		if err := store.Write(t.Context(), s, "new", []byte("x")); !errors.Is(err, store.ErrFull) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestADeletionAtAnotherStoreDoesNotCountAsDone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for name, impostor := range impostors(t, storetest.New()) {
+			gateway := new(switched).to(storetest.Gateway(storetest.New()))
+			s := claimed(t, through(t, gateway), "ours")
+			put(t, s, "old", []byte("x"))
+			if gateway.to(impostor); s.Delete(t.Context(), "old") == nil {
+				t.Errorf("%s deleted it", name)
+			}
+		}
+	})
+}
+
+// The endpoint's name leads to a bucket's own host, and the transport needs the test's certificate.
+func TestAProofWorksThroughTLSAndVirtualHostsForManyCallsAtOnce(t *testing.T) {
+	objects := storetest.New()
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if bucket, _, _ := strings.Cut(r.Host, "."); bucket != "bucket" {
+			t.Errorf("it asked for %s%s", r.Host, r.URL)
+		}
+		r.URL.Path = "/bucket" + r.URL.Path
+		storetest.Gateway(objects).ServeHTTP(w, r)
+	}))
+	server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, 0) // spare connections are closed unused
+	server.StartTLS()
+	defer server.Close()
+	transport := server.Client().Transport.(*http.Transport).Clone()
+	transport.TLSClientConfig.ServerName = "example.com"
+	transport.DialContext = func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, server.Listener.Addr().String())
+	}
+	s, err := store.OpenS3(t.Context(), &url.URL{Host: "bucket", RawQuery: "endpoint=https://s3.amazonaws.com"}, transport)
+	if err != nil {
+		t.Fatal(err)
+	}
+	claimed(t, s, "ours")
+	var calls sync.WaitGroup
+	for i := range 20 {
+		calls.Go(func() {
+			if err := store.Write(t.Context(), s, fmt.Sprint(i), []byte("x")); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func TestAnotherStoresMarksDoNotLockOutOurs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		objects := storetest.New()
+		marking, plain := storetest.Gateway(objects), markingOnly(storetest.Gateway(objects), func(*http.Request, int) bool { return false })
+		gateway := new(switched).to(plain)
+		s := claimed(t, through(t, gateway), "ours")
+		put(t, s, "old", []byte("x"))
+		gateway.to(storetest.Gateway(storetest.New()))
+		checkOutage(t, s, "an empty bucket")
+		for _, ours := range []http.Handler{plain, marking, plain} {
+			gateway.to(ours)
+			time.Sleep(time.Minute) // so that it can afford a second try
+			put(t, s, "new", []byte("x"))
+			if _, err := store.Read(t.Context(), s, "absent"); !errors.Is(err, store.ErrNotFound) {
+				t.Errorf("an absent object: %v", err)
+			}
+		}
+	})
+}
+
+// S3 has no write that depends on another object, and no connection breaks.
+func TestNoUploadLandsInAStoreThatAProxyHasJustTurnedTo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway, theirs := new(switched).to(storetest.Gateway(storetest.New())), storetest.New()
+		s := claimed(t, through(t, gateway), "ours")
+		put(t, s, "old", []byte("x"))
+		gateway.to(storetest.Gateway(theirs))
+		for _, name := range []string{"first", "second"} {
+			if store.Write(t.Context(), s, name, []byte("x")) == nil || len(theirs.Objects()) > 1 {
+				t.Fatalf("the %s upload was counted, or the other store has %v", name, theirs.Objects())
+			}
+		}
+		var breach error
+		if landed := theirs.Objects(); len(landed) > 0 {
+			breach = fmt.Errorf("the other store has %v", landed)
+		}
+		knownbug.Shows(t, "L3 (an upload behind a proxy)", breach)
+	})
 }

@@ -15,7 +15,6 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -96,8 +95,7 @@ func newS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 		}
 		gw := new(gateway)
 		guarded, direct := s.guardDials(gw, transport)
-		gw.transport = &marked{guarded, new(atomic.Bool)}
-		for client, way := range map[**minio.Core]*marked{&gw.client: gw.transport, &gw.direct: {direct, gw.transport.marks}} {
+		for client, way := range map[**minio.Core]marked{&gw.client: {guarded, &gw.marks}, &gw.direct: {direct, &gw.marks}} {
 			*client, err = minio.NewCore(e.Host, &minio.Options{
 				Creds: keys, Secure: e.Scheme == "https", Region: s.region, Transport: way,
 				MaxRetries: 1, // we repeat requests ourselves, elsewhere and on a budget
@@ -290,7 +288,7 @@ func (s *s3) Delete(ctx context.Context, name string) error {
 	if err := CheckName(name); err != nil {
 		return err
 	}
-	_, err := call(ctx, s.gateways, 0, proved(s, false, func(t try) (struct{}, error) {
+	_, err := call(ctx, s.gateways, 0, proved(s, !strings.HasPrefix(name, SweptPrefix), func(t try) (struct{}, error) {
 		return struct{}{}, t.client.RemoveObject(t.ctx, s.bucket, name, minio.RemoveObjectOptions{})
 	}))
 	return s3Error("delete", name, err)

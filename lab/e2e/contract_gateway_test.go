@@ -160,7 +160,6 @@ func (q *quota) serve(w http.ResponseWriter, r *http.Request, store http.Handler
 		return
 	}
 	io.Copy(io.Discard, r.Body)
-	w.Header().Set("X-Amz-Request-Id", "full") // or it would pass for something in Ceph's place
 	w.WriteHeader(http.StatusForbidden)
 	io.WriteString(w, "<Error><Code>QuotaExceeded</Code></Error>")
 }

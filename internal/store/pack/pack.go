@@ -20,7 +20,7 @@ import (
 )
 
 // Prefix begins the name of every object that the garbage collector looks after.
-const Prefix = "data/"
+const Prefix = store.SweptPrefix
 
 // SpanBytes is the most that a span of records may hold.
 const SpanBytes = 4 << 20
