@@ -10,3 +10,6 @@
 before it has accepted any crawl. It logs "waiting for the store, to claim it", and tries again until that succeeds.
 
 **The cost.** None.
+
+**Checked independently.** A gateway that was killed goes on watching Ceph's control objects for 30 s, and a new bucket waits for it. So the first test on a restarted Ceph timed out, in two tries of two.
+`scripts/ceph.sh start` now waits until the old gateway is forgotten. `.ci/run` was not exposed, since each of its Cephs is new.

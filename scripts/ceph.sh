@@ -233,6 +233,14 @@ start_host() {
 	echo "export AWS_ACCESS_KEY_ID=$key AWS_SECRET_ACCESS_KEY=$secret"
 }
 
+# A gateway that was killed goes on watching these objects for 30 s. Until then, whoever makes a bucket waits for it to answer.
+no_dead_watchers() {
+	local i
+	for i in {0..7}; do
+		(($(rados --pool default.rgw.control listwatchers "notify.$i" | wc -l) == 1)) || return
+	done
+}
+
 stopped() { ! running "$1"; }
 
 stop() {
@@ -246,7 +254,7 @@ stop() {
 
 case ${1:-} in
 unpack) unpack ;;
-start) unpack >&2; start_host 0 127.0.0.1 ;;
+start) unpack >&2; start_host 0 127.0.0.1; await "the last gateway to be forgotten" no_dead_watchers ;;
 host) start_host "${2:?which host?}" "${3:?which addresses?}" ;;
 stop) stop ;;
 run) use_root && "${@:2}" ;;
