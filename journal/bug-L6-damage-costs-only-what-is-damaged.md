@@ -7,7 +7,10 @@ So `/warc?skip_damaged=true` now gives every sound record, also from a sealed fi
 
 **Tests.** `TestSealingPassesOverDamageAndReturnsToItOnceItIsRestored` and `TestDamageCostsADownloadOnlyThePagesThatAreDamaged`.
 
-**What stays.** A head has room for 100 gaps, since it is written with every commit. At further damage sealing stops, and in the end so does the crawl, whose status then names the damage (`TestSealingPassesOverAnyNumberOfGaps`, expected to fail).
-Its sound pages can still be downloaded. And while a crawl's log cannot be read, all packs of its time are kept. Any of them may have its pages, so deleting them would turn damage that can be repaired into loss. They do not grow, and go when the crawl is restored or deleted.
+**Any number of gaps.** Sealing used to stop at a crawl's 101st damaged place, to keep its head small, and in the end so did the crawl. Now only the first 100 gaps name their object, and each further one takes about 13 bytes
+(`TestSealingPassesOverAnyNumberOfGaps`). Every gap holds a span, so the limit of 50,000 unsealed spans bounds a head at some 650 KB; losing every other span of an ordinary backlog adds 13 KB.
+Gaps that swallow the sound pages between them would have kept heads smaller, but those pages out of WASAPI.
 
-**The cost.** Such a download reads everything twice, and waits up to half a minute at each hole.
+**What stays.** A crawl that has 50,000 damaged spans waits until some are restored, and its status says so. And while a crawl's log cannot be read, all packs of its time are kept. Any of them may have its pages, so deleting them would turn damage that can be repaired into loss. They do not grow, and go when the crawl is restored or deleted (`TestAnUnreadableLogKeepsNoPackOfAnotherCrawl`, expected to fail).
+
+**The cost.** Such a download reads everything twice, and waits up to 5 s at each gap that sealing has found, and half a minute at other holes. A crawl with many gaps has larger commits, and a key in the ledger for each file between them.

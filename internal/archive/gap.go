@@ -16,8 +16,9 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// maxGaps bounds the size of a head. Sealing stops at any further damage.
-const maxGaps = 100
+// namedGaps is how many of a head's gaps name their object. Each further one takes about 13 bytes. Their
+// number is bounded by that of the unsealed spans which a crawl may have, since each gap holds at least one.
+const namedGaps = 100
 
 // A damageError says from where in the archive a read met damage.
 type damageError struct {
@@ -60,6 +61,9 @@ func (s Sealer) leaveGap(ctx context.Context, job *wire.Job, spans []*wire.Span,
 	for n < len(spans) && (spans[n-1].Continued || s.isDamaged(ctx, spans[n])) {
 		n++
 	}
-	gap := &wire.Gap{Start: spans[0].Start, Length: spanEnd(spans[n-1]) - spans[0].Start, Object: spans[damaged].Ref.Object}
+	gap := &wire.Gap{Start: spans[0].Start, Length: spanEnd(spans[n-1]) - spans[0].Start}
+	if len(job.Head.Gaps) < namedGaps {
+		gap.Object = spans[damaged].Ref.Object
+	}
 	return &wire.SealRequest{Crawl: job.Crawl, Epoch: job.Epoch, Gap: gap, Spans: int64(n)}
 }

@@ -72,6 +72,7 @@ type Reader struct {
 	size   int64
 	offset int64
 	files  []*wire.SealedFile
+	gaps   []*wire.Gap
 	tail   []*wire.Span // all that are unsealed
 	spans  []*wire.Span // those of one file, or some of the tail, without a gap
 
@@ -118,7 +119,7 @@ func (r *Reader) locate() (Manifest, error) {
 		}
 		tail = pack.Join(log.Unsealed(m.Head))
 	}
-	r.files, r.tail, r.spans = m.Files, tail, nil
+	r.files, r.gaps, r.tail, r.spans = m.Files, m.Head.GetGaps(), tail, nil
 	r.drop()
 	return m, nil
 }
@@ -212,6 +213,9 @@ func (r *Reader) fill(try int) error {
 	data, err := r.await(spans[0])
 	if err != nil {
 		r.drop()
+		if try > 0 && isDamage(err) && pack.InGap(r.gaps, at) {
+			return finalError{err} // sealing has found the same, and a download that skips damage may meet thousands
+		}
 		return err
 	}
 	r.current = data[at-spans[0].Start:]

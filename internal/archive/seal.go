@@ -116,7 +116,7 @@ func (s Sealer) Seal(ctx context.Context, job *wire.Job) (*wire.SealRequest, err
 	for run := spans; ; {
 		request, err := s.writeFile(ctx, job, run)
 		damage, damaged := errors.AsType[damageError](err)
-		if !damaged || job.Gap != nil || len(job.Head.Gaps) >= maxGaps {
+		if !damaged || job.Gap != nil {
 			return request, err
 		}
 		from, first := s.findDamage(ctx, run, damage.start)

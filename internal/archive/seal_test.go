@@ -21,7 +21,6 @@ import (
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -102,23 +101,39 @@ func TestSealedFilesEndBetweenRecordsAndMatchTheirDigests(t *testing.T) {
 
 func TestSealingPassesOverAnyNumberOfGaps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		const places = 3 * namedGaps
 		s := storetest.New()
-		head, _ := commitRuns(t, s, slices.Repeat([]int{10}, 2*maxGaps+2)...)
-		for i := range maxGaps + 1 {
+		head, data := commitRuns(t, s, slices.Repeat([]int{10}, 2*places)...)
+		for i := range places {
 			s.Corrupt(pack.Name(1, fmt.Sprint(2*i)), 0)
 		}
-		var err error
-		for err == nil && head.SealedBytes < head.Position.ArchiveBytes {
-			var request *wire.SealRequest
-			request, err = plainSealer(s).Seal(t.Context(), &wire.Job{Crawl: "c", Head: head, FileBytes: 10})
-			if head.SealedBytes += request.GetFile().GetLength() + request.GetGap().GetLength(); request.GetGap() != nil {
+		manifest := Manifest{Crawl: "c", Head: head}
+		for head.SealedBytes < head.Position.ArchiveBytes {
+			request, err := plainSealer(s).Seal(t.Context(), &wire.Job{Crawl: "c", Head: head, FileBytes: 10})
+			if err != nil {
+				t.Fatalf("it stopped at %d gaps: %v", len(head.Gaps), err)
+			}
+			if head.SealedBytes += request.File.GetLength() + request.Gap.GetLength(); request.Gap != nil {
 				head.Gaps = append(head.Gaps, request.Gap)
+			} else {
+				manifest.Files = append(manifest.Files, request.File)
 			}
 		}
-		if len(head.Gaps) < maxGaps {
-			t.Fatalf("it stopped at %d gaps: %v", len(head.Gaps), err)
+		if further := proto.Size(&wire.Head{Gaps: head.Gaps[namedGaps:]}); len(head.Gaps) != places || len(manifest.Files) != places || further > 13*(places-namedGaps) {
+			t.Fatalf("%d files and %d gaps, of which the further ones take %d bytes", len(manifest.Files), len(head.Gaps), further)
 		}
-		knownbug.Shows(t, "L6", err)
+
+		var sound bytes.Buffer
+		began := time.Now()
+		err := (&Index{store: s}).Salvage(t.Context(), func(context.Context) (Manifest, error) { return manifest, nil }, &sound)
+		if err != nil || time.Since(began) > places*10*time.Second { // a read rereads for 2.5 s
+			t.Fatalf("skipping the damage took %v: %v", time.Since(began), err)
+		}
+		for i := range places {
+			if !bytes.Contains(sound.Bytes(), data[20*i+10:][:10]) {
+				t.Fatalf("the run after gap %d is missing", i)
+			}
+		}
 	})
 }
 

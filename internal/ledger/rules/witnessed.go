@@ -19,6 +19,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -173,9 +174,7 @@ func (s *State) shownRecord(c *crawlState) *wire.CrawlRecord {
 // shownFiles returns the files that a shown head counts as sealed.
 func (s *State) shownFiles(id string, head *wire.Head) []*wire.SealedFile {
 	files := s.files[id]
-	unsealed := func(file *wire.SealedFile) bool {
-		return file.Start >= head.SealedBytes || slices.ContainsFunc(head.Gaps, func(gap *wire.Gap) bool { return gap.Start == file.Start })
-	}
+	unsealed := func(file *wire.SealedFile) bool { return !pack.IsSealed(head, file.Start) }
 	if slices.ContainsFunc(files, unsealed) {
 		return slices.DeleteFunc(slices.Clone(files), unsealed)
 	}

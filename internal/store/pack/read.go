@@ -177,8 +177,13 @@ func hasUnknown(m protoreflect.Message) (found bool) {
 
 // IsSealed reports whether the byte of a head's archive at this offset lies in a sealed file.
 func IsSealed(head *wire.Head, at int64) bool {
-	inGap := func(g *wire.Gap) bool { return g.Start <= at && at < g.Start+g.Length }
-	return at < head.GetSealedBytes() && !slices.ContainsFunc(head.Gaps, inGap)
+	return at < head.GetSealedBytes() && !InGap(head.Gaps, at)
+}
+
+// InGap reports whether an offset lies in one of a head's gaps, of which there can be thousands.
+func InGap(gaps []*wire.Gap, at int64) bool {
+	i := sort.Search(len(gaps), func(i int) bool { return gaps[i].Start+gaps[i].Length > at })
+	return i < len(gaps) && gaps[i].Start <= at
 }
 
 // AllSealed reports whether a head's whole archive lies in sealed files.
