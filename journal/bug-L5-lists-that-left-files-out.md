@@ -13,4 +13,7 @@ WASAPI then lists all other files, and its last `next` is an error. A field alon
 `TestACrawlWithoutAReadableRecordIsKnownAsDamagedAndCanBeDeleted`, and `TestContractOfDamage/its_record`.
 
 **The cost.** With [H8](bug-H8-wasapi-and-sealed-files.md), a retired crawl is six small objects where it was two, and a list of old crawls takes twice the listings. A page that is asked for by number alone makes its list afresh.
-Crawls that an older release retired have no spares. If such a record is missing, its tenant's lists show that, but the operator's list of all crawls cannot.
+Crawls that an older release retired have no spares. If such a record is missing, its tenant's lists and WASAPI show that, but the operator's `GET /v1/crawls` does not (`TestTheOperatorsListOfCrawlsNamesOneWhoseRecordIsMissing`, expected to fail).
+
+**Checked independently,** with clients that count pages and with the operator's token, which found two more holes. The page after the last, asked for by number, was empty although files were lacking, and its `next` never null; it is now the same error.
+And the operator's WASAPI left out a crawl whose record was missing. A list that reads all crawls now lists the tenants' marks too, at two listings for each 1,000 crawls.

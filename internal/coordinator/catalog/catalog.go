@@ -47,6 +47,8 @@ const (
 	// The first shardLength characters of an id change every 17 minutes. A slash
 	// after them keeps a folder store's directories small.
 	shardLength = 5
+
+	tenantsPrefix = "ended/tenant/"
 )
 
 func endedStates() []crawl.State { return []crawl.State{crawl.Finished, crawl.Cancelled} }
@@ -56,7 +58,7 @@ func listPrefix(tenant string, state crawl.State) string {
 	if tenant == "" {
 		return fmt.Sprintf("ended/all/%s/", state)
 	}
-	return fmt.Sprintf("ended/tenant/%s/%s/", tenantDigest(tenant), state)
+	return fmt.Sprintf("%s%s/%s/", tenantsPrefix, tenantDigest(tenant), state)
 }
 
 // tenantDigest stands for a tenant's name, which may be too long for a file's.

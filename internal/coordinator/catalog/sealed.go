@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/maphash"
 	"strings"
 	"time"
 
@@ -58,6 +59,9 @@ func (c Catalog) SealedBetween(ctx context.Context, tenant string, from, until t
 	newest := func(ctx context.Context, q ledger.Query) ([]ledger.Crawl, string, error) {
 		return c.crawlsDownTo(ctx, q, oldest)
 	}
+	if tenant == "" && oldest == "" {
+		return c.visitEveryones(ctx, query, visit)
+	}
 	if err := eachCrawl(ctx, query, newest, visit); err != nil || oldest == "" {
 		return err
 	}
@@ -86,6 +90,34 @@ func (c Catalog) SealedBetween(ctx context.Context, tenant string, from, until t
 		}
 	}
 	return c.visitMarked(ctx, tenant, newestFirst(ids), visit)
+}
+
+// visitEveryones goes through the tenants' lists too. The list of all is the records themselves, so
+// one that is missing leaves no trace there, and those of older releases have no spares.
+func (c Catalog) visitEveryones(ctx context.Context, query ledger.Query, visit func(ledger.Crawl) error) error {
+	seed, seen := maphash.MakeSeed(), map[uint64]struct{}{} // there may be millions
+	err := eachCrawl(ctx, query, c.Crawls, func(found ledger.Crawl) error {
+		seen[maphash.String(seed, found.ID)] = struct{}{}
+		return visit(found)
+	})
+	if err != nil {
+		return err
+	}
+	var ids []string
+	for mark, err := range listBoth(ctx, c.Store, tenantsPrefix, tenantsPrefix) {
+		if err != nil {
+			return err
+		}
+		key := strings.Replace(mark[max(0, len(mark)-idLength-1):], "/", "", 1)
+		if !IsID(key) {
+			continue
+		}
+		id := invert(key)
+		if _, ok := seen[maphash.String(seed, id)]; !ok && (query.Before == "" || id < query.Before) {
+			ids = append(ids, id)
+		}
+	}
+	return c.visitMarked(ctx, "", newestFirst(ids), visit)
 }
 
 func (c Catalog) visitMarked(ctx context.Context, tenant string, ids []string, visit func(ledger.Crawl) error) error {

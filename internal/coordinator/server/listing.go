@@ -107,14 +107,19 @@ func (l *listing) has(in *webdataInput) bool {
 	return bySealing(in.cursor.after, l.from.after) >= 0 && (l.isWhole() || l.start(in)+in.PageSize <= len(l.files))
 }
 
+// lacks returns one crawl whose files a walk has had to leave out, or "".
+func (l *listing) lacks(in *webdataInput) string {
+	if len(l.damaged) > 0 {
+		return l.damaged[0]
+	}
+	return cmp.Or(in.cursor.lacks, l.unshown)
+}
+
 // page returns a page that the listing has, and the cursor of the next unless there is none.
 func (l *listing) page(in *webdataInput) (files []sealedFile, next string) {
 	from := min(len(l.files), l.start(in))
 	to := min(len(l.files), from+in.PageSize)
-	c := cursor{walk: l.from.walk, passed: l.from.passed + to, lacks: cmp.Or(in.cursor.lacks, l.unshown), after: sealedFile{Sealed: time.Unix(0, 0)}}
-	if len(l.damaged) > 0 {
-		c.lacks = l.damaged[0]
-	}
+	c := cursor{walk: l.from.walk, passed: l.from.passed + to, lacks: l.lacks(in), after: sealedFile{Sealed: time.Unix(0, 0)}}
 	switch {
 	case c.passed < l.count:
 		c.after = l.files[to-1]

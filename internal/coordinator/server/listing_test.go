@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -130,6 +131,11 @@ func TestAListThatLacksAFileWhichTheStoreCannotWitnessEndsInAnError(t *testing.T
 		time.Sleep(5 * time.Minute)
 		if files, err := walk(); files == 0 && err == nil {
 			t.Error("the list ended without the file, and without an error")
+		}
+		second := &webdataInput{Page: 2, PageSize: 10}
+		second.cursor, _ = parseCursor("")
+		if _, err := s.listWebdata(ctx, Caller{Tenant: "library"}, second); !errors.Is(err, errIncomplete) {
+			t.Errorf("a client that counts pages gets %v after the last", err)
 		}
 		objects.SetHook(nil)
 		time.Sleep(time.Minute)

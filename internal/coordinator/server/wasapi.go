@@ -170,17 +170,24 @@ func (s *Server) readFiles(ctx context.Context, caller Caller, in *webdataInput,
 	})
 }
 
+func errLacksFiles(id string) error {
+	return fmt.Errorf("%w: this list lacks files of crawl %s: its data in the store is damaged, or the store cannot be written; tell the operator, and list again", errIncomplete, id)
+}
+
 // listWebdata gives a list that lacks some files one page more, which is an error.
 // A client that knows only WASAPI so gets all that can be had, and cannot take it for whole.
 func (s *Server) listWebdata(ctx context.Context, caller Caller, in *webdataInput) (*reply[api.WebdataPage], error) {
 	if id := in.cursor.lacks; id != "" && in.cursor.walk == endOfWalk {
-		return nil, fmt.Errorf("%w: this list lacks files of crawl %s: its data in the store is damaged, or the store cannot be written; tell the operator, and list again", errIncomplete, id)
+		return nil, errLacksFiles(id)
 	}
 	found, err := s.listingFor(ctx, caller, in)
 	if err != nil {
 		return nil, err
 	}
 	files, next := found.page(in)
+	if id := found.lacks(in); id != "" && in.Page > 1 && len(files) == 0 { // its client counts pages, and would never follow the link
+		return nil, errLacksFiles(id)
+	}
 	page := api.WebdataPage{Count: found.count, RequestURL: in.url.String(), Files: []api.WebdataFile{}, Damaged: found.damaged}
 	if in.Page > 1 {
 		page.Previous = in.pageURL(in.Page-1, "")

@@ -135,8 +135,10 @@ func TestACrawlWithoutAReadableRecordIsKnownAsDamagedAndCanBeDeleted(t *testing.
 					w.Errorf("lost: %t: tenant %q gets %v", lost, tenant, err)
 				}
 			}
-			if got := w.unreadable("library"); !slices.Equal(got, []string{h.id}) {
-				w.Errorf("lost: %t: the list has %v as damaged", lost, got)
+			for _, tenant := range []string{"library", ""} {
+				if got := w.unreadable(tenant); !slices.Equal(got, []string{h.id}) {
+					w.Errorf("lost: %t: the list of tenant %q has %v as damaged", lost, tenant, got)
+				}
 			}
 			check(w.catalog.DeleteDamaged(w.ctx, h.id, []string{"neighbour", "library"}))
 			time.Sleep(2 * time.Hour)

@@ -1,0 +1,103 @@
+package upkeep_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func breachIf(broken bool, format string, args ...any) error {
+	if !broken {
+		return nil
+	}
+	return fmt.Errorf(format, args...)
+}
+
+// WASAPI's list does name it. This one is in pages by id, and each would have to list every tenant's crawls.
+func TestTheOperatorsListOfCrawlsNamesOneWhoseRecordIsMissing(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second}, func(w *world) {
+		h := w.finish("library", "")
+		time.Sleep(time.Minute)
+		names, _ := w.objects("ended/")
+		for _, name := range names {
+			if strings.Contains(name, "/all/") {
+				check(w.store.Delete(w.ctx, name))
+			}
+		}
+		listed := func(tenant string) bool {
+			page, _, err := w.catalog.Crawls(w.ctx, ledger.Query{Tenant: tenant, Limit: 10})
+			check(err)
+			return slices.ContainsFunc(page, func(c ledger.Crawl) bool { return c.ID == h.id })
+		}
+		if !listed("library") {
+			w.Fatal("its tenant's list lacks it")
+		}
+		knownbug.Shows(w, "L5 (the operator's list of crawls)", breachIf(!listed(""), "it lacks %s", h.id))
+	})
+}
+
+// The store does not tell its folder from that of a crawl whose records are lost.
+func TestAFileThatLandsLongAfterItsCrawlWasDeletedIsDeleted(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second, CollectEvery: time.Hour}, func(w *world) {
+		h := w.finish("library", "")
+		time.Sleep(time.Minute)
+		check(w.catalog.Delete(w.ctx, must(w.catalog.Crawl(w.ctx, h.id))))
+		time.Sleep(2 * time.Hour)
+		if left, _ := w.objects(archive.Prefix); len(left) > 0 {
+			w.Fatalf("the deletion has left %v", left)
+		}
+		check(store.Write(w.ctx, w.store, archive.Folder(h.id)+h.id+"-000000000000000-late.warc.gz", nil))
+		time.Sleep(7 * time.Hour)
+		left, _ := w.objects(archive.Prefix)
+		knownbug.Shows(w, "H11 (a file that lands after its crawl's deletion)", breachIf(len(left) > 0, "the store has %v", left))
+	})
+}
+
+// Any of them may have its pages, and the log may yet be restored.
+func TestAnUnreadableLogKeepsNoPackOfAnotherCrawl(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{}, func(w *world) {
+		h := w.submit("library", "")
+		h.commit(0, wire.Ending_KEEP)
+		piece := must(w.ledger.Crawl(w.ctx, h.id)).Head.Position.Log[0]
+		w.store.Corrupt(piece.Object, piece.Offset)
+		own, _ := w.objects(pack.Prefix)
+		check(store.Write(w.ctx, w.store, pack.Name(pack.Generation(piece.Object), "garbage"), nil))
+		time.Sleep(10 * time.Minute)
+		left, _ := w.objects(pack.Prefix)
+		knownbug.Shows(w, "H11 (an unreadable log keeps garbage)", breachIf(len(left) > len(own), "the store has %v, of which it needs %v", left, own))
+	})
+}
+
+// The first page must have the count of all.
+func TestListingAllFilesDoesNotReadEveryOldCrawl(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second}, func(w *world) {
+		const crawls = 30
+		for range crawls {
+			w.finish("library", "")
+		}
+		time.Sleep(time.Minute)
+		var reads atomic.Int64
+		w.catalog.Store = w.store.View(func(call storetest.Call) storetest.Fault {
+			if call.Op == storetest.Get {
+				reads.Add(1)
+			}
+			return storetest.Fault{}
+		})
+		if files := w.filesSince("library", time.Time{}); len(files) != crawls {
+			w.Fatalf("%d files", len(files))
+		}
+		knownbug.Shows(w, "H8 (WASAPI without a time)", breachIf(reads.Load() >= crawls, "%d reads for %d crawls", reads.Load(), crawls))
+	})
+}
