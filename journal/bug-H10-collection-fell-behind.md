@@ -13,3 +13,6 @@ And `store.Yielding` judged deletes by the quickest read. A delete that always t
 From the second minute on the store had 1,822 to 2,354 packs, without a trend, and 8 a minute and a half after the load stopped. Every crawl ended, and the audit passed; it did not judge shares. The design target itself has not been run again.
 
 **The cost.** None on a store that is well.
+
+**Checked independently.** With five tries, single failures leave no log unread, and the storm in `upkeep_test.go` found the planted bug "unread logs protect no pack" in none of 20 seeds.
+Half of its failures now last for 2 s, and it finds that in 14. The other half still fail once, so a second try that succeeds is among its faults too.

@@ -33,7 +33,7 @@ func noGrace() upkeep.Policy {
 // the first loss that a download or an audit meets.
 func (w *world) storm(tamper func(*wire.Commit)) (holders []*holder, loss error) {
 	w.client.SetFaults(ledgertest.Faults{Delay: 20 * time.Millisecond, WatchDelay: 200 * time.Millisecond, FailRate: 0.02, LostRate: 0.05, LateRate: 0.05, LateBy: 3 * time.Second})
-	var unreadable sync.Map // until when, by name: a read that fails outlasts the collector's further tries
+	var unreadable sync.Map // until when, by name: some failures outlast the collector's further tries
 	w.shaky.SetHook(func(call storetest.Call) (fault storetest.Fault) {
 		if until, ok := unreadable.Load(call.Name); ok && call.Op == storetest.Get && time.Now().Before(until.(time.Time)) {
 			fault.Err = storetest.ErrInjected
@@ -44,7 +44,9 @@ func (w *world) storm(tamper func(*wire.Commit)) (holders []*holder, loss error)
 			fault.Lands = true
 		case 1:
 			fault.Err, fault.Lands = storetest.ErrInjected, w.intN(2) == 0
-			unreadable.Store(call.Name, time.Now().Add(2*time.Second))
+			if fault.Lands { // the other half fail only once
+				unreadable.Store(call.Name, time.Now().Add(2*time.Second))
+			}
 		}
 		return fault
 	})
