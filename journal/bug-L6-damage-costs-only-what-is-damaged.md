@@ -14,3 +14,5 @@ Gaps that swallow the sound pages between them would have kept heads smaller, bu
 **What stays.** A crawl that has 50,000 damaged spans waits until some are restored, and its status says so. And while a crawl's log cannot be read, all packs of its time are kept. Any of them may have its pages, so deleting them would turn damage that can be repaired into loss. They do not grow, and go when the crawl is restored or deleted (`TestAnUnreadableLogKeepsNoPackOfAnotherCrawl`, expected to fail).
 
 **The cost.** Such a download reads everything twice, and waits up to 5 s at each gap that sealing has found, and half a minute at other holes. A crawl with many gaps has larger commits, and a key in the ledger for each file between them.
+
+**Checked independently,** with 300 damaged places and with a lost log. The log took all sealed pages out of this download too. Now only what is unsealed is a hole (`TestTheSealedPagesOfACrawlWhoseLogIsLostCanBeDownloaded`).

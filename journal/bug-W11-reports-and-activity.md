@@ -10,6 +10,6 @@
 | A header line of `\r\r\n` gave the wrong size and type, and port 0 the wrong key | The scanner ends a head where the fetcher does, and the key leaves that port out | `TestAnIndexMadeFromRecordsEndsAHeadWhereTheFetcherDoes` |
 | Rot in the first bytes of a sealed file was served | Gzip's checksum leaves out the header, which is now compared too | `TestRotInTheHeaderOfASealedFileIsNeverServed` |
 
-The CDXJ's `mime` still differs from `cdxj-indexer`'s if it is empty, over 100 bytes or not ASCII. That is on purpose, since a site chooses it, and [the guide](../docs/outputs.md) says so.
+The CDXJ's `mime` still differs from `cdxj-indexer`'s if it is empty, over 100 bytes or not ASCII. That is on purpose, since a site chooses it, and [the guide](../docs/outputs.md) says so (`TestAnyTypeIsIndexedAsItCame`, expected to fail).
 
 **The cost.** A report's `ETag` is longer.

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/store"
@@ -20,6 +22,9 @@ import (
 // might begin, since a page could forge that, and goes only by the log and the index.
 func (x *Index) Salvage(ctx context.Context, source Source, w io.Writer) error {
 	r, err := Open(ctx, x.store, source)
+	if isDamage(err) {
+		r, err = Open(ctx, x.store, withoutLog(source))
+	}
 	if err != nil {
 		return err
 	}
@@ -34,6 +39,18 @@ func (x *Index) Salvage(ctx context.Context, source Source, w io.Writer) error {
 		}
 	}
 	return s.noteHole()
+}
+
+// withoutLog is for an archive whose log is damaged. Its sealed files do not depend on that.
+func withoutLog(source Source) Source {
+	return func(ctx context.Context) (Manifest, error) {
+		m, err := source(ctx)
+		if err == nil && m.Head.GetPosition() != nil {
+			m.Head = proto.CloneOf(m.Head)
+			m.Head.Position.Log = nil
+		}
+		return m, err
+	}
 }
 
 // A salvage counts offsets from the end of the warcinfo record, as spans do.
@@ -57,8 +74,13 @@ func (s *salvage) step() error {
 	if file != nil {
 		return s.salvageFile(file)
 	}
-	if err := s.findSpans(s.at); err != nil {
-		return err
+	if s.findSpans(s.at) != nil { // the log is damaged
+		end := s.size - s.base
+		if next := slices.IndexFunc(s.files, func(f *wire.SealedFile) bool { return f.Start > s.at }); next >= 0 {
+			end = min(end, s.files[next].Start)
+		}
+		s.skipTo(end)
+		return nil
 	}
 	first := slices.IndexFunc(s.spans, func(span *wire.Span) bool { return spanEnd(span) > s.at })
 	end := spanEnd(s.spans[first+max(0, slices.IndexFunc(s.spans[first:], func(span *wire.Span) bool { return !span.Continued }))])

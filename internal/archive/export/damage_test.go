@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -68,6 +69,38 @@ func TestDamageCostsADownloadOnlyThePagesThatAreDamaged(t *testing.T) {
 			t.Error("the plain download passed over the damage")
 		}
 	})
+}
+
+func TestTheSealedPagesOfACrawlWhoseLogIsLostCanBeDownloaded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := storetest.New()
+		f := newFixture(s, "c")
+		f.respond("http://h.test/sealed", "L", htmlHead, nil)
+		f.seal(1<<30, false)
+		sealed := f.data.Len()
+		f.respond("http://h.test/unsealed", "L", htmlHead, nil)
+		c := f.crawl()
+		check(s.Delete(t.Context(), must(c.Source(t.Context())).Head.Position.Log[0].Object))
+		var sound bytes.Buffer
+		if err := f.roomy().Salvage(t.Context(), c, &sound); err != nil || !bytes.HasPrefix(sound.Bytes(), f.data.Bytes()[:sealed]) {
+			t.Fatalf("got %d bytes, %v", sound.Len(), err)
+		}
+		hole := string(must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(sound.Bytes()[sealed:]))))))
+		if want := fmt.Sprintf("damaged-offset: %d\r\ndamaged-bytes: %d\r\n", sealed, f.data.Len()-sealed); !strings.Contains(hole, want) {
+			t.Errorf("the rest is %q, want %q", hole, want)
+		}
+	})
+}
+
+// A site chooses the type, so the index bounds it and keeps it printable.
+func TestAnyTypeIsIndexedAsItCame(t *testing.T) {
+	var breach error
+	for _, kind := range []string{"text/" + strings.Repeat("x", 100), "text/é"} {
+		if got := index.MIME(kind); got != kind {
+			breach = fmt.Errorf("%q is indexed as %q, unlike by cdxj-indexer", kind, got)
+		}
+	}
+	knownbug.Shows(t, "W11 (odd types in the CDXJ)", breach)
 }
 
 func TestAnIndexMadeFromRecordsEndsAHeadWhereTheFetcherDoes(t *testing.T) {
