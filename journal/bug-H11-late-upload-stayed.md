@@ -10,3 +10,5 @@ A folder without a readable record is left alone, since it may be all that remai
 **Test.** `TestAFileThatLandsLongAfterItsCrawlHasRetiredIsDeleted`.
 
 **The cost.** Five pages of a listing a minute, and a read for each crawl in them that has several files.
+
+**Checked independently,** by review of which names the sweep can delete, and by turning it off, which fails the test.

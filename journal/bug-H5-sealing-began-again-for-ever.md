@@ -11,3 +11,5 @@ If a quarter of its calls stay slow for 90 s, `Yielding` takes that speed as usu
 **Tests.** `TestAJobEndsOnlyIfItStandsStill`, `TestFilesShrinkWhileSealingKeepsFailingAndGrowBack`, `TestASafeFileDoesNotJoinManyReadsToALargeRecord` and `TestYieldingKeepsUpWithAStoreThatIsOnlyUneven`.
 
 **The cost.** A few smaller files after an outage of the store. On a store that stays overloaded for minutes, upkeep takes a larger part than before.
+
+**Checked independently,** by review, and by undoing the watchdog, the shrinking and the learning in turn, each of which fails its test.

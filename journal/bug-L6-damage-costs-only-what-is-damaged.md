@@ -11,7 +11,7 @@ So `/warc?skip_damaged=true` now gives every sound record, also from a sealed fi
 (`TestSealingPassesOverAnyNumberOfGaps`). Every gap holds a span, so the limit of 50,000 unsealed spans bounds a head at some 650 KB; losing every other span of an ordinary backlog adds 13 KB.
 Gaps that swallow the sound pages between them would have kept heads smaller, but those pages out of WASAPI.
 
-**What stays.** A crawl that has 50,000 damaged spans waits until some are restored, and its status says so. And while a crawl's log cannot be read, all packs of its time are kept. Any of them may have its pages, so deleting them would turn damage that can be repaired into loss. They do not grow, and go when the crawl is restored or deleted (`TestAnUnreadableLogKeepsNoPackOfAnotherCrawl`, expected to fail).
+**What stays.** A crawl that has 50,000 damaged spans waits until some are restored, and its status says so (`TestACrawlGoesOnWithAnyNumberOfDamagedSpans`, expected to fail). And while a crawl's log cannot be read, all packs of its time are kept. Any of them may have its pages, so deleting them would turn damage that can be repaired into loss. They do not grow, and go when the crawl is restored or deleted (`TestAnUnreadableLogKeepsNoPackOfAnotherCrawl`, expected to fail).
 
 **The cost.** Such a download reads everything twice, and waits up to 5 s at each gap that sealing has found, and half a minute at other holes. A crawl with many gaps has larger commits, and a key in the ledger for each file between them.
 

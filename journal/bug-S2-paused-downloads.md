@@ -10,3 +10,5 @@ One that finds its span gone reads it again. We did not choose a bound on the nu
 **Test.** `TestPausedReadersShareOneBoundAndGoOnWhereTheyWere`.
 
 **The cost.** The bound is 256 MiB, which is up to four times that resident. One more copy of each byte. With more than about forty slow downloads at one coordinator, a span can be read up to sixteen times.
+
+**Checked independently,** by review of eviction, seeks and failed reads, and by giving each download its own spans again, which fails the test.

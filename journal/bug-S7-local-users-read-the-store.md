@@ -9,3 +9,5 @@
 **Test.** `TestOtherLocalUsersCannotReadAFolder`.
 
 **The cost.** A renderer or a backup that runs as another user must now be in the folder's group.
+
+**Checked independently,** by review, and by giving the folder its old modes, which fails the test.

@@ -13,3 +13,5 @@
 The CDXJ's `mime` still differs from `cdxj-indexer`'s if it is empty, over 100 bytes or not ASCII. That is on purpose, since a site chooses it, and [the guide](../docs/outputs.md) says so (`TestAnyTypeIsIndexedAsItCame`, expected to fail).
 
 **The cost.** A report's `ETag` is longer.
+
+**Checked independently,** by review of `as_of` and resumed downloads, and by ignoring `as_of`, which fails its test.

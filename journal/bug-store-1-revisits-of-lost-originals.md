@@ -9,3 +9,5 @@
 **Tests.** `TestNoRevisitNamesAnOriginalThatWasLostUnnoticed` and `TestOnlyAnOriginalThatCanBeReadCountsAsHeld`.
 
 **The cost.** One read from the store for each page that the base has, of about that page's stored size, and inflating it, which is outside the crawls' turns at the CPU. That is less than storing and sealing the page again would take.
+
+**Checked independently,** by review, and by believing the index again, which fails the first test.

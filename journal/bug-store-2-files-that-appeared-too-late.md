@@ -9,3 +9,5 @@
 **Test.** `TestAListThatLacksAFileWhichTheStoreCannotWitnessEndsInAnError`.
 
 **The cost.** Backups can fail while the store cannot be written.
+
+**Checked independently,** with a client that asks for pages by number, which did not get the error. [It does now](bug-L5-lists-that-left-files-out.md).

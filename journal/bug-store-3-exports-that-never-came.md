@@ -10,3 +10,5 @@ And four tenants with three long exports each kept every other tenant's exports 
 **Tests.** `TestATableThatWasMadeLateIsMadeAgainIfItIsLostToo` and `TestManyTenantsWhoseExportsHangDelayNoOther`.
 
 **The cost.** A few MiB of a coordinator for each further tenant that is preparing an export.
+
+**Checked independently,** by review, and by undoing each fix, which fails its test.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -58,6 +59,21 @@ func TestCrawlThatWaitsForSealingLearnsOfItWithNothingToCommit(t *testing.T) {
 	if b.commit(); b.p.Demand(b.now).Limit == "sealing" {
 		t.Error("it still waits")
 	}
+}
+
+// Each checkpoint repeats the spans of gaps, so that they can heal.
+func TestACrawlGoesOnWithAnyNumberOfDamagedSpans(t *testing.T) {
+	b := newBench(t, func(*crawl.Spec) {})
+	for i := range maxUnsealedSpans + 1 {
+		b.p.changes.spans = append(b.p.changes.spans, &wire.Span{Ref: &wire.Ref{Object: pack.Name(1, fmt.Sprint(i)), Length: 1}})
+	}
+	b.commit()
+	b.head.SealedBytes, b.head.Gaps = b.head.Position.ArchiveBytes, []*wire.Gap{{Length: b.head.Position.ArchiveBytes}}
+	var breach error
+	if b.commit(); b.p.Demand(b.now).Limit == "sealing" {
+		breach = fmt.Errorf("it waits for %d damaged spans to be sealed", maxUnsealedSpans+1)
+	}
+	knownbug.Shows(t, "L6 (over 50,000 damaged spans)", breach)
 }
 
 func TestSpansOfAGapOutlastCheckpointsAndTakeoversUntilItIsSealed(t *testing.T) {
