@@ -20,7 +20,7 @@ import (
 
 // The checker's own namespace routes between the nodes' namespaces, and has no way out.
 const (
-	clientIP, siteIP, storeIP1, storeIP2 = "10.77.0.1", "10.77.0.2", "10.77.0.3", "10.77.0.4"
+	clientIP, siteIP, storeIP1, storeIP2 = "10.90.0.1", "10.90.0.2", "10.90.0.3", "10.90.0.4"
 	apiPort, sitePort, storePort         = ":20000", ":20080", ":20090"
 	secret                               = "4f1c9a7be02d58c3a6e1b7d94c0f2a85d3b6e9c1a7f40d28"
 )
@@ -69,7 +69,7 @@ func (c *cluster) build() error {
 	err := shell(fmt.Sprintf(`ip link set lo up; for a in %s %s %s %s; do ip addr add $a/32 dev lo; done
 		echo 1 > /proc/sys/net/ipv4/ip_forward; nft add table ip cuts; mkdir %s/store`, clientIP, siteIP, storeIP1, storeIP2, c.root))
 	for i := 0; i < 3+c.workerCount && err == nil; i++ {
-		n := &node{name: fmt.Sprintf("w%d", i-2), ip: fmt.Sprintf("10.77.%d.2", 10+i)}
+		n := &node{name: fmt.Sprintf("w%d", i-2), ip: fmt.Sprintf("10.90.%d.2", 10+i)}
 		if i < 3 {
 			n.name, c.coordinators = fmt.Sprintf("c%d", i), append(c.coordinators, n)
 		} else {
@@ -81,8 +81,8 @@ func (c *cluster) build() error {
 			return err
 		}
 		n.dir, n.namespace = filepath.Join(c.root, n.name), fmt.Sprintf("--net=/proc/%d/ns/net", keeper.Process.Pid)
-		err = shell(fmt.Sprintf(`ip link add %[1]s type veth peer name eth0 netns %[2]d; ip addr add 10.77.%[3]d.1/24 dev %[1]s; ip link set %[1]s up
-			nsenter %[4]s sh -ec 'ip link set lo up; ip addr add %[5]s/24 dev eth0; ip link set eth0 up; ip route add default via 10.77.%[3]d.1'`,
+		err = shell(fmt.Sprintf(`ip link add %[1]s type veth peer name eth0 netns %[2]d; ip addr add 10.90.%[3]d.1/24 dev %[1]s; ip link set %[1]s up
+			nsenter %[4]s sh -ec 'ip link set lo up; ip addr add %[5]s/24 dev eth0; ip link set eth0 up; ip route add default via 10.90.%[3]d.1'`,
 			"to-"+n.name, keeper.Process.Pid, 10+i, n.namespace, n.ip))
 	}
 	return err

@@ -60,7 +60,7 @@ func (j *judge) lastPage(c *life) *Rec {
 // again adds copies of a request, at another time.
 func (j *judge) again(hit *Hit, at float64, copies int) *Hit {
 	forged := *hit
-	forged.Nonce, forged.From, forged.T0, forged.T1 = -1, "10.77.99.2", at, at+0.01
+	forged.Nonce, forged.From, forged.T0, forged.T1 = -1, "10.90.99.2", at, at+0.01
 	j.Hits = append(j.Hits, slices.Repeat([]*Hit{&forged}, copies)...)
 	return &forged
 }
