@@ -12,3 +12,5 @@ Two small things went with it: `--json` escapes the control characters that it p
 **Tests:** those in `internal/cli/output_test.go`. `TestCrawlFromSubmissionToDeletion` used a part of zeros to see that a download resumes, which was the bug itself. It now marks a byte that no checksum covers.
 
 **Cost:** resuming unpacks the part once.
+
+Checked independently by reading it for links, pipes and parts, and by undoing the spare name, the lock and the check of a part, each of which a test noticed.

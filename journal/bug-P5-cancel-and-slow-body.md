@@ -9,3 +9,5 @@ so that is within 2 s of any change. Open requests go on until the lease ends, a
 **Tests:** `TestRequestsStopWithinTwoSecondsOfTheCallToCancel` and `TestLargestBodyMayComeOverASlowLine`.
 
 **Cost:** when the ledger stalls, as in a slow election, crawls stop beginning requests one second sooner.
+
+Checked independently by undoing the stop before a lease's end, which the test noticed, and with a slow body at a real coordinator.

@@ -6,3 +6,5 @@ After a 301, 302 or 303, Go's client repeats any call as a GET, and the answer t
 The client now follows no redirect that changes the method, and its error names the address to use. It sends no path that a server would redirect to another call.
 
 **Test:** `TestNoChangeIsReportedThatARedirectHasTurnedIntoARead`. **Cost:** none.
+
+Checked independently by reading it for other redirects, and by undoing it, which the test noticed.
