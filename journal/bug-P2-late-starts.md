@@ -23,12 +23,15 @@ which took about 5 s if one was cut off. The inventory now says apart that any h
 **A worker whose connections are refused** kept a new crawl for over 10 s, until the leader barred it. A crawl that no site has answered yet now has its worker test its way to the web at the first failure,
 and leaves if that fails, at most twice (`TestCrawlsStartInTimeBesideAWorkerWhoseConnectionsAreRefused`).
 
+Its other crawls stayed for those 10 s too, which left a giant 77% of its share after six such faults in five minutes. The leader now moves them, and lends that worker nothing,
+once a site has answered another worker 2.5 s after its failures began (`TestCrawlsLeaveAHolderThatReachesNoSiteOnlyWhileOthersDo` in `internal/share`).
+
 **Still open**, each with a test in `internal/faulttest` that is expected to fail:
 
 - A worker whose packets vanish sees no failure for 10 s, and a new crawl there starts after about 20 s (`TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite`). Probing sooner would cost sites a connection whenever another is slow.
 - Convening takes about a dozen calls to the store in a row, so with 500 ms for each a start takes 6 s (`TestCrawlsStartInTimeWhileCoordinatorsConveneWithASlowStore`).
-- A giant whose holder reaches no site stays there for 10 s, and is not repaid. Six such faults in five minutes leave it 77% (`TestAGiantKeepsItsShareThoughItsHoldersReachNoSite`).
+- A giant whose holder reaches no site is not repaid for the time until it has moved. Those six faults now leave it 88% to 91% (`TestAGiantKeepsItsShareThoughItsHoldersReachNoSite`).
   Other cuts of its holder are made up for (`TestAGiantKeepsItsShareThoughItsHoldersAreCutOff`). Letting the others give up 5% of their shares, and not 2%, did not help.
-  The wait cannot fall below about 7 s without barring workers in a general outage. `lab run outages` shows shares among faults too, at 83%.
+  `lab run outages` shows shares among faults too, at 83%.
 
 **Cost.** About thirty small writes for each lease that ends. A slow leader gets up to two empty calls a second from each worker. Nodes have one more service, `LeaderRelay`. A new crawl whose seed is dead can cost some other site one probe.

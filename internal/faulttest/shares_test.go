@@ -24,7 +24,7 @@ func TestAGiantKeepsItsShareThoughItsHoldersAreCutOff(t *testing.T) {
 	strikeHolders(t, cut, func(r *run, breach error) { r.breach("%v", breach) })
 }
 
-// Its hosts rest until it has moved, so it seems to want nothing, and earns no right to catch up.
+// It takes 3 s to move. Its hosts rest meanwhile, so it seems to want nothing, and earns no right to catch up.
 func TestAGiantKeepsItsShareThoughItsHoldersReachNoSite(t *testing.T) {
 	var shown error
 	t.Cleanup(func() { knownbug.MayShow(t, "P2", shown) })

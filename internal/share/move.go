@@ -1,17 +1,20 @@
 package share
 
 // This file decides which partitions should change holders. A move pauses its crawl
-// for a commit and a resume, so it needs one of four reasons:
+// for a commit and a resume, so it needs one of five reasons:
 //
 //   - A narrow crawl is being lent, and would fit whole on another worker.
 //   - Its holder has over twice the partitions of another worker, which is probably new.
 //   - Its holder's CPU is needed by a giant.
 //   - No borrower can reach its holder, and it is owed much more than that can give.
+//   - Its holder reaches no site, and others do.
 
 import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
 const (
@@ -39,7 +42,7 @@ func (p *Planner) planMoves(now time.Time) {
 		}
 		if a.successor != nil {
 			a.countAsMoved()
-		} else if p.stranded(now, a) {
+		} else if p.stranded(now, a) || a.holder != nil && a.holder.blind && now.Sub(a.rescued) > settleTime {
 			stranded = append(stranded, a)
 		} else if a.holder != nil && a.homeLimit == 0 && duration(a.demand.LatencyS) < reactionTime {
 			movable = append(movable, a) // A hand-over would cut slower fetches off.
@@ -71,6 +74,22 @@ func (p *Planner) planMoves(now time.Time) {
 			a.countAsMoved()
 			roomiest, emptiest = extremes(homes)
 		}
+	}
+}
+
+// findBlind marks the workers that reach no site, although one has answered another worker well after their failures began.
+// The leader bars such a worker only after ten seconds, since that throws work away. A move does not, and so need not wait.
+func (p *Planner) findBlind(now time.Time) {
+	ago := func(w *worker, ms int64) time.Time { return w.heard.Add(-time.Duration(ms) * time.Millisecond) }
+	var answered time.Time
+	for _, w := range p.workers {
+		if a := w.usage.GetAnswered(); a != nil && w.usage.WebFailingMs == 0 && ago(w, a.AgoMs).After(answered) {
+			answered = ago(w, a.AgoMs)
+		}
+	}
+	for _, w := range p.workers {
+		failing := w.usage.GetWebFailingMs()
+		w.blind = failing > 0 && now.Sub(w.heard) < silenceTime && answered.Sub(ago(w, failing)) > timing.WellBelow
 	}
 }
 
