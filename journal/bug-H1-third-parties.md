@@ -11,4 +11,6 @@ A host that nobody had asked yet was still slow to widen. When forty crawls came
 
 **Tests.** `TestARushAtAHostThatNobodyHasAskedYetIsSoonOver` in `internal/gate`, whose slowest crawl takes 20 s, and 47 s without the gate's part of the fix. `TestTheGateHearsOfAnEmbedBeforeItsHostIsAsked` in `internal/partition`.
 
+Checked independently by reading, an embed that only waits adds no connection, and cannot push out one that does.
+
 **Cost.** One more call to the gate for each crawl at a shared host of under eight connections.

@@ -14,4 +14,6 @@ The gate's seeded storms had never changed a delay or a host's setting. They do 
 The first fix for the fourth row broke politeness in 3 storms of 1,000: a new gate confirmed a wait before it had heard of every rest.
 It now says nothing of a grant while decisions about its host are put off. 4,000 storms then passed.
 
+Checked independently, the tests of the first, second and fourth rows each failed when their fix was taken out, and a reading of the fixes found no new stall.
+
 **Cost.** A new gate sends one order for each grant that waits or is capped. No stored format changed.

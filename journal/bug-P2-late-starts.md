@@ -26,6 +26,9 @@ and leaves if that fails, at most twice (`TestCrawlsStartInTimeBesideAWorkerWhos
 Its other crawls stayed for those 10 s too, which left a giant 77% of its share after six such faults in five minutes. The leader now moves them, and lends that worker nothing,
 once a site has answered another worker 2.5 s after its failures began (`TestCrawlsLeaveAHolderThatReachesNoSiteOnlyWhileOthersDo` in `internal/share`).
 
+The check of promises, in one storm of five minutes before that last change, then had starts of 1.69 s at p99, where two earlier ones had 4.75 s and 5.60 s. Two of its 360 took over 2 s, after all coordinators had returned on old disks.
+Its worst giant still had only 76% of its share of the live slots, on a machine that was short of CPU.
+
 **Still open**, each with a test in `internal/faulttest` that is expected to fail:
 
 - A worker whose packets vanish sees no failure for 10 s, and a new crawl there starts after about 20 s (`TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite`). Probing sooner would cost sites a connection whenever another is slow.
