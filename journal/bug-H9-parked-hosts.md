@@ -11,3 +11,6 @@ Those hosts are recalled in order as there is room, and ask for their robots.txt
 **Test.** `TestHostsThatWaitForARedirectedRobotsFileStopNoOthersAndLoseNothing` in `internal/partition`.
 
 **Cost.** One more request for robots.txt to each such host, and another after each change of holder.
+
+It was checked independently with a host that is quick, one that is dead, and a PATCH to ignore robots.txt. Only 16 hosts came back a second, so a crawl of 12 s took 103 s if that host was quick.
+Each lookup that gets its turn now recalls another, and ignoring robots.txt recalls all: `TestHostsThatWerePutBackReturnAsFastAsTheyCanBeServed`.

@@ -12,3 +12,5 @@ A response still waits if it is larger than its part while two other tenants hol
 **Test.** `TestDownloadsThatNeverEndKeepNoOtherTenantsWaiting` in `internal/worker/bulkhead`.
 
 **Cost.** Large responses can take more of the disk than the 4 GiB: a few GiB when many tenants fill it, beside the two overdrafts.
+
+It was checked independently, by reading for ways in which responses could wait for each other while both overdrafts are taken. Nothing more was found.

@@ -17,3 +17,5 @@ for two minutes, and for 512 KiB of links.
 **Tests.** `TestPassingTroubleDoesNotChangeWhatMaxDepthLetsIn` and `TestLinksThatWaitForAPageThatAlwaysFailsAreFollowedInTheEnd` in `internal/partition`, and `TestBorrowerPassesOnEveryLinkOfARetriedPage` in `internal/worker/hold`.
 
 **Cost.** In such a crawl a failure can put the next level off by a few seconds, and by two minutes at worst. The log has a new field.
+
+It was checked independently with hundreds of crawls that had a low `max_depth` beside bad pages, and by reading how held links meet limits and changes of holder. Nothing more was found.

@@ -11,3 +11,5 @@ becomes a seed when it is lent. A target that was fetched before its seed is not
 **Tests.** `TestEveryRedirectedSeedWidensTheScopeHoweverManyThereAre` and `TestASeedsTargetIsASeedAlthoughItWasQueuedBefore` in `internal/partition`.
 
 **Cost.** Eight bytes of the log for each redirected seed.
+
+It was checked independently, by reading how the change at the bound meets borrowers and a new holder. Nothing more was found.

@@ -281,6 +281,8 @@ func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []
 	l.visits[v.id], p.queue.turns[turn] = v, v
 	if tasks[0].lookup == nil {
 		h.visits = append(h.visits, v)
+	} else {
+		p.replaceLookup(h)
 	}
 	lent := &wire.Visit{Id: v.id, DelayNs: int64(turn.Delay), Locate: turn.Locate, Cookies: p.cookies.For(h.name), Tasks: make([]*wire.Task, len(tasks))}
 	p.table.Prolong(turn, slices.MaxFunc(tasks, func(a, b *task) int { return a.cuts - b.cuts }).cuts)

@@ -134,3 +134,43 @@ func TestHostsThatWaitForARedirectedRobotsFileStopNoOthersAndLoseNothing(t *test
 		})
 	}
 }
+
+func TestHostsThatWerePutBackReturnAsFastAsTheyCanBeServed(t *testing.T) {
+	const parked = 1000
+	for name, c := range map[string]struct {
+		delayMS  int64
+		ignoreAt time.Duration
+	}{"the host of their robots.txt is quick": {}, "robots.txt comes to be ignored": {1000, 15 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				pool, err := frontier.NewPool(t.TempDir(), 1<<20, func() {})
+				if err != nil {
+					t.Fatal(err)
+				}
+				t.Cleanup(pool.Close)
+				w := &sleeper{troubledWeb: newTroubledWeb(t, 8, c.delayMS, nil)}
+				w.pool = pool
+				w.crash()
+				seed := index(crawl.HopLink, numbered("http://parked%d.test/", parked)...)
+				w.site = func(task *wire.Task) *wire.Result {
+					if task.Robots && strings.Contains(task.Url, "//parked") {
+						return &wire.Result{RobotsRedirect: "http://parking.test/" + weburl.Host(task.Url) + robotsPath}
+					}
+					return seed(task)
+				}
+				w.status = func(string, time.Duration) int { return 200 }
+				w.everySecond = func(at time.Duration) {
+					if at == c.ignoreAt {
+						w.change(ignoringRobots)
+					}
+				}
+				for w.ending == nil && w.elapsed() < 30*time.Second {
+					w.tick()
+					time.Sleep(step) // for the frontier's background work
+				}
+				t.Log(w.elapsed())
+				w.want(1+parked, 0)
+			})
+		})
+	}
+}

@@ -42,9 +42,21 @@ func (p *Partition) recallPostponed(now time.Time, h *host) {
 	if len(h.postponed) == 0 || len(h.lookups) > maxWaitingLookups/2 || now.Before(h.recallAt) {
 		return
 	}
-	n := min(len(h.postponed), maxWaitingLookups/2)
+	p.recall(h, maxWaitingLookups/2)
+	h.recallAt = now.Add(minRest)
+}
+
+// replaceLookup follows a lookup that has had its turn, so that a quick host is kept busy.
+func (p *Partition) replaceLookup(h *host) {
+	if len(h.lookups) < maxWaitingLookups/2 {
+		p.recall(h, 1)
+	}
+}
+
+func (p *Partition) recall(h *host, n int) {
+	n = min(n, len(h.postponed))
 	for _, ticket := range h.postponed[:n] {
 		p.frontier.Recall(ticket)
 	}
-	h.postponed, h.recallAt = h.postponed[n:], now.Add(minRest)
+	h.postponed = h.postponed[n:]
 }

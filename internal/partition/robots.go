@@ -187,6 +187,7 @@ func (p *Partition) ignoreRobots(now time.Time) {
 		h.crawlDelay = 0
 		p.table.ForgetCrawlDelay(now, h.name)
 		p.cancelLookups(now, h)
+		p.recall(h, len(h.postponed))
 	}
 }
 
