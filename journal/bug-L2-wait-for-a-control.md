@@ -22,16 +22,19 @@ with 25% to 75% of the site. Eight hosts under one rate limit had 5% to 9% of th
 
 At first a new holder slept through a retry that it found while lending, since nothing woke it for the due time. `TestContractOfTrouble` showed that, and `TestANewHolderIsWokenForARetryThatItFindsWhileLending` now does.
 
-It was checked independently, with thousands of random small crawls under a holder that sleeps until it is woken. None hung, but three things were mended:
+It was checked independently, with thousands of random small crawls under a holder that sleeps until it is woken. None hung, but four things were mended:
 
 - A quarter of the crawls with a bad page among good ones waited for an hour, and now about 1% do, whose last page to be asked for is bad. On several connections all other pages were under way before the bad one failed,
   so a host's last page now waits for them, for 4 s at most. After two bad pages a probe used up the last good one, so pages that have failed now probe for 15 s first.
   Ending the trouble at once instead lost pages of 2% of flapping sites. For the same reason several pages with 503 before the last still wait.
 - While a refused page waited up to a minute for its retry, the status said `politeness`. It says `host`.
 - Hosts that share a limit and refuse with 503 lost pages in 3 crawls of 60, and now in none. A run of refusals earned more tries only if the probe that ended it had been refused itself.
+- A site that was down for five seconds of every eight, robots.txt included, lost a page in 6% of simulated crawls, and failed `TestContractOfTrouble`. Retries every 4 s kept in step with it, and robots.txt was no longer asked for.
+  Later retries now have growing waits, since a cycle of three fell into step too. And robots.txt is asked for again after a page has failed: its answer still shows nothing, but its failure earns more tries.
+  A few in a thousand still lose a page if their holder changes every few seconds.
 
-Their tests are in `internal/partition/sleep_test.go`, and `TestHostsThatShareARateLimitLoseNoPage` has more seeds. A crawl on several connections ends about one request later.
-Of 1,000 tiny crawls, 5 of flapping sites and 2 under a slow limit with 503 are now incomplete, where the same seeds gave 4 and 0.
+Their tests are in `internal/partition/sleep_test.go`, and `TestHostsThatShareARateLimitLoseNoPage` has more seeds. A crawl on several connections ends about one request later, and ten tries take 54 s where they took 34.
+Of 1,000 tiny crawls, about 5 of flapping sites and 2 under a slow limit with 503 are now incomplete, where the same seeds gave 4 and 0.
 
 **What is left.** A site that fails a page three times, and serves another in between, cannot be told from a well site with a bad page, and such a page must stay quick.
 `TestASiteThatFlapsInStepWithOurRequestsLosesNoPage` is expected to fail.

@@ -93,5 +93,9 @@ func retryIn(tries int, status int32) time.Duration {
 	if status == http.StatusTooManyRequests { // A host may count requests by the minute.
 		first, longest = 2*firstRetry, maxGap
 	}
-	return wait.Backoff(max(tries-1, 0), first, longest)
+	in := wait.Backoff(max(tries-1, 0), first, longest)
+	if tries >= minTries && status != http.StatusTooManyRequests { // Even waits could keep in step with a site that flaps.
+		in += time.Duration(min(tries, maxTries)-minTries+1) * 700 * time.Millisecond
+	}
+	return in
 }

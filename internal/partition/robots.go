@@ -36,6 +36,7 @@ type lookup struct {
 	waiting   *task       // that page, until it has failed
 	host      *host       // blocked meanwhile
 	probe     bool        // it began while the host was in trouble
+	test      bool        // it only tests whether the whole site is failing: see testSite
 	redirects int
 	cookies   bool // one of its requests has had some
 }
@@ -251,6 +252,17 @@ func (p *Partition) beginLookup(now time.Time, t *task) {
 	p.queueLookup(now, l, l.origin+robotsPath)
 }
 
+// testSite asks for robots.txt again after a page has failed. An answer shows nothing, but no bad page can explain a failure.
+func (p *Partition) testSite(now time.Time, t *task) {
+	h := t.host
+	if h.blocked || !p.obeysRobots() || h.tries() > minTries {
+		return
+	}
+	l := &lookup{origin: weburl.Origin(t.item.URL), page: t.item.Entry, host: h, test: true}
+	h.blocked = true
+	p.queueLookup(now, l, l.origin+robotsPath)
+}
+
 // queueLookup queues the next request of a lookup, at whichever host it has led to.
 func (p *Partition) queueLookup(now time.Time, l *lookup, url string) *host {
 	h := p.host(now, weburl.Host(url))
@@ -292,7 +304,11 @@ func (p *Partition) cancelIfNeedless(now time.Time, t *task) bool {
 // lookupFailed settles a failed request of a lookup. Wherever redirects have led it, the
 // failure is that of the host whose rules were sought, and of the page that waits for them.
 func (p *Partition) lookupFailed(now time.Time, t *task, f *wire.Failure) {
-	if !p.obeysRobots() {
+	if l := t.lookup; l.test {
+		l.host.passed += minTries
+		p.remember(now, l.host)
+	}
+	if !p.obeysRobots() || t.lookup.test {
 		p.hostChanged(now, p.endLookup(t))
 		return
 	}
@@ -314,6 +330,10 @@ func (p *Partition) lookupFailed(now time.Time, t *task, f *wire.Failure) {
 
 // lookupAnswered continues a lookup with the response to one of its requests.
 func (p *Partition) lookupAnswered(now time.Time, t *task, result *wire.Result) {
+	if t.lookup.test {
+		p.hostChanged(now, p.endLookup(t))
+		return
+	}
 	if result.Status >= http.StatusInternalServerError {
 		p.abandonLookup(now, t, crawl.FailRobots, http.StatusText(int(result.Status)))
 		return
@@ -335,7 +355,7 @@ func (p *Partition) lookupAnswered(now time.Time, t *task, result *wire.Result) 
 		}
 		return
 	}
-	if l.probe && l.host.failure.robots {
+	if l.probe && (l.host.failure.robots || l.host.standing != wire.HostStanding_ANSWERED) {
 		l.host.passed += minTries // No bad page can explain that.
 	}
 	// The file ends only trouble of its own. It says nothing of the host's pages.
@@ -358,6 +378,10 @@ func (p *Partition) lookupAnswered(now time.Time, t *task, result *wire.Result) 
 // abandonLookup ends a lookup that could not reach the file. The rules that were
 // known before stay in force; without any, RFC 9309 forbids everything.
 func (p *Partition) abandonLookup(now time.Time, t *task, why crawl.Skip, detail string) {
+	if t.lookup.test {
+		p.hostChanged(now, p.endLookup(t))
+		return
+	}
 	e := robotsEntry{origin: t.lookup.origin, rules: robots.DenyAll(), why: why, detail: robotsError + detail, guessed: true}
 	if old := p.robots.get(e.origin); old != nil && !old.guessed {
 		e = *old

@@ -162,3 +162,31 @@ func TestLoweringThePatienceEndsTheWaitWhoeverHoldsTheCrawl(t *testing.T) {
 		})
 	}
 }
+
+// It is down for five seconds of every eight, which is in step with a retry every four.
+func TestASiteThatFlapsWithItsRobotsFileLosesNoPage(t *testing.T) {
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				random, connections, delayMS := rand.New(rand.NewPCG(seed, 1)), 1, int64(1000)
+				if seed%2 == 0 {
+					connections, delayMS = 3, 0
+				}
+				w := &sleeper{troubledWeb: newTroubledWeb(t, connections, delayMS, nil)}
+				links, slowest := oneOf(random, 2, 14), oneOf(random, 3*step, 20*step, 60*step)
+				w.site = index(crawl.HopLink, numbered("http://h0.test/%d", links)...)
+				first := links/2 + 1
+				w.status = func(_ string, at time.Duration) int {
+					w.latency = between(random, step, slowest).Truncate(step)
+					if len(w.log) <= first {
+						return statusIf(len(w.log) == first, 502)
+					}
+					since := at - w.log[first].at
+					return statusIf(since < 50*time.Second && since%(8*time.Second) < 5*time.Second, 502)
+				}
+				w.ends(10 * time.Minute)
+				w.want(1+links, 0)
+			})
+		})
+	}
+}

@@ -25,7 +25,7 @@ import (
 //     host is in trouble, and the URL is its probe until the host's patience ends.
 //   - A 429 spends no try. Nor does a 503, at a host that has been seen to limit its rate with that.
 //   - A probe is made after a rest, so that it gets the one request that a rate limit may allow.
-//   - Failures that turn out to have been the host's give all its URLs more tries.
+//   - Failures that turn out to have been the host's give all its URLs more tries. So does a robots.txt that fails with them.
 //   - A last try waits until the crawl has no other work, and until a host that refuses requests has had a rest.
 
 const (
@@ -217,6 +217,11 @@ func (p *Partition) pageFailed(now time.Time, t *task, f *wire.Failure, probe, m
 	// A probe would use up the host's only other page, which is needed as the control.
 	alone := t.failures() == 1 && t.mayBeBad() && !blameless && !h.troubled() && h.failedInARow() == 0 && p.onePageLeft(h) && p.history.hasAnswered(weburl.Origin(t.item.URL))
 	p.queue.putBack(t)
+	// Either no page can be spared to test the host, or the one that did has failed too.
+	secondInARow := probe && h.failures == 1 && t.faulted && h.standing == wire.HostStanding_ANSWERED
+	if alone || secondInARow || retried && !controlled && t.tries == minTries-1 && t.mayBeBad() {
+		p.testSite(now, t)
+	}
 	if retried || alone {
 		p.remember(now, h)
 	} else {
