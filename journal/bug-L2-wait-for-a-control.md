@@ -22,7 +22,7 @@ with 25% to 75% of the site. Eight hosts under one rate limit had 5% to 9% of th
 
 At first a new holder slept through a retry that it found while lending, since nothing woke it for the due time. `TestContractOfTrouble` showed that, and `TestANewHolderIsWokenForARetryThatItFindsWhileLending` now does.
 
-It was checked independently, with thousands of random small crawls under a holder that sleeps until it is woken. None hung, but four things were mended:
+It was checked independently, with thousands of random small crawls under a holder that sleeps until it is woken. None hung, but five things were mended:
 
 - A quarter of the crawls with a bad page among good ones waited for an hour, and now about 1% do, whose last page to be asked for is bad. On several connections all other pages were under way before the bad one failed,
   so a host's last page now waits for them, for 4 s at most. After two bad pages a probe used up the last good one, so pages that have failed now probe for 15 s first.
@@ -32,6 +32,7 @@ It was checked independently, with thousands of random small crawls under a hold
 - A site that was down for five seconds of every eight, robots.txt included, lost a page in 6% of simulated crawls, and failed `TestContractOfTrouble`. Retries every 4 s kept in step with it, and robots.txt was no longer asked for.
   Later retries now have growing waits, since a cycle of three fell into step too. And robots.txt is asked for again after a page has failed: its answer still shows nothing, but its failure earns more tries.
   A few in a thousand still lose a page if their holder changes every few seconds.
+- With a short patience, bad pages whose last try was still to come were given up after two requests. They now get their third first.
 
 Their tests are in `internal/partition/sleep_test.go`, and `TestHostsThatShareARateLimitLoseNoPage` has more seeds. A crawl on several connections ends about one request later, and ten tries take 54 s where they took 34.
 Of 1,000 tiny crawls, about 5 of flapping sites and 2 under a slow limit with 503 are now incomplete, where the same seeds gave 4 and 0.

@@ -38,6 +38,8 @@ type task struct {
 	awaited      bool // its turn had come when it had to wait for that
 
 	tries       int       // that have failed
+	asked       int       // failed requests, probes included
+	slow        bool      // the latest of them took long
 	refusals    int       // with 429. They say nothing about the page, and are no tries
 	unrecorded  int       // responses for which a worker had no room
 	awaitedOnce bool      // by deeper pages' links
@@ -59,6 +61,9 @@ func (t *task) failures() int { return t.tries + t.refusals }
 
 // mayBeBad reports whether t has failed, and never in a way that its host has owned up to.
 func (t *task) mayBeBad() bool { return t.tries > 0 && t.refusals == 0 }
+
+// isOwedTries reports whether t should be asked for again before its host is given up. Pages that hang would make that too slow.
+func (t *task) isOwedTries() bool { return t.mayBeBad() && t.asked < minTries && !t.slow }
 
 // A queue is the partition's work between the frontier and the loans.
 type queue struct {
@@ -137,6 +142,7 @@ func (p *Partition) takeFromFrontier(now time.Time, h *host, n int) {
 		t := p.queue.newTask(h, item)
 		if tries := p.history.triesOf(item.URL); tries != nil {
 			t.tries, t.refusals, t.unrecorded, t.failedID = int(tries.Spent), int(tries.Refusals), int(tries.Unrecorded), p.lastID
+			t.asked = t.tries
 			t.due = now.Add(min(time.UnixMilli(tries.DueUnixMs).Sub(now), maxRest))
 			if tries.Controlled {
 				t.failedID = -1

@@ -190,3 +190,25 @@ func TestASiteThatFlapsWithItsRobotsFileLosesNoPage(t *testing.T) {
 		})
 	}
 }
+
+func TestBadPagesGetThreeTriesAlthoughTheirHostsPatienceEndsFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &sleeper{troubledWeb: newTroubledWeb(t, 1, 300, func(s *crawl.Spec) { s.Limits.HostPatienceS = 2 })}
+		w.site = index(crawl.HopLink, numbered("http://h0.test/%d", 100)...)
+		asked := map[string]int{}
+		w.status = func(url string, _ time.Duration) int {
+			if !strings.HasSuffix(url, "0") || strings.HasSuffix(url, "/0") {
+				return 200
+			}
+			asked[url]++
+			return 500
+		}
+		w.ends(2 * time.Minute)
+		w.want(91, 10)
+		for url, times := range asked {
+			if times < minTries {
+				t.Errorf("%s was given up after %d tries", url, times)
+			}
+		}
+	})
+}

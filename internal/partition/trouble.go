@@ -201,6 +201,10 @@ func (p *Partition) pageFailed(now time.Time, t *task, f *wire.Failure, probe, m
 	case (retried || spared) && !h.isLastTry(t), t.tries == 0 && !blameless:
 		t.tries++
 	}
+	t.asked, t.slow = t.asked+1, time.Duration(f.ElapsedNs) > firstRetry
+	if h.overdue && t.mayBeBad() { // so that the next holder knows
+		t.tries = max(t.tries, min(t.asked, minTries))
+	}
 	t.failedID = p.lastID
 	t.due = now.Add(retryIn(t.failures(), f.Status))
 	if f.Kind == wire.Failure_OVERLOADED && !h.troubled() {
@@ -371,8 +375,16 @@ func (p *Partition) chooseProbe(now time.Time, h *host, local bool) *task {
 		return takeAt(&h.holderOnly, 0)
 	case len(h.retries) == 0:
 		return nil
+	case h.overdue && h.owesTries():
+		return takeAt(&h.retries, slices.IndexFunc(h.retries, (*task).isOwedTries))
 	}
 	return takeAt(&h.retries, slices.Index(h.retries, slices.MinFunc(h.retries, h.compareAsProbes)))
+}
+
+// owesTries reports whether a host has only a few pages left, which may all be bad, and some have not had a bad page's tries.
+func (h *host) owesTries() bool {
+	return h.standing == wire.HostStanding_ANSWERED && !h.failure.robots && h.newPages() == 0 && !h.loading &&
+		len(h.retries) <= maxHostRetries && slices.ContainsFunc(h.retries, (*task).isOwedTries)
 }
 
 // compareAsProbes puts first the pages that have not failed during this trouble, and of those the ones that have failed
@@ -431,7 +443,7 @@ func (p *Partition) concludeOverdue(now time.Time, h *host) bool {
 		margin = minTries * minRest
 	}
 	quietAt := q.answeredAt.Add(margin)
-	if last.IsZero() || h.failedAt.Before(last) || h.failedAt.Before(quietAt) || last.Before(q.webDownAt) {
+	if last.IsZero() || h.failedAt.Before(last) || h.failedAt.Before(quietAt) || last.Before(q.webDownAt) || h.owesTries() {
 		if now.Before(quietAt) || !reachedSince(now.Add(-minRest/2)) {
 			return false
 		}
