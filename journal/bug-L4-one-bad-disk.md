@@ -21,6 +21,7 @@ Others hid whole values, or passed and would have made etcd panic on each member
 - etcd's own records, of members and versions, must be readable.
 
 Still unchecked are etcd's note of the last entry that it applied, the end of a database that has never been compacted, and `guard.json`. Damage there can make an older log win, which the witness mends as it does for an old disk.
+A few wrong bits in the root page also pass, compacted or not: they leave a perfect tree with fewer values, and the census may be among those lost. `TestNoWrongBitInADatabasesRootHidesValues` shows that, and is expected to fail.
 
 **Tests.** `member/damage_test.go`, `witness/damage_test.go`, and `TestAnyWrongBitOfAValueIsNoticedOrHarmless`. Objects of an older epoch that come back did no harm before either.
 `TestAWrongBitInADatabasesStructureIsNoticedOrHarmless` has the structure, and `TestUsersLoseNothingToBadCopiesOfTheLedger` of `internal/faulttest` spoils the witness's objects under seeds.

@@ -3,6 +3,7 @@ package member
 import (
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -16,10 +17,12 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // writeDatabase makes a database as an older release would, with no checksum or census that could stand in for the checks of its tree.
-func writeDatabase(path string, values int64) error {
+func writeDatabase(path string, values int64, compacted bool) error {
 	db, err := bbolt.Open(path, 0o600, &bbolt.Options{NoFreelistSync: true, NoSync: true})
 	if err != nil {
 		return err
@@ -31,8 +34,10 @@ func writeDatabase(path string, values int64) error {
 			record, _ := json.Marshal(member)
 			members, _ := tx.CreateBucketIfNotExists(schema.Members.Name())
 			err := members.Put([]byte(member.ID.String()), record)
-			meta, _ := tx.CreateBucketIfNotExists(schema.Meta.Name())
-			_ = meta.Put(schema.ScheduledCompactKeyName, mvcc.RevToBytes(mvcc.Revision{Main: values / 2}, mvcc.NewRevBytes()))
+			if compacted {
+				meta, _ := tx.CreateBucketIfNotExists(schema.Meta.Name())
+				_ = meta.Put(schema.ScheduledCompactKeyName, mvcc.RevToBytes(mvcc.Revision{Main: values / 2}, mvcc.NewRevBytes()))
+			}
 			keys, _ := tx.CreateBucketIfNotExists(schema.Key.Name())
 			for n := int64(1); n <= values && err == nil; n++ {
 				value, _ := proto.Marshal(&mvccpb.KeyValue{Key: fmt.Append(nil, n), ModRevision: n, Version: 1, Value: make([]byte, 300)})
@@ -60,9 +65,15 @@ func useDatabase(path string, values int) error {
 }
 
 func TestAWrongBitInADatabasesStructureIsNoticedOrHarmless(t *testing.T) {
+	for _, compacted := range []bool{false, true} {
+		t.Run(fmt.Sprint("compacted=", compacted), func(t *testing.T) { flipStructure(t, compacted) })
+	}
+}
+
+func flipStructure(t *testing.T, compacted bool) {
 	const values = 30
 	path := filepath.Join(t.TempDir(), "db")
-	if err := writeDatabase(path, values); err != nil {
+	if err := writeDatabase(path, values, compacted); err != nil {
 		t.Fatal(err)
 	}
 	sound, _ := os.ReadFile(path)
@@ -87,6 +98,38 @@ func TestAWrongBitInADatabasesStructureIsNoticedOrHarmless(t *testing.T) {
 	if _, err := readDatabase(path); err != nil || noticed == 0 {
 		t.Errorf("%d bits were noticed; without any: %v", noticed, err)
 	}
+}
+
+// The test above draws one bit of each byte, and misses these. A root that counts no buckets, or that
+// names one leaf as all the values, leaves a perfect tree. A census would be among what is lost.
+func TestNoWrongBitInADatabasesRootHidesValues(t *testing.T) {
+	const values = 30
+	var breach error
+	for _, compacted := range []bool{false, true} {
+		path := filepath.Join(t.TempDir(), "db")
+		if err := writeDatabase(path, values, compacted); err != nil {
+			t.Fatal(err)
+		}
+		sound, _ := os.ReadFile(path)
+		root := int(uint64At(sound, headerBytes+16)) * os.Getpagesize()
+		if uint64At(sound[os.Getpagesize():], headerBytes+48) > uint64At(sound, headerBytes+48) { // the later transaction
+			root = int(uint64At(sound[os.Getpagesize():], headerBytes+16)) * os.Getpagesize()
+		}
+		for bit := range 8 * 80 {
+			damaged := slices.Clone(sound)
+			damaged[root+bit/8] ^= 1 << (bit % 8)
+			if err := os.WriteFile(path, damaged, 0o600); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := readDatabaseSafely(path); err != nil {
+				continue
+			}
+			if err := useDatabase(path, values); err != nil {
+				breach = errors.Join(breach, fmt.Errorf("compacted: %t: bit %d of the root passes, but %w", compacted, bit, err))
+			}
+		}
+	}
+	knownbug.Shows(t, "L4 (a wrong bit in a database's root)", breach)
 }
 
 // readDatabaseSafely recovers as readHistory does.
