@@ -51,6 +51,102 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 41 | [Seeing an archive, and shipping the program](41-a-librarys-week.md) |
 | 42 | [A cluster that is short of CPU begins less](42-short-of-cpu.md) |
 | 43 | [The cost of a polite page](43-the-cost-of-a-polite-page.md) |
+| 44 | [What the fixes cost](44-what-the-fixes-cost.md) |
+
+## Bugs
+Each file says how a bug showed, what caused it, how it was mended, which test shows it, and what the fix cost. What remains of some is in the README's [known issues](../README.md#known-issues).
+L means lost data, W a wrong answer, H a hang or a crash, S harm by a stranger or a tenant, P another broken promise, and T a test that failed by chance.
+Those were known at f72ae09. The rest were found while they were mended, and are numbered by area. [What the fixes cost](44-what-the-fixes-cost.md) sums them up.
+
+| | the bug |
+|---|---|
+| L1 | [Most coordinators returned on old disks, and saved pages were destroyed](bug-L1-old-disks.md) |
+| L2 | [Passing trouble at a site cost tiny crawls their last pages](bug-L2-wait-for-a-control.md) |
+| L3 | [Whatever answered as the store was believed](bug-L3-whatever-answers-as-the-store.md) |
+| L4 | [One wrong bit on one coordinator's disk was copied over the good ones](bug-L4-one-bad-disk.md) |
+| L5 | [WASAPI's lists silently left files out](bug-L5-lists-that-left-files-out.md) |
+| L6 | [One damaged page put all the sound ones out of reach](bug-L6-damage-costs-only-what-is-damaged.md) |
+| L7 | [One redirect paused a crawl as damaged, for good](bug-L7-a-redirect-made-a-crawl-unloadable.md) |
+| L8 | [The command line destroyed or corrupted the user's files](bug-L8-the-users-files.md) |
+| L9 | [An empty pattern failed a crawl's whole queue](bug-L9-empty-pattern.md) |
+| L10 | [Nothing noticed a change in the frontier's encodings, or fields that an older node drops](bug-L10-unnoticed-changes-of-format.md) |
+| W1 | [A response was archived under another URL, in another tenant's crawl](bug-W1-a-response-in-another-crawl.md) |
+| W2 | [Dead connections cost pages, broken chunks got one try, and long downloads were cut](bug-W2-dead-connections-and-broken-bodies.md) |
+| W3 | [Half an answer from DNS was remembered, for every crawl](bug-W3-half-an-answer-from-dns.md) |
+| W4 | [Seeds that redirect stopped widening the scope](bug-W4-redirected-seeds.md) |
+| W5 | [A robots.txt that broke off allowed what it forbade](bug-W5-robots-cut-short.md) |
+| W6 | [Links of legal pages were lost, and some certificates were refused](bug-W6-lost-links-and-refused-certificates.md) |
+| W7 | [A PATCH to ignore robots.txt was answered, but not obeyed](bug-W7-ignoring-robots.md) |
+| W8 | [A key made a second crawl, a late order undid a newer one, and a deleted crawl came back](bug-W8-keys-and-late-orders.md) |
+| W9 | [Behind a 301, the command line reported changes that it had not made](bug-W9-redirected-changes.md) |
+| W10 | [The order in which URLs were found decided what was archived](bug-W10-order-of-finding.md) |
+| W11 | [`discovered` stayed short in a cancelled crawl](bug-W11-discovered-after-a-cancel.md) |
+| W11 | [Forged activity, a report's version that changed, and smaller wrong answers](bug-W11-reports-and-activity.md) |
+| W11 | [jwarc rejects truncated chunked records, and warcio faults chunked digests](bug-adm-21-validators.md) |
+| H1 | [Small crawls never finished when their sites embedded the same few hosts](bug-H1-third-parties.md) |
+| H2 | [A transaction that was too large was repeated for ever](bug-H2-transactions-too-large.md) |
+| H3 | [Ordinary crawls took a worker beyond its memory](bug-H3-memory-in-bytes.md) |
+| H4 | [A site killed a worker with its certificates, or with a page of 16 KB](bug-H4-sites-that-fill-a-worker.md) |
+| H5 | [Sealing began again for ever on a store whose reads are uneven](bug-H5-sealing-began-again-for-ever.md) |
+| H6 | [A leader stayed leader although it could not do its job](bug-H6-leader-that-cannot-lead.md) |
+| H7 | [A crawl stood still after a delay was changed](bug-H7-stalls-after-a-change-of-delay.md) |
+| H8 | [A ledger that was full once never took a write again](bug-H8-full-ledger.md) |
+| H8 | [Sealed files piled up in the ledger, and WASAPI read every crawl](bug-H8-wasapi-and-sealed-files.md) |
+| H9 | [Hosts that waited for a redirected robots.txt stopped a wide crawl everywhere](bug-H9-parked-hosts.md) |
+| H10 | [Garbage collection could stop on a busy store](bug-H10-collection-fell-behind.md) |
+| H11 | [A coordinator exited when its disk was full](bug-H11-a-full-disk.md) |
+| H11 | [A worker whose clock is far off stalled its crawls on S3](bug-H11-clock-and-new-bucket.md) |
+| H11 | [A worker whose reads were garbled kept its crawls, or paused them](bug-H11-garbled-reads.md) |
+| H11 | [A sealed file that landed after its crawl had retired stayed for good](bug-H11-late-upload-stayed.md) |
+| H11 | [A page larger than the free disk was fetched again without end](bug-H11-page-larger-than-the-disk.md) |
+| H11 | [A worker whose uploads only trickled was never barred](bug-H11-uploads-that-trickle.md) |
+| S1 | [A stranger without a token killed a coordinator](bug-S1-strangers-connections.md) |
+| S2 | [32 invalid requests took over 5 GiB of a coordinator](bug-S2-bodies.md) |
+| S2 | [Renaming one crawl filled every coordinator's memory](bug-S2-ledger-bloat.md) |
+| S2 | [A list of ended crawls loaded all their seeds](bug-S2-lists.md) |
+| S2 | [Paused downloads filled a coordinator's memory](bug-S2-paused-downloads.md) |
+| S2 | [Deleted crawls stayed in the memory of workers and the leader for a day](bug-S2-rests-of-ended-crawls.md) |
+| S3 | [Requests that hang kept every slot](bug-S3-hung-slots.md) |
+| S3 | [Two large downloads stopped other tenants' crawls on the worker](bug-S3-large-downloads.md) |
+| S4 | [A tenant that edited its own crawls stopped others' commits](bug-S4-edits-starve-commits.md) |
+| S5 | [Attacks by one tenant with default settings](bug-S5-one-tenant.md) |
+| S6 | [A costly site halved its neighbours' slot-time](bug-S6-a-costly-site.md) |
+| S6 | [Slow patterns, or a stream of one-page crawls, took a host from other tenants](bug-S6-patterns-and-newcomers-at-a-host.md) |
+| S6 | [Exclusion previews took a worker's CPU from other tenants](bug-S6-previews.md) |
+| S7 | [Credentials opened more than they were made for](bug-S7-credentials.md) |
+| S7 | [Every local user could read a folder store](bug-S7-local-users-read-the-store.md) |
+| P1 | [Shares under 90% at shared hosts, and for a giant whose holder is cut off](bug-P1-shares.md) |
+| P2 | [New crawls started late after a restart, and on workers that could not reach the leader](bug-P2-late-starts.md) |
+| P3 | [A worker beside a coordinator advertised 127.0.0.1](bug-P3-worker-on-loopback.md) |
+| P4 | [Politeness was escaped by a final dot, and after a lost lease](bug-P4-final-dot-and-lost-rests.md) |
+| P5 | [A cancelled crawl fetched for 2.3 s, and a body had to arrive within 5 s](bug-P5-cancel-and-slow-body.md) |
+| P6 | [Tests and workloads passed while a promise broke](bug-P6-lenient-bars.md) |
+| T1 | [The dashboard's tests read Chromium's empty file](bug-T1-empty-download.md) |
+| T2 | [A refused worker logged the wrong reason](bug-T2-a-refused-worker-says-why.md) |
+| T3 | [Tests that failed by chance](bug-T3-tests-that-a-stall-fails.md) |
+| api 1 | [Of two exclusions that were added at once, one was lost](bug-api-1-lost-exclusions.md) |
+| api 2 | [Three inputs got a 200, and did something else](bug-api-2-silent-misreadings.md) |
+| api 3 | [After a lost answer, the dashboard dropped an edit to a schedule](bug-api-3-edited-schedule.md) |
+| gate 1 | [Four ways to stall a crawl, a host or the gate](bug-gate-1-stalls-found-by-reading.md) |
+| ledger 1 | [A deposed leader's disk won over the store's last object](bug-ledger-1-deposed-disk.md) |
+| ledger 2 | [A crawl's events could be delivered in the wrong order](bug-ledger-2-order-of-events.md) |
+| ledger 3 | [A report that accused one crawl twice was repeated for ever](bug-ledger-3-accused-twice.md) |
+| ledger 4 | [A retry crawled its site again if the store was away for a moment](bug-ledger-4-retry-in-an-outage.md) |
+| ledger 5 | [A ledger whose writes all took over half a second acknowledged no renewal](bug-ledger-5-slow-writes.md) |
+| ledger 6 | [More crawls were shown as running than max_running allows](bug-ledger-6-too-many-shown-running.md) |
+| ledger 7 | [A read showed a change that old disks then undid](bug-ledger-7-a-read-showed-too-much.md) |
+| ledger 8 | [A running coordinator exited while a wrong store answered](bug-ledger-8-exit-on-a-wrong-store.md) |
+| ledger 9 | [Coordinators that had been replaced served on while they were idle](bug-ledger-9-an-idle-set-served-on.md) |
+| store 1 | [A revisit could name an original that was already lost](bug-store-1-revisits-of-lost-originals.md) |
+| store 2 | [A backup could miss a file that the store had not witnessed](bug-store-2-files-that-appeared-too-late.md) |
+| store 3 | [Two ways in which an export never came](bug-store-3-exports-that-never-came.md) |
+| tests 1 | [A seal went on calling the store after a read had failed](bug-tests-1-a-seal-reads-on.md) |
+| tests 2 | [A head that was too long got plain text, and not a problem](bug-tests-2-a-plain-431.md) |
+| tests 3 | [A process with a ledger ended with status 1 if it started a child at the wrong moment](bug-tests-3-a-child-holds-the-log.md) |
+| tests 4 | [A burst of callers was taken for a flood of strangers](bug-tests-4-a-burst-of-callers.md) |
+| web 1 | [A host such as `my-blog-.example.org` was said not to exist](bug-web-1-hyphens-in-names.md) |
+| web 2 | [The fix of W6 weakened the connections that verify their peer](bug-web-2-weak-certificates.md) |
+| worker 1 | [A crawl that had left a worker without a route still rested its hosts](bug-worker-1-rest-from-a-blind-worker.md) |
 
 ## Repeating a measurement
 In commands, `lab` is `go run ./lab/cmd/lab`. A command belongs to the code of its time. Those in files 1 to 22 run at f72ae09 unless they name another commit; packages have since
