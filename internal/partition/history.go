@@ -117,8 +117,10 @@ func (h *history) putTrouble(key uint64, trouble *wire.Trouble) {
 	}
 	h.troubles[key] = trouble
 	// An earlier holder may have left hosts that this one never meets, and so never forgets.
+	// Only a few are looked at each time, since all may be in trouble. A map's walk begins at a random place.
+	looked := 0
 	for other, t := range h.troubles {
-		if len(h.troubles) <= 2*maxAnswered {
+		if looked++; len(h.troubles) <= 2*maxAnswered || looked > 32 {
 			break
 		}
 		if t.Failures == 0 {
