@@ -147,6 +147,7 @@ Those were known at f72ae09. The rest were found while they were mended, and are
 | web 1 | [A host such as `my-blog-.example.org` was said not to exist](bug-web-1-hyphens-in-names.md) |
 | web 2 | [The fix of W6 weakened the connections that verify their peer](bug-web-2-weak-certificates.md) |
 | worker 1 | [A crawl that had left a worker without a route still rested its hosts](bug-worker-1-rest-from-a-blind-worker.md) |
+| worker 2 | [A crawl stood still among 100,000 dead hosts](bug-worker-2-many-dead-hosts.md) |
 
 ## Repeating a measurement
 In commands, `lab` is `go run ./lab/cmd/lab`. A command belongs to the code of its time. Those in files 1 to 22 run at f72ae09 unless they name another commit; packages have since

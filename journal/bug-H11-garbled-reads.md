@@ -1,6 +1,6 @@
 # H11: a worker whose reads were garbled kept its crawls, or paused them
 
-**How it showed.** A worker whose every read brought other bytes tried for ever to load its crawls, and reported no fault. If the same bit was wrong each time, it paused sound crawls as damaged (admitted defect 25).
+**How it showed.** A worker whose every read brought other bytes tried for ever to load its crawls, and reported no fault. If the same bit was wrong each time, it paused sound crawls as damaged.
 
 **Cause.** A read counted as a success once the store had answered, and damage was told from garbling only by whether it read the same each time.
 
@@ -16,5 +16,5 @@ The same defect says that a new gate waits for ever if half the workers cannot r
 ## What stays open
 | what | why | test that is expected to fail |
 |---|---|---|
-| A crawl that kills its holder without evidence, and needs over 5 s for it, is never paused (admitted defect 18) | It looks like a machine that is killed from outside every few seconds, which must cost no crawl anything | `TestCrawlThatKillsSlowlyWithoutEvidenceIsStopped` |
+| A crawl that kills its holder without evidence, and needs over 5 s for it, is never paused | It looks like a machine that is killed from outside every few seconds, which must cost no crawl anything | `TestCrawlThatKillsSlowlyWithoutEvidenceIsStopped` |
 | A worker that is cut from a swamped store keeps its crawls for up to a minute (19) | It looks like one that is waiting its turn, and moving those adds to the load | `TestWorkerThatIsCutFromASwampedStoreIsBarredAsSoonAsAnyOther` |

@@ -1,6 +1,6 @@
 # H11: a page larger than the free disk was fetched again without end
 
-**How it showed.** A response that did not fit on its worker's disk was asked for again every 5 s, for ever, and filled the disk each time (admitted defect 26).
+**How it showed.** A response that did not fit on its worker's disk was asked for again every 5 s, for ever, and filled the disk each time.
 
 **Cause.** Such a failure is the worker's and spends no try, and nothing else counted it.
 

@@ -1,6 +1,6 @@
 # H11: a worker whose uploads only trickled was never barred
 
-**How it showed.** At 8 KB a second a worker's commits took minutes, and it kept its crawls (admitted defect 19).
+**How it showed.** At 8 KB a second a worker's commits took minutes, and it kept its crawls.
 
 **Cause.** A long upload may just be a large one, so a probe decides whether the store fails. That probe has one byte, and got through at once.
 

@@ -11,7 +11,7 @@ with 25% to 75% of the site. Eight hosts under one rate limit had 5% to 9% of th
 - A quick crawl would have no page left by the time of a last try, so it keeps one back while a URL is being retried. A bad page therefore stays quick if even one good page follows it.
 - A 429 spends no try and is never saved. Pages that are refused again and again wait behind the host's new ones. A 503 counts the same once the host has served a page that it had refused three times.
 - Each URL's tries, its next due time and whether a page has been served since are in the log, for 16,384 URLs. They were in the head, for 128, without the time. So a new holder
-  neither begins the tries again nor skips the wait (admitted defect 12). Failures of robots.txt count as tries of the page that waits for it, and are carried over with them.
+  neither begins the tries again nor skips the wait. Failures of robots.txt count as tries of the page that waits for it, and are carried over with them.
 
 | incomplete tiny crawls, on simulated time | before | now |
 |---|---|---|

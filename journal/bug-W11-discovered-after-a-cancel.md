@@ -1,6 +1,6 @@
 # W11: `discovered` stayed short in a cancelled crawl
 
-**How it showed.** A large crawl commits links some seconds before it has checked and counted them. A cancel fences the holder at once, so the last of them were never counted (admitted defect 17).
+**How it showed.** A large crawl commits links some seconds before it has checked and counted them. A cancel fences the holder at once, so the last of them were never counted.
 
 **Fix.** The head says whether a crawl counts late. If so, a cancel first only marks its record. The holder then stops, counts and lets go, as for a suspension, and that last commit cancels the crawl.
 After 6 s the coordinator cancels it anyway. If the coordinator dies meanwhile, the mark still ends the crawl.

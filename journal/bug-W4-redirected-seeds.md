@@ -1,7 +1,7 @@
 # W4: seeds that redirect stopped widening the scope
 
 **How it showed.** Beyond 2 MiB of redirects' targets, further sites had only their landing page, and nothing said so. Seed lists had mended that for more than 1,000 seeds,
-but fewer could still reach the bound through chains of redirects. And a target that the crawl had found before stayed a link or an embed, so its own links and redirects were judged too strictly (admitted defect 16).
+but fewer could still reach the bound through chains of redirects. And a target that the crawl had found before stayed a link or an embed, so its own links and redirects were judged too strictly.
 
 **Cause.** Targets travel in the terms to every borrower, so they have a bound, and `addSeed` dropped what was beyond it. The seen-set drops a second sighting of a URL.
 

@@ -1,0 +1,37 @@
+# What the fixes cost
+
+Each [bug's file](README.md#bugs) has its own cost. This page compares the whole with 6dab2e5, the last commit before them.
+
+## Speed
+Both programs ran in turn on an idle machine of 32 cores, three times each. `cost` ran at b79dc8d, and `bench --seed 1` at 3256029.
+
+| | before | after |
+|---|---|---|
+| `lab run cost`, pages per CPU-second | 1,769, 1,918, 1,867 | 1,966, 1,901, 1,897 |
+| the coordinator's CPU-seconds in that | 2.7, 2.5, 2.8 | 3.1, 3.2, 3.3 |
+| `lab run bench`, pages per CPU-second | 774, 662, 531 | 804, 551, 492 |
+| a start at p99 in that, in ms | 22, 25, 40 | 22, 33, 52 |
+| the median recovery from a killed worker, in s | 3.5, 3.8, 3.5 | 3.7, 3.6, 3.5 |
+
+The coordinator takes about a fifth more CPU in `cost`, and the whole is no slower there. In `bench` the machine grew slower from run to run, so those figures could hide a loss of a tenth.
+Neither workload shows the cost of HTTPS, S3 or deduplication:
+
+- Crawls no longer share connections or TLS sessions, so each makes its own handshakes, at about 2.5 ms on loopback (W1).
+- An upload of 256 KiB to a small Ceph takes 7 to 9 ms, where it took 6, since the store must prove whose it is (L3).
+- A revisit first reads its original (store 1). That was not timed.
+
+## Availability
+- A crawl whose last page always fails, or with a page that always answers 429, ends `host_patience_s` late (L2).
+- The cluster admits only as many crawls as its workers' memory holds: 1,024 for a default worker, and 352 for one of 256 MiB (H3).
+- If the ledger stalls, crawls begin no more requests after 1.85 s, where it was 2.85 s (P5). A large crawl's cancel can be answered 6 s later (W11).
+- While the store is away, a crawl with a delay of over 1.5 s waits if every worker has taken a new lease since (P2).
+- A nearly full ledger refuses new crawls with 429 (H8). Keys are kept for their whole day, which takes over 1.5 GiB of each coordinator at 3,000 keyed crawls a minute (W8).
+- The API no longer offers HTTP/2, and it paces its answers to callers without a token (S1, S5).
+
+## Formats
+`wire.Format` is still 6, which no release has had. What f72ae09 wrote stays readable, as `TestContractOfUpgrading` shows with a folder and a bucket.
+
+- The ledger's values have checksums, and the store has each object of its copy twice (L4).
+- An ended crawl is six small objects, where it was two (L5, H8). Logs, heads and leases have new fields.
+- A status line that only browsers accept is stored well-formed, with the original in `Fairshare-Status-Line` (W6).
+- The API has gained `cursor`, `damaged`, `as_of`, `skip_damaged` and `scope.exclude_was`. It refuses patterns that can be empty (L9).
