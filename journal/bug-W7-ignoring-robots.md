@@ -14,3 +14,7 @@ A delay that another crawl has read stays in force.
 
 It was checked independently with a change of holder. A crawl that was suspended, changed and resumed still sat out the rest that its failing robots.txt had caused, for up to five minutes.
 Such a host is now asked at once: `TestRobotsThatAreIgnoredDuringASuspensionLeaveNoRest`.
+
+**What stays open.** The recorded check, with seed 7304, found a crawl that kept its delay after the `PATCH`, which had come while the leader was killed. The ledger's note of a delay does not say who read it,
+so a new gate believes it until it expires, ten minutes after it was last confirmed. `TestACrawlCanTakeBackItsCrawlDelayFromANewLeader` shows that, and is expected to fail.
+It is the likely cause of what the check saw. No fix has been tried: the note would have to name the crawls that read the delay.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // These tests change delays and the operator's settings while crawls run.
@@ -189,4 +191,31 @@ func TestACrawlCanTakeBackOnlyItsOwnCrawlDelay(t *testing.T) {
 			t.Errorf("%s: got %+v, want a turn with a delay of %v", name, turn, tc.want)
 		}
 	}
+}
+
+// A note does not say who read its delay, so a new gate cannot tell that the only reader has taken it back.
+func TestACrawlCanTakeBackItsCrawlDelayFromANewLeader(t *testing.T) {
+	old := newRig()
+	table := old.open("c", Policy{1, 1, 0})
+	table.Want(old.now, "a", 9)
+	table.SetCrawlDelay(old.now, "a", 5*second)
+	old.sync()
+
+	r := newRig()
+	r.gate.Restore(r.now, old.gate.Notes(old.now))
+	table = r.open("c", Policy{1, 1, 0})
+	table.Want(r.now, "a", 9)
+	table.SetCrawlDelay(r.now, "a", 5*second)
+	r.sync()
+	table.ForgetCrawlDelay(r.now, "a")
+	r.sync()
+	turn := r.next(table)
+	if turn == nil {
+		t.Fatal("the crawl got no turn")
+	}
+	var breach error
+	if turn.Delay != 0 {
+		breach = fmt.Errorf("its turn still has a delay of %v", turn.Delay)
+	}
+	knownbug.Shows(t, "W7 (a change of leader)", breach)
 }
