@@ -24,3 +24,7 @@ URLs that wait for a redirected robots.txt were bounded already, by the hosts th
 
 It was checked independently, by asking of each new reason to stop a crawl what lets it go on. Nothing woke a crawl that other crawls' frontiers had stopped, so one with no request open could sleep for ever.
 It now looks again four times a second: `TestACrawlThatOthersFrontiersHaveStoppedIsWoken` in `internal/partition/frontier`.
+
+**A bug of this fix.** `TestRetriesOfManyScriptsDoNotSwellAWorker` failed in CI, with 326 of 320 MiB. To give up a large buffer, a frontier with a small part copied its backlog's open block at every page,
+and a retry's renderer names pages one by one. That was a gigabyte of garbage a second, which the collector could not keep up with on busy cores. The block is now copied only if much of its buffer is unused.
+With five copies of that test on 14 cores, the worker took 290 to 338 MiB before, and 236 to 263 now. `TestSmallPagesDoNotEachCopyASmallBacklogsOpenBlock` counts the copies.

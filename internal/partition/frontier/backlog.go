@@ -122,7 +122,11 @@ func (f *Frontier) addToBacklog(from *crawl.Entry, links crawl.Links) {
 		endPage()
 	}
 	if f.budget.backlogBytes() < smallBacklogBytes && cap(b.open.plain) > blockBytes/8 {
-		b.open.plain, b.page, b.fingerprints = slices.Clone(b.open.plain), crawl.LinksBuilder{}, nil
+		b.page, b.fingerprints = crawl.LinksBuilder{}, nil
+		// The room that appending has just made must stay, or each small page would copy the whole block.
+		if held := len(b.open.plain); cap(b.open.plain)-held > blockBytes/8+held/2 {
+			b.open.plain = slices.Clone(b.open.plain)
+		}
 	}
 	if b.links > before && (before == 0 || b.awaited != wasAwaited || f.sieveIsBehind()) {
 		f.siever.wake()

@@ -1,0 +1,42 @@
+package frontier
+
+import (
+	"crypto/rand"
+	"testing"
+	"unsafe"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+)
+
+// A renderer names a retry's pages one by one. A copy for each was a gigabyte of garbage a second.
+func TestSmallPagesDoNotEachCopyASmallBacklogsOpenBlock(t *testing.T) {
+	const pages = 5000
+	pool, err := NewPool(t.TempDir(), 2<<20, func() {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer pool.Close()
+	turn := <-pool.turn // Nothing is sieved meanwhile.
+	defer func() { pool.turn <- turn }()
+	f := New(Config{Pool: pool, Store: storetest.New(), NewName: rand.Text, Wake: func() {}})
+	defer f.Close()
+	from := crawl.Entry{URL: pageURL(0, 0)}
+	for i := 0; !f.spilled; i++ {
+		f.Add(from, linksOf(pageURL(1, i)))
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.budget = 1 << 20
+	copies, links := 0, f.backlog.links
+	for i := range pages {
+		before := unsafe.SliceData(f.backlog.open.plain)
+		f.addToBacklog(&from, linksOf(pageURL(0, i)))
+		if unsafe.SliceData(f.backlog.open.plain) != before {
+			copies++
+		}
+	}
+	if links = f.backlog.links - links; links != pages || copies > pages/10 {
+		t.Errorf("%d pages brought %d links, and copied the open block %d times", pages, links, copies)
+	}
+}
