@@ -28,3 +28,6 @@ A few wrong bits in the root page also pass, compacted or not: they leave a perf
 `TestADamagedOrMissingObjectStopsTheRestore` now spoils both copies.
 
 **Cost.** 12 bytes for each value, some tens of bytes of memory for each key during a check, and at most a hundredth of a core. The witness makes twice as many uploads, in parallel, and compacts twice as often, so the store holds no more objects.
+
+**A bug of this fix.** `TestContractOfOperating` failed in CI, because a sound leader took its disk for damaged and rejoined. In a new database etcd writes an empty `storageVersion` before the true one,
+and a check in the moment before its next commit sees both. An empty version is now accepted. `TestADatabaseWhoseVersionIsJustBeingSetIsNotDamaged` shows it.

@@ -92,6 +92,8 @@ func checkRecord(bucket, key, value []byte) error {
 		sound = json.Unmarshal(value, new(raftpb.ConfState)) == nil
 	case bytes.Equal(key, schema.ScheduledCompactKeyName), bytes.Equal(key, schema.FinishedCompactKeyName):
 		sound = mvcc.BytesToRev(value).Main >= 0
+	case bytes.Equal(key, schema.MetaStorageVersionName) && len(value) == 0:
+		// etcd puts this before the true version, and readers see both until its next commit. It reads it as "not yet set".
 	case bytes.Equal(key, schema.ClusterClusterVersionKeyName), bytes.Equal(key, schema.MetaStorageVersionName):
 		// The first release wrote those in the middle, and its data must stay readable.
 		sound = slices.Contains([]string{version.MinClusterVersion, "3.6.0", "3.7.0", version.Cluster(version.Version) + ".0"}, string(value))
