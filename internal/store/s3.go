@@ -110,10 +110,15 @@ func newS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 	return s, nil
 }
 
-func (s *s3) makeBucket(t try) error {
+// uploadToNewBucket makes the bucket, as others may be doing at the same moment. Stores differ in
+// what they tell the loser of that race, so the upload decides whether the bucket is there, and ours.
+func (s *s3) uploadToNewBucket(t try, name string, source *fence, parts []part) error {
 	err := t.client.MakeBucket(t.ctx, s.bucket, minio.MakeBucketOptions{Region: s.region})
-	if errorCode(err) == minio.BucketAlreadyOwnedByYou {
-		return nil
+	if response, _ := errors.AsType[minio.ErrorResponse](err); err != nil && response.StatusCode != http.StatusConflict {
+		return err
+	}
+	if err = s.upload(t, name, source, parts); errorCode(err) == minio.NoSuchBucket {
+		return errors.New("the bucket is still being made") // not final, so it is tried again
 	}
 	return err
 }
@@ -139,9 +144,7 @@ func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64)
 	_, err = call(ctx, s.gateways, size, proved(s, true, func(t try) (struct{}, error) {
 		err := s.upload(t, name, source, parts)
 		if errorCode(err) == minio.NoSuchBucket && s.owner.Load() == nil { // a new cluster is claiming it
-			if err = s.makeBucket(t); err == nil {
-				err = s.upload(t, name, source, parts)
-			}
+			err = s.uploadToNewBucket(t, name, source, parts)
 		}
 		return struct{}{}, err
 	}))

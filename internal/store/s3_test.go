@@ -294,3 +294,39 @@ func TestAnUploadWhoseDataFailsCountsAgainstNoGateway(t *testing.T) {
 		}
 	})
 }
+
+// Ceph may tell the loser of a race that the bucket is somebody else's, and Amazon that its call was aborted.
+func TestAWriterThatLosesTheRaceToMakeTheBucketWritesToIt(t *testing.T) {
+	for _, c := range []struct {
+		name, conflict string
+		uploads        []string // the refusals, before one is accepted
+		want           string
+	}{
+		{"ours", "BucketAlreadyOwnedByYou", []string{"NoSuchBucket"}, ""},
+		{"ours, as Ceph may say it", "BucketAlreadyExists", []string{"NoSuchBucket"}, ""},
+		{"still being made", "OperationAborted", []string{"NoSuchBucket", "NoSuchBucket"}, ""},
+		{"a stranger's", "BucketAlreadyExists", []string{"NoSuchBucket", "AccessDenied"}, "AccessDenied"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, _ := scripted(t, func(r *http.Request) (*http.Response, error) {
+					if !strings.HasSuffix(r.URL.Path, "/a") {
+						return refuse(http.StatusConflict, c.conflict)
+					}
+					if len(c.uploads) == 0 {
+						return accept()
+					}
+					code := c.uploads[0]
+					c.uploads = c.uploads[1:]
+					if code == "AccessDenied" {
+						return refuse(http.StatusForbidden, code)
+					}
+					return refuse(http.StatusNotFound, code)
+				})
+				if err := putSmall(t.Context(), s); (err == nil) != (c.want == "") || errorCode(err) != c.want || len(c.uploads) > 0 {
+					t.Errorf("got %v, want %q; %d uploads were not made", err, c.want, len(c.uploads))
+				}
+			})
+		})
+	}
+}
