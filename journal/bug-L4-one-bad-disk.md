@@ -31,3 +31,6 @@ A few wrong bits in the root page also pass, compacted or not: they leave a perf
 
 **A bug of this fix.** `TestContractOfOperating` failed in CI, because a sound leader took its disk for damaged and rejoined. In a new database etcd writes an empty `storageVersion` before the true one,
 and a check in the moment before its next commit sees both. An empty version is now accepted. `TestADatabaseWhoseVersionIsJustBeingSetIsNotDamaged` shows it.
+
+**A second one.** A sound, new cluster logged that a disk "does not have the keys that it had at revision 5". From a commit until its next write, etcd returns the values that it has just committed twice,
+from the file and from a copy of its buffer. The check kept clear of that buffer only if some value lay before it, which none does after a database's first commit. It now passes over repeats (`TestADatabaseThatHasJustHadItsFirstCommitIsNotDamaged`).

@@ -112,6 +112,10 @@ func readPage(database etcdbackend.Backend, from, end []byte, limit int64, to *a
 	defer tx.RUnlock()
 	keys, values := tx.UnsafeRange(schema.Key, from, end, limit)
 	for i, key := range keys {
+		// Until its next write, etcd repeats the values that it has just committed, behind those from the file.
+		if n := len(revisions); n > 0 && bytes.Compare(key, revisions[n-1]) <= 0 {
+			continue
+		}
 		if err := to.add(key, values[i]); err != nil {
 			return nil, err
 		}
