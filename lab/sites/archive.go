@@ -109,13 +109,13 @@ func startPywb(ctx context.Context, pytools, warc, dir string) (address string, 
 			return "", nil, fmt.Errorf("wb-manager: %w\n%s", err, output)
 		}
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	held, err := holdPort()
 	if err != nil {
 		return "", nil, err
 	}
-	listener.Close()
-	address = listener.Addr().String()
-	pywb := python("pywb", "--proxy", "site", "--bind", "127.0.0.1", "--port", fmt.Sprint(listener.Addr().(*net.TCPAddr).Port))
+	defer held.Close()
+	address = held.LocalAddr().String()
+	pywb := python("pywb", "--proxy", "site", "--bind", "127.0.0.1", "--port", fmt.Sprint(held.LocalAddr().(*net.TCPAddr).Port))
 	if err := pywb.Start(); err != nil {
 		return "", nil, err
 	}
@@ -127,4 +127,20 @@ func startPywb(ctx context.Context, pytools, warc, dir string) (address string, 
 	}
 	stop()
 	return "", nil, errors.New("pywb does not answer")
+}
+
+// holdPort returns a connection at whose own port nobody listens. While it is open, the system hands
+// that port to nobody who asks for a free one, and a server that names it can still have it.
+func holdPort() (net.Conn, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	defer listener.Close()
+	caller, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		return nil, err
+	}
+	defer caller.Close()
+	return listener.Accept()
 }

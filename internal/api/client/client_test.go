@@ -31,11 +31,7 @@ func faulty(t *testing.T, cluster *localtest.Cluster, harm func(*http.Response) 
 	return server.URL
 }
 
-func dead() string {
-	server := httptest.NewServer(nil)
-	server.Close()
-	return server.URL
-}
+const dead = "http://127.0.0.1:1"
 
 func connect(t *testing.T, token string, urls ...string) *client.Client {
 	c, err := client.New(client.Config{URLs: urls, Token: token})
@@ -53,7 +49,7 @@ func TestLostAnswersMakeOneCrawl(t *testing.T) {
 		lost.Add(1)
 		return errors.New("lost")
 	})
-	c := connect(t, cluster.Token, dead(), deaf, deaf, cluster.URL)
+	c := connect(t, cluster.Token, dead, deaf, deaf, cluster.URL)
 	made, err := c.CreateCrawl(t.Context(), localtest.Hasty(localtest.Seed("a.test", 3)))
 	if err != nil {
 		t.Fatal(err)
@@ -78,7 +74,7 @@ func TestAnswersAreNotRepeatedAndSilenceEnds(t *testing.T) {
 	if _, err := connect(t, cluster.Token, counted).Crawl(t.Context(), "nothing"); client.StatusOf(err) != 404 || calls.Load() != 1 {
 		t.Errorf("%d calls ended in %v, want one 404", calls.Load(), err)
 	}
-	c, _ := client.New(client.Config{URLs: []string{dead()}, Patience: time.Millisecond})
+	c, _ := client.New(client.Config{URLs: []string{dead}, Patience: time.Millisecond})
 	if err := c.Health(t.Context()); !errors.Is(err, client.ErrUnreachable) {
 		t.Errorf("with nobody there: %v", err)
 	}

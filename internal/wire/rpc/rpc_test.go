@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/harborlight/fairshare/internal/sys/lobby"
+	"github.com/harborlight/fairshare/internal/sys/ports/portstest"
 )
 
 // leader panics or waits if the lease says so, and otherwise answers.
@@ -150,7 +151,7 @@ func TestAClientRefusesAnImpostor(t *testing.T) {
 func TestAnotherSecretIsToldFromNoAnswer(t *testing.T) {
 	_, pool := newPair(t)
 	other := serve(t, security(t, "guess").NewServer(), "127.0.0.1:0")
-	gone := serve(t, security(t, "secret").NewServer(), "127.0.0.1:0")
+	gone := serve(t, security(t, "secret").NewServer(), portstest.Coordinator(t))
 	gone.Stop()
 	for address, want := range map[string]bool{other.address: true, gone.address: false} {
 		if _, err := NewLeaderClient(pool.Conn(address)).AwaitGate(t.Context(), &AwaitGateRequest{}); err == nil || KeyRefused(err) != want {
@@ -196,7 +197,8 @@ func TestAPanicFailsOnlyItsCall(t *testing.T) {
 }
 
 func TestAConnectionOutlivesItsServer(t *testing.T) {
-	n, pool := newPair(t)
+	_, pool := newPair(t)
+	n := serve(t, security(t, "secret").NewServer(), portstest.Coordinator(t))
 	conn := pool.Conn(n.address)
 	ask(t, conn, "")
 	n.Stop()

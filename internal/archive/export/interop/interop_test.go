@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"net/url"
 	"os"
 	"os/exec"
@@ -22,6 +22,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/sys/ports/portstest"
 )
 
 // manualDir is Debian's python3.11-doc: a real site of about 550 files.
@@ -156,10 +157,8 @@ func get(url string) (status int, body []byte) {
 
 // startPywb returns its address, once it answers.
 func startPywb(t *testing.T, dir string) string {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	address := listener.Addr().(*net.TCPAddr)
-	listener.Close()
-	pywb := python(t, dir, "pywb", "--bind", "127.0.0.1", "--port", fmt.Sprint(address.Port))
+	address := netip.MustParseAddrPort(portstest.Coordinator(t))
+	pywb := python(t, dir, "pywb", "--bind", "127.0.0.1", "--port", fmt.Sprint(address.Port()))
 	must(0, pywb.Start())
 	t.Cleanup(func() { pywb.Wait() }) // the test's context kills it
 	localtest.Eventually(t, "pywb answers", func() bool { status, _ := get("http://" + address.String()); return status != 0 })
