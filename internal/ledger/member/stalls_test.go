@@ -73,9 +73,13 @@ func TestMembersHearEachOtherAgainAfterACut(t *testing.T) {
 	c.start(c.nodes...)
 	c.check(c.nodes...)
 	identities := func() (ids []uint64) {
-		for _, n := range c.nodes {
-			ids = append(ids, n.status().ID)
-		}
+		c.eventually("all to answer", func() bool {
+			ids = nil
+			for _, n := range c.nodes {
+				ids = append(ids, n.status().ID)
+			}
+			return !slices.Contains(ids, 0)
+		})
 		return ids
 	}
 	before := identities()
@@ -83,7 +87,6 @@ func TestMembersHearEachOtherAgainAfterACut(t *testing.T) {
 	c.eventually("writes to fail", func() bool { return !slices.ContainsFunc(c.nodes, c.tryWrite) })
 	links.changes.Add(1)
 	c.check(c.nodes...)
-	c.eventually("all to answer", func() bool { return !slices.Contains(identities(), 0) })
 	if after := identities(); !slices.Equal(after, before) {
 		t.Errorf("the identities were %x, and are %x", before, after)
 	}

@@ -233,16 +233,20 @@ func TestCrawlWhosePagesAreNotStoredStopsAloneUntilTheyAre(t *testing.T) {
 	cfg.BudgetBytes = 100
 	withRig(t, cfg, html(twoLinks), func(t *testing.T, r *rig) {
 		stuck, other := r.crawl("stuck"), r.crawl("other")
-		stuck.visit(t.Context(), 0, "/1", "/2")
+		stuck.visit(t.Context(), 0, "/1")
+		time.Sleep(time.Millisecond) // A visit does not wait until its own page is charged, so another's must fill the budget.
+		stuck.visit(t.Context(), 0, "/2", "/3")
 		time.Sleep(time.Second + memoryWait/2)
 		synctest.Wait()
 		if stuck.VisitsWanted() > 0 || stuck.Limit() != crawl.ByMemory || !stuck.ShouldFlush() || other.VisitsWanted() == 0 {
 			t.Fatalf("the crawl wants %d visits, and is limited by %q; its neighbour wants %d", stuck.VisitsWanted(), stuck.Limit(), other.VisitsWanted())
 		}
-		stuck.pages[0].RecordsCharge.Release()
-		stuck.pages[0].LinksCharge.Release()
+		for _, page := range stuck.pages[:2] {
+			page.RecordsCharge.Release()
+			page.LinksCharge.Release()
+		}
 		stuck.finish()
-		r.wantRequests("/1 at 0s", "/2 at 1.25s")
+		r.wantRequests("/1 at 0s", "/2 at 1ms", "/3 at 1.251s")
 	})
 }
 
