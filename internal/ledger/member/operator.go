@@ -60,10 +60,11 @@ func instruct(ctx context.Context, secret, address, path string, request any) er
 		return fmt.Errorf("the coordinator at %s: %w", address, err)
 	}
 	for wait.Sleep(ctx, watchInterval) {
-		status, err := c.status(ctx, address)
+		var status Status
+		err := c.call(ctx, address, statusPath, storeTimeout, struct{}{}, &status) // It is busy convening, and may be slow to answer.
 		switch {
 		case err != nil:
-			return err
+			return fmt.Errorf("ask %s: %w", address, err)
 		case len(status.Waived) > 0 || status.Restore:
 		case status.ID == 0:
 			return fmt.Errorf("that was not enough, and has lapsed: %s", status.Waiting)
