@@ -15,6 +15,17 @@ A delay that another crawl has read stays in force.
 It was checked independently with a change of holder. A crawl that was suspended, changed and resumed still sat out the rest that its failing robots.txt had caused, for up to five minutes.
 Such a host is now asked at once: `TestRobotsThatAreIgnoredDuringASuspensionLeaveNoRest`.
 
-**What stays open.** The recorded check, with seed 7304, found a crawl that kept its delay after the `PATCH`, which had come while the leader was killed. The ledger's note of a delay does not say who read it,
-so a new gate believes it until it expires, ten minutes after it was last confirmed. `TestACrawlCanTakeBackItsCrawlDelayFromANewLeader` shows that, and is expected to fail.
-It is the likely cause of what the check saw. No fix has been tried: the note would have to name the crawls that read the delay.
+## Through a change of leader or holder
+**How it showed.** The recorded check, with seed 7304, found a crawl that kept its delay after the `PATCH`, which had come while the leader was killed.
+
+**Cause.** A crawl took its delay back by no longer reporting it, so only the gate that had heard the delay from that same table could tell. After a change of leader or of holder,
+the gate believed the delay on nobody's word in particular, until ten minutes after it was last confirmed.
+
+**Fix.** The gate and its note in the ledger name the crawls that have read a delay, and until when each is believed. Every report says whether its crawl ignores robots.txt, which strikes that name off.
+The delay goes with its last name. Readers beyond the eighth, and those of an earlier release's note, have no name, and are believed for the full ten minutes.
+A former holder's claim can outlast the change, so it counts as a reader only while the latest holder obeys.
+
+**Tests.** `TestIgnoringRobotsLiftsACrawlDelayThroughFaults` in `internal/faulttest` changes the leader before the `PATCH`, or during it, or crashes the holder. All three failed before.
+`TestACrawlCanTakeBackItsCrawlDelayFromANewLeader` and the tests after it in `internal/gate` show that no crawl takes back what another has read.
+
+**Cost.** Two new fields, which an older node ignores without harm, since it only keeps the delay for longer. A note has up to 300 bytes more, and is written again for each of its first nine readers.

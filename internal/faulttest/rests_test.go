@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
@@ -66,4 +68,47 @@ func TestTimidCrawlsStartInTimeBesideWorkersThatJoinedWhileTheStoreIsAway(t *tes
 		r.awaitCrawls()
 		r.judgeStarts(2 * second)
 	})
+}
+
+// The gate that hears of the change is not the one that heard of the delay, or it hears from another holder.
+func TestIgnoringRobotsLiftsACrawlDelayThroughFaults(t *testing.T) {
+	t.Parallel()
+	const delay = time.Minute
+	fivePages := func(r *run) {
+		timidCrawl(0, 0)(r)
+		r.users[0].site.pages, r.users[0].site.crawlDelay = 5, delay
+	}
+	for name, strike := range map[string]func(r *run, d *dice, ignore func()){
+		"after the leader has changed": func(r *run, _ *dice, ignore func()) {
+			r.lead("c1")
+			r.sleep(5 * second)
+			ignore()
+		},
+		"while the leader changes": func(r *run, _ *dice, ignore func()) {
+			defer r.impose(dropCalls(func(_, _, method string) bool { return method == rpc.Leader_Gate_FullMethodName }, true))()
+			ignore()
+			r.lead("c1")
+			r.sleep(second)
+		},
+		"after the holder has crashed": func(r *run, d *dice, ignore func()) {
+			r.crash(d, r.holderOf(r.users[0]))
+			r.sleep(5 * second)
+			ignore()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forSeeds(t, 2, fivePages, func(r *run, d *dice) {
+				u := r.users[0]
+				r.sleep(10 * second)
+				r.during(name, func() {
+					strike(r, d, func() { u.patch(func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsIgnore }) })
+				})
+				r.awaitCrawls()
+				if log := r.web.requests(); log[len(log)-1].start > delay {
+					r.breach("the last page was asked for at %v", log[len(log)-1].start)
+				}
+				u.site.crawlDelay = 0 // for the judge, which takes every crawl to obey
+			})
+		})
+	}
 }

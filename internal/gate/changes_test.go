@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // These tests change delays and the operator's settings while crawls run.
@@ -193,7 +193,6 @@ func TestACrawlCanTakeBackOnlyItsOwnCrawlDelay(t *testing.T) {
 	}
 }
 
-// A note does not say who read its delay, so a new gate cannot tell that the only reader has taken it back.
 func TestACrawlCanTakeBackItsCrawlDelayFromANewLeader(t *testing.T) {
 	old := newRig()
 	table := old.open("c", Policy{1, 1, 0})
@@ -213,9 +212,105 @@ func TestACrawlCanTakeBackItsCrawlDelayFromANewLeader(t *testing.T) {
 	if turn == nil {
 		t.Fatal("the crawl got no turn")
 	}
-	var breach error
 	if turn.Delay != 0 {
-		breach = fmt.Errorf("its turn still has a delay of %v", turn.Delay)
+		t.Errorf("its turn still has a delay of %v", turn.Delay)
 	}
-	knownbug.Shows(t, "W7 (a change of leader)", breach)
+}
+
+// read has the crawls read a Crawl-delay at host a, one after another, and waits until their claims are gone.
+func (r *rig) read(delay time.Duration, crawls ...string) {
+	for _, crawl := range crawls {
+		table := r.open(crawl, Policy{1, 1, 0})
+		table.SetCrawlDelay(r.now, "a", delay)
+		r.sync()
+		table.Close(r.now)
+	}
+	r.pass(linger)
+}
+
+// delayWhenIgnoring returns the delay that a new holder of a crawl that ignores robots.txt gets at host a.
+func (r *rig) delayWhenIgnoring(t *testing.T, crawl string) time.Duration {
+	t.Helper()
+	table := r.agent.Open(crawl, 2, Policy{1, 1, 0}, func() {})
+	table.Want(r.now, "a", 9)
+	r.sync()
+	table.SetIgnoresRobots(true)
+	r.sync()
+	turn := r.next(table)
+	if turn == nil {
+		t.Fatal("the crawl got no turn")
+	}
+	return turn.Delay
+}
+
+func TestACrawlThatIgnoresRobotsTakesBackOnlyWhatItHasReadUnderAnyHolderAndLeader(t *testing.T) {
+	const delay = 5 * second
+	many := []string{"c"}
+	for i := range 2 * maxVouchers {
+		many = append(many, fmt.Sprint("other", i))
+	}
+	for name, tc := range map[string]struct {
+		readers []string
+		want    time.Duration
+	}{
+		"alone": {[]string{"c"}, 0}, "another": {[]string{"other"}, delay}, "both": {[]string{"c", "other"}, delay}, "many": {many, delay},
+	} {
+		for _, leaders := range []int{1, 2, 3} {
+			r := newRig()
+			r.read(delay, tc.readers...)
+			notes := r.gate.Notes(r.now)
+			if named := len(notes["a"].Readers); named > maxVouchers+1 {
+				t.Errorf("%s: the note has %d readers", name, named)
+			}
+			for range leaders - 1 {
+				r = newRig()
+				r.gate.Restore(r.now, notes)
+				r.gate.RetryAfter(r.now, "a", ms) // This gate writes the note too.
+				notes = r.gate.Notes(r.now)
+				r.pass(second)
+			}
+			if got := r.delayWhenIgnoring(t, "c"); got != tc.want {
+				t.Errorf("%s, under leader %d: a delay of %v, want %v", name, leaders, got, tc.want)
+			}
+		}
+	}
+}
+
+func TestAFormerHolderKeepsNoCrawlDelayThatItsCrawlHasTakenBack(t *testing.T) {
+	r := newRig()
+	former := r.open("c", Policy{1, 1, 0})
+	former.Want(r.now, "a", 9)
+	r.sync()
+	r.finish(former, r.next(former), 10*ms)
+	former.SetCrawlDelay(r.now, "a", time.Minute)
+	former.Close(r.now)
+	r.pass(10 * second)
+	if got := r.delayWhenIgnoring(t, "c"); got != 0 {
+		t.Errorf("a delay of %v", got)
+	}
+}
+
+func TestNoCrawlCanTakeBackADelayThatAnEarlierReleaseNoted(t *testing.T) {
+	r := newRig()
+	r.gate.Restore(r.now, map[string]*wire.HostNote{"a": {CrawlDelay: int64(5 * second), Expires: r.now.Add(time.Minute).UnixNano()}})
+	if got := r.delayWhenIgnoring(t, "c"); got != 5*second {
+		t.Errorf("a delay of %v", got)
+	}
+}
+
+func TestAReadersWordRunsOutThoughAnotherRenewsTheDelay(t *testing.T) {
+	r := newRig()
+	r.read(5*second, "ended")
+	table := r.open("c", Policy{1, 1, 0})
+	table.Want(r.now, "a", 9)
+	table.SetCrawlDelay(r.now, "a", 5*second)
+	r.sync()
+	for range 3 {
+		r.pass(crawlDelayMemory / 2)
+	}
+	table.ForgetCrawlDelay(r.now, "a")
+	r.sync()
+	if turn := r.next(table); turn == nil || turn.Delay != 0 {
+		t.Errorf("got %+v, want a turn without a delay", turn)
+	}
 }

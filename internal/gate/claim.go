@@ -151,12 +151,7 @@ func (g *Gate) release(c *claim) {
 	c.shortenRests() // Its delay may have been lowered since its last report.
 	h.claims--
 	c.leaveTeam()
-	if s := h.wishes; c.crawlDelay > 0 {
-		if c.crawlDelay == s.crawlDelay {
-			s.vouchedUntil = s.delayUntil
-		}
-		c.setCrawlDelay(0)
-	}
+	c.setCrawlDelay(0)
 }
 
 // shortenRests is for a claim that is not among its host's users, and never will be again.

@@ -96,6 +96,8 @@ type remoteTable struct {
 	review  place[remoteTable]
 	noted   bool // its crawl has ended, and its rests are in a note
 	ended   bool // the note has had time to reach the ledger
+
+	ignoresRobots bool
 }
 
 // New returns the gate of a new leader. leases are all that exist, read after the leader was
@@ -323,7 +325,7 @@ func (g *Gate) hear(s *session, section *wire.GateTable) {
 		s.tables[t.id] = t
 		g.crawls[t.crawl] = append(g.crawls[t.crawl], t)
 	}
-	t.owner = section.Owner
+	t.owner, t.ignoresRobots = section.Owner, section.IgnoresRobots
 	weight, l := max(int(section.Weight), 1), newLimits(int(section.Connections), time.Duration(section.Delay))
 	if l.delay > maxLostRest && t.review.in == nil {
 		g.slowTables.put(&t.review, g.now+maxLostRest)

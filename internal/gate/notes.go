@@ -18,6 +18,8 @@ const (
 	// whose crawl heard them, or else one of these, which no tenant's name can be.
 	maxNotes                                  = 2000
 	operatorPays, workersPay, earlierGatesPay = "/operator", "/workers", "/earlier"
+	// maxVouchers is how many of a Crawl-delay's readers are known by name. Further ones count as unnamed, who can take nothing back.
+	maxVouchers, unnamed = 8, ""
 	// maxRefused is how many of a host's latest Retry-Afters are held against the tenants that got them.
 	maxRefused = 8
 	// widthNote begins the name of a note that holds a width.
@@ -38,10 +40,10 @@ type HostPolicy struct {
 
 // wishes are what a site has asked for.
 type wishes struct {
-	crawlDelay   time.Duration // the longest that is believed
-	delayUntil   instant
-	readers      map[time.Duration]int // the claims whose crawls have read a Crawl-delay themselves, by its length
-	vouchedUntil instant               // for how long crawlDelay rests on the word of claims that are gone, or of an earlier gate
+	crawlDelay time.Duration              // the longest that is believed
+	delayUntil instant                    // for how long its present readers are believed
+	readers    map[time.Duration][]*claim // the claims whose crawls have read a Crawl-delay themselves, by its length
+	vouchers   map[string]instant         // the crawls that have read crawlDelay, and for how long each one's word outlasts its claims, and this gate
 
 	retryAt instant // from Retry-After
 	payer   string  // for their note; empty if they have none
@@ -132,16 +134,7 @@ func (h *host) retryAt() instant {
 // hearWishes takes a Crawl-delay or a Retry-After from a report.
 func (g *Gate) hearWishes(c *claim, r *wire.GateReport) {
 	h := c.host
-	if d, old := max(time.Duration(r.CrawlDelay), 0), c.crawlDelay; d != old {
-		c.setCrawlDelay(d)
-		switch s := h.wishes; {
-		case d > s.crawlDelay:
-			g.believeDelay(h, d)
-		case old == s.crawlDelay && s.readers[old] == 0: // Its last reader has taken it back.
-			s.delayUntil = s.vouchedUntil
-			g.noteWishes(h)
-		}
-	}
+	g.hearDelay(c, max(time.Duration(r.CrawlDelay), 0))
 	if d := time.Duration(r.Hold); d > 0 {
 		g.retryAfter(h, d)
 		if s := h.wishes; g.now+2*d > s.yieldUntil {
@@ -153,25 +146,103 @@ func (g *Gate) hearWishes(c *claim, r *wire.GateReport) {
 	}
 }
 
+// hearDelay takes the Crawl-delay that a claim's crawl has read, or zero.
+func (g *Gate) hearDelay(c *claim, d time.Duration) {
+	h, old := c.host, c.crawlDelay
+	if c.ignoresRobots() {
+		for _, k := range c.kin.claims { // A former holder never hears of the change.
+			k.setCrawlDelay(0)
+		}
+		g.takeDelayBack(c)
+		return
+	}
+	c.setCrawlDelay(d)
+	switch s := h.wishes; {
+	case s == nil:
+	case d > s.crawlDelay:
+		g.believeDelay(h, d)
+	case d < old && old == s.crawlDelay:
+		g.takeDelayBack(c)
+	case d > 0 && d == s.crawlDelay && s.vouch(c):
+		g.noteWishes(h)
+	}
+}
+
+// takeDelayBack ends the word of a claim's crawl for its host's Crawl-delay, unless another claim of the crawl keeps it.
+func (g *Gate) takeDelayBack(c *claim) {
+	s := c.host.wishes
+	if s == nil || s.vouchers[c.table.crawl] == 0 {
+		return
+	}
+	delete(s.vouchers, c.table.crawl)
+	for _, reader := range s.readers[s.crawlDelay] {
+		s.vouch(reader)
+	}
+	g.noteWishes(c.host)
+}
+
 func (c *claim) setCrawlDelay(d time.Duration) {
+	if d == c.crawlDelay {
+		return
+	}
 	s := c.host.makeWishes()
 	if s.readers == nil {
-		s.readers = map[time.Duration]int{}
+		s.readers = map[time.Duration][]*claim{}
 	}
-	s.readers[c.crawlDelay]--
-	s.readers[d]++
-	maps.DeleteFunc(s.readers, func(d time.Duration, claims int) bool { return d == 0 || claims == 0 })
+	s.readers[c.crawlDelay] = without(s.readers[c.crawlDelay], c)
+	s.readers[d] = append(s.readers[d], c)
+	maps.DeleteFunc(s.readers, func(d time.Duration, claims []*claim) bool { return d == 0 || len(claims) == 0 })
 	c.crawlDelay = d
+}
+
+// ignoresRobots reports whether the claim's crawl does, as its latest holder at the host says.
+func (c *claim) ignoresRobots() bool {
+	latest := c.table
+	for sibling := range c.siblings() {
+		if sibling.table.token > latest.token {
+			latest = sibling.table
+		}
+	}
+	return latest.ignoresRobots
+}
+
+// vouch has a reader's crawl believed until delayUntil, and reports whether that is news.
+func (s *wishes) vouch(c *claim) bool {
+	name := c.table.crawl
+	if _, known := s.vouchers[name]; !known && len(s.vouchers) >= maxVouchers {
+		name = unnamed
+	}
+	if s.vouchers[name] >= s.delayUntil {
+		return false
+	}
+	s.vouchers[name] = s.delayUntil
+	return true
+}
+
+// vouchedUntil is for how long crawlDelay is believed without any claim that has read it.
+func (s *wishes) vouchedUntil() (latest instant) {
+	for _, until := range s.vouchers {
+		latest = max(latest, until)
+	}
+	return latest
 }
 
 // believeDelay replaces a host's Crawl-delay with one that a claim has now, or with zero.
 func (g *Gate) believeDelay(h *host, d time.Duration) {
 	s := h.wishes
-	s.crawlDelay, s.delayUntil, s.vouchedUntil = d, 0, 0
-	if d > 0 {
-		s.delayUntil = g.now + crawlDelayMemory
-	}
+	s.crawlDelay, s.vouchers = d, map[string]instant{}
 	h.reorder = true
+	g.renewDelay(h)
+}
+
+// renewDelay takes the word of the claims that have read a host's Crawl-delay anew.
+func (g *Gate) renewDelay(h *host) {
+	s := h.wishes
+	s.delayUntil = g.now + crawlDelayMemory
+	maps.DeleteFunc(s.vouchers, func(_ string, until instant) bool { return until <= g.now })
+	for _, c := range s.readers[s.crawlDelay] {
+		s.vouch(c)
+	}
 	g.noteWishes(h)
 }
 
@@ -242,7 +313,7 @@ func (g *Gate) reviewWishes(h *host) instant {
 	if s == nil {
 		return never
 	}
-	if s.crawlDelay > 0 && s.readers[s.crawlDelay] == 0 && (s.delayUntil <= g.now || s.payer == "") {
+	if s.crawlDelay > 0 && len(s.readers[s.crawlDelay]) == 0 && (s.vouchedUntil() <= g.now || s.payer == "") {
 		var longest time.Duration
 		for d := range s.readers {
 			longest = max(longest, d)
@@ -250,14 +321,13 @@ func (g *Gate) reviewWishes(h *host) instant {
 		g.believeDelay(h, longest)
 	}
 	switch {
-	case s.readers[s.crawlDelay] > 0:
+	case len(s.readers[s.crawlDelay]) > 0:
 		if s.delayUntil-crawlDelayMemory/2 <= g.now {
-			s.delayUntil = g.now + crawlDelayMemory
-			g.noteWishes(h)
+			g.renewDelay(h)
 		}
 		return s.delayUntil - crawlDelayMemory/2
 	case s.crawlDelay > 0:
-		return s.delayUntil
+		return s.vouchedUntil()
 	}
 	if end := max(s.retryAt, s.yieldUntil); end > g.now {
 		return end
@@ -275,9 +345,14 @@ func (g *Gate) noteWishes(h *host) {
 	if s.payer == "" {
 		return
 	}
-	g.notes[h.name] = &wire.HostNote{
-		CrawlDelay: int64(s.crawlDelay), Hold: g.clock.unixNano(s.retryAt), Expires: g.clock.unixNano(max(s.retryAt, s.delayUntil)),
+	note := &wire.HostNote{Hold: g.clock.unixNano(s.retryAt), Expires: g.clock.unixNano(max(s.retryAt, s.vouchedUntil()))}
+	if len(s.vouchers) > 0 {
+		note.CrawlDelay, note.Readers = int64(s.crawlDelay), map[string]int64{}
 	}
+	for crawl, until := range s.vouchers {
+		note.Readers[crawl] = g.clock.unixNano(until)
+	}
+	g.notes[h.name] = note
 }
 
 // Notes returns the notes that have changed since the last call, by name. The caller writes
@@ -323,13 +398,26 @@ func (g *Gate) Restore(now time.Time, notes map[string]*wire.HostNote) {
 			g.restoreWidth(w, n.Width)
 		default:
 			h := g.host(name)
-			h.wishes = &wishes{crawlDelay: time.Duration(n.CrawlDelay), delayUntil: expires, vouchedUntil: expires, retryAt: g.clock.fromUnixNano(n.Hold)}
-			h.wishes.payer, h.reorder = earlierGatesPay, true
+			h.wishes, h.reorder = g.restoreWishes(n, expires), true
 			g.noted[earlierGatesPay]++
 			g.touch(h)
 		}
 	}
 	g.settleTouched()
+}
+
+func (g *Gate) restoreWishes(note *wire.HostNote, expires instant) *wishes {
+	s := &wishes{
+		crawlDelay: time.Duration(note.CrawlDelay), delayUntil: expires, vouchers: map[string]instant{},
+		retryAt: g.clock.fromUnixNano(note.Hold), payer: earlierGatesPay,
+	}
+	for crawl, until := range note.Readers {
+		s.vouchers[crawl] = g.clock.fromUnixNano(until)
+	}
+	if s.crawlDelay > 0 && len(s.vouchers) == 0 {
+		s.vouchers[unnamed] = expires
+	}
+	return s
 }
 
 func (g *Gate) restoreWidth(w *width, note *wire.HostWidth) {

@@ -45,6 +45,8 @@ type Table struct {
 	limits limits
 	closed bool
 
+	ignoresRobots bool
+
 	entries        map[string]*entry
 	active         map[*entry]struct{}            // those with a turn open
 	idle           *int                           // what those with neither URLs nor turns count towards maxIdle
@@ -91,6 +93,20 @@ func (t *Table) SetOwner(owner *wire.Owner) {
 	if owner != nil {
 		t.idle = cmp.Or(a.idle[owner.Tenant], t.idle)
 		a.idle[owner.Tenant] = t.idle
+	}
+}
+
+// SetIgnoresRobots says whether the crawl ignores robots.txt. If so, the gate no longer takes its word for the Crawl-delay
+// of any host that it claims, also if another holder read that, or another gate was told of it.
+func (t *Table) SetIgnoresRobots(ignores bool) {
+	t.agent.mu.Lock()
+	defer t.agent.mu.Unlock()
+	if ignores == t.ignoresRobots {
+		return
+	}
+	t.ignoresRobots = ignores
+	for _, e := range t.sorted() {
+		t.agent.post(e)
 	}
 }
 
@@ -314,7 +330,7 @@ func (t *Table) sorted() []*entry {
 func (t *Table) encode() *wire.GateTable {
 	return &wire.GateTable{
 		Id: t.id, Crawl: t.crawl, Token: t.token, Owner: t.owner, Weight: int32(t.weight),
-		Connections: int32(t.limits.connections), Delay: int64(t.limits.delay),
+		Connections: int32(t.limits.connections), Delay: int64(t.limits.delay), IgnoresRobots: t.ignoresRobots,
 	}
 }
 

@@ -195,6 +195,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	p.restoreHeld(clock(), stored.Entries)
 	p.table = cfg.Agent.Open(p.crawl, p.token, p.policy(), cfg.Wake)
 	p.table.SetOwner(p.owner)
+	p.table.SetIgnoresRobots(!p.obeysRobots())
 	return p, nil
 }
 
@@ -243,6 +244,7 @@ func (p *Partition) Update(now time.Time, a *wire.Assignment) error {
 	p.updatedTerms = p.terms.Version
 	p.table.SetOwner(p.owner)
 	p.table.SetPolicy(now, p.policy())
+	p.table.SetIgnoresRobots(!p.obeysRobots())
 	if !p.obeysRobots() {
 		p.ignoreRobots(now)
 	}

@@ -117,6 +117,7 @@ type GateTable struct {
 	Delay         int64                  `protobuf:"varint,6,opt,name=delay,proto3" json:"delay,omitempty"`
 	Reports       []*GateReport          `protobuf:"bytes,7,rep,name=reports,proto3" json:"reports,omitempty"`
 	Owner         *Owner                 `protobuf:"bytes,8,opt,name=owner,proto3" json:"owner,omitempty"`
+	IgnoresRobots bool                   `protobuf:"varint,9,opt,name=ignores_robots,json=ignoresRobots,proto3" json:"ignores_robots,omitempty"` // so it takes back any Crawl-delay that its crawl has read, under any holder
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +206,13 @@ func (x *GateTable) GetOwner() *Owner {
 		return x.Owner
 	}
 	return nil
+}
+
+func (x *GateTable) GetIgnoresRobots() bool {
+	if x != nil {
+		return x.IgnoresRobots
+	}
+	return false
 }
 
 // GateReport is the whole state of one table's claim on one host.
@@ -885,7 +893,7 @@ const file_gate_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x03R\bsequence\x12\x1a\n" +
 	"\banswered\x18\x04 \x01(\x03R\banswered\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12,\n" +
-	"\x06tables\x18\x06 \x03(\v2\x14.fairshare.GateTableR\x06tables\"\xf0\x01\n" +
+	"\x06tables\x18\x06 \x03(\v2\x14.fairshare.GateTableR\x06tables\"\x97\x02\n" +
 	"\tGateTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x14\n" +
 	"\x05crawl\x18\x02 \x01(\tR\x05crawl\x12\x14\n" +
@@ -894,7 +902,8 @@ const file_gate_proto_rawDesc = "" +
 	"\vconnections\x18\x05 \x01(\x05R\vconnections\x12\x14\n" +
 	"\x05delay\x18\x06 \x01(\x03R\x05delay\x12/\n" +
 	"\areports\x18\a \x03(\v2\x15.fairshare.GateReportR\areports\x12&\n" +
-	"\x05owner\x18\b \x01(\v2\x10.fairshare.OwnerR\x05owner\"\xce\x04\n" +
+	"\x05owner\x18\b \x01(\v2\x10.fairshare.OwnerR\x05owner\x12%\n" +
+	"\x0eignores_robots\x18\t \x01(\bR\rignoresRobots\"\xce\x04\n" +
 	"\n" +
 	"GateReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +

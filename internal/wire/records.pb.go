@@ -1054,12 +1054,15 @@ func (x *HostRecord) GetWiden() bool {
 
 // HostNote is what the gate has learned of a host or an address, kept for the next leader's gate.
 type HostNote struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CrawlDelay    int64                  `protobuf:"varint,1,opt,name=crawl_delay,json=crawlDelay,proto3" json:"crawl_delay,omitempty"` // in nanoseconds
-	Hold          int64                  `protobuf:"varint,2,opt,name=hold,proto3" json:"hold,omitempty"`                               // when its Retry-After ends
-	Expires       int64                  `protobuf:"varint,3,opt,name=expires,proto3" json:"expires,omitempty"`
-	Width         *HostWidth             `protobuf:"bytes,4,opt,name=width,proto3" json:"width,omitempty"` // a note that has this has neither of the first two
-	Rests         *HostRests             `protobuf:"bytes,5,opt,name=rests,proto3" json:"rests,omitempty"` // likewise
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	CrawlDelay int64                  `protobuf:"varint,1,opt,name=crawl_delay,json=crawlDelay,proto3" json:"crawl_delay,omitempty"` // in nanoseconds
+	Hold       int64                  `protobuf:"varint,2,opt,name=hold,proto3" json:"hold,omitempty"`                               // when its Retry-After ends
+	Expires    int64                  `protobuf:"varint,3,opt,name=expires,proto3" json:"expires,omitempty"`
+	Width      *HostWidth             `protobuf:"bytes,4,opt,name=width,proto3" json:"width,omitempty"` // a note that has this has neither of the first two
+	Rests      *HostRests             `protobuf:"bytes,5,opt,name=rests,proto3" json:"rests,omitempty"` // likewise
+	// The crawls that have read the Crawl-delay, and until when each is believed. The empty name stands for further ones.
+	// An earlier release named none.
+	Readers       map[string]int64 `protobuf:"bytes,6,rep,name=readers,proto3" json:"readers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1125,6 +1128,13 @@ func (x *HostNote) GetWidth() *HostWidth {
 func (x *HostNote) GetRests() *HostRests {
 	if x != nil {
 		return x.Rests
+	}
+	return nil
+}
+
+func (x *HostNote) GetReaders() map[string]int64 {
+	if x != nil {
+		return x.Readers
 	}
 	return nil
 }
@@ -2141,14 +2151,18 @@ const file_records_proto_rawDesc = "" +
 	"HostRecord\x12\x19\n" +
 	"\bdelay_ms\x18\x01 \x01(\x03R\adelayMs\x12 \n" +
 	"\vconnections\x18\x02 \x01(\x03R\vconnections\x12\x14\n" +
-	"\x05widen\x18\x03 \x01(\bR\x05widen\"\xb1\x01\n" +
+	"\x05widen\x18\x03 \x01(\bR\x05widen\"\xa9\x02\n" +
 	"\bHostNote\x12\x1f\n" +
 	"\vcrawl_delay\x18\x01 \x01(\x03R\n" +
 	"crawlDelay\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\x03R\x04hold\x12\x18\n" +
 	"\aexpires\x18\x03 \x01(\x03R\aexpires\x12*\n" +
 	"\x05width\x18\x04 \x01(\v2\x14.fairshare.HostWidthR\x05width\x12*\n" +
-	"\x05rests\x18\x05 \x01(\v2\x14.fairshare.HostRestsR\x05rests\"e\n" +
+	"\x05rests\x18\x05 \x01(\v2\x14.fairshare.HostRestsR\x05rests\x12:\n" +
+	"\areaders\x18\x06 \x03(\v2 .fairshare.HostNote.ReadersEntryR\areaders\x1a:\n" +
+	"\fReadersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"e\n" +
 	"\tHostRests\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05delay\x18\x02 \x01(\x03R\x05delay\x12\x14\n" +
@@ -2230,7 +2244,7 @@ func file_records_proto_rawDescGZIP() []byte {
 	return file_records_proto_rawDescData
 }
 
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_records_proto_goTypes = []any{
 	(*CrawlRecord)(nil),    // 0: fairshare.CrawlRecord
 	(*Suspicion)(nil),      // 1: fairshare.Suspicion
@@ -2260,31 +2274,33 @@ var file_records_proto_goTypes = []any{
 	(*Webhook)(nil),        // 25: fairshare.Webhook
 	(*WebhookStatus)(nil),  // 26: fairshare.WebhookStatus
 	(*Event)(nil),          // 27: fairshare.Event
-	(*SeedListRef)(nil),    // 28: fairshare.SeedListRef
-	(*Lease)(nil),          // 29: fairshare.Lease
-	(*RobotsRules)(nil),    // 30: fairshare.RobotsRules
-	(*Head)(nil),           // 31: fairshare.Head
-	(*SealedFile)(nil),     // 32: fairshare.SealedFile
+	nil,                    // 28: fairshare.HostNote.ReadersEntry
+	(*SeedListRef)(nil),    // 29: fairshare.SeedListRef
+	(*Lease)(nil),          // 30: fairshare.Lease
+	(*RobotsRules)(nil),    // 31: fairshare.RobotsRules
+	(*Head)(nil),           // 32: fairshare.Head
+	(*SealedFile)(nil),     // 33: fairshare.SealedFile
 }
 var file_records_proto_depIdxs = []int32{
 	1,  // 0: fairshare.CrawlRecord.suspicion:type_name -> fairshare.Suspicion
-	28, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
+	29, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
 	6,  // 2: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
-	29, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
+	30, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
 	11, // 4: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
 	16, // 5: fairshare.HostNote.width:type_name -> fairshare.HostWidth
 	15, // 6: fairshare.HostNote.rests:type_name -> fairshare.HostRests
-	17, // 7: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
-	30, // 8: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
-	0,  // 9: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
-	31, // 10: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
-	32, // 11: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
-	25, // 12: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	28, // 7: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
+	17, // 8: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
+	31, // 9: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
+	0,  // 10: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
+	32, // 11: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
+	33, // 12: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
+	25, // 13: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -2301,7 +2317,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
