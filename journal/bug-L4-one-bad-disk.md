@@ -34,3 +34,9 @@ and a check in the moment before its next commit sees both. An empty version is 
 
 **A second one.** A sound, new cluster logged that a disk "does not have the keys that it had at revision 5". From a commit until its next write, etcd returns the values that it has just committed twice,
 from the file and from a copy of its buffer. The check kept clear of that buffer only if some value lay before it, which none does after a database's first commit. It now passes over repeats (`TestADatabaseThatHasJustHadItsFirstCommitIsNotDamaged`).
+
+**Two more, found by reading,** and never seen in a run. Both came of checking a database that changes meanwhile, so each check now holds one state of it.
+- The tree's pages could be given to a later transaction while they were read. Only the same verdict six times running counted, but a quiet ledger reuses the same few pages (`TestADatabaseThatIsWrittenWhileItsTreeIsCheckedIsNotDamaged`).
+- etcd shows a compaction as finished just before it commits the last deletions. A value could be read before that, and the mark of its deletion be missed after it (`TestADatabaseWhoseCompactionEndsWhileItsValuesAreCheckedIsNotDamaged`).
+
+The file can therefore grow by what is written during one check.

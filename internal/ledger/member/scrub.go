@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"runtime/debug"
 	"time"
 
@@ -23,7 +24,7 @@ import (
 const (
 	// A running member reads its database every scrubInterval, or less often if that would take over a hundredth of its time.
 	scrubInterval = 10 * time.Second
-	// scrubPage is how many values it reads at a time. Other reads wait meanwhile.
+	// scrubPage is how many values it reads at a time.
 	scrubPage = 1000
 )
 
@@ -56,23 +57,31 @@ func (n *raftNode) checkDatabase() (err error) {
 			err = nil // etcd has closed it meanwhile
 		}
 	}()
-	if err := checkLiveTree(datadir.ToBackendFileName(n.server.Cfg.DataDir)); err != nil {
+	if err := checkLiveTree(database, datadir.ToBackendFileName(n.server.Cfg.DataDir)); err != nil {
 		return err
 	}
 	if err := checkRecords(database); err != nil {
 		return err
 	}
-	compacted, settled := readCompaction(database)
-	end := mvcc.RevToBytes(mvcc.Revision{Main: n.server.KV().Rev() + 1}, mvcc.NewRevBytes())
+	return checkValues(database)
+}
+
+// checkValues reads all in one transaction, or a compaction could drop the mark of a deletion after the deleted value was read.
+func checkValues(database etcdbackend.Backend) error {
+	tx := database.ConcurrentReadTx()
+	defer tx.RUnlock()
+	compacted, _ := mvcc.UnsafeReadScheduledCompact(tx)
+	finished, _ := mvcc.UnsafeReadFinishedCompact(tx)
+	end := mvcc.RevToBytes(mvcc.Revision{Main: math.MaxInt64}, mvcc.NewRevBytes())
 	// etcd puts the latest values, which are still in memory, in front of any page. So the pages end before those.
-	if first, _ := readPage(database, []byte{0}, end, 1, newAudit(0)); len(first) > 0 {
-		if earlier, _ := readPage(database, []byte{0}, first[0], 1, newAudit(0)); len(earlier) > 0 {
+	if first, _ := readPage(tx, []byte{0}, end, 1, newAudit(0)); len(first) > 0 {
+		if earlier, _ := readPage(tx, []byte{0}, first[0], 1, newAudit(0)); len(earlier) > 0 {
 			end = first[0]
 		}
 	}
 	values := newAudit(compacted)
 	for from := []byte{0}; ; {
-		revisions, err := readPage(database, from, end, scrubPage, values)
+		revisions, err := readPage(tx, from, end, scrubPage, values)
 		if err != nil {
 			return err
 		}
@@ -81,8 +90,8 @@ func (n *raftNode) checkDatabase() (err error) {
 		}
 		from = append(revisions[scrubPage-1], 0)
 	}
-	if now, _ := readCompaction(database); !settled || now != compacted {
-		return nil // A value may have been read, and the mark of its deletion been dropped before its turn.
+	if finished != compacted {
+		return nil // Values up to that revision may be among the latest, which were left out.
 	}
 	return values.end()
 }
@@ -97,19 +106,8 @@ func checkRecords(database etcdbackend.Backend) (err error) {
 	return err
 }
 
-// readCompaction returns the revision up to which etcd may drop what has been replaced, and whether it is done with that.
-func readCompaction(database etcdbackend.Backend) (revision int64, settled bool) {
-	tx := database.ConcurrentReadTx()
-	defer tx.RUnlock()
-	revision, _ = mvcc.UnsafeReadScheduledCompact(tx)
-	finished, _ := mvcc.UnsafeReadFinishedCompact(tx)
-	return revision, finished == revision
-}
-
 // readPage adds some values to an audit, and returns their revisions.
-func readPage(database etcdbackend.Backend, from, end []byte, limit int64, to *audit) (revisions [][]byte, err error) {
-	tx := database.ConcurrentReadTx()
-	defer tx.RUnlock()
+func readPage(tx etcdbackend.ReadTx, from, end []byte, limit int64, to *audit) (revisions [][]byte, err error) {
 	keys, values := tx.UnsafeRange(schema.Key, from, end, limit)
 	for i, key := range keys {
 		// Until its next write, etcd repeats the values that it has just committed, behind those from the file.

@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"hash/fnv"
 	"os"
+
+	etcdbackend "go.etcd.io/etcd/server/v3/storage/backend"
 )
 
 // bbolt's format. A page is a header, its elements, and then their keys and values in the same order.
@@ -27,6 +29,7 @@ var errBadPage = errors.New("a page of the database is damaged")
 type tree struct {
 	file            *os.File
 	pageSize, pages uint64
+	root, latest    uint64 // its first page, and the transaction that wrote it
 	seen            map[uint64]bool
 }
 
@@ -37,21 +40,29 @@ func checkTree(path string) error {
 		return err
 	}
 	defer file.Close()
+	return readTree(file).check()
+}
+
+// readTree returns the tree of the latest transaction.
+func readTree(file *os.File) *tree {
 	t := &tree{file: file, pageSize: uint64(os.Getpagesize()), seen: map[uint64]bool{}}
-	var root, latest uint64
 	for i := range uint64(2) { // Each transaction writes one of these two. The other stands in for one that is torn.
 		page, digest := make([]byte, headerBytes+metaBytes+8), fnv.New64a()
 		_, err := file.ReadAt(page, int64(i*t.pageSize))
 		meta := page[headerBytes:]
 		digest.Write(meta[:metaBytes])
-		if err == nil && digest.Sum64() == uint64At(meta, metaBytes) && uint64At(meta, 48) >= latest {
-			t.pageSize, root, t.pages, latest = uint32At(meta, 8), uint64At(meta, 16), uint64At(meta, 40), uint64At(meta, 48)
+		if err == nil && digest.Sum64() == uint64At(meta, metaBytes) && uint64At(meta, 48) >= t.latest {
+			t.pageSize, t.root, t.pages, t.latest = uint32At(meta, 8), uint64At(meta, 16), uint64At(meta, 40), uint64At(meta, 48)
 		}
 	}
-	if root == 0 {
+	return t
+}
+
+func (t *tree) check() error {
+	if t.root == 0 {
 		return errors.New("the database has no root")
 	}
-	_, err = t.checkPage(root, nil, true)
+	_, err := t.checkPage(t.root, nil, true)
 	return err
 }
 
@@ -122,17 +133,36 @@ func (t *tree) checkElements(page, least []byte, ofBuckets bool, damaged error) 
 	return last, nil
 }
 
-// checkLiveTree is checkTree for a database in use, whose pages may be given to a later transaction while they are read.
-// That does not hit the same page again and again.
-func checkLiveTree(path string) error {
-	err := checkTree(path)
-	for i := 0; i < 5 && errors.Is(err, errBadPage); i++ {
-		if again := checkTree(path); again == nil || again.Error() != err.Error() {
+// checkLiveTree is checkTree for a database in use. When etcd has been sent another, that has the path for a moment
+// before it is the one in use. Its pages are then not held, so damage counts only if it is found again and again.
+func checkLiveTree(database etcdbackend.Backend, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil // which says nothing about its pages
+	}
+	defer file.Close()
+	var found error
+	for range 6 {
+		t, release := holdTree(database, file)
+		err := t.check()
+		release()
+		if !errors.Is(err, errBadPage) || found != nil && err.Error() != found.Error() {
 			return nil
 		}
+		found = err
 	}
-	if errors.Is(err, errBadPage) {
-		return err
+	return found
+}
+
+// holdTree returns a tree whose pages no later transaction is given until it is released.
+// A read holds only the pages of the transaction that was the latest when it began.
+func holdTree(database etcdbackend.Backend, file *os.File) (t *tree, release func()) {
+	for {
+		t := readTree(file)
+		tx := database.ConcurrentReadTx()
+		if readTree(file).latest == t.latest {
+			return t, tx.RUnlock
+		}
+		tx.RUnlock()
 	}
-	return nil
 }
