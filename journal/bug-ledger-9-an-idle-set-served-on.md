@@ -4,8 +4,13 @@
 
 **Cause.** A set learnt that its epoch was closed only when it stored changes.
 
-**Fix.** An idle coordinator asks the store every five seconds. Until then it can still give an old answer (`TestASetThatHasBeenReplacedShowsNothingStale`, expected to fail).
+**Fix.** An idle coordinator asks the store every second, and knows within two. A set that restores the ledger serves only 2.5 s after it has closed the old epoch, so the old set has stopped by then.
+At first the check came every five seconds and nobody waited for it, which left up to ten seconds of old answers.
 
-**Test.** `TestAnOldSetStopsAlthoughItHasNothingToWrite`.
+**What stays.** The store is all that the two sets share. To a set that is cut from it, being replaced looks exactly like an outage of the store, in which it has promised to answer with the last counts.
+So no fix can keep both promises (`TestASetThatWasReplacedWhileItWasCutFromTheStoreShowsNothingStale`, expected to fail).
+A set that begins on up-to-date copies of the disks does not wait, since it cannot tell itself from the same set after a restart, and each of those would take 2.5 s longer.
 
-**Cost.** Two small reads for each idle coordinator in five seconds.
+**Tests.** `TestAnOldSetStopsAlthoughItHasNothingToWrite` and `TestASetThatHasBeenReplacedShowsNothingStale`.
+
+**Cost.** Two small reads for each idle coordinator each second. A restore already waited 3 s for leases, so it takes longer only if closing the old epoch took over half a second.

@@ -87,15 +87,40 @@ func TestNoCrawlStartsThatTheLossOfAllDisksCouldMakeAgain(t *testing.T) {
 	}
 }
 
+// replace starts a second set on empty disks, and returns what the first still shows of a crawl that the second has cancelled.
+func (s *set) replace(id string) (breach error) {
+	next := &set{T: s.T, ctx: s.ctx, tasks: s.tasks, bucket: s.bucket, kv: ledgertest.NewCluster()}
+	next.startAll()
+	next.awaitService()
+	must(next.members[0].Cancel(s.ctx, id))
+	for i, m := range s.members {
+		if c, err := m.Crawl(s.ctx, id); err == nil {
+			breach = errors.Join(breach, fmt.Errorf("the old coordinator %d shows the crawl as %s", i, c.Record.GetState()))
+		}
+	}
+	return breach
+}
+
 func TestASetThatHasBeenReplacedShowsNothingStale(t *testing.T) {
+	for idle := time.Duration(0); idle < 3*time.Second; idle += 270 * time.Millisecond {
+		for _, delay := range []time.Duration{0, 100 * time.Millisecond} {
+			simulate(t, func(old *set) {
+				h := old.submit()
+				old.setStoreFault(storetest.Fault{Delay: delay}, old.members[:]...)
+				time.Sleep(idle)
+				if err := old.replace(h.id); err != nil {
+					t.Errorf("idle for %v, with a store that takes %v: %v", idle, delay, err)
+				}
+			})
+		}
+	}
+}
+
+func TestASetThatWasReplacedWhileItWasCutFromTheStoreShowsNothingStale(t *testing.T) {
 	simulate(t, func(old *set) {
 		h := old.submit()
-		next := &set{T: t, ctx: old.ctx, tasks: old.tasks, bucket: old.bucket, kv: ledgertest.NewCluster()}
-		next.startAll()
-		next.awaitService()
-		must(next.members[0].Cancel(old.ctx, h.id))
-		c, err := old.members[0].Crawl(old.ctx, h.id)
-		knownbug.Shows(t, "L1 (two sets of coordinators)", breachIf(err == nil, fmt.Sprint("the old set shows the crawl as ", c.Record.GetState())))
+		old.cutStore()
+		knownbug.Shows(t, "L1 (two sets of coordinators, of which the first is cut from the store)", old.replace(h.id))
 	})
 }
 

@@ -42,7 +42,7 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 	if err != nil {
 		return err
 	}
-	values, stored := durableValues(entries), latest(all)
+	closedAt, values, stored := time.Now(), durableValues(entries), latest(all)
 	if len(stored) > 0 && stored[0].epoch.group == w.group {
 		return errOvertaken // the epoch was opened after these entries were read
 	}
@@ -60,6 +60,9 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 		}
 		// A worker whose lease the store never saw may have requests open until that runs out.
 		wait.Sleep(ctx, time.Until(w.attachedAt.Add(timing.LeaseTTL)))
+		if w.record.GetGroup() != w.group { // Those who wrote what is restored may still run, and must stop answering first.
+			wait.Sleep(ctx, time.Until(closedAt.Add(noticeTime)))
+		}
 		rules.MarkLostLeases(values, claimed.number)
 	}
 	var unclaimedAfter string

@@ -31,8 +31,10 @@ const (
 	ledgerTimeout = time.Second
 	// compactInterval is how often the recorder sees whether a snapshot is due.
 	compactInterval = 7500 * time.Millisecond
-	// idleCheckInterval is how soon coordinators that have nothing to record learn that another set has taken over.
-	idleCheckInterval = 5 * time.Second
+	// idleCheckInterval is how often coordinators that have nothing to record ask whether another set has taken over.
+	idleCheckInterval = time.Second
+	// noticeTime is how soon they know, since they skip the first check after a change.
+	noticeTime = 2*idleCheckInterval + takeoverAfter
 	// verifyInterval is how often it also reads all that a restore would need.
 	verifyInterval = 5 * time.Minute
 	// requestBytes is how many bytes take about as long to read as one more object does.
