@@ -30,10 +30,11 @@ var promises = map[int]string{
 	39: "turns by weight", 78: "answers while the store is away", 85: "a host that is down is left in peace", 102: "a worker's mean of slots",
 	45: "truncation", 51: "private addresses", 54: "download links", 55: "damage gives no wrong output", 61: "seed lists", 62: "added seeds",
 	63: "lookups in the index", 64: "revisits", 65: "originals stay", 66: "retries", 67: "warnings", 68: "headers", 69: "cookies",
-	70: "max_pages_per_host", 71: "each run exactly once", 72: "a schedule's base and list", 74: "events are delivered", 75: "events are true",
+	70: "limits that stop links", 71: "each run exactly once", 72: "a schedule's base and list", 74: "events are delivered", 75: "events are true",
 	76: "no webhook to a private address", 77: "the store witnesses the ledger", 79: "no store but the cluster's own", 80: "one damaged disk",
 	81: "WASAPI's pages", 82: "quota", 84: "a host in trouble is waited for", 93: "the workers' token", 94: "large and empty patterns",
 	98: "no response is another tenant's", 99: "rough sites lose no page",
+	60: "exclusion-preview and activity", 89: "every kind of link", 92: "replay links", 104: "skips, outside_hosts and warcinfo",
 }
 
 // A read is one crawl in one answer.

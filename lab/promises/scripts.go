@@ -40,6 +40,9 @@ var scripts = []script{
 	{name: "ignore-robots", play: (*scene).ignoreRobots},
 	{name: "turns", play: (*scene).turns},
 	{name: "backup", play: (*scene).backup},
+	{name: "links", play: (*scene).links},
+	{name: "link-limits", play: (*scene).linkLimits},
+	{name: "preview", play: (*scene).preview},
 }
 
 // chain is a site of so many pages, from /p0, each of which links to the next.
