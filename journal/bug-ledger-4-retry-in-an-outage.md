@@ -4,8 +4,9 @@
 
 **Cause.** It shared its lookups with deduplication, which must not wait for the store.
 
-**Fix.** A retry's lookup waits out an outage, for up to ten minutes (`Earlier.Has`). It does not wait for a crawl that is deleted or damaged.
+**Fix.** A retry's lookup waits out an outage (`Earlier.Has`). It does not wait for a crawl that is deleted or damaged.
+At first it gave up after ten minutes, and then saved pages again (H11). It now waits for as long as the outage lasts. A lookup has 5 s, which a store that is only slow might never meet, so each try gets more time, up to 65 s.
 
 **Test.** `TestARetrysLookupWaitsOutAnOutage` in `archive/export`.
 
-**Cost.** A retry stands still while the store is away, when it could save nothing anyway.
+**Cost.** A retry stands still while the store is away, when it could save nothing anyway. It also does while the store answers a read of the old crawl's index with any error other than "not found".

@@ -21,8 +21,8 @@ import (
 const (
 	// earlierPatience is how long a lookup may take, and for how long none is tried after one has failed.
 	earlierPatience = 5 * time.Second
-	// outagePatience is for how long Has waits for lookups to work again.
-	outagePatience = 10 * time.Minute
+	// While lookups fail, those of Has get ever more time, up to slowPatience more. It would wait for ever on a store that is only slow.
+	slowPatience = time.Minute
 	// earlierLife is how long a manifest is used while it works. A later one may have more records, or fewer tables.
 	earlierLife = 3 * earlierPatience
 )
@@ -64,18 +64,26 @@ func (e *Earlier) Has(ctx context.Context, url string, gone func(error) bool) (f
 	for began := time.Now(); ; waited = time.Since(began) {
 		var err error
 		if e.mayTry() {
-			if _, found, err = e.lookUp(ctx, url, acceptAny); err == nil {
+			if _, found, err = e.lookUp(ctx, url, e.patience(), acceptAny); err == nil {
 				return found, waited, nil
 			}
 		}
 		e.mu.Lock()
-		failure, since := e.failure, e.failedAt
+		failure := e.failure
 		e.mu.Unlock()
-		lasting := errors.Is(failure, pack.ErrDamaged) || errors.Is(failure, store.ErrNotFound) || gone(failure) || time.Since(since) > outagePatience
-		if failure != nil && (lasting || !wait.Sleep(ctx, earlierPatience/5)) {
+		if failure != nil && (isDamage(failure) || gone(failure) || !wait.Sleep(ctx, earlierPatience/5)) {
 			return false, waited, err
 		}
 	}
+}
+
+func (e *Earlier) patience() time.Duration {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.failure == nil {
+		return earlierPatience
+	}
+	return earlierPatience + min(time.Since(e.failedAt)/2, slowPatience)
 }
 
 func acceptAny(context.Context, index.Entry) (bool, error) { return true, nil }
@@ -100,11 +108,11 @@ func (e *Earlier) find(ctx context.Context, url string, accept func(context.Cont
 	if !e.mayTry() {
 		return index.Entry{}, false, nil
 	}
-	return e.lookUp(ctx, url, accept)
+	return e.lookUp(ctx, url, earlierPatience, accept)
 }
 
-func (e *Earlier) lookUp(ctx context.Context, url string, accept func(context.Context, index.Entry) (bool, error)) (index.Entry, bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, earlierPatience)
+func (e *Earlier) lookUp(ctx context.Context, url string, patience time.Duration, accept func(context.Context, index.Entry) (bool, error)) (index.Entry, bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	age := earlierLife
 	entry, found, err := e.index.Find(ctx, func(ctx context.Context) (Manifest, error) {

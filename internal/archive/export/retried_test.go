@@ -10,7 +10,6 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func TestARetrysLookupWaitsOutAnOutage(t *testing.T) {
@@ -23,7 +22,8 @@ func TestARetrysLookupWaitsOutAnOutage(t *testing.T) {
 	}{
 		"a stall":         {fault: storetest.Fault{Delay: time.Hour}, lasts: time.Minute, most: 2 * time.Minute, found: true},
 		"errors":          {fault: storetest.Fault{Err: storetest.ErrInjected}, lasts: time.Minute, most: 2 * time.Minute, found: true},
-		"errors for long": {fault: storetest.Fault{Err: storetest.ErrInjected}, lasts: time.Hour, most: 11 * time.Minute},
+		"errors for long": {fault: storetest.Fault{Err: storetest.ErrInjected}, lasts: time.Hour, most: 61 * time.Minute, found: true},
+		"a slow store":    {fault: storetest.Fault{Delay: 20 * time.Second}, lasts: time.Hour, most: 10 * time.Minute, found: true},
 		"a missing table": {fault: storetest.Fault{Err: store.ErrNotFound}, lasts: time.Hour, most: 5 * time.Second},
 		"a deleted crawl": {source: errGone, lasts: time.Hour, most: 6 * time.Second},
 	} {
@@ -45,9 +45,6 @@ func TestARetrysLookupWaitsOutAnOutage(t *testing.T) {
 				if found, _, err := earlier.Has(t.Context(), "http://h.test/", func(err error) bool { return errors.Is(err, errGone) }); found != c.found {
 					t.Fatalf("%s: found is %v: %v", name, found, err)
 				}
-			}
-			if c.fault.Err == storetest.ErrInjected && !c.found {
-				knownbug.Shows(t, "H11 (a retry in an outage of over ten minutes)", errors.New("a page that the old crawl has counts as new"))
 			}
 			if took := time.Since(began); took > c.most {
 				t.Errorf("%s: the lookups took %v", name, took)
