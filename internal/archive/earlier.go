@@ -27,6 +27,9 @@ const (
 	earlierLife = 3 * earlierPatience
 )
 
+// errUnsealed says that a lookup has found nothing, but has left out the unsealed records.
+var errUnsealed = errors.New("too much of the archive is not sealed yet")
+
 // An Earlier looks up URLs in another crawl, for a crawl that can do without the answers and must not
 // wait for a store that stalls. While lookups fail, it finds nothing, and tries one now and then.
 // It is safe for concurrent use.
@@ -58,23 +61,28 @@ func (e *Earlier) Find(ctx context.Context, url string) (_ index.Entry, found bo
 	return e.find(ctx, url, acceptAny)
 }
 
-// Has is Find for a crawl that had rather wait out an outage than do without the answer. It does not wait for what is
+// Has is Find for a crawl that had rather wait out an outage, or for sealing, than do without the answer. It does not wait for what is
 // damaged or missing, nor after an error of the source that gone accepts. It says for how long it has waited.
 func (e *Earlier) Has(ctx context.Context, url string, gone func(error) bool) (found bool, waited time.Duration, _ error) {
 	for began := time.Now(); ; waited = time.Since(began) {
-		var err error
-		if e.mayTry() {
-			if _, found, err = e.lookUp(ctx, url, e.patience(), acceptAny); err == nil {
-				return found, waited, nil
-			}
-		}
-		e.mu.Lock()
-		failure := e.failure
-		e.mu.Unlock()
-		if failure != nil && (isDamage(failure) || gone(failure) || !wait.Sleep(ctx, earlierPatience/5)) {
-			return false, waited, err
+		found, sure, err := e.TryHas(ctx, url, gone)
+		if sure || !wait.Sleep(ctx, earlierPatience/5) {
+			return found, waited, err
 		}
 	}
+}
+
+// TryHas is one try of Has. It is not sure if a later try may find what this one has not.
+func (e *Earlier) TryHas(ctx context.Context, url string, gone func(error) bool) (found, sure bool, err error) {
+	if e.mayTry() {
+		if _, found, err = e.lookUp(ctx, url, e.patience(), acceptAny); err == nil {
+			return found, true, nil
+		}
+	}
+	e.mu.Lock()
+	failure := e.failure
+	e.mu.Unlock()
+	return false, failure != nil && (isDamage(failure) || gone(failure)), err
 }
 
 func (e *Earlier) patience() time.Duration {
@@ -108,23 +116,30 @@ func (e *Earlier) find(ctx context.Context, url string, accept func(context.Cont
 	if !e.mayTry() {
 		return index.Entry{}, false, nil
 	}
-	return e.lookUp(ctx, url, earlierPatience, accept)
+	entry, found, err := e.lookUp(ctx, url, earlierPatience, accept)
+	if errors.Is(err, errUnsealed) {
+		err = nil
+	}
+	return entry, found, err
 }
 
 func (e *Earlier) lookUp(ctx context.Context, url string, patience time.Duration, accept func(context.Context, index.Entry) (bool, error)) (index.Entry, bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	age := earlierLife
-	entry, found, err := e.index.Find(ctx, func(ctx context.Context) (Manifest, error) {
+	age, whole := earlierLife, false
+	entry, found, err := e.index.Find(ctx, func(ctx context.Context) (m Manifest, err error) {
 		defer func() { age = retryPause }() // A reader that asks twice has found a pack collected.
-		return e.locate(ctx, age)
+		m, whole, err = e.locate(ctx, age)
+		return m, err
 	}, url)
 	if found {
 		if found, err = accept(ctx, entry); !found {
 			entry = index.Entry{}
 		}
 	}
-	e.noteOutcome(err)
+	if e.noteOutcome(err); err == nil && !found && !whole {
+		err = errUnsealed
+	}
 	return entry, found, err
 }
 
@@ -153,9 +168,9 @@ func (e *Earlier) mayTry() bool {
 }
 
 // locate returns a manifest of at most some age, so that lookups share their calls to the source.
-func (e *Earlier) locate(ctx context.Context, age time.Duration) (_ Manifest, err error) {
+func (e *Earlier) locate(ctx context.Context, age time.Duration) (m Manifest, whole bool, err error) {
 	if err := e.locating.Acquire(ctx, 1); err != nil {
-		return Manifest{}, err
+		return Manifest{}, false, err
 	}
 	defer e.locating.Release(1)
 	if time.Since(e.located) > age {
@@ -171,7 +186,8 @@ func (e *Earlier) locate(ctx context.Context, age time.Duration) (_ Manifest, er
 			err = cmp.Or(cause, err)
 		}
 	}
-	return e.affordable(), err
+	m, whole = e.affordable()
+	return m, whole, err
 }
 
 // layout is locate for where the records lie. An archive that is all sealed has no log, and never changes.
@@ -210,12 +226,13 @@ func (e *Earlier) refresh(ctx context.Context) error {
 
 // affordable leaves out an archive's unsealed records if their entries would crowd the cache, or if the tenant has
 // read too many lately. Archives that push each other out of the cache would otherwise be read again for every URL.
-func (e *Earlier) affordable() Manifest {
-	m := e.manifest
+func (e *Earlier) affordable() (m Manifest, whole bool) {
+	m = e.manifest
 	sealed := m.Head.GetSealedBytes()
 	cached := e.index.cache.Get(tailKey{m.Crawl, sealed}) != nil
 	if e.tailBytes > e.reads.Burst() || e.tailBytes > 0 && !cached && !e.reads.AllowN(time.Now(), e.tailBytes) {
 		m.Head = &wire.Head{SealedBytes: sealed, Position: &wire.Position{ArchiveBytes: sealed}}
+		return m, false
 	}
-	return m
+	return m, true
 }

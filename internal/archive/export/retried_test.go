@@ -3,6 +3,9 @@ package export
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,4 +54,29 @@ func TestARetrysLookupWaitsOutAnOutage(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARetryFindsPagesThatAreTooManyToLookUpBeforeTheyAreSealed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := storetest.New()
+		old, long := newFixture(s, "old"), "http://h.test/"+strings.Repeat("x", 2000)
+		for page := range 200 {
+			old.respond(fmt.Sprint(long, page), "", htmlHead, nil)
+		}
+		var manifest atomic.Pointer[archive.Manifest]
+		manifest.Store(new(must(old.crawl().Source(t.Context()))))
+		earlier := archive.NewIndex(s, 1<<20).Earlier("", func(context.Context) (archive.Manifest, error) { return *manifest.Load(), nil })
+		if _, found, err := earlier.Find(t.Context(), long+"0"); found || err != nil {
+			t.Fatalf("the unsealed entries are not too many: %t, %v", found, err)
+		}
+		defer time.AfterFunc(time.Minute, func() {
+			old.seal(1<<30, true)
+			manifest.Store(new(must(old.crawl().Source(t.Context()))))
+		}).Stop()
+		for _, page := range []int{0, 199, 200} {
+			if found, _, err := earlier.Has(t.Context(), fmt.Sprint(long, page), func(error) bool { return false }); found != (page < 200) || err != nil {
+				t.Errorf("page %d: found is %t: %v", page, found, err)
+			}
+		}
+	})
 }
