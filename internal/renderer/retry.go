@@ -7,7 +7,9 @@ package renderer
 // If that was one, it is that page. If more, any page of its host may be among them, or be one that they stood for.
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +21,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/renderer/browser"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -36,7 +39,7 @@ func (j *round) findSpoiled(ctx context.Context, retried []string) error {
 			source = j.archive.locate
 		}
 		m, err := source(ctx)
-		if status.Code(err) == codes.NotFound { // Its owner has deleted it.
+		if isGone(err) {
 			continue
 		} else if err != nil {
 			return err
@@ -100,4 +103,35 @@ func firstPage(ctx context.Context, views []*archive.View, url string) (e index.
 		}
 	}
 	return index.Entry{}, nil
+}
+
+// dropRetried takes out the links to what an old crawl has, as a worker does with those in a page's text. A round
+// must not wait with its turn, so it fails while that crawl cannot be read, and the holder calls again.
+func (j *round) dropRetried(ctx context.Context, result *browser.Result, old archive.Source) error {
+	isNew := func(link browser.Link) bool { return link.Hop == crawl.HopLink && !j.known[link] }
+	if !slices.ContainsFunc(result.Links, isNew) {
+		return nil
+	}
+	if _, err := old(ctx); isGone(err) { // A lookup would go on trying for seconds.
+		return nil
+	}
+	earlier := j.archive.index.Earlier(j.archive.job.Tenant, old)
+	var kept []browser.Link
+	for _, link := range result.Links {
+		if isNew(link) {
+			if has, sure, err := earlier.TryHas(ctx, link.URL, isGone); !sure {
+				return cmp.Or(err, errors.New("the retried crawl cannot be read"))
+			} else if has {
+				continue
+			}
+		}
+		kept = append(kept, link)
+	}
+	result.Links = kept
+	return nil
+}
+
+// isGone takes an error of locating a crawl. Its owner may have deleted it, or its record may be damaged.
+func isGone(err error) bool {
+	return status.Code(err) == codes.NotFound || status.Code(err) == codes.DataLoss
 }

@@ -92,14 +92,10 @@ func (j *round) render(ctx context.Context, spec *crawl.Spec) error {
 	result, err := j.archive.load(ctx, browser.Page{
 		URL: j.Page.Url, Captured: document.captured, UserAgent: spec.UserAgent, ObeyNofollow: j.scope.ObeysNofollow(), Earlier: j.Page.Earlier,
 	}, j.archive)
-	for _, retried := range spec.Retry.Of { // as a worker does with the links in a page's text
-		earlier := j.archive.index.Earlier(j.archive.job.Tenant, j.archive.coordinators.Archive(retried))
-		result.Links = slices.DeleteFunc(result.Links, func(link browser.Link) (has bool) {
-			if link.Hop == crawl.HopLink && !j.known[link] {
-				_, has, _ = earlier.Find(ctx, link.URL) // what cannot be looked up is fetched again
-			}
-			return has
-		})
+	for _, retried := range spec.Retry.Of {
+		if err := j.dropRetried(ctx, &result, j.archive.coordinators.Archive(retried)); err != nil {
+			return err
+		}
 	}
 	j.report(result)
 	_, spoiled, unread := j.archive.check(ctx, result.Needed)
