@@ -116,12 +116,16 @@ func (s Sealer) Seal(ctx context.Context, job *wire.Job) (*wire.SealRequest, err
 	for run := spans; ; {
 		request, err := s.writeFile(ctx, job, run)
 		damage, damaged := errors.AsType[damageError](err)
-		if !damaged || job.Gap != nil {
+		if !damaged || job.Gap != nil && pack.NamedGap(job.Head.Gaps) >= 0 {
 			return request, err
 		}
 		from, first := s.findDamage(ctx, run, damage.start)
 		if first == len(run) {
 			return nil, err // it has healed since
+		}
+		if job.Gap != nil { // The gaps that named their objects have been restored, and the operator needs another name.
+			gap := &wire.Gap{Start: job.Gap.Start, Length: job.Gap.Length, Object: run[first].Ref.Object}
+			return &wire.SealRequest{Crawl: job.Crawl, Epoch: job.Epoch, Gap: gap}, nil
 		}
 		if from == 0 {
 			return s.leaveGap(ctx, job, spans, first), nil

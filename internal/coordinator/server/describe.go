@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store/pack"
 )
 
 // answer describes the result of a call to the ledger or the catalog.
@@ -78,7 +79,11 @@ func warningsOf(c ledger.Crawl) []api.Warning {
 		add(crawl.WarnSeedFailed, c.SeedCount(), c.Spec.Seeds[0])
 	}
 	if gaps := c.Head.Gaps; len(gaps) > 0 {
-		add(crawl.WarnDamaged, int64(len(gaps)), gaps[0].Object)
+		example := "the next try to seal them will name an object"
+		if i := pack.NamedGap(gaps); i >= 0 {
+			example = gaps[i].Object
+		}
+		add(crawl.WarnDamaged, int64(len(gaps)), example)
 	}
 	return warnings
 }

@@ -77,6 +77,39 @@ func TestSealingPassesOverDamageAndReturnsToItOnceItIsRestored(t *testing.T) {
 	})
 }
 
+func TestAnObjectIsNamedForAsLongAsAnyIsDamaged(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{SealBytes: 1 << 30, SealAge: time.Hour, CollectEvery: time.Hour}, func(w *world) {
+		h := w.submit("library", "")
+		corrupt := func(r *wire.Ref) { w.store.Corrupt(r.Object, r.Offset) }
+		var restores []func()
+		for range 100 { // as many as are named at first
+			_, restore := h.damageNextSpan(corrupt)
+			restores = append(restores, restore)
+		}
+		last, _ := h.damageNextSpan(corrupt)
+		h.commit(0, wire.Ending_FINISH)
+		gaps := func() []*wire.Gap { return must(w.ledger.Crawl(w.ctx, h.id)).Head.Gaps }
+		await := func(n int) {
+			for began := time.Now(); len(gaps()) != n; time.Sleep(time.Minute) {
+				if time.Since(began) > 24*time.Hour {
+					w.Fatalf("there are %d gaps, want %d", len(gaps()), n)
+				}
+			}
+		}
+		if await(101); gaps()[100].Object != "" {
+			w.Fatal("the last gap has a name already")
+		}
+		for _, restore := range restores {
+			restore()
+		}
+		await(1)
+		time.Sleep(5 * time.Minute)
+		if left := gaps(); len(left) != 1 || left[0].Object != last.Ref.Object {
+			w.Errorf("the gaps are %v, want one that names %s", left, last.Ref.Object)
+		}
+	})
+}
+
 // unreadable returns the crawls of which a list has only the ids.
 func (w *world) unreadable(tenant string) (ids []string) {
 	check(w.catalog.SealedBetween(w.ctx, tenant, time.Time{}, time.Time{}, func(c ledger.Crawl) error {

@@ -86,7 +86,10 @@ func (t *Tx) merge(request *wire.SealRequest) {
 func (t *Tx) leaveGap(request *wire.SealRequest) error {
 	c, gap := t.crawl(request.Crawl), request.Gap
 	switch {
-	case c == nil || t.fromEarlierEpoch(request.Epoch) || gap.Start < c.head.SealedBytes:
+	case c == nil || t.fromEarlierEpoch(request.Epoch):
+		return nil
+	case gap.Start < c.head.SealedBytes:
+		t.nameGap(c, gap)
 		return nil
 	case gap.Start > c.head.SealedBytes || gap.Length <= 0 || gap.Start+gap.Length > c.head.Position.GetArchiveBytes():
 		return fmt.Errorf("%w: the gap is not the archive's next", ErrMalformed)
@@ -97,6 +100,18 @@ func (t *Tx) leaveGap(request *wire.SealRequest) error {
 	head.Gaps = append(slices.Clone(head.Gaps), gap)
 	t.put(keyHead+c.id, head)
 	return nil
+}
+
+// nameGap notes a damaged object in a gap that is there already, if no gap names one.
+func (t *Tx) nameGap(c *crawlState, gap *wire.Gap) {
+	i := slices.IndexFunc(c.head.Gaps, func(g *wire.Gap) bool { return g.Start == gap.Start && g.Length == gap.Length })
+	if i < 0 || gap.Object == "" || pack.NamedGap(c.head.Gaps) >= 0 {
+		return
+	}
+	head := copyHead(c.head)
+	head.Gaps = slices.Clone(head.Gaps)
+	head.Gaps[i] = gap
+	t.put(keyHead+c.id, head)
 }
 
 // Settle replaces the log of a partition that nobody holds by a copy.

@@ -237,3 +237,8 @@ func (l *Log) Objects(head *wire.Head) []string {
 	}
 	return names
 }
+
+// NamedGap returns the index of the first gap that names a damaged object, or -1.
+func NamedGap(gaps []*wire.Gap) int {
+	return slices.IndexFunc(gaps, func(g *wire.Gap) bool { return g.Object != "" })
+}
