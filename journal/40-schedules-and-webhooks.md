@@ -61,7 +61,7 @@ All of a tenant's webhooks are in one key, so a change of state needs one more c
 
 An event is sent only once the store has witnessed it. With that wait taken out, `TestNoReceiverHearsOfAChangeThatARestoreUndoes` fails.
 
-A webhook gets one request at a time, in order. That bounds the leader's connections, and is what a simple receiver expects. Its price is that a receiver which always refuses one event gets no later ones,
+A webhook gets one request at a time, in order. That bounds the leader's connections, and is what a simple receiver expects. Its price is that a receiver which always refuses one event gets no later ones of that crawl ([at first, of any](bug-H11-webhooks.md)),
 and that one which takes 100 ms gets ten events a second. In the runs above, five receivers were dead or silent until all runs had ended. By then the other five had all of their 3,900 events,
 and the first five had their 6,100 within 19 to 26 s of coming back. That includes waiting for a request that hangs, or for the next try.
 

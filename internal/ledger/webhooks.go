@@ -44,14 +44,14 @@ func (term *Term) BusyWebhooks() map[string]bool {
 	return view(term.ledger, (*rules.State).BusyWebhooks)
 }
 
-// Events returns a webhook and the oldest events that wait for it, once the store has witnessed
-// them. So no receiver hears of a state that the API does not show yet, or that a restore could undo.
-func (term *Term) Events(ctx context.Context, id string) (hook Webhook, events []*wire.Event, err error) {
+// Events returns a webhook and the oldest events that wait for it, but for those of some crawls, once the store has
+// witnessed them. So no receiver hears of a state that the API does not show yet, or that a restore could undo.
+func (term *Term) Events(ctx context.Context, id string, except ...string) (hook Webhook, events []*wire.Event, err error) {
 	term.ledger.mirror.View(func(s *rules.State) {
 		hook, err = s.Webhook(id)
-		events = s.Events(id)
+		events = s.Events(id, except...)
 	})
-	if err == nil {
+	if err == nil && len(events) > 0 {
 		err = term.AwaitWitness(ctx)
 	}
 	return hook, events, err

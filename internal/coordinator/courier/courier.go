@@ -4,6 +4,8 @@
 // nothing but its own events. The courier keeps nothing: an event leaves the ledger only after its
 // receiver has answered with a 2xx, so the next leader at worst sends the last second's events again.
 //
+// A crawl's events are sent in order. If a receiver fails one event for long, that crawl is set aside, so that other crawls' events get through.
+//
 // A receiver may be any site. So a tenant's requests are paced, and all of them together, since it can give one site any number of names.
 // What a tenant has saved up, only one of its webhooks may spend at a time. So a site gets those requests one after another, as fast as it answers.
 package courier
@@ -38,6 +40,8 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// timeout is for one request. A receiver that fails is tried again after at most half of that.
 	timeout = 30 * time.Second
+	// patience is how long all events wait behind one that fails.
+	patience = time.Minute
 	// maxReplyBytes bounds a reply's header, and what is read of its body.
 	maxReplyBytes = 64 << 10
 	// A tenant may make requestsPerSecond, and save up requestBurst of them.
@@ -97,20 +101,48 @@ func (c *courier) newClient() *http.Client {
 func (c *courier) serve(ctx context.Context, id string) {
 	failures, client := 0, c.newClient()
 	defer client.CloseIdleConnections()
+	var (
+		failure   string    // the latest, while its event waits
+		failing   time.Time // since when the first in line has failed
+		aside     []string  // crawls, which take turns at one try in each timeout/2
+		nextAside time.Time
+	)
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		pause = pollInterval
-		hook, events, err := c.term.Events(ctx, id)
+		retried := ""
+		if len(aside) > 0 && !time.Now().Before(nextAside) {
+			retried, aside = aside[0], aside[1:]
+		}
+		hook, events, err := c.term.Events(ctx, id, aside...)
 		if err != nil || len(events) == 0 {
 			continue
 		}
 		n, err := c.sendSome(ctx, client, hook, events)
 		if n > 0 {
-			failures = 0
+			if failures = 0; events[0].Crawl == retried { // The receiver has recovered, so it gets the oldest first again.
+				aside = nil
+			}
 		}
-		failure := ""
-		if err != nil {
-			failure, pause = explain(err), wait.Backoff(failures, time.Second, timeout/2)
+		switch {
+		case err == nil:
+		case events[n].Crawl == retried:
+			aside, nextAside = append(aside, retried), time.Now().Add(timeout/2)
+		case failures > 0 && time.Since(failing) >= patience:
+			aside, failing = append(aside, events[n].Crawl), time.Now()
+			if pause = timeout / 2; len(aside) == 1 {
+				nextAside = time.Now().Add(pause)
+			}
+		default:
+			if failures == 0 {
+				failing = time.Now()
+			}
+			pause = wait.Backoff(failures, time.Second, timeout/2)
 			failures++
+		}
+		if err != nil {
+			failure = explain(err)
+		} else if len(aside) == 0 {
+			failure = ""
 		}
 		// Going on without the ledger would send the same events again and again.
 		_ = wait.Retry(ctx, nil, func() error { return c.term.NoteDelivery(ctx, id, events[:n], failure) }) // it fails only if ctx ends

@@ -3,6 +3,7 @@ package courier_test
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/courier"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -163,9 +165,77 @@ func TestAWebhookGetsLaterEventsWhateverBecameOfOne(t *testing.T) {
 			if !accepted.Load() {
 				breach = errors.New("the second crawl's event has not arrived")
 			}
-			knownbug.Shows(t, bug, breach)
+			if secret == "new" {
+				knownbug.Shows(t, bug, breach)
+			} else if breach != nil {
+				t.Error(breach)
+			}
 		})
 	}
+}
+
+func TestRefusedEventsHoldUpOnlyTheirOwnCrawlsAndAreNotLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		client, l := ledgertest.NewCluster().Client(0), ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
+		var tasks sync.WaitGroup
+		defer func() { cancel(); tasks.Wait(); client.Settle() }()
+		tasks.Go(func() { _ = l.Run(ctx, client) })
+		term := must(l.Lead(ctx, "leader"))
+		hook := must(l.CreateWebhook(ctx, "library", &wire.Webhook{Url: "http://hooks.test/", Secret: "whsec_c2VjcmV0"}, ""))
+
+		var mu sync.Mutex
+		refused, refusals, received := map[string]bool{}, 0, map[string]bool{} // by crawl
+		dialer := must(fetch.NewDialer(fetch.Config{Dial: func(context.Context, string, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			tasks.Go(func() {
+				defer far.Close()
+				var event api.Event
+				if request, err := http.ReadRequest(bufio.NewReader(far)); err != nil || json.NewDecoder(request.Body).Decode(&event) != nil {
+					return
+				}
+				status, id, last := 204, event.Data.ID, event.Data.State == crawl.Cancelled
+				mu.Lock()
+				if refused[id] && !last {
+					status, refusals = 400, refusals+1
+				} else if received[id] != last {
+					t.Errorf("%+v is out of order", event)
+				} else {
+					received[id] = true
+				}
+				mu.Unlock()
+				fmt.Fprintf(far, "HTTP/1.1 %d\r\nConnection: close\r\nContent-Length: 0\r\n\r\n", status)
+			})
+			return near, nil
+		}}))
+		spec := crawl.DefaultSpec()
+		spec.Seeds = []string{"http://a.test/"}
+		runCrawl := func() string { // which makes two events
+			return must(l.Cancel(ctx, must(l.Submit(ctx, "library", spec, "")).ID)).ID
+		}
+		want := func(after time.Duration, crawls, pending int) {
+			t.Helper()
+			time.Sleep(after)
+			now := must(l.Webhook(ctx, hook.Id))
+			mu.Lock()
+			defer mu.Unlock()
+			if len(received) != crawls || now.Pending != pending || (now.Status.GetError() != "") != (pending > 0) || refusals > 100 {
+				t.Fatalf("%d crawls were heard of, after %d refusals; %d events are pending, and the status is %v", len(received), refusals, now.Pending, now.Status)
+			}
+		}
+		for range 3 {
+			refused[runCrawl()] = true
+			runCrawl()
+		}
+		tasks.Go(func() { _ = courier.Run(ctx, term, dialer, "secret") })
+		want(10*time.Minute, 3, 6)
+		runCrawl()
+		want(time.Second, 4, 6)
+		mu.Lock()
+		clear(refused)
+		mu.Unlock()
+		want(17*time.Second, 7, 0)
+	})
 }
 
 func TestASiteThatForbidsUsGetsNoStreamOfWebhooks(t *testing.T) {

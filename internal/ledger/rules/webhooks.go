@@ -163,11 +163,19 @@ func (s *State) BusyWebhooks() map[string]bool {
 	return busy
 }
 
-// Events returns the oldest that wait for a webhook, and no more than one decision can take.
-func (s *State) Events(hook string) (events []*wire.Event) {
-	names := s.webhooks.waiting[hook]
-	for _, name := range names[:min(len(names), KeysPerTxn/2)] {
-		events = append(events, s.webhooks.events[name])
+// Events returns the oldest that wait for a webhook, but for those of some crawls, and no more than one decision can take.
+func (s *State) Events(hook string, except ...string) (events []*wire.Event) {
+	passed := make(map[string]bool, len(except))
+	for _, crawl := range except {
+		passed[crawl] = true
+	}
+	for _, name := range s.webhooks.waiting[hook] {
+		if len(events) == KeysPerTxn/2 {
+			break
+		}
+		if event := s.webhooks.events[name]; !passed[event.Crawl] {
+			events = append(events, event)
+		}
 	}
 	return events
 }
