@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
@@ -48,7 +49,6 @@ func TestTheOperatorsListOfCrawlsNamesOneWhoseRecordIsMissing(t *testing.T) {
 	})
 }
 
-// The store does not tell its folder from that of a crawl whose records are lost.
 func TestAFileThatLandsLongAfterItsCrawlWasDeletedIsDeleted(t *testing.T) {
 	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second, CollectEvery: time.Hour}, func(w *world) {
 		h := w.finish("library", "")
@@ -60,8 +60,26 @@ func TestAFileThatLandsLongAfterItsCrawlWasDeletedIsDeleted(t *testing.T) {
 		}
 		check(store.Write(w.ctx, w.store, archive.Folder(h.id)+h.id+"-000000000000000-late.warc.gz", nil))
 		time.Sleep(7 * time.Hour)
-		left, _ := w.objects(archive.Prefix)
-		knownbug.Shows(w, "H11 (a file that lands after its crawl's deletion)", breachIf(len(left) > 0, "the store has %v", left))
+		if left, _ := w.objects(archive.Prefix); len(left) > 0 {
+			w.Errorf("the store has %v", left)
+		}
+	})
+}
+
+func TestOldTombstonesGoAndNoneCostsACrawlThatExistsItsFiles(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second, CollectEvery: time.Hour}, func(w *world) {
+		restored, lost := w.finish("library", ""), w.finish("library", "")
+		time.Sleep(time.Minute)
+		check(catalog.DeleteRecord(w.ctx, w.store, lost.id, "library"))
+		recent := catalog.Tombstone{ID: restored.id, At: time.Now()}.Name()
+		check(store.Write(w.ctx, w.store, recent, nil))
+		check(store.Write(w.ctx, w.store, catalog.Tombstone{ID: strings.Repeat("z", 21), At: time.Now().AddDate(0, 0, -31)}.Name(), nil))
+		before, _ := w.objects(archive.Prefix)
+		time.Sleep(time.Hour)
+		after, _ := w.objects(archive.Prefix)
+		if left, _ := w.objects("ended/deleted/"); len(before) < 2 || !slices.Equal(before, after) || !slices.Equal(left, []string{recent}) {
+			w.Errorf("of %v the store has %v, and the tombstones %v", before, after, left)
+		}
 	})
 }
 

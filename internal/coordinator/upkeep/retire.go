@@ -17,7 +17,7 @@ import (
 const (
 	retireBatch = 1024
 	// deletionLife is how long the ledger remembers a deletion. The crawl's objects
-	// are removed at once, and again at the end, for uploads that were on their way.
+	// are removed at once, and again at the end, for uploads that were on their way. Later ones are strays (strays.go).
 	deletionLife = time.Hour
 
 	// recheckAfter is how long after a crawl's retirement its files are looked at again,
@@ -100,7 +100,11 @@ func (r *retirer) purge(ctx context.Context) error {
 		}
 	}
 	done, err := forEach(ctx, r.cfg, r.awaitWitnessUnlessFull, due, func(ctx context.Context, id string, d *wire.Deletion) error {
-		return errors.Join(r.deleteFiles(ctx, id, func(string) bool { return true }), catalog.DeleteRecord(ctx, r.cfg.Store, id, d.Tenant))
+		err := errors.Join(r.deleteFiles(ctx, id, func(string) bool { return true }), catalog.DeleteRecord(ctx, r.cfg.Store, id, d.Tenant))
+		if err == nil && expired[id] {
+			err = store.Write(ctx, r.cfg.Store, catalog.Tombstone{ID: id, At: time.Unix(0, d.At)}.Name(), nil)
+		}
+		return err
 	})
 	var forget []string
 	for _, id := range done {

@@ -3,6 +3,7 @@ package upkeep
 import (
 	"context"
 	"errors"
+	"maps"
 	"strings"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	// About seven million objects a day are looked at, and none more often than every strayRest.
 	strayInterval, strayObjects = time.Minute, 5000
 	strayRest                   = 6 * time.Hour
+	// tombstoneLife is how long after a crawl's deletion a file that lands is still deleted.
+	tombstoneLife = 30 * 24 * time.Hour
 )
 
 // A straySweeper goes through the folders of all crawls, slowly. An upload that nobody waits for
@@ -40,34 +43,65 @@ func (s *straySweeper) sweep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = forEach(ctx, s.cfg, s.cfg.Term.AwaitWitness, folders, s.sweepFolder)
+	tombstones, err := catalog.Tombstones(ctx, s.cfg.Store, crawlOf(s.after), crawlOf(last))
+	if err != nil {
+		return err
+	}
+	deleted := map[string]catalog.Tombstone{}
+	for _, t := range tombstones {
+		if folders[t.ID] != nil || time.Since(t.At) > tombstoneLife {
+			deleted[t.ID] = t
+		}
+	}
+	_, err = forEach(ctx, s.cfg, s.cfg.Term.AwaitWitness, deleted, func(ctx context.Context, id string, t catalog.Tombstone) error {
+		if folders[id] == nil {
+			return s.cfg.Store.Delete(ctx, t.Name())
+		}
+		return s.sweepDeleted(ctx, id, folders[id])
+	})
+	maps.DeleteFunc(folders, func(_ string, names []string) bool { return !hasSeveralFiles(names) })
+	_, failed := forEach(ctx, s.cfg, s.cfg.Term.AwaitWitness, folders, s.sweepFolder)
 	if s.after = last; last == "" {
 		s.notBefore = time.Now().Add(strayRest)
 	}
-	return err
+	return errors.Join(err, failed)
 }
 
-// nextFolders returns the objects of the next crawls that have more than one file or volume, and where to go on.
+// crawlOf returns the id in the name of a folder, or of an object in one.
+func crawlOf(name string) string {
+	id, _, _ := strings.Cut(strings.TrimPrefix(name, archive.Prefix), "/")
+	return id
+}
+
+// hasSeveralFiles counts volumes too.
+func hasSeveralFiles(names []string) bool {
+	files := 0
+	for _, name := range names {
+		if strings.HasSuffix(name, ".warc.gz") || strings.Contains(name, "/volume-") {
+			files++
+		}
+	}
+	return files > 1
+}
+
+// nextFolders returns the objects of the next crawls, and where to go on.
 func (s *straySweeper) nextFolders(ctx context.Context) (folders map[string][]string, last string, _ error) {
 	folders = map[string][]string{}
 	var id string
 	var names []string
-	listed, files := 0, 0
+	listed := 0
 	for object, err := range s.cfg.Store.List(ctx, archive.Prefix, s.after) {
 		if err != nil {
 			return nil, "", err
 		}
-		if next, _, _ := strings.Cut(object.Name[len(archive.Prefix):], "/"); next != id {
+		if next := crawlOf(object.Name); next != id {
 			if listed >= strayObjects {
 				return folders, names[len(names)-1], nil
 			}
-			id, names, files = next, nil, 0
+			id, names = next, nil
 		}
 		names, listed = append(names, object.Name), listed+1
-		if strings.HasSuffix(object.Name, ".warc.gz") || strings.Contains(object.Name, "/volume-") {
-			files++
-		}
-		if files > 1 && catalog.IsID(id) {
+		if catalog.IsID(id) {
 			folders[id] = names
 		}
 	}
@@ -89,4 +123,20 @@ func (s *straySweeper) sweepFolder(ctx context.Context, id string, names []strin
 		}
 	}
 	return err
+}
+
+// sweepDeleted is for a crawl that has a tombstone. It spares one that an operator has brought back from a backup.
+func (s *straySweeper) sweepDeleted(ctx context.Context, id string, names []string) error {
+	if _, err := s.cfg.Ledger.Crawl(ctx, id); !errors.Is(err, ledger.ErrRetired) {
+		return err
+	}
+	if _, err := catalog.ReadRecord(ctx, s.cfg.Store, id); !errors.Is(err, ledger.ErrNoCrawl) {
+		return err
+	}
+	for _, name := range names {
+		if err := s.cfg.Store.Delete(ctx, name); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -330,8 +331,12 @@ func TestRetiredCrawlsLeaveTheLedgerAndCanStillBeListedReadAndDeleted(t *testing
 				}
 			}
 		}
-		if records, _ := w.objects("ended/"); len(records) != 2*3*49 { // a record and two marks, with their spares
-			w.Errorf("%d objects for 49 retired crawls", len(records))
+		tombstones := must(catalog.Tombstones(w.ctx, w.store, "", ""))
+		if len(tombstones) != 1 || tombstones[0].ID != doomed.id {
+			w.Errorf("the tombstones are %v, want one for %s", tombstones, doomed.id)
+		}
+		if records, _ := w.objects("ended/"); len(records) != 2*3*49+1 { // a record and two marks, with their spares
+			w.Errorf("%d objects for 49 retired crawls and a deleted one", len(records))
 		}
 	})
 }
