@@ -75,7 +75,10 @@ func (r *Renderer) round(ctx context.Context, job *wire.RenderJob) (*wire.Render
 
 func (j *round) render(ctx context.Context, spec *crawl.Spec) error {
 	document, err := j.archive.record(ctx, j.from.URL)
-	if err != nil {
+	if errors.Is(err, browser.ErrMissing) { // It was committed before the job was sent, so it lies in a gap, or no lookup can find it.
+		j.Incomplete = true
+		return nil
+	} else if err != nil {
 		return err
 	}
 	embeds, err := j.search(document)
