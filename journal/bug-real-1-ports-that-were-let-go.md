@@ -1,6 +1,6 @@
 # Tests named a port that they had let go
 
-**How it showed.** It was found by reading, and no run was seen to fail of it.
+**How it showed.** It was found by reading. Later `TestAnotherSecretIsToldFromNoAnswer`, still without the fix and beside other tests, got a handshake from the port of a server that it had stopped.
 
 **The cause** was in the tests. To start pywb, they asked the system for a free port, closed it, and gave its number to a program that takes a second or more to bind it.
 Meanwhile any test that asked for a free port could be given the same one, and the replay would then have gone to that test's server. Linux gave a closed port
