@@ -69,7 +69,7 @@ func TestNoSlipOfAKeyMakesAPatternForEverything(t *testing.T) {
 	}
 	operator.want(200, "PATCH "+path, `{"scope": {"exclude": ["/a(b|)", "^$", "/x?$", "^(a|)$", "^[^?]*$", ".*(a|)b"]}}`)
 	operator.want(200, "PATCH "+operator.submit(endless), `{"scope": {"exclude": ["^", "^.*$", ".", "(?s).*"]}}`)
-	operator.want(200, "PATCH "+path, `{"scope": {"exclude": [".*"]}}`)
+	operator.want(200, "PATCH "+operator.submit(endless), `{"scope": {"exclude": [".*"]}}`) // Each of the three ends its crawl.
 }
 
 func TestBodyOfCountlessFaultsIsRefusedBeforeItIsDecoded(t *testing.T) {

@@ -89,8 +89,8 @@ func TestAClientOutlivesItsMembersIdentity(t *testing.T) {
 	}
 }
 
+// It is not parallel, since etcd gives up after some seconds, which a dozen clusters beside it could use up.
 func TestALargeTransactionFits(t *testing.T) {
-	t.Parallel()
 	var puts []clientv3.Op
 	for i := range 4096 {
 		puts = append(puts, clientv3.OpPut(fmt.Sprint(i), strings.Repeat("v", 2000)))
