@@ -27,6 +27,8 @@ type response struct {
 	earlier index.Entry  // of its URL in the crawl's base; empty if there is none
 	slow    bool         // it has a goroutine of its own, and must take turns at the CPU itself
 
+	processed chan struct{} // unless nil, it is closed once the page has been delivered or dropped
+
 	disk      *bulkhead.Allocation
 	memory    *bulkhead.Charge
 	workspace *bulkhead.Seat // nil unless it keeps one until it is delivered
@@ -106,6 +108,9 @@ func (p *Pipeline) process(r *response) {
 			r.workspace.Leave()
 		}
 		records.close()
+		if r.processed != nil {
+			close(r.processed)
+		}
 	}()
 	page := Page{Result: p.read(r, records), Retried: r.task.Retry}
 	r.Close()

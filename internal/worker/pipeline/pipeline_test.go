@@ -65,6 +65,29 @@ func TestRobotsFileBecomesRules(t *testing.T) {
 	})
 }
 
+// A crawl that has no rules yet wants no turn, so a shared host would go to another.
+func TestVisitForARobotsFileWaitsBrieflyForItsRulesAndHoldsNoSlot(t *testing.T) {
+	for took, wantEnds := range map[time.Duration]int{rulesWait / 2: 0, 2 * rulesWait: 1} {
+		withRig(t, ample(t), html(""), func(t *testing.T, r *rig) {
+			p := r.crawl("c")
+			p.onDeliver = func(Page) {
+				time.Sleep(took)
+				var open int
+				r.Slots.change(func(time.Time) { open = p.flow.Running() })
+				p.mu.Lock()
+				defer p.mu.Unlock()
+				if len(p.ends) != wantEnds || open != 0 {
+					t.Errorf("when the rules came, after %v, %d visits had ended and %d slots were held", took, len(p.ends), open)
+				}
+			}
+			p.visit(t.Context(), 0, "/robots.txt")
+			if pages, ends := p.finish(); len(pages) != 1 || len(ends) != 1 || ends[0].QuietNs != int64(min(took, rulesWait)) {
+				t.Errorf("rules that took %v gave %d pages, and the ends %v", took, len(pages), ends)
+			}
+		})
+	}
+}
+
 // incompressible answers with a file whose records do not fit in memory.
 func incompressible() (string, http.HandlerFunc) {
 	body := make([]byte, 2*pack.LargeBytes)

@@ -21,8 +21,12 @@ import (
 	"github.com/harborlight/fairshare/internal/worker/crash"
 )
 
-// memoryWait is how long a visit waits for memory. After that its host may do better on another worker.
-const memoryWait = 500 * time.Millisecond
+const (
+	// memoryWait is how long a visit waits for memory. After that its host may do better on another worker.
+	memoryWait = 500 * time.Millisecond
+	// rulesWait is how long a visit waits for its robots.txt to be read. Other crawls may be waiting for the host.
+	rulesWait = 100 * time.Millisecond
+)
 
 // A visit is the state of one running wire.Visit.
 type visit struct {
@@ -153,9 +157,11 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 		v.end.Failure = p.badResponse(v, r)
 	default:
 		v.end.Tried++
-		if !task.Robots { // It is often a static file, and much faster than the site's pages.
-			v.end.FirstByteNs = int64(r.FirstByte)
+		if task.Robots {
+			p.captureRules(v, r)
+			return true
 		}
+		v.end.FirstByteNs = int64(r.FirstByte) // Not that of robots.txt, which is often a static file, and much faster than the site's pages.
 		p.goodResponse(r)
 		return true
 	}
@@ -166,10 +172,20 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 	return false
 }
 
+// captureRules saves a robots.txt, and keeps the turn until its rules have been delivered. Until then the crawl wants
+// nothing of the host, so it would lose its place there, perhaps to a long download.
+func (p *Pipeline) captureRules(v *visit, r *response) {
+	processed := make(chan struct{})
+	r.processed = processed
+	p.capture(r)
+	p.swapSlot(v, nil)
+	p.await(v, processed, rulesWait)
+}
+
 // goodResponse saves a response, unless it only tests whether we keep cookies. A URL has one
 // record, which would then be a redirect to itself and not the page.
 func (p *Pipeline) goodResponse(r *response) {
-	if len(r.cookies) == 0 || r.task.Repeated || r.task.Robots || capture.RedirectTarget(r.Exchange) != r.URL {
+	if len(r.cookies) == 0 || r.task.Repeated || capture.RedirectTarget(r.Exchange) != r.URL {
 		p.capture(r)
 		return
 	}
