@@ -48,7 +48,12 @@ require github.com/tdewolff/parse/v2 v2.8.20
 
 require github.com/robfig/cron/v3 v3.0.1
 
-require github.com/standard-webhooks/standard-webhooks/libraries v1.3.0
+require (
+	github.com/standard-webhooks/standard-webhooks/libraries v1.3.0
+	github.com/zmap/zcrypto v0.0.0-20260725024403-2c658ce3c66f
+)
+
+require github.com/weppos/publicsuffix-go v0.50.4-0.20260715080728-6ed62ce99a4a // indirect
 
 require (
 	github.com/anishathalye/porcupine v1.3.1
@@ -97,7 +102,7 @@ require (
 	go.opentelemetry.io/proto/otlp v1.11.0 // indirect
 	go.uber.org/multierr v1.11.0 // indirect
 	go.yaml.in/yaml/v2 v2.4.4 // indirect
-	golang.org/x/crypto v0.60.0 // indirect
+	golang.org/x/crypto v0.60.0
 	google.golang.org/genproto/googleapis/api v0.0.0-20260817212433-ac3dfec99bb1 // indirect
 	google.golang.org/genproto/googleapis/rpc v0.0.0-20260817212433-ac3dfec99bb1 // indirect
 	gopkg.in/ini.v1 v1.67.3 // indirect

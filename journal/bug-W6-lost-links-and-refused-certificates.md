@@ -19,7 +19,21 @@ The tests are `TestWhatBrowsersLoadIsFoundInOddDocuments`, `TestStatusLinesAreRe
 **Certificates.** Go refuses negative serial numbers, RSA keys under 1,024 bits and SHA-1 handshakes even when it verifies nothing. `go.mod` now allows them (`TestTheCertificatesOfNeglectedSitesAreAccepted`).
 That holds for the whole program, so [whatever verifies its peer refuses them again](bug-web-2-weak-certificates.md).
 
-**Still open,** each with a test that is expected to fail: a site that has only DHE ciphers, and a certificate with a name that is not ASCII. `crypto/tls` has no DHE, and no setting or hook before it parses the chain, and the handshake covers those bytes, so they cannot be mended on the way. We tried zcrypto, a library for research that has its own parser, and DHE too. Before any hook is called it checks a certificate's own signature, with a key of any size. One of 12 KB took 13 s of CPU, which nothing can cancel, and twice the size costs six times as much. That would let any site stop a worker. The crawl warns that the site failed.
+**Only DHE ciphers, or a certificate with a name that is not ASCII.** `crypto/tls` has no DHE, and no setting or hook before it parses the chain. The handshake covers those bytes, so they cannot be mended on the way.
+After either failure we now connect again with zcrypto, a library for research that has DHE and a lenient parser (`internal/web/fetch/legacy.go`). Its authors advise against relying on it for security.
+Crawls verify no certificate anyway, and nothing else uses it.
+
+We had rejected it once. Before any hook is called it checks a certificate's own signature, with a key of any size: one of 12 KB took 13 s of CPU, which nothing can cancel.
+But up to TLS 1.2 a site's certificates and its prime come in the clear. So the second connection offers no later version, and never renegotiates. We read the site's whole hello first, and pass it on
+only if it has at most eight certificates, and no key or prime of much over 4,096 bits. A worker computes one such handshake at a time, and that turn includes no wait for the network.
+
+The tests are `TestACertificateWithANameThatIsNotASCIIIsAccepted`, `TestASiteWithOnlyDHECiphersIsFetched`, `TestCostlyCertificatesNeverReachZcrypto`, `TestACostlyPrimeIsFoundHoweverItIsSplit`
+and `TestASlowSiteDoesNotKeepTheTurnAtOldHandshakes`. By hand, it also fetched from `openssl s_server` with four DHE ciphers, under TLS 1.0 and 1.2, and with such a certificate.
+A request on a new connection took about 120 ms with DHE and 4,096 bits, for both ends together, and the connection is kept. A site that has no cipher in common with us now sees two connections for each try.
+The program grows by 1 MB, and allocates 1.5 MB more when it starts.
+
+**Still open:** such a certificate at a site that speaks only TLS 1.3 (`TestAnOddCertificateIsAcceptedFromASiteWithOnlyTLS13`). That version encrypts the certificates, so only the library sees their keys before it computes with them.
+A fix needs a fork of one of the two libraries. Without one, any site could stop a worker, which is worse than the bug. Larger keys and longer chains are refused on the second connection for the same reason. The crawl warns that the site failed.
 
 **The cost.** Responses of type `text/plain` are now decoded, to see whether they are style sheets.
 

@@ -41,6 +41,7 @@ type dialer struct {
 	tls      *tls.Config
 	sessions *lru.Cache
 	heavy    chan struct{} // holds a token while a heavy connection is open
+	legacy   chan struct{} // holds a token while zcrypto computes a handshake
 }
 
 func newDialer(cfg Config) (*dialer, error) {
@@ -57,6 +58,7 @@ func newDialer(cfg Config) (*dialer, error) {
 		tls:      newTLSConfig(),
 		sessions: lru.New(sessionsBytes),
 		heavy:    make(chan struct{}, 1),
+		legacy:   make(chan struct{}, 1),
 	}
 	if !d.virtual {
 		d.dial = systemDial()
@@ -76,14 +78,27 @@ func (d *dialer) connect(ctx context.Context, to line, deadline time.Time) (*con
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	to.origin = strings.Clone(to.origin) // The pool and the caches outlive the URL.
-	c, err := d.connectOnce(ctx, to, nil)
-	if errors.Is(err, errHeavy) {
-		return d.connectHeavy(ctx, to)
+	c, err := d.connectWith(ctx, to, d.secure)
+	if usual := err; usual != nil && needsLegacy(usual) {
+		if c, err = d.connectWith(ctx, to, d.secureLegacy); err != nil {
+			err = fmt.Errorf("%w; and with older TLS: %w", usual, err)
+		}
 	}
 	return c, err
 }
 
-func (d *dialer) connectOnce(ctx context.Context, to line, releaseHeavy func()) (*conn, error) {
+// A handshake puts TLS on a new connection to a host.
+type handshake func(ctx context.Context, c *conn, host string) error
+
+func (d *dialer) connectWith(ctx context.Context, to line, secure handshake) (*conn, error) {
+	c, err := d.connectOnce(ctx, to, secure, nil)
+	if errors.Is(err, errHeavy) {
+		return d.connectHeavy(ctx, to, secure)
+	}
+	return c, err
+}
+
+func (d *dialer) connectOnce(ctx context.Context, to line, secure handshake, releaseHeavy func()) (*conn, error) {
 	host, port := hostAndPort(to.origin)
 	socket, err := d.open(ctx, host, port)
 	if err != nil {
@@ -98,7 +113,7 @@ func (d *dialer) connectOnce(ctx context.Context, to line, releaseHeavy func()) 
 		c.raw, _ = system.SyscallConn() // Without it, a stale connection merely costs a try.
 	}
 	if isHTTPS(to.origin) {
-		if err := d.secure(ctx, c, host); err != nil {
+		if err := secure(ctx, c, host); err != nil {
 			c.close()
 			return nil, err
 		}

@@ -274,27 +274,6 @@ func TestTheCertificatesOfNeglectedSitesAreAccepted(t *testing.T) {
 	}
 }
 
-// crypto/tls parses a chain that it does not verify, and has no setting for this.
-func TestACertificateWithANameThatIsNotASCIIIsAccepted(t *testing.T) {
-	certificate := selfSigned(t, x509.Certificate{DNSNames: []string{"bucher.test"}}, nil)
-	certificate.Certificate[0] = bytes.Replace(certificate.Certificate[0], []byte("bucher"), []byte("b\xfccher"), 1)
-	_, err := secureClient(t, Config{}, presenting(certificate), echoPath).Do(t.Context(), Request{URL: "https://a.test/"})
-	knownbug.Shows(t, "W6", err)
-}
-
-// crypto/tls has no such cipher, so the site can only look for one, as a real one does.
-func TestASiteWithOnlyDHECiphersIsOfferedOne(t *testing.T) {
-	config := presenting(selfSigned(t, x509.Certificate{}, nil))
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if !slices.ContainsFunc(hello.CipherSuites, func(id uint16) bool { return slices.Contains([]uint16{0x33, 0x39, 0x67, 0x6b, 0x9e, 0x9f}, id) }) {
-			return nil, errors.New("no cipher in common")
-		}
-		return nil, nil
-	}
-	_, err := secureClient(t, Config{}, config, echoPath).Do(t.Context(), Request{URL: "https://a.test/"})
-	knownbug.Shows(t, "W6", err)
-}
-
 func TestOfTwoResponsesOnAKeptConnectionNeitherIsBelieved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &site{}

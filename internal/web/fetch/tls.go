@@ -32,7 +32,7 @@ const (
 var (
 	errHeavy = errors.New("the site's certificates are very large")
 	// errHeavyWait is no fault of the site's.
-	errHeavyWait = errors.New("another site with very large certificates kept this one waiting")
+	errHeavyWait = errors.New("another site with very costly certificates kept this one waiting")
 )
 
 // newTLSConfig accepts any certificate, and old protocols and ciphers: the neglected sites are
@@ -54,14 +54,14 @@ func newTLSConfig() *tls.Config {
 }
 
 // connectHeavy waits until the worker has no heavy connection, and opens one.
-func (d *dialer) connectHeavy(ctx context.Context, to line) (*conn, error) {
+func (d *dialer) connectHeavy(ctx context.Context, to line, secure handshake) (*conn, error) {
 	select {
 	case d.heavy <- struct{}{}:
 	case <-ctx.Done():
 		return nil, errHeavyWait
 	}
 	release := sync.OnceFunc(func() { <-d.heavy })
-	c, err := d.connectOnce(ctx, to, release)
+	c, err := d.connectOnce(ctx, to, secure, release)
 	if err != nil {
 		release()
 	}

@@ -1,0 +1,218 @@
+package fetch
+
+// This file speaks TLS with the sites that crypto/tls cannot: those with only DHE ciphers, or with a certificate that it
+// will not parse. zcrypto can, but it computes with numbers of whatever size a site sends, for minutes, and nothing cancels
+// that. Up to TLS 1.2 those numbers come in the clear, so they are measured before it gets them.
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/asn1"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"reflect"
+	"slices"
+	"strings"
+
+	ztls "github.com/zmap/zcrypto/tls"
+	zx509 "github.com/zmap/zcrypto/x509"
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// These let keys and primes of 4,096 bits pass. Each certificate may be checked against all the others.
+const (
+	maxLegacyKeyBytes     = 600
+	maxLegacyPrimeBytes   = 513
+	maxLegacyCertificates = 8
+)
+
+// The types of records and of handshake messages, from RFC 5246.
+const (
+	alertRecord     = 21
+	handshakeRecord = 22
+
+	certificateMessage = 11
+	keyExchangeMessage = 12
+	helloDoneMessage   = 14
+)
+
+var (
+	errCostlyHandshake = errors.New("the site's keys are too large, or too many")
+	errOddHandshake    = errors.New("the site's handshake is malformed")
+)
+
+// needsLegacy reports whether zcrypto may succeed where a handshake has failed. crypto/tls exports none of these errors.
+func needsLegacy(err error) bool {
+	text := err.Error()
+	return strings.Contains(text, "tls: failed to parse certificate from server") ||
+		strings.HasSuffix(text, "remote error: tls: handshake failure") || strings.HasSuffix(text, "remote error: tls: insufficient security level")
+}
+
+func newLegacyConfig(host string, usual []uint16) *ztls.Config {
+	dhe := []uint16{
+		ztls.TLS_DHE_RSA_WITH_AES_128_GCM_SHA256, ztls.TLS_DHE_RSA_WITH_AES_256_GCM_SHA384, ztls.TLS_DHE_RSA_WITH_CHACHA20_POLY1305_SHA256,
+		ztls.TLS_DHE_RSA_WITH_AES_128_CBC_SHA256, ztls.TLS_DHE_RSA_WITH_AES_256_CBC_SHA256,
+		ztls.TLS_DHE_RSA_WITH_AES_128_CBC_SHA, ztls.TLS_DHE_RSA_WITH_AES_256_CBC_SHA, ztls.TLS_DHE_RSA_WITH_3DES_EDE_CBC_SHA,
+	}
+	return &ztls.Config{
+		ServerName:         host,
+		InsecureSkipVerify: true,
+		RootCAs:            zx509.NewCertPool(), // It builds chains all the same, and would load the system's roots.
+		CurvePreferences:   []ztls.CurveID{ztls.X25519, ztls.CurveP256, ztls.CurveP384, ztls.CurveP521},
+		MinVersion:         ztls.VersionTLS10,
+		MaxVersion:         ztls.VersionTLS12,     // Later versions encrypt the certificates,
+		Renegotiation:      ztls.RenegotiateNever, // and so does a second handshake.
+		CipherSuites:       slices.Concat(usual, dhe),
+		ForceSuites:        true, // Otherwise it offers no DHE.
+		NextProtos:         []string{"http/1.1"},
+	}
+}
+
+// secureLegacy is like secure, but uses zcrypto.
+func (d *dialer) secureLegacy(ctx context.Context, c *conn, host string) (err error) {
+	config, records := newLegacyConfig(host, d.tls.CipherSuites), &recordReader{Conn: c.socket, limit: maxHandshakeBytes}
+	if c.releaseHeavy != nil {
+		records.limit = maxBufferBytes
+	} else {
+		config.VerifyConnection = func(state ztls.ConnectionState) error {
+			// zcrypto keeps a log of the handshake too.
+			if c.chainBytes = 2*records.received + heldBy(reflect.ValueOf(state.PeerCertificates), 6); c.chainBytes > maxChainBytes {
+				return errHeavy
+			}
+			return nil
+		}
+	}
+	screened := &screenedConn{Conn: records, turn: d.legacy, cancelled: ctx.Done()}
+	stop := context.AfterFunc(ctx, func() { c.socket.Close() })
+	defer func() {
+		if screened.endTurn(); recover() != nil { // It is a library for research, and the site may be hostile.
+			err = errOddHandshake
+		}
+		if !stop() && !errors.Is(err, errHeavyWait) {
+			err = ctx.Err()
+		}
+		if err != nil {
+			err = fmt.Errorf("TLS handshake: %w", err)
+		}
+	}()
+	secure := ztls.Client(screened, config)
+	if err := secure.Handshake(); err != nil {
+		return err
+	}
+	c.stream, c.records, records.limit = secure, records, 0
+	return nil
+}
+
+// A screenedConn gives out nothing of a site's hello until all of it has been checked. A worker then computes one
+// answer at a time. That turn ends before the answer is written, so no site can make it last by being slow.
+type screenedConn struct {
+	net.Conn
+	turn      chan struct{}
+	cancelled <-chan struct{}
+	hasTurn   bool
+	rest      io.Reader // nil until the hello has passed
+}
+
+func (s *screenedConn) Read(p []byte) (int, error) {
+	if s.rest == nil {
+		var hello bytes.Buffer
+		if err := screenHandshake(io.TeeReader(s.Conn, &hello)); err != nil {
+			return 0, err
+		}
+		select {
+		case s.turn <- struct{}{}:
+		case <-s.cancelled:
+			return 0, errHeavyWait
+		}
+		s.hasTurn, s.rest = true, &hello
+	}
+	if n, _ := s.rest.Read(p); n > 0 {
+		return n, nil
+	}
+	s.endTurn()
+	return s.Conn.Read(p)
+}
+
+func (s *screenedConn) Write(p []byte) (int, error) {
+	s.endTurn()
+	return s.Conn.Write(p)
+}
+
+func (s *screenedConn) endTurn() {
+	if s.hasTurn {
+		<-s.turn
+		s.hasTurn = false
+	}
+}
+
+// screenHandshake reads records up to the message that ends the site's hello. No certificate or key is accepted after that.
+func screenHandshake(r io.Reader) error {
+	var messages cryptobyte.String
+	for {
+		var header [5]byte
+		if _, err := io.ReadFull(r, header[:]); err != nil {
+			return err
+		}
+		record := make([]byte, int(header[3])<<8|int(header[4]))
+		if _, err := io.ReadFull(r, record); err != nil {
+			return err
+		}
+		switch {
+		case header[0] == handshakeRecord:
+			messages = append(messages, record...)
+		case header[0] != alertRecord || len(record) != 2:
+			return errOddHandshake
+		case record[0] != 1: // It is no mere warning.
+			return tls.AlertError(record[1])
+		}
+		var kind uint8
+		var body cryptobyte.String
+		for rest := messages; rest.ReadUint8(&kind) && rest.ReadUint24LengthPrefixed(&body); messages = rest {
+			if err := screenMessage(kind, body); err != nil || kind == helloDoneMessage {
+				return err
+			}
+		}
+	}
+}
+
+func screenMessage(kind uint8, body cryptobyte.String) error {
+	var first cryptobyte.String
+	switch kind {
+	case certificateMessage:
+		if !body.ReadUint24LengthPrefixed(&first) {
+			return errOddHandshake
+		}
+		return screenChain(first)
+	case keyExchangeMessage:
+		// With DHE it begins with the prime. With a curve its first bytes, read as a length, exceed the message.
+		if body.ReadUint16LengthPrefixed(&first) && len(first) > maxLegacyPrimeBytes {
+			return errCostlyHandshake
+		}
+	}
+	return nil
+}
+
+func screenChain(chain cryptobyte.String) error {
+	for n := 1; !chain.Empty(); n++ {
+		var der cryptobyte.String
+		var certificate struct {
+			Signed struct {
+				Version                                           int `asn1:"optional,explicit,default:0,tag:0"`
+				Serial, Algorithm, Issuer, Validity, Subject, Key asn1.RawValue
+			}
+		}
+		if !chain.ReadUint24LengthPrefixed(&der) {
+			return errOddHandshake
+		}
+		if _, err := asn1.Unmarshal(der, &certificate); err != nil {
+			return errOddHandshake
+		}
+		if n > maxLegacyCertificates || len(certificate.Signed.Key.Bytes) > maxLegacyKeyBytes {
+			return errCostlyHandshake
+		}
+	}
+	return nil
+}

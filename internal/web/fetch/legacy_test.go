@@ -1,0 +1,173 @@
+package fetch
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"io"
+	"math/big"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	ztls "github.com/zmap/zcrypto/tls"
+	zx509 "github.com/zmap/zcrypto/x509"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
+)
+
+func withOddName(t *testing.T, key crypto.Signer) tls.Certificate {
+	certificate := selfSigned(t, x509.Certificate{DNSNames: []string{"bucher.test"}}, key)
+	certificate.Certificate[0] = bytes.Replace(certificate.Certificate[0], []byte("bucher"), []byte("b\xfccher"), 1)
+	return certificate
+}
+
+func newRSAKey(t *testing.T) *rsa.PrivateKey {
+	key, err := rsa.GenerateKey(rand.Reader, 1024)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return key
+}
+
+// crypto/tls parses a chain that it does not verify, and has no setting for this.
+func TestACertificateWithANameThatIsNotASCIIIsAccepted(t *testing.T) {
+	curved, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, key := range []crypto.Signer{nil, curved, newRSAKey(t)} {
+		client := secureClient(t, Config{}, presenting(withOddName(t, key)), echoPath)
+		if got := text(mustFetch(t, client, Request{URL: "https://a.test/page"}).Payload()); got != "/page" {
+			t.Errorf("with %T, got %q", key, got)
+		}
+	}
+}
+
+// TLS 1.3 encrypts the certificates, so nothing can measure their keys before zcrypto computes with them.
+func TestAnOddCertificateIsAcceptedFromASiteWithOnlyTLS13(t *testing.T) {
+	config := presenting(withOddName(t, nil))
+	config.MinVersion = tls.VersionTLS13
+	_, err := secureClient(t, Config{}, config, echoPath).Do(t.Context(), Request{URL: "https://a.test/"})
+	knownbug.Shows(t, "W6", err)
+}
+
+func TestASiteWithOnlyDHECiphersIsFetched(t *testing.T) {
+	key := newRSAKey(t)
+	theirKey, err := zx509.ParsePKCS1PrivateKey(x509.MarshalPKCS1PrivateKey(key))
+	if err != nil {
+		t.Fatal(err)
+	}
+	listener, err := ztls.Listen("tcp", "127.0.0.1:0", &ztls.Config{
+		Certificates: []ztls.Certificate{{Certificate: selfSigned(t, x509.Certificate{}, key).Certificate, PrivateKey: theirKey}},
+		CipherSuites: []uint16{ztls.TLS_DHE_RSA_WITH_AES_128_GCM_SHA256}, MaxVersion: ztls.VersionTLS12,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	var connections atomic.Int32
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			connections.Add(1)
+			go func() {
+				defer conn.Close()
+				in := bufio.NewReader(conn)
+				for request, err := http.ReadRequest(in); err == nil; request, err = http.ReadRequest(in) {
+					io.WriteString(conn, responseWith(request.URL.Path))
+				}
+			}()
+		}
+	}()
+	client := newClient(t, Config{ConnectTo: []string{"*.test=" + listener.Addr().String()}})
+	for _, path := range []string{"/1", "/2", "/3"} {
+		if got := text(mustFetch(t, client, Request{URL: "https://a.test" + path}).Payload()); got != path {
+			t.Errorf("got %q for %s", got, path)
+		}
+	}
+	if n := connections.Load(); n != 2 {
+		t.Errorf("%d connections, want one that failed and one that was kept", n)
+	}
+}
+
+func TestCostlyCertificatesNeverReachZcrypto(t *testing.T) {
+	huge := new(big.Int).Lsh(big.NewInt(1), 8*maxLegacyKeyBytes)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	costly, err := x509.CreateCertificate(rand.Reader, template, template, &rsa.PublicKey{N: huge, E: 3}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	odd := withOddName(t, nil)
+	for name, chain := range map[string][][]byte{"a large key": {odd.Certificate[0], costly}, "a long chain": slices.Repeat(odd.Certificate, maxLegacyCertificates+1)} {
+		client := secureClient(t, Config{}, presenting(tls.Certificate{Certificate: chain, PrivateKey: odd.PrivateKey}), echoPath)
+		if _, err := client.Do(t.Context(), Request{URL: "https://a.test/"}); !errors.Is(err, errCostlyHandshake) || CauseOf(err) != BadAnswer {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// helloWithPrime returns a key exchange and the end of a hello, in records of that size.
+func helloWithPrime(primeBytes, recordBytes int) (records []byte) {
+	size := 2 + primeBytes
+	messages := slices.Concat([]byte{keyExchangeMessage, 0, byte(size >> 8), byte(size), byte(primeBytes >> 8), byte(primeBytes)}, make([]byte, primeBytes), []byte{helloDoneMessage, 0, 0, 0})
+	for part := range slices.Chunk(messages, recordBytes) {
+		records = slices.Concat(records, []byte{handshakeRecord, 3, 3, byte(len(part) >> 8), byte(len(part))}, part)
+	}
+	return records
+}
+
+func TestACostlyPrimeIsFoundHoweverItIsSplit(t *testing.T) {
+	warning := []byte{alertRecord, 3, 3, 0, 2, 1, 112}
+	for _, recordBytes := range []int{1, 5, 16 << 10} {
+		for primeBytes, want := range map[int]error{maxLegacyPrimeBytes: nil, maxLegacyPrimeBytes + 1: errCostlyHandshake, 3 << 8: errCostlyHandshake} {
+			if err := screenHandshake(bytes.NewReader(slices.Concat(warning, helloWithPrime(primeBytes, recordBytes)))); err != want {
+				t.Errorf("a prime of %d bytes in records of %d: %v", primeBytes, recordBytes, err)
+			}
+		}
+	}
+}
+
+func TestASlowSiteDoesNotKeepTheTurnAtOldHandshakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ours, theirs := net.Pipe()
+		defer ours.Close()
+		hello := helloWithPrime(1, 100)
+		screened := &screenedConn{Conn: ours, turn: make(chan struct{}, 1)}
+		want := func(turns int, when string) {
+			if synctest.Wait(); len(screened.turn) != turns {
+				t.Errorf("it has %d turns %s", len(screened.turn), when)
+			}
+		}
+		go io.ReadFull(screened, make([]byte, len(hello)))
+		theirs.Write(hello[:len(hello)-1])
+		want(0, "before the hello is whole")
+		theirs.Write(hello[len(hello)-1:])
+		want(1, "while it computes")
+		go screened.Write([]byte("answer"))
+		want(0, "while the site does not read")
+	})
+}
+
+func TestAnOldHandshakeThatHangsEndsWithItsContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ours, theirs := net.Pipe()
+		go io.Copy(io.Discard, theirs)
+		ctx, cancel := context.WithTimeout(t.Context(), ConnectTimeout)
+		defer cancel()
+		if err := newClient(t, Config{}).dialer.secureLegacy(ctx, &conn{socket: ours}, "a.test"); !errors.Is(err, context.DeadlineExceeded) {
+			t.Error(err)
+		}
+	})
+}
