@@ -11,11 +11,34 @@ Not fetching deeper pages during a retry would leave nothing to show that the ho
 **Fix.** Deeper pages are fetched and saved, but their links wait until the page that failed has an outcome. They are committed in the log meanwhile. This applies where `max_depth` is below its default,
 for two minutes, and for 512 KiB of links.
 
-**What is left.** Longer trouble, and pages that overtake each other without any failure, on several hosts or connections. `TestTroubleOfAnyLengthDoesNotChangeWhatMaxDepthLetsIn` and
-`TestASeedsTargetIsASeedAlthoughItWasSavedBefore` are expected to fail.
-
 **Tests.** `TestPassingTroubleDoesNotChangeWhatMaxDepthLetsIn` and `TestLinksThatWaitForAPageThatAlwaysFailsAreFollowedInTheEnd` in `internal/partition`, and `TestBorrowerPassesOnEveryLinkOfARetriedPage` in `internal/worker/hold`.
 
 **Cost.** In such a crawl a failure can put the next level off by a few seconds, and by two minutes at worst. The log has a new field.
 
 It was checked independently with hundreds of crawls that had a low `max_depth` beside bad pages, and by reading how held links meet limits and changes of holder. Nothing more was found.
+
+## Pages that overtake each other
+No failure is needed. We simulated 100 random sites of 120 pages, whose answers took from 50 ms to 4 s, with `max_depth` 4, and compared each crawl with the shortest ways.
+
+| incomplete crawls of 100, and their mean time | before | now | if each level waited for all of itself |
+|---|---|---|---|
+| one connection | 0, 22.6 s | 0, 22.6 s | 0, 22.6 s |
+| four connections | 74, 7.6 s | 0, 8.3 s | 0, 9.8 s |
+| four connections, and one page takes a minute | 96, 63 s | 0, 67 s | 0, 69 s |
+| four hosts | 81, 22.3 s | 0, 23.8 s | 0, 27.1 s |
+| one connection, and a tenth of the pages redirect | 48, 22.7 s | 33, 23.0 s | 0, 23.2 s |
+
+**Fix.** Links now also wait for any shallower page that is on a loan, or next in the queue of a host that is well. A borrower leaves out a repeated link only if it was found at the same depth.
+The tests are `TestPagesThatOvertakeEachOtherDoNotChangeWhatMaxDepthLetsIn`, `TestLinksStopWaitingForASlowPageOnceTooManyHave` and `TestBorrowerPassesALinkOnAgainForAPageThatADeeperOneHasOvertaken`.
+
+**Cost.** With a `max_depth` below 20, a fast host runs at most one level ahead of a slow one. That ends when links have waited for two minutes, or 512 KiB of them have, so a large crawl pays once for each holder. No format changed.
+
+## What is left
+Each case has a test that is expected to fail. All could be mended, but we judged each fix that we tried to cost more than it gains.
+
+- **A redirect adds no depth,** so its target belongs before the links of its own level (`TestARedirectsTargetHasItsDepthAlthoughALinkFoundItFirst`, and `TestASeedsTargetIsASeedAlthoughItWasSavedBefore` for seeds).
+  The last column above mends the first, by holding every page's links until its level is done. But then one seed that hangs stops the links of all the others, `discovered` lags by a level in every such crawl,
+  and each commit writes the level's links again. At the default delay a level of 120 pages already outlasts the two minutes, so only small crawls would gain.
+- **Trouble of over two minutes** (`TestTroubleOfAnyLengthDoesNotChangeWhatMaxDepthLetsIn`). We let links wait for an hour. A crawl with one page that always answers 429 then took 122 minutes where it takes 64,
+  since it stood still for the first hour. With a limit on its duration it would lose far more pages than the bug costs.
+- **Crawls that outgrow the bounds.** Waiting cannot be exact in bounded memory. That takes a depth for each URL in the seen-set, and reading saved pages back from the archive. We have not built that.

@@ -1,10 +1,11 @@
 package partition
 
-// This file keeps passing trouble from changing what max_depth lets in. A URL keeps the depth at which it is first
-// found. So while a page that has failed may yet be served, the links of deeper pages are held back, and its own go first.
+// This file keeps the order in which pages are served from changing what max_depth lets in. A URL keeps the depth at which it is first
+// found. So while a page is queued, is being fetched, or has failed and may yet be served, the links of deeper pages are held back, and its own go first.
 // The deeper pages themselves are fetched and saved meanwhile, and their links are committed with them.
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -21,23 +22,45 @@ const (
 	holdAfterMove = 3 * time.Second
 	// From the default on, max_depth only ends traps, and is not worth a wait.
 	unboundDepth = 20
+	// The queues of a crawl's hosts are looked at for each page, unless it has more hosts than this.
+	maxOrderedHosts = 256
 
 	heldPageBytes = 150 // beside its URL and its links
 )
 
 type depths struct {
 	awaited map[*task]time.Time // pages that have failed, and until when links wait for each
+	lent    [unboundDepth]int   // pages on loans, by their depth
 	held    []*wire.HeldPage
 	bytes   int64
 	crowded bool      // the tenant has no memory for more
 	changed bool      // since the last commit
 	movedAt time.Time // when this holder took over
+	// Links have waited for too long, or too many have. From then on they wait only for pages that have
+	// failed. Otherwise a large crawl with one slow host would write all that wait with each of its commits.
+	outgrown bool
+}
+
+// MindsDepth reports whether the crawl's max_depth is low enough for links to wait.
+func (t *Terms) MindsDepth() bool { return t.Spec.Scope.MaxDepth < unboundDepth }
+
+// noteLent has deeper pages' links wait for a task that is being lent, unless it is a probe.
+func (d *depths) noteLent(t *task) {
+	if t.ordered = t.lookup == nil && !t.host.troubled() && !t.item.IsEmbed() && t.item.Depth < unboundDepth; t.ordered {
+		d.lent[t.item.Depth]++
+	}
+}
+
+func (d *depths) noteReturned(t *task) {
+	if t.ordered {
+		d.lent[t.item.Depth]--
+	}
 }
 
 // awaitPage has deeper pages' links wait for one that has failed, unless its site has never answered.
 func (p *Partition) awaitPage(now time.Time, t *task) {
 	d := &p.depths
-	if t.awaitedOnce || int(t.item.Depth)+1 >= p.spec.Scope.MaxDepth || p.spec.Scope.MaxDepth >= unboundDepth {
+	if t.awaitedOnce || int(t.item.Depth)+1 >= p.spec.Scope.MaxDepth || !p.terms.MindsDepth() {
 		return
 	}
 	if !t.item.IsEmbed() && len(d.awaited) < maxHostRefused && p.history.hasAnswered(weburl.Origin(t.item.URL)) {
@@ -48,19 +71,52 @@ func (p *Partition) awaitPage(now time.Time, t *task) {
 	}
 }
 
-// waits reports whether the links of a page at that depth must be held back.
-func (d *depths) waits(depth uint32) bool {
+// openDepth returns the least depth of a page whose links are still to come. Those of deeper pages must be held back.
+func (p *Partition) openDepth() uint32 {
+	d, least := &p.depths, uint32(math.MaxUint32)
 	for t := range d.awaited {
-		if t.item.Depth < depth {
-			return true
+		least = min(least, t.item.Depth)
+	}
+	for _, page := range d.held {
+		least = min(least, page.Depth)
+	}
+	if d.outgrown || !p.terms.MindsDepth() {
+		return least
+	}
+	if depth := slices.IndexFunc(d.lent[:], func(n int) bool { return n > 0 }); depth >= 0 {
+		least = min(least, uint32(depth))
+	}
+	if len(p.queue.hosts) <= maxOrderedHosts {
+		for _, h := range p.queue.hosts {
+			least = min(least, p.queuedDepth(h))
 		}
 	}
-	return slices.ContainsFunc(d.held, func(page *wire.HeldPage) bool { return page.Depth < depth })
+	return least
+}
+
+// queuedDepth returns the least depth among the next pages of a host that is well.
+func (p *Partition) queuedDepth(h *host) uint32 {
+	least := uint32(math.MaxUint32)
+	if h.troubled() {
+		return least
+	}
+	// Links may be queued behind an embed, unless the host is a third party's.
+	if first, ok := p.frontier.Peek(h.name); ok && !(h.thirdParty && first.IsEmbed()) {
+		least = first.Depth
+	}
+	for _, list := range [][]*task{h.pages, h.holderOnly, {h.control, h.blockedBy}} {
+		for _, t := range list {
+			if t != nil && !t.item.IsEmbed() {
+				least = min(least, t.item.Depth)
+			}
+		}
+	}
+	return least
 }
 
 // holdBack keeps those of a saved page's links that must wait, and returns the others.
 func (p *Partition) holdBack(from crawl.Entry, links crawl.Links) crawl.Links {
-	if !p.depths.waits(from.Depth) {
+	if len(links) == 0 || from.Depth <= p.openDepth() {
 		return links
 	}
 	var held, others crawl.LinksBuilder
@@ -99,24 +155,26 @@ func (p *Partition) reviewHeld(now time.Time) time.Time {
 			delete(d.awaited, t)
 		}
 	}
+	if len(d.held) == 0 {
+		return time.Time{}
+	}
 	for i, page := range d.held {
 		if page.UntilUnixMs == 0 { // A commit that is under way may have the old one.
 			d.held[i] = &wire.HeldPage{Url: page.Url, Path: page.Path, Depth: page.Depth, Seed: page.Seed, Links: page.Links, UntilUnixMs: now.Add(maxHold).UnixMilli()}
 			d.changed = true
 		}
 	}
+	open := p.openDepth()
 	p.releaseLinks(func(page *wire.HeldPage) bool {
 		left := time.UnixMilli(page.UntilUnixMs).Sub(now)
-		return d.bytes > maxHeldBytes || d.crowded || left.Abs() > maxHold || left <= 0 || !d.waits(page.Depth) && now.Sub(d.movedAt) > holdAfterMove
+		d.outgrown = d.outgrown || d.bytes > maxHeldBytes || left <= 0
+		return d.bytes > maxHeldBytes || d.crowded || left.Abs() > maxHold || left <= 0 || page.Depth <= open && now.Sub(d.movedAt) > holdAfterMove
 	})
-	if len(d.held) == 0 {
-		return time.Time{}
-	}
 	return now.Add(minRest)
 }
 
 func (p *Partition) releaseLinks(due func(*wire.HeldPage) bool) {
-	p.depths.held = slices.DeleteFunc(slices.Clone(p.depths.held), func(page *wire.HeldPage) bool { // due may read them
+	p.depths.held = slices.DeleteFunc(p.depths.held, func(page *wire.HeldPage) bool {
 		if !due(page) {
 			return false
 		}

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -60,6 +61,90 @@ func TestPassingTroubleDoesNotChangeWhatMaxDepthLetsIn(t *testing.T) {
 			}
 		})
 	}
+}
+
+// randomWeb has 120 pages on so many hosts, which link at random and are served at very different speeds. It also returns how many lie within max_depth.
+func randomWeb(t *testing.T, seed uint64, hosts, connections int) (w *troubledWeb, within int) {
+	const pages, maxDepth = 120, 4
+	random, links, latencies := rand.New(rand.NewPCG(seed, 10)), map[string][]string{}, map[string]time.Duration{}
+	url := func(n int) string { return fmt.Sprintf("http://h%d.test/%d", n%hosts, n) }
+	for n := range pages {
+		links[url(n)] = []string{url(random.IntN(pages)), url(random.IntN(pages)), url(random.IntN(pages))}
+		latencies[url(n)] = time.Duration(oneOf(random, 5, 5, 10, 20, 100)*(1+n%hosts)) * step
+	}
+	w = newTroubledWeb(t, connections, 50, func(s *crawl.Spec) { s.Scope.MaxDepth = maxDepth })
+	w.site = func(task *wire.Task) *wire.Result { return w.inScope(task, crawl.HopLink, links[task.Url]...) }
+	w.status = func(string, time.Duration) int { return 200 }
+	w.latencyOf = func(url string) time.Duration { return cmp.Or(latencies[url], 2*time.Second) }
+	found := map[string]bool{url(0): true}
+	for range maxDepth {
+		for page := range maps.Clone(found) {
+			for _, link := range links[page] {
+				found[link] = true
+			}
+		}
+	}
+	return w, len(found)
+}
+
+func TestPagesThatOvertakeEachOtherDoNotChangeWhatMaxDepthLetsIn(t *testing.T) {
+	for _, c := range []struct{ hosts, connections int }{{1, 4}, {4, 1}, {6, 3}} {
+		for seed := range uint64(20) {
+			t.Run(fmt.Sprintf("%+v,seed=%d", c, seed), func(t *testing.T) {
+				w, within := randomWeb(t, seed, c.hosts, c.connections)
+				w.everySecond = func(at time.Duration) {
+					if at == time.Duration(seed)*time.Second {
+						w.crash()
+					}
+				}
+				w.crawl(maxHold) // No link waits for as long as it may.
+				w.want(within, 0)
+			})
+		}
+	}
+}
+
+// Page 1 hangs for a minute, and each page of the other host has many links.
+func TestLinksStopWaitingForASlowPageOnceTooManyHave(t *testing.T) {
+	w := newTroubledWeb(t, 1, 0, func(s *crawl.Spec) { s.Scope.MaxDepth = 3 })
+	w.site = func(task *wire.Task) *wire.Result {
+		switch {
+		case task.Robots || task.Depth == 3:
+			return &wire.Result{}
+		case task.Depth == 0:
+			return linking(crawl.HopLink, "http://h0.test/1", "http://h1.test/")
+		case task.Depth == 1:
+			return linking(crawl.HopLink, numbered("http://h1.test/%d", 20)...)
+		}
+		return linking(crawl.HopLink, numbered("http://h1.test/%d/"+strings.Repeat("x", 1000), 50)...)
+	}
+	w.status = func(url string, _ time.Duration) int { return statusIf(url == "http://h0.test/1", hang) }
+	held := 0
+	for w.elapsed() < 30*time.Second {
+		w.tick()
+		held = max(held, len(w.p.depths.held))
+	}
+	if saved := len(w.archived()); held == 0 || saved != 72 || !w.p.depths.outgrown {
+		t.Errorf("the links of %d pages waited, and %d pages are saved", held, saved)
+	}
+}
+
+// Page 2 redirects to page 3, to which the seed's first link has led before.
+func TestARedirectsTargetHasItsDepthAlthoughALinkFoundItFirst(t *testing.T) {
+	w := graphWeb(t, 2, map[int][]int{0: {1, 2}, 1: {3}, 3: {4}})
+	linked := w.site
+	w.site = func(task *wire.Task) *wire.Result {
+		if task.Url == "http://h0.test/2" {
+			return w.inScope(task, crawl.HopRedirect, "http://h0.test/3")
+		}
+		return linked(task)
+	}
+	w.crawl(time.Hour)
+	var breach error
+	if w.archived()["http://h0.test/4"] == 0 {
+		breach = errors.New("a page within max_depth is missing")
+	}
+	knownbug.Shows(t, "W10", breach)
 }
 
 // Page 4 is two links from the seed by way of page 1, and three by way of the others.

@@ -38,6 +38,7 @@ type host struct {
 	thirdParty bool         // it is another site's, and the crawl wants only embeds of it
 	announced  bool         // the gate has been told of that
 	blocked    bool         // its pages wait for a robots.txt
+	blockedBy  *task        // the page for which that was asked for, if any
 	unchecked  bool         // they wait for CheckExclusions
 	rules      *robotsEntry // against which that is to match them too, if any
 

@@ -297,6 +297,7 @@ func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []
 		}
 		l.tasks[p.lastID] = t
 		p.queue.lent++
+		p.depths.noteLent(t)
 		if t.lookup == nil {
 			p.reserved++
 			h.lent++
@@ -339,6 +340,7 @@ func (p *Partition) takeBack(l *loan, id int64) *task {
 	}
 	delete(l.tasks, id)
 	p.queue.lent--
+	p.depths.noteReturned(t)
 	if t.lookup == nil {
 		p.reserved--
 		t.host.lent--

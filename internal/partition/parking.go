@@ -31,7 +31,7 @@ func (p *Partition) postpone(now time.Time, l *lookup, targetName string) bool {
 	for _, t := range tasks {
 		p.drop(t)
 	}
-	h.pages, h.ready, h.blocked = nil, 0, false
+	h.pages, h.ready, h.blocked, h.blockedBy = nil, 0, false, nil
 	target.postponed = append(target.postponed, ticket)
 	p.hostChanged(now, h)
 	return true

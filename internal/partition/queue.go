@@ -43,6 +43,7 @@ type task struct {
 	refusals    int       // with 429. They say nothing about the page, and are no tries
 	unrecorded  int       // responses for which a worker had no room
 	awaitedOnce bool      // by deeper pages' links
+	ordered     bool      // on a loan, it is counted in depths.lent
 	refusedAt   time.Time // the first under this holder
 	retrying    bool      // it is counted in host.retrying
 	faulted     bool      // its latest failure was no sign of overload

@@ -248,7 +248,7 @@ func (p *Partition) obeyDelay(now time.Time, h *host, e *robotsEntry) {
 func (p *Partition) beginLookup(now time.Time, t *task) {
 	h := t.host
 	l := &lookup{origin: weburl.Origin(t.item.URL), page: t.item.Entry, waiting: t, host: h, probe: h.troubled()}
-	h.blocked = true
+	h.blocked, h.blockedBy = true, t
 	p.queueLookup(now, l, l.origin+robotsPath)
 }
 
@@ -276,7 +276,7 @@ func (p *Partition) queueLookup(now time.Time, l *lookup, url string) *host {
 func (p *Partition) endLookup(t *task) *host {
 	p.drop(t)
 	l := t.lookup
-	l.host.blocked = false
+	l.host.blocked, l.host.blockedBy = false, nil
 	if l.waiting != nil {
 		l.host.pages = slices.Insert(l.host.pages, 0, l.waiting)
 	}

@@ -36,6 +36,8 @@ type troubledWeb struct {
 	address string // of all hosts. Without one they need no lookup, as under --connect-to
 	// status answers a request. Only a 200 for a page reaches bench.site, for its links.
 	status func(url string, at time.Duration) int
+	// latencyOf takes the place of latency, if it is set.
+	latencyOf func(url string) time.Duration
 	// everySecond may disturb the crawl, after its commit.
 	everySecond func(at time.Duration)
 
@@ -113,6 +115,9 @@ func (w *troubledWeb) proceed(v *runningVisit) bool {
 		return true
 	}
 	task, latency := v.Tasks[v.tried], w.latency
+	if w.latencyOf != nil {
+		latency = w.latencyOf(task.Url)
+	}
 	if v.open == nil {
 		v.open = &loggedRequest{task.Url, w.elapsed(), w.status(task.Url, w.elapsed())}
 		w.log = append(w.log, *v.open)

@@ -29,10 +29,10 @@ func NewRepeats() *Repeats {
 	return &Repeats{hasher: newHasher(s), recent: make([]key, minRepeats)}
 }
 
-// Drop returns links without those that it has passed lately. The caller must see
+// Drop returns links without those that it has passed lately for a page of that depth. The caller must see
 // to it that its results are added in order. Redirects always pass, since a seed's
 // widens the scope even if its target is known. So do unchecked links, which the holder may refuse one time and admit the next.
-func (r *Repeats) Drop(links crawl.Links) crawl.Links {
+func (r *Repeats) Drop(links crawl.Links, depth uint32) crawl.Links {
 	if r.passed > 2*len(r.recent) && len(r.recent) < maxRepeats {
 		r.recent = make([]key, 2*len(r.recent))
 	}
@@ -43,6 +43,7 @@ func (r *Repeats) Drop(links crawl.Links) crawl.Links {
 			continue
 		}
 		fingerprint := r.hasher.sum(url)
+		fingerprint.hi ^= uint64(depth)
 		if slot := &r.recent[fingerprint.lo&uint64(len(r.recent)-1)]; *slot != fingerprint || hop == crawl.HopRedirect {
 			*slot = fingerprint
 			r.kept.Add(url, hop)

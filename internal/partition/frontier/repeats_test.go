@@ -21,7 +21,7 @@ func TestRepeatsDropsMenusAndNothingThatHasNotPassed(t *testing.T) {
 		for range others {
 			urls = append(urls, pageURL(random.IntN(10), random.IntN(100_000)))
 		}
-		for url := range r.Drop(linksOf(urls...)).All() {
+		for url := range r.Drop(linksOf(urls...), 0).All() {
 			passed[string(url)] = true
 			sent++
 		}
@@ -37,7 +37,7 @@ func TestRepeatsDropsMenusAndNothingThatHasNotPassed(t *testing.T) {
 
 	var redirect crawl.LinksBuilder
 	redirect.Add([]byte(pageURL(0, 0)), crawl.HopRedirect)
-	if len(r.Drop(redirect.Links())) == 0 {
+	if len(r.Drop(redirect.Links(), 0)) == 0 {
 		t.Error("a redirect was dropped")
 	}
 }

@@ -141,7 +141,7 @@ func (b *borrower) Deliver(page pipeline.Page) {
 		return
 	}
 	if page.LinkBytes() <= maxDedupBytes && !page.Retried { // Its links may give a URL a lower depth than those that overtook them.
-		page.Result.Links = b.repeats.Drop(page.Result.Links)
+		page.Result.Links = b.repeats.Drop(page.Result.Links, page.Depth)
 		page.LinksCharge.Resize(page.LinkBytes())
 	}
 	b.unstored = append(b.unstored, page)

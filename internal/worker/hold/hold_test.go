@@ -208,6 +208,23 @@ func TestBorrowerThatCannotStoreALargePageGivesTheLoanUp(t *testing.T) {
 }
 
 // The holder keeps deeper pages' links back meanwhile, so that these can go first.
+func TestBorrowerPassesALinkOnAgainForAPageThatADeeperOneHasOvertaken(t *testing.T) {
+	withCrawls(t, func(t *testing.T, c *Crawls, _ *storetest.Store) {
+		b := newBorrower(c.cfg, &wire.Grant{Crawl: "c", Weight: 1})
+		defer b.pipeline.Close()
+		var links crawl.LinksBuilder
+		links.Add([]byte("http://a.test/x"), crawl.HopLink)
+		for _, depth := range []uint32{2, 1} {
+			b.Deliver(pipeline.Page{
+				Result: &wire.Result{Links: links.Links()}, Run: pack.Run{Records: []byte("page")}, LinksCharge: b.pipeline.Reserve(0), Depth: depth,
+			})
+		}
+		if len(b.unstored[1].Result.Links) == 0 {
+			t.Error("the shorter way to the link is lost")
+		}
+	})
+}
+
 func TestBorrowerPassesOnEveryLinkOfARetriedPage(t *testing.T) {
 	withCrawls(t, func(t *testing.T, c *Crawls, _ *storetest.Store) {
 		b := newBorrower(c.cfg, &wire.Grant{Crawl: "c", Weight: 1})

@@ -113,6 +113,9 @@ func (p *Pipeline) process(r *response) {
 		}
 	}()
 	page := Page{Result: p.read(r, records), Retried: r.task.Retry}
+	if r.terms.MindsDepth() {
+		page.Depth = r.task.Depth
+	}
 	r.Close()
 	r.memory.Release()
 	if p.ctx.Err() != nil || p.attachRecords(&page, records) != nil {
