@@ -10,7 +10,9 @@
 | A header line of `\r\r\n` gave the wrong size and type, and port 0 the wrong key | The scanner ends a head where the fetcher does, and the key leaves that port out | `TestAnIndexMadeFromRecordsEndsAHeadWhereTheFetcherDoes` |
 | Rot in the first bytes of a sealed file was served | Gzip's checksum leaves out the header, which is now compared too | `TestRotInTheHeaderOfASealedFileIsNeverServed` |
 
-The CDXJ's `mime` still differs from `cdxj-indexer`'s if it is empty, over 100 bytes or not ASCII. That is on purpose, since a site chooses it, and [the guide](../docs/outputs.md) says so (`TestAnyTypeIsIndexedAsItCame`, expected to fail).
+The CDXJ's `mime` differed from `cdxj-indexer`'s if it was empty, over 100 bytes or not ASCII, since the index keeps a form that is safe for logs and terminals. An entry with such a type now has a further field, with what that tool would write.
+Other entries keep their bytes, and older releases ignore the field. `TestAnyTypeIsIndexedAsItCame` shows it, and `TestOurIndexIsTheirsForAwkwardURLs` compares eight such types with the tool itself.
+A type is still cut at 255 characters, the most that RFC 6838 allows (`TestATypeOfAnyLengthIsIndexedWhole`, expected to fail). Without a bound, a site could add 256 KiB to each entry, which coordinators hold in memory.
 
 **The cost.** A report's `ETag` is longer.
 

@@ -92,15 +92,30 @@ func TestTheSealedPagesOfACrawlWhoseLogIsLostCanBeDownloaded(t *testing.T) {
 	})
 }
 
-// A site chooses the type, so the index bounds it and keeps it printable.
+func indexLineFor(contentType string) string {
+	f := newFixture(storetest.New(), "c")
+	f.respond("http://h.test/", "L", "HTTP/1.1 200 OK\r\nContent-Type: "+contentType+"\r\n\r\n", nil)
+	e := index.Decode(string(must(index.Scan(bytes.NewReader(f.data.Bytes()[f.versions[0]:])))))
+	return string(appendCDXJ(nil, e.URLKey(), &e, "c.warc.gz"))
+}
+
+// TestOurIndexIsTheirsForAwkwardURLs compares such types with cdxj-indexer itself.
 func TestAnyTypeIsIndexedAsItCame(t *testing.T) {
-	var breach error
-	for _, kind := range []string{"text/" + strings.Repeat("x", 100), "text/é"} {
-		if got := index.MIME(kind); got != kind {
-			breach = fmt.Errorf("%q is indexed as %q, unlike by cdxj-indexer", kind, got)
+	long := "text/" + strings.Repeat("x", 250)
+	for kind, want := range map[string]string{long: long, "text/é": `text/\u00e9`, "text/\xe9": `text/\u00e9`, "": "", ";charset=x": "", "a/%C3": "a/%C3"} {
+		if line := indexLineFor(kind); !strings.Contains(line, `"mime": "`+want+`", `) {
+			t.Errorf("%q is indexed as %s", kind, line)
 		}
 	}
-	knownbug.Shows(t, "W11 (odd types in the CDXJ)", breach)
+}
+
+// A site chooses the type, so the index bounds it.
+func TestATypeOfAnyLengthIsIndexedWhole(t *testing.T) {
+	var breach error
+	if kind := "text/" + strings.Repeat("x", 251); !strings.Contains(indexLineFor(kind), kind) {
+		breach = fmt.Errorf("a type of %d characters is cut, unlike by cdxj-indexer", len(kind))
+	}
+	knownbug.Shows(t, "W11 (overlong types in the CDXJ)", breach)
 }
 
 func TestAnIndexMadeFromRecordsEndsAHeadWhereTheFetcherDoes(t *testing.T) {

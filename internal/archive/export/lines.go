@@ -113,6 +113,8 @@ func appendCDXJ(line []byte, key string, e *index.Entry, filename string) []byte
 	line = appendQuoted(append(append(line, key[len(index.ByURL):]...), ` {"url": `...), e.URL)
 	if e.IsRevisit() {
 		line = append(line, `, "mime": "warc/revisit"`...)
+	} else if e.OddMIME != "" {
+		line = append(append(line, `, "mime": `...), e.OddMIME...)
 	} else if e.MIME != "" {
 		line = appendQuoted(append(line, `, "mime": `...), e.MIME)
 	}

@@ -42,12 +42,14 @@ type Entry struct {
 
 	Seed  int64 `json:"-"` // the number of the seed that led here
 	Token int64 `json:"-"` // of the lease that it was committed under
+	// OddMIME is the CDXJ's mime, quoted, if that is not simply MIME.
+	OddMIME string `json:"-"`
 }
 
 // fields lists what is stored after the time. New fields go at the ends, and are zero in older entries.
-func (e *Entry) fields() ([7]*int64, [10]*string) {
+func (e *Entry) fields() ([7]*int64, [11]*string) {
 	return [...]*int64{&e.Offset, &e.Length, &e.DurationMS, &e.Status, &e.Bytes, &e.Seed, &e.Token},
-		[...]*string{&e.URL, &e.MIME, &e.Digest, &e.Title, &e.Hops, &e.Via, &e.Truncated, &e.Failure, &e.Detail, &e.Original}
+		[...]*string{&e.URL, &e.MIME, &e.Digest, &e.Title, &e.Hops, &e.Via, &e.Truncated, &e.Failure, &e.Detail, &e.Original, &e.OddMIME}
 }
 
 // HopRobots ends the path to a robots.txt. Heritrix calls those prerequisites.
@@ -89,20 +91,14 @@ func FailureStatus(why crawl.Skip) int64 {
 	return -2
 }
 
-const maxMIMEBytes = 100
-
-// MIME returns the type that a Content-Type names, as cdxj-indexer reads it.
-func MIME(contentType string) string {
-	if end := strings.IndexAny(contentType, "; \t"); end >= 0 {
-		contentType = contentType[:end]
-	}
-	return Printable(contentType[:min(len(contentType), maxMIMEBytes)], "")
-}
-
 // Append appends the entry's encoding, which says itself where it ends.
 func (e *Entry) Append(data []byte) []byte {
 	numbers, texts := e.fields()
-	return appendFields(binary.AppendVarint(data, e.Time.UnixMilli()), numbers[:], texts[:])
+	stored := texts[:]
+	if e.OddMIME == "" { // Few entries have one, and the others need not grow.
+		stored = stored[:len(stored)-1]
+	}
+	return appendFields(binary.AppendVarint(data, e.Time.UnixMilli()), numbers[:], stored)
 }
 
 // Decode is the inverse of Append. The entry's strings share the memory of data.

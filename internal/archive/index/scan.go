@@ -84,17 +84,17 @@ func (s *scanner) record() (*Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := entryOf(header)
+	e := entryOf(header.get)
 	switch {
-	case header("WARC-Type") == warc.TypeResponse:
-		err = s.readResponse(e, number(header("Content-Length")))
+	case header.get("WARC-Type") == warc.TypeResponse:
+		err = s.readResponse(e, number(header.get("Content-Length")))
 	case e.IsRevisit():
 		err = s.readResponse(e, 0)
-		e.Bytes = number(header(warc.FieldBytes))
+		e.Bytes = number(header.get(warc.FieldBytes))
 	case e.Failure != "":
-		var block func(string) string
+		var block fieldMap
 		block, err = s.readFields()
-		e.Status, e.Detail = FailureStatus(crawl.Skip(e.Failure)), block("detail")
+		e.Status, e.Detail = FailureStatus(crawl.Skip(e.Failure)), block.get("detail")
 	default:
 		e = nil
 	}
@@ -138,18 +138,25 @@ func (s *scanner) readResponse(e *Entry, blockBytes int64) error {
 	_, status := warc.StatusLine(line)
 	e.Status = int64(status)
 	header, err := s.readFields()
-	e.MIME, e.Bytes = MIME(header("Content-Type")), max(0, blockBytes-(s.position()-start))
+	if contentType, ok := header["content-type"]; ok {
+		e.SetType(contentType)
+	}
+	e.Bytes = max(0, blockBytes-(s.position()-start))
 	return err
 }
 
-// readFields reads "name: value" lines up to an empty one, with which every record
-// ends. The function that it returns gives the first value of a name.
-func (s *scanner) readFields() (func(name string) string, error) {
-	fields := map[string]string{}
+// A fieldMap has the first value of each name, which is in lower case.
+type fieldMap map[string]string
+
+func (f fieldMap) get(name string) string { return f[strings.ToLower(name)] }
+
+// readFields reads "name: value" lines up to an empty one, with which every record ends.
+func (s *scanner) readFields() (fieldMap, error) {
+	fields := fieldMap{}
 	for {
 		line, err := s.readLine()
 		if err != nil || line == "" {
-			return func(name string) string { return fields[strings.ToLower(name)] }, err
+			return fields, err
 		}
 		name, value, _ := strings.Cut(line, ":")
 		name = strings.ToLower(strings.TrimRight(name, " \t"))

@@ -38,7 +38,11 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title 
 	}
 	e := p.entry(x.URL, x.Began)
 	e.DurationMS, e.Status, e.Bytes = x.Duration.Milliseconds(), int64(x.Status), x.BodySize()
-	e.MIME, e.Digest, e.Truncated, e.Title = index.MIME(x.Header("Content-Type")), payloadDigest.String(), x.Truncated, title
+	e.Digest, e.Truncated, e.Title = payloadDigest.String(), x.Truncated, title
+	for contentType := range x.Headers("Content-Type") {
+		e.SetType(contentType)
+		break
+	}
 	head, oddLine := warc.MendStatusLine(x.Head())
 	kind, block := warc.TypeResponse, x.Response
 	if oddLine != "" {

@@ -214,7 +214,8 @@ func TestOurIndexIsTheirsForAwkwardURLs(t *testing.T) {
 			seeds[i] += parts[random.IntN(len(parts))]
 		}
 	}
-	types := []string{"text/html", "Text/Plain;charset=x", "a/b c", `"quoted\`}
+	types := []string{"text/html", "Text/Plain;charset=x", "a/b c", `"quoted\`,
+		"", ";charset=x", "text/" + strings.Repeat("x", 250), "a/é😀\"", "a/é;b=\xe9", "\u00a0a/b\u2003c", "a/\xe9\x85b", "a/\x01\b\x7f\x1cb"}
 	_, done, _, dir := crawled(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if i := len(r.RequestURI) % (len(types) + 1); i < len(types) {
 			w.Header().Set("Content-Type", types[i])
