@@ -46,3 +46,22 @@ Of 1,000 tiny crawls, about 5 of flapping sites and 2 under a slow limit with 50
 **Cost.** A crawl whose last page always fails, or any of whose pages always answers 429, ends `host_patience_s` late: an hour by default, where it was 13 s. That costs the site about 25 requests.
 Its `limit` is `host` meanwhile. The URL then counts as failed, with `host_given_up`, and its error response is not in the archive. The same happens to any other bad page whose last try was still to come.
 The log has new fields, and tries in older heads are still read.
+
+## Why the rest cannot be mended
+This is all that one of the incomplete crawls saw, under a limit that refuses with 503 (seed 104 of "a slow limit on pages"). robots.txt was served throughout.
+
+| at | asked for | answer |
+|---|---|---|
+| 0.1 s | `/0` | 200 |
+| 0.2 s | `/1` | 503 |
+| 2.2 s | `/1` | 503 |
+| 6.3 s | `/2` | 200 |
+| 9.3 s | `/1` | 503 |
+
+A well site whose `/1` always fails gives exactly these answers. A crawl decides by the answers alone, so it does the same at both sites. At the well one, the contract gives `/1` three tries and saves the last, and that must stay quick.
+So at the other it saves the error too. No further evidence can be had: every other page is saved and may not be asked for again, and robots.txt shows nothing.
+Other times for the tries do not help, since for any schedule there is a site that is down at just those three moments. More tries, or longer waits, make the loss rarer, but every crawl with a bad page would pay for them, and no finite number ends it.
+
+With `FAIRSHARE_SEEDS=1000`, 14 of the 3,000 crawls in the three weathers that can lose pages are incomplete. In seven of them, the lost pages were the only ones that ever failed, so the argument applies as it stands.
+In others some other page had failed and then been served, which is a hint. We tried letting the first such page earn its host a fourth try, where now it takes two. That left 11 incomplete.
+But a well site with one flaky page and some bad ones then no longer finished within the 45 s that `TestContractOfFetching/retries` allows, so we did not keep it.

@@ -30,3 +30,12 @@ A host that many crawls embed sees more idle connections, but no more requests.
 - An extra response that crossed the next request on the network was believed. An answer acknowledges its request in TCP, so on Linux one that does not is now no answer (`TestAResponseThatCrossedARequestIsNotItsAnswer`).
 - Of two responses that came together on a kept connection the first was saved, though it may have been the extra one. The page is now asked for again on a new connection, which costs it one request (`TestOfTwoResponsesOnAKeptConnectionNeitherIsBelieved`).
 - A distrusted line, or a full pool, closed a connection for each request, and each held its port for a minute. At about 470 requests a second no crawl would have had a port for that address. With 1,000 ports, 5,000 of 6,000 requests by 2,000 crawls failed. They are now reset, and none fails (`TestAConnectionForWhichThePoolHasNoRoomIsReset`).
+
+## Why the rest stays open
+Take two sites, and a connection on which we have asked for A, read its answer, and then asked for B. The first site answers B with the bytes X. The second sends X as a further answer to A, at the same moment, and is slow to answer B.
+Both have received our request, so even TCP's acknowledgements are the same. An HTTP/1.1 response names no request, and a site need not echo any field that we add. So whatever we do with X, we do for both sites.
+If we save it, the second site's page is wrong. If we do not, no answer on a kept connection can ever be saved. Waiting for a further response does not help, since the second site may take any time, or never send one.
+
+So the only fix is a new connection for each request, to every site. On loopback, for both ends together, a request takes 0.07 ms on a kept connection, 0.83 ms with a resumed handshake, and 2.5 ms with a full one
+(`go test ./internal/web/fetch -run xxx -bench Handshake`, one run). On the web each page would also take two or three more round trips, and every site would pay for the handshakes.
+We judge that worse than the bug, which needs a broken site, and harms only that site's pages in one crawl. HTTP/2 ties a response to its request, but has no form in WARC.

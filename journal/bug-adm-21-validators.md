@@ -14,3 +14,19 @@ A page that an index lacks is worse than a complaint. And deduplication needs th
 WARC 1.1 allows these records (section 6.3.2).
 
 **Checked independently.** Two more ways failed. With a digest of each kind warcio is content, but jwarc rejects the record. Marking a cut record as a first segment changes nothing for jwarc.
+
+## Why no fix is possible
+The contract requires the bytes as they came, so the record's block is fixed. Only its fields can vary.
+
+**The digest.** We wrote one record by hand, with the body `hello` in one chunk, and varied only `WARC-Payload-Digest`:
+
+| the digest of | `jwarc validate` | `warcio check` |
+|---|---|---|
+| `hello`, as the standard says | accepts it | faults it |
+| the body with its chunks' framing | rejects it | accepts it |
+
+Each tool compares the field with its own hash, and the two hash different bytes. So a value that suits both would be a collision of the hash.
+That leaves having no digest, and the index and every revisit record need one.
+
+**The cut.** jwarc decodes the chunks of every HTTP response, and fails at a missing last chunk whatever `WARC-Truncated` says. It accepts the record only if we add bytes that the site never sent,
+or if we do not call it an HTTP response, and then its index leaves the page out. The contract requires that what arrived is saved, so we cannot drop the record either.
