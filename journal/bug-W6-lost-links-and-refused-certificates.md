@@ -42,3 +42,11 @@ A fix needs a fork of one of the two libraries. Without one, any site could stop
 
 A page's encoding follows its URL in each link's `Via` in the frontier, which stores that once for a page, so no encoding of the frontier changed. A task and a result have a new field for it.
 The tests are `TestASheetThatNamesNoEncodingIsReadInItsPages`, `TestAnEmbedKeepsItsPagesEncodingAcrossHolders`, and `inheritedEncodings` in `lab/e2e`.
+
+## Why a style sheet's encoding is still guessed
+If neither a sheet nor its page names an encoding, nothing on the wire says what its bytes mean. The bytes `F4 EE ED` are `фон` in Windows-1251, `ТНМ` in KOI8-R and `ôîí` in Windows-1252. Three sites can send the same page and the same sheet,
+and each mean another file, so any one reading is wrong for two of them. Browsers guess too, by their user's language or by statistics. We could ask for the name in each of over 30 encodings, but the contract forbids making URLs up,
+and nearly all would be saved as 404s. `TestASheetIsReadRightlyThoughNothingNamesItsEncoding` shows it, and is expected to fail.
+
+A retry that fetches a sheet without its page guesses too, although the page may have named an encoding. That could be mended, but a retry's seeds are bare URLs, so the encoding would have to go into the index,
+the crawl's spec and the format of seed lists. We have not tried that.

@@ -1,15 +1,19 @@
 package links
 
 import (
+	"fmt"
+	"net/url"
 	"runtime"
 	"strings"
 	"testing"
 
 	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/japanese"
 	"golang.org/x/text/encoding/korean"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func encodeIn(t *testing.T, e encoding.Encoding, text string) string {
@@ -69,6 +73,18 @@ func TestASheetThatNamesNoEncodingIsReadInItsPages(t *testing.T) {
 	if got != want || sheet.Charset != "" {
 		t.Errorf("with an encoding of its own: found %s, and its imports inherit %q", got, sheet.Charset)
 	}
+}
+
+// The two sheets have the same bytes, so no reader can be right about both.
+func TestASheetIsReadRightlyThoughNothingNamesItsEncoding(t *testing.T) {
+	var breach error
+	for name, in := range map[string]*charmap.Charmap{"фон": charmap.Windows1251, "ôîí": charmap.Windows1252} {
+		got, _ := findIn(Document{URL: dir, ContentType: "text/css", Body: []byte(encodeIn(t, in, "p{b:url("+name+")}"))})
+		if got != "E:"+url.PathEscape(name) {
+			breach = fmt.Errorf("found %s for %s", got, name)
+		}
+	}
+	knownbug.Shows(t, "W6 (a sheet's encoding)", breach)
 }
 
 func TestNoDocumentSwellsWhileItIsSearched(t *testing.T) {
