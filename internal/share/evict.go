@@ -104,7 +104,7 @@ func (s *Slicer) evictee(leastAge float64, urgent bool) *Flow {
 	held := map[string]int{}
 	spared := func(f *Flow) bool { return f.age(s.now) < 2*f.lastTook }
 	for _, f := range s.flows {
-		if n := len(f.running); f.age(s.now) >= leastAge && float64(n) > f.booked() && (urgent || !spared(f)) {
+		if n := len(f.running); f.age(s.now) >= leastAge && float64(n) > f.booked() && (urgent || !spared(f)) && s.otherCrawlWaits(f) {
 			flows, held[f.Tenant] = append(flows, f), held[f.Tenant]+n
 		}
 	}
@@ -121,4 +121,10 @@ func (s *Slicer) evictee(leastAge float64, urgent bool) *Flow {
 	return slices.MinFunc(flows, func(a, b *Flow) int {
 		return cmp.Or(cmp.Compare(held[b.Tenant], held[a.Tenant]), cmp.Compare(loss(a), loss(b)))
 	})
+}
+
+// otherCrawlWaits reports whether an eviction from f could serve another crawl. A crawl has a second flow here
+// while an earlier loan lets its requests finish, and would gain nothing by taking their slots.
+func (s *Slicer) otherCrawlWaits(f *Flow) bool {
+	return slices.ContainsFunc(s.blocked, func(w *Flow) bool { return w.Crawl != f.Crawl && !s.heldBack(w) })
 }

@@ -196,6 +196,27 @@ func TestEndlessDownloadsDoNotStarveTheirNeighbour(t *testing.T) {
 	}
 }
 
+// The leader has ended a loan and granted it again, and the first loan's downloads still fill the worker.
+func TestACrawlsNewLoanEvictsNoDownloadOfItsOldOne(t *testing.T) {
+	for waiter, wantAbort := range map[string]bool{"0": false, "1": true} {
+		s, flows := granted(1, 1, 1)
+		s.Close(simTime(0), flows[1])
+		for range 2 {
+			if s.Start(simTime(0), flows[0], 0, nil) == nil {
+				t.Fatal("the first loan has no room for two downloads")
+			}
+		}
+		next, aborted := s.Open(simTime(1), FlowOptions{Crawl: waiter, Borrowed: true}), false
+		for now := 1.0; now < 120 && !aborted; now += 0.5 {
+			s.Room(simTime(now), next)
+			aborted = s.Step(simTime(now)).Abort != nil
+		}
+		if aborted != wantAbort {
+			t.Errorf("a download of crawl 0 was aborted for crawl %s: %v", waiter, aborted)
+		}
+	}
+}
+
 func TestUsageIsSlotTimeSinceTheLastReport(t *testing.T) {
 	s, flows := granted(1, 1)
 	s.Release(simTime(3), s.Start(simTime(0), flows[0], 0, nil), time.Second)
