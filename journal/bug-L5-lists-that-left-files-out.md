@@ -13,7 +13,13 @@ WASAPI then lists all other files, and its last `next` is an error. A field alon
 `TestACrawlWithoutAReadableRecordIsKnownAsDamagedAndCanBeDeleted`, and `TestContractOfDamage/its_record`.
 
 **The cost.** With [H8](bug-H8-wasapi-and-sealed-files.md), a retired crawl is six small objects where it was two, and a list of old crawls takes twice the listings. A page that is asked for by number alone makes its list afresh.
-Crawls that an older release retired have no spares. If such a record is missing, its tenant's lists and WASAPI show that, but the operator's `GET /v1/crawls` does not (`TestTheOperatorsListOfCrawlsNamesOneWhoseRecordIsMissing`, expected to fail).
+Crawls that an older release retired have no spares.
 
 **Checked independently,** with clients that count pages and with the operator's token, which found two more holes. The page after the last, asked for by number, was empty although files were lacking, and its `next` never null; it is now the same error.
 And the operator's WASAPI left out a crawl whose record was missing. A list that reads all crawls now lists the tenants' marks too, at two listings for each 1,000 crawls.
+
+**The operator's `GET /v1/crawls`** still left out a crawl whose record was missing, since that list was the records themselves. To merge all tenants' lists for each page would take thousands of listings.
+So a retiring crawl now leaves an empty mark under `ended/everyone/` too, and the list takes in both. Each new leader goes once through the tenants' marks, and adds one for each crawl of an older release, even if its record is gone by then.
+Until it has come to such a crawl, at two small writes for each, the list is as it was.
+The tests are `TestTheOperatorsListOfCrawlsNamesOneWhoseRecordIsMissing` and `TestTheOperatorsListNamesAnOlderReleasesCrawlWhoseRecordIsMissing`.
+It costs a seventh object for each retired crawl, six listings in place of four for a page of the operator's that reaches the store, and in each term two listings in the background for each 1,000 retired crawls.

@@ -13,10 +13,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -34,7 +36,7 @@ import (
 //	ended/all/STATE/KEY            wire.RetiredCrawl, and its CRC-32C
 //	ended/tenant/DIGEST/STATE/KEY  empty
 //
-// Each has a spare (twice.go).
+// Each has a spare (twice.go). A third, which is empty, keeps the crawl in the list of all (everyone.go).
 type Catalog struct {
 	Ledger *ledger.Ledger
 	Cache  *Cache // which must listen to that Ledger
@@ -92,7 +94,10 @@ func PutRecord(ctx context.Context, s store.Store, id string, retired *wire.Reti
 		return err
 	}
 	marks := append(marksOf(found), listPrefix(retired.Record.Tenant, state)+keyOf(id))
-	return eachCopy(marks, func(name string) error { return store.Write(ctx, s, name, nil) })
+	var calls errgroup.Group
+	calls.Go(func() error { return store.Write(ctx, s, everyonesPrefix(state)+keyOf(id), nil) })
+	err = eachCopy(marks, func(name string) error { return store.Write(ctx, s, name, nil) })
+	return errors.Join(err, calls.Wait())
 }
 
 // marksOf names the empty objects by which a retired crawl is found, other than in a list.
@@ -116,6 +121,9 @@ func DeleteRecord(ctx context.Context, s store.Store, id, tenant string) error {
 			return err
 		}
 		if err := eachCopy(append(marksOf(found), listPrefix(tenant, state)+keyOf(id)), remove); err != nil {
+			return err
+		}
+		if err := remove(everyonesPrefix(state) + keyOf(id)); err != nil {
 			return err
 		}
 		if err := eachCopy([]string{listPrefix("", state) + keyOf(id)}, remove); err != nil {
@@ -272,17 +280,23 @@ func newestFirst(ids []string) []string {
 	return slices.Compact(ids)
 }
 
-// list returns the newest crawls in the store that match: of each state, one more than a page.
+// list returns the newest crawls in the store that match: of each state, at least one more than a page.
 func (c Catalog) list(ctx context.Context, query ledger.Query) (map[string]crawl.State, error) {
 	states := endedStates()
-	byState := make([][]string, len(states))
+	byState, marked := make([][]string, len(states)), make([][]string, len(states))
 	lists := store.NewGroup(ctx)
 	for i, state := range states {
 		if (query.State == "" || query.State == state) && (query.Before == "" || IsID(query.Before)) {
 			lists.Go(func(ctx context.Context) (err error) {
-				byState[i], err = c.listIDs(ctx, listPrefix(query.Tenant, state), query.Before, query.Limit+1)
+				byState[i], err = c.listIDs(ctx, listBoth, listPrefix(query.Tenant, state), query.Before, query.Limit+1)
 				return err
 			})
+			if query.Tenant == "" {
+				lists.Go(func(ctx context.Context) (err error) {
+					marked[i], err = c.listIDs(ctx, listOne, everyonesPrefix(state), query.Before, query.Limit+1)
+					return err
+				})
+			}
 		}
 	}
 	if err := lists.Wait(); err != nil {
@@ -290,19 +304,21 @@ func (c Catalog) list(ctx context.Context, query ledger.Query) (map[string]crawl
 	}
 	found := map[string]crawl.State{}
 	for i, ids := range byState {
-		for _, id := range ids {
+		for _, id := range append(ids, marked[i]...) {
 			found[id] = states[i]
 		}
 	}
 	return found, nil
 }
 
-func (c Catalog) listIDs(ctx context.Context, prefix, before string, enough int) (ids []string, err error) {
+type lister func(ctx context.Context, s store.Store, prefix, after string) iter.Seq2[string, error]
+
+func (c Catalog) listIDs(ctx context.Context, list lister, prefix, before string, enough int) (ids []string, err error) {
 	after := ""
 	if before != "" {
 		after = prefix + keyOf(before)
 	}
-	for name, err := range listBoth(ctx, c.Store, prefix, after) {
+	for name, err := range list(ctx, c.Store, prefix, after) {
 		if err != nil {
 			return nil, err
 		}

@@ -27,7 +27,7 @@ func (c Catalog) CrawlOf(ctx context.Context, tenant, id string) (ledger.Crawl, 
 	var exists bool
 	if tenant != "" {
 		exists, err = c.isListed(ctx, tenant, id)
-	} else {
+	} else if exists, err = c.isMarked(ctx, id); err == nil && !exists {
 		var size int64
 		size, err = c.sealedBytes(ctx, id)
 		exists = size > 0

@@ -92,8 +92,8 @@ func (c Catalog) SealedBetween(ctx context.Context, tenant string, from, until t
 	return c.visitMarked(ctx, tenant, newestFirst(ids), visit)
 }
 
-// visitEveryones goes through the tenants' lists too. The list of all is the records themselves, so
-// one that is missing leaves no trace there, and those of older releases have no spares.
+// visitEveryones goes through the tenants' lists too. A crawl of an older release whose record
+// is missing leaves no trace in the list of all until MarkOldCrawls has come to it.
 func (c Catalog) visitEveryones(ctx context.Context, query ledger.Query, visit func(ledger.Crawl) error) error {
 	seed, seen := maphash.MakeSeed(), map[uint64]struct{}{} // there may be millions
 	err := eachCrawl(ctx, query, c.Crawls, func(found ledger.Crawl) error {

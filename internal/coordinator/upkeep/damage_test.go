@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -181,6 +182,68 @@ func TestACrawlWithoutAReadableRecordIsKnownAsDamagedAndCanBeDeleted(t *testing.
 			}
 		})
 	}
+}
+
+func TestTheOperatorsListOfCrawlsNamesOneWhoseRecordIsMissing(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second}, func(w *world) {
+		h := w.finish("library", "")
+		time.Sleep(time.Minute)
+		names, _ := w.objects("ended/")
+		for _, name := range names {
+			if strings.Contains(name, "/all/") {
+				check(w.store.Delete(w.ctx, name))
+			}
+		}
+		listed := func(tenant string) bool {
+			page, _, err := w.catalog.Crawls(w.ctx, ledger.Query{Tenant: tenant, Limit: 10})
+			check(err)
+			return slices.ContainsFunc(page, func(c ledger.Crawl) bool { return c.ID == h.id })
+		}
+		if !listed("library") {
+			w.Fatal("its tenant's list lacks it")
+		}
+		if !listed("") {
+			w.Error("the operator's list lacks it")
+		}
+	})
+}
+
+func TestTheOperatorsListNamesAnOlderReleasesCrawlWhoseRecordIsMissing(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second}, func(w *world) {
+		var want []string
+		for _, tenant := range []string{"library", "library", "neighbour", "museum"} {
+			want = slices.Insert(want, 0, w.finish(tenant, "").id)
+		}
+		time.Sleep(time.Minute)
+		names, _ := w.objects("ended/")
+		for _, name := range names {
+			if !strings.HasPrefix(name, "ended/tenant/") {
+				check(w.store.Delete(w.ctx, name))
+			}
+		}
+		files, _ := w.objects(archive.Folder(want[0])) // so that only its marks show that it ever was
+		for _, name := range files {
+			check(w.store.Delete(w.ctx, name))
+		}
+		want = slices.Insert(want, 0, w.finish("library", "").id)
+		time.Sleep(time.Minute)
+		w.elect()
+		time.Sleep(time.Minute)
+		if got := w.listAll(ledger.Query{Limit: 2}); !slices.Equal(got, want) {
+			w.Fatalf("it has %v, want %v", got, want)
+		}
+		for _, id := range want[1:] {
+			if _, err := w.catalog.CrawlOf(w.ctx, "", id); !errors.Is(err, pack.ErrDamaged) {
+				w.Errorf("%s: %v", id, err)
+			}
+			check(w.catalog.DeleteDamaged(w.ctx, id, []string{"library", "neighbour", "museum"}))
+		}
+		w.elect()
+		time.Sleep(2 * time.Hour)
+		if got := w.listAll(ledger.Query{Limit: 2}); !slices.Equal(got, want[:1]) {
+			w.Errorf("after their deletion it has %v", got)
+		}
+	})
 }
 
 func TestAskingForNewFilesReadsNoRecordOfTheLastHour(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
-	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
@@ -24,29 +23,6 @@ func breachIf(broken bool, format string, args ...any) error {
 		return nil
 	}
 	return fmt.Errorf(format, args...)
-}
-
-// WASAPI's list does name it. This one is in pages by id, and each would have to list every tenant's crawls.
-func TestTheOperatorsListOfCrawlsNamesOneWhoseRecordIsMissing(t *testing.T) {
-	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second}, func(w *world) {
-		h := w.finish("library", "")
-		time.Sleep(time.Minute)
-		names, _ := w.objects("ended/")
-		for _, name := range names {
-			if strings.Contains(name, "/all/") {
-				check(w.store.Delete(w.ctx, name))
-			}
-		}
-		listed := func(tenant string) bool {
-			page, _, err := w.catalog.Crawls(w.ctx, ledger.Query{Tenant: tenant, Limit: 10})
-			check(err)
-			return slices.ContainsFunc(page, func(c ledger.Crawl) bool { return c.ID == h.id })
-		}
-		if !listed("library") {
-			w.Fatal("its tenant's list lacks it")
-		}
-		knownbug.Shows(w, "L5 (the operator's list of crawls)", breachIf(!listed(""), "it lacks %s", h.id))
-	})
 }
 
 func TestAFileThatLandsLongAfterItsCrawlWasDeletedIsDeleted(t *testing.T) {

@@ -33,6 +33,7 @@ type retirer struct {
 	began    time.Time
 	rechecks map[string]recheck // by crawl; belongs to retire
 	purged   map[string]bool    // deleted crawls whose objects this term has removed; belongs to purge
+	marked   bool               // markOld has succeeded
 }
 
 // A recheck is a second look at a retired crawl's folder, for a file that landed late and is no part of it.
@@ -155,6 +156,19 @@ func (r *retirer) deleteFiles(ctx context.Context, id string, doomed func(name s
 		}
 	}
 	return nil
+}
+
+// markOld goes through the retired crawls once in a term.
+func (r *retirer) markOld(ctx context.Context) error {
+	if r.marked {
+		return nil
+	}
+	err := r.cfg.CheckStore(ctx)
+	if err == nil {
+		err = catalog.MarkOldCrawls(ctx, r.cfg.Ledger, r.cfg.Store)
+	}
+	r.marked = err == nil
+	return err
 }
 
 // expireKeys forgets old idempotency keys.

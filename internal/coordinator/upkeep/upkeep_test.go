@@ -335,7 +335,7 @@ func TestRetiredCrawlsLeaveTheLedgerAndCanStillBeListedReadAndDeleted(t *testing
 		if len(tombstones) != 1 || tombstones[0].ID != doomed.id {
 			w.Errorf("the tombstones are %v, want one for %s", tombstones, doomed.id)
 		}
-		if records, _ := w.objects("ended/"); len(records) != 2*3*49+1 { // a record and two marks, with their spares
+		if records, _ := w.objects("ended/"); len(records) != (2*3+1)*49+1 { // a record and two marks, with their spares, and the mark in the list of all
 			w.Errorf("%d objects for 49 retired crawls and a deleted one", len(records))
 		}
 	})
