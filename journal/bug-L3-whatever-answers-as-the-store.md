@@ -31,3 +31,8 @@ A copy of the store bears the same claim, so nothing tells it from the original.
 | Behind a proxy, a deletion at another store counted as done, so a deleted crawl's objects could stay | A proof follows each deletion but the collector's, which lists its objects again | `TestADeletionAtAnotherStoreDoesNotCountAsDone` |
 
 That costs one more small read for such a deletion, and one after each failure of a gateway.
+
+**Why an upload can still land behind a proxy.** The proxy chooses a store when it has the request, so only a condition in that very request could stop it, and a `PUT` can depend on no other object.
+We tried a proof before each upload. The test then passes, but fails as before once the proxy turns between the proof and the upload, which on a busy cluster it does for some. It costs each commit one more read, and was not kept.
+To delete the stray object is worse: the proxy may have turned back, and the deletion then takes the copy that counts. Uploads in parts would keep the bytes out, since only our store knows the upload's id.
+But they take four calls in place of two for each commit, and the first of them can still leave an unfinished upload there, so we did not build that.

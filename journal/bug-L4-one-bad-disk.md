@@ -40,3 +40,21 @@ from the file and from a copy of its buffer. The check kept clear of that buffer
 - etcd shows a compaction as finished just before it commits the last deletions. A value could be read before that, and the mark of its deletion be missed after it (`TestADatabaseWhoseCompactionEndsWhileItsValuesAreCheckedIsNotDamaged`).
 
 The file can therefore grow by what is written during one check.
+
+## What stays open, and why
+**The root.** A wrong bit in the number of the values' first page can name one leaf, in use or free, and that is a perfect tree. We tried three rules that look for the true root one bit away.
+
+| a tree one bit away convicts the database if | finds the test's bits | sound files that it convicted, after a commit that was torn |
+|---|---|---|
+| it leads through the supposed root to later values | not the one that names a free leaf | none of 750 |
+| it has later values | all | 163 of 750 |
+| it has later values, and leads through that root or begins earlier | all | 20 of 9,000 |
+
+Power that fails during a commit leaves just such a tree in the free pages, and is far more likely than this bit. A false verdict drops a good disk, perhaps all at once, so no rule was kept.
+`TestNoTornCommitPassesForADamagedTree` now holds any further try to that. If the hidden values include one that the store has witnessed since the leaf's last, the witness restores the ledger.
+
+**A lone coordinator's old values.** f72ae09 wrote no checksum and no copy in the store, and raft's log keeps only the latest entries. An older value exists once.
+If a bit in a name flips, the disk is the very one that a user who had typed the other name would have left, so no check can tell them apart. Damage to the structure is noticed.
+
+**Both copies of the last object, and all disks.** The store is then byte for byte what it would be if the coordinators had died just before they stored that object, and a restore from that must succeed.
+A third copy, or a mark that counts the objects, would itself be the last thing written, and could be lost with them. Only the number of losses that it takes can be raised, and it is now every disk and two objects.

@@ -16,3 +16,13 @@ Gaps that swallow the sound pages between them would have kept heads smaller, bu
 **The cost.** Such a download reads everything twice, and waits up to 5 s at each gap that sealing has found, and half a minute at other holes. A crawl with many gaps has larger commits, and a key in the ledger for each file between them.
 
 **Checked independently,** with 300 damaged places and with a lost log. The log took all sealed pages out of this download too. Now only what is unsealed is a hole (`TestTheSealedPagesOfACrawlWhoseLogIsLostCanBeDownloaded`).
+
+**Why the limit of 50,000 stays.** To leave damaged spans out of the count is one line. But each must be remembered to heal, in the holder's memory and in every checkpoint, which garbage collection reads too. We measured that:
+
+| damaged spans | holder's memory | each checkpoint |
+|---|---|---|
+| 50,000 | 14 MiB | 3 MiB, 32 ms |
+| 500,000 | 141 MiB | 32 MiB, 309 ms |
+
+A worker has 512 MiB for all its crawls, and a head grows with its gaps too. A store that keeps losing one crawl's packs would then let that crawl take down its neighbours, whereas the promises allow a crawl to wait for damage to its own stored state.
+Sealing is due at 2,000 spans, so it takes 25 such backlogs, all lost, to reach the limit, or one that has grown that far while sealing stood still. A true fix would move each gap's spans to an object of their own, which the collector, the readers and the index must all follow. That has not been built.

@@ -9,6 +9,9 @@
 | A late copy took effect after 64 later changes of its crawl | The record holds only 64 keys | A key that leaves the record stays in the ledger for another day, and counts as the others do | `TestAChangesKeyOutlastsAnyNumberOfLaterOnesAndThenExpires` |
 
 A late copy that has no key cannot be told from a new order, and still takes effect (`TestALateChangeWithoutAKeyUndoesNothing`, expected to fail).
+No server can mend that. Take a user who suspends a crawl, resumes it and suspends it again, and one who only suspends and resumes it, but whose first call a proxy delivers once more.
+We get the same bytes at the same times, and the first crawl must end up suspended, the second running. Only something that the caller adds can tell them apart, and the API lets it leave that out.
+To demand a key would refuse every plain `curl`. Our own client and dashboard always send one.
 
 **Cost.** Keys take the coordinators' memory for a whole day: by estimate, 2 to 3 GiB if 50 crawls a second all have one. `--keep-keys` shortens that.
 Retiring takes one more transaction for each 128 crawls, and a leader that dies in the middle leaves a small key for each of its batch.

@@ -1,9 +1,12 @@
 package member
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -152,6 +155,43 @@ func TestADatabaseWhoseCompactionEndsWhileItsValuesAreCheckedIsNotDamaged(t *tes
 		}
 		if err := checkValues(d); err != nil {
 			t.Errorf("if it ends after %d reads: %v", reads, err)
+		}
+	}
+}
+
+// A commit writes its pages, and then one of the first two. Whatever it has got to, the file is sound.
+func TestNoTornCommitPassesForADamagedTree(t *testing.T) {
+	for seed := range uint64(3) {
+		d, random := newLiveDatabase(t), rand.New(rand.NewPCG(seed, 0))
+		torn, pageSize := filepath.Join(t.TempDir(), "torn"), os.Getpagesize()
+		var places [][]byte
+		revision := int64(1)
+		for i := range 150 {
+			before, _ := os.ReadFile(d.path)
+			d.commit(func(tx etcdbackend.BatchTx) {
+				if random.IntN(4) == 0 { // a compaction
+					places = slices.DeleteFunc(places, func(place []byte) bool {
+						drop := random.IntN(10) > 0
+						if drop {
+							tx.UnsafeDelete(schema.Key, place)
+						}
+						return drop
+					})
+				}
+				for range 1 + random.IntN(10) {
+					revision++
+					places = append(places, putRevision(tx, revision, "key", make([]byte, 1<<random.IntN(14))))
+				}
+			})
+			after, _ := os.ReadFile(d.path)
+			for at := 0; at < len(before); at += pageSize {
+				if at < 2*pageSize || random.IntN(8) == 0 {
+					copy(after[at:], before[at:][:pageSize])
+				}
+			}
+			if err := errors.Join(os.WriteFile(torn, after, 0o600), checkTree(torn), checkTree(d.path)); err != nil {
+				t.Fatalf("seed %d, commit %d: %v", seed, i, err)
+			}
 		}
 	}
 }
