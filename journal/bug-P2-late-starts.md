@@ -29,12 +29,17 @@ once a site has answered another worker 2.5 s after its failures began (`TestCra
 The check of promises, in one storm of five minutes before that last change, then had starts of 1.69 s at p99, where two earlier ones had 4.75 s and 5.60 s. Two of its 360 took over 2 s, after all coordinators had returned on old disks.
 Its worst giant still had only 76% of its share of the live slots, on a machine that was short of CPU.
 
+**A giant was not repaid for its holder's faults.** When a holder reached no site, or not the store, its crawl's hosts rested or its slots lay unused. The planner took that for low demand, so the crawl gained no lag,
+and lost the one that it had. Now a crawl that is hungry before such a fault, and again within 30 s, is owed its share for the time between (`internal/share/lapse.go`). The others still give up at most 2% of theirs,
+and nothing changes unless a holder is seen to fail. Those six faults left the giant 88% to 92%, and now leave it about 96% (`TestAGiantKeepsItsShareThoughItsHoldersReachNoSite`).
+`TestACrawlIsRepaidForALapseOnlyIfItsHolderFailed` in `internal/share` fails without the fix. Repaying a giant that its borrowers cannot reach was tried too, and made no difference.
+
 **Still open**, each with a test in `internal/faulttest` that is expected to fail:
 
 - A worker whose packets vanish sees no failure for 10 s, and a new crawl there starts after about 20 s (`TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite`). Probing sooner would cost sites a connection whenever another is slow.
 - Convening takes about a dozen calls to the store in a row, so with 500 ms for each a start takes 6 s (`TestCrawlsStartInTimeWhileCoordinatorsConveneWithASlowStore`).
-- A giant whose holder reaches no site is not repaid for the time until it has moved. Those six faults now leave it 88% to 91% (`TestAGiantKeepsItsShareThoughItsHoldersReachNoSite`).
-  Other cuts of its holder are made up for (`TestAGiantKeepsItsShareThoughItsHoldersAreCutOff`). Letting the others give up 5% of their shares, and not 2%, did not help.
+- A giant with ten twelfths of the slots gets about 86% through those six faults, since 2% of the others' shares is too little to repay it (`TestAGiantWithMostOfTheSlotsKeepsItsShareThoughItsHoldersReachNoSite`).
+  A new leader also forgets a lapse that is under way, and the lag of a crawl that has no holder just then.
   `lab run outages` shows shares among faults too, at 83%.
 
 **Cost.** About thirty small writes for each lease that ends. A slow leader gets up to two empty calls a second from each worker. Nodes have one more service, `LeaderRelay`. A new crawl whose seed is dead can cost some other site one probe.

@@ -21,28 +21,34 @@ func TestAGiantKeepsItsShareThoughItsHoldersAreCutOff(t *testing.T) {
 	cut := func(node string) condition {
 		return dropCalls(func(from, to, _ string) bool { return from == node || to == node }, true)
 	}
-	strikeHolders(t, cut, func(r *run, breach error) { r.breach("%v", breach) })
+	strikeHolders(t, [3]int{1, 2, 3}, cut, func(r *run, breach error) { r.breach("%v", breach) })
 }
 
-// It takes 3 s to move. Its hosts rest meanwhile, so it seems to want nothing, and earns no right to catch up.
+func refuseSites(node string) condition {
+	return condition{route: func(from string) route { return map[bool]route{true: refusing, false: open}[from == node] }}
+}
+
+// It takes 3 s to move. Its hosts rest meanwhile, so it seems to want nothing.
 func TestAGiantKeepsItsShareThoughItsHoldersReachNoSite(t *testing.T) {
+	strikeHolders(t, [3]int{1, 2, 3}, refuseSites, func(r *run, breach error) { r.breach("%v", breach) })
+}
+
+// The others give up only 2% of their shares, which is too little to repay it.
+func TestAGiantWithMostOfTheSlotsKeepsItsShareThoughItsHoldersReachNoSite(t *testing.T) {
 	var shown error
 	t.Cleanup(func() { knownbug.MayShow(t, "P2", shown) })
-	cut := func(node string) condition {
-		return condition{route: func(from string) route { return map[bool]route{true: refusing, false: open}[from == node] }}
-	}
-	strikeHolders(t, cut, func(_ *run, breach error) { shown = breach })
+	strikeHolders(t, [3]int{1, 10, 1}, refuseSites, func(_ *run, breach error) { shown = breach })
 }
 
-// strikeHolders cuts off the holder of one of three giants six times in five minutes, and judges their shares of the other slots.
-func strikeHolders(t *testing.T, cut func(node string) condition, fail func(*run, error)) {
+// strikeHolders cuts off the holder of the second of three giants six times in five minutes, and judges their shares of the other slots.
+func strikeHolders(t *testing.T, weights [3]int, cut func(node string) condition, fail func(*run, error)) {
 	const from, window, cuts, cutFor = 30 * second, 300 * second, 6, 10 * second
 	threeGiants := func(r *run) {
 		r.users = r.users[:3]
 		for i, u := range r.users {
 			u.site, u.plan, u.arrival = r.web.sites[i], nil, 0
 			u.site.pages, u.site.hosts, u.site.latency, u.site.crawlDelay, u.site.retryAfter, u.site.large = 20_000, 32, 3*second, 0, 0, -1
-			u.spec.Seeds, u.spec.Weight, u.spec.Limits.MaxPages, u.spec.Limits.MaxSlots = []string{u.site.url(0)}, 1+i, nil, nil
+			u.spec.Seeds, u.spec.Weight, u.spec.Limits.MaxPages, u.spec.Limits.MaxSlots = []string{u.site.url(0)}, weights[i], nil, nil
 			u.spec.Politeness.Connections, u.spec.Politeness.DelayMS = 8, 0
 		}
 	}
@@ -69,7 +75,7 @@ func strikeHolders(t *testing.T, cut func(node string) condition, fail func(*run
 					got += max(0, min(q.end, from+window)-max(q.start, from))
 				}
 			}
-			if part := got.Seconds() / (live.Seconds() * float64(u.spec.Weight) / (1 + 2 + 3)); part < 0.9 {
+			if part := got.Seconds() / (live.Seconds() * float64(u.spec.Weight) / float64(weights[0]+weights[1]+weights[2])); part < 0.9 {
 				fail(r, fmt.Errorf("the giant of weight %d had %.0f%% of its share", u.spec.Weight, 100*part))
 			}
 		}
