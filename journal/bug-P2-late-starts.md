@@ -37,6 +37,10 @@ and nothing changes unless a holder is seen to fail. Those six faults left the g
 **Still open**, each with a test in `internal/faulttest` that is expected to fail:
 
 - A worker whose packets vanish sees no failure for 10 s, and a new crawl there starts after about 20 s (`TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite`). Probing sooner would cost sites a connection whenever another is slow.
+- If a worker is lost or frozen while the coordinators restart, no host is granted until its lease has ended, and a start takes about 4.3 s (`TestCrawlsStartInTimeWhenAWorkerIsLostWhileCoordinatorsRestart`).
+  Old disks can lack the last of the gate's inventory without a sign, so that worker may have any host. The store could witness the inventory, but then no crawl would start while the store is away.
+  A restore from the store first waits 3 s more, for leases that it never saw. In two storms of the recorded check, seeds 8001 and 8101, these two waits lay behind the five slowest starts of each.
+  In 8101, roughly two thirds of the idle time of live slots followed its two restores.
 - Convening takes about a dozen calls to the store in a row, so with 500 ms for each a start takes 6 s (`TestCrawlsStartInTimeWhileCoordinatorsConveneWithASlowStore`).
 - A giant with ten twelfths of the slots gets about 86% through those six faults, since 2% of the others' shares is too little to repay it (`TestAGiantWithMostOfTheSlotsKeepsItsShareThoughItsHoldersReachNoSite`).
   A new leader also forgets a lapse that is under way, and the lag of a crawl that has no holder just then.

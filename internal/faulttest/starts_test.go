@@ -146,3 +146,23 @@ func TestCrawlsStartInTimeWhileCoordinatorsConveneWithASlowStore(t *testing.T) {
 		judge(r)
 	})
 }
+
+// The store does not witness the gate's inventory, so after a restart the lost worker may have any host until its lease ends.
+func TestCrawlsStartInTimeWhenAWorkerIsLostWhileCoordinatorsRestart(t *testing.T) {
+	judge := expectLateStarts(t)
+	forSeeds(t, 1, arriveAt(2, 10*second+ms, 10*second+100*ms), func(r *run, _ *dice) {
+		r.sleep(10 * second)
+		r.during("the coordinators restart, and a worker is lost", func() {
+			for _, node := range append(slices.Clone(r.coordinators), r.workers[0]) {
+				r.process(node).kill()
+			}
+			r.kv.Convene(r.kv.Disk())
+			for _, node := range r.coordinators {
+				r.start(node)
+			}
+			r.awaitCrawls()
+			r.start(r.workers[0])
+		})
+		judge(r)
+	})
+}
