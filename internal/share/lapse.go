@@ -16,7 +16,18 @@ type lapse struct {
 	began  time.Time
 	due    float64 // slots, then
 	lag    float64 // then, less the slot-seconds that it has used since
-	faulty bool    // its holder has been seen to fail
+	faulty bool    // its holder has been seen to fail, or the leader has changed
+}
+
+// adoptLapses has a new leader begin a lapse for each crawl that the last one granted slots, since its holder may be loading it again.
+func (p *Planner) adoptLapses(now time.Time) {
+	for _, w := range p.workers {
+		for _, u := range w.usage.GetFlows() {
+			if u.Granted > 0 {
+				p.lapses[u.Crawl] = lapse{now, p.lapses[u.Crawl].due + u.Granted, u.LagS, true}
+			}
+		}
+	}
 }
 
 // reviewLapses adds to the lags what crawls have missed in the lapses that end with this plan.
@@ -28,7 +39,7 @@ func (p *Planner) reviewLapses(now, lastPlan time.Time, elapsed float64) {
 		l.lag -= a.inUse * elapsed
 		switch {
 		case a.hungry():
-			if l.faulty && l.began.Before(lastPlan) {
+			if lapsed := l.began.Before(lastPlan) || a.since.After(lastPlan); lapsed && l.faulty {
 				a.lag = max(a.lag, l.lag+min(l.due, a.due)*now.Sub(l.began).Seconds())
 			}
 			p.lapses[id] = lapse{now, a.due, a.lag, a.holderFails(now)}
