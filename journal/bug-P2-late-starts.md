@@ -31,7 +31,7 @@ Its worst giant still had only 76% of its share of the live slots, on a machine 
 
 **A giant was not repaid for its holder's faults.** When a holder reached no site, or not the store, its crawl's hosts rested or its slots lay unused. The planner took that for low demand, so the crawl gained no lag,
 and lost the one that it had. Now a crawl that is hungry before such a fault, and again within 30 s, is owed its share for the time between (`internal/share/lapse.go`). The others still give up at most 2% of theirs,
-and nothing changes without a fault. Those six faults left the giant 88% to 92%, and now leave it about 96% (`TestAGiantKeepsItsShareThoughItsHoldersReachNoSite`).
+and nothing changes without a fault. Those six faults left the giant 88% to 92%, and in fifty runs now left it 94.9% to 97.8% (`TestAGiantKeepsItsShareThoughItsHoldersReachNoSite`).
 `TestACrawlIsRepaidForALapseOnlyIfItsHolderFailed` in `internal/share` fails without the fix. Repaying a giant that its borrowers cannot reach was tried too, and made no difference.
 
 After the coordinators restart, every holder loads its crawls again. The new leader dropped the lag of any that was not loaded at its first plan, and counted nothing while its demand grew back.
@@ -44,8 +44,9 @@ It now begins such a lapse for every crawl that had a grant (`TestANewLeaderKeep
   Old disks can lack the last of the gate's inventory without a sign, so that worker may have any host. The store could witness the inventory, but then no crawl would start while the store is away.
   A restore from the store first waits 3 s more, for leases that it never saw. In two storms of the recorded check, seeds 8001 and 8101, these two waits lay behind the five slowest starts of each.
   In 8101, by a rough count, two thirds of the idle time of live slots followed its two restores.
+- Tokens jump whenever the coordinators convene, so every crawl is loaded again, although its holder lives. With a slow store the giants then stood still for 5 to 13 s (seed 8002). No test shows that by itself.
 - Convening takes about a dozen calls to the store in a row, so with 500 ms for each a start takes 6 s (`TestCrawlsStartInTimeWhileCoordinatorsConveneWithASlowStore`).
-- A giant with ten twelfths of the slots gets about 86% through those six faults, since 2% of the others' shares is too little to repay it (`TestAGiantWithMostOfTheSlotsKeepsItsShareThoughItsHoldersReachNoSite`).
+- A giant with ten twelfths of the slots gets 86% to 91% through those six faults, since 2% of the others' shares is too little to repay it (`TestAGiantWithMostOfTheSlotsKeepsItsShareThoughItsHoldersReachNoSite`).
   A crawl whose demand is met can never be repaid, since it has no use for more. In the check's storms those had 75% to 92%, and only shorter outages can help them.
   `lab run outages` shows shares among faults too, at 83%.
 
