@@ -184,7 +184,6 @@ func (j *judge) judgeDisks() {
 				continue
 			}
 			var saved int64
-			var after *read
 			names := map[string]bool{c.Kind: true}
 			for _, r := range c.reads {
 				if r.T1 < f.T0 {
@@ -194,13 +193,11 @@ func (j *judge) judgeDisks() {
 					}
 				}
 			}
-			for i, r := range c.reads {
-				if r.T0 > f.T1 && (after == nil || r.Saved < after.Saved || !names[r.Fields["name"]]) {
-					after = &c.reads[i]
-				}
-			}
-			if j.check(promise, after != nil, "%v was never shown after %s at %.1f", c, f.Name, f.T0) {
-				j.check(promise, after.Saved >= saved && names[after.Fields["name"]], "%v had %d saved before %s at %.1f, and %v has %d and the name %q", c, saved, f.Name, f.T0, after.Call, after.Saved, after.Fields["name"])
+			after := slices.DeleteFunc(slices.Clone(c.reads), func(r read) bool { return r.T0 <= f.T1 })
+			if j.check(promise, len(after) > 0, "%v was never shown after %s at %.1f", c, f.Name, f.T0) {
+				wrong := slices.IndexFunc(after, func(r read) bool { return r.Saved < saved || !names[r.Fields["name"]] })
+				r := after[max(wrong, 0)]
+				j.check(promise, wrong < 0, "%v had %d saved before %s at %.1f, and %v has %d and the name %q", c, saved, f.Name, f.T0, r.Call, r.Saved, r.Fields["name"])
 			}
 		}
 	}
