@@ -5,7 +5,7 @@ A crawl has only 16 pages in hand, so 16 such pages kept all its sound ones from
 
 **The cause.** The renderer took a page that it could not find for trouble that would pass. But a job is sent only once its page is committed, and a round waits until it can see that commit.
 
-**The fix.** Such a page is done, and counts in the warning `render_incomplete`. That also covers a page behind over 1,000 others with the same key in one table of the index, where a lookup stops.
+**The fix.** Such a page is done, and counts in the warning `render_incomplete`.
 
 **Test.** `TestAPageThatLiesInAGapIsNotTriedForEver` in `renderer`. It shows the failed round. What followed at the holder was read, and not run.
 

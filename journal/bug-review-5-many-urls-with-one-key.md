@@ -1,9 +1,15 @@
-# review 5: a lookup misses URLs behind 1,000 others with the same key (open)
+# review 5: a lookup missed URLs behind 1,000 others with the same key
 
-**How it shows.** A review found it. The index files a URL under the key that replay tools use, which leaves out a session's id. A lookup reads at most 1,000 rows of one key from each table, and says nothing of the rest.
-So `/cdx` leaves the later ones out, a renderer cannot find them and warns, and a retry or a deduplicated crawl stores them again. The WARC, the CDXJ and the WACZ have them all.
+**How it showed.** A review found it. The index files a URL under the key that replay tools use, which leaves out a session's id. A lookup read at most 1,000 rows of one key from each table, and said nothing of the rest.
+So `/cdx` left the later ones out, a renderer could not find them and warned, and a retry or a deduplicated crawl stored them again. The WARC, the CDXJ and the WACZ had them all.
 
-**Why it is open.** The rows of one key are in the order of their times, so finding one exact URL means reading them all. Without the bound, a site could make each lookup read its crawl's whole index,
-in a renderer's turn or on a coordinator. A fix needs rows that are sorted by the exact URL, which is a new format. None was tried.
+**The cause.** The rows of one key are in the order of their times, so finding one exact URL means reading them all. The bound kept a site from making each lookup read its crawl's whole index.
 
-**Test.** `TestAURLIsFoundAmongAnyNumberThatDifferOnlyInTheirSession` in `archive/export`, which is expected to fail.
+**The fix.** A lookup that reaches the bound now says so (`ErrCrowded`), and its two callers go on in other ways. No format has changed.
+- To find one URL, a node reads the key's rows once for each table, and keeps in its index cache a hash of each URL with the second of its fetch (`archive/crowd.go`). Later lookups read only the rows of that second.
+- `/cdx` goes through all of the key's rows in its tenant's turns, and keeps only those that can be in the answer. So `limit` and `closest` hold for any number.
+
+**Test.** `TestAURLIsFoundAmongAnyNumberThatDifferOnlyInTheirSession` in `archive/export`. It used to count what the bounded lookup returns, and now asks both callers, before and after sealing.
+
+**The cost.** There is none for keys with up to 1,000 URLs. With 100,000 URLs under one key and a store in memory, the first lookup took 70 ms, later ones 1 to 2 ms, and a call of `/cdx` 0.2 s.
+Each such URL takes about 16 bytes of the cache, and a node reads the rows again if they were pushed out. That reading takes no turn at the CPU, and goes on if its lookup gives up.

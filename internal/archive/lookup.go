@@ -26,8 +26,7 @@ import (
 )
 
 const (
-	// maxMatches bounds what a lookup reads of one table. A site that puts a session's id
-	// into its links can have any number of URLs under one key.
+	// maxMatches bounds what a lookup keeps of one table. For keys that have more, see crowd.go.
 	maxMatches = 1000
 	// scanTimeout bounds the indexing of a file that has none, which nobody may be waiting for.
 	scanTimeout = time.Hour
@@ -45,6 +44,7 @@ type Index struct {
 
 	mu       sync.Mutex // makes one tail for each key
 	late     singleflight.Group
+	crowds   singleflight.Group
 	scanning *semaphore.Weighted // held by whoever reads records for lack of their entries
 }
 
@@ -63,6 +63,9 @@ func (x *Index) Find(ctx context.Context, source Source, url string) (latest ind
 		return latest, false, err
 	}
 	entries, err := v.Lookup(ctx, url)
+	if errors.Is(err, ErrCrowded) {
+		entries, err = v.lookUpInCrowd(ctx, url)
+	}
 	url = index.Printable(url, "")
 	for _, e := range entries {
 		if e.URL == url && e.Offset > latest.Offset {
@@ -79,7 +82,7 @@ func (x *Index) Latest(ctx context.Context, source Source) (*View, error) {
 }
 
 // Lookup returns the entries of all URLs that a replay tool takes for the same as this one, oldest
-// first. They lack what only a log needs.
+// first, or else ErrCrowded. They lack what only a log needs.
 func (v *View) Lookup(ctx context.Context, url string) ([]index.Entry, error) {
 	prefix, found := index.URLPrefix(url), make([][]index.Entry, len(v.parts))
 	reads, ctx := errgroup.WithContext(ctx)
@@ -87,8 +90,11 @@ func (v *View) Lookup(ctx context.Context, url string) ([]index.Entry, error) {
 	for i, p := range v.parts {
 		reads.Go(func() error {
 			for row, err := range index.Each(v.lookup(ctx, p, prefix)) {
-				if err != nil || !strings.HasPrefix(row.Key, prefix) || len(found[i]) == maxMatches {
+				if err != nil || !strings.HasPrefix(row.Key, prefix) {
 					return err
+				}
+				if len(found[i]) == maxMatches {
+					return ErrCrowded
 				}
 				// A copy, or the entry would keep its whole block alive.
 				if e := index.Decode(strings.Clone(row.Value)); e.End() <= v.Version {

@@ -75,7 +75,7 @@ func (r *Renderer) round(ctx context.Context, job *wire.RenderJob) (*wire.Render
 
 func (j *round) render(ctx context.Context, spec *crawl.Spec) error {
 	document, err := j.archive.record(ctx, j.from.URL)
-	if errors.Is(err, browser.ErrMissing) { // It was committed before the job was sent, so it lies in a gap, or no lookup can find it.
+	if errors.Is(err, browser.ErrMissing) { // It was committed before the job was sent, so it lies in a gap.
 		j.Incomplete = true
 		return nil
 	} else if err != nil {

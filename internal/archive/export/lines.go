@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -167,17 +168,62 @@ func (e *Exporter) Lookup(ctx context.Context, c Crawl, q Query) (lines []byte, 
 		return nil, err
 	}
 	entries, err := view.Lookup(ctx, q.URL)
-	if !q.Closest.IsZero() {
-		slices.SortStableFunc(entries, func(a, b index.Entry) int {
-			return cmp.Compare(a.Time.Sub(q.Closest).Abs(), b.Time.Sub(q.Closest).Abs())
-		})
+	if errors.Is(err, archive.ErrCrowded) {
+		entries, err = e.firstOfCrowd(ctx, c.Tenant, view, q)
 	}
+	slices.SortFunc(entries, q.compare)
 	for _, entry := range entries {
 		if !add(entry) {
 			break
 		}
 	}
 	return lines, err
+}
+
+// compare gives the order of an exact match's lines.
+func (q Query) compare(a, b index.Entry) int {
+	order := 0
+	if !q.Closest.IsZero() {
+		order = cmp.Compare(a.Time.Sub(q.Closest).Abs(), b.Time.Sub(q.Closest).Abs())
+	}
+	return cmp.Or(order, a.Time.Compare(b.Time), cmp.Compare(a.Offset, b.Offset))
+}
+
+// firstOfCrowd goes through all entries of an exact match in the tenant's turns, and keeps those that may be in the answer.
+func (e *Exporter) firstOfCrowd(ctx context.Context, tenant string, view *archive.View, q Query) (kept []index.Entry, _ error) {
+	prefix, bytes, more := index.URLPrefix(q.URL), 0, true
+	trim := func() {
+		slices.SortFunc(kept, q.compare)
+		n := 0
+		for bytes = 0; n < min(len(kept), q.Limit) && bytes < maxLookupBytes; n++ {
+			bytes += len(kept[n].URL)
+		}
+		kept = slices.Delete(kept, n, len(kept))
+	}
+	take := func(rows []index.Row) {
+		for _, row := range rows {
+			if more = strings.HasPrefix(row.Key, prefix); !more {
+				return
+			}
+			if entry := index.Decode(strings.Clone(row.Value)); entry.Failure == "" {
+				kept, bytes = append(kept, entry), bytes+len(entry.URL)
+			}
+			if len(kept) > 2*q.Limit || bytes > 2*maxLookupBytes {
+				trim()
+			}
+		}
+	}
+	for rows, err := range view.Rows(ctx, prefix) {
+		if err == nil {
+			err = e.pacer.compute(ctx, tenant, func() { take(rows) })
+		}
+		if err != nil {
+			return nil, err
+		} else if !more {
+			break
+		}
+	}
+	return kept, nil
 }
 
 // scan passes the entries that a query covers to add, until that reports false.

@@ -1,0 +1,110 @@
+package archive
+
+// A site that puts a session's id into its links can have any number of URLs under one key: a crowd. Its rows
+// are in the order of their times. So a node reads a table's crowd once, and keeps in which second each URL lies.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"hash/maphash"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// ErrCrowded says that a key has too many entries to keep them all in memory. View.Rows yields them.
+var ErrCrowded = errors.New("too many URLs have this key")
+
+// A crowd is the URLs of one key in one table.
+type crowd struct {
+	seed    maphash.Seed
+	members []member // sorted
+}
+
+type member struct {
+	hash   uint64 // of its URL
+	second int64
+}
+
+const memberBytes = 16
+
+func (a member) compare(b member) int {
+	return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(a.second, b.second))
+}
+
+type crowdKey string
+
+// lookUpInCrowd returns the entries of exactly this URL.
+func (v *View) lookUpInCrowd(ctx context.Context, url string) (found []index.Entry, _ error) {
+	prefix, url := index.URLPrefix(url), index.Printable(url, "")
+	for _, p := range v.parts {
+		keys := []string{prefix}
+		if p.batch == nil {
+			c, err := v.index.crowd(ctx, p.file, prefix)
+			if err != nil {
+				return nil, err
+			}
+			keys = c.keys(url)
+		}
+		for _, key := range keys {
+			for row, err := range index.Each(v.lookup(ctx, p, key)) {
+				if err != nil {
+					return nil, err
+				} else if !strings.HasPrefix(row.Key, key) {
+					break
+				} else if e := index.Decode(row.Value); e.URL == url && e.End() <= v.Version {
+					found = append(found, index.Decode(strings.Clone(row.Value)))
+				}
+			}
+		}
+	}
+	return found, nil
+}
+
+// keys returns those under which a URL may lie.
+func (c *crowd) keys(url string) (keys []string) {
+	hash := maphash.String(c.seed, url)
+	i, _ := slices.BinarySearchFunc(c.members, hash, func(m member, hash uint64) int { return cmp.Compare(m.hash, hash) })
+	for ; i < len(c.members) && c.members[i].hash == hash; i++ {
+		e := index.Entry{URL: url, Time: time.Unix(c.members[i].second, 0).UTC()}
+		keys = append(keys, e.URLKey())
+	}
+	return keys
+}
+
+// crowd goes on reading after ctx has ended, or a crowd that takes longer than a lookup may would never be known.
+func (x *Index) crowd(ctx context.Context, file *wire.SealedFile, prefix string) (*crowd, error) {
+	key := file.Index.Object + " " + prefix
+	done := x.crowds.DoChan(key, func() (any, error) {
+		if c, ok := x.cache.Get(crowdKey(key)).(*crowd); ok {
+			return c, nil
+		}
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), scanTimeout)
+		defer cancel()
+		c := &crowd{seed: maphash.MakeSeed()}
+		for row, err := range index.Each(x.tableRows(ctx, file, prefix, file)) {
+			if err != nil {
+				return nil, err
+			} else if !strings.HasPrefix(row.Key, prefix) {
+				break
+			}
+			e := index.Decode(row.Value)
+			c.members = append(c.members, member{maphash.String(c.seed, e.URL), e.Time.Unix()})
+		}
+		slices.SortFunc(c.members, member.compare)
+		c.members = slices.Compact(c.members)
+		x.cache.Put(crowdKey(key), c, int64(len(key)+cap(c.members)*memberBytes))
+		return c, nil
+	})
+	select {
+	case result := <-done:
+		c, _ := result.Val.(*crowd)
+		return c, result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
