@@ -63,6 +63,7 @@ func (e *Earlier) Find(ctx context.Context, url string) (_ index.Entry, found bo
 
 // Has is Find for a crawl that had rather wait out an outage, or for sealing, than do without the answer. It does not wait for what is
 // damaged or missing, nor after an error of the source that gone accepts. It says for how long it has waited.
+// A URL that went wrong there counts as not found.
 func (e *Earlier) Has(ctx context.Context, url string, gone func(error) bool) (found bool, waited time.Duration, _ error) {
 	for began := time.Now(); ; waited = time.Since(began) {
 		found, sure, err := e.TryHas(ctx, url, gone)
@@ -75,7 +76,7 @@ func (e *Earlier) Has(ctx context.Context, url string, gone func(error) bool) (f
 // TryHas is one try of Has. It is not sure if a later try may find what this one has not.
 func (e *Earlier) TryHas(ctx context.Context, url string, gone func(error) bool) (found, sure bool, err error) {
 	if e.mayTry() {
-		if _, found, err = e.lookUp(ctx, url, e.patience(), acceptAny); err == nil {
+		if _, found, err = e.lookUp(ctx, url, e.patience(), acceptSaved); err == nil {
 			return found, true, nil
 		}
 	}
@@ -95,6 +96,9 @@ func (e *Earlier) patience() time.Duration {
 }
 
 func acceptAny(context.Context, index.Entry) (bool, error) { return true, nil }
+
+// acceptSaved passes over what a retry asks for again. If that retry was cut short, the next may still lack it.
+func acceptSaved(_ context.Context, e index.Entry) (bool, error) { return !e.NeedsRetry(), nil }
 
 // FindSound is like Find, for a base with this id. It passes over an entry whose payload lies in a crawl that is known to be damaged.
 func (e *Earlier) FindSound(ctx context.Context, base, url string) (_ index.Entry, found bool, _ error) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 )
@@ -76,6 +77,23 @@ func TestARetryFindsPagesThatAreTooManyToLookUpBeforeTheyAreSealed(t *testing.T)
 		for _, page := range []int{0, 199, 200} {
 			if found, _, err := earlier.Has(t.Context(), fmt.Sprint(long, page), func(error) bool { return false }); found != (page < 200) || err != nil {
 				t.Errorf("page %d: found is %t: %v", page, found, err)
+			}
+		}
+	})
+}
+
+// The retry that had these as seeds may have been cancelled before it came to them.
+func TestARetryTakesNoURLThatWentWrongForOneThatAnOldCrawlHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old := newFixture(storetest.New(), "old")
+		old.respond("http://h.test/saved", "L", htmlHead, nil)
+		old.respond("http://h.test/404", "L", "HTTP/1.1 404 Not Found\r\n\r\n", nil)
+		old.respond("http://h.test/503", "L", "HTTP/1.1 503 Service Unavailable\r\n\r\n", nil)
+		old.fail("http://h.test/failed", crawl.FailRobots, "")
+		earlier := archive.NewIndex(old.store, 1<<20).Earlier("", old.crawl().Source)
+		for page, want := range map[string]bool{"saved": true, "404": true, "503": false, "failed": false} {
+			if has, _, err := earlier.Has(t.Context(), "http://h.test/"+page, func(error) bool { return false }); has != want || err != nil {
+				t.Errorf("%s: found is %t: %v", page, has, err)
 			}
 		}
 	})
