@@ -12,6 +12,10 @@ The crawls that are set aside take turns at one try every 15 s. Once such a try 
 **The cost.** After a minute of failures, events of different crawls may come out of order, and a dead receiver gets two requests in 15 s in place of one.
 Each refused crawl holds the others up for a little over a minute, and does so again under a new leader.
 
+**Checked independently,** by review of the order of events in each case of `serve`. That found one new harm: each poll went through all the events that were set aside, under the ledger's read lock.
+With 100,000 events of one crawl that took 7 ms, ten times a second for each of a tenant's ten webhooks. A webhook now rests 50 µs for each event that it passed over, so it polls less often
+once over 2,000 are set aside, and every 5 s at worst (`TestTheLedgerIsSearchedLessOftenTheMoreEventsAreSetAside`).
+
 ## What stays open
 Neither of these was built. Both were weighed on paper.
 

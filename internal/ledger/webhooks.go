@@ -46,15 +46,16 @@ func (term *Term) BusyWebhooks() map[string]bool {
 
 // Events returns a webhook and the oldest events that wait for it, but for those of some crawls, once the store has
 // witnessed them. So no receiver hears of a state that the API does not show yet, or that a restore could undo.
-func (term *Term) Events(ctx context.Context, id string, except ...string) (hook Webhook, events []*wire.Event, err error) {
+// It also says how many it has passed over.
+func (term *Term) Events(ctx context.Context, id string, except ...string) (hook Webhook, events []*wire.Event, passed int, err error) {
 	term.ledger.mirror.View(func(s *rules.State) {
 		hook, err = s.Webhook(id)
-		events = s.Events(id, except...)
+		events, passed = s.EventsExcept(id, except)
 	})
 	if err == nil && len(events) > 0 {
 		err = term.AwaitWitness(ctx)
 	}
-	return hook, events, err
+	return hook, events, passed, err
 }
 
 // NoteDelivery records that a webhook has received some of what Events returned, and why it did not receive the next, if that was tried.

@@ -42,6 +42,9 @@ const (
 	timeout = 30 * time.Second
 	// patience is how long all events wait behind one that fails.
 	patience = time.Minute
+	// passingTime is what a webhook pays for each event that a look at the ledger passes over. A crawl
+	// that is set aside may have 100,000, and no change of the ledger is applied during a look.
+	passingTime = 50 * time.Microsecond
 	// maxReplyBytes bounds a reply's header, and what is read of its body.
 	maxReplyBytes = 64 << 10
 	// A tenant may make requestsPerSecond, and save up requestBurst of them.
@@ -106,14 +109,16 @@ func (c *courier) serve(ctx context.Context, id string) {
 		failing   time.Time // since when the first in line has failed
 		aside     []string  // crawls, which take turns at one try in each timeout/2
 		nextAside time.Time
+		passing   time.Duration // what the latest look has cost
 	)
-	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
+	for pause := time.Duration(0); wait.Sleep(ctx, max(pause, passing)); {
 		pause = pollInterval
 		retried := ""
 		if len(aside) > 0 && !time.Now().Before(nextAside) {
 			retried, aside = aside[0], aside[1:]
 		}
-		hook, events, err := c.term.Events(ctx, id, aside...)
+		hook, events, passed, err := c.term.Events(ctx, id, aside...)
+		passing = time.Duration(passed) * passingTime
 		if err != nil || len(events) == 0 {
 			continue
 		}

@@ -238,6 +238,51 @@ func TestRefusedEventsHoldUpOnlyTheirOwnCrawlsAndAreNotLost(t *testing.T) {
 	})
 }
 
+func TestTheLedgerIsSearchedLessOftenTheMoreEventsAreSetAside(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		client, l := ledgertest.NewCluster().Client(0), ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
+		var tasks sync.WaitGroup
+		defer func() { cancel(); tasks.Wait(); client.Settle() }()
+		tasks.Go(func() { _ = l.Run(ctx, client) })
+		term := must(l.Lead(ctx, "leader"))
+		must(l.CreateWebhook(ctx, "library", &wire.Webhook{Url: "http://hooks.test/", Secret: "whsec_c2VjcmV0"}, ""))
+		spec := crawl.DefaultSpec()
+		spec.Seeds = []string{"http://a.test/"}
+		refused := must(l.Submit(ctx, "library", spec, "")).ID
+		for range 2000 {
+			must(l.Suspend(ctx, refused, ""))
+			must(l.Resume(ctx, refused, ""))
+		}
+		received := make(chan time.Time, 2)
+		dialer := must(fetch.NewDialer(fetch.Config{Dial: func(context.Context, string, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			tasks.Go(func() {
+				defer far.Close()
+				var event api.Event
+				if request, err := http.ReadRequest(bufio.NewReader(far)); err != nil || json.NewDecoder(request.Body).Decode(&event) != nil {
+					return
+				}
+				status := 400
+				if event.Data.ID != refused {
+					status = 204
+					received <- time.Now()
+				}
+				fmt.Fprintf(far, "HTTP/1.1 %d\r\nConnection: close\r\nContent-Length: 0\r\n\r\n", status)
+			})
+			return near, nil
+		}}))
+		tasks.Go(func() { _ = courier.Run(ctx, term, dialer, "secret") })
+		time.Sleep(time.Second) // Events of one instant are in the order of their crawls' ids, which are random.
+		other := must(l.Submit(ctx, "library", spec, "")).ID
+		first := <-received
+		must(l.Cancel(ctx, other))
+		if apart := (<-received).Sub(first); apart < 200*time.Millisecond || apart > time.Second {
+			t.Errorf("two looks past 4,000 events were %v apart", apart)
+		}
+	})
+}
+
 func TestASiteThatForbidsUsGetsNoStreamOfWebhooks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())

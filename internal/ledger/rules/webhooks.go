@@ -163,21 +163,29 @@ func (s *State) BusyWebhooks() map[string]bool {
 	return busy
 }
 
-// Events returns the oldest that wait for a webhook, but for those of some crawls, and no more than one decision can take.
-func (s *State) Events(hook string, except ...string) (events []*wire.Event) {
-	passed := make(map[string]bool, len(except))
-	for _, crawl := range except {
-		passed[crawl] = true
+// Events returns the oldest that wait for a webhook, and no more than one decision can take.
+func (s *State) Events(hook string) []*wire.Event {
+	events, _ := s.EventsExcept(hook, nil)
+	return events
+}
+
+// EventsExcept is Events without those of some crawls. It says how many it has passed over.
+func (s *State) EventsExcept(hook string, crawls []string) (events []*wire.Event, passed int) {
+	except := make(map[string]bool, len(crawls))
+	for _, crawl := range crawls {
+		except[crawl] = true
 	}
 	for _, name := range s.webhooks.waiting[hook] {
 		if len(events) == KeysPerTxn/2 {
 			break
 		}
-		if event := s.webhooks.events[name]; !passed[event.Crawl] {
+		if event := s.webhooks.events[name]; except[event.Crawl] {
+			passed++
+		} else {
 			events = append(events, event)
 		}
 	}
-	return events
+	return events, passed
 }
 
 // NoteDelivery records that a webhook has received some events, and why it did not receive the next, if it was tried.
