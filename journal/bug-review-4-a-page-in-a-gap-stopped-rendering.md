@@ -10,3 +10,6 @@ A crawl has only 16 pages in hand, so 16 such pages kept all its sound ones from
 **Test.** `TestAPageThatLiesInAGapIsNotTriedForEver` in `renderer`. It shows the failed round. What followed at the holder was read, and not run.
 
 **The cost.** The page is not rendered if its object is restored later.
+
+**Checked independently,** by review of when a job is sent, and by undoing the fix, which fails the test. A page whose object was missing, and not corrupt, still failed every round if the index had its entry.
+That now counts as damage, once the reader has asked for 6 s where the record lies (`TestARecordWhoseObjectIsMissingCountsAsDamaged`).

@@ -15,6 +15,8 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/renderer/browser"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -140,6 +142,9 @@ func (a *crawlArchive) record(ctx context.Context, url string) (record, error) {
 	if original := e.Payload(a.job.Crawl); err == nil && e.IsRevisit() {
 		r.original = make([]byte, original.Length)
 		err = a.originals.Read(r.original, original, 0)
+	}
+	if errors.Is(err, store.ErrNotFound) { // The reader has asked for seconds where it lies now, so it is lost.
+		err = fmt.Errorf("%w: %w", pack.ErrDamaged, err)
 	}
 	if err != nil {
 		return record{}, fmt.Errorf("read %s: %w", url, err)

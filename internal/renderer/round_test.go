@@ -1,12 +1,18 @@
 package renderer
 
 import (
+	"bytes"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/lru"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -22,6 +28,36 @@ func TestAPageThatLiesInAGapIsNotTriedForEver(t *testing.T) {
 		j := &round{archive: saved, from: crawl.Entry{URL: "http://h.test/"}}
 		if err := j.render(t.Context(), new(crawl.DefaultSpec())); err != nil || !j.Incomplete || j.Missing > 0 {
 			t.Errorf("the reply is %v: %v", &j.RenderReply, err)
+		}
+	})
+}
+
+// A round that ends with pack.ErrDamaged is its page's last.
+func TestARecordWhoseObjectIsMissingCountsAsDamaged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, s := t.Context(), storetest.New()
+		entry := index.Entry{URL: "http://h.test/", Status: 200, Length: 100}
+		records, logs := pack.NewWriter(pack.Name(1, "records")), pack.NewWriter(pack.Name(1, "log"))
+		spans := records.Records([]pack.Run{{Records: bytes.Repeat([]byte("x"), 100), Entries: entry.Append(nil)}})
+		log, err := proto.Marshal(&wire.Log{Entries: []*wire.LogEntry{{Sequence: 1, Spans: spans}}})
+		head := &wire.Head{Position: &wire.Position{ArchiveBytes: 100, Sequence: 1, Log: []*wire.Ref{logs.Section(log)}}}
+		saved := &crawlArchive{
+			Renderer: &Renderer{index: archive.NewIndex(s, 1<<20), records: lru.New(1 << 20)},
+			job:      &wire.RenderJob{Crawl: "c"}, manifest: archive.Manifest{Crawl: "c", Head: head}, located: time.Now().Add(time.Hour),
+		}
+		if err := errors.Join(err, records.Upload(ctx, s), logs.Upload(ctx, s)); err != nil {
+			t.Fatal(err)
+		}
+		if saved.reader, err = archive.Open(ctx, s, saved.locate); err != nil {
+			t.Fatal(err)
+		}
+		defer saved.reader.Close()
+		_, err = saved.find(ctx, entry.URL) // The entry stays in the cache, as if a table had it.
+		if err := errors.Join(err, s.Delete(ctx, spans[0].Ref.Object)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := saved.record(ctx, entry.URL); !errors.Is(err, pack.ErrDamaged) {
+			t.Errorf("got %v", err)
 		}
 	})
 }
