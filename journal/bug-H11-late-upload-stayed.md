@@ -15,3 +15,5 @@ The sweep empties a folder that has one, unless the ledger or the store has the 
 **The cost.** Five pages of a listing a minute, and a read for each crawl in them that has several files. The tombstones take one more listing a minute, and an empty object for each crawl deleted in the last 30 days.
 
 **The sweep was checked independently,** before it had tombstones, by review of which names the sweep can delete, and by turning it off, which fails the test.
+
+**The tombstones were too,** by review of a full store and of a restored crawl. A test fails if they are not written, if they never expire, or if the look at the record is left out.

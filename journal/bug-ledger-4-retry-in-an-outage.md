@@ -10,3 +10,5 @@ At first it gave up after ten minutes, and then saved pages again (H11). It now 
 **Test.** `TestARetrysLookupWaitsOutAnOutage` in `archive/export`.
 
 **Cost.** A retry stands still while the store is away, when it could save nothing anyway. It also does while the store answers a read of the old crawl's index with any error other than "not found".
+
+**The wait without a limit was checked independently,** by review of each error that a lookup can end with, and by putting back the ten minutes and the fixed 5 s, each of which fails the test.

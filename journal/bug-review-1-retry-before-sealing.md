@@ -10,3 +10,5 @@ That suits deduplication, which then stores a page in full. A retry got the same
 **Test.** `TestARetryFindsPagesThatAreTooManyToLookUpBeforeTheyAreSealed` in `archive/export`.
 
 **The cost.** Such a retry follows no link until the old crawl is sealed, and for up to 15 s longer.
+
+**Checked independently,** by review, and by undoing the fix, which fails the test.

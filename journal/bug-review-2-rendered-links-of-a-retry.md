@@ -10,3 +10,5 @@ If the old crawl had been deleted, each round also kept its browser's turn for s
 **Test.** `TestARetrysRoundTakesNoLinkForNewUnlessTheOldCrawlLacksItOrIsGone` in `renderer`.
 
 **The cost.** A retry's round that finds new links makes one more call to a coordinator for each old crawl. If rounds fail for all of `embed_wait_s`, the pages are given up with a warning, as in any outage.
+
+**Checked independently,** by review of whether a round can fail for ever, and by undoing the fix, which fails the test.

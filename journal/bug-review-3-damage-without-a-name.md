@@ -9,3 +9,5 @@ The warning takes the first gap that has a name. Until that try, which comes wit
 **Test.** `TestAnObjectIsNamedForAsLongAsAnyIsDamaged` in `coordinator/upkeep`.
 
 **The cost.** One more write of the head for each such name.
+
+**Checked independently,** by review of late and repeated requests, and by undoing the fix, which fails the test.

@@ -11,3 +11,5 @@ Ceph now and then says `BucketAlreadyExists`, which otherwise means that the buc
 **What shows it.** `TestAWriterThatLosesTheRaceToMakeTheBucketWritesToIt`.
 
 **The cost** is none.
+
+**Checked independently,** by review, and by undoing the fix, which fails the test. It was not run on Ceph again.
