@@ -48,5 +48,10 @@ If neither a sheet nor its page names an encoding, nothing on the wire says what
 and each mean another file, so any one reading is wrong for two of them. Browsers guess too, by their user's language or by statistics. We could ask for the name in each of over 30 encodings, but the contract forbids making URLs up,
 and nearly all would be saved as 404s. `TestASheetIsReadRightlyThoughNothingNamesItsEncoding` shows it, and is expected to fail.
 
-A retry that fetches a sheet without its page guesses too, although the page may have named an encoding. That could be mended, but a retry's seeds are bare URLs, so the encoding would have to go into the index,
-the crawl's spec and the format of seed lists. We have not tried that.
+## A retry forgot the page's encoding
+A retry fetches a failed style sheet without its page. It guessed the encoding although the page had named one, and saved a 404 in place of the sheet's picture.
+
+**Fix.** The record and the index entry of a URL that needs a retry now keep the encoding of the page that led to it. A retry looks each embed among its seeds up in the crawls before it, if the response can have links.
+That lookup waits out an outage, as those for its links do. `TestARetryReadsASheetInItsPagesEncoding` shows it, for a 503, a failure, a redirect, and a retry of a retry.
+
+**Cost.** Such records have the field `Fairshare-Charset`, and their entries a further text, which older releases ignore. Specs and seed lists are unchanged. What an earlier release saved has no encoding to look up.

@@ -65,25 +65,36 @@ func (e *Earlier) Find(ctx context.Context, url string) (_ index.Entry, found bo
 // damaged or missing, nor after an error of the source that gone accepts. It says for how long it has waited.
 // A URL that went wrong there counts as not found.
 func (e *Earlier) Has(ctx context.Context, url string, gone func(error) bool) (found bool, waited time.Duration, _ error) {
+	entry, found, waited, err := e.Await(ctx, url, gone)
+	return found && isSaved(entry), waited, err
+}
+
+// Await is like Has, but returns the entry, even that of a URL that went wrong.
+func (e *Earlier) Await(ctx context.Context, url string, gone func(error) bool) (_ index.Entry, found bool, waited time.Duration, _ error) {
 	for began := time.Now(); ; waited = time.Since(began) {
-		found, sure, err := e.TryHas(ctx, url, gone)
+		entry, found, sure, err := e.try(ctx, url, gone)
 		if sure || !wait.Sleep(ctx, earlierPatience/5) {
-			return found, waited, err
+			return entry, found, waited, err
 		}
 	}
 }
 
 // TryHas is one try of Has. It is not sure if a later try may find what this one has not.
 func (e *Earlier) TryHas(ctx context.Context, url string, gone func(error) bool) (found, sure bool, err error) {
+	entry, found, sure, err := e.try(ctx, url, gone)
+	return found && isSaved(entry), sure, err
+}
+
+func (e *Earlier) try(ctx context.Context, url string, gone func(error) bool) (entry index.Entry, found, sure bool, err error) {
 	if e.mayTry() {
-		if _, found, err = e.lookUp(ctx, url, e.patience(), acceptSaved); err == nil {
-			return found, true, nil
+		if entry, found, err = e.lookUp(ctx, url, e.patience(), acceptAny); err == nil {
+			return entry, found, true, nil
 		}
 	}
 	e.mu.Lock()
 	failure := e.failure
 	e.mu.Unlock()
-	return false, failure != nil && (isDamage(failure) || gone(failure)), err
+	return index.Entry{}, false, failure != nil && (isDamage(failure) || gone(failure)), err
 }
 
 func (e *Earlier) patience() time.Duration {
@@ -97,8 +108,8 @@ func (e *Earlier) patience() time.Duration {
 
 func acceptAny(context.Context, index.Entry) (bool, error) { return true, nil }
 
-// acceptSaved passes over what a retry asks for again. If that retry was cut short, the next may still lack it.
-func acceptSaved(_ context.Context, e index.Entry) (bool, error) { return !e.NeedsRetry(), nil }
+// isSaved is false for what a retry asks for again. If that retry was cut short, the next may still lack it.
+func isSaved(e index.Entry) bool { return !e.NeedsRetry() }
 
 // FindSound is like Find, for a base with this id. It passes over an entry whose payload lies in a crawl that is known to be damaged.
 func (e *Earlier) FindSound(ctx context.Context, base, url string) (_ index.Entry, found bool, _ error) {

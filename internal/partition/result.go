@@ -202,10 +202,10 @@ func (p *Partition) fail(now time.Time, t *task, why crawl.Skip, detail string) 
 	}
 	if why != crawl.FailExcluded {
 		var record bytes.Buffer
-		from := t.item.Entry
-		from.Via, _ = from.Parent()
+		from := capture.Provenance{Entry: t.item.Entry, Lease: p.lease}
+		from.Entry.Via, from.Charset = t.item.Parent()
 		// A bytes.Buffer does not fail.
-		entry, _ := capture.Failure(&record, capture.Provenance{Entry: from, Lease: p.lease}, why, detail, now)
+		entry, _ := capture.Failure(&record, from, why, detail, now)
 		run := pack.Run{Records: bytes.Clone(record.Bytes()), Entries: entry.Append(nil)}
 		p.changes.addRecords(run)
 		p.changes.failureBytes += run.Size()

@@ -44,12 +44,17 @@ type Entry struct {
 	Token int64 `json:"-"` // of the lease that it was committed under
 	// OddMIME is the CDXJ's mime, quoted, if that is not simply MIME.
 	OddMIME string `json:"-"`
+	// Charset is that of the document that led here. Only entries that need a retry have it.
+	Charset string `json:"-"`
 }
 
+// usualTexts is how many texts every entry stores. Few entries have the later ones, and the others need not grow.
+const usualTexts = 10
+
 // fields lists what is stored after the time. New fields go at the ends, and are zero in older entries.
-func (e *Entry) fields() ([7]*int64, [11]*string) {
+func (e *Entry) fields() ([7]*int64, [12]*string) {
 	return [...]*int64{&e.Offset, &e.Length, &e.DurationMS, &e.Status, &e.Bytes, &e.Seed, &e.Token},
-		[...]*string{&e.URL, &e.MIME, &e.Digest, &e.Title, &e.Hops, &e.Via, &e.Truncated, &e.Failure, &e.Detail, &e.Original, &e.OddMIME}
+		[...]*string{&e.URL, &e.MIME, &e.Digest, &e.Title, &e.Hops, &e.Via, &e.Truncated, &e.Failure, &e.Detail, &e.Original, &e.OddMIME, &e.Charset}
 }
 
 // HopRobots ends the path to a robots.txt. Heritrix calls those prerequisites.
@@ -95,7 +100,7 @@ func FailureStatus(why crawl.Skip) int64 {
 func (e *Entry) Append(data []byte) []byte {
 	numbers, texts := e.fields()
 	stored := texts[:]
-	if e.OddMIME == "" { // Few entries have one, and the others need not grow.
+	for len(stored) > usualTexts && *stored[len(stored)-1] == "" {
 		stored = stored[:len(stored)-1]
 	}
 	return appendFields(binary.AppendVarint(data, e.Time.UnixMilli()), numbers[:], stored)

@@ -7,6 +7,7 @@ import (
 	"compress/gzip"
 	"fmt"
 	"io"
+	"maps"
 	"mime"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/api"
@@ -271,4 +273,51 @@ func TestOnceAScriptOrItsDataIsBackARetrySavesWhatItLoads(t *testing.T) {
 	shared = retry(shared)
 	check(shared, false, []string{"cdn.test/app.js"}, []string{"www.shared.test/0"})
 	check(retry(shared), false, []string{"www.shared.test/0.png", "www.shared.test/5.png"}, []string{"www.shared.test/deep"})
+}
+
+// Each sheet names a picture in the encoding of a page that no retry fetches.
+func TestARetryReadsASheetInItsPagesEncoding(t *testing.T) {
+	t.Parallel()
+	site := &mendingSite{pages: map[string]string{"news.test/moved": "http://news.test/moved.css"}, broken: map[string]int{
+		"news.test/once.css": 1, "news.test/twice.css": 2, "news.test/moved": 1, "shut.test/failed.css": 1,
+	}}
+	var isOpen atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		usual := httptest.NewRecorder()
+		site.ServeHTTP(usual, r)
+		switch {
+		case r.URL.Path == "/":
+			w.Header().Set("Content-Type", "text/html; charset=euc-kr")
+			for _, sheet := range []string{"/once.css", "/twice.css", "/moved", "//shut.test/failed.css"} {
+				fmt.Fprintf(w, "<link rel=stylesheet href=%s>", sheet)
+			}
+		case r.Host == "shut.test" && r.URL.Path == "/robots.txt" && !isOpen.Load():
+			io.WriteString(w, "User-agent: *\nDisallow: /")
+		case path.Ext(r.URL.Path) == ".css" && usual.Code < 500:
+			w.Header().Set("Content-Type", "text/css")
+			fmt.Fprintf(w, "p{background:url(%s/\xbb\xe7\xc1\xf8)}", r.URL.Path)
+		default:
+			maps.Copy(w.Header(), usual.Header())
+			w.WriteHeader(usual.Code)
+		}
+	}))
+	defer server.Close()
+	cluster := localtest.StartWith(t, "*="+server.Listener.Addr().String())
+	last := cluster.Finished(t, localtest.Hasty("http://news.test/"))
+	site.endRound()
+	isOpen.Store(true)
+	var asked []string
+	for range 2 {
+		retry, err := cluster.Operator.RetryCrawl(t.Context(), last.ID, api.CrawlPatch{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		last = cluster.Await(t, retry.ID)
+		asked = append(asked, site.endRound()...)
+	}
+	for _, sheet := range []string{"news.test/once.css", "news.test/twice.css", "news.test/moved.css", "shut.test/failed.css"} {
+		if !slices.Contains(asked, sheet+"/사진") {
+			t.Errorf("the picture of %s is not among %q", sheet, asked)
+		}
+	}
 }

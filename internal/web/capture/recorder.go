@@ -75,6 +75,9 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title 
 	h.AddDigest("WARC-Payload-Digest", payloadDigest)
 	h.Add("Content-Type", responseType(x))
 	p.addTo(h)
+	if e.NeedsRetry() {
+		p.keepCharset(h, &e)
+	}
 	h.AddInt(warc.FieldDuration, x.Duration.Milliseconds())
 	h.Add(warc.FieldTitle, title)
 	if oddLine != "" {
@@ -142,6 +145,7 @@ func (r *recorder) failure(w io.Writer, p Provenance, why crawl.Skip, detail str
 	h.Add("WARC-Target-URI", p.Entry.URL)
 	h.Add("Content-Type", "application/warc-fields")
 	p.addTo(h)
+	p.keepCharset(h, &e)
 	h.Add(warc.FieldFailure, string(why))
 	r.writer.Write(h, block.Bytes())
 	e.Length = r.writer.Size()
@@ -160,4 +164,10 @@ func (p Provenance) addTo(h *warc.Header) {
 	h.AddInt(warc.FieldSeed, int64(p.Entry.Seed))
 	h.Add(warc.FieldHops, p.Entry.Path)
 	h.Add(warc.FieldVia, p.Entry.Via)
+}
+
+// keepCharset lets a retry read a style sheet as its page would have had it read.
+func (p Provenance) keepCharset(h *warc.Header, e *index.Entry) {
+	e.Charset = index.Printable(p.Charset, "")
+	h.Add(warc.FieldCharset, e.Charset)
 }

@@ -75,6 +75,22 @@ func (p *Pipeline) dropRetried(found *capture.Found, retried []string) {
 	found.Links = kept.Links()
 }
 
+// retriedCharset returns the encoding of the page that embedded a retry's seed, if the response may need that.
+// The retry does not fetch the page again, but the crawl in which the seed went wrong has kept it.
+func (p *Pipeline) retriedCharset(r *response, seed crawl.Entry) string {
+	retry := &r.terms.Spec.Retry
+	if !retry.WasEmbed(seed) || !capture.Searchable(r.Exchange) && capture.RedirectTarget(r.Exchange) == "" {
+		return ""
+	}
+	for _, crawl := range retry.Of {
+		entry, _, _, err := p.earlierCrawl(crawl).Await(p.ctx, seed.URL, isGone)
+		if p.logUnread(crawl, err); entry.Charset != "" {
+			return strings.Clone(entry.Charset)
+		}
+	}
+	return ""
+}
+
 // isGone takes an error of locating an archive.
 func isGone(err error) bool {
 	return status.Code(err) == codes.NotFound || status.Code(err) == codes.DataLoss

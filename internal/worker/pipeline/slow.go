@@ -88,6 +88,9 @@ func (p *Pipeline) cpuSeat() *bulkhead.Seat { return p.shared.CPU.Seat(&p.cpu) }
 // readSlowly does the work of capture.Page in steps. A step keeps its workspace no longer than
 // the size of the page explains, so one crawl's patterns hold up no other crawl's pages.
 func (p *Pipeline) readSlowly(r *response, records *recordFile, from capture.Provenance) (found capture.Found, err error) {
+	if from.Entry.Path == "" {
+		from.Charset = p.retriedCharset(r, from.Entry)
+	}
 	cpu, scope := p.cpuSeat(), r.terms.Scope
 	r.Pace(cpu.Yield)
 	proceed := func() bool {
