@@ -31,7 +31,16 @@ No failure is needed. We simulated 100 random sites of 120 pages, whose answers 
 **Fix.** Links now also wait for any shallower page that is on a loan, or next in the queue of a host that is well. A borrower leaves out a repeated link only if it was found at the same depth.
 The tests are `TestPagesThatOvertakeEachOtherDoNotChangeWhatMaxDepthLetsIn`, `TestLinksStopWaitingForASlowPageOnceTooManyHave` and `TestBorrowerPassesALinkOnAgainForAPageThatADeeperOneHasOvertaken`.
 
-**Cost.** With a `max_depth` below 20, a fast host runs at most one level ahead of a slow one. That ends when links have waited for two minutes, or 512 KiB of them have, so a large crawl pays once for each holder. No format changed.
+**Cost.** With a `max_depth` below 20, a fast host runs at most one level ahead of a slow one. That ends when links have waited for two minutes, or 512 KiB of them have, so a large crawl pays that once for each holder. Shorter waits can recur at each level. No format changed.
+
+## Waiting links and a crawl's limits
+The fix was checked independently on real processes. A crawl of six hosts with `max_depth` 5 saved all 217 pages where it had saved 179, and did so too when its holder was killed. But the check found two new faults.
+
+- **A crawl that a limit ends spent its time on waiting.** With eight fast hosts and one with a `Crawl-delay` of 10 s, a crawl with `max_seconds` 12 saved 105 pages where it had saved 945. One with `max_pages` 800 took over two minutes, where it had taken 2.4 s.
+  In a crawl with `max_pages`, `max_bytes` or `max_seconds`, links now wait for 3 s at most, and after that only for pages that have failed (`TestACrawlThatALimitMayEndDoesNotSpendItsTimeOnWaitingLinks`).
+- **Waiting links did not count against `max_frontier`,** so a crawl was paused only far beyond it. They now stop waiting once they would fill half of the room (`TestWaitingLinksDoNotTakeACrawlFarPastMaxFrontier`).
+
+The cost is that such crawls can again miss a page near `max_depth`, if one page or host is much slower than the others.
 
 ## What is left
 Each case has a test that is expected to fail. All could be mended, but we judged each fix that we tried to cost more than it gains.
@@ -41,4 +50,5 @@ Each case has a test that is expected to fail. All could be mended, but we judge
   and each commit writes the level's links again. At the default delay a level of 120 pages already outlasts the two minutes, so only small crawls would gain.
 - **Trouble of over two minutes** (`TestTroubleOfAnyLengthDoesNotChangeWhatMaxDepthLetsIn`). We let links wait for an hour. A crawl with one page that always answers 429 then took 122 minutes where it takes 64,
   since it stood still for the first hour. With a limit on its duration it would lose far more pages than the bug costs.
-- **Crawls that outgrow the bounds.** Waiting cannot be exact in bounded memory. That takes a depth for each URL in the seen-set, and reading saved pages back from the archive. We have not built that.
+- **Crawls that outgrow the bounds, or are suspended.** A suspension lets all links go, so that they are counted: with three suspensions, the crawl above saved 213 of its 217 pages.
+  Waiting cannot be exact in bounded memory. That takes a depth for each URL in the seen-set, and reading saved pages back from the archive. We have not built that.

@@ -18,6 +18,8 @@ const (
 	// Links wait for a page for so long, and only so many bytes of them.
 	maxHold      = 2 * time.Minute
 	maxHeldBytes = 512 << 10
+	// In a crawl that a limit may end first, they wait only so long for a page that has not failed.
+	briefHold = 3 * time.Second
 	// A new holder has this long to come upon the pages that had failed.
 	holdAfterMove = 3 * time.Second
 	// From the default on, max_depth only ends traps, and is not worth a wait.
@@ -33,6 +35,7 @@ type depths struct {
 	lent    [unboundDepth]int   // pages on loans, by their depth
 	held    []*wire.HeldPage
 	bytes   int64
+	links   int64
 	crowded bool      // the tenant has no memory for more
 	changed bool      // since the last commit
 	movedAt time.Time // when this holder took over
@@ -137,8 +140,16 @@ func heldSize(page *wire.HeldPage) int64 {
 	return int64(heldPageBytes + len(page.Url) + len(page.Links))
 }
 
+func countLinks(page *wire.HeldPage) (n int64) {
+	for range crawl.Links(page.Links).All() {
+		n++
+	}
+	return n
+}
+
 func (p *Partition) hold(page *wire.HeldPage) {
 	p.depths.held = append(p.depths.held, page)
+	p.depths.links += countLinks(page)
 	p.chargeHeld(heldSize(page))
 }
 
@@ -164,6 +175,7 @@ func (p *Partition) reviewHeld(now time.Time) time.Time {
 			d.changed = true
 		}
 	}
+	d.outgrown = d.outgrown || p.holdHarmsLimits(now)
 	open := p.openDepth()
 	p.releaseLinks(func(page *wire.HeldPage) bool {
 		left := time.UnixMilli(page.UntilUnixMs).Sub(now)
@@ -173,12 +185,26 @@ func (p *Partition) reviewHeld(now time.Time) time.Time {
 	return now.Add(minRest)
 }
 
+// holdHarmsLimits reports whether the crawl's limits speak against waiting any longer for pages that have not failed. Some links must be held.
+func (p *Partition) holdHarmsLimits(now time.Time) bool {
+	d, limits := &p.depths, p.spec.Limits
+	// Held links are not pending yet. They may take the half of the room that frontierRoom leaves.
+	if limits.MaxFrontier != nil && d.links > (*limits.MaxFrontier-p.frontier.Stats().Pending)/2 {
+		return true
+	}
+	// The pages of its other hosts may be all that such a crawl needs, or has time for.
+	mayEndEarly := limits.MaxPages != nil || limits.MaxBytes != nil || limits.MaxSeconds != nil
+	longest := maxHold - time.UnixMilli(d.held[0].UntilUnixMs).Sub(now)
+	return mayEndEarly && longest > briefHold
+}
+
 func (p *Partition) releaseLinks(due func(*wire.HeldPage) bool) {
 	p.depths.held = slices.DeleteFunc(p.depths.held, func(page *wire.HeldPage) bool {
 		if !due(page) {
 			return false
 		}
 		p.frontier.Add(crawl.Entry{URL: page.Url, Path: page.Path, Depth: page.Depth, Seed: page.Seed}, page.Links)
+		p.depths.links -= countLinks(page)
 		p.chargeHeld(-heldSize(page))
 		p.changes.results++
 		return true

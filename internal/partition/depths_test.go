@@ -178,3 +178,53 @@ func TestTroubleOfAnyLengthDoesNotChangeWhatMaxDepthLetsIn(t *testing.T) {
 	}
 	knownbug.Shows(t, "W10", breach)
 }
+
+// besideASlowPage has a page at depth 1 that takes 40 s, and another host whose pages have 30 links each.
+func besideASlowPage(t *testing.T, limit func(*crawl.Limits)) *troubledWeb {
+	w := newTroubledWeb(t, 1, 0, func(s *crawl.Spec) {
+		s.Scope.MaxDepth = 6
+		limit(&s.Limits)
+	})
+	w.site = func(task *wire.Task) *wire.Result {
+		switch {
+		case task.Robots || task.Url == "http://h0.test/1":
+			return &wire.Result{}
+		case task.Depth == 0:
+			return linking(crawl.HopLink, "http://h0.test/1", "http://h1.test/")
+		}
+		return w.inScope(task, crawl.HopLink, numbered(task.Url+"%d-", 30)...)
+	}
+	w.status = func(string, time.Duration) int { return 200 }
+	w.latencyOf = func(url string) time.Duration {
+		if url == "http://h0.test/1" {
+			return 40 * time.Second
+		}
+		return w.latency
+	}
+	return w
+}
+
+func TestACrawlThatALimitMayEndDoesNotSpendItsTimeOnWaitingLinks(t *testing.T) {
+	for name, limit := range map[string]func(*crawl.Limits){
+		"max_seconds": func(l *crawl.Limits) { l.MaxSeconds = new(int64(20)) },
+		"max_pages":   func(l *crawl.Limits) { l.MaxPages = new(int64(1000)) },
+		"max_bytes":   func(l *crawl.Limits) { l.MaxBytes = new(int64(1000 * pageBytes)) },
+	} {
+		w := besideASlowPage(t, limit)
+		for w.elapsed() < 20*time.Second {
+			w.tick()
+		}
+		if saved := len(w.archived()); saved < 150 {
+			t.Errorf("with %s, it has saved %d pages", name, saved)
+		}
+	}
+}
+
+func TestWaitingLinksDoNotTakeACrawlFarPastMaxFrontier(t *testing.T) {
+	const most = 300
+	w := besideASlowPage(t, func(l *crawl.Limits) { l.MaxFrontier = new(int64(most)) })
+	w.crawl(time.Hour)
+	if got := w.head.Position; w.ending.Reason != crawl.ReasonMaxFrontier || got.Discovered-got.Saved > most+2*30 {
+		t.Errorf("it ended with %v at %v", w.ending, got)
+	}
+}
