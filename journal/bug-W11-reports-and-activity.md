@@ -13,6 +13,7 @@
 The CDXJ's `mime` differed from `cdxj-indexer`'s if it was empty, over 100 bytes or not ASCII, since the index keeps a form that is safe for logs and terminals. An entry with such a type now has a further field, with what that tool would write.
 Other entries keep their bytes, and older releases ignore the field. `TestAnyTypeIsIndexedAsItCame` shows it, and `TestOurIndexIsTheirsForAwkwardURLs` compares eight such types with the tool itself.
 A type is still cut at 255 characters, the most that RFC 6838 allows (`TestATypeOfAnyLengthIsIndexedWhole`, expected to fail). Without a bound, a site could add 256 KiB to each entry, which coordinators hold in memory.
+It was checked independently that crawls with such types which the last release had saved are still read and retried. Their WARC and log kept their bytes, and their CDXJ changed only in those types.
 
 **The cost.** A report's `ETag` is longer.
 
