@@ -32,6 +32,14 @@ and `TestASlowSiteDoesNotKeepTheTurnAtOldHandshakes`. By hand, it also fetched f
 A request on a new connection took about 120 ms with DHE and 4,096 bits, for both ends together, and the connection is kept. A site that has no cipher in common with us now sees two connections for each try.
 The program grows by 1 MB, and allocates 1.5 MB more when it starts.
 
+This was checked independently, with hostile certificates and with 1.2 million fuzzed messages after the handshake. None caused a panic. But two kinds of certificate passed the screen and kept the worker's one turn:
+
+- **An object identifier of 60 KB took 3.2 s, and allocated 7 GB in passing,** since zcrypto turns it into text in quadratic time. A certificate is now refused if one of over 1 KiB may begin anywhere in it
+  (`TestCostlyCertificatesNeverReachZcrypto`). We estimate that the bytes of a key look like that by chance in one certificate of 10,000. Seven other ways to fill 60 KB took under 50 ms each.
+- **Eight certificates with one name and huge RSA exponents took 340 ms,** since zcrypto checked each against all the others. It is now told that the site's own is a root, so it looks for no chain, and that handshake takes 60 ms (`TestZcryptoBuildsNoChain`).
+
+A hostile site with many connections can still keep that turn busy. That takes one core at most, and delays only other sites that need zcrypto, whose pages lose no try by it.
+
 **Still open:** such a certificate at a site that speaks only TLS 1.3 (`TestAnOddCertificateIsAcceptedFromASiteWithOnlyTLS13`). That version encrypts the certificates, so only the library sees their keys before it computes with them.
 A fix needs a fork of one of the two libraries. Without one, any site could stop a worker, which is worse than the bug. Larger keys and longer chains are refused on the second connection for the same reason. The crawl warns that the site failed.
 

@@ -7,6 +7,7 @@ package fetch
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"encoding/asn1"
 	"errors"
@@ -22,11 +23,12 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 )
 
-// These let keys and primes of 4,096 bits pass. Each certificate may be checked against all the others.
+// These let keys and primes of 4,096 bits pass. Each certificate may be checked against its own key.
 const (
 	maxLegacyKeyBytes     = 600
 	maxLegacyPrimeBytes   = 513
 	maxLegacyCertificates = 8
+	maxLegacyIDBytes      = 1024
 )
 
 // The types of records and of handshake messages, from RFC 5246.
@@ -40,7 +42,7 @@ const (
 )
 
 var (
-	errCostlyHandshake = errors.New("the site's keys are too large, or too many")
+	errCostlyHandshake = errors.New("the site's certificates or keys are too large, or too many")
 	errOddHandshake    = errors.New("the site's handshake is malformed")
 )
 
@@ -60,7 +62,7 @@ func newLegacyConfig(host string, usual []uint16) *ztls.Config {
 	return &ztls.Config{
 		ServerName:         host,
 		InsecureSkipVerify: true,
-		RootCAs:            zx509.NewCertPool(), // It builds chains all the same, and would load the system's roots.
+		RootCAs:            zx509.NewCertPool(), // It verifies all the same: see screenChain.
 		CurvePreferences:   []ztls.CurveID{ztls.X25519, ztls.CurveP256, ztls.CurveP384, ztls.CurveP521},
 		MinVersion:         ztls.VersionTLS10,
 		MaxVersion:         ztls.VersionTLS12,     // Later versions encrypt the certificates,
@@ -85,7 +87,7 @@ func (d *dialer) secureLegacy(ctx context.Context, c *conn, host string) (err er
 			return nil
 		}
 	}
-	screened := &screenedConn{Conn: records, turn: d.legacy, cancelled: ctx.Done()}
+	screened := &screenedConn{Conn: records, turn: d.legacy, cancelled: ctx.Done(), roots: config.RootCAs}
 	stop := context.AfterFunc(ctx, func() { c.socket.Close() })
 	defer func() {
 		if screened.endTurn(); recover() != nil { // It is a library for research, and the site may be hostile.
@@ -112,6 +114,7 @@ type screenedConn struct {
 	net.Conn
 	turn      chan struct{}
 	cancelled <-chan struct{}
+	roots     *zx509.CertPool
 	hasTurn   bool
 	rest      io.Reader // nil until the hello has passed
 }
@@ -119,7 +122,7 @@ type screenedConn struct {
 func (s *screenedConn) Read(p []byte) (int, error) {
 	if s.rest == nil {
 		var hello bytes.Buffer
-		if err := screenHandshake(io.TeeReader(s.Conn, &hello)); err != nil {
+		if err := screenHandshake(io.TeeReader(s.Conn, &hello), s.roots); err != nil {
 			return 0, err
 		}
 		select {
@@ -149,7 +152,7 @@ func (s *screenedConn) endTurn() {
 }
 
 // screenHandshake reads records up to the message that ends the site's hello. No certificate or key is accepted after that.
-func screenHandshake(r io.Reader) error {
+func screenHandshake(r io.Reader, roots *zx509.CertPool) error {
 	var messages cryptobyte.String
 	for {
 		var header [5]byte
@@ -171,21 +174,21 @@ func screenHandshake(r io.Reader) error {
 		var kind uint8
 		var body cryptobyte.String
 		for rest := messages; rest.ReadUint8(&kind) && rest.ReadUint24LengthPrefixed(&body); messages = rest {
-			if err := screenMessage(kind, body); err != nil || kind == helloDoneMessage {
+			if err := screenMessage(kind, body, roots); err != nil || kind == helloDoneMessage {
 				return err
 			}
 		}
 	}
 }
 
-func screenMessage(kind uint8, body cryptobyte.String) error {
+func screenMessage(kind uint8, body cryptobyte.String, roots *zx509.CertPool) error {
 	var first cryptobyte.String
 	switch kind {
 	case certificateMessage:
 		if !body.ReadUint24LengthPrefixed(&first) {
 			return errOddHandshake
 		}
-		return screenChain(first)
+		return screenChain(first, roots)
 	case keyExchangeMessage:
 		// With DHE it begins with the prime. With a curve its first bytes, read as a length, exceed the message.
 		if body.ReadUint16LengthPrefixed(&first) && len(first) > maxLegacyPrimeBytes {
@@ -195,7 +198,8 @@ func screenMessage(kind uint8, body cryptobyte.String) error {
 	return nil
 }
 
-func screenChain(chain cryptobyte.String) error {
+// screenChain also makes the site's own certificate a root. Otherwise zcrypto looks for a chain, and checks each certificate against all the others.
+func screenChain(chain cryptobyte.String, roots *zx509.CertPool) error {
 	for n := 1; !chain.Empty(); n++ {
 		var der cryptobyte.String
 		var certificate struct {
@@ -210,9 +214,26 @@ func screenChain(chain cryptobyte.String) error {
 		if _, err := asn1.Unmarshal(der, &certificate); err != nil {
 			return errOddHandshake
 		}
-		if n > maxLegacyCertificates || len(certificate.Signed.Key.Bytes) > maxLegacyKeyBytes {
+		if n > maxLegacyCertificates || len(certificate.Signed.Key.Bytes) > maxLegacyKeyBytes || hasLongIdentifier(der) {
 			return errCostlyHandshake
+		}
+		if n == 1 {
+			fingerprint := sha256.Sum256(der)
+			roots.AddCert(&zx509.Certificate{FingerprintSHA256: fingerprint[:]})
 		}
 	}
 	return nil
+}
+
+// hasLongIdentifier reports whether an object identifier of over maxLegacyIDBytes may begin anywhere in a certificate. The time that
+// zcrypto takes for one grows with the square of its length. This ignores the nesting, which a site could make two parsers see differently.
+func hasLongIdentifier(der []byte) bool {
+	for rest, found := der, true; found; {
+		_, rest, found = bytes.Cut(rest, []byte{asn1.TagOID, 0x82}) // Two bytes of length follow.
+		var id cryptobyte.String
+		if s := cryptobyte.String(rest); s.ReadUint16LengthPrefixed(&id) && len(id) > maxLegacyIDBytes {
+			return true
+		}
+	}
+	return false
 }

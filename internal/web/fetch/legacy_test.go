@@ -12,6 +12,8 @@ import (
 	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
 	"errors"
 	"io"
 	"math/big"
@@ -110,7 +112,11 @@ func TestCostlyCertificatesNeverReachZcrypto(t *testing.T) {
 		t.Fatal(err)
 	}
 	odd := withOddName(t, nil)
-	for name, chain := range map[string][][]byte{"a large key": {odd.Certificate[0], costly}, "a long chain": slices.Repeat(odd.Certificate, maxLegacyCertificates+1)} {
+	longID := selfSigned(t, x509.Certificate{UnknownExtKeyUsage: []asn1.ObjectIdentifier{slices.Repeat([]int{1}, 2*maxLegacyIDBytes)}}, nil)
+	for name, chain := range map[string][][]byte{
+		"a large key": {odd.Certificate[0], costly}, "a long chain": slices.Repeat(odd.Certificate, maxLegacyCertificates+1),
+		"a long identifier": {odd.Certificate[0], longID.Certificate[0]},
+	} {
 		client := secureClient(t, Config{}, presenting(tls.Certificate{Certificate: chain, PrivateKey: odd.PrivateKey}), echoPath)
 		if _, err := client.Do(t.Context(), Request{URL: "https://a.test/"}); !errors.Is(err, errCostlyHandshake) || CauseOf(err) != BadAnswer {
 			t.Errorf("%s: %v", name, err)
@@ -132,7 +138,7 @@ func TestACostlyPrimeIsFoundHoweverItIsSplit(t *testing.T) {
 	warning := []byte{alertRecord, 3, 3, 0, 2, 1, 112}
 	for _, recordBytes := range []int{1, 5, 16 << 10} {
 		for primeBytes, want := range map[int]error{maxLegacyPrimeBytes: nil, maxLegacyPrimeBytes + 1: errCostlyHandshake, 3 << 8: errCostlyHandshake} {
-			if err := screenHandshake(bytes.NewReader(slices.Concat(warning, helloWithPrime(primeBytes, recordBytes)))); err != want {
+			if err := screenHandshake(bytes.NewReader(slices.Concat(warning, helloWithPrime(primeBytes, recordBytes))), nil); err != want {
 				t.Errorf("a prime of %d bytes in records of %d: %v", primeBytes, recordBytes, err)
 			}
 		}
@@ -170,4 +176,28 @@ func TestAnOldHandshakeThatHangsEndsWithItsContext(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// A site can have each of its certificates checked against all the others, which takes far longer than the rest of the handshake.
+func TestZcryptoBuildsNoChain(t *testing.T) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	issuer := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: "issuer"}, IsCA: true, BasicConstraintsValid: true}
+	certificate := tls.Certificate{PrivateKey: key}
+	for _, template := range []*x509.Certificate{{SerialNumber: big.NewInt(2)}, issuer} {
+		der, err := x509.CreateCertificate(rand.Reader, template, issuer, key.Public(), key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		certificate.Certificate = append(certificate.Certificate, der)
+	}
+	ours, theirs := net.Pipe()
+	defer ours.Close()
+	go tls.Server(theirs, presenting(certificate)).Handshake()
+	c := &conn{socket: ours}
+	if err := newClient(t, Config{}).dialer.secureLegacy(t.Context(), c, "a.test"); err != nil {
+		t.Fatal(err)
+	}
+	if c.stream.(*ztls.Conn).ConnectionState().PeerCertificates[0].ValidSignature {
+		t.Error("the site's certificate was checked against its issuer's")
+	}
 }
