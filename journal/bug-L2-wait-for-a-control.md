@@ -65,3 +65,5 @@ Other times for the tries do not help, since for any schedule there is a site th
 With `FAIRSHARE_SEEDS=1000`, 14 of the 3,000 crawls in the three weathers that can lose pages are incomplete. In seven of them, the lost pages were the only ones that ever failed, so the argument applies as it stands.
 In others some other page had failed and then been served, which is a hint. We tried letting the first such page earn its host a fourth try, where now it takes two. That left 11 incomplete.
 But a well site with one flaky page and some bad ones then no longer finished within the 45 s that `TestContractOfFetching/retries` allows, so we did not keep it.
+
+This argument was checked independently, by reading. It rests on two rules of the contract, that robots.txt shows nothing and that a saved page is never asked for again, and it holds under them.

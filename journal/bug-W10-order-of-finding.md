@@ -50,5 +50,5 @@ Each case has a test that is expected to fail. All could be mended, but we judge
   and each commit writes the level's links again. At the default delay a level of 120 pages already outlasts the two minutes, so only small crawls would gain.
 - **Trouble of over two minutes** (`TestTroubleOfAnyLengthDoesNotChangeWhatMaxDepthLetsIn`). We let links wait for an hour. A crawl with one page that always answers 429 then took 122 minutes where it takes 64,
   since it stood still for the first hour. With a limit on its duration it would lose far more pages than the bug costs.
-- **Crawls that outgrow the bounds, or are suspended.** A suspension lets all links go, so that they are counted: with three suspensions, the crawl above saved 213 of its 217 pages.
+- **Crawls that outgrow the bounds, or are suspended.** A suspension lets all links go, so that they are counted: with three suspensions, the crawl above saved 213 of its 217 pages (`TestASuspensionDoesNotChangeWhatMaxDepthLetsIn`).
   Waiting cannot be exact in bounded memory. That takes a depth for each URL in the seen-set, and reading saved pages back from the archive. We have not built that.

@@ -38,7 +38,7 @@ This was checked independently, with hostile certificates and with 1.2 million f
   (`TestCostlyCertificatesNeverReachZcrypto`). We estimate that the bytes of a key look like that by chance in one certificate of 10,000. Seven other ways to fill 60 KB took under 50 ms each.
 - **Eight certificates with one name and huge RSA exponents took 340 ms,** since zcrypto checked each against all the others. It is now told that the site's own is a root, so it looks for no chain, and that handshake takes 60 ms (`TestZcryptoBuildsNoChain`).
 
-A hostile site with many connections can still keep that turn busy. That takes one core at most, and delays only other sites that need zcrypto, whose pages lose no try by it.
+A hostile site with many connections can still keep that turn busy. That takes one core at most, and delays only other sites that need zcrypto. A page that never gets the turn loses no try, but one that gets it too late does.
 
 **Still open:** such a certificate at a site that speaks only TLS 1.3 (`TestAnOddCertificateIsAcceptedFromASiteWithOnlyTLS13`). That version encrypts the certificates, so only the library sees their keys before it computes with them.
 A fix needs a fork of one of the two libraries. Without one, any site could stop a worker, which is worse than the bug. Larger keys and longer chains are refused on the second connection for the same reason. The crawl warns that the site failed.

@@ -30,3 +30,6 @@ That leaves having no digest, and the index and every revisit record need one.
 
 **The cut.** jwarc decodes the chunks of every HTTP response, and fails at a missing last chunk whatever `WARC-Truncated` says. It accepts the record only if we add bytes that the site never sent,
 or if we do not call it an HTTP response, and then its index leaves the page out. The contract requires that what arrived is saved, so we cannot drop the record either.
+
+These arguments were checked independently, by reading. The one for the cut holds. The one for the digest shows only that no value suits both tools. A whole chunked record without a digest would be allowed,
+but other tools' indexes would then have none to check or deduplicate by, and we judge that worse.

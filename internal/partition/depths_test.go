@@ -179,6 +179,28 @@ func TestTroubleOfAnyLengthDoesNotChangeWhatMaxDepthLetsIn(t *testing.T) {
 	knownbug.Shows(t, "W10", breach)
 }
 
+func TestASuspensionDoesNotChangeWhatMaxDepthLetsIn(t *testing.T) {
+	w := graphWeb(t, 3, twoWays())
+	w.status = func(url string, at time.Duration) int {
+		return statusIf(strings.HasSuffix(url, "/1") && at < time.Minute, 429)
+	}
+	for len(w.p.depths.held) == 0 && w.ending == nil {
+		w.tick()
+	}
+	for _, run := range []bool{false, true} {
+		a := w.assignment()
+		if a.Run = run; w.p.Update(w.now, a) != nil {
+			t.Fatal("cannot suspend or resume")
+		}
+	}
+	w.crawl(time.Hour)
+	var breach error
+	if w.archived()["http://h0.test/5"] == 0 {
+		breach = errors.New("a page within max_depth is missing")
+	}
+	knownbug.Shows(t, "W10", breach)
+}
+
 // besideASlowPage has a page at depth 1 that takes 40 s, and another host whose pages have 30 links each.
 func besideASlowPage(t *testing.T, limit func(*crawl.Limits)) *troubledWeb {
 	w := newTroubledWeb(t, 1, 0, func(s *crawl.Spec) {
