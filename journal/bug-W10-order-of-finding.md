@@ -51,4 +51,5 @@ Each case has a test that is expected to fail. All could be mended, but we judge
 - **Trouble of over two minutes** (`TestTroubleOfAnyLengthDoesNotChangeWhatMaxDepthLetsIn`). We let links wait for an hour. A crawl with one page that always answers 429 then took 122 minutes where it takes 64,
   since it stood still for the first hour. With a limit on its duration it would lose far more pages than the bug costs.
 - **Crawls that outgrow the bounds, or are suspended.** A suspension lets all links go, so that they are counted: with three suspensions, the crawl above saved 213 of its 217 pages (`TestASuspensionDoesNotChangeWhatMaxDepthLetsIn`).
+  Keeping them makes that test pass. But a holder cannot tell a suspension from a cancellation, whose `discovered` would then stay short for good, and their two minutes would run out during most suspensions anyway.
   Waiting cannot be exact in bounded memory. That takes a depth for each URL in the seen-set, and reading saved pages back from the archive. We have not built that.
