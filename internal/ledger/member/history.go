@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/pkg/v3/pbutil"
@@ -95,6 +96,13 @@ func readHistory(dir string) (h history, err error) {
 	return h, nil
 }
 
+// mayPass reports whether an error of readHistory says nothing about the disk. The machine is short
+// of something, or another program has the database locked.
+func mayPass(err error) bool {
+	passing := []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, bolterrors.ErrTimeout}
+	return slices.ContainsFunc(passing, func(cause error) bool { return errors.Is(err, cause) })
+}
+
 func readLog(dir string) (*walpb.Snapshot, *raftpb.HardState, []*raftpb.Entry, error) {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
 	if err != nil {
@@ -139,7 +147,9 @@ func readDatabase(path string) (history, error) {
 		return history{}, err
 	}
 	db, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
-	if err != nil {
+	if errors.Is(err, bolterrors.ErrTimeout) {
+		return history{}, fmt.Errorf("another program has locked %s: %w", path, err)
+	} else if err != nil {
 		return history{}, err
 	}
 	defer db.Close()

@@ -46,7 +46,8 @@ func (m *Member) await(ctx context.Context) (identity, error) {
 				pause = retryInterval / 2
 			}
 		case own == nil:
-			own = m.beginSession()
+			own, err = m.beginSession()
+			pause = retryInterval
 		default:
 			pause, err = m.tryConvening(ctx, s, *own)
 		}
@@ -96,8 +97,8 @@ func (m *Member) adopted() (identity, bool) {
 	return m.disk.record.identity, m.Status().ID != 0
 }
 
-// beginSession reads this member's log and shows the others how fresh it is.
-func (m *Member) beginSession() *history {
+// beginSession reads this member's log and shows the others how fresh it is. After an error it may be tried again.
+func (m *Member) beginSession() (*history, error) {
 	m.diskMu.Lock()
 	defer m.diskMu.Unlock()
 	r := m.disk.record
@@ -107,6 +108,9 @@ func (m *Member) beginSession() *history {
 	if r.ID != 0 {
 		var err error
 		own, err = readHistory(m.disk.dataDir(r.ID))
+		if mayPass(err) {
+			return nil, fmt.Errorf("this disk cannot be read just now: %w", err)
+		}
 		m.disk.keep = err != nil || own.unchecked
 		if err == nil && own.unchecked {
 			m.unchecked = own.database
@@ -120,7 +124,7 @@ func (m *Member) beginSession() *history {
 		}
 	}
 	m.update(func(s *Status) { s.Session, s.Disk = rand.Text(), status })
-	return &own
+	return &own, nil
 }
 
 // adoptLocked ends the wait by switching the disk to a new identity.
