@@ -195,3 +195,31 @@ func TestNoTornCommitPassesForADamagedTree(t *testing.T) {
 		}
 	}
 }
+
+// etcd holds a lock while it visits records, and would keep it for good after a panic. The member could then not even stop.
+func TestADamagedRecordLeavesTheDatabaseReadable(t *testing.T) {
+	d := newLiveDatabase(t)
+	d.commit(func(tx etcdbackend.BatchTx) {
+		revision := mvcc.RevToBytes(mvcc.Revision{Main: 5}, mvcc.NewRevBytes())
+		revision[8] ^= 1
+		tx.UnsafePut(schema.Meta, schema.FinishedCompactKeyName, revision)
+	})
+	func() {
+		defer func() { _ = recover() }() // as checkDatabase does
+		if checkRecords(d) == nil {
+			t.Error("it passes")
+		}
+	}()
+	read := make(chan struct{})
+	go func() {
+		defer close(read)
+		tx := d.ConcurrentReadTx()
+		defer tx.RUnlock()
+		tx.UnsafeRange(schema.Key, []byte{0}, nil, 1)
+	}()
+	select {
+	case <-read:
+	case <-time.After(time.Minute):
+		panic("the next read hangs") // and so would closing the database
+	}
+}

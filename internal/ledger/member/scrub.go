@@ -101,7 +101,15 @@ func checkRecords(database etcdbackend.Backend) (err error) {
 	tx := database.ConcurrentReadTx()
 	defer tx.RUnlock()
 	for _, bucket := range []etcdbackend.Bucket{schema.Meta, schema.Cluster, schema.Members, schema.MembersRemoved} {
-		err = cmp.Or(err, tx.UnsafeForEach(bucket, func(key, value []byte) error { return checkRecord(bucket.Name(), key, value) }))
+		// A check may panic. During the visit, that would leave etcd holding a lock which every read needs.
+		var keys, values [][]byte
+		err = cmp.Or(err, tx.UnsafeForEach(bucket, func(key, value []byte) error {
+			keys, values = append(keys, key), append(values, value)
+			return nil
+		}))
+		for i, key := range keys {
+			err = cmp.Or(err, checkRecord(bucket.Name(), key, values[i]))
+		}
 	}
 	return err
 }
