@@ -20,6 +20,9 @@ And the operator's WASAPI left out a crawl whose record was missing. A list that
 
 **The operator's `GET /v1/crawls`** still left out a crawl whose record was missing, since that list was the records themselves. To merge all tenants' lists for each page would take thousands of listings.
 So a retiring crawl now leaves an empty mark under `ended/everyone/` too, and the list takes in both. Each new leader goes once through the tenants' marks, and adds one for each crawl of an older release, even if its record is gone by then.
-Until it has come to such a crawl, at two small writes for each, the list is as it was.
+Until it has come to such a crawl, at a small read and two writes for each, the list is as it was.
 The tests are `TestTheOperatorsListOfCrawlsNamesOneWhoseRecordIsMissing` and `TestTheOperatorsListNamesAnOlderReleasesCrawlWhoseRecordIsMissing`.
 It costs a seventh object for each retired crawl, six listings in place of four for a page of the operator's that reaches the store, and in each term two listings in the background for each 1,000 retired crawls.
+
+**Checked independently,** with an upgrade from f72ae09 on Ceph and on a folder, and with a slow store. The leader's pass trusted a listing of any age, and its writes had no time limit, but the ledger remembers a deletion for only an hour.
+So a crawl that was deleted during a slow pass came back as a damaged one, in its tenant's list too. The pass now looks for each mark again, and gives each crawl a minute (`TestAnOlderReleasesCrawlThatIsDeletedDuringASlowPassStaysDeleted`).

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"iter"
 	"strings"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
@@ -51,18 +52,32 @@ func MarkOldCrawls(ctx context.Context, l *ledger.Ledger, s store.Store) error {
 		if err != nil {
 			return err
 		}
-		_, rest, _ := strings.Cut(mark[len(tenantsPrefix):], "/")
-		state, key, _ := strings.Cut(rest, "/")
-		inverted := strings.Replace(key, "/", "", 1)
-		if spare.Name == spareOf(mark) || !IsID(inverted) || l.IsDeleted(invert(inverted)) {
-			continue
-		}
-		// If the crawl is deleted meanwhile, these go with the other uploads that were on their way.
-		for _, name := range []string{everyonesPrefix(crawl.State(state)) + key, spareOf(mark)} {
-			if err := store.Write(ctx, s, name, nil); err != nil {
+		if spare.Name != spareOf(mark) {
+			if err := markOld(ctx, l, s, mark); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// markOld takes a mark from a listing of any age. A deleted crawl is either still known as such, or has lost that mark.
+// If it is deleted later, the new marks go with the other uploads that were on their way, so they must not take long.
+func markOld(ctx context.Context, l *ledger.Ledger, s store.Store, mark string) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	_, rest, _ := strings.Cut(mark[len(tenantsPrefix):], "/")
+	state, key, _ := strings.Cut(rest, "/")
+	if inverted := strings.Replace(key, "/", "", 1); !IsID(inverted) || l.IsDeleted(invert(inverted)) {
+		return nil
+	}
+	if _, err := store.Read(ctx, s, mark); errors.Is(err, store.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := store.Write(ctx, s, everyonesPrefix(crawl.State(state))+key, nil); err != nil {
+		return err
+	}
+	return store.Write(ctx, s, spareOf(mark), nil)
 }

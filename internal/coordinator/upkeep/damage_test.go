@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -244,6 +245,40 @@ func TestTheOperatorsListNamesAnOlderReleasesCrawlWhoseRecordIsMissing(t *testin
 			w.Errorf("after their deletion it has %v", got)
 		}
 	})
+}
+
+func TestAnOlderReleasesCrawlThatIsDeletedDuringASlowPassStaysDeleted(t *testing.T) {
+	for _, slow := range []storetest.Call{{Op: storetest.Put, Name: "ended/everyone/"}, {Op: storetest.List, Name: "ended/spare/tenant/"}} {
+		simulate(t, 1, upkeep.Policy{KeepEnded: time.Second, CollectEvery: time.Hour}, func(w *world) {
+			h := w.finish("library", "")
+			time.Sleep(time.Minute)
+			names, _ := w.objects("ended/")
+			for _, name := range names {
+				if strings.HasPrefix(name, "ended/spare/") || strings.HasPrefix(name, "ended/everyone/") {
+					check(w.store.Delete(w.ctx, name))
+				}
+			}
+			var delayed atomic.Bool
+			w.shaky.SetHook(func(call storetest.Call) (fault storetest.Fault) {
+				if call.Op == slow.Op && strings.HasPrefix(call.Name, slow.Name) && delayed.CompareAndSwap(false, true) {
+					fault.Delay = 70 * time.Minute // longer than the ledger remembers a deletion
+				}
+				return fault
+			})
+			w.elect()
+			time.Sleep(30 * time.Second)
+			if !delayed.Load() {
+				w.Fatalf("there has been no %v", slow)
+			}
+			check(w.catalog.Delete(w.ctx, must(w.catalog.Crawl(w.ctx, h.id))))
+			time.Sleep(75 * time.Minute)
+			for _, tenant := range []string{"", "library"} {
+				if got := w.listAll(ledger.Query{Tenant: tenant, Limit: 10}); len(got) > 0 {
+					w.Errorf("after a slow %s, the list of %q has %v", slow.Op, tenant, got)
+				}
+			}
+		})
+	}
 }
 
 func TestAskingForNewFilesReadsNoRecordOfTheLastHour(t *testing.T) {
