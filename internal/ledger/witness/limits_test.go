@@ -116,6 +116,43 @@ func TestASetThatHasBeenReplacedShowsNothingStale(t *testing.T) {
 	}
 }
 
+// By the time that the second set reaches the store, it has no leases left to wait for.
+func TestASetThatReachesTheStoreLateStillWaitsForTheOneThatItReplaces(t *testing.T) {
+	for idle := time.Duration(0); idle < 2*time.Second; idle += 270 * time.Millisecond {
+		simulate(t, func(old *set) {
+			h := old.submit()
+			next := &set{T: t, ctx: old.ctx, tasks: old.tasks, bucket: old.bucket, kv: ledgertest.NewCluster()}
+			next.startAll()
+			next.cutStore()
+			time.Sleep(5 * time.Second)
+			old.saveMany(h, 1)
+			old.setStoreFault(storetest.Fault{Delay: 200 * time.Millisecond}, old.members[:]...)
+			time.Sleep(idle)
+			next.mendStore()
+			next.awaitService()
+			for i, m := range old.members {
+				if _, err := m.Crawl(old.ctx, h.id); err == nil {
+					t.Errorf("idle for %v: the old coordinator %d still answers", idle, i)
+				}
+			}
+		})
+	}
+}
+
+func TestASetThatWasReplacedFromCopiesOfItsDisksShowsNothingStale(t *testing.T) {
+	simulate(t, func(old *set) {
+		h := old.submit()
+		time.Sleep(200 * time.Millisecond)
+		next := &set{T: t, ctx: old.ctx, tasks: old.tasks, bucket: old.bucket, kv: ledgertest.NewCluster()}
+		next.kv.Convene(old.kv.Disk())
+		next.startAll()
+		next.awaitService()
+		must(next.members[0].Cancel(old.ctx, h.id))
+		c, err := old.members[0].Crawl(old.ctx, h.id)
+		knownbug.Shows(t, "L1 (two sets of coordinators, on copies of the same disks)", breachIf(err == nil, fmt.Sprint("the old set shows the crawl as ", c.Record.GetState())))
+	})
+}
+
 func TestASetThatWasReplacedWhileItWasCutFromTheStoreShowsNothingStale(t *testing.T) {
 	simulate(t, func(old *set) {
 		h := old.submit()
