@@ -37,6 +37,9 @@ and nothing changes without a fault. Those six faults left the giant 88% to 92%,
 After the coordinators restart, every holder loads its crawls again. The new leader dropped the lag of any that was not loaded at its first plan, and counted nothing while its demand grew back.
 It now begins such a lapse for every crawl that had a grant (`TestANewLeaderKeepsTheLagOfACrawlThatIsBeingLoaded`).
 
+Checked independently, a giant could be overpaid. The planner balanced lags only up to five minutes of a crawl's share, and a lag is worth more than that once the share has shrunk, as after a change of weights.
+The giant was then booked more than the others gave up, and a rival that was due 99 slots of 100 was booked none. No more than those five minutes now count at a time (`TestRepayingAGiantWhoseShareHasShrunkTakesNoMoreFromOthers`).
+
 **Still open**, each with a test in `internal/faulttest` that is expected to fail:
 
 - A worker whose packets vanish sees no failure for 10 s, and a new crawl there starts after about 20 s (`TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite`). Probing sooner would cost sites a connection whenever another is slow.
