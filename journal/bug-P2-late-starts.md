@@ -48,6 +48,9 @@ The giant was then booked more than the others gave up, and a rival that was due
   A restore from the store first waits 3 s more, for leases that it never saw. In two storms of the recorded check, seeds 8001 and 8101, these two waits lay behind the five slowest starts of each.
   In 8101, by a rough count, two thirds of the idle time of live slots followed its two restores.
 - Tokens jump whenever the coordinators convene, so every crawl is loaded again, although its holder lives. With a slow store the giants then stood still for 5 to 13 s (seed 8002). No test shows that by itself.
+- Each convening begins anew the rest that a host's `Crawl-delay` asks for, so a crawl there gets nothing while they come more often than that (`TestACrawlDelayRunsOutThoughTheCoordinatorsKeepConvening` in `internal/gate`).
+  A lease that old disks lack may have asked the host just before. Keeping such leases from those hosts would not be enough, since a restore, or a lease that ends unheard, begins the rest anew too.
+  The store would have to witness, for each host, a time before which no gate gives it out. That has not been built.
 - Convening takes about a dozen calls to the store in a row, so with 500 ms for each a start takes 6 s (`TestCrawlsStartInTimeWhileCoordinatorsConveneWithASlowStore`).
 - A giant with ten twelfths of the slots gets 86% to 91% through those six faults, since 2% of the others' shares is too little to repay it (`TestAGiantWithMostOfTheSlotsKeepsItsShareThoughItsHoldersReachNoSite`).
   A crawl whose demand is met can never be repaid, since it has no use for more. In the check's storms those had 75% to 92%, and only shorter outages can help them.

@@ -1,10 +1,13 @@
 package gate
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -313,4 +316,29 @@ func TestAReadersWordRunsOutThoughAnotherRenewsTheDelay(t *testing.T) {
 	if turn := r.next(table); turn == nil || turn.Delay != 0 {
 		t.Errorf("got %+v, want a turn without a delay", turn)
 	}
+}
+
+// No new gate can tell that the one before it gave the host to nobody.
+func TestACrawlDelayRunsOutThoughTheCoordinatorsKeepConvening(t *testing.T) {
+	r := newRig()
+	r.read(time.Minute, "c")
+	notes := map[string]*wire.HostNote{}
+	breach := errors.New("a crawl with a Crawl-delay of a minute had no turn in five minutes")
+	for range 6 {
+		maps.Copy(notes, r.gate.Notes(r.now))
+		r.gate = New(r.now, r.gate.epoch+1, []string{"lease"}, time.Time{})
+		r.gate.Doubt(r.now)
+		r.gate.Restore(r.now, notes)
+		table := r.agent.Open("c", r.gate.epoch, Policy{1, 1, 0}, func() {})
+		table.Want(r.now, "a", 9)
+		table.SetCrawlDelay(r.now, "a", time.Minute)
+		r.sync()
+		r.pass(50 * second)
+		if r.next(table) != nil {
+			breach = nil
+		}
+		table.Close(r.now)
+		r.sync()
+	}
+	knownbug.Shows(t, "P2 (a rest that begins anew)", breach)
 }
