@@ -12,3 +12,4 @@ A crawl still loses it if it has no URL left for the host, as after a lone seed 
 **What shows it.** `TestVisitForARobotsFileWaitsBrieflyForItsRulesAndHoldsNoSlot`.
 
 **The cost.** A worker that is short of CPU can keep a shared host idle for up to 100 ms after each robots.txt. The host's rest runs meanwhile.
+An independent reading found no way to keep it for longer. The wait is not charged to the crawl's share of the host, so a crawl whose many robots.txt files redirect to one fast host gets more than its share there while its worker is short of CPU. That was not measured.
