@@ -42,6 +42,10 @@ The fix was checked independently on real processes. A crawl of six hosts with `
 
 The cost is that such crawls can again miss a page near `max_depth`, if one page or host is much slower than the others.
 
+Both fixes were then checked independently in about 270 seeded runs of `internal/faulttest`, altered to have a `max_depth` from 2 to 5, with lending, seed lists, rendering, drains and suspensions.
+No crawl was stuck, ended early or lost a link, and no count fell. In 84 more storms, on sites with ways of different lengths to a page, 18 crawls missed a page near `max_depth`, where 38 had before, and the runs took 1.5% longer.
+Ten of the 18 had been suspended, against 15 of the 38, so a suspension costs no more than it did. The six others that we traced ran with so little memory that their links could not wait.
+
 ## What is left
 Each case has a test that is expected to fail. All could be mended, but we judged each fix that we tried to cost more than it gains.
 

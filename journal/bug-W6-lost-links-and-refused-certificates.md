@@ -35,7 +35,7 @@ The program grows by 1 MB, and allocates 1.5 MB more when it starts.
 This was checked independently, with hostile certificates and with 1.2 million fuzzed messages after the handshake. None caused a panic. But two kinds of certificate passed the screen and kept the worker's one turn:
 
 - **An object identifier of 60 KB took 3.2 s, and allocated 7 GB in passing,** since zcrypto turns it into text in quadratic time. A certificate is now refused if one of over 1 KiB may begin anywhere in it
-  (`TestCostlyCertificatesNeverReachZcrypto`). We estimate that the bytes of a key look like that by chance in one certificate of 10,000. Seven other ways to fill 60 KB took under 50 ms each.
+  (`TestCostlyCertificatesNeverReachZcrypto`). We estimate that the bytes of a key look like that by chance in one certificate of 10,000. That cannot happen in one of under 1,024 bytes, and those of the tests with random keys have under 500. Seven other ways to fill 60 KB took under 50 ms each.
 - **Eight certificates with one name and huge RSA exponents took 340 ms,** since zcrypto checked each against all the others. It is now told that the site's own is a root, so it looks for no chain, and that handshake takes 60 ms (`TestZcryptoBuildsNoChain`).
 
 A hostile site with many connections can still keep that turn busy. That takes one core at most, and delays only other sites that need zcrypto. A page that never gets the turn loses no try, but one that gets it too late does.
@@ -63,3 +63,5 @@ A retry fetches a failed style sheet without its page. It guessed the encoding a
 That lookup waits out an outage, as those for its links do. `TestARetryReadsASheetInItsPagesEncoding` shows it, for a 503, a failure, a redirect, and a retry of a retry.
 
 **Cost.** Such records have the field `Fairshare-Charset`, and their entries a further text, which older releases ignore. Specs and seed lists are unchanged. What an earlier release saved has no encoding to look up.
+
+This fix was checked independently, by reading how the encoding passes through sealing, and by undoing it, which fails the test.

@@ -13,3 +13,5 @@ So `/cdx` left the later ones out, a renderer could not find them and warned, an
 
 **The cost.** There is none for keys with up to 1,000 URLs. With 100,000 URLs under one key and a store in memory, the first lookup took 70 ms, later ones 1 to 2 ms, and a call of `/cdx` 0.2 s.
 Each such URL takes about 16 bytes of the cache, and a node reads the rows again if they were pushed out. That reading takes no turn at the CPU, and goes on if its lookup gives up.
+
+It was checked independently, by reading, and by undoing the fix, which fails the test.

@@ -11,3 +11,5 @@ A retry of that retry saves it, and skips its link to the other as `in_retried_c
 
 **The cost.** A link to one of a retry's own seeds is no longer counted in `skips`. It is dropped like any link that the crawl has seen.
 A failed page that no link of the later retry leads to is still not asked for. Retrying the first crawl again gets it.
+
+It was checked independently, by reading, and by undoing the fix, which fails the test.
