@@ -86,7 +86,8 @@ func (s *State) hidesStop(c *crawlState) bool {
 	// Without a witnessed head readers must wait, as an earlier epoch may have shown the state.
 	head := s.witnessedHead(c)
 	if head != nil && head.inherited {
-		return c.state() == crawl.Finished && !samePosition(head.Position, c.head.Position)
+		// Only commits count: upkeep changes the rest of a finished crawl's position.
+		return c.state() == crawl.Finished && head.Position.GetSequence() != c.head.Position.GetSequence()
 	}
 	return head != nil && (c.state() == crawl.Finished || slices.ContainsFunc(c.heads, func(h pastHead) bool {
 		return h.from <= stopped && h.GetPosition().GetSequence() > head.GetPosition().GetSequence()
