@@ -50,8 +50,8 @@ func (f onLine) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+// It restarts a member in this process, so it must not be parallel: see inProcess.
 func TestADatabaseThatIsLockedForAWhileIsNotDamaged(t *testing.T) {
-	t.Parallel()
 	cfg := usedDisk(t)
 	paths, _ := filepath.Glob(filepath.Join(cfg.Dir, "ledger", dataPrefix+"*", "member", "snap", "db"))
 	if len(paths) != 1 {
