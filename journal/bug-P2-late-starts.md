@@ -32,6 +32,7 @@ Its worst giant still had only 76% of its share of the live slots, on a machine 
 **A giant was not repaid for its holder's faults.** When a holder reached no site, or not the store, its crawl's hosts rested or its slots lay unused. The planner took that for low demand, so the crawl gained no lag,
 and lost the one that it had. Now a crawl that is hungry before such a fault, and again within 30 s, is owed its share for the time between (`internal/share/lapse.go`). The others still give up at most 2% of theirs,
 and nothing changes without a fault. Those six faults left the giant 88% to 92%, and in fifty runs now left it 94.9% to 97.8% (`TestAGiantKeepsItsShareThoughItsHoldersReachNoSite`).
+In some 200 further runs it had 94% or more, but once only 90.09%. That run's cause is not known, and the order of goroutines decides it, so the test keeps its mark as a known bug.
 `TestACrawlIsRepaidForALapseOnlyIfItsHolderFailed` in `internal/share` fails without the fix. Repaying a giant that its borrowers cannot reach was tried too, and made no difference.
 
 After the coordinators restart, every holder loads its crawls again. The new leader dropped the lag of any that was not loaded at its first plan, and counted nothing while its demand grew back.
