@@ -3,6 +3,7 @@ package faulttest
 import (
 	"cmp"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -143,6 +144,42 @@ func TestCrawlsStartInTimeWhileCoordinatorsConveneWithASlowStore(t *testing.T) {
 			}
 			r.awaitCrawls()
 		})
+		judge(r)
+	})
+}
+
+// Each call needs several requests, by which its gateway proves to be the cluster's, and so most tries fail.
+func TestCrawlsStartInTimeWhileCoordinatorsConveneWithAStoreThatFailsAThirdOfRequests(t *testing.T) {
+	const restartAt = 60 * second
+	judge := expectLateStarts(t)
+	fails := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("X-Amz-Request-Id", "1")
+		w.WriteHeader(http.StatusInternalServerError)
+	})
+	arrive := func(r *run) {
+		arriveAt(1, 0, ms)(r)
+		r.users[0].arrival = restartAt + ms
+	}
+	forSeeds(t, 1, arrive, func(r *run, d *dice) {
+		r.useGateways(d, 2)
+		r.sleep(restartAt - r.now())
+		r.during("the coordinators restart while the store fails some of their requests", func() {
+			defer r.impose(condition{impostor: func(node string, _ int) http.Handler {
+				if !isWorker(node) && d.below(3) == 0 {
+					return fails
+				}
+				return nil
+			}})()
+			for _, node := range r.coordinators {
+				r.process(node).kill()
+			}
+			r.kv.Convene(r.kv.Disk())
+			for _, node := range r.coordinators {
+				r.start(node)
+			}
+			r.sleep(14 * second)
+		})
+		r.awaitCrawls()
 		judge(r)
 	})
 }

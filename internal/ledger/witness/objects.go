@@ -26,6 +26,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -42,6 +43,9 @@ const (
 	storeTimeout = 10 * time.Second
 	// storeCalls is how many objects are read or deleted at once.
 	storeCalls = 16
+	// repeatTime is for how long a failed call is made again while an epoch is opened, and repeatPause how soon.
+	// Meanwhile the coordinator does not notice if another has opened it.
+	repeatTime, repeatPause = time.Second, 20 * time.Millisecond
 )
 
 var errClosed = errors.New("the epoch has been closed")
@@ -94,7 +98,21 @@ func parse(stored store.Object) (object, bool) {
 }
 
 // objects is the store, as the witness uses it.
-type objects struct{ store store.Store }
+type objects struct {
+	store   store.Store
+	repeats bool // for opening an epoch, which takes many calls, and starts over if one fails
+}
+
+// call runs f, which calls the store. Its repeats stay within ctx, so they do nothing that one slow call could not.
+func (s objects) call(ctx context.Context, f func() error) error {
+	for began := time.Now(); ; {
+		err := f()
+		answered := err == nil || errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrFull)
+		if answered || !s.repeats || time.Since(began) >= repeatTime || !wait.Sleep(ctx, repeatPause) {
+			return err
+		}
+	}
+}
 
 func withTimeout(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, storeTimeout+time.Duration(size>>20)*time.Second)
@@ -102,13 +120,21 @@ func withTimeout(ctx context.Context, size int64) (context.Context, context.Canc
 
 // Exists reports whether the store holds a ledger that can be restored.
 func Exists(ctx context.Context, s store.Store) (bool, error) {
-	all, err := objects{s}.list(ctx)
+	all, err := objects{store: s}.list(ctx)
 	return slices.ContainsFunc(all, object.hasData), err
 }
 
-func (s objects) list(ctx context.Context) (all []object, _ error) {
+func (s objects) list(ctx context.Context) (all []object, err error) {
 	ctx, cancel := withTimeout(ctx, 0)
 	defer cancel()
+	err = s.call(ctx, func() (err error) {
+		all, err = s.listOnce(ctx)
+		return err
+	})
+	return all, err
+}
+
+func (s objects) listOnce(ctx context.Context) (all []object, _ error) {
 	for stored, err := range s.store.List(ctx, prefix, "") {
 		if err != nil {
 			return nil, err
@@ -142,7 +168,9 @@ func (s objects) put(ctx context.Context, o object, entries []kv.Entry) error {
 	data = pack.AppendChecksum(data)
 	var puts errgroup.Group
 	for _, name := range o.names() {
-		puts.Go(func() error { return store.Write(ctx, s.store, name, data) })
+		puts.Go(func() error {
+			return s.call(ctx, func() error { return store.Write(ctx, s.store, name, data) })
+		})
 	}
 	return puts.Wait()
 }
@@ -175,7 +203,11 @@ func (s objects) verify(ctx context.Context, data ...object) error {
 func (s objects) getCopy(ctx context.Context, o object, name string) ([]*wire.LedgerChange, error) {
 	ctx, cancel := withTimeout(ctx, o.size)
 	defer cancel()
-	data, err := store.Read(ctx, s.store, name)
+	var data []byte
+	err := s.call(ctx, func() (err error) {
+		data, err = store.Read(ctx, s.store, name)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -218,7 +250,7 @@ func (s objects) deleteIf(ctx context.Context, all []object, doomed func(object)
 		defer cancel()
 		var err error
 		for _, name := range o.names() {
-			err = errors.Join(err, s.store.Delete(ctx, name))
+			err = errors.Join(err, s.call(ctx, func() error { return s.store.Delete(ctx, name) }))
 		}
 		return err
 	})

@@ -76,7 +76,7 @@ func (w *Witness) StoreStalls() bool {
 
 // New returns a Witness over cfg.KV.
 func New(cfg Config) *Witness {
-	return &Witness{KV: cfg.KV, cfg: cfg, objects: objects{cfg.Store}}
+	return &Witness{KV: cfg.KV, cfg: cfg, objects: objects{store: cfg.Store, repeats: true}}
 }
 
 // record is the value of rules.WitnessKey, and the revision that wrote it.
@@ -135,7 +135,7 @@ func (w *Witness) Snapshot(ctx context.Context) ([]kv.Entry, int64, error) {
 // Watch records the changes that it delivers. It fails with kv.ErrSuperseded
 // if the epoch has been closed although its raft group is still at work.
 func (w *Witness) Watch(ctx context.Context, after int64, deliver func([]kv.Entry)) error {
-	r := newRecorder(w.KV, w.objects, w.record, after)
+	r := newRecorder(w.KV, objects{store: w.cfg.Store}, w.record, after)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		return w.KV.Watch(ctx, after, func(entries []kv.Entry) {

@@ -56,12 +56,14 @@ func simulate(t *testing.T, test func(*set)) {
 	})
 }
 
-func (s *set) start(i int) {
+func (s *set) start(i int) { s.startWith(i, nil) }
+
+func (s *set) startWith(i int, faults storetest.Hook) {
 	ctx, kill := context.WithCancel(s.ctx)
 	log := slog.New(slog.DiscardHandler)
 	m := &member{
 		Ledger: ledger.New(ledger.Config{MaxRunning: 1 << 20, Log: log}),
-		client: s.kv.Client(rand.Uint64()), store: s.bucket.View(nil), kill: kill, ended: make(chan error, 1),
+		client: s.kv.Client(rand.Uint64()), store: s.bucket.View(faults), kill: kill, ended: make(chan error, 1),
 	}
 	m.client.SetFaults(ledgertest.Faults{Delay: 2 * time.Millisecond})
 	s.members[i] = m
