@@ -53,6 +53,10 @@ In 200 runs of the test with six faults, the giant had 94% to 98% in all but one
 - Each convening begins anew the rest that a host's `Crawl-delay` asks for, so a crawl there gets nothing while they come more often than that (`TestACrawlDelayRunsOutThoughTheCoordinatorsKeepConvening` in `internal/gate`).
   A lease that old disks lack may have asked the host just before. Keeping such leases from those hosts would not be enough, since a restore, or a lease that ends unheard, begins the rest anew too.
   The store would have to witness, for each host, a time before which no gate gives it out. That has not been built.
+- A crawl whose holder is lost can go to a worker that is cut from the store. That worker keeps trying to load it until it is barred, so the crawl resumes after about 13.5 s (`TestAnOrphanResumesInTimeThoughItsNextHolderIsCutFromTheStore`).
+  In seed 8003 a giant stood still for 18 s, and the store failed everybody for 5 s of those, which excuses a worker from the bar. A worker could hand a crawl back when its first load fails, but it cannot tell a cut from an outage.
+  In an outage all crawls that are being loaded would then go round the workers, with a write to the ledger for each move, and the token, which bounds the moves of a new crawl, bounds nothing for an old one.
+  The leader would have to order the move, once another worker has read from the store since, and a holder would have to obey before it has loaded. Neither has been built.
 - Convening takes about a dozen calls to the store in a row, so with 500 ms for each a start takes 6 s (`TestCrawlsStartInTimeWhileCoordinatorsConveneWithASlowStore`).
 - A giant with ten twelfths of the slots gets 86% to 91% through those six faults, since 2% of the others' shares is too little to repay it (`TestAGiantWithMostOfTheSlotsKeepsItsShareThoughItsHoldersReachNoSite`).
   A crawl whose demand is met can never be repaid, since it has no use for more. In the check's storms those had 75% to 92%, and only shorter outages can help them.

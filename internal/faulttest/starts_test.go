@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
 // Some of the crawls are placed on the dead worker, and the new gate never hears from it.
@@ -201,5 +202,40 @@ func TestCrawlsStartInTimeWhenAWorkerIsLostWhileCoordinatorsRestart(t *testing.T
 			r.start(r.workers[0])
 		})
 		judge(r)
+	})
+}
+
+// Placement does not know of the cut, and the worker keeps trying to load the crawl until the leader bars it.
+func TestAnOrphanResumesInTimeThoughItsNextHolderIsCutFromTheStore(t *testing.T) {
+	const lostAt, resumeWithin = 10 * second, timing.LeaseTTL + 5*second
+	var shown error
+	t.Cleanup(func() { knownbug.MayShow(t, "P2", shown) })
+	oneSteadyCrawl := func(r *run) {
+		r.users = r.users[:1]
+		u := r.users[0]
+		u.site, u.plan, u.arrival = r.web.sites[0], nil, 0
+		u.site.pages, u.site.hosts, u.site.latency, u.site.crawlDelay, u.site.retryAfter, u.site.large = 200, 1, 200*ms, 0, 0, -1
+		u.spec.Seeds, u.spec.Limits.MaxPages = []string{u.site.url(0)}, nil
+		u.spec.Politeness.Connections, u.spec.Politeness.DelayMS = 1, 0
+	}
+	forSeeds(t, 1, oneSteadyCrawl, func(r *run, _ *dice) {
+		r.sleep(lostAt)
+		r.during("a holder is lost, and the next is cut from the store", func() {
+			lost := r.holderOf(r.users[0])
+			r.process(lost).kill()
+			var victim atomic.Value
+			defer r.impose(failStore(func(node string) bool {
+				if node != lost && node == r.holderOf(r.users[0]) {
+					victim.CompareAndSwap(nil, node)
+				}
+				return victim.Load() == node
+			}))()
+			r.awaitCrawls()
+			r.start(lost)
+		})
+		log := r.web.requests()
+		if i := slices.IndexFunc(log, func(q request) bool { return q.start > lostAt+second }); i >= 0 && log[i].start-lostAt > resumeWithin {
+			shown = fmt.Errorf("the crawl resumed after %v", log[i].start-lostAt)
+		}
 	})
 }
