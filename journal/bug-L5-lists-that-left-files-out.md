@@ -26,3 +26,5 @@ It costs a seventh object for each retired crawl, six listings in place of four 
 
 **Checked independently,** with an upgrade from f72ae09 on Ceph and on a folder, and with a slow store. The leader's pass trusted a listing of any age, and its writes had no time limit, but the ledger remembers a deletion for only an hour.
 So a crawl that was deleted during a slow pass came back as a damaged one, in its tenant's list too. The pass now looks for each mark again, and gives each crawl a minute (`TestAnOlderReleasesCrawlThatIsDeletedDuringASlowPassStaysDeleted`).
+
+That fix was checked independently, by reading, for a deletion before, between and after the pass's calls. Marks that land late are removed when the deletion expires, since its objects are then deleted once more. No defect was found.

@@ -10,3 +10,5 @@ If it was alone, or most were hit at once, the ledger was restored from the stor
 **Tests.** `TestADiskThatCannotBeReadForLackOfFilesIsNotDamaged` and `TestADatabaseThatIsLockedForAWhileIsNotDamaged`.
 
 **Cost.** Coordinators without a quorum do not convene while that lasts on one of them, just as if it were down.
+
+**Checked independently,** by reading. etcd's log passes on the causes of its failed opens, a try that fails shows the others nothing, and a try that succeeds adds no pause. No defect was found.

@@ -11,3 +11,6 @@ But the new leader drops the log of a sealed crawl, which changes the position w
 **What shows it.** `TestAFinishedCrawlStaysFinishedWhenItsLogIsDroppedOnAFullStore`.
 
 **The cost** is none.
+
+**Checked independently,** for a finish that is shown with counts that the store lacks. None was found. Counts change only with the number of the commit, and a last commit that a full store lacks
+stays hidden through two restarts and the dropping of the log (`TestDroppingItsLogShowsNoFinishThatAFullStoreLacks`).
