@@ -100,6 +100,7 @@ Those were known at f72ae09. The rest were found while they were mended, and are
 | H11 | [A sealed file that landed after its crawl had retired stayed for good](bug-H11-late-upload-stayed.md) |
 | H11 | [A page larger than the free disk was fetched again without end](bug-H11-page-larger-than-the-disk.md) |
 | H11 | [A worker whose uploads only trickled was never barred](bug-H11-uploads-that-trickle.md) |
+| H11 | [A webhook that always refused one event got no later ones](bug-H11-webhooks.md) |
 | S1 | [A stranger without a token killed a coordinator](bug-S1-strangers-connections.md) |
 | S2 | [32 invalid requests took over 5 GiB of a coordinator](bug-S2-bodies.md) |
 | S2 | [Renaming one crawl filled every coordinator's memory](bug-S2-ledger-bloat.md) |
@@ -127,6 +128,8 @@ Those were known at f72ae09. The rest were found while they were mended, and are
 | api 1 | [Of two exclusions that were added at once, one was lost](bug-api-1-lost-exclusions.md) |
 | api 2 | [Three inputs got a 200, and did something else](bug-api-2-silent-misreadings.md) |
 | api 3 | [After a lost answer, the dashboard dropped an edit to a schedule](bug-api-3-edited-schedule.md) |
+| e2e 1 | [A crawl could lose its place at a shared host just after it had read robots.txt](bug-e2e-1-a-place-lost-after-robots.md) |
+| e2e 2 | [A crawl's new loan evicted a download of its old one](bug-e2e-2-a-crawl-evicted-itself.md) |
 | gate 1 | [Four ways to stall a crawl, a host or the gate](bug-gate-1-stalls-found-by-reading.md) |
 | ledger 1 | [A deposed leader's disk won over the store's last object](bug-ledger-1-deposed-disk.md) |
 | ledger 2 | [A crawl's events could be delivered in the wrong order](bug-ledger-2-order-of-events.md) |
@@ -137,13 +140,26 @@ Those were known at f72ae09. The rest were found while they were mended, and are
 | ledger 7 | [A read showed a change that old disks then undid](bug-ledger-7-a-read-showed-too-much.md) |
 | ledger 8 | [A running coordinator exited while a wrong store answered](bug-ledger-8-exit-on-a-wrong-store.md) |
 | ledger 9 | [Coordinators that had been replaced served on while they were idle](bug-ledger-9-an-idle-set-served-on.md) |
+| ledger 10 | [A sound disk counted as empty if it could not be read just then](bug-ledger-10-short-of-files.md) |
+| ledger 11 | [A finished crawl was shown as running again](bug-ledger-11-finished-then-running.md) |
+| ledger 12 | [Coordinators could not convene while the store lost some answers](bug-ledger-12-convening-started-over.md) |
+| real 1 | [Tests named a port that they had let go](bug-real-1-ports-that-were-let-go.md) |
+| real 2 | [The operator was told that an instruction had failed, when it was in force](bug-real-2-a-slow-answer-to-an-instruction.md) |
+| review 1 | [A retry of a large crawl that had just ended saved its pages again](bug-review-1-retry-before-sealing.md) |
+| review 2 | [A retry followed its scripts' links to old pages if one lookup failed](bug-review-2-rendered-links-of-a-retry.md) |
+| review 3 | [The warning of damage named no object](bug-review-3-damage-without-a-name.md) |
+| review 4 | [Pages that lay in a gap stopped their crawl's rendering](bug-review-4-a-page-in-a-gap-stopped-rendering.md) |
+| review 5 | [A lookup missed URLs behind 1,000 others with the same key](bug-review-5-many-urls-with-one-key.md) |
+| review 6 | [A retry skipped links to pages that no crawl had saved](bug-review-6-a-retry-of-a-retry-that-was-cut-short.md) |
 | store 1 | [A revisit could name an original that was already lost](bug-store-1-revisits-of-lost-originals.md) |
 | store 2 | [A backup could miss a file that the store had not witnessed](bug-store-2-files-that-appeared-too-late.md) |
 | store 3 | [Two ways in which an export never came](bug-store-3-exports-that-never-came.md) |
+| store 4 | [A writer failed if it lost the race to make the bucket](bug-store-4-the-race-for-a-new-bucket.md) |
 | tests 1 | [A seal went on calling the store after a read had failed](bug-tests-1-a-seal-reads-on.md) |
 | tests 2 | [A head that was too long got plain text, and not a problem](bug-tests-2-a-plain-431.md) |
 | tests 3 | [A process with a ledger ended with status 1 if it started a child at the wrong moment](bug-tests-3-a-child-holds-the-log.md) |
 | tests 4 | [A burst of callers was taken for a flood of strangers](bug-tests-4-a-burst-of-callers.md) |
+| tests 20 | [The README's tests ran out of time on two cores](bug-tests-20-ten-minutes-on-two-cores.md) |
 | web 1 | [A host such as `my-blog-.example.org` was said not to exist](bug-web-1-hyphens-in-names.md) |
 | web 2 | [The fix of W6 weakened the connections that verify their peer](bug-web-2-weak-certificates.md) |
 | worker 1 | [A crawl that had left a worker without a route still rested its hosts](bug-worker-1-rest-from-a-blind-worker.md) |
