@@ -42,6 +42,7 @@ A hostile site with many connections can still keep that turn busy. That takes o
 
 **Still open:** such a certificate at a site that speaks only TLS 1.3 (`TestAnOddCertificateIsAcceptedFromASiteWithOnlyTLS13`). That version encrypts the certificates, so only the library sees their keys before it computes with them.
 A fix needs a fork of one of the two libraries. Without one, any site could stop a worker, which is worse than the bug. Larger keys and longer chains are refused on the second connection for the same reason. The crawl warns that the site failed.
+zcrypto does not compile for macOS on ARM without cgo, which broke that release, as `GOOS=darwin GOARCH=arm64 go vet ./cmd/...` in `.ci/run` showed. That one build leaves zcrypto out, and so still reaches none of these sites.
 
 **The cost.** Responses of type `text/plain` are now decoded, to see whether they are style sheets.
 

@@ -1,3 +1,5 @@
+//go:build !(darwin && arm64)
+
 package fetch
 
 // This file speaks TLS with the sites that crypto/tls cannot: those with only DHE ciphers, or with a certificate that it
