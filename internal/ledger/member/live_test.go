@@ -210,16 +210,9 @@ func TestADamagedRecordLeavesTheDatabaseReadable(t *testing.T) {
 			t.Error("it passes")
 		}
 	}()
-	read := make(chan struct{})
-	go func() {
-		defer close(read)
-		tx := d.ConcurrentReadTx()
-		defer tx.RUnlock()
-		tx.UnsafeRange(schema.Key, []byte{0}, nil, 1)
-	}()
-	select {
-	case <-read:
-	case <-time.After(time.Minute):
-		panic("the next read hangs") // and so would closing the database
-	}
+	// A failure on the test's own goroutine would first close the database, and that would hang too.
+	defer time.AfterFunc(time.Minute, func() { panic("the next read hangs") }).Stop()
+	tx := d.ConcurrentReadTx()
+	defer tx.RUnlock()
+	tx.UnsafeRange(schema.Key, []byte{0}, nil, 1)
 }
