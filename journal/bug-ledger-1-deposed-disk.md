@@ -11,3 +11,6 @@ Doubt counts for the disks, since good ones may hold writes that the store never
 **Tests.** `TestALongerHistoryDoesNotWinOverASingleLaterObject`, and `TestGoodDisksWinOverAnObjectThatWasStoredAndNeverAnnounced` for the other side.
 
 **Cost.** At most one more read when the coordinators convene.
+
+**A later fix.** The comparison is left out if the object is lost, since nothing could be restored from it. An independent check found that one lost copy was enough for that, if the other could not be read just then.
+The deposed leader's disk then won, and a count fell. The coordinators now wait for the other copy (`TestALongerHistoryDoesNotWinWhileTheOnlySoundCopyCannotBeRead`).

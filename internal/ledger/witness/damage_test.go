@@ -112,18 +112,24 @@ func TestObjectsOfAnOlderEpochThatComeBackAreIgnored(t *testing.T) {
 	})
 }
 
+// deposedDisk returns a disk that ends in many writes which nobody else has accepted.
+func (s *set) deposedDisk() ledgertest.Disk {
+	time.Sleep(time.Second / 2)
+	deposed := ledgertest.NewCluster()
+	deposed.Convene(s.kv.Disk())
+	for range 100 {
+		_, _, _ = deposed.Client(0).Apply(s.ctx, []kv.Txn{{Then: []kv.Write{{Key: "pulse/"}}}})
+	}
+	return deposed.Disk()
+}
+
 // The deposed leader's disk has seen all but the store's last object, and has more revisions than that.
 func TestALongerHistoryDoesNotWinOverASingleLaterObject(t *testing.T) {
 	for _, change := range []string{"a commit", "a new crawl", "a cancel"} {
 		t.Run(change, func(t *testing.T) {
 			simulate(t, func(s *set) {
 				h, state := s.submit(), crawl.Running
-				time.Sleep(time.Second / 2)
-				deposed := ledgertest.NewCluster()
-				deposed.Convene(s.kv.Disk())
-				for range 100 {
-					_, _, _ = deposed.Client(0).Apply(s.ctx, []kv.Txn{{Then: []kv.Write{{Key: "pulse/"}}}})
-				}
+				deposed := s.deposedDisk()
 				switch change {
 				case "a commit":
 					s.saveMany(h, 1)
@@ -135,11 +141,42 @@ func TestALongerHistoryDoesNotWinOverASingleLaterObject(t *testing.T) {
 					state = crawl.Cancelled
 				}
 				s.wantShown(h, state, h.saved)
-				s.restart(deposed.Disk())
+				s.restart(deposed)
 				s.awaitService()
 				s.wantShown(h, state, h.saved)
 			})
 		})
+	}
+}
+
+func TestALongerHistoryDoesNotWinWhileTheOnlySoundCopyCannotBeRead(t *testing.T) {
+	for how, spoil := range spoilers() {
+		for spoiled, sound := range map[string]string{".changes": ".twin", ".twin": ".changes"} {
+			t.Run(how+spoiled, func(t *testing.T) {
+				simulate(t, func(s *set) {
+					h := s.submit()
+					deposed := s.deposedDisk()
+					s.saveMany(h, 1)
+					s.wantShown(h, crawl.Running, 1)
+					spoil(s, slices.Max(s.objects(spoiled)))
+					for _, m := range s.members {
+						m.kill()
+					}
+					s.kv.Convene(deposed)
+					until := time.Now().Add(3 * time.Second)
+					for i := range s.members {
+						s.startWith(i, func(call storetest.Call) (fault storetest.Fault) {
+							if call.Op == storetest.Get && strings.HasSuffix(call.Name, sound) && time.Now().Before(until) {
+								fault.Err = storetest.ErrInjected
+							}
+							return fault
+						})
+					}
+					s.awaitService()
+					s.wantShown(h, crawl.Running, 1)
+				})
+			})
+		}
 	}
 }
 

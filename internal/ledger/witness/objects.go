@@ -12,6 +12,7 @@ package witness
 // An object with data is stored twice, the second time with ".twin" after its name, and either will do.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -175,17 +176,25 @@ func (s objects) put(ctx context.Context, o object, entries []kv.Entry) error {
 	return puts.Wait()
 }
 
-// get reads whichever copy is sound.
+// get reads whichever copy is sound. Its error is one of isLost only if both copies are lost.
 func (s objects) get(ctx context.Context, o object) ([]*wire.LedgerChange, error) {
-	var failures error
+	var lost, unread error
 	for _, name := range o.names() {
 		changes, err := s.getCopy(ctx, o, name)
-		if err == nil {
+		switch {
+		case err == nil:
 			return changes, nil
+		case isLost(err):
+			lost = errors.Join(lost, err)
+		default:
+			unread = errors.Join(unread, err)
 		}
-		failures = errors.Join(failures, err)
 	}
-	return nil, failures
+	return nil, cmp.Or(unread, lost)
+}
+
+func isLost(err error) bool {
+	return errors.Is(err, pack.ErrDamaged) || errors.Is(err, store.ErrNotFound)
 }
 
 // verify reads every copy of some objects.

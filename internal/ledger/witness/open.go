@@ -16,7 +16,6 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
-	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
@@ -254,7 +253,7 @@ func (w *Witness) hasDiverged(ctx context.Context, entries []kv.Entry, stored []
 		return false, nil
 	}
 	changes, err := w.objects.get(ctx, last)
-	if errors.Is(err, pack.ErrDamaged) || errors.Is(err, store.ErrNotFound) {
+	if isLost(err) {
 		return false, nil // nothing could be restored from it
 	}
 	own := make(map[string]kv.Entry, len(entries))

@@ -14,7 +14,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
-	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -238,7 +237,7 @@ func (r *recorder) compact(ctx context.Context) error {
 		}
 	}
 	if total <= 2*snapshot {
-		if err := r.check(ctx, current, all); !errors.Is(err, pack.ErrDamaged) && !errors.Is(err, store.ErrNotFound) {
+		if err := r.check(ctx, current, all); !isLost(err) {
 			return err
 		}
 	}
