@@ -42,6 +42,10 @@ The fix was checked independently on real processes. A crawl of six hosts with `
 
 The cost is that such crawls can again miss a page near `max_depth`, if one page or host is much slower than the others.
 
+That fix was checked independently, on simulated time with crashes and a page that fails. Links that waited for a failed page or for a new holder still took a crawl past `max_frontier`, to 901 pending of 100.
+Those beyond half of the room now go at once, and waiting links count in the estimate that slows a crawl before that limit (`TestLinksThatWaitForAFailedPageOrANewHolderDoNotTakeACrawlFarPastMaxFrontier`).
+So close to its `max_frontier`, a crawl can also miss a page near `max_depth` below one that has failed.
+
 Both fixes were then checked independently in about 270 seeded runs of `internal/faulttest`, altered to have a `max_depth` from 2 to 5, with lending, seed lists, rendering, drains and suspensions.
 No crawl was stuck, ended early or lost a link, and no count fell. In 84 more storms, on sites with ways of different lengths to a page, 18 crawls missed a page near `max_depth`, where 38 had before, and the runs took 1.5% longer.
 Ten of the 18 had been suspended, against 15 of the 38, so a suspension costs no more than it did. The six others that we traced ran with so little memory that their links could not wait.

@@ -149,7 +149,9 @@ func countLinks(page *wire.HeldPage) (n int64) {
 
 func (p *Partition) hold(page *wire.HeldPage) {
 	p.depths.held = append(p.depths.held, page)
-	p.depths.links += countLinks(page)
+	links := countLinks(page)
+	p.depths.links += links
+	p.limits.linksPerPage = max(p.limits.linksPerPage, float64(links)) // or frontierRoom would take pages to have few
 	p.chargeHeld(heldSize(page))
 }
 
@@ -180,7 +182,8 @@ func (p *Partition) reviewHeld(now time.Time) time.Time {
 	p.releaseLinks(func(page *wire.HeldPage) bool {
 		left := time.UnixMilli(page.UntilUnixMs).Sub(now)
 		d.outgrown = d.outgrown || d.bytes > maxHeldBytes || left <= 0
-		return d.bytes > maxHeldBytes || d.crowded || left.Abs() > maxHold || left <= 0 || page.Depth <= open && now.Sub(d.movedAt) > holdAfterMove
+		tooMany := d.bytes > maxHeldBytes || d.crowded || p.heldFillFrontier()
+		return tooMany || left.Abs() > maxHold || left <= 0 || page.Depth <= open && now.Sub(d.movedAt) > holdAfterMove
 	})
 	return now.Add(minRest)
 }
@@ -188,14 +191,16 @@ func (p *Partition) reviewHeld(now time.Time) time.Time {
 // holdHarmsLimits reports whether the crawl's limits speak against waiting any longer for pages that have not failed. Some links must be held.
 func (p *Partition) holdHarmsLimits(now time.Time) bool {
 	d, limits := &p.depths, p.spec.Limits
-	// Held links are not pending yet. They may take the half of the room that frontierRoom leaves.
-	if limits.MaxFrontier != nil && d.links > (*limits.MaxFrontier-p.frontier.Stats().Pending)/2 {
-		return true
-	}
 	// The pages of its other hosts may be all that such a crawl needs, or has time for.
 	mayEndEarly := limits.MaxPages != nil || limits.MaxBytes != nil || limits.MaxSeconds != nil
 	longest := maxHold - time.UnixMilli(d.held[0].UntilUnixMs).Sub(now)
-	return mayEndEarly && longest > briefHold
+	return mayEndEarly && longest > briefHold || p.heldFillFrontier()
+}
+
+// heldFillFrontier reports whether the held links, which are not pending yet, take more than the half of the room that frontierRoom leaves.
+func (p *Partition) heldFillFrontier() bool {
+	limit := p.spec.Limits.MaxFrontier
+	return limit != nil && p.depths.links > (*limit-p.frontier.Stats().Pending)/2
 }
 
 func (p *Partition) releaseLinks(due func(*wire.HeldPage) bool) {

@@ -250,3 +250,28 @@ func TestWaitingLinksDoNotTakeACrawlFarPastMaxFrontier(t *testing.T) {
 		t.Errorf("it ended with %v at %v", w.ending, got)
 	}
 }
+
+func TestLinksThatWaitForAFailedPageOrANewHolderDoNotTakeACrawlFarPastMaxFrontier(t *testing.T) {
+	for most := int64(100); most <= 1500; most += 200 {
+		for name, disturb := range map[string]func(*troubledWeb){
+			"a failed page": func(w *troubledWeb) {
+				w.latencyOf = nil
+				w.status = func(url string, _ time.Duration) int { return statusIf(url == "http://h0.test/1", 503) }
+			},
+			"a new holder": func(w *troubledWeb) {
+				w.everySecond = func(at time.Duration) {
+					if at == time.Second {
+						w.crash()
+					}
+				}
+			},
+		} {
+			w := besideASlowPage(t, func(l *crawl.Limits) { l.MaxFrontier = &most })
+			disturb(w)
+			w.crawl(time.Hour)
+			if got := w.head.Position; w.ending.Reason != crawl.ReasonMaxFrontier || got.Discovered-got.Saved > most+2*30 {
+				t.Errorf("with %s, it ended for %q with %d pending of %d", name, w.ending.Reason, got.Discovered-got.Saved, most)
+			}
+		}
+	}
+}
