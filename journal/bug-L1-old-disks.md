@@ -22,3 +22,13 @@ To hold each start back for up to a second would close the gap only while the st
 Nothing of such a crawl has been shown as saved, so its pages are uncommitted work, which may be fetched again. To make it again under the same id, that id would have to follow from the request alone, but ids begin with the time at which they were made, and lists rest on that order.
 
 A set of coordinators that another has replaced is in [ledger 9](bug-ledger-9-an-idle-set-served-on.md).
+
+## What stays open: late uploads and a full store
+A full store can record only deletions, and an upload that was on its way can undo one. Each case needs a store that takes an upload at about the time when it refuses a convening's.
+
+- **An epoch's first snapshot lands after the next epoch has opened.** That one takes it for the work of a second set, and its coordinators stop until they are restarted (`TestAnEpochsFirstSnapshotThatLandsLateStopsNoCoordinator`).
+- **A spare lands after it was used.** If old disks then convene on the full store, they use its number again, and so its tokens (`TestASpareThatLandsLateIssuesNoTokenTwice`).
+- **A claim lands after a second set has deleted it.** The first set goes on, and the second drops what that has shown since (`TestAClaimThatLandsLateDoesNotReopenAReplacedSet`).
+
+The second set could yield if the claim is back and its epoch has grown. But a lone set's late uploads can look just so, and it would stop more often. A fix needs a new name for each try of a marker, and a record of which claims were deleted.
+Those are new formats, and none was tried.

@@ -1,0 +1,124 @@
+package witness_test
+
+// An epoch that is opened on a full store can record only deletions, and uploads that land late mislead it.
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const lateUpload = "L1 (an upload lands after a convening on a full store)"
+
+// keep returns a function that stores some objects again, as late uploads would.
+func (s *set) keep(suffix string) (land func()) {
+	objects := map[string][]byte{}
+	for _, name := range s.objects(suffix) {
+		objects[name] = must(store.Read(s.ctx, s.bucket, name))
+	}
+	return func() {
+		for name, data := range objects {
+			must(0, store.Write(s.ctx, s.bucket, name, data))
+		}
+	}
+}
+
+// startWhile starts all three, with a store that is full for as long as full is true.
+func (s *set) startWhile(full *atomic.Bool) {
+	for i := range s.members {
+		s.startWith(i, func(call storetest.Call) (fault storetest.Fault) {
+			if call.Op == storetest.Put && full.Load() {
+				fault.Err = store.ErrFull
+			}
+			return fault
+		})
+	}
+}
+
+func (s *set) restartWhile(disk ledgertest.Disk, full *atomic.Bool) {
+	for _, m := range s.members {
+		m.kill()
+	}
+	s.kv.Convene(disk)
+	s.startWhile(full)
+	s.awaitService()
+}
+
+func TestAClaimThatLandsLateDoesNotReopenAReplacedSet(t *testing.T) {
+	simulate(t, func(old *set) {
+		h, land := old.submit(), old.keep("claim")
+		next := &set{T: t, ctx: old.ctx, tasks: old.tasks, bucket: old.bucket, kv: ledgertest.NewCluster()}
+		var full atomic.Bool
+		full.Store(true)
+		next.startWhile(&full)
+		time.Sleep(200 * time.Millisecond)
+		full.Store(false)
+		land()
+		old.save(h, wire.Ending_KEEP)
+		time.Sleep(time.Second)
+		before, _ := old.members[0].CachedCrawl(h.id)
+		time.Sleep(10 * time.Second)
+		after, err := next.members[0].Crawl(old.ctx, h.id)
+		fell := err == nil && after.Head.Position.GetSaved() < before.Head.GetPosition().GetSaved()
+		knownbug.Shows(t, lateUpload, breachIf(fell, "the second set lacks a page that the first has shown"))
+	})
+}
+
+func TestASpareThatLandsLateIssuesNoTokenTwice(t *testing.T) {
+	simulate(t, func(s *set) {
+		h, land := s.submit(), s.keep("spare")
+		time.Sleep(time.Second)
+		old := s.kv.Disk()
+		var full atomic.Bool
+		full.Store(true)
+		nextToken := func() int64 {
+			s.restartWhile(old, &full)
+			time.Sleep(time.Second)
+			return must(s.members[0].Crawl(s.ctx, h.id)).Head.Token
+		}
+		first := nextToken()
+		land()
+		knownbug.Shows(t, lateUpload, breachIf(nextToken() <= first, "a token has been issued twice"))
+	})
+}
+
+func TestAnEpochsFirstSnapshotThatLandsLateStopsNoCoordinator(t *testing.T) {
+	simulate(t, func(s *set) {
+		s.submit()
+		time.Sleep(2 * time.Second)
+		var full atomic.Bool
+		full.Store(true)
+		s.restartWhile(s.kv.Disk(), &full)
+		disk, earlier := s.kv.Disk(), s.objects("")
+		for _, m := range s.members { // There is room, but the snapshot is never witnessed.
+			m.store.SetHook(func(call storetest.Call) (fault storetest.Fault) {
+				if call.Op == storetest.Get {
+					fault.Err = storetest.ErrInjected
+				}
+				return fault
+			})
+		}
+		time.Sleep(2 * time.Second)
+		s.cutStore()
+		land := s.keep(".snapshot")
+		for _, name := range s.objects("") {
+			if strings.Contains(name, ".snapshot") && !slices.Contains(earlier, name) {
+				must(0, s.bucket.Delete(s.ctx, name))
+			}
+		}
+		s.restartWhile(disk, &full)
+		land()
+		full.Store(false)
+		time.Sleep(5 * time.Second)
+		stopped := slices.ContainsFunc(s.members[:], func(m *member) bool { return len(m.ended) > 0 })
+		knownbug.Shows(t, lateUpload, breachIf(stopped, "the only set takes itself for replaced"))
+	})
+}
