@@ -15,6 +15,7 @@ Each refused crawl holds the others up for a little over a minute, and does so a
 **Checked independently,** by review of the order of events in each case of `serve`. That found one new harm: each poll went through all the events that were set aside, under the ledger's read lock.
 With 100,000 events of one crawl that took 7 ms, ten times a second for each of a tenant's ten webhooks. A webhook now rests 50 µs for each event that it passed over, so it polls less often
 once over 2,000 are set aside, and every 5 s at worst (`TestTheLedgerIsSearchedLessOftenTheMoreEventsAreSetAside`).
+That test fails with the rest undone. In a further check, 2,000 events passed 20,000 that were set aside within a minute, and all of those came in order once the receiver took them.
 
 ## What stays open
 Neither of these was built. Both were weighed on paper.

@@ -45,6 +45,7 @@ The file can therefore grow by what is written during one check.
 A wrong bit in the record of the last compaction made the check panic while etcd held a lock for it. The panic was caught, but every later read of that coordinator hung.
 The records are now collected first and judged afterwards (`TestADamagedRecordLeavesTheDatabaseReadable`).
 That fix was checked independently, by reading etcd's other uses of the lock. No check of ours runs under it now, the tree is checked before etcd walks it, and the records are judged while their transaction is still open.
+Then 23,728 bits of a running database were flipped in turn. The check panicked for 393 of them, and no later read hung.
 
 ## What stays open, and why
 **The root.** A wrong bit in the number of the values' first page can name one leaf, in use or free, and that is a perfect tree. We tried three rules that look for the true root one bit away.

@@ -28,3 +28,4 @@ It costs a seventh object for each retired crawl, six listings in place of four 
 So a crawl that was deleted during a slow pass came back as a damaged one, in its tenant's list too. The pass now looks for each mark again, and gives each crawl a minute (`TestAnOlderReleasesCrawlThatIsDeletedDuringASlowPassStaysDeleted`).
 
 That fix was checked independently, by reading, for a deletion before, between and after the pass's calls. Marks that land late are removed when the deletion expires, since its objects are then deleted once more. No defect was found.
+Its test fails with the fix undone. In 100 simulated runs with slow calls, lost answers and new leaders, no deleted crawl came back, and no other lacked its mark.

@@ -41,6 +41,7 @@ It now begins such a lapse for every crawl that had a grant (`TestANewLeaderKeep
 Checked independently, a giant could be overpaid. The planner balanced lags only up to five minutes of a crawl's share, and a lag is worth more than that once the share has shrunk, as after a change of weights.
 The giant was then booked more than the others gave up, and a rival that was due 99 slots of 100 was booked none. No more than those five minutes now count at a time (`TestRepayingAGiantWhoseShareHasShrunkTakesNoMoreFromOthers`).
 That bound was checked independently, by reading, for a share of zero, a negative lag and several crawls at the bound. At the highest threshold no crawl is now booked more than it is due, and no defect was found.
+Its test fails with the bound undone. In 200,000 random sets of shares and lags, the crawls together were never booked more than they were due, nor less than their shares.
 In 200 runs of the test with six faults, the giant had 94% to 98% in all but one. In that one it had 90.1%, against a bar of 90%, and the other giants had less too. The cause of that was not traced.
 
 **Still open**, each with a test in `internal/faulttest` that is expected to fail:

@@ -66,3 +66,5 @@ That lookup waits out an outage, as those for its links do. `TestARetryReadsAShe
 **Cost.** Such records have the field `Fairshare-Charset`, and their entries a further text, which older releases ignore. Specs and seed lists are unchanged. What an earlier release saved has no encoding to look up.
 
 This fix was checked independently, by reading how the encoding passes through sealing, and by undoing it, which fails the test.
+
+**Checked independently.** The test fails with the fix undone. A retry of 1,100 sheets from a seed list asked for every picture by its right name. If the old crawl was deleted meanwhile, the retry waited for about 20 s, and then guessed.

@@ -12,3 +12,5 @@ If it was alone, or most were hit at once, the ledger was restored from the stor
 **Cost.** Coordinators without a quorum do not convene while that lasts on one of them, just as if it were down.
 
 **Checked independently,** by reading. etcd's log passes on the causes of its failed opens, a try that fails shows the others nothing, and a try that succeeds adds no pause. No defect was found.
+
+Both tests fail with the fix undone. With from none to five files to spare, the disk was either read whole or left for the next try.

@@ -14,3 +14,5 @@ But the new leader drops the log of a sealed crawl, which changes the position w
 
 **Checked independently,** for a finish that is shown with counts that the store lacks. None was found. Counts change only with the number of the commit, and a last commit that a full store lacks
 stays hidden through two restarts and the dropping of the log (`TestDroppingItsLogShowsNoFinishThatAFullStoreLacks`).
+
+The test fails with the fix undone. In the same case a cancelled crawl stays cancelled, and its first reads wait for up to a second.

@@ -15,3 +15,6 @@ In 16 such runs on simulated time, with two gateways, the coordinators served af
 `TestCrawlsStartInTimeWhileCoordinatorsConveneWithAStoreThatFailsAThirdOfRequests` shows the late starts. Longer repeats would have to end as soon as another coordinator has opened the epoch, and that has not been built.
 
 **The cost.** A coordinator that can list the store, but not write to it or read from it, serves a second or two later after a convening, and meanwhile makes up to fifty tries a second of each call.
+
+**Checked independently,** in over 4,000 simulated runs with lost answers, late uploads and deletions, old disks, and a store that fills up. No count fell. Four runs met [older bugs of late uploads to a full store](bug-L1-old-disks.md#what-stays-open-late-uploads-and-a-full-store), and none of 2,400 more without late uploads did.
+The repeats make those a little easier to meet: a coordinator whose uploads fail may now store its markers some seconds after the others have opened the epoch, as only a slow one could before.

@@ -13,3 +13,5 @@ A crawl has only 16 pages in hand, so 16 such pages kept all its sound ones from
 
 **Checked independently,** by review of when a job is sent, and by undoing the fix, which fails the test. A page whose object was missing, and not corrupt, still failed every round if the index had its entry.
 That now counts as damage, once the reader has asked for 6 s where the record lies (`TestARecordWhoseObjectIsMissingCountsAsDamaged`).
+
+That was checked independently too. Its test fails with the fix undone. An object that was missing for 5 s was read, and a store that failed for a minute did not count as damage.

@@ -15,3 +15,6 @@ So `/cdx` left the later ones out, a renderer could not find them and warned, an
 Each such URL takes about 16 bytes of the cache, and a node reads the rows again if they were pushed out. That reading takes no turn at the CPU, and goes on if its lookup gives up.
 
 It was checked independently, by reading, and by undoing the fix, which fails the test.
+
+**Checked independently.** The test fails with the fix undone. Lookups and `/cdx` agreed with a plain list in 16 random archives of up to 4,500 such URLs, with failures, long URLs, clocks that went back, old records, damaged tables and a tiny cache.
+One failed read makes the reading of a key's rows start over, so a store that fails reads often keeps such a lookup waiting.

@@ -13,3 +13,5 @@ A retry of that retry saves it, and skips its link to the other as `in_retried_c
 A failed page that no link of the later retry leads to is still not asked for. Retrying the first crawl again gets it.
 
 It was checked independently, by reading, and by undoing the fix, which fails the test.
+
+**Checked independently.** The test fails with the fix undone. On a local cluster, a retry was cut short and then retried twice. Every page was saved, and none that an earlier crawl had was fetched again.
