@@ -50,6 +50,16 @@ Both fixes were then checked independently in about 270 seeded runs of `internal
 No crawl was stuck, ended early or lost a link, and no count fell. In 84 more storms, on sites with ways of different lengths to a page, 18 crawls missed a page near `max_depth`, where 38 had before, and the runs took 1.5% longer.
 Ten of the 18 had been suspended, against 15 of the 38, so a suspension costs no more than it did. The six others that we traced ran with so little memory that their links could not wait.
 
+## A suspension let the waiting links go
+That was done to have them counted. With three suspensions, the crawl above saved 213 of its 217 pages. Merely keeping them failed: a cancelled crawl's `discovered` stayed short, and their two minutes ran out during the suspension.
+
+**Fix.** The last commit keeps the links, clears their deadlines, and adds those that the frontier has not seen to `discovered`. The next holder gives them two minutes anew.
+Each of them is admitted in the end, by whichever way, and until then the count stays where it was.
+
+**Tests.** `TestASuspensionDoesNotChangeWhatMaxDepthLetsIn`, and `TestSuspensionsCountEveryWaitingLinkOnceAndLoseNoPage`, which compares the count with the saved pages' links at each suspension.
+
+**Cost.** The sample of a suspended crawl's queue lacks the waiting links, although `pending` has them. If the holder dies before that commit, the old deadlines stay. No format changed.
+
 ## What is left
 Each case has a test that is expected to fail. All could be mended, but we judged each fix that we tried to cost more than it gains.
 
@@ -58,6 +68,5 @@ Each case has a test that is expected to fail. All could be mended, but we judge
   and each commit writes the level's links again. At the default delay a level of 120 pages already outlasts the two minutes, so only small crawls would gain.
 - **Trouble of over two minutes** (`TestTroubleOfAnyLengthDoesNotChangeWhatMaxDepthLetsIn`). We let links wait for an hour. A crawl with one page that always answers 429 then took 122 minutes where it takes 64,
   since it stood still for the first hour. With a limit on its duration it would lose far more pages than the bug costs.
-- **Crawls that outgrow the bounds, or are suspended.** A suspension lets all links go, so that they are counted: with three suspensions, the crawl above saved 213 of its 217 pages (`TestASuspensionDoesNotChangeWhatMaxDepthLetsIn`).
-  Keeping them makes that test pass. But a holder cannot tell a suspension from a cancellation, whose `discovered` would then stay short for good, and their two minutes would run out during most suspensions anyway.
+- **Crawls that outgrow the bounds.** So does one whose frontier has spilled, if it is suspended: only its sieve can count links, so they are let go.
   Waiting cannot be exact in bounded memory. That takes a depth for each URL in the seen-set, and reading saved pages back from the archive. We have not built that.

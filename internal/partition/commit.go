@@ -55,6 +55,9 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		if c.commit.Ending == wire.Ending_FINISH {
 			p.abandonRenders()
 		}
+		if !p.run {
+			p.suspendHeld()
+		}
 		p.closed = true
 		p.cfg.Wake()
 	}
@@ -81,7 +84,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		Sequence:      p.log.position.GetSequence() + 1,
 		Saved:         p.counts.Saved,
 		Failed:        p.counts.Failed,
-		Discovered:    c.frontier.Discovered,
+		Discovered:    p.discovered(c.frontier.Discovered),
 		Skips:         maps.Clone(p.counts.Skips),
 		Warnings:      cloneEach(p.counts.Warnings),
 		Outside:       cloneEach(p.counts.Outside),

@@ -36,6 +36,7 @@ type depths struct {
 	held    []*wire.HeldPage
 	bytes   int64
 	links   int64
+	unseen  int64     // distinct URLs among them that the frontier lacks; counted only for a suspension
 	crowded bool      // the tenant has no memory for more
 	changed bool      // since the last commit
 	movedAt time.Time // when this holder took over
@@ -172,9 +173,8 @@ func (p *Partition) reviewHeld(now time.Time) time.Time {
 		return time.Time{}
 	}
 	for i, page := range d.held {
-		if page.UntilUnixMs == 0 { // A commit that is under way may have the old one.
-			d.held[i] = &wire.HeldPage{Url: page.Url, Path: page.Path, Depth: page.Depth, Seed: page.Seed, Links: page.Links, UntilUnixMs: now.Add(maxHold).UnixMilli()}
-			d.changed = true
+		if page.UntilUnixMs == 0 {
+			d.setDeadline(i, now.Add(maxHold).UnixMilli())
 		}
 	}
 	d.outgrown = d.outgrown || p.holdHarmsLimits(now)
@@ -186,6 +186,33 @@ func (p *Partition) reviewHeld(now time.Time) time.Time {
 		return tooMany || left.Abs() > maxHold || left <= 0 || page.Depth <= open && now.Sub(d.movedAt) > holdAfterMove
 	})
 	return now.Add(minRest)
+}
+
+// setDeadline replaces a held page, since a commit that is under way may have the old one.
+func (d *depths) setDeadline(i int, unixMS int64) {
+	page := d.held[i]
+	d.held[i] = &wire.HeldPage{Url: page.Url, Path: page.Path, Depth: page.Depth, Seed: page.Seed, Links: page.Links, UntilUnixMs: unixMS}
+	d.changed = true
+}
+
+// suspendHeld prepares the last commit before a suspension. The links stay held, and their wait begins anew
+// under the next holder. They are counted all the same, since the crawl may be cancelled and never get one.
+func (p *Partition) suspendHeld() {
+	var links []crawl.Links
+	for i, page := range p.depths.held {
+		p.depths.setDeadline(i, 0)
+		p.changes.results++
+		links = append(links, page.Links)
+	}
+	p.depths.unseen = p.frontier.CountUnseen(links)
+}
+
+// discovered returns the count to commit. After a suspension it is ahead of the frontier's, until the held links have been admitted.
+func (p *Partition) discovered(admitted int64) int64 {
+	if !p.terms.MindsDepth() {
+		return admitted
+	}
+	return max(admitted+p.depths.unseen, p.log.position.GetDiscovered())
 }
 
 // holdHarmsLimits reports whether the crawl's limits speak against waiting any longer for pages that have not failed. Some links must be held.

@@ -179,26 +179,65 @@ func TestTroubleOfAnyLengthDoesNotChangeWhatMaxDepthLetsIn(t *testing.T) {
 	knownbug.Shows(t, "W10", breach)
 }
 
+// suspend stops the crawl as a user would, and resumes it under a new holder after a while. It returns what was committed meanwhile.
+func (w *troubledWeb) suspend(d time.Duration) *wire.Position {
+	a := w.assignment()
+	if a.Run = false; w.p.Update(w.now, a) != nil {
+		w.t.Fatal("cannot suspend")
+	}
+	w.crawl(w.elapsed() + time.Minute)
+	w.ending, w.now = nil, w.now.Add(d)
+	w.crash()
+	return w.head.Position
+}
+
 func TestASuspensionDoesNotChangeWhatMaxDepthLetsIn(t *testing.T) {
-	w := graphWeb(t, 3, twoWays())
-	w.status = func(url string, at time.Duration) int {
-		return statusIf(strings.HasSuffix(url, "/1") && at < time.Minute, 429)
-	}
-	for len(w.p.depths.held) == 0 && w.ending == nil {
-		w.tick()
-	}
-	for _, run := range []bool{false, true} {
-		a := w.assignment()
-		if a.Run = run; w.p.Update(w.now, a) != nil {
-			t.Fatal("cannot suspend or resume")
+	for _, length := range []time.Duration{0, 24 * time.Hour} {
+		w := graphWeb(t, 3, twoWays())
+		w.status = func(url string, at time.Duration) int {
+			return statusIf(strings.HasSuffix(url, "/1") && at < length+time.Minute, 429)
 		}
+		for len(w.p.depths.held) == 0 && w.ending == nil {
+			w.tick()
+		}
+		w.suspend(length)
+		if w.crawl(length + time.Hour); w.archived()["http://h0.test/5"] == 0 {
+			t.Errorf("after a suspension of %v, a page within max_depth is missing", length)
+		}
+		w.want(7, 0)
 	}
-	w.crawl(time.Hour)
-	var breach error
-	if w.archived()["http://h0.test/5"] == 0 {
-		breach = errors.New("a page within max_depth is missing")
+}
+
+// A suspended crawl may be cancelled, so its count must be whole. And no later one may be lower.
+func TestSuspensionsCountEveryWaitingLinkOnceAndLoseNoPage(t *testing.T) {
+	waited := 0
+	for seed := range uint64(20) {
+		w, within := randomWeb(t, seed, 4, 2)
+		named, site := map[string]bool{"http://h0.test/0": true}, w.site
+		w.site = func(task *wire.Task) *wire.Result {
+			result := site(task)
+			for url := range crawl.Links(result.Links).All() {
+				named[string(url)] = true
+			}
+			return result
+		}
+		for shown := int64(0); w.ending == nil; {
+			if w.tick(); w.head.Position.GetDiscovered() < shown {
+				t.Fatalf("seed %d: the count fell from %d: %v", seed, shown, w.head.Position)
+			}
+			shown = w.head.Position.GetDiscovered()
+			if w.ending == nil && w.elapsed()%(7*time.Second) == 0 {
+				if shown = w.suspend(7 * time.Hour).Discovered; shown != int64(len(named)) {
+					t.Fatalf("seed %d: %d URLs are counted, and the saved pages name %d", seed, shown, len(named))
+				}
+				waited += len(w.p.depths.held)
+			}
+		}
+		w.want(within, 0)
 	}
-	knownbug.Shows(t, "W10", breach)
+	if waited == 0 {
+		t.Error("no links waited through a suspension")
+	}
 }
 
 // besideASlowPage has a page at depth 1 that takes 40 s, and another host whose pages have 30 links each.

@@ -317,8 +317,8 @@ func (p *Partition) checkEnding(now time.Time) (stopped bool) {
 		return false
 	}
 	ending, _ := p.ending()
-	if ending == wire.Ending_FINISH || ending == wire.Ending_PAUSE || !p.run {
-		p.releaseAllLinks() // so that they are counted
+	if ending == wire.Ending_FINISH || ending == wire.Ending_PAUSE || !p.run && p.frontier.Stats().Spilled {
+		p.releaseAllLinks() // so that they are counted, which suspendHeld can do only in a small frontier
 	}
 	unsieved := p.hurrySieve(ending)
 	if ending == wire.Ending_KEEP {

@@ -219,6 +219,24 @@ func (f *Frontier) add(from crawl.Entry, links crawl.Links) {
 	}
 }
 
+// CountUnseen returns how many URLs Add would admit of some links. A frontier that has spilled cannot tell at once, and counts none.
+func (f *Frontier) CountUnseen(pages []crawl.Links) int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.spilled {
+		return 0
+	}
+	unseen := map[key]struct{}{}
+	for _, links := range pages {
+		for url := range links.All() {
+			if fingerprint := f.hasher.fingerprint(url); !f.young.has(fingerprint) {
+				unseen[fingerprint] = struct{}{}
+			}
+		}
+	}
+	return int64(len(unseen))
+}
+
 // admit numbers and queues a URL that is known to be new. A key of the scope has no item.
 func (f *Frontier) admit(fingerprint key, item *Item) {
 	if item == nil {
