@@ -40,8 +40,14 @@ This was checked independently, with hostile certificates and with 1.2 million f
 
 A hostile site with many connections can still keep that turn busy. That takes one core at most, and delays only other sites that need zcrypto. A page that never gets the turn loses no try, but one that gets it too late does.
 
-**Still open:** such a certificate at a site that speaks only TLS 1.3 (`TestAnOddCertificateIsAcceptedFromASiteWithOnlyTLS13`). That version encrypts the certificates, so only the library sees their keys before it computes with them.
-A fix needs a fork of one of the two libraries. Without one, any site could stop a worker, which is worse than the bug. Larger keys and longer chains are refused on the second connection for the same reason. The crawl warns that the site failed.
+**Such a certificate at a site that speaks only TLS 1.3.** That version encrypts the certificates, and we had thought that only a fork of a library could see them in time. But zcrypto logs the handshake's key before it reads them.
+So if the second connection is refused for its version, a third offers only TLS 1.3. We decrypt the site's flight ourselves, and pass it on only once the same screen has accepted it (`legacy13.go`).
+Before there is a key nothing but a hello may pass, since zcrypto would also take a certificate that follows it in the clear.
+The tests are `TestAnOddCertificateIsAcceptedFromASiteWithOnlyTLS13`, `TestNothingButAHelloPassesInTheClearUnderTLS13` and `TestCostlyCertificatesNeverReachZcrypto`.
+By hand, it fetched from `openssl s_server` with both AES ciphers, a second hello, padded and small records, and a request for our certificate. Such a site sees three connections for each that is kept.
+
+**Still open:** larger keys and longer chains are refused on those connections (`TestAnOddCertificateIsAcceptedWithAnyNumberOfIssuers`, expected to fail). That is what we tried first, and one certificate then took 13 s of CPU.
+Some bound must stay, or any site could stop a worker. The third connection does not offer ChaCha20, since RFC 8446 requires every site to have AES. The crawl warns that the site failed.
 zcrypto does not compile for macOS on ARM without cgo, which broke that release, as `GOOS=darwin GOARCH=arm64 go vet ./cmd/...` in `.ci/run` showed. That one build leaves zcrypto out, and so still reaches none of these sites.
 
 **The cost.** Responses of type `text/plain` are now decoded, to see whether they are style sheets.

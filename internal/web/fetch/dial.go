@@ -73,6 +73,9 @@ func newDialer(cfg Config) (*dialer, error) {
 	return d, nil
 }
 
+// wrongVersionAlert is how a site says that it speaks none of the versions of TLS that we offered.
+const wrongVersionAlert tls.AlertError = 70
+
 // connect opens a connection.
 func (d *dialer) connect(ctx context.Context, to line, deadline time.Time) (*conn, error) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
@@ -80,7 +83,10 @@ func (d *dialer) connect(ctx context.Context, to line, deadline time.Time) (*con
 	to.origin = strings.Clone(to.origin) // The pool and the caches outlive the URL.
 	c, err := d.connectWith(ctx, to, d.secure)
 	if usual := err; usual != nil && needsLegacy(usual) {
-		if c, err = d.connectWith(ctx, to, d.secureLegacy); err != nil {
+		if c, err = d.connectWith(ctx, to, d.secureLegacy); errors.Is(err, wrongVersionAlert) {
+			c, err = d.connectWith(ctx, to, d.secureLegacy13)
+		}
+		if err != nil {
 			err = fmt.Errorf("%w; and with older TLS: %w", usual, err)
 		}
 	}

@@ -4,7 +4,7 @@ package fetch
 
 // This file speaks TLS with the sites that crypto/tls cannot: those with only DHE ciphers, or with a certificate that it
 // will not parse. zcrypto can, but it computes with numbers of whatever size a site sends, for minutes, and nothing cancels
-// that. Up to TLS 1.2 those numbers come in the clear, so they are measured before it gets them.
+// that. Up to TLS 1.2 those numbers come in the clear, so they are measured before it gets them. legacy13.go does that for TLS 1.3.
 
 import (
 	"bytes"
@@ -76,8 +76,18 @@ func newLegacyConfig(host string, usual []uint16) *ztls.Config {
 }
 
 // secureLegacy is like secure, but uses zcrypto.
-func (d *dialer) secureLegacy(ctx context.Context, c *conn, host string) (err error) {
-	config, records := newLegacyConfig(host, d.tls.CipherSuites), &recordReader{Conn: c.socket, limit: maxHandshakeBytes}
+func (d *dialer) secureLegacy(ctx context.Context, c *conn, host string) error {
+	return d.secureScreened(ctx, c, newLegacyConfig(host, d.tls.CipherSuites), nil)
+}
+
+// secureLegacy13 is secureLegacy for a site that speaks only TLS 1.3.
+func (d *dialer) secureLegacy13(ctx context.Context, c *conn, host string) error {
+	config := newLegacyConfig(host, nil)
+	return d.secureScreened(ctx, c, config, newScreen13(config))
+}
+
+func (d *dialer) secureScreened(ctx context.Context, c *conn, config *ztls.Config, tls13 *screen13) (err error) {
+	records := &recordReader{Conn: c.socket, limit: maxHandshakeBytes}
 	if c.releaseHeavy != nil {
 		records.limit = maxBufferBytes
 	} else {
@@ -89,7 +99,7 @@ func (d *dialer) secureLegacy(ctx context.Context, c *conn, host string) (err er
 			return nil
 		}
 	}
-	screened := &screenedConn{Conn: records, turn: d.legacy, cancelled: ctx.Done(), roots: config.RootCAs}
+	screened := &screenedConn{Conn: records, turn: d.legacy, cancelled: ctx.Done(), roots: config.RootCAs, tls13: tls13}
 	stop := context.AfterFunc(ctx, func() { c.socket.Close() })
 	defer func() {
 		if screened.endTurn(); recover() != nil { // It is a library for research, and the site may be hostile.
@@ -117,14 +127,18 @@ type screenedConn struct {
 	turn      chan struct{}
 	cancelled <-chan struct{}
 	roots     *zx509.CertPool
+	tls13     *screen13 // nil for earlier versions
 	hasTurn   bool
-	rest      io.Reader // nil until the hello has passed
+	checked   bytes.Buffer // and not yet given out
+	passed    bool         // all of the hello has been checked
 }
 
 func (s *screenedConn) Read(p []byte) (int, error) {
-	if s.rest == nil {
-		var hello bytes.Buffer
-		if err := screenHandshake(io.TeeReader(s.Conn, &hello), s.roots); err != nil {
+	if !s.passed && s.checked.Len() == 0 {
+		s.endTurn()
+		var flight bytes.Buffer
+		last, err := s.screen(io.TeeReader(s.Conn, &flight))
+		if err != nil {
 			return 0, err
 		}
 		select {
@@ -132,13 +146,20 @@ func (s *screenedConn) Read(p []byte) (int, error) {
 		case <-s.cancelled:
 			return 0, errHeavyWait
 		}
-		s.hasTurn, s.rest = true, &hello
+		s.hasTurn, s.checked, s.passed = true, flight, last
 	}
-	if n, _ := s.rest.Read(p); n > 0 {
+	if n, _ := s.checked.Read(p); n > 0 {
 		return n, nil
 	}
 	s.endTurn()
 	return s.Conn.Read(p)
+}
+
+func (s *screenedConn) screen(r io.Reader) (last bool, _ error) {
+	if s.tls13 != nil {
+		return s.tls13.next(r, s.roots)
+	}
+	return true, screenHandshake(r, s.roots)
 }
 
 func (s *screenedConn) Write(p []byte) (int, error) {
@@ -157,12 +178,8 @@ func (s *screenedConn) endTurn() {
 func screenHandshake(r io.Reader, roots *zx509.CertPool) error {
 	var messages cryptobyte.String
 	for {
-		var header [5]byte
-		if _, err := io.ReadFull(r, header[:]); err != nil {
-			return err
-		}
-		record := make([]byte, int(header[3])<<8|int(header[4]))
-		if _, err := io.ReadFull(r, record); err != nil {
+		header, record, err := readRecord(r)
+		if err != nil {
 			return err
 		}
 		switch {
@@ -181,6 +198,14 @@ func screenHandshake(r io.Reader, roots *zx509.CertPool) error {
 			}
 		}
 	}
+}
+
+func readRecord(r io.Reader) (header [5]byte, content []byte, err error) {
+	if _, err = io.ReadFull(r, header[:]); err == nil {
+		content = make([]byte, int(header[3])<<8|int(header[4]))
+		_, err = io.ReadFull(r, content)
+	}
+	return header, content, err
 }
 
 func screenMessage(kind uint8, body cryptobyte.String, roots *zx509.CertPool) error {

@@ -10,3 +10,5 @@ import (
 func needsLegacy(error) bool { return false }
 
 func (d *dialer) secureLegacy(context.Context, *conn, string) error { return errors.ErrUnsupported }
+
+func (d *dialer) secureLegacy13(context.Context, *conn, string) error { return errors.ErrUnsupported }

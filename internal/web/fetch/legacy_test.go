@@ -60,12 +60,50 @@ func TestACertificateWithANameThatIsNotASCIIIsAccepted(t *testing.T) {
 	}
 }
 
-// TLS 1.3 encrypts the certificates, so nothing can measure their keys before zcrypto computes with them.
-func TestAnOddCertificateIsAcceptedFromASiteWithOnlyTLS13(t *testing.T) {
-	config := presenting(withOddName(t, nil))
+func onlyTLS13(config *tls.Config) *tls.Config {
 	config.MinVersion = tls.VersionTLS13
-	_, err := secureClient(t, Config{}, config, echoPath).Do(t.Context(), Request{URL: "https://a.test/"})
+	return config
+}
+
+// With the curve P-384 the site has to ask for a second hello. The longer chain takes several records.
+func TestAnOddCertificateIsAcceptedFromASiteWithOnlyTLS13(t *testing.T) {
+	large := selfSigned(t, x509.Certificate{DNSNames: slices.Repeat([]string{"many.test"}, 2000)}, nil)
+	for _, curve := range []tls.CurveID{tls.X25519, tls.CurveP384} {
+		for _, issuers := range [][][]byte{nil, large.Certificate} {
+			certificate := withOddName(t, nil)
+			certificate.Certificate = append(certificate.Certificate, issuers...)
+			config := onlyTLS13(presenting(certificate))
+			config.CurvePreferences = []tls.CurveID{curve}
+			client := secureClient(t, Config{}, config, echoPath)
+			for _, path := range []string{"/1", "/2"} {
+				if got := text(mustFetch(t, client, Request{URL: "https://a.test" + path}).Payload()); got != path {
+					t.Errorf("with %v and %d issuers, got %q for %s", curve, len(issuers), got, path)
+				}
+			}
+		}
+	}
+}
+
+// zcrypto computes with every certificate, and nothing can cancel that.
+func TestAnOddCertificateIsAcceptedWithAnyNumberOfIssuers(t *testing.T) {
+	odd := withOddName(t, nil)
+	odd.Certificate = slices.Repeat(odd.Certificate, maxLegacyCertificates+1)
+	_, err := secureClient(t, Config{}, presenting(odd), echoPath).Do(t.Context(), Request{URL: "https://a.test/"})
 	knownbug.Shows(t, "W6", err)
+}
+
+// zcrypto would take such a certificate for one that was encrypted.
+func TestNothingButAHelloPassesInTheClearUnderTLS13(t *testing.T) {
+	hello, certificate := []byte{serverHelloMessage, 0, 0, 1, 0}, []byte{certificateMessage, 0, 0, 1, 0}
+	for _, c := range []struct {
+		messages []byte
+		want     error
+	}{{hello, nil}, {certificate, errOddHandshake}, {slices.Concat(hello, certificate), errOddHandshake}, {slices.Concat(hello, certificate[:1]), errOddHandshake}} {
+		record := slices.Concat([]byte{handshakeRecord, 3, 3, 0, byte(len(c.messages))}, c.messages)
+		if last, err := new(screen13).next(bytes.NewReader(record), nil); last || err != c.want {
+			t.Errorf("%v: %v, %v", c.messages, last, err)
+		}
+	}
 }
 
 func TestASiteWithOnlyDHECiphersIsFetched(t *testing.T) {
@@ -119,9 +157,12 @@ func TestCostlyCertificatesNeverReachZcrypto(t *testing.T) {
 		"a large key": {odd.Certificate[0], costly}, "a long chain": slices.Repeat(odd.Certificate, maxLegacyCertificates+1),
 		"a long identifier": {odd.Certificate[0], longID.Certificate[0]},
 	} {
-		client := secureClient(t, Config{}, presenting(tls.Certificate{Certificate: chain, PrivateKey: odd.PrivateKey}), echoPath)
-		if _, err := client.Do(t.Context(), Request{URL: "https://a.test/"}); !errors.Is(err, errCostlyHandshake) || CauseOf(err) != BadAnswer {
-			t.Errorf("%s: %v", name, err)
+		certificate := tls.Certificate{Certificate: chain, PrivateKey: odd.PrivateKey}
+		for _, config := range []*tls.Config{presenting(certificate), onlyTLS13(presenting(certificate))} {
+			client := secureClient(t, Config{}, config, echoPath)
+			if _, err := client.Do(t.Context(), Request{URL: "https://a.test/"}); !errors.Is(err, errCostlyHandshake) || CauseOf(err) != BadAnswer {
+				t.Errorf("%s, from version %x on: %v", name, config.MinVersion, err)
+			}
 		}
 	}
 }
