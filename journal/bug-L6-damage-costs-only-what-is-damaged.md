@@ -25,4 +25,24 @@ Gaps that swallow the sound pages between them would have kept heads smaller, bu
 | 500,000 | 141 MiB | 32 MiB, 309 ms |
 
 A worker has 512 MiB for all its crawls, and a head grows with its gaps too. A store that keeps losing one crawl's packs would then let that crawl take down its neighbours, whereas the promises allow a crawl to wait for damage to its own stored state.
-Sealing is due at 2,000 spans, so it takes 25 such backlogs, all lost, to reach the limit, or one that has grown that far while sealing stood still. A true fix would move each gap's spans to an object of their own, which the collector, the readers and the index must all follow. That has not been built.
+Sealing is due at 2,000 spans, so it takes 25 such backlogs, all lost, to reach the limit, or one that has grown that far while sealing stood still.
+
+## We tried to lift the limit
+Packs have no index, so each span must be written down somewhere. But it need not be in memory. We had the holder write each 10,000 spans of gaps once, as a *shelf*, and forget them.
+A checkpoint named only the shelves. The collector read them one at a time, and the sealer, the index and downloads read those that they needed. That took about 150 lines and a new field in the log.
+The crawl then went on, and every span could still be found. We gave it backlogs of 2,000 spans:
+
+| damaged spans | in the holder's memory | each checkpoint | the head, if whole backlogs are lost | the head, if every other span is |
+|---|---|---|---|---|
+| 50,000 | 10,000 | 0.6 MB | 0.4 KB | 0.6 MB |
+| 500,000 | 10,000 | 0.6 MB | 4 KB | 6.5 MB |
+| 1,000,000 | 10,000 | 0.6 MB | 7 KB | 13 MB |
+
+It failed in two ways, and was not kept.
+
+- **The limit also bounds the head.** Scattered damage makes a gap for each span, and every commit writes the whole head to the ledger that all crawls share. At about 1.6 million gaps it would exceed a transaction.
+  So the crawl would still have to wait, at 50,000 gaps. The other way is to let gaps swallow sound pages, which WASAPI would then leave out.
+- **A shelf lies in the very store that is losing objects.** Today the holder writes the whole list again at each checkpoint, so a lost copy costs nothing. We deleted one shelf, and no checkpoint brought it back.
+  Its 10,000 spans could then not heal even if their packs were restored. And the collector would have had to keep every crawl's packs of that time, for good.
+
+So it turned a wait, which loses nothing, into a way to lose pages.

@@ -38,6 +38,7 @@ If we save it, the second site's page is wrong. If we do not, no answer on a kep
 
 So the only fix is a new connection for each request, to every site. On loopback, for both ends together, a request takes 0.07 ms on a kept connection, 0.83 ms with a resumed handshake, and 2.5 ms with a full one
 (`go test ./internal/web/fetch -run xxx -bench Handshake`, one run). On the web each page would also take two or three more round trips, and every site would pay for the handshakes.
+We built that too. The test passed, but a series of requests to one site took 0.83 to 0.89 ms each, against 0.05 to 0.06 ms (three runs each).
 We judge that worse than the bug, which needs a broken site, and harms only that site's pages in one crawl. HTTP/2 ties a response to its request, but has no form in WARC.
 
 This argument was checked independently, by reading. It holds for kept connections. To keep them is a choice, which it does not prove.

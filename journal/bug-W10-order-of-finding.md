@@ -61,11 +61,15 @@ Each of them is admitted in the end, by whichever way, and until then the count 
 **Cost.** The sample of a suspended crawl's queue lacks the waiting links, although `pending` has them. If the holder dies before that commit, the old deadlines stay. No format changed.
 
 ## What is left
-Each case has a test that is expected to fail. All could be mended, but we judged each fix that we tried to cost more than it gains.
+The first two cases have tests that are expected to fail. Each fix that we tried left part of its case open, or cost more than it gains.
 
 - **A redirect adds no depth,** so its target belongs before the links of its own level (`TestARedirectsTargetHasItsDepthAlthoughALinkFoundItFirst`, and `TestASeedsTargetIsASeedAlthoughItWasSavedBefore` for seeds).
   The last column above mends the first, by holding every page's links until its level is done. But then one seed that hangs stops the links of all the others, `discovered` lags by a level in every such crawl,
   and each commit writes the level's links again. At the default delay a level of 120 pages already outlasts the two minutes, so only small crawls would gain.
+  We also tried lowering the depth of a target that is still queued. That costs no time, and passes the first test. But with a tenth of the pages redirecting, 11 crawls of 100 stayed incomplete on one connection (29 before),
+  19 on four (27), and 14 on four hosts (21). Doing it for every link gave 10, 19 and 14. It cannot help a target that is already being fetched. It also contradicts the contract, by which a URL keeps its first depth, so we did not keep it.
+  For seeds we tried holding their links until every seed has answered. A target was then searched as a seed although its seed took 50 s, but no other seed's link was followed during those 50 s.
+  With a seed that took 150 s the crawl stood still for two minutes, and missed the page all the same. The second test still failed.
 - **Trouble of over two minutes** (`TestTroubleOfAnyLengthDoesNotChangeWhatMaxDepthLetsIn`). We let links wait for an hour. A crawl with one page that always answers 429 then took 122 minutes where it takes 64,
   since it stood still for the first hour. With a limit on its duration it would lose far more pages than the bug costs.
 - **Crawls that outgrow the bounds.** So does one whose frontier has spilled, if it is suspended: only its sieve can count links, so they are let go.

@@ -13,6 +13,8 @@
 The CDXJ's `mime` differed from `cdxj-indexer`'s if it was empty, over 100 bytes or not ASCII, since the index keeps a form that is safe for logs and terminals. An entry with such a type now has a further field, with what that tool would write.
 Other entries keep their bytes, and older releases ignore the field. `TestAnyTypeIsIndexedAsItCame` shows it, and `TestOurIndexIsTheirsForAwkwardURLs` compares eight such types with the tool itself.
 A type is still cut at 255 characters, the most that RFC 6838 allows (`TestATypeOfAnyLengthIsIndexedWhole`, expected to fail). Without a bound, a site could add 256 KiB to each entry, which coordinators hold in memory.
+We tried it without the bound, and the test passed. But 500 responses with types of 250,000 bytes, which took 447 KB of archive, made 750 MB of entries, and one look at their index took 719 MiB.
+Reading such types from the records instead would keep the entries small, but would still make a CDXJ of 750 MB. We did not build that.
 It was checked independently that crawls with such types which the last release had saved are still read and retried. Their WARC and log kept their bytes, and their CDXJ changed only in those types.
 
 **The cost.** A report's `ETag` is longer.

@@ -10,6 +10,8 @@ At first the check came every five seconds and nobody waited for it, which left 
 **What stays.** The store is all that the two sets share. To a set that is cut from it, being replaced looks exactly like an outage of the store, in which it has promised to answer with the last counts.
 So no fix can keep both promises (`TestASetThatWasReplacedWhileItWasCutFromTheStoreShowsNothingStale`, expected to fail).
 A set that begins on up-to-date copies of the disks does not wait, since it cannot tell itself from the same set after a restart, and each of those would take 2.5 s longer (`TestASetThatWasReplacedFromCopiesOfItsDisksShowsNothingStale`, expected to fail).
+We tried that wait at every convening but the first. The test then passed. But sound coordinators served only after 2.6 s and 3.0 s, where a start is due within two,
+and `TestCoordinatorsConveneWhileTheStoreLosesSomeAnswers` and `TestACoordinatorThatCannotWriteToTheStoreServesSoonAfterTheOthers` failed. It was not kept.
 
 **Tests.** `TestAnOldSetStopsAlthoughItHasNothingToWrite` and `TestASetThatHasBeenReplacedShowsNothingStale`.
 
