@@ -57,6 +57,7 @@ That was done to have them counted. With three suspensions, the crawl above save
 Each of them is admitted in the end, by whichever way, and until then the count stays where it was.
 
 **Tests.** `TestASuspensionDoesNotChangeWhatMaxDepthLetsIn`, and `TestSuspensionsCountEveryWaitingLinkOnceAndLoseNoPage`, which compares the count with the saved pages' links at each suspension.
+On real processes, a crawl that was suspended with waiting links counted them, kept that count when it was cancelled, and saved every page when it was resumed.
 
 **Cost.** The sample of a suspended crawl's queue lacks the waiting links, although `pending` has them. If the holder dies before that commit, the old deadlines stay. No format changed.
 

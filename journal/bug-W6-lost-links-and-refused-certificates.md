@@ -49,6 +49,7 @@ By hand, it fetched from `openssl s_server` with both AES ciphers, a second hell
 **Still open:** larger keys and longer chains are refused on those connections (`TestAnOddCertificateIsAcceptedWithAnyNumberOfIssuers`, expected to fail). That is what we tried first, and one certificate then took 13 s of CPU.
 Some bound must stay, or any site could stop a worker. The third connection does not offer ChaCha20, since RFC 8446 requires every site to have AES. The crawl warns that the site failed.
 zcrypto does not compile for macOS on ARM without cgo, which broke that release, as `GOOS=darwin GOARCH=arm64 go vet ./cmd/...` in `.ci/run` showed. That one build leaves zcrypto out, and so still reaches none of these sites.
+We tried its newest version, and the tag `purego`. Both lack `loadSystemRoots` there, so it would take a fork or cgo.
 
 **The cost.** Responses of type `text/plain` are now decoded, to see whether they are style sheets.
 
