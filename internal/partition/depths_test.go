@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -238,6 +239,25 @@ func TestSuspensionsCountEveryWaitingLinkOnceAndLoseNoPage(t *testing.T) {
 	if waited == 0 {
 		t.Error("no links waited through a suspension")
 	}
+}
+
+// Such a frontier cannot count links without admitting them.
+func TestASuspensionCountsTheWaitingLinksOfAFrontierThatHasSpilled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := graphWeb(t, 3, twoWays())
+		w.status = func(url string, _ time.Duration) int { return statusIf(strings.HasSuffix(url, "/1"), 429) }
+		for len(w.p.depths.held) == 0 && w.ending == nil {
+			w.tick()
+		}
+		w.p.frontier.KeepScope() // It spills for that.
+		w.everySecond = func(time.Duration) {
+			time.Sleep(time.Second) // for the sieve
+			synctest.Wait()
+		}
+		if got := w.suspend(0); got.Discovered != 6 {
+			t.Errorf("the saved pages name 6 URLs: %v", got)
+		}
+	})
 }
 
 // besideASlowPage has a page at depth 1 that takes 40 s, and another host whose pages have 30 links each.
