@@ -145,7 +145,8 @@ Those were known at f72ae09. The rest were found while they were mended, and are
 | ledger 12 | [Coordinators could not convene while the store lost some answers](bug-ledger-12-convening-started-over.md) |
 | real 1 | [Tests named a port that they had let go](bug-real-1-ports-that-were-let-go.md) |
 | real 2 | [The operator was told that an instruction had failed, when it was in force](bug-real-2-a-slow-answer-to-an-instruction.md) |
-| real 3 | [# Six more ways in which tests failed by chance](bug-real-3-tests-that-failed-by-chance.md) |
+| real 3 | [Six more ways in which tests failed by chance](bug-real-3-tests-that-failed-by-chance.md) |
+| real 4 | [A test's page cancelled its own request](bug-real-4-a-page-that-cancels-its-own-request.md) |
 | review 1 | [A retry of a large crawl that had just ended saved its pages again](bug-review-1-retry-before-sealing.md) |
 | review 2 | [A retry followed its scripts' links to old pages if one lookup failed](bug-review-2-rendered-links-of-a-retry.md) |
 | review 3 | [The warning of damage named no object](bug-review-3-damage-without-a-name.md) |

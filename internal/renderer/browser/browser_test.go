@@ -160,7 +160,9 @@ func TestAwkwardPagesConverge(t *testing.T) {
 			s := scripted(c.script)
 			s.live[home+"large"] = ok("text/plain", strings.Repeat("x", 4<<20))
 			s.live[home+"worker.js"] = ok("text/javascript", `for (let i = 0; i < 1e8; i++); fetch('/api').then(() => postMessage(1))`)
-			s.live[home+"sw.js"] = ok("text/javascript", `oninstall = e => e.waitUntil(caches.open('c').then(c => c.addAll(['/a', '/b'])))`)
+			// One addAll would cancel /b once /a has failed, perhaps before Chromium has asked for it.
+			s.live[home+"sw.js"] = ok("text/javascript", `oninstall = e => e.waitUntil(caches.open('c').then(c => ['/a', '/b'].map(u => c.addAll([u])))
+				.then(all => Promise.allSettled(all).then(() => Promise.all(all))))`)
 			s.live["https://other.test/frame"] = ok("text/html", `<script>setTimeout(() => fetch('/api?' + Math.random().toString(36)).then(() => parent.postMessage(1, '*')), 2000)</script>`)
 			result, rounds := s.crawl(t, b)
 			if !s.saved[home+"goal"] || rounds > c.rounds || len(s.saved) != c.urls+2 || result.Uncaptured != nil {
