@@ -143,7 +143,7 @@ Those were known at f72ae09. The rest were found while they were mended, and are
 | ledger 10 | [A sound disk counted as empty if it could not be read just then](bug-ledger-10-short-of-files.md) |
 | ledger 11 | [A finished crawl was shown as running again](bug-ledger-11-finished-then-running.md) |
 | ledger 12 | [Coordinators could not convene while the store lost some answers](bug-ledger-12-convening-started-over.md) |
-| ledger 13 | [A restarted coordinator's list lacks crawls that are shown as running](bug-ledger-13-a-restarted-coordinators-list.md) (open) |
+| ledger 13 | [A restarted coordinator's list lacked crawls that were shown as running](bug-ledger-13-a-restarted-coordinators-list.md) |
 | real 1 | [Tests named a port that they had let go](bug-real-1-ports-that-were-let-go.md) |
 | real 2 | [The operator was told that an instruction had failed, when it was in force](bug-real-2-a-slow-answer-to-an-instruction.md) |
 | real 3 | [Six more ways in which tests failed by chance](bug-real-3-tests-that-failed-by-chance.md) |

@@ -94,7 +94,13 @@ func (s *State) hidesStop(c *crawlState) bool {
 	}))
 }
 
-// hiddenStops counts the crawls of which hidesStop is true: by tenant, and all under "". They
+// othersMayHideStop reports whether other coordinators may show a stopped crawl as running, by a witnessed head
+// that this one has missed, as it does in a restart. Until an epoch has been witnessed, none of them has such a head.
+func (s *State) othersMayHideStop(c *crawlState) bool {
+	return s.witness.revision() > 0 && !s.HasWitnessed(s.witness.stopping[c.id]) && s.witnessedHead(c) == nil
+}
+
+// hiddenStops counts the stopped crawls that any coordinator may show as running: by tenant, and all under "". They
 // keep their places, or users would be shown more running crawls than a limit allows.
 func (s *State) hiddenStops() map[string]int {
 	if s.witness.record == nil {
@@ -102,7 +108,7 @@ func (s *State) hiddenStops() map[string]int {
 	}
 	counts := map[string]int{}
 	for id := range s.witness.stopping {
-		if c := s.crawls[id]; s.hidesStop(c) {
+		if c := s.crawls[id]; s.hidesStop(c) || s.othersMayHideStop(c) {
 			counts[c.record.Tenant]++
 			counts[""]++
 		}
@@ -186,11 +192,13 @@ func (s *State) shownFiles(id string, head *wire.Head) []*wire.SealedFile {
 func (s *State) shownList(query Query) sortedSet {
 	ids := slices.Clone(s.lists[listKey{query.Tenant, query.State}].last(query.Limit+1+len(s.witness.stopping), query.Before))
 	for id := range s.witness.stopping {
+		c := s.crawls[id]
+		hidden := s.hidesStop(c)
 		switch {
-		case !s.hidesStop(s.crawls[id]):
-		case query.State == s.crawls[id].state():
+		case hidden && query.State == c.state():
 			ids.remove(id)
-		case query.State == crawl.Running && (query.Tenant == "" || query.Tenant == s.crawls[id].record.Tenant):
+		case query.State != crawl.Running || query.Tenant != "" && query.Tenant != c.record.Tenant:
+		case hidden || s.othersMayHideStop(c): // In the second case, reading it makes the list wait.
 			ids.add(id)
 		}
 	}

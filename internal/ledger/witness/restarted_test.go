@@ -3,13 +3,13 @@ package witness_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -43,7 +43,9 @@ func TestARestartedCoordinatorsListLacksNoCrawlThatIsShownAsRunning(t *testing.T
 		}
 		s.mustBeRunning(h)
 		lacks := err == nil && !slices.ContainsFunc(page, func(c ledger.Crawl) bool { return c.ID == h.id })
-		knownbug.Shows(t, "ledger-13 (a restarted coordinator's list)", breachIf(lacks, "the list of running crawls lacks one"))
+		if lacks {
+			t.Error("the list of running crawls lacks one")
+		}
 	})
 }
 
@@ -57,7 +59,34 @@ func TestACrawlKeepsItsPlaceAtARestartedCoordinatorUntilItIsShownAsFinished(t *t
 			t.Fatal(err)
 		}
 		s.mustBeRunning(first)
-		both := second.Record.GetState() == string(crawl.Running)
-		knownbug.Shows(t, "ledger-13 (a restarted coordinator's places)", breachIf(both, "two crawls are shown as running, where one may"))
+		if second.Record.GetState() == string(crawl.Running) {
+			t.Error("two crawls are shown as running, where one may")
+		}
+	})
+}
+
+func TestACrawlThatFinishedInAnEarlierEpochTakesNoPlace(t *testing.T) {
+	simulate(t, func(s *set) {
+		must(s.members[0].CreateTenant(s.ctx, "tenant", &wire.TenantLimits{MaxRunning: new(int64(1))}))
+		h, spec := s.submit(), crawl.DefaultSpec()
+		spec.Seeds = []string{"http://other.test/"}
+		s.save(h, wire.Ending_FINISH)
+		time.Sleep(time.Second)
+		for _, m := range s.members {
+			m.kill()
+		}
+		s.kv.Convene(s.kv.Disk())
+		for i := range s.members { // The new epoch is never witnessed.
+			s.startWith(i, func(call storetest.Call) (fault storetest.Fault) {
+				if call.Op == storetest.Put && strings.Contains(call.Name, ".snapshot") {
+					fault.Err = storetest.ErrInjected
+				}
+				return fault
+			})
+		}
+		s.awaitService()
+		if c := must(s.members[0].Submit(s.ctx, "tenant", spec, "")); c.Record.State != string(crawl.Running) {
+			t.Errorf("a new crawl is %s", c.Record.State)
+		}
 	})
 }
