@@ -38,7 +38,18 @@ If we save it, the second site's page is wrong. If we do not, no answer on a kep
 
 So the only fix is a new connection for each request, to every site. On loopback, for both ends together, a request takes 0.07 ms on a kept connection, 0.83 ms with a resumed handshake, and 2.5 ms with a full one
 (`go test ./internal/web/fetch -run xxx -bench Handshake`, one run). On the web each page would also take two or three more round trips, and every site would pay for the handshakes.
-We built that too. The test passed, but a series of requests to one site took 0.83 to 0.89 ms each, against 0.05 to 0.06 ms (three runs each).
-We judge that worse than the bug, which needs a broken site, and harms only that site's pages in one crawl. HTTP/2 ties a response to its request, but has no form in WARC.
+
+We built that, by having `idlePool.add` keep nothing, and the test passed. `lab run cost` fell from 1,933 to 1,669 pages per CPU-second, and over HTTPS from 1,835 to 1,000 (medians of three runs each).
+That alone would have been a cost to record. But it also broke the promise of shares, without any fault. A site sees no open request during a handshake, so a crawl that its connections bound cannot get its demand:
+
+    go run ./lab/cmd/lab run four-slots --set 'groups.*.site.tls=1' --set groups.chain.site.latency_ms=15 --set duration=325s --set judge.share_5m=0.9
+
+| the worst share | kept connections | one for each request |
+|---|---|---|
+| in five minutes, with that command, in three runs | 95.3% to 95.4% | **89.3%** in each |
+| in 30 s, with the workload's own latency of 30 ms, in five runs | 96.1% or more | **89.5%** in one, and 94.2% or more in the others |
+
+That is on loopback, where a round trip takes no time. Connecting ahead could hide the handshakes, but a site would then see up to twice the connections that we promise it. We did not build that.
+So the fix was undone. Its bug would hit every quick HTTPS site, whereas this one needs a broken site, and harms only that site's pages in one crawl. HTTP/2 ties a response to its request, but has no form in WARC.
 
 This argument was checked independently, by reading. It holds for kept connections. To keep them is a choice, which it does not prove.
