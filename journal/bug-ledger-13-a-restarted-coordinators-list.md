@@ -7,9 +7,23 @@ It rightly said 503 when it was asked for one of them. But its list of the tenan
 But `shownList` took that for a finish which is shown, and left the crawl out of the running ones. The list never read it, and so never waited.
 `hiddenStops` made the same mistake, so that coordinator gave the crawl's place to another, and more were shown as running than `max_running` allows. Only a test has shown that.
 
-**The fix.** Both now count such a crawl as one that may be running (`othersMayHideStop`). That does not hold before a new epoch has been witnessed, when every finished crawl in the ledger would take a place.
+**The fix.** Both now count such a crawl as one that may be running (`othersMayHideStop`). A crawl that stopped before a new epoch opened is not counted while that epoch waits for its first snapshot, or every finished crawl in the ledger would take a place.
 
 **Tests.** `TestARestartedCoordinatorsListLacksNoCrawlThatIsShownAsRunning` and `TestACrawlKeepsItsPlaceAtARestartedCoordinatorUntilItIsShownAsFinished`, in `internal/ledger/witness`, fail without the fix.
 `TestACrawlThatFinishedInAnEarlierEpochTakesNoPlace` fails without its exception.
 
 **The cost.** Such a coordinator answers 503 for the list of running crawls until the store has the finish, as it does for the crawl itself.
+
+**Checked independently,** with running cases on simulated time. The first fix counted nothing until an epoch had been witnessed, which left three holes. A fourth was beside it. Each has a test that fails without its mend.
+- A crawl that finished between an epoch's first snapshot and its announcement gave its place away on every coordinator, and was then shown as running beside its successor (`TestACrawlThatFinishesBehindAnEpochsFirstSnapshotKeepsItsPlace`).
+- A restarted coordinator missed a crawl that had both begun and finished in such an epoch (`TestARestartedCoordinatorCountsACrawlOfAnEpochThatIsNotWitnessed`). A stop after the epoch's opening now counts, which mends both.
+- It also missed a finish that a full store lacked, once the crawl had been sealed in the new epoch (`TestARestartedCoordinatorCountsAFinishThatAFullStoreLacks`). On a full store, a finished crawl without a known witnessed head now counts.
+- Its ledger refused a change because "the crawl is finished", while the others showed it as running (`TestARestartedCoordinatorRefusesNoChangeForAFinishThatIsNotShown`). The API reads the crawl first, and so hid that.
+
+Paging, the operator's list and a restarted leader were right, for pauses too: the queue waits, and moves once the store has the stop
+(`TestARestartedCoordinatorsPagesSkipNoCrawlThatIsShownAsRunning`, `TestARestartedLeaderStartsTheNextCrawlOnceAStopIsShown`). Retries, WASAPI and webhooks were only read. They use the shown state, or wait for the witness.
+
+**What is left.** A restarted coordinator errs on the safe side. Until the store catches up, it also counts a crawl that the others show as stopped, if it has missed that crawl's witnessed head.
+That can be one that was paused for a full store, or edited while paused, or finished and then sealed on a full store. So it may queue a crawl that another would start.
+With or without a restart, a finished crawl that is still shown as running can be deleted, and its schedule makes the next run, so that two runs are shown as running.
+Both were left alone: deleting is how a full store gets room, and the two runs never fetch at once.

@@ -94,10 +94,17 @@ func (s *State) hidesStop(c *crawlState) bool {
 	}))
 }
 
-// othersMayHideStop reports whether other coordinators may show a stopped crawl as running, by a witnessed head
-// that this one has missed, as it does in a restart. Until an epoch has been witnessed, none of them has such a head.
+// othersMayHideStop reports whether a stopped crawl may be shown as running, now or once the witness moves on,
+// by a head that this coordinator has missed, as it does in a restart.
 func (s *State) othersMayHideStop(c *crawlState) bool {
-	return s.witness.revision() > 0 && !s.HasWitnessed(s.witness.stopping[c.id]) && s.witnessedHead(c) == nil
+	stopped := s.witness.stopping[c.id]
+	if s.HasWitnessed(stopped) || s.witnessedHead(c) != nil {
+		return false
+	}
+	// Until an epoch has been witnessed, its record is the one that opened it. Its first snapshot
+	// will have every stop before that, so only a head that is inherited on a full store can hide one.
+	inherits := s.witness.record.GetUnclaimedAfter() != "" && c.state() == crawl.Finished
+	return s.witness.revision() > 0 || stopped > s.stamps[WitnessKey].revision || inherits
 }
 
 // hiddenStops counts the stopped crawls that any coordinator may show as running: by tenant, and all under "". They
@@ -108,8 +115,8 @@ func (s *State) hiddenStops() map[string]int {
 	}
 	counts := map[string]int{}
 	for id := range s.witness.stopping {
-		if c := s.crawls[id]; s.hidesStop(c) || s.othersMayHideStop(c) {
-			counts[c.record.Tenant]++
+		if !s.StopIsShown(id) {
+			counts[s.crawls[id].record.Tenant]++
 			counts[""]++
 		}
 	}
@@ -216,8 +223,11 @@ func (s *State) Showable(id string) bool {
 	return head != nil && (c.state() != crawl.Cancelled || samePosition(head.Position, c.head.Position))
 }
 
-// StopIsShown is false while a crawl that has finished or paused is still shown as running.
-func (s *State) StopIsShown(id string) bool { return s.crawls[id] == nil || !s.hidesStop(s.crawls[id]) }
+// StopIsShown is false while a crawl that has finished or paused may still be shown as running.
+func (s *State) StopIsShown(id string) bool {
+	c := s.crawls[id]
+	return c == nil || !s.hidesStop(c) && !s.othersMayHideStop(c)
+}
 
 // LastChange returns the revision of the latest change that the store must witness, and
 // since when the witness has made no progress towards it.

@@ -1,0 +1,183 @@
+package witness_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// These tests are about crawls whose witnessed head a coordinator has missed.
+
+func storeIsAway(storetest.Call) storetest.Fault { return storetest.Fault{Err: storetest.ErrInjected} }
+
+func storeIsFull(call storetest.Call) (fault storetest.Fault) {
+	if call.Op == storetest.Put {
+		fault.Err = store.ErrFull
+	}
+	return fault
+}
+
+// storeRefuses fails the uploads of one kind of the ledger's objects.
+func storeRefuses(kind string) storetest.Hook {
+	return func(call storetest.Call) (fault storetest.Fault) {
+		if call.Op == storetest.Put && strings.Contains(call.Name, kind) {
+			fault.Err = storetest.ErrInjected
+		}
+		return fault
+	}
+}
+
+func (s *set) allowOneToRun() {
+	must(s.members[0].CreateTenant(s.ctx, "tenant", &wire.TenantLimits{MaxRunning: new(int64(1))}))
+}
+
+func (s *set) restartAllWith(faults storetest.Hook) {
+	for _, m := range s.members {
+		m.kill()
+	}
+	s.kv.Convene(s.kv.Disk())
+	for i := range s.members {
+		s.startWith(i, faults)
+	}
+	s.awaitService()
+}
+
+func (s *set) restartOneWith(faults storetest.Hook) *member {
+	s.members[2].kill()
+	s.startWith(2, faults)
+	s.awaitService()
+	return s.members[2]
+}
+
+func (s *set) submitAt(m *member) *holding {
+	spec := crawl.DefaultSpec()
+	spec.Seeds = []string{"http://other.test/"}
+	return &holding{id: must(m.Submit(s.ctx, "tenant", spec, "")).ID}
+}
+
+// wantCounted checks that a coordinator says and does nothing that denies that a crawl runs.
+func (s *set) wantCounted(m *member, h *holding) {
+	s.Helper()
+	page, _, err := m.Crawls(s.ctx, ledger.Query{Tenant: "tenant", State: crawl.Running, Limit: 10})
+	if !errors.Is(err, ledger.ErrUnavailable) && !slices.ContainsFunc(page, func(c ledger.Crawl) bool { return c.ID == h.id }) {
+		s.Errorf("the list of running crawls lacks one: %v", err)
+	}
+	if c := must(m.Crawl(s.ctx, s.submitAt(m).id)); c.Record.State != string(crawl.Queued) {
+		s.Errorf("a second crawl is %s, where one may run", c.Record.State)
+	}
+}
+
+func TestACrawlThatFinishesBehindAnEpochsFirstSnapshotKeepsItsPlace(t *testing.T) {
+	simulate(t, func(s *set) {
+		s.allowOneToRun()
+		h := s.submit()
+		s.saveMany(h, 3)
+		time.Sleep(time.Second)
+		began, release := make(chan struct{}, 100), make(chan struct{})
+		s.restartAllWith(func(call storetest.Call) storetest.Fault {
+			if call.Op == storetest.Put && strings.Contains(call.Name, ".snapshot") {
+				began <- struct{}{}
+				<-release
+			}
+			return storeRefuses(".changes")(call)
+		})
+		for range s.members {
+			<-began
+		}
+		_, h.token = s.members[0].Holder(h.id)
+		if !s.save(h, wire.Ending_FINISH) {
+			t.Error("the last page was not accepted")
+		}
+		second := s.submitAt(s.members[0])
+		close(release)
+		time.Sleep(time.Second)
+		s.wantShown(h, crawl.Running, 3)
+		s.wantShown(second, crawl.Queued, 0)
+	})
+}
+
+func TestARestartedCoordinatorCountsACrawlOfAnEpochThatIsNotWitnessed(t *testing.T) {
+	simulate(t, func(s *set) {
+		s.allowOneToRun()
+		s.restartAllWith(storeRefuses(".snapshot"))
+		h := s.submit()
+		s.save(h, wire.Ending_FINISH)
+		s.wantCounted(s.restartOneWith(storeIsAway), h)
+		s.mustBeRunning(h)
+	})
+}
+
+func TestARestartedCoordinatorCountsAFinishThatAFullStoreLacks(t *testing.T) {
+	simulate(t, func(s *set) {
+		s.allowOneToRun()
+		h := s.submit()
+		s.saveMany(h, 1)
+		s.fillStore()
+		s.save(h, wire.Ending_FINISH)
+		s.restartAllWith(storeIsFull)
+		l, file := s.members[0], &wire.SealedFile{Object: "warc/a", Length: 2, Crcs: []uint32{0}}
+		must(l.Seal(s.ctx, &wire.SealRequest{Crawl: h.id, File: file, Epoch: must(l.Lead(s.ctx, "a")).Epoch}))
+		s.wantCounted(s.restartOneWith(storeIsFull), h)
+		s.mustBeRunning(h)
+	})
+}
+
+func TestARestartedCoordinatorRefusesNoChangeForAFinishThatIsNotShown(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		if _, err := s.restartBehindAFinish(h).Suspend(s.ctx, h.id, ""); !errors.Is(err, ledger.ErrUnavailable) {
+			t.Errorf("a crawl that is shown as running cannot be suspended: %v", err)
+		}
+		s.mustBeRunning(h)
+	})
+}
+
+func TestARestartedLeaderStartsTheNextCrawlOnceAStopIsShown(t *testing.T) {
+	for ending, state := range map[wire.Ending]crawl.State{wire.Ending_FINISH: crawl.Finished, wire.Ending_PAUSE: crawl.Paused} {
+		simulate(t, func(s *set) {
+			s.allowOneToRun()
+			first, second := s.submit(), s.submit()
+			s.saveMany(first, 3)
+			s.cutStore()
+			s.save(first, ending)
+			leader := s.restartOneWith(storeIsAway)
+			term := must(leader.Lead(s.ctx, "c"))
+			s.tasks.Go(func() { _ = term.Run(s.ctx) })
+			s.wantCounted(leader, first)
+			s.mustBeRunning(first)
+			if c := must(leader.Crawl(s.ctx, second.id)); c.Record.State != string(crawl.Queued) {
+				t.Errorf("the next crawl is %s too soon", c.Record.State)
+			}
+			s.mendStore()
+			time.Sleep(2 * time.Second)
+			s.wantShown(first, state, 4)
+			s.wantShown(second, crawl.Running, 0)
+		})
+	}
+}
+
+func TestARestartedCoordinatorsPagesSkipNoCrawlThatIsShownAsRunning(t *testing.T) {
+	for _, tenant := range []string{"tenant", ""} {
+		simulate(t, func(s *set) {
+			oldest, finished, newest := s.submit(), s.submit(), s.submit()
+			m := s.restartBehindAFinish(finished)
+			for before, want := range map[string]*holding{"": newest, newest.id: nil, finished.id: oldest} {
+				page, more, err := m.Crawls(s.ctx, ledger.Query{Tenant: tenant, State: crawl.Running, Before: before, Limit: 1})
+				if want == nil && !errors.Is(err, ledger.ErrUnavailable) || want != nil && (len(page) != 1 || page[0].ID != want.id || more != (want == newest)) {
+					t.Errorf("the page of %q before %q has %d crawls, more: %v, %v", tenant, before, len(page), more, err)
+				}
+			}
+			if _, _, err := m.Crawls(s.ctx, ledger.Query{Tenant: "other", State: crawl.Running, Limit: 1}); err != nil {
+				t.Errorf("another tenant's list: %v", err)
+			}
+		})
+	}
+}
