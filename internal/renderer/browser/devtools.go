@@ -21,9 +21,11 @@ type devTools struct {
 	conn    *chromedp.PipeConn
 	lost    context.Context // done once the pipe is closed
 	lastID  atomic.Int64
-	sending sync.Mutex                                   // One command at a time is encoded, which takes several times its size.
-	waiting sync.Map                                     // from a call's ID to a channel for its reply
-	onEvent atomic.Pointer[func(event *cdproto.Message)] // It must not block.
+	sending sync.Mutex // One command at a time is encoded, which takes several times its size.
+	waiting sync.Map   // from a call's ID to a channel for its reply
+
+	hearing sync.Mutex // held while onEvent runs
+	onEvent func(event *cdproto.Message)
 }
 
 func newDevTools(from io.Reader, to io.WriteCloser) *devTools {
@@ -40,12 +42,27 @@ func newDevTools(from io.Reader, to io.WriteCloser) *devTools {
 			}
 			if reply, ok := d.waiting.LoadAndDelete(message.ID); ok {
 				reply.(chan *cdproto.Message) <- message
-			} else if onEvent := d.onEvent.Load(); onEvent != nil {
-				(*onEvent)(message)
+			} else {
+				d.hear(message)
 			}
 		}
 	}()
 	return d
+}
+
+// listen has events go to onEvent, which must not block, or to nobody if that is nil. When it returns, the last listener has too.
+func (d *devTools) listen(onEvent func(event *cdproto.Message)) {
+	d.hearing.Lock()
+	defer d.hearing.Unlock()
+	d.onEvent = onEvent
+}
+
+func (d *devTools) hear(event *cdproto.Message) {
+	d.hearing.Lock()
+	defer d.hearing.Unlock()
+	if d.onEvent != nil {
+		d.onEvent(event)
+	}
 }
 
 func (d *devTools) send(ctx context.Context, command *cdproto.Message, params any) (err error) {

@@ -118,7 +118,7 @@ func (t *tab) open() {
 	do(t, "", browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{Behavior: "deny", BrowserContextID: t.context})
 	id := do(t, "", target.CreateTarget, target.CreateTargetParams{URL: "about:blank", BrowserContextID: t.context}).TargetID
 	t.frame, t.session = cdp.FrameID(id), do(t, "", target.AttachToTarget, target.AttachToTargetParams{TargetID: id, Flatten: new(true)}).SessionID
-	t.tools.onEvent.Store(new(t.onEvent))
+	t.tools.listen(t.onEvent)
 }
 
 // close ends the render, and returns why it failed. If it did, the jail is dead or dying.
@@ -134,7 +134,7 @@ func (t *tab) close() error {
 	}
 	t.stop(nil)
 	t.tasks.Wait()
-	t.tools.onEvent.Store(nil)
+	t.tools.listen(nil)
 	return err
 }
 
