@@ -29,7 +29,7 @@ Neither workload shows the cost of HTTPS, S3 or deduplication:
 - While the store is away, a crawl with a delay of over 1.5 s waits if every worker has taken a new lease since (P2).
 - A nearly full ledger refuses new crawls with 429 (H8). Keys are kept for their whole day, which takes over 1.5 GiB of each coordinator at 3,000 keyed crawls a minute (W8).
 - Coordinators that restore the ledger serve up to 2.5 s later, once the set that they replace must have stopped (L1).
-- A coordinator that has just restarted answers 503 for the list of running crawls while the store lacks a finish (ledger 13).
+- A coordinator that has just restarted answers 503 for the list of running crawls while the store lacks a finish, and a schedule's next run waits for that too (ledger 13).
 - A retry waits for as long as its old crawl's index cannot be read (H11).
 - A webhook that has refused an event for a minute gets other crawls' events out of order (H11).
 - The API no longer offers HTTP/2, and it paces its answers to callers without a token (S1, S5).

@@ -25,5 +25,9 @@ Paging, the operator's list and a restarted leader were right, for pauses too: t
 
 **What is left.** A restarted coordinator errs on the safe side. Until the store catches up, it also counts a crawl that the others show as stopped, if it has missed that crawl's witnessed head.
 That can be one that was paused for a full store, or edited while paused, or finished and then sealed on a full store. So it may queue a crawl that another would start.
-With or without a restart, a finished crawl that is still shown as running can be deleted, and its schedule makes the next run, so that two runs are shown as running.
-Both were left alone: deleting is how a full store gets room, and the two runs never fetch at once.
+
+With or without a restart, a finished crawl that is still shown as running can be deleted, where a running one gets 409 (`TestACrawlThatIsShownAsRunningCannotBeDeleted`, expected to fail).
+A full store cannot take the finish until it has room, and deleting is how it gets room. So to refuse would leave a store that this crawl has filled full for good, and to show the finish would show what the store lacks.
+
+**Its schedule made the next run,** too, so that two runs were shown as running, although they never fetched at once. That run now stays due until the stop is shown, and other schedules go on
+(`TestAScheduleWaitsUntilItsLastRunIsShownAsFinished`). It is late by one upload of the witness, or by the rest of an outage of the store.

@@ -159,8 +159,12 @@ func (s *State) DueSchedules(now time.Time, allow func(tenant string) bool) (due
 	for turn, more := 0, true; more; turn++ {
 		more = false
 		for tenant, queue := range s.schedules.queue { // in a new order each time
-			if turn < len(queue) && queue[turn] < later && len(due) < AdmissionBatch && bytes < kv.BatchBytes && (s.tenants[tenant] == nil || allow(tenant)) {
-				schedule := s.schedules.byID[idInKey(queue[turn])]
+			if turn >= len(queue) || queue[turn] >= later || len(due) >= AdmissionBatch || bytes >= kv.BatchBytes {
+				continue
+			}
+			if schedule := s.schedules.byID[idInKey(queue[turn])]; !s.StopIsShown(schedule.Runs.Crawl) {
+				more = true // Run would leave it due.
+			} else if s.tenants[tenant] == nil || allow(tenant) {
 				due, bytes, more = append(due, schedule), bytes+len(schedule.Record.Spec), true
 			}
 		}
@@ -169,10 +173,11 @@ func (s *State) DueSchedules(now time.Time, allow func(tenant string) bool) (due
 }
 
 // Run deals with the run of a schedule that was due, unless that has been done. Its crawl gets
-// the given id. A run that is refused stays due, and any other is followed by one at next.
+// the given id. A run stays due if it is refused, or while the last has stopped but is still
+// shown as running. Any other is followed by one at next.
 func (a *Admission) Run(due Schedule, id string, next time.Time) {
 	s := a.schedule(due.ID)
-	if s.Runs == nil || s.Next() != due.Next() {
+	if s.Runs == nil || s.Next() != due.Next() || !a.StopIsShown(s.Runs.Crawl) {
 		return
 	}
 	runs := &wire.ScheduleRuns{Due: next.UnixNano(), Crawl: s.Runs.Crawl, Base: s.Runs.Base, LastDue: s.Runs.Due, Outcome: runSkipped}

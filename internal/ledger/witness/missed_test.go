@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -180,4 +181,46 @@ func TestARestartedCoordinatorsPagesSkipNoCrawlThatIsShownAsRunning(t *testing.T
 			}
 		})
 	}
+}
+
+func TestAScheduleWaitsUntilItsLastRunIsShownAsFinished(t *testing.T) {
+	simulate(t, func(s *set) {
+		l, spec := s.members[0], crawl.DefaultSpec()
+		spec.Seeds = []string{"http://news.test/"}
+		term := must(l.Lead(s.ctx, "a"))
+		s.tasks.Go(func() { _ = term.Run(s.ctx) })
+		schedule := func(first time.Time) (lastRun func() string) {
+			id := must(l.CreateSchedule(s.ctx, "tenant", spec, "", "", &wire.ScheduleRecord{Cron: "* * * * *", Timezone: "UTC"}, first)).ID
+			return func() string { return must(l.Schedule(s.ctx, id)).Runs.Crawl }
+		}
+		s.submit() // so that there is a worker
+		lastRun := schedule(time.Now())
+		otherRun := schedule(time.Now().Add(70 * time.Second))
+		time.Sleep(time.Second)
+		h := &holding{id: lastRun()}
+		_, h.token = l.Holder(h.id)
+		s.cutStore()
+		s.save(h, wire.Ending_FINISH)
+		time.Sleep(80 * time.Second)
+		s.mustBeRunning(h)
+		if lastRun() != h.id || otherRun() == "" {
+			t.Errorf("after %s came %s, and another schedule made %q", h.id, lastRun(), otherRun())
+		}
+		s.mendStore()
+		time.Sleep(5 * time.Second)
+		if lastRun() == h.id {
+			t.Error("the run that was due is not made")
+		}
+	})
+}
+
+func TestACrawlThatIsShownAsRunningCannotBeDeleted(t *testing.T) {
+	simulate(t, func(s *set) {
+		h, l := s.submit(), s.members[0]
+		s.cutStore()
+		s.save(h, wire.Ending_FINISH)
+		s.mustBeRunning(h)
+		err := l.Delete(s.ctx, must(l.Crawl(s.ctx, h.id)), func() error { return nil })
+		knownbug.Shows(t, "ledger-13 (deleting a crawl whose finish is not shown)", breachIf(err == nil, "it was deleted"))
+	})
 }
