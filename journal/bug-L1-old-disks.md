@@ -27,8 +27,16 @@ A set of coordinators that another has replaced is in [ledger 9](bug-ledger-9-an
 A full store can record only deletions, and an upload that was on its way can undo one. Each case needs a store that takes an upload at about the time when it refuses a convening's.
 
 - **An epoch's first snapshot lands after the next epoch has opened.** That one takes it for the work of a second set, and its coordinators stop until they are restarted (`TestAnEpochsFirstSnapshotThatLandsLateStopsNoCoordinator`).
-- **A spare lands after it was used.** If old disks then convene on the full store, they use its number again, and so its tokens (`TestASpareThatLandsLateIssuesNoTokenTwice`).
 - **A claim lands after a second set has deleted it.** The first set goes on, and the second drops what that has shown since (`TestAClaimThatLandsLateDoesNotReopenAReplacedSet`).
 
-The second set could yield if the claim is back and its epoch has grown. But a lone set's late uploads can look just so, and it would stop more often. A fix needs a new name for each try of a marker, and a record of which claims were deleted.
-Those are new formats, and none was tried.
+### A spare that landed late had a token issued twice
+A spare landed after it had been used. Old disks that then convened on the full store used its number again, and so its tokens.
+
+**Fix.** Each try at a spare has a new name. A second marker, its offer, follows only if that name was uploaded once and answered. The S3 client may send several uploads for one call, so it now counts them.
+A spare without an offer is ignored, and an offer without its spare says for good that the number is used. Only the six highest numbers on offer are taken, since they follow every claim. See `witness/spares.go`.
+
+**Test.** `TestASpareThatLandsLateIssuesNoTokenTwice` lands uploads that failed, and uploads that a hedge overtook. At first it stored again spares whose only upload had been answered, which no store does.
+No design survives a store that can undo every deletion: with the same old disks, the second convening then sees exactly what the first saw.
+
+**Cost.** A convening stores 12 markers for its spares where it stored 6, and up to 36 stay where 6 did. They go side by side, so it waits for two uploads in a row and not for six. A spare whose upload was hedged is stored anew.
+To keep the store's copy as small as before, an epoch's `closed` marker is kept for 40 convenings and not for 100. Its claim is deleted long before, which closes it too.

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"sync/atomic"
 )
 
 // Errors that callers act on. Any other error may pass if the call is repeated.
@@ -37,6 +38,22 @@ type Store interface {
 	// Delete removes an object. Removing one that is absent is no error. A marker stays
 	// deleted, but a power loss may bring a larger object back.
 	Delete(ctx context.Context, name string) error
+}
+
+// CountUploads returns a context under which Put counts the uploads that it sends, if it can send several.
+// All but one of those may land after Put has returned, and so undo a deletion.
+func CountUploads(ctx context.Context) (context.Context, *atomic.Int64) {
+	uploads := new(atomic.Int64)
+	return context.WithValue(ctx, uploadsKey{}, uploads), uploads
+}
+
+type uploadsKey struct{}
+
+// NoteUpload is called by such a Put before each upload.
+func NoteUpload(ctx context.Context) {
+	if uploads, ok := ctx.Value(uploadsKey{}).(*atomic.Int64); ok {
+		uploads.Add(1)
+	}
 }
 
 // Object is an entry of a listing.

@@ -3,8 +3,12 @@ package witness_test
 // An epoch that is opened on a full store can record only deletions, and uploads that land late mislead it.
 
 import (
+	"context"
+	"io"
+	"path"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -72,22 +76,58 @@ func TestAClaimThatLandsLateDoesNotReopenAReplacedSet(t *testing.T) {
 	})
 }
 
-func TestASpareThatLandsLateIssuesNoTokenTwice(t *testing.T) {
-	simulate(t, func(s *set) {
-		h, land := s.submit(), s.keep("spare")
-		time.Sleep(time.Second)
-		old := s.kv.Disk()
-		var full atomic.Bool
-		full.Store(true)
-		nextToken := func() int64 {
-			s.restartWhile(old, &full)
-			time.Sleep(time.Second)
-			return must(s.members[0].Crawl(s.ctx, h.id)).Head.Token
+// A laggard leaves the first upload of each spare on its way. If it hedges, it sends a second, as the S3 client does.
+type laggard struct {
+	store.Store
+	hedges bool
+	seen   *sync.Map
+	late   chan func()
+}
+
+func (l laggard) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
+	if strings.HasSuffix(name, "spare") {
+		store.NoteUpload(ctx)
+		if _, seen := l.seen.LoadOrStore(path.Dir(name), true); !seen {
+			content := must(io.ReadAll(io.NewSectionReader(data, 0, size)))
+			l.late <- func() { must(0, store.Write(context.Background(), l.Store, name, content)) }
+			if !l.hedges {
+				return storetest.ErrInjected
+			}
+			store.NoteUpload(ctx)
 		}
-		first := nextToken()
-		land()
-		knownbug.Shows(t, lateUpload, breachIf(nextToken() <= first, "a token has been issued twice"))
-	})
+	}
+	return l.Store.Put(ctx, name, data, size)
+}
+
+func TestASpareThatLandsLateIssuesNoTokenTwice(t *testing.T) {
+	for _, hedges := range []bool{false, true} {
+		simulate(t, func(s *set) {
+			h, late := s.submit(), make(chan func(), 100)
+			s.wrap = func(view store.Store) store.Store { return laggard{view, hedges, new(sync.Map), late} }
+			s.restart(s.kv.Disk())
+			s.awaitService()
+			time.Sleep(time.Second)
+			s.wrap = nil
+			old := s.kv.Disk()
+			var full atomic.Bool
+			full.Store(true)
+			nextToken := func() int64 {
+				s.restartWhile(old, &full)
+				time.Sleep(time.Second)
+				return must(s.members[0].Crawl(s.ctx, h.id)).Head.Token
+			}
+			first := nextToken()
+			if len(late) == 0 {
+				t.Fatal("no spare is on its way")
+			}
+			for len(late) > 0 {
+				(<-late)()
+			}
+			if second := nextToken(); second <= first {
+				t.Errorf("with hedging %v, token %d followed %d", hedges, second, first)
+			}
+		})
+	}
 }
 
 func TestAnEpochsFirstSnapshotThatLandsLateStopsNoCoordinator(t *testing.T) {

@@ -6,7 +6,8 @@ package witness
 //	ledger/EPOCH/TO-FROM.snapshot   every key at TO
 //	ledger/EPOCH/claim              a raft group may use this epoch, until this is deleted
 //	ledger/EPOCH/closed             a later epoch has been claimed; this holds even if a claim lands late
-//	ledger/EPOCH/spare              nobody has used this number, which is set aside for a full store
+//	ledger/EPOCH/TRY.offer          this number has been set aside for a full store: see spares.go
+//	ledger/EPOCH/TRY.spare          and nobody has used it
 //
 // FROM is always the revision that the ledger called witnessed when the object was made.
 // An object with data is stored twice, the second time with ".twin" after its name, and either will do.
@@ -36,7 +37,7 @@ const (
 
 	kindChanges, kindSnapshot = "changes", "snapshot"
 	kindClaim, kindClosed     = "claim", "closed"
-	kindSpare                 = "spare" // see spareEpoch
+	kindOffer, kindSpare      = "offer", "spare"
 
 	twinSuffix = ".twin"
 
@@ -62,6 +63,7 @@ type object struct {
 	epoch    epoch
 	kind     string
 	to, from int64
+	try      uint64 // of an offer or a spare, or else zero
 	size     int64
 	copies   int // that were listed
 }
@@ -74,6 +76,9 @@ func (o object) isSpareUpTo(number int64) bool {
 
 func (o object) name() string {
 	folder := fmt.Sprintf("%s%010d-%016x/", prefix, o.epoch.number, o.epoch.group)
+	if o.try != 0 {
+		return fmt.Sprintf("%s%012x.%s", folder, o.try, o.kind)
+	}
 	if !o.hasData() {
 		return folder + o.kind
 	}
@@ -92,7 +97,11 @@ func (o object) names() []string {
 func parse(stored store.Object) (object, bool) {
 	o := object{size: stored.Size, copies: 1}
 	_, err := fmt.Sscanf(strings.TrimSuffix(stored.Name, twinSuffix), prefix+"%d-%x/%s", &o.epoch.number, &o.epoch.group, &o.kind)
-	if err == nil && o.kind != kindClaim && o.kind != kindClosed && o.kind != kindSpare {
+	switch {
+	case err != nil || o.kind == kindClaim || o.kind == kindClosed:
+	case strings.HasSuffix(o.kind, kindOffer) || strings.HasSuffix(o.kind, kindSpare):
+		_, err = fmt.Sscanf(o.kind, "%x.%s", &o.try, &o.kind)
+	default:
 		_, err = fmt.Sscanf(o.kind, "%d-%d.%s", &o.to, &o.from, &o.kind)
 	}
 	return o, err == nil && slices.Contains(o.names(), stored.Name)

@@ -26,8 +26,6 @@ const (
 	txnKeys, txnBytes = 1024, 1 << 20
 	// openerTimeout bounds one of those transactions. After as long without any, another coordinator takes over.
 	openerTimeout = 3 * time.Second
-	// spareEpochs is how many numbers each claim sets aside for times when the store is full.
-	spareEpochs = 6
 )
 
 // open makes a ledger, which has these entries at this revision, ready for use by the attached group.
@@ -128,7 +126,13 @@ func (w *Witness) claim(ctx context.Context) (epoch, []object, error) {
 			return epoch{}, nil, err
 		}
 		for _, o := range markers {
-			if err := w.objects.put(ctx, o, nil); err != nil {
+			if o.kind == kindClaim { // It makes all older spares useless, and the store may fill up at any time.
+				err = w.objects.setAside(ctx, claimed, all)
+			}
+			if err == nil {
+				err = w.objects.put(ctx, o, nil)
+			}
+			if err != nil {
 				return epoch{}, all, err
 			}
 			stored[o] = true
@@ -143,9 +147,6 @@ func (w *Witness) closeByDeleting(ctx context.Context, all []object) (epoch, []o
 	if err == nil {
 		err = w.checkQuorum(ctx)
 	}
-	if err == nil { // Without the claims, nothing would say that these numbers are too low.
-		err = w.objects.deleteIf(ctx, all, func(o object) bool { return o.isSpareUpTo(spare.number - 1) })
-	}
 	if err == nil {
 		err = w.objects.deleteIf(ctx, all, func(o object) bool { return o.kind == kindClaim && o.epoch.group != w.group })
 	}
@@ -156,22 +157,26 @@ func (w *Witness) closeByDeleting(ctx context.Context, all []object) (epoch, []o
 }
 
 // spareEpoch picks a number that an earlier claim has set aside. It must never be used twice, whatever disks come
-// next, so its marker is deleted before the epoch opens. The highest stays, so that the next claim goes beyond all.
+// next, so its spare is deleted before the epoch opens. Its offer stays, so that the next claim goes beyond it.
 func (w *Witness) spareEpoch(all []object) (epoch, error) {
-	used := w.record.GetEpoch()
+	spares, used := offered(all)
+	used = max(used, w.record.GetEpoch())
 	for _, o := range all {
-		if o.kind != kindSpare {
+		if o.try == 0 {
 			used = max(used, o.epoch.number)
 		}
 	}
 	if w.record.epoch() == (epoch{used, w.group}) {
 		return w.record.epoch(), nil // An earlier try took it, and failed later on.
 	}
-	i := slices.IndexFunc(all, func(o object) bool { return o.epoch.number > used })
-	if i < 0 || all[i].epoch.number == all[len(all)-1].epoch.number {
-		return epoch{}, fmt.Errorf("the coordinators have convened too often since it had room: %w", store.ErrFull)
+	// Only the highest are sure to follow every claim, also one that has been deleted or is on its way.
+	spares = slices.CompactFunc(spares, func(a, b object) bool { return a.epoch.number == b.epoch.number })
+	for _, o := range spares[max(0, len(spares)-spareEpochs):] {
+		if o.epoch.number > used {
+			return epoch{o.epoch.number, w.group}, nil
+		}
 	}
-	return epoch{all[i].epoch.number, w.group}, nil
+	return epoch{}, fmt.Errorf("the coordinators have convened too often since it had room: %w", store.ErrFull)
 }
 
 // claimLate claims an epoch that was opened while the store was full. Users need the cluster then, to
@@ -218,10 +223,6 @@ func (w *Witness) markers(all []object) (claimed epoch, markers []object) {
 			markers = append(markers, object{epoch: o.epoch, kind: kindClosed})
 		}
 	}
-	for i := range int64(spareEpochs) {
-		markers = append(markers, object{epoch: epoch{claimed.number + 1 + i, w.group}, kind: kindSpare})
-	}
-	// The claim makes all older spares useless, so it comes last, in case the store fills up meanwhile.
 	return claimed, append(slices.Compact(markers), object{epoch: claimed, kind: kindClaim})
 }
 

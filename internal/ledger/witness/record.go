@@ -39,7 +39,7 @@ const (
 	// requestBytes is how many bytes take about as long to read as one more object does.
 	requestBytes = 16 << 10
 	// keptEpochs is for how many further numbers the store remembers that an epoch is closed.
-	keptEpochs = 100 * (spareEpochs + 1)
+	keptEpochs = 40 * (spareEpochs + 1)
 )
 
 // A recorder is one coordinator's part in recording, for as long as one watch lasts.

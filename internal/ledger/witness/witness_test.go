@@ -34,6 +34,7 @@ type set struct {
 	bucket  *storetest.Store
 	kv      *ledgertest.Cluster
 	members [3]*member
+	wrap    func(store.Store) store.Store // for the members that start next; may be nil
 }
 
 type member struct {
@@ -67,9 +68,13 @@ func (s *set) startWith(i int, faults storetest.Hook) {
 	}
 	m.client.SetFaults(ledgertest.Faults{Delay: 2 * time.Millisecond})
 	s.members[i] = m
+	var view store.Store = m.store
+	if s.wrap != nil {
+		view = s.wrap(view)
+	}
 	s.tasks.Go(func() {
 		defer m.client.Settle()
-		m.ended <- m.Run(ctx, witness.New(witness.Config{KV: m.client, Store: m.store, Log: log, CheckStore: func(context.Context) error { return nil }}))
+		m.ended <- m.Run(ctx, witness.New(witness.Config{KV: m.client, Store: view, Log: log, CheckStore: func(context.Context) error { return nil }}))
 	})
 }
 

@@ -1,0 +1,66 @@
+package witness
+
+// This file sets epochs' numbers aside for times when the store is full. It can then record only
+// deletions, and an upload that lands late would undo one. So a number is offered in two steps.
+// Its spare is stored under a new name, and its offer follows only if the one upload of that
+// name has been answered. An offer without its spare thus says, for good, that the number is used.
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/store"
+)
+
+// spareEpochs is how many numbers each claim sets aside.
+const spareEpochs = 6
+
+// setAside offers the numbers that follow an epoch's. Offers that a listing has are stored again, as they may not be durable yet.
+func (s objects) setAside(ctx context.Context, claimed epoch, all []object) error {
+	var offers []object
+	for i := range int64(spareEpochs) {
+		offer := object{epoch: epoch{claimed.number + 1 + i, claimed.group}, kind: kindOffer}
+		if j := slices.IndexFunc(all, func(o object) bool { return o.kind == kindOffer && o.epoch == offer.epoch }); j >= 0 {
+			offer = all[j]
+		}
+		offers = append(offers, offer)
+	}
+	return each(ctx, offers, func(ctx context.Context, _ int, offer object) (err error) {
+		for offer.try == 0 && err == nil {
+			err = s.call(ctx, func() (err error) {
+				offer.try, err = s.putSpare(ctx, offer.epoch)
+				return err
+			})
+		}
+		if err != nil {
+			return err
+		}
+		return s.put(ctx, offer, nil)
+	})
+}
+
+// putSpare stores a spare under a new try, which it returns. It returns zero if another upload of it may be on its way.
+func (s objects) putSpare(ctx context.Context, e epoch) (try uint64, err error) {
+	ctx, uploads := store.CountUploads(ctx)
+	spare := object{epoch: e, kind: kindSpare, try: 1 + rand.Uint64N(1<<47)}
+	if err := (objects{store: s.store}).put(ctx, spare, nil); err != nil || uploads.Load() > 1 {
+		return 0, err
+	}
+	return spare.try, nil
+}
+
+// offered returns a listing's spares that have offers, in order, and the highest number that has been used.
+// An offer is listed just before its spare, so a listing that meets a new offer also meets the spare.
+func offered(all []object) (spares []object, used int64) {
+	for i, o := range all {
+		switch {
+		case o.kind != kindOffer:
+		case i+1 < len(all) && all[i+1].epoch == o.epoch && all[i+1].try == o.try:
+			spares = append(spares, all[i+1])
+		default:
+			used = o.epoch.number
+		}
+	}
+	return spares, used
+}
