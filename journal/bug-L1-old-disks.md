@@ -27,7 +27,6 @@ A set of coordinators that another has replaced is in [ledger 9](bug-ledger-9-an
 A full store can record only deletions, and an upload that was on its way can undo one. Each case needs a store that takes an upload at about the time when it refuses a convening's.
 
 - **An epoch's first snapshot lands after the next epoch has opened.** That one takes it for the work of a second set, and its coordinators stop until they are restarted (`TestAnEpochsFirstSnapshotThatLandsLateStopsNoCoordinator`).
-- **A claim lands after a second set has deleted it.** The first set goes on, and the second drops what that has shown since (`TestAClaimThatLandsLateDoesNotReopenAReplacedSet`).
 
 ### A spare that landed late had a token issued twice
 A spare landed after it had been used. Old disks that then convened on the full store used its number again, and so its tokens.
@@ -40,3 +39,15 @@ No design survives a store that can undo every deletion: with the same old disks
 
 **Cost.** A convening stores 12 markers for its spares where it stored 6, and up to 36 stay where 6 did. They go side by side, so it waits for two uploads in a row and not for six. A spare whose upload was hedged is stored anew.
 To keep the store's copy as small as before, an epoch's `closed` marker is kept for 40 convenings and not for 100. Its claim is deleted long before, which closes it too.
+
+### A claim that landed late made a count fall
+A claim landed after a second set had deleted it. The first set went on, and the second dropped what that had shown since. The repeats of [ledger 12](bug-ledger-12-convening-started-over.md) made it likelier.
+
+**Fix.** A recorder now also checks its guard, which is a spare on offer for the next number. Every later epoch on a full store deletes that, and no upload can bring it back, however often a claim is repeated.
+The later epoch lists the store once more after the deletion. If the store has gained an object, it puts the ledger's former record back and starts over.
+A coordinator also checks its quorum just before it sends a claim, so its set's next epoch finds the offers and takes a higher number.
+
+**Tests.** `TestAClaimThatLandsLateDoesNotReopenAReplacedSet`, `TestASecondSetTakesOverWhatTheFirstShowedUnderALateClaim`, and `TestGoodDisksKeepTheirChangesIfAnObjectLandsWhileTheyConvene` for the other side.
+
+**Cost.** Each check reads three markers where it read two, and a coordinator's first check lists the ledger's objects. An opening that starts over uses one more spare.
+If the guard is removed by hand, the coordinators stop until they are restarted, as they do without their claim.

@@ -4,6 +4,7 @@ package witness_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"path"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
@@ -72,7 +74,9 @@ func TestAClaimThatLandsLateDoesNotReopenAReplacedSet(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		after, err := next.members[0].Crawl(old.ctx, h.id)
 		fell := err == nil && after.Head.Position.GetSaved() < before.Head.GetPosition().GetSaved()
-		knownbug.Shows(t, lateUpload, breachIf(fell, "the second set lacks a page that the first has shown"))
+		if fell || err != nil {
+			t.Errorf("the first set has shown %v, and the second shows %v, %v", before.Head, after.Head, err)
+		}
 	})
 }
 
@@ -161,4 +165,77 @@ func TestAnEpochsFirstSnapshotThatLandsLateStopsNoCoordinator(t *testing.T) {
 		stopped := slices.ContainsFunc(s.members[:], func(m *member) bool { return len(m.ended) > 0 })
 		knownbug.Shows(t, lateUpload, breachIf(stopped, "the only set takes itself for replaced"))
 	})
+}
+
+// The second set waits for leases between its comparison with the store and the use of its spare.
+func TestASecondSetTakesOverWhatTheFirstShowedUnderALateClaim(t *testing.T) {
+	simulate(t, func(old *set) {
+		h, land := old.submit(), old.keep("claim")
+		next := &set{T: t, ctx: old.ctx, tasks: old.tasks, bucket: old.bucket, kv: ledgertest.NewCluster()}
+		var full atomic.Bool
+		full.Store(true)
+		next.startWhile(&full)
+		time.Sleep(200 * time.Millisecond)
+		for _, m := range old.members { // Their claim lands again whenever they look for it.
+			m.store.SetHook(func(call storetest.Call) storetest.Fault {
+				if call.Op == storetest.Get && strings.HasSuffix(call.Name, "claim") {
+					land()
+				}
+				return storetest.Fault{}
+			})
+		}
+		old.saveMany(h, 3)
+		old.wantShown(h, crawl.Running, 3)
+		next.awaitService()
+		old.save(h, wire.Ending_KEEP)
+		time.Sleep(time.Second)
+		for _, m := range old.members {
+			if c, _ := m.CachedCrawl(h.id); c.Head.GetPosition().GetSaved() > 3 {
+				t.Errorf("the first set shows %v", c.Head)
+			}
+		}
+		next.wantShown(h, crawl.Running, 3)
+		full.Store(false)
+		time.Sleep(2 * time.Second)
+		next.wantShown(h, crawl.Running, 3)
+	})
+}
+
+func TestGoodDisksKeepTheirChangesIfAnObjectLandsWhileTheyConvene(t *testing.T) {
+	for _, refused := range []string{"", "claim"} { // all uploads, or only the last, so that they take a spare of their own
+		simulate(t, func(s *set) {
+			h := s.submit()
+			s.saveMany(h, 3)
+			s.setStoreFault(storetest.Fault{Err: storetest.ErrInjected, Lands: true}, s.members[:]...)
+			s.saveMany(h, 1)
+			s.fillStore()
+			last, land := slices.Max(s.objects(".changes")), s.keep(".changes")
+			must(0, errors.Join(s.bucket.Delete(s.ctx, last), s.bucket.Delete(s.ctx, last+".twin")))
+			s.saveMany(h, 2)
+			for _, m := range s.members {
+				m.kill()
+			}
+			s.kv.Convene(s.kv.Disk())
+			var landed atomic.Bool
+			secondTry := time.Now().Add(1200 * time.Millisecond)
+			for i := range s.members {
+				s.startWith(i, func(call storetest.Call) (fault storetest.Fault) {
+					if call.Op == storetest.Delete && strings.HasSuffix(call.Name, "spare") && !landed.Swap(true) {
+						land()
+					}
+					if call.Op == storetest.Put && strings.HasSuffix(call.Name, refused) && (refused == "" || !landed.Load()) {
+						fault.Err = store.ErrFull
+						if time.Now().Before(secondTry) {
+							fault.Err = storetest.ErrInjected
+						}
+					}
+					return fault
+				})
+			}
+			s.awaitService()
+			s.mendStore()
+			time.Sleep(2 * time.Second)
+			s.wantShown(h, crawl.Running, 6)
+		})
+	}
 }

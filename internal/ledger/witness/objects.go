@@ -240,11 +240,11 @@ func (s objects) getCopy(ctx context.Context, o object, name string) ([]*wire.Le
 	return content.Changes, nil
 }
 
-// checkOpen returns nil only if the store says that the epoch has its claim, and has not been closed.
-func (s objects) checkOpen(ctx context.Context, e epoch) error {
+// checkOpen returns nil only if the store says that the epoch has its claim and its guard, and has not been closed.
+func (s objects) checkOpen(ctx context.Context, e epoch, guard object) error {
 	ctx, cancel := withTimeout(ctx, 0)
 	defer cancel()
-	markers := []object{{epoch: e, kind: kindClaim}, {epoch: e, kind: kindClosed}}
+	markers := []object{{epoch: e, kind: kindClaim}, guard, {epoch: e, kind: kindClosed}}
 	return each(ctx, markers, func(ctx context.Context, _ int, o object) error {
 		body, err := s.store.Get(ctx, o.name(), 0, -1)
 		if err == nil {
@@ -252,7 +252,7 @@ func (s objects) checkOpen(ctx context.Context, e epoch) error {
 		} else if !errors.Is(err, store.ErrNotFound) {
 			return err
 		}
-		if exists := err == nil; exists != (o.kind == kindClaim) {
+		if exists := err == nil; exists == (o.kind == kindClosed) {
 			return errClosed
 		}
 		return nil

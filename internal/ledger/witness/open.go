@@ -5,6 +5,7 @@ package witness
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 	"path"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
@@ -81,8 +84,10 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 		return err
 	}
 	// Only now has the group agreed on its number, so its coordinators use up one spare between them.
-	if err := w.objects.deleteIf(ctx, all, func(o object) bool { return full && o.isSpareUpTo(claimed.number) }); err != nil {
-		return err
+	if full {
+		if err := w.useSpare(ctx, opening, all); err != nil {
+			return err
+		}
 	}
 	if err := w.rewrite(ctx, opening, entries, values); err != nil {
 		return err
@@ -128,6 +133,9 @@ func (w *Witness) claim(ctx context.Context) (epoch, []object, error) {
 		for _, o := range markers {
 			if o.kind == kindClaim { // It makes all older spares useless, and the store may fill up at any time.
 				err = w.objects.setAside(ctx, claimed, all)
+				if err == nil { // So this set's next epoch finds them, and takes a higher number than a claim that lands late.
+					err = w.checkQuorum(ctx)
+				}
 			}
 			if err == nil {
 				err = w.objects.put(ctx, o, nil)
@@ -179,6 +187,25 @@ func (w *Witness) spareEpoch(all []object) (epoch, error) {
 	return epoch{}, fmt.Errorf("the coordinators have convened too often since it had room: %w", store.ErrFull)
 }
 
+// useSpare deletes all spares up to the epoch's number, which closes the earlier epochs for good: see guard.
+// Until then one may have gone on, if its claim landed late. So if the store has gained objects, the opening starts over.
+func (w *Witness) useSpare(ctx context.Context, opening record, all []object) (err error) {
+	doomed := func(o object) bool { return o.isSpareUpTo(opening.Epoch) }
+	for err == nil && slices.ContainsFunc(all, doomed) {
+		if err = w.objects.deleteIf(ctx, all, doomed); err == nil {
+			all, err = w.objects.list(ctx)
+		}
+	}
+	if err != nil || lastName(latest(all)) == opening.UnclaimedAfter {
+		return err
+	}
+	former := new(wire.WitnessRecord) // It alone says how the ledger compares with the store.
+	proto.Merge(former, w.record.WitnessRecord)
+	former.Open = false
+	_, err = opening.replace(ctx, w.KV, former)
+	return cmp.Or(err, errOvertaken)
+}
+
 // claimLate claims an epoch that was opened while the store was full. Users need the cluster then, to
 // delete a crawl. Until now the epoch has shown and collected nothing new, so the delay did no harm.
 func (w *Witness) claimLate(ctx context.Context, own record) error {
@@ -208,7 +235,8 @@ func lastName(stored []object) string {
 
 // markers returns the epoch that the group should have, and the objects that make it the group's.
 func (w *Witness) markers(all []object) (claimed epoch, markers []object) {
-	claimed = epoch{w.record.GetEpoch() + 1, w.group}
+	_, used := offered(all) // perhaps by this group, in an opening that started over
+	claimed = epoch{max(w.record.GetEpoch(), used) + 1, w.group}
 	if w.record.GetGroup() == w.group {
 		claimed = w.record.epoch()
 	}

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
@@ -46,11 +47,12 @@ const (
 type recorder struct {
 	kv        kv.KV
 	objects   objects
-	began     int64       // it has seen every change after this revision
-	wake      wait.Signal // its turn may have come nearer
-	triedAt   time.Time   // belongs to the goroutine that records
-	compacted int64       // own as of the last compaction; belongs to the goroutine that compacts
-	verified  time.Time   // likewise
+	began     int64                  // it has seen every change after this revision
+	wake      wait.Signal            // its turn may have come nearer
+	triedAt   time.Time              // belongs to the goroutine that records
+	compacted int64                  // own as of the last compaction; belongs to the goroutine that compacts
+	verified  time.Time              // likewise
+	guard     atomic.Pointer[object] // nil until it has been found
 
 	mu      sync.Mutex
 	record  record
@@ -171,7 +173,26 @@ func (r *recorder) store(ctx context.Context, o object, entries []kv.Entry) erro
 	if err := r.objects.put(ctx, o, entries); err != nil {
 		return err
 	}
-	return r.objects.checkOpen(ctx, o.epoch)
+	return r.checkOpen(ctx, o.epoch)
+}
+
+// checkOpen returns nil only if no later epoch has closed this one.
+func (r *recorder) checkOpen(ctx context.Context, e epoch) error {
+	if known := r.guard.Load(); known != nil {
+		return r.objects.checkOpen(ctx, e, *known)
+	}
+	all, err := r.objects.list(ctx)
+	if err != nil {
+		return err
+	}
+	found, err := guard(all, e)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(all, func(o object) bool { return o.hasData() && o.epoch == e }) { // Only now is every later claim sure to close it.
+		r.guard.Store(&found)
+	}
+	return r.objects.checkOpen(ctx, e, found)
 }
 
 // isClosed asks the store whether the epoch is closed, unless changes are being witnessed, which shows that it is not.
@@ -179,7 +200,7 @@ func (r *recorder) isClosed(ctx context.Context) bool {
 	r.mu.Lock()
 	current, idle := r.record, len(r.pending) == 0 && time.Since(r.since) > idleCheckInterval
 	r.mu.Unlock()
-	return idle && current.UnclaimedAfter == "" && errors.Is(r.objects.checkOpen(ctx, current.epoch()), errClosed)
+	return idle && current.UnclaimedAfter == "" && errors.Is(r.checkOpen(ctx, current.epoch()), errClosed)
 }
 
 func (r *recorder) storeSnapshot(ctx context.Context, current record) (object, error) {

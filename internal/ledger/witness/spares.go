@@ -64,3 +64,22 @@ func offered(all []object) (spares []object, used int64) {
 	}
 	return spares, used
 }
+
+// hasSuccessor reports whether a listing shows that an epoch with a higher number has been claimed or opened.
+func hasSuccessor(all []object, e epoch) bool {
+	_, used := offered(all)
+	return used > e.number || slices.ContainsFunc(all, func(o object) bool {
+		return o.try == 0 && o.epoch.group != e.group && o.epoch.number > e.number
+	})
+}
+
+// guard returns a spare of the number after a claimed epoch's. Any later epoch that opens
+// on a full store deletes it, and no late upload can bring it back, as one can a claim.
+func guard(all []object, e epoch) (object, error) {
+	spares, _ := offered(all)
+	i := slices.IndexFunc(spares, func(o object) bool { return o.epoch.number == e.number+1 })
+	if i < 0 || hasSuccessor(all, e) {
+		return object{}, errClosed
+	}
+	return spares[i], nil
+}

@@ -24,7 +24,7 @@
 // then checks that its epoch is not closed. A new group closes that epoch and then lists
 // its objects. So either the new group finds the object, or the recorder finds the epoch
 // closed, and never reports the object as witnessed. An epoch is closed by storing a marker,
-// or, if the store is full, by deleting its claim.
+// or, if the store is full, by deleting its claim and then its guard. See spares.go.
 package witness
 
 import (
