@@ -140,7 +140,7 @@ before the epoch opens. A claim is also stored after its spares, since a store t
 and 500 storms of failing disks pass.
 
 Two cases are left, and both need a second set beside a live one. A claim that is on its way can still land after it was deleted, if room appears just then. And two sets that both convened on a full store have no claim
-to delete, so the first to find room wins, and the other may stop it as it stops itself. Later checks found [two more](bug-L1-old-disks.md#what-stays-open-late-uploads-and-a-full-store), which need no second set.
+to delete, so the first to find room wins, and the other may stop it as it stops itself. Later checks found [two more](bug-L1-old-disks.md#late-uploads-and-a-full-store), which need no second set. That file says how they were mended, and what is left.
 
 ## Later fixes, from a thousand seeds
 - **A crawl that nobody knows.** Seed 217 lost a crawl with all disks after two requests, and before its POST was answered. The repeated POST made another, and the judge took the first for a stranger.

@@ -23,10 +23,8 @@ Nothing of such a crawl has been shown as saved, so its pages are uncommitted wo
 
 A set of coordinators that another has replaced is in [ledger 9](bug-ledger-9-an-idle-set-served-on.md).
 
-## What stays open: late uploads and a full store
-A full store can record only deletions, and an upload that was on its way can undo one. Each case needs a store that takes an upload at about the time when it refuses a convening's.
-
-- **An epoch's first snapshot lands after the next epoch has opened.** That one takes it for the work of a second set, and its coordinators stop until they are restarted (`TestAnEpochsFirstSnapshotThatLandsLateStopsNoCoordinator`).
+## Late uploads and a full store
+A full store can record only deletions, and an upload that was on its way can undo one. An independent check found three cases. Each needs a store that takes an upload at about the time when it refuses a convening's.
 
 ### A spare that landed late had a token issued twice
 A spare landed after it had been used. Old disks that then convened on the full store used its number again, and so its tokens.
@@ -51,3 +49,15 @@ A coordinator also checks its quorum just before it sends a claim, so its set's 
 
 **Cost.** Each check reads three markers where it read two, and a coordinator's first check lists the ledger's objects. An opening that starts over uses one more spare.
 If the guard is removed by hand, the coordinators stop until they are restarted, as they do without their claim.
+
+### A first snapshot that landed late stopped the only set
+An epoch's first snapshot landed after the next epoch had opened. That one took it for the work of a second set, and its coordinators stopped until they were restarted.
+
+**Fix.** The guard closes every lower epoch, whether it has been claimed or not. So their late objects were never witnessed, and are ignored. An unclaimed epoch yields only to one with at least its own number, and does so before it closes anything.
+
+**Tests.** `TestAnEpochsFirstSnapshotThatLandsLateStopsNoCoordinator` and `TestOfTwoSetsThatConvenedOnAFullStoreTheLaterGoesOn`.
+
+### What is left
+These follow from reading the code, and have no test.
+- Two sets that convene at the same moment on a full store can take the same spare, since the store has no conditional deletion.
+- If an object lands late and the coordinators convene again before there is room, they restore the ledger from the store. They then lose the changes that they accepted while it was full, but no count falls.

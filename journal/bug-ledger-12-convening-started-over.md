@@ -16,5 +16,5 @@ In 16 such runs on simulated time, with two gateways, the coordinators served af
 
 **The cost.** A coordinator that can list the store, but not write to it or read from it, serves a second or two later after a convening, and meanwhile makes up to fifty tries a second of each call.
 
-**Checked independently,** in over 4,000 simulated runs with lost answers, late uploads and deletions, old disks, and a store that fills up. No count fell. Four runs met [older bugs of late uploads to a full store](bug-L1-old-disks.md#what-stays-open-late-uploads-and-a-full-store), and none of 2,400 more without late uploads did.
-The repeats make those a little easier to meet: a coordinator whose uploads fail may now store its markers some seconds after the others have opened the epoch, as only a slow one could before.
+**Checked independently,** in over 4,000 simulated runs with lost answers, late uploads and deletions, old disks, and a store that fills up. No count fell. Four runs met [older bugs of late uploads to a full store](bug-L1-old-disks.md#late-uploads-and-a-full-store), and none of 2,400 more without late uploads did.
+The repeats made those a little easier to meet, until they were mended: a coordinator whose uploads fail may store its markers some seconds after the others have opened the epoch, as only a slow one could before.

@@ -1,6 +1,6 @@
 package witness_test
 
-// An epoch that is opened on a full store can record only deletions, and uploads that land late mislead it.
+// An epoch that is opened on a full store can record only deletions, and uploads that land late must not mislead it.
 
 import (
 	"context"
@@ -18,11 +18,8 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
-
-const lateUpload = "L1 (an upload lands after a convening on a full store)"
 
 // keep returns a function that stores some objects again, as late uploads would.
 func (s *set) keep(suffix string) (land func()) {
@@ -162,8 +159,9 @@ func TestAnEpochsFirstSnapshotThatLandsLateStopsNoCoordinator(t *testing.T) {
 		land()
 		full.Store(false)
 		time.Sleep(5 * time.Second)
-		stopped := slices.ContainsFunc(s.members[:], func(m *member) bool { return len(m.ended) > 0 })
-		knownbug.Shows(t, lateUpload, breachIf(stopped, "the only set takes itself for replaced"))
+		if slices.ContainsFunc(s.members[:], func(m *member) bool { return len(m.ended) > 0 }) {
+			t.Error("the only set takes itself for replaced")
+		}
 	})
 }
 
@@ -238,4 +236,32 @@ func TestGoodDisksKeepTheirChangesIfAnObjectLandsWhileTheyConvene(t *testing.T) 
 			s.wantShown(h, crawl.Running, 6)
 		})
 	}
+}
+
+func TestOfTwoSetsThatConvenedOnAFullStoreTheLaterGoesOn(t *testing.T) {
+	simulate(t, func(old *set) {
+		h := old.submit()
+		old.saveMany(h, 3)
+		var oldFull, nextFull atomic.Bool
+		oldFull.Store(true)
+		nextFull.Store(true)
+		old.restartWhile(old.kv.Disk(), &oldFull)
+		next := &set{T: t, ctx: old.ctx, tasks: old.tasks, bucket: old.bucket, kv: ledgertest.NewCluster()}
+		next.startWhile(&nextFull)
+		next.awaitService()
+		before := old.objects("")
+		oldFull.Store(false)
+		time.Sleep(3 * time.Second)
+		if after := old.objects(""); !slices.Equal(before, after) {
+			t.Errorf("the old set has changed %v to %v", before, after)
+		}
+		nextFull.Store(false)
+		time.Sleep(3 * time.Second)
+		for i, m := range old.members {
+			if len(m.ended) == 0 || len(next.members[i].ended) > 0 {
+				t.Fatalf("the old coordinator %d carries on, or the new one does not", i)
+			}
+		}
+		next.wantShown(h, crawl.Running, 3)
+	})
 }

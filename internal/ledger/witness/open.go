@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path"
 	"slices"
 	"time"
 
@@ -214,13 +213,15 @@ func (w *Witness) claimLate(ctx context.Context, own record) error {
 	if err != nil || slices.ContainsFunc(all, func(o object) bool { return o.hasData() && o.epoch == own.epoch() }) {
 		return err
 	}
+	if hasSuccessor(all, own.epoch()) {
+		return errClosed
+	}
 	claimed, all, err := w.claim(ctx)
 	if err != nil {
 		return err
 	}
-	// The epoch before may have gained objects, but it was closed by then. Any others belong to other coordinators.
-	stored := latest(all)
-	if len(stored) > 0 && stored[0].epoch != claimed && path.Dir(lastName(stored)) != path.Dir(own.UnclaimedAfter) {
+	// Lower epochs may have gained objects, but useSpare had closed them by then. Any others belong to other coordinators.
+	if stored := latest(all); len(stored) > 0 && stored[0].epoch != claimed && stored[0].epoch.number >= claimed.number {
 		return errClosed
 	}
 	return nil
