@@ -45,6 +45,8 @@ The cost is that such crawls can again miss a page near `max_depth`, if one page
 That fix was checked independently, on simulated time with crashes and a page that fails. Links that waited for a failed page or for a new holder still took a crawl past `max_frontier`, to 901 pending of 100.
 Those beyond half of the room now go at once, and waiting links count in the estimate that slows a crawl before that limit (`TestLinksThatWaitForAFailedPageOrANewHolderDoNotTakeACrawlFarPastMaxFrontier`).
 So close to its `max_frontier`, a crawl can also miss a page near `max_depth` below one that has failed.
+That change was checked independently in 400 simulated crawls, with up to eight connections, crashes, and pages that were slow or failed. None was stuck, and none of the 100 that fitted within their limit lost a link or was paused.
+The bound is looser than its test suggests. Of the other 300, 28 passed `max_frontier` by the links of more than two pages, and at worst by those of six. With a `max_depth` of 20, none passed it by more than one page's. We have not looked for the cause.
 
 Both fixes were then checked independently in about 270 seeded runs of `internal/faulttest`, altered to have a `max_depth` from 2 to 5, with lending, seed lists, rendering, drains and suspensions.
 No crawl was stuck, ended early or lost a link, and no count fell. In 84 more storms, on sites with ways of different lengths to a page, 18 crawls missed a page near `max_depth`, where 38 had before, and the runs took 1.5% longer.

@@ -14,3 +14,6 @@ Doubt counts for the disks, since good ones may hold writes that the store never
 
 **A later fix.** The comparison is left out if the object is lost, since nothing could be restored from it. An independent check found that one lost copy was enough for that, if the other could not be read just then.
 The deposed leader's disk then won, and a count fell. The coordinators now wait for the other copy (`TestALongerHistoryDoesNotWinWhileTheOnlySoundCopyCannotBeRead`).
+
+**That fix was checked independently** in 72 simulated runs, on good disks and on a deposed leader's. Each copy was sound, damaged, missing, failing for 15 s, hanging for 15 s, or unreadable for good. A count fell only if both copies were lost.
+It has a cost. If one copy is lost and the other can never be read, even good disks wait, until that copy is removed.
