@@ -31,3 +31,7 @@ A full store cannot take the finish until it has room, and deleting is how it ge
 
 **Its schedule made the next run,** too, so that two runs were shown as running, although they never fetched at once. That run now stays due until the stop is shown, and other schedules go on
 (`TestAScheduleWaitsUntilItsLastRunIsShownAsFinished`). It is late by one upload of the witness, or by the rest of an outage of the store.
+
+**Checked independently again,** with four schedules and a queue on 400 seeds of outages, full stores, restarts and old disks. No run was made twice, and every schedule and queued crawl went on once the store was back.
+One hole is left, and is older than these mends. An epoch that waits for its first snapshot gives away the places of crawls that finished before it. If all coordinators restart again before that snapshot, and on a full store,
+those crawls are shown as running again, beside their successors, until the store has room (`TestAFinishThatTwoEpochsHaveNotWitnessedKeepsItsPlace`, expected to fail). They fetch nothing.

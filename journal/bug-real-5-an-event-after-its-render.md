@@ -10,3 +10,5 @@ while the next render replaced it. It could also add to the links of a result th
 **What shows it.** `TestNoEventIsStillBeingHeardOnceListeningHasEnded` failed in 100 of 100 runs without the wait.
 
 **The cost** is one lock for each event.
+
+**Checked independently.** The lock cannot deadlock: `listen` is called with no other lock held, and no holder of the two locks that a listener takes waits for the browser. The hostile pages passed under the race detector.

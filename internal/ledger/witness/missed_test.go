@@ -224,3 +224,22 @@ func TestACrawlThatIsShownAsRunningCannotBeDeleted(t *testing.T) {
 		knownbug.Shows(t, "ledger-13 (deleting a crawl whose finish is not shown)", breachIf(err == nil, "it was deleted"))
 	})
 }
+
+func TestAFinishThatTwoEpochsHaveNotWitnessedKeepsItsPlace(t *testing.T) {
+	simulate(t, func(s *set) {
+		s.allowOneToRun()
+		h := s.submit()
+		s.saveMany(h, 1)
+		s.cutStore()
+		s.save(h, wire.Ending_FINISH)
+		s.restartAllWith(storeRefuses(".snapshot"))
+		second := s.submitAt(s.members[0])
+		s.restartAllWith(storeIsFull)
+		s.mustBeRunning(h)
+		both := must(s.members[0].Crawl(s.ctx, second.id)).Record.State == string(crawl.Running)
+		knownbug.Shows(t, "ledger-13 (two restarts behind a finish)", breachIf(both, "two crawls are shown as running, where one may run"))
+		s.mendStore()
+		time.Sleep(time.Minute)
+		s.wantShown(h, crawl.Finished, 2)
+	})
+}
