@@ -128,7 +128,7 @@ Those were known at f72ae09. The rest were found while they were mended, and are
 | api 1 | [Of two exclusions that were added at once, one was lost](bug-api-1-lost-exclusions.md) |
 | api 2 | [Three inputs got a 200, and did something else](bug-api-2-silent-misreadings.md) |
 | api 3 | [After a lost answer, the dashboard dropped an edit to a schedule](bug-api-3-edited-schedule.md) |
-| api 4 | [A download that a deletion overtakes reports damage](bug-api-4-a-download-and-a-deletion.md) (open) |
+| api 4 | [A download that a deletion overtook reported damage](bug-api-4-a-download-and-a-deletion.md) |
 | e2e 1 | [A crawl could lose its place at a shared host just after it had read robots.txt](bug-e2e-1-a-place-lost-after-robots.md) |
 | e2e 2 | [A crawl's new loan evicted a download of its old one](bug-e2e-2-a-crawl-evicted-itself.md) |
 | gate 1 | [Four ways to stall a crawl, a host or the gate](bug-gate-1-stalls-found-by-reading.md) |

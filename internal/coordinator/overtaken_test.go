@@ -1,7 +1,6 @@
 package coordinator_test
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
@@ -38,6 +36,10 @@ func TestADownloadThatADeletionOvertakesReportsNoDamage(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 
+		if got := call(1, "GET", "/v1/crawls/"+id+"/log"); got.Code != http.StatusServiceUnavailable || !strings.Contains(got.Body.String(), "damaged") {
+			c.Errorf("before the deletion, a download got %d %s", got.Code, got.Body)
+		}
+
 		reading, deleted := make(chan struct{}), make(chan struct{})
 		began := sync.OnceFunc(func() { close(reading) })
 		c.stores[2].SetHook(func(call storetest.Call) storetest.Fault {
@@ -62,10 +64,8 @@ func TestADownloadThatADeletionOvertakesReportsNoDamage(t *testing.T) {
 		if deletion.Code != http.StatusNoContent {
 			c.Fatalf("the deletion got %d %s", deletion.Code, deletion.Body)
 		}
-		var breach error
-		if strings.Contains(got.Body.String(), "damaged") {
-			breach = fmt.Errorf("the download got %s", got.Body)
+		if got.Code != http.StatusNotFound || strings.Contains(got.Body.String(), "damaged") {
+			c.Errorf("the download got %d %s", got.Code, got.Body)
 		}
-		knownbug.Shows(t, "api 4 (a download that a deletion overtakes)", breach)
 	})
 }

@@ -45,6 +45,8 @@ type CrawlPath struct {
 	ID string `path:"id"`
 }
 
+func (p *CrawlPath) crawlID() string { return p.ID }
+
 // A crawlCall is an operation that needs nothing but a crawl's id.
 type crawlCall = func(ctx context.Context, caller Caller, id string) (api.Crawl, error)
 

@@ -40,6 +40,16 @@ func isDamage(err error) bool {
 	return errors.Is(err, pack.ErrDamaged) || errors.Is(err, store.ErrNotFound)
 }
 
+// unlessDeleted returns a call's error, unless the call missed an object because its crawl was deleted meanwhile.
+func (s *Server) unlessDeleted(ctx context.Context, caller Caller, input any, err error) error {
+	if in, ok := input.(interface{ crawlID() string }); ok && errors.Is(err, store.ErrNotFound) {
+		if _, gone := s.owned(ctx, caller, in.crawlID()); errors.Is(gone, ledger.ErrNotFound) {
+			return gone
+		}
+	}
+	return err
+}
+
 // invalidError blames one field of a request.
 type invalidError struct{ location, message string }
 

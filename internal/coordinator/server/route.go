@@ -91,7 +91,7 @@ func add[I, O any](s *Server, rt route, handler func(context.Context, Caller, *I
 		}
 		out, err := handler(ctx, admitted.caller, in)
 		if err != nil {
-			p := s.problemFor(rt.id, err)
+			p := s.problemFor(rt.id, s.unlessDeleted(ctx, admitted.caller, in, err))
 			return nil, huma.ErrorWithHeaders(p, adviceFor(p.Status))
 		}
 		if rt.kind() == writes || rt.kind() == uploads {
