@@ -12,6 +12,7 @@ import (
 	"io"
 	"iter"
 	"sync/atomic"
+	"time"
 )
 
 // Errors that callers act on. Any other error may pass if the call is repeated.
@@ -55,6 +56,13 @@ func NoteUpload(ctx context.Context) {
 		uploads.Add(1)
 	}
 }
+
+// HedgeLater returns a context under which a slow call waits for so much longer before it is sent a second time.
+func HedgeLater(ctx context.Context, by time.Duration) context.Context {
+	return context.WithValue(ctx, hedgeLaterKey{}, by)
+}
+
+type hedgeLaterKey struct{}
 
 // Object is an entry of a listing.
 type Object struct {

@@ -209,7 +209,7 @@ func (w *Witness) useSpare(ctx context.Context, opening record, all []object) (e
 // delete a crawl. Until now the epoch has shown and collected nothing new, so the delay did no harm.
 func (w *Witness) claimLate(ctx context.Context, own record) error {
 	// An epoch that has objects has been claimed. Storing its claim again could undo a successor's deletion.
-	all, err := w.objects.list(ctx)
+	all, err := w.objects.listFor(ctx, own.epoch())
 	if err != nil || slices.ContainsFunc(all, func(o object) bool { return o.hasData() && o.epoch == own.epoch() }) {
 		return err
 	}

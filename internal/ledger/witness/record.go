@@ -181,7 +181,7 @@ func (r *recorder) checkOpen(ctx context.Context, e epoch) error {
 	if known := r.guard.Load(); known != nil {
 		return r.objects.checkOpen(ctx, e, *known)
 	}
-	all, err := r.objects.list(ctx)
+	all, err := r.objects.listFor(ctx, e)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/harborlight/fairshare/internal/store"
 )
@@ -27,9 +28,10 @@ func (s objects) setAside(ctx context.Context, claimed epoch, all []object) erro
 		offers = append(offers, offer)
 	}
 	return each(ctx, offers, func(ctx context.Context, _ int, offer object) (err error) {
-		for offer.try == 0 && err == nil {
+		// If the whole store is slow, every try would be hedged. So each is given as long as all before it took.
+		for began := time.Now(); offer.try == 0 && err == nil; {
 			err = s.call(ctx, func() (err error) {
-				offer.try, err = s.putSpare(ctx, offer.epoch)
+				offer.try, err = s.putSpare(store.HedgeLater(ctx, time.Since(began)), offer.epoch)
 				return err
 			})
 		}
@@ -51,7 +53,7 @@ func (s objects) putSpare(ctx context.Context, e epoch) (try uint64, err error) 
 }
 
 // offered returns a listing's spares that have offers, in order, and the highest number that has been used.
-// An offer is listed just before its spare, so a listing that meets a new offer also meets the spare.
+// An offer is listed just before its spare. A listing can miss a new spare, which then looks used: see listFor.
 func offered(all []object) (spares []object, used int64) {
 	for i, o := range all {
 		switch {
@@ -71,6 +73,17 @@ func hasSuccessor(all []object, e epoch) bool {
 	return used > e.number || slices.ContainsFunc(all, func(o object) bool {
 		return o.try == 0 && o.epoch.group != e.group && o.epoch.number > e.number
 	})
+}
+
+// listFor returns a listing for hasSuccessor. A store may read its index in parts, and so meet a new offer
+// but not its spare. So a listing that shows a successor is made again, and only offers that both have count.
+func (s objects) listFor(ctx context.Context, e epoch) ([]object, error) {
+	first, err := s.list(ctx)
+	if err != nil || !hasSuccessor(first, e) {
+		return first, err
+	}
+	second, err := s.list(ctx)
+	return slices.DeleteFunc(second, func(o object) bool { return o.kind == kindOffer && !slices.Contains(first, o) }), err
 }
 
 // guard returns a spare of the number after a claimed epoch's. Any later epoch that opens
