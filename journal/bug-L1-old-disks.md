@@ -32,7 +32,7 @@ A spare landed after it had been used. Old disks that then convened on the full 
 **Fix.** Each try at a spare has a new name. A second marker, its offer, follows only if that name was uploaded once and answered. The S3 client may send several uploads for one call, so it now counts them.
 A spare without an offer is ignored, and an offer without its spare says for good that the number is used. Only the six highest numbers on offer are taken, since they follow every claim. See `witness/spares.go`.
 
-**Test.** `TestASpareThatLandsLateIssuesNoTokenTwice` lands uploads that failed, and uploads that a hedge overtook. At first it stored again spares whose only upload had been answered, which no store does.
+**Test.** `TestASpareThatLandsLateIssuesNoTokenTwice` lands uploads that failed, and uploads that a hedge overtook. At first it stored again spares whose only upload had been answered, which no store does, but a proxy may: see [what is left](#what-is-left).
 No design survives a store that can undo every deletion: with the same old disks, the second convening then sees exactly what the first saw.
 
 **Cost.** A convening stores 12 markers for its spares where it stored 6, and up to 36 stay where 6 did. They go side by side, so it waits for two uploads in a row and not for six. A spare whose upload was hedged is stored anew.
@@ -57,7 +57,22 @@ An epoch's first snapshot landed after the next epoch had opened. That one took 
 
 **Tests.** `TestAnEpochsFirstSnapshotThatLandsLateStopsNoCoordinator` and `TestOfTwoSetsThatConvenedOnAFullStoreTheLaterGoesOn`.
 
+### Checked independently: two faults of these fixes
+**A slow store kept coordinators from convening.** The S3 client hedges after a second, so on a slow store it hedged nearly every spare, which was then stored anew.
+Only the end of its budget for hedges broke that loop. With uploads of 2.5 s or 5 s, some runs did not serve within five minutes and left over 700 spares. Before these fixes they had served after 20 s or 40 s.
+Each try at a spare now waits longer before it is hedged, by as long as all tries before it took. The same runs serve after 13 s or 25 s (`TestASlowStoreDoesNotHaveEverySpareHedged`).
+With the real client on simulated time, a gateway that hangs or is dead, and a third of all answers lost, cost no more than before. If every request takes 5 s, coordinators do not convene, and did not before: an upload and its proof pass the witness's timeout.
+
+**A listing that missed a new spare stopped the only set.** A store may read its index in parts, and so list an offer but not the spare that was stored just before it. That looked like a successor.
+With a simulated store of two parts, a coordinator stopped in 32 of 665 runs of restarts and slow calls. A listing that shows a successor is now made again, and only offers that both have count (`TestAListingThatMissesANewSpareStopsNoCoordinator`). It was not seen on a real store.
+
+**The replaced test** fails if a hedged spare is offered, and if tries share a name. Its first form asked for more, so it stays as an open case below.
+To keep `closed` markers for 40 convenings is safe, since the claim and the guard are gone long before. With 100, the store's copy passes the bound that its test sets.
+
 ### What is left
-These follow from reading the code, and have no test.
-- Two sets that convene at the same moment on a full store can take the same spare, since the store has no conditional deletion.
+Each has a test in `witness/left_test.go` that is expected to fail. The first three fail in the same way without the fixes above.
+- Two sets that convene at the same moment on a full store can take the same spare, and so issue the same tokens, since the store has no conditional deletion.
 - If an object lands late and the coordinators convene again before there is room, they restore the ledger from the store. They then lose the changes that they accepted while it was full, but no count falls.
+- A proxy that repeats an upload which has been answered can bring a used spare back. Old disks on a full store then issue its tokens again.
+- This one is new. A spare that the store loses looks used, so a coordinator that restarts takes itself for replaced. If it was the guard, all do at once, as they always did for a lost claim. A restart of all mends it.
+  The same holds for a store whose spares have no offers, which no release wrote: such a build must be replaced on all coordinators together.

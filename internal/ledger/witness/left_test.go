@@ -1,0 +1,107 @@
+package witness_test
+
+// What is still open about full stores and spares.
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
+)
+
+func TestTwoSetsThatConveneTogetherOnAFullStoreIssueNoTokenTwice(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		s.saveMany(h, 3)
+		time.Sleep(2 * time.Second)
+		disk := s.kv.Disk()
+		for _, m := range s.members {
+			m.kill()
+		}
+		sets := []*set{s, {T: t, ctx: s.ctx, tasks: s.tasks, bucket: s.bucket, kv: ledgertest.NewCluster()}}
+		for _, each := range sets {
+			each.kv.Convene(disk)
+			for i := range each.members {
+				each.startWith(i, func(call storetest.Call) (fault storetest.Fault) {
+					switch call.Op {
+					case storetest.Put:
+						fault.Err = store.ErrFull
+					case storetest.Delete: // so both have chosen before either deletes
+						fault.Delay = 100 * time.Millisecond
+					}
+					return fault
+				})
+			}
+		}
+		var tokens []int64
+		for _, each := range sets {
+			each.awaitService()
+			tokens = append(tokens, must(each.members[0].Crawl(s.ctx, h.id)).Head.Token)
+		}
+		knownbug.Shows(t, "L1 (two sets take the same spare)", breachIf(tokens[0] == tokens[1] && tokens[0] > h.token, "a token has been issued twice"))
+	})
+}
+
+func TestChangesOnAFullStoreOutlastALateObjectAndAnotherRestart(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		s.saveMany(h, 3)
+		time.Sleep(2 * time.Second)
+		s.setStoreFault(storetest.Fault{Err: storetest.ErrInjected, Lands: true}, s.members[:]...)
+		s.saveMany(h, 1)
+		s.fillStore()
+		time.Sleep(time.Second)
+		last, land := slices.Max(s.objects(".changes")), s.keep(".changes")
+		must(0, errors.Join(s.bucket.Delete(s.ctx, last), s.bucket.Delete(s.ctx, last+".twin")))
+		var full atomic.Bool
+		full.Store(true)
+		s.restartWhile(s.kv.Disk(), &full)
+		accepted := s.submit()
+		land()
+		s.restartWhile(s.kv.Disk(), &full)
+		_, err := s.members[0].Crawl(s.ctx, accepted.id)
+		knownbug.Shows(t, "L1 (a late object between two restarts on a full store)", err)
+	})
+}
+
+// The client sent each spare once, and had its answer. A proxy that repeats requests may have sent it twice.
+func TestASpareThatAProxyRepeatsIssuesNoTokenTwice(t *testing.T) {
+	simulate(t, func(s *set) {
+		h, land := s.submit(), s.keep("spare")
+		time.Sleep(time.Second)
+		old := s.kv.Disk()
+		var full atomic.Bool
+		full.Store(true)
+		nextToken := func() int64 {
+			s.restartWhile(old, &full)
+			time.Sleep(time.Second)
+			return must(s.members[0].Crawl(s.ctx, h.id)).Head.Token
+		}
+		first := nextToken()
+		land()
+		knownbug.Shows(t, "L1 (a proxy repeats a spare's upload)", breachIf(nextToken() <= first, "a token has been issued twice"))
+	})
+}
+
+func TestALostSpareStopsNoCoordinator(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		s.saveMany(h, 3)
+		must(0, s.bucket.Delete(s.ctx, slices.Max(s.objects("spare"))))
+		s.members[2].kill()
+		s.start(2)
+		time.Sleep(5 * time.Second)
+		stopped := len(s.members[2].ended) > 0
+		s.restart(s.kv.Disk())
+		s.awaitService()
+		s.wantShown(h, crawl.Running, 3)
+		knownbug.Shows(t, "L1 (the store loses a spare)", breachIf(stopped, "a coordinator of the only set takes itself for replaced"))
+	})
+}
