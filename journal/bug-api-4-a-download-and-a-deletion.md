@@ -12,3 +12,8 @@ A download that has begun still breaks off, and a WASAPI list that a deletion ov
 **The test.** `TestADownloadThatADeletionOvertakesReportsNoDamage`, in `internal/coordinator`. It also checks that a crawl which still exists is called damaged.
 
 **The cost** is one more look at the ledger for a call that meets a missing object.
+
+**Checked independently,** and nothing had to be mended. The WACZ, the CDXJ, the log, both forms of the report, the activity, a lookup, a retry and a signed link were each run against a missing index.
+All reported damage while the crawl existed, and got 404 when a deletion overtook them. A deduplicated crawl whose base has lost its files still reports damage for a WACZ with originals.
+A plain WARC, also by `name=`, breaks off in both cases, since its answer has begun before it reads the store.
+Two cases were only read. A missing record counts as damaged while anything else shows that its crawl exists, so the first error stands. And the second look is the same as the first, with the same caller, so it tells no tenant of another's crawl.
