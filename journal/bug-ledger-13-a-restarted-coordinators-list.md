@@ -29,7 +29,7 @@ That can be one that was paused for a full store, or edited while paused, or fin
 With or without a restart, a finished crawl that is still shown as running can be deleted, where a running one gets 409 (`TestACrawlThatIsShownAsRunningCannotBeDeleted`, expected to fail).
 A full store cannot take the finish until it has room, and deleting is how it gets room. So to refuse would leave a store that this crawl has filled full for good, and to show the finish would show what the store lacks.
 
-Any other change to such a crawl gets 503 until the store has the finish, although there is a quorum. That breaks the promise that crawls can be stopped while the store is away, which is row 78 of the recorded check, and it showed in seed 9002 too
+Any other change to such a crawl gets 503 until the store has the finish, although there is a quorum. That breaks the promise that crawls can be stopped while the store is away, which is row 78 of the recorded check, and it showed in seeds 9002 and 9014
 (`TestACrawlThatIsShownAsRunningCanBeStoppedWhileTheStoreIsAway`, expected to fail). The crawl fetches nothing meanwhile. To answer that it has finished would again show what the store lacks.
 
 **Its schedule made the next run,** too, so that two runs were shown as running, although they never fetched at once. That run now stays due until the stop is shown, and other schedules go on
