@@ -111,6 +111,7 @@ Those were known at f72ae09. The rest were found while they were mended, and are
 | S3 | [Two large downloads stopped other tenants' crawls on the worker](bug-S3-large-downloads.md) |
 | S4 | [A tenant that edited its own crawls stopped others' commits](bug-S4-edits-starve-commits.md) |
 | S5 | [Attacks by one tenant with default settings](bug-S5-one-tenant.md) |
+| S5 | [A giant whose sites stall keeps polite crawls waiting](bug-S5-a-giant-whose-sites-stall.md) |
 | S6 | [A costly site halved its neighbours' slot-time](bug-S6-a-costly-site.md) |
 | S6 | [Slow patterns, or a stream of one-page crawls, took a host from other tenants](bug-S6-patterns-and-newcomers-at-a-host.md) |
 | S6 | [Exclusion previews took a worker's CPU from other tenants](bug-S6-previews.md) |
