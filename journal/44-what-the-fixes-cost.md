@@ -20,7 +20,7 @@ Neither workload shows the cost of HTTPS, S3 or deduplication:
 - An upload of 256 KiB to a small Ceph takes 7 to 9 ms, where it took 6, since the store must prove whose it is (L3).
 - A revisit first reads its original (store 1). That was not timed.
 - With a `max_depth` below 20, links wait for shallower pages. Simulated crawls take 7% to 9% longer, and a fast host can wait two minutes for a slow one (W10).
-- An idle coordinator reads from the store every second, where it did every five (L1).
+- An idle coordinator reads from the store every second, where it did every five, and each such check reads three small objects (L1).
 
 ## Availability
 - A crawl whose last page always fails, or with a page that always answers 429, ends `host_patience_s` late (L2).
@@ -29,6 +29,7 @@ Neither workload shows the cost of HTTPS, S3 or deduplication:
 - While the store is away, a crawl with a delay of over 1.5 s waits if every worker has taken a new lease since (P2).
 - A nearly full ledger refuses new crawls with 429 (H8). Keys are kept for their whole day, which takes over 1.5 GiB of each coordinator at 3,000 keyed crawls a minute (W8).
 - Coordinators that restore the ledger serve up to 2.5 s later, once the set that they replace must have stopped (L1).
+- If the store loses a spare under `ledger/`, coordinators can stop until all are restarted. That came with the fix for spares that land late (L1).
 - A coordinator that has just restarted answers 503 for the list of running crawls while the store lacks a finish, and a schedule's next run waits for that too (ledger 13).
 - A retry waits for as long as its old crawl's index cannot be read (H11).
 - A webhook that has refused an event for a minute gets other crawls' events out of order (H11).
@@ -38,6 +39,7 @@ Neither workload shows the cost of HTTPS, S3 or deduplication:
 `wire.Format` is still 6, which no release has had. What f72ae09 wrote stays readable, as `TestContractOfUpgrading` shows with a folder and a bucket.
 
 - The ledger's values have checksums, and the store has each object of its copy twice (L4).
+- Each spare under `ledger/` has a second marker, its offer. So up to 36 markers stay where 6 did (L1).
 - An ended crawl is seven small objects, where it was two (L5, H8), and a deleted one leaves an empty object for 30 days (H11). Logs, heads, leases, index entries and the gate's notes have new fields.
 - A style sheet's record that needs a retry can have `Fairshare-Charset` (W6).
 - A status line that only browsers accept is stored well-formed, with the original in `Fairshare-Status-Line` (W6).
