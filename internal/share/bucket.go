@@ -123,6 +123,8 @@ func (s *Slicer) room(f *Flow, leeway float64) int {
 	shortfall, free := f.shortfall()+leeway, int(s.slots+s.burst)-s.open
 	most := min(shortfall*f.rate, (shortfall-s.crowding())/(1/f.rate+1/s.burst)) // Each start moves both.
 	room := min(int(math.Ceil(most)), free-1)
+	// Credit buys only half of the burst. The rest is for flows that are below their rates, since a polite one cannot make up for a wait.
+	room = min(room, max(int(math.Ceil(f.rate))-len(f.running), free-int(s.burst/2)))
 	if limit := int(f.grant.GetMaxRequests()); limit > 0 {
 		room = min(room, limit-len(f.running))
 	}

@@ -1,10 +1,8 @@
 package share
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -45,16 +43,14 @@ func besideStalls(stallMs int) (politePages int, giantSlots float64) {
 	return politePages, giantSlots
 }
 
-// The giant uses less than is booked for it, so its bucket stays full, and that lets it take the whole burst.
+// The giant uses less than is booked for it, so its bucket stays full, which must not let it take the whole burst.
 func TestAGiantWhoseSitesStallKeepsNoPoliteCrawlWaiting(t *testing.T) {
 	usual, _ := besideStalls(0)
 	pages, giantSlots := besideStalls(500)
 	if usual != 500 || giantSlots > 0.9*64 {
 		t.Fatalf("the polite crawl has %d pages without stalls, want 500; the giant uses %.1f slots with them, and should leave some", usual, giantSlots)
 	}
-	var breach error
 	if part := float64(pages) / float64(usual); part < 0.9 {
-		breach = fmt.Errorf("the polite crawl got %.0f%% of its pages, though the giant used only %.0f of 64 slots", 100*part, giantSlots)
+		t.Errorf("the polite crawl got %.0f%% of its pages, though the giant used only %.0f of 64 slots", 100*part, giantSlots)
 	}
-	knownbug.Shows(t, "S5 (a giant whose sites stall)", breach)
 }
