@@ -28,7 +28,7 @@ crawls with few connections looked for room every 20 ms. On real processes it ra
 
 **What we built** (2d12b6a) keeps its idea, and differs in three ways. [The package comment](../internal/share/doc.go) has the design and its bound.
 1. *A worker pours exactly N slot-seconds a second*, by the same water-filling with which the leader divides the cluster. Idle slots and overdrafts then need no rule of their own.
-2. *One inequality replaces the tiers.* A crawl may use as much of the burst as it lacks of its rate.
+2. *One inequality replaces the tiers.* A crawl may use as much of the burst as it lacks of its rate. Since [a later bug](bug-S5-a-giant-whose-sites-stall.md), credit buys only half of the burst.
 3. *No request waits for a slot.* A visit that gets none is handed back, and its crawl is woken when it has room. A holder that has a visit and no room calls one borrower.
 
 ## The results
