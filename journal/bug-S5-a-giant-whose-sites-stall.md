@@ -19,7 +19,7 @@ The giant has to be split among workers, or hungry. A crawl that is whole, and w
 **Test.** `TestAGiantWhoseSitesStallKeepsNoPoliteCrawlWaiting` drives one slicer on simulated time, with the grants of that run, and has no random numbers.
 With stalls of half a second, the polite crawl got 64% of its pages, while the giant used 47 of the 64 slots. Now it gets all of them, and the giant uses 44.
 
-**The fix** (59fdc6c). A crawl may go above its rate only while half of the burst stays free. The other half is for crawls that are below their rates.
+**The fix** (0d27963). A crawl may go above its rate only while half of the burst stays free. The other half is for crawls that are below their rates.
 
 **Checked independently, with its cost.** Each cell is before → after, in per cent. The two builds ran side by side on a busy machine, with six cores each for the real processes.
 
