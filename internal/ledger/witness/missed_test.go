@@ -85,7 +85,9 @@ func TestACrawlThatFinishesBehindAnEpochsFirstSnapshotKeepsItsPlace(t *testing.T
 		began, release := make(chan struct{}, 100), make(chan struct{})
 		s.restartAllWith(func(call storetest.Call) storetest.Fault {
 			if call.Op == storetest.Put && strings.Contains(call.Name, ".snapshot") {
-				began <- struct{}{}
+				if !strings.HasSuffix(call.Name, ".twin") { // All three must have read the ledger before the finish.
+					began <- struct{}{}
+				}
 				<-release
 			}
 			return storeRefuses(".changes")(call)
