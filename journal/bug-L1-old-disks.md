@@ -66,6 +66,8 @@ With the real client on simulated time, a gateway that hangs or is dead, and a t
 **A listing that missed a new spare stopped the only set.** A store may read its index in parts, and so list an offer but not the spare that was stored just before it. That looked like a successor.
 With a simulated store of two parts, a coordinator stopped in 32 of 665 runs of restarts and slow calls. A listing that shows a successor is now made again, and only offers that both have count (`TestAListingThatMissesANewSpareStopsNoCoordinator`). It was not seen on a real store.
 
+A second independent check read both repairs, and made 1,200 simulated runs with listings in three parts, slow and lost calls, a full store, old disks and second sets. No token was issued twice and no count fell. A coordinator stopped wrongly in one run, for the last reason under [what is left](#what-is-left), and in 37 of 600 runs without the second listing.
+
 **The replaced test** fails if a hedged spare is offered, and if tries share a name. Its first form asked for more, so it stays as an open case below.
 To keep `closed` markers for 40 convenings is safe, since the claim and the guard are gone long before. With 100, the store's copy passes the bound that its test sets.
 
@@ -76,3 +78,4 @@ Each has a test in `witness/left_test.go` that is expected to fail. The first th
 - A proxy that repeats an upload which has been answered can bring a used spare back. Old disks on a full store then issue its tokens again.
 - This one is new. A spare that the store loses looks used, so a coordinator that restarts takes itself for replaced. If it was the guard, all do at once, as they always did for a lost claim. A restart of all mends it.
   The same holds for a store whose spares have no offers, which no release wrote: such a build must be replaced on all coordinators together.
+- A coordinator that is slow to convene does not notice that the rest of its set has opened an epoch. If a second set convenes meanwhile, the slow one closes that set's epoch, and both sets stop. It does so without the fixes above too, and a restart of the second set mends it.
