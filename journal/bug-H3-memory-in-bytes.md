@@ -28,3 +28,16 @@ It now looks again four times a second: `TestACrawlThatOthersFrontiersHaveStoppe
 **A bug of this fix.** `TestRetriesOfManyScriptsDoNotSwellAWorker` failed in CI, with 326 of 320 MiB. To give up a large buffer, a frontier with a small part copied its backlog's open block at every page,
 and a retry's renderer names pages one by one. That was a gigabyte of garbage a second, which the collector could not keep up with on busy cores. The block is now copied only if much of its buffer is unused.
 With five copies of that test on 14 cores, the worker took 290 to 338 MiB before, and 236 to 263 now. `TestSmallPagesDoNotEachCopyASmallBacklogsOpenBlock` counts the copies.
+
+**It showed again.** With 1,000 crawls whose first pages each have 8,000 links, a worker of 512 MiB peaked at 518. We ran copies of that workload side by side, on four cores each and on cores that they shared with busy loops.
+The cause was the live heap, which reached up to 467 MiB, while the collector aims for 420 in all. Starving the worker was not needed: it reached 515 MiB on cores of its own.
+The program's mapped pages took at most 34 MiB, of the 40 that are allowed for them. Recent commits had not made it worse: five runs peaked at 487 to 536 MiB at 2abf43c, and five beside them at 474 to 514 at ffaf964.
+Two things took more than was planned.
+
+- Each sieve kept the buffers with which it had last read back a block of its backlog. No budget counted them, and they came to about 45 MiB. A sieve now borrows a buffer for one block at a time.
+  `TestSievesKeepNoBufferForTheBlocksThatTheyHaveReadBack` in `internal/partition/frontier` found 84 KB for each sieve before.
+  The cost is an allocation for the compressed bytes of each block that is read back. Its effect on speed was not measured.
+- **This one is still open.** Only frontiers of over 256 KiB count when the pool is divided, so a crowd of them settles just below that size. The thousand used about 225 MiB of a pool of 184 once their backlogs were gone, and up to 301 before that.
+  Counting them all would shrink every crawl's window and batches on a crowded worker, and we have not measured what that costs. `TestACrowdOfFrontiersAtRestKeepsWithinThePool` shows it, and is expected to fail.
+
+In eight runs of each, side by side under the same load, the peak was 494 to 522 MiB before the fix to the buffers, and 448 to 467 after it.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -25,9 +26,11 @@ type sieve struct {
 	hasher *hasher
 	ended  time.Time     // of the last batch
 	cost   time.Duration // of checking it
-
-	stored, plain []byte
 }
+
+// spareBlocks are buffers for a block of a backlog that is read back. They are borrowed, since no budget
+// counts them, and one for each of a thousand sieves would take a tenth of a worker's heap.
+var spareBlocks = sync.Pool{New: func() any { return new([]byte) }}
 
 // A probe asks whether a link of the batch has been seen.
 type probe struct {
@@ -243,19 +246,22 @@ func (s *sieve) admitBatch(j *job, batch []*block, verdicts []verdict, fromBackl
 }
 
 // visit reads a block from wherever it now lies.
-func (s *sieve) visit(j *job, b *block, visit func(link)) (err error) {
+func (s *sieve) visit(j *job, b *block, visit func(link)) error {
 	j.pace()
 	s.mu.Lock()
 	plain, o, e := b.plain, b.object, b.extent
 	s.mu.Unlock()
 	if plain == nil {
-		if s.stored, err = j.read(s.stored, o, e); err != nil {
+		stored, err := j.read(nil, o, e)
+		if err != nil {
 			return err
 		}
-		if s.plain, err = expandBlock(s.plain, s.stored); err != nil {
+		buffer := spareBlocks.Get().(*[]byte)
+		defer spareBlocks.Put(buffer)
+		if *buffer, err = expandBlock(*buffer, stored); err != nil {
 			return s.unreadable(o, err)
 		}
-		plain = s.plain
+		plain = *buffer
 	}
 	if err := eachLink(plain, b.links, visit); err != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
