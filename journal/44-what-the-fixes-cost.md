@@ -17,6 +17,7 @@ The coordinator takes about a fifth more CPU in `cost`, and the whole is no slow
 Neither workload shows the cost of HTTPS, S3 or deduplication:
 
 - Crawls no longer share connections or TLS sessions, so each makes its own handshakes, at about 2.5 ms on loopback (W1).
+- A giant may go above its rate only while half of a worker's burst stays free. In simulation the worst 30 s of a share fell by up to two points (S5).
 - An upload of 256 KiB to a small Ceph takes 7 to 9 ms, where it took 6, since the store must prove whose it is (L3).
 - A revisit first reads its original (store 1). That was not timed.
 - With a `max_depth` below 20, links wait for shallower pages. Simulated crawls take 7% to 9% longer, and a fast host can wait two minutes for a slow one (W10).

@@ -41,3 +41,4 @@ Two things took more than was planned.
   Counting them all would shrink every crawl's window and batches on a crowded worker, and we have not measured what that costs. `TestACrowdOfFrontiersAtRestKeepsWithinThePool` shows it, and is expected to fail.
 
 In eight runs of each, side by side under the same load, the peak was 494 to 522 MiB before the fix to the buffers, and 448 to 467 after it.
+That fix was checked independently. No caller keeps bytes of the borrowed buffer: the tests pass if it is overwritten whenever it is given back, and nine fail if the decoder is made to keep them.

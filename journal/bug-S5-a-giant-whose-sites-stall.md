@@ -38,3 +38,6 @@ A crawl that the new rule refuses has a request open, and the end of any request
 **What is still open.** The rule does not take back what a giant has. A quick giant takes half of the burst while a slower one is below its rate, and the slower then takes the rest.
 `TestTwoGiantsWhoseSitesStallKeepNoPoliteCrawlWaiting` is expected to fail: the polite crawl gets 63% of its pages, with the fix and without. Other simulated mixes of giants gave as little as 61%. Real processes have not shown so large a loss.
 On workers of one or two slots the rule changes nothing, since half of their burst is just the slot that is kept for new crawls. There one giant with these stalls leaves the polite crawl 81% to 90% of its pages.
+
+**The other attacks** were run again after the fix. One, with 1,000 crawls, was judged harmful once: a victim went from 93.3 to 79.2 pages a second. But its connections allow only 80, so the first figure was mismeasured.
+In six more runs with each build, that victim kept 79.1 to 79.6 pages a second without the fix, and 75.5 to 80.2 with it.
