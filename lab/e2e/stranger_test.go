@@ -100,12 +100,15 @@ func deploy(t *testing.T, binary, dir string, web *internet, flags ...string) *d
 	t.Helper()
 	d := &deployment{dir: dir, web: web}
 	d.up = exec.Command(binary, append([]string{"up", "--data", dir, "--listen", "127.0.0.1:0", "--connect-to", web.rule()}, flags...)...)
-	d.up.Env = environment()
+	said, err := os.CreateTemp(t.TempDir(), "up")
+	noError(t, err)
+	defer said.Close()
+	d.up.Env, d.up.Stderr = environment(), said
 	noError(t, d.up.Start())
 	t.Cleanup(func() {
 		d.stop(syscall.SIGTERM)
 		logs, _ := filepath.Glob(filepath.Join(dir, "logs", "*.log"))
-		for _, name := range logs {
+		for _, name := range append(logs, said.Name()) {
 			if log, _ := os.ReadFile(name); t.Failed() {
 				t.Logf("the end of %s:\n%s", filepath.Base(name), log[max(0, len(log)-2000):])
 			}

@@ -135,16 +135,29 @@ var flags = []string{
 	"--blink-settings=primaryHoverType=2,availableHoverTypes=2,primaryPointerType=4,availablePointerTypes=4", // It has a mouse.
 }
 
-func (b *Browser) launch(ctx context.Context) error {
+// launch tries more than once, since whoever gets ErrBroken concludes that the machine cannot render at all.
+func (b *Browser) launch(ctx context.Context) (err error) {
+	const tries = 3
+	starting, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for range tries {
+		if err = b.launchOnce(starting); err == nil {
+			return nil
+		} else if starting.Err() != nil {
+			break
+		}
+	}
+	return cmp.Or(ctx.Err(), err)
+}
+
+func (b *Browser) launchOnce(ctx context.Context) error {
 	j, err := startJail(allNamespaces, b.config.Program, flags, b.config.MemoryBytes)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrBroken, err)
 	}
 	b.jail, b.tools = j, newDevTools(j.fromBrowser, j.toBrowser)
-	starting, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
 	// No page of a site is loaded before the processes of a blank one have been inspected.
-	t := newTab(starting, b, Page{}, nil)
+	t := newTab(ctx, b, Page{}, nil)
 	t.intercept()
 	t.open()
 	t.evaluate("0", nil)
@@ -155,7 +168,7 @@ func (b *Browser) launch(ctx context.Context) error {
 	}
 	if err := t.close(); err != nil {
 		b.Close()
-		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %s: %v%s", ErrBroken, b.config.Program, err, j.lastWords()))
+		return fmt.Errorf("%w: %s: %v%s", ErrBroken, b.config.Program, err, j.lastWords())
 	}
 	return nil
 }

@@ -101,9 +101,16 @@ func (j *jail) verify() error {
 	return nil
 }
 
-// processes returns the folders of the jail's own /proc.
+// processes returns the folders of the jail's own /proc. There are none until its first process has
+// replaced its root, before which that path leads to our /proc, with every process of the machine.
 func (j *jail) processes() []string {
-	folders, _ := filepath.Glob(fmt.Sprintf("/proc/%d/root/proc/[0-9]*", j.first.Process.Pid))
+	proc := fmt.Sprintf("/proc/%d/root/proc", j.first.Process.Pid)
+	ours, err1 := os.Stat("/proc")
+	theirs, err2 := os.Stat(proc)
+	if err1 != nil || err2 != nil || os.SameFile(ours, theirs) {
+		return nil
+	}
+	folders, _ := filepath.Glob(proc + "/[0-9]*")
 	return folders
 }
 

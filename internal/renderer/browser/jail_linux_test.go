@@ -175,6 +175,47 @@ func TestABrowserWithoutItsSandboxIsRefused(t *testing.T) {
 	}
 }
 
+// A jail's first process shares the machine's root for its first moments. This one stays there.
+func TestAJailThatIsSlowToStartIsNotChargedForTheWholeMachine(t *testing.T) {
+	t.Parallel()
+	j := &jail{first: exec.Command("cat")}
+	input, err := j.first.StdinPipe()
+	if err == nil {
+		err = j.first.Start()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer j.first.Wait()
+	defer input.Close()
+	if cpu, memory := j.usage(); cpu != 0 || memory != 0 {
+		t.Errorf("it is charged %v of CPU and %d MiB", cpu, memory>>20)
+	}
+}
+
+func TestOneFailedStartDoesNotMeanThatTheMachineCannotRender(t *testing.T) {
+	t.Parallel()
+	// The jail can write nothing, so each start takes a line from a pipe. It fails if that says so.
+	program := wrapped(t, `read -r fate <"$(dirname "$0")/fates"; [ "$fate" = fail ] && exit 1`, "")
+	path := filepath.Join(filepath.Dir(program), "fates")
+	if err := errors.Join(unix.Mkfifo(path, 0o644), os.Chmod(path, 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	fates, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer fates.Close()
+	if _, err := fates.WriteString("fail\nstart\nstart\n"); err != nil {
+		t.Fatal(err)
+	}
+	b, err := Start(t.Context(), Config{Program: program})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.Close()
+}
+
 func TestTheBrowserSeesNoSecretsAndHasNoRights(t *testing.T) {
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
 	b := start(t, Config{Program: wrapped(t, `touch "$(dirname "$0")/x" && exit 1`, "")})

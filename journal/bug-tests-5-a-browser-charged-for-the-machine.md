@@ -1,0 +1,13 @@
+# tests 5: a browser that was slow to start was charged for the whole machine
+
+**How it showed.** `TestRetriesOfManyScriptsDoNotSwellAWorker` failed once in CI, because `fairshare up --browser PATH` never wrote `cluster.json`. No node had a log, so `up` had got no further than its trial of the browser. The test threw away what `up` said.
+
+**The cause.** We measure a jail by reading `/proc/PID/root/proc`. Until the jail's first process has replaced its root, that path leads to the machine's own `/proc`. The first measurement comes after 50 ms. If the jail was later than that, it was charged the memory of every process on the machine, and `up` said `cannot run a contained browser: … it used more than 1024 MiB of memory`. With `--browser auto`, the cluster would then have run no scripts until its next start.
+
+With a pause of 150 ms before the root is replaced, 20 of 20 trials failed in this way, and none after the fix. That this is what happened in CI is an inference: it fits the output, but thousands of starts without such a pause did not fail.
+
+**The fix.** A jail has no processes to measure while its `/proc` is ours. A browser also gets three tries to start, within the same minute as before, so that one mishap of any other kind is not taken for a machine that cannot render. Each try checks the jail and the sandbox anew. Tests that fail now show what `up` said.
+
+**Which tests show it.** `TestAJailThatIsSlowToStartIsNotChargedForTheWholeMachine` and `TestOneFailedStartDoesNotMeanThatTheMachineCannotRender`.
+
+**The cost.** A browser that can never start is tried three times before that is reported.
