@@ -6,8 +6,10 @@
 
 With a pause of 150 ms before the root is replaced, 20 of 20 trials failed in this way, and none after the fix. That this is what happened in CI is an inference: it fits the output, but thousands of starts without such a pause did not fail.
 
-**The fix.** A jail has no processes to measure while its `/proc` is ours. A browser also gets three tries to start, within the same minute as before, so that one mishap of any other kind is not taken for a machine that cannot render. Each try checks the jail and the sandbox anew. Tests that fail now show what `up` said.
+**The fix.** A jail has no processes to measure while its `/proc` is ours. A browser also gets three tries to start, so that one mishap of any other kind is not taken for a machine that cannot render. Each try checks the jail and the sandbox anew. Tests that fail now show what `up` said.
 
 **Which tests show it.** `TestAJailThatIsSlowToStartIsNotChargedForTheWholeMachine` and `TestOneFailedStartDoesNotMeanThatTheMachineCannotRender`.
 
-**The cost.** A browser that can never start is tried three times before that is reported.
+**A start that hangs.** The output in CI fits a hang as well as an exit. When one process of a starting browser was killed at random, 4 of 44 starts hung, each after the death of a zygote: Chromium then neither answers nor ends. Such a start used up the minute that all three tries shared. Now the first try is given up after 15 s, and the other two share a minute. `TestAStartThatHangsIsNotTheLast` shows it. No start was seen to hang by itself.
+
+**The cost.** A browser that can never start is tried three times before that is reported, which takes 75 s if it hangs. One that needs more than 15 s to start loses those 15 s.

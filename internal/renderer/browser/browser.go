@@ -136,15 +136,19 @@ var flags = []string{
 }
 
 // launch tries more than once, since whoever gets ErrBroken concludes that the machine cannot render at all.
+// A start may hang, so the first is given up early. It may also just be slow, so the others share a whole minute.
 func (b *Browser) launch(ctx context.Context) (err error) {
-	const tries = 3
-	starting, cancel := context.WithTimeout(ctx, time.Minute)
+	first, cancel := context.WithTimeout(ctx, 15*time.Second)
 	defer cancel()
-	for range tries {
-		if err = b.launchOnce(starting); err == nil {
+	if err = b.launchOnce(first); err == nil {
+		return nil
+	}
+	const retries = 2
+	later, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for i := 0; i < retries && later.Err() == nil; i++ {
+		if err = b.launchOnce(later); err == nil {
 			return nil
-		} else if starting.Err() != nil {
-			break
 		}
 	}
 	return cmp.Or(ctx.Err(), err)

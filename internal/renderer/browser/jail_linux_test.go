@@ -195,8 +195,22 @@ func TestAJailThatIsSlowToStartIsNotChargedForTheWholeMachine(t *testing.T) {
 
 func TestOneFailedStartDoesNotMeanThatTheMachineCannotRender(t *testing.T) {
 	t.Parallel()
+	startAfterMishap(t, "exit 1")
+}
+
+// Chromium neither answers nor ends if its zygote dies at the wrong moment.
+func TestAStartThatHangsIsNotTheLast(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits until the first start is given up")
+	}
+	t.Parallel()
+	startAfterMishap(t, "exec cat <&3 >/dev/null")
+}
+
+// startAfterMishap starts a browser that runs a command in its own place the first time.
+func startAfterMishap(t *testing.T, command string) {
 	// The jail can write nothing, so each start takes a line from a pipe. It fails if that says so.
-	program := wrapped(t, `read -r fate <"$(dirname "$0")/fates"; [ "$fate" = fail ] && exit 1`, "")
+	program := wrapped(t, `read -r fate <"$(dirname "$0")/fates"; [ "$fate" = fail ] && `+command, "")
 	path := filepath.Join(filepath.Dir(program), "fates")
 	if err := errors.Join(unix.Mkfifo(path, 0o644), os.Chmod(path, 0o644)); err != nil {
 		t.Fatal(err)
