@@ -4,7 +4,7 @@
 
 **The cause.** We measure a jail by reading `/proc/PID/root/proc`. Until the jail's first process has replaced its root, that path leads to the machine's own `/proc`. The first measurement comes after 50 ms. If the jail was later than that, it was charged the memory of every process on the machine, and `up` said `cannot run a contained browser: … it used more than 1024 MiB of memory`. With `--browser auto`, the cluster would then have run no scripts until its next start.
 
-With a pause of 150 ms before the root is replaced, 20 of 20 trials failed in this way, and none after the fix. In an independent check, the processes of a start were stopped at random moments for up to half a second. Of 208 starts of the unchanged program, 56 failed, all in this way. After the fix, 394 starts all succeeded at the first try. That this is what happened in CI is an inference: it fits the output, but thousands of starts without such a pause did not fail.
+With a pause of 150 ms before the root is replaced, 20 of 20 trials failed in this way, and none after the fix. In an independent check, the processes of a start were stopped at random moments for up to half a second. Of 208 starts of the unchanged program, 56 failed, all in this way. After the fix, 394 starts all succeeded at the first try. It also happened by itself, once in about 3,500 starts of the old code beside other tests. That this is what happened in CI is an inference, since the test kept no message.
 
 **The fix.** A jail has no processes to measure while its `/proc` is ours. A browser also gets three tries to start, so that one mishap of any other kind is not taken for a machine that cannot render. Each try checks the jail and the sandbox anew. Tests that fail now show what `up` said.
 
