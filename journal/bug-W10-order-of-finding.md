@@ -67,6 +67,17 @@ It was checked independently in 1,500 simulated crawls, with lost commits, early
 280 storms of `internal/faulttest`, altered to have a `max_depth` from 2 to 19 and more suspensions, counted waiting links 185 times. No count fell, and no link was lost.
 Nothing had tested the suspension of a frontier that has spilled, which `TestASuspensionCountsTheWaitingLinksOfAFrontierThatHasSpilled` now does.
 
+## A frontier that had spilled still let them go
+Only its sieve can tell which links are new, and it could do that only by admitting them. So a suspension cost such a crawl a page near `max_depth`, as it had cost small ones.
+
+**Fix.** The sieve now also counts links without admitting them, by the same check of the scope and the seen-set. It is asked once its backlog is empty, and its answer holds only while no URL is admitted and the same links wait.
+The suspension waits for that answer as it waits for the backlog, within the same 6 s. If the answer is late, or seeds are still unread, the links are kept and the count stays short, as it did before.
+
+**Tests.** `TestASuspensionDoesNotChangeWhatMaxDepthLetsIntoAFrontierThatHasSpilled` showed the bug. `TestSuspensionsOfAFrontierThatHasSpilledCountEveryWaitingLinkOnceAndLoseNoPage` compares the count with the saved pages' links at each suspension,
+and `TestASpilledFrontierCountsTheLinksThatItWouldAdmitAndAdmitsNone` does so with flushed URLs and a scope that widens.
+
+**Cost.** A suspension takes one more batch of the sieve, of at most 512 KiB of links. If a crawl with lists of seeds is cancelled, its waiting links that are out of scope are not counted as skipped. No format changed.
+
 ## What is left
 The first two cases have tests that are expected to fail. Each fix that we tried left part of its case open, or cost more than it gains.
 
@@ -79,5 +90,5 @@ The first two cases have tests that are expected to fail. Each fix that we tried
   With a seed that took 150 s the crawl stood still for two minutes, and missed the page all the same. The second test still failed.
 - **Trouble of over two minutes** (`TestTroubleOfAnyLengthDoesNotChangeWhatMaxDepthLetsIn`). We let links wait for an hour. A crawl with one page that always answers 429 then took 122 minutes where it takes 64,
   since it stood still for the first hour. With a limit on its duration it would lose far more pages than the bug costs.
-- **Crawls that outgrow the bounds.** So does one whose frontier has spilled, if it is suspended: only its sieve can count links, so they are let go.
+- **Crawls that outgrow the bounds.**
   Waiting cannot be exact in bounded memory. That takes a depth for each URL in the seen-set, and reading saved pages back from the archive. We have not built that.

@@ -198,13 +198,20 @@ func (d *depths) setDeadline(i int, unixMS int64) {
 // suspendHeld prepares the last commit before a suspension. The links stay held, and their wait begins anew
 // under the next holder. They are counted all the same, since the crawl may be cancelled and never get one.
 func (p *Partition) suspendHeld() {
-	var links []crawl.Links
-	for i, page := range p.depths.held {
+	for i := range p.depths.held {
 		p.depths.setDeadline(i, 0)
 		p.changes.results++
+	}
+	p.depths.unseen, _ = p.countHeld()
+}
+
+// countHeld returns how many URLs among the held links are new, unless the sieve is still busy with that.
+func (p *Partition) countHeld() (unseen int64, busy bool) {
+	var links []crawl.Links
+	for _, page := range p.depths.held {
 		links = append(links, page.Links)
 	}
-	p.depths.unseen = p.frontier.CountUnseen(links)
+	return p.frontier.CountUnseen(links)
 }
 
 // discovered returns the count to commit. After a suspension it is ahead of the frontier's, until the held links have been admitted.

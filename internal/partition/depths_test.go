@@ -214,26 +214,7 @@ func TestSuspensionsCountEveryWaitingLinkOnceAndLoseNoPage(t *testing.T) {
 	waited := 0
 	for seed := range uint64(20) {
 		w, within := randomWeb(t, seed, 4, 2)
-		named, site := map[string]bool{"http://h0.test/0": true}, w.site
-		w.site = func(task *wire.Task) *wire.Result {
-			result := site(task)
-			for url := range crawl.Links(result.Links).All() {
-				named[string(url)] = true
-			}
-			return result
-		}
-		for shown := int64(0); w.ending == nil; {
-			if w.tick(); w.head.Position.GetDiscovered() < shown {
-				t.Fatalf("seed %d: the count fell from %d: %v", seed, shown, w.head.Position)
-			}
-			shown = w.head.Position.GetDiscovered()
-			if w.ending == nil && w.elapsed()%(7*time.Second) == 0 {
-				if shown = w.suspend(7 * time.Hour).Discovered; shown != int64(len(named)) {
-					t.Fatalf("seed %d: %d URLs are counted, and the saved pages name %d", seed, shown, len(named))
-				}
-				waited += len(w.p.depths.held)
-			}
-		}
+		waited += w.crawlWithSuspensions(seed)
 		w.want(within, 0)
 	}
 	if waited == 0 {
@@ -241,7 +222,46 @@ func TestSuspensionsCountEveryWaitingLinkOnceAndLoseNoPage(t *testing.T) {
 	}
 }
 
-// Such a frontier cannot count links without admitting them.
+func TestSuspensionsOfAFrontierThatHasSpilledCountEveryWaitingLinkOnceAndLoseNoPage(t *testing.T) {
+	waited := 0
+	for seed := range uint64(10) {
+		synctest.Test(t, func(t *testing.T) {
+			w, within := randomWeb(t, seed, 4, 2)
+			w.spill()
+			waited += w.crawlWithSuspensions(seed)
+			w.want(within, 0)
+		})
+	}
+	if waited == 0 {
+		t.Error("no links waited through a suspension")
+	}
+}
+
+// crawlWithSuspensions checks the count at each of them, and returns how many pages' links waited through one.
+func (w *troubledWeb) crawlWithSuspensions(seed uint64) (waited int) {
+	named, site := map[string]bool{"http://h0.test/0": true}, w.site
+	w.site = func(task *wire.Task) *wire.Result {
+		result := site(task)
+		for url := range crawl.Links(result.Links).All() {
+			named[string(url)] = true
+		}
+		return result
+	}
+	for shown := int64(0); w.ending == nil; {
+		if w.tick(); w.head.Position.GetDiscovered() < shown {
+			w.t.Fatalf("seed %d: the count fell from %d: %v", seed, shown, w.head.Position)
+		}
+		shown = w.head.Position.GetDiscovered()
+		if w.ending == nil && w.elapsed()%(7*time.Second) == 0 {
+			if shown = w.suspend(7 * time.Hour).Discovered; shown != int64(len(named)) {
+				w.t.Fatalf("seed %d: %d URLs are counted, and the saved pages name %d", seed, shown, len(named))
+			}
+			waited += len(w.p.depths.held)
+		}
+	}
+	return waited
+}
+
 func TestASuspensionCountsTheWaitingLinksOfAFrontierThatHasSpilled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := graphWeb(t, 3, twoWays())
@@ -258,6 +278,38 @@ func TestASuspensionCountsTheWaitingLinksOfAFrontierThatHasSpilled(t *testing.T)
 			t.Errorf("the saved pages name 6 URLs: %v", got)
 		}
 	})
+}
+
+// spill has the frontier spill, and its background work keep up with each step. It must run in a bubble.
+func (w *troubledWeb) spill() {
+	w.p.frontier.KeepScope()
+	w.everyStep = func() {
+		for range 3 { // to sieve a result's links, then those that it lets go, and to count those that wait
+			time.Sleep(2 * time.Second)
+			synctest.Wait()
+			w.advance(0)
+		}
+	}
+}
+
+func TestASuspensionDoesNotChangeWhatMaxDepthLetsIntoAFrontierThatHasSpilled(t *testing.T) {
+	for _, length := range []time.Duration{0, 24 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			w := graphWeb(t, 3, twoWays())
+			w.spill()
+			w.status = func(url string, at time.Duration) int {
+				return statusIf(strings.HasSuffix(url, "/1") && at < length+time.Minute, 429)
+			}
+			for len(w.p.depths.held) == 0 && w.ending == nil {
+				w.tick()
+			}
+			w.suspend(length)
+			if w.crawl(length + time.Hour); w.archived()["http://h0.test/5"] == 0 {
+				t.Errorf("after a suspension of %v, a page within max_depth is missing", length)
+			}
+			w.want(7, 0)
+		})
+	}
 }
 
 // besideASlowPage has a page at depth 1 that takes 40 s, and another host whose pages have 30 links each.

@@ -317,10 +317,14 @@ func (p *Partition) checkEnding(now time.Time) (stopped bool) {
 		return false
 	}
 	ending, _ := p.ending()
-	if ending == wire.Ending_FINISH || ending == wire.Ending_PAUSE || !p.run && p.frontier.Stats().Spilled {
-		p.releaseAllLinks() // so that they are counted, which suspendHeld can do only in a small frontier
+	needsSieve := !p.run && p.frontier.Stats().Spilled // to count the held links for suspendHeld
+	if ending == wire.Ending_FINISH || ending == wire.Ending_PAUSE || needsSieve && p.depths.bytes > maxHeldBytes {
+		p.releaseAllLinks() // so that they are counted
 	}
 	unsieved := p.hurrySieve(ending)
+	if needsSieve && !unsieved {
+		_, unsieved = p.countHeld()
+	}
 	if ending == wire.Ending_KEEP {
 		if !p.stopBy.IsZero() {
 			p.stopBy = time.Time{}

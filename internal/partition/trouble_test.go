@@ -40,6 +40,8 @@ type troubledWeb struct {
 	latencyOf func(url string) time.Duration
 	// everySecond may disturb the crawl, after its commit.
 	everySecond func(at time.Duration)
+	// everyStep follows each step's results, if it is set.
+	everyStep func()
 
 	running []*runningVisit
 	log     []loggedRequest
@@ -91,6 +93,9 @@ func (w *troubledWeb) crawl(limit time.Duration) time.Duration {
 func (w *troubledWeb) tick() {
 	w.advance(step)
 	w.running = slices.DeleteFunc(w.running, w.proceed)
+	if w.everyStep != nil {
+		w.everyStep()
+	}
 	for len(w.running) < 256 {
 		v, _, _ := w.p.Lend(w.now)
 		if v == nil {

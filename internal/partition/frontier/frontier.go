@@ -108,6 +108,7 @@ type spill struct {
 	wanted  *object   // to be downloaded for the loader
 	backlog backlog
 	sweep   sweep
+	tally   *tally // the latest that CountUnseen asked for, until links are added
 
 	loader, siever, merger *job
 	stop                   context.CancelFunc
@@ -196,6 +197,7 @@ func (f *Frontier) Add(from crawl.Entry, links crawl.Links) int64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	before := f.pending + int64(f.backlog.links)
+	f.tally = nil
 	f.add(from, links)
 	f.afterChange()
 	return f.pending + int64(f.backlog.links) - before
@@ -217,24 +219,6 @@ func (f *Frontier) add(from crawl.Entry, links crawl.Links) {
 			f.afterChange()
 		}
 	}
-}
-
-// CountUnseen returns how many URLs Add would admit of some links. A frontier that has spilled cannot tell at once, and counts none.
-func (f *Frontier) CountUnseen(pages []crawl.Links) int64 {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.spilled {
-		return 0
-	}
-	unseen := map[key]struct{}{}
-	for _, links := range pages {
-		for url := range links.All() {
-			if fingerprint := f.hasher.fingerprint(url); !f.young.has(fingerprint) {
-				unseen[fingerprint] = struct{}{}
-			}
-		}
-	}
-	return int64(len(unseen))
 }
 
 // admit numbers and queues a URL that is known to be new. A key of the scope has no item.

@@ -133,3 +133,53 @@ func TestListWithALostPartIsDamaged(t *testing.T) {
 		}
 	})
 }
+
+func TestASpilledFrontierCountsTheLinksThatItWouldAdmitAndAdmitsNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const seeds = 12_000
+		h := listedHolder(t, crawl.ScopeHost, seeds)
+		var links crawl.LinksBuilder
+		for _, url := range []string{
+			"http://site1.example/news/index.html", // a seed
+			"http://site2.example/a", "http://site3.example/a", "http://site4.example/a",
+			"http://elsewhere.example/a", "http://later.example/a",
+		} {
+			hop, _ := h.cfg.Scope.Check(crawl.Entry{Path: "L"}, []byte(url), crawl.HopLink)
+			links.Add([]byte(url), hop)
+		}
+		pages := []crawl.Links{links.Links(), links.Links()}
+		want := func(when string, want int64) {
+			t.Helper()
+			for range 3 { // for the backlog, for the question and for the answer
+				if got, busy := h.CountUnseen(pages); !busy {
+					if got != want {
+						t.Errorf("%s, it counts %d, want %d", when, got, want)
+					}
+					return
+				}
+				rest()
+			}
+			t.Fatalf("%s, it stays busy", when)
+		}
+		rest()
+		h.commit()
+		h.reopen()
+		if len(h.trees[seenTree]) == 0 {
+			t.Fatal("nothing has been flushed")
+		}
+		want("at first", 3)
+		h.find(crawl.HopLink, "http://site2.example/a")
+		want("once one is added", 2)
+		h.Widen("http://later.example/")
+		rest()
+		want("in a wider scope", 3)
+		if h.commit(); h.discovered != seeds+1 {
+			t.Errorf("it has admitted %d URLs", h.discovered)
+		}
+		h.Add(crawl.Entry{URL: "http://from.example/"}, pages[0])
+		want("once all are added", 0)
+		if h.commit(); h.discovered != seeds+1+3 {
+			t.Errorf("it has admitted %d URLs in the end", h.discovered)
+		}
+	})
+}

@@ -48,11 +48,16 @@ func (s *sieve) step(j *job) (time.Duration, error) {
 		flush bool
 		wait  time.Duration
 		batch []*block
+		asked *tally
 	)
 	s.locked(func() {
 		s.sizeRecent()
 		flush = s.needsFlush()
 		if flush {
+			return
+		}
+		if s.tally != nil && !s.tally.answered {
+			asked = s.tally
 			return
 		}
 		wait = s.due(time.Now())
@@ -62,6 +67,9 @@ func (s *sieve) step(j *job) (time.Duration, error) {
 	})
 	if flush {
 		return 0, s.flush(j)
+	}
+	if asked != nil {
+		return 0, s.answer(j, asked)
 	}
 	if wait > 0 {
 		return wait, nil
