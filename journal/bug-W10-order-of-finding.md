@@ -79,7 +79,7 @@ and `TestASpilledFrontierCountsTheLinksThatItWouldAdmitAndAdmitsNone` does so wi
 **Cost.** A suspension takes one more batch of the sieve, of at most 512 KiB of links. If a crawl with lists of seeds is cancelled, its waiting links that are out of scope are not counted as skipped. No format changed.
 
 ## What is left
-The first two cases have tests that are expected to fail. Each fix that we tried left part of its case open, or cost more than it gains.
+All three cases have tests that are expected to fail. Each fix that we tried left part of its case open, or cost more than it gains.
 
 - **A redirect adds no depth,** so its target belongs before the links of its own level (`TestARedirectsTargetHasItsDepthAlthoughALinkFoundItFirst`, and `TestASeedsTargetIsASeedAlthoughItWasSavedBefore` for seeds).
   The last column above mends the first, by holding every page's links until its level is done. But then one seed that hangs stops the links of all the others, `discovered` lags by a level in every such crawl,
@@ -90,5 +90,10 @@ The first two cases have tests that are expected to fail. Each fix that we tried
   With a seed that took 150 s the crawl stood still for two minutes, and missed the page all the same. The second test still failed.
 - **Trouble of over two minutes** (`TestTroubleOfAnyLengthDoesNotChangeWhatMaxDepthLetsIn`). We let links wait for an hour. A crawl with one page that always answers 429 then took 122 minutes where it takes 64,
   since it stood still for the first hour. With a limit on its duration it would lose far more pages than the bug costs.
-- **Crawls that outgrow the bounds.**
+- **Too many waiting links** (`TestAnyNumberOfWaitingLinksDoesNotChangeWhatMaxDepthLetsIn`). Its crawls have a page that takes 40 s, and beside it 20 pages with 50 KB of links each, or one page with 600 KB.
+  We tried to stop fetching in place of letting links go: once 256 KiB of them waited, no host was lent a page deeper than the one that they waited for. That mended neither crawl, since a visit that had begun brought the other 256 KiB.
+  With visits of one page for such hosts it mended the first, which then took 102 s where it takes 62. It did not mend the second, nor one with eight connections and pages of 100 KB, since nobody knows a page's links before it is fetched.
+  It also stopped hosts that were well. Beside one page that always answered 500 or 429, or hung, another host had 221 pages saved after a minute where it has 997, and stood still for 107 s where it does for 26 s to 60 s.
+  And it broke `TestLinksStopWaitingForASlowPageOnceTooManyHave`, so we undid it.
+  We also tried a bound of 4 MiB. That passes the test, but only moves the bound, and each commit writes all waiting links again. A crawl of 700 pages with 2 KB of links each wrote 27 MiB of log where it writes 3.6, so we undid that too.
   Waiting cannot be exact in bounded memory. That takes a depth for each URL in the seen-set, and reading saved pages back from the archive. We have not built that.

@@ -130,6 +130,45 @@ func TestLinksStopWaitingForASlowPageOnceTooManyHave(t *testing.T) {
 	}
 }
 
+// crowdedWeb has a page at depth 1 that takes 40 s, and so many pages at depth 2 with so many links of 1 KB each.
+// All of them link to /near, below which /last is within max_depth only by way of the slow page.
+func crowdedWeb(t *testing.T, pages, linksEach int) *troubledWeb {
+	const slow, near = "http://h0.test/1", "http://h1.test/near"
+	w := newTroubledWeb(t, 1, 0, func(s *crawl.Spec) { s.Scope.MaxDepth = 3 })
+	links := map[string][]string{
+		"http://h0.test/0": {slow, "http://h1.test/"},
+		"http://h1.test/":  numbered("http://h1.test/%d", pages),
+		slow:               {near},
+		near:               {"http://h1.test/last"},
+	}
+	for _, page := range links["http://h1.test/"] {
+		links[page] = append(numbered(page+"/%d/"+strings.Repeat("x", 1000), linksEach), near)
+	}
+	w.site = func(task *wire.Task) *wire.Result { return w.inScope(task, crawl.HopLink, links[task.Url]...) }
+	w.status = func(string, time.Duration) int { return 200 }
+	w.latencyOf = func(url string) time.Duration {
+		if url == slow {
+			return 40 * time.Second
+		}
+		return w.latency
+	}
+	return w
+}
+
+func TestAnyNumberOfWaitingLinksDoesNotChangeWhatMaxDepthLetsIn(t *testing.T) {
+	missed := func(pages, linksEach int) error {
+		w := crowdedWeb(t, pages, linksEach)
+		if w.crawl(time.Hour); w.archived()["http://h1.test/last"] == 0 {
+			return fmt.Errorf("beside %d pages of %d links, a page within max_depth is missing", pages, linksEach)
+		}
+		return nil
+	}
+	if err := missed(20, 10); err != nil {
+		t.Fatal(err) // So few may wait.
+	}
+	knownbug.Shows(t, "W10", errors.Join(missed(20, 50), missed(1, 600)))
+}
+
 // Page 2 redirects to page 3, to which the seed's first link has led before.
 func TestARedirectsTargetHasItsDepthAlthoughALinkFoundItFirst(t *testing.T) {
 	w := graphWeb(t, 2, map[int][]int{0: {1, 2}, 1: {3}, 3: {4}})
