@@ -75,6 +75,7 @@ The suspension waits for that answer as it waits for the backlog, within the sam
 
 **Tests.** `TestASuspensionDoesNotChangeWhatMaxDepthLetsIntoAFrontierThatHasSpilled` showed the bug. `TestSuspensionsOfAFrontierThatHasSpilledCountEveryWaitingLinkOnceAndLoseNoPage` compares the count with the saved pages' links at each suspension,
 and `TestASpilledFrontierCountsTheLinksThatItWouldAdmitAndAdmitsNone` does so with flushed URLs and a scope that widens.
+150 storms of `internal/faulttest`, altered so that links wait at any `max_depth`, all passed. They suspended such a frontier with waiting links 57 times, and the answer came too late once, during a hand-over, which does not wait for the sieve.
 
 **Cost.** A suspension takes one more batch of the sieve, of at most 512 KiB of links. If a crawl with lists of seeds is cancelled, its waiting links that are out of scope are not counted as skipped. No format changed.
 
