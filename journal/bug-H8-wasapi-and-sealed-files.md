@@ -10,3 +10,7 @@ Now every crawl leaves a mark with the time of its last seal when it retires, so
 **The cost.** One more empty object, and its spare, for each crawl. A list without a time still reads all of the tenant's crawls, since WASAPI's `count` is of all pages (`TestListingAllFilesDoesNotReadEveryOldCrawl`, expected to fail).
 
 **Checked independently,** by review of the marks' bounds in time, and by reading the last hour's crawls again, which fails its test.
+
+**Counted from outside,** on a busy machine, an empty answer beside 1,200 ended crawls once seemed to cost 641 reads where it costs 4. That count takes in every read of the coordinator while the call lasts.
+Six more runs on shared cores noted the objects' names, and two had such a count. In both, the coordinator was already making over 400 reads a second before the call, and none of the reads was of a crawl's record: nearly all were of the mark that proves whose store it is.
+The call itself took 2 s and 4 s then, which we did not trace.
