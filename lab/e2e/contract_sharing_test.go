@@ -136,8 +136,9 @@ func TestContractOfLongRests(t *testing.T) {
 	rests := func(u user, host string, site routes, limit time.Duration) {
 		u.submit(u.web.site(host, site), hasty)
 		eventually(u.T, "it begins", func() bool { return len(u.web.requests(host, "")) > 0 })
-		time.Sleep(limit - time.Second)
+		time.Sleep(limit / 2) // far from both ends of the rest, even if its beginning was noticed late
 		before := len(u.web.requests(host, ""))
+		time.Sleep(time.Until(u.web.requests(host, "")[0].start.Add(limit - time.Second)))
 		eventually(u.T, "the rest ends", func() bool { return len(u.web.requests(host, "")) > before })
 		same(u.T, "requests within the cap", mostAtOnce(u.web.requests(host, "")[before-1:before+1], limit), 1)
 	}

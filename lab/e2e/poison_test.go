@@ -19,12 +19,25 @@ import (
 	"github.com/harborlight/fairshare/lab/web"
 )
 
+// doomed is what a worker logs as it meets the poison. Its death takes seconds, and can come after its lease has ended.
+const doomed = "this worker has met the poison"
+
 // venom is laid over the source, so the real program has no way to be made to crash.
 // It acts on a site's name.
 const venom = `
-import "strings"
+import (
+	"os"
+	"strings"
+	"sync"
+)
 
 var hoard [][]byte
+
+var doom = sync.OnceFunc(func() {
+	if os.Args[1] == "worker" { // a cell shares its log
+		os.Stderr.WriteString("` + doomed + `\n")
+	}
+})
 
 func recurse(n int) int { return recurse(n+1) + 1 }
 
@@ -32,10 +45,13 @@ func venom(url string) {
 	switch {
 	case strings.HasSuffix(url, "/"), strings.HasSuffix(url, "/robots.txt"):
 	case strings.Contains(url, ".overflow.test/"):
+		doom()
 		recurse(0)
 	case strings.Contains(url, ".stray.test/"):
+		doom()
 		go panic("in a goroutine that nobody guards")
 	case strings.Contains(url, ".glutton.test/"):
+		doom()
 		for {
 			hoard = append(hoard, []byte(strings.Repeat("x", 1<<16)))
 		}
@@ -80,7 +96,7 @@ func TestPoison(t *testing.T) {
 			innocents := s.startInnocents()
 			poison := s.submit(c.site)
 			s.awaitPause(poison, "crashed_worker")
-			deaths := s.deaths()
+			deaths, poisoned := s.deaths(), s.logged(doomed)
 			if deaths < 2 {
 				s.Errorf("paused after %d deaths", deaths)
 			}
@@ -88,7 +104,8 @@ func TestPoison(t *testing.T) {
 			// Its user may try again, at no cost to the others.
 			s.call("POST", "/v1/crawls/"+poison+"/resume", "")
 			s.awaitPause(poison, "crashed_worker")
-			if s.wantProgress(innocents); s.deaths() != deaths {
+			s.await("the poisoned workers have died", func() bool { return s.deaths() >= poisoned })
+			if s.wantProgress(innocents); s.deaths() != max(deaths, poisoned) || s.logged(doomed) != poisoned {
 				s.Error("a known poison killed another worker")
 			}
 		})

@@ -1,0 +1,22 @@
+# e2e 3: two tests of real clusters depended on being on time
+
+Both causes were in the tests.
+
+## A worker that was slow to die
+**How it showed.** On swamped cores, `TestPoison/overflow is paused alone on 3` said that a known poison had killed another worker. That was seen again in 2 of 8 clusters that shared two busy cores. Four others there ran out of the test's 90 s.
+
+**The cause.** A worker takes seconds to die of a stack overflow, and on such cores longer than its lease. The crawl then moves on, kills two other workers and a cell, and is paused, all before the first worker has exited.
+The test counted the deaths at the pause, and laid the late one to the crawl's resumption.
+
+**The fix.** The planted poison now logs each worker that it strikes. The test waits for those to die, allows no other death, and also allows no worker to be struck after the pause.
+
+**What shows it.** With the first worker that is struck frozen until the pause, the old test failed 3 times of 3, and the new one passed 3 times of 3. It still fails if a resumed crawl is run outside a cell.
+
+## A rest that was noticed late
+**How it showed.** It was found by reading. With 1.5 s of delay after the submission, `TestContractOfLongRests` gave up waiting until the rest ended.
+
+**The cause.** It counted the requests 59 s after it had *noticed* the first. If it was a second late, the count included the request that ended the rest, and it then waited 45 s for one that was a minute away.
+
+**The fix.** It counts halfway through the rest, and takes the rest's end from the time of the first request. The same delay now does no harm.
+
+**The cost** is none.
