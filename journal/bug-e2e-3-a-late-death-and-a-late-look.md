@@ -20,3 +20,7 @@ The test counted the deaths at the pause, and laid the late one to the crawl's r
 **The fix.** It counts halfway through the rest, and takes the rest's end from the time of the first request. The same delay now does no harm.
 
 **The cost** is none.
+
+## Swamped cores
+With two to three times CI's load on each core, other tests of `lab/e2e` ran out of their 45 s: clauses of `TestContractOfGateways`, `TestContractOfDetails` and `TestContractOfDamage`. Two of `TestContractOfUpgrading` got a 503 just after a restart.
+None of that was seen at CI's own load, but its lane was saturated for over a minute. `.ci/run` now runs half as many of these tests at once, which takes about two minutes longer. No test's limits or workload changed.
