@@ -19,4 +19,7 @@ was 248 to 281. The gate divides time, in turns of up to 32 requests, and the wi
 
 **`wasapi-client`** failed wherever `TMPDIR` had a longer name than `/tmp`, since the path of its socket grew too long. It now gets a short one.
 
+**`TestLostAnswersMakeOneCrawl`** counted three lost answers, and not two, in 2 of 8 runs in which its process was stopped again and again. A call that takes over half a second is rightly begun at the next coordinator too.
+The test's sound coordinator now answers only after two losses. That the next call goes straight to it is checked on a simulated clock, by `TestACallGoesWhereTheLastSucceeded`.
+
 **The cost** is half a minute more for one clause, which runs beside the others.

@@ -45,11 +45,23 @@ func TestLostAnswersMakeOneCrawl(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t)
 	var lost atomic.Int64
+	twoLost := make(chan struct{})
 	deaf := faulty(t, cluster, func(*http.Response) error {
-		lost.Add(1)
+		if lost.Add(1) == 2 {
+			close(twoLost)
+		}
 		return errors.New("lost")
 	})
-	c := connect(t, cluster.Token, dead, deaf, deaf, cluster.URL)
+	// A slow call is also begun at the next coordinator, and must not overtake the losses.
+	well := faulty(t, cluster, func(r *http.Response) error {
+		select {
+		case <-twoLost:
+			return nil
+		case <-r.Request.Context().Done():
+			return r.Request.Context().Err()
+		}
+	})
+	c := connect(t, cluster.Token, dead, deaf, deaf, well)
 	made, err := c.CreateCrawl(t.Context(), localtest.Hasty(localtest.Seed("a.test", 3)))
 	if err != nil {
 		t.Fatal(err)
@@ -57,9 +69,6 @@ func TestLostAnswersMakeOneCrawl(t *testing.T) {
 	page, err := c.ListCrawls(t.Context(), api.CrawlQuery{Limit: 10})
 	if err != nil || len(page.Crawls) != 1 || page.Crawls[0].ID != made.ID {
 		t.Errorf("the cluster has %d crawls, want only %s: %v", len(page.Crawls), made.ID, err)
-	}
-	if lost.Load() != 2 {
-		t.Errorf("%d answers were lost, want 2: the second call should go where the first succeeded", lost.Load())
 	}
 }
 

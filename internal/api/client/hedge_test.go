@@ -14,16 +14,21 @@ import (
 	"github.com/harborlight/fairshare/internal/api/client"
 )
 
-// scripted answers as each coordinator's name says, and notes the keys that it is sent.
+// scripted answers as each coordinator's name says, and notes the keys that it is sent and who is asked.
 type scripted struct {
-	mu   sync.Mutex
-	keys map[string]bool
+	mu    sync.Mutex
+	keys  map[string]bool
+	asked []string
 }
 
 func (s *scripted) RoundTrip(r *http.Request) (*http.Response, error) {
 	s.mu.Lock()
 	s.keys[r.Header.Get("Idempotency-Key")] = true
+	s.asked = append(s.asked, r.URL.Host)
 	s.mu.Unlock()
+	if r.URL.Host == "deaf" {
+		return nil, io.ErrUnexpectedEOF
+	}
 	status := http.StatusCreated
 	if r.URL.Host == "refusing" {
 		status = http.StatusTooManyRequests
@@ -34,6 +39,22 @@ func (s *scripted) RoundTrip(r *http.Request) (*http.Response, error) {
 	case <-r.Context().Done():
 		return nil, r.Context().Err()
 	}
+}
+
+func TestACallGoesWhereTheLastSucceeded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := &scripted{keys: map[string]bool{}}
+		c, _ := client.New(client.Config{URLs: []string{"http://deaf", "http://deaf", "http://well"}, HTTP: &http.Client{Transport: network}})
+		if _, err := c.CreateCrawl(t.Context(), api.CrawlRequest{}); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := c.ListCrawls(t.Context(), api.CrawlQuery{Limit: 10}); err != nil {
+			t.Fatal(err)
+		}
+		if got, want := strings.Join(network.asked, " "), "deaf deaf well well"; got != want {
+			t.Errorf("the two calls asked %q, want %q", got, want)
+		}
+	})
 }
 
 func TestNewCrawlDoesNotWaitForASilentCoordinator(t *testing.T) {
