@@ -21,6 +21,8 @@ import (
 	"os/exec"
 	"time"
 
+	"github.com/chromedp/cdproto/cdp"
+
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
@@ -111,6 +113,7 @@ type Browser struct {
 	config Config
 	jail   *jail // nil after a render that left it in doubt
 	tools  *devTools
+	ended  []cdp.FrameID // of the latest renders, whose requests may still arrive
 }
 
 // Start launches a browser and checks that it is contained. Otherwise the error is ErrBroken, and says why.

@@ -17,6 +17,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto"
+	"github.com/chromedp/cdproto/cdp"
+
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/web/links"
@@ -412,4 +415,27 @@ func TestAPageCannotRunManyThreads(t *testing.T) {
 		breach = errors.New("it started 32")
 	}
 	knownbug.MayShow(t, "S5 (a page's threads)", breach)
+}
+
+func TestALateRequestOfOnePageIsNotTheNextPagesMiss(t *testing.T) {
+	t.Parallel()
+	b := start(t, Config{})
+	request := func(frame cdp.FrameID, url string) {
+		params := fmt.Sprintf(`{"requestId": "none", "frameId": %q, "resourceType": "Fetch", "request": {"method": "GET", "url": %q}}`, frame, url)
+		b.tools.hear(&cdproto.Message{Method: "Fetch.requestPaused", Params: []byte(params)})
+	}
+	first := newTab(t.Context(), b, Page{URL: home}, scripted(""))
+	first.open()
+	request("inner", home+"early")
+	if err := first.close(); err != nil {
+		t.Fatal(err)
+	}
+	var once sync.Once
+	got, err := b.Render(t.Context(), Page{URL: home, Captured: captured}, archiveFunc{scripted(`get('/api')`), func() error {
+		once.Do(func() { request(first.frame, home+"late"); request("inner", home+"later") })
+		return ErrMissing
+	}})
+	if want := []Miss{{home + "api", true}}; err != nil || !slices.Equal(got.Missed, want) {
+		t.Errorf("the second page missed %v, want %v: %v", got.Missed, want, err)
+	}
 }

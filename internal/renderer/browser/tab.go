@@ -5,7 +5,9 @@ import (
 	_ "embed"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +28,7 @@ import (
 const (
 	maxScreens = 50
 	maxEvents  = 10_000 // requests and dialogs
+	maxEnded   = 1000   // frames of earlier renders that are remembered
 
 	stepTime = 500 * time.Millisecond // on the page's clock
 	maxSteps = 10                     // for one screen
@@ -47,6 +50,7 @@ type tab struct {
 	context cdp.BrowserContextID
 	session target.SessionID
 	frame   cdp.FrameID
+	askers  map[cdp.FrameID]bool // the frames and workers that have made requests
 
 	began   time.Time
 	given   time.Duration // to the page's clock
@@ -64,7 +68,7 @@ type tab struct {
 }
 
 func newTab(ctx context.Context, b *Browser, p Page, archive Archive) *tab {
-	t := &tab{Browser: b, page: p, began: time.Now(), expired: make(chan struct{}, 1)}
+	t := &tab{Browser: b, page: p, askers: map[cdp.FrameID]bool{}, began: time.Now(), expired: make(chan struct{}, 1)}
 	t.ctx, t.stop = context.WithCancelCause(ctx)
 	t.requests = newRequests(p, archive, t.stop)
 	t.cpuBefore, _ = b.jail.usage()
@@ -135,6 +139,9 @@ func (t *tab) close() error {
 	t.stop(nil)
 	t.tasks.Wait()
 	t.tools.listen(nil)
+	t.askers[t.frame] = true
+	delete(t.askers, "")
+	t.ended = slices.AppendSeq(t.ended[max(0, len(t.ended)-maxEnded):], maps.Keys(t.askers))
 	return err
 }
 
@@ -148,7 +155,8 @@ func (t *tab) onEvent(event *cdproto.Message) {
 	switch string(event.Method) {
 	case fetch.RequestPaused.Method:
 		var request request
-		if json.Unmarshal(event.Params, &request) == nil {
+		if json.Unmarshal(event.Params, &request) == nil && !slices.Contains(t.ended, request.FrameID) {
+			t.askers[request.FrameID] = true
 			// Requests are counted in their order, so that each round cuts off the same ones.
 			t.react(t.requests.admit(t.ctx, request, request.FrameID == t.frame, t.tools))
 		}
@@ -248,7 +256,7 @@ func (t *tab) advance(budget time.Duration) {
 		// A request whose answer the page never reads would stop the clock for good.
 		if stalled++; !t.idle() {
 			stalled = 0
-		} else if stalled == 2 {
+		} else if stalled == 2 && len(t.expired) == 0 { // After the budget has run out, nothing would stop the clock again.
 			params.Policy, params.Budget = "advance", nil
 			do(t, t.session, emulation.SetVirtualTimePolicy, params)
 		}
