@@ -152,6 +152,7 @@ Those were known at f72ae09. The rest were found while they were mended, and are
 | real 3 | [Six more ways in which tests failed by chance](bug-real-3-tests-that-failed-by-chance.md) |
 | real 4 | [A test's page cancelled its own request](bug-real-4-a-page-that-cancels-its-own-request.md) |
 | real 5 | [An event was still being handled after its render had ended](bug-real-5-an-event-after-its-render.md) |
+| real 6 | [The dashboard excluded a pattern that had not been entered](bug-real-6-typing-on-in-the-dashboard.md) |
 | review 1 | [A retry of a large crawl that had just ended saved its pages again](bug-review-1-retry-before-sealing.md) |
 | review 2 | [A retry followed its scripts' links to old pages if one lookup failed](bug-review-2-rendered-links-of-a-retry.md) |
 | review 3 | [The warning of damage named no object](bug-review-3-damage-without-a-name.md) |

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -93,14 +94,15 @@ func (b *tab) sees(text string) {
 	localtest.Eventually(b.t, "the page says "+text, func() bool { return strings.Contains(b.js(`document.body.innerText`), text) })
 }
 
-// focus moves the keyboard to the visible control with this text or label.
+// focus moves the keyboard to the visible control with this text or label. It waits
+// while the control's form is busy, since that would ignore the Enter key.
 func (b *tab) focus(label string) {
 	b.t.Helper()
 	localtest.Eventually(b.t, "there is a control called "+label, func() bool {
 		return b.js(`(() => {
 			const scope = [...document.querySelectorAll("dialog[open]")].at(-1) ?? document;
 			const control = [...scope.querySelectorAll("a, button, summary, input, textarea, select")]
-				.find((e) => e.checkVisibility() && (e.labels?.[0] ?? e).textContent === %q);
+				.find((e) => e.checkVisibility() && !e.closest("[aria-busy]") && (e.labels?.[0] ?? e).textContent === %q);
 			control?.focus();
 			control?.select?.();
 			return control === document.activeElement;
@@ -250,6 +252,31 @@ func TestLibrarianArchivesASiteByKeyboard(t *testing.T) {
 		t.Fatal(err)
 	}
 	b.sees("Your token is no longer valid")
+}
+
+func TestTypingOnWhileAnswersAreLateExcludesOnlyWhatWasEntered(t *testing.T) {
+	cluster, b := open(t)
+	c, err := cluster.Operator.CreateCrawl(t.Context(), api.CrawlRequest{Name: new("Gazette"), Seeds: []string{localtest.Seed("a.test", 100_000)}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.signIn(cluster.Token)
+	b.press("Gazette")
+	b.focus("Leave out URLs that match")
+	b.js(`const send = fetch, released = new Promise((resolve) => { window.release = resolve });
+		window.fetch = async (url, request) => {
+			const answer = await send(url, request);
+			window.previewIsHeld ||= url.endsWith("preview");
+			return released.then(() => answer);
+		}; 0`)
+	b.do(chromedp.KeyEvent("/entered/" + kb.Enter))
+	localtest.Eventually(t, "a preview is held back", func() bool { return b.js(`window.previewIsHeld`) == "true" })
+	b.do(chromedp.KeyEvent("x"))
+	b.js(`release()`)
+	b.focus("Remove")
+	if c, err = cluster.Operator.Crawl(t.Context(), c.ID); err != nil || !slices.Equal(c.Scope.Exclude, []string{"/entered/"}) {
+		t.Errorf("it excludes %q: %v", c.Scope.Exclude, err)
+	}
 }
 
 func TestWarningsAreShownInTheListAndOnTheCrawlsPage(t *testing.T) {

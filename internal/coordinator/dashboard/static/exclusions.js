@@ -36,13 +36,14 @@ export function exclusionCard(url, changed, signal) {
     if (text) setTimeout(async () => {
       if (stale.aborted) return;
       const outcome = await call("POST", `${url}/exclusion-preview`, { body: { pattern: text }, signal: stale })
-        .then(describe, (problem) => h("p", { class: "hint" }, `No preview: ${problem.fields[0]?.message ?? problem.message}`));
+        .then(describe, (problem) => h("p", { class: "hint" }, `No preview: ${problem.fields?.[0]?.message ?? problem.message}`));
       if (!stale.aborted) render(preview, outcome);
     }, typingPauseMs);
   }
 
   const excludeForm = form(async (read) => {
-    await edit((all) => [...new Set([...all, read.text("scope.exclude")])]);
+    const entered = read.text("scope.exclude"); // now, since the typing may go on while the list is read
+    await edit((all) => [...new Set([...all, entered])]);
     pattern.value = "";
     typed();
   }, h("div", { class: "inline" },
