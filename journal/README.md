@@ -163,6 +163,7 @@ Those were known at f72ae09. The rest were found while they were mended, and are
 | store 2 | [A backup could miss a file that the store had not witnessed](bug-store-2-files-that-appeared-too-late.md) |
 | store 3 | [Two ways in which an export never came](bug-store-3-exports-that-never-came.md) |
 | store 4 | [A writer failed if it lost the race to make the bucket](bug-store-4-the-race-for-a-new-bucket.md) |
+| store 5 | [Upkeep had to learn twice that a store is uneven](bug-store-5-an-uneven-store-was-learnt-twice.md) |
 | tests 1 | [A seal went on calling the store after a read had failed](bug-tests-1-a-seal-reads-on.md) |
 | tests 2 | [A head that was too long got plain text, and not a problem](bug-tests-2-a-plain-431.md) |
 | tests 3 | [A process with a ledger ended with status 1 if it started a child at the wrong moment](bug-tests-3-a-child-holds-the-log.md) |

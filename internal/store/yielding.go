@@ -33,6 +33,7 @@ type Yielding struct {
 	reserve        int
 	extra          float64        // calls that may be open, beyond one and the reserve
 	reads, deletes latency        // a delete may always take much longer than a read
+	since          time.Time      // when both began to count their calls
 	ended          wait.Broadcast // some call has ended
 }
 
@@ -108,7 +109,14 @@ func (y *Yielding) admit() (pause <-chan time.Time, ended <-chan struct{}, admit
 func (y *Yielding) end(kind *latency, took time.Duration, err error) {
 	y.mu.Lock()
 	defer y.mu.Unlock()
-	if kind.isSlow(time.Now(), took, err == nil) {
+	now := time.Now()
+	if now.Sub(y.since) >= learnAfter {
+		uneven := y.reads.isUneven() || y.deletes.isUneven()
+		y.reads.learn(now, uneven)
+		y.deletes.learn(now, uneven)
+		y.since = now
+	}
+	if kind.isSlow(now, took, err == nil) {
 		y.extra /= 2
 	} else if y.open > int(y.extra)+y.reserve { // a window that is not used proves nothing
 		y.extra = min(y.extra+1/(1+y.extra), maxWindow-1)
@@ -123,19 +131,25 @@ type latency struct {
 	learned      time.Duration // what is usual in its place
 	learnedUntil time.Time
 
-	since       time.Time // these count the calls that have succeeded since then
-	calls, slow int
-	slowTime    time.Duration
+	calls, slow       int // that have succeeded since the count began
+	allTime, slowTime time.Duration
+}
+
+func (l *latency) isUneven() bool { return l.slow >= learnCalls && 4*l.slow >= l.calls }
+
+// learn ends a count. If either kind of call has shown the store to be uneven, both have been spared in vain.
+// Otherwise one quick call of the other kind would have the work wait all over again.
+func (l *latency) learn(now time.Time, storeIsUneven bool) {
+	if l.isUneven() {
+		l.learned, l.learnedUntil = l.slowTime/time.Duration(l.slow), now.Add(learnedFor)
+	} else if storeIsUneven && l.calls >= learnCalls && !now.Before(l.learnedUntil) {
+		l.learned, l.learnedUntil = l.allTime/time.Duration(l.calls), now.Add(learnedFor)
+	}
+	l.calls, l.slow, l.allTime, l.slowTime = 0, 0, 0, 0
 }
 
 // isSlow takes in a call, and reports whether it seems to have stood in a queue.
 func (l *latency) isSlow(now time.Time, took time.Duration, succeeded bool) bool {
-	if now.Sub(l.since) >= learnAfter {
-		if l.slow >= learnCalls && 4*l.slow >= l.calls {
-			l.learned, l.learnedUntil = l.slowTime/time.Duration(l.slow), now.Add(learnedFor)
-		}
-		l.since, l.calls, l.slow, l.slowTime = now, 0, 0, 0
-	}
 	if succeeded && (l.quickest == 0 || took < l.quickest) {
 		l.quickest = max(took, 1)
 	}
@@ -145,7 +159,7 @@ func (l *latency) isSlow(now time.Time, took time.Duration, succeeded bool) bool
 	}
 	slow := took > usual+usual/4+queueing
 	if succeeded {
-		if l.calls++; slow {
+		if l.calls, l.allTime = l.calls+1, l.allTime+took; slow {
 			l.slow, l.slowTime = l.slow+1, l.slowTime+took
 		}
 	}

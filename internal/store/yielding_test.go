@@ -137,3 +137,34 @@ func TestYieldingKeepsUpWithAStoreThatIsOnlyUneven(t *testing.T) {
 		})
 	}
 }
+
+// Reads show at once that the store is uneven. Deletes show it only about when the reads have taught that.
+func TestWhatReadsHaveTaughtOfAnUnevenStoreHoldsForDeletes(t *testing.T) {
+	const slow, period = 150 * time.Millisecond, 3 * time.Minute
+	for _, late := range []time.Duration{80 * time.Second, 95 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			var read, deleted atomic.Bool
+			began, objects := time.Now(), storetest.New()
+			put(t, objects, "kept", nil)
+			y := &store.Yielding{Store: objects.View(func(call storetest.Call) storetest.Fault {
+				if call.Op == storetest.Get && !read.Swap(true) || call.Op == storetest.Delete && time.Since(began) > late && !deleted.Swap(true) {
+					return storetest.Fault{Delay: time.Millisecond}
+				}
+				return storetest.Fault{Delay: slow}
+			})}
+			var callers sync.WaitGroup
+			for range 32 {
+				callers.Go(func() {
+					for time.Since(began) < period {
+						_, _ = store.Read(t.Context(), y, "kept")
+						_ = y.Delete(t.Context(), "garbage")
+					}
+				})
+			}
+			callers.Wait()
+			if stats := objects.Stats(); stats.Gets+stats.Deletes < 8*int(period/slow) {
+				t.Errorf("with one quick delete after %v: %d calls, where one at a time would make %d", late, stats.Gets+stats.Deletes, period/slow)
+			}
+		})
+	}
+}

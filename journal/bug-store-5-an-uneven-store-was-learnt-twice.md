@@ -1,0 +1,14 @@
+# Upkeep had to learn twice that a store is uneven
+
+**How it showed.** `TestYieldingKeepsUpWithAStoreThatIsOnlyUneven` failed in 7 of 201 runs, with about 1,850 calls where it wants 4,800.
+Its dice are seeded, but Go's scheduler decides which call gets which throw.
+
+**The cause.** `store.Yielding` spares a store for 90 s before it takes slow calls for usual, and it learnt that for reads and deletes apart.
+If one kind had its first quick call only late in those 90 s, or after them, its other calls looked slow from then on. Both kinds then waited for another 90 s.
+
+**The fix.** Both kinds count their calls over the same 90 s. If one shows that the store is uneven, the other takes its own mean for usual.
+They are still timed apart. The old test is unchanged.
+
+**What shows it.** `TestWhatReadsHaveTaughtOfAnUnevenStoreHoldsForDeletes` failed in every run without the fix, with the same count.
+
+**The cost.** On an uneven store, the kind of call that is even is judged by its mean for a quarter of an hour, and not by its quickest.
