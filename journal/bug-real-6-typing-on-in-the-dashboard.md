@@ -12,3 +12,6 @@ And a test could press Enter in a form that was still busy, and so ignored it.
 **What shows it.** `TestTypingOnWhileAnswersAreLateExcludesOnlyWhatWasEntered` shows both faults of the page.
 
 **The cost** is none.
+
+**The form for signing in** had the same race: it read its field again after the token had been checked, and kept that. It now reads it once.
+`TestTypingOnWhileSigningInKeepsTheTokenThatWasChecked` failed 3 times of 3 without that fix, and passed 30 times of 30 with it.

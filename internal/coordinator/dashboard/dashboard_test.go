@@ -279,6 +279,21 @@ func TestTypingOnWhileAnswersAreLateExcludesOnlyWhatWasEntered(t *testing.T) {
 	}
 }
 
+func TestTypingOnWhileSigningInKeepsTheTokenThatWasChecked(t *testing.T) {
+	cluster, b := open(t)
+	b.focus("Token")
+	b.js(`const send = fetch, field = document.activeElement;
+		window.fetch = (url, request) => {
+			field.value += "x";
+			return send(url, request);
+		}; 0`)
+	b.do(chromedp.KeyEvent(cluster.Token + kb.Enter))
+	localtest.Eventually(t, "the page has left the form", func() bool { return b.js(`field.isConnected`) == "false" })
+	if b.js(`sessionStorage.getItem("token")`) != cluster.Token {
+		t.Error("it did not keep the token that was entered")
+	}
+}
+
 func TestWarningsAreShownInTheListAndOnTheCrawlsPage(t *testing.T) {
 	cluster, b := open(t)
 	request := localtest.Hasty(localtest.Seed("a.test", 3), "http://a.test/missing?"+strings.Repeat("w", 300))

@@ -63,10 +63,11 @@ function signInPage(notice) {
     h("h1", {}, "Sign in"),
     notice && h("p", { class: "notice" }, notice),
     form(async (read) => {
-      me = await call("GET", "/v1/me", { token: read.text("token") }).catch((problem) => {
+      const entered = read.text("token"); // now, since the typing may go on while it is checked
+      me = await call("GET", "/v1/me", { token: entered }).catch((problem) => {
         throw problem.status === 401 ? new Error("That token is not valid. Check that you copied all of it.") : problem;
       });
-      session.token = read.text("token");
+      session.token = entered;
       navigate();
     },
     field("Token", token, "The cluster’s operator gives you one. After “fairshare up”, the operator’s own is in cluster.json."),
