@@ -15,3 +15,5 @@ And a test could press Enter in a form that was still busy, and so ignored it.
 
 **The form for signing in** had the same race: it read its field again after the token had been checked, and kept that. It now reads it once.
 `TestTypingOnWhileSigningInKeepsTheTokenThatWasChecked` failed 3 times of 3 without that fix, and passed 30 times of 30 with it.
+
+**Checked independently.** The test of exclusions passed 30 times of 30 under the race detector, and shows both faults with the old script. Only the form for signing in also read a field after a wait. `focus` waits longer than it did, and checks no less.

@@ -12,3 +12,5 @@ They are still timed apart. The old test is unchanged.
 **What shows it.** `TestWhatReadsHaveTaughtOfAnUnevenStoreHoldsForDeletes` failed in every run without the fix, with the same count.
 
 **The cost.** On an uneven store, the kind of call that is even is judged by its mean for a quarter of an hour, and not by its quickest.
+
+**Checked independently.** All five tests of `Yielding` passed 1,000 times, and over 360 times with `-race -cpu 1`. In eleven simulated floods of 40 minutes, the queue of a congested store was about as long as before the fix, or up to about two thirds longer at times where deletes were slow or uneven. With and without the fix, a flood that lasts is learnt as usual: ten nodes raise the wait from 0.15 s to between 0.6 and 1 s, and thirty to over 3 s.
