@@ -130,12 +130,12 @@ func (j *jail) usage() (cpu time.Duration, memoryBytes int64) {
 	return cpu, memoryBytes
 }
 
-// busy reports whether any thread is running, or waits for a core or a disk.
+// busy reports whether any thread is running, waits for a core or a disk, or is held by a signal or a debugger.
 func (j *jail) busy() bool {
 	for _, process := range j.processes() {
 		threads, _ := filepath.Glob(process + "/task/*")
 		for _, thread := range threads {
-			if stat := stat(thread); len(stat) > 0 && (stat[0] == "R" || stat[0] == "D") {
+			if stat := stat(thread); len(stat) > 0 && strings.Contains("RDTt", stat[0]) {
 				return true
 			}
 		}

@@ -299,3 +299,25 @@ func TestTheBrowserDiesWithItsParent(t *testing.T) {
 		t.Errorf("the jail lives on: %v", err)
 	}
 }
+
+// Otherwise a render would take a page for finished, or order its clock on, while a signal or a debugger holds the browser.
+func TestAJailWhoseProcessIsStoppedIsBusy(t *testing.T) {
+	t.Parallel()
+	start(t, Config{}).Close()
+	j, err := startJail(allNamespaces, "/bin/sh", []string{"-c", "echo >&4; kill -STOP $$"}, 1<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer j.close()
+	if _, err := j.fromBrowser.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	for !slices.ContainsFunc(j.processes(), func(p string) bool { return strings.HasPrefix(field(read(p, "status"), "State"), "T") }) {
+		time.Sleep(poll)
+	}
+	for range 100 { // At any one look, the jail's first process may be running.
+		if !j.busy() {
+			t.Fatal("it looks idle")
+		}
+	}
+}
