@@ -4,10 +4,19 @@ Both showed in `TestAwkwardPagesConverge` when single threads of the test and it
 
 **A page's late request counted for the next page.** Chromium can report a request after the page's context has been disposed of. The next render took it for its own, and so one crawl could be told to fetch another's URL.
 That happened in 6 of 54 runs of three pages that ask again and again, and in none of 69 after the fix. A browser now remembers the frames of its latest renders, and ignores their requests.
-`TestALateRequestOfOnePageIsNotTheNextPagesMiss` shows it. An inner frame or a worker whose very first request is late is still not recognised.
+`TestALateRequestOfOnePageIsNotTheNextPagesMiss` shows it.
+
+That did not recognise an inner frame or a worker whose very first request is late. So each render now turns interception on for itself, and off when it ends.
+A frame or worker stays tied to the interception under which it began. Its late requests then go to the jail's network, which leads nowhere, and we never hear of them.
+With threads held as above, and no frames remembered, a page that asks without pause left a request to the next in 25 of 1,054 renders before, and in none of 1,032 after.
+`TestALateFirstRequestOfAFrameOrWorkerIsNotTheNextPagesMiss` shows it. The frames are still remembered, since Chromium does not promise that tie.
 
 **A page's clock ran away.** When a page seems idle and its clock stands still, we order the clock on, and name no new budget. If the old budget had run out while we looked, nothing stopped the clock again.
 A page that polls then lived through minutes, and missed URLs that it should never have asked for. The order is no longer given once the budget has run out.
 `TestAClockWhoseBudgetHasJustRunOutIsNotOrderedOn` shows it.
 
-**What remains.** A browser that is stopped by a signal or a debugger looks idle, unlike one that waits for a core or a disk. Its clock can then still run away, and a frame can be left too early.
+**A stopped browser looked idle.** A thread that a signal or a debugger held did not count as busy, unlike one that waits for a core or a disk. The page's clock could then run away, and a frame could be left too early.
+It now counts as busy. That cannot stall a renderer, since a render's limit on time still holds. `TestAJailWhoseProcessIsStoppedIsBusy` shows it.
+
+**Checked independently:** the first two fixes were read by someone who did not write them, and their tests passed 200 times on busy cores and 200 times with the race detector.
+That check led to the interception for each render and to the fix for a stopped browser, which only their tests and the counts above have checked.

@@ -192,6 +192,7 @@ func (b *Browser) Render(ctx context.Context, page Page, archive Archive) (Resul
 		}
 	}
 	t := newTab(ctx, b, page, archive)
+	t.intercept()
 	t.open()
 	t.load()
 	t.harvest()

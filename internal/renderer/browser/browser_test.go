@@ -14,11 +14,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/chromedp/cdproto"
 	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/target"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
@@ -433,6 +435,39 @@ func TestALateRequestOfOnePageIsNotTheNextPagesMiss(t *testing.T) {
 	var once sync.Once
 	got, err := b.Render(t.Context(), Page{URL: home, Captured: captured}, archiveFunc{scripted(`get('/api')`), func() error {
 		once.Do(func() { request(first.frame, home+"late"); request("inner", home+"later") })
+		return ErrMissing
+	}})
+	if want := []Miss{{home + "api", true}}; err != nil || !slices.Equal(got.Missed, want) {
+		t.Errorf("the second page missed %v, want %v: %v", got.Missed, want, err)
+	}
+}
+
+// The first page is spared when its render ends, so that the test decides how late its frame and its worker ask.
+func TestALateFirstRequestOfAFrameOrWorkerIsNotTheNextPagesMiss(t *testing.T) {
+	t.Parallel()
+	b := start(t, Config{})
+	first := newTab(t.Context(), b, Page{}, scripted(""))
+	first.intercept()
+	first.open()
+	run := func(script string) {
+		var reply struct{ Result struct{ Value string } }
+		params := map[string]any{"expression": script + `.then(() => 'done')`, "awaitPromise": true}
+		if err := b.tools.call(t.Context(), first.session, "Runtime.evaluate", params, &reply); err != nil || reply.Result.Value != "done" {
+			t.Errorf("%s: %v, %v", script, reply, err)
+		}
+	}
+	run(`new Promise(onload => document.documentElement.append(Object.assign(document.createElement('iframe'), {srcdoc: 'x', onload})))`)
+	run(`var frame = frames[0], code = 'onmessage = e => fetch(e.data).finally(() => postMessage(0)); postMessage(0)',
+		worker = new frame.Worker(URL.createObjectURL(new Blob([code]))), answer = () => new Promise(r => worker.onmessage = r); answer()`)
+	first.context = do(first, "", target.CreateBrowserContext, target.CreateBrowserContextParams{}).BrowserContextID
+	if err := first.close(); err != nil {
+		t.Fatal(err)
+	}
+	var asked atomic.Bool
+	got, err := b.Render(t.Context(), Page{URL: home, Captured: captured}, archiveFunc{scripted(`get('/api')`), func() error {
+		if !asked.Swap(true) {
+			run(`worker.postMessage('https://first.test/worker'); Promise.allSettled([answer(), frame.fetch('https://first.test/frame')])`)
+		}
 		return ErrMissing
 	}})
 	if want := []Miss{{home + "api", true}}; err != nil || !slices.Equal(got.Missed, want) {

@@ -113,7 +113,7 @@ func (t *tab) measure() (cpu time.Duration, memoryBytes int64) {
 	return cpu, memoryBytes
 }
 
-// intercept has the browser ask us for whatever any page, frame or worker requests from now on.
+// intercept has the browser ask us for whatever any page, frame or worker requests, until the render ends.
 func (t *tab) intercept() { do(t, "", fetch.Enable, fetch.EnableParams{}) }
 
 // open makes a blank tab, in a browser context that shares no cookies, storage, cache or process with any other.
@@ -128,6 +128,8 @@ func (t *tab) open() {
 // close ends the render, and returns why it failed. If it did, the jail is dead or dying.
 func (t *tab) close() error {
 	do(t, "", target.DisposeBrowserContext, target.DisposeBrowserContextParams{BrowserContextID: t.context})
+	// Requests of the page may still be on their way. They belong to this interception, so the next render hears none of them.
+	do(t, "", fetch.Disable, cdp.Empty{})
 	t.mu.Lock()
 	t.closed = true
 	t.mu.Unlock()
