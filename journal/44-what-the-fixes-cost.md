@@ -21,6 +21,8 @@ Neither workload shows the cost of HTTPS, S3 or deduplication:
 - An upload of 256 KiB to a small Ceph takes 7 to 9 ms, where it took 6, since the store must prove whose it is (L3).
 - A revisit first reads its original (store 1). That was not timed.
 - With a `max_depth` below 20, links wait for shallower pages. Simulated crawls take 7% to 9% longer, and a fast host can wait two minutes for a slow one (W10).
+- Suspending a crawl that has outgrown its memory takes one more batch of its sieve while links wait (W10).
+- Each render sends its browser two more commands, which was not timed (tests 6).
 - An idle coordinator reads from the store every second, where it did every five, and each such check reads three small objects (L1).
 
 ## Availability
@@ -34,6 +36,7 @@ Neither workload shows the cost of HTTPS, S3 or deduplication:
 - A coordinator that has just restarted answers 503 for the list of running crawls while the store lacks a finish, and a schedule's next run waits for that too (ledger 13).
 - A retry waits for as long as its old crawl's index cannot be read (H11).
 - A webhook that has refused an event for a minute gets other crawls' events out of order (H11).
+- A browser that always hangs at its start is reported after 75 s, where it was 60 (tests 5).
 - The API no longer offers HTTP/2, and it paces its answers to callers without a token (S1, S5).
 
 ## Formats

@@ -13,7 +13,7 @@ With threads held as above, and no frames remembered, a page that asks without p
 
 **A page's clock ran away.** When a page seems idle and its clock stands still, we order the clock on, and name no new budget. If the old budget had run out while we looked, nothing stopped the clock again.
 A page that polls then lived through minutes, and missed URLs that it should never have asked for. The order is no longer given once the budget has run out.
-`TestAClockWhoseBudgetHasJustRunOutIsNotOrderedOn` shows it.
+`TestAClockWhoseBudgetHasJustRunOutIsNotOrderedOn` shows it. In theory the budget can still run out between our last look and the order, which we have never seen.
 
 **A stopped browser looked idle.** A thread that a signal or a debugger held did not count as busy, unlike one that waits for a core or a disk. The page's clock could then run away, and a frame could be left too early.
 It now counts as busy. That cannot stall a renderer, since a render's limit on time still holds. `TestAJailWhoseProcessIsStoppedIsBusy` shows it.
