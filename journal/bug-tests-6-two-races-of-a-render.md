@@ -19,4 +19,7 @@ A page that polls then lived through minutes, and missed URLs that it should nev
 It now counts as busy. That cannot stall a renderer, since a render's limit on time still holds. `TestAJailWhoseProcessIsStoppedIsBusy` shows it.
 
 **Checked independently:** the first two fixes were read by someone who did not write them, and their tests passed 200 times on busy cores and 200 times with the race detector.
-That check led to the interception for each render and to the fix for a stopped browser, which only their tests and the counts above have checked.
+That check led to the interception for each render and to the fix for a stopped browser. Someone who wrote neither then checked those two, and found no fault.
+Their tests passed 200 times on busy cores and 100 times with the race detector, and failed 10 times of 10 without the fixes. The whole package passed 30 times, and 19 times with the race detector and `-short`.
+In 120 renders, 60 in a row in each of two browsers, every render heard its own page, frames, workers, shared worker and service worker, and nothing of an earlier page.
+With each of four kinds of the browser's processes stopped in mid-render, the render ended at its limit on time, and the next one worked. The counts with held threads were not repeated.
