@@ -14,3 +14,17 @@ They are still timed apart. The old test is unchanged.
 **The cost.** On an uneven store, the kind of call that is even is judged by its mean for a quarter of an hour, and not by its quickest.
 
 **Checked independently.** All five tests of `Yielding` passed 1,000 times, and over 360 times with `-race -cpu 1`. In eleven simulated floods of 40 minutes, the queue of a congested store was about as long as before the fix, or up to about two thirds longer at times where deletes were slow or uneven. With and without the fix, a flood that lasts is learnt as usual: ten nodes raise the wait from 0.15 s to between 0.6 and 1 s, and thirty to over 3 s.
+
+## What stays open
+**A flood that lasts is learnt as usual** (`TestYieldingDoesNotTakeALastingFloodForUsual`, expected to fail). Ten nodes flood a store that serves 100 calls a second.
+An urgent call waits for 0.5 s after five minutes, 1.1 s after fourteen, and 1.4 s after forty. The bound is 0.3 s, which holds in the first minute.
+A node that is down to one call cannot tell the others' queue from a store that has become slower. It learns that wait and sends more, and the others then learn the longer one.
+
+Two fixes were built, and neither was kept.
+
+| a node learns a longer time | the wait after 40 minutes | what else |
+|---|---|---|
+| only once the last has expired | 0.63 s, though under 0.3 s after 5, 8 and 14 minutes | A store that slowed to 150 ms, and then to 400 ms, got 812 deletes in the next five minutes in place of 11,838. That is [H10](bug-H10-collection-fell-behind.md) again |
+| also earlier, if nine calls in ten are slow | 0.63 s | It was not tried on that store |
+
+The nodes' quarters of an hour do not end together, so each learns anew from the queue that the others keep up. A fix needs them to spare the store at the same time, which the leader would have to arrange.

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // A queueingStore serves deletes in order of arrival, at a limited rate.
@@ -29,14 +31,14 @@ func (s *queueingStore) Delete(context.Context, string) error {
 	return nil
 }
 
-// flood has ten nodes, which begin a gap apart, send all they can for a minute. The later
+// flood has ten nodes, which begin a gap apart, send all they can for a period. The later
 // ones never see the store idle. It returns how long an urgent call then takes.
-func flood(t *testing.T, s *queueingStore, gap time.Duration) time.Duration {
+func flood(t *testing.T, s *queueingStore, gap, period time.Duration) time.Duration {
 	ctx, stop := context.WithCancel(t.Context())
 	var callers sync.WaitGroup
 	defer callers.Wait()
 	defer stop()
-	end := time.Now().Add(time.Minute)
+	end := time.Now().Add(period)
 	for range 10 {
 		y := &store.Yielding{Store: s}
 		for range 16 {
@@ -58,12 +60,12 @@ func TestYieldingWorkUsesTheStoreWithoutFillingItsQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, gap := range []time.Duration{0, time.Millisecond, 100 * time.Millisecond, time.Second, 5 * time.Second} {
 			busy := &queueingStore{limiter: rate.NewLimiter(100, 1), latency: time.Millisecond}
-			if wait := flood(t, busy, gap); wait > 300*time.Millisecond || busy.served.Load() < 5900 {
+			if wait := flood(t, busy, gap, time.Minute); wait > 300*time.Millisecond || busy.served.Load() < 5900 {
 				t.Errorf("nodes %v apart: a busy store served %d of 6000, and an urgent call in %v", gap, busy.served.Load(), wait)
 			}
 		}
 		far := &queueingStore{limiter: rate.NewLimiter(rate.Inf, 1), latency: time.Second}
-		if flood(t, far, 0); far.served.Load() < 7000 {
+		if flood(t, far, 0, time.Minute); far.served.Load() < 7000 {
 			t.Errorf("a store that is only far away served %d of 9600", far.served.Load())
 		}
 	})
@@ -167,4 +169,16 @@ func TestWhatReadsHaveTaughtOfAnUnevenStoreHoldsForDeletes(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Ten nodes with one call each keep an urgent call waiting for 0.1 s. The bound is that of a flood which lasts a minute.
+func TestYieldingDoesNotTakeALastingFloodForUsual(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		busy := &queueingStore{limiter: rate.NewLimiter(100, 1), latency: time.Millisecond}
+		var breach error
+		if wait := flood(t, busy, 5*time.Second, 40*time.Minute); wait > 300*time.Millisecond {
+			breach = fmt.Errorf("after 40 minutes an urgent call took %v", wait)
+		}
+		knownbug.Shows(t, "store 5 (a lasting flood is learnt as usual)", breach)
+	})
 }
