@@ -17,10 +17,20 @@ With 100,000 events of one crawl that took 7 ms, ten times a second for each of 
 once over 2,000 are set aside, and every 5 s at worst (`TestTheLedgerIsSearchedLessOftenTheMoreEventsAreSetAside`).
 That test fails with the rest undone. In a further check, 2,000 events passed 20,000 that were set aside within a minute, and all of those came in order once the receiver took them.
 
-## What stays open
-Neither of these was built. Both were weighed on paper.
+## Events beyond 100,000 were dropped
+**How it showed.** A tenant whose receiver was dead for long lost its oldest events, although each is promised at least once. They were only counted, in `dropped`.
 
-- **Beyond 100,000 undelivered events, a tenant's oldest are dropped,** and counted in `dropped`. A receiver can be dead for ever, so with a bounded ledger either events go, or changes of state stop.
-  Refusing the tenant's new crawls would let one forgotten webhook cost it scheduled runs, whose pages cannot be fetched later, whereas a crawl's state can still be read. Moving old events to the store would mend it, but needs a second queue with its own recovery.
+**The cause.** A receiver can be dead for ever, so with a bounded ledger either events go, or changes of state stop. We had chosen the first.
+
+**The fix.** Now the tenant waits, as at its other bounds. Beyond 100,000 events, admission refuses its new and resumed crawls with a 429 that names the webhooks. It can still suspend, cancel and delete, and its running crawls go on.
+Other tenants can have a crawl sent back to the queue any number of times, so beyond 200,000 its queued crawls do not start either. Each crawl then has only a few changes of state left.
+
+**Tests.** `TestATenantsWebhooksAndEventsAreBounded` and `TestQueuedCrawlsWaitWhileTheirTenantHasFarTooManyEvents`. Both fail without the fix.
+
+**The cost.** A forgotten webhook that wants every event stops its tenant's new crawls after about 50,000 of them. That includes scheduled runs, which stay due and say why, until the receiver is mended or the webhook is deleted.
+A tenant that is at the bound when the cluster is upgraded meets that at once. One that keeps making more events than its 20 requests a second can carry is in the end held to that rate.
+A tenant's events can take twice the memory. Moving old ones to the store would spare tenants all this, but needs a second queue with its own recovery.
+
+## What stays open
 - **A change of the cluster's secret stops all webhooks.** Their secrets are encrypted with a key from the old one, so that [workers cannot read them](../docs/promises.md#schedules-and-webhooks). Nothing can sign without that key.
   A fix needs the operator to give the old secret too, which would be a new setting. `last_error` says what happened, and the events wait.

@@ -21,7 +21,7 @@ type Webhook struct {
 	Secret    string    `json:"secret,omitzero" doc:"Verifies signatures, with any Standard Webhooks library. It is shown only when the webhook is made."`
 	CreatedAt time.Time `json:"created_at"`
 	Pending   int       `json:"pending" doc:"Events that it has yet to receive."`
-	Dropped   int64     `json:"dropped" doc:"Events that it will never receive, since the tenant had too many pending."`
+	Dropped   int64     `json:"dropped" doc:"Events that an older release gave up, since the tenant had too many pending."`
 	LastError *string   `json:"last_error" doc:"Why the last try failed, or null if it did not."`
 }
 

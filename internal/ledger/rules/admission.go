@@ -161,6 +161,9 @@ func (t *Tx) Admit(admit func(*Admission)) {
 }
 
 func (s *State) tenantRoom(tenant string) int {
+	if s.waitsForWebhooks(tenant) {
+		return 0
+	}
 	limits := s.tenants[tenant].GetLimits()
 	if limits == nil || limits.MaxRunning == nil {
 		return math.MaxInt32
@@ -185,6 +188,9 @@ func (a *Admission) account(tenant string) *account {
 // the first round in which its tenant has none.
 func (a *Admission) enter(id string, record *wire.CrawlRecord, head *wire.Head) error {
 	if err := a.checkQuota(record.Tenant); err != nil {
+		return err
+	}
+	if err := a.checkEvents(record.Tenant); err != nil {
 		return err
 	}
 	acc := a.account(record.Tenant)

@@ -272,7 +272,7 @@ func (s *State) applyOne(now time.Time, c *change) {
 	case keyWebhookStatus:
 		setOrDelete(s.webhooks.statuses, c.name, as[wire.WebhookStatus](c))
 	case keyEvent:
-		s.webhooks.setEvent(c.name, as[wire.Event](c))
+		s.applyEvent(c.name, as[wire.Event](c))
 	case keyFile:
 		s.setFile(c.Key, as[wire.SealedFile](c))
 	case keyLease:

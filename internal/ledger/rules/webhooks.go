@@ -15,8 +15,18 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// What one tenant may have. An event takes about 500 bytes of memory.
-const maxWebhooks, maxEvents = 10, 100_000
+// What one tenant may have. An event takes about 500 bytes of memory, and none is given up.
+const (
+	maxWebhooks = 10
+	// Beyond maxEvents the tenant can submit and resume no crawl. Those that it has go on.
+	maxEvents = 100_000
+	// Beyond maxEventsToStart its queued crawls wait too, since a crawl can be sent back to the queue any number of times.
+	// Each crawl then has only a few changes of state left.
+	maxEventsToStart = 2 * maxEvents
+)
+
+var errTooManyEvents = fmt.Errorf("%w: over %d events wait for the tenant's webhooks; "+
+	"mend the receiver of each webhook that has many pending, or delete that webhook", ErrRefused, maxEvents)
 
 // ErrNoWebhook is the ErrNotFound of webhooks.
 var ErrNoWebhook = fmt.Errorf("webhook %w", ErrNotFound)
@@ -75,6 +85,27 @@ func (s *webhookState) setEvent(name string, event *wire.Event) {
 		s.ofCrawl.edit(old.Crawl, name, (*sortedSet).remove)
 	}
 	setOrDelete(s.events, name, event)
+}
+
+// applyEvent tells the leader when a tenant's queued crawls need wait no longer.
+func (s *State) applyEvent(name string, event *wire.Event) {
+	tenant := s.webhooks.events[name].GetTenant()
+	waited := s.waitsForWebhooks(tenant)
+	if s.webhooks.setEvent(name, event); waited && !s.waitsForWebhooks(tenant) {
+		s.roomChanged.Fire()
+	}
+}
+
+func (s *State) waitsForWebhooks(tenant string) bool {
+	return len(s.webhooks.owed[tenant]) > maxEventsToStart
+}
+
+// checkEvents refuses a tenant whose webhooks are too far behind. Writes in flight may pass the bound by a little.
+func (s *State) checkEvents(tenant string) error {
+	if len(s.webhooks.owed[tenant]) > maxEvents {
+		return errTooManyEvents
+	}
+	return nil
 }
 
 // Webhook describes a webhook of any tenant.
@@ -191,19 +222,19 @@ func (s *State) EventsExcept(hook string, crawls []string) (events []*wire.Event
 // NoteDelivery records that a webhook has received some events, and why it did not receive the next, if it was tried.
 func (t *Tx) NoteDelivery(id string, received []*wire.Event, failure string) {
 	for _, event := range received {
-		t.release(eventName(event), func(waiting string) bool { return waiting == id })
+		t.release(eventName(event), id)
 	}
 	t.editStatus(id, func(status *wire.WebhookStatus) { status.Error = failure })
 }
 
-// release takes some webhooks from those that an event waits for.
-func (t *Tx) release(name string, released func(hook string) bool) {
+// release takes a webhook from those that an event waits for.
+func (t *Tx) release(name, hook string) {
 	t.depend(keyEvent + name)
 	if t.webhooks.events[name] == nil {
 		return
 	}
 	event := proto.CloneOf(t.webhooks.events[name])
-	if event.Waiting = slices.DeleteFunc(event.Waiting, released); len(event.Waiting) > 0 {
+	if event.Waiting = slices.DeleteFunc(event.Waiting, func(id string) bool { return id == hook }); len(event.Waiting) > 0 {
 		t.put(keyEvent+name, event)
 	} else {
 		t.delete(keyEvent + name)
@@ -225,24 +256,8 @@ func (t *Tx) editStatus(id string, edit func(*wire.WebhookStatus)) {
 	}
 }
 
-// DropEvents forgets some of the oldest events of a tenant that has too many, or else some of a deleted webhook's.
+// DropEvents forgets some of a deleted webhook's events.
 func (t *Tx) DropEvents() {
-	for _, names := range t.webhooks.owed {
-		if len(names) <= maxEvents {
-			continue
-		}
-		dropped := map[string]int64{}
-		for _, name := range names[:min(len(names)-maxEvents, KeysPerTxn)] {
-			t.release(name, func(hook string) bool {
-				dropped[hook]++
-				return true
-			})
-		}
-		for id, n := range dropped {
-			t.editStatus(id, func(status *wire.WebhookStatus) { status.Dropped += n })
-		}
-		return
-	}
 	for id := range t.webhooks.waiting {
 		if _, exists := t.webhooks.byID[id]; !exists {
 			t.NoteDelivery(id, t.Events(id), "")

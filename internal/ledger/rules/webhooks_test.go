@@ -3,14 +3,16 @@ package rules_test
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -61,6 +63,28 @@ func TestEventsOutlastTheirCrawlAndWaitForEachWebhookThatWantsThem(t *testing.T)
 	b.wantEvents("ends", "[]")
 }
 
+// addBacklog adds old events until so many of a tenant's wait for a webhook.
+func (b *book) addBacklog(tenant, hook string, events int) {
+	var backlog kv.Txn
+	for n := b.pending(hook); n < events; n++ {
+		value, err := proto.Marshal(&wire.Event{Tenant: tenant, Crawl: "old", At: int64(n), Waiting: []string{hook}})
+		b.check(err)
+		backlog.Then = append(backlog.Then, kv.Write{Key: fmt.Sprintf("event/%016xold-00000000", n), Value: value})
+	}
+	b.write(backlog)
+}
+
+// pending is how many events wait for a webhook, of which none may have been dropped.
+func (b *book) pending(id string) int {
+	b.Helper()
+	b.do((*rules.Tx).DropEvents)
+	hook, err := b.Webhook(id)
+	if err != nil || hook.Status.GetDropped() > 0 {
+		b.Fatalf("the status of %s is %v: %v", id, hook.Status, err)
+	}
+	return hook.Pending
+}
+
 func TestATenantsWebhooksAndEventsAreBounded(t *testing.T) {
 	b := newBookOfTenants(t, 10, nil)
 	for n := range 11 {
@@ -68,25 +92,67 @@ func TestATenantsWebhooksAndEventsAreBounded(t *testing.T) {
 			t.Errorf("webhook %d: %v", n, err)
 		}
 	}
-	var backlog kv.Txn
-	value, err := proto.Marshal(&wire.Event{Tenant: "library", Waiting: []string{"0"}})
-	b.check(err)
-	for n := range 100_000 {
-		backlog.Then = append(backlog.Then, kv.Write{Key: fmt.Sprintf("event/%016x", n), Value: value})
-	}
-	b.write(backlog)
+	b.addBacklog("library", "0", 100_000)
 	b.env.Now = b.env.Now.Add(time.Second)
-	b.submit("library")
-	b.do((*rules.Tx).DropEvents)
-	if dead, err := b.Webhook("0"); err != nil || dead.Pending != 100_000 || dead.Status.GetDropped() != 1 {
-		t.Errorf("%d events are pending, and the status is %v: %v", dead.Pending, dead.Status, err)
+	id := b.submit("library")
+	if n := b.pending("0"); n != 100_001 {
+		t.Errorf("%d events are pending", n)
 	}
 	b.wantEvents("1", "[running]")
-	var breach error
-	if dead, _ := b.Webhook("0"); dead.Status.GetDropped() > 0 {
-		breach = errors.New("an event was dropped")
+
+	// The tenant can stop what it has, and start nothing. Others can.
+	b.do(func(t *rules.Tx) { b.check(t.Suspend(id, "")) })
+	var refusal error
+	b.do(func(t *rules.Tx) {
+		t.Admit(func(a *rules.Admission) {
+			_, refusal = a.Submit(rules.Submission{ID: "refused", Tenant: "library", Spec: crawl.DefaultSpec()})
+		})
+	})
+	for _, err := range []error{refusal, b.resume(id)} {
+		if !errors.Is(err, rules.ErrRefused) || !strings.Contains(err.Error(), "webhook") {
+			t.Errorf("beyond the bound: %v", err)
+		}
 	}
-	knownbug.Shows(t, "H11 (over 100,000 undelivered events)", breach)
+	b.submit("museum")
+	if n := b.pending("0"); n != 100_002 {
+		t.Errorf("%d events are pending", n)
+	}
+	b.wantEvents("1", "[running suspended]")
+
+	b.do(func(t *rules.Tx) { t.DeleteWebhook("library", "0") })
+	b.do((*rules.Tx).DropEvents)
+	b.check(b.resume(id))
+	b.wantEvents("1", "[running suspended running]")
+}
+
+// Other tenants can send a crawl back to the queue any number of times, and each start is an event.
+func TestQueuedCrawlsWaitWhileTheirTenantHasFarTooManyEvents(t *testing.T) {
+	b := newBookOfTenants(t, 1, nil)
+	b.check(b.addWebhook("library", "dead"))
+	first, queued := b.submit("museum"), b.submit("library")
+	b.do(func(t *rules.Tx) { b.check(t.Cancel(first)) })
+	wantNext := func(want ...string) {
+		t.Helper()
+		if next := b.NextQueued(); !slices.Equal(next, want) {
+			t.Fatalf("with %d events, %v would start", b.pending("dead"), next)
+		}
+	}
+	b.addBacklog("library", "dead", 200_000)
+	wantNext(queued)
+	b.addBacklog("library", "dead", 200_001)
+	wantNext()
+	other := b.submit("museum")
+	b.wantState(other, crawl.Running, "")
+	b.do(func(t *rules.Tx) { b.check(t.Cancel(other)) })
+
+	woken := b.RoomChanged()
+	b.do(func(t *rules.Tx) { t.NoteDelivery("dead", b.Events("dead")[:1], "") })
+	select {
+	case <-woken:
+		wantNext(queued)
+	default:
+		t.Error("the leader is not told that the crawl may start")
+	}
 }
 
 func TestACrawlsEventsKeepTheirOrderWhateverTheCoordinatorsClocks(t *testing.T) {
