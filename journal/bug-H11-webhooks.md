@@ -31,6 +31,17 @@ Other tenants can have a crawl sent back to the queue any number of times, so be
 A tenant that is at the bound when the cluster is upgraded meets that at once. One that keeps making more events than its 20 requests a second can carry is in the end held to that rate.
 A tenant's events can take twice the memory. Moving old ones to the store would spare tenants all this, but needs a second queue with its own recovery.
 
-## What stays open
-- **A change of the cluster's secret stops all webhooks.** Their secrets are encrypted with a key from the old one, so that [workers cannot read them](../docs/promises.md#schedules-and-webhooks). Nothing can sign without that key.
-  A fix needs the operator to give the old secret too, which would be a new setting. `last_error` says what happened, and the events wait.
+## A change of the cluster's secret stopped all webhooks
+**How it showed.** No event was sent again. A tenant could only delete the webhook, and with it the events that waited.
+
+**The cause.** Webhooks' secrets are encrypted with a key from the cluster's, so that [workers cannot read them](../docs/promises.md#schedules-and-webhooks), and nothing took the old key.
+
+**The fix.** Coordinators take the old secret as `FAIRSHARE_OLD_TOKEN`. Each new leader then encrypts anew what only that opens, and logs once the store has witnessed it. The old secret opens nothing else, and `up` keeps it from workers.
+Receivers keep their secrets, and get the events that have waited.
+
+No fix can do without the old secret. Coordinators may start on empty disks, and then have only the store and the new secret. If that let them sign, a worker could do the same with a secret of its choice.
+
+**Tests.** `TestWebhooksOutlastAChangeOfTheClustersSecret` restarts a coordinator with no old secret, a wrong one, the right one and none again, and verifies the signatures. It fails without the leader's part.
+The second case of `TestAWebhookGetsLaterEventsWhateverBecameOfOne` wanted an event to arrive with the new secret alone, which only one without a valid signature could. It now wants none to arrive until the old secret has been given.
+
+**The cost.** One more setting. An operator who has lost the old secret still loses the webhooks.

@@ -107,6 +107,7 @@ func coordinatorCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			cfg.OldSecret = os.Getenv("FAIRSHARE_OLD_TOKEN")
 			if _, ok := cfg.Peers[cfg.Name]; !ok && len(cfg.Peers) > 0 {
 				return usageError("--peers must list every coordinator, this one (%s) included", cfg.Name)
 			}

@@ -61,6 +61,7 @@ type Parts struct {
 	Upkeep        upkeep.Policy
 	ReplayURL     string
 	Secret        string // the operator's token
+	OldSecret     string // the one before, if webhooks may still need it
 	// Identity returns the identity that the cluster's store bears, or nothing while
 	// that is unknown. If it is nil, any store is taken for the cluster's.
 	Identity func() string
@@ -87,7 +88,8 @@ func New(parts Parts) *Coordinator {
 	others := slices.DeleteFunc(slices.Sorted(maps.Keys(parts.Names)), func(address string) bool { return address == parts.Address })
 	c.leader = leader.New(leader.Config{
 		Address: parts.Address, Others: others, Network: parts.Network, Ledger: c.ledger, Store: parts.Store, CheckStore: c.checkStore, HandOver: parts.HandOver,
-		MaxWidth: parts.MaxWidth, WarmRate: parts.WarmRate, Upkeep: parts.Upkeep, Dialer: parts.Dialer, Secrets: ledger.Cipher(parts.Secret), Log: parts.Log,
+		MaxWidth: parts.MaxWidth, WarmRate: parts.WarmRate, Upkeep: parts.Upkeep, Dialer: parts.Dialer, Log: parts.Log,
+		Secrets: ledger.Cipher(parts.Secret), OldSecrets: ledger.Cipher(parts.OldSecret),
 	})
 	c.observer = monitor.NewObserver(c.ledger, c.leader.Leads)
 	downloads := archive.Share(parts.Store, downloadBytes)

@@ -36,6 +36,7 @@ type Config struct {
 	Peers             map[string]string // by name, this coordinator included
 	Replaces          string            // the address at which this name was before, if it has moved
 	StoreURL, Secret  string
+	OldSecret         string // the one before, if webhooks may still need it
 	MaxRunning        int    // zero: derived from the live slots
 	MaxWidth          int    // zero: gate.DefaultMaxWidth
 	StoreCapacity     int64  // zero: what a folder's disk has room for, or else no bound
@@ -101,7 +102,8 @@ func Run(ctx context.Context, cfg Config) error {
 	c := New(Parts{
 		HandOver: func(ctx context.Context, to string) { joined.Load().HandOver(ctx, names(cfg)[to]) },
 		Address:  address, Names: names(cfg), Store: objects, Network: pool, Poller: poller, MaxRunning: cfg.MaxRunning, MaxWidth: cfg.MaxWidth, WarmRate: cfg.WarmRate,
-		StoreCapacity: cfg.StoreCapacity, Dialer: dialer, Upkeep: cfg.Upkeep, ReplayURL: cfg.ReplayURL, Secret: cfg.Secret, Identity: func() string { return *identity.Load() }, Log: cfg.Log,
+		StoreCapacity: cfg.StoreCapacity, Dialer: dialer, Upkeep: cfg.Upkeep, ReplayURL: cfg.ReplayURL, Secret: cfg.Secret, OldSecret: cfg.OldSecret,
+		Identity: func() string { return *identity.Load() }, Log: cfg.Log,
 	})
 	nodeServer := security.NewServer()
 	c.Register(nodeServer)

@@ -39,7 +39,7 @@ func (c Cipher) Decrypt(kept string) (string, error) {
 	data, _ := base64.StdEncoding.DecodeString(text) // Open notices any damage
 	secret, err := c.aead().Open(nil, nil, data, nil)
 	if err != nil {
-		return "", errors.New("the operator has changed the cluster's secret, so this webhook can sign nothing; make a new one")
+		return "", errors.New("the cluster's secret has changed, so this webhook's events wait until the operator gives the coordinators the old one as FAIRSHARE_OLD_TOKEN")
 	}
 	return string(secret), nil
 }

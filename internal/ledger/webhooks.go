@@ -39,6 +39,34 @@ func (l *Ledger) DeleteWebhook(ctx context.Context, hook Webhook) error {
 	})
 }
 
+// ReencryptWebhooks follows a change of the cluster's secret. It encrypts anew those webhooks' secrets that only the old one
+// opens, and waits until the store has witnessed that. It returns how many neither opens, which it leaves as they are.
+func (term *Term) ReencryptWebhooks(ctx context.Context, old, current Cipher) (locked int, err error) {
+	reencrypt := func(kept string) string {
+		if _, err := current.Decrypt(kept); err != nil {
+			if secret, err := old.Decrypt(kept); err == nil {
+				return current.Encrypt(secret)
+			}
+		}
+		return kept
+	}
+	hooks, err := term.ledger.Webhooks(ctx, "")
+	if err != nil {
+		return 0, err
+	}
+	for _, hook := range hooks {
+		if _, err := current.Decrypt(hook.Secret); err == nil {
+			continue
+		}
+		if _, err := old.Decrypt(hook.Secret); err != nil {
+			locked++
+		} else if err := term.update(ctx, func(t *rules.Tx) { t.ReplaceWebhookSecrets(hook.Tenant, reencrypt) }); err != nil {
+			return 0, err
+		}
+	}
+	return locked, term.AwaitWitness(ctx)
+}
+
 // BusyWebhooks returns the ids of those that have events to receive.
 func (term *Term) BusyWebhooks() map[string]bool {
 	return view(term.ledger, (*rules.State).BusyWebhooks)

@@ -77,7 +77,7 @@ func loadIdentity(cfg *Config) error {
 			cfg.Dir, last.Coordinators)
 	}
 	if last.Token != "" && last.Token != cfg.Token {
-		cfg.Log.Warn("FAIRSHARE_TOKEN replaces the cluster's secret, so download links and webhooks must be made again")
+		cfg.Log.Warn("FAIRSHARE_TOKEN replaces the cluster's secret, so download links must be made again, and webhooks need the old secret in FAIRSHARE_OLD_TOKEN once")
 	}
 	return writeJSON(path, identity{cfg.Token, cfg.Coordinators})
 }

@@ -49,7 +49,7 @@ func (c *Cluster) plan(host string, first int) {
 		n.env, n.ownGroup = env, ownGroup
 		c.coordinators = append(c.coordinators, n)
 	}
-	env = append(os.Environ(), "FAIRSHARE_TOKEN="+rpc.WorkerToken(c.cfg.Token))
+	env = append(os.Environ(), "FAIRSHARE_TOKEN="+rpc.WorkerToken(c.cfg.Token), "FAIRSHARE_OLD_TOKEN=")
 	if c.cfg.RendererFlags != nil {
 		flags := []string{"--listen", net.JoinHostPort(reachable, "0"), "--join", strings.Join(join, ",")}
 		n := c.newNode("renderer", "r0", "", append(flags, c.cfg.RendererFlags...))

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -129,7 +128,7 @@ func TestAConnectionServesOneWebhook(t *testing.T) {
 }
 
 func TestAWebhookGetsLaterEventsWhateverBecameOfOne(t *testing.T) {
-	for bug, secret := range map[string]string{"H11 (a receiver refuses one event)": "old", "H11 (webhooks after a change of the cluster's secret)": "new"} {
+	for trouble, secret := range map[string]string{"a receiver refuses one event": "old", "the cluster's secret has changed": "new"} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			client, l := ledgertest.NewCluster().Client(0), ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
@@ -160,15 +159,14 @@ func TestAWebhookGetsLaterEventsWhateverBecameOfOne(t *testing.T) {
 				return near, nil
 			}}))
 			tasks.Go(func() { _ = courier.Run(ctx, term, dialer, ledger.Cipher(secret)) })
-			time.Sleep(10 * time.Minute)
-			var breach error
-			if !accepted.Load() {
-				breach = errors.New("the second crawl's event has not arrived")
-			}
 			if secret == "new" {
-				knownbug.Shows(t, bug, breach)
-			} else if breach != nil {
-				t.Error(breach)
+				if time.Sleep(10 * time.Minute); accepted.Load() {
+					t.Error("an event was sent that nothing could sign")
+				}
+				must(term.ReencryptWebhooks(ctx, "old", "new"))
+			}
+			if time.Sleep(10 * time.Minute); !accepted.Load() {
+				t.Errorf("%s: the second crawl's event has not arrived", trouble)
 			}
 		})
 	}

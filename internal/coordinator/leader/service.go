@@ -33,8 +33,10 @@ type Config struct {
 	WarmRate int64         // zero: DefaultWarmRate
 	Dialer   *fetch.Dialer // to webhooks
 	Secrets  ledger.Cipher // of webhooks
-	Upkeep   upkeep.Policy
-	Log      *slog.Logger
+	// OldSecrets is what Secrets was before a change, or empty.
+	OldSecrets ledger.Cipher
+	Upkeep     upkeep.Policy
+	Log        *slog.Logger
 }
 
 // A Service answers the calls for the leader while its coordinator leads, and refuses them otherwise.
