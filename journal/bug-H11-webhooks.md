@@ -31,6 +31,10 @@ Other tenants can have a crawl sent back to the queue any number of times, so be
 A tenant that is at the bound when the cluster is upgraded meets that at once. One that keeps making more events than its 20 requests a second can carry is in the end held to that rate.
 A tenant's events can take twice the memory. Moving old ones to the store would spare tenants all this, but needs a second queue with its own recovery.
 
+**Deleting the webhook did not always help soon.** The leader forgets 512 events of one deleted webhook four times a second, and drew that webhook from those of all tenants.
+So a tenant that made and deleted thousands kept another refused, and events that waited for ten deleted webhooks took ten times the turns.
+Now it draws a tenant, and an event is freed of all its deleted webhooks at once (`TestDeletingItsWebhooksFreesATenantWhateverOthersDelete`). At that rate, 100,000 events beyond the bound take about 50 s.
+
 ## A change of the cluster's secret stopped all webhooks
 **How it showed.** No event was sent again. A tenant could only delete the webhook, and with it the events that waited.
 

@@ -43,16 +43,18 @@ type webhookState struct {
 	byTenant map[string]*wire.Webhooks
 	byID     map[string]Webhook // without their status and their events
 	statuses map[string]*wire.WebhookStatus
-	events   map[string]*wire.Event // by name, which sorts by time
-	waiting  sortedSets[string]     // the names of events, by webhook
-	owed     sortedSets[string]     // likewise, by tenant
-	ofCrawl  sortedSets[string]     // and by crawl
+	events   map[string]*wire.Event     // by name, which sorts by time
+	waiting  sortedSets[string]         // the names of events, by webhook
+	owed     sortedSets[string]         // likewise, by tenant
+	ofCrawl  sortedSets[string]         // and by crawl
+	awaited  map[string]map[string]bool // the keys of waiting, by tenant
 }
 
 func newWebhookState() webhookState {
 	return webhookState{
 		byTenant: map[string]*wire.Webhooks{}, byID: map[string]Webhook{}, statuses: map[string]*wire.WebhookStatus{},
 		events: map[string]*wire.Event{}, waiting: sortedSets[string]{}, owed: sortedSets[string]{}, ofCrawl: sortedSets[string]{},
+		awaited: map[string]map[string]bool{},
 	}
 }
 
@@ -71,11 +73,19 @@ func (s *webhookState) setEvent(name string, event *wire.Event) {
 	old := s.events[name]
 	for _, id := range old.GetWaiting() {
 		if !slices.Contains(event.GetWaiting(), id) {
-			s.waiting.edit(id, name, (*sortedSet).remove)
+			if s.waiting.edit(id, name, (*sortedSet).remove); len(s.waiting[id]) == 0 {
+				if delete(s.awaited[old.Tenant], id); len(s.awaited[old.Tenant]) == 0 {
+					delete(s.awaited, old.Tenant)
+				}
+			}
 		}
 	}
 	for _, id := range event.GetWaiting() {
 		s.waiting.edit(id, name, (*sortedSet).add)
+		if s.awaited[event.Tenant] == nil {
+			s.awaited[event.Tenant] = map[string]bool{}
+		}
+		s.awaited[event.Tenant][id] = true
 	}
 	if event != nil {
 		s.owed.edit(event.Tenant, name, (*sortedSet).add)
@@ -235,19 +245,19 @@ func (s *State) EventsExcept(hook string, crawls []string) (events []*wire.Event
 // NoteDelivery records that a webhook has received some events, and why it did not receive the next, if it was tried.
 func (t *Tx) NoteDelivery(id string, received []*wire.Event, failure string) {
 	for _, event := range received {
-		t.release(eventName(event), id)
+		t.release(eventName(event), func(waiting string) bool { return waiting == id })
 	}
 	t.editStatus(id, func(status *wire.WebhookStatus) { status.Error = failure })
 }
 
-// release takes a webhook from those that an event waits for.
-func (t *Tx) release(name, hook string) {
+// release takes some webhooks from those that an event waits for.
+func (t *Tx) release(name string, released func(hook string) bool) {
 	t.depend(keyEvent + name)
 	if t.webhooks.events[name] == nil {
 		return
 	}
 	event := proto.CloneOf(t.webhooks.events[name])
-	if event.Waiting = slices.DeleteFunc(event.Waiting, func(id string) bool { return id == hook }); len(event.Waiting) > 0 {
+	if event.Waiting = slices.DeleteFunc(event.Waiting, released); len(event.Waiting) > 0 {
 		t.put(keyEvent+name, event)
 	} else {
 		t.delete(keyEvent + name)
@@ -269,12 +279,23 @@ func (t *Tx) editStatus(id string, edit func(*wire.WebhookStatus)) {
 	}
 }
 
-// DropEvents forgets some of a deleted webhook's events.
+// DropEvents forgets some of a deleted webhook's events. A tenant may be refused until they are gone,
+// so each tenant has a like chance, however many webhooks it has deleted.
 func (t *Tx) DropEvents() {
-	for id := range t.webhooks.waiting {
-		if _, exists := t.webhooks.byID[id]; !exists {
-			t.NoteDelivery(id, t.Events(id), "")
-			return
+	deleted := func(id string) bool { return t.webhooks.byID[id].Webhook == nil }
+	oneOfEach := map[string]bool{}
+	for _, ids := range t.webhooks.awaited {
+		for id := range ids {
+			if deleted(id) {
+				oneOfEach[id] = true
+				break
+			}
 		}
+	}
+	for id := range oneOfEach { // in a new order each time
+		for _, event := range t.Events(id) {
+			t.release(eventName(event), deleted)
+		}
+		return
 	}
 }

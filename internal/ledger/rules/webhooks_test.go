@@ -155,6 +155,36 @@ func TestQueuedCrawlsWaitWhileTheirTenantHasFarTooManyEvents(t *testing.T) {
 	}
 }
 
+// The refusal tells a tenant to delete its webhooks, so that must help soon.
+func TestDeletingItsWebhooksFreesATenantWhateverOthersDelete(t *testing.T) {
+	b := newBookOfTenants(t, 10, nil)
+	var backlog kv.Txn
+	add := func(tenant string, hooks ...string) {
+		at := int64(len(backlog.Then))
+		value, err := proto.Marshal(&wire.Event{Tenant: tenant, Crawl: tenant, At: at, Waiting: hooks})
+		b.check(err)
+		backlog.Then = append(backlog.Then, kv.Write{Key: fmt.Sprintf("event/%016x%s-00000000", at, tenant), Value: value})
+	}
+	b.check(b.addWebhook("library", "live"))
+	for range 3 {
+		add("library", "deleted", "live", "deleted too")
+	}
+	for n := range 20_000 {
+		add("churner", fmt.Sprintf("%05d", n))
+	}
+	b.write(backlog)
+	for range 400 { // Each is the library's turn with a chance of at least one in eight.
+		if b.do((*rules.Tx).DropEvents); len(b.Events("deleted")) == 0 || len(b.Events("deleted too")) == 0 {
+			break
+		}
+	}
+	b.wantEvents("deleted", "[]")
+	b.wantEvents("deleted too", "[]")
+	if n := b.pending("live"); n != 3 {
+		t.Errorf("%d events wait for the webhook that is left", n)
+	}
+}
+
 func TestACrawlsEventsKeepTheirOrderWhateverTheCoordinatorsClocks(t *testing.T) {
 	b := newBookOfTenants(t, 10, map[string]*wire.TenantLimits{"library": nil})
 	b.check(b.addWebhook("library", "all"))
