@@ -35,6 +35,9 @@ A tenant's events can take twice the memory. Moving old ones to the store would 
 So a tenant that made and deleted thousands kept another refused, and events that waited for ten deleted webhooks took ten times the turns.
 Now it draws a tenant, and an event is freed of all its deleted webhooks at once (`TestDeletingItsWebhooksFreesATenantWhateverOthersDelete`). At that rate, 100,000 events beyond the bound take about 50 s.
 
+**Events could fill the ledger for everyone.** They counted toward its 4 GiB, but not toward their tenant's part, so enough tenants with dead receivers had all others refused.
+Now, once the ledger is half full, a tenant whose events take more than an equal part is refused as it is beyond 100,000 (`TestEventsCannotFillTheLedgerForOtherTenants`).
+
 ## A change of the cluster's secret stopped all webhooks
 **How it showed.** No event was sent again. A tenant could only delete the webhook, and with it the events that waited.
 

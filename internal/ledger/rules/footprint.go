@@ -80,8 +80,14 @@ func (s *State) checkFootprint(tenant string) error {
 // checkRoom refuses to let a ledger grow that is nearly full, even for the operator.
 func (s *State) checkRoom(tenant string) error {
 	most, own := cmp.Or(s.config.MaxBytes, defaultMaxBytes), int64(s.footprints[tenant]+s.schedules.bytes[tenant])
-	if s.bytes >= most || s.bytes >= most/2 && own > most/2/int64(len(s.tenants)+1) {
+	if s.bytes >= most || s.exceedsPart(own) {
 		return fmt.Errorf("%w: the ledger is nearly full; delete some crawls or schedules, or wait until those that have ended move to the store", ErrRefused)
 	}
 	return nil
+}
+
+// exceedsPart reports whether the ledger is half full, and so many bytes are more than a tenant's equal part of that.
+func (s *State) exceedsPart(own int64) bool {
+	half := cmp.Or(s.config.MaxBytes, defaultMaxBytes) / 2
+	return s.bytes >= half && own > half/int64(len(s.tenants)+1)
 }

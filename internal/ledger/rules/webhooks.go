@@ -17,16 +17,14 @@ import (
 
 // What one tenant may have. An event takes about 500 bytes of memory, and none is given up.
 const (
-	maxWebhooks = 10
+	maxWebhooks   = 10
+	bytesPerEvent = 512
 	// Beyond maxEvents the tenant can submit and resume no crawl. Those that it has go on.
 	maxEvents = 100_000
 	// Beyond maxEventsToStart its queued crawls wait too, since a crawl can be sent back to the queue any number of times.
 	// Each crawl then has only a few changes of state left.
 	maxEventsToStart = 2 * maxEvents
 )
-
-var errTooManyEvents = fmt.Errorf("%w: over %d events wait for the tenant's webhooks; "+
-	"mend the receiver of each webhook that has many pending, or delete that webhook", ErrRefused, maxEvents)
 
 // ErrNoWebhook is the ErrNotFound of webhooks.
 var ErrNoWebhook = fmt.Errorf("webhook %w", ErrNotFound)
@@ -110,10 +108,12 @@ func (s *State) waitsForWebhooks(tenant string) bool {
 	return len(s.webhooks.owed[tenant]) > maxEventsToStart
 }
 
-// checkEvents refuses a tenant whose webhooks are too far behind. Writes in flight may pass the bound by a little.
+// checkEvents refuses a tenant whose webhooks are too far behind, or whose events take more than its part of a ledger
+// that is filling up. Writes in flight may pass the bound by a little.
 func (s *State) checkEvents(tenant string) error {
-	if len(s.webhooks.owed[tenant]) > maxEvents {
-		return errTooManyEvents
+	if n := len(s.webhooks.owed[tenant]); n > maxEvents || s.exceedsPart(int64(n)*bytesPerEvent) {
+		return fmt.Errorf("%w: %d events wait for the tenant's webhooks, and the ledger has no room for more; "+
+			"mend the receiver of each webhook that has many pending, or delete that webhook", ErrRefused, n)
 	}
 	return nil
 }

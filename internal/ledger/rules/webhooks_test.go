@@ -185,6 +185,30 @@ func TestDeletingItsWebhooksFreesATenantWhateverOthersDelete(t *testing.T) {
 	}
 }
 
+// The bound for each tenant is not enough, since there may be thousands of tenants.
+func TestEventsCannotFillTheLedgerForOtherTenants(t *testing.T) {
+	b := newBook(t, 10)
+	b.State = rules.NewState(rules.Config{MaxRunning: 10, MaxBytes: 64 << 10})
+	for _, tenant := range []string{"library", "museum"} {
+		b.do(func(t *rules.Tx) { b.check(t.CreateTenant(tenant, []byte(tenant), nil)) })
+		b.check(b.addWebhook(tenant, tenant))
+	}
+	other, id := b.submit("museum"), b.submit("library")
+	var err error
+	for i := 0; err == nil && i < 1000; i++ {
+		b.do(func(t *rules.Tx) { b.check(t.Suspend(id, "")) })
+		err = b.resume(id)
+	}
+	if !errors.Is(err, rules.ErrRefused) || !strings.Contains(err.Error(), "webhook") || b.pending("library") < 100 {
+		t.Errorf("with %d events: %v", b.pending("library"), err)
+	}
+	b.do(func(t *rules.Tx) { b.check(t.Suspend(other, "")) })
+	b.check(b.resume(other))
+	b.submit("museum")
+	b.do(func(t *rules.Tx) { t.NoteDelivery("library", b.Events("library"), "") })
+	b.check(b.resume(id))
+}
+
 func TestACrawlsEventsKeepTheirOrderWhateverTheCoordinatorsClocks(t *testing.T) {
 	b := newBookOfTenants(t, 10, map[string]*wire.TenantLimits{"library": nil})
 	b.check(b.addWebhook("library", "all"))
