@@ -52,3 +52,6 @@ No fix can do without the old secret. Coordinators may start on empty disks, and
 The second case of `TestAWebhookGetsLaterEventsWhateverBecameOfOne` wanted an event to arrive with the new secret alone, which only one without a valid signature could. It now wants none to arrive until the old secret has been given.
 
 **The cost.** One more setting. An operator who has lost the old secret still loses the webhooks.
+
+**`up` destroyed the old secret as it asked for it.** It makes up the first secret, and its directory may have the only copies, which a new `FAIRSHARE_TOKEN` overwrote.
+Now it keeps the one before in `identity.json`, and gives it to its coordinators alone (`TestASecretThatIsReplacedIsKeptForCoordinatorsAlone`).

@@ -55,6 +55,7 @@ func ReadInfo(dir string) (Info, error) {
 type identity struct {
 	Token        string `json:"token"`
 	Coordinators int    `json:"coordinators"`
+	OldToken     string `json:"old_token,omitzero"` // the one that Token replaced, which webhooks may still need
 }
 
 // loadIdentity fills in what cfg leaves to the last run, and records the result.
@@ -76,10 +77,12 @@ func loadIdentity(cfg *Config) error {
 		return fmt.Errorf("the cluster in %s has %d coordinators, and that cannot change; leave out --coordinators, or use another directory",
 			cfg.Dir, last.Coordinators)
 	}
+	cfg.oldToken = last.OldToken
 	if last.Token != "" && last.Token != cfg.Token {
-		cfg.Log.Warn("FAIRSHARE_TOKEN replaces the cluster's secret, so download links must be made again, and webhooks need the old secret in FAIRSHARE_OLD_TOKEN once")
+		cfg.Log.Warn("FAIRSHARE_TOKEN replaces the cluster's secret, so download links must be made again")
+		cfg.oldToken = last.Token
 	}
-	return writeJSON(path, identity{cfg.Token, cfg.Coordinators})
+	return writeJSON(path, identity{cfg.Token, cfg.Coordinators, cfg.oldToken})
 }
 
 func readJSON(path string, v any) error {

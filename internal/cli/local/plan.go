@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -41,7 +42,7 @@ func (c *Cluster) plan(host string, first int) {
 		c.api = append(c.api, "http://"+join[i])
 	}
 
-	env := append(os.Environ(), "FAIRSHARE_TOKEN="+c.cfg.Token)
+	env := append(os.Environ(), "FAIRSHARE_TOKEN="+c.cfg.Token, "FAIRSHARE_OLD_TOKEN="+cmp.Or(os.Getenv("FAIRSHARE_OLD_TOKEN"), c.cfg.oldToken))
 	ownGroup := inForeground()
 	for i := range c.cfg.Coordinators {
 		flags := []string{"--listen", listen[i], "--advertise", join[i], "--peers", strings.Join(peers, ",")}
