@@ -29,7 +29,8 @@ Other tenants can have a crawl sent back to the queue any number of times, so be
 
 **The cost.** A forgotten webhook that wants every event stops its tenant's new crawls after about 50,000 of them. That includes scheduled runs, which stay due and say why, until the receiver is mended or the webhook is deleted.
 A tenant that is at the bound when the cluster is upgraded meets that at once. One that keeps making more events than its 20 requests a second can carry is in the end held to that rate.
-A tenant's events can take twice the memory. Moving old ones to the store would spare tenants all this, but needs a second queue with its own recovery.
+Its crawls are refused although fewer than `max_running` run, as at `max_bytes`, and it is no longer true that a dead receiver never delays a crawl.
+A tenant's events can take several times the memory, since each crawl that it has may still be suspended and end. Moving old ones to the store would spare tenants all this, but needs a second queue with its own recovery.
 
 **Deleting the webhook did not always help soon.** The leader forgets 512 events of one deleted webhook four times a second, and drew that webhook from those of all tenants.
 So a tenant that made and deleted thousands kept another refused, and events that waited for ten deleted webhooks took ten times the turns.
@@ -55,3 +56,8 @@ The second case of `TestAWebhookGetsLaterEventsWhateverBecameOfOne` wanted an ev
 
 **`up` destroyed the old secret as it asked for it.** It makes up the first secret, and its directory may have the only copies, which a new `FAIRSHARE_TOKEN` overwrote.
 Now it keeps the one before in `identity.json`, and gives it to its coordinators alone (`TestASecretThatIsReplacedIsKeptForCoordinatorsAlone`).
+
+**Checked independently.** The check found the three faults above: deleted webhooks that kept another tenant refused, events that filled the ledger for everyone, and `up` destroying the old secret. Their fixes are the checker's own.
+The other tests fail when the refusal, the leader's wake-up or the new encryption is taken out. Both changed tests are as strict as before: a dropped event now fails outright, and the bound is asserted as a refusal.
+With three real coordinators, events that had waited through a change of the secret arrived with valid signatures. The old secret then got 401, and was in no file but `identity.json`.
+`TestTenThousandSchedulesRunOnceEachWhileLeadersAreKilled` passed. No real cluster was driven to 100,000 events, or ran two releases at once. A leader of an older release still drops events.
