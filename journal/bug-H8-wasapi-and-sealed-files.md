@@ -13,4 +13,8 @@ Now every crawl leaves a mark with the time of its last seal when it retires, so
 
 **Counted from outside,** on a busy machine, an empty answer beside 1,200 ended crawls once seemed to cost 641 reads where it costs 4. That count takes in every read of the coordinator while the call lasts.
 Six more runs on shared cores noted the objects' names, and two had such a count. In both, the coordinator was already making over 400 reads a second before the call, and none of the reads was of a crawl's record: nearly all were of the mark that proves whose store it is.
-The call itself took 2 s and 4 s then, which we did not trace.
+The call itself took 2 s and 4 s then.
+
+Four later runs, side by side on two cores, noted every request. In each the call made four listings and read no record, although two of the runs counted over 2,000 reads.
+Ended crawls were still being moved to the store, a Python stand-in, which was swamped: in those two runs a listing sent straight to it took 14 s and 77 s.
+So the count measures how long the call waits beside upkeep. Upkeep may have yielded too little, as in [store 5](bug-store-5-an-uneven-store-was-learnt-twice.md); we did not check that.
