@@ -25,7 +25,7 @@ Crawls verify no certificate anyway, and nothing else uses it.
 
 We had rejected it once. Before any hook is called it checks a certificate's own signature, with a key of any size: one of 12 KB took 13 s of CPU, which nothing can cancel.
 But up to TLS 1.2 a site's certificates and its prime come in the clear. So the second connection offers no later version, and never renegotiates. We read the site's whole hello first, and pass it on
-only if it has at most eight certificates, and no key or prime of much over 4,096 bits. A worker computes one such handshake at a time, and that turn includes no wait for the network.
+only if its keys and its prime are not too costly. At first that meant at most eight certificates, and no key or prime of much over 4,096 bits. A worker computes one such handshake at a time, and that turn includes no wait for the network.
 
 The tests are `TestACertificateWithANameThatIsNotASCIIIsAccepted`, `TestASiteWithOnlyDHECiphersIsFetched`, `TestCostlyCertificatesNeverReachZcrypto`, `TestACostlyPrimeIsFoundHoweverItIsSplit`
 and `TestASlowSiteDoesNotKeepTheTurnAtOldHandshakes`. By hand, it also fetched from `openssl s_server` with four DHE ciphers, under TLS 1.0 and 1.2, and with such a certificate.
@@ -48,7 +48,23 @@ By hand, it fetched from `openssl s_server` with both AES ciphers, a second hell
 It was checked independently with 700 fetches from `openssl s_server`, with five kinds of key, and all succeeded. In 20,000 handshakes whose messages were split, swapped, forged or sent in the clear, no costly certificate reached zcrypto,
 and nothing panicked. Floods of empty records ended at the limit on bytes. A site that refuses the second connection in any other way than with the alert for a wrong version gets no third.
 
-**Still open:** larger keys and longer chains are refused on those connections (`TestAnOddCertificateIsAcceptedWithAnyNumberOfIssuers`, expected to fail). That is what we tried first, and one certificate then took 13 s of CPU.
+**Long chains, and keys of 8,192 bits,** were refused on those connections although most of them cost little. Since zcrypto builds no chain, it computes only with the site's own key, and with that of each certificate which is its own issuer.
+So the keys of other certificates are no longer bounded. Nor is the number of cheap keys: RSA of up to 8,192 bits with an exponent of up to 65,537, P-256 and Ed25519. The old bounds hold for the rest.
+zcrypto takes no chain of over 64 KiB. We filled one with the smallest roots that we could make of each kind, and timed zcrypto's parsing (the best of three runs, on one core):
+
+| the roots' keys | how many fit | all of them | eight |
+|---|---|---|---|
+| RSA of 8,192 bits | 29 | 28 ms | |
+| Ed25519 | 377 | 30 ms | |
+| P-256 | 373 | 40 ms | |
+| P-384, which stays bounded | 320 | 283 ms | 7 ms |
+| RSA with an exponent of 1,480 bits, likewise | 61 | 379 ms | 50 ms |
+| P-521, likewise | 269 | 777 ms | 23 ms |
+
+So a hostile handshake can now keep the turn for up to about 40 ms longer. Its memory is bounded as before: a chain of hundreds makes its connection [heavy](bug-H4-sites-that-fill-a-worker.md), and so it is not kept.
+`TestAnOddCertificateIsAcceptedWithAnyNumberOfIssuers` now passes. `TestCostlyCertificatesNeverReachZcrypto` had demanded that the very same chain be refused, and a cheap key of 4,801 bits too. In place of those two it has five chains that are just beyond the new bounds.
+
+**Still open:** costlier keys and larger primes are refused on those connections (`TestAnOddCertificateIsAcceptedWithRootsOfAnyCost`, expected to fail), and `crypto/tls` refuses RSA keys of over 8,192 bits on any. We tried it without bounds first, and one certificate then took 13 s of CPU.
 Some bound must stay, or any site could stop a worker. The third connection does not offer ChaCha20, since RFC 8446 requires every site to have AES. The crawl warns that the site failed.
 zcrypto does not compile for macOS on ARM without cgo, which broke that release, as `GOOS=darwin GOARCH=arm64 go vet ./cmd/...` in `.ci/run` showed. That one build leaves zcrypto out, and so still reaches none of these sites.
 We tried its newest version, and the tag `purego`. Both lack `loadSystemRoots` there, so it would take a fork or cgo.

@@ -9,8 +9,13 @@ package fetch
 import (
 	"bytes"
 	"context"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rsa"
 	"crypto/sha256"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/asn1"
 	"errors"
 	"fmt"
@@ -25,12 +30,15 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 )
 
-// These let keys and primes of 4,096 bits pass. Each certificate may be checked against its own key.
+// These let keys and primes of 4,096 bits pass. The first two bind only keys that zcrypto computes with, and that are not cheap.
 const (
-	maxLegacyKeyBytes     = 600
-	maxLegacyPrimeBytes   = 513
-	maxLegacyCertificates = 8
-	maxLegacyIDBytes      = 1024
+	maxLegacyKeys       = 8
+	maxLegacyKeyBytes   = 600
+	maxLegacyPrimeBytes = 513
+	maxLegacyIDBytes    = 1024
+
+	maxCheapRSABits     = 8192 // as in crypto/tls
+	maxCheapRSAExponent = 65537
 )
 
 // The types of records and of handshake messages, from RFC 5246.
@@ -227,6 +235,7 @@ func screenMessage(kind uint8, body cryptobyte.String, roots *zx509.CertPool) er
 
 // screenChain also makes the site's own certificate a root. Otherwise zcrypto looks for a chain, and checks each certificate against all the others.
 func screenChain(chain cryptobyte.String, roots *zx509.CertPool) error {
+	costlyKeys := 0
 	for n := 1; !chain.Empty(); n++ {
 		var der cryptobyte.String
 		var certificate struct {
@@ -241,8 +250,15 @@ func screenChain(chain cryptobyte.String, roots *zx509.CertPool) error {
 		if _, err := asn1.Unmarshal(der, &certificate); err != nil {
 			return errOddHandshake
 		}
-		if n > maxLegacyCertificates || len(certificate.Signed.Key.Bytes) > maxLegacyKeyBytes || hasLongIdentifier(der) {
+		if hasLongIdentifier(der) {
 			return errCostlyHandshake
+		}
+		// zcrypto computes with the site's own key, and checks a certificate that is its own issuer against itself. Other keys it only parses.
+		signed := &certificate.Signed
+		if used := n == 1 || bytes.Equal(signed.Issuer.FullBytes, signed.Subject.FullBytes); used && !isCheap(signed.Key.FullBytes) {
+			if costlyKeys++; costlyKeys > maxLegacyKeys || len(signed.Key.Bytes) > maxLegacyKeyBytes {
+				return errCostlyHandshake
+			}
 		}
 		if n == 1 {
 			fingerprint := sha256.Sum256(der)
@@ -250,6 +266,23 @@ func screenChain(chain cryptobyte.String, roots *zx509.CertPool) error {
 		}
 	}
 	return nil
+}
+
+// isCheap reports whether signatures by a key are so quickly checked that a chain may be full of them. zcrypto takes no chain of over 64 KiB.
+func isCheap(der []byte) bool {
+	key, err := x509.ParsePKIXPublicKey(der)
+	if err != nil {
+		return false
+	}
+	switch key := key.(type) {
+	case *rsa.PublicKey:
+		return key.N.BitLen() <= maxCheapRSABits && key.E <= maxCheapRSAExponent
+	case *ecdsa.PublicKey:
+		return key.Curve == elliptic.P256()
+	case ed25519.PublicKey:
+		return true
+	}
+	return false
 }
 
 // hasLongIdentifier reports whether an object identifier of over maxLegacyIDBytes may begin anywhere in a certificate. The time that

@@ -84,10 +84,54 @@ func TestAnOddCertificateIsAcceptedFromASiteWithOnlyTLS13(t *testing.T) {
 	}
 }
 
-// zcrypto computes with every certificate, and nothing can cancel that.
+// forKey returns a certificate for a key whose private part nobody needs. Its signature is wrong.
+func forKey(t *testing.T, key crypto.PublicKey, subject, issuer string) []byte {
+	named := func(name string) *x509.Certificate {
+		return &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: name}}
+	}
+	der, err := x509.CreateCertificate(rand.Reader, named(subject), named(issuer), key, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return der
+}
+
+func rsaKeyOf(bits uint, exponent int) *rsa.PublicKey {
+	return &rsa.PublicKey{N: new(big.Int).Lsh(big.NewInt(1), bits-1), E: exponent}
+}
+
+func keyOn(t *testing.T, curve elliptic.Curve) crypto.PublicKey {
+	key, err := ecdsa.GenerateKey(curve, rand.Reader)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return key.Public()
+}
+
 func TestAnOddCertificateIsAcceptedWithAnyNumberOfIssuers(t *testing.T) {
 	odd := withOddName(t, nil)
-	odd.Certificate = slices.Repeat(odd.Certificate, maxLegacyCertificates+1)
+	for name, issuers := range map[string][][]byte{
+		"eight copies of itself":  slices.Repeat(odd.Certificate, 8),
+		"200 copies of itself":    slices.Repeat(odd.Certificate, 200),
+		"roots with large keys":   slices.Repeat([][]byte{forKey(t, rsaKeyOf(8192, 65537), "root", "root")}, 40),
+		"roots on P-256":          slices.Repeat([][]byte{forKey(t, keyOn(t, elliptic.P256()), "root", "root")}, 40),
+		"eight roots on P-384":    slices.Repeat([][]byte{forKey(t, keyOn(t, elliptic.P384()), "root", "root")}, 8),
+		"intermediates on P-521":  slices.Repeat([][]byte{forKey(t, keyOn(t, elliptic.P521()), "intermediate", "root")}, 40),
+		"intermediates, any size": slices.Repeat([][]byte{forKey(t, rsaKeyOf(16384, 65539), "intermediate", "root")}, 20),
+	} {
+		certificate := tls.Certificate{Certificate: slices.Concat(odd.Certificate, issuers), PrivateKey: odd.PrivateKey}
+		for _, config := range []*tls.Config{presenting(certificate), onlyTLS13(presenting(certificate))} {
+			if _, err := secureClient(t, Config{}, config, echoPath).Do(t.Context(), Request{URL: "https://a.test/"}); err != nil {
+				t.Errorf("%s, from version %x on: %v", name, config.MinVersion, err)
+			}
+		}
+	}
+}
+
+// zcrypto would compute with each of these keys, and nothing can cancel that.
+func TestAnOddCertificateIsAcceptedWithRootsOfAnyCost(t *testing.T) {
+	odd := withOddName(t, nil)
+	odd.Certificate = slices.Concat(odd.Certificate, slices.Repeat([][]byte{forKey(t, keyOn(t, elliptic.P521()), "root", "root")}, maxLegacyKeys+1))
 	_, err := secureClient(t, Config{}, presenting(odd), echoPath).Do(t.Context(), Request{URL: "https://a.test/"})
 	knownbug.Shows(t, "W6", err)
 }
@@ -145,17 +189,15 @@ func TestASiteWithOnlyDHECiphersIsFetched(t *testing.T) {
 }
 
 func TestCostlyCertificatesNeverReachZcrypto(t *testing.T) {
-	huge := new(big.Int).Lsh(big.NewInt(1), 8*maxLegacyKeyBytes)
-	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
-	costly, err := x509.CreateCertificate(rand.Reader, template, template, &rsa.PublicKey{N: huge, E: 3}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
-	if err != nil {
-		t.Fatal(err)
-	}
 	odd := withOddName(t, nil)
 	longID := selfSigned(t, x509.Certificate{UnknownExtKeyUsage: []asn1.ObjectIdentifier{slices.Repeat([]int{1}, 2*maxLegacyIDBytes)}}, nil)
 	for name, chain := range map[string][][]byte{
-		"a large key": {odd.Certificate[0], costly}, "a long chain": slices.Repeat(odd.Certificate, maxLegacyCertificates+1),
-		"a long identifier": {odd.Certificate[0], longID.Certificate[0]},
+		"a large key":            {odd.Certificate[0], forKey(t, rsaKeyOf(maxCheapRSABits+1, 3), "root", "root")},
+		"a large exponent":       {odd.Certificate[0], forKey(t, rsaKeyOf(8*maxLegacyKeyBytes+1, maxCheapRSAExponent+2), "root", "root")},
+		"a large key of its own": {forKey(t, rsaKeyOf(8*maxLegacyKeyBytes+1, maxCheapRSAExponent+2), "site", "root"), odd.Certificate[0]},
+		"many large exponents":   slices.Concat(odd.Certificate, slices.Repeat([][]byte{forKey(t, rsaKeyOf(2048, maxCheapRSAExponent+2), "root", "root")}, maxLegacyKeys+1)),
+		"many slow curves":       slices.Concat(odd.Certificate, slices.Repeat([][]byte{forKey(t, keyOn(t, elliptic.P384()), "root", "root")}, maxLegacyKeys+1)),
+		"a long identifier":      {odd.Certificate[0], longID.Certificate[0]},
 	} {
 		certificate := tls.Certificate{Certificate: chain, PrivateKey: odd.PrivateKey}
 		for _, config := range []*tls.Config{presenting(certificate), onlyTLS13(presenting(certificate))} {
