@@ -48,6 +48,9 @@ By hand, it fetched from `openssl s_server` with both AES ciphers, a second hell
 It was checked independently with 700 fetches from `openssl s_server`, with five kinds of key, and all succeeded. In 20,000 handshakes whose messages were split, swapped, forged or sent in the clear, no costly certificate reached zcrypto,
 and nothing panicked. Floods of empty records ended at the limit on bytes. A site that refuses the second connection in any other way than with the alert for a wrong version gets no third.
 
+The third connection did not offer ChaCha20, so a site that had switched AES off was not fetched. It does now, and the screen takes the cipher from the site's hello, as zcrypto does (`TestAnOddCertificateIsAcceptedWithEachCipherOfTLS13`).
+By hand, it fetched from `openssl s_server` with each of the three ciphers alone, and with ChaCha20 after a second hello.
+
 **Long chains, and keys of 8,192 bits,** were refused on those connections although most of them cost little. Since zcrypto builds no chain, it computes only with the site's own key, and with that of each certificate which is its own issuer.
 So the keys of other certificates are no longer bounded. Nor is the number of cheap keys: RSA of up to 8,192 bits with an exponent of up to 65,537, P-256 and Ed25519. The old bounds hold for the rest.
 zcrypto takes no chain of over 64 KiB. We filled one with the smallest roots that we could make of each kind, and timed zcrypto's parsing (the best of three runs, on one core):
@@ -65,7 +68,7 @@ So a hostile handshake can now keep the turn for up to about 40 ms longer. Its m
 `TestAnOddCertificateIsAcceptedWithAnyNumberOfIssuers` now passes. `TestCostlyCertificatesNeverReachZcrypto` had demanded that the very same chain be refused, and a cheap key of 4,801 bits too. In place of those two it has five chains that are just beyond the new bounds.
 
 **Still open:** costlier keys and larger primes are refused on those connections (`TestAnOddCertificateIsAcceptedWithRootsOfAnyCost`, expected to fail), and `crypto/tls` refuses RSA keys of over 8,192 bits on any. We tried it without bounds first, and one certificate then took 13 s of CPU.
-Some bound must stay, or any site could stop a worker. The third connection does not offer ChaCha20, since RFC 8446 requires every site to have AES. The crawl warns that the site failed.
+Some bound must stay, or any site could stop a worker. The crawl warns that the site failed.
 zcrypto does not compile for macOS on ARM without cgo, which broke that release, as `GOOS=darwin GOARCH=arm64 go vet ./cmd/...` in `.ci/run` showed. That one build leaves zcrypto out, and so still reaches none of these sites.
 We tried its newest version, and the tag `purego`. Both lack `loadSystemRoots` there, so it would take a fork or cgo.
 

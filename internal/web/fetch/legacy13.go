@@ -21,6 +21,7 @@ import (
 
 	ztls "github.com/zmap/zcrypto/tls"
 	zx509 "github.com/zmap/zcrypto/x509"
+	"golang.org/x/crypto/chacha20poly1305"
 	"golang.org/x/crypto/cryptobyte"
 )
 
@@ -35,6 +36,7 @@ const (
 
 // A screen13 checks one handshake of TLS 1.3.
 type screen13 struct {
+	suite    uint16      // that the site's last hello chose
 	cipher   cipher.AEAD // of the site's handshake messages; nil until zcrypto has read its hello
 	iv       []byte
 	sequence uint64
@@ -44,7 +46,7 @@ type screen13 struct {
 func newScreen13(config *ztls.Config) *screen13 {
 	s := &screen13{}
 	config.MinVersion, config.MaxVersion, config.KeyLogWriter = ztls.VersionTLS13, ztls.VersionTLS13, s
-	config.CipherSuites = []uint16{ztls.TLS_AES_128_GCM_SHA256, ztls.TLS_AES_256_GCM_SHA384}
+	config.CipherSuites = []uint16{ztls.TLS_AES_128_GCM_SHA256, ztls.TLS_AES_256_GCM_SHA384, ztls.TLS_CHACHA20_POLY1305_SHA256}
 	return s
 }
 
@@ -58,23 +60,44 @@ func (s *screen13) Write(line []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	newHash, keyBytes := sha256.New, 16
-	if len(secret) == sha512.Size384 {
-		newHash, keyBytes = sha512.New384, 32
+	newHash, keyBytes, newCipher := sha256.New, 32, newAESGCM
+	switch s.suite {
+	case ztls.TLS_AES_128_GCM_SHA256:
+		keyBytes = 16
+	case ztls.TLS_AES_256_GCM_SHA384:
+		newHash = sha512.New384
+	case ztls.TLS_CHACHA20_POLY1305_SHA256:
+		newCipher = chacha20poly1305.New
+	default:
+		return 0, errOddHandshake
 	}
 	key, err := expandLabel(newHash, secret, "key", keyBytes)
-	if err != nil {
-		return 0, err
-	}
-	block, err := aes.NewCipher(key)
 	if err != nil {
 		return 0, err
 	}
 	if s.iv, err = expandLabel(newHash, secret, "iv", 12); err != nil {
 		return 0, err
 	}
-	s.cipher, err = cipher.NewGCM(block)
+	s.cipher, err = newCipher(key)
 	return len(line), err
+}
+
+func newAESGCM(key []byte) (cipher.AEAD, error) {
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCM(block)
+}
+
+// suiteOf returns the cipher suite of a site's hello, or zero if that is malformed.
+func suiteOf(hello cryptobyte.String) (suite uint16) {
+	const versionAndRandom = 2 + 32
+	var session cryptobyte.String
+	if hello.Skip(versionAndRandom) && hello.ReadUint8LengthPrefixed(&session) && hello.ReadUint16(&suite) {
+		return suite
+	}
+	return 0
 }
 
 // expandLabel is HKDF-Expand-Label without a context (RFC 8446, section 7.1).
@@ -99,8 +122,11 @@ func (s *screen13) next(r io.Reader, roots *zx509.CertPool) (last bool, _ error)
 			switch {
 			case s.cipher == nil && (kind != serverHelloMessage || !rest.Empty()):
 				return false, errOddHandshake
-			case s.cipher == nil, kind == finishedMessage:
-				return s.cipher != nil, nil
+			case s.cipher == nil:
+				s.suite = suiteOf(body)
+				return false, nil
+			case kind == finishedMessage:
+				return true, nil
 			case kind == certificateMessage:
 				if err := screenChain13(body, roots); err != nil {
 					return false, err

@@ -84,6 +84,30 @@ func TestAnOddCertificateIsAcceptedFromASiteWithOnlyTLS13(t *testing.T) {
 	}
 }
 
+func TestAnOddCertificateIsAcceptedWithEachCipherOfTLS13(t *testing.T) {
+	for _, only := range []uint16{tls.TLS_AES_128_GCM_SHA256, tls.TLS_AES_256_GCM_SHA384, tls.TLS_CHACHA20_POLY1305_SHA256} {
+		config := onlyTLS13(presenting(withOddName(t, nil)))
+		// crypto/tls has no setting for these ciphers, but it chooses from the very list that it shows here.
+		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			for i, offered := range hello.CipherSuites {
+				if offered != only {
+					hello.CipherSuites[i] = 0
+				}
+			}
+			return nil, nil
+		}
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			if state.CipherSuite != only {
+				return errors.New("the site has chosen another cipher")
+			}
+			return nil
+		}
+		if _, err := secureClient(t, Config{}, config, echoPath).Do(t.Context(), Request{URL: "https://a.test/"}); err != nil {
+			t.Errorf("%s: %v", tls.CipherSuiteName(only), err)
+		}
+	}
+}
+
 // forKey returns a certificate for a key whose private part nobody needs. Its signature is wrong.
 func forKey(t *testing.T, key crypto.PublicKey, subject, issuer string) []byte {
 	named := func(name string) *x509.Certificate {
