@@ -67,6 +67,9 @@ zcrypto takes no chain of over 64 KiB. We filled one with the smallest roots tha
 So a hostile handshake can now keep the turn for up to about 40 ms longer. Its memory is bounded as before: a chain of hundreds makes its connection [heavy](bug-H4-sites-that-fill-a-worker.md), and so it is not kept.
 `TestAnOddCertificateIsAcceptedWithAnyNumberOfIssuers` now passes. `TestCostlyCertificatesNeverReachZcrypto` had demanded that the very same chain be refused, and a cheap key of 4,801 bits too. In place of those two it has five chains that are just beyond the new bounds.
 
+With such a key `openssl s_server` was still refused under TLS 1.2. The screen read the start of every key exchange as a prime's length. A curve's name reads as 768, which passed only while the message was shorter than that,
+and a signature of 8,192 bits makes it longer. The screen now goes by the cipher in the site's hello (`TestACurveIsNotTakenForACostlyPrime`).
+
 **Still open:** costlier keys and larger primes are refused on those connections (`TestAnOddCertificateIsAcceptedWithRootsOfAnyCost`, expected to fail), and `crypto/tls` refuses RSA keys of over 8,192 bits on any. We tried it without bounds first, and one certificate then took 13 s of CPU.
 Some bound must stay, or any site could stop a worker. The crawl warns that the site failed.
 zcrypto does not compile for macOS on ARM without cgo, which broke that release, as `GOOS=darwin GOARCH=arm64 go vet ./cmd/...` in `.ci/run` showed. That one build leaves zcrypto out, and so still reaches none of these sites.

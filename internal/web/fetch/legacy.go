@@ -185,7 +185,8 @@ func (s *screenedConn) endTurn() {
 // screenHandshake reads records up to the message that ends the site's hello. No certificate or key is accepted after that.
 func screenHandshake(r io.Reader, roots *zx509.CertPool) error {
 	var messages cryptobyte.String
-	for {
+	var suite uint16 // of the first message, which zcrypto takes for the site's hello or else refuses
+	for first := true; ; {
 		header, record, err := readRecord(r)
 		if err != nil {
 			return err
@@ -201,7 +202,10 @@ func screenHandshake(r io.Reader, roots *zx509.CertPool) error {
 		var kind uint8
 		var body cryptobyte.String
 		for rest := messages; rest.ReadUint8(&kind) && rest.ReadUint24LengthPrefixed(&body); messages = rest {
-			if err := screenMessage(kind, body, roots); err != nil || kind == helloDoneMessage {
+			if first {
+				suite, first = suiteOf(body), false
+			}
+			if err := screenMessage(kind, body, suite, roots); err != nil || kind == helloDoneMessage {
 				return err
 			}
 		}
@@ -216,7 +220,7 @@ func readRecord(r io.Reader) (header [5]byte, content []byte, err error) {
 	return header, content, err
 }
 
-func screenMessage(kind uint8, body cryptobyte.String, roots *zx509.CertPool) error {
+func screenMessage(kind uint8, body cryptobyte.String, suite uint16, roots *zx509.CertPool) error {
 	var first cryptobyte.String
 	switch kind {
 	case certificateMessage:
@@ -225,8 +229,8 @@ func screenMessage(kind uint8, body cryptobyte.String, roots *zx509.CertPool) er
 		}
 		return screenChain(first, roots)
 	case keyExchangeMessage:
-		// With DHE it begins with the prime. With a curve its first bytes, read as a length, exceed the message.
-		if body.ReadUint16LengthPrefixed(&first) && len(first) > maxLegacyPrimeBytes {
+		// With DHE it begins with the prime. With a curve its first bytes look like the length of a large one.
+		if !strings.HasPrefix(tls.CipherSuiteName(suite), "TLS_ECDHE_") && body.ReadUint16LengthPrefixed(&first) && len(first) > maxLegacyPrimeBytes {
 			return errCostlyHandshake
 		}
 	}

@@ -254,6 +254,23 @@ func TestACostlyPrimeIsFoundHoweverItIsSplit(t *testing.T) {
 	}
 }
 
+// A curve's name reads as a length of 768, and the signature by a key of 6,144 bits or more makes the message that long.
+func TestACurveIsNotTakenForACostlyPrime(t *testing.T) {
+	choosing := func(suite uint16) []byte {
+		hello := slices.Concat(make([]byte, 2+32+1), []byte{byte(suite >> 8), byte(suite), 0})
+		return slices.Concat([]byte{handshakeRecord, 3, 3, 0, byte(4 + len(hello)), serverHelloMessage, 0, 0, byte(len(hello))}, hello)
+	}
+	curve, prime := choosing(ztls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256), choosing(ztls.TLS_DHE_RSA_WITH_AES_128_GCM_SHA256)
+	for i, c := range []struct {
+		hellos []byte
+		want   error
+	}{{curve, nil}, {prime, errCostlyHandshake}, {slices.Concat(prime, curve), errCostlyHandshake}} {
+		if err := screenHandshake(bytes.NewReader(slices.Concat(c.hellos, helloWithPrime(3<<8, 16<<10))), nil); err != c.want {
+			t.Errorf("case %d: %v", i, err)
+		}
+	}
+}
+
 func TestASlowSiteDoesNotKeepTheTurnAtOldHandshakes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ours, theirs := net.Pipe()
