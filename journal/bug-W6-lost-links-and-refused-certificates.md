@@ -74,6 +74,8 @@ and a signature of 8,192 bits makes it longer. The screen now goes by the cipher
 Some bound must stay, or any site could stop a worker. The crawl warns that the site failed.
 zcrypto does not compile for macOS on ARM without cgo, which broke that release, as `GOOS=darwin GOARCH=arm64 go vet ./cmd/...` in `.ci/run` showed. That one build leaves zcrypto out, and so still reaches none of these sites.
 We tried its newest version, and the tag `purego`. Both lack `loadSystemRoots` there, so it would take a fork or cgo.
+A build with cgo, which is Go's default on a Mac that has a C compiler, left zcrypto out too, and now has it (`TestOnlyAMacWithARMAndWithoutCgoLacksOldHandshakes`). We had no Mac, so we have only compiled that package for one, with the tag `cgo`.
+For releases we tried that tag without cgo itself: `CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build -tags cgo ./cmd/fairshare`. zcrypto then compiles, but Prometheus's client does not, since it expects its C code.
 
 **The cost.** Responses of type `text/plain` are now decoded, to see whether they are style sheets.
 

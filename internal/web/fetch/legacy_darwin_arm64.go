@@ -1,3 +1,5 @@
+//go:build !cgo
+
 package fetch
 
 // zcrypto does not build for this system without cgo, which releases do not use. So a handshake that fails is not tried again.
