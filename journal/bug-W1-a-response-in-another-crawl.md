@@ -49,7 +49,30 @@ That alone would have been a cost to record. But it also broke the promise of sh
 | in five minutes, with that command, in three runs | 95.3% to 95.4% | **89.3%** in each |
 | in 30 s, with the workload's own latency of 30 ms, in five runs | 96.1% or more | **89.5%** in one, and 94.2% or more in the others |
 
-That is on loopback, where a round trip takes no time. Connecting ahead could hide the handshakes, but a site would then see up to twice the connections that we promise it. We did not build that.
+That is on loopback, where a round trip takes no time.
 So the fix was undone. Its bug would hit every quick HTTPS site, whereas this one needs a broken site, and harms only that site's pages in one crawl. HTTP/2 ties a response to its request, but has no form in WARC.
 
 This argument was checked independently, by reading. It holds for kept connections. To keep them is a choice, which it does not prove.
+
+## Connecting ahead failed too
+We then built a client in which each connection serves one request, and the next is made in the background and waits in the idle pool. A request waits for one that is on its way. A used connection is reset, so it holds no port.
+The next connection was begun either *during* a request, as soon as that was sent, or *after* it, once its connection was closed. With both, the test of this bug passed.
+
+The shares are from the command above, with one run on one core and one on three, on a busy machine. For the other rows, a crawl with one connection asked an HTTPS site on loopback that answers in 15 ms.
+
+| | kept connections | during | after |
+|---|---|---|---|
+| the worst share in five minutes, on one core and on three | 93.6%, 92.9% | **87.4%**, 91.1% | **84.3%**, **85.1%** |
+| the same in 30 s | 93.4%, 92.1% | **86.7%**, **just under 90%** | **83.1%**, **84.1%** |
+| pages per CPU-second in those runs | 774, 613 | 452, 395 | 447, 361 |
+| connections for 200 requests | 1 | 201 | 201 |
+| of those requests, how many were answered while the site had a second connection | 0 | **200** | 0 |
+| 503s among 200, at a site that allows a client one connection | 0 | **200** | 0 |
+| connections for 20 requests, at a site that closes idle ones before our rest is over | 20 | 40, of which 20 were never used | the same |
+
+Connecting during a request hides most of the handshake, if there are cores to spare. But it breaks what [we promise sites](../docs/site-owners.md#what-we-promise): that a crawl uses one connection by default, and that `Crawl-delay` always means one.
+A site that enforces this then serves no page at all. The lab's audit did not notice, since it counts requests. Eleven tests of `web/fetch` failed too, most of them because they count connections or need a kept one.
+Connecting after a request keeps that promise, but hides nothing from a crawl that does not rest, so it breaks that of shares as before. Neither was kept.
+
+No other moment is left. A handshake either overlaps the request before it, and the site has two connections, or it does not, and a crawl without a rest has no request open for that long.
+Doing it only for crawls that rest would leave the bug in the others, and would cost every site a handshake for each page. We did not build that.
