@@ -90,6 +90,10 @@ If neither a sheet nor its page names an encoding, nothing on the wire says what
 and each mean another file, so any one reading is wrong for two of them. Browsers guess too, by their user's language or by statistics. We could ask for the name in each of over 30 encodings, but the contract forbids making URLs up,
 and nearly all would be saved as 404s. `TestASheetIsReadRightlyThoughNothingNamesItsEncoding` shows it, and is expected to fail.
 
+We built that all the same: a sheet that names no encoding and is not UTF-8 was read in each of 32. Five names in four encodings were each among the URLs found, but one picture made 10 to 26 different URLs, of which all but one are made up.
+`café.png`, which the guess gets right, made 10. That failed `TestWhatBrowsersLoadIsFoundInOddDocuments`. One sheet also allocated 512 MiB, where `TestNoDocumentSwellsWhileItIsSearched` allows 32, though decoding only its URLs could spare that. It was undone.
+A guess by statistics could be right more often, but is one reading too, and so is wrong for one of the test's two sheets.
+
 ## A retry forgot the page's encoding
 A retry fetches a failed style sheet without its page. It guessed the encoding although the page had named one, and saved a 404 in place of the sheet's picture.
 
