@@ -53,7 +53,7 @@ By hand, it fetched from `openssl s_server` with each of the three ciphers alone
 
 **Long chains, and keys of 8,192 bits,** were refused on those connections although most of them cost little. Since zcrypto builds no chain, it computes only with the site's own key, and with that of each certificate which is its own issuer.
 So the keys of other certificates are no longer bounded. Nor is the number of cheap keys: RSA of up to 8,192 bits with an exponent of up to 65,537, P-256 and Ed25519. The old bounds hold for the rest.
-zcrypto takes no chain of over 64 KiB. We filled one with the smallest roots that we could make of each kind, and timed zcrypto's parsing (the best of three runs, on one core):
+The screen takes no chain of over 64 KiB, and nor does zcrypto. We filled one with the smallest roots that we could make of each kind, and timed zcrypto's parsing (the best of three runs, on one core):
 
 | the roots' keys | how many fit | all of them | eight |
 |---|---|---|---|
@@ -70,7 +70,12 @@ So a hostile handshake can now keep the turn for up to about 40 ms longer. Its m
 With such a key `openssl s_server` was still refused under TLS 1.2. The screen read the start of every key exchange as a prime's length. A curve's name reads as 768, which passed only while the message was shorter than that,
 and a signature of 8,192 bits makes it longer. The screen now goes by the cipher in the site's hello (`TestACurveIsNotTakenForACostlyPrime`).
 
-**Still open:** costlier keys and larger primes are refused on those connections (`TestAnOddCertificateIsAcceptedWithRootsOfAnyCost`, expected to fail), and `crypto/tls` refuses RSA keys of over 8,192 bits on any. We tried it without bounds first, and one certificate then took 13 s of CPU.
+**Checked independently.** Chains of 64 KiB were filled with 17 kinds of key, as roots and as intermediates, under TLS 1.2 and 1.3. The costliest fetch took 144 ms of CPU, for both ends and all its connections. Under TLS 1.3 none allocated over 17 MiB.
+Of 359,000 mutated certificates, none passed the screen nine times while zcrypto saw a root with a costly key. Pages of 4 MB came whole from `openssl s_server` with each cipher of TLS 1.3. The screen still accepts all that it accepted before.
+But the changed test was less strict than the old one. It passed if every DSA key counted as cheap, or every key that Go cannot parse, such as one with a huge exponent. And the only bound on a chain's length was zcrypto's own, which no test held.
+The screen now has that bound too, and `TestCostlyCertificatesNeverReachZcrypto` has those three chains.
+
+**Still open:** costlier keys, larger primes and longer chains are refused on those connections (`TestAnOddCertificateIsAcceptedWithRootsOfAnyCost`, expected to fail), and `crypto/tls` refuses a chain that has an RSA key of over 8,192 bits, which gets no second connection. We tried zcrypto without bounds first, and one certificate then took 13 s of CPU.
 Some bound must stay, or any site could stop a worker. The crawl warns that the site failed.
 zcrypto does not compile for macOS on ARM without cgo, which broke that release, as `GOOS=darwin GOARCH=arm64 go vet ./cmd/...` in `.ci/run` showed. That one build leaves zcrypto out, and so still reaches none of these sites.
 We tried its newest version, and the tag `purego`. Both lack `loadSystemRoots` there, so it would take a fork or cgo.

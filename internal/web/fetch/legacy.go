@@ -36,6 +36,7 @@ const (
 	maxLegacyKeyBytes   = 600
 	maxLegacyPrimeBytes = 513
 	maxLegacyIDBytes    = 1024
+	maxLegacyChainBytes = 64 << 10 // It alone bounds the number of cheap keys. zcrypto takes no more either.
 
 	maxCheapRSABits     = 8192 // as in crypto/tls
 	maxCheapRSAExponent = 65537
@@ -239,6 +240,9 @@ func screenMessage(kind uint8, body cryptobyte.String, suite uint16, roots *zx50
 
 // screenChain also makes the site's own certificate a root. Otherwise zcrypto looks for a chain, and checks each certificate against all the others.
 func screenChain(chain cryptobyte.String, roots *zx509.CertPool) error {
+	if len(chain) > maxLegacyChainBytes {
+		return errCostlyHandshake
+	}
 	costlyKeys := 0
 	for n := 1; !chain.Empty(); n++ {
 		var der cryptobyte.String
@@ -272,7 +276,7 @@ func screenChain(chain cryptobyte.String, roots *zx509.CertPool) error {
 	return nil
 }
 
-// isCheap reports whether signatures by a key are so quickly checked that a chain may be full of them. zcrypto takes no chain of over 64 KiB.
+// isCheap reports whether signatures by a key are so quickly checked that a chain may be full of them.
 func isCheap(der []byte) bool {
 	key, err := x509.ParsePKIXPublicKey(der)
 	if err != nil {

@@ -212,15 +212,43 @@ func TestASiteWithOnlyDHECiphersIsFetched(t *testing.T) {
 	}
 }
 
+// rootWith returns a root for a key that crypto/x509 would not write.
+func rootWith(t *testing.T, algorithm asn1.ObjectIdentifier, parameters, key any) []byte {
+	encoded := func(value any) []byte {
+		der, err := asn1.Marshal(value)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return der
+	}
+	var root struct {
+		Signed struct {
+			Version, Serial, Algorithm, Issuer, Validity, Subject, Key asn1.RawValue
+		}
+		Algorithm, Signature asn1.RawValue
+	}
+	if _, err := asn1.Unmarshal(forKey(t, rsaKeyOf(1024, 3), "root", "root"), &root); err != nil {
+		t.Fatal(err)
+	}
+	bits := encoded(key)
+	root.Signed.Key.FullBytes = encoded([]any{[]any{algorithm, parameters}, asn1.BitString{Bytes: bits, BitLength: 8 * len(bits)}})
+	return encoded(root)
+}
+
 func TestCostlyCertificatesNeverReachZcrypto(t *testing.T) {
+	oidRSA, oidDSA := asn1.ObjectIdentifier{1, 2, 840, 113549, 1, 1, 1}, asn1.ObjectIdentifier{1, 2, 840, 10040, 4, 1}
+	huge := new(big.Int).Lsh(big.NewInt(1), 8*maxLegacyKeyBytes)
 	odd := withOddName(t, nil)
 	longID := selfSigned(t, x509.Certificate{UnknownExtKeyUsage: []asn1.ObjectIdentifier{slices.Repeat([]int{1}, 2*maxLegacyIDBytes)}}, nil)
 	for name, chain := range map[string][][]byte{
 		"a large key":            {odd.Certificate[0], forKey(t, rsaKeyOf(maxCheapRSABits+1, 3), "root", "root")},
 		"a large exponent":       {odd.Certificate[0], forKey(t, rsaKeyOf(8*maxLegacyKeyBytes+1, maxCheapRSAExponent+2), "root", "root")},
 		"a large key of its own": {forKey(t, rsaKeyOf(8*maxLegacyKeyBytes+1, maxCheapRSAExponent+2), "site", "root"), odd.Certificate[0]},
+		"a huge exponent":        {odd.Certificate[0], rootWith(t, oidRSA, asn1.NullRawValue, []*big.Int{huge, huge})},
+		"a large key for DSA":    {odd.Certificate[0], rootWith(t, oidDSA, []*big.Int{huge, huge, huge}, huge)},
 		"many large exponents":   slices.Concat(odd.Certificate, slices.Repeat([][]byte{forKey(t, rsaKeyOf(2048, maxCheapRSAExponent+2), "root", "root")}, maxLegacyKeys+1)),
 		"many slow curves":       slices.Concat(odd.Certificate, slices.Repeat([][]byte{forKey(t, keyOn(t, elliptic.P384()), "root", "root")}, maxLegacyKeys+1)),
+		"a long chain":           slices.Repeat(odd.Certificate, maxLegacyChainBytes/(3+len(odd.Certificate[0]))+1),
 		"a long identifier":      {odd.Certificate[0], longID.Certificate[0]},
 	} {
 		certificate := tls.Certificate{Certificate: chain, PrivateKey: odd.PrivateKey}
