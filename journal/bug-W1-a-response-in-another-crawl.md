@@ -70,9 +70,9 @@ The shares are from the command above, with one run on one core and one on three
 | 503s among 200, at a site that allows a client one connection | 0 | **200** | 0 |
 | connections for 20 requests, at a site that closes idle ones before our rest is over | 20 | 40, of which 20 were never used | the same |
 
-Connecting during a request hides most of the handshake, if there are cores to spare. But it breaks what [we promise sites](../docs/site-owners.md#what-we-promise): that a crawl uses one connection by default, and that `Crawl-delay` always means one.
+Connecting during a request hides most of the handshake, if there are cores to spare, though its worst share in 30 s was still under 90% in both runs. And it breaks what [we promise sites](../docs/site-owners.md#what-we-promise): that a crawl uses one connection by default, and that `Crawl-delay` always means one.
 A site that enforces this then serves no page at all. The lab's audit did not notice, since it counts requests. Eleven tests of `web/fetch` failed too, most of them because they count connections or need a kept one.
 Connecting after a request keeps that promise, but hides nothing from a crawl that does not rest, so it breaks that of shares as before. Neither was kept.
 
-No other moment is left. A handshake either overlaps the request before it, and the site has two connections, or it does not, and a crawl without a rest has no request open for that long.
-Doing it only for crawls that rest would leave the bug in the others, and would cost every site a handshake for each page. We did not build that.
+No other moment is left. If a handshake overlaps the request before it, the site has two connections. If it does not, a crawl without a rest has no request open while it lasts.
+Connecting after a request only for crawls that rest would leave the bug in the others, and would cost every site a handshake for each page. We did not build that.

@@ -25,8 +25,9 @@ We then kept the entries as they are, and had the CDXJ read each type that may b
 | one wrong byte in one such record | the CDXJ is whole | **it fails as damaged** |
 
 Lines with one key are sorted together, which explains the memory, and more work could bound that. The rest follows from any whole type. A site can make the CDXJ 1,700 times as large as its archive,
-and the type must lie either in the entries, as we tried first, or in a record, whose damage then costs the whole index. Falling back on the cut type would give one version two contents.
-It was checked independently that crawls with such types which the last release had saved are still read and retried. Their WARC and log kept their bytes, and their CDXJ changed only in those types.
+and the type must lie either in the entries, as we tried first, or in a record, whose damage then costs the whole index. If it fell back on the cut type then, one version of the CDXJ would have two contents.
+
+For the fix that we kept, it was checked independently that crawls with such types which the last release had saved are still read and retried. Their WARC and log kept their bytes, and their CDXJ changed only in those types.
 
 **The cost.** A report's `ETag` is longer.
 

@@ -35,8 +35,8 @@ These arguments were checked independently, by reading. The one for the cut hold
 but other tools' indexes would then have none to check or deduplicate by, and we judge that worse.
 
 ## Leaving the digest out failed
-We then built that. A chunked response had no `WARC-Payload-Digest`, and a field of our own kept the digest for our index and for deduplication. `warcio check` accepted the record, and `jwarc validate` still rejected the one that was cut.
+We then tried it all the same. A chunked response had no `WARC-Payload-Digest`, and a field of our own kept the digest for our index and for deduplication. `warcio check` accepted the record, and `jwarc validate` still rejected the one that was cut.
 
-But `cdxj-indexer` computes a digest where a record has none, and came to another than the standard's. So its line for the chunked page was no longer ours, which failed `TestOtherToolsReplayADeduplicatedCrawlWithItsOriginals`.
+But `cdxj-indexer` computes a digest where a record has none, and for a chunked body that is not the standard's. So its line for the chunked page was no longer ours, which failed `TestOtherToolsReplayADeduplicatedCrawlWithItsOriginals`.
 In its index, that page also no longer had the digest by which a revisit names it. Seven cases of `TestRecordsHoldTheBytesThatCrossedTheWire` failed too, for the missing field.
 That trades a validator's complaint for a wrong value in other tools' indexes, for every chunked page, so it was undone.
