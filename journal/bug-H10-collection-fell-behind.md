@@ -46,6 +46,6 @@ We listed that prefix every 30 s. It holds the garbage, and also the packs and f
   We did not tell garbage from pages that waited to be sealed. Seven passes logged that they took long, 31 to 52 s, and each deleted 1,666 to 4,828 objects.
 - **All 5,773 finite crawls finished,** and the 1,008 endless ones ended when they were cancelled. All 6,781 archives, with 1,559,335 pages, were checked, and none had a page lost, doubled or wrong. The rack's crawls saved again within 9.1 s, by polls 5 s apart.
 - **Six of the eight giants missed their share, and the worst got 5.2% of it in five minutes.** Only 55% of the slots were busy, and the giants' rates had little to do with their weights.
-  That fits [the open bug of workers that are short of CPU](bug-P1-shares.md), but we did not trace it.
+  A second run of this load showed the same, and [traced it to the open bug of workers that are short of CPU](bug-P1-shares.md#how-low-a-giant-falls-when-cpu-is-short).
 
 Two trials of under three minutes came first, to choose the load. One, with 80 workers and 3,000 crawls, saved about 1,500 pages a second, and was stopped before its audit. The other saved 2,800 for 80 s, before sealing by age began, and was too short to judge shares.

@@ -13,8 +13,33 @@ Small workers were otherwise mended by [slots as a mean](31-slots-as-a-mean.md),
 
 **Still open.** Some mixes of delays give about 80% (`TestEveryCrawlGetsItsShareWhateverTheDelays`), and [for one mix 85.4% is proved to be the best](30-turns-and-addresses.md#ninety-percent-of-what).
 A nearly full host that takes 56 ms to pass on gives 67% (`TestCrawlThatStaysKeepsItsShareWhenPassingTheHostOnIsSlow`). First turns at a crowded address go before all weights, so a stream of new crawls left their tenant's heavy ones 25% of it, where they were due 77% (`TestOlderCrawlsKeepTheirShareOfAnAddressBesideAStreamOfNewOnes`). Fewer first turns would delay starts there.
-Workers that are short of CPU limit giants alike, whatever their weights (`TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU`). These four tests are expected to fail.
+Workers that are short of CPU limit giants whatever their weights, and [very far](#how-low-a-giant-falls-when-cpu-is-short) (`TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU`). These four tests are expected to fail.
 
 On real processes, checked independently, the worst share is now 90.9% on workers of three slots, 94.5% on four, and 94.2% in four mixes of delays.
 
 **Cost.** Hosts whose crawls have different delays change hands more often. The gate's orders have a new field. A worker that was cut off is lent nothing for up to 15 s afterwards. A move cuts the giant's slow requests. A worker takes longer to repay an overdraft: in simulation the fullest of two slots averaged 1.04 N, where it averaged 1.03.
+
+## How low a giant falls when CPU is short
+**A giant can fall to 8 visits, whatever it is owed, and a mild shortage is enough. The cause is [the brake](42-short-of-cpu.md#the-brake).** This is still open.
+
+In [a run on Ceph](bug-H10-collection-fell-behind.md#on-ceph-with-more-load-than-the-cores-could-carry), the heaviest giant got 5.2% of its share in five minutes, and 1.4% in 30 s. It is owed about 620 slots, of which 8 are 1.3%.
+That window ran from 135 s to 435 s, so it ended before the rack was lost. The run's record was not kept.
+
+We ran the same load and seed once more, for nine minutes and without the fault, on the same seven cores. The build logged each reading of each brake, and ignored the brakes from 445 s on. We read the giants' `standing` every 2 s.
+The audit failed on shares alone, for the four heaviest giants, and the same one was worst, with 16.3% in five minutes. These are the means of `slots_in_use`:
+
+| the giant's weight | 10 | 12 | 17 | 18 | 35 | 50 | 70 | 99 | the cluster's pages a second | workers' mean wait for a CPU |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 60 to 120 s, before sealing by age; no brake engaged | 63 | 76 | 106 | 113 | 218 | 316 | 440 | 612 | 2,040 | 10 ms |
+| 140 to 440 s, braked | 111 | 233 | 175 | 179 | 129 | 140 | 119 | 106 | 1,330 | 27 ms |
+| 450 to 535 s, with the brakes ignored | 66 | 79 | 111 | 116 | 226 | 311 | 419 | 626 | 2,000 | 27 ms |
+
+- **The brake held them, and nothing else did.** It engaged on every giant's holder soon after sealing began, when the cores went from about 75% busy to 80% or 87%. In four readings of five, a giant had at least 90% of the visits that its brake allowed.
+  Of 1,074 answers in those five minutes, 1,062 gave the limit `cpu`, 7 `share` and 5 `politeness`. None in the whole run gave `sealing`, `store` or `memory`.
+- **It hardly lets go.** It engages at a mean wait of 100 ms over a few readings, but then aims at 25 ms, and lets go only below 6 ms. The six heaviest giants' holders braked for all of the five minutes.
+  Most of the CPU went to the store and the coordinators, and the workers' mean wait was the same with the brakes as without.
+- **Giants do not even get the same.** Each holder multiplies its own limit by its own readings, and nothing draws two holders' limits together. For one minute the giant of weight 10 had 14 slots, and that of weight 12 had 512. Three giants were at the floor of 8 at times.
+- **In this shortage the brake did harm.** Without it every giant had its share again, and the cluster saved half as many pages again. Only 14 requests were aborted between the warm-up and the end. But that was a minute and a half of one run.
+
+We did not change the brake. Without it, [a worse shortage](42-short-of-cpu.md#before-and-after) leaves giants nothing at all, and other thresholds would need all those runs again.
+`TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU` shows that weights are ignored. All its workers wait equally long, so it does not show their limits drifting apart.
