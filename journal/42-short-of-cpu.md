@@ -36,6 +36,7 @@ These are single runs, on cores that others' compilers sometimes shared. Rates a
 Twice a second a worker notes how late it wakes. Once the mean passes 100 ms, each crawl that it holds may have only so many visits, on all workers together, as under `max_slots`. So may each that it borrows from.
 The limit rises and falls so as to hold the wait at 25 ms. It is never below 8, so no crawl stops, and small ones notice nothing. No open request is cut, no message has changed, and it needs no leader.
 A worker that keeps a core busy by itself does not brake, since it divides that fairly already. In `bench` and `cost` the brake never engaged.
+A braked crawl shows the limit `cpu`. Its `limited_by` used to blame only its own pages and patterns, and now names the machine too (`TestTheLimitCPUIsExplainedByBothOfItsCauses`).
 
 | with 1.3 times too little | answered | aborted |
 |---|---|---|

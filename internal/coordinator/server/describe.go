@@ -143,7 +143,7 @@ func whyNotFaster(c api.Crawl) string {
 	case crawl.ByMemory:
 		return "It finds pages and links faster than its worker's memory takes them, so it is being slowed."
 	case crawl.ByCPU:
-		return "Its pages, or its patterns, take more than its part of a worker's CPU, so it is being slowed."
+		return "Its worker's machine is short of CPU, or its pages or patterns take more than its part of the worker's, so it is being slowed."
 	case crawl.ByDisk:
 		return "Its worker's disk is short of room, so its large files or its links wait. Nothing is lost."
 	case crawl.ByTrial:
