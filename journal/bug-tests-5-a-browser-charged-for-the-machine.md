@@ -13,3 +13,11 @@ With a pause of 150 ms before the root is replaced, 20 of 20 trials failed in th
 **A start that hangs.** The output in CI fits a hang as well as an exit. When one process of a starting browser was killed at random, 4 of 44 starts hung, each after the death of a zygote: Chromium then neither answers nor ends. Such a start used up the minute that all three tries shared. Now the first try is given up after 15 s, and the other two share a minute. `TestAStartThatHangsIsNotTheLast` shows it. No start was seen to hang by itself.
 
 **The cost.** A browser that can never start is tried three times before that is reported, which takes 75 s if it hangs. One that needs more than 15 s to start loses those 15 s.
+
+## A jail could hide from the measurement
+**How it showed.** It was found by reading. A shell in a jail stood in for a process that has left Chromium's sandbox. It held 8 MiB and ran `chmod 0 /`, and was then charged no memory at all.
+
+**The cause.** The jail's user owned its root, which could be written. Unless fairshare runs as root, that user is our own, so a root that is closed to it is closed to us. We then found no processes, and so no memory or CPU. Only the limit on time still held.
+
+**The fix.** The root is mounted read-only, and the browser's `/tmp` is a file system of its own, of the same size as before. The measurement is unchanged, so a jail that is slow to start is still charged nothing.
+`TestAJailCannotHideItsProcessesFromAnOrdinaryUser` shows it. **The cost** is two more system calls at each start.

@@ -58,7 +58,8 @@ func runJail(scratchBytes string, command []string) error {
 	return fmt.Errorf("it ended with wait status %#x", status)
 }
 
-// replaceRoot moves to a file system in memory, with read-only views of those paths that exist.
+// replaceRoot moves to a file system in memory, with read-only views of those paths that exist. Only its /tmp can be changed.
+// The root is read-only since we measure the jail through it, and the browser, which owns it, could otherwise close it to us.
 func replaceRoot(paths []string, sizeBytes string) error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
 		return err
@@ -78,7 +79,10 @@ func replaceRoot(paths []string, sizeBytes string) error {
 	if err := unix.Mount("tmpfs", root, "tmpfs", plain, "size="+sizeBytes); err != nil {
 		return err
 	}
-	err := errors.Join(os.Mkdir(root+"/tmp", 0o700), os.Mkdir(root+"/proc", 0o700), unix.Mount("proc", root+"/proc", "proc", plain, ""))
+	if err := errors.Join(os.Mkdir(root+"/tmp", 0o700), unix.Mount("tmpfs", root+"/tmp", "tmpfs", plain, "mode=700,size="+sizeBytes)); err != nil {
+		return err
+	}
+	err := errors.Join(os.Mkdir(root+"/proc", 0o700), unix.Mount("proc", root+"/proc", "proc", plain, ""))
 	if err != nil {
 		return fmt.Errorf("mounting /proc, which is refused where parts of it are masked: %w", err)
 	}
@@ -97,6 +101,9 @@ func replaceRoot(paths []string, sizeBytes string) error {
 		if err := unix.MoveMount(int(view.Fd()), "", unix.AT_FDCWD, at, unix.MOVE_MOUNT_F_EMPTY_PATH); err != nil {
 			return fmt.Errorf("%s: %w", view.Name(), err)
 		}
+	}
+	if err := unix.MountSetattr(unix.AT_FDCWD, root, 0, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}); err != nil {
+		return err
 	}
 	return errors.Join(unix.Chdir(root), unix.PivotRoot(".", "."), unix.Unmount(".", unix.MNT_DETACH), unix.Chdir("/"))
 }

@@ -321,3 +321,40 @@ func TestAJailWhoseProcessIsStoppedIsBusy(t *testing.T) {
 		}
 	}
 }
+
+// The jail's processes have our own user unless we are root, so a folder that they close to themselves is closed to us too.
+// A shell stands in for a process that has left Chromium's sandbox.
+func TestAJailCannotHideItsProcessesFromAnOrdinaryUser(t *testing.T) {
+	t.Parallel()
+	if !inChild() {
+		child := again(t)
+		child.SysProcAttr = &syscall.SysProcAttr{
+			Cloneflags:  unix.CLONE_NEWUSER,
+			UidMappings: []syscall.SysProcIDMap{{ContainerID: 1000, HostID: os.Geteuid(), Size: 1}},
+			GidMappings: []syscall.SysProcIDMap{{ContainerID: 1000, HostID: os.Getegid(), Size: 1}},
+		}
+		if output, err := child.CombinedOutput(); err != nil {
+			t.Errorf("%v\n%s", err, output)
+		}
+		return
+	}
+	const held = 8 << 20
+	j := shellInJail(t, fmt.Sprintf(`held=$(printf %%%ds x); : >/tmp/scratch || exit; mv /proc /elsewhere; chmod 0 /tmp /`, held), 1<<20)
+	if _, memory := j.usage(); memory < held {
+		t.Errorf("it holds %d bytes, and is charged %d", held, memory)
+	}
+}
+
+// shellInJail returns once the commands have run. The shell then waits.
+func shellInJail(t *testing.T, commands string, scratchBytes int64) *jail {
+	j, err := startJail(allNamespaces, "/bin/sh", []string{"-c", commands + "; echo >&4; read -r _ <&3"}, scratchBytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(j.close)
+	if _, err := j.fromBrowser.Read(make([]byte, 1)); err != nil {
+		j.close()
+		t.Fatal(err, j.lastWords())
+	}
+	return j
+}
