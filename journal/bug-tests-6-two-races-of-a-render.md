@@ -13,7 +13,11 @@ With threads held as above, and no frames remembered, a page that asks without p
 
 **A page's clock ran away.** When a page seems idle and its clock stands still, we order the clock on, and name no new budget. If the old budget had run out while we looked, nothing stopped the clock again.
 A page that polls then lived through minutes, and missed URLs that it should never have asked for. The order is no longer given once the budget has run out.
-`TestAClockWhoseBudgetHasJustRunOutIsNotOrderedOn` shows it. In theory the budget can still run out between our last look and the order, which we have never seen.
+`TestAClockWhoseBudgetHasJustRunOutIsNotOrderedOn` shows it.
+
+The budget could still run out between our last look and the order. That was never seen by itself. When a page's unanswered request was aborted on purpose at that moment, in a real Chromium, its clock ran away in 58 of 60 renders.
+Now the clock is paused first, so that its budget cannot run out, and the order is given only if no word of the budget's end has come once the browser is idle. The clock then ran away in none of 60.
+`TestAClockWhoseBudgetRunsOutAfterTheLastLookIsNotOrderedOn` shows it. It costs one more command and one more look for each step in which a clock stands still. The check below was made before this fix.
 
 **A stopped browser looked idle.** A thread that a signal or a debugger held did not count as busy, unlike one that waits for a core or a disk. The page's clock could then run away, and a frame could be left too early.
 It now counts as busy. That cannot stall a renderer, since a render's limit on time still holds. `TestAJailWhoseProcessIsStoppedIsBusy` shows it.

@@ -258,11 +258,19 @@ func (t *tab) advance(budget time.Duration) {
 		// A request whose answer the page never reads would stop the clock for good.
 		if stalled++; !t.idle() {
 			stalled = 0
-		} else if stalled == 2 && len(t.expired) == 0 { // After the budget has run out, nothing would stop the clock again.
+		} else if stalled == 2 && t.pauseWithBudgetLeft() {
 			params.Policy, params.Budget = "advance", nil
 			do(t, t.session, emulation.SetVirtualTimePolicy, params)
 		}
 	}
+}
+
+// pauseWithBudgetLeft reports whether the page's clock may be ordered on. After its budget has run out, nothing would
+// stop it again. It is paused first, so that the budget cannot run out between our look and that order.
+func (t *tab) pauseWithBudgetLeft() bool {
+	do(t, t.session, emulation.SetVirtualTimePolicy, emulation.SetVirtualTimePolicyParams{Policy: "pause"})
+	t.await(t.idle) // Word that it has run out may still be on its way.
+	return len(t.expired) == 0
 }
 
 // draw waits for the page to be drawn, which is when lazy content learns that it is in view.

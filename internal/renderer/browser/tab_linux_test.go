@@ -11,28 +11,39 @@ import (
 )
 
 func TestAClockWhoseBudgetHasJustRunOutIsNotOrderedOn(t *testing.T) {
+	advanceUntil(t, 2, 2)
+}
+
+// The first two commands are the looks after which a clock is ordered on. Word of the end may come after the next one's answer.
+func TestAClockWhoseBudgetRunsOutAfterTheLastLookIsNotOrderedOn(t *testing.T) {
+	advanceUntil(t, 3, 3)
+	advanceUntil(t, 3, 4)
+}
+
+// advanceUntil runs the clock of an idle page. The commands after the one that gives it a budget are counted from 1.
+// That budget runs out just before one of them is carried out, and we are told so just before the answer to one.
+func advanceUntil(t *testing.T, runsOut, told int) {
 	from, answers := io.Pipe()
 	commands, to := io.Pipe()
 	defer answers.Close()
 	defer to.Close()
 	var policy string // as Chromium would have it
 	go func() {
-		for reader, looks := bufio.NewReader(commands), 0; ; {
+		for reader, n := bufio.NewReader(commands), 0; ; n++ {
 			text, err := reader.ReadBytes(0)
 			if err != nil {
 				return
 			}
 			var command struct {
 				ID     int
-				Method string
 				Params struct{ Policy string }
 			}
 			json.Unmarshal(text[:len(text)-1], &command)
-			if command.Method == "Browser.getVersion" {
-				if looks++; looks == 2 {
-					policy = "pause"
-					io.WriteString(answers, `{"method": "Emulation.virtualTimeBudgetExpired"}`+"\x00")
-				}
+			if n == runsOut {
+				policy = "pause"
+			}
+			if n == told {
+				io.WriteString(answers, `{"method": "Emulation.virtualTimeBudgetExpired"}`+"\x00")
 			}
 			if command.Params.Policy != "" {
 				policy = command.Params.Policy
