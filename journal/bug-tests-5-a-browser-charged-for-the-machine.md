@@ -21,3 +21,6 @@ With a pause of 150 ms before the root is replaced, 20 of 20 trials failed in th
 
 **The fix.** The root is mounted read-only, and the browser's `/tmp` is a file system of its own, of the same size as before. The measurement is unchanged, so a jail that is slow to start is still charged nothing.
 `TestAJailCannotHideItsProcessesFromAnOrdinaryUser` shows it. **The cost** is two more system calls at each start.
+
+**Still open.** We add up what the jail's processes have mapped. One that has left the sandbox can also hold memory that is mapped nowhere: it wrote 64 MiB to a file from `memfd_create`, and the whole jail was charged 4.
+The kernel has many such places, and only a cgroup counts them all, which an ordinary user cannot always make. `TestAJailIsChargedForMemoryThatItHasNotMapped` shows it, and is expected to fail.

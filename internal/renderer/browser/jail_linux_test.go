@@ -18,6 +18,8 @@ import (
 	"github.com/chromedp/cdproto/fetch"
 	"github.com/chromedp/cdproto/page"
 	"golang.org/x/sys/unix"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // wrapped returns a program that runs the browser with more flags, after some commands.
@@ -357,4 +359,21 @@ func shellInJail(t *testing.T, commands string, scratchBytes int64) *jail {
 		t.Fatal(err, j.lastWords())
 	}
 	return j
+}
+
+// Only a cgroup would count memory that is in no process's address space. Perl stands in for a process that has left Chromium's sandbox.
+func TestAJailIsChargedForMemoryThatItHasNotMapped(t *testing.T) {
+	t.Parallel()
+	start(t, Config{}).Close()
+	if _, err := os.Stat("/usr/bin/perl"); err != nil {
+		t.Skip(err)
+	}
+	const mebibytes = 64
+	script := fmt.Sprintf(`open F, ">&=", syscall(%d, $name = "hidden", 0) or die $!; for (1..%d) { syswrite F, "x" x 2**20 or die $! }`, unix.SYS_MEMFD_CREATE, mebibytes)
+	j := shellInJail(t, fmt.Sprintf(`exec perl -e '%s; open TOLD, ">&=4"; syswrite TOLD, "\n"; sleep'`, script), 1<<20)
+	var breach error
+	if _, memory := j.usage(); memory < mebibytes<<20 {
+		breach = fmt.Errorf("it holds %d MiB, and is charged %d", mebibytes, memory>>20)
+	}
+	knownbug.MayShow(t, "S5 (a jail's unmapped memory)", breach) // The jail's first process is this test, whose size varies.
 }
