@@ -24,3 +24,8 @@ With a pause of 150 ms before the root is replaced, 20 of 20 trials failed in th
 
 **Still open.** We add up what the jail's processes have mapped. One that has left the sandbox can also hold memory that is mapped nowhere: it wrote 64 MiB to a file from `memfd_create`, and the whole jail was charged 4.
 The kernel has many such places, and only a cgroup counts them all, which an ordinary user cannot always make. `TestAJailIsChargedForMemoryThatItHasNotMapped` shows it, and is expected to fail.
+What lies in the jail's `/tmp` and is not mapped is not charged either, and never was. It is bounded by that file system's size.
+
+**The read-only root was checked independently,** and no fault was found. Under the old root, neither the headless shell nor the full Chromium had left a file outside `/tmp` after a page with text, storage and sound.
+A shell in the jail could not write elsewhere, pass the size of `/tmp`, or undo either limit from a user namespace of its own. The test fails without the fix, both for root and for an ordinary user.
+The two new tests passed 100 times, 40 of them with the race detector, while single processes were stopped at random for up to 300 ms. So did the whole package, once with each browser as each kind of user.

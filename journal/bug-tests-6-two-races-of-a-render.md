@@ -27,3 +27,7 @@ That check led to the interception for each render and to the fix for a stopped 
 Their tests passed 200 times on busy cores and 100 times with the race detector, and failed 10 times of 10 without the fixes. The whole package passed 30 times, and 19 times with the race detector and `-short`.
 In 120 renders, 60 in a row in each of two browsers, every render heard its own page, frames, workers, shared worker and service worker, and nothing of an earlier page.
 With each of four kinds of the browser's processes stopped in mid-render, the render ended at its limit on time, and the next one worked. The counts with held threads were not repeated.
+
+**The pause was checked independently** too, and no fault was found. Its test fails if the pause, the wait for idleness or the last look is taken out. The older test, which now shares its helper, still fails without that look.
+Both passed 200 times with the race detector. A clock that is left paused fails the case "retrying at once" of `TestAwkwardPagesConverge`. The case "an answer that is never read" did not stop the clock of either browser.
+With single processes stopped at random for up to 300 ms, "retrying at once" passed 52 times, and in 80 renders of a page whose clock had to be ordered on, no timer was skipped and no clock ran away or stayed paused.
