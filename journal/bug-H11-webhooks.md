@@ -56,6 +56,8 @@ The second case of `TestAWebhookGetsLaterEventsWhateverBecameOfOne` wanted an ev
 
 **`up` destroyed the old secret as it asked for it.** It makes up the first secret, and its directory may have the only copies, which a new `FAIRSHARE_TOKEN` overwrote.
 Now it keeps the one before in `identity.json`, and gives it to its coordinators alone (`TestASecretThatIsReplacedIsKeptForCoordinatorsAlone`).
+That still destroyed it if the run failed early, say on a port that was taken, and the next run brought yet another secret. So all earlier ones are kept (`TestNoSecretIsDestroyedHoweverOftenItIsReplaced`).
+Coordinators get the latest. If webhooks need an older one, their events wait until the operator gives that as `FAIRSHARE_OLD_TOKEN`.
 
 **Checked independently.** The check found the three faults above: deleted webhooks that kept another tenant refused, events that filled the ledger for everyone, and `up` destroying the old secret. Their fixes are the checker's own.
 The other tests fail when the refusal, the leader's wake-up or the new encryption is taken out. Both changed tests are as strict as before: a dropped event now fails outright, and the bound is asserted as a refusal.

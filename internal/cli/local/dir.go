@@ -55,7 +55,8 @@ func ReadInfo(dir string) (Info, error) {
 type identity struct {
 	Token        string `json:"token"`
 	Coordinators int    `json:"coordinators"`
-	OldToken     string `json:"old_token,omitzero"` // the one that Token replaced, which webhooks may still need
+	// OldTokens are those that were replaced, latest first. Webhooks may need any, since a run can end before they are encrypted anew.
+	OldTokens []string `json:"old_tokens,omitempty"`
 }
 
 // loadIdentity fills in what cfg leaves to the last run, and records the result.
@@ -77,12 +78,14 @@ func loadIdentity(cfg *Config) error {
 		return fmt.Errorf("the cluster in %s has %d coordinators, and that cannot change; leave out --coordinators, or use another directory",
 			cfg.Dir, last.Coordinators)
 	}
-	cfg.oldToken = last.OldToken
 	if last.Token != "" && last.Token != cfg.Token {
 		cfg.Log.Warn("FAIRSHARE_TOKEN replaces the cluster's secret, so download links must be made again")
-		cfg.oldToken = last.Token
+		last.OldTokens = append([]string{last.Token}, last.OldTokens...)
 	}
-	return writeJSON(path, identity{cfg.Token, cfg.Coordinators, cfg.oldToken})
+	if len(last.OldTokens) > 0 {
+		cfg.oldToken = last.OldTokens[0]
+	}
+	return writeJSON(path, identity{cfg.Token, cfg.Coordinators, last.OldTokens})
 }
 
 func readJSON(path string, v any) error {

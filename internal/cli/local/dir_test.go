@@ -2,6 +2,8 @@ package local
 
 import (
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -29,6 +31,22 @@ func TestASecretThatIsReplacedIsKeptForCoordinatorsAlone(t *testing.T) {
 			if i == 0 && old != run.want || i > 0 && old != "" {
 				t.Errorf("%+v: node %d gets %q", run, i, old)
 			}
+		}
+	}
+}
+
+// A run can fail before its leader has encrypted anything anew, and the next may bring yet another secret.
+func TestNoSecretIsDestroyedHoweverOftenItIsReplaced(t *testing.T) {
+	dir, tokens := t.TempDir(), []string{"first", "second", "third", "fourth"}
+	for _, token := range append(tokens, "") {
+		if err := loadIdentity(&Config{Dir: dir, Token: token, Log: slog.New(slog.DiscardHandler)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	kept, err := os.ReadFile(filepath.Join(dir, "identity.json"))
+	for _, token := range tokens {
+		if strings.Count(string(kept), token) != 1 {
+			t.Errorf("want %q once in %s (%v)", token, kept, err)
 		}
 	}
 }
