@@ -38,6 +38,7 @@ Now it draws a tenant, and an event is freed of all its deleted webhooks at once
 
 **Events could fill the ledger for everyone.** They counted toward its 4 GiB, but not toward their tenant's part, so enough tenants with dead receivers had all others refused.
 Now, once the ledger is half full, a tenant whose events take more than an equal part is refused as it is beyond 100,000 (`TestEventsCannotFillTheLedgerForOtherTenants`).
+That part is about 4,200 events with 1,000 tenants, and 420 with 10,000. It is counted apart from the part for the tenant's crawls. The cost is that a tenant whose receiver is alive but so far behind is refused too, until it has caught up.
 
 ## A change of the cluster's secret stopped all webhooks
 **How it showed.** No event was sent again. A tenant could only delete the webhook, and with it the events that waited.
@@ -63,3 +64,9 @@ Coordinators get the latest. If webhooks need an older one, their events wait un
 The other tests fail when the refusal, the leader's wake-up or the new encryption is taken out. Both changed tests are as strict as before: a dropped event now fails outright, and the bound is asserted as a refusal.
 With three real coordinators, events that had waited through a change of the secret arrived with valid signatures. The old secret then got 401, and was in no file but `identity.json`.
 `TestTenThousandSchedulesRunOnceEachWhileLeadersAreKilled` passed. No real cluster was driven to 100,000 events, or ran two releases at once. A leader of an older release still drops events.
+
+**The checker's three fixes were checked independently** in turn. The two tests of the rules passed 100 times, and failed 5 times of 5 without the fixes.
+In 200 random histories of three tenants that made, deleted and served webhooks, no live webhook lost an event, and every deleted one was emptied.
+In a small ledger that another tenant's events had half filled, a tenant with a prompt receiver resumed 2,000 times and was never refused. Once it fell behind by its part it was refused, and only until its events were delivered.
+A real `up` ran on a directory of ffef108 and changed its secret. The events that had waited came with valid signatures, and ffef108 then ran on that directory again.
+This check found the secret that two changes in a row destroyed. That fix is the second checker's own. With it, a real cluster's events came once the older secret had been given.
