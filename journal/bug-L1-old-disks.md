@@ -71,6 +71,27 @@ A second independent check read both repairs, and made 1,200 simulated runs with
 **The replaced test** fails if a hedged spare is offered, and if tries share a name. Its first form asked for more, so it stays as an open case below.
 To keep `closed` markers for 40 convenings is safe, since the claim and the guard are gone long before. With 100, the store's copy passes the bound that its test sets.
 
+### A slow coordinator stopped both sets
+A coordinator that was slow to convene did not notice that the rest of its set had opened an epoch, or was about to. If a second set had closed that epoch meanwhile, the slow one claimed a higher number and closed the second set's.
+Its own set never used that number, so both stopped.
+
+**Fix.** After each listing, and before it stores a marker, a coordinator checks that the ledger's record is still the one with which its try began.
+If the listing shows that its group has been outbid, it writes that record again, so that no try which began earlier can open the closed epoch. It then pauses for a random time, which grows with each such round. See `speakForGroup` in `witness/open.go`.
+
+**What we tried.** Two sets convened together on simulated time, on good, old or empty disks, with their six coordinators up to a second apart and calls of up to 300 ms.
+
+| | runs | both sets stopped | neither served within 40 s, and neither stopped |
+|---|---|---|---|
+| before | 1,000 | 595 | 0 |
+| the check alone | 1,000 | 520 | 0 |
+| the write too | 1,000 | 0 | 11, and one of them not in ten minutes |
+| the same, at most eight times | 2,000 | 32 | 0 |
+| **the write, and growing pauses** | 3,000 | 0 | 0 |
+
+**Tests.** `TestASlowCoordinatorOfAReplacedSetDoesNotStopTheSecondSet` and `TestASlowCoordinatorLeavesOneSetRunningIfItsOwnIsStillRestoring`.
+
+**Cost.** A convening makes one more call to the ledger for each round of markers. If both sets are still convening, either may be the one that goes on.
+
 ### What is left
 Each has a test in `witness/left_test.go` that is expected to fail. The first three fail in the same way without the fixes above.
 - Two sets that convene at the same moment on a full store can take the same spare, and so issue the same tokens, since the store has no conditional deletion.
@@ -78,4 +99,3 @@ Each has a test in `witness/left_test.go` that is expected to fail. The first th
 - A proxy that repeats an upload which has been answered can bring a used spare back. Old disks on a full store then issue its tokens again.
 - This one is new. A spare that the store loses looks used, so a coordinator that restarts takes itself for replaced. If it was the guard, all do at once, as they always did for a lost claim. A restart of all mends it.
   The same holds for a store whose spares have no offers, which no release wrote: such a build must be replaced on all coordinators together.
-- A coordinator that is slow to convene does not notice that the rest of its set has opened an epoch. If a second set convenes meanwhile, the slow one closes that set's epoch, and both sets stop. It does so without the fixes above too, and a restart of the second set mends it.

@@ -3,7 +3,6 @@ package witness_test
 // What is still open about full stores and spares.
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -104,45 +103,5 @@ func TestALostSpareStopsNoCoordinator(t *testing.T) {
 		s.awaitService()
 		s.wantShown(h, crawl.Running, 3)
 		knownbug.Shows(t, "L1 (the store loses a spare)", breachIf(stopped, "a coordinator of the only set takes itself for replaced"))
-	})
-}
-
-// The slow coordinator does not know that its set has opened an epoch, and so claims one above the second set's.
-func TestASlowCoordinatorOfAReplacedSetDoesNotStopTheSecondSet(t *testing.T) {
-	simulate(t, func(old *set) {
-		h := old.submit()
-		old.saveMany(h, 3)
-		for _, m := range old.members {
-			m.kill()
-		}
-		old.kv.Convene(old.kv.Disk())
-		held, release := context.WithCancel(old.ctx)
-		defer release()
-		old.startWith(2, func(storetest.Call) storetest.Fault {
-			<-held.Done()
-			return storetest.Fault{}
-		})
-		time.Sleep(100 * time.Millisecond)
-		old.start(0)
-		old.start(1)
-		time.Sleep(2 * time.Second)
-		old.setStoreFault(storetest.Fault{Err: storetest.ErrInjected}, old.members[:2]...) // so they keep their quorum for now
-		next := &set{T: t, ctx: old.ctx, tasks: old.tasks, bucket: old.bucket, kv: ledgertest.NewCluster()}
-		next.kv.Convene(old.kv.Disk())
-		next.startAll()
-		next.awaitService()
-		hasEnded := func(m *member) bool { return len(m.ended) > 0 }
-		if slices.ContainsFunc(old.members[:], hasEnded) {
-			t.Fatal("the first set has already noticed, and may have no quorum")
-		}
-		release()
-		time.Sleep(time.Second)
-		old.mendStore()
-		time.Sleep(10 * time.Second)
-		both := slices.ContainsFunc(old.members[:], hasEnded) && slices.ContainsFunc(next.members[:], hasEnded)
-		next.restart(next.kv.Disk())
-		next.awaitService()
-		next.wantShown(h, crawl.Running, 3)
-		knownbug.Shows(t, "L1 (a slow coordinator of a replaced set)", breachIf(both, "both sets take themselves for replaced"))
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -33,7 +34,7 @@ const (
 // open makes a ledger, which has these entries at this revision, ready for use by the attached group.
 func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) error {
 	began := time.Now()
-	claimed, all, err := w.claim(ctx)
+	claimed, all, err := w.claim(ctx, func(claimed epoch, all []object) error { return w.speakForGroup(ctx, revision, claimed, all) })
 	full := errors.Is(err, store.ErrFull)
 	if full {
 		claimed, all, err = w.closeByDeleting(ctx, all)
@@ -101,8 +102,8 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 
 // claim gives the group an epoch with a higher number than any other group's, and closes
 // the others. The listing that it returns has every object that they can have called witnessed.
-// If the store is full, it returns a listing with store.ErrFull.
-func (w *Witness) claim(ctx context.Context) (epoch, []object, error) {
+// If the store is full, it returns a listing with store.ErrFull. It stores nothing for a listing unless allow returns nil.
+func (w *Witness) claim(ctx context.Context, allow func(claimed epoch, all []object) error) (epoch, []object, error) {
 	checkCtx, cancel := withTimeout(ctx, 0)
 	defer cancel()
 	if err := w.cfg.CheckStore(checkCtx); err != nil {
@@ -129,6 +130,9 @@ func (w *Witness) claim(ctx context.Context) (epoch, []object, error) {
 		if err := w.checkQuorum(ctx); err != nil {
 			return epoch{}, nil, err
 		}
+		if err := allow(claimed, all); err != nil {
+			return epoch{}, nil, err
+		}
 		for _, o := range markers {
 			if o.kind == kindClaim { // It makes all older spares useless, and the store may fill up at any time.
 				err = w.objects.setAside(ctx, claimed, all)
@@ -145,6 +149,35 @@ func (w *Witness) claim(ctx context.Context) (epoch, []object, error) {
 			stored[o] = true
 		}
 	}
+}
+
+// speakForGroup returns nil if no other coordinator of the group has opened an epoch, or will open one that a second set
+// has outbid. If this one closed the second set's epoch while its own group took a closed one, both sets would stop.
+func (w *Witness) speakForGroup(ctx context.Context, revision int64, claimed epoch, all []object) error {
+	var own, others int64
+	for _, o := range all {
+		if o.epoch.group != w.group {
+			others = o.epoch.number
+		} else if o.try == 0 { // Its claim may be gone, but the marker that closes it stays.
+			own = o.epoch.number
+		}
+	}
+	if own == 0 || own > others || w.outbidding == claimed {
+		ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+		defer cancel()
+		_, err := apply(ctx, w.KV, kv.Txn{If: []kv.Condition{w.record.unchanged()}})
+		return err
+	}
+	// Writing the record again makes every try start over, and see the second set. It also adds a revision, which must not hide a lack.
+	same := &wire.WitnessRecord{}
+	proto.Merge(same, w.record.WitnessRecord)
+	same.Open, same.Restoring = false, same.Restoring || isBehind(w.record, revision, latest(all))
+	_, err := w.record.replace(ctx, w.KV, same)
+	if err == nil { // Two sets could outbid each other for ever, so each pauses for longer and longer.
+		wait.Sleep(ctx, time.Duration(rand.Float64()*float64(w.outbids)*float64(openerTimeout)))
+		w.outbidding, w.outbids = claimed, w.outbids+1
+	}
+	return cmp.Or(err, errOvertaken)
 }
 
 // closeByDeleting stands in for claim while the store is full, and can record nothing but deletions.
@@ -216,7 +249,7 @@ func (w *Witness) claimLate(ctx context.Context, own record) error {
 	if hasSuccessor(all, own.epoch()) {
 		return errClosed
 	}
-	claimed, all, err := w.claim(ctx)
+	claimed, all, err := w.claim(ctx, func(epoch, []object) error { return nil }) // The group has long agreed on its number.
 	if err != nil {
 		return err
 	}

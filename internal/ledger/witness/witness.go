@@ -63,6 +63,8 @@ type Witness struct {
 	group      uint64
 	attachedAt time.Time
 	record     record // as of the last Snapshot
+	outbidding epoch  // the last for which it has made the group's tries start over
+	outbids    int    // how often it has done so since Attach
 	reminder   wait.Reminder
 
 	storingSince atomic.Pointer[time.Time] // the first try to store changes that no success has followed
@@ -106,7 +108,7 @@ func findRecord(entries []kv.Entry) (found record, err error) {
 // Attach implements kv.KV.
 func (w *Witness) Attach(ctx context.Context) (group uint64, err error) {
 	w.group, err = w.KV.Attach(ctx)
-	w.attachedAt = time.Now()
+	w.attachedAt, w.outbids = time.Now(), 0
 	return w.group, err
 }
 
