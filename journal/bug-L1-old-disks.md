@@ -92,10 +92,20 @@ If the listing shows that its group has been outbid, it writes that record again
 
 **Cost.** A convening makes one more call to the ledger for each round of markers. If both sets are still convening, either may be the one that goes on.
 
+### A lost spare stopped a coordinator that restarted
+A spare that the store had lost looked used, so a coordinator that restarted took itself for replaced. The offers above had brought that.
+
+**Fix.** Once an epoch has been witnessed, one of its coordinators has had a guard while there was no successor. Every successor on a full store deletes that guard, and leaves its offer.
+So a coordinator of such an epoch now judges by the spares of the next number alone, as those that did not restart always have. It costs nothing.
+
+**Tests.** `TestALostSpareStopsNoCoordinator`, and `TestARestartedCoordinatorOfAReplacedSetTakesNoNewGuard` for the other side.
+
 ### What is left
 Each has a test in `witness/left_test.go` that is expected to fail. The first three fail in the same way without the fixes above.
 - Two sets that convene at the same moment on a full store can take the same spare, and so issue the same tokens, since the store has no conditional deletion.
 - If an object lands late and the coordinators convene again before there is room, they restore the ledger from the store. They then lose the changes that they accepted while it was full, but no count falls.
 - A proxy that repeats an upload which has been answered can bring a used spare back. Old disks on a full store then issue its tokens again.
-- This one is new. A spare that the store loses looks used, so a coordinator that restarts takes itself for replaced. If it was the guard, all do at once, as they always did for a lost claim. A restart of all mends it.
+- If the store loses an epoch's guard, its coordinators take themselves for replaced, as they always did for a lost claim. A restart of all mends it (`TestALostGuardStopsNoCoordinator`).
+  No fix can tell that loss from a second set on a full store. Such a set can leave no trace but deletions, and whatever it deletes, a store could lose. To go on would let counts fall.
+  Before an epoch's first snapshot, the loss of any spare does the same, since a successor may then have deleted its own number's spare before the guard was stored.
   The same holds for a store whose spares have no offers, which no release wrote: such a build must be replaced on all coordinators together.

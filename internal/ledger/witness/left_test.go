@@ -90,11 +90,12 @@ func TestASpareThatAProxyRepeatsIssuesNoTokenTwice(t *testing.T) {
 	})
 }
 
-func TestALostSpareStopsNoCoordinator(t *testing.T) {
+// The store then looks just as if a second set had convened on it while it was full.
+func TestALostGuardStopsNoCoordinator(t *testing.T) {
 	simulate(t, func(s *set) {
 		h := s.submit()
 		s.saveMany(h, 3)
-		must(0, s.bucket.Delete(s.ctx, slices.Max(s.objects("spare"))))
+		must(0, s.bucket.Delete(s.ctx, slices.Min(s.objects("spare"))))
 		s.members[2].kill()
 		s.start(2)
 		time.Sleep(5 * time.Second)
@@ -102,6 +103,6 @@ func TestALostSpareStopsNoCoordinator(t *testing.T) {
 		s.restart(s.kv.Disk())
 		s.awaitService()
 		s.wantShown(h, crawl.Running, 3)
-		knownbug.Shows(t, "L1 (the store loses a spare)", breachIf(stopped, "a coordinator of the only set takes itself for replaced"))
+		knownbug.Shows(t, "L1 (the store loses a guard)", breachIf(stopped, "a coordinator of the only set takes itself for replaced"))
 	})
 }

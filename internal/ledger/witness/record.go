@@ -181,9 +181,16 @@ func (r *recorder) checkOpen(ctx context.Context, e epoch) error {
 	if known := r.guard.Load(); known != nil {
 		return r.objects.checkOpen(ctx, e, *known)
 	}
+	r.mu.Lock()
+	guarded := r.record.Witnessed > 0
+	r.mu.Unlock()
 	all, err := r.objects.listFor(ctx, e)
 	if err != nil {
 		return err
+	}
+	// Some coordinator has had a guard while there was no successor, and any successor deletes that. So a higher spare that is missing says nothing.
+	if guarded {
+		all = slices.DeleteFunc(all, func(o object) bool { return o.try != 0 && o.epoch.number > e.number+1 })
 	}
 	found, err := guard(all, e)
 	if err != nil {

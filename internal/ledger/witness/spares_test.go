@@ -16,8 +16,10 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 func TestASlowStoreDoesNotHaveEverySpareHedged(t *testing.T) {
@@ -100,4 +102,47 @@ func TestAListingThatMissesANewSpareStopsNoCoordinator(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALostSpareStopsNoCoordinator(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		s.saveMany(h, 3)
+		must(0, s.bucket.Delete(s.ctx, slices.Max(s.objects("spare"))))
+		s.members[2].kill()
+		s.start(2)
+		time.Sleep(5 * time.Second)
+		stopped := len(s.members[2].ended) > 0
+		s.restart(s.kv.Disk())
+		s.awaitService()
+		s.wantShown(h, crawl.Running, 3)
+		if stopped {
+			t.Error("a coordinator of the only set takes itself for replaced")
+		}
+	})
+}
+
+// Its claim has landed again, and so has a spare for its guard's number, which a slow coordinator had sent.
+func TestARestartedCoordinatorOfAReplacedSetTakesNoNewGuard(t *testing.T) {
+	simulate(t, func(old *set) {
+		h, land, folder := old.submit(), old.keep("claim"), path.Dir(slices.Min(old.objects("spare")))
+		old.saveMany(h, 3)
+		old.cutStore()
+		next := &set{T: t, ctx: old.ctx, tasks: old.tasks, bucket: old.bucket, kv: ledgertest.NewCluster()}
+		var full atomic.Bool
+		full.Store(true)
+		next.startWhile(&full)
+		next.awaitService()
+		land()
+		for _, kind := range []string{"spare", "offer"} {
+			must(0, store.Write(old.ctx, old.bucket, folder+"/000000000001."+kind, nil))
+		}
+		old.save(h, wire.Ending_KEEP)
+		old.members[2].kill()
+		old.start(2)
+		time.Sleep(5 * time.Second)
+		if c, _ := old.members[0].CachedCrawl(h.id); c.Head.Position.Saved != 3 || len(old.members[2].ended) == 0 {
+			t.Errorf("the replaced set goes on, and shows %v", c.Head)
+		}
+	})
 }
