@@ -42,12 +42,12 @@ To keep the store's copy as small as before, an epoch's `closed` marker is kept 
 A claim landed after a second set had deleted it. The first set went on, and the second dropped what that had shown since. The repeats of [ledger 12](bug-ledger-12-convening-started-over.md) made it likelier.
 
 **Fix.** A recorder now also checks its guard, which is a spare on offer for the next number. Every later epoch on a full store deletes that, and no upload can bring it back, however often a claim is repeated.
-The later epoch lists the store once more after the deletion. If the store has gained an object, it puts the ledger's former record back and starts over.
+The later epoch lists the store once more after the deletion. If the store has gained an object, it starts over.
 A coordinator also checks its quorum just before it sends a claim, so its set's next epoch finds the offers and takes a higher number.
 
 **Tests.** `TestAClaimThatLandsLateDoesNotReopenAReplacedSet`, `TestASecondSetTakesOverWhatTheFirstShowedUnderALateClaim`, and `TestGoodDisksKeepTheirChangesIfAnObjectLandsWhileTheyConvene` for the other side.
 
-**Cost.** Each check reads three markers where it read two, and a coordinator's first check lists the ledger's objects. An opening that starts over uses one more spare.
+**Cost.** Each check reads three markers where it read two, and a coordinator's first check lists the ledger's objects.
 If the guard is removed by hand, the coordinators stop until they are restarted, as they do without their claim.
 
 ### A first snapshot that landed late stopped the only set
@@ -100,10 +100,24 @@ So a coordinator of such an epoch now judges by the spares of the next number al
 
 **Tests.** `TestALostSpareStopsNoCoordinator`, and `TestARestartedCoordinatorOfAReplacedSetTakesNoNewGuard` for the other side.
 
+### A late object cost good disks their changes
+An epoch on a full store remembered only the name of the store's last object. If another landed, the next convening took the ledger for behind and restored it, although the object had come from that very ledger.
+All that had been accepted while the store was full was lost.
+
+**Fix.** Such an epoch's record now keeps the record that it replaced, and the revision at that time, until its first snapshot. An object that has landed since is judged by those, as it would have been had it landed sooner.
+That also holds for an opening that is cut short, so one that starts over no longer has to put the former record back.
+
+**Tests.** `TestChangesOnAFullStoreOutlastALateObjectAndAnotherRestart` and `TestChangesOutlastALateObjectAndAnOpeningThatIsCutShort`. `TestALedgerThatLacksALateObjectShowsNoCountThatFalls` is for the other side.
+We also made 1,200 simulated runs of restarts, full stores and late uploads. Of the 600 on good disks, 136 lost an accepted crawl before, and none now. In none of the 1,200 did a count or a token fall, or a coordinator stop.
+
+**Cost.** `WitnessRecord` has two more fields. The format's number stays, since a coordinator that ignores them restores the ledger as before. An opening that starts over for a late object waits 3 s first.
+
 ### What is left
-Each has a test in `witness/left_test.go` that is expected to fail. The first three fail in the same way without the fixes above.
+Each has a test in `witness/left_test.go` that is expected to fail.
 - Two sets that convene at the same moment on a full store can take the same spare, and so issue the same tokens, since the store has no conditional deletion.
-- If an object lands late and the coordinators convene again before there is room, they restore the ledger from the store. They then lose the changes that they accepted while it was full, but no count falls.
+- If a ledger was restored from a full store, an object that it lacks lands late, and the coordinators convene again before there is room, they restore it again. They lose the changes that they accepted in between, but no count falls.
+  We tried to ignore every late object of a lower epoch, as a claimed epoch does. The changes then stayed, but a full store shows counts as it has them, and one fell from 4 to 3 when there was room (`TestALedgerThatLacksALateObjectShowsNoCountThatFalls`).
+  Other disks may have shown that object too, so neither history can safely be dropped.
 - A proxy that repeats an upload which has been answered can bring a used spare back. Old disks on a full store then issue its tokens again.
 - If the store loses an epoch's guard, its coordinators take themselves for replaced, as they always did for a lost claim. A restart of all mends it (`TestALostGuardStopsNoCoordinator`).
   No fix can tell that loss from a second set on a full store. Such a set can leave no trace but deletions, and whatever it deletes, a store could lose. To go on would let counts fall.

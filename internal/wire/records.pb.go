@@ -740,6 +740,10 @@ type WitnessRecord struct {
 	// Set while the epoch has yet to be claimed, because the store was full. It names the
 	// store's last object of the ledger at that time, with which the ledger was compared.
 	UnclaimedAfter string `protobuf:"bytes,6,opt,name=unclaimed_after,json=unclaimedAfter,proto3" json:"unclaimed_after,omitempty"`
+	// Set with unclaimed_after, unless the ledger was restored: the record that this one replaced, and the
+	// ledger's revision then. They say whether the ledger includes an object that has landed since.
+	Former         *WitnessRecord `protobuf:"bytes,7,opt,name=former,proto3" json:"former,omitempty"`
+	FormerRevision int64          `protobuf:"varint,8,opt,name=former_revision,json=formerRevision,proto3" json:"former_revision,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -814,6 +818,20 @@ func (x *WitnessRecord) GetUnclaimedAfter() string {
 		return x.UnclaimedAfter
 	}
 	return ""
+}
+
+func (x *WitnessRecord) GetFormer() *WitnessRecord {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
+func (x *WitnessRecord) GetFormerRevision() int64 {
+	if x != nil {
+		return x.FormerRevision
+	}
+	return 0
 }
 
 // LedgerChanges is an object under ledger/ in the store. Its CRC-32C follows it.
@@ -2128,14 +2146,16 @@ const file_records_proto_rawDesc = "" +
 	"\x06serial\x18\x03 \x01(\x03R\x06serial\x12\x1c\n" +
 	"\tdismissed\x18\x04 \x01(\bR\tdismissed\"(\n" +
 	"\fLeaderRecord\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xb4\x01\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x8f\x02\n" +
 	"\rWitnessRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x1c\n" +
 	"\trestoring\x18\x03 \x01(\bR\trestoring\x12\x12\n" +
 	"\x04open\x18\x04 \x01(\bR\x04open\x12\x1c\n" +
 	"\twitnessed\x18\x05 \x01(\x03R\twitnessed\x12'\n" +
-	"\x0funclaimed_after\x18\x06 \x01(\tR\x0eunclaimedAfter\"n\n" +
+	"\x0funclaimed_after\x18\x06 \x01(\tR\x0eunclaimedAfter\x120\n" +
+	"\x06former\x18\a \x01(\v2\x18.fairshare.WitnessRecordR\x06former\x12'\n" +
+	"\x0fformer_revision\x18\b \x01(\x03R\x0eformerRevision\"n\n" +
 	"\rLedgerChanges\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\x05R\x06format\x121\n" +
@@ -2286,21 +2306,22 @@ var file_records_proto_depIdxs = []int32{
 	29, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
 	6,  // 2: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
 	30, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
-	11, // 4: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
-	16, // 5: fairshare.HostNote.width:type_name -> fairshare.HostWidth
-	15, // 6: fairshare.HostNote.rests:type_name -> fairshare.HostRests
-	28, // 7: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
-	17, // 8: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
-	31, // 9: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
-	0,  // 10: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
-	32, // 11: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
-	33, // 12: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
-	25, // 13: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 4: fairshare.WitnessRecord.former:type_name -> fairshare.WitnessRecord
+	11, // 5: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
+	16, // 6: fairshare.HostNote.width:type_name -> fairshare.HostWidth
+	15, // 7: fairshare.HostNote.rests:type_name -> fairshare.HostRests
+	28, // 8: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
+	17, // 9: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
+	31, // 10: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
+	0,  // 11: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
+	32, // 12: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
+	33, // 13: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
+	25, // 14: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }

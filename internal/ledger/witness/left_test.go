@@ -3,7 +3,6 @@ package witness_test
 // What is still open about full stores and spares.
 
 import (
-	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -49,28 +48,6 @@ func TestTwoSetsThatConveneTogetherOnAFullStoreIssueNoTokenTwice(t *testing.T) {
 	})
 }
 
-func TestChangesOnAFullStoreOutlastALateObjectAndAnotherRestart(t *testing.T) {
-	simulate(t, func(s *set) {
-		h := s.submit()
-		s.saveMany(h, 3)
-		time.Sleep(2 * time.Second)
-		s.setStoreFault(storetest.Fault{Err: storetest.ErrInjected, Lands: true}, s.members[:]...)
-		s.saveMany(h, 1)
-		s.fillStore()
-		time.Sleep(time.Second)
-		last, land := slices.Max(s.objects(".changes")), s.keep(".changes")
-		must(0, errors.Join(s.bucket.Delete(s.ctx, last), s.bucket.Delete(s.ctx, last+".twin")))
-		var full atomic.Bool
-		full.Store(true)
-		s.restartWhile(s.kv.Disk(), &full)
-		accepted := s.submit()
-		land()
-		s.restartWhile(s.kv.Disk(), &full)
-		_, err := s.members[0].Crawl(s.ctx, accepted.id)
-		knownbug.Shows(t, "L1 (a late object between two restarts on a full store)", err)
-	})
-}
-
 // The client sent each spare once, and had its answer. A proxy that repeats requests may have sent it twice.
 func TestASpareThatAProxyRepeatsIssuesNoTokenTwice(t *testing.T) {
 	simulate(t, func(s *set) {
@@ -104,5 +81,18 @@ func TestALostGuardStopsNoCoordinator(t *testing.T) {
 		s.awaitService()
 		s.wantShown(h, crawl.Running, 3)
 		knownbug.Shows(t, "L1 (the store loses a guard)", breachIf(stopped, "a coordinator of the only set takes itself for replaced"))
+	})
+}
+
+func TestChangesAfterARestoreOnAFullStoreOutlastALateObjectAndAnotherRestart(t *testing.T) {
+	simulate(t, func(s *set) {
+		land := s.saveIntoALateObject(s.submit())
+		s.conveneWith(ledgertest.Disk{}, storeIsFull)
+		s.awaitService()
+		accepted := s.submit()
+		land()
+		s.restartAllWith(storeIsFull)
+		_, err := s.members[0].Crawl(s.ctx, accepted.id)
+		knownbug.Shows(t, "L1 (a late object after a restore on a full store)", err)
 	})
 }

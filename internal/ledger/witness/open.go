@@ -48,7 +48,7 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 	}
 	restoring := isBehind(w.record, revision, stored)
 	if !restoring {
-		restoring, err = w.hasDiverged(ctx, entries, stored)
+		restoring, err = w.hasDiverged(ctx, entries, revision, stored)
 		if err != nil {
 			return err
 		}
@@ -65,10 +65,16 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 		}
 		rules.MarkLostLeases(values, claimed.number)
 	}
-	var unclaimedAfter string
+	next := &wire.WitnessRecord{Epoch: claimed.number, Group: claimed.group, Restoring: restoring}
 	var witnessed map[string][]byte
 	if full {
-		unclaimedAfter, witnessed = lastName(stored), maps.Clone(values)
+		next.UnclaimedAfter, witnessed = lastName(stored), maps.Clone(values)
+	}
+	if full && !restoring {
+		next.Former, next.FormerRevision = w.record.WitnessRecord, revision
+		if w.record.GetGroup() == w.group && w.record.GetFormer() != nil { // A try that failed has stored nothing.
+			next.Former, next.FormerRevision = w.record.Former, w.record.FormerRevision
+		}
 	}
 	if full && !restoring && len(stored) > 0 {
 		witnessed, err = w.objects.load(ctx, stored)
@@ -79,7 +85,7 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 	if err := rules.PrepareHeads(values, claimed.number, witnessed); err != nil {
 		return err
 	}
-	opening, err := w.record.replace(ctx, w.KV, &wire.WitnessRecord{Epoch: claimed.number, Group: claimed.group, Restoring: restoring, UnclaimedAfter: unclaimedAfter})
+	opening, err := w.record.replace(ctx, w.KV, next)
 	if err != nil {
 		return err
 	}
@@ -92,7 +98,9 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 	if err := w.rewrite(ctx, opening, entries, values); err != nil {
 		return err
 	}
-	_, err = opening.replace(ctx, w.KV, &wire.WitnessRecord{Epoch: claimed.number, Group: claimed.group, Open: true, UnclaimedAfter: unclaimedAfter})
+	opened := proto.CloneOf(next)
+	opened.Restoring, opened.Open = false, true
+	_, err = opening.replace(ctx, w.KV, opened)
 	if err == nil && restoring {
 		w.cfg.Log.Warn("ledger: the coordinators' disks were behind the store, and have been restored from it",
 			"keys", len(values), "through", lastName(stored), "took", time.Since(began).Round(time.Millisecond))
@@ -231,11 +239,7 @@ func (w *Witness) useSpare(ctx context.Context, opening record, all []object) (e
 	if err != nil || lastName(latest(all)) == opening.UnclaimedAfter {
 		return err
 	}
-	former := new(wire.WitnessRecord) // It alone says how the ledger compares with the store.
-	proto.Merge(former, w.record.WitnessRecord)
-	former.Open = false
-	_, err = opening.replace(ctx, w.KV, former)
-	return cmp.Or(err, errOvertaken)
+	return errOvertaken
 }
 
 // claimLate claims an epoch that was opened while the store was full. Users need the cluster then, to
@@ -292,6 +296,7 @@ func (w *Witness) markers(all []object) (claimed epoch, markers []object) {
 // Revisions can be compared only within an epoch. The ledger's own is no proof by itself,
 // since an old disk may end in writes of a deposed leader that nobody else accepted.
 func isBehind(own record, revision int64, stored []object) bool {
+	own, revision = comparableWith(own, revision, stored)
 	switch {
 	case len(stored) == 0:
 		return false
@@ -305,14 +310,24 @@ func isBehind(own record, revision int64, stored []object) bool {
 	return slices.ContainsFunc(stored, func(o object) bool { return o.to > revision || o.from > own.GetWitnessed() })
 }
 
+// comparableWith returns the record and the revision by which a ledger is compared with the store's latest objects.
+// An epoch that was opened on a full store knows only those that were there then. It leaves others to the record before it.
+func comparableWith(own record, revision int64, stored []object) (record, int64) {
+	for len(stored) > 0 && own.GetFormer() != nil && !own.Restoring && own.epoch() != stored[0].epoch && own.UnclaimedAfter != lastName(stored) {
+		own, revision = record{WitnessRecord: own.Former}, own.FormerRevision
+	}
+	return own, revision
+}
+
 // hasDiverged is for a ledger that has as many revisions as the store, but never heard that the last object
 // was stored. Its latest revisions may be a deposed leader's, and not those of the object. Only the contents can tell.
-func (w *Witness) hasDiverged(ctx context.Context, entries []kv.Entry, stored []object) (bool, error) {
+func (w *Witness) hasDiverged(ctx context.Context, entries []kv.Entry, revision int64, stored []object) (bool, error) {
 	if len(stored) == 0 {
 		return false, nil
 	}
 	last := stored[len(stored)-1]
-	if last.epoch != w.record.epoch() || last.to <= w.record.GetWitnessed() {
+	noted, _ := comparableWith(w.record, revision, stored)
+	if last.epoch != noted.epoch() || last.to <= noted.GetWitnessed() {
 		return false, nil
 	}
 	changes, err := w.objects.get(ctx, last)
@@ -323,7 +338,7 @@ func (w *Witness) hasDiverged(ctx context.Context, entries []kv.Entry, stored []
 	for _, e := range entries {
 		own[e.Key] = e
 	}
-	recent := last.kind == kindChanges && last.from == w.record.GetWitnessed()
+	recent := last.kind == kindChanges && last.from == noted.GetWitnessed()
 	return slices.ContainsFunc(changes, func(c *wire.LedgerChange) bool { return rules.Lacks(own, c, last.to, recent) }), err
 }
 

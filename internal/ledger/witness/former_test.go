@@ -1,0 +1,109 @@
+package witness_test
+
+// An object may land after an epoch has been opened on a full store. The next convening must tell whether the ledger includes it.
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+)
+
+// saveIntoALateObject saves three pages, and a fourth whose object is on its way when the store fills up.
+func (s *set) saveIntoALateObject(h *holding) (land func()) {
+	s.saveMany(h, 3)
+	time.Sleep(2 * time.Second)
+	return s.saveLate(h)
+}
+
+func (s *set) saveLate(h *holding) (land func()) {
+	s.setStoreFault(storetest.Fault{Err: storetest.ErrInjected, Lands: true}, s.members[:]...)
+	s.saveMany(h, 1)
+	s.fillStore()
+	time.Sleep(time.Second)
+	last, land := slices.Max(s.objects(".changes")), s.keep(".changes")
+	must(0, errors.Join(s.bucket.Delete(s.ctx, last), s.bucket.Delete(s.ctx, last+".twin")))
+	return land
+}
+
+func (s *set) conveneWith(disk ledgertest.Disk, faults storetest.Hook) {
+	for _, m := range s.members {
+		m.kill()
+	}
+	s.kv.Convene(disk)
+	for i := range s.members {
+		s.startWith(i, faults)
+	}
+}
+
+func TestChangesOnAFullStoreOutlastALateObjectAndAnotherRestart(t *testing.T) {
+	for _, restarts := range []int{1, 3} {
+		for store, faults := range map[string]storetest.Hook{"is full": storeIsFull, "has room": nil} {
+			simulate(t, func(s *set) {
+				h := s.submit()
+				land := s.saveIntoALateObject(h)
+				for range restarts {
+					s.restartAllWith(storeIsFull)
+				}
+				accepted := s.submit()
+				land()
+				s.restartAllWith(faults)
+				if _, err := s.members[0].Crawl(s.ctx, accepted.id); err != nil {
+					t.Errorf("after %d restarts, and one on a store that %s: %v", restarts, store, err)
+				}
+				s.wantShown(h, crawl.Running, 4)
+			})
+		}
+	}
+}
+
+func TestChangesOutlastALateObjectAndAnOpeningThatIsCutShort(t *testing.T) {
+	simulate(t, func(s *set) {
+		land := s.saveIntoALateObject(s.submit())
+		accepted := s.submit()
+		var recorded atomic.Bool
+		s.conveneWith(s.kv.Disk(), func(call storetest.Call) storetest.Fault {
+			if call.Op == storetest.Delete && strings.HasSuffix(call.Name, "spare") {
+				recorded.Store(true)
+				return storeIsAway(call)
+			}
+			return storeIsFull(call)
+		})
+		for !recorded.Load() {
+			time.Sleep(10 * time.Millisecond)
+		}
+		land()
+		s.restartAllWith(storeIsFull)
+		if _, err := s.members[0].Crawl(s.ctx, accepted.id); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// On a full store a count is shown as the store has it, so a ledger that lacks a late object must take it in.
+func TestALedgerThatLacksALateObjectShowsNoCountThatFalls(t *testing.T) {
+	for _, disks := range []string{"empty", "old", "deposed"} {
+		simulate(t, func(s *set) {
+			h := s.submit()
+			s.saveMany(h, 3)
+			time.Sleep(2 * time.Second)
+			disk := map[string]ledgertest.Disk{"old": s.kv.Disk(), "deposed": s.deposedDisk()}[disks]
+			land := s.saveLate(h)
+			s.conveneWith(disk, storeIsFull)
+			s.awaitService()
+			s.wantShown(h, crawl.Running, 3)
+			land()
+			s.restartAllWith(storeIsFull)
+			s.wantShown(h, crawl.Running, 4)
+			s.mendStore()
+			time.Sleep(2 * time.Second)
+			s.wantShown(h, crawl.Running, 4)
+		})
+	}
+}
