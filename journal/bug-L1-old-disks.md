@@ -112,12 +112,22 @@ We also made 1,200 simulated runs of restarts, full stores and late uploads. Of 
 
 **Cost.** `WitnessRecord` has two more fields. The format's number stays, since a coordinator that ignores them restores the ledger as before. An opening that starts over for a late object waits 3 s first.
 
+### A full store showed the count of a late object, which then fell
+A ledger was restored, and its epoch claimed. Before its first snapshot, an object of the closed epoch landed, which the ledger rightly ignored. The coordinators then convened on a full store, and showed counts as the store had them: 4 pages, and 3 once there was room.
+
+**Fix.** A head does not take along a stored head that is ahead of it, and is shown with its own counts. It costs nothing.
+
+**Test.** `TestAFullStoreShowsNoCountOfAnObjectThatARestoreCameTooSoonFor`.
+
 ### What is left
 Each has a test in `witness/left_test.go` that is expected to fail.
 - Two sets that convene at the same moment on a full store can take the same spare, and so issue the same tokens, since the store has no conditional deletion.
 - If a ledger was restored from a full store, an object that it lacks lands late, and the coordinators convene again before there is room, they restore it again. They lose the changes that they accepted in between, but no count falls.
   We tried to ignore every late object of a lower epoch, as a claimed epoch does. The changes then stayed, but a full store shows counts as it has them, and one fell from 4 to 3 when there was room (`TestALedgerThatLacksALateObjectShowsNoCountThatFalls`).
   Other disks may have shown that object too, so neither history can safely be dropped.
+- An object may land after a restore has claimed its epoch, and before its first snapshot. Other disks that then convene on a full store restore that object and show it. Should the first disks return, that count falls.
+  By our reading, a crawl that the late object retires or deletes is also shown without its counts until there is room.
+  A claimed epoch would have to remember which object it was compared with, and restore the ledger if another epoch may have shown a later one. That has not been built.
 - A proxy that repeats an upload which has been answered can bring a used spare back. Old disks on a full store then issue its tokens again.
 - If the store loses an epoch's guard, its coordinators take themselves for replaced, as they always did for a lost claim. A restart of all mends it (`TestALostGuardStopsNoCoordinator`).
   No fix can tell that loss from a second set on a full store. Such a set can leave no trace but deletions, and whatever it deletes, a store could lose. To go on would let counts fall.

@@ -302,6 +302,11 @@ func PrepareHeads(values map[string][]byte, epoch int64, witnessed map[string][]
 		if witnessed != nil {
 			next.Witnessed = copyHead(&stored)
 		}
+		// The store has more only in an object that landed after its epoch was closed. Counts would fall from those.
+		if cmp.Or(cmp.Compare(stored.Position.GetSaved(), head.Position.GetSaved()),
+			cmp.Compare(stored.Position.GetSequence(), head.Position.GetSequence()), cmp.Compare(stored.SealedBytes, head.SealedBytes)) > 0 {
+			next.Witnessed = copyHead(&head)
+		}
 		if proto.Equal(next, &head) {
 			continue
 		}

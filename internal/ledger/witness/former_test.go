@@ -107,3 +107,19 @@ func TestALedgerThatLacksALateObjectShowsNoCountThatFalls(t *testing.T) {
 		})
 	}
 }
+
+// The restored ledger has closed the late object's epoch, and so rightly goes on without it.
+func TestAFullStoreShowsNoCountOfAnObjectThatARestoreCameTooSoonFor(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		land := s.saveIntoALateObject(h)
+		s.conveneWith(ledgertest.Disk{}, storeRefuses(".snapshot"))
+		s.awaitService()
+		land()
+		s.restartAllWith(storeIsFull)
+		s.wantShown(h, crawl.Running, 3)
+		s.mendStore()
+		time.Sleep(2 * time.Second)
+		s.wantShown(h, crawl.Running, 3)
+	})
+}

@@ -96,3 +96,21 @@ func TestChangesAfterARestoreOnAFullStoreOutlastALateObjectAndAnotherRestart(t *
 		knownbug.Shows(t, "L1 (a late object after a restore on a full store)", err)
 	})
 }
+
+func TestALateObjectThatOtherDisksHaveShownOutlastsTheReturnOfARestoredLedger(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		land := s.saveIntoALateObject(h)
+		s.conveneWith(ledgertest.Disk{}, storeRefuses(".snapshot"))
+		s.awaitService()
+		restored := s.kv.Disk()
+		land()
+		s.conveneWith(ledgertest.Disk{}, storeIsFull)
+		s.awaitService()
+		s.wantShown(h, crawl.Running, 4)
+		s.restart(restored)
+		s.awaitService()
+		fell := must(s.members[0].Crawl(s.ctx, h.id)).Head.Position.Saved < 4
+		knownbug.Shows(t, "L1 (a late object that only other disks have shown)", breachIf(fell, "a count has fallen"))
+	})
+}
