@@ -36,8 +36,12 @@ Any other change to such a crawl gets 503 until the store has the finish, althou
 (`TestAScheduleWaitsUntilItsLastRunIsShownAsFinished`). It is late by one upload of the witness, or by the rest of an outage of the store.
 
 **Checked independently again,** with four schedules and a queue on 400 seeds of outages, full stores, restarts and old disks. No run was made twice, and every schedule and queued crawl went on once the store was back.
-One hole is left, and is older than these mends. An epoch that waits for its first snapshot gives away the places of crawls that finished before it. If all coordinators restart again before that snapshot, and on a full store,
-those crawls are shown as running again, beside their successors, until the store has room (`TestAFinishThatTwoEpochsHaveNotWitnessedKeepsItsPlace`, expected to fail). They fetch nothing.
+One hole was left, which is older than these mends. An epoch that waited for its first snapshot gave away the places of crawls that had finished before it. If all coordinators restarted again before that snapshot, and on a full store,
+those crawls were shown as running again, beside their successors, until the store had room.
+
+**That is mended.** Until its first snapshot, an epoch's record now says up to which revision earlier epochs were witnessed, and a crawl that finished later keeps its place.
+The tests are `TestAFinishThatTwoEpochsHaveNotWitnessedKeepsItsPlace` and `TestAFinishKeepsItsPlaceUntilSomeEpochHasWitnessedIt`.
+The crawl that waits for that place starts after the first snapshot, and no longer before it. `WitnessRecord` has one more field, and the format's number stays, since a coordinator that ignores it behaves as before.
 
 **A test of this fix failed by chance**, in 16 of 9,000 runs. `TestACrawlThatFinishesBehindAnEpochsFirstSnapshotKeepsItsPlace` waited for three uploads of snapshots, but counted their twins too, so one coordinator's snapshot could already have the finish.
 It now waits for all three coordinators, and passed 12,000 runs. Checked independently, it is as strict as it was: with the bug put back, both forms fail 300 times in 300.

@@ -744,8 +744,10 @@ type WitnessRecord struct {
 	// ledger's revision then. They say whether the ledger includes an object that has landed since.
 	Former         *WitnessRecord `protobuf:"bytes,7,opt,name=former,proto3" json:"former,omitempty"`
 	FormerRevision int64          `protobuf:"varint,8,opt,name=former_revision,json=formerRevision,proto3" json:"former_revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set until the epoch has been witnessed, unless the ledger was restored: the revision up to which earlier epochs were.
+	WitnessedBefore int64 `protobuf:"varint,9,opt,name=witnessed_before,json=witnessedBefore,proto3" json:"witnessed_before,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WitnessRecord) Reset() {
@@ -830,6 +832,13 @@ func (x *WitnessRecord) GetFormer() *WitnessRecord {
 func (x *WitnessRecord) GetFormerRevision() int64 {
 	if x != nil {
 		return x.FormerRevision
+	}
+	return 0
+}
+
+func (x *WitnessRecord) GetWitnessedBefore() int64 {
+	if x != nil {
+		return x.WitnessedBefore
 	}
 	return 0
 }
@@ -2146,7 +2155,7 @@ const file_records_proto_rawDesc = "" +
 	"\x06serial\x18\x03 \x01(\x03R\x06serial\x12\x1c\n" +
 	"\tdismissed\x18\x04 \x01(\bR\tdismissed\"(\n" +
 	"\fLeaderRecord\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x8f\x02\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xba\x02\n" +
 	"\rWitnessRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x1c\n" +
@@ -2155,7 +2164,8 @@ const file_records_proto_rawDesc = "" +
 	"\twitnessed\x18\x05 \x01(\x03R\twitnessed\x12'\n" +
 	"\x0funclaimed_after\x18\x06 \x01(\tR\x0eunclaimedAfter\x120\n" +
 	"\x06former\x18\a \x01(\v2\x18.fairshare.WitnessRecordR\x06former\x12'\n" +
-	"\x0fformer_revision\x18\b \x01(\x03R\x0eformerRevision\"n\n" +
+	"\x0fformer_revision\x18\b \x01(\x03R\x0eformerRevision\x12)\n" +
+	"\x10witnessed_before\x18\t \x01(\x03R\x0fwitnessedBefore\"n\n" +
 	"\rLedgerChanges\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\x05R\x06format\x121\n" +

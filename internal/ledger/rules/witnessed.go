@@ -103,7 +103,9 @@ func (s *State) othersMayHideStop(c *crawlState) bool {
 	}
 	// Until an epoch has been witnessed, its record is the one that opened it. Its first snapshot
 	// will have every stop before that, so only a head that is inherited on a full store can hide one.
-	inherits := s.witness.record.GetUnclaimedAfter() != "" && c.state() == crawl.Finished
+	// The next epoch may inherit it too, if no earlier one has witnessed the finish.
+	before := s.witness.record.GetWitnessedBefore()
+	inherits := c.state() == crawl.Finished && (s.witness.record.GetUnclaimedAfter() != "" || before > 0 && stopped > before)
 	return s.witness.revision() > 0 || stopped > s.stamps[WitnessKey].revision || inherits
 }
 

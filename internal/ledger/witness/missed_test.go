@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
@@ -264,9 +265,43 @@ func TestAFinishThatTwoEpochsHaveNotWitnessedKeepsItsPlace(t *testing.T) {
 		s.restartAllWith(storeIsFull)
 		s.mustBeRunning(h)
 		both := must(s.members[0].Crawl(s.ctx, second.id)).Record.State == string(crawl.Running)
-		knownbug.Shows(t, "ledger-13 (two restarts behind a finish)", breachIf(both, "two crawls are shown as running, where one may run"))
+		if both {
+			t.Error("two crawls are shown as running, where one may run")
+		}
 		s.mendStore()
 		time.Sleep(time.Minute)
 		s.wantShown(h, crawl.Finished, 2)
 	})
+}
+
+func TestAFinishKeepsItsPlaceUntilSomeEpochHasWitnessedIt(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		simulate(t, func(s *set) {
+			s.allowOneToRun()
+			h := s.submit()
+			s.saveMany(h, 1)
+			if restored {
+				s.conveneWith(ledgertest.Disk{}, storeRefuses(".snapshot"))
+				s.awaitService()
+				_, h.token = s.members[0].Holder(h.id)
+			}
+			s.cutStore()
+			if !s.save(h, wire.Ending_FINISH) {
+				t.Fatal("the last page was not accepted")
+			}
+			for range 3 {
+				s.restartAllWith(storeRefuses(".snapshot"))
+			}
+			term := must(s.members[0].Lead(s.ctx, "a"))
+			s.tasks.Go(func() { _ = term.Run(s.ctx) })
+			second := s.submitAt(s.members[0])
+			if c := must(s.members[0].Crawl(s.ctx, second.id)); c.Record.State != string(crawl.Queued) {
+				t.Errorf("a second crawl is %s, where one may run", c.Record.State)
+			}
+			s.mendStore()
+			time.Sleep(2 * time.Second)
+			s.wantShown(h, crawl.Finished, 2)
+			s.wantShown(second, crawl.Running, 0)
+		})
+	}
 }

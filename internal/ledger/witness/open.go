@@ -66,6 +66,9 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 		rules.MarkLostLeases(values, claimed.number)
 	}
 	next := &wire.WitnessRecord{Epoch: claimed.number, Group: claimed.group, Restoring: restoring}
+	if !restoring { // A restored ledger had nothing unwitnessed until its record was written.
+		next.WitnessedBefore = cmp.Or(w.record.GetWitnessed(), w.record.GetWitnessedBefore(), w.record.revision)
+	}
 	var witnessed map[string][]byte
 	if full {
 		next.UnclaimedAfter, witnessed = lastName(stored), maps.Clone(values)
