@@ -26,11 +26,13 @@ Paging, the operator's list and a restarted leader were right, for pauses too: t
 **What is left.** A restarted coordinator errs on the safe side. Until the store catches up, it also counts a crawl that the others show as stopped, if it has missed that crawl's witnessed head.
 That can be one that was paused for a full store, or edited while paused, or finished and then sealed on a full store. So it may queue a crawl that another would start.
 
-With or without a restart, a finished crawl that is still shown as running can be deleted, where a running one gets 409 (`TestACrawlThatIsShownAsRunningCannotBeDeleted`, expected to fail).
+With or without a restart, a finished crawl that was still shown as running could be deleted, where a running one gets 409. The deletion now waits for the finish to be shown, and gets 409 if the store stalls (`TestACrawlThatIsShownAsRunningCannotBeDeleted`).
+It still goes ahead if the store says that it is full (`TestACrawlWhoseFinishAFullStoreLacksCanBeDeleted`), and no fix can change that.
 A full store cannot take the finish until it has room, and deleting is how it gets room. So to refuse would leave a store that this crawl has filled full for good, and to show the finish would show what the store lacks.
 
 Any other change to such a crawl gets 503 until the store has the finish, although there is a quorum. That breaks the promise that crawls can be stopped while the store is away, which is row 78 of the recorded check, and it showed in seeds 9002 and 9014
-(`TestACrawlThatIsShownAsRunningCanBeStoppedWhileTheStoreIsAway`, expected to fail). The crawl fetches nothing meanwhile. To answer that it has finished would again show what the store lacks.
+(`TestACrawlThatIsShownAsRunningCanBeStoppedWhileTheStoreIsAway`, expected to fail). The crawl fetches nothing meanwhile. Each answer that is left would be wrong. A 409 says that it has finished, which the store lacks and lost disks would undo (`TestAChangeIsNotRefusedForAFinishThatIsNotShown`).
+A 200 says that it is suspended or cancelled, and yet it would be shown as finished once the store is back. Only taking the finish back would make that true, and the finish has by then released the holder and begun the last seal. That has not been built.
 
 **Its schedule made the next run,** too, so that two runs were shown as running, although they never fetched at once. That run now stays due until the stop is shown, and other schedules go on
 (`TestAScheduleWaitsUntilItsLastRunIsShownAsFinished`). It is late by one upload of the witness, or by the rest of an outage of the store.

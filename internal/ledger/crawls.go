@@ -93,7 +93,15 @@ func (l *Ledger) BeginCancel(ctx context.Context, id string) (Crawl, error) {
 
 // Delete forgets a crawl that has ended, and notes that its objects are to be removed. If the crawl
 // has retired, checkStore must fail if the store has a crawl that is deduplicated against it.
+//
+// A crawl whose finish is not shown yet counts as running, unless the store is full. That
+// cannot take the finish until it has room, and deleting crawls is how it gets room.
 func (l *Ledger) Delete(ctx context.Context, c Crawl, checkStore func() error) error {
+	if err := l.awaitShown(ctx, func(s *rules.State) bool { return s.StopIsShown(c.ID) }); err != nil {
+		return err
+	}
+	w := l.witness.Load()
+	full := w != nil && (*w).StoreIsFull()
 	for {
 		var retired bool
 		asked, err := read(ctx, l, func(s *rules.State) (int64, error) {
@@ -105,7 +113,12 @@ func (l *Ledger) Delete(ctx context.Context, c Crawl, checkStore func() error) e
 			err = checkStore()
 		}
 		if err == nil {
-			err = l.update(ctx, l.control, func(t *rules.Tx) error { return t.Delete(c, asked) })
+			err = l.update(ctx, l.control, func(t *rules.Tx) error {
+				if !full && !t.StopIsShown(c.ID) {
+					return fmt.Errorf("%w: the crawl has not ended", ErrConflict)
+				}
+				return t.Delete(c, asked)
+			})
 		}
 		if !errors.Is(err, rules.ErrRetiredSince) {
 			return err

@@ -94,7 +94,10 @@ type Ledger struct {
 }
 
 // A witness is a KV that copies its changes to the store.
-type witness interface{ StoreStalls() bool }
+type witness interface {
+	StoreStalls() bool
+	StoreIsFull() bool
+}
 
 // sharedSource makes a rand.Rand that is safe for concurrent use.
 type sharedSource struct{}

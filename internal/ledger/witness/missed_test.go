@@ -224,8 +224,34 @@ func TestACrawlThatIsShownAsRunningCannotBeDeleted(t *testing.T) {
 		s.save(h, wire.Ending_FINISH)
 		s.mustBeRunning(h)
 		err := l.Delete(s.ctx, must(l.Crawl(s.ctx, h.id)), func() error { return nil })
-		knownbug.Shows(t, "ledger-13 (deleting a crawl whose finish is not shown)", breachIf(err == nil, "it was deleted"))
+		if !errors.Is(err, ledger.ErrConflict) {
+			t.Errorf("deleting it: %v", err)
+		}
+		s.mendStore()
+		time.Sleep(2 * time.Second)
+		must(0, l.Delete(s.ctx, must(l.Crawl(s.ctx, h.id)), nil))
 	})
+}
+
+// Nothing else could make room for the finish.
+func TestACrawlWhoseFinishAFullStoreLacksCanBeDeleted(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		for i := range 3 {
+			simulate(t, func(s *set) {
+				h := s.submit()
+				s.saveMany(h, 1)
+				s.fillStore()
+				s.save(h, wire.Ending_FINISH)
+				if restarts {
+					s.restartAllWith(storeIsFull)
+				}
+				s.mustBeRunning(h)
+				if l := s.members[i]; l.Delete(s.ctx, must(l.Crawl(s.ctx, h.id)), nil) != nil {
+					t.Errorf("coordinator %d refuses; restarted: %v", i, restarts)
+				}
+			})
+		}
+	}
 }
 
 func TestACrawlThatIsShownAsRunningCanBeStoppedWhileTheStoreIsAway(t *testing.T) {

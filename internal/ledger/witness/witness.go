@@ -68,6 +68,7 @@ type Witness struct {
 	reminder   wait.Reminder
 
 	storingSince atomic.Pointer[time.Time] // the first try to store changes that no success has followed
+	full         atomic.Bool               // the last try was refused for lack of room
 }
 
 // StoreStalls reports whether this coordinator has for a while been trying in vain to store changes.
@@ -75,6 +76,9 @@ func (w *Witness) StoreStalls() bool {
 	since := w.storingSince.Load()
 	return since != nil && time.Since(*since) > takeoverAfter/2
 }
+
+// StoreIsFull reports whether the store refused this coordinator's last try to store changes for lack of room.
+func (w *Witness) StoreIsFull() bool { return w.full.Load() }
 
 // New returns a Witness over cfg.KV.
 func New(cfg Config) *Witness {
@@ -149,6 +153,7 @@ func (w *Witness) Watch(ctx context.Context, after int64, deliver func([]kv.Entr
 		for r.awaitTurn(ctx) {
 			w.storingSince.CompareAndSwap(nil, new(time.Now()))
 			current, to, err := r.storeChanges(ctx, w.claimLate)
+			w.full.Store(errors.Is(err, store.ErrFull))
 			if err == nil {
 				w.storingSince.Store(nil)
 				err = r.announce(ctx, current, to)
