@@ -122,6 +122,9 @@ A ledger was restored, and its epoch claimed. Before its first snapshot, an obje
 ### What is left
 Each has a test in `witness/left_test.go` that is expected to fail.
 - Two sets that convene at the same moment on a full store can take the same spare, and so issue the same tokens, since the store has no conditional deletion.
+  No choice among the spares can rule that out. On a full store, a set can say who it is only by which markers it deletes, and there are far fewer such choices than raft groups.
+  So some two groups on the same disks make the same calls, and if they do so in step, each sees just what it would see alone. To spell a group's 64 bits by deletions would take over a hundred markers for each spare, at every convening.
+  The one other way is to serve nothing until there is room, but users need the API to make room.
 - If a ledger was restored from a full store, an object that it lacks lands late, and the coordinators convene again before there is room, they restore it again. They lose the changes that they accepted in between, but no count falls.
   We tried to ignore every late object of a lower epoch, as a claimed epoch does. The changes then stayed, but a full store shows counts as it has them, and one fell from 4 to 3 when there was room (`TestALedgerThatLacksALateObjectShowsNoCountThatFalls`).
   Other disks may have shown that object too, so neither history can safely be dropped.
