@@ -30,6 +30,9 @@ With or without a restart, a finished crawl that was still shown as running coul
 It still goes ahead if the store says that it is full (`TestACrawlWhoseFinishAFullStoreLacksCanBeDeleted`), and no fix can change that.
 A full store cannot take the finish until it has room, and deleting is how it gets room. So to refuse would leave a store that this crawl has filled full for good, and to show the finish would show what the store lacks.
 
+**Checked independently.** Two of three coordinators went on taking the store for full after the third had found room, so they still deleted such a crawl while the store later hung. They now forget it when anything is witnessed
+(`TestAStoreThatWasFullOnceLetsNoRunningCrawlBeDeleted`). In simulated runs with restarts and store faults, no crawl that one coordinator had shown as finished got 409 from another.
+
 Any other change to such a crawl gets 503 until the store has the finish, although there is a quorum. That breaks the promise that crawls can be stopped while the store is away, which is row 78 of the recorded check, and it showed in seeds 9002 and 9014
 (`TestACrawlThatIsShownAsRunningCanBeStoppedWhileTheStoreIsAway`, expected to fail). The crawl fetches nothing meanwhile. Each answer that is left would be wrong. A 409 says that it has finished, which the store lacks and lost disks would undo (`TestAChangeIsNotRefusedForAFinishThatIsNotShown`).
 A 200 says that it is suspended or cancelled, and yet it would be shown as finished once the store is back. Only taking the finish back would make that true, and the finish has by then released the holder and begun the last seal. That has not been built.

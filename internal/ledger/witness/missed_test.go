@@ -225,11 +225,30 @@ func TestACrawlThatIsShownAsRunningCannotBeDeleted(t *testing.T) {
 		s.mustBeRunning(h)
 		err := l.Delete(s.ctx, must(l.Crawl(s.ctx, h.id)), func() error { return nil })
 		if !errors.Is(err, ledger.ErrConflict) {
-			t.Errorf("deleting it: %v", err)
+			t.Fatalf("deleting it: %v", err)
 		}
 		s.mendStore()
 		time.Sleep(2 * time.Second)
 		must(0, l.Delete(s.ctx, must(l.Crawl(s.ctx, h.id)), nil))
+	})
+}
+
+// All three were refused, but only one has stored anything since.
+func TestAStoreThatWasFullOnceLetsNoRunningCrawlBeDeleted(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		s.fillStore()
+		s.saveMany(h, 10)
+		s.mendStore()
+		time.Sleep(2 * time.Second)
+		s.setStoreFault(storetest.Fault{Delay: time.Minute}, s.members[:]...)
+		s.save(h, wire.Ending_FINISH)
+		s.mustBeRunning(h)
+		for i, l := range s.members {
+			if err := l.Delete(s.ctx, must(l.Crawl(s.ctx, h.id)), nil); !errors.Is(err, ledger.ErrConflict) {
+				t.Fatalf("deleting it through coordinator %d: %v", i, err)
+			}
+		}
 	})
 }
 

@@ -31,6 +31,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -68,7 +69,7 @@ type Witness struct {
 	reminder   wait.Reminder
 
 	storingSince atomic.Pointer[time.Time] // the first try to store changes that no success has followed
-	full         atomic.Bool               // the last try was refused for lack of room
+	full         atomic.Bool               // the last try was refused for lack of room, and nothing has been witnessed since
 }
 
 // StoreStalls reports whether this coordinator has for a while been trying in vain to store changes.
@@ -77,7 +78,8 @@ func (w *Witness) StoreStalls() bool {
 	return since != nil && time.Since(*since) > takeoverAfter/2
 }
 
-// StoreIsFull reports whether the store refused this coordinator's last try to store changes for lack of room.
+// StoreIsFull reports whether the store refused this coordinator's last try to store changes for lack of room,
+// and no coordinator has succeeded since.
 func (w *Witness) StoreIsFull() bool { return w.full.Load() }
 
 // New returns a Witness over cfg.KV.
@@ -97,6 +99,8 @@ func (r record) epoch() epoch { return epoch{r.GetEpoch(), r.GetGroup()} }
 func (r record) unchanged() kv.Condition {
 	return kv.Condition{Key: rules.WitnessKey, Revision: r.revision}
 }
+
+func isRecord(e kv.Entry) bool { return e.Key == rules.WitnessKey }
 
 // findRecord returns the last record among entries, or the zero record.
 func findRecord(entries []kv.Entry) (found record, err error) {
@@ -145,6 +149,9 @@ func (w *Witness) Watch(ctx context.Context, after int64, deliver func([]kv.Entr
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		return w.KV.Watch(ctx, after, func(entries []kv.Entry) {
+			if slices.ContainsFunc(entries, isRecord) { // Another coordinator may have found room.
+				w.full.Store(false)
+			}
 			r.note(entries)
 			deliver(entries)
 		})
