@@ -112,6 +112,9 @@ We also made 1,200 simulated runs of restarts, full stores and late uploads. Of 
 
 **Cost.** `WitnessRecord` has two more fields. The format's number stays, since a coordinator that ignores them restores the ledger as before. An opening that starts over for a late object waits 3 s first.
 
+**Checked independently.** The fix at first let a count fall that had not fallen before. The former record could be that of a restored epoch without a snapshot, which ignores every late object, although other disks may have shown it.
+Now only the record of the object's own epoch can vouch for it. Otherwise the ledger is restored, as it was before the fix (`TestALateObjectThatOtherDisksHaveShownOutlastsALedgerThatWasOpenedOnAFullStore`).
+
 ### A full store showed the count of a late object, which then fell
 A ledger was restored, and its epoch claimed. Before its first snapshot, an object of the closed epoch landed, which the ledger rightly ignored. The coordinators then convened on a full store, and showed counts as the store had them: 4 pages, and 3 once there was room.
 
@@ -128,6 +131,8 @@ Each has a test in `witness/left_test.go` that is expected to fail.
 - If a ledger was restored from a full store, an object that it lacks lands late, and the coordinators convene again before there is room, they restore it again. They lose the changes that they accepted in between, but no count falls.
   We tried to ignore every late object of a lower epoch, as a claimed epoch does. The changes then stayed, but a full store shows counts as it has them, and one fell from 4 to 3 when there was room (`TestALedgerThatLacksALateObjectShowsNoCountThatFalls`).
   Other disks may have shown that object too, so neither history can safely be dropped.
+- Good disks lose such changes too, if an epoch that was claimed and never stored a snapshot lies between the late object's and the full store's. A claimed epoch keeps no former record, so nothing says that the ledger includes the object.
+  To trust that epoch's higher number kept the changes, but let a count fall: see above. To keep a former record in every epoch has not been tried, since the records would grow for as long as no snapshot lands.
 - An object may land after a restore has claimed its epoch, and before its first snapshot. Other disks that then convene on a full store restore that object and show it. Should the first disks return, that count falls.
   By our reading, a crawl that the late object retires or deletes is also shown without its counts until there is room.
   A claimed epoch would have to remember which object it was compared with, and restore the ledger if another epoch may have shown a later one. That has not been built.

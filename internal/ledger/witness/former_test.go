@@ -123,3 +123,22 @@ func TestAFullStoreShowsNoCountOfAnObjectThatARestoreCameTooSoonFor(t *testing.T
 		s.wantShown(h, crawl.Running, 3)
 	})
 }
+
+// The record before the full store's is a restored epoch's, which cannot say whether the ledger includes the object.
+func TestALateObjectThatOtherDisksHaveShownOutlastsALedgerThatWasOpenedOnAFullStore(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		land := s.saveIntoALateObject(h)
+		s.conveneWith(ledgertest.Disk{}, storeRefuses(".snapshot"))
+		s.awaitService()
+		s.restartAllWith(storeIsFull)
+		restored := s.kv.Disk()
+		land()
+		s.conveneWith(ledgertest.Disk{}, storeIsFull)
+		s.awaitService()
+		s.wantShown(h, crawl.Running, 4)
+		s.restart(restored)
+		s.awaitService()
+		s.wantShown(h, crawl.Running, 4)
+	})
+}

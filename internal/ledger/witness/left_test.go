@@ -114,3 +114,16 @@ func TestALateObjectThatOtherDisksHaveShownOutlastsTheReturnOfARestoredLedger(t 
 		knownbug.Shows(t, "L1 (a late object that only other disks have shown)", breachIf(fell, "a count has fallen"))
 	})
 }
+
+func TestChangesOnAFullStoreOutlastALateObjectFromBeforeAnEpochWithoutASnapshot(t *testing.T) {
+	simulate(t, func(s *set) {
+		land := s.saveIntoALateObject(s.submit())
+		s.restartAllWith(storeRefuses(".snapshot"))
+		s.restartAllWith(storeIsFull)
+		accepted := s.submit()
+		land()
+		s.restartAllWith(storeIsFull)
+		_, err := s.members[0].Crawl(s.ctx, accepted.id)
+		knownbug.Shows(t, "L1 (a late object from before an epoch without a snapshot)", err)
+	})
+}

@@ -315,11 +315,16 @@ func isBehind(own record, revision int64, stored []object) bool {
 
 // comparableWith returns the record and the revision by which a ledger is compared with the store's latest objects.
 // An epoch that was opened on a full store knows only those that were there then. It leaves others to the record before it.
+// Once it has been open, only the objects' own epoch may vouch for them: other disks may have shown one that a later epoch would ignore.
 func comparableWith(own record, revision int64, stored []object) (record, int64) {
-	for len(stored) > 0 && own.GetFormer() != nil && !own.Restoring && own.epoch() != stored[0].epoch && own.UnclaimedAfter != lastName(stored) {
-		own, revision = record{WitnessRecord: own.Former}, own.FormerRevision
+	if len(stored) == 0 || own.GetFormer() == nil || own.Restoring || own.epoch() == stored[0].epoch || own.UnclaimedAfter == lastName(stored) {
+		return own, revision
 	}
-	return own, revision
+	former, formerRevision := comparableWith(record{WitnessRecord: own.Former}, own.FormerRevision, stored)
+	if own.Open && former.epoch() != stored[0].epoch {
+		return own, revision
+	}
+	return former, formerRevision
 }
 
 // hasDiverged is for a ledger that has as many revisions as the store, but never heard that the last object
