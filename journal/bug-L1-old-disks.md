@@ -122,6 +122,19 @@ A ledger was restored, and its epoch claimed. Before its first snapshot, an obje
 
 **Test.** `TestAFullStoreShowsNoCountOfAnObjectThatARestoreCameTooSoonFor`.
 
+### These four fixes were checked independently
+Simulated runs mixed restarts on good, old and empty disks with lost ledger writes, late uploads, and stores that were full, nearly full, slow or flaky. They found the one regression above.
+
+| | before the four | now |
+|---|---|---|
+| two sets convened together, and both stopped or neither served | 50 of 100 | 0 of 600 |
+| good disks lost a crawl that they had accepted | 23 of 400 | 2 of 800 |
+| mean time to convene, with a quick store and with calls of up to 800 ms | 38 ms, 3.3 s | 39 ms, 3.3 s |
+| the same with calls to the ledger of up to a second | 5.5 s | 6.0 s |
+
+On good disks no count fell. On old and empty disks one fell in 4 of about 3,500 runs. The two that we traced were the open case below in which restored disks return; the other two did not show again in over 100 repeats each, so their cause is not known.
+No token fell, no coordinator of an only set stopped, and no record passed 1,000 bytes. In 400 runs that mixed the former witness with the new one, before the regression was mended, no count fell either.
+
 ### What is left
 Each has a test in `witness/left_test.go` that is expected to fail.
 - Two sets that convene at the same moment on a full store can take the same spare, and so issue the same tokens, since the store has no conditional deletion.
