@@ -50,8 +50,9 @@ func sealedMark(id, tenant string, files []*wire.SealedFile) string {
 // two times, either of which may be zero. It reads few others from the store. Like Crawls, it gives only the ID of a damaged one.
 func (c Catalog) SealedBetween(ctx context.Context, tenant string, from, until time.Time, visit func(ledger.Crawl) error) error {
 	query, oldest := ledger.Query{Tenant: tenant, Limit: 1000}, ""
-	if until.Unix() > 0 {
-		query.Before = rules.CrawlIDPrefix(until.Add(lateAfter)) // ids and seals are dated by different clocks
+	if until.Unix() > 0 && until.Before(time.Now()) { // A time that is still to come may not fit into an id.
+		first := rules.CrawlIDPrefix(until.Add(lateAfter))              // ids and seals are dated by different clocks
+		query.Before = first + strings.Repeat("0", idLength-len(first)) // the store is listed only from a whole id
 	}
 	if since := c.Ledger.MarkedSince(); since > 0 && from.Unix() > since {
 		oldest = rules.CrawlIDPrefix(from)

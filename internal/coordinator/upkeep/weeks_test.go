@@ -2,6 +2,7 @@ package upkeep_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -167,6 +168,43 @@ func TestFilesAreFoundByTimeWithoutReadingOlderCrawls(t *testing.T) {
 		time.Sleep(time.Minute)
 		if marks, _ := w.objects("ended/late/"); len(marks) != 1 || !strings.HasSuffix(marks[0], foreign.id) {
 			w.Errorf("after a deletion, the marks are %v", marks)
+		}
+	})
+}
+
+func TestAListThatEndsAtATimeHasTheCrawlsThatOnlyTheStoreKnows(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second}, func(w *world) {
+		var ids []string
+		var times []time.Time // before each crawl
+		for range 3 {
+			times = append(times, time.Now())
+			ids = append(ids, w.finish("library", "").id)
+			time.Sleep(3 * time.Hour)
+		}
+		if _, err := w.ledger.Crawl(w.ctx, ids[2]); !errors.Is(err, ledger.ErrRetired) {
+			w.Fatalf("the last crawl has not retired: %v", err)
+		}
+		inYear := func(year int) time.Time { return time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC) }
+		for _, test := range []struct {
+			from, until time.Time
+			want        []string
+		}{
+			{time.Time{}, times[1].Add(time.Hour), ids[:2]},
+			{times[1], times[1].Add(time.Hour), ids[1:2]},
+			{times[1], time.Now(), ids[1:]},
+			{time.Time{}, inYear(3100), ids}, // by then the times in ids have another digit
+			{time.Time{}, inYear(9999), ids},
+		} {
+			for _, tenant := range []string{"library", ""} {
+				var got []string
+				check(w.catalog.SealedBetween(w.ctx, tenant, test.from, test.until, func(c ledger.Crawl) error {
+					got = append(got, c.ID)
+					return nil
+				}))
+				if slices.Sort(got); !slices.Equal(got, test.want) {
+					w.Errorf("from %v until %v, tenant %q has %v, want %v", test.from, test.until, tenant, got, test.want)
+				}
+			}
 		}
 	})
 }
