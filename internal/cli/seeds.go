@@ -43,8 +43,7 @@ func readSeeds(args []string, path string) (few []string, text []byte, err error
 		if err != nil {
 			return nil, nil, usageError("%w", err)
 		}
-		_, route := crawl.SplitRoute(arg)
-		add(url + route)
+		add(url)
 	}
 	file, err := openSeeds(path)
 	if err != nil {
@@ -64,14 +63,16 @@ func readSeeds(args []string, path string) (few []string, text []byte, err error
 	return few, packed.Bytes(), err
 }
 
-// parseTypedSeed takes example.org for https://example.org/. A name without a dot or a port is more likely a slip than a host.
+// parseTypedSeed keeps a route, and takes example.org for https://example.org/. A name without a dot or a port is more likely a slip than a host.
 func parseTypedSeed(seed string) (string, error) {
 	start, _, _ := strings.Cut(seed, "/")
 	host, port, hasPort := strings.Cut(start, ":")
 	if _, err := strconv.Atoi(port); !strings.ContainsAny(host, " @") && (err == nil || !hasPort && strings.Index(host, ".") > 0) {
 		seed = "https://" + seed
 	}
-	return crawl.ParseSeed(seed)
+	url, err := crawl.ParseSeed(seed)
+	_, route := crawl.SplitRoute(seed)
+	return url + route, err
 }
 
 func openSeeds(path string) (io.ReadCloser, error) {
