@@ -157,6 +157,11 @@ func (j *crawlJob) readHeaders() error {
 			if !ok {
 				return errors.New("write it as 'Name: value'")
 			}
+			for earlier := range j.request.Headers {
+				if strings.EqualFold(earlier, name) {
+					return fmt.Errorf("%s is given twice, and only one would be sent; join the values, as in 'Cookie: a=1; b=2'", name)
+				}
+			}
 			if j.request.Headers == nil {
 				j.request.Headers = crawl.Headers{}
 			}
