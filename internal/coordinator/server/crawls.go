@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
@@ -158,6 +159,9 @@ const maxPageBytes = 2 << 20
 // ListCrawls returns a page of the caller's crawls, newest first. The cursor is the page's
 // last id, so crawls that come and go meanwhile move no other crawl to another page.
 func (s *Server) ListCrawls(ctx context.Context, caller Caller, query api.CrawlQuery) (api.CrawlPage, error) {
+	if query.Cursor != "" && !catalog.IsID(query.Cursor) { // The store cannot be listed from it.
+		return api.CrawlPage{}, invalid("query.cursor", "not the next of an earlier page")
+	}
 	crawls, next, err := s.cfg.Catalog.Crawls(ctx, ledger.Query{Tenant: caller.listsFor(query.Tenant), State: query.State, Before: query.Cursor, Limit: query.Limit})
 	s.confirmShown(ctx, crawls...)
 	page, size := api.CrawlPage{Crawls: make([]api.Crawl, 0, len(crawls)), Next: optional(next)}, 0

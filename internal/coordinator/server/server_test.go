@@ -283,6 +283,16 @@ func TestOldTokensStopWorking(t *testing.T) {
 	operator.want(200, "GET /v1/tenants/a", "").has(t, `{"revoked": true}`)
 }
 
+// Its page would lack the crawls that only the store has.
+func TestACursorThatNoPageGaveIsRefused(t *testing.T) {
+	_, operator := start(t)
+	id := strings.TrimPrefix(operator.submit(endless), "/v1/crawls/")
+	operator.want(200, "GET /v1/crawls?cursor="+id, "")
+	for _, cursor := range []string{"null", id[:9], id + "0", id + "%0A", strings.Repeat("Z", len(id))} {
+		operator.want(422, "GET /v1/crawls?cursor="+cursor, "")
+	}
+}
+
 func TestPagesListEveryCrawlOnce(t *testing.T) {
 	_, operator := start(t)
 	var want, got []string
