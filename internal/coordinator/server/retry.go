@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -49,6 +50,11 @@ func (s *Server) RetryCrawl(ctx context.Context, caller Caller, id string, patch
 	if err != nil {
 		return api.Crawl{}, err
 	}
+	tenant, err := s.cfg.Ledger.Tenant(ctx, old.Record.Tenant)
+	if err != nil && !errors.Is(err, ledger.ErrNotFound) { // The operator is no tenant, and has no bounds.
+		return api.Crawl{}, err
+	}
+	spec = tenant.Bound(spec) // They may be tighter than when the old crawl ended.
 	patch.ApplyTo(&spec)
 	if idempotencyKey != "" {
 		idempotencyKey += "\x00" + id

@@ -96,12 +96,25 @@ type BoundError struct {
 
 func (e *BoundError) Error() string { return e.Field + ": " + e.Detail }
 
-// boundSpec returns a crawl's whole spec as its tenant's bounds now allow it.
+// boundSpec returns a crawl's whole spec as its tenant's bounds now allow it, or did when it ended.
 func (s *State) boundSpec(c *crawlState) crawl.Spec {
-	spec := withinBounds(c.spec, s.tenants[c.record.Tenant].GetLimits())
+	spec := c.spec
+	if !c.state().Ended() {
+		spec = withinBounds(spec, s.tenants[c.record.Tenant].GetLimits())
+	}
 	spec.Seeds = c.seeds
 	return spec
 }
+
+// keepBounds writes into the record of a crawl that ends how its tenant's bounds have changed its spec, if they have.
+func (t *Tx) keepBounds(id string, record *wire.CrawlRecord) {
+	if c := t.crawls[id]; c != nil && checkBounds(c.spec, t.tenants[record.Tenant].GetLimits()) != nil {
+		record.Spec = encodeSpec(t.boundSpec(c))
+	}
+}
+
+// Bound returns a spec as the tenant's bounds allow it.
+func (t Tenant) Bound(spec crawl.Spec) crawl.Spec { return withinBounds(spec, t.Record.GetLimits()) }
 
 func withinBounds(spec crawl.Spec, limits *wire.TenantLimits) crawl.Spec {
 	if limits == nil {

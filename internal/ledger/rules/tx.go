@@ -101,6 +101,9 @@ func (t *Tx) tenant(name string) *wire.TenantRecord {
 // putCrawl writes a crawl's record, under a new version, its head, and whatever follows from a new state. The record must be a copy.
 func (t *Tx) putCrawl(id string, record *wire.CrawlRecord, head *wire.Head) {
 	record.Version++
+	if crawl.State(record.State).Ended() {
+		t.keepBounds(id, record)
+	}
 	t.putRecord(id, record)
 	t.put(keyHead+id, head)
 	old := t.crawls[id]
