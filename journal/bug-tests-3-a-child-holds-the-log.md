@@ -11,3 +11,11 @@ etcd does not wait for that lock, and ends the process. It takes a process that 
 **Which test shows it.** `TestAMemberStartsWhileItsProcessStartsOthers` ended its process in 6 of 6 runs without the fix.
 
 **The cost.** Such a process starts no child while a log is being written, which takes milliseconds.
+
+## Once more
+With that fix, the tests of `internal/coordinator/server` ended in the same way once, on busy cores, in the test that follows the one with a browser.
+When a process first starts or finds another, Go tries out pidfds with a child of its own, and does not take `ForkLock` for that.
+A small program that locks and closes a file under `ForkLock` while it starts its first child found the file locked in 423 of 1,000 runs, and in none of 1,000 if it had called `os.FindProcess` before.
+So `history.write` now makes that call first. That this child was the one in the failed run is inferred, and was not seen.
+
+`TestGosOwnFirstChildComesBeforeAMemberWritesItsLog` fails without the call. The cost is one short-lived child in a coordinator's life.

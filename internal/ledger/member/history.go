@@ -235,6 +235,10 @@ func (h history) write(dir string, id identity, database io.Reader) error {
 		return err
 	}
 	// A child that is forked while the log is open keeps its lock until it executes, and etcd ends the process if it finds the log locked.
+	// Go makes one child without ForkLock, when a process first starts or finds another. So that is done first.
+	if self, err := os.FindProcess(os.Getpid()); err == nil {
+		_ = self.Release() // it only closes a handle
+	}
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
 	log, err := wal.Create(zap.NewNop(), datadir.ToWALDir(dir), metadata)
