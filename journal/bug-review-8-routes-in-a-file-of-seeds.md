@@ -10,3 +10,6 @@ Only a seed list is meant to lose its routes, and a short file is not sent as on
 **Test.** `TestAShortFileOfSeedsKeepsTheirRoutes` in `cli`.
 
 **The cost.** None.
+
+**Checked independently.** The test fails without the fix. By reading, a seed list still drops its routes, since the coordinator parses it again.
+Routes now count towards the 512 KiB beyond which a file is sent as a seed list, so a file close to that size can become one.

@@ -9,3 +9,5 @@
 **Test.** `TestAHeaderThatIsGivenTwiceIsRefused` in `cli`.
 
 **The cost.** A flag can no longer replace a header of a `@FILE`.
+
+**Checked independently.** The test fails without the fix. By reading, the flags are read only once, and the message has the name and no value.
