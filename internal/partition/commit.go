@@ -160,7 +160,7 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 	}
 	encoded, err := proto.Marshal(&wire.Log{Entries: []*wire.LogEntry{entry}})
 	if err != nil {
-		panic(err) // only a string that is not UTF-8 can cause it, and URLs and cookies are ASCII
+		panic(err) // only a string that is not UTF-8 can cause it, and neither URLs nor cookies can be such
 	}
 	c.pieces = c.log.write(w, c.keep, encoded)
 	for _, piece := range c.pieces {

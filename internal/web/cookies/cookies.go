@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/net/publicsuffix"
 
@@ -63,8 +64,12 @@ func Parse(now time.Time, url string, headers iter.Seq[string]) (set List) {
 }
 
 func parse(now time.Time, url, header string) *wire.Cookie {
-	parsed, err := http.ParseSetCookie(header)
-	if err != nil {
+	// Package net/http refuses names and values that sites use and browsers keep, such as JSON, so it reads only the attributes.
+	pair, attributes, _ := strings.Cut(header, ";")
+	name, value, isPair := strings.Cut(pair, "=")
+	name, value = strings.Trim(name, " \t\r"), strings.Trim(value, " \t\r")
+	parsed, err := http.ParseSetCookie("name=;" + attributes)
+	if err != nil || !isPair || name == "" || !isText(name) || !isText(value) {
 		return nil
 	}
 	host, domain := weburl.Host(url), strings.ToLower(strings.TrimPrefix(parsed.Domain, "."))
@@ -73,11 +78,8 @@ func parse(now time.Time, url, header string) *wire.Cookie {
 	}
 	// Cloning the parts lets go of the response's header, however long that is.
 	c := &wire.Cookie{
-		Name: strings.Clone(parsed.Name), Value: strings.Clone(parsed.Value), Path: strings.Clone(parsed.Path),
+		Name: strings.Clone(name), Value: strings.Clone(value), Path: strings.Clone(parsed.Path),
 		Domain: strings.Clone(cmp.Or(domain, host)), HostOnly: domain == "", Secure: parsed.Secure,
-	}
-	if parsed.Quoted {
-		c.Value = `"` + c.Value + `"`
 	}
 	if !strings.HasPrefix(c.Path, "/") {
 		path := pathOf(url)
@@ -93,6 +95,11 @@ func parse(now time.Time, url, header string) *wire.Cookie {
 		c.ExpiresUnix = now.Add(lifetime).Unix()
 	}
 	return c
+}
+
+// isText reports whether a request can carry s, and a commit can store it.
+func isText(s string) bool {
+	return utf8.ValidString(s) && !strings.ContainsFunc(s, func(r rune) bool { return r < ' ' || r == 0x7f })
 }
 
 func pathOf(url string) string {

@@ -82,3 +82,34 @@ func TestSitesCanNeitherOverfillAJarNorPushOutOneInUse(t *testing.T) {
 		t.Errorf("it stores %d bytes: %v", len(stored), err)
 	}
 }
+
+// RFC 6265 asks sites for a narrow syntax in section 4, but has clients take much more in section 5.2.
+func TestCookiesThatBrowsersKeepAreSentBack(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	for header, want := range map[string]string{
+		`consent={"seen":true,"v":"1"}; Path=/`: `consent={"seen":true,"v":"1"}`,
+		"user[id]=7":                            "user[id]=7",
+		"app:session=1; HttpOnly":               "app:session=1",
+		`login=CORP\ann`:                        `login=CORP\ann`,
+		"city=Zürich":                           "city=Zürich",
+		"a = b=c ; Path=/":                      "a=b=c",
+		"a=":                                    "a=",
+		"a=b\r; Path=/":                         "a=b",
+		// Their attributes count.
+		"user[id]=7; Path=/other":   "",
+		"user[id]=7; Max-Age=0":     "",
+		"user[id]=7; Secure":        "",
+		"user[id]=7; Domain=b.test": "",
+		// These are no cookies, or could be neither sent nor stored.
+		"": "", "a": "", "=b": "", "a; b=c": "", "a=b\tc": "", "a\rb=c": "", "a=\x00": "", "a=\x7f": "", "a=\xfc": "", "\xfc=a": "",
+	} {
+		var j Jar
+		j.hear(now, "http://a.test/", header)
+		if got := j.header(now, "http://a.test/"); got != want {
+			t.Errorf("after %q it sends %q, want %q", header, got, want)
+		}
+		if _, err := proto.Marshal(&wire.LogEntry{Cookies: j.Take(true)}); err != nil {
+			t.Errorf("after %q: %v", header, err)
+		}
+	}
+}
