@@ -10,6 +10,9 @@ import (
 	"github.com/harborlight/fairshare/internal/web/robots"
 )
 
+// maxImages is how many of one element's data attributes are followed because they hold an image's path.
+const maxImages = 8
+
 // A tag is those attributes of a start tag that can lead to a URL.
 type tag struct {
 	href, xlinkHref, src, srcset, poster, data, background, style span
@@ -17,7 +20,10 @@ type tag struct {
 
 	// Scripts that load images lazily move these into src, srcset and the style.
 	lazySrc, lazyOriginal, lazySrcset, lazyBackground span
-	lazyOther                                         span // the first data attribute of any other name that holds an image's path
+	lazySecond                                        span // a further URL under one of lazyOriginal's names
+
+	images     [maxImages]span // the data attributes, of any name, that hold an image's path
+	imageCount int
 
 	interesting bool // it has any of them
 	selfClosing bool
@@ -25,6 +31,10 @@ type tag struct {
 
 // set records an attribute. Of two with one name, the first counts.
 func (t *tag) set(name []byte, value span, text []byte) {
+	if hasPrefixFold(name, "data-") && t.imageCount < maxImages && isOneImage(name, value.in(text)) {
+		t.images[t.imageCount], t.interesting = value, true
+		t.imageCount++
+	}
 	var buffer nameBuffer
 	var field *span
 	switch string(buffer.lower(name)) {
@@ -40,6 +50,9 @@ func (t *tag) set(name []byte, value span, text []byte) {
 		field = &t.lazySrc
 	case "data-original", "data-lazy-src", "data-lazy", "data-poster":
 		field = &t.lazyOriginal
+		if field.present() && looksLikeURL(value.in(text)) { // A flag, such as data-lazy=true, must not hide the URL.
+			field = &t.lazySecond
+		}
 	case "data-srcset", "data-lazy-srcset":
 		field = &t.lazySrcset
 	case "data-bg", "data-background", "data-background-image":
@@ -69,10 +82,7 @@ func (t *tag) set(name []byte, value span, text []byte) {
 	case "charset":
 		field = &t.charset
 	default:
-		if !hasPrefixFold(name, "data-") || !isImagePath(value.in(text)) {
-			return
-		}
-		field = &t.lazyOther
+		return
 	}
 	if !field.present() {
 		*field, t.interesting = value, true
@@ -89,6 +99,7 @@ func (t *tag) anyHref() span {
 
 // element notes the refs of one start tag. This is the list of what a crawl follows.
 func (s *htmlScanner) element(name []byte, t *tag) {
+	noted := [5]span{t.lazyBackground} // the data attributes that are followed for their names
 	switch string(name) {
 	case "a", "area":
 		s.add(t.anyHref(), linkURL)
@@ -97,8 +108,10 @@ func (s *htmlScanner) element(name []byte, t *tag) {
 		s.add(t.src, embedURL)
 		s.add(t.srcset, sourceSet)
 		s.add(t.poster, embedURL)
+		noted = [...]span{t.lazyBackground, t.lazySrc, t.lazyOriginal, t.lazySecond, t.lazySrcset}
 		s.add(t.lazySrc, likelyEmbedURL)
 		s.add(t.lazyOriginal, likelyEmbedURL)
+		s.add(t.lazySecond, likelyEmbedURL)
 		if looksLikeURL(t.lazySrcset.in(s.text)) {
 			s.add(t.lazySrcset, sourceSet)
 		}
@@ -135,12 +148,17 @@ func (s *htmlScanner) element(name []byte, t *tag) {
 	case "meta":
 		s.meta(t)
 	default:
-		if isImagePath(t.lazySrc.in(s.text)) {
+		if isImagePath(t.lazySrc.in(s.text)) { // however many others come before it
+			noted[1] = t.lazySrc
 			s.add(t.lazySrc, likelyEmbedURL)
 		}
 	}
 	s.add(t.style, styleAttribute)
-	s.add(t.lazyOther, likelyEmbedURL)
+	for _, image := range t.images[:t.imageCount] {
+		if !slices.Contains(noted[:], image) {
+			s.add(image, likelyEmbedURL)
+		}
+	}
 	if hasPrefixFold(t.lazyBackground.in(s.text), "url(") {
 		s.add(t.lazyBackground, styleAttribute)
 	} else {
@@ -215,6 +233,14 @@ func isImagePath(value []byte) bool {
 	value, _, _ = bytes.Cut(value, []byte("?"))
 	extension := value[bytes.LastIndexByte(value, '.')+1:]
 	return bytes.IndexByte(value, '/') >= 0 && bytes.IndexByte(value, ' ') < 0 && hasWord(extension, "jpg", "jpeg", "png", "gif", "webp", "avif", "svg")
+}
+
+// isOneImage is isImagePath for any attribute. A query can hide from that the rest of a srcset, or the end of a url().
+func isOneImage(name, value []byte) bool {
+	if !isImagePath(value) || hasPrefixFold(value, "url(") {
+		return false
+	}
+	return !equalFold(name[max(len(name)-len("srcset"), 0):], "srcset") || !bytes.ContainsAny(value, " \t\n")
 }
 
 func (s *htmlScanner) add(at span, syntax syntax) {

@@ -81,6 +81,30 @@ func TestHTML(t *testing.T) {
 	}
 }
 
+func TestEveryDataAttributeWithThePathOfAnImageIsAnEmbed(t *testing.T) {
+	for body, want := range map[string]string{
+		`<div data-original=./a.jpg></div><span data-lazy-src=./b.jpg></span><p data-poster=./c.jpg>`: "E:a.jpg E:b.jpg E:c.jpg",
+		`<a href=a data-src=./b.jpg><td data-src=./c.jpg><input data-src=./d.jpg>`:                    "L:a E:b.jpg E:c.jpg E:d.jpg",
+		`<img data-thumb=./a.jpg data-large=./b.jpg data-zoom=./c.jpg>`:                               "E:a.jpg E:b.jpg E:c.jpg",
+		`<img data-lazy=true data-original=a.jpg><img data-original=b.jpg data-lazy=true>`:            "E:a.jpg E:b.jpg",
+		`<video data-poster=./a.jpg data-lazy-src=./b.jpg><p data-bg=dark data-background=./c.jpg>`:   "E:a.jpg E:b.jpg E:c.jpg",
+		// Nothing pushes out an attribute that is followed for its name.
+		`<img data-original="b&#x2f;12" data-lazy=true>`:                   "E:b/12",
+		"<p" + strings.Repeat(" data-a=./a.jpg", 8) + " data-src=./b.jpg>": "E:b.jpg" + strings.Repeat(" E:a.jpg", 8),
+		// These only begin like the path of an image.
+		`<div data-srcset="./a.jpg?w=4 4w, ./a.jpg?w=8 8w" data-original="url(./a.jpg?v=1)">`: "",
+		`<img data-srcset="./a.jpg?w=4 4w" data-lazy-srcset="./a.jpg?w=4 4w">`:                "E:a.jpg?w=4",
+		// Each is reported once, and only so many of one element.
+		`<img data-src=./a.jpg data-original=./b.jpg data-srcset=./c.jpg data-bg=./d.jpg>`: "E:a.jpg E:b.jpg E:c.jpg E:d.jpg",
+		"<p" + strings.Repeat(" data-a=./a.jpg", 100) + ">":                                strings.Repeat(" E:a.jpg", 8)[1:],
+		`<div data-original=no.jpg data-lazy=/no.html title=./no.jpg></p data-a=./no.jpg>`: "",
+	} {
+		if got := find("text/html", body); got != want {
+			t.Errorf("%.100s\n got %s\nwant %s", body, got, want)
+		}
+	}
+}
+
 func TestTheTitleIsTheOneThatABrowserShows(t *testing.T) {
 	for body, want := range map[string]string{
 		"<!-- <title>no</title> --><TITLE lang=en>\n Fish &amp;\t<b>chips </title><title>no</title>": "Fish & <b>chips",
@@ -310,6 +334,7 @@ func TestHostileDocumentsTakeLinearTime(t *testing.T) {
 		{"<style>", "url("}, {"<style>", "'\n"}, {"<a href='", "&a"}, {"<a href='", "&#"}, {"<a href='", "a/../"}, {"<img srcset='", "a (,"},
 		{"<a href='//", "@"}, {"<base href='/" + strings.Repeat("a", 1<<20) + "/'>", "<a href=..>"},
 		{"<script>import", "@"}, {"<script>import", "`${"}, {"<script>import", "=/["}, {"", "<script>import'</script>"},
+		{"<img data-lazy=/" + strings.Repeat("a", 8<<20), " data-lazy"},
 		{"<rss>", "<link>"}, {"<rss>", "<loc><![CDATA["}, {"#EXTM3U\n", "#EXT-X-\n"},
 	} {
 		body := []byte(c[0] + strings.Repeat(c[1], 1<<20/len(c[1])) + "'>")
