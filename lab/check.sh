@@ -11,7 +11,7 @@ set -euo pipefail
 
 (($# >= 2)) || { sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 2; }
 seed=$1 out=$(realpath -m "$2") sets=("${@:3}")
-# The longest go first. One with a bar for shares, turns or starts has no company.
+# The longest go first. One with a bar for shares, turns, starts or recovery has no company.
 ((${#sets[@]})) || sets=(
 	mixed-storm
 	mixed-day
@@ -20,6 +20,7 @@ seed=$1 out=$(realpath -m "$2") sets=("${@:3}")
 	overlapping-faults,fragile-hosts,dead-hosts
 	rolling-restart
 	fairness
+	recovery
 	small-sites-in-faults,cut-off,rate-limits+dns
 	old-disks,store-away,old-disk-alone
 	new-hosts-in-faults,embeds-in-faults,starts-in-faults+dns

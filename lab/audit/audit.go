@@ -47,10 +47,11 @@ const (
 	Schedules   = "schedules"     // make each run, unless the last still runs
 	Webhooks    = "webhooks"      // tell of each change of state, in order
 
-	Shares = "shares" // these four are made only where the workload asks
-	Starts = "starts"
-	Turns  = "turns"
-	Memory = "memory"
+	Shares   = "shares" // these five are made only where the workload asks
+	Starts   = "starts"
+	Recovery = "recovery"
+	Turns    = "turns"
+	Memory   = "memory"
 )
 
 // takesEffect is how long the contract gives a change to reach the workers.

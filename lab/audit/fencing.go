@@ -95,6 +95,11 @@ func (s *story) recovery(f record.Fault) (wait time.Duration, ok bool) {
 	before := s.knownAt(f.At + time.Second).Saved
 	if s.final != nil && s.savedUnder(lease) < int64(len(s.final.Pages)) {
 		before = s.savedUnder(lease)
+		// A holder may outlast the fault, and lose the crawl only much later.
+		askedSince := func(request int32) bool { return request >= 0 && s.requests[request].Start > f.At+time.Second }
+		if i := slices.IndexFunc(s.sourceOf, askedSince); i >= 0 {
+			before = min(before, int64(i))
+		}
 	}
 	recovered := never
 	if next, ok := s.firstStatus(func(status record.Status) bool { return status.Saved > before }); ok {

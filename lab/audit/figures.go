@@ -247,6 +247,10 @@ func (a *auditor) applyBars(r *Report) {
 		a.open(Starts)
 		a.checkStarts(r)
 	}
+	if bars.Recovery > 0 {
+		a.open(Recovery)
+		a.checkRecovery(r)
+	}
 	if bars.Memory {
 		a.open(Memory)
 		for _, p := range a.Usage.Processes {

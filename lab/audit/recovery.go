@@ -87,6 +87,19 @@ func (a *auditor) measureFault(f record.Fault, r *Report) Fault {
 	return result
 }
 
+// checkRecovery holds each fault to the bar by itself, so that a large and quick recovery hides no small and slow one.
+func (a *auditor) checkRecovery(r *Report) {
+	if len(r.Recovery) == 0 {
+		a.breach(Recovery, "no fault was seen to hit a crawl's holder")
+	}
+	bar := a.Workload.Judge.Recovery
+	for _, f := range r.Faults {
+		if p99 := f.Recovery.Quantile(0.99); p99 > bar.Seconds() {
+			a.breach(Recovery, "after the %s at %.1fs, 99 in 100 of %d crawls needed up to %s to save again, not %v", f.Do, f.AtSeconds, len(f.Recovery), showSeconds(p99), bar)
+		}
+	}
+}
+
 // pace divides the requests that a crawl made in a fault's aftermath by those in the same
 // time before it. It is for endless crawls that the fault did not hit.
 func (s *story) pace(f record.Fault) (float64, bool) {

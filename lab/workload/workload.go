@@ -318,6 +318,9 @@ type Judge struct {
 	Fenced         bool    `yaml:"fenced"`           // a frozen worker was in fact replaced, so that fencing was put to the test
 	Collected      bool    `yaml:"collected"`        // garbage was in fact deleted from the store after the first fault
 
+	// Recovery is the time within which 99 in 100 of the crawls whose holders a fault hit must save a page again.
+	Recovery time.Duration `yaml:"recovery"`
+
 	// Known names the open bugs, by the check that each is expected to break. Such a check is reported, and does not fail the run.
 	Known map[string]string `yaml:"known"`
 }
