@@ -10,3 +10,10 @@ All were found by reading, and each was then shown by a test in `internal/gate`,
 | A crawl with a long delay leaves a table at each suspension, and each of its claims walked them all, under the gate's lock | Claims were found through their tables | A claim knows its crawl's other claims on that host | `TestAClaimMeetsOnlyItsCrawlsOtherClaimsOnTheSameHost` |
 
 **Cost.** About 100 bytes for each claim at the leader.
+
+## A later fix: a closed table kept a cap that had been lifted
+**How it showed.** In seeds 1709 and 2151 of 8,000, `TestNoCrawlStallsWhenDelaysAndSettingsChangeAmongFaults` found a closed table that a worker and the gate still kept, for an operator's delay of three hours that no longer applied. No crawl stalled.
+
+**Cause.** A new gate puts off its orders to the holder of a grant until it has heard from every lease. It then sends them only to claims that may be using the host, and a table that had closed meanwhile was not among those.
+
+**Fix.** A capped claim that gives up its grant while its order is put off gets an order at once. **Test:** `TestAClosedTableHearsThatAnEarlierGatesCapIsGone`. **Cost:** that one order.

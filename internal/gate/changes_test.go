@@ -342,3 +342,22 @@ func TestACrawlDelayRunsOutThoughTheCoordinatorsKeepConvening(t *testing.T) {
 	}
 	knownbug.Shows(t, "P2 (a rest that begins anew)", breach)
 }
+
+// The gate puts off its orders to the holder of a grant while a lease is unheard, and the table closes meanwhile.
+func TestAClosedTableHearsThatAnEarlierGatesCapIsGone(t *testing.T) {
+	r := newRig()
+	r.gate.SetHostPolicy(r.now, "a", HostPolicy{Delay: time.Hour})
+	table := r.open("c", Policy{1, 1, 0})
+	table.Want(r.now, "a", 9)
+	r.sync()
+	r.finish(table, r.next(table), ms)
+	r.gate = New(r.now, 2, []string{"lease", "unheard"}, time.Time{})
+	r.sync()
+	table.Close(r.now)
+	r.sync()
+	r.gate.Leave(r.now, "unheard")
+	r.sync()
+	if r.pass(time.Minute); len(r.agent.tables) > 0 {
+		t.Error("the table is kept for a rest that no longer applies")
+	}
+}

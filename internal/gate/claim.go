@@ -98,6 +98,9 @@ func (g *Gate) update(c *claim, weight int, l limits, r *wire.GateReport) {
 	if c.granted && l != c.limits {
 		h.reorder = true // The wait that came with the grant depends on the delay.
 	}
+	if c.granted && !r.Lent && r.Capped && h.reorder {
+		g.post(c) // Its order was put off, and the new ones will go only to claims that may be using the host.
+	}
 	c.limits, c.weight, c.latency = l, weight, time.Duration(r.Latency)
 	c.exclusive, c.granted = r.Lent, c.granted && r.Lent
 	closed := c.open - int(r.Open)
