@@ -44,6 +44,22 @@ That bound was checked independently, by reading, for a share of zero, a negativ
 Its test fails with the bound undone. In 200,000 random sets of shares and lags, the crawls together were never booked more than they were due, nor less than their shares.
 In 200 runs of the test with six faults, the giant had 94% to 98% in all but one. In that one it had 90.1%, against a bar of 90%, and the other giants had less too. The cause of that was not traced.
 
+**An attempt that was undone: a known `Crawl-delay` across a restart.** Each convening begins that rest anew, as the list below says. In the attempt, a lease that the store had yet to witness got no host that was known to have a `Crawl-delay` of over 1.5 s.
+A new gate that found a note of the delay therefore assumed a rest of only 1.5 s. It assumed any other delay in full, and wrote the end of that into the note as a hold.
+A crawl with a delay of a minute then went on while the coordinators restarted every 50 s, unless they also lost a lease or restored themselves.
+
+Checked independently, it brought four new bugs:
+
+| case | with the attempt | without it |
+|---|---|---|
+| The delay is taken back by a crawl that ignores robots.txt, a new lease asks the host, and the coordinators return on disks that lack both (`TestACrawlDelayHoldsAfterARequestThatOldDisksLack` in `internal/gate`) | A crawl that obeys the delay gave a rest of 1.5 s | 60 s |
+| The disks lack a lease of a leader of an earlier release, which kept no lease from such hosts. It was simulated by taking that wait out | A rest of 9.7 s, where 30 s were due | The delay is assumed in full |
+| The workers restart while the store witnesses nothing, and a crawl's host has a `Crawl-delay` of 5 s (`TestACrawlDelayIsNoReasonToWaitForTheStore` in `internal/faulttest`) | No request in a minute | 12 requests in that minute |
+| A second gate takes the hold for a `Retry-After`, so it outlasts an order to ignore robots.txt (`TestACrawlThatIgnoresRobotsWaitsForNoCrawlDelayOfAnEarlierGate` in `internal/gate`) | A wait of 60 s | At most 1.5 s |
+
+A `Crawl-delay` counts for at most a minute, so the old bug needs the coordinators to convene more often than that, and it harms no site. Short rests are worse, and the wait for the store is the attempt's very premise.
+So it was undone. The three tests stay, for whoever tries again.
+
 **Still open**, each with a test in `internal/faulttest` that is expected to fail:
 
 - A worker whose packets vanish sees no failure for 10 s, and a new crawl there starts after about 20 s (`TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite`). Probing sooner would cost sites a connection whenever another is slow.
