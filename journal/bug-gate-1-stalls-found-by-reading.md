@@ -17,3 +17,5 @@ All were found by reading, and each was then shown by a test in `internal/gate`,
 **Cause.** A new gate puts off its orders to the holder of a grant until it has heard from every lease. It then sends them only to claims that may be using the host, and a table that had closed meanwhile was not among those.
 
 **Fix.** A capped claim that gives up its grant while its order is put off gets an order at once. **Test:** `TestAClosedTableHearsThatAnEarlierGatesCapIsGone`. **Cost:** that one order.
+
+Checked independently, that test and both seeds fail without the fix and pass with it. The extra order lends nothing, and is sent once. The storms of changes passed with 2,000 seeds, and those of politeness with 1,600.
