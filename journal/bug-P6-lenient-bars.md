@@ -34,4 +34,8 @@ A page that the same holder asked for over a second after the fault now ends a r
 
 **Tests** of the judge: `TestRecoveryIsHeldToItsBar`, `TestOneCrawlInAHundredMayRecoverLateFromEachFault` and `TestAHolderThatOutlastsAFaultHasRecoveredWhenItSavesAgain` in `lab/audit`.
 
+Checked independently, those tests fail with the judge, or the change to the figure, undone. No bar was loosened. The figure is the same for a holder that is killed, or frozen until it is replaced, since such a holder asks for nothing.
+One that saves a page over a second into a slower fault, and only then loses the crawl, counts as recovered at that page. No workload with the bar has such a fault.
+In 300 simulated runs each, a crawl saved again after 5.4 to 6.0 s with the leader lost, and after 3.2 to 4.2 s without. `lab run recovery` passed with seed 3, at 6.04 s for its worst fault.
+
 **Still open.** The aim of 3 s is missed. That would take a lease of about 1.7 s, with which an election could abort every open request.
