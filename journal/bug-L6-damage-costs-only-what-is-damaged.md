@@ -26,6 +26,7 @@ Gaps that swallow the sound pages between them would have kept heads smaller, bu
 
 A worker has 512 MiB for all its crawls, and a head grows with its gaps too. A store that keeps losing one crawl's packs would then let that crawl take down its neighbours, whereas the promises allow a crawl to wait for damage to its own stored state.
 Sealing is due at 2,000 spans, so it takes 25 such backlogs, all lost, to reach the limit, or one that has grown that far while sealing stood still.
+The holder now needs [a tenth of that memory](bug-H3-unsealed-spans.md), but checkpoints and heads are as large as they were, so the limit stays.
 
 ## We tried to lift the limit
 Packs have no index, so each span must be written down somewhere. But it need not be in memory. We had the holder write each 10,000 spans of gaps once, as a *shelf*, and forget them.

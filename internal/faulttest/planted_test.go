@@ -113,7 +113,7 @@ func plantedBugs() map[string][]plant.Edit {
 			plant.Replace("internal/worker/ship/repack.go", "return w.Upload(ctx, objects)", "return ctx.Err()"),
 		},
 		"a checkpoint forgets that records were moved": {
-			plant.Replace("internal/partition/commit.go", "	pack.Move(c.spans, c.changes.moved)\n", ""),
+			plant.Replace("internal/partition/commit.go", "	pack.Move(spans, c.moved.all())\n", ""),
 		},
 		"a new holder forgets that records were moved": {
 			plant.Replace("internal/partition/log.go", "	l := &log{", "for _, e := range stored.Entries { e.Moved = nil }\n l := &log{"),

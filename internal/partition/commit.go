@@ -30,7 +30,8 @@ type PendingCommit struct {
 
 	data   []byte // the frontier's, from Prepare
 	pieces []piece
-	spans  []*wire.Span
+	spans  spanList
+	moved  spanList
 	own    *Section
 }
 
@@ -63,7 +64,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 	}
 	if p.changes.results == 0 && p.changes.bytes == 0 && len(p.changes.moved) == 0 && !p.frontier.Stats().Dirty && !p.log.aged(now) {
 		// Only the answer to a commit tells a crawl that waits for sealing when it may go on.
-		if !p.closed && p.unsealed <= maxUnsealedSpans {
+		if !p.closed && !p.awaitsSealing {
 			return nil
 		}
 		return c
@@ -145,8 +146,7 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 		c.own = &Section{added[len(added)-1], c.changes.records}
 	}
 	c.changes.records = nil
-	c.spans = slices.Concat(c.log.spans, added)
-	pack.Move(c.spans, c.changes.moved)
+	c.spans, c.moved = c.log.spans.with(added), c.log.moved.with(c.changes.moved)
 	for _, span := range c.changes.moved {
 		fresh = append(fresh, span.Ref.Object)
 	}
@@ -156,7 +156,12 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 		Spans: added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.changes.robots, Hosts: c.hosts, Cookies: c.cookies, Renders: c.renders, Held: c.held,
 	}
 	if c.keep == 0 {
-		pack.Checkpoint(entry, c.spans, c.log.sealedBytes)
+		spans := c.spans.all()
+		if c.moved.count > 0 {
+			pack.Move(spans, c.moved.all())
+			c.spans, c.moved = spanList{}.with(spans), spanList{}
+		}
+		pack.Checkpoint(entry, spans, c.log.sealedBytes)
 	}
 	encoded, err := proto.Marshal(&wire.Log{Entries: []*wire.LogEntry{entry}})
 	if err != nil {
@@ -199,19 +204,27 @@ func (c *PendingCommit) boundGenerations(entry *wire.LogEntry) {
 func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.CommitResult) {
 	l := p.log
 	if c.commit.Position != nil {
-		l.position, l.pieces, l.spans = c.commit.Position, c.pieces, c.spans
+		l.position, l.pieces, l.spans, l.moved = c.commit.Position, c.pieces, c.spans, c.moved
 		if c.keep == 0 {
 			l.checkpointed = now
 		}
 	}
-	head := &wire.Head{SealedBytes: result.SealedBytes, Gaps: result.Gaps}
-	l.spans = slices.DeleteFunc(l.spans, func(s *wire.Span) bool { return pack.IsSealed(head, s.Start) })
-	l.sealedBytes = max(l.sealedBytes, result.SealedBytes)
+	l.dropSealed(&wire.Head{SealedBytes: result.SealedBytes, Gaps: result.Gaps})
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.unsealed > maxUnsealedSpans || len(p.renders.open) > 0 || p.failureBytes > freeFailureBytes {
+	if p.awaitsSealing || len(p.renders.open) > 0 || p.failureBytes > freeFailureBytes {
 		p.cfg.Wake()
 	}
 	p.failureBytes -= c.changes.failureBytes
-	p.unsealed, p.renders.committed = len(l.spans), l.position
+	p.renders.committed = l.position
+	if !p.closed { // Free may have given the memory back.
+		crowded := p.chargeSpans(l.spanBytes())
+		p.awaitsSealing = l.spans.count > maxUnsealedSpans || crowded && l.spans.count > crowdedUnsealedSpans
+	}
+}
+
+// chargeSpans tells the pool how much memory the log's spans take now, and reports whether all crawls' take too much.
+func (p *Partition) chargeSpans(bytes int64) (crowded bool) {
+	crowded, p.spanSize = p.cfg.Pool.ChargeSpans(bytes-p.spanSize), bytes
+	return crowded
 }

@@ -20,6 +20,8 @@ const (
 	maxUncommittedBytes   = 32 << 20
 	maxUncommittedResults = 500_000
 	maxUnsealedSpans      = 50_000
+	// While the spans of all a worker's crawls take too much memory, each stops at twice the number at which sealing is due.
+	crowdedUnsealedSpans = 4000
 
 	// Failures need no request, so a want of memory must stop the whole crawl, borrowers and all. A few do not.
 	freeFailureBytes = 16 << 10
@@ -108,7 +110,7 @@ func (p *Partition) throttled() crawl.Bottleneck {
 		return crawl.ByStore
 	case p.failureBytes > freeFailureBytes && p.cfg.HasMemory != nil && !p.cfg.HasMemory():
 		return crawl.ByMemory
-	case p.unsealed > maxUnsealedSpans:
+	case p.awaitsSealing:
 		return crawl.BySealing
 	case p.exclusions.rulesBytes > maxWaitingRulesBytes:
 		return crawl.ByCPU

@@ -27,8 +27,10 @@ const (
 type log struct {
 	position     *wire.Position
 	pieces       []piece
-	spans        []*wire.Span // those not known to be sealed
-	sealedBytes  int64        // spans below this lie in gaps
+	spans        spanList // those not known to be sealed
+	moved        spanList // copies, which take their places among those at the next checkpoint
+	sealedBytes  int64    // spans below this lie in gaps
+	filedBytes   int64    // of the archive that lay in sealed files, when spans last lost those
 	checkpointed time.Time
 }
 
@@ -39,7 +41,8 @@ type piece struct {
 }
 
 func newLog(stored *pack.Log, head *wire.Head, now time.Time) *log {
-	l := &log{position: head.Position, spans: stored.Unsealed(head), sealedBytes: head.SealedBytes, checkpointed: now}
+	l := &log{position: head.Position, sealedBytes: head.SealedBytes, filedBytes: filedBytes(head), checkpointed: now}
+	l.spans = spanList{}.with(stored.Unsealed(head))
 	for i, ref := range head.GetPosition().GetLog() {
 		l.pieces = append(l.pieces, piece{ref: ref})
 		if i > 0 {
@@ -48,6 +51,27 @@ func newLog(stored *pack.Log, head *wire.Head, now time.Time) *log {
 	}
 	return l
 }
+
+// filedBytes is how much of an archive lies in sealed files.
+func filedBytes(head *wire.Head) int64 {
+	bytes := head.SealedBytes
+	for _, gap := range head.Gaps {
+		bytes -= gap.Length
+	}
+	return bytes
+}
+
+// dropSealed forgets the spans that lie in a head's sealed files.
+func (l *log) dropSealed(head *wire.Head) {
+	if filed := filedBytes(head); filed != l.filedBytes {
+		unsealed := slices.DeleteFunc(l.spans.all(), func(s *wire.Span) bool { return pack.IsSealed(head, s.Start) })
+		l.spans, l.filedBytes = spanList{}.with(unsealed), filed
+	}
+	l.sealedBytes = max(l.sealedBytes, head.SealedBytes)
+}
+
+// spanBytes is the memory that its spans take.
+func (l *log) spanBytes() int64 { return int64(cap(l.spans.data) + cap(l.moved.data)) }
 
 // aged reports whether a checkpoint is due even if nothing has changed.
 func (l *log) aged(now time.Time) bool { return len(l.pieces) > 0 && now.Sub(l.checkpointed) > maxAge }

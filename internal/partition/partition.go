@@ -136,8 +136,10 @@ type Partition struct {
 
 	counts   *wire.Position // uncommitted work included
 	changes  changes
-	resumed  bool // it was taken over from another holder, and has not saved a page since
-	unsealed int  // spans that are not yet in sealed files
+	resumed  bool  // it was taken over from another holder, and has not saved a page since
+	spanSize int64 // the bytes that the pool has been charged for the log's spans
+
+	awaitsSealing bool // too many of those are not yet in sealed files
 
 	failureBytes int64 // of the records of failures that are not committed yet
 
@@ -193,6 +195,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	}
 	p.restoreRenders(position, stored.Entries)
 	p.restoreHeld(clock(), stored.Entries)
+	p.chargeSpans(p.log.spanBytes())
 	p.table = cfg.Agent.Open(p.crawl, p.token, p.policy(), cfg.Wake)
 	p.table.SetOwner(p.owner)
 	p.table.SetIgnoresRobots(!p.obeysRobots())
@@ -428,6 +431,7 @@ func (p *Partition) Free(now time.Time) {
 	p.cfg.Pool.ChargeBeside(p.owner.GetTenant(), -p.renders.charged)
 	p.renders.charged = 0
 	p.chargeHeld(-p.depths.bytes)
+	p.chargeSpans(0)
 }
 
 // Demand describes the crawl to the leader. It is nil once the partition is closed.

@@ -46,6 +46,7 @@ type Pool struct {
 	excess     atomic.Int64 // see Frontier.excessBytes
 	excessOf   sync.Map     // the same, by tenant
 	beside     sync.Map     // by tenant: the bytes given to ChargeBeside
+	spanBytes  atomic.Int64 // given to ChargeSpans
 
 	yield     func()
 	turn      chan time.Duration  // the right to compute, and how long it was used since its last rest
@@ -168,6 +169,13 @@ func (p *Pool) ChargeBeside(tenant string, bytes int64) (tooMany bool) {
 	p.usedBytes.Add(bytes)
 	sum, _ := p.beside.LoadOrStore(tenant, new(atomic.Int64))
 	return sum.(*atomic.Int64).Add(bytes) > p.limitBytes/4
+}
+
+// ChargeSpans counts more or fewer bytes in which crawls remember where their unsealed records lie.
+// Frontiers make room for them. It reports whether those now take more than half of the pool.
+func (p *Pool) ChargeSpans(bytes int64) (tooMany bool) {
+	p.usedBytes.Add(bytes)
+	return p.spanBytes.Add(bytes) > p.limitBytes/2
 }
 
 // siblings returns the count of a tenant's large frontiers. A frontier without a tenant has one to itself.

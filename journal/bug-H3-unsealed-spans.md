@@ -1,0 +1,22 @@
+# H3: half an hour of ordinary crawling took a worker beyond its memory
+
+**How it showed.** A worker of 256 MiB ran 350 crawls with default settings, of the 352 that it admits. Each had a site of its own, and saved a page a second.
+The worker passed 256 MiB after 18 minutes, and peaked at 349 after 31, when the crawls were first sealed. The workloads of [the earlier fix](bug-H3-memory-in-bytes.md) had lasted for minutes.
+
+**Cause.** A holder remembers each unsealed span, since every checkpoint repeats them. A polite crawl gets one with each commit, and so has 1,800 when it is sealed.
+As messages they took 273 bytes each, or nearly all of the 512 KiB that a worker reckons for a crawl, and no budget counted them. The limit of 50,000 held for each crawl, but nothing bounded the sum.
+
+**Fix.**
+
+- The holder keeps its spans in a compact encoding, of about 27 bytes each, which is never stored or sent (`partition/spans.go`).
+  It decodes them only for a checkpoint, and when some have been sealed. The copies that repacking makes wait in a second list until the next checkpoint.
+- They count in `frontier.Pool`, so frontiers make room for them.
+- If sealing stands still until they take half of that pool, crawls with over 4,000 spans wait, and show the limit `sealing`. Sealing is due at 2,000, so that stops no crawl whose sealing keeps up.
+
+With this fix and that for [a crowd of frontiers](bug-H3-memory-in-bytes.md), the same workload peaked at 223 MiB in 33 minutes. The two runs were made side by side, and we did not run either fix alone.
+
+**Tests.** `TestUnsealedSpansTakeLittleMemoryAndCountInThePool` and `TestCrawlsWaitForSealingOnceAllTheirSpansTakeTooMuchMemory` fail without the fix.
+`TestASpanListGivesBackEveryFieldOfItsSpans` also fails if a span gets a field that the encoding lacks. `TestACommitThatIsAnsweredLateLeavesNoChargeForSpans` guards the pool's count.
+
+**Cost.** Each checkpoint decodes the list, and other commits no longer copy it. Neither was timed. On a worker whose spans fill half of the pool, a crawl with over 4,000 damaged spans waits too, where it went on up to 50,000.
+No format changed.
