@@ -37,8 +37,26 @@ Two things took more than was planned.
 - Each sieve kept the buffers with which it had last read back a block of its backlog. No budget counted them, and they came to about 45 MiB. A sieve now borrows a buffer for one block at a time.
   `TestSievesKeepNoBufferForTheBlocksThatTheyHaveReadBack` in `internal/partition/frontier` found 84 KB for each sieve before.
   The cost is an allocation for the compressed bytes of each block that is read back. Its effect on speed was not measured.
-- **This one is still open.** Only frontiers of over 256 KiB count when the pool is divided, so a crowd of them settles just below that size. The thousand used about 225 MiB of a pool of 184 once their backlogs were gone, and up to 301 before that.
-  Counting them all would shrink every crawl's window and batches on a crowded worker, and we have not measured what that costs. `TestACrowdOfFrontiersAtRestKeepsWithinThePool` shows it, and is expected to fail.
+- Only frontiers of over 256 KiB counted when the pool was divided, so a crowd of them settled just below that size. The thousand used about 225 MiB of a pool of 184 once their backlogs were gone, and up to 301 before that.
+  That was mended later, as described below.
 
 In eight runs of each, side by side under the same load, the peak was 494 to 522 MiB before the fix to the buffers, and 448 to 467 after it.
 That fix was checked independently. No caller keeps bytes of the borrowed buffer: the tests pass if it is overwritten whenever it is given back, and nine fail if the decoder is made to keep them.
+
+## A crowd of small frontiers
+**Fix.** A quarter of the pool is held back for small frontiers. Once so many have over 32 KiB that they could outgrow that quarter, they all count when the pool is divided. That takes about 185 of them on a default worker.
+Each may still use what the others leave, so nothing changes until the pool is nearly three quarters full.
+
+**Test.** `TestACrowdOfFrontiersAtRestKeepsWithinThePool` in `internal/partition/frontier` found 139% of the pool in use, and now finds about 68%.
+On real processes, the 1,000 crawls with 8,000 links each took a worker of 512 MiB to 445, in one run.
+
+**Cost.** On a worker whose pool is full, frontiers spill and flush sooner, and a large one gets no more than the others. We simulated ten minutes of 100 crawls in a tenth of a default pool.
+Each did a URL a second and found three, and beside them a crawl of another tenant asked for 100 a second, on 2,000 hosts. The simulation takes no account of CPU, or of the store's latency.
+
+| | 3,000 URLs at first: before | now | 100 URLs at first: before | now |
+|---|---|---|---|---|
+| the pool's highest load | 152% | 91% | 179% | 81% |
+| the 100 frontiers' uploads | 1,371 | 3,157 | 320 | 2,284 |
+| their URLs done | 60,000 | 60,000 | 60,000 | 60,000 |
+| the large crawl's URLs done | 59,915 | 59,754 | 59,987 | 59,882 |
+| its median budget | 691 KiB | 881 KiB | 9,216 KiB | 761 KiB |

@@ -1,14 +1,12 @@
 package frontier
 
 import (
-	"fmt"
 	"runtime"
 	"testing"
 	"testing/synctest"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // No budget counts what a sieve keeps, and a worker may have a thousand of them.
@@ -46,7 +44,7 @@ func TestSievesKeepNoBufferForTheBlocksThatTheyHaveReadBack(t *testing.T) {
 	runtime.KeepAlive(all)
 }
 
-// Only frontiers of over 256 KiB count when the pool is divided, so a crowd of them settles just below that.
+// If only frontiers of over 256 KiB counted when the pool is divided, a crowd of them would settle just below that.
 // The pool and the crowd are a tenth of a default worker's.
 func TestACrowdOfFrontiersAtRestKeepsWithinThePool(t *testing.T) {
 	const crawls, limit = 100, 18 << 20
@@ -74,10 +72,8 @@ func TestACrowdOfFrontiersAtRestKeepsWithinThePool(t *testing.T) {
 			}
 			rest()
 		}
-		var breach error
 		if load := pool.Load(); load > 1 {
-			breach = fmt.Errorf("%d frontiers use %.0f%% of the pool, and only %d count in its division", crawls, 100*load, pool.large.Load())
+			t.Errorf("%d frontiers use %.0f%% of the pool, and %d count as large", crawls, 100*load, pool.large.Load())
 		}
-		knownbug.MayShow(t, "H3", breach)
 	})
 }

@@ -42,6 +42,7 @@ type Pool struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
 	large      atomic.Int64 // frontiers that use enough to count in a fair division
+	sizable    atomic.Int64 // those, and the others that have outgrown the least of all budgets
 	tenants    sync.Map     // see siblings
 	excess     atomic.Int64 // see Frontier.excessBytes
 	excessOf   sync.Map     // the same, by tenant
@@ -130,25 +131,36 @@ func (p *Pool) tableBytes() int { return int(min(p.limitBytes/32, 8<<20)) }
 
 // charge records that a frontier's use went from one size to another, and
 // returns its budget: a fair part of the pool, or what the others leave if that
-// is more. A quarter of the pool is held back for merges and small crawls.
+// is more. A quarter of the pool is held back for merges and small crawls, unless those are a crowd.
 // The large frontiers of one tenant, which siblings counts, divide what a single one may have.
 func (p *Pool) charge(siblings *atomic.Int64, fromBytes, toBytes int64) budget {
 	least := budget(min(p.limitBytes/2, 1<<20))
-	if was, is := fromBytes > least.youngBytes(), toBytes > least.youngBytes(); is && !was {
-		p.large.Add(1)
-		siblings.Add(1)
-	} else if was && !is {
-		p.large.Add(-1)
-		siblings.Add(-1)
+	countAbove(least.youngBytes(), fromBytes, toBytes, &p.large, siblings)
+	countAbove((least / 8).youngBytes(), fromBytes, toBytes, &p.sizable)
+	sharers := p.large.Load()
+	if sizable := p.sizable.Load(); (sizable-sharers)*least.youngBytes() > p.limitBytes/4 {
+		sharers = sizable // So many small ones could outgrow their quarter, and yet none of them count as large.
 	}
 	others := p.usedBytes.Add(toBytes-fromBytes) - toBytes
 	shared := p.limitBytes * 3 / 4
-	fair := shared / max(p.large.Load(), 1)
+	fair := shared / max(sharers, 1)
 	most := p.limitBytes / 2 / max(siblings.Load(), 1)
-	if p.large.Load()*int64(least) > p.limitBytes || most < int64(least) {
+	if sharers*int64(least) > p.limitBytes || most < int64(least) {
 		least /= 8 // A thousand crawls may share a worker, and cannot all have that much.
 	}
 	return max(least, budget(min(max(fair, shared-others), most)))
+}
+
+// countAbove keeps counts of the frontiers that use more than a threshold, as one's use changes.
+func countAbove(thresholdBytes, fromBytes, toBytes int64, counts ...*atomic.Int64) {
+	was, is := fromBytes > thresholdBytes, toBytes > thresholdBytes
+	for _, count := range counts {
+		if is && !was {
+			count.Add(1)
+		} else if was && !is {
+			count.Add(-1)
+		}
+	}
 }
 
 // excessAt returns a tenant's part of the excess.
