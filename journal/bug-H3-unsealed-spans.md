@@ -18,5 +18,7 @@ With this fix and that for [a crowd of frontiers](bug-H3-memory-in-bytes.md), th
 **Tests.** `TestUnsealedSpansTakeLittleMemoryAndCountInThePool` and `TestCrawlsWaitForSealingOnceAllTheirSpansTakeTooMuchMemory` fail without the fix.
 `TestASpanListGivesBackEveryFieldOfItsSpans` also fails if a span gets a field that the encoding lacks. `TestACommitThatIsAnsweredLateLeavesNoChargeForSpans` guards the pool's count.
 
-**Cost.** Each checkpoint decodes the list, and other commits no longer copy it. Neither was timed. On a worker whose spans fill half of the pool, a crawl with over 4,000 damaged spans waits too, where it went on up to 50,000.
-No format changed.
+**Cost.** Each checkpoint decodes the list, and other commits no longer copy it. Neither was timed. No format changed.
+
+**A bug of this fix.** Damaged spans counted among the 4,000. Sealing cannot take those away, so a crawl with more of them waited for as long as its neighbours' spans filled half of the pool, where it had gone on up to 50,000.
+They no longer count there: `TestDamagedSpansDoNotMakeACrawlWaitBecauseOfOthersSpans`. They are still charged to the pool, and only the limit of 50,000 for each crawl bounds them.

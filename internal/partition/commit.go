@@ -219,7 +219,7 @@ func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.Comm
 	p.renders.committed = l.position
 	if !p.closed { // Free may have given the memory back.
 		crowded := p.chargeSpans(l.spanBytes())
-		p.awaitsSealing = l.spans.count > maxUnsealedSpans || crowded && l.spans.count > crowdedUnsealedSpans
+		p.awaitsSealing = l.spans.count > maxUnsealedSpans || crowded && l.spans.count-l.gapSpans > crowdedUnsealedSpans
 	}
 }
 

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/store/pack"
@@ -31,6 +32,7 @@ type log struct {
 	moved        spanList // copies, which take their places among those at the next checkpoint
 	sealedBytes  int64    // spans below this lie in gaps
 	filedBytes   int64    // of the archive that lay in sealed files, when spans last lost those
+	gapSpans     int      // how many of spans lie in gaps
 	checkpointed time.Time
 }
 
@@ -42,7 +44,7 @@ type piece struct {
 
 func newLog(stored *pack.Log, head *wire.Head, now time.Time) *log {
 	l := &log{position: head.Position, sealedBytes: head.SealedBytes, filedBytes: filedBytes(head), checkpointed: now}
-	l.spans = spanList{}.with(stored.Unsealed(head))
+	l.setSpans(stored.Unsealed(head))
 	for i, ref := range head.GetPosition().GetLog() {
 		l.pieces = append(l.pieces, piece{ref: ref})
 		if i > 0 {
@@ -63,11 +65,15 @@ func filedBytes(head *wire.Head) int64 {
 
 // dropSealed forgets the spans that lie in a head's sealed files.
 func (l *log) dropSealed(head *wire.Head) {
-	if filed := filedBytes(head); filed != l.filedBytes {
-		unsealed := slices.DeleteFunc(l.spans.all(), func(s *wire.Span) bool { return pack.IsSealed(head, s.Start) })
-		l.spans, l.filedBytes = spanList{}.with(unsealed), filed
+	if filed := filedBytes(head); filed != l.filedBytes || head.SealedBytes > l.sealedBytes {
+		l.filedBytes, l.sealedBytes = filed, max(l.sealedBytes, head.SealedBytes)
+		l.setSpans(slices.DeleteFunc(l.spans.all(), func(s *wire.Span) bool { return pack.IsSealed(head, s.Start) }))
 	}
-	l.sealedBytes = max(l.sealedBytes, head.SealedBytes)
+}
+
+func (l *log) setSpans(unsealed []*wire.Span) {
+	l.spans = spanList{}.with(unsealed)
+	l.gapSpans = sort.Search(len(unsealed), func(i int) bool { return unsealed[i].Start >= l.sealedBytes })
 }
 
 // spanBytes is the memory that its spans take.

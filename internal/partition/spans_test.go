@@ -128,3 +128,24 @@ func TestACommitThatIsAnsweredLateLeavesNoChargeForSpans(t *testing.T) {
 		t.Errorf("the pool's load is %v", b.pool.Load())
 	}
 }
+
+// Sealing cannot take damaged spans away, so a crawl that waited for it would wait as long as its neighbours run.
+func TestDamagedSpansDoNotMakeACrawlWaitBecauseOfOthersSpans(t *testing.T) {
+	b := newBench(t, func(*crawl.Spec) {})
+	b.pool.ChargeSpans(33 << 20)
+	wantWait := func(want bool, when string) {
+		if b.commitSpans(0); (b.p.Demand(b.now).Limit == string(crawl.BySealing)) != want {
+			t.Errorf("%s, its limit is %q", when, b.p.Demand(b.now).Limit)
+		}
+	}
+	b.commitSpans(crowdedUnsealedSpans + 1)
+	wantWait(true, "before sealing has tried its spans")
+	b.head.SealedBytes = b.head.Position.ArchiveBytes
+	b.head.Gaps = []*wire.Gap{{Length: b.head.SealedBytes}}
+	wantWait(false, "once they lie in a gap")
+	b.takeOver()
+	b.commitSpans(crowdedUnsealedSpans)
+	wantWait(false, "under a new holder")
+	b.commitSpans(1)
+	wantWait(true, "with too many beyond the gap")
+}
