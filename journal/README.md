@@ -87,6 +87,7 @@ Those were known at f72ae09. The rest were found while they were mended, and are
 | H2 | [A transaction that was too large was repeated for ever](bug-H2-transactions-too-large.md) |
 | H3 | [Ordinary crawls took a worker beyond its memory](bug-H3-memory-in-bytes.md) |
 | H3 | [Half an hour of ordinary crawling took a worker beyond its memory](bug-H3-unsealed-spans.md) |
+| H3 | [The URLs that pages remember between rounds were in no budget](bug-H3-missed-urls.md) |
 | H4 | [A site killed a worker with its certificates, or with a page of 16 KB](bug-H4-sites-that-fill-a-worker.md) |
 | H5 | [Sealing began again for ever on a store whose reads are uneven](bug-H5-sealing-began-again-for-ever.md) |
 | H6 | [A leader stayed leader although it could not do its job](bug-H6-leader-that-cannot-lead.md) |

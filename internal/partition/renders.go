@@ -31,6 +31,9 @@ const (
 
 	// maxOpenPages is how many pages a crawl may have begun and not finished.
 	maxOpenPages = 16
+	// Each remembers up to 72 KiB of URLs between rounds. While their tenant keeps too much, and
+	// they have more than this, they take turns.
+	crowdedMissedBytes = 64 << 10
 
 	// renderRetry is how long a page waits after a call has failed.
 	renderRetry = time.Second
@@ -46,6 +49,7 @@ const (
 type renders struct {
 	pages   map[uint64]*wire.RenderPage // all that wait or are open. A page is replaced, and never changed
 	bytes   int
+	missed  int             // the missedBytes of all those
 	charged int64           // to the worker's frontier.Pool
 	crowded bool            // as of that charge
 	routes  map[uint64]bool // that have been found
@@ -76,6 +80,8 @@ type openPage struct {
 	job     *wire.RenderJob // the next. It is sent once so many settled URLs are committed:
 	needs   int64
 	running bool
+
+	deferred bool // its latest reply was not taken for want of memory, so that round is made again
 }
 
 // A Render is a call to make.
@@ -111,7 +117,7 @@ func (p *Partition) restoreRenders(position *wire.Position, log []*wire.LogEntry
 	slices.SortStableFunc(order, func(a, b *wire.RenderPage) int { return len(b.Missed) - len(a.Missed) }) // those that were open go on
 	for _, page := range order {
 		if r.pages[digest(page.Url)] == page {
-			r.bytes += awaitingBytes(page)
+			r.bytes, r.missed = r.bytes+awaitingBytes(page), r.missed+missedBytes(page)
 			r.enqueue(page)
 		}
 	}
@@ -145,10 +151,40 @@ func awaitingBytes(page *wire.RenderPage) int {
 	return pageOverhead + len(page.Url) + len(page.Path) + len(page.Names)
 }
 
+// missedBytes is the memory of the URLs that a page remembers between rounds.
+func missedBytes(page *wire.RenderPage) (bytes int) {
+	const stringOverhead = 16
+	for _, urls := range [...][]string{page.GetMissed(), page.GetEarlier()} {
+		for _, url := range urls {
+			bytes += stringOverhead + len(url)
+		}
+	}
+	return bytes
+}
+
+// mayRemember reports whether an open page may come to remember more URLs. The one that has most always may, so the crawl goes on.
+func (r *renders) mayRemember(o *openPage) bool {
+	if !r.crowded {
+		return true
+	}
+	sum, most := 0, 0
+	for _, other := range r.open {
+		bytes := missedBytes(other.RenderPage)
+		sum, most = sum+bytes, max(most, bytes)
+	}
+	return sum <= crowdedMissedBytes || missedBytes(o.RenderPage) == most
+}
+
+// hasTurn lets deferred pages go one at a time, or all but one would be deferred again.
+func (r *renders) hasTurn(o *openPage) bool {
+	repeating := func(other *openPage) bool { return other.deferred && other.job != nil }
+	return r.mayRemember(o) && !(r.crowded && o.deferred && slices.ContainsFunc(r.open, repeating))
+}
+
 // chargeRenders brings the pool's count of all this state up to date. A page or a class takes about twice its overhead.
 func (p *Partition) chargeRenders() {
 	r := &p.renders
-	bytes := int64(r.bytes + r.exampleBytes + pageOverhead*(len(r.pages)+2*len(r.byKey)+len(r.routes)/4+r.names/8))
+	bytes := int64(r.bytes + r.missed + r.exampleBytes + pageOverhead*(len(r.pages)+2*len(r.byKey)+len(r.routes)/4+r.names/8))
 	if bytes+r.charged > 0 {
 		r.crowded, r.charged = p.cfg.Pool.ChargeBeside(p.owner.GetTenant(), bytes-r.charged), bytes
 	}
@@ -163,11 +199,14 @@ func (r *renders) bound(most int) int {
 }
 
 func (r *renders) put(page *wire.RenderPage) {
-	r.pages[digest(page.Url)], r.changes.Pages = page, append(r.changes.Pages, page)
+	key := digest(page.Url)
+	r.missed += missedBytes(page) - missedBytes(r.pages[key])
+	r.pages[key], r.changes.Pages = page, append(r.changes.Pages, page)
 }
 
 func (p *Partition) removePage(page *wire.RenderPage) {
 	r, key := &p.renders, digest(page.Url)
+	r.missed -= missedBytes(r.pages[key])
 	delete(r.pages, key)
 	r.bytes, r.changes.Done = r.bytes-awaitingBytes(page), append(r.changes.Done, key)
 	p.changes.results++
@@ -278,7 +317,7 @@ func (p *Partition) reviewRenders(now time.Time) (calls []Render) {
 	}
 	p.openPages(now)
 	for _, o := range r.open {
-		if !o.running && (o.job != nil || r.hasRoomForJob()) && p.prepareJob(now, o) {
+		if !o.running && (o.job != nil || r.hasRoomForJob() && r.hasTurn(o)) && p.prepareJob(now, o) {
 			o.running, o.job.ArchiveBytes = true, r.committed.GetArchiveBytes()
 			calls = append(calls, Render{live[rand.N(len(live))], o.job})
 		}
@@ -372,15 +411,22 @@ func (p *Partition) Rendered(now time.Time, job *wire.RenderJob, reply *wire.Ren
 		return
 	}
 	r.stalled = time.Time{}
+	if reply.Missing > 0 && missedBytes(reply.Page) > missedBytes(o.RenderPage) && !r.mayRemember(o) {
+		o.job, o.deferred = nil, true
+		return
+	}
 	page := proto.CloneOf(reply.Page)
 	p.addFinds(page, reply)
 	if page.Rounds > o.Rounds {
 		o.since = now
 	}
 	if reply.Missing > 0 {
-		if !proto.Equal(page, o.RenderPage) {
+		if proto.Equal(page, o.RenderPage) {
+			page = o.RenderPage // or there would be two copies
+		} else {
 			r.put(page)
 			p.changes.results++
+			p.chargeRenders()
 		}
 		*o = openPage{RenderPage: page, since: o.since, aside: o.aside, expected: o.needs + int64(reply.Missing), notBefore: now.Add(now.Sub(o.since) / 2)}
 		return

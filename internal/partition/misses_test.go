@@ -1,0 +1,101 @@
+package partition
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const pagesThatMiss, longMisses, longMissBytes = 24, 32, 2000
+
+// newMissingBench has pages whose scripts each load many long URLs. No two are of one class, so all are opened at once.
+func newMissingBench(t *testing.T) *bench {
+	b := newScriptedBench(t, pagesThatMiss-1, func(spec *crawl.Spec) { spec.Render = crawl.RenderAll })
+	site := b.site
+	b.site = func(task *wire.Task) *wire.Result {
+		result := site(task)
+		result.Scripts = digest(task.Url)
+		return result
+	}
+	b.renderer = func(job *wire.RenderJob) *wire.RenderReply {
+		page := job.Page
+		if page.Rounds++; page.Rounds > 1 {
+			return &wire.RenderReply{Page: page}
+		}
+		page.Missed = numbered(page.Url+"/%d?"+strings.Repeat("x", longMissBytes), longMisses)
+		page.Earlier = page.Missed[:4]
+		return &wire.RenderReply{Page: page, Missing: longMisses, Links: linking(crawl.HopEmbed, page.Missed...).Links}
+	}
+	return b
+}
+
+// keptMisses is the bytes of the URLs that the crawl's pages remember between rounds.
+func (b *bench) keptMisses() (bytes int64) {
+	for _, page := range b.p.renders.all() {
+		bytes += int64(len(strings.Join(page.Missed, "")) + len(strings.Join(page.Earlier, "")))
+	}
+	return bytes
+}
+
+// stepMissing saves all pages before it asks for the first round.
+func (b *bench) stepMissing() {
+	b.advance(100 * time.Millisecond)
+	for b.visit() && b.p.counts.Saved < pagesThatMiss {
+	}
+	b.commit()
+}
+
+func TestTheURLsThatPagesRememberBetweenRoundsCountInThePool(t *testing.T) {
+	b := newMissingBench(t)
+	for steps := 0; b.keptMisses() < 1<<20; steps++ {
+		if b.stepMissing(); steps > 1000 {
+			t.Fatal("the pages never remember a megabyte")
+		}
+	}
+	for _, holder := range []string{"first", "next"} {
+		if b.advance(0); b.p.renders.charged < b.keptMisses() {
+			t.Errorf("the %s holder keeps %d bytes of URLs, and the pool counts %d", holder, b.keptMisses(), b.p.renders.charged)
+		}
+		b.commit()
+		b.takeOver()
+	}
+	if b.runToEnd(); b.p.renders.charged > longMisses*longMissBytes {
+		t.Errorf("the pool counts %d bytes when no page is left", b.p.renders.charged)
+	}
+}
+
+func TestPagesThatRememberManyURLsTakeTurnsWhileTheirTenantKeepsTooMuch(t *testing.T) {
+	for _, crowdedFirst := range []bool{true, false} { // or only once the calls are on their way
+		b := newMissingBench(t)
+		render, crowded, rounds, most := b.renderer, false, 0, int64(0)
+		crowd := func() {
+			if !crowded {
+				b.pool.ChargeBeside("", 17<<20)
+			}
+			crowded = true
+		}
+		b.renderer = func(job *wire.RenderJob) *wire.RenderReply {
+			if rounds++; job.Page.Url != b.spec.Seeds[0] {
+				crowd()
+			}
+			return render(job)
+		}
+		if crowdedFirst {
+			crowd()
+		}
+		for steps := 0; b.ending == nil && steps < 100_000; steps++ {
+			b.stepMissing()
+			most = max(most, b.keptMisses())
+		}
+		if most > 256<<10 {
+			t.Errorf("its pages kept %d bytes of URLs", most)
+		}
+		if saved := b.head.Position.Saved; b.ending == nil || saved != pagesThatMiss*(1+longMisses) || rounds > 4*pagesThatMiss {
+			t.Errorf("it saved %d URLs in %d rounds, and has ended: %v", saved, rounds, b.ending != nil)
+		}
+		b.wantWarningCounts(nil)
+	}
+}
