@@ -60,3 +60,19 @@ Each did a URL a second and found three, and beside them a crawl of another tena
 | their URLs done | 60,000 | 60,000 | 60,000 | 60,000 |
 | the large crawl's URLs done | 59,915 | 59,754 | 59,987 | 59,882 |
 | its median budget | 691 KiB | 881 KiB | 9,216 KiB | 761 KiB |
+
+**A bug of this fix.** One tenant's crowd cut another tenant's large frontier to the least budget, whose window holds 25 hosts. A crawl that asks for 100 URLs a second does not feel that, so we simulated one that asks for 1,000, on 4,000 hosts with a delay of a second.
+The crowd began with 100 URLs each. Now the tenants that have large frontiers divide the quarter that a crowd no longer needs held back: `TestACrowdOfSmallFrontiersLeavesTheLargeOnesAQuarterOfThePool`.
+The table gives the large crawl's URLs a second in the second half of one run each, and the pool's highest load.
+
+| | before the crowd counted | once it counted | now |
+|---|---|---|---|
+| 1,000 crawls in a default pool, 400 s | 897, 158% | 158, 114% | 1,000, 130% |
+| 100 in a tenth of that, 400 s | 900, 183% | 155, 112% | 765, 124% |
+| the same, 1,500 s | 185, 289% | 133, 297% | 530, 304% |
+
+In the first two runs of the first row the crowd did not stop when it was told to. We first divided the quarter among large frontiers, whoever owns them, but the crowd's own took most of it, and the first row read 205.
+A crowd of many tenants can still do that, which we did not simulate. In the last row the load was typically 135% before and is typically 80% now. We did not find the cause of its peaks, which all three share; the crowd there grows in step.
+On real processes, the 1,000 crawls with 8,000 links each took a worker of 512 MiB to 463, in one run.
+
+**Checked independently.** The check of the crowd's fix found that bug. The test of the crowd at rest finds 139% without the fix. Nobody else has checked the division of the quarter.

@@ -77,3 +77,22 @@ func TestACrowdOfFrontiersAtRestKeepsWithinThePool(t *testing.T) {
 		}
 	})
 }
+
+// With the budget of a small frontier, its window would hold 25 hosts, whatever its crawl's weight.
+func TestACrowdOfSmallFrontiersLeavesTheLargeOnesAQuarterOfThePool(t *testing.T) {
+	const crawls, limit, smallBytes = 1000, 184 << 20, 140 << 10
+	pool := newPool(t, t.TempDir(), limit)
+	defer pool.Close()
+	for range crawls {
+		pool.charge(pool.siblings("many"), 0, smallBytes)
+	}
+	for range 50 {
+		pool.charge(pool.siblings("many"), smallBytes, 2*smallBytes)
+	}
+	if large := pool.charge(pool.siblings("another"), 0, 4<<20); large != limit/4/2 {
+		t.Errorf("the large frontier of the second tenant may have %d bytes", large)
+	}
+	if small := pool.charge(pool.siblings("many"), smallBytes, smallBytes); small > limit/crawls {
+		t.Errorf("a small one may have %d bytes", small)
+	}
+}

@@ -94,7 +94,7 @@ func TestClosedFrontiersLeaveThePoolEmpty(t *testing.T) {
 	}
 	h.Close()
 	pool.Close()
-	if pool.Load() != 0 || pool.large.Load() != 0 || pool.sizable.Load() != 0 || pool.diskUsed() != 0 {
+	if pool.Load() != 0 || pool.large.Load() != 0 || pool.sizable.Load() != 0 || pool.owners.Load() != 0 || pool.diskUsed() != 0 {
 		t.Errorf("load %v, %d large frontiers, %d bytes cached", pool.Load(), pool.large.Load(), pool.diskUsed())
 	}
 }

@@ -43,6 +43,7 @@ type Pool struct {
 	usedBytes  atomic.Int64
 	large      atomic.Int64 // frontiers that use enough to count in a fair division
 	sizable    atomic.Int64 // those, and the others that have outgrown the least of all budgets
+	owners     atomic.Int64 // tenants that have large ones
 	tenants    sync.Map     // see siblings
 	excess     atomic.Int64 // see Frontier.excessBytes
 	excessOf   sync.Map     // the same, by tenant
@@ -131,12 +132,17 @@ func (p *Pool) tableBytes() int { return int(min(p.limitBytes/32, 8<<20)) }
 
 // charge records that a frontier's use went from one size to another, and
 // returns its budget: a fair part of the pool, or what the others leave if that
-// is more. A quarter of the pool is held back for merges and small crawls, unless those are a crowd.
+// is more. A quarter of the pool is held back for merges and small crawls. If those are a crowd,
+// they divide the rest, and the tenants that have large ones divide that quarter.
 // The large frontiers of one tenant, which siblings counts, divide what a single one may have.
 func (p *Pool) charge(siblings *atomic.Int64, fromBytes, toBytes int64) budget {
 	least := budget(min(p.limitBytes/2, 1<<20))
-	countAbove(least.youngBytes(), fromBytes, toBytes, &p.large, siblings)
-	countAbove((least / 8).youngBytes(), fromBytes, toBytes, &p.sizable)
+	if step := crossing(least.youngBytes(), fromBytes, toBytes); step != 0 {
+		p.large.Add(step)
+		count := siblings.Add(step)
+		p.owners.Add(crossing(0, count-step, count))
+	}
+	p.sizable.Add(crossing((least / 8).youngBytes(), fromBytes, toBytes))
 	sharers := p.large.Load()
 	if sizable := p.sizable.Load(); (sizable-sharers)*least.youngBytes() > p.limitBytes/4 {
 		sharers = sizable // So many small ones could outgrow their quarter, and yet none of them count as large.
@@ -144,6 +150,9 @@ func (p *Pool) charge(siblings *atomic.Int64, fromBytes, toBytes int64) budget {
 	others := p.usedBytes.Add(toBytes-fromBytes) - toBytes
 	shared := p.limitBytes * 3 / 4
 	fair := shared / max(sharers, 1)
+	if toBytes > least.youngBytes() {
+		fair = max(fair, p.limitBytes/4/max(p.owners.Load(), 1)/max(siblings.Load(), 1))
+	}
 	most := p.limitBytes / 2 / max(siblings.Load(), 1)
 	if sharers*int64(least) > p.limitBytes || most < int64(least) {
 		least /= 8 // A thousand crawls may share a worker, and cannot all have that much.
@@ -151,16 +160,15 @@ func (p *Pool) charge(siblings *atomic.Int64, fromBytes, toBytes int64) budget {
 	return max(least, budget(min(max(fair, shared-others), most)))
 }
 
-// countAbove keeps counts of the frontiers that use more than a threshold, as one's use changes.
-func countAbove(thresholdBytes, fromBytes, toBytes int64, counts ...*atomic.Int64) {
-	was, is := fromBytes > thresholdBytes, toBytes > thresholdBytes
-	for _, count := range counts {
-		if is && !was {
-			count.Add(1)
-		} else if was && !is {
-			count.Add(-1)
-		}
+// crossing is 1 if a number has risen above a threshold, -1 if it has fallen back, and otherwise 0.
+func crossing(threshold, from, to int64) int64 {
+	switch was, is := from > threshold, to > threshold; {
+	case is && !was:
+		return 1
+	case was && !is:
+		return -1
 	}
+	return 0
 }
 
 // excessAt returns a tenant's part of the excess.
