@@ -22,3 +22,7 @@ With this fix and that for [a crowd of frontiers](bug-H3-memory-in-bytes.md), th
 
 **A bug of this fix.** Damaged spans counted among the 4,000. Sealing cannot take those away, so a crawl with more of them waited for as long as its neighbours' spans filled half of the pool, where it had gone on up to 50,000.
 They no longer count there: `TestDamagedSpansDoNotMakeACrawlWaitBecauseOfOthersSpans`. They are still charged to the pool, and only the limit of 50,000 for each crawl bounds them.
+
+**Checked independently.** That found the bug above, and no lost or doubled page. A checkpoint applies the same copies in the same order as a reader of the log, so it names the same packs as before.
+About 550 runs of the fault tests with new seeds found no breach, 25 of them with minutes of repacking, and the workload `faults` passed. The planted bug in which a checkpoint forgets the copies is the same mistake in the new code, and was caught after four runs.
+Frontiers make room for spans only out of what they have beyond their fair parts, so the two together can exceed the pool. The half-hour workload was not repeated.
