@@ -35,7 +35,16 @@ A full store cannot take the finish until it has room, and deleting is how it ge
 
 Any other change to such a crawl gets 503 until the store has the finish, although there is a quorum. That breaks the promise that crawls can be stopped while the store is away, which is row 78 of the recorded check, and it showed in seeds 9002 and 9014
 (`TestACrawlThatIsShownAsRunningCanBeStoppedWhileTheStoreIsAway`, expected to fail). The crawl fetches nothing meanwhile. Each answer that is left would be wrong. A 409 says that it has finished, which the store lacks and lost disks would undo (`TestAChangeIsNotRefusedForAFinishThatIsNotShown`).
-A 200 says that it is suspended or cancelled, and yet it would be shown as finished once the store is back. Only taking the finish back would make that true, and the finish has by then released the holder and begun the last seal. That has not been built.
+A 200 says that it is suspended or cancelled, and yet it would be shown as finished once the store is back. Only taking the finish back would make that true, and the finish has by then released the holder and begun the last seal.
+
+**An attempt at that was undone.** A suspend or a cancel that had waited for the store in vain took the finish back, on condition that the witness's record was unchanged. It deleted the finish's event and gave a schedule its former base, and the crawl kept its log and its lists of seeds until a finish was shown.
+Much of it held. On simulated time, at 66 delays of the store, no coordinator showed a finish that was then cancelled. In 16 runs with a real worker, half of which finished at `max_pages`, the crawl was cancelled, or suspended and resumed; no page was fetched twice, and the archives had the right number.
+But it brought two wrong answers in the place of a 503.
+- A change that was waiting for the finish to be shown got 409, "the crawl is finished", when another change had just made the crawl suspended. That is easily mended, but not in a coordinator of ffef108, which has the same format and so may run beside a newer one.
+- A leader of ffef108 reads events before it waits for the store. With its code for that, the events to be sent to a webhook were `finished` and then `cancelled`. By reading, it would also drop a closed list of seeds that the crawl needs once it is resumed.
+  Not to take back a finish that has an event or unread lists mends both, but leaves those crawls with the 503.
+
+Both were shown with that release's logic put into the new one; no two releases were run together. A whole fix needs a higher `wire.Format`, so that the whole cluster stops for the upgrade, and a waiting change that looks at the crawl's state again.
 
 **Its schedule made the next run,** too, so that two runs were shown as running, although they never fetched at once. That run now stays due until the stop is shown, and other schedules go on
 (`TestAScheduleWaitsUntilItsLastRunIsShownAsFinished`). It is late by one upload of the witness, or by the rest of an outage of the store.
