@@ -10,3 +10,5 @@ listed the crawls below that while they were in the ledger or the cache. After a
 **Test.** `TestACursorThatNoPageGaveIsRefused` in `coordinator/server`.
 
 **The cost.** A client that made up a cursor, or sent `null` for the first page, gets an error.
+
+**Checked independently,** by reading. Every `next` of this list is a whole id, also in f72ae09 and ffef108, whose ids have the same form. The client and the dashboard send no other cursor. Nothing was found.

@@ -19,3 +19,5 @@ A small program that locks and closes a file under `ForkLock` while it starts it
 So `history.write` now makes that call first. That this child was the one in the failed run is inferred, and was not seen.
 
 `TestGosOwnFirstChildComesBeforeAMemberWritesItsLog` fails without the call. The cost is one short-lived child in a coordinator's life.
+
+**Checked independently,** by reading. Go makes that child once, and a second caller waits until it is gone. No other code of the program makes a log, and the coordinator's systemd unit allows the calls for pidfds. Nothing was found.
