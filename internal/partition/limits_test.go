@@ -210,3 +210,28 @@ func TestSeedsThatAreAddedWidenTheScopeAndKeepTheCrawlFromEnding(t *testing.T) {
 		}
 	})
 }
+
+// The records of failures are part of progress.bytes, and a site can link to any number of pages that it forbids.
+func TestRecordsOfFailuresCountAgainstMaxBytes(t *testing.T) {
+	const limit = 20_000
+	b := newBench(t, func(s *crawl.Spec) { s.Politeness.DelayMS, s.Limits.MaxBytes = 0, new(int64(limit)) })
+	late := 0
+	b.site = func(task *wire.Task) *wire.Result {
+		n, recordBytes := 0, int64(len("\npage "+task.Url+"\n")) // as the bench writes it
+		if _, err := fmt.Sscanf(task.Url, "http://h0.test/%d", &n); task.Robots {
+			return &wire.Result{Status: 200, RecordBytes: recordBytes}
+		} else if err != nil {
+			return &wire.Result{Outcome: wire.Outcome_REFUSED}
+		}
+		if b.head.Position.GetArchiveBytes() >= limit {
+			late++
+		}
+		result := linking(crawl.HopLink, fmt.Sprint("http://h0.test/bad", n), fmt.Sprint("http://h0.test/", n+1))
+		result.RecordBytes = recordBytes
+		return result
+	}
+	b.runToEnd()
+	if position := b.head.Position; late > 0 || b.ending.Reason != string(crawl.StopBytes) || position.ArchiveBytes < limit {
+		t.Errorf("%d links were requested beyond max_bytes, and it ended for the reason %q with %d bytes", late, b.ending.Reason, position.ArchiveBytes)
+	}
+}

@@ -208,6 +208,7 @@ func (p *Partition) fail(now time.Time, t *task, why crawl.Skip, detail string) 
 		entry, _ := capture.Failure(&record, from, why, detail, now)
 		run := pack.Run{Records: bytes.Clone(record.Bytes()), Entries: entry.Append(nil)}
 		p.changes.addRecords(run)
+		p.limits.bytes += int64(len(run.Records))
 		p.changes.failureBytes += run.Size()
 		p.failureBytes += run.Size()
 		if p.cfg.ChargeRecords != nil {
