@@ -230,14 +230,28 @@ func (p *Partition) offerPage(e crawl.Entry, result *wire.Result) {
 		return
 	}
 	p.offer(&wire.RenderPage{Url: e.URL, Path: e.Path, Depth: e.Depth, Seed: e.Seed, Scripts: result.Scripts, Blank: result.NeedsBrowser, Names: result.Names})
-	if seeds := p.spec.Seeds; e.IsSeed() && int(e.Seed) < len(seeds) {
-		own, _ := crawl.SplitRoute(seeds[e.Seed])
-		for _, seed := range seeds {
-			if document, route := crawl.SplitRoute(seed); route != "" && document == own {
-				p.offerRoute(e, route, result.Scripts)
+	if e.IsSeed() && len(p.seedRoutes) > 0 {
+		document := e.URL
+		if seeds := p.spec.Seeds; int(e.Seed) < len(seeds) {
+			document, _ = weburl.Normalize(seeds[e.Seed]) // It may have redirected to this page.
+		}
+		for _, route := range p.seedRoutes[document] {
+			p.offerRoute(e, route, result.Scripts)
+		}
+	}
+}
+
+// routesOf returns the routes that seeds name, by their documents as the frontier spells them.
+func routesOf(seeds []string) map[string][]string {
+	routes := map[string][]string{}
+	for _, seed := range seeds {
+		if _, route := crawl.SplitRoute(seed); route != "" {
+			if document, err := weburl.Normalize(seed); err == nil {
+				routes[document] = append(routes[document], route)
 			}
 		}
 	}
+	return routes
 }
 
 // mendsPages reports whether a retry has saved a file that the scripts of the old crawl's pages may have lacked. A renderer finds those.

@@ -3,6 +3,7 @@ package partition
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -124,6 +125,25 @@ func TestAutoRendersOnlyWhereThatMayFindSomething(t *testing.T) {
 		t.Errorf("rendered %d pages, want about %d", len(rounds), want)
 	}
 	b.wantWarningCounts(nil)
+}
+
+func TestASeedsRouteIsRenderedHoweverItsDocumentIsSpeltAndInARetry(t *testing.T) {
+	given := []string{"http://h0.test", "http://h0.test/#/a", "http://H0.test:80#/b", "http://h1.test/#/c"}
+	for name, c := range map[string]struct {
+		seeds []string
+		retry crawl.Retry
+		want  []string
+	}{
+		"a crawl": {given, crawl.Retry{}, []string{"http://h0.test/", "http://h0.test/#/a", "http://h0.test/#/b", "http://h1.test/", "http://h1.test/#/c"}},
+		"a retry": {[]string{"http://h1.test/"}, crawl.Retry{Of: []string{"old"}, Seeds: given}, []string{"http://h1.test/", "http://h1.test/#/c"}},
+	} {
+		b := newScriptedBench(t, 0, func(spec *crawl.Spec) { spec.Seeds, spec.Retry = c.seeds, c.retry })
+		rounds := b.browsing(func(string) []string { return nil })
+		b.runToEnd()
+		if got := slices.Sorted(maps.Keys(rounds)); !slices.Equal(got, c.want) {
+			t.Errorf("%s rendered %q, want %q", name, got, c.want)
+		}
+	}
 }
 
 func TestEachRouteIsRenderedOnceAndNeverFetched(t *testing.T) {
