@@ -70,3 +70,4 @@ In 200 random histories of three tenants that made, deleted and served webhooks,
 In a small ledger that another tenant's events had half filled, a tenant with a prompt receiver resumed 2,000 times and was never refused. Once it fell behind by its part it was refused, and only until its events were delivered.
 A real `up` ran on a directory of ffef108 and changed its secret. The events that had waited came with valid signatures, and ffef108 then ran on that directory again.
 This check found the secret that two changes in a row destroyed. That fix is the second checker's own. With it, a real cluster's events came once the older secret had been given.
+That fix was checked independently too. Its test fails with it undone. An `identity.json` in the form of ffef108 went through repeated, returning and non-ASCII secrets, and a start that was refused. It lost no secret, and stayed readable by its owner alone. No cluster was run for this check.
