@@ -6,8 +6,20 @@ Nor did the retry of a crawl whose seed had a route, and had failed, render that
 **The cause.** Seeds with one document are one URL, which has the number of the first. Its routes were sought among the seeds that were spelt like that one, but the API keeps seeds as they were typed.
 And they were sought among the crawl's own seeds, which in a retry are the URLs that failed, without fragments.
 
-**The fix.** The routes are taken from the seeds that a user gave, also to the crawl that is retried, and are looked up by the normalised document (`routesOf`).
+**The fix.** The routes are taken from the seeds that a user gave, also to the crawl that is retried, and are looked up by the normalised document (`crawl.SeedRoutes`).
 
 **Test.** `TestASeedsRouteIsRenderedHoweverItsDocumentIsSpeltAndInARetry` in `partition`. Both its cases fail without the fix.
 
-**The cost.** None that was measured. A retry still does not know a seed's route if the seed redirected and only its target failed.
+**The cost.** None that was measured.
+
+## A seed that redirected, and whose target failed
+**How it showed.** With a real browser, `http://old.test/#/a` redirected to `http://new.test/`, which failed. The retry saved that page, did not fetch the data of `#/a`, and gave no warning.
+
+**The cause.** The retry's seed is the target, and the first crawl's seeds name only the document that redirected. Only the old crawl's index says which seed led to the target.
+
+**The fix.** The coordinator adds `http://new.test/#/a` to the retry's own seeds, after all others (`movedRoutes`), and the holder takes routes from those too. A retry of that retry inherits them in the same way.
+They are not put among the first crawl's seeds, since those decide where `headers` go. With the same browser, the retry then fetched the data.
+
+**Tests.** `TestARetryKeepsTheRoutesOfASeedWhoseTargetFailed` in `server`, and a third case of the test above. Both fail without the fix.
+
+**The cost.** Such a retry shows one more seed for each route, which has an empty row in its report. A retry has room for 1,000 seeds in 256 KiB, routes included. Beyond that, a redirected seed's routes are still lost.

@@ -127,7 +127,7 @@ type Partition struct {
 	spec           crawl.Spec
 	owner          *wire.Owner
 	trusted        trustedHosts
-	seedRoutes     map[string][]string // see routesOf
+	seedRoutes     crawl.SeedRoutes
 	lists          []*wire.SeedListRef
 	addedSeeds     []string
 	addedSeedBytes int
@@ -272,7 +272,7 @@ func (p *Partition) applyAssignment(a *wire.Assignment) error {
 	}
 	p.version, p.run, p.spec, p.lists, p.terms = a.Version, a.Run, spec, a.Lists, terms
 	p.owner, p.trusted, p.exclusions.steps = a.Owner, newTrustedHosts(spec), stepsPerVisit
-	p.seedRoutes = routesOf(spec.GivenSeeds())
+	p.seedRoutes = spec.SeedRoutes()
 	return nil
 }
 

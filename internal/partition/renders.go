@@ -230,28 +230,9 @@ func (p *Partition) offerPage(e crawl.Entry, result *wire.Result) {
 		return
 	}
 	p.offer(&wire.RenderPage{Url: e.URL, Path: e.Path, Depth: e.Depth, Seed: e.Seed, Scripts: result.Scripts, Blank: result.NeedsBrowser, Names: result.Names})
-	if e.IsSeed() && len(p.seedRoutes) > 0 {
-		document := e.URL
-		if seeds := p.spec.Seeds; int(e.Seed) < len(seeds) {
-			document, _ = weburl.Normalize(seeds[e.Seed]) // It may have redirected to this page.
-		}
-		for _, route := range p.seedRoutes[document] {
-			p.offerRoute(e, route, result.Scripts)
-		}
+	for _, route := range p.seedRoutes.Of(e) {
+		p.offerRoute(e, route, result.Scripts)
 	}
-}
-
-// routesOf returns the routes that seeds name, by their documents as the frontier spells them.
-func routesOf(seeds []string) map[string][]string {
-	routes := map[string][]string{}
-	for _, seed := range seeds {
-		if _, route := crawl.SplitRoute(seed); route != "" {
-			if document, err := weburl.Normalize(seed); err == nil {
-				routes[document] = append(routes[document], route)
-			}
-		}
-	}
-	return routes
 }
 
 // mendsPages reports whether a retry has saved a file that the scripts of the old crawl's pages may have lacked. A renderer finds those.

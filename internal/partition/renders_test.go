@@ -136,6 +136,9 @@ func TestASeedsRouteIsRenderedHoweverItsDocumentIsSpeltAndInARetry(t *testing.T)
 	}{
 		"a crawl": {given, crawl.Retry{}, []string{"http://h0.test/", "http://h0.test/#/a", "http://h0.test/#/b", "http://h1.test/", "http://h1.test/#/c"}},
 		"a retry": {[]string{"http://h1.test/"}, crawl.Retry{Of: []string{"old"}, Seeds: given}, []string{"http://h1.test/", "http://h1.test/#/c"}},
+		"a retry of a seed's target": {
+			[]string{"http://h2.test/", "http://h2.test/#/c"}, crawl.Retry{Of: []string{"old"}, Seeds: given}, []string{"http://h2.test/", "http://h2.test/#/c"},
+		},
 	} {
 		b := newScriptedBench(t, 0, func(spec *crawl.Spec) { spec.Seeds, spec.Retry = c.seeds, c.retry })
 		rounds := b.browsing(func(string) []string { return nil })

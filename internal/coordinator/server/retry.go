@@ -96,11 +96,15 @@ func (s *Server) planRetry(ctx context.Context, old ledger.Crawl) (_ crawl.Spec,
 	spec := old.Spec
 	spec.Retry, spec.SeedList = old.Spec.NextRetry(old.ID), ""
 	var seeds [seedKinds][]string
+	var given []crawl.Entry
 	urls, size, depth := 0, 0, spec.Scope.MaxDepth
 	err := s.eachRetrySeed(ctx, old, func(way crawl.Entry, kind int) error {
 		urls, size, counts[kind] = urls+1, size+len(way.URL), counts[kind]+1
 		if urls <= crawl.MaxInlineSeeds {
 			seeds[kind] = append(seeds[kind], way.URL)
+			if kind == givenSeed {
+				given = append(given, crawl.Entry{URL: way.URL, Seed: way.Seed})
+			}
 		}
 		depth = min(depth, strings.Count(way.Path, string(crawl.HopLink)))
 		return nil
@@ -111,9 +115,26 @@ func (s *Server) planRetry(ctx context.Context, old ledger.Crawl) (_ crawl.Spec,
 	spec.Seeds, spec.Retry.Guests, spec.Retry.Links = slices.Concat(seeds[:]...), counts[guestSeed], counts[linkSeed]
 	if urls > crawl.MaxInlineSeeds || size > maxBodyBytes/4 {
 		spec.Seeds = nil
+	} else {
+		spec.Seeds = append(spec.Seeds, movedRoutes(&old.Spec, given, crawl.MaxInlineSeeds-urls, maxBodyBytes/4-size)...)
 	}
 	spec.Scope.MaxDepth -= depth // Seeds have no depth of their own.
 	return spec, counts, err
+}
+
+// movedRoutes returns seeds for the routes that redirects have moved to these failed seeds, as many as
+// there is room for. The first crawl's seeds, which a retry also knows, name only the documents that redirected.
+func movedRoutes(old *crawl.Spec, failed []crawl.Entry, room, roomBytes int) (seeds []string) {
+	routes, known := old.SeedRoutes(), (&crawl.Spec{Retry: crawl.Retry{Seeds: old.GivenSeeds()}}).SeedRoutes()
+	for _, e := range failed {
+		own := known.Of(e)
+		for _, route := range routes.Of(e) {
+			if size := len(e.URL) + len(route); len(seeds) < room && size <= roomBytes && !slices.Contains(own, route) {
+				seeds, roomBytes = append(seeds, e.URL+route), roomBytes-size
+			}
+		}
+	}
+	return seeds
 }
 
 // writeRetrySeeds writes a retry's seeds, one kind after the other.

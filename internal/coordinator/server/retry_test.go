@@ -339,3 +339,35 @@ func TestARetryKeepsWithinBoundsThatWereTightenedSince(t *testing.T) {
 		caller.want(201, "POST "+old+"/retry", "{}").has(t, `{"weight": 2, "politeness": {"delay_ms": 5, "connections": 1, "robots": "obey"}}`)
 	}
 }
+
+// Only the old crawl knows which seed led to a URL, so a retry's own seeds must name the routes of those that redirected.
+func TestARetryKeepsTheRoutesOfASeedWhoseTargetFailed(t *testing.T) {
+	site := &mendingSite{
+		pages:  map[string]string{"old.test/": "http://new.test/", "new.test/": "http://new.test/app"},
+		broken: map[string]int{"new.test/": 2, "new.test/app": 3, "old.test/plain": 1},
+	}
+	server := httptest.NewServer(site)
+	defer server.Close()
+	cluster := localtest.StartWith(t, "*="+server.Listener.Addr().String())
+	request := localtest.Hasty("http://old.test/plain#/c", "http://old.test/#/a", "http://old.test#!b")
+	request.Headers = crawl.Headers{"Secret": "s"}
+	last := cluster.Finished(t, request)
+	for _, want := range [][]string{
+		{"http://new.test/", "http://new.test/#!b", "http://new.test/#/a", "http://old.test/plain"},
+		{"http://new.test/", "http://new.test/#!b", "http://new.test/#/a"},
+		{"http://new.test/app", "http://new.test/app#!b", "http://new.test/app#/a"},
+	} {
+		site.endRound()
+		retry, err := cluster.Operator.RetryCrawl(t.Context(), last.ID, api.CrawlPatch{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := slices.Sorted(slices.Values(retry.Seeds)); !slices.Equal(got, want) {
+			t.Fatalf("the retry has the seeds %q, want %q", got, want)
+		}
+		last = cluster.Await(t, retry.ID)
+	}
+	if asked := site.endRound(); !slices.Equal(asked, []string{"new.test/app"}) {
+		t.Errorf("the last retry asked for %q", asked)
+	}
+}
