@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/store/seedlist"
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -94,4 +95,37 @@ func TestASeedsTargetIsASeedAlthoughItWasSavedBefore(t *testing.T) {
 		breach = errors.New("its links were not followed")
 	}
 	knownbug.Shows(t, "W10", breach)
+}
+
+// Seeds that are added to a crawl are always stored as a list, however few they are.
+func TestTheRouteOfASeedThatIsAddedIsRendered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newScriptedBench(t, 0, func(s *crawl.Spec) { s.Seeds = []string{"http://h0.test/#/given"} })
+		rounds := b.browsing(func(string) []string { return nil })
+		b.advance(time.Second)
+		if !b.visit() {
+			t.Fatal("the first seed was not fetched")
+		}
+		if _, err := seedlist.Write(t.Context(), b.store, "list", strings.NewReader("http://h0.test/#/added\nhttp://h1.test/#/added"), time.Second, nil); err != nil {
+			t.Fatal(err)
+		}
+		b.lists = []*wire.SeedListRef{{Id: "list", First: 1, Seeds: 2}}
+		b.change(func(*crawl.Spec) {})
+		for step := 0; b.ending == nil && step < 1000; step++ {
+			time.Sleep(time.Second)
+			b.advance(time.Second)
+			b.visit()
+			b.commit()
+		}
+		if b.ending == nil || rounds["http://h0.test/#/given"] == 0 || rounds["http://h1.test/"] == 0 {
+			t.Fatalf("it rendered %v, and is at %v", rounds, b.head.Position)
+		}
+		var breach error
+		for _, route := range []string{"http://h0.test/#/added", "http://h1.test/#/added"} {
+			if rounds[route] == 0 {
+				breach = errors.Join(breach, fmt.Errorf("%s was not rendered", route))
+			}
+		}
+		knownbug.Shows(t, "review 32", breach)
+	})
 }
