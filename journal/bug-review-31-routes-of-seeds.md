@@ -23,3 +23,7 @@ They are not put among the first crawl's seeds, since those decide where `header
 **Tests.** `TestARetryKeepsTheRoutesOfASeedWhoseTargetFailed` in `server`, and a third case of the test above. Both fail without the fix.
 
 **The cost.** Such a retry shows one more seed for each route, which has an empty row in its report. A retry has room for 1,000 seeds in 256 KiB, routes included. Beyond that, a redirected seed's routes are still lost.
+
+## Checked independently
+This concerns the first fix, the lookup by the normalised document. No fault was found in it. Both its cases fail without it, and the test passed 100 times, and 30 times with `-race -cpu 1`.
+The check showed two more ways to lose a route. One is the redirected seed above, which the checker mended, and the other is [review 32](bug-review-32-routes-of-added-seeds.md).
