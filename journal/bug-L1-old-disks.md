@@ -114,6 +114,7 @@ We also made 1,200 simulated runs of restarts, full stores and late uploads. Of 
 
 **Checked independently.** The fix at first let a count fall that had not fallen before. The former record could be that of a restored epoch without a snapshot, which ignores every late object, although other disks may have shown it.
 Now only the record of the object's own epoch can vouch for it. Otherwise the ledger is restored, as it was before the fix (`TestALateObjectThatOtherDisksHaveShownOutlastsALedgerThatWasOpenedOnAFullStore`).
+A second check found that the count still fell if the opening on the full store had been cut short. The rule now holds for the record of every earlier group, open or not (`TestALateObjectThatOtherDisksHaveShownOutlastsALedgerWhoseOpeningWasCutShort`).
 
 ### A full store showed the count of a late object, which then fell
 A ledger was restored, and its epoch claimed. Before its first snapshot, an object of the closed epoch landed, which the ledger rightly ignored. The coordinators then convened on a full store, and showed counts as the store had them: 4 pages, and 3 once there was room.

@@ -63,21 +63,26 @@ func TestChangesOnAFullStoreOutlastALateObjectAndAnotherRestart(t *testing.T) {
 	}
 }
 
+// beginToOpenOnAFullStore restarts all three, and holds them up once they have written the new epoch's record.
+func (s *set) beginToOpenOnAFullStore() {
+	var recorded atomic.Bool
+	s.conveneWith(s.kv.Disk(), func(call storetest.Call) storetest.Fault {
+		if call.Op == storetest.Delete && strings.HasSuffix(call.Name, "spare") {
+			recorded.Store(true)
+			return storeIsAway(call)
+		}
+		return storeIsFull(call)
+	})
+	for !recorded.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
 func TestChangesOutlastALateObjectAndAnOpeningThatIsCutShort(t *testing.T) {
 	simulate(t, func(s *set) {
 		land := s.saveIntoALateObject(s.submit())
 		accepted := s.submit()
-		var recorded atomic.Bool
-		s.conveneWith(s.kv.Disk(), func(call storetest.Call) storetest.Fault {
-			if call.Op == storetest.Delete && strings.HasSuffix(call.Name, "spare") {
-				recorded.Store(true)
-				return storeIsAway(call)
-			}
-			return storeIsFull(call)
-		})
-		for !recorded.Load() {
-			time.Sleep(10 * time.Millisecond)
-		}
+		s.beginToOpenOnAFullStore()
 		land()
 		s.restartAllWith(storeIsFull)
 		if _, err := s.members[0].Crawl(s.ctx, accepted.id); err != nil {
@@ -132,6 +137,25 @@ func TestALateObjectThatOtherDisksHaveShownOutlastsALedgerThatWasOpenedOnAFullSt
 		s.conveneWith(ledgertest.Disk{}, storeRefuses(".snapshot"))
 		s.awaitService()
 		s.restartAllWith(storeIsFull)
+		restored := s.kv.Disk()
+		land()
+		s.conveneWith(ledgertest.Disk{}, storeIsFull)
+		s.awaitService()
+		s.wantShown(h, crawl.Running, 4)
+		s.restart(restored)
+		s.awaitService()
+		s.wantShown(h, crawl.Running, 4)
+	})
+}
+
+// The same holds if the opening on the full store was cut short.
+func TestALateObjectThatOtherDisksHaveShownOutlastsALedgerWhoseOpeningWasCutShort(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		land := s.saveIntoALateObject(h)
+		s.conveneWith(ledgertest.Disk{}, storeRefuses(".snapshot"))
+		s.awaitService()
+		s.beginToOpenOnAFullStore()
 		restored := s.kv.Disk()
 		land()
 		s.conveneWith(ledgertest.Disk{}, storeIsFull)

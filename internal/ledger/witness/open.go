@@ -46,7 +46,7 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 	if len(stored) > 0 && stored[0].epoch.group == w.group {
 		return errOvertaken // the epoch was opened after these entries were read
 	}
-	restoring := isBehind(w.record, revision, stored)
+	restoring := w.isBehind(w.record, revision, stored)
 	if !restoring {
 		restoring, err = w.hasDiverged(ctx, entries, revision, stored)
 		if err != nil {
@@ -182,7 +182,7 @@ func (w *Witness) speakForGroup(ctx context.Context, revision int64, claimed epo
 	// Writing the record again makes every try start over, and see the second set. It also adds a revision, which must not hide a lack.
 	same := &wire.WitnessRecord{}
 	proto.Merge(same, w.record.WitnessRecord)
-	same.Open, same.Restoring = false, same.Restoring || isBehind(w.record, revision, latest(all))
+	same.Open, same.Restoring = false, same.Restoring || w.isBehind(w.record, revision, latest(all))
 	_, err := w.record.replace(ctx, w.KV, same)
 	if err == nil { // Two sets could outbid each other for ever, so each pauses for longer and longer.
 		wait.Sleep(ctx, time.Duration(rand.Float64()*float64(w.outbids)*float64(openerTimeout)))
@@ -298,8 +298,8 @@ func (w *Witness) markers(all []object) (claimed epoch, markers []object) {
 // isBehind reports whether the store's latest objects have anything that the ledger lacks.
 // Revisions can be compared only within an epoch. The ledger's own is no proof by itself,
 // since an old disk may end in writes of a deposed leader that nobody else accepted.
-func isBehind(own record, revision int64, stored []object) bool {
-	own, revision = comparableWith(own, revision, stored)
+func (w *Witness) isBehind(own record, revision int64, stored []object) bool {
+	own, revision = w.comparableWith(own, revision, stored)
 	switch {
 	case len(stored) == 0:
 		return false
@@ -315,13 +315,13 @@ func isBehind(own record, revision int64, stored []object) bool {
 
 // comparableWith returns the record and the revision by which a ledger is compared with the store's latest objects.
 // An epoch that was opened on a full store knows only those that were there then. It leaves others to the record before it.
-// Once it has been open, only the objects' own epoch may vouch for them: other disks may have shown one that a later epoch would ignore.
-func comparableWith(own record, revision int64, stored []object) (record, int64) {
+// Once its group is gone, only the objects' own epoch may vouch for them: other disks may have shown one that a later epoch would ignore.
+func (w *Witness) comparableWith(own record, revision int64, stored []object) (record, int64) {
 	if len(stored) == 0 || own.GetFormer() == nil || own.Restoring || own.epoch() == stored[0].epoch || own.UnclaimedAfter == lastName(stored) {
 		return own, revision
 	}
-	former, formerRevision := comparableWith(record{WitnessRecord: own.Former}, own.FormerRevision, stored)
-	if own.Open && former.epoch() != stored[0].epoch {
+	former, formerRevision := w.comparableWith(record{WitnessRecord: own.Former}, own.FormerRevision, stored)
+	if own.Group != w.group && former.epoch() != stored[0].epoch {
 		return own, revision
 	}
 	return former, formerRevision
@@ -334,7 +334,7 @@ func (w *Witness) hasDiverged(ctx context.Context, entries []kv.Entry, revision 
 		return false, nil
 	}
 	last := stored[len(stored)-1]
-	noted, _ := comparableWith(w.record, revision, stored)
+	noted, _ := w.comparableWith(w.record, revision, stored)
 	if last.epoch != noted.epoch() || last.to <= noted.GetWitnessed() {
 		return false, nil
 	}
