@@ -252,6 +252,23 @@ func TestAStoreThatWasFullOnceLetsNoRunningCrawlBeDeleted(t *testing.T) {
 	})
 }
 
+func TestARefusalThatComesAfterTheStoreHasRoomLetsNoRunningCrawlBeDeleted(t *testing.T) {
+	simulate(t, func(s *set) {
+		h, slow := s.submit(), s.members[2]
+		s.fillStore()
+		s.setStoreFault(storetest.Fault{Err: store.ErrFull, Delay: 3 * time.Second}, slow)
+		s.saveMany(h, 10)
+		s.mendStore()
+		time.Sleep(5 * time.Second)
+		s.setStoreFault(storetest.Fault{Delay: time.Minute}, s.members[:]...)
+		s.save(h, wire.Ending_FINISH)
+		s.mustBeRunning(h)
+		if err := slow.Delete(s.ctx, must(slow.Crawl(s.ctx, h.id)), nil); !errors.Is(err, ledger.ErrConflict) {
+			t.Fatalf("deleting it: %v", err)
+		}
+	})
+}
+
 // Nothing else could make room for the finish.
 func TestACrawlWhoseFinishAFullStoreLacksCanBeDeleted(t *testing.T) {
 	for _, restarts := range []bool{false, true} {

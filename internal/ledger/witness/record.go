@@ -157,6 +157,13 @@ func (r *recorder) storeChanges(ctx context.Context, claimLate func(context.Cont
 	return current, to, err
 }
 
+// hasPassed reports whether the watch has delivered a later record.
+func (r *recorder) hasPassed(earlier record) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.record.revision > earlier.revision
+}
+
 // announce tells the ledger that the store has all up to a revision.
 func (r *recorder) announce(ctx context.Context, current record, to int64) error {
 	written, err := current.replace(ctx, r.kv, &wire.WitnessRecord{Epoch: current.Epoch, Group: current.Group, Open: true, Witnessed: to})

@@ -149,10 +149,10 @@ func (w *Witness) Watch(ctx context.Context, after int64, deliver func([]kv.Entr
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		return w.KV.Watch(ctx, after, func(entries []kv.Entry) {
+			r.note(entries)
 			if slices.ContainsFunc(entries, isRecord) { // Another coordinator may have found room.
 				w.full.Store(false)
 			}
-			r.note(entries)
 			deliver(entries)
 		})
 	})
@@ -161,6 +161,9 @@ func (w *Witness) Watch(ctx context.Context, after int64, deliver func([]kv.Entr
 			w.storingSince.CompareAndSwap(nil, new(time.Now()))
 			current, to, err := r.storeChanges(ctx, w.claimLate)
 			w.full.Store(errors.Is(err, store.ErrFull))
+			if r.hasPassed(current) { // Another found room while the refusal was on its way.
+				w.full.Store(false)
+			}
 			if err == nil {
 				w.storingSince.Store(nil)
 				err = r.announce(ctx, current, to)
