@@ -133,8 +133,24 @@ Simulated runs mixed restarts on good, old and empty disks with lost ledger writ
 | mean time to convene, with a quick store and with calls of up to 800 ms | 38 ms, 3.3 s | 39 ms, 3.3 s |
 | the same with calls to the ledger of up to a second | 5.5 s | 6.0 s |
 
-On good disks no count fell. On old and empty disks one fell in 4 of about 3,500 runs. The two that we traced were the open case below in which restored disks return; the other two did not show again in over 100 repeats each, so their cause is not known.
+On good disks no count fell. On old and empty disks one fell in 4 of about 3,500 runs. The two that we traced were the open case below in which restored disks return; the other two did not show again in over 100 repeats each, so they could not be traced. The next section has the likely cause.
 No token fell, no coordinator of an only set stopped, and no record passed 1,000 bytes. In 400 runs that mixed the former witness with the new one, before the regression was mended, no count fell either.
+
+### Why counts still fall in simulated runs
+A second check kept a trace of every run, and compared the witness before these fixes (ffef108) with the present one on the same seeds. All runs had old and empty disks, late uploads and a full store.
+The dense runs convene far more often, and can also delay snapshots and changes while markers go through.
+
+| runs in which a count fell | ffef108 | now |
+|---|---|---|
+| 6,000 runs like those above | 3 | 2 |
+| 3,000 dense runs | 23 | 21 |
+| the same 3,000 seeds, with room in the store at the end | 34 | 22 |
+
+In every trace, the count that fell had been shown on a full store, which had it from an object that had landed late. In those that we read in full, an epoch that was claimed before that landing lacked the object, and later prevailed.
+It does so if its disks return, which was known, or if its first snapshot lands late too, which was not. Both are under [what is left](#what-is-left), and both are older than these fixes.
+The two runs that could not be traced were probably of these kinds, but we cannot show that. No token fell, and no coordinator stopped.
+
+Three seeds of the second row fell only now. A ledger that lacks such an object now shows its own count at once, where it used to show the store's until there was room. With room at that point, all three fall on ffef108 too. If room comes only later, ffef108 may escape the fall, as it did for two of them in the third row.
 
 ### What is left
 Each has a test in `witness/left_test.go` that is expected to fail.
@@ -150,6 +166,9 @@ Each has a test in `witness/left_test.go` that is expected to fail.
 - An object may land after a restore has claimed its epoch, and before its first snapshot. Other disks that then convene on a full store restore that object and show it. Should the first disks return, that count falls.
   By our reading, a crawl that the late object retires or deletes is also shown without its counts until there is room.
   A claimed epoch would have to remember which object it was compared with, and restore the ledger if another epoch may have shown a later one. That has not been built.
+  The same holds for old disks that needed no restore, because the store had no more than they.
+- The count also falls without those disks, if that epoch's first snapshot lands late too. The next convening restores it, since its epoch is the latest that has objects.
+  The epoch that showed the count could store nothing, so the store does not say that the earlier object was shown. No fix has been tried.
 - A proxy that repeats an upload which has been answered can bring a used spare back. Old disks on a full store then issue its tokens again.
 - If the store loses an epoch's guard, its coordinators take themselves for replaced, as they always did for a lost claim. A restart of all mends it (`TestALostGuardStopsNoCoordinator`).
   No fix can tell that loss from a second set on a full store. Such a set can leave no trace but deletions, and whatever it deletes, a store could lose. To go on would let counts fall.

@@ -3,6 +3,7 @@ package witness_test
 // What is still open about full stores and spares.
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -125,5 +126,35 @@ func TestChangesOnAFullStoreOutlastALateObjectFromBeforeAnEpochWithoutASnapshot(
 		s.restartAllWith(storeIsFull)
 		_, err := s.members[0].Crawl(s.ctx, accepted.id)
 		knownbug.Shows(t, "L1 (a late object from before an epoch without a snapshot)", err)
+	})
+}
+
+// No disks return here. A restore prefers the snapshot, since its epoch is later than the object's.
+func TestALateObjectThatAFullStoreHasShownOutlastsALateSnapshotThatLacksIt(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		landObject, earlier := s.saveIntoALateObject(h), s.objects(".snapshot")
+		s.conveneWith(ledgertest.Disk{}, func(call storetest.Call) storetest.Fault {
+			fault := storeRefuses(".snapshot")(call)
+			fault.Lands = fault.Err != nil
+			return fault
+		})
+		s.awaitService()
+		time.Sleep(time.Second)
+		s.cutStore()
+		landSnapshot := s.keep(".snapshot")
+		for _, name := range s.objects(".snapshot") {
+			if !slices.Contains(earlier, name) {
+				must(0, errors.Join(s.bucket.Delete(s.ctx, name), s.bucket.Delete(s.ctx, name+".twin")))
+			}
+		}
+		landObject()
+		s.conveneWith(ledgertest.Disk{}, storeIsFull)
+		s.awaitService()
+		s.wantShown(h, crawl.Running, 4)
+		landSnapshot()
+		s.restartAllWith(nil)
+		fell := must(s.members[0].Crawl(s.ctx, h.id)).Head.Position.Saved < 4
+		knownbug.Shows(t, "L1 (a late snapshot that lacks a late object)", breachIf(fell, "a count has fallen"))
 	})
 }
