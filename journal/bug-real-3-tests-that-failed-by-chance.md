@@ -11,6 +11,9 @@ They were found by running each test many times on busy cores, also with a Go ru
 | `TestALargeTransactionFits` | twice on starved cores | etcd's timeout ran out beside dozens of clusters. | It is not parallel. |
 | most tests of `coordinator/server`, under the race detector | 503s, once on starved cores | Twelve clusters shared one thread. | `.ci/run` runs three at a time. With four, the 25th slowest test took 3 s and not 13, and the package no longer. |
 
-`TestWorkThatYieldsLetsAResponseBeRead` failed once in about 33,000 runs on busy cores. It depends on the order in which Go's scheduler wakes two goroutines. The cause was not found, and it is unchanged.
+**`TestWorkThatYieldsLetsAResponseBeRead`** failed in 6 of 300,000 runs on busy cores, and its cause was found later. Go's monitor thread looks at the network every 10 ms.
+If the kernel stops that thread between finding the response and queueing its reader, no other poll can find the response, whatever `Yield` does. With that look taken out of the runtime, none of 300,000 runs failed.
+With 2 ms of sleep put at that place, 15 of 5,000 did. So the test asked for what Go does not promise. It allowed no late round of 20, and now allows two of 1,000.
+That catches a fault more often than before if it hits one round in 1,000 or more. With `runtime.Gosched` in the place of `Yield`, all 1,000 rounds are late.
 
 **The cost** is none.

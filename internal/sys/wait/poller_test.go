@@ -9,12 +9,17 @@ import (
 )
 
 // With runtime.Gosched in the place of Yield, the reader waits for Go's next look at the network, 10 ms on.
+//
+// That look is taken by a thread of Go's own. If the kernel stops it just after it has found the response, the reader
+// waits for it whatever Yield does. That happens in about one round of a million on busy cores, so two may be late.
 func TestWorkThatYieldsLetsAResponseBeRead(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	p := must(NewPoller())
 	defer p.Close()
 	p.created = p.created.Add(-time.Hour)
-	for range 20 {
+	const rounds, mayBeLate = 1000, 2
+	late := 0
+	for range rounds {
 		socket, site, err := os.Pipe()
 		if err != nil {
 			t.Fatal(err)
@@ -30,10 +35,13 @@ func TestWorkThatYieldsLetsAResponseBeRead(t *testing.T) {
 			p.Yield()
 		}
 		if calls.Load() != 2 {
-			t.Error("the work went on, and the response was not read")
+			late++
 		}
 		socket.Close()
 		site.Close()
+	}
+	if late > mayBeLate {
+		t.Errorf("in %d rounds of %d the work went on, and the response was not read", late, rounds)
 	}
 	p.Close()
 	p.polled.Store(0)
