@@ -135,6 +135,7 @@ Those were known at f72ae09. The rest were found while they were mended, and are
 | e2e 1 | [A crawl could lose its place at a shared host just after it had read robots.txt](bug-e2e-1-a-place-lost-after-robots.md) |
 | e2e 2 | [A crawl's new loan evicted a download of its old one](bug-e2e-2-a-crawl-evicted-itself.md) |
 | e2e 3 | [Two tests of real clusters depended on being on time](bug-e2e-3-a-late-death-and-a-late-look.md) |
+| e2e 4 | [A planted bug did not act if the crawls started late](bug-e2e-4-a-planted-bug-that-did-not-act.md) |
 | gate 1 | [Four ways to stall a crawl, a host or the gate](bug-gate-1-stalls-found-by-reading.md) |
 | ledger 1 | [A deposed leader's disk won over the store's last object](bug-ledger-1-deposed-disk.md) |
 | ledger 2 | [A crawl's events could be delivered in the wrong order](bug-ledger-2-order-of-events.md) |

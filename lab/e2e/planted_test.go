@@ -38,12 +38,16 @@ var plantedBugs = []plantedBug{
 		plant.Replace("internal/worker/ship/shipper.go", "return sh.pack.Upload(sh.ctx, s.store)",
 			"time.AfterFunc(1500*time.Millisecond, func() { sh.pack.Upload(s.ctx, s.store) }); return nil"),
 	}},
+	// Only the first 24 pages have new links, and later pages link back, which hides the loss of all but the last. So the links
+	// of all pages after the first 20 wait until the queue is empty, which takes longer than the workers live.
 	{"links committed apart from their page", "crash", []string{"nothing lost"}, []plant.Edit{
 		plant.Replace("internal/partition/partition.go", "type Partition struct {", "type Partition struct {\n late []func()"),
 		plant.Replace("internal/partition/partition.go", "case stats.Exhausted &&", "case stats.Exhausted && len(p.late) == 0 &&"),
 		plant.Replace("internal/partition/result.go", "p.chargeLimits(t, result, p.frontier.Add(t.item.InCharset(result.Charset), links))",
-			"p.late = append(p.late, func() { p.chargeLimits(t, result, p.frontier.Add(t.item.InCharset(result.Charset), links)) })"),
-		plant.Replace("internal/partition/commit.go", "	p.cfg.Wake() // it may", "for _, add := range p.late { add() }\n p.late = nil\n p.cfg.Wake() // it may"),
+			`add := func() { p.chargeLimits(t, result, p.frontier.Add(t.item.InCharset(result.Charset), links)) }
+			if p.counts.Saved < 20 { add() } else { p.late = append(p.late, add) }`),
+		plant.Replace("internal/partition/commit.go", "	p.cfg.Wake() // it may",
+			"if p.frontier.Stats().Exhausted { for _, add := range p.late { add() }; p.late = nil }\n p.cfg.Wake() // it may"),
 	}},
 	{"plain round robin", "uneven", []string{"shares"}, []plant.Edit{
 		plant.Replace("internal/share/slicer.go", "type Flow struct {", "type Flow struct {\n served float64"),
