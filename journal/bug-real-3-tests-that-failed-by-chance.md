@@ -16,4 +16,8 @@ If the kernel stops that thread between finding the response and queueing its re
 With 2 ms of sleep put at that place, 15 of 5,000 did. So the test asked for what Go does not promise. It allowed no late round of 20, and now allows two of 1,000.
 That catches a fault more often than before if it hits one round in 1,000 or more. With `runtime.Gosched` in the place of `Yield`, all 1,000 rounds are late.
 
+Checked independently, with faults planted in `Yield` and 100 runs of each. The old test and the new both failed every time if it did nothing, only called `runtime.Gosched`, or did not wait for its pipe.
+Only the new one caught a fault in every hundredth round. But only the old one caught a fault in a poller's first round, since that made just one round late.
+So the 1,000 rounds are now those of 50 pollers, 20 each, and the test caught all five faults every time. Neither test notices if the last `runtime.Gosched` of `Yield` is taken out.
+
 **The cost** is none.

@@ -14,11 +14,21 @@ import (
 // waits for it whatever Yield does. That happens in about one round of a million on busy cores, so two may be late.
 func TestWorkThatYieldsLetsAResponseBeRead(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const pollers, rounds, mayBeLate = 50, 20, 2 // many pollers, so that a fault in the first round of each is too much
+	late := 0
+	for range pollers {
+		late += lateRounds(t, rounds)
+	}
+	if late > mayBeLate {
+		t.Errorf("in %d rounds of %d the work went on, and the response was not read", late, pollers*rounds)
+	}
+}
+
+// lateRounds counts the rounds in which yielding to a new Poller leaves a response unread.
+func lateRounds(t *testing.T, rounds int) (late int) {
 	p := must(NewPoller())
 	defer p.Close()
 	p.created = p.created.Add(-time.Hour)
-	const rounds, mayBeLate = 1000, 2
-	late := 0
 	for range rounds {
 		socket, site, err := os.Pipe()
 		if err != nil {
@@ -40,12 +50,10 @@ func TestWorkThatYieldsLetsAResponseBeRead(t *testing.T) {
 		socket.Close()
 		site.Close()
 	}
-	if late > mayBeLate {
-		t.Errorf("in %d rounds of %d the work went on, and the response was not read", late, rounds)
-	}
 	p.Close()
 	p.polled.Store(0)
 	p.Yield() // it must not block
+	return late
 }
 
 func must[T any](value T, err error) T {
