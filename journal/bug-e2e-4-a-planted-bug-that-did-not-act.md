@@ -11,3 +11,6 @@ Holding back one early page's links was tried first. It lost nothing in 4 runs o
 **What shows it.** With starts delayed until 0, 2, 3 and 4 s, the audit's "nothing lost" failed each time. Without the faults, the same program passed the audit.
 
 **The cost** is none.
+
+**Checked independently.** The test is as strict as before. In 3 runs of 3 the audit found 240 breaches of "nothing lost", where the old planted bug caused 460 and 480, and the program without a bug passed.
+With the audit made blind to missing pages, the test failed. Without the faults the audit found nothing, so it is still the crash that loses the links.

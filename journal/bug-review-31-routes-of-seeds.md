@@ -27,3 +27,7 @@ They are not put among the first crawl's seeds, since those decide where `header
 ## Checked independently
 This concerns the first fix, the lookup by the normalised document. No fault was found in it. Both its cases fail without it, and the test passed 100 times, and 30 times with `-race -cpu 1`.
 The check showed two more ways to lose a route. One is the redirected seed above, which the checker mended, and the other is [review 32](bug-review-32-routes-of-added-seeds.md).
+
+The second fix, for a seed whose target failed, was checked independently too, and no fault was found. Its seeds repeat a URL that is a given seed of the retry already, and they come last, so no other seed changes its kind.
+Eight crawls with `headers` were each retried twice: with 999 routes, 900 long ones, three of 200,000 bytes, or odd and repeated ones, and with a short target or one near the longest URL.
+Every retry finished, had at most 1,000 seeds in 256 KiB, and asked for exactly what the retry of the same crawl without routes did. None sent `headers` to another host or fetched a saved page. These runs had no browser.
