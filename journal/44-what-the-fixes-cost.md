@@ -14,6 +14,7 @@ Both programs ran in turn on an idle machine of 32 cores, three times each. `cos
 | the median recovery from a killed worker, in s | 3.5, 3.8, 3.5 | 3.7, 3.6, 3.5 |
 
 The coordinator takes about a fifth more CPU in `cost`, and the whole is no slower there. In `bench` the machine grew slower from run to run, so those figures could hide a loss of a tenth.
+The fixes after ffef108 were timed in the same way, at 7f8b148. `cost` gave 1,980, 2,008 and 1,804 pages per CPU-second, against 1,772, 2,026 and 2,076 at ffef108, so no difference shows.
 Neither workload shows the cost of HTTPS, S3 or deduplication:
 
 - Crawls no longer share connections or TLS sessions, so each makes its own handshakes, at about 2.5 ms on loopback (W1).
@@ -23,6 +24,8 @@ Neither workload shows the cost of HTTPS, S3 or deduplication:
 - With a `max_depth` below 20, links wait for shallower pages. Simulated crawls take 7% to 9% longer, and a fast host can wait two minutes for a slow one (W10).
 - Suspending a crawl that has outgrown its memory takes one more batch of its sieve while links wait (W10).
 - Each render sends its browser two more commands, which was not timed (tests 6).
+- On a worker whose memory for frontiers is full, they spill sooner and make more uploads, and a crawl's renders may take turns (H3).
+- WASAPI with only an upper bound on time reads the records of old crawls that it used to leave out (review 7).
 - An idle coordinator reads from the store every second, where it did every five, and each such check reads three small objects (L1).
 
 ## Availability
@@ -32,7 +35,11 @@ Neither workload shows the cost of HTTPS, S3 or deduplication:
 - While the store is away, a crawl with a delay of over 1.5 s waits if every worker has taken a new lease since (P2).
 - A nearly full ledger refuses new crawls with 429 (H8). Keys are kept for their whole day, which takes over 1.5 GiB of each coordinator at 3,000 keyed crawls a minute (W8).
 - Coordinators that restore the ledger serve up to 2.5 s later, once the set that they replace must have stopped (L1).
-- If the store loses a spare under `ledger/`, coordinators can stop until all are restarted. That came with the fix for spares that land late (L1).
+- If the store loses the first spare of the present epoch under `ledger/`, or any before that epoch's first snapshot, coordinators stop until all are restarted. That came with the fix for spares that land late (L1).
+- A convening makes one more call to the ledger for each round of markers, and one that starts over for a late object waits 3 s (L1).
+- A crawl that has finished, but is still shown as running, cannot be deleted unless the store is full (ledger 13).
+- While unsealed spans take half of a worker's memory for frontiers, a crawl that has over 4,000 waits for sealing (H3).
+- No event is dropped any more. So a tenant whose webhooks are 100,000 events behind, or more than its part of a ledger that is half full, can submit no crawl, and its schedules make no runs (H11).
 - A coordinator that has just restarted answers 503 for the list of running crawls while the store lacks a finish, and a schedule's next run waits for that too (ledger 13).
 - A retry waits for as long as its old crawl's index cannot be read (H11).
 - A webhook that has refused an event for a minute gets other crawls' events out of order (H11).
@@ -44,10 +51,11 @@ Neither workload shows the cost of HTTPS, S3 or deduplication:
 
 - The ledger's values have checksums, and the store has each object of its copy twice (L4).
 - Each spare under `ledger/` has a second marker, its offer. So up to 36 markers stay where 6 did (L1).
+- The witness's record in the ledger has three new fields (L1), and the `identity.json` of `up` keeps earlier secrets. Coordinators have one new setting, `FAIRSHARE_OLD_TOKEN` (H11).
 - An ended crawl is seven small objects, where it was two (L5, H8), and a deleted one leaves an empty object for 30 days (H11). Logs, heads, leases, index entries and the gate's notes have new fields.
 - A style sheet's record that needs a retry can have `Fairshare-Charset` (W6).
 - A status line that only browsers accept is stored well-formed, with the original in `Fairshare-Status-Line` (W6).
-- The API has gained `cursor`, `damaged`, `as_of`, `skip_damaged` and `scope.exclude_was`. It refuses patterns that can be empty (L9).
+- The API has gained `cursor`, `damaged`, `as_of`, `skip_damaged` and `scope.exclude_was`. It refuses patterns that can be empty (L9), and a cursor that no page gave (review 10).
 
 ## Dependencies
 Sites that `crypto/tls` cannot reach are tried with zcrypto, whose authors call it a library for research. It adds 1 MB to the program, and nothing else uses it (W6).
