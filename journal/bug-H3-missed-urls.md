@@ -12,3 +12,7 @@ A reply that would add to another page's URLs is dropped, as if it had been lost
 
 **Cost.** Such a crawl renders one page at a time, and a slow host of that page holds up the others. The test's 24 pages take 70 calls, where two each would do. It was 273 until the pages whose replies had been dropped went one at a time.
 The tenant reaches its quarter sooner, and then fewer of its pages may await a render. The quarter is for each tenant, so nothing but the bound for each crawl limits the sum over many tenants. No format changed.
+
+**Checked independently.** In 120 random crawls with late and failed calls, new holders and a tenant that came and went above its quarter, none hung, and those without a limit on pages lost no URL. The workload `rendering` passed before the fix below.
+But if the calls for the page that had most kept failing, it kept its turn, and all the others were given up with it: 88 URLs were saved of 792. Such a page now holds up no other (`TestAPageWhoseCallsKeepFailingDoesNotKeepItsTurn`).
+So each failed call can let one more page remember its URLs, up to the 16 that are open. They still count in the pool. Nobody else has checked that change.

@@ -99,3 +99,27 @@ func TestPagesThatRememberManyURLsTakeTurnsWhileTheirTenantKeepsTooMuch(t *testi
 		b.wantWarningCounts(nil)
 	}
 }
+
+// If it kept its turn, all the others would be given up with it at the end of embed_wait_s.
+func TestAPageWhoseCallsKeepFailingDoesNotKeepItsTurn(t *testing.T) {
+	b := newMissingBench(t)
+	b.pool.ChargeBeside("", 17<<20)
+	render := b.renderer
+	b.renderer = func(job *wire.RenderJob) *wire.RenderReply {
+		if job.Page.Url != b.spec.Seeds[0] {
+			return render(job)
+		} else if job.Page.Rounds > 0 {
+			return nil
+		}
+		reply := render(job)
+		reply.Page.Earlier = reply.Page.Missed[:5] // It remembers most.
+		return reply
+	}
+	for steps := 0; b.ending == nil && steps < 100_000; steps++ {
+		b.stepMissing()
+	}
+	if saved := b.head.Position.Saved; b.ending == nil || saved != pagesThatMiss*(1+longMisses) {
+		t.Errorf("it saved %d URLs, and has ended: %v", saved, b.ending != nil)
+	}
+	b.wantWarningCounts(map[crawl.WarningCode]int64{crawl.WarnNotRendered: 1})
+}

@@ -82,6 +82,7 @@ type openPage struct {
 	running bool
 
 	deferred bool // its latest reply was not taken for want of memory, so that round is made again
+	failing  bool // its latest call failed. That may go on for ever, so it keeps no other page from its turn
 }
 
 // A Render is a call to make.
@@ -170,14 +171,16 @@ func (r *renders) mayRemember(o *openPage) bool {
 	sum, most := 0, 0
 	for _, other := range r.open {
 		bytes := missedBytes(other.RenderPage)
-		sum, most = sum+bytes, max(most, bytes)
+		if sum += bytes; !other.failing {
+			most = max(most, bytes)
+		}
 	}
-	return sum <= crowdedMissedBytes || missedBytes(o.RenderPage) == most
+	return sum <= crowdedMissedBytes || missedBytes(o.RenderPage) >= most
 }
 
 // hasTurn lets deferred pages go one at a time, or all but one would be deferred again.
 func (r *renders) hasTurn(o *openPage) bool {
-	repeating := func(other *openPage) bool { return other.deferred && other.job != nil }
+	repeating := func(other *openPage) bool { return other.deferred && other.job != nil && !other.failing }
 	return r.mayRemember(o) && !(r.crowded && o.deferred && slices.ContainsFunc(r.open, repeating))
 }
 
@@ -397,7 +400,7 @@ func (p *Partition) Rendered(now time.Time, job *wire.RenderJob, reply *wire.Ren
 	}
 	defer p.cfg.Wake()
 	o := r.open[i]
-	o.running = false
+	o.running, o.failing = false, reply == nil
 	if reply == nil {
 		r.stall(now)
 		r.stepAside(o)
