@@ -72,7 +72,10 @@ The table gives the large crawl's URLs a second in the second half of one run ea
 | the same, 1,500 s | 185, 289% | 133, 297% | 530, 304% |
 
 In the first two runs of the first row the crowd did not stop when it was told to. We first divided the quarter among large frontiers, whoever owns them, but the crowd's own took most of it, and the first row read 205.
-A crowd of many tenants can still do that, which we did not simulate. In the last row the load was typically 135% before and is typically 80% now. We did not find the cause of its peaks, which all three share; the crowd there grows in step.
+A crowd of many tenants can still do that. In the last row the load was typically 135% before and is typically 80% now. We did not find the cause of its peaks, which all three share; the crowd there grows in step.
 On real processes, the 1,000 crawls with 8,000 links each took a worker of 512 MiB to 463, in one run.
 
-**Checked independently.** The check of the crowd's fix found that bug. The test of the crowd at rest finds 139% without the fix. Nobody else has checked the division of the quarter.
+**Checked independently.** The check of the crowd's fix found that bug. The test of the crowd at rest finds 139% without the fix.
+The division of the quarter was checked too. A real frontier kept all its 4,000 hosts in its window beside one tenant's crowd, whether it came before or after that. The division also applies where there is no crowd, and then adds up to a quarter of the pool to the budgets.
+
+**What stays.** Beside 1,000 tenants, that window held 173 hosts if 50 of them had large frontiers, and 26 if 200 had (`TestACrowdOfManyTenantsLeavesALargeFrontierItsWindow`, expected to fail). The peaks of 300% have no test.

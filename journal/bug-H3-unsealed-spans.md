@@ -25,4 +25,5 @@ They no longer count there: `TestDamagedSpansDoNotMakeACrawlWaitBecauseOfOthersS
 
 **Checked independently.** That found the bug above, and no lost or doubled page. A checkpoint applies the same copies in the same order as a reader of the log, so it names the same packs as before.
 About 550 runs of the fault tests with new seeds found no breach, 25 of them with minutes of repacking, and the workload `faults` passed. The planted bug in which a checkpoint forgets the copies is the same mistake in the new code, and was caught after four runs.
-Frontiers make room for spans only out of what they have beyond their fair parts, so the two together can exceed the pool. The half-hour workload was not repeated.
+Frontiers make room for spans only out of what they have beyond their fair parts, so the two together can exceed the pool (`TestFrontiersAndSpansTogetherKeepWithinThePool`, expected to fail). The half-hour workload was not repeated.
+The fix for damaged spans was checked by reading, and by repeating its test, which found nothing.
