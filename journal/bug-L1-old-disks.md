@@ -46,6 +46,7 @@ The later epoch lists the store once more after the deletion. If the store has g
 A coordinator also checks its quorum just before it sends a claim, so its set's next epoch finds the offers and takes a higher number.
 
 **Tests.** `TestAClaimThatLandsLateDoesNotReopenAReplacedSet`, `TestASecondSetTakesOverWhatTheFirstShowedUnderALateClaim`, and `TestGoodDisksKeepTheirChangesIfAnObjectLandsWhileTheyConvene` for the other side.
+Good disks now also keep their changes if an epoch without a snapshot lies between the late object's and a full store's (`TestChangesOnAFullStoreOutlastALateObjectFromBeforeAnEpochWithoutASnapshot`).
 
 **Cost.** Each check reads three markers where it read two, and a coordinator's first check lists the ledger's objects.
 If the guard is removed by hand, the coordinators stop until they are restarted, as they do without their claim.
@@ -113,8 +114,8 @@ We also made 1,200 simulated runs of restarts, full stores and late uploads. Of 
 **Cost.** `WitnessRecord` has two more fields. The format's number stays, since a coordinator that ignores them restores the ledger as before. An opening that starts over for a late object waits 3 s first.
 
 **Checked independently.** The fix at first let a count fall that had not fallen before. The former record could be that of a restored epoch without a snapshot, which ignores every late object, although other disks may have shown it.
-Now only the record of the object's own epoch can vouch for it. Otherwise the ledger is restored, as it was before the fix (`TestALateObjectThatOtherDisksHaveShownOutlastsALedgerThatWasOpenedOnAFullStore`).
-A second check found that the count still fell if the opening on the full store had been cut short. The rule now holds for the record of every earlier group, open or not (`TestALateObjectThatOtherDisksHaveShownOutlastsALedgerWhoseOpeningWasCutShort`).
+So only the record of the object's own epoch was allowed to vouch for it, until a later fix below could tell whether other disks have convened (`TestALateObjectThatOtherDisksHaveShownOutlastsALedgerThatWasOpenedOnAFullStore`).
+A second check found that the count still fell if the opening on the full store had been cut short. The rule was widened to the record of every earlier group, and that later fix has replaced it too (`TestALateObjectThatOtherDisksHaveShownOutlastsALedgerWhoseOpeningWasCutShort`).
 
 ### A full store showed the count of a late object, which then fell
 A ledger was restored, and its epoch claimed. Before its first snapshot, an object of the closed epoch landed, which the ledger rightly ignored. The coordinators then convened on a full store, and showed counts as the store had them: 4 pages, and 3 once there was room.
@@ -133,24 +134,35 @@ Simulated runs mixed restarts on good, old and empty disks with lost ledger writ
 | mean time to convene, with a quick store and with calls of up to 800 ms | 38 ms, 3.3 s | 39 ms, 3.3 s |
 | the same with calls to the ledger of up to a second | 5.5 s | 6.0 s |
 
-On good disks no count fell. On old and empty disks one fell in 4 of about 3,500 runs. The two that we traced were the open case below in which restored disks return; the other two did not show again in over 100 repeats each, so they could not be traced. The next section has the likely cause.
+On good disks no count fell. On old and empty disks one fell in 4 of about 3,500 runs. The two that we traced were the case below in which restored disks return; the other two did not show again in over 100 repeats each, so they could not be traced. The next section has the likely cause.
 No token fell, no coordinator of an only set stopped, and no record passed 1,000 bytes. In 400 runs that mixed the former witness with the new one, before the regression was mended, no count fell either.
 
-### Why counts still fall in simulated runs
-A second check kept a trace of every run, and compared the witness before these fixes (ffef108) with the present one on the same seeds. All runs had old and empty disks, late uploads and a full store.
+### Why counts still fell in simulated runs
+A second check kept a trace of every run, and compared the witness before these fixes (ffef108) with the one after them on the same seeds. That was before the fixes of the sections that follow. All runs had old and empty disks, late uploads and a full store.
 The dense runs convene far more often, and can also delay snapshots and changes while markers go through.
 
-| runs in which a count fell | ffef108 | now |
+| runs in which a count fell | ffef108 | after the fixes above |
 |---|---|---|
 | 6,000 runs like those above | 3 | 2 |
 | 3,000 dense runs | 23 | 21 |
 | the same 3,000 seeds, with room in the store at the end | 34 | 22 |
 
 In every trace, the count that fell had been shown on a full store, which had it from an object that had landed late. In those that we read in full, an epoch that was claimed before that landing lacked the object, and later prevailed.
-It does so if its disks return, which was known, or if its first snapshot lands late too, which was not. Both are under [what is left](#what-is-left), and both are older than these fixes.
+It does so if its disks return, which was known, or if its first snapshot lands late too, which was not. Both are older than these fixes. The first is mended in the next section, and the second is under [what is left](#what-is-left).
 The two runs that could not be traced were probably of these kinds, but we cannot show that. No token fell, and no coordinator stopped.
 
-Three seeds of the second row fell only now. A ledger that lacks such an object now shows its own count at once, where it used to show the store's until there was room. With room at that point, all three fall on ffef108 too. If room comes only later, ffef108 may escape the fall, as it did for two of them in the third row.
+Three seeds of the second row fell only after the fixes. A ledger that lacks such an object then showed its own count at once, where it used to show the store's until there was room. With room at that point, all three fall on ffef108 too. If room comes only later, ffef108 may escape the fall, as it did for two of them in the third row.
+
+### A late object that only other disks had shown was lost
+An object landed after a restore had claimed its epoch, and before its first snapshot. Other disks then convened on a full store, restored that object, and showed 4 pages. When the first disks returned, they showed 3.
+
+**Fix.** Every epoch's record now keeps a former record until its first snapshot. After a restore, that stands for the last object that was restored.
+A claimed epoch still ignores late objects, unless the store shows that a later spare has been used. Only other disks can have done that, and they may have shown such an object, so the ledger is then judged by its former record. See `comparable` in `witness/open.go`.
+An opening that was cut short may have left its own spare to other disks, so that spare counts as a later one. Without this rule, the count of `TestALateObjectThatOtherDisksHaveShownOutlastsALedgerWhoseOpeningWasCutShort` fell again.
+
+**Tests.** `TestALateObjectThatOtherDisksHaveShownOutlastsTheReturnOfARestoredLedger`, and `TestARestoredLedgerKeepsItsChangesIfNoOtherDisksHaveShownMore` for the other side.
+
+**Cost.** Disks that return in that case lose the changes that the store never had, as they would if the other disks had stored anything. The record has no new field.
 
 ### What is left
 Each has a test in `witness/left_test.go` that is expected to fail.
@@ -161,14 +173,8 @@ Each has a test in `witness/left_test.go` that is expected to fail.
 - If a ledger was restored from a full store, an object that it lacks lands late, and the coordinators convene again before there is room, they restore it again. They lose the changes that they accepted in between, but no count falls.
   We tried to ignore every late object of a lower epoch, as a claimed epoch does. The changes then stayed, but a full store shows counts as it has them, and one fell from 4 to 3 when there was room (`TestALedgerThatLacksALateObjectShowsNoCountThatFalls`).
   Other disks may have shown that object too, so neither history can safely be dropped.
-- Good disks lose such changes too, if an epoch that was claimed and never stored a snapshot lies between the late object's and the full store's. A claimed epoch keeps no former record, so nothing says that the ledger includes the object.
-  To trust that epoch's higher number kept the changes, but let a count fall: see above. To keep a former record in every epoch has not been tried, since the records would grow for as long as no snapshot lands.
-- An object may land after a restore has claimed its epoch, and before its first snapshot. Other disks that then convene on a full store restore that object and show it. Should the first disks return, that count falls.
-  By our reading, a crawl that the late object retires or deletes is also shown without its counts until there is room.
-  A claimed epoch would have to remember which object it was compared with, and restore the ledger if another epoch may have shown a later one. That has not been built.
-  The same holds for old disks that needed no restore, because the store had no more than they.
-- The count also falls without those disks, if that epoch's first snapshot lands late too. The next convening restores it, since its epoch is the latest that has objects.
-  The epoch that showed the count could store nothing, so the store does not say that the earlier object was shown. No fix has been tried.
+- A restored ledger's first snapshot may itself land late, after other disks have shown, on a full store, a late object that it lacks. The next convening restores that snapshot, and the count falls.
+  By our reading, a crawl that a late object retires or deletes is also shown without its counts until there is room.
 - A proxy that repeats an upload which has been answered can bring a used spare back. Old disks on a full store then issue its tokens again.
 - If the store loses an epoch's guard, its coordinators take themselves for replaced, as they always did for a lost claim. A restart of all mends it (`TestALostGuardStopsNoCoordinator`).
   No fix can tell that loss from a second set on a full store. Such a set can leave no trace but deletions, and whatever it deletes, a store could lose. To go on would let counts fall.

@@ -740,8 +740,8 @@ type WitnessRecord struct {
 	// Set while the epoch has yet to be claimed, because the store was full. It names the
 	// store's last object of the ledger at that time, with which the ledger was compared.
 	UnclaimedAfter string `protobuf:"bytes,6,opt,name=unclaimed_after,json=unclaimedAfter,proto3" json:"unclaimed_after,omitempty"`
-	// Set with unclaimed_after, unless the ledger was restored: the record that this one replaced, and the
-	// ledger's revision then. They say whether the ledger includes an object that has landed since.
+	// Set until the epoch has been witnessed: an earlier record and the ledger's revision at its end, or those of the last
+	// object that was restored. They say whether the ledger includes an object that has landed since.
 	Former         *WitnessRecord `protobuf:"bytes,7,opt,name=former,proto3" json:"former,omitempty"`
 	FormerRevision int64          `protobuf:"varint,8,opt,name=former_revision,json=formerRevision,proto3" json:"former_revision,omitempty"`
 	// Set until the epoch has been witnessed, unless the ledger was restored: the revision up to which earlier epochs were.

@@ -129,7 +129,7 @@ func TestAFullStoreShowsNoCountOfAnObjectThatARestoreCameTooSoonFor(t *testing.T
 	})
 }
 
-// The record before the full store's is a restored epoch's, which cannot say whether the ledger includes the object.
+// The record before the full store's is a restored epoch's, which would ignore the object.
 func TestALateObjectThatOtherDisksHaveShownOutlastsALedgerThatWasOpenedOnAFullStore(t *testing.T) {
 	simulate(t, func(s *set) {
 		h := s.submit()
@@ -165,4 +165,75 @@ func TestALateObjectThatOtherDisksHaveShownOutlastsALedgerWhoseOpeningWasCutShor
 		s.awaitService()
 		s.wantShown(h, crawl.Running, 4)
 	})
+}
+
+func TestChangesOnAFullStoreOutlastALateObjectFromBeforeAnEpochWithoutASnapshot(t *testing.T) {
+	simulate(t, func(s *set) {
+		land := s.saveIntoALateObject(s.submit())
+		s.restartAllWith(storeRefuses(".snapshot"))
+		s.restartAllWith(storeIsFull)
+		accepted := s.submit()
+		land()
+		s.restartAllWith(storeIsFull)
+		if _, err := s.members[0].Crawl(s.ctx, accepted.id); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestALateObjectThatOtherDisksHaveShownOutlastsTheReturnOfARestoredLedger(t *testing.T) {
+	for _, disks := range []string{"empty", "old", "deposed"} {
+		for _, restarts := range [][]storetest.Hook{nil, {storeIsFull}, {storeIsFull, storeRefuses(".snapshot")}} {
+			simulate(t, func(s *set) {
+				h := s.submit()
+				s.saveMany(h, 3)
+				time.Sleep(2 * time.Second)
+				disk := map[string]ledgertest.Disk{"old": s.kv.Disk(), "deposed": s.deposedDisk()}[disks]
+				land := s.saveLate(h)
+				s.conveneWith(disk, storeRefuses(".snapshot"))
+				s.awaitService()
+				land()
+				for _, faults := range restarts {
+					s.restartAllWith(faults)
+				}
+				restored := s.kv.Disk()
+				s.conveneWith(ledgertest.Disk{}, storeIsFull)
+				s.awaitService()
+				s.wantShown(h, crawl.Running, 4)
+				s.restart(restored)
+				s.awaitService()
+				if saved := must(s.members[0].Crawl(s.ctx, h.id)).Head.Position.Saved; saved < 4 {
+					t.Errorf("on %s disks, after %d restarts, a count has fallen to %d", disks, len(restarts), saved)
+				}
+			})
+		}
+	}
+}
+
+// It takes both a late object and other disks to cost a restored ledger its changes.
+func TestARestoredLedgerKeepsItsChangesIfNoOtherDisksHaveShownMore(t *testing.T) {
+	for _, lands := range []bool{false, true} {
+		simulate(t, func(s *set) {
+			land := s.saveIntoALateObject(s.submit())
+			s.conveneWith(ledgertest.Disk{}, storeRefuses(".snapshot"))
+			s.awaitService()
+			accepted := s.submitAt(s.members[0])
+			if lands {
+				land()
+			}
+			for _, faults := range []storetest.Hook{storeIsFull, storeIsFull, storeRefuses(".snapshot"), storeIsFull} {
+				s.restartAllWith(faults)
+			}
+			disk := s.kv.Disk()
+			if !lands {
+				s.conveneWith(ledgertest.Disk{}, storeIsFull)
+				s.awaitService()
+			}
+			s.restart(disk)
+			s.awaitService()
+			if _, err := s.members[0].Crawl(s.ctx, accepted.id); err != nil {
+				t.Errorf("an object has landed: %v; %v", lands, err)
+			}
+		})
+	}
 }

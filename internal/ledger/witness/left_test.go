@@ -98,34 +98,33 @@ func TestChangesAfterARestoreOnAFullStoreOutlastALateObjectAndAnotherRestart(t *
 	})
 }
 
-func TestALateObjectThatOtherDisksHaveShownOutlastsTheReturnOfARestoredLedger(t *testing.T) {
+func TestALateObjectThatHasBeenShownOutlastsALateFirstSnapshot(t *testing.T) {
 	simulate(t, func(s *set) {
 		h := s.submit()
-		land := s.saveIntoALateObject(h)
-		s.conveneWith(ledgertest.Disk{}, storeRefuses(".snapshot"))
+		land, earlier := s.saveIntoALateObject(h), s.objects(".snapshot")
+		s.conveneWith(ledgertest.Disk{}, func(call storetest.Call) storetest.Fault {
+			fault := storeRefuses(".snapshot")(call)
+			fault.Lands = fault.Err != nil
+			return fault
+		})
 		s.awaitService()
-		restored := s.kv.Disk()
+		time.Sleep(time.Second)
+		s.cutStore()
+		time.Sleep(time.Second)
+		landSnapshot := s.keep(".snapshot")
+		for _, name := range s.objects(".snapshot") {
+			if !slices.Contains(earlier, name) {
+				must(0, errors.Join(s.bucket.Delete(s.ctx, name), s.bucket.Delete(s.ctx, name+".twin")))
+			}
+		}
 		land()
 		s.conveneWith(ledgertest.Disk{}, storeIsFull)
 		s.awaitService()
 		s.wantShown(h, crawl.Running, 4)
-		s.restart(restored)
-		s.awaitService()
+		landSnapshot()
+		s.restartAllWith(nil)
 		fell := must(s.members[0].Crawl(s.ctx, h.id)).Head.Position.Saved < 4
-		knownbug.Shows(t, "L1 (a late object that only other disks have shown)", breachIf(fell, "a count has fallen"))
-	})
-}
-
-func TestChangesOnAFullStoreOutlastALateObjectFromBeforeAnEpochWithoutASnapshot(t *testing.T) {
-	simulate(t, func(s *set) {
-		land := s.saveIntoALateObject(s.submit())
-		s.restartAllWith(storeRefuses(".snapshot"))
-		s.restartAllWith(storeIsFull)
-		accepted := s.submit()
-		land()
-		s.restartAllWith(storeIsFull)
-		_, err := s.members[0].Crawl(s.ctx, accepted.id)
-		knownbug.Shows(t, "L1 (a late object from before an epoch without a snapshot)", err)
+		knownbug.Shows(t, "L1 (a first snapshot that lands late lacks a late object)", breachIf(fell, "a count has fallen"))
 	})
 }
 

@@ -46,9 +46,10 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 	if len(stored) > 0 && stored[0].epoch.group == w.group {
 		return errOvertaken // the epoch was opened after these entries were read
 	}
-	restoring := w.isBehind(w.record, revision, stored)
+	noted, notedAt := w.comparable(revision, all)
+	restoring := isBehind(noted, notedAt, stored)
 	if !restoring {
-		restoring, err = w.hasDiverged(ctx, entries, revision, stored)
+		restoring, err = w.hasDiverged(ctx, entries, noted, stored)
 		if err != nil {
 			return err
 		}
@@ -73,11 +74,17 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 	if full {
 		next.UnclaimedAfter, witnessed = lastName(stored), maps.Clone(values)
 	}
-	if full && !restoring {
-		next.Former, next.FormerRevision = w.record.WitnessRecord, revision
-		if w.record.GetGroup() == w.group && w.record.GetFormer() != nil { // A try that failed has stored nothing.
-			next.Former, next.FormerRevision = w.record.Former, w.record.FormerRevision
+	next.Former, next.FormerRevision = w.record.WitnessRecord, revision
+	switch {
+	case restoring:
+		last := stored[len(stored)-1]
+		next.Former, next.FormerRevision = &wire.WitnessRecord{Epoch: last.epoch.number, Group: last.epoch.group, Witnessed: last.to}, last.to
+	case !full: // It keeps only the first, or the record could grow without end.
+		for next.Former.GetFormer() != nil {
+			next.Former, next.FormerRevision = next.Former.Former, next.Former.FormerRevision
 		}
+	case w.record.GetGroup() == w.group && w.record.GetUnclaimedAfter() != "" && w.record.Former != nil: // A try that failed has stored nothing.
+		next.Former, next.FormerRevision = w.record.Former, w.record.FormerRevision
 	}
 	if full && !restoring && len(stored) > 0 {
 		witnessed, err = w.objects.load(ctx, stored)
@@ -182,7 +189,8 @@ func (w *Witness) speakForGroup(ctx context.Context, revision int64, claimed epo
 	// Writing the record again makes every try start over, and see the second set. It also adds a revision, which must not hide a lack.
 	same := &wire.WitnessRecord{}
 	proto.Merge(same, w.record.WitnessRecord)
-	same.Open, same.Restoring = false, same.Restoring || w.isBehind(w.record, revision, latest(all))
+	noted, notedAt := w.comparable(revision, all)
+	same.Open, same.Restoring = false, same.Restoring || isBehind(noted, notedAt, latest(all))
 	_, err := w.record.replace(ctx, w.KV, same)
 	if err == nil { // Two sets could outbid each other for ever, so each pauses for longer and longer.
 		wait.Sleep(ctx, time.Duration(rand.Float64()*float64(w.outbids)*float64(openerTimeout)))
@@ -298,8 +306,7 @@ func (w *Witness) markers(all []object) (claimed epoch, markers []object) {
 // isBehind reports whether the store's latest objects have anything that the ledger lacks.
 // Revisions can be compared only within an epoch. The ledger's own is no proof by itself,
 // since an old disk may end in writes of a deposed leader that nobody else accepted.
-func (w *Witness) isBehind(own record, revision int64, stored []object) bool {
-	own, revision = w.comparableWith(own, revision, stored)
+func isBehind(own record, revision int64, stored []object) bool {
 	switch {
 	case len(stored) == 0:
 		return false
@@ -313,28 +320,33 @@ func (w *Witness) isBehind(own record, revision int64, stored []object) bool {
 	return slices.ContainsFunc(stored, func(o object) bool { return o.to > revision || o.from > own.GetWitnessed() })
 }
 
-// comparableWith returns the record and the revision by which a ledger is compared with the store's latest objects.
+// comparable returns the record and the revision by which the ledger is compared with a listing's latest objects.
 // An epoch that was opened on a full store knows only those that were there then. It leaves others to the record before it.
-// Once its group is gone, only the objects' own epoch may vouch for them: other disks may have shown one that a later epoch would ignore.
-func (w *Witness) comparableWith(own record, revision int64, stored []object) (record, int64) {
-	if len(stored) == 0 || own.GetFormer() == nil || own.Restoring || own.epoch() == stored[0].epoch || own.UnclaimedAfter == lastName(stored) {
-		return own, revision
+// A claimed one ignores what has landed since, unless other disks have used a later spare, for they may have shown that.
+func (w *Witness) comparable(revision int64, all []object) (record, int64) {
+	own, stored := w.record, latest(all)
+	_, used := offered(slices.DeleteFunc(slices.Clone(all), func(o object) bool { return o.epoch.group == w.group })) // as in listFor
+	// Spares up to this number were used by these disks, or before they opened their epoch.
+	ours := own.GetEpoch()
+	for len(stored) > 0 && own.GetFormer() != nil && !own.Restoring && own.epoch() != stored[0].epoch {
+		if used <= ours && (own.UnclaimedAfter == "" || own.UnclaimedAfter == lastName(stored)) {
+			break
+		}
+		if !own.Open && own.Group != w.group { // It may have left its spare to other disks.
+			ours = own.Epoch - 1
+		}
+		own, revision = record{WitnessRecord: own.Former}, own.FormerRevision
 	}
-	former, formerRevision := w.comparableWith(record{WitnessRecord: own.Former}, own.FormerRevision, stored)
-	if own.Group != w.group && former.epoch() != stored[0].epoch {
-		return own, revision
-	}
-	return former, formerRevision
+	return own, revision
 }
 
 // hasDiverged is for a ledger that has as many revisions as the store, but never heard that the last object
 // was stored. Its latest revisions may be a deposed leader's, and not those of the object. Only the contents can tell.
-func (w *Witness) hasDiverged(ctx context.Context, entries []kv.Entry, revision int64, stored []object) (bool, error) {
+func (w *Witness) hasDiverged(ctx context.Context, entries []kv.Entry, noted record, stored []object) (bool, error) {
 	if len(stored) == 0 {
 		return false, nil
 	}
 	last := stored[len(stored)-1]
-	noted, _ := w.comparableWith(w.record, revision, stored)
 	if last.epoch != noted.epoch() || last.to <= noted.GetWitnessed() {
 		return false, nil
 	}
