@@ -164,6 +164,14 @@ An opening that was cut short may have left its own spare to other disks, so tha
 
 **Cost.** Disks that return in that case lose the changes that the store never had, as they would if the other disks had stored anything. The record has no new field.
 
+### A late object hid the counts of a crawl that it retired
+A ledger rightly ignored a late object, in which a finished crawl had retired. On a full store it then showed that crawl as the store had it, which was as running and with no pages.
+
+**Fix.** What a full store shows is read without the last objects that the ledger lacks, by its former record. See `loadIncluded`. It can cost such a convening one more read for each late object.
+At first a crawl that was missing from the ledger counted as such a lack. If good disks had deleted and forgotten it on the full store, they then left out an object that they had shown, and another crawl's count fell from 4 to 3 (`TestACrawlThatIsForgottenOnAFullStoreLetsNoOtherCountFall`).
+
+**Test.** `TestAFullStoreShowsTheCountsOfACrawlThatAnIgnoredObjectRemoves`.
+
 ### What is left
 Each has a test in `witness/left_test.go` that is expected to fail.
 - Two sets that convene at the same moment on a full store can take the same spare, and so issue the same tokens, since the store has no conditional deletion.
@@ -174,7 +182,6 @@ Each has a test in `witness/left_test.go` that is expected to fail.
   We tried to ignore every late object of a lower epoch, as a claimed epoch does. The changes then stayed, but a full store shows counts as it has them, and one fell from 4 to 3 when there was room (`TestALedgerThatLacksALateObjectShowsNoCountThatFalls`).
   Other disks may have shown that object too, so neither history can safely be dropped.
 - A restored ledger's first snapshot may itself land late, after other disks have shown, on a full store, a late object that it lacks. The next convening restores that snapshot, and the count falls.
-  By our reading, a crawl that a late object retires or deletes is also shown without its counts until there is room.
 - A proxy that repeats an upload which has been answered can bring a used spare back. Old disks on a full store then issue its tokens again.
 - If the store loses an epoch's guard, its coordinators take themselves for replaced, as they always did for a lost claim. A restart of all mends it (`TestALostGuardStopsNoCoordinator`).
   No fix can tell that loss from a second set on a full store. Such a set can leave no trace but deletions, and whatever it deletes, a store could lose. To go on would let counts fall.

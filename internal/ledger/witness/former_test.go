@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // saveIntoALateObject saves three pages, and a fourth whose object is on its way when the store fills up.
@@ -23,8 +24,12 @@ func (s *set) saveIntoALateObject(h *holding) (land func()) {
 }
 
 func (s *set) saveLate(h *holding) (land func()) {
+	return s.changeLate(func() { s.saveMany(h, 1) })
+}
+
+func (s *set) changeLate(change func()) (land func()) {
 	s.setStoreFault(storetest.Fault{Err: storetest.ErrInjected, Lands: true}, s.members[:]...)
-	s.saveMany(h, 1)
+	change()
 	s.fillStore()
 	time.Sleep(time.Second)
 	last, land := slices.Max(s.objects(".changes")), s.keep(".changes")
@@ -233,6 +238,53 @@ func TestARestoredLedgerKeepsItsChangesIfNoOtherDisksHaveShownMore(t *testing.T)
 			s.awaitService()
 			if _, err := s.members[0].Crawl(s.ctx, accepted.id); err != nil {
 				t.Errorf("an object has landed: %v; %v", lands, err)
+			}
+		})
+	}
+}
+
+// The ledger never heard that the last object was stored, and has since forgotten a crawl of that object. It still includes it.
+func TestACrawlThatIsForgottenOnAFullStoreLetsNoOtherCountFall(t *testing.T) {
+	simulate(t, func(s *set) {
+		h, gone := s.submit(), s.submit()
+		s.saveMany(h, 3)
+		time.Sleep(2 * time.Second)
+		land := s.changeLate(func() {
+			s.save(gone, wire.Ending_FINISH)
+			s.saveMany(h, 1)
+			time.Sleep(2 * time.Second)
+		})
+		land()
+		s.restartAllWith(storeIsFull)
+		s.wantShown(h, crawl.Running, 4)
+		l := s.members[0]
+		must(0, l.Delete(s.ctx, must(l.Crawl(s.ctx, gone.id)), nil))
+		must(0, must(l.Lead(s.ctx, "a")).ForgetDeletions(s.ctx, []string{gone.id}))
+		s.restartAllWith(storeIsFull)
+		s.wantShown(h, crawl.Running, 4)
+	})
+}
+
+func TestAFullStoreShowsTheCountsOfACrawlThatAnIgnoredObjectRemoves(t *testing.T) {
+	for _, disks := range []string{"empty", "old", "deposed"} {
+		simulate(t, func(s *set) {
+			h, term := s.submit(), must(s.members[0].Lead(s.ctx, "a"))
+			s.saveMany(h, 2)
+			s.save(h, wire.Ending_FINISH)
+			time.Sleep(2 * time.Second)
+			disk := map[string]ledgertest.Disk{"old": s.kv.Disk(), "deposed": s.deposedDisk()}[disks]
+			land := s.changeLate(func() {
+				must(0, term.Retire(s.ctx, []string{h.id}))
+				time.Sleep(150 * time.Millisecond)
+			})
+			s.conveneWith(disk, storeRefuses(".snapshot"))
+			s.awaitService()
+			land()
+			for range 2 {
+				s.restartAllWith(storeIsFull)
+				if c, err := s.members[0].Crawl(s.ctx, h.id); c.Head.GetPosition().GetSaved() != 3 || c.Record.GetState() != string(crawl.Finished) {
+					t.Errorf("on %s disks it is %s with %v, %v", disks, c.Record.GetState(), c.Head, err)
+				}
 			}
 		})
 	}

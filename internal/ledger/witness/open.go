@@ -49,7 +49,7 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 	noted, notedAt := w.comparable(revision, all)
 	restoring := isBehind(noted, notedAt, stored)
 	if !restoring {
-		restoring, err = w.hasDiverged(ctx, entries, noted, stored)
+		restoring, err = w.hasDiverged(ctx, entries, noted, stored, true)
 		if err != nil {
 			return err
 		}
@@ -87,7 +87,7 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 		next.Former, next.FormerRevision = w.record.Former, w.record.FormerRevision
 	}
 	if full && !restoring && len(stored) > 0 {
-		witnessed, err = w.objects.load(ctx, stored)
+		witnessed, err = w.loadIncluded(ctx, entries, next, stored)
 		if err != nil {
 			return err
 		}
@@ -342,7 +342,8 @@ func (w *Witness) comparable(revision int64, all []object) (record, int64) {
 
 // hasDiverged is for a ledger that has as many revisions as the store, but never heard that the last object
 // was stored. Its latest revisions may be a deposed leader's, and not those of the object. Only the contents can tell.
-func (w *Witness) hasDiverged(ctx context.Context, entries []kv.Entry, noted record, stored []object) (bool, error) {
+// A crawl that the ledger does not have is a sign only if missingCounts, since a later epoch may have deleted and forgotten it.
+func (w *Witness) hasDiverged(ctx context.Context, entries []kv.Entry, noted record, stored []object, missingCounts bool) (bool, error) {
 	if len(stored) == 0 {
 		return false, nil
 	}
@@ -358,8 +359,24 @@ func (w *Witness) hasDiverged(ctx context.Context, entries []kv.Entry, noted rec
 	for _, e := range entries {
 		own[e.Key] = e
 	}
-	recent := last.kind == kindChanges && last.from == noted.GetWitnessed()
+	recent := missingCounts && last.kind == kindChanges && last.from == noted.GetWitnessed()
 	return slices.ContainsFunc(changes, func(c *wire.LedgerChange) bool { return rules.Lacks(own, c, last.to, recent) }), err
+}
+
+// loadIncluded returns the store's values without the objects that landed after a claimed epoch had closed theirs, and that the ledger lacks.
+func (w *Witness) loadIncluded(ctx context.Context, entries []kv.Entry, own *wire.WitnessRecord, stored []object) (map[string][]byte, error) {
+	for ; own.Former != nil; own = own.Former {
+		for former := (record{WitnessRecord: own.Former}); former.epoch() == stored[0].epoch && len(stored) > 1; stored = stored[:len(stored)-1] {
+			diverged, err := w.hasDiverged(ctx, entries, former, stored, false)
+			if err != nil {
+				return nil, err
+			}
+			if !diverged && !isBehind(former, own.FormerRevision, stored) {
+				break
+			}
+		}
+	}
+	return w.objects.load(ctx, stored)
 }
 
 func durableValues(entries []kv.Entry) map[string][]byte {
