@@ -172,16 +172,24 @@ At first a crawl that was missing from the ledger counted as such a lack. If goo
 
 **Test.** `TestAFullStoreShowsTheCountsOfACrawlThatAnIgnoredObjectRemoves`.
 
+### A late object cost a ledger that was restored from a full store its changes
+If an object that such a ledger lacked landed late, and the coordinators convened again before there was room, they restored it again, and lost what they had accepted in between.
+A first attempt ignored every late object of a lower epoch. A count then fell from 4 to 3, since a full store showed it as that object had it, and other disks might have shown it too. The last two fixes deal with both.
+
+**Fix.** An epoch that has been opened on a full store now ignores late objects just as a claimed one does. It costs nothing.
+
+**Tests.** `TestChangesAfterARestoreOnAFullStoreOutlastALateObjectAndAnotherRestart` and `TestGoodDisksIgnoreAFirstSnapshotOfOthersThatLandsLate`.
+`TestALedgerThatLacksALateObjectShowsNoCountThatFalls` wanted 3, 4 and 4 pages, which was the restore that lost the changes. It now wants 3 each time.
+
 ### What is left
 Each has a test in `witness/left_test.go` that is expected to fail.
 - Two sets that convene at the same moment on a full store can take the same spare, and so issue the same tokens, since the store has no conditional deletion.
   No choice among the spares can rule that out. On a full store, a set can say who it is only by which markers it deletes, and there are far fewer such choices than raft groups.
   So some two groups on the same disks make the same calls, and if they do so in step, each sees just what it would see alone. To spell a group's 64 bits by deletions would take over a hundred markers for each spare, at every convening.
   The one other way is to serve nothing until there is room, but users need the API to make room.
-- If a ledger was restored from a full store, an object that it lacks lands late, and the coordinators convene again before there is room, they restore it again. They lose the changes that they accepted in between, but no count falls.
-  We tried to ignore every late object of a lower epoch, as a claimed epoch does. The changes then stayed, but a full store shows counts as it has them, and one fell from 4 to 3 when there was room (`TestALedgerThatLacksALateObjectShowsNoCountThatFalls`).
-  Other disks may have shown that object too, so neither history can safely be dropped.
-- A restored ledger's first snapshot may itself land late, after other disks have shown, on a full store, a late object that it lacks. The next convening restores that snapshot, and the count falls.
+- A restored ledger's first snapshot may itself land late, after other disks have shown, on a full store, a late object that it lacks. Empty disks then restore that snapshot, and the count falls.
+  They cannot know better. A full store keeps no trace of when a spare was deleted, so it looks just the same if that snapshot landed and was shown before the other disks convened. Each of the two may hold a different next page of one crawl, and only one can be restored.
+  By our reading, good disks that convene again on the full store show that snapshot's lower count until there is room.
 - A proxy that repeats an upload which has been answered can bring a used spare back. Old disks on a full store then issue its tokens again.
 - If the store loses an epoch's guard, its coordinators take themselves for replaced, as they always did for a lost claim. A restart of all mends it (`TestALostGuardStopsNoCoordinator`).
   No fix can tell that loss from a second set on a full store. Such a set can leave no trace but deletions, and whatever it deletes, a store could lose. To go on would let counts fall.

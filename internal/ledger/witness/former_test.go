@@ -96,7 +96,7 @@ func TestChangesOutlastALateObjectAndAnOpeningThatIsCutShort(t *testing.T) {
 	})
 }
 
-// On a full store a count is shown as the store has it, so a ledger that lacks a late object must take it in.
+// On a full store a count is shown as the store has it, but never as a late object has it that the ledger lacks.
 func TestALedgerThatLacksALateObjectShowsNoCountThatFalls(t *testing.T) {
 	for _, disks := range []string{"empty", "old", "deposed"} {
 		simulate(t, func(s *set) {
@@ -110,10 +110,10 @@ func TestALedgerThatLacksALateObjectShowsNoCountThatFalls(t *testing.T) {
 			s.wantShown(h, crawl.Running, 3)
 			land()
 			s.restartAllWith(storeIsFull)
-			s.wantShown(h, crawl.Running, 4)
+			s.wantShown(h, crawl.Running, 3)
 			s.mendStore()
 			time.Sleep(2 * time.Second)
-			s.wantShown(h, crawl.Running, 4)
+			s.wantShown(h, crawl.Running, 3)
 		})
 	}
 }
@@ -188,17 +188,18 @@ func TestChangesOnAFullStoreOutlastALateObjectFromBeforeAnEpochWithoutASnapshot(
 
 func TestALateObjectThatOtherDisksHaveShownOutlastsTheReturnOfARestoredLedger(t *testing.T) {
 	for _, disks := range []string{"empty", "old", "deposed"} {
-		for _, restarts := range [][]storetest.Hook{nil, {storeIsFull}, {storeIsFull, storeRefuses(".snapshot")}} {
+		claims := storeRefuses(".snapshot")
+		for i, convenings := range [][]storetest.Hook{{claims}, {claims, storeIsFull}, {claims, storeIsFull, claims}, {storeIsFull}, {storeIsFull, storeIsFull}, {storeIsFull, claims}} {
 			simulate(t, func(s *set) {
 				h := s.submit()
 				s.saveMany(h, 3)
 				time.Sleep(2 * time.Second)
 				disk := map[string]ledgertest.Disk{"old": s.kv.Disk(), "deposed": s.deposedDisk()}[disks]
 				land := s.saveLate(h)
-				s.conveneWith(disk, storeRefuses(".snapshot"))
+				s.conveneWith(disk, convenings[0])
 				s.awaitService()
 				land()
-				for _, faults := range restarts {
+				for _, faults := range convenings[1:] {
 					s.restartAllWith(faults)
 				}
 				restored := s.kv.Disk()
@@ -208,7 +209,7 @@ func TestALateObjectThatOtherDisksHaveShownOutlastsTheReturnOfARestoredLedger(t 
 				s.restart(restored)
 				s.awaitService()
 				if saved := must(s.members[0].Crawl(s.ctx, h.id)).Head.Position.Saved; saved < 4 {
-					t.Errorf("on %s disks, after %d restarts, a count has fallen to %d", disks, len(restarts), saved)
+					t.Errorf("on %s disks, in case %d, a count has fallen to %d", disks, i, saved)
 				}
 			})
 		}
@@ -288,4 +289,82 @@ func TestAFullStoreShowsTheCountsOfACrawlThatAnIgnoredObjectRemoves(t *testing.T
 			}
 		})
 	}
+}
+
+func TestChangesAfterARestoreOnAFullStoreOutlastALateObjectAndAnotherRestart(t *testing.T) {
+	simulate(t, func(s *set) {
+		land := s.saveIntoALateObject(s.submit())
+		s.conveneWith(ledgertest.Disk{}, storeIsFull)
+		s.awaitService()
+		accepted := s.submit()
+		land()
+		s.restartAllWith(storeIsFull)
+		if _, err := s.members[0].Crawl(s.ctx, accepted.id); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// showALateObjectAndLandAFirstSnapshot leaves 4 pages shown on a full store, whose last object is a snapshot with 3.
+func (s *set) showALateObjectAndLandAFirstSnapshot() *holding {
+	h := s.submit()
+	land, earlier := s.saveIntoALateObject(h), s.objects(".snapshot")
+	s.conveneWith(ledgertest.Disk{}, func(call storetest.Call) storetest.Fault {
+		fault := storeRefuses(".snapshot")(call)
+		fault.Lands = fault.Err != nil
+		return fault
+	})
+	s.awaitService()
+	time.Sleep(time.Second)
+	s.cutStore()
+	time.Sleep(time.Second)
+	landSnapshot := s.keep(".snapshot")
+	for _, name := range s.objects(".snapshot") {
+		if !slices.Contains(earlier, name) {
+			must(0, errors.Join(s.bucket.Delete(s.ctx, name), s.bucket.Delete(s.ctx, name+".twin")))
+		}
+	}
+	land()
+	s.conveneWith(ledgertest.Disk{}, storeIsFull)
+	s.awaitService()
+	s.wantShown(h, crawl.Running, 4)
+	landSnapshot()
+	return h
+}
+
+func TestGoodDisksIgnoreAFirstSnapshotOfOthersThatLandsLate(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.showALateObjectAndLandAFirstSnapshot()
+		s.restartAllWith(nil)
+		s.wantShown(h, crawl.Running, 4)
+	})
+}
+
+// No disks return here. A restore would prefer the snapshot, since its epoch is later than the object's.
+func TestALateObjectThatAFullStoreHasShownOutlastsALateSnapshotThatLacksIt(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		landObject, earlier := s.saveIntoALateObject(h), s.objects(".snapshot")
+		s.conveneWith(ledgertest.Disk{}, func(call storetest.Call) storetest.Fault {
+			fault := storeRefuses(".snapshot")(call)
+			fault.Lands = fault.Err != nil
+			return fault
+		})
+		s.awaitService()
+		time.Sleep(time.Second)
+		s.cutStore()
+		landSnapshot := s.keep(".snapshot")
+		for _, name := range s.objects(".snapshot") {
+			if !slices.Contains(earlier, name) {
+				must(0, errors.Join(s.bucket.Delete(s.ctx, name), s.bucket.Delete(s.ctx, name+".twin")))
+			}
+		}
+		landObject()
+		s.conveneWith(ledgertest.Disk{}, storeIsFull)
+		s.awaitService()
+		s.wantShown(h, crawl.Running, 4)
+		landSnapshot()
+		s.restartAllWith(nil)
+		s.wantShown(h, crawl.Running, 4)
+	})
 }

@@ -3,7 +3,6 @@ package witness_test
 // What is still open about full stores and spares.
 
 import (
-	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -85,75 +84,12 @@ func TestALostGuardStopsNoCoordinator(t *testing.T) {
 	})
 }
 
-func TestChangesAfterARestoreOnAFullStoreOutlastALateObjectAndAnotherRestart(t *testing.T) {
-	simulate(t, func(s *set) {
-		land := s.saveIntoALateObject(s.submit())
-		s.conveneWith(ledgertest.Disk{}, storeIsFull)
-		s.awaitService()
-		accepted := s.submit()
-		land()
-		s.restartAllWith(storeIsFull)
-		_, err := s.members[0].Crawl(s.ctx, accepted.id)
-		knownbug.Shows(t, "L1 (a late object after a restore on a full store)", err)
-	})
-}
-
 func TestALateObjectThatHasBeenShownOutlastsALateFirstSnapshot(t *testing.T) {
 	simulate(t, func(s *set) {
-		h := s.submit()
-		land, earlier := s.saveIntoALateObject(h), s.objects(".snapshot")
-		s.conveneWith(ledgertest.Disk{}, func(call storetest.Call) storetest.Fault {
-			fault := storeRefuses(".snapshot")(call)
-			fault.Lands = fault.Err != nil
-			return fault
-		})
+		h := s.showALateObjectAndLandAFirstSnapshot()
+		s.restart(ledgertest.Disk{})
 		s.awaitService()
-		time.Sleep(time.Second)
-		s.cutStore()
-		time.Sleep(time.Second)
-		landSnapshot := s.keep(".snapshot")
-		for _, name := range s.objects(".snapshot") {
-			if !slices.Contains(earlier, name) {
-				must(0, errors.Join(s.bucket.Delete(s.ctx, name), s.bucket.Delete(s.ctx, name+".twin")))
-			}
-		}
-		land()
-		s.conveneWith(ledgertest.Disk{}, storeIsFull)
-		s.awaitService()
-		s.wantShown(h, crawl.Running, 4)
-		landSnapshot()
-		s.restartAllWith(nil)
 		fell := must(s.members[0].Crawl(s.ctx, h.id)).Head.Position.Saved < 4
 		knownbug.Shows(t, "L1 (a first snapshot that lands late lacks a late object)", breachIf(fell, "a count has fallen"))
-	})
-}
-
-// No disks return here. A restore prefers the snapshot, since its epoch is later than the object's.
-func TestALateObjectThatAFullStoreHasShownOutlastsALateSnapshotThatLacksIt(t *testing.T) {
-	simulate(t, func(s *set) {
-		h := s.submit()
-		landObject, earlier := s.saveIntoALateObject(h), s.objects(".snapshot")
-		s.conveneWith(ledgertest.Disk{}, func(call storetest.Call) storetest.Fault {
-			fault := storeRefuses(".snapshot")(call)
-			fault.Lands = fault.Err != nil
-			return fault
-		})
-		s.awaitService()
-		time.Sleep(time.Second)
-		s.cutStore()
-		landSnapshot := s.keep(".snapshot")
-		for _, name := range s.objects(".snapshot") {
-			if !slices.Contains(earlier, name) {
-				must(0, errors.Join(s.bucket.Delete(s.ctx, name), s.bucket.Delete(s.ctx, name+".twin")))
-			}
-		}
-		landObject()
-		s.conveneWith(ledgertest.Disk{}, storeIsFull)
-		s.awaitService()
-		s.wantShown(h, crawl.Running, 4)
-		landSnapshot()
-		s.restartAllWith(nil)
-		fell := must(s.members[0].Crawl(s.ctx, h.id)).Head.Position.Saved < 4
-		knownbug.Shows(t, "L1 (a late snapshot that lacks a late object)", breachIf(fell, "a count has fallen"))
 	})
 }

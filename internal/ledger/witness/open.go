@@ -313,7 +313,7 @@ func isBehind(own record, revision int64, stored []object) bool {
 	case own.GetRestoring():
 		return true
 	case own.epoch() != stored[0].epoch && own.GetUnclaimedAfter() != "":
-		return own.UnclaimedAfter != lastName(stored)
+		return own.UnclaimedAfter != lastName(stored) && (!own.Open || own.Epoch <= stored[0].epoch.number)
 	case own.epoch() != stored[0].epoch:
 		return own.GetEpoch() <= stored[0].epoch.number
 	}
@@ -321,15 +321,15 @@ func isBehind(own record, revision int64, stored []object) bool {
 }
 
 // comparable returns the record and the revision by which the ledger is compared with a listing's latest objects.
-// An epoch that was opened on a full store knows only those that were there then. It leaves others to the record before it.
-// A claimed one ignores what has landed since, unless other disks have used a later spare, for they may have shown that.
+// An epoch that has closed the earlier ones ignores what has landed since, unless other disks have used a later spare, for they may
+// have shown that. It then leaves those objects to the record before it, as does one whose opening on a full store was cut short.
 func (w *Witness) comparable(revision int64, all []object) (record, int64) {
 	own, stored := w.record, latest(all)
 	_, used := offered(slices.DeleteFunc(slices.Clone(all), func(o object) bool { return o.epoch.group == w.group })) // as in listFor
 	// Spares up to this number were used by these disks, or before they opened their epoch.
 	ours := own.GetEpoch()
 	for len(stored) > 0 && own.GetFormer() != nil && !own.Restoring && own.epoch() != stored[0].epoch {
-		if used <= ours && (own.UnclaimedAfter == "" || own.UnclaimedAfter == lastName(stored)) {
+		if used <= ours && (own.UnclaimedAfter == "" || own.Open || own.UnclaimedAfter == lastName(stored)) {
 			break
 		}
 		if !own.Open && own.Group != w.group { // It may have left its spare to other disks.
@@ -363,7 +363,7 @@ func (w *Witness) hasDiverged(ctx context.Context, entries []kv.Entry, noted rec
 	return slices.ContainsFunc(changes, func(c *wire.LedgerChange) bool { return rules.Lacks(own, c, last.to, recent) }), err
 }
 
-// loadIncluded returns the store's values without the objects that landed after a claimed epoch had closed theirs, and that the ledger lacks.
+// loadIncluded returns the store's values without the objects that landed after their epoch was closed, and that the ledger lacks.
 func (w *Witness) loadIncluded(ctx context.Context, entries []kv.Entry, own *wire.WitnessRecord, stored []object) (map[string][]byte, error) {
 	for ; own.Former != nil; own = own.Former {
 		for former := (record{WitnessRecord: own.Former}); former.epoch() == stored[0].epoch && len(stored) > 1; stored = stored[:len(stored)-1] {
