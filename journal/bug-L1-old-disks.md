@@ -181,6 +181,23 @@ A first attempt ignored every late object of a lower epoch. A count then fell fr
 **Tests.** `TestChangesAfterARestoreOnAFullStoreOutlastALateObjectAndAnotherRestart` and `TestGoodDisksIgnoreAFirstSnapshotOfOthersThatLandsLate`.
 `TestALedgerThatLacksALateObjectShowsNoCountThatFalls` wanted 3, 4 and 4 pages, which was the restore that lost the changes. It now wants 3 each time.
 
+### Checked independently: the last three fixes
+The same seeds ran before and after them. The check found one regression, that of the forgotten crawl above, and it was mended before these runs.
+
+| | before | after |
+|---|---|---|
+| 1,900 runs of ten convenings, most on a store that was full or took uploads late: good disks lost a crawl that they had accepted | 4 | 0 |
+| the same runs: a ledger lost a crawl that it had accepted since the last change of disks | 94 | 0 |
+| 1,800 runs of mixed faults: a count fell, on old or empty disks | 1 | 0 |
+| 100 runs of two sets that convened together: both stopped, or neither served | 0 | 0 |
+| mean time to convene, with a quick store and with calls of up to 800 ms | 40 ms, 3.3 s | 39 ms, 3.2 s |
+
+On good disks no count fell. No token fell or was seen twice, and no coordinator of an only set stopped. In the first 1,900 runs no record passed 1,500 bytes.
+Each fix's tests fail without it, and passed 100 times with it.
+The changed `TestALedgerThatLacksALateObjectShowsNoCountThatFalls` is as strict as it was. It has the same faults, and wants an exact count at the same three points. The fourth page had never been shown, so nothing promised it. The test still fails if a full store shows the late object's count.
+
+By our reading, a record that has no former one ignores a late object even if other disks have shown it. That is the record of a cluster's very first epoch, or one that an older release wrote, until its first snapshot.
+
 ### What is left
 Each has a test in `witness/left_test.go` that is expected to fail.
 - Two sets that convene at the same moment on a full store can take the same spare, and so issue the same tokens, since the store has no conditional deletion.
