@@ -183,6 +183,7 @@ A first attempt ignored every late object of a lower epoch. A count then fell fr
 
 ### Checked independently: the last three fixes
 The same seeds ran before and after them. The check found one regression, that of the forgotten crawl above, and it was mended before these runs.
+They were made before the rule for openings that are cut short, and before the mends of the next section.
 
 | | before | after |
 |---|---|---|
@@ -196,7 +197,25 @@ On good disks no count fell. No token fell or was seen twice, and no coordinator
 Each fix's tests fail without it, and passed 100 times with it.
 The changed `TestALedgerThatLacksALateObjectShowsNoCountThatFalls` is as strict as it was. It has the same faults, and wants an exact count at the same three points. The fourth page had never been shown, so nothing promised it. The test still fails if a full store shows the late object's count.
 
-By our reading, a record that has no former one ignores a late object even if other disks have shown it. That is the record of a cluster's very first epoch, or one that an older release wrote, until its first snapshot.
+### A second check of the last three fixes
+It found four ways in which returning disks ignored a late object that other disks had shown. Three had come with those fixes.
+- An opening that was cut short had left its spare to the other disks. That is the rule above, and `TestALateObjectThatOtherDisksHaveShownOutlastsALedgerWhoseOpeningWasCutShort`.
+- The same, but the object had landed before that opening, and the epoch before it had ignored the object. The rule now holds whenever the object landed after any record of the chain was written on a full store (`TestAnIgnoredObjectThatOtherDisksHaveShownOutlastsALaterOpeningThatWasCutShort`).
+  That costs changes: good disks lost an accepted crawl in 3 of the 800 runs of the table's last row, and in 1 without it. All three seeds lost one before the three fixes too.
+- Empty disks that restored nothing had no former record. They now get an empty one, which lacks every object (`TestALateObjectThatOtherDisksHaveShownOutlastsALedgerThatBeganEmpty`). On a store with room, this bug was older than the fixes.
+- An older release's record of a full store has no former one either. It is restored again for a late object, as it used to be (`TestALateObjectThatOtherDisksHaveShownOutlastsAnOlderReleasesRestoreOnAFullStore`).
+
+Each of these tests fails without its mend, and passed 100 times with it. The mends were written during the check, and nobody else has checked them.
+
+| dense runs, on the same seeds | before the three fixes | with them and these mends |
+|---|---|---|
+| 3,000 on old and empty disks: a count fell | 21, from the table above | 12 |
+| 1,000 on good disks: an accepted crawl was lost | 26 | 0 |
+| 2,000 with openings that are cut short, on old and empty disks: a count fell | 9 | 5 |
+| 800 with such openings, on good disks: an accepted crawl was lost | 18 | 3 |
+
+Every seed that failed afterwards had failed before. All 12 traces of the first row have a late object that a full store showed, and a snapshot that landed late. On good disks no count fell. No token fell, and no coordinator stopped.
+The check also read the mend for the forgotten crawl, and found no fault. Its test fails without it. Tenants and lists of webhooks, whose absence still counts as a lack, are never deleted.
 
 ### What is left
 Each has a test in `witness/left_test.go` that is expected to fail.
@@ -204,9 +223,14 @@ Each has a test in `witness/left_test.go` that is expected to fail.
   No choice among the spares can rule that out. On a full store, a set can say who it is only by which markers it deletes, and there are far fewer such choices than raft groups.
   So some two groups on the same disks make the same calls, and if they do so in step, each sees just what it would see alone. To spell a group's 64 bits by deletions would take over a hundred markers for each spare, at every convening.
   The one other way is to serve nothing until there is room, but users need the API to make room.
-- A restored ledger's first snapshot may itself land late, after other disks have shown, on a full store, a late object that it lacks. Empty disks then restore that snapshot, and the count falls.
+- A restored ledger's first snapshot may itself land late, after other disks have shown, on a full store, a late object that it lacks. Old or empty disks then restore that snapshot, and the count falls. Good disks no longer do (`TestALateObjectThatAFullStoreHasShownOutlastsALateSnapshotThatLacksIt`).
   They cannot know better. A full store keeps no trace of when a spare was deleted, so it looks just the same if that snapshot landed and was shown before the other disks convened. Each of the two may hold a different next page of one crawl, and only one can be restored.
-  By our reading, good disks that convene again on the full store show that snapshot's lower count until there is room.
+  Good disks that convene again on the full store show that snapshot's lower count until there is room. No fix has been tried for that.
+- An older release's claimed epoch has no former record, so until its first snapshot it ignores a late object that other disks have shown. Nothing says which objects it includes.
+- Nothing says who deleted the spare of an opening that was cut short. If an object has landed late, we mostly take it for other disks, so a ledger that cannot vouch for the object is restored, and loses its changes.
+  That is a restored ledger, or good disks whose own first snapshot lands after a later claim has dropped that epoch's record. To take it for the same disks let counts fall: see above.
+  If a claim lies between the landing and that opening, the record no longer says that the object was late, and a count that other disks have shown falls.
+  This came with the last three fixes, for a ledger that had been opened on a full store. Before them it was restored as soon as it met the object, and lost its changes instead, whether or not other disks had convened.
 - A proxy that repeats an upload which has been answered can bring a used spare back. Old disks on a full store then issue its tokens again.
 - If the store loses an epoch's guard, its coordinators take themselves for replaced, as they always did for a lost claim. A restart of all mends it (`TestALostGuardStopsNoCoordinator`).
   No fix can tell that loss from a second set on a full store. Such a set can leave no trace but deletions, and whatever it deletes, a store could lose. To go on would let counts fall.

@@ -33,6 +33,7 @@ A full store cannot take the finish until it has room, and deleting is how it ge
 **Checked independently.** Two of three coordinators went on taking the store for full after the third had found room, so they still deleted such a crawl while the store later hung. They now forget it when anything is witnessed
 (`TestAStoreThatWasFullOnceLetsNoRunningCrawlBeDeleted`). In simulated runs with restarts and store faults, no crawl that one coordinator had shown as finished got 409 from another.
 A second check found that a refusal which arrived after another coordinator had found room still counted. It is now ignored (`TestARefusalThatComesAfterTheStoreHasRoomLetsNoRunningCrawlBeDeleted`).
+A third check read that mend, and found no fault. The test fails without it.
 
 Any other change to such a crawl gets 503 until the store has the finish, although there is a quorum. That breaks the promise that crawls can be stopped while the store is away, which is row 78 of the recorded check, and it showed in seeds 9002 and 9014
 (`TestACrawlThatIsShownAsRunningCanBeStoppedWhileTheStoreIsAway`, expected to fail). The crawl fetches nothing meanwhile. Each answer that is left would be wrong. A 409 says that it has finished, which the store lacks and lost disks would undo (`TestAChangeIsNotRefusedForAFinishThatIsNotShown`).

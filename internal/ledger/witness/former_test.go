@@ -10,8 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -366,5 +370,83 @@ func TestALateObjectThatAFullStoreHasShownOutlastsALateSnapshotThatLacksIt(t *te
 		landSnapshot()
 		s.restartAllWith(nil)
 		s.wantShown(h, crawl.Running, 4)
+	})
+}
+
+// returnAfterOthersHaveShown lets empty disks show 4 pages on a full store, and then brings the present disks back.
+func (s *set) returnAfterOthersHaveShown(h *holding, land func()) (fell bool) {
+	disk := s.kv.Disk()
+	land()
+	s.conveneWith(ledgertest.Disk{}, storeIsFull)
+	s.awaitService()
+	s.wantShown(h, crawl.Running, 4)
+	s.restart(disk)
+	s.awaitService()
+	c, err := s.members[0].Crawl(s.ctx, h.id)
+	return err != nil || c.Head.Position.Saved < 4
+}
+
+// The store has no object of the ledger when the second disks convene, so they have no record and restore nothing.
+func TestALateObjectThatOtherDisksHaveShownOutlastsALedgerThatBeganEmpty(t *testing.T) {
+	for store, faults := range map[string]storetest.Hook{"is full": storeIsFull, "takes no snapshot": storeRefuses(".snapshot")} {
+		simulate(t, func(s *set) {
+			h := s.submit()
+			s.saveMany(h, 4)
+			s.restartAllWith(nil)
+			time.Sleep(5 * time.Second)
+			s.cutStore()
+			time.Sleep(time.Second)
+			land := s.keep(".snapshot")
+			for _, suffix := range []string{".snapshot", ".snapshot.twin", ".changes", ".changes.twin"} {
+				for _, name := range s.objects(suffix) {
+					must(0, s.bucket.Delete(s.ctx, name))
+				}
+			}
+			s.conveneWith(ledgertest.Disk{}, faults)
+			s.awaitService()
+			if s.returnAfterOthersHaveShown(h, land) {
+				t.Errorf("after a beginning on a store that %s, a count has fallen", store)
+			}
+		})
+	}
+}
+
+// fallsAfterARestoreByAnOlderRelease takes the former record out of a restored ledger's, before other disks show a late object.
+func (s *set) fallsAfterARestoreByAnOlderRelease(faults storetest.Hook) bool {
+	h := s.submit()
+	land := s.saveIntoALateObject(h)
+	s.conveneWith(ledgertest.Disk{}, faults)
+	s.awaitService()
+	client := s.members[0].client
+	entries, _, err := client.Snapshot(s.ctx)
+	must(0, err)
+	var record wire.WitnessRecord
+	must(0, proto.Unmarshal(entries[slices.IndexFunc(entries, func(e kv.Entry) bool { return e.Key == rules.WitnessKey })].Value, &record))
+	record.Former, record.FormerRevision = nil, 0
+	_, _, err = client.Apply(s.ctx, []kv.Txn{{Then: []kv.Write{{Key: rules.WitnessKey, Value: must(proto.Marshal(&record))}}}})
+	must(0, err)
+	return s.returnAfterOthersHaveShown(h, land)
+}
+
+func TestALateObjectThatOtherDisksHaveShownOutlastsAnOlderReleasesRestoreOnAFullStore(t *testing.T) {
+	simulate(t, func(s *set) {
+		if s.fallsAfterARestoreByAnOlderRelease(storeIsFull) {
+			t.Error("a count has fallen")
+		}
+	})
+}
+
+// The opening that is cut short finds the object in the store, so its record does not say that the ledger has ignored it.
+func TestAnIgnoredObjectThatOtherDisksHaveShownOutlastsALaterOpeningThatWasCutShort(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		land := s.saveIntoALateObject(h)
+		s.conveneWith(ledgertest.Disk{}, storeIsFull)
+		s.awaitService()
+		land()
+		s.beginToOpenOnAFullStore()
+		if s.returnAfterOthersHaveShown(h, func() {}) {
+			t.Error("a count has fallen")
+		}
 	})
 }

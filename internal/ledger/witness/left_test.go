@@ -4,6 +4,7 @@ package witness_test
 
 import (
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -91,5 +92,66 @@ func TestALateObjectThatHasBeenShownOutlastsALateFirstSnapshot(t *testing.T) {
 		s.awaitService()
 		fell := must(s.members[0].Crawl(s.ctx, h.id)).Head.Position.Saved < 4
 		knownbug.Shows(t, "L1 (a first snapshot that lands late lacks a late object)", breachIf(fell, "a count has fallen"))
+	})
+}
+
+func TestALateObjectThatOtherDisksHaveShownOutlastsAnOlderReleasesClaim(t *testing.T) {
+	simulate(t, func(s *set) {
+		fell := s.fallsAfterARestoreByAnOlderRelease(storeRefuses(".snapshot"))
+		knownbug.Shows(t, "L1 (a late object after an older release's claim)", breachIf(fell, "a count has fallen"))
+	})
+}
+
+func TestGoodDisksOnAFullStoreShowNoCountOfAFirstSnapshotOfOthersThatLandsLate(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.showALateObjectAndLandAFirstSnapshot()
+		s.restartAllWith(storeIsFull)
+		fell := must(s.members[0].Crawl(s.ctx, h.id)).Head.Position.Saved < 4
+		s.mendStore()
+		time.Sleep(5 * time.Second)
+		s.wantShown(h, crawl.Running, 4)
+		knownbug.Shows(t, "L1 (a full store shows a first snapshot that lands late)", breachIf(fell, "a count has fallen"))
+	})
+}
+
+// The claim drops the record from before the object landed.
+func TestAnIgnoredObjectThatOtherDisksHaveShownOutlastsAClaimAndAnOpeningThatWasCutShort(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		land := s.saveIntoALateObject(h)
+		s.conveneWith(ledgertest.Disk{}, storeIsFull)
+		s.awaitService()
+		land()
+		s.restartAllWith(storeRefuses(".snapshot"))
+		s.beginToOpenOnAFullStore()
+		fell := s.returnAfterOthersHaveShown(h, func() {})
+		knownbug.Shows(t, "L1 (other disks take the spare of an opening that was cut short)", breachIf(fell, "a count has fallen"))
+	})
+}
+
+// The spare that the opening has deleted looks as if other disks had used it.
+func TestChangesAfterARestoreOutlastALateObjectAndAnOpeningThatHasUsedItsSpare(t *testing.T) {
+	simulate(t, func(s *set) {
+		land := s.saveIntoALateObject(s.submit())
+		s.conveneWith(ledgertest.Disk{}, storeIsFull)
+		s.awaitService()
+		accepted := s.submit()
+		var deleted atomic.Bool
+		s.conveneWith(s.kv.Disk(), func(call storetest.Call) storetest.Fault {
+			if call.Op == storetest.Delete && strings.HasSuffix(call.Name, "spare") {
+				deleted.Store(true)
+			} else if deleted.Load() {
+				return storeIsAway(call)
+			}
+			return storeIsFull(call)
+		})
+		for !deleted.Load() {
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		land()
+		s.restartAllWith(storeIsFull)
+		_, err := s.members[0].Crawl(s.ctx, accepted.id)
+		knownbug.Shows(t, "L1 (a late object after an opening that was cut short)", err)
 	})
 }

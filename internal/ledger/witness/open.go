@@ -74,7 +74,7 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 	if full {
 		next.UnclaimedAfter, witnessed = lastName(stored), maps.Clone(values)
 	}
-	next.Former, next.FormerRevision = w.record.WitnessRecord, revision
+	next.Former, next.FormerRevision = cmp.Or(w.record.WitnessRecord, &wire.WitnessRecord{}), revision // An empty one lacks every object.
 	switch {
 	case restoring:
 		last := stored[len(stored)-1]
@@ -313,7 +313,7 @@ func isBehind(own record, revision int64, stored []object) bool {
 	case own.GetRestoring():
 		return true
 	case own.epoch() != stored[0].epoch && own.GetUnclaimedAfter() != "":
-		return own.UnclaimedAfter != lastName(stored) && (!own.Open || own.Epoch <= stored[0].epoch.number)
+		return own.UnclaimedAfter != lastName(stored) && (!own.Open || own.Former == nil || own.Epoch <= stored[0].epoch.number)
 	case own.epoch() != stored[0].epoch:
 		return own.GetEpoch() <= stored[0].epoch.number
 	}
@@ -329,15 +329,20 @@ func (w *Witness) comparable(revision int64, all []object) (record, int64) {
 	// Spares up to this number were used by these disks, or before they opened their epoch.
 	ours := own.GetEpoch()
 	for len(stored) > 0 && own.GetFormer() != nil && !own.Restoring && own.epoch() != stored[0].epoch {
+		if !own.Open && own.Group != w.group && own.UnclaimedAfter != "" && landedSince(own.WitnessRecord, stored) {
+			ours = own.Epoch - 1 // It may have left its spare to other disks.
+		}
 		if used <= ours && (own.UnclaimedAfter == "" || own.Open || own.UnclaimedAfter == lastName(stored)) {
 			break
-		}
-		if !own.Open && own.Group != w.group { // It may have left its spare to other disks.
-			ours = own.Epoch - 1
 		}
 		own, revision = record{WitnessRecord: own.Former}, own.FormerRevision
 	}
 	return own, revision
+}
+
+// landedSince reports whether the last object has landed since a record, or one of its former ones, was written on a full store.
+func landedSince(own *wire.WitnessRecord, stored []object) bool {
+	return own != nil && (own.UnclaimedAfter != "" && own.UnclaimedAfter != lastName(stored) || landedSince(own.Former, stored))
 }
 
 // hasDiverged is for a ledger that has as many revisions as the store, but never heard that the last object
