@@ -227,6 +227,7 @@ Each has a test in `witness/left_test.go` that is expected to fail.
   They cannot know better. A full store keeps no trace of when a spare was deleted, so it looks just the same if that snapshot landed and was shown before the other disks convened. Each of the two may hold a different next page of one crawl, and only one can be restored.
   Good disks that convene again on the full store show that snapshot's lower count until there is room. No fix has been tried for that.
 - An older release's claimed epoch has no former record, so until its first snapshot it ignores a late object that other disks have shown. Nothing says which objects it includes.
+- Nor has an epoch that an older release opened on a full store. If an object lands late, even good disks are restored at their next convening, and lose their changes, as they did under that release. To ignore the object let a count fall: see above.
 - Nothing says who deleted the spare of an opening that was cut short. If an object has landed late, we mostly take it for other disks, so a ledger that cannot vouch for the object is restored, and loses its changes.
   That is a restored ledger, or good disks whose own first snapshot lands after a later claim has dropped that epoch's record. To take it for the same disks let counts fall: see above.
   If a claim lies between the landing and that opening, the record no longer says that the object was late, and a count that other disks have shown falls.

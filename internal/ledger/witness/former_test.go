@@ -411,12 +411,8 @@ func TestALateObjectThatOtherDisksHaveShownOutlastsALedgerThatBeganEmpty(t *test
 	}
 }
 
-// fallsAfterARestoreByAnOlderRelease takes the former record out of a restored ledger's, before other disks show a late object.
-func (s *set) fallsAfterARestoreByAnOlderRelease(faults storetest.Hook) bool {
-	h := s.submit()
-	land := s.saveIntoALateObject(h)
-	s.conveneWith(ledgertest.Disk{}, faults)
-	s.awaitService()
+// dropFormerRecord leaves the record as an older release would have written it.
+func (s *set) dropFormerRecord() {
 	client := s.members[0].client
 	entries, _, err := client.Snapshot(s.ctx)
 	must(0, err)
@@ -425,6 +421,15 @@ func (s *set) fallsAfterARestoreByAnOlderRelease(faults storetest.Hook) bool {
 	record.Former, record.FormerRevision = nil, 0
 	_, _, err = client.Apply(s.ctx, []kv.Txn{{Then: []kv.Write{{Key: rules.WitnessKey, Value: must(proto.Marshal(&record))}}}})
 	must(0, err)
+}
+
+// fallsAfterARestoreByAnOlderRelease takes the former record out of a restored ledger's, before other disks show a late object.
+func (s *set) fallsAfterARestoreByAnOlderRelease(faults storetest.Hook) bool {
+	h := s.submit()
+	land := s.saveIntoALateObject(h)
+	s.conveneWith(ledgertest.Disk{}, faults)
+	s.awaitService()
+	s.dropFormerRecord()
 	return s.returnAfterOthersHaveShown(h, land)
 }
 

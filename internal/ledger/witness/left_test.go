@@ -155,3 +155,17 @@ func TestChangesAfterARestoreOutlastALateObjectAndAnOpeningThatHasUsedItsSpare(t
 		knownbug.Shows(t, "L1 (a late object after an opening that was cut short)", err)
 	})
 }
+
+// The record does not say that the object came from this very ledger.
+func TestChangesOnAFullStoreUnderAnOlderReleaseOutlastALateObject(t *testing.T) {
+	simulate(t, func(s *set) {
+		land := s.saveIntoALateObject(s.submit())
+		s.restartAllWith(storeIsFull)
+		s.dropFormerRecord()
+		accepted := s.submit()
+		land()
+		s.restartAllWith(storeIsFull)
+		_, err := s.members[0].Crawl(s.ctx, accepted.id)
+		knownbug.Shows(t, "L1 (a late object after an older release's opening on a full store)", err)
+	})
+}
