@@ -205,7 +205,7 @@ It found four ways in which returning disks ignored a late object that other dis
 - Empty disks that restored nothing had no former record. They now get an empty one, which lacks every object (`TestALateObjectThatOtherDisksHaveShownOutlastsALedgerThatBeganEmpty`). On a store with room, this bug was older than the fixes.
 - An older release's record of a full store has no former one either. It is restored again for a late object, as it used to be (`TestALateObjectThatOtherDisksHaveShownOutlastsAnOlderReleasesRestoreOnAFullStore`).
 
-Each of these tests fails without its mend, and passed 100 times with it. The mends were written during the check, and nobody else has checked them.
+Each of these tests fails without its mend, and passed 100 times with it.
 
 | dense runs, on the same seeds | before the three fixes | with them and these mends |
 |---|---|---|
@@ -216,6 +216,23 @@ Each of these tests fails without its mend, and passed 100 times with it. The me
 
 Every seed that failed afterwards had failed before. All 12 traces of the first row have a late object that a full store showed, and a snapshot that landed late. On good disks no count fell. No token fell, and no coordinator stopped.
 The check also read the mend for the forgotten crawl, and found no fault. Its test fails without it. Tenants and lists of webhooks, whose absence still counts as a lack, are never deleted.
+
+### Checked independently: these four mends
+The check looked for regressions against ffef108 in likely cases, and found none. Each mend's test fails without it.
+Each simulated run had ten restarts of all coordinators, a third of them with no wait for the last convening to end, and some restarts of one. The store was quick, slow, flaky or full, or had room for markers alone. Calls that were on their way at a crash still landed.
+
+| runs in which an accepted crawl was lost | ffef108 | now | either, by chance, at each convening |
+|---|---|---|---|
+| 457 on good disks | 14 | 0 | 11 |
+| 456 from a first start | 16 | 0 | 14 |
+| 456 with one restore from old or empty disks, counting the crawls accepted since | 8 | 0 | 4 |
+| 1,231 from a ledger that has a crawl and no record, as f72ae09 leaves it | 41 | 0 | not run |
+
+In each loss of the last column, ffef108 either convened last, or had written the record before on a full store. The second case is under [what is left](#what-is-left).
+In no run did a count or a token fall, or a coordinator stop, and all served at the end. No record of the present witness passed 750 bytes.
+
+Over 200 restarts, the record stayed within 17 bytes on a quick store, 35 on one that took no snapshot, and 509 if that was also full at five restarts in six.
+It does grow, by about 95 bytes a restart, if the store is full at every convening, takes a claim in between, and never takes a snapshot. After 200 such restarts it had 18,874 bytes. Nothing was lost, and the first snapshot brought it back to 17.
 
 ### What is left
 Each has a test in `witness/left_test.go` that is expected to fail.
