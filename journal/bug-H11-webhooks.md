@@ -71,3 +71,7 @@ In a small ledger that another tenant's events had half filled, a tenant with a 
 A real `up` ran on a directory of ffef108 and changed its secret. The events that had waited came with valid signatures, and ffef108 then ran on that directory again.
 This check found the secret that two changes in a row destroyed. That fix is the second checker's own. With it, a real cluster's events came once the older secret had been given.
 That fix was checked independently too. Its test fails with it undone. An `identity.json` in the form of ffef108 went through repeated, returning and non-ASCII secrets, and a start that was refused. It lost no secret, and stayed readable by its owner alone. No cluster was run for this check.
+
+## What stays open
+The refusal breaks the promise that no crawl is refused below `max_running` (`TestADeadReceiverKeepsNoCrawlFromStarting`, expected to fail).
+We kept the fix, since dropped events were gone for good, whereas a refusal says what is wrong and its tenant can end it. The queue in the store that would mend both has not been built.

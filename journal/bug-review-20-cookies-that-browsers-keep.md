@@ -18,3 +18,5 @@ Every cookie that was kept could be marshalled and read back, made one pair in o
 The fix as first written dropped a cookie with a stray carriage return beside its name or at the end of its value, which had been kept. That is now trimmed as before.
 The only other change to a cookie that was kept before is that spaces at the start of its value are removed, as section 5.2 says.
 A large cookie that used to be dropped now counts towards its site's 8 KiB, and so can push out older ones.
+
+**What stays open.** A cookie that is not UTF-8 is still dropped (`TestACookieInLatin1IsSentBack`, expected to fail). To keep it, the log and the messages between workers must carry bytes, which an older node would refuse. That has not been tried.

@@ -18,3 +18,5 @@
 - It read the first value of `data-lazy` and its like again for each later one. One element with a long value and many repeats took 1.9 s at 256 KiB and 21 s at 1 MiB, where it had taken 8 ms, and a page may have 16 MiB. Now each value is judged only when it is met. `TestHostileDocumentsTakeLinearTime` has the case.
 - It fetched `data-srcset="/a.jpg?w=400 400w, /a.jpg?w=800 800w"` on a `div` as one URL, and likewise `data-original="url(/a.jpg?v=1)"`, since the query hid the rest. Neither counts as the path of an image now.
 - It lost two images that were found before: `data-src` behind eight other images, and a URL whose slashes are character references, before a flag.
+
+**What stays open.** A ninth such attribute of one element is not followed (`TestAnyNumberOfDataAttributesOfOneElementAreEmbeds`, expected to fail). The bound keeps a tag's state at a fixed size, and no fix without it has been tried.

@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -218,4 +219,21 @@ func TestACrawlsEventsKeepTheirOrderWhateverTheCoordinatorsClocks(t *testing.T) 
 	b.env.Now = b.env.Now.Add(-time.Second)
 	b.do(func(t *rules.Tx) { b.check(t.Cancel(id)) })
 	b.wantEvents("all", "[running suspended cancelled]")
+}
+
+// Events wait in the ledger, which is bounded. If they could move to the store, a dead receiver would cost nothing.
+func TestADeadReceiverKeepsNoCrawlFromStarting(t *testing.T) {
+	b := newBookOfTenants(t, 10, nil)
+	b.check(b.addWebhook("library", "dead"))
+	b.addBacklog("library", "dead", 100_001)
+	var refusal error
+	b.do(func(t *rules.Tx) {
+		t.Admit(func(a *rules.Admission) {
+			_, refusal = a.Submit(rules.Submission{ID: "new", Tenant: "library", Spec: crawl.DefaultSpec()})
+		})
+	})
+	if refusal != nil && !errors.Is(refusal, rules.ErrRefused) {
+		t.Fatal(refusal)
+	}
+	knownbug.Shows(t, "H11", refusal)
 }

@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -112,4 +113,17 @@ func TestCookiesThatBrowsersKeepAreSentBack(t *testing.T) {
 			t.Errorf("after %q: %v", header, err)
 		}
 	}
+}
+
+// A commit keeps cookies as protobuf's strings, which must be UTF-8.
+func TestACookieInLatin1IsSentBack(t *testing.T) {
+	const cookie = "city=Z\xfcrich"
+	now := time.Unix(1e9, 0)
+	var j Jar
+	j.hear(now, "http://a.test/", cookie)
+	var breach error
+	if got := j.header(now, "http://a.test/"); got != cookie {
+		breach = fmt.Errorf("it sends %q, want %q", got, cookie)
+	}
+	knownbug.Shows(t, "review 20", breach)
 }

@@ -105,3 +105,16 @@ func TestNoDocumentSwellsWhileItIsSearched(t *testing.T) {
 		}
 	}
 }
+
+func TestAnyNumberOfDataAttributesOfOneElementAreEmbeds(t *testing.T) {
+	const images = 9
+	body := "<p"
+	for n := range images {
+		body += fmt.Sprintf(" data-size%d=./%d.jpg", n, n)
+	}
+	var breach error
+	if got := strings.Count(find("text/html", body+">"), "E:"); got != images {
+		breach = fmt.Errorf("it finds %d images of %d", got, images)
+	}
+	knownbug.Shows(t, "review 21", breach)
+}
