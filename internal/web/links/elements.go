@@ -237,10 +237,21 @@ func isImagePath(value []byte) bool {
 
 // isOneImage is isImagePath for any attribute. A query can hide from that the rest of a srcset, or the end of a url().
 func isOneImage(name, value []byte) bool {
-	if !isImagePath(value) || hasPrefixFold(value, "url(") {
+	if !isImagePath(value) || hasPrefixFold(value, "url(") || hasDescriptor(value) {
 		return false
 	}
-	return !equalFold(name[max(len(name)-len("srcset"), 0):], "srcset") || !bytes.ContainsAny(value, " \t\n")
+	return !equalFold(name[max(len(name)-len("srcset"), 0):], "srcset") || !bytes.ContainsAny(bytes.TrimSpace(value), " \t\n")
+}
+
+// hasDescriptor reports whether a word of value is a width or a density, such as 400w or 1.5x, as in a srcset.
+func hasDescriptor(value []byte) bool {
+	for word := range bytes.FieldsSeq(value) {
+		word, _, _ = bytes.Cut(word, []byte(","))
+		if unit := bytes.TrimLeft(word, "0123456789."); len(unit) < len(word) && hasWord(unit, "w", "x") {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *htmlScanner) add(at span, syntax syntax) {

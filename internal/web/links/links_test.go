@@ -105,6 +105,20 @@ func TestEveryDataAttributeWithThePathOfAnImageIsAnEmbed(t *testing.T) {
 	}
 }
 
+func TestASetOfImagesIsToldFromOneByItsValue(t *testing.T) {
+	for body, want := range map[string]string{
+		"<p data-big-srcset='./a.jpg\n' data-srcset='./b.jpg?v=1 '>":           "E:a.jpg E:b.jpg?v=1",
+		`<p data-a="./a.jpg?text=2 x" data-b="./b.jpg?text=a 4x4">`:            "E:a.jpg?text=2%20x E:b.jpg?text=a%204x4",
+		`<p data-bgset="./a.jpg?v=1 180w 120h, ./b.jpg?v=1 360w 240h">`:        "",
+		"<p data-a='./a.jpg?v=1, ./b.jpg?v=1 1.5x' data-b='./a.jpg\n2x'>":      "",
+		`<a data-src="./a.jpg?v=1 1x,./b.jpg" data-srcset="./a.jpg?v, b.jpg">`: "",
+	} {
+		if got := find("text/html", body); got != want {
+			t.Errorf("%s\n got %s\nwant %s", body, got, want)
+		}
+	}
+}
+
 func TestTheTitleIsTheOneThatABrowserShows(t *testing.T) {
 	for body, want := range map[string]string{
 		"<!-- <title>no</title> --><TITLE lang=en>\n Fish &amp;\t<b>chips </title><title>no</title>": "Fish & <b>chips",
