@@ -15,7 +15,7 @@ A cookie is still dropped if it has a control character, which no request may ca
 
 **Checked independently.** The test fails without the fix. Two million random headers, with control characters, quotes and broken UTF-8, went through the old parser and the new.
 Every cookie that was kept could be marshalled and read back, made one pair in one header line, and went neither to another site nor, if secure, over http.
-The fix as first written dropped a cookie with a stray carriage return beside its name or at the end of its value, which had been kept. That is now trimmed as before.
+The fix as first written dropped a cookie with a stray carriage return beside its name or at the end of its value, which had been kept. That is now trimmed as before. A second independent check, with three million random headers, found that mend right, and added a test for the name.
 The only other change to a cookie that was kept before is that spaces at the start of its value are removed, as section 5.2 says.
 A large cookie that used to be dropped now counts towards its site's 8 KiB, and so can push out older ones.
 

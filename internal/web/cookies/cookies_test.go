@@ -96,6 +96,7 @@ func TestCookiesThatBrowsersKeepAreSentBack(t *testing.T) {
 		"a = b=c ; Path=/":                      "a=b=c",
 		"a=":                                    "a=",
 		"a=b\r; Path=/":                         "a=b",
+		"a\r=b":                                 "a=b",
 		// Their attributes count.
 		"user[id]=7; Path=/other":   "",
 		"user[id]=7; Max-Age=0":     "",
