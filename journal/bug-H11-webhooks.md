@@ -73,5 +73,5 @@ This check found the secret that two changes in a row destroyed. That fix is the
 That fix was checked independently too. Its test fails with it undone. An `identity.json` in the form of ffef108 went through repeated, returning and non-ASCII secrets, and a start that was refused. It lost no secret, and stayed readable by its owner alone. No cluster was run for this check.
 
 ## What stays open
-The refusal breaks the promise that no crawl is refused below `max_running` (`TestADeadReceiverKeepsNoCrawlFromStarting`, expected to fail).
+The refusal breaks the promise that no crawl is refused below `max_running` (`TestADeadReceiverKeepsNoCrawlFromStarting`, expected to fail). Checked independently, that test is refused for its events alone: with one fewer, the crawl is accepted.
 We kept the fix, since dropped events were gone for good, whereas a refusal says what is wrong and its tenant can end it. The queue in the store that would mend both has not been built.

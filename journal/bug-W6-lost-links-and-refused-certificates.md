@@ -74,6 +74,8 @@ and a signature of 8,192 bits makes it longer. The screen now goes by the cipher
 Of 359,000 mutated certificates, none passed the screen nine times while zcrypto saw a root with a costly key. Pages of 4 MB came whole from `openssl s_server` with each cipher of TLS 1.3. The screen still accepts all that it accepted before.
 But the changed test was less strict than the old one. It passed if every DSA key counted as cheap, or every key that Go cannot parse, such as one with a huge exponent. And the only bound on a chain's length was zcrypto's own, which no test held.
 The screen now has that bound too, and `TestCostlyCertificatesNeverReachZcrypto` has those three chains.
+That mend was checked independently in turn. The test fails with each of nine parts of the screen undone, those three among them. Of 249,000 mutated certificates, none passed the screen nine times while zcrypto saw a root with a costly key.
+The bound refuses no site that was fetched: zcrypto itself refuses a chain from 65,534 bytes on, or from 65,529 with two certificates under TLS 1.3, and the screen from 65,537.
 
 **Still open:** costlier keys, larger primes and longer chains are refused on those connections (`TestAnOddCertificateIsAcceptedWithRootsOfAnyCost`, expected to fail), and `crypto/tls` refuses a chain that has an RSA key of over 8,192 bits, which gets no second connection. We tried zcrypto without bounds first, and one certificate then took 13 s of CPU.
 Some bound must stay, or any site could stop a worker. The crawl warns that the site failed.

@@ -19,5 +19,6 @@ That catches a fault more often than before if it hits one round in 1,000 or mor
 Checked independently, with faults planted in `Yield` and 100 runs of each. The old test and the new both failed every time if it did nothing, only called `runtime.Gosched`, or did not wait for its pipe.
 Only the new one caught a fault in every hundredth round. But only the old one caught a fault in a poller's first round, since that made just one round late.
 So the 1,000 rounds are now those of 50 pollers, 20 each, and the test caught all five faults every time. Neither test notices if the last `runtime.Gosched` of `Yield` is taken out.
+That last change was checked independently too. The test caught those five faults, and one in each poller's twentieth round, in 50 runs of 50. Without a fault it passed 1,500 times on two busy cores, and 300 times with the race detector.
 
 **The cost** is none.
