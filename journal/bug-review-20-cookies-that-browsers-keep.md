@@ -7,7 +7,7 @@ The same held for a value with a backslash or a letter such as `ü`, and for a n
 Our test compared the jar with the standard library's, and so could not see it.
 
 **The fix.** The name and the value are cut out as section 5.2 says, and `net/http` reads only the attributes.
-A cookie is still dropped if it has a control character, which no request may carry, or is not UTF-8, which a commit cannot store. No format has changed.
+A cookie is still dropped if it has a control character, which no request may carry. No format has changed.
 
 **Test.** `TestCookiesThatBrowsersKeepAreSentBack` in `web/cookies`. The crawl above now saves the page, and all that it leads to.
 
@@ -19,4 +19,20 @@ The fix as first written dropped a cookie with a stray carriage return beside it
 The only other change to a cookie that was kept before is that spaces at the start of its value are removed, as section 5.2 says.
 A large cookie that used to be dropped now counts towards its site's 8 KiB, and so can push out older ones.
 
-**What stays open.** A cookie that is not UTF-8 is still dropped (`TestACookieInLatin1IsSentBack`, expected to fail). To keep it, the log and the messages between workers must carry bytes, which an older node would refuse. That has not been tried.
+## A later fix: cookies that are not UTF-8
+
+**How it showed.** The first fix still dropped `city=Zürich` if the site wrote it in Latin-1, since the log and the messages between workers keep cookies as protobuf's strings, which must be UTF-8.
+
+**The fix.** A name or a value that is not UTF-8 is stored as a NUL and its base64, and is decoded only for the request's header (`web/cookies/packed.go`).
+No cookie has a NUL of its own, so nothing that is stored already changes its meaning. Name and value are packed apart, so a cookie replaces its namesake whatever their values are.
+
+**Older nodes.** `wire.Format` stays 6, so nodes of ffef108 can share a cluster with these. Such a node would fail every request to the site if it put the NUL into a header.
+So the cookie's expiry is stored negated. The older node takes the cookie for expired: it never sends it, and as holder it drops it. It did no better before.
+Fields of bytes would be plainer, but an older node refuses a message whose string is not UTF-8, and a log with a field that it does not know. Either would have needed a new format.
+
+**Tests.** `TestACookieInLatin1IsSentBack` takes each cookie through a result, a log entry and a lent visit. See also `TestCookiesReplaceTheirNamesakesWhateverTheirBytes` and `TestAnOlderNodeTakesACookieThatItCannotReadForExpired`.
+The case `cookies` of `TestContractOfFetching` now needs a cookie in Latin-1 as well, before and after its holder lets go.
+Once, a million random headers went through one list, which this code and that of ffef108 parsed and changed in random turns. The older code always sent just those of its cookies that are UTF-8.
+
+**The cost.** A packed name or value counts for a third more towards its site's 8 KiB. A cookie of 4,096 bytes, the most that browsers keep, still fits.
+Until an upgrade has ended, an older node can lose such a cookie, and the crawl then goes without it until the site sets it again.

@@ -1378,6 +1378,8 @@ func (x *SiteCookies) GetCookies() []*Cookie {
 	return nil
 }
 
+// A name or a value that is not UTF-8 is stored as a NUL and its base64. The cookie's
+// expiry is then negated, so that an older node takes it for expired and does not send it.
 type Cookie struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -107,12 +108,12 @@ func growingTrap(u user) {
 	j.until("finished")
 }
 
-// The cookie that opens the site is set once, by a redirect, and must outlast the crawl's holder.
+// The cookies that open the site are set once, by a redirect, and must outlast the crawl's holder. One of them is in Latin-1.
 func cookiesAreKept(u user) {
-	const host = "cookies.test"
+	const host, city = "cookies.test", "city=Z\xfcrich"
 	guarded := func(name string, page, refusal http.HandlerFunc) http.HandlerFunc {
 		return func(w http.ResponseWriter, r *http.Request) {
-			if _, err := r.Cookie(name); err != nil {
+			if _, err := r.Cookie(name); err != nil || r.Host == host && !slices.Contains(strings.Split(r.Header.Get("Cookie"), "; "), city) {
 				refusal(w, r)
 			} else {
 				page(w, r)
@@ -120,7 +121,10 @@ func cookiesAreKept(u user) {
 		}
 	}
 	seed := u.web.site(host, routes{
-		"/":     respond(302, "", "Location", "/home", "Set-Cookie", "session=1"),
+		"/": func(w http.ResponseWriter, r *http.Request) {
+			w.Header()["Set-Cookie"] = []string{"session=1", city}
+			redirect("/home")(w, r)
+		},
 		"/home": guarded("session", linksTo("/test /loop "+numbered("/%d", 40)), respond(403, "")),
 		"/test": guarded("test", html(`<img src="//other.test/i">`), respond(302, "", "Location", "/test", "Set-Cookie", "test=1")),
 		"/loop": respond(302, "", "Location", "/loop", "Set-Cookie", "loop=1"),

@@ -15,7 +15,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"golang.org/x/net/publicsuffix"
 
@@ -69,7 +68,7 @@ func parse(now time.Time, url, header string) *wire.Cookie {
 	name, value, isPair := strings.Cut(pair, "=")
 	name, value = strings.Trim(name, " \t\r"), strings.Trim(value, " \t\r")
 	parsed, err := http.ParseSetCookie("name=;" + attributes)
-	if err != nil || !isPair || name == "" || !isText(name) || !isText(value) {
+	if err != nil || !isPair || name == "" || hasControl(name) || hasControl(value) {
 		return nil
 	}
 	host, domain := weburl.Host(url), strings.ToLower(strings.TrimPrefix(parsed.Domain, "."))
@@ -78,7 +77,7 @@ func parse(now time.Time, url, header string) *wire.Cookie {
 	}
 	// Cloning the parts lets go of the response's header, however long that is.
 	c := &wire.Cookie{
-		Name: strings.Clone(name), Value: strings.Clone(value), Path: strings.Clone(parsed.Path),
+		Name: pack(name), Value: pack(value), Path: strings.Clone(parsed.Path),
 		Domain: strings.Clone(cmp.Or(domain, host)), HostOnly: domain == "", Secure: parsed.Secure,
 	}
 	if !strings.HasPrefix(c.Path, "/") {
@@ -94,12 +93,13 @@ func parse(now time.Time, url, header string) *wire.Cookie {
 	if lifetime > 0 { // Otherwise it expired at time zero, which no worker's clock will dispute.
 		c.ExpiresUnix = now.Add(lifetime).Unix()
 	}
+	hideIfPacked(c)
 	return c
 }
 
-// isText reports whether a request can carry s, and a commit can store it.
-func isText(s string) bool {
-	return utf8.ValidString(s) && !strings.ContainsFunc(s, func(r rune) bool { return r < ' ' || r == 0x7f })
+// hasControl reports whether s has a character that no request may carry.
+func hasControl(s string) bool {
+	return strings.ContainsFunc(s, func(r rune) bool { return r < ' ' || r == 0x7f })
 }
 
 func pathOf(url string) string {
@@ -129,7 +129,7 @@ func (l List) With(now time.Time, set List) List {
 			return old.Name == c.Name && old.Domain == c.Domain && old.Path == c.Path
 		}), c)
 	}
-	l = slices.DeleteFunc(l, func(c *wire.Cookie) bool { return c.ExpiresUnix <= now.Unix() })
+	l = slices.DeleteFunc(l, func(c *wire.Cookie) bool { return expired(c, now) })
 	for l.Size() > maxListBytes {
 		l = slices.Delete(l, 0, 1)
 	}
@@ -145,12 +145,12 @@ func (l List) Header(now time.Time, url string) string {
 	wanted := slices.DeleteFunc(slices.Clone(l), func(c *wire.Cookie) bool {
 		rest, under := strings.CutPrefix(path, c.Path)
 		under = under && (rest == "" || rest[0] == '/' || strings.HasSuffix(c.Path, "/"))
-		return !under || !within(host, c.Domain) || c.HostOnly && host != c.Domain || c.Secure && !secure || c.ExpiresUnix <= now.Unix()
+		return !under || !within(host, c.Domain) || c.HostOnly && host != c.Domain || c.Secure && !secure || expired(c, now)
 	})
 	slices.SortStableFunc(wanted, func(a, b *wire.Cookie) int { return len(b.Path) - len(a.Path) })
 	pairs := make([]string, len(wanted))
 	for i, c := range wanted {
-		pairs[i] = c.Name + "=" + c.Value
+		pairs[i] = unpack(c.Name) + "=" + unpack(c.Value)
 	}
 	return strings.Join(pairs, "; ")
 }

@@ -1,6 +1,7 @@
 package cookies
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/cookiejar"
@@ -15,7 +16,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -102,8 +102,8 @@ func TestCookiesThatBrowsersKeepAreSentBack(t *testing.T) {
 		"user[id]=7; Max-Age=0":     "",
 		"user[id]=7; Secure":        "",
 		"user[id]=7; Domain=b.test": "",
-		// These are no cookies, or could be neither sent nor stored.
-		"": "", "a": "", "=b": "", "a; b=c": "", "a=b\tc": "", "a\rb=c": "", "a=\x00": "", "a=\x7f": "", "a=\xfc": "", "\xfc=a": "",
+		// These are no cookies, or could not be sent.
+		"": "", "a": "", "=b": "", "a; b=c": "", "a=b\tc": "", "a\rb=c": "", "a=\x00": "", "a=\x7f": "", "a=\xfc\x00": "", "a=\x00YQ": "",
 	} {
 		var j Jar
 		j.hear(now, "http://a.test/", header)
@@ -116,15 +116,61 @@ func TestCookiesThatBrowsersKeepAreSentBack(t *testing.T) {
 	}
 }
 
-// A commit keeps cookies as protobuf's strings, which must be UTF-8.
-func TestACookieInLatin1IsSentBack(t *testing.T) {
-	const cookie = "city=Z\xfcrich"
-	now := time.Unix(1e9, 0)
-	var j Jar
-	j.hear(now, "http://a.test/", cookie)
-	var breach error
-	if got := j.header(now, "http://a.test/"); got != cookie {
-		breach = fmt.Errorf("it sends %q, want %q", got, cookie)
+// carried returns a message as another node reads it.
+func carried[M proto.Message](t *testing.T, message M) M {
+	t.Helper()
+	read := message.ProtoReflect().New().Interface().(M)
+	encoded, err := proto.Marshal(message)
+	if err = errors.Join(err, proto.Unmarshal(encoded, read)); err != nil {
+		t.Fatal(err)
 	}
-	knownbug.Shows(t, "review 20", breach)
+	return read
+}
+
+// Messages keep cookies as protobuf's strings, which must be UTF-8.
+func TestACookieInLatin1IsSentBack(t *testing.T) {
+	const url = "http://a.test/"
+	now := time.Unix(1e9, 0)
+	cookies := []string{"city=Z\xfcrich", "\xfc=a", "\xfc=", "ü=\xfc", "a=ü\xc3", "a=\xed\xa0\x80", "a=" + strings.Repeat("\xff", 4095)}
+	for c := 0x80; c <= 0xff; c++ {
+		cookies = append(cookies, string([]byte{byte(c), '=', byte(c)}))
+	}
+	for _, cookie := range cookies {
+		var holder, successor Jar
+		result := carried(t, &wire.Result{Cookies: Parse(now, url, slices.Values([]string{cookie + "; Max-Age=60"}))})
+		holder.Add(now, "a.test", result.Cookies)
+		successor.Restore(carried(t, &wire.LogEntry{Cookies: holder.Take(false)}).Cookies)
+		lent := List(carried(t, &wire.Visit{Cookies: successor.For("a.test")}).Cookies)
+		if got := lent.Header(now.Add(59*time.Second), url); got != cookie {
+			t.Errorf("it sends %.40q, want %.40q", got, cookie)
+		}
+		if got := lent.Header(now.Add(time.Minute), url); got != "" {
+			t.Errorf("it sends %.40q after that has expired", got)
+		}
+	}
+}
+
+func TestCookiesReplaceTheirNamesakesWhateverTheirBytes(t *testing.T) {
+	var j Jar
+	now := time.Unix(1e9, 0)
+	for _, step := range [][2]string{
+		{"ü=1", "ü=1"}, {"ü=\xfc", "ü=\xfc"}, {"\xfc=2", "ü=\xfc; \xfc=2"}, {"ü=3", "\xfc=2; ü=3"},
+		{"\xfc=\xfd", "ü=3; \xfc=\xfd"}, {"ü=\xfc; Max-Age=0", "\xfc=\xfd"}, {"\xfc=; Max-Age=0", ""},
+	} {
+		j.hear(now, "http://a.test/", step[0])
+		if got := j.header(now, "http://a.test/"); got != step[1] {
+			t.Errorf("after %q it sends %q, want %q", step[0], got, step[1])
+		}
+	}
+}
+
+// Older nodes of format 6 send a name and a value as they are stored, unless the expiry has passed. They would fail the request for the mark.
+func TestAnOlderNodeTakesACookieThatItCannotReadForExpired(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	for header, readable := range map[string]bool{"a=\xfc": false, "\xfc=a": false, "ü=ü": true} {
+		c := parse(now, "http://a.test/", header)
+		if sent := c.ExpiresUnix > 0; sent != readable || readable && c.Name+"="+c.Value != header {
+			t.Errorf("%q is stored as %v", header, c)
+		}
+	}
 }

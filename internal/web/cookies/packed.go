@@ -1,0 +1,45 @@
+package cookies
+
+// A cookie is bytes, but a wire.Cookie has strings, which must be UTF-8. This file fits
+// the one into the other, in a way that older nodes of the same wire.Format cannot get wrong.
+
+import (
+	"encoding/base64"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// packedMark begins a name or a value that is in base64. No cookie has a control character of its own.
+const packedMark = "\x00"
+
+// pack returns a copy of a name or a value that is UTF-8. Only equal texts have equal copies.
+func pack(text string) string {
+	if utf8.ValidString(text) {
+		return strings.Clone(text)
+	}
+	return packedMark + base64.RawStdEncoding.EncodeToString([]byte(text))
+}
+
+func unpack(text string) string {
+	encoded, packed := strings.CutPrefix(text, packedMark)
+	if !packed {
+		return text
+	}
+	decoded, _ := base64.RawStdEncoding.DecodeString(encoded) // Only pack writes these.
+	return string(decoded)
+}
+
+// hideIfPacked negates the expiry of a cookie that an older node could not unpack.
+// Such a node takes it for expired, and so goes without it, as it always has.
+func hideIfPacked(c *wire.Cookie) {
+	if strings.HasPrefix(c.Name, packedMark) || strings.HasPrefix(c.Value, packedMark) {
+		c.ExpiresUnix = -c.ExpiresUnix
+	}
+}
+
+func expired(c *wire.Cookie, now time.Time) bool {
+	return max(c.ExpiresUnix, -c.ExpiresUnix) <= now.Unix()
+}
