@@ -8,7 +8,7 @@
 
 **The cause.** The rule for any name saw only the names that had no rule of their own, and kept one value for an element. Several of the known names also shared one place, in which the first won.
 
-**The fix.** The rule now sees every `data-` attribute, and keeps up to eight for an element. `data-original` and its like have a second place, which only a value that looks like a URL can take.
+**The first fix.** The rule saw every `data-` attribute, and kept up to eight for an element. `data-original` and its like got a second place, which only a value that looked like a URL could take.
 
 **Test.** `TestEveryDataAttributeWithThePathOfAnImageIsAnEmbed` in `web/links`. A crawl of a page with the first and the third case saved one of its three images, and now saves all.
 
@@ -22,4 +22,18 @@ Those mends were checked independently in turn: the tests fail with each undone,
   was still fetched as one URL, as in ffef108. Both are mended: a value with a width or a density is no image's path, whatever its name (`TestASetOfImagesIsToldFromOneByItsValue`). Nobody else has checked that.
 - It lost two images that were found before: `data-src` behind eight other images, and a URL whose slashes are character references, before a flag.
 
-**What stays open.** A ninth such attribute of one element is not followed (`TestAnyNumberOfDataAttributesOfOneElementAreEmbeds`, expected to fail). The bound keeps a tag's state at a fixed size, and no fix without it has been tried.
+## A later fix: any number of them
+
+**How it showed.** A ninth such attribute of one element was not followed. For the same reason, that a tag had a fixed number of places, these were lost too unless they were the path of an image:
+a third URL under `data-original` and its like, a second under `data-bg` and its like, and `data-lazy-srcset` beside `data-srcset`.
+
+**The fix.** A tag keeps none of its data attributes, only where the first that may be followed begins. Once the tag is known to be whole, it is read again from there, and `lazySyntax` judges each attribute by itself.
+That takes no memory, and no byte is read more than twice in a scan.
+
+**Tests.** `TestAnyNumberOfDataAttributesOfOneElementAreEmbeds` has up to 524,288 images on one element, and bounds what is allocated. `TestEveryDataAttributeWithThePathOfAnImageIsAnEmbed` has the other cases.
+Three of its cases had stated the bound, the order that it caused, and that a second srcset is ignored, and now state the opposite.
+Once, a million random documents went through the old scanner and the new. No URL was lost.
+
+**The cost.** One element of 16 MiB with 1.2 million images took 0.3 s and 4 MiB, and one of 1 MiB took 20 ms. A page of Python's manual took 55 µs, against 54 (medians of five runs, which ranged from 52 to 69).
+An attribute that a tag repeats is followed each time, although a browser sees only the first.
+An element whose only attribute of interest is a `data-srcset` that holds no URL no longer counts as something to see, when we judge whether a page needs a browser.

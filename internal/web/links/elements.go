@@ -10,31 +10,21 @@ import (
 	"github.com/harborlight/fairshare/internal/web/robots"
 )
 
-// maxImages is how many of one element's data attributes are followed because they hold an image's path.
-const maxImages = 8
-
 // A tag is those attributes of a start tag that can lead to a URL.
 type tag struct {
 	href, xlinkHref, src, srcset, poster, data, background, style span
 	rel, kind, name, property, httpEquiv, content, charset, url   span
 
-	// Scripts that load images lazily move these into src, srcset and the style.
-	lazySrc, lazyOriginal, lazySrcset, lazyBackground span
-	lazySecond                                        span // a further URL under one of lazyOriginal's names
-
-	images     [maxImages]span // the data attributes, of any name, that hold an image's path
-	imageCount int
+	// Where its first attribute begins that lazySyntax may follow, or zero. There can be a million, so they are read again and not kept.
+	firstLazy int
 
 	interesting bool // it has any of them
 	selfClosing bool
+	isMedia     bool // it shows a picture, a film, a sound or a frame
 }
 
 // set records an attribute. Of two with one name, the first counts.
-func (t *tag) set(name []byte, value span, text []byte) {
-	if hasPrefixFold(name, "data-") && t.imageCount < maxImages && isOneImage(name, value.in(text)) {
-		t.images[t.imageCount], t.interesting = value, true
-		t.imageCount++
-	}
+func (t *tag) set(name []byte, value span) {
 	var buffer nameBuffer
 	var field *span
 	switch string(buffer.lower(name)) {
@@ -46,17 +36,6 @@ func (t *tag) set(name []byte, value span, text []byte) {
 		field = &t.src
 	case "srcset", "imagesrcset":
 		field = &t.srcset
-	case "data-src":
-		field = &t.lazySrc
-	case "data-original", "data-lazy-src", "data-lazy", "data-poster":
-		field = &t.lazyOriginal
-		if field.present() && looksLikeURL(value.in(text)) { // A flag, such as data-lazy=true, must not hide the URL.
-			field = &t.lazySecond
-		}
-	case "data-srcset", "data-lazy-srcset":
-		field = &t.lazySrcset
-	case "data-bg", "data-background", "data-background-image":
-		field = &t.lazyBackground
 	case "name":
 		field = &t.name
 	case "property":
@@ -97,9 +76,8 @@ func (t *tag) anyHref() span {
 	return t.xlinkHref
 }
 
-// element notes the refs of one start tag. This is the list of what a crawl follows.
+// element notes the refs of one start tag. This and lazySyntax are the list of what a crawl follows.
 func (s *htmlScanner) element(name []byte, t *tag) {
-	noted := [5]span{t.lazyBackground} // the data attributes that are followed for their names
 	switch string(name) {
 	case "a", "area":
 		s.add(t.anyHref(), linkURL)
@@ -108,13 +86,7 @@ func (s *htmlScanner) element(name []byte, t *tag) {
 		s.add(t.src, embedURL)
 		s.add(t.srcset, sourceSet)
 		s.add(t.poster, embedURL)
-		noted = [...]span{t.lazyBackground, t.lazySrc, t.lazyOriginal, t.lazySecond, t.lazySrcset}
-		s.add(t.lazySrc, likelyEmbedURL)
-		s.add(t.lazyOriginal, likelyEmbedURL)
-		s.add(t.lazySecond, likelyEmbedURL)
-		if looksLikeURL(t.lazySrcset.in(s.text)) {
-			s.add(t.lazySrcset, sourceSet)
-		}
+		t.isMedia = true
 		if bytes.HasSuffix(name, []byte("frame")) { // what it shows may have scripts
 			s.scripts += outline(name)
 		}
@@ -147,23 +119,30 @@ func (s *htmlScanner) element(name []byte, t *tag) {
 		}
 	case "meta":
 		s.meta(t)
-	default:
-		if isImagePath(t.lazySrc.in(s.text)) { // however many others come before it
-			noted[1] = t.lazySrc
-			s.add(t.lazySrc, likelyEmbedURL)
-		}
 	}
 	s.add(t.style, styleAttribute)
-	for _, image := range t.images[:t.imageCount] {
-		if !slices.Contains(noted[:], image) {
-			s.add(image, likelyEmbedURL)
+}
+
+// lazySyntax says whether and how an attribute is followed as one that scripts move into src, srcset
+// or the style, to load an image lazily. Whatever it follows on any element, it follows on media too.
+func lazySyntax(name, value []byte, ofMedia bool) (_ syntax, followed bool) {
+	var buffer nameBuffer
+	switch string(buffer.lower(name)) {
+	case "data-src", "data-original", "data-lazy-src", "data-lazy", "data-poster":
+		if ofMedia {
+			return likelyEmbedURL, true
 		}
+	case "data-srcset", "data-lazy-srcset":
+		if ofMedia && looksLikeURL(value) {
+			return sourceSet, true
+		}
+	case "data-bg", "data-background", "data-background-image":
+		if hasPrefixFold(value, "url(") {
+			return styleAttribute, true
+		}
+		return likelyEmbedURL, true
 	}
-	if hasPrefixFold(t.lazyBackground.in(s.text), "url(") {
-		s.add(t.lazyBackground, styleAttribute)
-	} else {
-		s.add(t.lazyBackground, likelyEmbedURL)
-	}
+	return likelyEmbedURL, hasPrefixFold(name, "data-") && isOneImage(name, value)
 }
 
 // script notes the text of a script element, unless that is only data.

@@ -191,6 +191,9 @@ func (s *htmlScanner) startTag(at int) int {
 	if t.interesting {
 		s.element(name, &t)
 	}
+	if t.firstLazy > 0 {
+		s.lazyAttributes(&t)
+	}
 	if t.selfClosing && s.foreign > 0 {
 		return end
 	}
@@ -273,26 +276,52 @@ func (s *htmlScanner) attributes(at int, t *tag) (end int, closed bool) {
 			continue
 		}
 		start := at
-		for at++; at < len(text) && stops[text[at]]&stopsAttributeName == 0; {
-			at++
-		}
-		name := text[start:at]
-		value := span{int32(at), int32(at)}
-		if at = s.skipSpace(at); at < len(text) && text[at] == '=' {
-			value, at = s.value(s.skipSpace(at + 1))
-		}
+		name, value, next := s.attribute(at)
+		at = next
 		if equalFold(name, "class") || equalFold(name, "id") {
 			if len(s.named) < maxRefs {
 				s.named = append(s.named, value)
 			}
 			continue
 		}
-		t.set(name, value, text)
-		if hasPrefixFold(name, "data-") {
-			s.dataAttribute(name)
+		if !hasPrefixFold(name, "data-") {
+			t.set(name, value)
+			continue
+		}
+		s.dataAttribute(name)
+		if _, followed := lazySyntax(name, value.in(text), true); followed && t.firstLazy == 0 {
+			t.firstLazy, t.interesting = start, true
 		}
 	}
 	return len(text), false
+}
+
+// lazyAttributes notes the refs in the data attributes of a start tag, which must be closed.
+func (s *htmlScanner) lazyAttributes(t *tag) {
+	for at := t.firstLazy; s.text[at] != '>'; {
+		if s.text[at] == '/' || isSpace(s.text[at]) {
+			at++
+			continue
+		}
+		name, value, next := s.attribute(at)
+		if syntax, followed := lazySyntax(name, value.in(s.text), t.isMedia); followed {
+			s.add(value, syntax)
+		}
+		at = next
+	}
+}
+
+// attribute reads the attribute whose name begins at start.
+func (s *htmlScanner) attribute(start int) (name []byte, value span, next int) {
+	text, at := s.text, start+1
+	for at < len(text) && stops[text[at]]&stopsAttributeName == 0 {
+		at++
+	}
+	name, value = text[start:at], span{int32(at), int32(at)}
+	if at = s.skipSpace(at); at < len(text) && text[at] == '=' {
+		value, at = s.value(s.skipSpace(at + 1))
+	}
+	return name, value, at
 }
 
 func (s *htmlScanner) skipSpace(at int) int {

@@ -52,10 +52,14 @@ func tokenize(s *htmlScanner, page []byte) {
 		case html.StartTagToken, html.SelfClosingTagToken:
 			var t tag
 			for _, attribute := range token.Attr {
-				value := keep(attribute.Val)
-				t.set([]byte(attribute.Key), value, s.text)
+				t.set([]byte(attribute.Key), keep(attribute.Val))
 			}
 			s.element([]byte(token.Data), &t)
+			for _, attribute := range token.Attr {
+				if syntax, followed := lazySyntax([]byte(attribute.Key), []byte(attribute.Val), t.isMedia); followed {
+					s.add(keep(attribute.Val), syntax)
+				}
+			}
 			closed := token.Type == html.SelfClosingTagToken
 			isFallback := slices.Contains([]string{"noscript", "noframes", "noembed"}, token.Data)
 			if isFallback && s.inFallback || s.foreign > 0 && (closed || !slices.Contains([]string{"script", "style", "plaintext"}, token.Data)) {

@@ -89,14 +89,19 @@ func TestEveryDataAttributeWithThePathOfAnImageIsAnEmbed(t *testing.T) {
 		`<img data-lazy=true data-original=a.jpg><img data-original=b.jpg data-lazy=true>`:            "E:a.jpg E:b.jpg",
 		`<video data-poster=./a.jpg data-lazy-src=./b.jpg><p data-bg=dark data-background=./c.jpg>`:   "E:a.jpg E:b.jpg E:c.jpg",
 		// Nothing pushes out an attribute that is followed for its name.
-		`<img data-original="b&#x2f;12" data-lazy=true>`:                   "E:b/12",
-		"<p" + strings.Repeat(" data-a=./a.jpg", 8) + " data-src=./b.jpg>": "E:b.jpg" + strings.Repeat(" E:a.jpg", 8),
+		`<img data-original="b&#x2f;12" data-lazy=true>`:                              "E:b/12",
+		"<p" + strings.Repeat(" data-a=./a.jpg", 8) + " data-src=./b.jpg>":            strings.Repeat("E:a.jpg ", 8) + "E:b.jpg",
+		`<img data-original=a data-lazy-src=b.jpg data-lazy=c.jpg data-poster=d.jpg>`: "E:b.jpg E:c.jpg E:d.jpg",
+		`<img data-srcset="a.jpg 1x" data-lazy-srcset="b.jpg 1x, c.jpg 2x">`:          "E:a.jpg E:b.jpg E:c.jpg",
+		`<p data-bg=dark data-background=a.jpg data-background-image="url(b)">`:       "E:a.jpg E:b",
+		// The tag is read to its end, and no further.
+		`<p data-a=">"/data-b = './a.jpg'id=b data-c=./b.jpg />data-d=./no.jpg <p data-e=./no.jpg `: "E:a.jpg E:b.jpg",
 		// These only begin like the path of an image.
 		`<div data-srcset="./a.jpg?w=4 4w, ./a.jpg?w=8 8w" data-original="url(./a.jpg?v=1)">`: "",
-		`<img data-srcset="./a.jpg?w=4 4w" data-lazy-srcset="./a.jpg?w=4 4w">`:                "E:a.jpg?w=4",
-		// Each is reported once, and only so many of one element.
+		`<img data-srcset="./a.jpg?w=4 4w" data-lazy-srcset="./b.jpg?w=4 4w">`:                "E:a.jpg?w=4 E:b.jpg?w=4",
+		// Each is reported once.
 		`<img data-src=./a.jpg data-original=./b.jpg data-srcset=./c.jpg data-bg=./d.jpg>`: "E:a.jpg E:b.jpg E:c.jpg E:d.jpg",
-		"<p" + strings.Repeat(" data-a=./a.jpg", 100) + ">":                                strings.Repeat(" E:a.jpg", 8)[1:],
+		"<p" + strings.Repeat(" data-a=./a.jpg", 100) + ">":                                strings.Repeat(" E:a.jpg", 100)[1:],
 		`<div data-original=no.jpg data-lazy=/no.html title=./no.jpg></p data-a=./no.jpg>`: "",
 	} {
 		if got := find("text/html", body); got != want {
@@ -348,7 +353,7 @@ func TestHostileDocumentsTakeLinearTime(t *testing.T) {
 		{"<style>", "url("}, {"<style>", "'\n"}, {"<a href='", "&a"}, {"<a href='", "&#"}, {"<a href='", "a/../"}, {"<img srcset='", "a (,"},
 		{"<a href='//", "@"}, {"<base href='/" + strings.Repeat("a", 1<<20) + "/'>", "<a href=..>"},
 		{"<script>import", "@"}, {"<script>import", "`${"}, {"<script>import", "=/["}, {"", "<script>import'</script>"},
-		{"<img data-lazy=/" + strings.Repeat("a", 8<<20), " data-lazy"},
+		{"<img data-lazy=/" + strings.Repeat("a", 8<<20), " data-lazy"}, {"<p", " data-a=/a.png"}, {"", "<p data-bg "},
 		{"<rss>", "<link>"}, {"<rss>", "<loc><![CDATA["}, {"#EXTM3U\n", "#EXT-X-\n"},
 	} {
 		body := []byte(c[0] + strings.Repeat(c[1], 1<<20/len(c[1])) + "'>")

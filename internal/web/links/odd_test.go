@@ -1,9 +1,11 @@
 package links
 
 import (
+	"bytes"
 	"fmt"
 	"net/url"
 	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -107,14 +109,23 @@ func TestNoDocumentSwellsWhileItIsSearched(t *testing.T) {
 }
 
 func TestAnyNumberOfDataAttributesOfOneElementAreEmbeds(t *testing.T) {
-	const images = 9
-	body := "<p"
-	for n := range images {
-		body += fmt.Sprintf(" data-size%d=./%d.jpg", n, n)
+	for _, images := range []int{9, maxRefs, MaxBytes / 32} {
+		body := []byte("<p")
+		for n := range images {
+			body = fmt.Appendf(body, " data-size%d=./%d.jpg", n, n)
+		}
+		doc, found := Document{URL: dir, ContentType: "text/html", Body: append(body, '>')}, 0
+		var want []byte
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		new(Finder).Find(doc, func(url []byte, hop crawl.Hop) {
+			want = append(strconv.AppendInt(append(want[:0], dir...), int64(found), 10), ".jpg"...)
+			if hop == crawl.HopEmbed && bytes.Equal(url, want) {
+				found++
+			}
+		})
+		if runtime.ReadMemStats(&after); found != images || after.TotalAlloc-before.TotalAlloc > MaxBytes/2 {
+			t.Errorf("it finds %d images of %d, and allocates %d KiB", found, images, (after.TotalAlloc-before.TotalAlloc)>>10)
+		}
 	}
-	var breach error
-	if got := strings.Count(find("text/html", body+">"), "E:"); got != images {
-		breach = fmt.Errorf("it finds %d images of %d", got, images)
-	}
-	knownbug.Shows(t, "review 21", breach)
 }
