@@ -36,3 +36,10 @@ Once, a million random headers went through one list, which this code and that o
 
 **The cost.** A packed name or value counts for a third more towards its site's 8 KiB. A cookie of 4,096 bytes, the most that browsers keep, still fits.
 Until an upgrade has ended, an older node can lose such a cookie, and the crawl then goes without it until the site sets it again.
+Cookies that used to be dropped now take room, so two of 3,100 bytes that are not UTF-8 push out all that their site set before.
+
+**Checked independently.** The three tests and the case `cookies` fail without the fix, and the changed cases are as strict as before. A million random headers, with NULs, line ends, forged marks and all kinds of expiry, went through a list and a plain model of one, which always agreed.
+No header that this code or that of ffef108 made from such a list had a control character, and 50,000 large cookies kept within both bounds.
+Three clusters of real processes each crawled 40 hosts of one site. A second worker borrowed visits, and took the crawl over when its holder was killed. With two new workers, cookies in Latin-1 went both ways and outlived the holder.
+With a worker of ffef108 as holder or as borrower, no URL failed, and every request had the cookie that is UTF-8.
+No test failed if a packed cookie kept its room after it had expired. One does now.

@@ -147,6 +147,9 @@ func TestACookieInLatin1IsSentBack(t *testing.T) {
 		if got := lent.Header(now.Add(time.Minute), url); got != "" {
 			t.Errorf("it sends %.40q after that has expired", got)
 		}
+		if left := lent.With(now.Add(time.Minute), lent); len(left) > 0 {
+			t.Errorf("%.40q takes room after it has expired", cookie)
+		}
 	}
 }
 
