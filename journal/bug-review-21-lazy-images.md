@@ -19,7 +19,7 @@ Those mends were checked independently in turn: the tests fail with each undone,
 - It read the first value of `data-lazy` and its like again for each later one. One element with a long value and many repeats took 1.9 s at 256 KiB and 21 s at 1 MiB, where it had taken 8 ms, and a page may have 16 MiB. Now each value is judged only when it is met. `TestHostileDocumentsTakeLinearTime` has the case.
 - It fetched `data-srcset="/a.jpg?w=400 400w, /a.jpg?w=800 800w"` on a `div` as one URL, and likewise `data-original="url(/a.jpg?v=1)"`, since the query hid the rest. Neither counts as the path of an image now.
   The second check found that this lost a single image with white space after it, if its attribute's name ended in `srcset`. And a set under another name, such as `data-bgset="/a.jpg?v=1 180w, /b.jpg?v=1 360w"`,
-  was still fetched as one URL, as in ffef108. Both are mended: a value with a width or a density is no image's path, whatever its name (`TestASetOfImagesIsToldFromOneByItsValue`). Nobody else has checked that.
+  was still fetched as one URL, as in ffef108. Both are mended: a value with a width or a density is no image's path, whatever its name (`TestASetOfImagesIsToldFromOneByItsValue`). The third check is below.
 - It lost two images that were found before: `data-src` behind eight other images, and a URL whose slashes are character references, before a flag.
 
 ## A later fix: any number of them
@@ -37,3 +37,13 @@ Once, a million random documents went through the old scanner and the new. No UR
 **The cost.** One element of 16 MiB with 1.2 million images took 0.3 s and 4 MiB, and one of 1 MiB took 20 ms. A page of Python's manual took 55 µs, against 54 (medians of five runs, which ranged from 52 to 69).
 An attribute that a tag repeats is followed each time, although a browser sees only the first.
 An element whose only attribute of interest is a `data-srcset` that holds no URL no longer counts as something to see, when we judge whether a page needs a browser.
+
+**Checked independently.** The tests fail without this fix, and without the rule on widths and densities. 600,000 random elements went through this scanner, the one before it and that of ffef108.
+The second reading lost no URL, and 18 hostile documents took linear time, at most 0.8 s for 15 MiB. The three changed cases and the changed comparison with the tokenizer are as strict as before.
+On two million random pieces of markup, the scanner and the tokenizer disagreed only where the name of a data attribute occurred twice. The check found these faults, whose mends nobody else has checked:
+- The rule on widths lost a single image whose path began like one (`400w,300h/a.jpg`), or had one after a non-breaking space. Now only a word after ASCII white space counts.
+- A colour or a gradient under `data-bg` and its like, such as `rgba(0,0,0,.5)`, was fetched as a URL, and an image behind the gradient was lost. That was so in ffef108 for an element's first such attribute, and had now spread to the others.
+  A value that begins with `rgb(`, `rgba(`, `hsl(`, `hsla(`, `linear-gradient(` or `radial-gradient(` and ends in a parenthesis is now read as CSS (`TestALazyBackgroundThatIsCSSIsNoURL`).
+- No test failed if the second reading did not skip a slash between attributes, or if `data-srcset=auto` was followed. Both have a case now.
+
+The rule on widths has a price. `data-a="/a.jpg?text=Zoom 2x"`, with a bare space, cannot be told from a set of one image, and is no longer followed.

@@ -137,7 +137,7 @@ func lazySyntax(name, value []byte, ofMedia bool) (_ syntax, followed bool) {
 			return sourceSet, true
 		}
 	case "data-bg", "data-background", "data-background-image":
-		if hasPrefixFold(value, "url(") {
+		if isCSSBackground(value) {
 			return styleAttribute, true
 		}
 		return likelyEmbedURL, true
@@ -222,15 +222,24 @@ func isOneImage(name, value []byte) bool {
 	return !equalFold(name[max(len(name)-len("srcset"), 0):], "srcset") || !bytes.ContainsAny(bytes.TrimSpace(value), " \t\n")
 }
 
-// hasDescriptor reports whether a word of value is a width or a density, such as 400w or 1.5x, as in a srcset.
+// hasDescriptor reports whether a word of value, other than the first, is a width or a density, such as 400w or 1.5x, as in a srcset.
 func hasDescriptor(value []byte) bool {
-	for word := range bytes.FieldsSeq(value) {
+	first := true
+	for word := range bytes.FieldsFuncSeq(value, func(r rune) bool { return r <= ' ' }) {
 		word, _, _ = bytes.Cut(word, []byte(","))
-		if unit := bytes.TrimLeft(word, "0123456789."); len(unit) < len(word) && hasWord(unit, "w", "x") {
+		if unit := bytes.TrimLeft(word, "0123456789."); !first && len(unit) < len(word) && hasWord(unit, "w", "x") {
 			return true
 		}
+		first = false
 	}
 	return false
+}
+
+// isCSSBackground tells a background that is written in CSS from a bare URL.
+func isCSSBackground(value []byte) bool {
+	function, _, _ := bytes.Cut(value, []byte("("))
+	return hasPrefixFold(value, "url(") ||
+		bytes.HasSuffix(value, []byte(")")) && hasWord(function, "rgb", "rgba", "hsl", "hsla", "linear-gradient", "radial-gradient")
 }
 
 func (s *htmlScanner) add(at span, syntax syntax) {

@@ -96,6 +96,8 @@ func TestEveryDataAttributeWithThePathOfAnImageIsAnEmbed(t *testing.T) {
 		`<p data-bg=dark data-background=a.jpg data-background-image="url(b)">`:       "E:a.jpg E:b",
 		// The tag is read to its end, and no further.
 		`<p data-a=">"/data-b = './a.jpg'id=b data-c=./b.jpg />data-d=./no.jpg <p data-e=./no.jpg `: "E:a.jpg E:b.jpg",
+		`<p data-a='./a.jpg'/data-b='./b.jpg'/data-c=./c.jpg /=">" data-d=./no.jpg>`:                "E:a.jpg E:b.jpg E:c.jpg",
+		`<img data-srcset=auto data-lazy-srcset="{{a.jpg}} 1x">`:                                    "",
 		// These only begin like the path of an image.
 		`<div data-srcset="./a.jpg?w=4 4w, ./a.jpg?w=8 8w" data-original="url(./a.jpg?v=1)">`: "",
 		`<img data-srcset="./a.jpg?w=4 4w" data-lazy-srcset="./b.jpg?w=4 4w">`:                "E:a.jpg?w=4 E:b.jpg?w=4",
@@ -114,9 +116,23 @@ func TestASetOfImagesIsToldFromOneByItsValue(t *testing.T) {
 	for body, want := range map[string]string{
 		"<p data-big-srcset='./a.jpg\n' data-srcset='./b.jpg?v=1 '>":           "E:a.jpg E:b.jpg?v=1",
 		`<p data-a="./a.jpg?text=2 x" data-b="./b.jpg?text=a 4x4">`:            "E:a.jpg?text=2%20x E:b.jpg?text=a%204x4",
+		"<p data-a='400w,300h/a.jpg' data-b='./b\u00a02x,1.jpg'>":              "E:400w,300h/a.jpg E:b%C2%A02x,1.jpg",
 		`<p data-bgset="./a.jpg?v=1 180w 120h, ./b.jpg?v=1 360w 240h">`:        "",
 		"<p data-a='./a.jpg?v=1, ./b.jpg?v=1 1.5x' data-b='./a.jpg\n2x'>":      "",
 		`<a data-src="./a.jpg?v=1 1x,./b.jpg" data-srcset="./a.jpg?v, b.jpg">`: "",
+	} {
+		if got := find("text/html", body); got != want {
+			t.Errorf("%s\n got %s\nwant %s", body, got, want)
+		}
+	}
+}
+
+func TestALazyBackgroundThatIsCSSIsNoURL(t *testing.T) {
+	for body, want := range map[string]string{
+		`<p data-bg=./a.jpg data-background="rgba(0,0,0,.5)">`:                                "E:a.jpg",
+		`<p data-bg="RGB(0 0 0 / 50%)" data-background="hsla(0,0%,0%,.5)">`:                   "",
+		`<p data-bg="linear-gradient(rgba(0,0,0,.5), red), url(a.jpg)">`:                      "E:a.jpg",
+		`<p data-bg="a(1).jpg" data-background="rgb.jpg" data-background-image="rgb(1).jpg">`: "E:a(1).jpg E:rgb.jpg E:rgb(1).jpg",
 	} {
 		if got := find("text/html", body); got != want {
 			t.Errorf("%s\n got %s\nwant %s", body, got, want)
