@@ -172,7 +172,7 @@ Those were known at f72ae09. The rest were found while they were mended, and are
 | review 30 | [A crawl went on beyond `max_bytes` if many of its URLs failed](bug-review-30-failures-and-max-bytes.md) |
 | review 31 | [A route that a seed named was not always rendered](bug-review-31-routes-of-seeds.md) |
 | review 32 | [A seed that is added to a crawl loses its route](bug-review-32-routes-of-added-seeds.md) (open) |
-| review 33 | [One failing page can stop the renders of a crawl with many seeds](bug-review-33-a-failed-call-keeps-its-room.md) (open) |
+| review 33 | [One failing page can stop the renders of a crawl with many seeds](bug-review-33-a-failed-call-keeps-its-room.md) (partly open) |
 | store 1 | [A revisit could name an original that was already lost](bug-store-1-revisits-of-lost-originals.md) |
 | store 2 | [A backup could miss a file that the store had not witnessed](bug-store-2-files-that-appeared-too-late.md) |
 | store 3 | [Two ways in which an export never came](bug-store-3-exports-that-never-came.md) |

@@ -17,4 +17,4 @@ The tenant reaches its quarter sooner, and then fewer of its pages may await a r
 But if the calls for the page that had most kept failing, it kept its turn, and all the others were given up with it: 88 URLs were saved of 792. Such a page now holds up no other (`TestAPageWhoseCallsKeepFailingDoesNotKeepItsTurn`).
 So each failed call can let one more page remember its URLs, up to the 16 that are open. They still count in the pool.
 Checked independently: the test fails without that change, and in 150 random crawls with up to seven pages whose calls always failed, none hung, no other page lost a URL, and the pool counted all that was remembered.
-That check found an older case, which is open as [review 33](bug-review-33-a-failed-call-keeps-its-room.md).
+That check found an older case, which is [review 33](bug-review-33-a-failed-call-keeps-its-room.md).

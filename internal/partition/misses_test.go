@@ -1,14 +1,11 @@
 package partition
 
 import (
-	"cmp"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -125,47 +122,4 @@ func TestAPageWhoseCallsKeepFailingDoesNotKeepItsTurn(t *testing.T) {
 		t.Errorf("it saved %d URLs, and has ended: %v", saved, b.ending != nil)
 	}
 	b.wantWarningCounts(map[crawl.WarningCode]int64{crawl.WarnNotRendered: 1})
-}
-
-// Each call carries the crawl's terms. If those are large, only one fits, and a call that has failed keeps its room.
-func TestAPageWhoseCallsKeepFailingHoldsUpNoOtherInACrawlOfManySeeds(t *testing.T) {
-	const others = 23
-	renderedBeside := func(longSeeds int) (rendered int) {
-		b := newScriptedBench(t, others, func(spec *crawl.Spec) {
-			spec.Render = crawl.RenderAll
-			spec.Seeds = append(spec.Seeds, numbered("http://pad.example/%d?"+strings.Repeat("x", 2000), longSeeds)...)
-		})
-		site, failing := b.site, ""
-		b.site = func(task *wire.Task) *wire.Result {
-			if strings.Contains(task.Url, "pad.example") {
-				return &wire.Result{Status: 404}
-			}
-			result := site(task)
-			result.Scripts = digest(task.Url)
-			return result
-		}
-		b.renderer = func(job *wire.RenderJob) *wire.RenderReply {
-			if failing = cmp.Or(failing, job.Page.Url); job.Page.Url == failing {
-				return nil
-			}
-			rendered++
-			job.Page.Rounds++
-			return &wire.RenderReply{Page: job.Page}
-		}
-		for steps := 0; b.ending == nil && steps < 20_000; steps++ {
-			b.stepMissing()
-		}
-		if b.ending == nil {
-			t.Fatalf("with %d long seeds the crawl has not ended", longSeeds)
-		}
-		return rendered
-	}
-	if rendered := renderedBeside(200); rendered != others {
-		t.Fatalf("with room for two calls, %d of the %d other pages were rendered", rendered, others)
-	}
-	var breach error
-	if rendered := renderedBeside(300); rendered != others {
-		breach = fmt.Errorf("%d of the %d other pages were rendered", rendered, others)
-	}
-	knownbug.Shows(t, "review 33", breach)
 }

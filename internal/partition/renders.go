@@ -82,7 +82,9 @@ type openPage struct {
 	running bool
 
 	deferred bool // its latest reply was not taken for want of memory, so that round is made again
-	failing  bool // its latest call failed. That may go on for ever, so it keeps no other page from its turn
+
+	failedAt time.Time // zero unless its latest call failed. See failedcalls.go
+	pausing  bool      // job is that call's, and has not been sent again
 }
 
 // A Render is a call to make.
@@ -171,7 +173,7 @@ func (r *renders) mayRemember(o *openPage) bool {
 	sum, most := 0, 0
 	for _, other := range r.open {
 		bytes := missedBytes(other.RenderPage)
-		if sum += bytes; !other.failing {
+		if sum += bytes; !other.failing() {
 			most = max(most, bytes)
 		}
 	}
@@ -180,7 +182,7 @@ func (r *renders) mayRemember(o *openPage) bool {
 
 // hasTurn lets deferred pages go one at a time, or all but one would be deferred again.
 func (r *renders) hasTurn(o *openPage) bool {
-	repeating := func(other *openPage) bool { return other.deferred && other.job != nil && !other.failing }
+	repeating := func(other *openPage) bool { return other.deferred && other.job != nil && !other.failing() }
 	return r.mayRemember(o) && !(r.crowded && o.deferred && slices.ContainsFunc(r.open, repeating))
 }
 
@@ -307,16 +309,18 @@ func (p *Partition) reviewRenders(now time.Time) (calls []Render) {
 		r.stalled = time.Time{} // No call is unanswered, and the next may not be due for a long time.
 	}
 	r.absent = !r.stalled.IsZero() && now.Sub(r.stalled) > renderAbsence
-	if !expected || p.waitedForRenderer(now) {
+	if !expected || p.waitedForRenderer(now) && (len(live) == 0 || r.onlyFailing()) {
 		p.abandonRenders()
 	}
 	if len(live) == 0 || !p.stopBy.IsZero() {
 		return nil
 	}
+	r.passRoom(now)
+	r.passPlace(now)
 	p.openPages(now)
-	for _, o := range r.open {
+	for _, o := range r.inTurn() {
 		if !o.running && (o.job != nil || r.hasRoomForJob() && r.hasTurn(o)) && p.prepareJob(now, o) {
-			o.running, o.job.ArchiveBytes = true, r.committed.GetArchiveBytes()
+			o.running, o.pausing, o.job.ArchiveBytes = true, false, r.committed.GetArchiveBytes()
 			calls = append(calls, Render{live[rand.N(len(live))], o.job})
 		}
 	}
@@ -400,8 +404,9 @@ func (p *Partition) Rendered(now time.Time, job *wire.RenderJob, reply *wire.Ren
 	}
 	defer p.cfg.Wake()
 	o := r.open[i]
-	o.running, o.failing = false, reply == nil
+	o.running, o.failedAt = false, time.Time{}
 	if reply == nil {
+		o.failedAt, o.pausing = now, true
 		r.stall(now)
 		r.stepAside(o)
 		// A renderer that has too many of the tenant's jobs must read each further one to refuse it. So large ones wait longer.

@@ -1,0 +1,223 @@
+package partition
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// So many long seeds leave room for one call, and for two.
+const roomForOne, roomForTwo = 300, 200
+
+// A failingBench has pages of which no two are of one class, and seeds that only make its calls large.
+type failingBench struct {
+	*bench
+	bad      int            // the calls of the first so many pages to be asked about always fail
+	remember int            // but only once they remember a URL of so many bytes, if any
+	away     bool           // all calls fail
+	order    map[string]int // in which the pages were first asked about
+	rendered int
+	failures []time.Time
+}
+
+func newFailingBench(t *testing.T, pages, longSeeds int) *failingBench {
+	b := &failingBench{order: map[string]int{}, bench: newScriptedBench(t, pages-1, func(spec *crawl.Spec) {
+		spec.Render = crawl.RenderAll
+		spec.Seeds = append(spec.Seeds, numbered("http://pad.example/%d?"+strings.Repeat("x", 2000), longSeeds)...)
+	})}
+	site := b.site
+	b.site = func(task *wire.Task) *wire.Result {
+		if strings.Contains(task.Url, "pad.example") {
+			return &wire.Result{Status: 404}
+		}
+		result := site(task)
+		result.Scripts = digest(task.Url)
+		return result
+	}
+	b.renderer = b.render
+	return b
+}
+
+func (b *failingBench) render(job *wire.RenderJob) *wire.RenderReply {
+	page := job.Page
+	if _, ok := b.order[page.Url]; !ok {
+		b.order[page.Url] = len(b.order)
+	}
+	switch bad := b.order[page.Url] < b.bad; {
+	case bad && b.remember > 0 && page.Rounds == 0:
+		page.Rounds, page.Missed = 1, []string{"http://never.test/" + strings.Repeat("x", b.remember)}
+		return &wire.RenderReply{Page: page, Missing: 1}
+	case bad || b.away:
+		b.failures = append(b.failures, b.now)
+		return nil
+	}
+	b.rendered++
+	page.Rounds++
+	return &wire.RenderReply{Page: page}
+}
+
+// step also checks the bounds on memory. It needs synctest, so that no time passes while the frontier works in the background.
+func (b *failingBench) step() {
+	time.Sleep(100 * time.Millisecond)
+	b.stepMissing()
+	r, jobs, jobBytes, putBack := &b.p.renders, 0, 0, b.p.renders.missed
+	for _, o := range r.open {
+		if putBack -= missedBytes(o.RenderPage); o.job != nil {
+			jobs, jobBytes = jobs+1, jobBytes+len(o.job.Terms.Spec)
+		}
+	}
+	if len(r.open) > maxOpenPages || jobs > 1 && jobBytes > maxAwaitingBytes || putBack > maxPutBackBytes {
+		b.t.Fatalf("%d pages are open, their jobs have %d bytes, and other pages remember %d", len(r.open), jobBytes, putBack)
+	}
+}
+
+func (b *failingBench) finish() {
+	for steps := 0; b.ending == nil; steps++ {
+		if b.step(); steps == 20_000 {
+			b.t.Fatal("the crawl has not ended")
+		}
+	}
+}
+
+// wantRendered also wants a warning of each bad page.
+func (b *failingBench) wantRendered(pages int) {
+	b.t.Helper()
+	warned := 0
+	for _, w := range b.head.Position.Warnings {
+		if w.Code == string(crawl.WarnNotRendered) {
+			warned = int(w.Count)
+		}
+	}
+	if b.rendered != pages || warned != b.bad {
+		b.t.Errorf("%d of %d pages were rendered beside %d whose calls fail, and it warns of %d", b.rendered, pages, b.bad, warned)
+	}
+}
+
+// Each call carries the crawl's terms. If those are large, only one fits.
+func TestAPageWhoseCallsKeepFailingHoldsUpNoOtherInACrawlOfManySeeds(t *testing.T) {
+	const others = 23
+	for _, longSeeds := range []int{roomForTwo, roomForOne} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newFailingBench(t, 1+others, longSeeds)
+			b.bad = 1
+			b.finish()
+			b.wantRendered(others)
+		})
+	}
+}
+
+func TestFailingPagesThatFillTheRoomOrAllPlacesHoldUpNoOther(t *testing.T) {
+	const others = 23
+	for name, c := range map[string]struct{ longSeeds, bad, remember int }{
+		"the room for two calls":      {roomForTwo, 2, 0},
+		"the room for ten calls":      {50, 12, 0},
+		"all places":                  {0, maxOpenPages, 0},
+		"all places, many times over": {0, 100, 0},
+		"all places, in later rounds": {0, 40, 1000},
+		"the room and all places":     {roomForOne, maxOpenPages + 4, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := newFailingBench(t, c.bad+others, c.longSeeds)
+				b.bad, b.remember = c.bad, c.remember
+				b.finish()
+				b.wantRendered(others)
+			})
+		})
+	}
+}
+
+func TestFailingPagesThatRememberManyURLsHoldUpNoOther(t *testing.T) {
+	const others = 5
+	synctest.Test(t, func(t *testing.T) {
+		b := newFailingBench(t, 2*maxOpenPages+others, 0)
+		b.bad, b.remember = 2*maxOpenPages, 8<<10
+		var breach error
+		if b.finish(); b.rendered != others {
+			breach = fmt.Errorf("%d of the %d other pages were rendered", b.rendered, others)
+		}
+		knownbug.Shows(t, "review 33", breach)
+	})
+}
+
+// Two bad pages take turns in the last place, and each comes to it as one that has not failed.
+func TestPagesThatFailedWhileRenderersWereAwayGetTheirTurnAgain(t *testing.T) {
+	const good = maxOpenPages - 1
+	synctest.Test(t, func(t *testing.T) {
+		b := newFailingBench(t, good+2, roomForOne)
+		b.renderer = func(job *wire.RenderJob) *wire.RenderReply {
+			n, known := b.order[job.Page.Url]
+			b.away = !known || n >= good
+			return b.render(job)
+		}
+		b.finish()
+		b.bad = 2
+		b.wantRendered(good)
+	})
+}
+
+func TestPassingRoomOnMakesNoMoreCallsToRenderersThatAreAway(t *testing.T) {
+	const pages = 60
+	for _, c := range []struct {
+		longSeeds, calls int
+		pause            time.Duration
+	}{{0, maxOpenPages, renderRetry}, {50, 10, renderAbsence}, {roomForTwo, 2, renderAbsence}, {roomForOne, 1, renderAbsence}} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newFailingBench(t, pages, c.longSeeds)
+			for b.away = true; len(b.failures) < 2*pages && len(b.failures) < 30*c.calls; {
+				if b.step(); b.ending != nil {
+					t.Fatalf("with %d long seeds it gave up after %d calls", c.longSeeds, len(b.failures))
+				}
+			}
+			for i, at := range b.failures[c.calls:] {
+				if took := at.Sub(b.failures[i]); took < c.pause {
+					t.Fatalf("with %d long seeds it made %d calls in %v", c.longSeeds, c.calls+1, took)
+				}
+			}
+			b.away = false
+			b.finish()
+			b.wantRendered(pages)
+		})
+	}
+}
+
+// A job waits for the commit of what was settled when it was made. If it were made anew all the time, it would never be sent.
+func TestFailedCallsAreRepeatedWhileACrawlOfManySeedsIsFetching(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newFailingBench(t, 2000, roomForOne)
+		b.change(func(spec *crawl.Spec) { spec.Politeness.DelayMS = 500 })
+		b.away = true
+		for step := range 400 {
+			if synctest.Wait(); step%2 == 0 {
+				b.commit()
+			}
+			b.visit()
+			b.advance(time.Second)
+		}
+		if len(b.failures) < 25 {
+			t.Errorf("it made %d calls in 400 s", len(b.failures))
+		}
+	})
+}
+
+func TestAPageIsTriedAlthoughAnothersCallsHaveFailedForAllOfEmbedWait(t *testing.T) {
+	b := newScriptedBench(t, 1, func(spec *crawl.Spec) { spec.Politeness.DelayMS, spec.Limits.EmbedWaitS = 30_000, new(int64(10)) })
+	rounds := b.browsing(func(string) []string { return nil })
+	browsing := b.renderer
+	b.renderer = func(job *wire.RenderJob) *wire.RenderReply {
+		if job.Page.Path == "" {
+			return nil
+		}
+		return browsing(job)
+	}
+	if b.runToEnd(); rounds["http://h0.test/1"] != 1 {
+		t.Error("the last page was given up unasked")
+	}
+	b.wantWarningCounts(map[crawl.WarningCode]int64{crawl.WarnNotRendered: 1})
+}
