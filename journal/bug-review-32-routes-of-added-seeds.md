@@ -13,6 +13,9 @@ A request with over 1,000 seeds is stored in the same way. So is a retry of over
 
 Both were undone. A fix needs a new format of lists, a bounded record of waiting routes in the log, and a way to learn from the archive whether a document that is done has scripts.
 
+**Why there is no warning.** A crawl's warnings come from its holder or from its record. The routes are dropped before the list is stored, and neither the list nor the records that name it (`SeedListRecord`, `SeedListRef`) say that there were any.
+So a warning needs a new field in those records. One that stood only in the answer to the request would be gone at the next read, although the API says that warnings stay, and a list that is uploaded beforehand has no crawl to warn.
+
 **Until then,** give routes among the first seeds of a crawl, in a request with at most 1,000.
 
 **Test.** `TestTheRouteOfASeedThatIsAddedIsRendered` in `partition` is expected to fail.
