@@ -221,3 +221,62 @@ func TestAPageIsTriedAlthoughAnothersCallsHaveFailedForAllOfEmbedWait(t *testing
 	}
 	b.wantWarningCounts(map[crawl.WarningCode]int64{crawl.WarnNotRendered: 1})
 }
+
+// There is always a page that has not been tried, and a call can take minutes to fail.
+func TestRenderersThatAreListedButNeverAnswerKeepNoCrawlBeyondEmbedWait(t *testing.T) {
+	const pages, wait = 40, time.Minute
+	for name, c := range map[string]struct {
+		longSeeds int
+		takes     time.Duration
+	}{
+		"calls time out":                {0, 5 * time.Minute},
+		"one call fits, and is refused": {roomForOne, 0},
+		"one call fits, and times out":  {roomForOne, 5 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := newFailingBench(t, pages, c.longSeeds)
+				b.change(func(spec *crawl.Spec) { spec.Limits.EmbedWaitS = new(int64(wait / time.Second)) })
+				b.away, b.bad = true, pages
+				for len(b.failures) == 0 || !b.p.frontier.Stats().Exhausted {
+					b.step()
+				}
+				began, calls := b.now, map[*wire.RenderJob]time.Time{}
+				for b.ending == nil && b.now.Sub(began) < 2*time.Hour {
+					b.now = b.now.Add(time.Second)
+					tick, _ := b.p.Tick(b.now)
+					for _, call := range tick.Renders {
+						calls[call.Job] = b.now.Add(c.takes)
+					}
+					for job, ends := range calls {
+						if !b.now.Before(ends) {
+							b.p.Rendered(b.now, job, nil)
+							delete(calls, job)
+						}
+					}
+					b.commit()
+				}
+				if took := b.now.Sub(began); took > wait+3*time.Second || b.now.Sub(b.failures[0]) < wait {
+					t.Errorf("it waited for %v", took)
+				}
+				b.wantRendered(0)
+			})
+		})
+	}
+}
+
+// The crawl cannot tell these failures from those of renderers that are away.
+func TestPagesWhoseCallsFailForAllOfEmbedWaitHoldUpNoOther(t *testing.T) {
+	const bad, others = 50, 5
+	synctest.Test(t, func(t *testing.T) {
+		b := newFailingBench(t, bad+others, roomForOne)
+		b.bad = bad
+		var breach error
+		if b.finish(); b.rendered != others {
+			breach = fmt.Errorf("%d of the %d other pages were rendered", b.rendered, others)
+		}
+		b.bad += others - b.rendered // It must warn of those too.
+		b.wantRendered(b.rendered)
+		knownbug.Shows(t, "review 33", breach)
+	})
+}

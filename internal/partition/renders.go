@@ -62,6 +62,7 @@ type renders struct {
 	terms     *wire.Terms // for all jobs, since they can be large
 	stalled   time.Time   // since when no renderer has answered; zero if the latest call was
 	absent    bool        // that has lasted for renderAbsence
+	idle      time.Time   // since when the crawl has had nothing else left; zero while it has more
 
 	found, finished int64 // URLs and pages, under this holder
 }
@@ -309,7 +310,7 @@ func (p *Partition) reviewRenders(now time.Time) (calls []Render) {
 		r.stalled = time.Time{} // No call is unanswered, and the next may not be due for a long time.
 	}
 	r.absent = !r.stalled.IsZero() && now.Sub(r.stalled) > renderAbsence
-	if !expected || p.waitedForRenderer(now) && (len(live) == 0 || r.onlyFailing()) {
+	if !expected || p.waitedForRenderer(now, len(live) > 0) {
 		p.abandonRenders()
 	}
 	if len(live) == 0 || !p.stopBy.IsZero() {
@@ -343,9 +344,21 @@ func (r *renders) stall(now time.Time) {
 }
 
 // waitedForRenderer reports whether the crawl has nothing else left, and no renderer has answered it for embed_wait_s.
-func (p *Partition) waitedForRenderer(now time.Time) bool {
+// The calls that failed may have been the fault of their pages. So while others can be tried,
+// the wait counts only from when nothing else was left. It is never longer than that.
+func (p *Partition) waitedForRenderer(now time.Time, listed bool) bool {
 	r, limit := &p.renders, p.spec.Limits.EmbedWaitS
-	return limit != nil && !r.stalled.IsZero() && now.Sub(r.stalled) > time.Duration(*limit)*time.Second && p.frontier.Stats().Exhausted
+	if !p.frontier.Stats().Exhausted {
+		r.idle = time.Time{}
+		return false
+	}
+	if r.idle.IsZero() {
+		r.idle = now
+	}
+	over := func(since time.Time) bool {
+		return limit != nil && !since.IsZero() && now.Sub(since) > time.Duration(*limit)*time.Second
+	}
+	return over(r.stalled) && (!listed || r.onlyFailing() || over(r.idle))
 }
 
 // prepareJob reports whether it is time to ask a renderer about a page.
