@@ -305,8 +305,7 @@ func PrepareHeads(values map[string][]byte, epoch int64, witnessed map[string][]
 			next.Witnessed = copyHead(&stored)
 		}
 		// The store has more only in an object that landed after its epoch was closed. Counts would fall from those.
-		if cmp.Or(cmp.Compare(stored.Position.GetSaved(), head.Position.GetSaved()),
-			cmp.Compare(stored.Position.GetSequence(), head.Position.GetSequence()), cmp.Compare(stored.SealedBytes, head.SealedBytes)) > 0 {
+		if isAhead(&stored, &head) {
 			next.Witnessed = copyHead(&head)
 		}
 		if proto.Equal(next, &head) {
@@ -318,4 +317,26 @@ func PrepareHeads(values map[string][]byte, epoch int64, witnessed map[string][]
 		}
 	}
 	return nil
+}
+
+// KeepHigherHeads replaces each head among values, by key, that is behind the same crawl's among others.
+func KeepHigherHeads(values, others map[string][]byte) error {
+	for key, value := range others {
+		if kindOf(key) != keyHead {
+			continue
+		}
+		var head, other wire.Head
+		if err := errors.Join(proto.Unmarshal(values[key], &head), proto.Unmarshal(value, &other)); err != nil {
+			return fmt.Errorf("key %s: %w", key, err)
+		}
+		if isAhead(&other, &head) {
+			values[key] = value
+		}
+	}
+	return nil
+}
+
+func isAhead(a, b *wire.Head) bool {
+	return cmp.Or(cmp.Compare(a.Position.GetSaved(), b.Position.GetSaved()),
+		cmp.Compare(a.Position.GetSequence(), b.Position.GetSequence()), cmp.Compare(a.SealedBytes, b.SealedBytes)) > 0
 }

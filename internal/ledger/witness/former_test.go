@@ -344,6 +344,32 @@ func TestGoodDisksIgnoreAFirstSnapshotOfOthersThatLandsLate(t *testing.T) {
 	})
 }
 
+func TestGoodDisksOnAFullStoreShowNoCountOfAFirstSnapshotOfOthersThatLandsLate(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.showALateObjectAndLandAFirstSnapshot()
+		for range 3 {
+			s.restartAllWith(storeIsFull)
+			s.wantShown(h, crawl.Running, 4)
+		}
+		s.mendStore()
+		time.Sleep(5 * time.Second)
+		s.wantShown(h, crawl.Running, 4)
+	})
+}
+
+func TestDamageToWhatAFullStoreHasShownStopsNoConveningAfterALateFirstSnapshot(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.showALateObjectAndLandAFirstSnapshot()
+		shown := slices.Max(s.objects(".changes"))
+		s.bucket.Corrupt(shown, 70)
+		s.bucket.Corrupt(shown+".twin", 70)
+		s.restartAllWith(storeIsFull)
+		s.mendStore()
+		time.Sleep(5 * time.Second)
+		s.wantShown(h, crawl.Running, 4)
+	})
+}
+
 // No disks return here. A restore would prefer the snapshot, since its epoch is later than the object's.
 func TestALateObjectThatAFullStoreHasShownOutlastsALateSnapshotThatLacksIt(t *testing.T) {
 	simulate(t, func(s *set) {

@@ -102,9 +102,11 @@ func TestALateObjectThatOtherDisksHaveShownOutlastsAnOlderReleasesClaim(t *testi
 	})
 }
 
-func TestGoodDisksOnAFullStoreShowNoCountOfAFirstSnapshotOfOthersThatLandsLate(t *testing.T) {
+// The claim drops the record that says what the full store has shown.
+func TestACountThatAFullStoreHasShownOutlastsALateFirstSnapshotAndAClaim(t *testing.T) {
 	simulate(t, func(s *set) {
 		h := s.showALateObjectAndLandAFirstSnapshot()
+		s.restartAllWith(storeRefuses(".snapshot"))
 		s.restartAllWith(storeIsFull)
 		fell := must(s.members[0].Crawl(s.ctx, h.id)).Head.Position.Saved < 4
 		s.mendStore()

@@ -88,6 +88,9 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 	}
 	if full && !restoring && len(stored) > 0 {
 		witnessed, err = w.loadIncluded(ctx, entries, next, stored)
+		if err == nil {
+			err = w.keepShown(ctx, entries, next, all, witnessed)
+		}
 		if err != nil {
 			return err
 		}
@@ -382,6 +385,33 @@ func (w *Witness) loadIncluded(ctx context.Context, entries []kv.Entry, own *wir
 		}
 	}
 	return w.objects.load(ctx, stored)
+}
+
+// keepShown raises the heads among witnessed to those that the ledger has shown on a full store. They can be
+// higher if the first snapshot of other disks has landed since, for that hides all objects of earlier epochs.
+func (w *Witness) keepShown(ctx context.Context, entries []kv.Entry, next *wire.WitnessRecord, all []object, witnessed map[string][]byte) error {
+	last := latest(all)[0].epoch
+	for own := next.Former; own != nil; own = own.Former {
+		i := slices.IndexFunc(all, func(o object) bool { return o.name() == own.UnclaimedAfter })
+		// Of an epoch that the ledger does not follow, it may have shown less than the objects have.
+		if !own.Open || i < 0 || all[i].epoch == last || !follows(own, all[i].epoch) {
+			continue
+		}
+		shown, err := w.loadIncluded(ctx, entries, own, latest(all[:i+1]))
+		if isLost(err) {
+			return nil // A restore does not need those objects, so their loss must not stop a convening.
+		}
+		if err != nil {
+			return err
+		}
+		return rules.KeepHigherHeads(witnessed, shown)
+	}
+	return nil
+}
+
+// follows reports whether a record, or one of its former ones, is of an epoch.
+func follows(own *wire.WitnessRecord, e epoch) bool {
+	return own != nil && (record{WitnessRecord: own}.epoch() == e || follows(own.Former, e))
 }
 
 func durableValues(entries []kv.Entry) map[string][]byte {
