@@ -234,22 +234,49 @@ In no run did a count or a token fall, or a coordinator stop, and all served at 
 Over 200 restarts, the record stayed within 17 bytes on a quick store, 35 on one that took no snapshot, and 509 if that was also full at five restarts in six.
 It does grow, by about 95 bytes a restart, if the store is full at every convening, takes a claim in between, and never takes a snapshot. After 200 such restarts it had 18,874 bytes. Nothing was lost, and the first snapshot brought it back to 17.
 
+### Good disks on a full store showed the count of a first snapshot that had landed late
+A ledger had shown 4 pages on a full store when the first snapshot of earlier disks landed, with 3. The ledger rightly ignored it. But a full store was shown by its last epoch alone, so the next convening showed 3 until there was room.
+
+**Fix.** A former record names the last object that a full store has shown. If that is of an earlier epoch which the ledger follows, no head is shown lower than it was then. See `keepShown` in `witness/open.go`. It has no part in whether a ledger is restored.
+
+**Tests.** `TestGoodDisksOnAFullStoreShowNoCountOfAFirstSnapshotOfOthersThatLandsLate`, and `TestDamageToWhatAFullStoreHasShownStopsNoConveningAfterALateFirstSnapshot` for the other side.
+
+**Cost.** Such a convening reads the earlier epoch's objects too.
+
+**What we tried.** Each simulated run had eight convenings, with late uploads, full stores and openings that were cut short, most runs on changing disks. The same seeds ran before and after.
+In 4,000 runs that began as this case does, a count fell in 184 before and in 163 now, and as many crawls were lost. No seed failed only afterwards, there or in 4,000 other runs.
+In 1,500 more, with records as an older release writes them, five did. Those five depend on chance: in 40 repeats each, they failed 140 times before and 144 times now.
+A first form also read epochs that the ledger does not follow. It then showed a count for the first time, which fell on other disks, in 1 of 1,000 runs. The fix has not been checked independently.
+
 ### What is left
 Each has a test in `witness/left_test.go` that is expected to fail.
 - Two sets that convene at the same moment on a full store can take the same spare, and so issue the same tokens, since the store has no conditional deletion.
   No choice among the spares can rule that out. On a full store, a set can say who it is only by which markers it deletes, and there are far fewer such choices than raft groups.
   So some two groups on the same disks make the same calls, and if they do so in step, each sees just what it would see alone. To spell a group's 64 bits by deletions would take over a hundred markers for each spare, at every convening.
-  The one other way is to serve nothing until there is room, but users need the API to make room.
+  We tried that, with 128 markers for each spare. The store's copy reached 9,311 objects where 220 are allowed, and with uploads of 1.5 s coordinators had not convened after 12 s. In all 24 runs of the test, a set did not serve within a minute.
+  To serve nothing until there is room is no way out, since users need the API to make room. So we also tried to serve, but to give no crawl a holder or a new token until the epoch has been witnessed.
+  This case's test then passed. But no crawl could start, four other tests failed, and old disks showed a lower token than had been shown before, in 19 of 300 simulated runs and in none without it. Neither was kept.
 - A restored ledger's first snapshot may itself land late, after other disks have shown, on a full store, a late object that it lacks. Old or empty disks then restore that snapshot, and the count falls. Good disks no longer do (`TestALateObjectThatAFullStoreHasShownOutlastsALateSnapshotThatLacksIt`).
   They cannot know better. A full store keeps no trace of when a spare was deleted, so it looks just the same if that snapshot landed and was shown before the other disks convened. Each of the two may hold a different next page of one crawl, and only one can be restored.
-  Good disks that convene again on the full store show that snapshot's lower count until there is room. No fix has been tried for that.
+  Good disks show that snapshot's lower count on a full store only if a claim has dropped the record of what they showed before. It lasts until there is room.
+  We tried to show the higher of that count and the one by the ledger's first former record, which a claim keeps. Counts then fell in 145 of the 4,000 runs above and not in 163.
+  But that record does not say that its count was ever shown. In one run it was shown for the first time, and then fell on empty disks, where nothing had fallen before. It was not kept.
 - An older release's claimed epoch has no former record, so until its first snapshot it ignores a late object that other disks have shown. Nothing says which objects it includes.
+  We tried two fixes, and the test passed with each. The first restored such a ledger whenever other disks had used a later spare. Of 1,000 simulated runs, 41 more then lost a crawl that returning disks had accepted, and counts fell as often.
+  The second restored it only if the store also had more pages of some crawl. Of 1,500 dense runs, a count then fell in 73 and not in 79, but in two of them it had not fallen before. Neither was kept.
 - Nor has an epoch that an older release opened on a full store. If an object lands late, even good disks are restored at their next convening, and lose their changes, as they did under that release. To ignore the object let a count fall: see above.
+  We also tried to ignore it unless other disks have used a later spare. The test passed, and of 1,000 simulated runs, 13 lost a crawl that had been accepted since the last change of disks, where 104 had.
+  But the ledger then goes on with a record that can vouch for no object, where a restore gives it one that can. In two of those runs, disks that returned after others lost a crawl that they used to keep, and did so in all 30 repeats. It was not kept.
 - Nothing says who deleted the spare of an opening that was cut short. If an object has landed late, we mostly take it for other disks, so a ledger that cannot vouch for the object is restored, and loses its changes.
   That is a restored ledger, or good disks whose own first snapshot lands after a later claim has dropped that epoch's record. To take it for the same disks let counts fall: see above.
   If a claim lies between the landing and that opening, the record no longer says that the object was late, and a count that other disks have shown falls.
   This came with the last three fixes, for a ledger that had been opened on a full store. Before them it was restored as soon as it met the object, and lost its changes instead, whether or not other disks had convened.
+  We tried to take that spare for other disks always. The count no longer fell, but good disks lost an accepted crawl in 32 of 1,000 simulated runs, and in 4 without it.
+  We also tried to make the store say who it was. Each number had two spares, and an opening noted in the ledger that it had deleted the first before it deleted the second. Both tests passed, and good disks lost a crawl in none of those runs.
+  But it doubles the spares, so `TestTheStoresCopyIsBoundedAndReadsCostItNothing` (239 objects) and `TestASlowStoreDoesNotHaveEverySpareHedged` failed, and it needs a new field in the record.
+  In 5 of 2,000 runs, disks that returned after others lost a crawl that they used to keep. It was not kept, but it is the most promising of these attempts.
 - A proxy that repeats an upload which has been answered can bring a used spare back. Old disks on a full store then issue its tokens again.
+  The disks and the store are then exactly as the first convening found them. So a second cannot know which tokens the first has issued, unless it trusts the clocks, and is safe only if it issues none. That is the second attempt for two sets, above.
 - If the store loses an epoch's guard, its coordinators take themselves for replaced, as they always did for a lost claim. A restart of all mends it (`TestALostGuardStopsNoCoordinator`).
   No fix can tell that loss from a second set on a full store. Such a set can leave no trace but deletions, and whatever it deletes, a store could lose. To go on would let counts fall.
   Before an epoch's first snapshot, the loss of any spare does the same, since a successor may then have deleted its own number's spare before the guard was stored.
