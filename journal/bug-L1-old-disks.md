@@ -241,12 +241,17 @@ A ledger had shown 4 pages on a full store when the first snapshot of earlier di
 
 **Tests.** `TestGoodDisksOnAFullStoreShowNoCountOfAFirstSnapshotOfOthersThatLandsLate`, and `TestDamageToWhatAFullStoreHasShownStopsNoConveningAfterALateFirstSnapshot` for the other side.
 
-**Cost.** Such a convening reads the earlier epoch's objects too.
+**Cost.** Such a convening reads the earlier epoch's objects too. So does one whose own first snapshot after a full store has landed but was never confirmed.
 
 **What we tried.** Each simulated run had eight convenings, with late uploads, full stores and openings that were cut short, most runs on changing disks. The same seeds ran before and after.
 In 4,000 runs that began as this case does, a count fell in 184 before and in 163 now, and as many crawls were lost. No seed failed only afterwards, there or in 4,000 other runs.
 In 1,500 more, with records as an older release writes them, five did. Those five depend on chance: in 40 repeats each, they failed 140 times before and 144 times now.
-A first form also read epochs that the ledger does not follow. It then showed a count for the first time, which fell on other disks, in 1 of 1,000 runs. The fix has not been checked independently.
+A first form also read epochs that the ledger does not follow. It then showed a count for the first time, which fell on other disks, in 1 of 1,000 runs.
+
+**Checked independently**, in simulation only, on 3,600 seeds before and after. They had flaky and slow stores, second sets, deleted and retired crawls, and records as an older release writes them.
+Every convening served, and took as long as before. No crawl was hidden, and no count was shown that the store had never had.
+In the 1,600 runs without late uploads no count fell, and the fix raised no head, although it read the earlier objects in about a third of them.
+Of 400 runs that began as this case does, with ordinary records and a quick store, a count fell in 365 before and in 164 now. Each of those took other disks or a claim first: see below. On no seed did a count fall only afterwards.
 
 ### What is left
 Each has a test in `witness/left_test.go` that is expected to fail.
@@ -258,7 +263,7 @@ Each has a test in `witness/left_test.go` that is expected to fail.
   This case's test then passed. But no crawl could start, four other tests failed, and old disks showed a lower token than had been shown before, in 19 of 300 simulated runs and in none without it. Neither was kept.
 - A restored ledger's first snapshot may itself land late, after other disks have shown, on a full store, a late object that it lacks. Old or empty disks then restore that snapshot, and the count falls. Good disks no longer do (`TestALateObjectThatAFullStoreHasShownOutlastsALateSnapshotThatLacksIt`).
   They cannot know better. A full store keeps no trace of when a spare was deleted, so it looks just the same if that snapshot landed and was shown before the other disks convened. Each of the two may hold a different next page of one crawl, and only one can be restored.
-  Good disks show that snapshot's lower count on a full store only if a claim has dropped the record of what they showed before. It lasts until there is room.
+  Good disks show that snapshot's lower count on a full store if a claim or an older release has dropped the record of what they showed before, or if the objects that they showed are lost. It lasts until there is room.
   We tried to show the higher of that count and the one by the ledger's first former record, which a claim keeps. Counts then fell in 145 of the 4,000 runs above and not in 163.
   But that record does not say that its count was ever shown. In one run it was shown for the first time, and then fell on empty disks, where nothing had fallen before. It was not kept.
 - An older release's claimed epoch has no former record, so until its first snapshot it ignores a late object that other disks have shown. Nothing says which objects it includes.
@@ -276,7 +281,7 @@ Each has a test in `witness/left_test.go` that is expected to fail.
   But it doubles the spares, so `TestTheStoresCopyIsBoundedAndReadsCostItNothing` (239 objects) and `TestASlowStoreDoesNotHaveEverySpareHedged` failed, and it needs a new field in the record.
   In 5 of 2,000 runs, disks that returned after others lost a crawl that they used to keep. It was not kept, but it is the most promising of these attempts.
 - A proxy that repeats an upload which has been answered can bring a used spare back. Old disks on a full store then issue its tokens again.
-  The disks and the store are then exactly as the first convening found them. So a second cannot know which tokens the first has issued, unless it trusts the clocks, and is safe only if it issues none. That is the second attempt for two sets, above.
+  If it repeats the claim's upload too, the disks and the store are exactly as the first convening found them. So a second cannot know which tokens the first has issued, unless it trusts the clocks. It can be sure to issue none as low only if it issues none. That is the second attempt for two sets, above.
 - If the store loses an epoch's guard, its coordinators take themselves for replaced, as they always did for a lost claim. A restart of all mends it (`TestALostGuardStopsNoCoordinator`).
   No fix can tell that loss from a second set on a full store. Such a set can leave no trace but deletions, and whatever it deletes, a store could lose. To go on would let counts fall.
   Before an epoch's first snapshot, the loss of any spare does the same, since a successor may then have deleted its own number's spare before the guard was stored.
