@@ -77,6 +77,7 @@ Between 20 s and 40 s after the shortage, which is one request of a giant later,
 - **At four times, the calls that keep 300 workers alive take most of the core.** No limit on visits helps there. Run fewer, larger workers.
 - **The first 20 s of a sudden shortage** still abort 180 to 340 requests a second, since those were begun before it. Start p99 was then 1.1 to 3.7 s, and once 14 s.
 - **Giants lose first, and whatever their weights.** Each gets what its holder can bear. In a mild shortage their slots pass to and fro between them, and we think that most of the remaining aborts are the slicer making room.
+- **In a mild shortage the brake [does harm](bug-P1-shares.md#how-low-a-giant-falls-when-cpu-is-short),** and [four attempts](bug-P1-shares.md#four-attempts-to-mend-the-brake) to mend that failed.
 - `thousand` itself was not run again on a starved machine.
 
 ## Wrong guesses

@@ -41,5 +41,47 @@ The audit failed on shares alone, for the four heaviest giants, and the same one
 - **Giants do not even get the same.** Each holder multiplies its own limit by its own readings, and nothing draws two holders' limits together. For one minute the giant of weight 10 had 14 slots, and that of weight 12 had 512. Three giants were at the floor of 8 at times.
 - **In this shortage the brake did harm.** Without it every giant had its share again, and the cluster saved half as many pages again. Only 14 requests were aborted between the warm-up and the end. But that was a minute and a half of one run.
 
-We did not change the brake. Without it, [a worse shortage](42-short-of-cpu.md#before-and-after) leaves giants nothing at all, and other thresholds would need all those runs again.
+The brake is unchanged. Without it, [a worse shortage](42-short-of-cpu.md#before-and-after) leaves giants nothing at all, and [four changes to it](#four-attempts-to-mend-the-brake) failed.
+`TestBrakeLetsGoOfWaitsThatItCannotShorten` shows that it does not let go, and is expected to fail.
 `TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU` shows that weights are ignored. All its workers wait equally long, so it does not show their limits drifting apart.
+
+## Four attempts to mend the brake
+**None was kept. The best made a mild shortage much better, but did not mend it, and made a severe one worse.**
+
+Each run had three cores, and three runs went side by side. Other load on the machine changed the cores' speed from run to run, and perhaps between the three, so single figures say little. The drain was cut to 3 s, so the audit could not judge whether crawls finish.
+
+- **Mild** is [the load on Ceph](bug-H10-collection-fell-behind.md#on-ceph-with-more-load-than-the-cores-could-carry) with 24 workers, 6 giants, 750 steady crawls, `--seal-age=30s` and no fault. It is measured from 50 s to 110 s. The heaviest giant is owed about 500 slots. A star marks a run that was 7% smaller.
+- **Severe** is `lab run overload` with `--scale` 1.5 to 1.8, measured from 50 s to 100 s.
+
+| mild; one figure for each run | answers a second | the heaviest giant's slots |
+|---|---|---|
+| the brake as it is | 1,363, 652, 570, 577, 778\* | 171, 29, 63, 42, 91\* |
+| the brake ignored | 1,420 | 441 |
+| 1. Aim at 100 ms, where it engages | 1,330 | 298 |
+| 2. Aim at 100 ms at first, and lower that towards 25 ms while the mean keeps passing 100 ms | 1,205 | 72 |
+| 3. Count waits only after a wait or an exchange that was 1 s late | 1,476, 770 | 472, 9 |
+| 4. Count waits only after a loan has lapsed, or a wait or an exchange took 2 s | 1,508, 1,411, 1,032, 985\*, 1,296\* | 488, 392, 15, 96\*, 286\* |
+
+In the last two, waits counted in full for 45 s after such a sign, and then half as much every 15 s.
+
+The first two also aborted more in the severe shortage, at a scale of 1.5: 212 requests a second with the first, and 49 and 83 with the second, against 16 and 23 beside them.
+**Waits alone hardly tell the two shortages apart.** Under the present brake their mean was 32 ms in the mild one, and 32 and 37 ms at that scale. What differs is the harm: no mild run lost a lease, or aborted more than 0.3 requests a second.
+The third and fourth went by that. But a mild shortage has a wait of about a second now and then, and after one the third was as bad as ever. So we compared only the fourth at length. The runs of a row were made at the same time:
+
+| scale | answers a second: now | fourth | aborted a second: now | fourth | the worst giant's answers: now | fourth | leases lost in the run: now | fourth |
+|---|---|---|---|---|---|---|---|---|
+| 1.5 | 505 | 464 | 7 | 97 | 234 | 141 | 4 | 5 |
+| 1.5 | 323 | 322, 288 | 4 | 5, 4 | 25 | 9, 8 | 6 | 19, 24 |
+| 1.6 | 322, 324 | 323 | 2, 0 | 2 | 11, 16 | 8 | 2, 11 | 18 |
+| 1.6 | 436 | 328, 331 | 20 | 2, 3 | 131 | 16, 16 | 6 | 18, 15 |
+| 1.8 | 422 | 366, 365 | 13 | 2, 5 | 60 | 16, 8 | 1 | 9, 28 |
+| 1.8 | 358, 309 | 352 | 2, 10 | 3 | 8, 0 | 8 | 16, 134 | 25 |
+
+In the first, third and fourth rows the shortage lasted 150 s, and in the others 70 s.
+The fourth attempt left no giant without an answer. But in five rows of six it lost more leases and gave the worst giant less, and a starved worker that loses its lease [can shorten a rest](42-short-of-cpu.md#what-is-not-solved).
+We think that it engages too late, since each worker must first be harmed itself. We did not show that, and some of the difference may be noise.
+
+**What we did not try.** None of the four heeds weights. That needs one limit for all holders, and so a new message. The leader might also tell the shortages apart better than a worker can, since it sees all leases.
+
+`TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU` will not pass merely because the brake is mended. With the fourth attempt, which has no cause to engage there, it still gave as little as 76%.
+Its heavier giant probably runs out of pages: with twice as many, and judged 10 s later, it had 91% to 102% in four runs.

@@ -1,9 +1,12 @@
 package share
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // drive gives a brake the same wait for a while, with a crawl that takes all that it may, and returns the last limit.
@@ -43,4 +46,16 @@ func TestOneFreezeCostsACrawlOnlySeconds(t *testing.T) {
 	if seconds := float64(lost) / 1000 / 2; seconds > 3 {
 		t.Errorf("it lost %.1f s", seconds)
 	}
+}
+
+// Others take the CPU, so the waits are the same however little the worker does. They are
+// half of what TestBrakeLeavesABusyMachineAlone bears, but for one second at the start.
+func TestBrakeLetsGoOfWaitsThatItCannotShorten(t *testing.T) {
+	b, visits := new(Brake), new(1000)
+	drive(b, visits, 400*time.Millisecond, time.Second)
+	var breach error
+	if drive(b, visits, 40*time.Millisecond, 5*time.Minute); *visits < 900 {
+		breach = fmt.Errorf("five minutes after one bad second, a crawl has %d of its 1000 visits", *visits)
+	}
+	knownbug.Shows(t, "P1", breach)
 }
