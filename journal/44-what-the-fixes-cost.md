@@ -37,6 +37,7 @@ Neither workload shows the cost of HTTPS, S3 or deduplication:
 - Coordinators that restore the ledger serve up to 2.5 s later, once the set that they replace must have stopped (L1).
 - If the store loses the first spare of the present epoch under `ledger/`, or any before that epoch's first snapshot, coordinators stop until all are restarted. That came with the fix for spares that land late (L1).
 - A convening makes one more call to the ledger for each round of markers, and one that starts over for a late object waits 3 s (L1).
+- With a store that takes 500 ms a call, a start during a convening took 4.2 s in simulation, where it took 4.1 s. A convening on a full store can read more objects (L1).
 - A crawl that has finished, but is still shown as running, cannot be deleted unless the store is full (ledger 13).
 - While unsealed spans take half of a worker's memory for frontiers, a crawl that has over 4,000 waits for sealing (H3).
 - No event is dropped any more. So a tenant whose webhooks are 100,000 events behind, or more than its part of a ledger that is half full, can submit no crawl, and its schedules make no runs (H11).
@@ -44,6 +45,7 @@ Neither workload shows the cost of HTTPS, S3 or deduplication:
 - A retry waits for as long as its old crawl's index cannot be read (H11).
 - A webhook that has refused an event for a minute gets other crawls' events out of order (H11).
 - A browser that always hangs at its start is reported after 75 s, where it was 60 (tests 5).
+- If renderers are listed but fail, a crawl with pages left to try counts `embed_wait_s` only from when it has nothing else left. Pages that it puts back can take 64 KiB more (review 33).
 - The API no longer offers HTTP/2, and it paces its answers to callers without a token (S1, S5).
 
 ## Formats
@@ -54,6 +56,7 @@ Neither workload shows the cost of HTTPS, S3 or deduplication:
 - The witness's record in the ledger has three new fields (L1), and the `identity.json` of `up` keeps earlier secrets. Coordinators have one new setting, `FAIRSHARE_OLD_TOKEN` (H11).
 - An ended crawl is seven small objects, where it was two (L5, H8), and a deleted one leaves an empty object for 30 days (H11). Logs, heads, leases, index entries and the gate's notes have new fields.
 - A style sheet's record that needs a retry can have `Fairshare-Charset` (W6).
+- A cookie that is not UTF-8 is stored in base64 with a negated expiry, so that an older node does not send it. It takes a third more of its site's 8 KiB (review 20).
 - A status line that only browsers accept is stored well-formed, with the original in `Fairshare-Status-Line` (W6).
 - The API has gained `cursor`, `damaged`, `as_of`, `skip_damaged` and `scope.exclude_was`. It refuses patterns that can be empty (L9), and a cursor that no page gave (review 10).
 
