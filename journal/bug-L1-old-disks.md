@@ -240,6 +240,7 @@ A ledger had shown 4 pages on a full store when the first snapshot of earlier di
 **Fix.** A former record names the last object that a full store has shown. If that is of an earlier epoch which the ledger follows, no head is shown lower than it was then. See `keepShown` in `witness/open.go`. It has no part in whether a ledger is restored.
 
 **Tests.** `TestGoodDisksOnAFullStoreShowNoCountOfAFirstSnapshotOfOthersThatLandsLate`, and `TestDamageToWhatAFullStoreHasShownStopsNoConveningAfterALateFirstSnapshot` for the other side.
+`TestAFullStoreShowsNoCountOfAnIgnoredSnapshotThatALaterOneHides` shows why the ledger must follow that epoch. Without that condition it shows 4 pages, where a restore has 3.
 
 **Cost.** Such a convening reads the earlier epoch's objects too. So does one whose own first snapshot after a full store has landed but was never confirmed.
 

@@ -309,11 +309,10 @@ func TestChangesAfterARestoreOnAFullStoreOutlastALateObjectAndAnotherRestart(t *
 	})
 }
 
-// showALateObjectAndLandAFirstSnapshot leaves 4 pages shown on a full store, whose last object is a snapshot with 3.
-func (s *set) showALateObjectAndLandAFirstSnapshot() *holding {
-	h := s.submit()
-	land, earlier := s.saveIntoALateObject(h), s.objects(".snapshot")
-	s.conveneWith(ledgertest.Disk{}, func(call storetest.Call) storetest.Fault {
+// conveneWithALateFirstSnapshot opens an epoch whose first snapshot is still on its way when the store goes away.
+func (s *set) conveneWithALateFirstSnapshot(disk ledgertest.Disk) (land func()) {
+	earlier := s.objects(".snapshot")
+	s.conveneWith(disk, func(call storetest.Call) storetest.Fault {
 		fault := storeRefuses(".snapshot")(call)
 		fault.Lands = fault.Err != nil
 		return fault
@@ -322,12 +321,20 @@ func (s *set) showALateObjectAndLandAFirstSnapshot() *holding {
 	time.Sleep(time.Second)
 	s.cutStore()
 	time.Sleep(time.Second)
-	landSnapshot := s.keep(".snapshot")
+	land = s.keep(".snapshot")
 	for _, name := range s.objects(".snapshot") {
 		if !slices.Contains(earlier, name) {
 			must(0, errors.Join(s.bucket.Delete(s.ctx, name), s.bucket.Delete(s.ctx, name+".twin")))
 		}
 	}
+	return land
+}
+
+// showALateObjectAndLandAFirstSnapshot leaves 4 pages shown on a full store, whose last object is a snapshot with 3.
+func (s *set) showALateObjectAndLandAFirstSnapshot() *holding {
+	h := s.submit()
+	land := s.saveIntoALateObject(h)
+	landSnapshot := s.conveneWithALateFirstSnapshot(ledgertest.Disk{})
 	land()
 	s.conveneWith(ledgertest.Disk{}, storeIsFull)
 	s.awaitService()
@@ -354,6 +361,27 @@ func TestGoodDisksOnAFullStoreShowNoCountOfAFirstSnapshotOfOthersThatLandsLate(t
 		s.mendStore()
 		time.Sleep(5 * time.Second)
 		s.wantShown(h, crawl.Running, 4)
+	})
+}
+
+// The restored ledger saves a fourth page of its own. Only a snapshot that it has ignored, and that no restore would use, has as many.
+func TestAFullStoreShowsNoCountOfAnIgnoredSnapshotThatALaterOneHides(t *testing.T) {
+	simulate(t, func(s *set) {
+		h := s.submit()
+		s.saveIntoALateObject(h) // It never lands.
+		landFour := s.conveneWithALateFirstSnapshot(s.kv.Disk())
+		landThree := s.conveneWithALateFirstSnapshot(ledgertest.Disk{})
+		landFour()
+		s.restartAllWith(storeIsFull)
+		s.wantShown(h, crawl.Running, 3)
+		h.token, h.saved = must(s.members[0].Crawl(s.ctx, h.id)).Head.Token, 3
+		s.saveMany(h, 1)
+		landThree()
+		s.restartAllWith(storeIsFull)
+		s.wantShown(h, crawl.Running, 3)
+		s.restart(ledgertest.Disk{})
+		s.awaitService()
+		s.wantShown(h, crawl.Running, 3) // A count of 4 would have fallen here.
 	})
 }
 
