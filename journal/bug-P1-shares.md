@@ -83,5 +83,15 @@ We think that it engages too late, since each worker must first be harmed itself
 
 **What we did not try.** None of the four heeds weights. That needs one limit for all holders, and so a new message. The leader might also tell the shortages apart better than a worker can, since it sees all leases.
 
-`TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU` will not pass merely because the brake is mended. With the fourth attempt, which has no cause to engage there, it still gave as little as 76%.
-Its heavier giant probably runs out of pages: with twice as many, and judged 10 s later, it had 91% to 102% in four runs.
+## The test of giants' weights was wrong, and has been replaced
+`TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU` gave as little as 76% with the fourth attempt, which has no cause to engage there. So we ran it with the brake disabled, and it still reported the bug.
+It judged from 30 s to 70 s. But both giants take up to 50 s to find enough links, and without the brake the heavier could run out of its 700 pages before the end.
+
+It now judges from 60 s to 100 s, and the heavier giant has 1,500 pages. The weights, the shortage, the seed and the limit of 90% are the same.
+
+| runs in which the heavier giant had under 90% of its part | with the brake | with the brake disabled |
+|---|---|---|
+| the old test | 30 of 30 | 19 of 30, down to 59% |
+| the new test | 96 of 100, down to 31% and most often about 67% | 0 of 30; it had 98% to 103% |
+
+The verdict still depends on timing, so neither verdict fails CI. The test takes about 2 s, where it took 1.2 s.

@@ -78,13 +78,15 @@ func TestWorkersThatAreShortOfCPUGetSlowerAndWasteNothing(t *testing.T) {
 }
 
 // The brake limits every crawl alike, so two giants get the same, whatever their weights.
+// Both must want more than their parts while they are judged. They take up to 50 s to find
+// enough links, and the heavier needs enough pages to keep three quarters of all slots until the end.
 func TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU(t *testing.T) {
-	const bearable, latency, judgedFrom, until = 32, 6 * second, 30 * second, 70 * second
+	const bearable, latency, judgedFrom, until = 32, 6 * second, 60 * second, 100 * second
 	twoGiants := func(r *run) {
 		r.users = r.users[:2]
 		for i, u := range r.users {
 			u.site, u.plan, u.arrival = r.web.sites[i], nil, 0
-			u.site.pages, u.site.hosts, u.site.latency, u.site.crawlDelay, u.site.retryAfter = 700, 32, latency, 0, 0
+			u.site.pages, u.site.hosts, u.site.latency, u.site.crawlDelay, u.site.retryAfter = 700+800*i, 32, latency, 0, 0
 			u.spec.Seeds, u.spec.Weight, u.spec.Limits.MaxPages, u.spec.Limits.MaxSlots = []string{u.site.url(0)}, 1+2*i, nil, nil
 			u.spec.Politeness.Connections, u.spec.Politeness.DelayMS = 8, 0
 		}
