@@ -174,7 +174,7 @@ and saved no more pages, and it could cost a giant its share after two faults in
 ### What those runs found besides
 **One run had 16 requests more than 2 s after a cancel's answer**, the last by 0.3 s. A renewal had told the holder that the crawl was gone, but the holding's own goroutine
 was to close the partition, and borrowers' calls got the CPU first. They were lent visits under the renewed lease. Each exchange and each request now
-looks for such orders itself (`TestOutdatedHoldingLendsNothingBeforeItsOwnLoopHasRun`). None of the seven runs since had a late request.
+looks for such orders itself (`TestOutdatedHolderLendsNothingBeforeItsOwnLoopHasRun`). None of the seven runs since had a late request.
 
 In the three short runs of the table, small crawls did not finish within the 5 s of `drain`. One of them also had a rest of 672 ms for 846, just after a
 lease was lost with a request open. That looks like [the case that stays](08-cancel-suspend-and-patch.md).

@@ -16,7 +16,7 @@ Each alternative is a one-line change, given with it. Repeat with
 
 ## Options: ask for every turn, or grant the whole host
 
-One crawl, 4 connections, 100 ms delay, one minute (`TestLentHostCostsNoCalls`):
+One crawl, 4 connections, 100 ms delay, one minute (`TestExclusiveHostCostsNoCalls`):
 
 | | calls to the gate |
 |---|---|

@@ -155,7 +155,7 @@ deaths in 36 runs (9 or 10 in eight runs before). Three variants lost:
 ### What quarantine did not do
 - A crawl that needs more than 5 s to kill is never caught. Its neighbours work for that long between restarts.
   This was looked at again, and stays. The ledger sees exactly the same when someone kills an innocent crawl's holder every 6 s. Only sending
-  the crawl out would tell them apart, and `TestKillsFromOutsideQuarantineNobody` forbids that. A longer half-life would only move the line.
+  the crawl out would tell them apart, and `TestKillsFromOutsideCostNoCrawlAnything` forbids that. A longer half-life would only move the line.
 - A culprit that saves pages, or needs more than 2 s, clears any other culprit that sits out on its worker. With two, the deaths may then not end.
 - The culprit is never paused, so it costs a restart every 10 to 15 minutes until someone suspends it.
 - Whoever kills a crawl's holder 16 times in a row, each within 5 s, or 4 times before it can save a page, has it sit out.
