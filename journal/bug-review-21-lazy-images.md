@@ -46,4 +46,4 @@ On two million random pieces of markup, the scanner and the tokenizer disagreed 
   A value that begins with `rgb(`, `rgba(`, `hsl(`, `hsla(`, `linear-gradient(` or `radial-gradient(` and ends in a parenthesis is now read as CSS (`TestALazyBackgroundThatIsCSSIsNoURL`).
 - No test failed if the second reading did not skip a slash between attributes, or if `data-srcset=auto` was followed. Both have a case now.
 
-The rule on widths has a price. `data-a="/a.jpg?text=Zoom 2x"`, with a bare space, cannot be told from a set of one image, and is no longer followed.
+The rule on widths has a price. `data-a="/a.jpg?text=Zoom 2x"`, with a bare space, cannot be told from a set of one image, and is no longer followed (`TestAnImageWhoseQueryEndsLikeASetIsAnEmbed`, expected to fail). We kept the rule, since without it every such set is fetched as one made-up URL.

@@ -89,6 +89,15 @@ func TestASheetIsReadRightlyThoughNothingNamesItsEncoding(t *testing.T) {
 	knownbug.Shows(t, "W6 (a sheet's encoding)", breach)
 }
 
+// The value reads just like a srcset of one image, and the name does not say which it is.
+func TestAnImageWhoseQueryEndsLikeASetIsAnEmbed(t *testing.T) {
+	var breach error
+	if got := find("text/html", `<p data-a="./a.jpg?text=Zoom 2x">`); got != "E:a.jpg?text=Zoom%202x" {
+		breach = fmt.Errorf("found %q", got)
+	}
+	knownbug.Shows(t, "review 21 (a query that ends like a set)", breach)
+}
+
 func TestNoDocumentSwellsWhileItIsSearched(t *testing.T) {
 	for _, c := range [][2]string{
 		{"text/html;charset=shift_jis", `<a href="?`}, {"text/html;charset=utf-8", `<a href="`}, {"text/html", `<base href="`}, {"text/html", `<img srcset="&`},
