@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
@@ -249,7 +250,7 @@ func TestGarbageIsCollectedAlthoughTheOtherCoordinatorsDoNotAnswerTheLeader(t *t
 // seeds returns how many storms to run. The other tests run a quarter as many seeds.
 func seeds(t *testing.T) int {
 	text := os.Getenv("FAIRSHARE_SEEDS")
-	if text == "" && testing.Short() {
+	if text == "" && !long.Wanted() {
 		return 4
 	} else if text == "" {
 		return 24
@@ -263,7 +264,7 @@ func seeds(t *testing.T) int {
 
 func forTroubles(t *testing.T, troubles []trouble, test func(*run, *dice, trouble)) {
 	n := seeds(t) / 4
-	if !testing.Short() {
+	if long.Wanted() {
 		n = max(n, len(troubles))
 	}
 	forSeeds(t, n, nil, func(r *run, d *dice) { test(r, d, troubles[r.seed%len(troubles)]) })

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -10,14 +9,14 @@ import (
 	"github.com/harborlight/fairshare/lab/plant"
 )
 
-// TestContractOfFormats runs this program beside itself with a higher format, or beside the older one at FAIRSHARE_TEST_OLD.
+// TestContractOfFormats runs this program beside itself with a higher format, or beside the last release.
 func TestContractOfFormats(t *testing.T) {
 	long(t)
 	t.Parallel()
 	current := program(t)
 	next := plant.Lay(t, plant.Replace("internal/wire/doc.go", "const Format = ", "const Format = 1 + ")).Program(t)
 	older, newer := current, next
-	if old := os.Getenv("FAIRSHARE_TEST_OLD"); old != "" && formatOf(t, old) != formatOf(t, current) {
+	if old := lastReleaseOr(current); formatOf(t, old) != formatOf(t, current) {
 		older, newer = old, current
 	}
 	together(t, func(t *testing.T) *installation { return plan(t, current) }, map[string]func(*installation){

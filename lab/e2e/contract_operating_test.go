@@ -308,13 +308,14 @@ func tokenChanges(in *installation) {
 }
 
 func upgradeInTurn(in *installation) {
-	if old := os.Getenv("FAIRSHARE_TEST_OLD"); old != "" && formatOf(in.T, old) != formatOf(in.T, in.binary) {
-		in.Skip("releases of different formats cannot run side by side")
+	old := lastReleaseOr(in.binary)
+	if formatOf(in.T, old) != formatOf(in.T, in.binary) {
+		old = in.binary // Releases of different formats cannot run side by side.
 	}
-	upgrade(in, strings.Fields(coordinators+" "+workers))
+	upgrade(in, old, strings.Fields(coordinators+" "+workers))
 }
 
-func upgradeAtOnce(in *installation) { upgrade(in, []string{everything}) }
+func upgradeAtOnce(in *installation) { upgrade(in, lastReleaseOr(in.binary), []string{everything}) }
 
 func formatOf(t *testing.T, binary string) string {
 	output, err := exec.Command(binary, "--version").Output()
@@ -323,10 +324,10 @@ func formatOf(t *testing.T, binary string) string {
 	return format
 }
 
-// upgrade restarts one group of nodes after another. It starts with the program at FAIRSHARE_TEST_OLD, if there is one.
-func upgrade(in *installation, groups []string) {
+// upgrade restarts one group of nodes after another.
+func upgrade(in *installation, old string, groups []string) {
 	current := in.binary
-	in.binary = cmp.Or(os.Getenv("FAIRSHARE_TEST_OLD"), current)
+	in.binary = old
 	in.start(coordinators)
 	in.start(workers, "--slots", "2")
 	in.awaitService()

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -263,11 +262,11 @@ func storeAway(in *installation, substitute func(path string) error) {
 	c.finishes()
 }
 
-// restoreAfterUpgrade starts with the program at FAIRSHARE_TEST_OLD, if there is one.
+// restoreAfterUpgrade starts with the last release, if that has been built.
 // Its crawls must outlast the loss of all disks just after the upgrade.
 func restoreAfterUpgrade(in *installation) {
 	current := in.binary
-	in.binary = cmp.Or(os.Getenv("FAIRSHARE_TEST_OLD"), current)
+	in.binary = lastReleaseOr(current)
 	in.open()
 	c := &crowd{observer: in.tenant("veteran", "").observe()}
 	for range 3 {

@@ -42,7 +42,9 @@ func long(t *testing.T) {
 // run fails the test unless the audit passes. It returns the report and the folder of results.
 func run(t *testing.T, o lab.Options, workload string, overrides ...string) (*audit.Report, string) {
 	t.Helper()
-	o.Binary = program(t)
+	if o.Binary == "" {
+		o.Binary = program(t)
+	}
 	var err error
 	if o.Workload, err = lab.Workload(workload, overrides...); err != nil {
 		t.Fatal(err)
@@ -69,7 +71,7 @@ func run(t *testing.T, o lab.Options, workload string, overrides ...string) (*au
 }
 
 func TestEveryKindOfCrawlKeepsThePromises(t *testing.T) {
-	report, dir := run(t, lab.Options{}, "smoke")
+	report, dir := run(t, lab.Options{Binary: quickProgram(t)}, "smoke")
 	saved, err := record.Load(filepath.Join(dir, lab.RecordFile))
 	if err != nil {
 		t.Fatal(err)

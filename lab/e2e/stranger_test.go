@@ -39,7 +39,14 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// program returns the program for a long test.
 func program(t *testing.T) string {
+	t.Helper()
+	long(t)
+	return quickProgram(t)
+}
+
+func quickProgram(t *testing.T) string {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("starts a cluster")
