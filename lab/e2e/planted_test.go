@@ -42,8 +42,8 @@ var plantedBugs = []plantedBug{
 	// of all pages after the first 20 wait until the queue is empty, which takes longer than the workers live.
 	{"links committed apart from their page", "crash", []string{"nothing lost"}, []plant.Edit{
 		plant.Replace("internal/partition/partition.go", "type Partition struct {", "type Partition struct {\n late []func()"),
-		plant.Replace("internal/partition/partition.go", "case stats.Exhausted &&", "case stats.Exhausted && len(p.late) == 0 &&"),
-		plant.Replace("internal/partition/result.go", "p.chargeLimits(t, result, p.frontier.Add(t.item.InCharset(result.Charset), links))",
+		plant.Replace("internal/partition/ending.go", "case stats.Exhausted &&", "case stats.Exhausted && len(p.late) == 0 &&"),
+		plant.Replace("internal/partition/save.go", "p.chargeLimits(t, result, p.frontier.Add(t.item.InCharset(result.Charset), links))",
 			`add := func() { p.chargeLimits(t, result, p.frontier.Add(t.item.InCharset(result.Charset), links)) }
 			if p.counts.Saved < 20 { add() } else { p.late = append(p.late, add) }`),
 		plant.Replace("internal/partition/commit.go", "	p.cfg.Wake() // it may",

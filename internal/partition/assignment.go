@@ -1,0 +1,65 @@
+package partition
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/gate"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// Update applies a later version of the assignment.
+func (p *Partition) Update(now time.Time, a *wire.Assignment) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		return nil
+	}
+	if err := p.applyAssignment(a); err != nil {
+		return err
+	}
+	p.updatedTerms = p.terms.Version
+	p.table.SetOwner(p.owner)
+	p.table.SetPolicy(now, p.policy())
+	p.table.SetIgnoresRobots(!p.obeysRobots())
+	if !p.obeysRobots() {
+		p.ignoreRobots(now)
+	}
+	p.rescheduleProbes(now)
+	p.applyLimits(now) // It recalls the visits, which were also made under the old delay and exclusions.
+	p.checkEnding(now)
+	p.cfg.Wake()
+	return nil
+}
+
+func (p *Partition) applyAssignment(a *wire.Assignment) error {
+	var spec crawl.Spec
+	if err := json.Unmarshal(a.Spec, &spec); err != nil {
+		return fmt.Errorf("spec: %w: %w", pack.ErrDamaged, err)
+	}
+	widened := spec
+	widened.Seeds = slices.Concat(spec.Seeds, p.addedSeeds)
+	terms, err := newTerms(p.terms.version()+1, p.lease, widened, len(a.Lists) > 0 || p.addedSeedBytes > maxAddedSeedBytes)
+	if err != nil {
+		return fmt.Errorf("%w: %w", pack.ErrDamaged, err)
+	}
+	p.version, p.run, p.spec, p.lists, p.terms = a.Version, a.Run, spec, a.Lists, terms
+	p.owner, p.trusted, p.exclusions.steps = a.Owner, newTrustedHosts(spec), stepsPerVisit
+	p.seedRoutes = spec.SeedRoutes()
+	return nil
+}
+
+func (p *Partition) policy() gate.Policy {
+	return gate.Policy{Weight: p.spec.Weight, Connections: p.spec.Politeness.Connections, Delay: p.spec.Politeness.Delay()}
+}
+
+// Terms returns the terms under which visits run now.
+func (p *Partition) Terms() *Terms {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.terms
+}

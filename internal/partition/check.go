@@ -1,0 +1,39 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/harborlight/fairshare/internal/gate"
+)
+
+type verdict int
+
+const (
+	allowed verdict = iota
+	givenUp
+	postponed // not in this turn
+	lookingUp // not until its robots.txt is known
+)
+
+// check decides whether t may join a visit that has so many tasks already.
+func (p *Partition) check(now time.Time, t *task, turn *gate.Turn, chosen int) verdict {
+	if v := p.checkLimits(t, chosen); v != allowed {
+		return v
+	}
+	if v := p.checkExcluded(now, t); v != allowed {
+		return v
+	}
+	if p.obeysRobots() && !t.allowed {
+		if v := p.checkRobots(now, t); v != allowed {
+			t.awaited = v == postponed
+			return v
+		}
+	}
+	if delay := t.host.crawlDelay; delay > 0 {
+		p.table.SetCrawlDelay(now, t.host.name, delay) // it forgets hosts that were idle
+		if turn.Delay < delay {
+			return postponed
+		}
+	}
+	return allowed
+}

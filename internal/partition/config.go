@@ -1,0 +1,46 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/gate"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/store"
+)
+
+// Config is what a Partition needs from its worker. The callbacks must neither
+// block nor call the Partition.
+type Config struct {
+	Store    store.Store
+	Pool     *frontier.Pool
+	Robots   *RobotsPool
+	Patterns *crawl.PatternCache
+	Agent    *gate.Agent
+	NewName  func() string // for a new object
+
+	Wake          func() // Tick or Lend may have something to do
+	RequestCommit func() // somebody is waiting for the next commit
+
+	// WebDown reports whether the holder has reason to think that it, or the whole cluster,
+	// reaches no site. Meanwhile failures are not held against URLs or hosts. Nil means never.
+	WebDown func() bool
+	// WebReachedSince reports whether the holder has proof that it has reached the web since then. If
+	// not, it sets out to get some. No host is given up without it. Nil means always.
+	WebReachedSince func(then time.Time, host string) bool
+
+	// ChargeRecords is told of the records of failures, which stay in memory until they are committed.
+	// HasMemory reports whether there is room for more, and otherwise has Wake called once there is. Both may be nil.
+	ChargeRecords func(bytes int64)
+	HasMemory     func() bool
+
+	// Garbled, unless nil, is told when reads of one object have each brought other bytes.
+	Garbled func()
+
+	// MaxVisits returns how many visits the crawl may have, on all workers together, before it begins no more. Nil means any number.
+	MaxVisits func() int
+
+	// Renderers returns the addresses of those that are live. If there is none, it reports
+	// whether the cluster may have some all the same. Nil means that it has none.
+	Renderers func() (live []string, expected bool)
+}

@@ -1,0 +1,62 @@
+package partition
+
+import (
+	"cmp"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// Demand describes the crawl to the leader. It is nil once the partition is closed.
+// If the partition is busy, as it is while it takes in a million links, Demand returns its
+// previous answer. Waiting would hold up the worker's one report for all its crawls.
+func (p *Partition) Demand(now time.Time) *wire.Demand {
+	if p.mu.TryLock() {
+		defer p.mu.Unlock()
+		p.demand.Store(p.measureDemand(now))
+	}
+	return proto.CloneOf(p.demand.Load())
+}
+
+// BackgroundTime is how long the frontier has computed by itself. It waits for no lock.
+func (p *Partition) BackgroundTime() time.Duration { return p.frontier.BackgroundTime() }
+
+func (p *Partition) measureDemand(now time.Time) *wire.Demand {
+	if p.closed {
+		return nil
+	}
+	p.frontier.Review()
+	slots, latency := p.table.Demand(now)
+	d := &wire.Demand{
+		Crawl: p.crawl, Owner: p.owner, Weight: int32(p.spec.Weight), Slots: slots, LatencyS: latency.Seconds(),
+		RestS: p.spec.Politeness.Delay().Seconds(), Pending: p.frontier.Stats().Pending,
+	}
+	why := crawl.ByPoliteness
+	if limit := p.spec.Limits.MaxSlots; limit != nil && slots >= float64(*limit) {
+		d.Slots, why = float64(*limit), crawl.ByMaxSlots
+	}
+	// Slots that are still in use stay booked, or their requests would be aborted for another crawl's sake.
+	if most := float64(max(p.maxVisits(), len(p.queue.turns))); d.Slots > most {
+		d.Slots, why = most, crawl.ByCPU
+	}
+	if limit := p.spec.Limits.MaxPages; limit != nil && d.Slots > float64(*limit-p.counts.Saved) {
+		d.Slots, why = float64(max(0, *limit-p.counts.Saved)), crawl.ByMaxPages
+	}
+	if p.frontierRoom() == 0 {
+		why = crawl.ByMaxFrontier
+	}
+	if p.waitsForHosts(now) {
+		why = crawl.ByHost
+	}
+	if len(p.renders.pages) > 0 && d.Pending == 0 {
+		why = crawl.ByRenderer
+	}
+	if now.Before(p.unrecorded) {
+		why = crawl.ByDiskFull
+	}
+	d.Limit = string(cmp.Or(p.throttled(), why))
+	return d
+}

@@ -1,0 +1,98 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// How long open requests may go on once the partition is to leave its holder. A suspension
+// must stop them soon. A hand-over waits longer, so that no page is fetched twice.
+const (
+	suspendGrace  = time.Second
+	handOverGrace = 8 * time.Second
+)
+
+// sieveGrace is how much longer a suspended crawl is held while its links are counted.
+const sieveGrace = 5 * time.Second
+
+// HandOver makes the partition wind down, so that a coming commit releases it to
+// successor, or to any worker if that is empty.
+func (p *Partition) HandOver(now time.Time, successor string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.leaving, p.successor = true, successor
+	p.checkEnding(now)
+	p.cfg.Wake()
+}
+
+// ending says how the partition should leave its holder, if it should.
+func (p *Partition) ending() (wire.Ending, string) {
+	stats, limits := p.frontier.Stats(), p.spec.Limits
+	switch {
+	case !p.run, p.leaving && stats.Unsieved > 0: // the next holder counts those links, and then checks the limits
+		return wire.Ending_RELEASE, ""
+	case limits.MaxPages != nil && p.counts.Saved >= *limits.MaxPages:
+		return wire.Ending_FINISH, crawl.ReasonMaxPages
+	case stats.Exhausted && len(p.renders.pages)+len(p.depths.held) == 0:
+		return wire.Ending_FINISH, p.finishReason()
+	case limits.MaxFrontier != nil && stats.Pending > *limits.MaxFrontier:
+		return wire.Ending_PAUSE, crawl.ReasonMaxFrontier
+	case p.leaving:
+		return wire.Ending_RELEASE, ""
+	}
+	return wire.Ending_KEEP, ""
+}
+
+// checkEnding begins to stop the visits if the partition should leave its holder, or lets them
+// go on if it no longer should. It reports whether the last commit may be made now.
+func (p *Partition) checkEnding(now time.Time) (stopped bool) {
+	if p.closed {
+		return false
+	}
+	ending, _ := p.ending()
+	needsSieve := !p.run && p.frontier.Stats().Spilled // to count the held links for suspendHeld
+	if ending == wire.Ending_FINISH || ending == wire.Ending_PAUSE || needsSieve && p.depths.bytes > maxHeldBytes {
+		p.releaseAllLinks() // so that they are counted
+	}
+	unsieved := p.hurrySieve(ending)
+	if needsSieve && !unsieved {
+		_, unsieved = p.countHeld()
+	}
+	if ending == wire.Ending_KEEP {
+		if !p.stopBy.IsZero() {
+			p.stopBy = time.Time{}
+			p.cfg.Wake()
+		}
+		return false
+	}
+	if p.stopBy.IsZero() {
+		p.stopBy = now.Add(suspendGrace)
+		if p.leaving {
+			p.stopBy = now.Add(handOverGrace)
+		}
+		p.recallAll()
+	}
+	stopped = ending == wire.Ending_FINISH || p.queue.lent == 0 || !now.Before(p.stopBy)
+	if unsieved && !p.leaving {
+		// Nobody will check the remaining links after this commit, so wait until they are
+		// counted. Only a suspension has a deadline for that, since its user is waiting.
+		stopped = !p.run && !now.Before(p.stopBy.Add(sieveGrace))
+	}
+	if stopped {
+		p.cfg.RequestCommit()
+	}
+	return stopped
+}
+
+// hurrySieve reports whether links are unsieved, and hurries them if the crawl is
+// ending, or if they could take it past max_frontier. Those that wait behind
+// unread seeds are not worth waiting for, as that can take minutes.
+func (p *Partition) hurrySieve(ending wire.Ending) (unsieved bool) {
+	stats := p.frontier.Stats()
+	if stats.Unsieved > 0 && (ending != wire.Ending_KEEP && !p.leaving || p.frontierRoom() == 0) {
+		p.frontier.Hurry()
+	}
+	return stats.Unsieved > 0 && !stats.Unread
+}

@@ -1,0 +1,102 @@
+package partition
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// abortMargin is how long a site may take to notice that we hung up. The packet that
+// tells it may be lost, and TCP repeats it after 200 ms, and after 400 more.
+const abortMargin = 700 * time.Millisecond
+
+// takeBack removes a task from its loan. It returns nil if it is not there.
+func (p *Partition) takeBack(l *loan, id int64) *task {
+	t := l.tasks[id]
+	if t == nil {
+		return nil
+	}
+	delete(l.tasks, id)
+	p.queue.lent--
+	p.depths.noteReturned(t)
+	if t.lookup == nil {
+		p.reserved--
+		t.host.lent--
+	}
+	if t.retrying {
+		t.host.retrying--
+	}
+	return t
+}
+
+// EndVisit ends a visit that ran on this worker.
+func (p *Partition) EndVisit(now time.Time, end *wire.VisitEnd) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.endVisit(now, p.local, end)
+	p.checkEnding(now)
+	p.cfg.Wake()
+}
+
+func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
+	v := l.visits[end.Visit]
+	if v == nil {
+		return
+	}
+	delete(l.visits, v.id)
+	delete(p.queue.turns, v.turn)
+
+	h := p.host(now, v.turn.Host)
+	h.probing = h.probing && !v.probe
+	h.visits = slices.DeleteFunc(h.visits, func(other *visit) bool { return other == v })
+	tried := min(int(end.Tried), len(v.tasks))
+	p.visitEnded(v, tried)
+	unsent := tried
+	if end.Failure != nil && !end.Failure.HasResult && !p.closed {
+		unsent++
+	}
+	for i := unsent; i < len(v.tasks); i++ {
+		if t := p.takeBack(l, v.taskID(i)); t != nil {
+			if i == tried && end.Aborted {
+				t.aborts++
+				if v.cut {
+					t.cuts++
+				}
+			}
+			p.queue.putBack(t)
+		}
+	}
+	if unsent < len(v.tasks) && h.control != nil { // It came after them.
+		h.addPage(h.control)
+		h.control = nil
+	}
+	if !p.closed {
+		p.applyOutcomes(now, h, v, tried, end.Failure)
+	}
+	asked := end.Tried > 0 || end.Aborted || end.Failure != nil
+	if end.Tried == 1 && end.Failure.GetUnsent() {
+		asked = false // The host needs no rest from a request that it never got.
+	}
+	// A visit that only looked the host up must cost no gap. The gate would forget the address during a long one.
+	if !asked && h.notBefore.After(now) && h.notBefore.Equal(v.gapEnd) {
+		h.notBefore = now
+	}
+	p.hostChanged(now, h) // before the turn ends, so that the crawl keeps its place at a shared host
+
+	var lastEnd time.Time
+	if asked {
+		lastEnd = now.Add(-time.Duration(end.QuietNs))
+	}
+	if end.RetryAfterNs > 0 {
+		p.table.RetryAfter(now, h.name, lastEnd.Add(time.Duration(end.RetryAfterNs)))
+	}
+	if end.Aborted {
+		lastEnd = lastEnd.Add(abortMargin)
+	}
+	if end.LatencyNs > 0 {
+		p.table.Observe(now, h.name, time.Duration(end.LatencyNs))
+	}
+	p.tellGate(now, h.name, end)
+	p.table.End(now, v.turn, lastEnd)
+}

@@ -1,0 +1,39 @@
+package partition
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/web/capture"
+)
+
+// fail gives a task up. The archive says why, except for exclusions, of which
+// there may be millions that nobody wants to read about.
+func (p *Partition) fail(now time.Time, t *task, why crawl.Skip, detail string) {
+	if t.lookup != nil {
+		p.abandonLookup(now, t, why, detail)
+		return
+	}
+	if why != crawl.FailExcluded {
+		var record bytes.Buffer
+		from := capture.Provenance{Entry: t.item.Entry, Lease: p.lease}
+		from.Entry.Via, from.Charset = t.item.Parent()
+		// A bytes.Buffer does not fail.
+		entry, _ := capture.Failure(&record, from, why, detail, now)
+		run := pack.Run{Records: bytes.Clone(record.Bytes()), Entries: entry.Append(nil)}
+		p.changes.addRecords(run)
+		p.limits.bytes += int64(len(run.Records))
+		p.changes.failureBytes += run.Size()
+		p.failureBytes += run.Size()
+		if p.cfg.ChargeRecords != nil {
+			p.cfg.ChargeRecords(run.Size())
+		}
+	}
+	p.frontier.Done(t.item)
+	p.drop(t)
+	p.counts.Failed++
+	p.counts.Skips[string(why)]++
+	p.warnOfFailure(t.item.Entry, why, detail)
+}

@@ -1,0 +1,98 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// Open loads the partition of an assignment. A new one costs no I/O.
+func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time.Time) (*Partition, error) {
+	position := a.Head.GetPosition()
+	p := &Partition{
+		cfg:     cfg,
+		crawl:   a.Crawl,
+		token:   a.Head.Token,
+		lease:   fmt.Sprintf("%s/%d", a.Head.Partition, a.Head.Token),
+		queue:   newQueue(),
+		robots:  newRobotsCache(cfg.Robots),
+		local:   newLoan(),
+		loans:   map[string]*loan{},
+		counts:  &wire.Position{Saved: position.GetSaved(), Failed: position.GetFailed(), Skips: map[string]int64{}},
+		resumed: position.GetSequence() > 0 || a.Head.Token > 1,
+	}
+	p.embedWait.waited = time.Duration(position.GetEmbedWaitMs()) * time.Millisecond
+	p.embedWait.committed = p.embedWait.waited
+	p.limits = newLimits(clock(), position)
+	p.countSkips(position.GetSkips())
+	p.counts.Warnings, p.counts.Outside = cloneEach(position.GetWarnings()), cloneEach(position.GetOutside())
+	p.counts.NoSeedSaved = position.GetNoSeedSaved() || position.GetSaved() == 0
+	stored, err := pack.ReadLog(ctx, cfg.Store, position)
+	if err != nil {
+		return nil, err
+	}
+	p.log = newLog(stored, a.Head, clock())
+	p.history = newHistory(position.GetTries(), stored.Entries)
+	for _, entry := range stored.Entries {
+		for _, seed := range entry.Seeds {
+			p.addedSeeds, p.addedSeedBytes = append(p.addedSeeds, seed), p.addedSeedBytes+len(seed)
+		}
+	}
+	if err := p.applyAssignment(a); err != nil {
+		return nil, err
+	}
+	if err := p.openFrontier(ctx, stored.Entries); err != nil {
+		return nil, err
+	}
+	for _, entry := range stored.Entries {
+		p.robots.restore(entry.Robots)
+		p.cookies.Restore(entry.Cookies)
+	}
+	p.restoreRenders(position, stored.Entries)
+	p.restoreHeld(clock(), stored.Entries)
+	p.chargeSpans(p.log.spanBytes())
+	p.table = cfg.Agent.Open(p.crawl, p.token, p.policy(), cfg.Wake)
+	p.table.SetOwner(p.owner)
+	p.table.SetIgnoresRobots(!p.obeysRobots())
+	return p, nil
+}
+
+func (p *Partition) openFrontier(ctx context.Context, entries []*wire.LogEntry) (err error) {
+	cfg := frontier.Config{
+		Pool: p.cfg.Pool, Tenant: p.owner.GetTenant(), Store: p.cfg.Store, NewName: p.cfg.NewName, Wake: p.cfg.Wake,
+		Scope: p.terms.Scope, Lists: p.lists, Garbled: p.cfg.Garbled,
+	}
+	if p.log.position.GetSequence() > 0 {
+		if len(entries) == 0 {
+			return fmt.Errorf("head names no log: %w", pack.ErrDamaged)
+		}
+		checkpoint, changes := frontierOf(entries)
+		p.frontier, err = frontier.Open(ctx, cfg, checkpoint, changes)
+		return err
+	}
+	var seeds []crawl.Entry
+	for i, seed := range p.spec.Seeds {
+		url, err := weburl.Normalize(seed)
+		if err != nil {
+			return fmt.Errorf("seed %d: %w: %w", i, pack.ErrDamaged, err)
+		}
+		seeds = append(seeds, crawl.Entry{URL: url, Seed: uint32(i)})
+	}
+	p.frontier = frontier.New(cfg)
+	p.frontier.Seed(seeds)
+	return nil
+}
+
+// Damaged reports whether err means that the crawl's own stored state is
+// broken, so that trying again, here or elsewhere, cannot help.
+func Damaged(err error) bool {
+	return errors.Is(err, pack.ErrDamaged) || errors.Is(err, frontier.ErrDamaged) || errors.Is(err, store.ErrNotFound)
+}

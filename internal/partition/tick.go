@@ -1,0 +1,48 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/wait"
+)
+
+// A TickResult is what the holder must do after Tick.
+type TickResult struct {
+	Recalled  []int64   // visits on this worker that must make no further request
+	Cut       []int64   // and those that must cut their open request short too
+	Next      time.Time // when to call Tick again at the latest; zero if never
+	Closed    bool      // results are refused, so visits may as well be aborted
+	Unchecked bool      // CheckExclusions must be called, once
+	Visits    int       // running, here or elsewhere
+	Renders   []Render  // calls to make, each of which must end in Rendered
+}
+
+// Tick does what time and background work have made due. After an error the
+// partition must be closed.
+func (p *Partition) Tick(now time.Time) (TickResult, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	result := TickResult{Next: p.expireLoans(now)}
+	result.Closed, result.Visits = p.closed, len(p.queue.turns)
+	if p.closed {
+		return result, nil
+	}
+	if err := p.frontier.Stats().Err; err != nil {
+		return result, err
+	}
+	p.robots.trim()
+	result.Next = wait.Earliest(result.Next, p.refresh(now))
+	if len(p.renders.pages) > 0 {
+		result.Renders, result.Next = p.reviewRenders(now), wait.Earliest(result.Next, now.Add(renderRetry))
+	}
+	if !p.checkEnding(now) && !p.stopBy.IsZero() {
+		for _, deadline := range []time.Time{p.stopBy, p.stopBy.Add(sieveGrace)} {
+			if deadline.After(now) {
+				result.Next = wait.Earliest(result.Next, deadline)
+			}
+		}
+	}
+	result.Recalled, result.Cut = p.local.takeRecalled()
+	result.Unchecked = p.exclusions.needsCheck()
+	return result, nil
+}
