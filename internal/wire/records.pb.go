@@ -746,6 +746,7 @@ type WitnessRecord struct {
 	FormerRevision int64          `protobuf:"varint,8,opt,name=former_revision,json=formerRevision,proto3" json:"former_revision,omitempty"`
 	// Set until the epoch has been witnessed, unless the ledger was restored: the revision up to which earlier epochs were.
 	WitnessedBefore int64 `protobuf:"varint,9,opt,name=witnessed_before,json=witnessedBefore,proto3" json:"witnessed_before,omitempty"`
+	Bid             int64 `protobuf:"varint,10,opt,name=bid,proto3" json:"bid,omitempty"` // the number that the next epoch is to have, if the one after this is taken
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -843,12 +844,20 @@ func (x *WitnessRecord) GetWitnessedBefore() int64 {
 	return 0
 }
 
+func (x *WitnessRecord) GetBid() int64 {
+	if x != nil {
+		return x.Bid
+	}
+	return 0
+}
+
 // LedgerChanges is an object under ledger/ in the store. Its CRC-32C follows it.
 type LedgerChanges struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`      // of the object
 	Format        int32                  `protobuf:"varint,2,opt,name=format,proto3" json:"format,omitempty"` // the wire.Format of its writer
 	Changes       []*LedgerChange        `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	Coordinators  []string               `protobuf:"bytes,4,rep,name=coordinators,proto3" json:"coordinators,omitempty"` // in a claim: where their successors can call them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +909,13 @@ func (x *LedgerChanges) GetFormat() int32 {
 func (x *LedgerChanges) GetChanges() []*LedgerChange {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *LedgerChanges) GetCoordinators() []string {
+	if x != nil {
+		return x.Coordinators
 	}
 	return nil
 }
@@ -2155,7 +2171,7 @@ const file_records_proto_rawDesc = "" +
 	"\x06serial\x18\x03 \x01(\x03R\x06serial\x12\x1c\n" +
 	"\tdismissed\x18\x04 \x01(\bR\tdismissed\"(\n" +
 	"\fLeaderRecord\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xba\x02\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xcc\x02\n" +
 	"\rWitnessRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x1c\n" +
@@ -2165,11 +2181,14 @@ const file_records_proto_rawDesc = "" +
 	"\x0funclaimed_after\x18\x06 \x01(\tR\x0eunclaimedAfter\x120\n" +
 	"\x06former\x18\a \x01(\v2\x18.fairshare.WitnessRecordR\x06former\x12'\n" +
 	"\x0fformer_revision\x18\b \x01(\x03R\x0eformerRevision\x12)\n" +
-	"\x10witnessed_before\x18\t \x01(\x03R\x0fwitnessedBefore\"n\n" +
+	"\x10witnessed_before\x18\t \x01(\x03R\x0fwitnessedBefore\x12\x10\n" +
+	"\x03bid\x18\n" +
+	" \x01(\x03R\x03bid\"\x92\x01\n" +
 	"\rLedgerChanges\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\x05R\x06format\x121\n" +
-	"\achanges\x18\x03 \x03(\v2\x17.fairshare.LedgerChangeR\achanges\"P\n" +
+	"\achanges\x18\x03 \x03(\v2\x17.fairshare.LedgerChangeR\achanges\x12\"\n" +
+	"\fcoordinators\x18\x04 \x03(\tR\fcoordinators\"P\n" +
 	"\fLedgerChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

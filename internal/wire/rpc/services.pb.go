@@ -278,6 +278,94 @@ func (x *AwaitGateReply) GetOrders() bool {
 	return false
 }
 
+type DoubtRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DoubtRequest) Reset() {
+	*x = DoubtRequest{}
+	mi := &file_rpc_services_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DoubtRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DoubtRequest) ProtoMessage() {}
+
+func (x *DoubtRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_services_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DoubtRequest.ProtoReflect.Descriptor instead.
+func (*DoubtRequest) Descriptor() ([]byte, []int) {
+	return file_rpc_services_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DoubtRequest) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+type DoubtReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Concerned     bool                   `protobuf:"varint,1,opt,name=concerned,proto3" json:"concerned,omitempty"` // this coordinator was of that group
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DoubtReply) Reset() {
+	*x = DoubtReply{}
+	mi := &file_rpc_services_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DoubtReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DoubtReply) ProtoMessage() {}
+
+func (x *DoubtReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_services_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DoubtReply.ProtoReflect.Descriptor instead.
+func (*DoubtReply) Descriptor() ([]byte, []int) {
+	return file_rpc_services_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DoubtReply) GetConcerned() bool {
+	if x != nil {
+		return x.Concerned
+	}
+	return false
+}
+
 type CollectRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -286,7 +374,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_rpc_services_proto_msgTypes[6]
+	mi := &file_rpc_services_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +386,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[6]
+	mi := &file_rpc_services_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +399,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{6}
+	return file_rpc_services_proto_rawDescGZIP(), []int{8}
 }
 
 type CollectReply struct {
@@ -322,7 +410,7 @@ type CollectReply struct {
 
 func (x *CollectReply) Reset() {
 	*x = CollectReply{}
-	mi := &file_rpc_services_proto_msgTypes[7]
+	mi := &file_rpc_services_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +422,7 @@ func (x *CollectReply) String() string {
 func (*CollectReply) ProtoMessage() {}
 
 func (x *CollectReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[7]
+	mi := &file_rpc_services_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +435,7 @@ func (x *CollectReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectReply.ProtoReflect.Descriptor instead.
 func (*CollectReply) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{7}
+	return file_rpc_services_proto_rawDescGZIP(), []int{9}
 }
 
 type StandingsRequest struct {
@@ -358,7 +446,7 @@ type StandingsRequest struct {
 
 func (x *StandingsRequest) Reset() {
 	*x = StandingsRequest{}
-	mi := &file_rpc_services_proto_msgTypes[8]
+	mi := &file_rpc_services_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +458,7 @@ func (x *StandingsRequest) String() string {
 func (*StandingsRequest) ProtoMessage() {}
 
 func (x *StandingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[8]
+	mi := &file_rpc_services_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +471,7 @@ func (x *StandingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingsRequest.ProtoReflect.Descriptor instead.
 func (*StandingsRequest) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{8}
+	return file_rpc_services_proto_rawDescGZIP(), []int{10}
 }
 
 // StandingsReply is what the leader's last plan means for status and placement.
@@ -401,7 +489,7 @@ type StandingsReply struct {
 
 func (x *StandingsReply) Reset() {
 	*x = StandingsReply{}
-	mi := &file_rpc_services_proto_msgTypes[9]
+	mi := &file_rpc_services_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +501,7 @@ func (x *StandingsReply) String() string {
 func (*StandingsReply) ProtoMessage() {}
 
 func (x *StandingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[9]
+	mi := &file_rpc_services_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +514,7 @@ func (x *StandingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingsReply.ProtoReflect.Descriptor instead.
 func (*StandingsReply) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{9}
+	return file_rpc_services_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StandingsReply) GetCrawls() map[string]*Standing {
@@ -485,7 +573,7 @@ type WorkerStanding struct {
 
 func (x *WorkerStanding) Reset() {
 	*x = WorkerStanding{}
-	mi := &file_rpc_services_proto_msgTypes[10]
+	mi := &file_rpc_services_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +585,7 @@ func (x *WorkerStanding) String() string {
 func (*WorkerStanding) ProtoMessage() {}
 
 func (x *WorkerStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[10]
+	mi := &file_rpc_services_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +598,7 @@ func (x *WorkerStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStanding.ProtoReflect.Descriptor instead.
 func (*WorkerStanding) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{10}
+	return file_rpc_services_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WorkerStanding) GetInUse() float64 {
@@ -560,7 +648,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_rpc_services_proto_msgTypes[11]
+	mi := &file_rpc_services_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +660,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[11]
+	mi := &file_rpc_services_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +673,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{11}
+	return file_rpc_services_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Start) GetCrawl() string {
@@ -622,7 +710,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_rpc_services_proto_msgTypes[12]
+	mi := &file_rpc_services_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +722,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_services_proto_msgTypes[12]
+	mi := &file_rpc_services_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +735,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_rpc_services_proto_rawDescGZIP(), []int{12}
+	return file_rpc_services_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Standing) GetDemand() float64 {
@@ -695,7 +783,12 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x10AwaitGateRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"(\n" +
 	"\x0eAwaitGateReply\x12\x16\n" +
-	"\x06orders\x18\x01 \x01(\bR\x06orders\"\x10\n" +
+	"\x06orders\x18\x01 \x01(\bR\x06orders\"$\n" +
+	"\fDoubtRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x06R\x05group\"*\n" +
+	"\n" +
+	"DoubtReply\x12\x1c\n" +
+	"\tconcerned\x18\x01 \x01(\bR\tconcerned\"\x10\n" +
 	"\x0eCollectRequest\"\x0e\n" +
 	"\fCollectReply\"\x12\n" +
 	"\x10StandingsRequest\"\x98\x05\n" +
@@ -749,7 +842,9 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x04Hold\x12\x16.fairshare.HoldRequest\x1a\x14.fairshare.HoldReply\x12?\n" +
 	"\bAnnounce\x12\x19.fairshare.RendererReport\x1a\x18.fairshare.AnnounceReply\x129\n" +
 	"\x06Locate\x12\x1a.fairshare.ManifestRequest\x1a\x13.fairshare.Manifest\x12=\n" +
-	"\aCollect\x12\x19.fairshare.CollectRequest\x1a\x17.fairshare.CollectReply2\xa4\x03\n" +
+	"\aCollect\x12\x19.fairshare.CollectRequest\x1a\x17.fairshare.CollectReply2B\n" +
+	"\aWitness\x127\n" +
+	"\x05Doubt\x12\x17.fairshare.DoubtRequest\x1a\x15.fairshare.DoubtReply2\xa4\x03\n" +
 	"\x06Leader\x12-\n" +
 	"\x06Report\x12\x10.fairshare.Usage\x1a\x11.fairshare.Grants\x124\n" +
 	"\x04Gate\x12\x16.fairshare.GateRequest\x1a\x14.fairshare.GateReply\x12C\n" +
@@ -781,7 +876,7 @@ func file_rpc_services_proto_rawDescGZIP() []byte {
 	return file_rpc_services_proto_rawDescData
 }
 
-var file_rpc_services_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_rpc_services_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_rpc_services_proto_goTypes = []any{
 	(*AwaitVisitRequest)(nil),    // 0: fairshare.AwaitVisitRequest
 	(*AwaitVisitReply)(nil),      // 1: fairshare.AwaitVisitReply
@@ -789,115 +884,119 @@ var file_rpc_services_proto_goTypes = []any{
 	(*AwaitOrdersReply)(nil),     // 3: fairshare.AwaitOrdersReply
 	(*AwaitGateRequest)(nil),     // 4: fairshare.AwaitGateRequest
 	(*AwaitGateReply)(nil),       // 5: fairshare.AwaitGateReply
-	(*CollectRequest)(nil),       // 6: fairshare.CollectRequest
-	(*CollectReply)(nil),         // 7: fairshare.CollectReply
-	(*StandingsRequest)(nil),     // 8: fairshare.StandingsRequest
-	(*StandingsReply)(nil),       // 9: fairshare.StandingsReply
-	(*WorkerStanding)(nil),       // 10: fairshare.WorkerStanding
-	(*Start)(nil),                // 11: fairshare.Start
-	(*Standing)(nil),             // 12: fairshare.Standing
-	nil,                          // 13: fairshare.StandingsReply.CrawlsEntry
-	nil,                          // 14: fairshare.StandingsReply.LoadsEntry
-	nil,                          // 15: fairshare.StandingsReply.StoreFullEntry
-	nil,                          // 16: fairshare.StandingsReply.WorkersEntry
-	(*wire.RendererReport)(nil),  // 17: fairshare.RendererReport
-	(*wire.RenewRequest)(nil),    // 18: fairshare.RenewRequest
-	(*wire.LeaveRequest)(nil),    // 19: fairshare.LeaveRequest
-	(*wire.WatchRequest)(nil),    // 20: fairshare.WatchRequest
-	(*wire.CommitRequest)(nil),   // 21: fairshare.CommitRequest
-	(*wire.AccuseRequest)(nil),   // 22: fairshare.AccuseRequest
-	(*wire.SealRequest)(nil),     // 23: fairshare.SealRequest
-	(*wire.SettleRequest)(nil),   // 24: fairshare.SettleRequest
-	(*wire.IdentifyRequest)(nil), // 25: fairshare.IdentifyRequest
-	(*wire.HoldRequest)(nil),     // 26: fairshare.HoldRequest
-	(*wire.ManifestRequest)(nil), // 27: fairshare.ManifestRequest
-	(*wire.Usage)(nil),           // 28: fairshare.Usage
-	(*wire.GateRequest)(nil),     // 29: fairshare.GateRequest
-	(*wire.WorkRequest)(nil),     // 30: fairshare.WorkRequest
-	(*wire.ExchangeRequest)(nil), // 31: fairshare.ExchangeRequest
-	(*wire.RenderJob)(nil),       // 32: fairshare.RenderJob
-	(*wire.ProfileRequest)(nil),  // 33: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),  // 34: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),      // 35: fairshare.RenewReply
-	(*wire.LeaveReply)(nil),      // 36: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),      // 37: fairshare.WatchReply
-	(*wire.CommitReply)(nil),     // 38: fairshare.CommitReply
-	(*wire.AccuseReply)(nil),     // 39: fairshare.AccuseReply
-	(*wire.SealReply)(nil),       // 40: fairshare.SealReply
-	(*wire.SettleReply)(nil),     // 41: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),   // 42: fairshare.IdentifyReply
-	(*wire.HoldReply)(nil),       // 43: fairshare.HoldReply
-	(*wire.AnnounceReply)(nil),   // 44: fairshare.AnnounceReply
-	(*wire.Manifest)(nil),        // 45: fairshare.Manifest
-	(*wire.Grants)(nil),          // 46: fairshare.Grants
-	(*wire.GateReply)(nil),       // 47: fairshare.GateReply
-	(*wire.WorkReply)(nil),       // 48: fairshare.WorkReply
-	(*wire.ExchangeReply)(nil),   // 49: fairshare.ExchangeReply
-	(*wire.RenderReply)(nil),     // 50: fairshare.RenderReply
-	(*wire.ProfileReply)(nil),    // 51: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),    // 52: fairshare.PreviewReply
+	(*DoubtRequest)(nil),         // 6: fairshare.DoubtRequest
+	(*DoubtReply)(nil),           // 7: fairshare.DoubtReply
+	(*CollectRequest)(nil),       // 8: fairshare.CollectRequest
+	(*CollectReply)(nil),         // 9: fairshare.CollectReply
+	(*StandingsRequest)(nil),     // 10: fairshare.StandingsRequest
+	(*StandingsReply)(nil),       // 11: fairshare.StandingsReply
+	(*WorkerStanding)(nil),       // 12: fairshare.WorkerStanding
+	(*Start)(nil),                // 13: fairshare.Start
+	(*Standing)(nil),             // 14: fairshare.Standing
+	nil,                          // 15: fairshare.StandingsReply.CrawlsEntry
+	nil,                          // 16: fairshare.StandingsReply.LoadsEntry
+	nil,                          // 17: fairshare.StandingsReply.StoreFullEntry
+	nil,                          // 18: fairshare.StandingsReply.WorkersEntry
+	(*wire.RendererReport)(nil),  // 19: fairshare.RendererReport
+	(*wire.RenewRequest)(nil),    // 20: fairshare.RenewRequest
+	(*wire.LeaveRequest)(nil),    // 21: fairshare.LeaveRequest
+	(*wire.WatchRequest)(nil),    // 22: fairshare.WatchRequest
+	(*wire.CommitRequest)(nil),   // 23: fairshare.CommitRequest
+	(*wire.AccuseRequest)(nil),   // 24: fairshare.AccuseRequest
+	(*wire.SealRequest)(nil),     // 25: fairshare.SealRequest
+	(*wire.SettleRequest)(nil),   // 26: fairshare.SettleRequest
+	(*wire.IdentifyRequest)(nil), // 27: fairshare.IdentifyRequest
+	(*wire.HoldRequest)(nil),     // 28: fairshare.HoldRequest
+	(*wire.ManifestRequest)(nil), // 29: fairshare.ManifestRequest
+	(*wire.Usage)(nil),           // 30: fairshare.Usage
+	(*wire.GateRequest)(nil),     // 31: fairshare.GateRequest
+	(*wire.WorkRequest)(nil),     // 32: fairshare.WorkRequest
+	(*wire.ExchangeRequest)(nil), // 33: fairshare.ExchangeRequest
+	(*wire.RenderJob)(nil),       // 34: fairshare.RenderJob
+	(*wire.ProfileRequest)(nil),  // 35: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),  // 36: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),      // 37: fairshare.RenewReply
+	(*wire.LeaveReply)(nil),      // 38: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),      // 39: fairshare.WatchReply
+	(*wire.CommitReply)(nil),     // 40: fairshare.CommitReply
+	(*wire.AccuseReply)(nil),     // 41: fairshare.AccuseReply
+	(*wire.SealReply)(nil),       // 42: fairshare.SealReply
+	(*wire.SettleReply)(nil),     // 43: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),   // 44: fairshare.IdentifyReply
+	(*wire.HoldReply)(nil),       // 45: fairshare.HoldReply
+	(*wire.AnnounceReply)(nil),   // 46: fairshare.AnnounceReply
+	(*wire.Manifest)(nil),        // 47: fairshare.Manifest
+	(*wire.Grants)(nil),          // 48: fairshare.Grants
+	(*wire.GateReply)(nil),       // 49: fairshare.GateReply
+	(*wire.WorkReply)(nil),       // 50: fairshare.WorkReply
+	(*wire.ExchangeReply)(nil),   // 51: fairshare.ExchangeReply
+	(*wire.RenderReply)(nil),     // 52: fairshare.RenderReply
+	(*wire.ProfileReply)(nil),    // 53: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),    // 54: fairshare.PreviewReply
 }
 var file_rpc_services_proto_depIdxs = []int32{
-	13, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
-	14, // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
-	15, // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
-	16, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
-	11, // 4: fairshare.StandingsReply.starts:type_name -> fairshare.Start
-	17, // 5: fairshare.StandingsReply.renderers:type_name -> fairshare.RendererReport
-	12, // 6: fairshare.StandingsReply.CrawlsEntry.value:type_name -> fairshare.Standing
-	10, // 7: fairshare.StandingsReply.WorkersEntry.value:type_name -> fairshare.WorkerStanding
-	18, // 8: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
-	19, // 9: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
-	20, // 10: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
-	21, // 11: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
-	22, // 12: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
-	23, // 13: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
-	24, // 14: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
-	25, // 15: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
-	26, // 16: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
-	17, // 17: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
-	27, // 18: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
-	6,  // 19: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
-	28, // 20: fairshare.Leader.Report:input_type -> fairshare.Usage
-	29, // 21: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
-	4,  // 22: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
-	26, // 23: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
-	17, // 24: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
-	30, // 25: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
-	8,  // 26: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
-	31, // 27: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
-	0,  // 28: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
-	2,  // 29: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
-	32, // 30: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
-	33, // 31: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	34, // 32: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	35, // 33: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	36, // 34: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	37, // 35: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	38, // 36: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	39, // 37: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	40, // 38: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	41, // 39: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	42, // 40: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	43, // 41: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
-	44, // 42: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
-	45, // 43: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
-	7,  // 44: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
-	46, // 45: fairshare.Leader.Report:output_type -> fairshare.Grants
-	47, // 46: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	5,  // 47: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	43, // 48: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
-	44, // 49: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
-	48, // 50: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	9,  // 51: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	49, // 52: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 53: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
-	3,  // 54: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
-	50, // 55: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
-	51, // 56: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	52, // 57: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	33, // [33:58] is the sub-list for method output_type
-	8,  // [8:33] is the sub-list for method input_type
+	15, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
+	16, // 1: fairshare.StandingsReply.loads:type_name -> fairshare.StandingsReply.LoadsEntry
+	17, // 2: fairshare.StandingsReply.store_full:type_name -> fairshare.StandingsReply.StoreFullEntry
+	18, // 3: fairshare.StandingsReply.workers:type_name -> fairshare.StandingsReply.WorkersEntry
+	13, // 4: fairshare.StandingsReply.starts:type_name -> fairshare.Start
+	19, // 5: fairshare.StandingsReply.renderers:type_name -> fairshare.RendererReport
+	14, // 6: fairshare.StandingsReply.CrawlsEntry.value:type_name -> fairshare.Standing
+	12, // 7: fairshare.StandingsReply.WorkersEntry.value:type_name -> fairshare.WorkerStanding
+	20, // 8: fairshare.Ledger.Renew:input_type -> fairshare.RenewRequest
+	21, // 9: fairshare.Ledger.Leave:input_type -> fairshare.LeaveRequest
+	22, // 10: fairshare.Ledger.Watch:input_type -> fairshare.WatchRequest
+	23, // 11: fairshare.Ledger.Commit:input_type -> fairshare.CommitRequest
+	24, // 12: fairshare.Ledger.Accuse:input_type -> fairshare.AccuseRequest
+	25, // 13: fairshare.Ledger.Seal:input_type -> fairshare.SealRequest
+	26, // 14: fairshare.Ledger.Settle:input_type -> fairshare.SettleRequest
+	27, // 15: fairshare.Ledger.Identify:input_type -> fairshare.IdentifyRequest
+	28, // 16: fairshare.Ledger.Hold:input_type -> fairshare.HoldRequest
+	19, // 17: fairshare.Ledger.Announce:input_type -> fairshare.RendererReport
+	29, // 18: fairshare.Ledger.Locate:input_type -> fairshare.ManifestRequest
+	8,  // 19: fairshare.Ledger.Collect:input_type -> fairshare.CollectRequest
+	6,  // 20: fairshare.Witness.Doubt:input_type -> fairshare.DoubtRequest
+	30, // 21: fairshare.Leader.Report:input_type -> fairshare.Usage
+	31, // 22: fairshare.Leader.Gate:input_type -> fairshare.GateRequest
+	4,  // 23: fairshare.Leader.AwaitGate:input_type -> fairshare.AwaitGateRequest
+	28, // 24: fairshare.Leader.Hold:input_type -> fairshare.HoldRequest
+	19, // 25: fairshare.Leader.Announce:input_type -> fairshare.RendererReport
+	32, // 26: fairshare.Leader.Work:input_type -> fairshare.WorkRequest
+	10, // 27: fairshare.Leader.Standings:input_type -> fairshare.StandingsRequest
+	33, // 28: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
+	0,  // 29: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
+	2,  // 30: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
+	34, // 31: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
+	35, // 32: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	36, // 33: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	37, // 34: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	38, // 35: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	39, // 36: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	40, // 37: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	41, // 38: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	42, // 39: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	43, // 40: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	44, // 41: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	45, // 42: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
+	46, // 43: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
+	47, // 44: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
+	9,  // 45: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
+	7,  // 46: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
+	48, // 47: fairshare.Leader.Report:output_type -> fairshare.Grants
+	49, // 48: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	5,  // 49: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	45, // 50: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
+	46, // 51: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
+	50, // 52: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	11, // 53: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	51, // 54: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 55: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
+	3,  // 56: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
+	52, // 57: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
+	53, // 58: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	54, // 59: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	34, // [34:60] is the sub-list for method output_type
+	8,  // [8:34] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -914,9 +1013,9 @@ func file_rpc_services_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rpc_services_proto_rawDesc), len(file_rpc_services_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
-			NumServices:   5,
+			NumServices:   6,
 		},
 		GoTypes:           file_rpc_services_proto_goTypes,
 		DependencyIndexes: file_rpc_services_proto_depIdxs,

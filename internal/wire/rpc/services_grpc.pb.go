@@ -550,6 +550,112 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
+	Witness_Doubt_FullMethodName = "/fairshare.Witness/Doubt"
+)
+
+// WitnessClient is the client API for Witness service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Witness is for coordinators that have just convened.
+type WitnessClient interface {
+	// Doubt says that a raft group's epoch has been closed in the store.
+	Doubt(ctx context.Context, in *DoubtRequest, opts ...grpc.CallOption) (*DoubtReply, error)
+}
+
+type witnessClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewWitnessClient(cc grpc.ClientConnInterface) WitnessClient {
+	return &witnessClient{cc}
+}
+
+func (c *witnessClient) Doubt(ctx context.Context, in *DoubtRequest, opts ...grpc.CallOption) (*DoubtReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DoubtReply)
+	err := c.cc.Invoke(ctx, Witness_Doubt_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// WitnessServer is the server API for Witness service.
+// All implementations should embed UnimplementedWitnessServer
+// for forward compatibility.
+//
+// Witness is for coordinators that have just convened.
+type WitnessServer interface {
+	// Doubt says that a raft group's epoch has been closed in the store.
+	Doubt(context.Context, *DoubtRequest) (*DoubtReply, error)
+}
+
+// UnimplementedWitnessServer should be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedWitnessServer struct{}
+
+func (UnimplementedWitnessServer) Doubt(context.Context, *DoubtRequest) (*DoubtReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Doubt not implemented")
+}
+func (UnimplementedWitnessServer) testEmbeddedByValue() {}
+
+// UnsafeWitnessServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to WitnessServer will
+// result in compilation errors.
+type UnsafeWitnessServer interface {
+	mustEmbedUnimplementedWitnessServer()
+}
+
+func RegisterWitnessServer(s grpc.ServiceRegistrar, srv WitnessServer) {
+	// If the following call panics, it indicates UnimplementedWitnessServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Witness_ServiceDesc, srv)
+}
+
+func _Witness_Doubt_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DoubtRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WitnessServer).Doubt(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Witness_Doubt_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WitnessServer).Doubt(ctx, req.(*DoubtRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Witness_ServiceDesc is the grpc.ServiceDesc for Witness service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Witness_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "fairshare.Witness",
+	HandlerType: (*WitnessServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Doubt",
+			Handler:    _Witness_Doubt_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "rpc/services.proto",
+}
+
+const (
 	Leader_Report_FullMethodName    = "/fairshare.Leader/Report"
 	Leader_Gate_FullMethodName      = "/fairshare.Leader/Gate"
 	Leader_AwaitGate_FullMethodName = "/fairshare.Leader/AwaitGate"
