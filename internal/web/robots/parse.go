@@ -126,7 +126,7 @@ func productToken(agent string) string {
 // appendPattern appends a pattern in its canonical form.
 func appendPattern(out []byte, pattern string) []byte {
 	pattern, anchored := strings.CutSuffix(pattern, "$")
-	if out = appendCanonical(out, pattern, true); anchored {
+	if out = append(out, withPlainQuery(string(appendCanonical(make([]byte, 0, 128), pattern, true)))...); anchored {
 		out = append(out, '$')
 	}
 	return out

@@ -54,8 +54,8 @@ func DenyAll() *Rules { return &Rules{lines: string(disallowMark) + "/\n"} }
 // Allows reports whether a URL with this path and query may be fetched.
 func (r *Rules) Allows(requestURI string) bool { return r.AllowsYielding(requestURI, nil) }
 
-// Steps returns the most work that Allows may have with a path and query of this length. A step takes about 10 ns.
-// The worst file takes a fifth of a second over one URL.
+// Steps returns the most work that Allows may have with a path and query of this length. A step takes 10 to 20 ns.
+// The worst file takes up to 0.4 s over one URL.
 func (r *Rules) Steps(uriBytes int) int {
 	return (len(r.lines) + r.wildcards*uriBytes) / 4
 }
@@ -66,6 +66,10 @@ func (r *Rules) AllowsYielding(requestURI string, yield func()) bool {
 		return true
 	}
 	uri := canonical(requestURI)
+	plainer := withPlainQuery(uri)
+	covers := func(pattern string) bool {
+		return matches(pattern, uri) || len(plainer) < len(uri) && matches(pattern, plainer)
+	}
 	// The longest pattern that matches decides, and allow wins a tie.
 	allowed, longest, read := true, 0, 0
 	for line := range strings.Lines(r.lines) {
@@ -73,7 +77,7 @@ func (r *Rules) AllowsYielding(requestURI string, yield func()) bool {
 			yield()
 		}
 		allows := line[0] == allowMark
-		if (len(line) > longest || len(line) == longest && allows) && matches(line[1:len(line)-1], uri) {
+		if (len(line) > longest || len(line) == longest && allows) && covers(line[1:len(line)-1]) {
 			allowed, longest = allows, len(line)
 		}
 	}
@@ -125,6 +129,16 @@ func matches(pattern, uri string) bool {
 // to mean something in a pattern.
 func canonical(text string) string {
 	return string(appendCanonical(make([]byte, 0, 128), text, false))
+}
+
+// withPlainQuery unescapes the colons and slashes in the query of a canonical URL or pattern. They separate nothing there,
+// and section 2.2.2 has both spellings match. A pattern without a '?' may still mean a query, so URLs are tried in both.
+func withPlainQuery(text string) string {
+	path, query, _ := strings.Cut(text, "?")
+	if !strings.Contains(query, "%") {
+		return text
+	}
+	return path + "?" + strings.ReplaceAll(strings.ReplaceAll(query, "%3A", ":"), "%2F", "/")
 }
 
 func appendCanonical(out []byte, text string, keepStars bool) []byte {

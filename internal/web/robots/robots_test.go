@@ -103,3 +103,20 @@ func BenchmarkLargestFile(b *testing.B) {
 		rules.Allows("/a/page.html")
 	}
 }
+
+func TestColonsAndSlashesInAQueryMatchInEitherSpelling(t *testing.T) {
+	spellings := []string{"https://a.test", "https%3A%2F%2Fa.test", "https%3a//a.test"}
+	for _, inRule := range spellings {
+		for _, inURL := range spellings {
+			if Parse([]byte("User-agent: *\nDisallow: /go?to=" + inRule)).Allows("/go?to=" + inURL) {
+				t.Errorf("%s does not cover %s", inRule, inURL)
+			}
+		}
+	}
+	rules := Parse([]byte("User-agent: *\nDisallow: /*%2F\nDisallow: /*to=ftp:"))
+	for uri, want := range map[string]bool{"/a/b": true, "/a%2Fb": false, "/?a=%2F": false, "/?to=ftp%3A": false} {
+		if rules.Allows(uri) != want {
+			t.Errorf("%s is allowed: %t", uri, !want)
+		}
+	}
+}
