@@ -9,12 +9,14 @@ package cookies
 
 import (
 	"cmp"
+	"errors"
 	"iter"
-	"net/http"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/net/publicsuffix"
 
@@ -62,39 +64,67 @@ func Parse(now time.Time, url string, headers iter.Seq[string]) (set List) {
 	return set
 }
 
+// parse follows RFC 6265bis. Package net/http refuses names, values and dates that sites use and browsers take.
 func parse(now time.Time, url, header string) *wire.Cookie {
-	// Package net/http refuses names and values that sites use and browsers keep, such as JSON, so it reads only the attributes.
-	pair, attributes, _ := strings.Cut(header, ";")
-	name, value, isPair := strings.Cut(pair, "=")
-	name, value = strings.Trim(name, " \t\r"), strings.Trim(value, " \t\r")
-	parsed, err := http.ParseSetCookie("name=;" + attributes)
-	if err != nil || !isPair || name == "" || hasControl(name) || hasControl(value) {
+	pair, rest, _ := strings.Cut(header, ";")
+	if !strings.Contains(pair, "=") {
+		pair = "=" + pair // It is a value without a name.
+	}
+	name, value := cutPair(pair)
+	if name+value == "" || hasControl(name+value) {
 		return nil
 	}
-	host, domain := weburl.Host(url), strings.ToLower(strings.TrimPrefix(parsed.Domain, "."))
-	if domain != "" && (!within(host, domain) || !within(domain, siteOf(host))) {
+	a, host := parseAttributes(now, rest), weburl.Host(url)
+	if a.domain != "" && (!within(host, a.domain) || !within(a.domain, siteOf(host))) {
 		return nil
+	}
+	if !strings.HasPrefix(a.path, "/") || !utf8.ValidString(a.path) {
+		path := pathOf(url)
+		a.path = path[:max(strings.LastIndexByte(path, '/'), 1)]
 	}
 	// Cloning the parts lets go of the response's header, however long that is.
 	c := &wire.Cookie{
-		Name: pack(name), Value: pack(value), Path: strings.Clone(parsed.Path),
-		Domain: strings.Clone(cmp.Or(domain, host)), HostOnly: domain == "", Secure: parsed.Secure,
+		Name: pack(name), Value: pack(value), Path: strings.Clone(a.path),
+		Domain: strings.Clone(cmp.Or(a.domain, host)), HostOnly: a.domain == "", Secure: a.secure,
 	}
-	if !strings.HasPrefix(c.Path, "/") {
-		path := pathOf(url)
-		c.Path = strings.Clone(path[:max(strings.LastIndexByte(path, '/'), 1)])
+	if a.lifetime > 0 { // Otherwise it expired at time zero, which no worker's clock will dispute.
+		c.ExpiresUnix = now.Add(min(a.lifetime, maxLifetime)).Unix()
 	}
-	lifetime := maxLifetime
-	if parsed.MaxAge != 0 {
-		lifetime = time.Duration(min(parsed.MaxAge, int(maxLifetime.Seconds()))) * time.Second
-	} else if !parsed.Expires.IsZero() {
-		lifetime = min(parsed.Expires.Sub(now), maxLifetime)
-	}
-	if lifetime > 0 { // Otherwise it expired at time zero, which no worker's clock will dispute.
-		c.ExpiresUnix = now.Add(lifetime).Unix()
-	}
-	hideIfPacked(c)
 	return c
+}
+
+type attributes struct {
+	domain, path string
+	secure       bool
+	lifetime     time.Duration
+}
+
+func parseAttributes(now time.Time, text string) attributes {
+	a, hasMaxAge := attributes{lifetime: maxLifetime}, false
+	for attribute := range strings.SplitSeq(text, ";") {
+		switch name, value := cutPair(attribute); strings.ToLower(name) {
+		case "domain":
+			a.domain = strings.ToLower(strings.TrimPrefix(value, "."))
+		case "path":
+			a.path = value
+		case "secure":
+			a.secure = true
+		case "expires":
+			if date, ok := parseDate(value); ok && !hasMaxAge {
+				a.lifetime = date.Sub(now)
+			}
+		case "max-age":
+			if seconds, err := strconv.ParseInt(value, 10, 32); err == nil || errors.Is(err, strconv.ErrRange) {
+				a.lifetime, hasMaxAge = time.Duration(seconds)*time.Second, true
+			}
+		}
+	}
+	return a
+}
+
+func cutPair(text string) (name, value string) {
+	name, value, _ = strings.Cut(text, "=")
+	return strings.Trim(name, " \t\r"), strings.Trim(value, " \t\r")
 }
 
 // hasControl reports whether s has a character that no request may carry.
@@ -118,18 +148,28 @@ func (l List) Size() (bytes int) {
 	return bytes
 }
 
-// With returns the list after the cookies in set have replaced their namesakes. The oldest make room for them.
+// With returns the list after the cookies in set have taken their namesakes' places. The oldest make room for them.
 func (l List) With(now time.Time, set List) List {
 	if len(set) == 0 {
 		return l
 	}
+	return slices.DeleteFunc(l.merged(set), func(c *wire.Cookie) bool { return expired(c, now) }).trimmed()
+}
+
+func (l List) merged(set List) List {
 	l = slices.Clone(l)
 	for _, c := range set {
-		l = append(slices.DeleteFunc(l, func(old *wire.Cookie) bool {
-			return old.Name == c.Name && old.Domain == c.Domain && old.Path == c.Path
-		}), c)
+		isNamesake := func(old *wire.Cookie) bool { return old.Name == c.Name && old.Domain == c.Domain && old.Path == c.Path }
+		if i := slices.IndexFunc(l, isNamesake); i >= 0 {
+			l[i] = c
+		} else {
+			l = append(l, c)
+		}
 	}
-	l = slices.DeleteFunc(l, func(c *wire.Cookie) bool { return expired(c, now) })
+	return l
+}
+
+func (l List) trimmed() List {
 	for l.Size() > maxListBytes {
 		l = slices.Delete(l, 0, 1)
 	}
@@ -150,7 +190,9 @@ func (l List) Header(now time.Time, url string) string {
 	slices.SortStableFunc(wanted, func(a, b *wire.Cookie) int { return len(b.Path) - len(a.Path) })
 	pairs := make([]string, len(wanted))
 	for i, c := range wanted {
-		pairs[i] = unpack(c.Name) + "=" + unpack(c.Value)
+		if pairs[i] = unpack(c.Value); c.Name != "" {
+			pairs[i] = unpack(c.Name) + "=" + pairs[i]
+		}
 	}
 	return strings.Join(pairs, "; ")
 }

@@ -97,13 +97,15 @@ func TestCookiesThatBrowsersKeepAreSentBack(t *testing.T) {
 		"a=":                                    "a=",
 		"a=b\r; Path=/":                         "a=b",
 		"a\r=b":                                 "a=b",
+		// These have no names.
+		"a": "a", "=b": "b", "a; b=c": "a",
 		// Their attributes count.
 		"user[id]=7; Path=/other":   "",
 		"user[id]=7; Max-Age=0":     "",
 		"user[id]=7; Secure":        "",
 		"user[id]=7; Domain=b.test": "",
 		// These are no cookies, or could not be sent.
-		"": "", "a": "", "=b": "", "a; b=c": "", "a=b\tc": "", "a\rb=c": "", "a=\x00": "", "a=\x7f": "", "a=\xfc\x00": "", "a=\x00YQ": "",
+		"": "", "=": "", "a=b\tc": "", "a\rb=c": "", "a=\x00": "", "a=\x7f": "", "a=\xfc\x00": "", "a=\x00YQ": "",
 	} {
 		var j Jar
 		j.hear(now, "http://a.test/", header)
@@ -157,7 +159,7 @@ func TestCookiesReplaceTheirNamesakesWhateverTheirBytes(t *testing.T) {
 	var j Jar
 	now := time.Unix(1e9, 0)
 	for _, step := range [][2]string{
-		{"ü=1", "ü=1"}, {"ü=\xfc", "ü=\xfc"}, {"\xfc=2", "ü=\xfc; \xfc=2"}, {"ü=3", "\xfc=2; ü=3"},
+		{"ü=1", "ü=1"}, {"ü=\xfc", "ü=\xfc"}, {"\xfc=2", "ü=\xfc; \xfc=2"}, {"ü=3", "ü=3; \xfc=2"},
 		{"\xfc=\xfd", "ü=3; \xfc=\xfd"}, {"ü=\xfc; Max-Age=0", "\xfc=\xfd"}, {"\xfc=; Max-Age=0", ""},
 	} {
 		j.hear(now, "http://a.test/", step[0])
@@ -167,13 +169,36 @@ func TestCookiesReplaceTheirNamesakesWhateverTheirBytes(t *testing.T) {
 	}
 }
 
-// Older nodes of format 6 send a name and a value as they are stored, unless the expiry has passed. They would fail the request for the mark.
-func TestAnOlderNodeTakesACookieThatItCannotReadForExpired(t *testing.T) {
-	now := time.Unix(1e9, 0)
-	for header, readable := range map[string]bool{"a=\xfc": false, "\xfc=a": false, "ü=ü": true} {
-		c := parse(now, "http://a.test/", header)
-		if sent := c.ExpiresUnix > 0; sent != readable || readable && c.Name+"="+c.Value != header {
-			t.Errorf("%q is stored as %v", header, c)
+func TestAPackedCookieOfFormat6IsStillSent(t *testing.T) {
+	stored := List{{Name: "a", Value: pack("\xfc"), Domain: "a.test", Path: "/", ExpiresUnix: -2e9}}
+	if got := stored.Header(time.Unix(1e9, 0), "http://a.test/"); got != "a=\xfc" {
+		t.Errorf("it sends %q", got)
+	}
+}
+
+func TestDatesAreReadInEveryFormThatBrowsersRead(t *testing.T) {
+	layouts := []string{http.TimeFormat, time.RFC850, time.ANSIC, time.RFC1123Z, "Mon, 02-Jan-06 15:04:05 GMT", "Monday, 2 January 2006 15:4:5", "15:04:05 Jan 2nd, 2006"}
+	rapid.Check(t, func(t *rapid.T) {
+		want := time.Unix(rapid.Int64Range(0, 3e9).Draw(t, "date"), 0).UTC()
+		text := want.Format(rapid.SampledFrom(layouts).Draw(t, "layout"))
+		if got, ok := parseDate(text); !ok || !got.Equal(want) {
+			t.Fatalf("%q is read as %v", text, got)
+		}
+	})
+	for _, text := range []string{"", "0", "1 Jan 1970", "31 Feb 1970 0:0:0", "1 Jan 1600 0:0:0", "1 Jan 1970 24:0:0", "1 Jan 1970 0:60:0", "1 Jan 1970 0:0:60"} {
+		if got, ok := parseDate(text); ok {
+			t.Errorf("%q is read as %v", text, got)
 		}
 	}
+}
+
+func FuzzAnyCookieCanBeStoredAndSent(f *testing.F) {
+	f.Add("a=b; Path=/; Domain=a.test; Max-Age=9; expires=Thu, 01-Jan-70 00:00:01 GMT")
+	f.Fuzz(func(t *testing.T, header string) {
+		now := time.Unix(1e9, 0)
+		set := List(carried(t, &wire.Result{Cookies: Parse(now, "http://a.test/", slices.Values([]string{header}))}).Cookies)
+		if sent := set.Header(now, "http://a.test/"); hasControl(sent) {
+			t.Errorf("it sends %q", sent)
+		}
+	})
 }

@@ -1,7 +1,6 @@
 package cookies
 
-// A cookie is bytes, but a wire.Cookie has strings, which must be UTF-8. This file fits
-// the one into the other, in a way that older nodes of the same wire.Format cannot get wrong.
+// A cookie is bytes, but a wire.Cookie has strings, which must be UTF-8. This file fits the one into the other.
 
 import (
 	"encoding/base64"
@@ -32,14 +31,7 @@ func unpack(text string) string {
 	return string(decoded)
 }
 
-// hideIfPacked negates the expiry of a cookie that an older node could not unpack.
-// Such a node takes it for expired, and so goes without it, as it always has.
-func hideIfPacked(c *wire.Cookie) {
-	if strings.HasPrefix(c.Name, packedMark) || strings.HasPrefix(c.Value, packedMark) {
-		c.ExpiresUnix = -c.ExpiresUnix
-	}
-}
-
+// expired goes by the absolute value, since format 6 negated the expiry of a packed cookie.
 func expired(c *wire.Cookie, now time.Time) bool {
 	return max(c.ExpiresUnix, -c.ExpiresUnix) <= now.Unix()
 }
