@@ -10,6 +10,9 @@ import (
 // a line without a code for 200. A version that is not like "1.1" counts as "1.0". The status is zero if head is no response.
 func StatusLine(head string) (version string, status int) {
 	line, _, _ := strings.Cut(head, "\n")
+	if rest, ok := strings.CutPrefix(line, "ICY "); ok { // Old Shoutcast servers speak HTTP under that name.
+		line = "HTTP/1.0 " + rest
+	}
 	if len(line) <= len("HTTP/") || !strings.EqualFold(line[:len("HTTP/")], "HTTP/") || !isDigit(line[len("HTTP/")]) {
 		return "", 0
 	}

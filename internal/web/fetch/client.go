@@ -71,6 +71,10 @@ type Request struct {
 	Locate       bool          // if DNS decides where the request would go, send nothing and return Located
 	// NewConnection is for a request that must not fail with ErrDropped.
 	NewConnection bool
+	// AsPage prefers HTML, as a browser does when it follows a link.
+	AsPage bool
+	// SampleLive cuts a response short that has no end. See Exchange.Live.
+	SampleLive bool
 }
 
 // Located is what Do returns for a request that was only to look up its host. A host that has
@@ -121,7 +125,7 @@ func (c *Client) Do(ctx context.Context, req Request) (*Exchange, error) {
 		x.Close()
 		return nil, cmp.Or(ctx.Err(), err)
 	}
-	x.Duration = time.Since(x.Began)
+	x.Duration, x.gzipped = time.Since(x.Began), x.isGzipFile()
 	return x, nil
 }
 
@@ -135,7 +139,7 @@ func (c *Client) exchange(ctx context.Context, req Request, x *Exchange) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	to, reader := line{req.UserAgent, weburl.Origin(req.URL)}, &timedReader{timeout: req.Timeout, began: x.Began}
+	to, reader := line{req.UserAgent, weburl.Origin(req.URL)}, &timedReader{timeout: req.Timeout, began: x.Began, samples: req.SampleLive}
 	if req.Locate {
 		if err := c.dialer.locate(ctx, to.origin, reader.deadline()); err != nil {
 			return err
@@ -221,7 +225,8 @@ func converse(conn *conn, reader *timedReader, maxBodyBytes int64, x *Exchange) 
 	if conn.reused && conn.hasUnacknowledged() {
 		return false, errOutOfStep
 	}
-	reusable, err = x.readBody(reader, maxBodyBytes)
+	reusable, err = x.readBody(reader, reader.beginSample(x, maxBodyBytes))
+	x.Live = reader.tookSample(x)
 	if conn.stray = x.stray; conn.reused && x.twice { // Either may be the answer. On a new connection it is the first.
 		return false, errOutOfStep
 	}
@@ -254,8 +259,15 @@ func (r Request) encode() ([]byte, error) {
 
 type field struct{ name, value string }
 
+func (r Request) accept() string {
+	if r.AsPage { // Browsers also name newer formats of images, for which servers would convert the originals.
+		return "text/html,application/xhtml+xml,application/xml;q=0.9,*/*;q=0.8"
+	}
+	return "*/*"
+}
+
 func (r Request) fields() []field {
-	fields := []field{{"Host", weburl.HostPort(r.URL)}, {"User-Agent", r.UserAgent}, {"Accept", "*/*"}, {"Accept-Encoding", "gzip"}}
+	fields := []field{{"Host", weburl.HostPort(r.URL)}, {"User-Agent", r.UserAgent}, {"Accept", r.accept()}, {"Accept-Encoding", "gzip"}}
 	// RFC 9110, 10.1.3: no credentials in a referrer, and no secure page's in the clear.
 	if r.Referer != "" && (isHTTPS(r.URL) || !isHTTPS(r.Referer)) {
 		fields = append(fields, field{"Referer", weburl.Origin(r.Referer) + weburl.RequestURI(r.Referer)})

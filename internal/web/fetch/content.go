@@ -18,6 +18,8 @@ const (
 	maxCodings         = 5
 	maxLargeWindows    = 2
 	maxZstdWindowBytes = 8 << 20 // RFC 9659
+
+	gzipMagic = "\x1f\x8b"
 )
 
 // decoded is what SmallContent found out.
@@ -42,7 +44,7 @@ func (x *Exchange) SmallContent() ([]byte, bool) {
 	}
 	if d := &x.decoded; !d.tried {
 		d.tried = true
-		x.decode(MemoryBytes, func(content io.Reader) {
+		x.ReadContent(MemoryBytes, func(content io.Reader) {
 			into := spool{storage: x.wire.storage}
 			var err error
 			for err == nil && len(into.tail) < MemoryBytes {
@@ -81,7 +83,7 @@ func (x *Exchange) ContentFits(limit int64) bool {
 	}
 	var size int64
 	if len(codings) > 0 {
-		x.decode(limit+1, func(content io.Reader) { size, _ = io.Copy(io.Discard, content) })
+		x.ReadContent(limit+1, func(content io.Reader) { size, _ = io.Copy(io.Discard, content) })
 	}
 	return size <= limit
 }
@@ -107,7 +109,7 @@ func (x *Exchange) Content(limit int) (content []byte, err error) {
 	if content, ok := x.SmallContent(); ok {
 		return content[:min(len(content), limit)], nil
 	}
-	x.decode(int64(limit), func(r io.Reader) {
+	x.ReadContent(int64(limit), func(r io.Reader) {
 		if len(x.codings()) > 0 {
 			content, err = io.ReadAll(r)
 			return
@@ -123,21 +125,40 @@ func (x *Exchange) Content(limit int) (content []byte, err error) {
 	return content, nil
 }
 
-// codings returns the content codings in the order in which the site applied
+// Start returns the first bytes of the content, or nothing if those could take much memory.
+func (x *Exchange) Start(size int64) (start []byte) {
+	if !x.NeedsWindow() {
+		x.ReadContent(size, func(r io.Reader) { start, _ = io.ReadAll(r) }) // Recording notices a spool that fails.
+	}
+	return start
+}
+
+// codings returns the content and transfer codings in the order in which the site applied
 // them. Like browsers, it overlooks unknown ones, such as "none" or "utf-8".
-// A gzip file, as sitemaps often are, counts as having that coding too.
+// A gzip file counts as having that coding too.
 func (x *Exchange) codings() []string {
 	var codings []string
-	if path, _, _ := strings.Cut(x.URL, "?"); strings.HasSuffix(path, ".gz") {
+	if x.gzipped {
 		codings = []string{"gzip"}
 	}
-	return slices.DeleteFunc(x.tokens("Content-Encoding", codings), func(coding string) bool {
+	return slices.DeleteFunc(x.tokens("Transfer-Encoding", x.tokens("Content-Encoding", codings)), func(coding string) bool {
 		return !slices.Contains([]string{"gzip", "x-gzip", "deflate", "br", "zstd"}, coding)
 	})
 }
 
-// decode calls use with a reader of at most limit decoded bytes.
-func (x *Exchange) decode(limit int64, use func(io.Reader)) {
+// isGzipFile goes by the first bytes. If a coding hides those, it goes by the name and the type: a wrong yes does no harm.
+func (x *Exchange) isGzipFile() bool {
+	if len(x.codings()) > 0 {
+		path, _, _ := strings.Cut(x.URL, "?")
+		return strings.HasSuffix(path, ".gz") || strings.Contains(x.Header("Content-Type"), "gzip")
+	}
+	var magic [len(gzipMagic)]byte
+	_, err := io.ReadFull(x.Payload(), magic[:])
+	return err == nil && string(magic[:]) == gzipMagic
+}
+
+// ReadContent calls use with a reader of what Content would return.
+func (x *Exchange) ReadContent(limit int64, use func(io.Reader)) {
 	content, codings := x.Payload(), x.codings()
 	if len(codings) > maxCodings || largeWindows(codings) > maxLargeWindows {
 		codings, limit = nil, 0
@@ -172,7 +193,7 @@ func (s *storage) decoder(coding string, encoded *bufio.Reader) (_ io.Reader, re
 		}
 		return flate.NewReader(encoded), nothing
 	}
-	if string(magic) != "\x1f\x8b" { // Some sites only say that they compress.
+	if string(magic) != gzipMagic { // Some sites only say that they compress.
 		return encoded, nothing
 	}
 	r, ok := s.gzipReaders.Get().(*gzip.Reader)

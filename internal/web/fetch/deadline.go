@@ -20,10 +20,22 @@ type timedReader struct {
 	timeout  time.Duration // of the whole fetch, or zero
 	began    time.Time     // moved forward by any time for which we held the reading back
 	received int64
+	heard    time.Time // when the latest of those came
+
+	samples bool          // see Request.SampleLive
+	sample  time.Duration // after which the response counts as live, or zero
 }
 
 // deadline is when the fetch ends, unless more arrives before then.
 func (r *timedReader) deadline() time.Time {
+	if end := r.began.Add(r.sample); r.sample > 0 && end.Before(r.patience()) {
+		return end
+	}
+	return r.patience()
+}
+
+// patience is when the site has taken too long over a file.
+func (r *timedReader) patience() time.Time {
 	if r.timeout > 0 {
 		return r.began.Add(r.timeout)
 	}
@@ -34,7 +46,9 @@ func (r *timedReader) deadline() time.Time {
 func (r *timedReader) Read(p []byte) (int, error) {
 	_ = r.stream.SetReadDeadline(r.deadline()) // the read finds out if it is closed
 	n, err := r.stream.Read(p)
-	r.received += int64(n)
+	if n > 0 {
+		r.received, r.heard = r.received+int64(n), time.Now()
+	}
 	return n, err
 }
 

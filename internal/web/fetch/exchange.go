@@ -32,12 +32,14 @@ type Exchange struct {
 	FirstByte time.Duration // from sending the request to the end of the response's header
 	Status    int
 	Truncated string // empty if the response is whole
+	Live      bool   // it is truncated because it has no end, so another try would bring no more
 
 	sent    []byte  // the request
 	head    string  // status line, fields and the empty line
 	framing framing // at the start of the body
 	stray   bool    // more followed its end
 	twice   bool    // and that began like another response
+	gzipped bool    // the content is a gzip file, as sitemaps often are
 	wire    spool
 	decoded decoded
 }

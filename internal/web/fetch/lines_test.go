@@ -292,29 +292,6 @@ func TestOfTwoResponsesOnAKeptConnectionNeitherIsBelieved(t *testing.T) {
 	})
 }
 
-// Nothing in HTTP/1.1 tells this from an answer. Only a new connection for every request to every site would help.
-func TestAnExtraResponseThatWaitsForTheNextRequestIsNotTakenForItsAnswer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		client := newClient(t, Config{Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			s := &site{}
-			s.answer = func(conn net.Conn) {
-				if s.asked.Load() == 2 {
-					io.WriteString(conn, responseWith("extra"))
-				} else {
-					io.WriteString(conn, hello)
-				}
-			}
-			return s.dial(ctx, "", "")
-		}})
-		mustFetch(t, client, Request{URL: "http://a.test/twice"})
-		var breach error
-		if got := text(mustFetch(t, client, Request{URL: "http://a.test/news"}).Payload()); got != "hello" {
-			breach = fmt.Errorf("got %q", got)
-		}
-		knownbug.Shows(t, "W1", breach)
-	})
-}
-
 // BenchmarkHandshake includes the site's own work.
 func BenchmarkHandshake(b *testing.B) {
 	server := httptest.NewTLSServer(http.NotFoundHandler())

@@ -58,8 +58,8 @@ func (x *Exchange) awaitHead(r io.Reader, budget *int) (int, error) {
 		x.dropFront(len(x.wire.tail)-len(trimBeforeHead(x.wire.tail)), budget)
 		text := x.wire.tail
 		size := headSize(text, scanned)
-		switch n := min(len(text), len("HTTP/")); {
-		case !strings.EqualFold(string(text[:n]), "HTTP/"[:n]):
+		switch {
+		case !mayBeginWith(text, "HTTP/") && !mayBeginWith(text, "ICY "):
 			return 0, fmt.Errorf("%w: %.40q", errNotHTTP, text)
 		case size > 0 && size <= *budget:
 			return size, nil
@@ -70,6 +70,11 @@ func (x *Exchange) awaitHead(r io.Reader, budget *int) (int, error) {
 		}
 		scanned = max(0, len(text)-len("\n\r"))
 	}
+}
+
+func mayBeginWith(text []byte, start string) bool {
+	n := min(len(text), len(start))
+	return strings.EqualFold(string(text[:n]), start[:n])
 }
 
 // trimBeforeHead goes byte by byte, since a mark may arrive in pieces.

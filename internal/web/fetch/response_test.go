@@ -6,6 +6,7 @@ import (
 	"compress/flate"
 	"compress/gzip"
 	"compress/zlib"
+	"fmt"
 	"io"
 	"math"
 	"net/http"
@@ -111,7 +112,7 @@ func (r *repeating) Read(p []byte) (int, error) {
 }
 
 func TestWhatIsNotAResponseIsAnError(t *testing.T) {
-	for _, wire := range []string{"", "<html>HTTP/0.9", "ICY 200 OK\r\n\r\n", "HTTP/1.1 20 OK\r\n\r\n", "HTTP/1.1 +20\r\n\r\n", "HTTP/x 200\r\n\r\n", ok} {
+	for _, wire := range []string{"", "<html>HTTP/0.9", "RTSP/1.0 200 OK\r\n\r\n", "HTTP/1.1 20 OK\r\n\r\n", "HTTP/1.1 +20\r\n\r\n", "HTTP/x 200\r\n\r\n", ok} {
 		if _, _, err := parse(t, strings.NewReader(wire), 5); err == nil || (err == io.EOF) != (wire == "") {
 			t.Errorf("%q: %v", wire, err)
 		}
@@ -258,6 +259,20 @@ func TestASpilledResponseKeepsItsBytesAndAFailingDiskLosesNone(t *testing.T) {
 		content, err := x.Content(MemoryBytes)
 		if err != nil || string(content) != body || text(x.Response()) != ok+"\r\n"+body || (x.Memory() < smallBytes) != spills {
 			t.Errorf("in %s: %d of %d bytes, in %d of memory: %v", dir, len(content), len(body), x.Memory(), err)
+		}
+	}
+}
+
+func TestGzipIsUndoneAsATransferCodingAndAsAFileOfAnyName(t *testing.T) {
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	io.WriteString(w, "content")
+	w.Close()
+	chunks := fmt.Sprintf("1\r\n%s\r\n%x\r\n%s\r\n0\r\n\r\n", packed.Bytes()[:1], packed.Len()-1, packed.Bytes()[1:])
+	for _, field := range []string{"Transfer-Encoding: gzip, chunked", "Transfer-Encoding: chunked"} {
+		client := newClient(t, Config{Dial: saying("HTTP/1.1 200 OK\r\n" + field + "\r\n\r\n" + chunks).dial})
+		if content, _ := mustFetch(t, client, Request{URL: "http://a.test/map.php"}).Content(100); string(content) != "content" {
+			t.Errorf("%s: got %q", field, content)
 		}
 	}
 }
