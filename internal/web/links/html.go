@@ -48,7 +48,8 @@ type htmlScanner struct {
 	templates  int // likewise
 	inFallback bool
 
-	follow func(ref) // if set, it takes the refs as they are found
+	follow func(ref)  // if set, it takes the refs as they are found
+	reader TextReader // if set, it is given the text
 
 	refs    []ref  // or else the first maxRefs are kept
 	base    span   // of the first base element that has an href
@@ -76,6 +77,7 @@ func (s *htmlScanner) needsBrowser() bool {
 
 // show counts text that lies between tags.
 func (s *htmlScanner) show(text []byte) {
+	s.read(text)
 	for i := 0; i < len(text) && s.shown < littleText && !s.inNoscript; i++ {
 		if !isSpace(text[i]) {
 			s.shown++
@@ -124,7 +126,9 @@ func (s *htmlScanner) markup(at int) int {
 	case bytes.HasPrefix(rest, []byte("!--")):
 		return s.comment(at + len("!--"))
 	case s.foreign > 0 && bytes.HasPrefix(rest, []byte("![CDATA[")):
-		return s.after(at, "]]>")
+		end := s.after(at, "]]>")
+		s.read(s.text[at:end])
+		return end
 	case s.isXML() && !s.hasRoot && isTagName(rest, "?xml-stylesheet"):
 		var t tag
 		end, _ := s.attributes(at+len("?xml-stylesheet"), &t)
@@ -219,6 +223,7 @@ func (s *htmlScanner) startTag(at int) int {
 	case "script":
 		textEnd := s.scriptEnd(end)
 		s.script(&t, span{int32(end), int32(textEnd)})
+		s.readScript(s.text[end:textEnd])
 		return textEnd
 	case "style":
 		textEnd := s.rawTextEnd(end, "style")
@@ -230,9 +235,12 @@ func (s *htmlScanner) startTag(at int) int {
 		return textEnd
 	case "title", "textarea", "xmp", "iframe":
 		if s.foreign == 0 {
-			return s.rawTextEnd(end, string(name))
+			textEnd := s.rawTextEnd(end, string(name))
+			s.read(s.text[end:textEnd])
+			return textEnd
 		}
 	case "plaintext":
+		s.read(s.text[end:])
 		return len(s.text)
 	}
 	return end

@@ -54,6 +54,8 @@ type Document struct {
 	ObeyNofollow bool
 	// Proceed, unless nil, is called now and then during slow work. If it reports false, the search is cut short.
 	Proceed func() bool
+	// Reader, unless nil, is given the text of a document that is markup.
+	Reader TextReader
 }
 
 // A Summary is what Find learns about a document beside its URLs.
@@ -76,6 +78,7 @@ type Finder struct {
 	charset  charset
 	doc      Document
 	yield    func(url []byte, hop crawl.Hop)
+	anchor   span // the href of the link that is being yielded
 	nofollow bool
 	withheld int64
 	steps    int  // since the latest pause
@@ -163,6 +166,7 @@ func (f *Finder) forget() {
 
 func (f *Finder) findInMarkup(body []byte, format format) {
 	s := &f.scanner
+	s.reader = f.doc.Reader // Further scans go without it, so that it gets each text once.
 	s.scan(body, format)
 	if f.charset.declare(s.charset); f.charset.isShifted() {
 		body, *s = f.charset.unshift(body), htmlScanner{refs: s.refs[:0], named: s.named[:0]}
@@ -185,7 +189,9 @@ func (f *Finder) findInMarkup(body []byte, format format) {
 func (f *Finder) follow(r ref) {
 	switch r.syntax {
 	case linkURL:
+		f.anchor = r.span
 		f.report(f.attribute(f.reference(r.span)), crawl.HopLink)
+		f.anchor = span{}
 	case literalLinkURL:
 		f.report(f.charset.toUTF8(f.reference(r.span).in(f.scanner.text)), crawl.HopLink)
 	case embedURL:

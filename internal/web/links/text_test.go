@@ -1,0 +1,32 @@
+package links
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+type textLog []string
+
+func (l *textLog) Text(text []byte)   { *l = append(*l, string(text)) }
+func (l *textLog) Script(text []byte) { *l = append(*l, "script "+string(text)) }
+
+func TestAReaderGetsEachTextButNoStyleOrComment(t *testing.T) {
+	var got textLog
+	body := `<title>a<b</title><style>p{}</style><!-- no --><p>one<b>two</b><script>x=1</script><noscript>three</noscript>four`
+	new(Finder).Find(Document{URL: "http://a.test/", ContentType: "text/html", Body: []byte(body), Reader: &got}, func([]byte, crawl.Hop) {})
+	if want := (textLog{"a<b", "one", "two", "script x=1", "three", "four"}); !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestALinksLabelIsItsFirstText(t *testing.T) {
+	body := `<a href="/1" class=x> <i></i> D&eacute;connexion </a><a href=/2><img src=/3></a>after<a href=/4>last`
+	var f Finder
+	var got []string
+	f.Find(Document{URL: "http://a.test/", ContentType: "text/html", Body: []byte(body)}, func([]byte, crawl.Hop) { got = append(got, string(f.Label())) })
+	if want := []string{"Déconnexion", "", "", "last"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
