@@ -30,8 +30,8 @@ const (
 	maxRequestBytes = 4 << 30
 	// A larger upload is repeated if it stalls, but never sent twice at once.
 	maxHedgedBytes = 16 << 20
-	// A larger one is signed chunk by chunk as it is sent, which costs the gateway more
-	// but reads it only once. A file that is being sealed is read from this same store.
+	// Without TLS a larger one is signed chunk by chunk as it is sent, which costs the gateway
+	// more but reads it only once. A file that is being sealed is read from this same store.
 	maxPrehashedBytes = 16 << 20
 	listPage          = 1000
 	openTimeout       = 2 * time.Second
@@ -43,6 +43,7 @@ type s3 struct {
 	bucket, region string
 	gateways       *gateways
 	partBytes      int64
+	anyTLS         bool      // over TLS the library signs no chunks, so every upload is hashed first
 	buffers        sync.Pool // of *[copyBytes]byte
 }
 
@@ -81,18 +82,17 @@ func newS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 	}
 	keys := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
 	s := &s3{bucket: u.Host, partBytes: maxRequestBytes}
-	s.region = cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), "us-east-1")
 	s.buffers.New = func() any { return new([copyBytes]byte) }
-	endpoints := u.Query()["endpoint"]
-	if len(endpoints) == 0 {
-		return nil, errors.New("name at least one gateway: s3://BUCKET?endpoint=URL")
+	endpoints, err := endpointsOf(u)
+	if err != nil {
+		return nil, err
+	}
+	if s.region, err = regionOf(endpoints); err != nil {
+		return nil, err
 	}
 	var all []*gateway
-	for _, endpoint := range endpoints {
-		e, err := url.Parse(endpoint)
-		if err != nil || e.Scheme != "http" && e.Scheme != "https" || strings.Trim(e.Path, "/") != "" {
-			return nil, fmt.Errorf("endpoint %q: want http://HOST[:PORT] or https://HOST[:PORT]", endpoint)
-		}
+	for _, e := range endpoints {
+		s.anyTLS = s.anyTLS || e.Scheme == "https"
 		gw := new(gateway)
 		guarded, direct := s.guardDials(gw, transport)
 		for client, way := range map[**minio.Core]marked{&gw.client: {guarded, &gw.marks}, &gw.direct: {direct, &gw.marks}} {
@@ -108,6 +108,32 @@ func newS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 	}
 	s.gateways = newGateways(all)
 	return s, nil
+}
+
+func endpointsOf(u *url.URL) (endpoints []*url.URL, _ error) {
+	for _, endpoint := range u.Query()["endpoint"] {
+		e, err := url.Parse(endpoint)
+		if err != nil || e.Scheme != "http" && e.Scheme != "https" || strings.Trim(e.Path, "/") != "" {
+			return nil, fmt.Errorf("endpoint %q: want http://HOST[:PORT] or https://HOST[:PORT]", endpoint)
+		}
+		endpoints = append(endpoints, e)
+	}
+	if len(endpoints) == 0 {
+		return nil, errors.New("name at least one gateway: s3://BUCKET?endpoint=URL")
+	}
+	return endpoints, nil
+}
+
+// regionOf prefers the region in an endpoint of Amazon's to the environment's, since the library makes the host anew from the region.
+func regionOf(endpoints []*url.URL) (string, error) {
+	var named string
+	for _, e := range endpoints {
+		region := s3utils.GetRegionFromURL(*e)
+		if named = cmp.Or(named, region); region != "" && region != named {
+			return "", fmt.Errorf("the endpoints name two regions, %s and %s", named, region)
+		}
+	}
+	return cmp.Or(named, os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), "us-east-1"), nil
 }
 
 // uploadToNewBucket makes the bucket, as others may be doing at the same moment. Stores differ in
@@ -157,7 +183,7 @@ func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64)
 
 // digest divides an object into parts, most often one, and hashes each.
 func (s *s3) digest(ctx context.Context, data io.ReaderAt, size int64) ([]part, error) {
-	if size > maxPrehashedBytes && size <= s.partBytes {
+	if size > maxPrehashedBytes && size <= s.partBytes && !s.anyTLS {
 		return []part{{size: size}}, nil
 	}
 	buffer := s.buffers.Get().(*[copyBytes]byte)
@@ -295,6 +321,9 @@ func (s *s3) Delete(ctx context.Context, name string) error {
 	_, err := call(ctx, s.gateways, 0, proved(s, !strings.HasPrefix(name, SweptPrefix), func(t try) (struct{}, error) {
 		return struct{}{}, t.client.RemoveObject(t.ctx, s.bucket, name, minio.RemoveObjectOptions{})
 	}))
+	if saysAbsent(err) && errorCode(err) == minio.NoSuchKey { // Google's store says so, where Amazon's says that it is done.
+		return nil
+	}
 	return s3Error("delete", name, err)
 }
 
