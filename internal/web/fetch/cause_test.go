@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -161,12 +160,12 @@ func TestANameWithAHyphenAtTheEndOfALabelIsLookedUp(t *testing.T) {
 
 func TestManyFetchesReachAHostWhoseServersNeverAnswerForIPv6(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		names := newNameCache(byFamily(func(ctx context.Context, network, _ string) ([]netip.Addr, error) {
+		names := newNameCache(byFamily(func(ctx context.Context, network, _ string) answer {
 			if network == "ip6" {
 				<-ctx.Done()
-				return nil, ctx.Err()
+				return answer{err: ctx.Err()}
 			}
-			return addresses("8.8.8.8"), nil
+			return answer{addresses: addresses("8.8.8.8")}
 		}))
 		var fetches sync.WaitGroup
 		began := time.Now()

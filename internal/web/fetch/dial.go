@@ -20,11 +20,10 @@ import (
 )
 
 const (
-	maxAddressesTried = 3
 	// ConnectTimeout is how long DNS may take, and then how long the connection may.
 	ConnectTimeout = 10 * time.Second
 	// fallbackTimeout is how long an address gets while there is another to try.
-	fallbackTimeout = ConnectTimeout / maxAddressesTried
+	fallbackTimeout = ConnectTimeout / 3
 )
 
 // errConnect marks an error that came before there was a connection.
@@ -45,13 +44,12 @@ type dialer struct {
 }
 
 func newDialer(cfg Config) (*dialer, error) {
-	resolver, err := newResolver(cfg.Resolver)
-	if err != nil {
+	if err := checkAddress(cfg.Resolver); cfg.Resolver != "" && err != nil {
 		return nil, fmt.Errorf("--resolver: %w", err)
 	}
 	d := &dialer{
 		policy:  newAddressPolicy(cfg.AllowNets),
-		names:   newNameCache(byFamily(lookupWith(resolver))),
+		names:   newNameCache(byFamily(lookupAt(cfg.Resolver))),
 		dial:    cfg.Dial,
 		virtual: cfg.Dial != nil,
 
@@ -148,7 +146,7 @@ func (d *dialer) open(ctx context.Context, host, port string) (net.Conn, error) 
 	if err != nil {
 		return nil, err
 	}
-	return d.openFirst(ctx, allowed[:min(len(allowed), maxAddressesTried)], port)
+	return d.openFirst(ctx, allowed, port)
 }
 
 // locate returns Located or why the lookup failed, or nil if origin's host needs no lookup.
@@ -193,15 +191,35 @@ func (d *dialer) resolve(ctx context.Context, host string) ([]netip.Addr, error)
 	return nil, fmt.Errorf("%s: %w (--allow-net allows it)", host, ErrRefused)
 }
 
-// openFirst connects to the first of addresses that answers.
+// openFirst connects to the first of addresses that answers. Only time bounds its tries, so one that fails at once costs nothing.
+// The error is that of the first address to which this machine has a route.
 func (d *dialer) openFirst(ctx context.Context, addresses []netip.Addr, port string) (net.Conn, error) {
-	deadline, last := time.Now().Add(ConnectTimeout), len(addresses)-1
-	for _, address := range addresses[:last] {
-		if socket, err := d.dialWithin(ctx, fallbackTimeout, net.JoinHostPort(address.String(), port)); err == nil {
+	ctx, cancel := context.WithTimeout(ctx, ConnectTimeout)
+	defer cancel()
+	var failure error
+	for i, address := range addresses {
+		timeout := fallbackTimeout
+		if i == len(addresses)-1 {
+			timeout = ConnectTimeout
+		}
+		socket, err := d.dialWithin(ctx, timeout, net.JoinHostPort(address.String(), port))
+		if err == nil {
 			return socket, nil
 		}
+		if failure == nil || lacksRoute(failure) && !lacksRoute(err) {
+			failure = err
+		}
+		if ctx.Err() != nil {
+			break
+		}
 	}
-	return d.dialWithin(ctx, time.Until(deadline), net.JoinHostPort(addresses[last].String(), port))
+	return nil, failure
+}
+
+// lacksRoute reports whether a dial failed as it does on a machine without that family of addresses.
+func lacksRoute(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{syscall.ENETUNREACH, syscall.EADDRNOTAVAIL, syscall.EAFNOSUPPORT}, errno) && !OutOfSockets(err)
 }
 
 func (d *dialer) dialWithin(ctx context.Context, timeout time.Duration, address string) (net.Conn, error) {

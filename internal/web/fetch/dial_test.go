@@ -43,7 +43,7 @@ func dialled(t *testing.T, cfg Config, url, dnsAnswer string) (tried []string, e
 	if err != nil {
 		t.Fatal(err)
 	}
-	client.dialer.names.lookup = func(context.Context, string, string) ([]netip.Addr, error) { return addresses(dnsAnswer), nil }
+	client.dialer.names.lookup = func(context.Context, string, string) answer { return answer{addresses: addresses(dnsAnswer)} }
 	client.dialer.dial = func(_ context.Context, _, address string) (net.Conn, error) {
 		tried = append(tried, address)
 		return nil, errors.New("no answer")
@@ -58,7 +58,7 @@ func TestAddressesAreCheckedAfterDNS(t *testing.T) {
 		{"http://[::1]:81/", "8.8.8.8", ""},
 		{"http://a.test/", "10.0.0.1 ::ffff:127.0.0.1", ""},
 		{"https://a.test/", "8.8.8.8 10.0.0.1 2606:4700::1", "8.8.8.8:443 [2606:4700::1]:443"},
-		{"http://a.test/", "2606::1 2606::2 2606::3 8.8.8.8", "8.8.8.8:80 [2606::1]:80 [2606::2]:80"},
+		{"http://a.test/", "2606::1 2606::2 2606::3 8.8.8.8", "8.8.8.8:80 [2606::1]:80 [2606::2]:80 [2606::3]:80"},
 		{"http://[2606:4700::1]:81/", "", "[2606:4700::1]:81"},
 	} {
 		tried, err := dialled(t, Config{}, c.url, c.dns)
@@ -94,7 +94,7 @@ func TestConnectToGivesEachHostOneOfItsAddressesForGood(t *testing.T) {
 
 // slowDNS takes a second to find a name or to miss "dead*", and never answers for "silent*".
 func slowDNS(lookups *atomic.Int32) *nameCache {
-	return newNameCache(func(ctx context.Context, _, host string) ([]netip.Addr, error) {
+	return newNameCache(func(ctx context.Context, _, host string) answer {
 		lookups.Add(1)
 		wait := time.After(time.Second)
 		if strings.HasPrefix(host, "silent") {
@@ -103,18 +103,18 @@ func slowDNS(lookups *atomic.Int32) *nameCache {
 		select {
 		case <-wait:
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return answer{err: ctx.Err()}
 		}
 		if strings.HasPrefix(host, "dead") {
-			return nil, &net.DNSError{IsNotFound: true}
+			return answer{err: &net.DNSError{IsNotFound: true}}
 		}
-		return addresses("8.8.8.8"), nil
+		return answer{addresses: addresses("8.8.8.8"), ttl: time.Hour}
 	})
 }
 
 func TestANameIsLookedUpOnceWhileItIsFresh(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for host, ttl := range map[string]time.Duration{"a.test": foundTTL, "dead.test": missingTTL} {
+		for host, ttl := range map[string]time.Duration{"a.test": maxTTL, "dead.test": missingTTL} {
 			var lookups atomic.Int32
 			names := slowDNS(&lookups)
 			for _, step := range []struct {

@@ -11,65 +11,57 @@ import (
 )
 
 const (
-	// The resolver does not tell a record's own time to live.
-	foundTTL   = 5 * time.Minute
-	missingTTL = 30 * time.Second
+	// Addresses are kept for their records' time to live, within these bounds.
+	minTTL, maxTTL = 30 * time.Second, 5 * time.Minute
+	missingTTL     = 30 * time.Second
 
 	// ipv6Grace is how long a name's IPv6 addresses are waited for, once it has others. Some servers never answer for them.
 	ipv6Grace = time.Second
 
 	maxCachedNames        = 8192 // found, and as many missing
-	maxAddressesPerFamily = 4
+	maxAddressesPerFamily = 8
 )
-
-// newResolver returns a resolver that asks the DNS server at address, or the system's
-// servers if that is empty. It is Go's own, which can be cancelled and has no threads
-// for dead names to use up.
-func newResolver(address string) (*net.Resolver, error) {
-	resolver := &net.Resolver{PreferGo: true}
-	if address == "" {
-		return resolver, nil
-	}
-	resolver.Dial = func(ctx context.Context, network, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, network, address)
-	}
-	return resolver, checkAddress(address)
-}
-
-type lookupFunc = func(ctx context.Context, network, host string) ([]netip.Addr, error)
 
 // byFamily asks for each family of addresses apart. Asked for both, the resolver hides that one query has failed.
 // If only that for IPv6 has, the result is the IPv4 addresses together with the error: worth a try, but not the whole answer.
 func byFamily(lookup lookupFunc) lookupFunc {
-	return func(ctx context.Context, _, host string) ([]netip.Addr, error) {
+	return func(ctx context.Context, _, host string) answer {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		second := make(chan answer, 1)
-		go func() {
-			addresses, err := lookup(ctx, "ip6", host)
-			second <- answer{addresses: addresses, err: err}
-		}()
-		v4, err := lookup(ctx, "ip4", host)
-		if err == nil {
+		go func() { second <- lookup(ctx, "ip6", host) }()
+		v4 := lookup(ctx, "ip4", host)
+		if v4.err == nil {
 			defer time.AfterFunc(ipv6Grace, cancel).Stop()
-		} else if !hasNone(err) {
-			return nil, err
+		} else if !hasNone(v4.err) {
+			return v4
 		}
 		switch v6 := <-second; {
-		case v6.err != nil && !hasNone(v6.err):
-			return v4, v6.err
-		case len(v4)+len(v6.addresses) > 0:
-			return slices.Concat(v4, v6.addresses), nil
+		case hasNone(v4.err) && hasNone(v6.err):
+			return answer{err: &net.DNSError{Err: "no such host", Name: host, IsNotFound: true}}
+		case hasNone(v6.err):
+			return v4
+		case hasNone(v4.err):
+			return v6
+		case v6.err != nil:
+			v4.err = v6.err
+			return v4
+		default:
+			return answer{addresses: slices.Concat(v4.addresses, v6.addresses), ttl: min(v4.ttl, v6.ttl)}
 		}
-		return nil, &net.DNSError{Err: "no such host", Name: host, IsNotFound: true}
 	}
 }
 
 // hasNone reports whether err is the answer that a name has no address of the family.
 func hasNone(err error) bool {
 	dnsErr, isDNS := errors.AsType[*net.DNSError](err)
-	_, otherFamily := errors.AsType[*net.AddrError](err) // in /etc/hosts
-	return isDNS && dnsErr.IsNotFound || otherFamily
+	return isDNS && dnsErr.IsNotFound || isOtherFamily(err)
+}
+
+// isOtherFamily reports whether err says that /etc/hosts has the name, but only in the other family.
+func isOtherFamily(err error) bool {
+	_, is := errors.AsType[*net.AddrError](err)
+	return is
 }
 
 // A nameCache remembers what DNS said, if that was a whole answer.
@@ -94,7 +86,8 @@ type question struct {
 type answer struct {
 	addresses []netip.Addr
 	err       error
-	expiry    time.Time
+	ttl       time.Duration
+	expiry    time.Time // once it is cached
 }
 
 func newNameCache(lookup lookupFunc) *nameCache {
@@ -151,20 +144,22 @@ func (c *nameCache) consult(host string) (*answer, *question) {
 }
 
 func (c *nameCache) ask(ctx context.Context, host string) ([]netip.Addr, error) {
-	addresses, err := c.lookup(ctx, "ip", host)
-	addresses = alternateFamilies(addresses)
+	a := c.lookup(ctx, "ip", host)
+	a.addresses = alternateFamilies(a.addresses)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.asking[host].answer = answer{addresses: addresses, err: err}
+	c.asking[host].answer = a
 	close(c.asking[host].ended)
 	delete(c.asking, host)
-	if err == nil {
-		remember(c.found, host, answer{addresses: addresses, expiry: time.Now().Add(foundTTL)})
-	} else if hasNone(err) {
-		remember(c.missing, host, answer{err: err, expiry: time.Now().Add(missingTTL)})
+	if a.err == nil {
+		a.expiry = time.Now().Add(min(max(a.ttl, minTTL), maxTTL))
+		remember(c.found, host, a)
+	} else if hasNone(a.err) {
+		a.expiry = time.Now().Add(missingTTL)
+		remember(c.missing, host, a)
 	}
-	return addresses, err
+	return a.addresses, a.err
 }
 
 // alternateFamilies returns the first few addresses, IPv4 and IPv6 by turns, so

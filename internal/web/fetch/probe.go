@@ -16,8 +16,8 @@ const probeHold = 100 * time.Millisecond
 func (c *Client) Probe(ctx context.Context, origin string, connect bool) error {
 	host, port := hostAndPort(origin)
 	if c.dialer.usesResolver(host) {
-		if addresses, err := c.dialer.names.lookup(ctx, "ip", host); len(addresses) == 0 {
-			return err
+		if found := c.dialer.names.lookup(ctx, "ip", host); len(found.addresses) == 0 {
+			return found.err
 		}
 	}
 	if !connect {
