@@ -109,6 +109,7 @@ func digestArchive(compressed io.Reader, site *web.Graph) *record.Archive {
 		}
 		date := header.Get("WARC-Date")
 		if page.Revisit = header.Get("WARC-Type") == "revisit"; page.Revisit {
+			page.Truncated = header.Get("WARC-Truncated") != "length" // A revisit lacks its payload, and must say so.
 			date = header.Get("WARC-Refers-To-Date")
 			if target := header.Get("WARC-Refers-To-Target-URI"); target != url {
 				return fmt.Errorf("is of %s, and refers to %q", url, target)

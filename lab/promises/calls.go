@@ -283,7 +283,8 @@ func (r *run) record(crawl string, offset int64, text []byte) int {
 		rec.RefersTo = strings.Trim(fields["WARC-Refers-To-Target-URI"], "<>") + " " + fields["WARC-Refers-To-Date"]
 	}
 	if rec.Type == "response" || rec.Type == "revisit" {
-		rec.Date, rec.Truncated = fields["WARC-Date"], fields["WARC-Truncated"] != ""
+		wholeMark := map[string]string{"revisit": "length"} // A revisit lacks its payload, and must say so.
+		rec.Date, rec.Truncated = fields["WARC-Date"], fields["WARC-Truncated"] != wholeMark[rec.Type]
 		rec.Sum, rec.Lease = digest(block), fields["Fairshare-Lease"]
 		fmt.Sscanf(string(block[:min(20, len(block))]), "HTTP/1.1 %d", &rec.Status)
 		if m := nonceHeader.FindSubmatch(block[:min(200, len(block))]); m != nil {

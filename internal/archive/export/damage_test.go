@@ -15,7 +15,6 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -109,13 +108,13 @@ func TestAnyTypeIsIndexedAsItCame(t *testing.T) {
 	}
 }
 
-// A site chooses the type, so the index bounds it.
-func TestATypeOfAnyLengthIsIndexedWhole(t *testing.T) {
-	var breach error
-	if kind := "text/" + strings.Repeat("x", 251); !strings.Contains(indexLineFor(kind), kind) {
-		breach = fmt.Errorf("a type of %d characters is cut, unlike by cdxj-indexer", len(kind))
+func TestAnOverlongTypeIsIndexedWholeButCannotSwellTheIndex(t *testing.T) {
+	if kind := "text/" + strings.Repeat("x", 16_000); !strings.Contains(indexLineFor(kind), kind) {
+		t.Errorf("a type of %d characters is cut, unlike by cdxj-indexer", len(kind))
 	}
-	knownbug.Shows(t, "W11 (overlong types in the CDXJ)", breach)
+	if size := len(indexLineFor(strings.Repeat("\xe9", 60_000))); size > 17<<10 {
+		t.Errorf("a line has %d bytes", size)
+	}
 }
 
 func TestAnIndexMadeFromRecordsEndsAHeadWhereTheFetcherDoes(t *testing.T) {

@@ -102,13 +102,20 @@ func bytesMember(name string, data []byte) member {
 // measureIndex returns the CDXJ as gzip members, and the first key of each. A replay tool loads all those keys, and then one block for a lookup.
 func measureIndex(j job) ([]member, error) {
 	keys := []byte(`!meta 0 {"format": "cdxj-gzip-1.0", "filename": "index.cdx.gz"}` + "\n")
+	count := 0
 	blocks, err := measureMember(j, "indexes/index.cdx.gz", func(c chunk, offset int64) {
 		if c.label != "" {
+			count++
 			sum := sha256.Sum256(c.data)
 			keys = fmt.Appendf(keys, `%s {"offset": %d, "length": %d, "digest": %q}`+"\n", c.label, offset, len(c.data), hashName(sum[:]))
 		}
 	}, listing{from: index.ByURL, render: renderBlock}.chunks)
-	return []member{blocks, bytesMember("indexes/index.idx", keys)}, err
+	var strays []member
+	if err == nil && count > 1 {
+		strays, err = measureStrays(j)
+	}
+	// ReplayWeb.page takes the last index that it meets to say whether there are blocks.
+	return append(strays, blocks, bytesMember("indexes/index.idx", keys)), err
 }
 
 // A blockWriter is the memory that compressing a block needs.

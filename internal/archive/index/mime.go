@@ -10,8 +10,8 @@ import (
 
 const (
 	maxMIMEBytes = 100
-	// maxOddMIME is the most characters that a type may have (RFC 6838). A site could send far more with each page.
-	maxOddMIME = 255
+	// maxOddMIME bounds the bytes of a quoted type. RFC 6838 allows 255, and this keeps a row about as large as a long URL can make it.
+	maxOddMIME = 16 << 10
 )
 
 // SetType takes the value of a response's first Content-Type. Without one it must not be called.
@@ -49,6 +49,9 @@ func indexersType(contentType string) (kind []rune) {
 func quoteAsPython(text []rune) string {
 	quoted := []byte{'"'}
 	for _, unit := range utf16.Encode(text) {
+		if len(quoted) > maxOddMIME {
+			break
+		}
 		switch {
 		case unit == '"', unit == '\\':
 			quoted = append(quoted, '\\', byte(unit))

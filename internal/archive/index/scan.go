@@ -113,6 +113,9 @@ func entryOf(header func(name string) string) *Entry {
 		Original: text(warc.FieldOriginal), Charset: text(warc.FieldCharset),
 	}
 	e.Time, _ = time.Parse(time.RFC3339, text("WARC-Date"))
+	if e.IsRevisit() { // Its record lacks the payload, but the response was whole.
+		e.Truncated = ""
+	}
 	if text(warc.FieldRobots) != "" {
 		e.Hops += HopRobots
 	}

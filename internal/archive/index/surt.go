@@ -40,17 +40,43 @@ func surt(url string) string {
 	return key
 }
 
-func surtHost(authority string) string {
-	host, port := authority, ""
-	if i := strings.LastIndexByte(authority, ':'); i > strings.LastIndexByte(authority, ']') {
-		host, port = authority[:i], authority[i:]
+// ViewerKey returns the key by which ReplayWeb.page looks for a normalised URL. Unlike
+// pywb's, it keeps escapes, empty segments and session ids.
+func ViewerKey(url string) string {
+	_, rest, _ := strings.Cut(strings.ToLower(url), "://")
+	if label, after, _ := strings.Cut(rest, "."); isWWW(label) {
+		rest = after
 	}
+	rest, query, _ := strings.Cut(rest, "?")
+	authority, path, _ := strings.Cut(rest, "/")
+	host, port := splitPort(authority[strings.LastIndexByte(authority, '@')+1:])
+	labels := strings.Split(host, ".")
+	slices.Reverse(labels)
+	key := strings.Join(labels, ",") + port + ")/" + path
+	if query != "" {
+		key += "?" + strings.Join(slices.Sorted(strings.SplitSeq(query, "&")), "&")
+	}
+	return key
+}
+
+func isWWW(label string) bool { return strings.TrimRight(label, "0123456789") == "www" }
+
+// splitPort leaves the colon with the port.
+func splitPort(authority string) (host, port string) {
+	if i := strings.LastIndexByte(authority, ':'); i > strings.LastIndexByte(authority, ']') {
+		return authority[:i], authority[i:]
+	}
+	return authority, ""
+}
+
+func surtHost(authority string) string {
+	host, port := splitPort(authority)
 	if port == ":0" {
 		port = ""
 	}
 	host = strings.Trim(strings.ReplaceAll(strings.Trim(host, "[]"), "..", "."), ".")
 	labels := strings.Split(host, ".")
-	if len(labels) > 1 && strings.TrimRight(labels[0], "0123456789") == "www" {
+	if len(labels) > 1 && isWWW(labels[0]) {
 		labels = labels[1:]
 	}
 	slices.Reverse(labels)

@@ -113,6 +113,7 @@ func TestWASAPIServesATenantItsOwnFiles(t *testing.T) {
 	localtest.Eventually(t, "they are sealed", func() bool { return library.want(200, list, "").json["count"] == 3.0 })
 	for query, count := range map[string]int{
 		"crawl=" + ids[0]: 1, "crawl=none": 0, "collection=c0&collection=c2": 2, "filename=" + ids[1]: 1, "filetype=warc": 3, "filetype=wat": 0,
+		"filename=*.warc.gz": 3, "filename=" + ids[1] + "-*": 1, "filename=*.warc": 0,
 		"crawl-time-after=2020": 3, "crawl-time-before=2020-01-01": 0, "crawl-start-after=2999-01-01T00:00:00Z": 0, "crawl-start-before=2999-01": 3,
 	} {
 		library.want(200, list+"?"+query, "").has(t, fmt.Sprintf(`{"count": %d}`, count))

@@ -57,7 +57,7 @@ func (s *Server) filesOf(ctx context.Context, c ledger.Crawl, in *webdataInput) 
 			Crawl: c.ID, Tenant: c.Record.Tenant, Collection: c.Spec.Name, Name: path.Base(file.Object),
 			Size: file.HeaderBytes + file.Length, MD5: file.Md5, SHA1: file.Sha1, CrawlStart: started, Sealed: time.Unix(file.SealedUnix, 0).UTC(),
 		}
-		if strings.Contains(f.Name, in.Filename) && within(f.Sealed, in.timeAfter, in.timeBefore) {
+		if in.wantsName(f.Name) && within(f.Sealed, in.timeAfter, in.timeBefore) {
 			files = append(files, f)
 		}
 	}
@@ -67,7 +67,7 @@ func (s *Server) filesOf(ctx context.Context, c ledger.Crawl, in *webdataInput) 
 func within(t, from, to time.Time) bool { return !t.Before(from) && (to.IsZero() || t.Before(to)) }
 
 type webdataInput struct {
-	Filename    string   `query:"filename" doc:"A name, or a part of one."`
+	Filename    string   `query:"filename" maxLength:"255" doc:"A name, a part of one, or a pattern such as *.warc.gz."`
 	Filetype    string   `query:"filetype" doc:"All files are of the type warc."`
 	Collections []string `query:"collection,explode" maxItems:"100" doc:"Names of crawls."`
 	Crawl       string   `query:"crawl"`
@@ -101,11 +101,19 @@ func (in *webdataInput) Resolve(ctx huma.Context) (problems []error) {
 	}
 	in.timeAfter, in.timeBefore = parse("crawl-time-after", in.TimeAfter), parse("crawl-time-before", in.TimeBefore)
 	in.startAfter, in.startBefore = parse("crawl-start-after", in.StartAfter), parse("crawl-start-before", in.StartBefore)
+	if _, err := path.Match(in.Filename, ""); err != nil {
+		problems = append(problems, &huma.ErrorDetail{Location: "query.filename", Message: "not a name, or a pattern such as *.warc.gz"})
+	}
 	var ok bool
 	if in.cursor, ok = parseCursor(in.Cursor); !ok {
 		problems = append(problems, &huma.ErrorDetail{Location: "query.cursor", Message: "not from a link to the next page"})
 	}
 	return problems
+}
+
+func (in *webdataInput) wantsName(name string) bool {
+	matches, _ := path.Match(in.Filename, name) // Resolve has checked the pattern.
+	return matches || strings.Contains(name, in.Filename)
 }
 
 // parseLooseTime reads the forms that Archive-It does, in UTC unless they name a zone.

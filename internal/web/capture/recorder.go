@@ -91,6 +91,7 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title 
 		original := p.Earlier.Payload(p.Base)
 		e.Original = original.String()
 		h.Add("WARC-Profile", warc.ProfileIdentical)
+		h.Add("WARC-Truncated", "length") // WARC 1.1 asks this of a revisit that keeps the response's head.
 		h.Add("WARC-Refers-To-Target-URI", x.URL)
 		h.AddDate("WARC-Refers-To-Date", original.Time)
 		h.Add(warc.FieldOriginal, e.Original)

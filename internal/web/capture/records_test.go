@@ -24,7 +24,6 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 )
 
@@ -257,7 +256,7 @@ func TestJwarcFaultsNothingButChunksThatNeverEnded(t *testing.T) {
 }
 
 // The standard allows these records, and no way to content the validators keeps both the site's bytes and the page (journal/bug-adm-21-validators.md).
-func TestValidatorsAcceptChunkedRecords(t *testing.T) {
+func TestValidatorsStillFaultChunkedRecords(t *testing.T) {
 	jar, pytools := os.Getenv("FAIRSHARE_JWARC"), os.Getenv("FAIRSHARE_PYTOOLS")
 	needTool(t, jar != "" && pytools != "", "FAIRSHARE_JWARC=$(scripts/jwarc.sh) FAIRSHARE_PYTOOLS=$(scripts/pytools.sh)")
 	for name, command := range map[string][]string{"cut in a chunk": {"java", "-jar", jar, "validate"}, "chunked": {filepath.Join(pytools, "warcio"), "check"}} {
@@ -268,7 +267,9 @@ func TestValidatorsAcceptChunkedRecords(t *testing.T) {
 		if err := validate("plain"); err != nil {
 			t.Fatalf("%v: %v", command, err)
 		}
-		knownbug.Shows(t, "W11", validate(name))
+		if validate(name) == nil {
+			t.Errorf("%v now accepts the case %q: take that out of docs/limits.md", command, name)
+		}
 	}
 }
 
