@@ -49,11 +49,16 @@ require github.com/tdewolff/parse/v2 v2.8.20
 require github.com/robfig/cron/v3 v3.0.1
 
 require (
+	github.com/pdfcpu/pdfcpu v0.16.4
 	github.com/standard-webhooks/standard-webhooks/libraries v1.3.0
 	github.com/zmap/zcrypto v0.0.0-20260725024403-2c658ce3c66f
 )
 
-require github.com/weppos/publicsuffix-go v0.50.4-0.20260715080728-6ed62ce99a4a // indirect
+require (
+	github.com/hhrutter/tiff v1.0.7 // indirect
+	github.com/weppos/publicsuffix-go v0.50.4-0.20260715080728-6ed62ce99a4a // indirect
+	golang.org/x/image v0.47.0 // indirect
+)
 
 require (
 	github.com/anishathalye/porcupine v1.3.1

@@ -1,0 +1,106 @@
+package pdf
+
+import (
+	"bytes"
+	"compress/zlib"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"pgregory.net/rapid"
+)
+
+func file(objects ...string) string {
+	var text strings.Builder
+	text.WriteString("%PDF-1.7\n")
+	for i, object := range objects {
+		fmt.Fprintf(&text, "%d 0 obj\n%s\nendobj\n", i+1, object)
+	}
+	return text.String() + "trailer <</Root 1 0 R>>\n%%EOF\n"
+}
+
+func packed(objects ...string) string {
+	var offsets, texts string
+	for i, object := range objects {
+		offsets += fmt.Sprintf("%d %d ", 100+i, len(texts))
+		texts += object + " "
+	}
+	var stream bytes.Buffer
+	w := zlib.NewWriter(&stream)
+	io.WriteString(w, offsets+texts)
+	w.Close()
+	return fmt.Sprintf("<</Type/ObjStm/N %d/First %d/Length 9 0 R/Filter/FlateDecode>>\nstream\r\n%s\nendstream", len(objects), len(offsets), &stream)
+}
+
+func picture(size int) string {
+	return "<</Subtype/Image>>stream\n/URI (no)" + strings.Repeat("x", size) + "\nendstream"
+}
+
+func linksIn(file io.Reader) (refs []string, all bool) {
+	all = Links(file, func(int) bool { return true }, func(ref string) { refs = append(refs, ref) })
+	return refs, all
+}
+
+func TestLinksAreFoundInEveryFormAndPlace(t *testing.T) {
+	forms := [][2]string{
+		{`<</Subtype/Link/A<</S/URI/URI(http://a.test/stream\(1\))>>>>`, "http://a.test/stream(1)"},
+		{`<</Type/Page/Annots[<</A<< /S /URI /URI <2f622e68746d6c> >>>>]>>`, "/b.html"},
+		{`<</S/URI/URI(\376\377\000/\000c)>>`, "/c"},
+		{`<</S/URI/URI(www.a.test/d)>>`, "http://www.a.test/d"},
+		{`(http://a.test/indirect)`, "http://a.test/indirect"},
+		{`<</S/GoToR/D[0/Fit]/F(part 2.pdf)>>`, "part 2.pdf"},
+		{`<</S/Launch/F<</Type/Filespec/F(table.xls)>>>>`, "table.xls"},
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		var objects, want []string
+		for _, form := range rapid.SliceOf(rapid.SampledFrom(forms)).Draw(t, "links") {
+			object := form[0]
+			if rapid.Bool().Draw(t, "packed") {
+				object = packed("<</Title(no)>>", object, "<</S/URI/URI 7 0 R>>")
+			}
+			objects = append(objects, picture(rapid.IntRange(0, 99).Draw(t, "size")), object)
+			want = append(want, form[1])
+		}
+		if got, all := linksIn(iotest.OneByteReader(strings.NewReader(file(objects...)))); !all || !slices.Equal(got, want) {
+			t.Fatalf("found %q, want %q; all: %t", got, want, all)
+		}
+	})
+}
+
+func TestAHostileFileTakesLittleMemoryAndSaysWhatItHides(t *testing.T) {
+	const last = "<</URI(/last)>>"
+	bomb := packed(strings.Repeat(" ", 2*maxStreamBytes))
+	for name, c := range map[string]struct {
+		file string
+		all  bool
+	}{
+		"a huge picture": {file(picture(5*maxStreamBytes), last), true},
+		"bombs":          {file(append(slices.Repeat([]string{bomb}, 50), last)...), false},
+		"deep":           {file("<</URI "+strings.Repeat("[", 1<<20), last), false},
+		"wide":           {file(packed("[/URI"+strings.Repeat("<<>>", 1<<19)+"]"), last), false},
+		"wrong offsets":  {file("<</Type/ObjStm/First 999>>stream\n1 0 \nendstream", last), false},
+		"encrypted":      {file("<</URI(\x01\x9c\x80)>>", last) + "trailer <</Encrypt 9 0 R>>", false},
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		got, all := linksIn(strings.NewReader(c.file))
+		runtime.ReadMemStats(&after)
+		if allocated := after.TotalAlloc - before.TotalAlloc; all != c.all || !slices.Equal(got, []string{"/last"}) || allocated > 16*freeBytes {
+			t.Errorf("%s: found %q, all: %t, with %d bytes in all", name, got, all, allocated)
+		}
+	}
+}
+
+func FuzzNoFileBreaksTheReader(f *testing.F) {
+	f.Add(file("<</A<</URI(a)>>>>", packed("<</S/GoToR/F<</F<61>>>>>"), "<</Type/ObjStm/First 8>>stream\n1 0 2 4 (a) <</URI(b)>>\nendstream"))
+	f.Fuzz(func(t *testing.T, file string) {
+		whole, _ := linksIn(strings.NewReader(file))
+		if inPieces, _ := linksIn(iotest.OneByteReader(strings.NewReader(file))); !slices.Equal(whole, inPieces) {
+			t.Errorf("found %q, but in pieces %q", whole, inPieces)
+		}
+	})
+}
