@@ -47,18 +47,19 @@ type CrawlPatch struct {
 
 // ScopeRequest sets crawl.ScopeRules.
 type ScopeRequest struct {
-	Kind      *string  `json:"kind,omitzero" enum:"page,prefix,host,domain,any" nullable:"false" doc:"Default host."`
-	Include   []string `json:"include,omitzero" maxItems:"1000" doc:"RE2 patterns, searched in the whole URL, that widen the scope."`
-	Exclude   []string `json:"exclude,omitzero" maxItems:"1000" doc:"RE2 patterns that narrow the scope. They win over the rest."`
-	MaxDepth  *int     `json:"max_depth,omitzero" minimum:"0" maximum:"1000000000" doc:"Links away from a seed. Default 20."`
-	Embeds    *bool    `json:"embeds,omitzero" doc:"Fetch images, styles and scripts from any host. Default true."`
-	SkipTraps *bool    `json:"skip_traps,omitzero" doc:"Leave out well-known traps, such as wikis' diffs and edit forms, and reply links. Default true."`
+	Kind      *string       `json:"kind,omitzero" enum:"page,prefix,host,domain,any" nullable:"false" doc:"Default host."`
+	Include   []string      `json:"include,omitzero" maxItems:"1000" doc:"RE2 patterns, searched in the whole URL, that widen the scope."`
+	Exclude   []string      `json:"exclude,omitzero" maxItems:"1000" doc:"RE2 patterns that narrow the scope. They win over the rest."`
+	MaxDepth  Nullable[int] `json:"max_depth,omitzero" minimum:"0" maximum:"1000000000" doc:"Links away from a seed. Null, the default: no limit."`
+	Embeds    *bool         `json:"embeds,omitzero" doc:"Fetch images, styles and scripts from any host. Default true."`
+	SkipTraps *bool         `json:"skip_traps,omitzero" doc:"Leave out well-known traps, such as wikis' diffs and edit forms, and reply links. Default true."`
 }
 
 // ScopePatch is the part of a scope that can change.
 type ScopePatch struct {
-	Exclude    []string `json:"exclude,omitzero" maxItems:"1000" doc:"Replaces the list. Queued URLs that it excludes count as failed."`
-	ExcludeWas []string `json:"exclude_was,omitzero" maxItems:"1000" doc:"The list as you read it. If it has changed since, a PATCH gets 409 and changes nothing."`
+	Exclude    []string      `json:"exclude,omitzero" maxItems:"1000" doc:"Replaces the list. Queued URLs that it excludes count as failed."`
+	ExcludeWas []string      `json:"exclude_was,omitzero" maxItems:"1000" doc:"The list as you read it. If it has changed since, a PATCH gets 409 and changes nothing."`
+	MaxDepth   Nullable[int] `json:"max_depth,omitzero" minimum:"0" maximum:"1000000000" doc:"Links away from a seed. Null: no limit. URLs that are queued already are still fetched."`
 }
 
 // LimitsRequest sets crawl.Limits.
@@ -120,10 +121,9 @@ func (r CrawlRequest) Spec() crawl.Spec {
 	overlay(&spec.Render, r.Render)
 	overlay(&spec.UserAgent, r.UserAgent)
 	overlay(&spec.Scope.Kind, r.Scope.Kind)
-	overlay(&spec.Scope.MaxDepth, r.Scope.MaxDepth)
 	overlay(&spec.Scope.Embeds, r.Scope.Embeds)
 	overlay(&spec.Scope.SkipTraps, r.Scope.SkipTraps)
-	CrawlPatch{r.Name, r.Weight, ScopePatch{Exclude: r.Scope.Exclude}, r.Limits, r.Politeness}.ApplyTo(&spec)
+	CrawlPatch{r.Name, r.Weight, ScopePatch{Exclude: r.Scope.Exclude, MaxDepth: r.Scope.MaxDepth}, r.Limits, r.Politeness}.ApplyTo(&spec)
 	return spec
 }
 
@@ -134,6 +134,7 @@ func (p CrawlPatch) ApplyTo(spec *crawl.Spec) {
 	if p.Scope.Exclude != nil {
 		spec.Scope.Exclude = p.Scope.Exclude
 	}
+	p.Scope.MaxDepth.applyTo(&spec.Scope.MaxDepth)
 	p.Limits.MaxPages.applyTo(&spec.Limits.MaxPages)
 	p.Limits.MaxFrontier.applyTo(&spec.Limits.MaxFrontier)
 	p.Limits.MaxSlots.applyTo(&spec.Limits.MaxSlots)

@@ -68,6 +68,8 @@ takes --slots, --memory, --contact, --browser, --allow-net, --connect-to and
 	return cmd
 }
 
+const maxDepthUsage = "follow links only so many away from a seed, or none"
+
 // addRequestFlags adds those that say what to crawl.
 func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 	flags, r := cmd.Flags(), &j.request
@@ -75,7 +77,7 @@ func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 	flags.Var(optionalString(&r.Scope.Kind), "scope", "page, prefix, host, domain or any (default host)")
 	flags.StringArrayVar(&r.Scope.Include, "include", nil, "also follow URLs that match this RE2 `pattern` (repeatable)")
 	flags.StringArrayVar(&r.Scope.Exclude, "exclude", nil, "leave out URLs that match this RE2 `pattern` (repeatable)")
-	flags.Var(optionalInt(&r.Scope.MaxDepth), "max-depth", "links away from a seed (default 20)")
+	flags.Var(countLimit(&r.Scope.MaxDepth), "max-depth", maxDepthUsage)
 	optionalBool(flags, &r.Scope.Embeds, "embeds", "fetch images, styles and scripts from any host (default true)")
 	optionalBool(flags, &r.Scope.SkipTraps, "skip-traps", "leave out wikis' diffs and edit forms, reply links and the like (default true)")
 	flags.Var(optionalString(&r.Render), "render", "run pages' scripts in a browser, to find what they load: auto, all or off (default auto)")

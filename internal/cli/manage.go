@@ -117,7 +117,11 @@ func showCrawl(w io.Writer, c api.Crawl) {
 		}
 		row(w, label, humanize.Comma(c.Skips[why])+" "+strings.ReplaceAll(string(why), "_", " "))
 	}
-	row(w, "scope", fmt.Sprintf("%s, to depth %d, embeds %t", c.Scope.Kind, c.Scope.MaxDepth, c.Scope.Embeds))
+	depth := "any depth"
+	if limit := c.Scope.MaxDepth; limit != nil {
+		depth = fmt.Sprint("depth ", *limit)
+	}
+	row(w, "scope", fmt.Sprintf("%s, to %s, embeds %t", c.Scope.Kind, depth, c.Scope.Embeds))
 	for _, pattern := range c.Scope.Include {
 		row(w, "include", pattern)
 	}
@@ -150,6 +154,7 @@ func setCommand() *cobra.Command {
 		Example: "  fairshare set ID --exclude '/calendar/' --max-frontier none",
 	}
 	addPaceFlags(cmd, &patch.Name, &patch.Weight, &patch.Limits, &patch.Politeness)
+	cmd.Flags().Var(countLimit(&patch.Scope.MaxDepth), "max-depth", maxDepthUsage)
 	cmd.Flags().StringArrayVar(&exclude, "exclude", nil, "also leave out URLs that match this RE2 `pattern` (repeatable)")
 	cmd.Flags().StringArrayVar(&unexclude, "unexclude", nil, "remove this `pattern` from the exclusions (repeatable)")
 	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
@@ -196,6 +201,7 @@ apart from those given here. 'fairshare download --wait' follows it.`,
 		Example: "  fairshare retry ID --max-body 4GiB",
 	}
 	addPaceFlags(cmd, &patch.Name, &patch.Weight, &patch.Limits, &patch.Politeness)
+	cmd.Flags().Var(countLimit(&patch.Scope.MaxDepth), "max-depth", maxDepthUsage)
 	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.Crawl, error) {
 		return c.RetryCrawl(ctx, args[0], patch)
 	}, func(w io.Writer, c api.Crawl) { row(w, c.ID) })

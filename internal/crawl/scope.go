@@ -74,7 +74,7 @@ func (s *Scope) Widen(seed string) *Scope {
 }
 
 // WithLists returns the scope of a crawl that has further seeds, in lists which are too long to keep
-// here. Check then lets the links pass that those might cover, and marks them as unchecked.
+// here. Admit then lets the links pass that those might cover, and marks them as unchecked.
 func (s *Scope) WithLists() *Scope {
 	other := *s
 	other.listed = true
@@ -90,7 +90,7 @@ func (s *Scope) ForRetry(retry *Retry) *Scope {
 }
 
 // ObeyingNofollow returns the scope without the links of pages that ask crawlers not to follow them.
-// Only whoever reads a page can know that, so Check does not.
+// Only whoever reads a page can know that, so Admit does not.
 func (s *Scope) ObeyingNofollow() *Scope {
 	other := *s
 	other.nofollow = true
@@ -140,42 +140,61 @@ func (s *Scope) CoversHost(host string) bool {
 // Exclusions returns the patterns that narrow the scope.
 func (s *Scope) Exclusions() Patterns { return s.exclude }
 
-// HasPatterns reports whether Check runs a user's patterns, which can take a second over one URL.
+// HasPatterns reports whether Admit runs a user's patterns, which can take a second over one URL.
 func (s *Scope) HasPatterns() bool { return len(s.rules.Include)+len(s.rules.Exclude) > 0 }
 
-// MatchingWith returns the same scope, but its Check runs the patterns with m.
+// MatchingWith returns the same scope, but its Admit runs the patterns with m.
 func (s *Scope) MatchingWith(m Matcher) *Scope {
 	other := *s
 	other.matcher = m
 	return &other
 }
 
-// Check returns why the normalised url, found on from, is not to be fetched. If it
-// is, Check returns "", and the hop with which to pass it on.
-func (s *Scope) Check(from Entry, url []byte, hop Hop) (Hop, Skip) {
+// Admit returns why a link of the page from is not to be followed. If it is, Admit returns "", and the link as it is to be passed on.
+func (s *Scope) Admit(from Entry, link Link) (Link, Skip) {
+	url, hop := link.URL, link.Hop
 	switch {
 	case len(url) > MaxURLBytes: // First, so that no pattern runs over a huge URL.
-		return hop, SkipLength
+		return link, SkipLength
 	case s.matcher.Match(s.exclude, url):
-		return hop, SkipExcluded
+		return link, SkipExcluded
 	case s.reaches(from, url, hop):
-		return hop, s.checkWay(from, url, hop)
-	case s.listed && !from.embeds(hop) && len(weburl.HostBytes(url)) <= maxHostBytes && s.checkWay(from, url, hop) == "":
-		return hop | unchecked, ""
+		return link, s.checkWay(from, url, hop)
+	case s.mayBeListed(from, url, hop):
+		link.Unchecked = true
+		return link, ""
 	case s.TakesAsEmbed(hop):
-		return HopEmbed, s.checkWay(from, url, HopEmbed)
+		link.Hop = HopEmbed
+		return link, s.checkWay(from, url, HopEmbed)
 	}
-	return hop, SkipScope
+	return link, SkipScope
+}
+
+// Check is Admit for a GET.
+func (s *Scope) Check(from Entry, url []byte, hop Hop) (Hop, Skip) {
+	link, skip := s.Admit(from, Link{URL: url, Hop: hop})
+	if link.Unchecked {
+		link.Hop |= flagUnchecked
+	}
+	return link.Hop, skip
+}
+
+// mayBeListed reports whether a link would be followed if a seed in the crawl's lists covered it.
+func (s *Scope) mayBeListed(from Entry, url []byte, hop Hop) bool {
+	if !s.listed || from.embeds(hop) {
+		return false
+	}
+	return len(weburl.HostBytes(url)) <= maxHostBytes && s.checkWay(from, url, hop) == ""
 }
 
 // TakesAsEmbed reports whether a URL that is out of scope is fetched as an embed if this hop leads
 // to it. A redirect's target is, because sites often keep their downloads on another host.
-func (s *Scope) TakesAsEmbed(hop Hop) bool { return hop&^unchecked == HopRedirect && s.rules.Embeds }
+func (s *Scope) TakesAsEmbed(hop Hop) bool { return hop == HopRedirect && s.rules.Embeds }
 
 // checkWay applies max_depth and the trap rules.
 func (s *Scope) checkWay(from Entry, url []byte, hop Hop) Skip {
 	switch {
-	case hop == HopLink && int64(from.Depth) >= int64(s.rules.MaxDepth):
+	case hop == HopLink && s.rules.MaxDepth != nil && int64(from.Depth) >= int64(*s.rules.MaxDepth):
 		return SkipDepth
 	case hop != HopLink && len(from.Path)-len(strings.TrimRight(from.Path, "RE")) >= maxHopsWithoutLink:
 		return SkipHops

@@ -45,7 +45,9 @@ func TestEachKindTakesInMoreThanTheLast(t *testing.T) {
 
 func TestScopeRules(t *testing.T) {
 	const home, away = "http://site.test/", "http://away.test/"
-	rules := func(r *ScopeRules) { r.Include, r.Exclude, r.MaxDepth = []string{`/wanted/`}, []string{`\.iso$`}, 2 }
+	rules := func(r *ScopeRules) {
+		r.Include, r.Exclude, r.MaxDepth = []string{`/wanted/`}, []string{`\.iso$`}, new(2)
+	}
 	scope := newScope(t, rules)
 	for _, c := range []struct {
 		path string // of the page that the URL is on

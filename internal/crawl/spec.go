@@ -41,7 +41,7 @@ type ScopeRules struct {
 	Kind      string   `json:"kind"`
 	Include   []string `json:"include"`
 	Exclude   []string `json:"exclude"`
-	MaxDepth  int      `json:"max_depth"`
+	MaxDepth  *int     `json:"max_depth"`
 	Embeds    bool     `json:"embeds"`
 	SkipTraps bool     `json:"skip_traps"`
 }
@@ -109,7 +109,7 @@ func (p Politeness) Delay() time.Duration { return time.Duration(p.DelayMS) * ti
 func DefaultSpec() Spec {
 	return Spec{
 		Weight:     1,
-		Scope:      ScopeRules{Kind: ScopeHost, Include: []string{}, Exclude: []string{}, MaxDepth: 20, Embeds: true, SkipTraps: true},
+		Scope:      ScopeRules{Kind: ScopeHost, Include: []string{}, Exclude: []string{}, Embeds: true, SkipTraps: true},
 		Limits:     Limits{MaxBodyBytes: 1 << 30, HostPatienceS: defaultHostPatienceS, EmbedWaitS: new(int64(600))},
 		Politeness: Politeness{DelayMS: 1000, Connections: 1, Robots: RobotsObey},
 		Render:     RenderAuto,

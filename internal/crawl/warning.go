@@ -21,6 +21,7 @@ const (
 	WarnEmbedsGivenUp    WarningCode = "embeds_given_up"
 	WarnHostLimit        WarningCode = "host_limit_reached"
 	WarnCrawlLimit       WarningCode = "crawl_limit_reached"
+	WarnDepthLimit       WarningCode = "depth_limit_reached"
 	WarnDamaged          WarningCode = "damaged"
 )
 
@@ -62,6 +63,8 @@ func (c WarningCode) Advice() string {
 			"The report's largest hosts are the ones concerned. If they are no traps, crawl them again with a higher limit."
 	case WarnCrawlLimit:
 		return "These links were left out because the crawl had reached max_bytes or max_seconds. The pages that it saved have their embeds."
+	case WarnDepthLimit:
+		return "These links were left out because they lie deeper than max_depth. If you need them, crawl again with a higher limit, or with none."
 	case WarnDamaged:
 		return "Some saved pages lie in objects of the store that are damaged or missing. Ask the operator to restore them. " +
 			"Until then a download of the whole archive breaks off, but WASAPI has the sealed files with all the other pages."

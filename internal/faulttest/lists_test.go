@@ -46,7 +46,7 @@ func TestSeedsThatRaceTheFinishAreFetchedOrRefused(t *testing.T) {
 }
 
 func (u *user) addSeedsOneByOne(d *dice) {
-	u.spec.Scope.Kind, u.spec.Scope.MaxDepth, u.spec.Limits.MaxPages = crawl.ScopeHost, 0, nil
+	u.spec.Scope.Kind, u.spec.Scope.MaxDepth, u.spec.Limits.MaxPages = crawl.ScopeHost, new(0), nil
 	u.emptied, u.plan = true, nil // the rest of the site is not asked for
 	added := map[string]bool{}
 	for n := 1; n < u.site.pages; n++ {

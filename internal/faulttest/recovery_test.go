@@ -35,7 +35,7 @@ func loseHolder(t *testing.T, meanwhile func(*run), within time.Duration, late f
 		u := r.users[0]
 		u.site, u.plan, u.arrival = r.web.sites[0], nil, 0
 		u.site.pages, u.site.hosts, u.site.latency, u.site.crawlDelay, u.site.retryAfter, u.site.large = 40, 1, 200*ms, 0, 0, -1
-		u.spec.Seeds, u.spec.Scope.MaxDepth, u.spec.Limits.MaxPages = []string{u.site.url(0)}, u.site.pages, nil
+		u.spec.Seeds, u.spec.Scope.MaxDepth, u.spec.Limits.MaxPages = []string{u.site.url(0)}, new(u.site.pages), nil
 		u.spec.Politeness.Connections, u.spec.Politeness.DelayMS = 1, 500
 	}
 	forSeeds(t, 3, oneSteadyCrawl, func(r *run, d *dice) {

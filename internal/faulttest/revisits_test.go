@@ -65,7 +65,7 @@ func TestNoRevisitLosesItsOriginalAmidDeletionsAndFaults(t *testing.T) {
 
 func (l *curator) work(d *dice) {
 	spec := crawl.DefaultSpec()
-	spec.Seeds, spec.Scope.Kind, spec.Scope.MaxDepth = []string{l.site.url(0)}, crawl.ScopeAny, l.site.pages
+	spec.Seeds, spec.Scope.Kind, spec.Scope.MaxDepth = []string{l.site.url(0)}, crawl.ScopeAny, new(l.site.pages)
 	spec.Politeness.Connections, spec.Politeness.DelayMS = 8, 0
 	for week := 0; week < 6 || len(l.kept) < 3; week++ {
 		var colleague sync.WaitGroup

@@ -94,7 +94,7 @@ func TestSlowCrawlsKeepTheirPagesThroughMinutesOfRepacking(t *testing.T) {
 		// A crawl that waits makes no checkpoint, so its moves stay in the log's tail.
 		r.web.sites[0].hosts, r.web.sites[0].retryAfter = 1, 100*second
 		for _, u := range r.users {
-			u.spec.Seeds, u.spec.Scope.MaxDepth, u.spec.Limits.MaxSlots = []string{u.site.url(0)}, u.site.pages, new(1)
+			u.spec.Seeds, u.spec.Scope.MaxDepth, u.spec.Limits.MaxSlots = []string{u.site.url(0)}, new(u.site.pages), new(1)
 		}
 	}
 	forSeeds(t, seeds(t)/4, slowDown, func(r *run, d *dice) {

@@ -66,7 +66,7 @@ func newUser(c *cluster, d *dice, index int) *user {
 		u.spec.Politeness.Connections, u.spec.Politeness.DelayMS = pick(d, 1, 1, 2, 8), pick[int64](d, 0, 100, 400)
 	}
 	u.spec.Seeds, u.spec.Scope.Kind, u.spec.Weight = []string{u.site.url(0)}, crawl.ScopeAny, pick(d, 1, 1, 5)
-	u.spec.Scope.MaxDepth = u.site.pages // a URL's depth depends on which link is followed first
+	u.spec.Scope.MaxDepth = new(u.site.pages)
 	if d.chance(0.3) {
 		u.spec.Limits.MaxPages = new(int64(1 + d.below(u.site.pages)))
 	}

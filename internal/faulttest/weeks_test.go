@@ -44,7 +44,7 @@ func TestMemoryIsFlatThroughWeeksOfCrawling(t *testing.T) {
 		api := startPair(ctx, t, &tasks, kv)
 		submit := func(site string, hosts int, delay time.Duration, maxPages *int64) string {
 			spec := crawl.DefaultSpec()
-			spec.Seeds, spec.Scope.Kind, spec.Scope.MaxDepth = []string{fmt.Sprintf("http://h0.%s.test/%d/0", site, hosts)}, crawl.ScopeAny, 1000
+			spec.Seeds, spec.Scope.Kind, spec.Scope.MaxDepth = []string{fmt.Sprintf("http://h0.%s.test/%d/0", site, hosts)}, crawl.ScopeAny, new(1000)
 			spec.Politeness.DelayMS, spec.Limits.MaxPages = delay.Milliseconds(), maxPages
 			created, err := api.CreateCrawl(ctx, server.Caller{Tenant: "library"}, spec, "")
 			check(err)

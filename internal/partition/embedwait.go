@@ -50,7 +50,7 @@ func (p *Partition) reviewEmbeds(now time.Time) time.Time {
 		p.changes.results++
 	}
 	// Hosts whose links are held back may be waiting for renders, which is no wait for another site.
-	if limit == nil || q.ownHosts+len(p.depths.held) > 0 || len(q.hosts) <= q.inPhase[noWork]+len(q.reserve.held) {
+	if limit == nil || q.ownHosts > 0 || len(q.hosts) <= q.inPhase[noWork]+len(q.reserve.held) {
 		return time.Time{}
 	}
 	if !w.noHostReady || q.fetching > 0 || !p.stopBy.IsZero() || p.webDown() {

@@ -19,7 +19,6 @@ func (p *Partition) takeBack(l *loan, id int64) *task {
 	}
 	delete(l.tasks, id)
 	p.queue.lent--
-	p.depths.noteReturned(t)
 	if t.lookup == nil {
 		p.reserved--
 		t.host.lent--

@@ -18,8 +18,7 @@ func (p *Partition) fail(now time.Time, t *task, why crawl.Skip, detail string) 
 	}
 	if why != crawl.FailExcluded {
 		var record bytes.Buffer
-		from := capture.Provenance{Entry: t.item.Entry, Lease: p.lease}
-		from.Entry.Via, from.Charset = t.item.Parent()
+		from := capture.Provenance{Entry: t.item.Entry, Lease: p.lease, Charset: t.item.Details.Get(crawl.Charset)}
 		// A bytes.Buffer does not fail.
 		entry, _ := capture.Failure(&record, from, why, detail, now)
 		run := pack.Run{Records: bytes.Clone(record.Bytes()), Entries: entry.Append(nil)}

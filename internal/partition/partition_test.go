@@ -317,7 +317,7 @@ func TestAnEmbedKeepsItsPagesEncodingAcrossHolders(t *testing.T) {
 		t.Fatal("the first holder has fetched the sheet")
 	}
 	b.takeOver()
-	if b.runToEnd(); sheet.GetVia() != "http://h0.test/0" || sheet.GetCharset() != "euc-kr" {
+	if b.runToEnd(); sheet.GetVia() != "http://h0.test/0" || crawl.Details(sheet.GetDetails()).Get(crawl.Charset) != "euc-kr" {
 		t.Errorf("the sheet's task: %v", sheet)
 	}
 }

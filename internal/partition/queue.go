@@ -37,21 +37,19 @@ type task struct {
 	excluded     bool
 	awaited      bool // its turn had come when it had to wait for that
 
-	tries       int       // that have failed
-	asked       int       // failed requests, probes included
-	slow        bool      // the latest of them took long
-	refusals    int       // with 429. They say nothing about the page, and are no tries
-	unrecorded  int       // responses for which a worker had no room
-	awaitedOnce bool      // by deeper pages' links
-	ordered     bool      // on a loan, it is counted in depths.lent
-	refusedAt   time.Time // the first under this holder
-	retrying    bool      // it is counted in host.retrying
-	faulted     bool      // its latest failure was no sign of overload
-	broken      bool      // its latest response was a good one, but broke off
-	failedID    int64     // the last id that had been given out when it last failed
-	due         time.Time // of its retry
-	postponed   bool      // it has had a Retry-After
-	dropped     bool      // its latest failure may have been that of an idle connection
+	tries      int       // that have failed
+	asked      int       // failed requests, probes included
+	slow       bool      // the latest of them took long
+	refusals   int       // with 429. They say nothing about the page, and are no tries
+	unrecorded int       // responses for which a worker had no room
+	refusedAt  time.Time // the first under this holder
+	retrying   bool      // it is counted in host.retrying
+	faulted    bool      // its latest failure was no sign of overload
+	broken     bool      // its latest response was a good one, but broke off
+	failedID   int64     // the last id that had been given out when it last failed
+	due        time.Time // of its retry
+	postponed  bool      // it has had a Retry-After
+	dropped    bool      // its latest failure may have been that of an idle connection
 
 	gapIfServed time.Duration // what its latest refusal asks of the host's gap, unless the page is simply bad
 
@@ -148,7 +146,6 @@ func (p *Partition) takeFromFrontier(now time.Time, h *host, n int) {
 			if tries.Controlled {
 				t.failedID = -1
 			}
-			p.awaitPage(now, t)
 		}
 		p.queue.putBack(t)
 	}
@@ -157,7 +154,6 @@ func (p *Partition) takeFromFrontier(now time.Time, h *host, n int) {
 func (p *Partition) drop(t *task) {
 	t.host.tasks--
 	p.queue.tasks--
-	delete(p.depths.awaited, t)
 	if t.failures()+t.unrecorded > 0 {
 		p.history.noteTries(t.item.URL, &wire.Tries{})
 	}
@@ -277,7 +273,7 @@ func (p *Partition) forget(h *host) {
 // refresh applies what has changed in the frontier and at the gate, and the alarms that are due. It returns
 // when it should be called again at the latest.
 func (p *Partition) refresh(now time.Time) time.Time {
-	q, heldUntil := &p.queue, p.reviewHeld(now)
+	q := &p.queue
 	p.frontier.Changed(func(name string, ready int) {
 		h := p.host(now, name)
 		h.ready = ready
@@ -311,5 +307,5 @@ func (p *Partition) refresh(now time.Time) time.Time {
 		}
 		p.hostChanged(now, h)
 	}
-	return wait.Earliest(wait.Earliest(next, heldUntil), q.alarms.next())
+	return wait.Earliest(next, q.alarms.next())
 }

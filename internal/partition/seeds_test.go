@@ -19,8 +19,8 @@ func (b *bench) inScope(task *wire.Task, hop crawl.Hop, urls ...string) *wire.Re
 	from, result := crawl.Entry{URL: task.Url, Path: task.Path, Depth: task.Depth}, &wire.Result{Status: 200}
 	var links crawl.LinksBuilder
 	for _, url := range urls {
-		if hop, skip := b.p.Terms().Scope.At(from).Check(from, []byte(url), hop); skip == "" {
-			links.Add([]byte(url), hop)
+		if link, skip := b.p.Terms().Scope.At(from).Admit(from, crawl.Link{URL: []byte(url), Hop: hop}); skip == "" {
+			links.AddLink(link)
 		}
 	}
 	result.Links = links.Links()
@@ -64,7 +64,7 @@ func TestEveryRedirectedSeedWidensTheScopeHoweverManyThereAre(t *testing.T) {
 // crawlTargetFoundBefore has the first seed link to the URL to which the second redirects. Only as a seed is that followed further.
 func crawlTargetFoundBefore(t *testing.T, secondIsLate bool) (complete bool) {
 	b := newBench(t, func(s *crawl.Spec) {
-		s.Politeness.Robots, s.Scope.MaxDepth = crawl.RobotsIgnore, 1
+		s.Politeness.Robots, s.Scope.MaxDepth = crawl.RobotsIgnore, new(1)
 		s.Seeds = []string{"http://a.test/", "http://a.test/old"}
 	})
 	b.site = func(task *wire.Task) *wire.Result {

@@ -217,7 +217,6 @@ func (p *Partition) pageFailed(now time.Time, t *task, f *wire.Failure, probe, m
 		}
 	}
 	p.rememberTries(t)
-	p.awaitPage(now, t)
 	// A probe would use up the host's only other page, which is needed as the control.
 	alone := t.failures() == 1 && t.mayBeBad() && !blameless && !h.troubled() && h.failedInARow() == 0 && p.onePageLeft(h) && p.history.hasAnswered(weburl.Origin(t.item.URL))
 	p.queue.putBack(t)
@@ -413,7 +412,7 @@ func (p *Partition) reviewOverdue(now time.Time) time.Time {
 	for mayGiveUp && len(q.overdue) > 0 && p.frontier.Stats().Crowded {
 		p.giveUp(now, q.overdue[0], crawl.FailHost)
 	}
-	if !mayGiveUp || q.inPhase[working]+q.inPhase[resting]+len(p.depths.held) > 0 {
+	if !mayGiveUp || q.inPhase[working]+q.inPhase[resting] > 0 {
 		for len(q.overdue) > 0 && !q.overdue.next().After(now) {
 			p.hostChanged(now, q.overdue[0])
 		}

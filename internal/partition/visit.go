@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -51,15 +52,13 @@ func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []
 	for i, t := range tasks {
 		p.promote(t)
 		p.lastID++
-		via, charset := t.item.Parent()
 		lent.Tasks[i] = &wire.Task{
-			Id: p.lastID, Url: t.item.URL, Via: via, Charset: charset, Path: t.item.Path, Depth: t.item.Depth, Seed: t.item.Seed,
+			Id: p.lastID, Url: t.item.URL, Details: []byte(t.item.Details), Via: t.item.Via, Path: t.item.Path, Depth: t.item.Depth, Seed: t.item.Seed,
 			Robots: t.lookup != nil, LastTry: v.isLastTry(t), Retry: t.failures() > 0, Aborts: t.aborts, Postponed: t.postponed,
 			TimeoutNs: int64(p.timeout(now, t)), Sitemaps: t.lookup.wantsSitemaps(), WithHeaders: p.trusted.cover(t.item.URL), Repeated: t.repeated,
 		}
 		l.tasks[p.lastID] = t
 		p.queue.lent++
-		p.depths.noteLent(t)
 		if t.lookup == nil {
 			p.reserved++
 			h.lent++
@@ -93,3 +92,8 @@ func (v *visit) isLastTry(t *task) bool {
 
 // taskID is the id of the visit's i-th task. They follow the visit's own.
 func (v *visit) taskID(i int) int64 { return v.id + 1 + int64(i) }
+
+// EntryOf returns the entry that a task is to fetch.
+func EntryOf(task *wire.Task) crawl.Entry {
+	return crawl.Entry{URL: task.Url, Details: crawl.Details(task.Details), Via: task.Via, Path: task.Path, Depth: task.Depth, Seed: task.Seed}
+}

@@ -73,9 +73,8 @@ func (p *Partition) watchForTrap(e crawl.Entry) {
 		return
 	}
 	s, pattern := &p.trapVote, crawl.TrapPattern(e.URL)
-	via, _ := e.Parent()
 	switch {
-	case pattern == "" || len(pattern) > maxExampleBytes || s.lead > 0 && pattern != s.pattern || pattern != crawl.TrapPattern(via):
+	case pattern == "" || len(pattern) > maxExampleBytes || s.lead > 0 && pattern != s.pattern || pattern != crawl.TrapPattern(e.Via):
 		s.lead = max(s.lead-1, 0)
 	case s.lead < trapLead:
 		s.pattern = pattern

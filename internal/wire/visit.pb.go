@@ -226,6 +226,7 @@ type Task struct {
 	Path          string                 `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
 	Depth         uint32                 `protobuf:"varint,5,opt,name=depth,proto3" json:"depth,omitempty"`
 	Seed          uint32                 `protobuf:"varint,6,opt,name=seed,proto3" json:"seed,omitempty"`
+	Details       []byte                 `protobuf:"bytes,30,opt,name=details,proto3" json:"details,omitempty"`
 	Robots        bool                   `protobuf:"varint,7,opt,name=robots,proto3" json:"robots,omitempty"`
 	LastTry       bool                   `protobuf:"varint,8,opt,name=last_try,json=lastTry,proto3" json:"last_try,omitempty"`              // save the response even if it asks for another try
 	Aborts        int32                  `protobuf:"varint,9,opt,name=aborts,proto3" json:"aborts,omitempty"`                               // how often the slicer has cut it short
@@ -235,7 +236,6 @@ type Task struct {
 	Sitemaps      bool                   `protobuf:"varint,50,opt,name=sitemaps,proto3" json:"sitemaps,omitempty"`                          // it is a robots.txt whose sitemaps the crawl wants as links
 	WithHeaders   bool                   `protobuf:"varint,51,opt,name=with_headers,json=withHeaders,proto3" json:"with_headers,omitempty"` // the crawl's own headers go with it
 	Repeated      bool                   `protobuf:"varint,52,opt,name=repeated,proto3" json:"repeated,omitempty"`                          // it has had the outcome COOKIE_TEST, and must not have it again
-	Charset       string                 `protobuf:"bytes,53,opt,name=charset,proto3" json:"charset,omitempty"`                             // of the document that embeds it, unless that is UTF-8 or unknown
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +312,13 @@ func (x *Task) GetSeed() uint32 {
 	return 0
 }
 
+func (x *Task) GetDetails() []byte {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
 func (x *Task) GetRobots() bool {
 	if x != nil {
 		return x.Robots
@@ -373,13 +380,6 @@ func (x *Task) GetRepeated() bool {
 		return x.Repeated
 	}
 	return false
-}
-
-func (x *Task) GetCharset() string {
-	if x != nil {
-		return x.Charset
-	}
-	return ""
 }
 
 // VisitEnd frees the host. Each of the first `tried` tasks gets a Result, before
@@ -1066,14 +1066,15 @@ const file_visit_proto_rawDesc = "" +
 	"\x05tasks\x18\x02 \x03(\v2\x0f.fairshare.TaskR\x05tasks\x12\x19\n" +
 	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\x12\x16\n" +
 	"\x06locate\x18\x04 \x01(\bR\x06locate\x12+\n" +
-	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b\x05\x10\x06\"\x8b\x03\n" +
+	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b\x05\x10\x06\"\x91\x03\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x10\n" +
 	"\x03via\x18\x03 \x01(\tR\x03via\x12\x12\n" +
 	"\x04path\x18\x04 \x01(\tR\x04path\x12\x14\n" +
 	"\x05depth\x18\x05 \x01(\rR\x05depth\x12\x12\n" +
-	"\x04seed\x18\x06 \x01(\rR\x04seed\x12\x16\n" +
+	"\x04seed\x18\x06 \x01(\rR\x04seed\x12\x18\n" +
+	"\adetails\x18\x1e \x01(\fR\adetails\x12\x16\n" +
 	"\x06robots\x18\a \x01(\bR\x06robots\x12\x19\n" +
 	"\blast_try\x18\b \x01(\bR\alastTry\x12\x16\n" +
 	"\x06aborts\x18\t \x01(\x05R\x06aborts\x12\x1d\n" +
@@ -1084,8 +1085,7 @@ const file_visit_proto_rawDesc = "" +
 	"\x05retry\x18\f \x01(\bR\x05retry\x12\x1a\n" +
 	"\bsitemaps\x182 \x01(\bR\bsitemaps\x12!\n" +
 	"\fwith_headers\x183 \x01(\bR\vwithHeaders\x12\x1a\n" +
-	"\brepeated\x184 \x01(\bR\brepeated\x12\x18\n" +
-	"\acharset\x185 \x01(\tR\acharset\"\x9c\x02\n" +
+	"\brepeated\x184 \x01(\bR\brepeatedJ\x04\b5\x106\"\x9c\x02\n" +
 	"\bVisitEnd\x12\x14\n" +
 	"\x05visit\x18\x01 \x01(\x03R\x05visit\x12\x14\n" +
 	"\x05tried\x18\x02 \x01(\x05R\x05tried\x12\x18\n" +

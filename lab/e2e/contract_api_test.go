@@ -49,7 +49,7 @@ func defaults(u user) {
 	owner := u.tenant("defaults", "")
 	made := owner.call(201, "POST", "/v1/crawls", `{"seeds": ["http://defaults.test/"]}`)
 	made.has(u.T, "name", "", "seeds", "[http://defaults.test/]", "weight", 1, "tenant", "defaults",
-		"scope.kind", "host", "scope.include", "[]", "scope.exclude", "[]", "scope.max_depth", 20, "scope.embeds", true,
+		"scope.kind", "host", "scope.include", "[]", "scope.exclude", "[]", "scope.max_depth", nil, "scope.embeds", true,
 		"limits.max_pages", nil, "limits.max_frontier", nil, "limits.max_slots", nil, "limits.fetch_timeout_ms", nil, "limits.max_body_bytes", 1<<30,
 		"politeness.delay_ms", 1000, "politeness.connections", 1, "politeness.robots", "obey",
 		"state", "running", "reason", nil, "queue_position", nil, "finished_at", nil, "progress.saved", 0, "progress.failed", 0, "progress.bytes", 0)
@@ -70,7 +70,7 @@ func defaults(u user) {
 		j.do(verb).has(u.T, "state", "finished")
 	}
 	// The request as the contract spells it, nulls and all.
-	owner.submit("http://defaults.test/", `"name": "", "weight": 1, "scope": {"kind": "host", "include": [], "exclude": [], "max_depth": 20, "embeds": true},
+	owner.submit("http://defaults.test/", `"name": "", "weight": 1, "scope": {"kind": "host", "include": [], "exclude": [], "max_depth": null, "embeds": true},
 		"limits": {"max_pages": null, "max_frontier": null, "max_slots": null}, "politeness": {"delay_ms": 1000, "connections": 1, "robots": "obey"}`)
 	owner.submit("http://bounds.test/", `"weight": 1000, "politeness": {"connections": 64}`).get("").has(u.T, "politeness.delay_ms", 1000)
 }
@@ -293,7 +293,7 @@ func patchingExclude(u user) {
 	const host = "excluded.test"
 	j := u.submit(u.web.site(host, broad(3000, 0)))
 	j.saves(1)
-	j.patch(`{"scope": {"exclude": ["/\\d\\d"]}, "politeness": {"delay_ms": 100}}`).has(u.T, "scope.kind", "host", "scope.max_depth", 20)
+	j.patch(`{"scope": {"exclude": ["/\\d\\d"]}, "politeness": {"delay_ms": 100}}`).has(u.T, "scope.kind", "host", "scope.max_depth", nil)
 	j.finishes(host, "/ "+numbered("/%d", 9), 3000-9)
 
 	// A long rest must not outlast the setting that asked for it.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
@@ -97,7 +98,8 @@ func (s *Server) planRetry(ctx context.Context, old ledger.Crawl) (_ crawl.Spec,
 	spec.Retry, spec.SeedList = old.Spec.NextRetry(old.ID), ""
 	var seeds [seedKinds][]string
 	var given []crawl.Entry
-	urls, size, depth := 0, 0, spec.Scope.MaxDepth
+	var urls, size int
+	depth := math.MaxInt
 	err := s.eachRetrySeed(ctx, old, func(way crawl.Entry, kind int) error {
 		urls, size, counts[kind] = urls+1, size+len(way.URL), counts[kind]+1
 		if urls <= crawl.MaxInlineSeeds {
@@ -118,7 +120,9 @@ func (s *Server) planRetry(ctx context.Context, old ledger.Crawl) (_ crawl.Spec,
 	} else {
 		spec.Seeds = append(spec.Seeds, movedRoutes(&old.Spec, given, crawl.MaxInlineSeeds-urls, maxBodyBytes/4-size)...)
 	}
-	spec.Scope.MaxDepth -= depth // Seeds have no depth of their own.
+	if limit := spec.Scope.MaxDepth; limit != nil {
+		spec.Scope.MaxDepth = new(max(*limit-depth, 0)) // Seeds have no depth of their own.
+	}
 	return spec, counts, err
 }
 

@@ -263,7 +263,7 @@ func TestOnceAScriptOrItsDataIsBackARetrySavesWhatItLoads(t *testing.T) {
 		return cluster.Await(t, made.ID)
 	}
 	request := localtest.Hasty("http://shared.test/")
-	request.Scope.MaxDepth, request.Politeness.Connections = new(1), new(1)
+	request.Scope.MaxDepth, request.Politeness.Connections = api.Nullable[int]{Sent: true, Value: new(1)}, new(1)
 	shared := cluster.Finished(t, request)
 	request.Seeds = []string{"http://own.test/"}
 	own := cluster.Finished(t, request)

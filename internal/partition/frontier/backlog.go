@@ -80,11 +80,11 @@ func (f *Frontier) sieveIsBehind() bool {
 func (f *Frontier) addToBacklog(from *crawl.Entry, links crawl.Links) {
 	b := &f.backlog
 	repeats := b.repeats[:0]
-	for url, hop := range links.All() {
-		if hop.Unchecked() {
+	for link := range links.Each() {
+		if link.Unchecked {
 			continue // It may be out of scope now, and in scope when it is next found.
 		}
-		b.fingerprints = append(b.fingerprints, f.hasher.fingerprint(url))
+		b.fingerprints = append(b.fingerprints, f.hasher.fingerprint(link.Key()))
 		if len(b.fingerprints) == blockLinks {
 			repeats = b.checkRecent(repeats)
 		}
@@ -96,12 +96,12 @@ func (f *Frontier) addToBacklog(from *crawl.Entry, links crawl.Links) {
 
 	before, wasAwaited, kept := b.links, b.awaited, 0
 	endPage := func() {
-		b.append(from, b.page.Links(), kept, f.budget)
+		b.append(toFollow, from, b.page.Links(), kept, f.budget)
 		b.page.Reset()
 		kept = 0
 	}
-	for url, hop := range links.All() {
-		if !hop.Unchecked() {
+	for link := range links.Each() {
+		if !link.Unchecked {
 			recent := repeats[0]
 			repeats = repeats[1:]
 			if recent {
@@ -109,10 +109,10 @@ func (f *Frontier) addToBacklog(from *crawl.Entry, links crawl.Links) {
 			}
 		}
 		if !b.awaited && f.window.waiting == 0 {
-			h := f.hosts[f.hasher.hostOf(url)]
+			h := f.hosts[f.hasher.hostOf(link.URL)]
 			b.awaited = h == nil || h.untaken() <= h.taken
 		}
-		b.page.Add(url, hop)
+		b.page.AddLink(link)
 		kept++
 		if kept == blockLinks || len(b.page.Links()) >= blockBytes {
 			endPage()
@@ -165,11 +165,11 @@ func (f *Frontier) noteLowHost() {
 	}
 }
 
-func (b *backlog) addSeed(e *crawl.Entry, limits budget) { b.append(e, nil, 1, limits) }
+func (b *backlog) addSeed(e *crawl.Entry, limits budget) { b.append(toFollow, e, nil, 1, limits) }
 
-func (b *backlog) append(e *crawl.Entry, links crawl.Links, count int, limits budget) {
+func (b *backlog) append(kind linkKind, e *crawl.Entry, links crawl.Links, count int, limits budget) {
 	before := len(b.open.plain)
-	b.open.plain = appendBytes(appendEntry(b.open.plain, e, &crawl.Entry{}), links)
+	b.open.plain = appendBytes(appendEntry(b.open.plain, e, &crawl.Entry{}, kind), links)
 	b.open.links += count
 	b.links += count
 	b.memoryBytes += int64(len(b.open.plain) - before)
@@ -204,19 +204,27 @@ func (f *Frontier) dropBlock() {
 	}
 }
 
-// A link is one member of a block.
+// A linkKind says what the sieve is to do with the links of an entry in the backlog.
+type linkKind uint8
+
+const (
+	toFollow linkKind = iota
+	scopeKey          // it is a crawl.Scope.SeedKey, and no URL
+)
+
+// A link is one member of a block. Its URL is valid until the next.
 type link struct {
-	url  []byte // valid until the next
-	hop  crawl.Hop
+	crawl.Link
+	kind linkKind
 	from *crawl.Entry
-	seed bool // it is a seed, and from is its own entry
+	own  bool // from is its own entry, as with a seed, and not that of its page
 }
 
 func (l link) entry() crawl.Entry {
-	if l.seed {
+	if l.own {
 		return *l.from
 	}
-	return l.from.Child(string(l.url), l.hop)
+	return l.from.Follow(l.Link)
 }
 
 // eachLink visits the links of a block, which must number count.
@@ -229,13 +237,13 @@ func eachLink(plain []byte, count int, visit func(link)) error {
 		}
 	}
 	for len(d.rest) > 0 {
-		from := d.entry(&crawl.Entry{})
+		from, tag := d.entry(&crawl.Entry{})
 		links := crawl.Links(d.bytes())
 		if len(links) == 0 {
-			counted(link{url: []byte(from.URL), from: &from, seed: true})
+			counted(link{Link: crawl.Link{URL: []byte(from.URL), Details: from.Details}, kind: linkKind(tag), from: &from, own: true})
 		}
-		for url, hop := range links.All() {
-			counted(link{url: url, hop: hop, from: &from})
+		for l := range links.Each() {
+			counted(link{Link: l, kind: linkKind(tag), from: &from})
 		}
 	}
 	if d.bad || count != 0 {

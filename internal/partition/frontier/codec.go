@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/klauspost/compress/s2"
 
@@ -52,13 +53,31 @@ func appendText(b []byte, s, base string) []byte {
 	return appendBytes(append(b, byte(shared)), s[shared:])
 }
 
+// The flags of an encoded entry. The bits above them hold a tag, whose meaning depends on where the entry lies.
+const (
+	sameVia     = 1 << iota // as the previous entry
+	sameDetails             // likewise
+	ownDetails              // they follow. An entry with neither flag is from before format 7
+	tagUnit
+)
+
 // appendEntry writes e as it differs from previous, which may be empty.
-func appendEntry(b []byte, e, previous *crawl.Entry) []byte {
-	b = appendText(b, e.URL, previous.URL)
-	sameVia := e.Via == previous.Via
-	b = appendBool(b, sameVia)
-	if !sameVia {
+func appendEntry[Tag ~uint8](b []byte, e, previous *crawl.Entry, tag Tag) []byte {
+	flags := int(tag) * tagUnit
+	if e.Via == previous.Via {
+		flags |= sameVia
+	}
+	if e.Details == previous.Details {
+		flags |= sameDetails
+	} else {
+		flags |= ownDetails
+	}
+	b = appendInt(appendText(b, e.URL, previous.URL), flags)
+	if flags&sameVia == 0 {
 		b = appendText(b, e.Via, e.URL)
+	}
+	if flags&ownDetails != 0 {
+		b = appendBytes(b, e.Details)
 	}
 	return appendInt(appendInt(appendBytes(b, e.Path), e.Depth), e.Seed)
 }
@@ -129,11 +148,36 @@ func (d *decoder) text(base string) string {
 	return base[:shared] + string(d.bytes())
 }
 
-func (d *decoder) entry(previous *crawl.Entry) crawl.Entry {
-	e := crawl.Entry{URL: d.text(previous.URL), Via: previous.Via}
-	if sameVia := d.bool(); !sameVia {
+func (d *decoder) entry(previous *crawl.Entry) (_ crawl.Entry, tag uint8) {
+	e := crawl.Entry{URL: d.text(previous.URL), Via: previous.Via, Details: previous.Details}
+	flags := d.upTo((math.MaxUint8+1)*tagUnit - 1)
+	if flags&sameVia == 0 {
 		e.Via = d.text(e.URL)
 	}
-	e.Path, e.Depth, e.Seed = string(d.bytes()), d.uint32(), d.uint32()
-	return e
+	if flags&ownDetails != 0 {
+		e.Details = crawl.Details(d.bytes())
+	}
+	e.Path = string(d.bytes())
+	e.Depth, e.Seed = d.uint32(), d.uint32()
+	if flags&(sameDetails|ownDetails) == 0 {
+		return upgradeEntry(e, flags&sameVia == 0)
+	}
+	return e, uint8(flags / tagUnit)
+}
+
+// upgradeEntry reads an entry from before format 7, which had no details and no tags. A charset followed a space in Via, or
+// in the URL of a page of the backlog, and a key of the scope was written as a URL.
+func upgradeEntry(e crawl.Entry, ownVia bool) (_ crawl.Entry, tag uint8) {
+	if key, ok := strings.CutPrefix(e.URL, scopeKeySalt); ok {
+		return crawl.Entry{URL: key}, uint8(scopeKey)
+	}
+	if via, charset, _ := strings.Cut(e.Via, " "); ownVia {
+		e = e.InCharset(charset)
+		e.Via = via
+	}
+	if url, charset, ok := strings.Cut(e.URL, " "); ok {
+		e = e.InCharset(charset)
+		e.URL = url
+	}
+	return e, 0
 }

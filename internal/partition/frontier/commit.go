@@ -252,7 +252,7 @@ func (c *PendingCommit) encode(pace func()) []byte {
 	for i, u := range c.urls {
 		b = appendBool(b, u.item != nil)
 		if u.item != nil {
-			b, previous = appendEntry(b, &u.item.Entry, previous), &u.item.Entry
+			b, previous = appendEntry(b, &u.item.Entry, previous, uint8(0)), &u.item.Entry
 		} else {
 			b = appendKey(b, u.fingerprint)
 		}

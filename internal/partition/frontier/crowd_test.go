@@ -18,7 +18,7 @@ func TestSievesKeepNoBufferForTheBlocksThatTheyHaveReadBack(t *testing.T) {
 	defer h.Close()
 	var b backlog
 	for page := 0; len(b.blocks) == 0; page++ {
-		b.append(&crawl.Entry{URL: pageURL(0, 0)}, linksOf(pageURL(0, page)), 1, 1<<20)
+		b.append(toFollow, &crawl.Entry{URL: pageURL(0, 0)}, linksOf(pageURL(0, page)), 1, 1<<20)
 	}
 	data := appendBlock(nil, b.blocks[0].plain)
 	stored := &block{links: b.blocks[0].links, object: &object{name: h.cfg.NewName(), size: int64(len(data))}, extent: extentOf(data, 0)}

@@ -128,7 +128,7 @@ func (b *builder) queue(urls []youngURL) []table {
 	}
 	b.begin(queueTree)
 	for _, p := range inOrder(b.j, len(items), func(i int) key { return key{items[i].host, items[i].number} }) {
-		b.value = appendEntry(b.value[:0], &items[p.position].Entry, &crawl.Entry{})
+		b.value = appendEntry(b.value[:0], &items[p.position].Entry, &crawl.Entry{}, uint8(0))
 		b.add(p.key, b.value)
 	}
 	return b.end()

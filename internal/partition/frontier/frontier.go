@@ -41,7 +41,9 @@ type Item struct {
 	takenBytes int32  // what it counts for while it is taken, so that the caller may change its Entry
 }
 
-func (i *Item) bytes() int64 { return int64(itemBytes + len(i.URL) + len(i.Via) + len(i.Path)) }
+func (i *Item) bytes() int64 {
+	return int64(itemBytes + len(i.URL) + len(i.Details) + len(i.Via) + len(i.Path))
+}
 
 // Stats is the state of a Frontier, committed or not.
 type Stats struct {
@@ -108,7 +110,6 @@ type spill struct {
 	wanted  *object   // to be downloaded for the loader
 	backlog backlog
 	sweep   sweep
-	tally   *tally // the latest that CountUnseen asked for, until links are added
 
 	loader, siever, merger *job
 	stop                   context.CancelFunc
@@ -183,7 +184,7 @@ func (f *Frontier) Seed(entries []crawl.Entry) {
 			f.backlog.addSeed(&e, f.budget)
 			f.backlog.awaited = true
 			f.siever.wake()
-		} else if fingerprint := f.hasher.fingerprint(url); !f.young.has(fingerprint) {
+		} else if fingerprint := f.hasher.fingerprint([]byte(e.Key())); !f.young.has(fingerprint) {
 			f.admit(fingerprint, &Item{Entry: e, host: f.hasher.hostOf(url)})
 		}
 		f.afterChange()
@@ -197,7 +198,6 @@ func (f *Frontier) Add(from crawl.Entry, links crawl.Links) int64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	before := f.pending + int64(f.backlog.links)
-	f.tally = nil
 	f.add(from, links)
 	f.afterChange()
 	return f.pending + int64(f.backlog.links) - before
@@ -208,14 +208,14 @@ func (f *Frontier) add(from crawl.Entry, links crawl.Links) {
 		f.addToBacklog(&from, links)
 		return
 	}
-	for url, hop := range links.All() {
+	for link := range links.Each() {
 		if f.spilled {
 			// It has spilled within this page. Those admitted already are sieved out.
 			f.addToBacklog(&from, links)
 			return
 		}
-		if fingerprint := f.hasher.fingerprint(url); !f.young.has(fingerprint) {
-			f.admit(fingerprint, &Item{Entry: from.Child(string(url), hop), host: f.hasher.hostOf(url)})
+		if fingerprint := f.hasher.fingerprint(link.Key()); !f.young.has(fingerprint) {
+			f.admit(fingerprint, &Item{Entry: from.Follow(link), host: f.hasher.hostOf(link.URL)})
 			f.afterChange()
 		}
 	}

@@ -100,7 +100,15 @@ func (h *hasher) locate(url []byte) {
 	h.originBits = xxh3.HashSeed(h.originHost, h.seed)
 }
 
-// fingerprint returns a URL's key in the seen tree. Exactness does not rest on
+// scopeKeySalt sets the fingerprint of a key of the scope apart from those of all requests.
+const scopeKeySalt = "seed://"
+
+// scopeFingerprint returns the key in the seen tree of a crawl.Scope.SeedKey.
+func (h *hasher) scopeFingerprint(seedKey []byte) key {
+	return h.fingerprint(append(append(make([]byte, 0, 256), scopeKeySalt...), seedKey...))
+}
+
+// fingerprint returns the key in the seen tree of a crawl.Request.Key. Exactness does not rest on
 // the host's bits, so a fast hash will do for them.
 func (h *hasher) fingerprint(url []byte) key {
 	const urlMask = 1<<(64-hostBits) - 1

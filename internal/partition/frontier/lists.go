@@ -9,7 +9,6 @@ package frontier
 // commit in the middle of a batch only has the next holder read that batch again.
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 
@@ -17,11 +16,6 @@ import (
 	"github.com/harborlight/fairshare/internal/store/seedlist"
 	"github.com/harborlight/fairshare/internal/wire"
 )
-
-// scopeKeyPrefix sets a key of the scope apart from all URLs.
-const scopeKeyPrefix = "seed://"
-
-func (l link) isScopeKey() bool { return l.seed && bytes.HasPrefix(l.url, []byte(scopeKeyPrefix)) }
 
 // lists is how far a frontier has got with its seed lists.
 type lists struct {
@@ -80,7 +74,7 @@ func (f *Frontier) Widen(url string) {
 
 func (f *Frontier) addScopeKey(b *backlog, url string, limits budget) {
 	if key := f.cfg.Scope.SeedKey(url); key != "" {
-		b.addSeed(&crawl.Entry{URL: scopeKeyPrefix + key}, limits)
+		b.append(scopeKey, &crawl.Entry{URL: key}, nil, 1, limits)
 	}
 }
 
@@ -144,11 +138,9 @@ func (s *sieve) checkScope(j *job, batch []*block, verdicts []verdict) error {
 		candidates = make([]uint8, 0, len(verdicts)) // for each link: keys that may cover it
 		probes     []probe                           // for those keys
 		inBatch    = map[key]bool{}                  // from seeds that redirect
-		text       = []byte(scopeKeyPrefix)
 	)
-	isKnown := func(scopeKey []byte) bool {
-		text = append(text[:len(scopeKeyPrefix)], scopeKey...)
-		fingerprint, position := s.hasher.fingerprint(text), len(candidates)-1
+	isKnown := func(seedKey []byte) bool {
+		fingerprint, position := s.hasher.scopeFingerprint(seedKey), len(candidates)-1
 		candidates[position]++
 		if s.young.has(fingerprint) || inBatch[fingerprint] {
 			return true
@@ -159,10 +151,10 @@ func (s *sieve) checkScope(j *job, batch []*block, verdicts []verdict) error {
 	for i, b := range batch {
 		err := s.visit(j, b, func(l link) {
 			candidates = append(candidates, 0)
-			if l.isScopeKey() {
-				inBatch[s.hasher.fingerprint(l.url)] = true
-			} else if l.hop.Unchecked() {
-				s.cfg.Scope.CoveredBy(l.url, isKnown)
+			if l.kind == scopeKey {
+				inBatch[s.fingerprintOf(l)] = true
+			} else if l.Unchecked {
+				s.cfg.Scope.CoveredBy(l.URL, isKnown)
 			}
 		})
 		if err != nil {

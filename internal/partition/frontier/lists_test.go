@@ -26,7 +26,7 @@ func listedHolder(t *testing.T, kind string, seeds int) *holder {
 		t.Fatal(err)
 	}
 	h := newHolder(t, pool, objects)
-	scope, _ := crawl.NewScope(crawl.ScopeRules{Kind: kind, MaxDepth: 1, Embeds: true}, nil)
+	scope, _ := crawl.NewScope(crawl.ScopeRules{Kind: kind, Embeds: true}, nil)
 	h.cfg.Scope, h.cfg.Lists = scope.WithLists(), []*wire.SeedListRef{{Id: "list", Seeds: int64(seeds)}}
 	h.reopen()
 	h.Seed(nil)
@@ -40,8 +40,8 @@ func listedHolder(t *testing.T, kind string, seeds int) *holder {
 func (h *holder) find(hop crawl.Hop, urls ...string) {
 	var links crawl.LinksBuilder
 	for _, url := range urls {
-		hop, _ := h.cfg.Scope.Check(crawl.Entry{Path: "L"}, []byte(url), hop)
-		links.Add([]byte(url), hop)
+		link, _ := h.cfg.Scope.Admit(crawl.Entry{Path: "L"}, crawl.Link{URL: []byte(url), Hop: hop})
+		links.AddLink(link)
 	}
 	h.Add(crawl.Entry{URL: "http://from.example/", Path: "L"}, links.Links())
 }
@@ -130,56 +130,6 @@ func TestListWithALostPartIsDamaged(t *testing.T) {
 		rest()
 		if stats := h.Stats(); !errors.Is(stats.Err, ErrDamaged) || stats.Exhausted {
 			t.Errorf("the frontier says %+v", stats)
-		}
-	})
-}
-
-func TestASpilledFrontierCountsTheLinksThatItWouldAdmitAndAdmitsNone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const seeds = 12_000
-		h := listedHolder(t, crawl.ScopeHost, seeds)
-		var links crawl.LinksBuilder
-		for _, url := range []string{
-			"http://site1.example/news/index.html", // a seed
-			"http://site2.example/a", "http://site3.example/a", "http://site4.example/a",
-			"http://elsewhere.example/a", "http://later.example/a",
-		} {
-			hop, _ := h.cfg.Scope.Check(crawl.Entry{Path: "L"}, []byte(url), crawl.HopLink)
-			links.Add([]byte(url), hop)
-		}
-		pages := []crawl.Links{links.Links(), links.Links()}
-		want := func(when string, want int64) {
-			t.Helper()
-			for range 3 { // for the backlog, for the question and for the answer
-				if got, busy := h.CountUnseen(pages); !busy {
-					if got != want {
-						t.Errorf("%s, it counts %d, want %d", when, got, want)
-					}
-					return
-				}
-				rest()
-			}
-			t.Fatalf("%s, it stays busy", when)
-		}
-		rest()
-		h.commit()
-		h.reopen()
-		if len(h.trees[seenTree]) == 0 {
-			t.Fatal("nothing has been flushed")
-		}
-		want("at first", 3)
-		h.find(crawl.HopLink, "http://site2.example/a")
-		want("once one is added", 2)
-		h.Widen("http://later.example/")
-		rest()
-		want("in a wider scope", 3)
-		if h.commit(); h.discovered != seeds+1 {
-			t.Errorf("it has admitted %d URLs", h.discovered)
-		}
-		h.Add(crawl.Entry{URL: "http://from.example/"}, pages[0])
-		want("once all are added", 0)
-		if h.commit(); h.discovered != seeds+1+3 {
-			t.Errorf("it has admitted %d URLs in the end", h.discovered)
 		}
 	})
 }

@@ -165,7 +165,8 @@ func (r *refill) readRun(c *cursor, run run) error {
 			return nil
 		}
 		d := decoder{rest: c.value}
-		item := &Item{Entry: d.entry(&crawl.Entry{}), host: r.host.id, number: c.key.lo}
+		entry, _ := d.entry(&crawl.Entry{})
+		item := &Item{Entry: entry, host: r.host.id, number: c.key.lo}
 		if err := c.check(&d); err != nil {
 			return err
 		}

@@ -125,9 +125,10 @@ func (f *Frontier) replay(d *decoder) {
 	for n := d.length(); n > 0 && !d.bad; n-- {
 		var u youngURL
 		if pending := d.bool(); pending {
-			u.item = &Item{Entry: d.entry(previous), number: f.young.end()}
+			entry, _ := d.entry(previous)
+			u.item = &Item{Entry: entry, number: f.young.end()}
 			url := []byte(u.item.URL)
-			u.fingerprint, u.item.host = f.hasher.fingerprint(url), f.hasher.hostOf(url)
+			u.fingerprint, u.item.host = f.hasher.fingerprint([]byte(entry.Key())), f.hasher.hostOf(url)
 			previous = &u.item.Entry
 		} else {
 			u.fingerprint = d.key()

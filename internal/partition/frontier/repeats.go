@@ -37,16 +37,16 @@ func (r *Repeats) Drop(links crawl.Links, depth uint32) crawl.Links {
 		r.recent = make([]key, 2*len(r.recent))
 	}
 	r.kept.Reset()
-	for url, hop := range links.All() {
-		if hop.Unchecked() {
-			r.kept.Add(url, hop)
+	for link := range links.Each() {
+		if link.Unchecked {
+			r.kept.AddLink(link)
 			continue
 		}
-		fingerprint := r.hasher.sum(url)
+		fingerprint := r.hasher.sum(link.Key())
 		fingerprint.hi ^= uint64(depth)
-		if slot := &r.recent[fingerprint.lo&uint64(len(r.recent)-1)]; *slot != fingerprint || hop == crawl.HopRedirect {
+		if slot := &r.recent[fingerprint.lo&uint64(len(r.recent)-1)]; *slot != fingerprint || link.Hop == crawl.HopRedirect {
 			*slot = fingerprint
-			r.kept.Add(url, hop)
+			r.kept.AddLink(link)
 			r.passed++
 		}
 	}

@@ -103,7 +103,8 @@ func appendBlockItems(items []Item, c *cursor, block int) (_ []Item, err error) 
 	}
 	for err = c.enter(block); err == nil; err = c.decode() {
 		d := decoder{rest: c.value}
-		item := Item{Entry: d.entry(&crawl.Entry{}), host: c.key.hi, number: c.key.lo}
+		entry, _ := d.entry(&crawl.Entry{})
+		item := Item{Entry: entry, host: c.key.hi, number: c.key.lo}
 		if !c.key.less(c.floor) {
 			items = append(items, item)
 		}

@@ -48,16 +48,11 @@ func (s *sieve) step(j *job) (time.Duration, error) {
 		flush bool
 		wait  time.Duration
 		batch []*block
-		asked *tally
 	)
 	s.locked(func() {
 		s.sizeRecent()
 		flush = s.needsFlush()
 		if flush {
-			return
-		}
-		if s.tally != nil && !s.tally.answered {
-			asked = s.tally
 			return
 		}
 		wait = s.due(time.Now())
@@ -67,9 +62,6 @@ func (s *sieve) step(j *job) (time.Duration, error) {
 	})
 	if flush {
 		return 0, s.flush(j)
-	}
-	if asked != nil {
-		return 0, s.answer(j, asked)
 	}
 	if wait > 0 {
 		return wait, nil
@@ -167,11 +159,11 @@ func (s *sieve) check(j *job, batch []*block, checkScope bool) ([]verdict, error
 	probes, position, asEmbed := make([]probe, 0, links), 0, map[int]bool{}
 	for _, b := range batch {
 		err := s.visit(j, b, func(l link) {
-			if verdicts[position] == outOfScope && s.cfg.Scope.TakesAsEmbed(l.hop) {
+			if verdicts[position] == outOfScope && s.cfg.Scope.TakesAsEmbed(l.Hop) {
 				verdicts[position], asEmbed[position] = repeated, true
 			}
 			if verdicts[position] != outOfScope {
-				probes = append(probes, probe{s.hasher.fingerprint(l.url), position})
+				probes = append(probes, probe{s.fingerprintOf(l), position})
 			}
 			position++
 		})
@@ -194,6 +186,13 @@ func (s *sieve) check(j *job, batch []*block, checkScope bool) ([]verdict, error
 		j.pace()
 	}
 	return verdicts, err
+}
+
+func (s *sieve) fingerprintOf(l link) key {
+	if l.kind == scopeKey {
+		return s.hasher.scopeFingerprint(l.URL)
+	}
+	return s.hasher.fingerprint(l.Key())
 }
 
 // unseen returns those of the sorted probes that the seen tree lacks.
@@ -219,13 +218,13 @@ func (s *sieve) admitBatch(j *job, batch []*block, verdicts []verdict, fromBackl
 			switch {
 			case verdicts[0] == outOfScope:
 				refused++
-			case verdicts[0] == firstSeen && l.isScopeKey():
-				urls = append(urls, youngURL{fingerprint: s.hasher.fingerprint(l.url)})
+			case verdicts[0] == firstSeen && l.kind == scopeKey:
+				urls = append(urls, youngURL{fingerprint: s.fingerprintOf(l)})
 			case verdicts[0] == firstSeenAsEmbed:
-				l.hop = crawl.HopEmbed
+				l.Hop = crawl.HopEmbed
 				fallthrough
 			case verdicts[0] == firstSeen:
-				urls = append(urls, youngURL{s.hasher.fingerprint(l.url), &Item{Entry: l.entry(), host: s.hasher.hostOf(l.url)}})
+				urls = append(urls, youngURL{s.fingerprintOf(l), &Item{Entry: l.entry(), host: s.hasher.hostOf(l.URL)}})
 			}
 			verdicts = verdicts[1:]
 		})

@@ -155,14 +155,14 @@ func Sift(found Found, from crawl.Entry, scope *crawl.Scope, proceed func() bool
 	}
 	scope = scope.At(from)
 	var kept crawl.LinksBuilder
-	for url, hop := range found.Links.All() {
+	for link := range found.Links.Each() {
 		if !proceed() {
 			break
 		}
-		if hop, skip := scope.Check(from, url, hop); skip != "" {
-			found.refuse(from, url, skip)
+		if link, skip := scope.Admit(from, link); skip != "" {
+			found.refuse(from, link.URL, skip)
 		} else {
-			kept.Add(url, hop)
+			kept.AddLink(link)
 		}
 	}
 	found.Links = kept.Links()
@@ -262,8 +262,8 @@ const maxSitemaps = 256
 func (f RobotsFile) Sitemaps(page crawl.Entry, scope *crawl.Scope, proceed func() bool) crawl.Links {
 	var kept crawl.LinksBuilder
 	for _, url := range f.sitemaps {
-		if hop, skip := scope.Check(page, []byte(url), crawl.HopLink); proceed() && skip == "" {
-			kept.Add([]byte(url), hop)
+		if link, skip := scope.Admit(page, crawl.Link{URL: []byte(url), Hop: crawl.HopLink}); proceed() && skip == "" {
+			kept.AddLink(link)
 		}
 	}
 	return kept.Links()

@@ -55,18 +55,19 @@ func (c *collector) add(url []byte, hop crawl.Hop) {
 	if *slot == hash {
 		return
 	}
+	link := crawl.Link{URL: url, Hop: hop}
 	var skip crawl.Skip
 	if len(url) > crawl.MaxURLBytes {
 		skip = crawl.SkipLength
 	} else if c.scope != nil {
-		hop, skip = c.scope.Check(c.from, url, hop)
+		link, skip = c.scope.Admit(c.from, link)
 	}
 	if skip == "" && len(c.builder.Links())+len(url) > c.maxBytes-8 {
 		skip = crawl.SkipPageLinks
 	}
 	if skip == "" {
 		*slot = hash
-		c.builder.Add(url, hop)
+		c.builder.AddLink(link)
 		return
 	}
 	c.found.refuse(c.from, url, skip)

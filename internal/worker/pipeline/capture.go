@@ -113,7 +113,7 @@ func (p *Pipeline) process(r *response) {
 		}
 	}()
 	page := Page{Result: p.read(r, records), Retried: r.task.Retry}
-	if r.terms.MindsDepth() {
+	if r.terms.Spec.Scope.MaxDepth != nil {
 		page.Depth = r.task.Depth
 	}
 	r.Close()
@@ -140,9 +140,9 @@ func (p *Pipeline) read(r *response, records *recordFile) (result *wire.Result) 
 		p.opts.Log.Error("a response could not be read", "url", task.Url, "error", err)
 		result = &wire.Result{Task: task.Id, Outcome: wire.Outcome_UNREADABLE, Error: wire.ErrorText(err)}
 	})
+	entry := partition.EntryOf(task)
 	from := capture.Provenance{
-		Entry: crawl.Entry{URL: task.Url, Via: task.Via, Path: task.Path, Depth: task.Depth, Seed: task.Seed},
-		Lease: r.terms.Lease, Base: r.terms.Spec.DedupAgainst, Earlier: r.earlier, Charset: task.Charset,
+		Entry: entry, Lease: r.terms.Lease, Base: r.terms.Spec.DedupAgainst, Earlier: r.earlier, Charset: entry.Details.Get(crawl.Charset),
 	}
 	result = &wire.Result{Task: task.Id, Status: int32(r.Status), Truncated: r.Truncated != "", Cookies: r.cookies}
 	var found capture.Found

@@ -55,17 +55,17 @@ func (p *Pipeline) dropRetried(found *capture.Found, retried []string) {
 	}
 	var kept crawl.LinksBuilder
 	cpu, began := p.cpuSeat(), time.Now()
-	for url, hop := range found.Links.All() {
+	for link := range found.Links.Each() {
 		has := func(crawl string) bool {
-			ok, waited, err := p.earlierCrawl(crawl).Has(p.ctx, string(url), isGone)
+			ok, waited, err := p.earlierCrawl(crawl).Has(p.ctx, string(link.URL), isGone)
 			began = began.Add(waited)
 			p.logUnread(crawl, err)
 			return ok
 		}
-		if hop == crawl.HopLink && slices.ContainsFunc(retried, has) {
+		if link.Hop == crawl.HopLink && slices.ContainsFunc(retried, has) {
 			found.Skip(crawl.SkipRetried, 1)
 		} else {
-			kept.Add(url, hop)
+			kept.AddLink(link)
 		}
 		if took := time.Since(began); took > bulkhead.TurnTime {
 			cpu.Pay(took)

@@ -260,7 +260,7 @@ func TestPywbReplaysARunningCrawlStraightFromTheCluster(t *testing.T) {
 	cluster, dir := localtest.StartWith(t, "*="+site.Listener.Addr().String()), t.TempDir()
 	token := cluster.Tenant(t, "library")
 	library, request := must(client.New(client.Config{URLs: []string{cluster.URL}, Token: token})), localtest.Hasty("http://endless.test/")
-	request.Scope.MaxDepth, request.Politeness.DelayMS = new(10_000), new(int64(100))
+	request.Politeness.DelayMS = new(int64(100))
 	id := must(library.CreateCrawl(t.Context(), request)).ID
 
 	crawl := strings.Replace(cluster.URL, "//", "//anyone:"+token+"@", 1) + "/v1/crawls/" + id

@@ -165,7 +165,7 @@ function settingsCard(crawl, actions) {
       crawl.dedup_against && ["Stores only changes since", crawlLink(crawl.dedup_against)],
       ["Scope", format.scopes[scope.kind]],
       scope.include.length > 0 && ["Also follows", scope.include.map((pattern) => h("code", {}, pattern))],
-      ["Depth", `${format.plural(scope.max_depth, "link")}, ${scope.embeds ? "with" : "without"} embeds`],
+      ["Depth", `${scope.max_depth == null ? "No limit" : format.plural(scope.max_depth, "link")}, ${scope.embeds ? "with" : "without"} embeds`],
       ["Politeness", `${format.plural(politeness.connections, "connection")}, ${politeness.delay_ms / 1000} s of rest`],
       ["robots.txt", politeness.robots === "obey" ? "obeyed" : "ignored"],
       ["Scripts are run", format.renders[crawl.render ?? "off"]],

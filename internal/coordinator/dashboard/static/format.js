@@ -85,6 +85,7 @@ const warnings = {
   truncated: "Responses cut short",
   trap_suspected: "Links that look like a trap",
   host_limit_reached: "Links beyond a limit for each host",
+  depth_limit_reached: "Links beyond the limit of depth",
   crawl_limit_reached: "Links beyond the crawl's limit",
   host_given_up: "URLs of hosts that stayed down",
   embeds_given_up: "Embeds given up",

@@ -8,6 +8,7 @@ import { dialog, field, form, heading, numberInput, select } from "./widgets.js"
 const row = (...fields) => h("div", { class: "row" }, fields);
 const textarea = (name, rows, attributes) => h("textarea", { name, rows, spellcheck: "false", autocapitalize: "off", ...attributes });
 const optionalLimit = (name, value) => numberInput(name, value, { min: 1, placeholder: "no limit" });
+const depthField = (value) => field("Most links away from a seed", numberInput("scope.max_depth", value, { min: 0, placeholder: "no limit" }));
 
 function politenessFields({ delay_ms, connections }, bounds) {
   return [
@@ -45,6 +46,7 @@ function linkLimitFields(limits) {
 const readPace = (read) => ({
   name: read.text("name"),
   weight: read.number("weight"),
+  scope: { max_depth: read.number("scope.max_depth") },
   limits: {
     max_pages: read.number("limits.max_pages"),
     max_frontier: read.number("limits.max_frontier"),
@@ -75,10 +77,10 @@ export function newCrawlPage(main, { me }) {
     body.render = read.text("render");
     body.dedup_against = read.text("dedup_against");
     body.scope = {
+      ...body.scope,
       kind: read.text("scope.kind"),
       include: read.lines("scope.include"),
       exclude: read.lines("scope.exclude"),
-      max_depth: read.number("scope.max_depth"),
       embeds: read.checked("scope.embeds"),
     };
     const text = JSON.stringify(body);
@@ -101,7 +103,7 @@ export function newCrawlPage(main, { me }) {
         field("Leave out", textarea("scope.exclude", 3, { placeholder: "/calendar/" }), "Regular expressions (RE2), one on each line."),
         field("Also follow", textarea("scope.include", 3), "These widen the scope. Leaving out wins.")),
       row(
-        field("Most links away from a seed", numberInput("scope.max_depth", 20, { min: 0, required: true })),
+        depthField(),
         field("robots.txt", select("politeness.robots", robots, "obey"))),
       field("Run pages’ scripts", select("render", format.renders, "auto"), "A browser finds what they load, if the cluster has a renderer."),
       field("Store only what has changed since", h("input", { name: "dedup_against", placeholder: "the id of an earlier crawl", spellcheck: "false" }),
@@ -130,5 +132,6 @@ export function editCrawl(crawl, me, changed) {
     field("Most pages", optionalLimit("limits.max_pages", crawl.limits.max_pages))),
   row(politenessFields(crawl.politeness, me.limits)),
   linkLimitFields(crawl.limits),
+  depthField(crawl.scope.max_depth),
   shareFields(crawl, me.limits));
 }

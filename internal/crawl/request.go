@@ -1,0 +1,82 @@
+package crawl
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+)
+
+// A Request is the unit of a frontier. Nearly all are a GET of a URL, and have no details.
+type Request struct {
+	URL     string // normalised
+	Details Details
+}
+
+// Key is what tells requests apart: the URL, the method and the digest of the body. A crawl makes one
+// request for each key. That of a GET is its URL, and every other begins with the URL and a space.
+func (r Request) Key() string {
+	if r.Details.Get(Method) == "" {
+		return r.URL
+	}
+	return string(r.Details.appendIdentity([]byte(r.URL)))
+}
+
+// A Detail names one of the optional fields of a request. The numbers are stored, so none may change.
+// A new field needs only a new constant: frontiers, links and tasks carry whatever is set.
+type Detail byte
+
+// The optional fields of a request.
+const (
+	Method        Detail = 1 // absent for a GET
+	Body          Detail = 2 // only with a Method
+	ScriptHeaders Detail = 3 // that a script set, as lines of "Name: value"
+	Routes        Detail = 4 // that seeds name in the document, such as #/a, with spaces between them
+	Charset       Detail = 5 // of the document that led here, in which a style sheet that names none is read
+)
+
+// Details are the optional fields of a request. They are kept as they are stored and sent, each as its number, its
+// length and its value, in rising order. So they can be compared, and the links of a page can share one copy.
+type Details string
+
+// Get returns a field, which is empty if it is absent.
+func (d Details) Get(field Detail) string {
+	_, value, _ := d.split(field)
+	return value
+}
+
+// With returns the details with one field replaced. An empty value removes it.
+func (d Details) With(field Detail, value string) Details {
+	before, old, after := d.split(field)
+	switch value {
+	case old:
+		return d
+	case "":
+		return before + after
+	}
+	head := binary.AppendUvarint([]byte{byte(field)}, uint64(len(value)))
+	return before + Details(head) + Details(value) + after
+}
+
+// split returns a field's value, and the fields on either side of it. Malformed bytes end the details.
+func (d Details) split(field Detail) (before Details, value string, after Details) {
+	at := 0
+	for at < len(d) && Detail(d[at]) <= field {
+		rest := d[at+1:]
+		length, n := binary.Uvarint([]byte(rest[:min(len(rest), binary.MaxVarintLen64)]))
+		if n <= 0 || length > uint64(len(rest)-n) {
+			return d[:at], "", ""
+		}
+		end := n + int(length)
+		if Detail(d[at]) == field {
+			return d[:at], string(rest[n:end]), rest[end:]
+		}
+		at += 1 + end
+	}
+	return d[:at], "", d[at:]
+}
+
+// appendIdentity turns a URL into the key of a request that has a method.
+func (d Details) appendIdentity(url []byte) []byte {
+	digest := sha256.Sum256([]byte(d.Get(Body)))
+	return hex.AppendEncode(append(url, " "+d.Get(Method)+" "...), digest[:])
+}
