@@ -125,7 +125,7 @@ func hostCommand() *cobra.Command {
 func hostSetCommand() *cobra.Command {
 	var delayMS *int64
 	var request api.HostRequest
-	cmd := &cobra.Command{Use: "set HOST {--delay DURATION | --widen} [--connections N]", Short: "Slow a host down, or widen it", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "set HOST {--delay DURATION | --widen} [--connections N]", Short: "Slow a host down, or widen it. *.DOMAIN names each host below a domain", Args: cobra.ExactArgs(1)}
 	cmd.Flags().Var(optionalMillis(&delayMS), "delay", "each connection's rest after a response")
 	cmd.Flags().IntVar(&request.Connections, "connections", 1, "requests open at once")
 	cmd.Flags().BoolVar(&request.Widen, "widen", false, "use up to --connections while the host answers well, even if no crawl asks for as many")

@@ -110,7 +110,7 @@ func (e *evidence) dropEmbedders(n int) {
 
 // popular reports whether one robots.txt may serve all crawls at a host.
 func (g *Gate) popular(w *width) bool {
-	return len(w.embedders) >= minDomains || g.policies[w.name].Widen
+	return len(w.embedders) >= minDomains || g.policy(w.name).Widen
 }
 
 // keepRobots replaces the rules of one of the host's origins. The oldest go if there are too many.
@@ -143,7 +143,7 @@ func (g *Gate) hearFailure(c *claim, r *wire.GateReport) {
 // ceiling is the most connections that a host may be widened to.
 func (g *Gate) ceiling(h *host, w *width) int {
 	switch {
-	case g.policies[h.name].Widen:
+	case g.policy(h.name).Widen:
 		return g.cap(h).connections
 	case w.served < minDomains:
 		return 1

@@ -30,14 +30,6 @@ const (
 	resaveEvery    = time.Hour
 )
 
-// HostPolicy is the operator's cap on the load of one host, whatever its crawls ask for.
-// A zero field caps nothing.
-type HostPolicy struct {
-	Connections int
-	Delay       time.Duration
-	Widen       bool // the host may be widened up to Connections without evidence
-}
-
 // wishes are what a site has asked for.
 type wishes struct {
 	crawlDelay time.Duration              // the longest that is believed
@@ -79,37 +71,9 @@ func (s *wishes) refuse(tenant string, now, yieldUntil instant) {
 	s.refused = s.refused[max(0, len(s.refused)-maxRefused):]
 }
 
-// SetHostPolicy applies at once, also to an exclusive grant. The zero policy lifts the cap.
-func (g *Gate) SetHostPolicy(now time.Time, name string, p HostPolicy) {
-	g.now = g.clock.instant(now)
-	g.policies[name] = p
-	if p == (HostPolicy{}) {
-		delete(g.policies, name)
-	}
-	if h := g.hosts[name]; h != nil {
-		h.reorder = true
-		for _, c := range g.claimsOn(h) {
-			g.post(c) // An idle one would otherwise be kept for a rest that no longer applies.
-		}
-		g.touch(h)
-		g.settleTouched()
-	}
-}
-
-// claimsOn walks all crawls, so it is for rare events.
-func (g *Gate) claimsOn(h *host) (claims []*claim) {
-	for crawl := range g.crawls {
-		if k := g.kin[kinship{crawl, h}]; k != nil {
-			claims = append(claims, k.claims...)
-		}
-	}
-	slices.SortFunc(claims, func(a, b *claim) int { return cmp.Compare(a.arrival, b.arrival) })
-	return claims
-}
-
 // cap is what the operator and the site's Crawl-delay allow.
 func (g *Gate) cap(h *host) limits {
-	p := g.policies[h.name]
+	p := g.policy(h.name)
 	l := limits{cmp.Or(p.Connections, MaxWidth), p.Delay}
 	if h.wishes != nil {
 		l = l.withCrawlDelay(h.wishes.crawlDelay)

@@ -157,7 +157,7 @@ func (w *width) observe(sample float64, site *mean) (excess float64, doubled boo
 // hearAnswers passes on to a host's width, and to its address's, how the host has answered.
 func (g *Gate) hearAnswers(h *host, r *wire.GateReport) {
 	w := g.widths[h.name]
-	if g.policies[h.name].Widen {
+	if g.policy(h.name).Widen {
 		w = g.width(h.name, 1, "")
 	}
 	if r.OverloadedAgo > 0 {

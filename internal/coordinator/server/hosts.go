@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -28,7 +29,7 @@ func (s *Server) addHostRoutes() {
 
 // HostPath names a host.
 type HostPath struct {
-	Host string `path:"host" maxLength:"253" example:"news.test"`
+	Host string `path:"host" maxLength:"253" example:"news.test" doc:"A host, or *.DOMAIN for each host below a domain."`
 }
 
 // name spells the host as the gate does, so that a policy for Bücher.test is
@@ -42,6 +43,17 @@ func (p HostPath) name() (string, error) {
 		return name, nil
 	}
 	return "", invalid("path.host", "expected a host name like example.org")
+}
+
+// canMatch is false for a name, as spelt by HostPath.name, that is meant as a pattern which the gate does not know.
+func canMatch(name string) bool {
+	if _, err := netip.ParseAddr(strings.Trim(name, "[]")); err == nil {
+		return true
+	}
+	labels := strings.Split(strings.TrimPrefix(name, gate.Wildcard), ".")
+	return !slices.ContainsFunc(labels, func(label string) bool {
+		return label == "" || strings.Trim(label, "abcdefghijklmnopqrstuvwxyz0123456789-_") != ""
+	})
 }
 
 // storedNames returns the names under which a host has a politeness. Earlier releases kept a final dot.
@@ -73,6 +85,9 @@ func (s *Server) setHost(ctx context.Context, _ Caller, in *setHostInput) (*repl
 	host, err := in.name()
 	if err != nil {
 		return nil, err
+	}
+	if !canMatch(host) { // Only here, so that one which an earlier release accepted can be deleted.
+		return nil, invalid("path.host", "expected a host name like example.org, or *.example.org for each host below that; no other pattern is known")
 	}
 	if in.Body.Connections > gate.MaxConnections && !in.Body.Widen {
 		return nil, invalid("body.connections", "no crawl can ask for more than %d, so set widen", gate.MaxConnections)
