@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"reflect"
 
@@ -26,6 +27,7 @@ type CrawlRequest struct {
 	Render     *string           `json:"render,omitzero" enum:"auto,all,off" nullable:"false" doc:"Which pages a browser runs, to find what their scripts load: those where it may find something, all that have scripts, or none. Default auto."`
 	UserAgent  *string           `json:"user_agent,omitzero" maxLength:"512" pattern:"^[ -~]*$" patternDescription:"printable ASCII" doc:"Replaces the start of the User-Agent header, which still ends in crawl/ID."`
 	Headers    crawl.Headers     `json:"headers,omitzero" doc:"Added to requests at the seeds' hosts, and nowhere else. Their values are never shown or archived."`
+	VerifyTLS  *bool             `json:"verify_tls,omitzero" doc:"Send headers over https only to a site whose certificate is valid. Default true."`
 
 	DedupAgainst string `json:"dedup_against,omitzero" maxLength:"256" doc:"The id of one of your crawls. A response whose payload that has at the same URL is stored as a revisit record. That crawl cannot be deleted before this one."`
 }
@@ -43,6 +45,7 @@ type CrawlPatch struct {
 	Scope      ScopePatch        `json:"scope,omitzero"`
 	Limits     LimitsRequest     `json:"limits,omitzero"`
 	Politeness PolitenessRequest `json:"politeness,omitzero"`
+	VerifyTLS  *bool             `json:"verify_tls,omitzero"`
 }
 
 // ScopeRequest sets crawl.ScopeRules.
@@ -123,7 +126,7 @@ func (r CrawlRequest) Spec() crawl.Spec {
 	overlay(&spec.Scope.Kind, r.Scope.Kind)
 	overlay(&spec.Scope.Embeds, r.Scope.Embeds)
 	overlay(&spec.Scope.SkipTraps, r.Scope.SkipTraps)
-	CrawlPatch{r.Name, r.Weight, ScopePatch{Exclude: r.Scope.Exclude, MaxDepth: r.Scope.MaxDepth}, r.Limits, r.Politeness}.ApplyTo(&spec)
+	CrawlPatch{r.Name, r.Weight, ScopePatch{Exclude: r.Scope.Exclude, MaxDepth: r.Scope.MaxDepth}, r.Limits, r.Politeness, r.VerifyTLS}.ApplyTo(&spec)
 	return spec
 }
 
@@ -131,6 +134,7 @@ func (r CrawlRequest) Spec() crawl.Spec {
 func (p CrawlPatch) ApplyTo(spec *crawl.Spec) {
 	overlay(&spec.Name, p.Name)
 	overlay(&spec.Weight, p.Weight)
+	spec.VerifyTLS = cmp.Or(p.VerifyTLS, spec.VerifyTLS)
 	if p.Scope.Exclude != nil {
 		spec.Scope.Exclude = p.Scope.Exclude
 	}

@@ -83,6 +83,7 @@ func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 	flags.Var(optionalString(&r.Render), "render", "run pages' scripts in a browser, to find what they load: auto, all or off (default auto)")
 	flags.Var(optionalString(&r.UserAgent), "user-agent", "the start of the User-Agent header, which still ends in crawl/ID")
 	flags.StringArrayVarP(&j.headers, "header", "H", nil, "send this `'Name: value'` to the seeds' hosts; @FILE reads such lines from a file (repeatable)")
+	addVerifyFlag(cmd, &r.VerifyTLS)
 	addPaceFlags(cmd, &r.Name, &r.Weight, &r.Limits, &r.Politeness)
 	choices(cmd, "render", crawl.RenderAuto, crawl.RenderAll, crawl.RenderOff)
 	choices(cmd, "scope", crawl.ScopePage, crawl.ScopePrefix, crawl.ScopeHost, crawl.ScopeDomain, crawl.ScopeAny)

@@ -13,6 +13,12 @@ import (
 // Redacted stands for the value of one of a crawl's headers, wherever that would be shown or archived.
 const Redacted = "[redacted]"
 
+// InvalidCertificate is in the detail of a URL that was not requested, because its site was not to get the crawl's headers.
+const InvalidCertificate = "the crawl's headers need a valid certificate"
+
+// VerifiesTLS reports whether the crawl's headers go over https only to a site whose certificate is valid.
+func (s *Spec) VerifiesTLS() bool { return s.VerifyTLS == nil || *s.VerifyTLS }
+
 const maxHeadersBytes = 8 << 10
 
 // Headers are what a crawl adds to its requests at its seeds' hosts, by name. Their values are secrets.

@@ -20,6 +20,9 @@ type Spec struct {
 	Render     string     `json:"render,omitzero" doc:"Absent in crawls from before this field, which render nothing."`
 	UserAgent  string     `json:"user_agent,omitzero"`
 	Headers    Headers    `json:"headers,omitempty" doc:"Their values are never shown."`
+	VerifyTLS  *bool      `json:"verify_tls,omitzero" doc:"Absent means true."`
+	// Encrypted has the values of Headers, which are redacted then. A spec is stored only in that form: see ledger.Cipher.
+	Encrypted string `json:"encrypted,omitzero" hidden:"true"`
 
 	DedupAgainst string `json:"dedup_against,omitzero"`
 	Retry        Retry  `json:"retry,omitzero" doc:"Only in a crawl that retries another."`

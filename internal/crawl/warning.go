@@ -15,6 +15,7 @@ const (
 	WarnURLFailed        WarningCode = "url_failed"
 	WarnURLBlocked       WarningCode = "url_blocked"
 	WarnAddressRefused   WarningCode = "address_refused"
+	WarnCertificate      WarningCode = "certificate_invalid"
 	WarnTruncated        WarningCode = "truncated"
 	WarnTrapSuspected    WarningCode = "trap_suspected"
 	WarnHostGivenUp      WarningCode = "host_given_up"
@@ -49,6 +50,9 @@ func (c WarningCode) Advice() string {
 		return "The site refused these URLs, in its robots.txt or with a status such as 403. If you need them, ask its owner to admit the crawler."
 	case WarnAddressRefused:
 		return "Workers refuse loopback and private addresses unless they are started with --allow-net, such as --allow-net 127.0.0.0/8."
+	case WarnCertificate:
+		return "These URLs were not requested, because the crawl's headers would have gone to a site whose certificate is not valid. " +
+			"Ask the operator to name its authority in the workers' SSL_CERT_FILE. Or, if the headers may be overheard, retry the crawl with verify_tls set to false."
 	case WarnTruncated:
 		return "Only the beginning of these responses was saved: they passed max_body_bytes or fetch_timeout_ms, stalled, or broke off. " +
 			"The crawl log says which. Raise the limit, or retry the crawl later."

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -119,6 +120,9 @@ func isRefusal(status int) bool {
 
 // warnOfFailure notes a URL that was given up without a response.
 func (p *Partition) warnOfFailure(e crawl.Entry, why crawl.Skip, detail string) {
+	if strings.Contains(detail, crawl.InvalidCertificate) {
+		p.warn(crawl.WarnCertificate, 1, e.URL)
+	}
 	switch {
 	case why == crawl.FailExcluded: // the user asked for it
 	case why == crawl.FailRobots && detail == "": // a rule forbids it; a detail says why robots.txt could not be read

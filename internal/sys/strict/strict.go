@@ -26,7 +26,7 @@ func Transport(t *http.Transport) *http.Transport {
 	if t.TLSClientConfig == nil {
 		t.TLSClientConfig = new(tls.Config)
 	}
-	t.TLSClientConfig.VerifyConnection = verify
+	t.TLSClientConfig.VerifyConnection = func(state tls.ConnectionState) error { return CheckChains(state.VerifiedChains) }
 	dial := t.DialContext
 	t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
@@ -38,9 +38,9 @@ func Transport(t *http.Transport) *http.Transport {
 	return t
 }
 
-// verify is content with any one sound chain.
-func verify(state tls.ConnectionState) (err error) {
-	for _, chain := range state.VerifiedChains {
+// CheckChains fails with ErrWeak unless one of the verified chains is sound.
+func CheckChains(verified [][]*x509.Certificate) (err error) {
+	for _, chain := range verified {
 		if err = check(chain...); err == nil {
 			break
 		}

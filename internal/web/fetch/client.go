@@ -71,6 +71,8 @@ type Request struct {
 	Locate       bool          // if DNS decides where the request would go, send nothing and return Located
 	// NewConnection is for a request that must not fail with ErrDropped.
 	NewConnection bool
+	// AnyCertificate lets Headers go to a site whose certificate is not valid. Otherwise that fails with ErrCertificate.
+	AnyCertificate bool
 	// AsPage prefers HTML, as a browser does when it follows a link.
 	AsPage bool
 	// SampleLive cuts a response short that has no end. See Exchange.Live.
@@ -139,7 +141,7 @@ func (c *Client) exchange(ctx context.Context, req Request, x *Exchange) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	to, reader := line{req.UserAgent, weburl.Origin(req.URL)}, &timedReader{timeout: req.Timeout, began: x.Began, samples: req.SampleLive}
+	to, reader := req.line(), &timedReader{timeout: req.Timeout, began: x.Began, samples: req.SampleLive}
 	if req.Locate {
 		if err := c.dialer.locate(ctx, to.origin, reader.deadline()); err != nil {
 			return err

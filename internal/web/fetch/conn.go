@@ -12,7 +12,10 @@ import (
 
 // A line is one crawl's way to one origin. Connections and TLS sessions stay within their line. Nothing in HTTP/1.1
 // ties a response to its request, so what a site sends too much, or too late, would reach whoever came next.
-type line struct{ owner, origin string }
+type line struct {
+	owner, origin string
+	verified      bool // The site must prove its name, so nothing that was opened without that is ever used for it.
+}
 
 func (l line) size() int64 { return int64(len(l.owner) + len(l.origin)) }
 

@@ -8,6 +8,7 @@ package fetch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"crypto/ed25519"
@@ -38,7 +39,6 @@ const (
 	maxLegacyIDBytes    = 1024
 	maxLegacyChainBytes = 64 << 10 // It alone bounds the number of cheap keys. zcrypto takes no more either.
 
-	maxCheapRSABits     = 8192 // as in crypto/tls
 	maxCheapRSAExponent = 65537
 )
 
@@ -121,12 +121,37 @@ func (d *dialer) secureScreened(ctx context.Context, c *conn, config *ztls.Confi
 			err = fmt.Errorf("TLS handshake: %w", err)
 		}
 	}()
+	// While zcrypto skips verification it also ignores a wrong signature under DHE, so anyone could show the site's certificate.
+	config.InsecureSkipVerify = !c.line.verified
 	secure := ztls.Client(screened, config)
-	if err := secure.Handshake(); err != nil {
+	err = secure.Handshake()
+	if c.line.verified {
+		err = d.verifyLegacy(secure.GetHandshakeLog(), config.ServerName, err)
+	}
+	if err != nil {
 		return err
 	}
-	c.stream, c.records, records.limit = secure, records, 0
+	c.stream, c.records = secure, records
+	records.limit = 0
 	return nil
+}
+
+// verifyLegacy checks the certificates of a handshake, which may have failed. zcrypto has looked for no authority: see screenChain.
+func (d *dialer) verifyLegacy(log *ztls.ServerHandshake, host string, failure error) error {
+	if log == nil || log.ServerCertificates == nil {
+		return cmp.Or(failure, ErrCertificate)
+	}
+	own, err := x509.ParseCertificate(log.ServerCertificates.Certificate.Raw)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrCertificate, err)
+	}
+	chain := []*x509.Certificate{own}
+	for _, sent := range log.ServerCertificates.Chain {
+		if issuer, err := x509.ParseCertificate(sent.Raw); err == nil { // A site may send more than its chain needs.
+			chain = append(chain, issuer)
+		}
+	}
+	return cmp.Or(d.verify(chain, host), failure)
 }
 
 // A screenedConn gives out nothing of a site's hello until all of it has been checked. A worker then computes one
@@ -284,7 +309,7 @@ func isCheap(der []byte) bool {
 	}
 	switch key := key.(type) {
 	case *rsa.PublicKey:
-		return key.N.BitLen() <= maxCheapRSABits && key.E <= maxCheapRSAExponent
+		return key.N.BitLen() <= maxRSABits && key.E <= maxCheapRSAExponent
 	case *ecdsa.PublicKey:
 		return key.Curve == elliptic.P256()
 	case ed25519.PublicKey:

@@ -28,8 +28,6 @@ import (
 
 	ztls "github.com/zmap/zcrypto/tls"
 	zx509 "github.com/zmap/zcrypto/x509"
-
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func withOddName(t *testing.T, key crypto.Signer) tls.Certificate {
@@ -153,11 +151,13 @@ func TestAnOddCertificateIsAcceptedWithAnyNumberOfIssuers(t *testing.T) {
 }
 
 // zcrypto would compute with each of these keys, and nothing can cancel that.
-func TestAnOddCertificateIsAcceptedWithRootsOfAnyCost(t *testing.T) {
+func TestAnOddCertificateWithTooManyCostlyRootsIsRefused(t *testing.T) {
 	odd := withOddName(t, nil)
 	odd.Certificate = slices.Concat(odd.Certificate, slices.Repeat([][]byte{forKey(t, keyOn(t, elliptic.P521()), "root", "root")}, maxLegacyKeys+1))
 	_, err := secureClient(t, Config{}, presenting(odd), echoPath).Do(t.Context(), Request{URL: "https://a.test/"})
-	knownbug.Shows(t, "W6", err)
+	if !errors.Is(err, errCostlyHandshake) {
+		t.Errorf("got %v", err)
+	}
 }
 
 // zcrypto would take such a certificate for one that was encrypted.
@@ -174,21 +174,21 @@ func TestNothingButAHelloPassesInTheClearUnderTLS13(t *testing.T) {
 	}
 }
 
-func TestASiteWithOnlyDHECiphersIsFetched(t *testing.T) {
-	key := newRSAKey(t)
+// dheClient returns a client whose every host has only a DHE cipher, and the count of its connections.
+func dheClient(t *testing.T, certificate tls.Certificate, key *rsa.PrivateKey) (*Client, *atomic.Int32) {
 	theirKey, err := zx509.ParsePKCS1PrivateKey(x509.MarshalPKCS1PrivateKey(key))
 	if err != nil {
 		t.Fatal(err)
 	}
 	listener, err := ztls.Listen("tcp", "127.0.0.1:0", &ztls.Config{
-		Certificates: []ztls.Certificate{{Certificate: selfSigned(t, x509.Certificate{}, key).Certificate, PrivateKey: theirKey}},
+		Certificates: []ztls.Certificate{{Certificate: certificate.Certificate, PrivateKey: theirKey}},
 		CipherSuites: []uint16{ztls.TLS_DHE_RSA_WITH_AES_128_GCM_SHA256}, MaxVersion: ztls.VersionTLS12,
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer listener.Close()
-	var connections atomic.Int32
+	t.Cleanup(func() { listener.Close() })
+	connections := new(atomic.Int32)
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			connections.Add(1)
@@ -201,7 +201,45 @@ func TestASiteWithOnlyDHECiphersIsFetched(t *testing.T) {
 			}()
 		}
 	}()
-	client := newClient(t, Config{ConnectTo: []string{"*.test=" + listener.Addr().String()}})
+	return newClient(t, Config{ConnectTo: []string{"*.test=" + listener.Addr().String()}}), connections
+}
+
+func TestUnderDHEHeadersGoOnlyToTheOwnerOfAValidCertificate(t *testing.T) {
+	key := newRSAKey(t)
+	certificate := selfSigned(t, x509.Certificate{DNSNames: []string{"a.test"}}, key)
+	client, _ := dheClient(t, certificate, key)
+	if _, err := client.Do(t.Context(), withPassword()); !errors.Is(err, ErrCertificate) {
+		t.Errorf("an unknown authority: %v", err)
+	}
+	trust(t, client, certificate)
+	mustFetch(t, client, withPassword())
+
+	client, _ = dheClient(t, certificate, newRSAKey(t))
+	trust(t, client, certificate)
+	if _, err := client.Do(t.Context(), withPassword()); err == nil {
+		t.Error("the password went to a site that has the certificate, but not its key")
+	}
+}
+
+func TestHeadersGoToNoSiteWhoseOwnCertificateIsOdd(t *testing.T) {
+	valid := selfSigned(t, x509.Certificate{DNSNames: []string{"a.test"}}, newRSAKey(t))
+	valid.Certificate = append(valid.Certificate, withOddName(t, nil).Certificate...)
+	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+		showing := func(certificate tls.Certificate) *Client {
+			client := secureClient(t, Config{}, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: version}, echoPath)
+			trust(t, client, valid)
+			return client
+		}
+		if _, err := showing(withOddName(t, nil)).Do(t.Context(), withPassword()); !errors.Is(err, ErrCertificate) {
+			t.Errorf("%s: %v", tls.VersionName(version), err)
+		}
+		mustFetch(t, showing(valid), withPassword())
+	}
+}
+
+func TestASiteWithOnlyDHECiphersIsFetched(t *testing.T) {
+	key := newRSAKey(t)
+	client, connections := dheClient(t, selfSigned(t, x509.Certificate{}, key), key)
 	for _, path := range []string{"/1", "/2", "/3"} {
 		if got := text(mustFetch(t, client, Request{URL: "https://a.test" + path}).Payload()); got != path {
 			t.Errorf("got %q for %s", got, path)
@@ -241,7 +279,7 @@ func TestCostlyCertificatesNeverReachZcrypto(t *testing.T) {
 	odd := withOddName(t, nil)
 	longID := selfSigned(t, x509.Certificate{UnknownExtKeyUsage: []asn1.ObjectIdentifier{slices.Repeat([]int{1}, 2*maxLegacyIDBytes)}}, nil)
 	for name, chain := range map[string][][]byte{
-		"a large key":            {odd.Certificate[0], forKey(t, rsaKeyOf(maxCheapRSABits+1, 3), "root", "root")},
+		"a large key":            {odd.Certificate[0], forKey(t, rsaKeyOf(maxRSABits+1, 3), "root", "root")},
 		"a large exponent":       {odd.Certificate[0], forKey(t, rsaKeyOf(8*maxLegacyKeyBytes+1, maxCheapRSAExponent+2), "root", "root")},
 		"a large key of its own": {forKey(t, rsaKeyOf(8*maxLegacyKeyBytes+1, maxCheapRSAExponent+2), "site", "root"), odd.Certificate[0]},
 		"a huge exponent":        {odd.Certificate[0], rootWith(t, oidRSA, asn1.NullRawValue, []*big.Int{huge, huge})},

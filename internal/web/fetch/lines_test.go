@@ -25,8 +25,6 @@ import (
 	"testing/synctest"
 	"time"
 	"weak"
-
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func responseWith(body string) string {
@@ -311,15 +309,4 @@ func BenchmarkHandshake(b *testing.B) {
 			}
 		})
 	}
-}
-
-// An archive must take neglected sites, so no certificate is checked, and a crawl has no setting for that.
-func TestACrawlsHeadersGoOnlyToASiteThatProvesItsName(t *testing.T) {
-	impostor := presenting(selfSigned(t, x509.Certificate{DNSNames: []string{"impostor.test"}}, nil))
-	request := Request{URL: "https://a.test/", Headers: map[string]string{"Authorization": "Basic c2VjcmV0"}}
-	var breach error
-	if _, err := secureClient(t, Config{}, impostor, echoPath).Do(t.Context(), request); err == nil {
-		breach = errors.New("a password was sent to whoever answered")
-	}
-	knownbug.Shows(t, "S7 (headers and unchecked certificates)", breach)
 }

@@ -37,6 +37,7 @@ var (
 
 // newTLSConfig accepts any certificate, and old protocols and ciphers: the neglected sites are
 // the ones most in need of archiving (journal/19-the-http-client.md). The settings in go.mod add to this.
+// Only a connection that is to carry secrets is checked: see verify.go.
 func newTLSConfig() *tls.Config {
 	var suites []uint16
 	for _, suite := range slices.Concat(tls.CipherSuites(), tls.InsecureCipherSuites()) {
@@ -74,12 +75,15 @@ func (d *dialer) secure(ctx context.Context, c *conn, host string) error {
 	config.ServerName, config.ClientSessionCache = host, sessions{d.sessions, c.line}
 	if c.releaseHeavy == nil {
 		records.limit = maxHandshakeBytes
-		config.VerifyConnection = func(state tls.ConnectionState) error {
-			if c.chainBytes = chainBytes(state.PeerCertificates); c.chainBytes > maxChainBytes {
-				return errHeavy
-			}
-			return nil
+	}
+	config.VerifyConnection = func(state tls.ConnectionState) error { // It is called for a resumed session too.
+		if c.chainBytes = chainBytes(state.PeerCertificates); c.chainBytes > maxChainBytes && c.releaseHeavy == nil {
+			return errHeavy
 		}
+		if c.line.verified {
+			return d.verify(state.PeerCertificates, host)
+		}
+		return nil
 	}
 	secure := tls.Client(records, config)
 	if err := secure.HandshakeContext(ctx); err != nil {

@@ -209,7 +209,7 @@ func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 		request.UserAgent = spec.UserAgent + " crawl/" + p.opts.Crawl
 	}
 	if task.WithHeaders {
-		request.Headers = spec.Headers
+		request.Headers, request.AnyCertificate = spec.Headers, !spec.VerifiesTLS()
 	}
 	if task.Robots {
 		request.MaxBodyBytes = robots.MaxBytes // the crawl's own limit must not cut rules off
@@ -292,6 +292,10 @@ func (p *Pipeline) noResponse(task *wire.Task, err error) *wire.Failure {
 	switch fetch.CauseOf(err) {
 	case fetch.NoAnswer, fetch.ResolverFailed:
 		failure.Kind = wire.Failure_UNREACHABLE
+	case fetch.BadAnswer:
+		if errors.Is(err, fetch.ErrCertificate) { // Waiting will not help either, unless the site has been well before.
+			failure.Kind = wire.Failure_NO_SUCH_NAME
+		}
 	case fetch.Dropped:
 		failure.Kind = wire.Failure_DROPPED
 	case fetch.NoSuchName:
