@@ -13,11 +13,15 @@ import (
 	"golang.org/x/text/encoding/unicode"
 )
 
+// defaultCharset is what browsers assume of a page that names no encoding.
+const defaultCharset = "windows-1252"
+
 // A charset is a document's character encoding. In nearly all encodings markup
 // is plain ASCII, so a document is scanned as it is, and only those values are
 // decoded that hold other bytes.
 type charset struct {
 	settled bool
+	named   bool   // by the document, and not guessed
 	name    string // empty for UTF-8, and for a mere guess
 	// source is what values are decoded from, and query what the queries of URLs
 	// are encoded in. Nil means UTF-8.
@@ -40,7 +44,7 @@ func (c *charset) open(body []byte, contentType string) []byte {
 	switch named := lookup(label); {
 	case named == nil:
 	case isUTF16(named):
-		c.settled = true
+		c.settle(named)
 		return decode(named, body)
 	default:
 		c.settle(named)
@@ -71,7 +75,7 @@ func (c *charset) declare(label string) {
 
 func (c *charset) settle(named encoding.Encoding) {
 	// A declaration that could be read as ASCII is not in UTF-16, whatever it says.
-	if c.settled = true; named != unicode.UTF8 && !isUTF16(named) {
+	if c.settled, c.named = true, true; named != unicode.UTF8 && !isUTF16(named) {
 		c.source, c.query = named, named
 		c.name, _ = htmlindex.Name(named)
 	}

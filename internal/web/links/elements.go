@@ -14,6 +14,7 @@ import (
 type tag struct {
 	href, xlinkHref, src, srcset, poster, data, background, style span
 	rel, kind, name, property, httpEquiv, content, charset, url   span
+	value, flashVars, sizes, onChange                             span
 
 	// Where its first attribute begins that lazySyntax may follow, or zero. There can be a million, so they are read again and not kept.
 	firstLazy int
@@ -42,6 +43,14 @@ func (t *tag) set(name []byte, value span) {
 		field = &t.property
 	case "url":
 		field = &t.url
+	case "value":
+		field = &t.value
+	case "flashvars":
+		field = &t.flashVars
+	case "rows", "cols":
+		field = &t.sizes
+	case "onchange":
+		field = &t.onChange
 	case "poster":
 		field = &t.poster
 	case "data":
@@ -81,16 +90,25 @@ func (s *htmlScanner) element(name []byte, t *tag) {
 	switch string(name) {
 	case "a", "area":
 		s.add(t.anyHref(), linkURL)
+		s.frames.hasLinks = s.frames.hasLinks || !s.inFallback
 		s.showContent()
-	case "img", "source", "iframe", "frame", "embed", "audio", "video", "track":
+	case "img", "source", "iframe", "frame", "embed", "audio", "video", "track", "bgsound":
 		s.add(t.src, embedURL)
 		s.add(t.srcset, sourceSet)
 		s.add(t.poster, embedURL)
+		s.add(t.flashVars, settings)
 		t.isMedia = true
 		if bytes.HasSuffix(name, []byte("frame")) { // what it shows may have scripts
 			s.scripts += outline(name)
+			s.frame(t.src)
 		}
 		s.showContent()
+	case "frameset":
+		s.frameset(t)
+	case "option":
+		s.add(t.value, option)
+	case "param":
+		s.parameter(t)
 	case "script", "image", "use":
 		s.add(t.src, embedURL)
 		if s.foreign > 0 {
@@ -108,6 +126,7 @@ func (s *htmlScanner) element(name []byte, t *tag) {
 	case "link":
 		switch relationHop(t.rel.in(s.text), t.kind.in(s.text)) {
 		case crawl.HopEmbed:
+			s.hasSheet = s.hasSheet || hasWord(t.rel.in(s.text), "stylesheet")
 			s.add(t.href, embedURL)
 			s.add(t.srcset, sourceSet)
 		case crawl.HopLink:
@@ -124,7 +143,7 @@ func (s *htmlScanner) element(name []byte, t *tag) {
 }
 
 // lazySyntax says whether and how an attribute is followed as one that scripts move into src, srcset
-// or the style, to load an image lazily. Whatever it follows on any element, it follows on media too.
+// or the style, to load an image lazily, or as a handler. Whatever it follows on any element, it follows on media too.
 func lazySyntax(name, value []byte, ofMedia bool) (_ syntax, followed bool) {
 	var buffer nameBuffer
 	switch string(buffer.lower(name)) {
@@ -142,7 +161,14 @@ func lazySyntax(name, value []byte, ofMedia bool) (_ syntax, followed bool) {
 		}
 		return likelyEmbedURL, true
 	}
-	return likelyEmbedURL, hasPrefixFold(name, "data-") && isOneImage(name, value)
+	if hasPrefixFold(name, "on") {
+		return handler, bytes.ContainsAny(value, "'\"`&")
+	}
+	followed = hasPrefixFold(name, "data-") && isImagePath(value) && !hasPrefixFold(value, "url(")
+	if equalFold(name[max(len(name)-len("srcset"), 0):], "srcset") {
+		return sourceSet, followed
+	}
+	return imageOrSet, followed
 }
 
 // script notes the text of a script element, unless that is only data.
@@ -214,12 +240,23 @@ func isImagePath(value []byte) bool {
 	return bytes.IndexByte(value, '/') >= 0 && bytes.IndexByte(value, ' ') < 0 && hasWord(extension, "jpg", "jpeg", "png", "gif", "webp", "avif", "svg")
 }
 
-// isOneImage is isImagePath for any attribute. A query can hide from that the rest of a srcset, or the end of a url().
-func isOneImage(name, value []byte) bool {
-	if !isImagePath(value) || hasPrefixFold(value, "url(") || hasDescriptor(value) {
-		return false
+// reportImageOrSet follows both readings of a value such as "a.jpg?text=Zoom 2x".
+func (f *Finder) reportImageOrSet(value []byte) {
+	if !looksLikeURL(value) {
+		return
 	}
-	return !equalFold(name[max(len(name)-len("srcset"), 0):], "srcset") || !bytes.ContainsAny(bytes.TrimSpace(value), " \t\n")
+	members := 0
+	if hasDescriptor(value) {
+		for url := range sourceSetURLs(value) {
+			if isImagePath(url) {
+				members++
+				f.reportEmbed(url)
+			}
+		}
+	}
+	if members == 0 || members == 1 && bytes.Contains(value, []byte("?")) {
+		f.reportEmbed(value)
+	}
 }
 
 // hasDescriptor reports whether a word of value, other than the first, is a width or a density, such as 400w or 1.5x, as in a srcset.
@@ -254,6 +291,8 @@ func (s *htmlScanner) add(at span, syntax syntax) {
 
 func (s *htmlScanner) meta(t *tag) {
 	switch equiv := t.httpEquiv.in(s.text); {
+	case equalFold(equiv, "refresh") && s.inFallback:
+		s.add(t.content, fallbackRefresh)
 	case equalFold(equiv, "refresh"):
 		s.add(t.content, refresh)
 		s.showContent()

@@ -1,6 +1,7 @@
 package links
 
 import (
+	"bytes"
 	"path"
 	"strings"
 )
@@ -18,10 +19,28 @@ const (
 	formatManifest
 	formatFeed // any other XML, or text, which is searched if it turns out to be a feed or a sitemap
 	formatPlaylist
+	formatPDF
 )
 
 // Searchable reports whether the body of a response can have links.
 func Searchable(url, contentType string) bool { return formatOf(url, contentType) != formatOther }
+
+// IsPDF reports whether the response is searched by Document.Stream alone.
+func IsPDF(url, contentType string) bool { return formatOf(url, contentType) == formatPDF }
+
+// Sniff returns a better type for a response whose own says only that it is a file, if that is a list or a PDF.
+func Sniff(contentType string, start func(size int64) []byte) string {
+	if !mentions([]byte(contentType), "gzip octet-stream download") {
+		return contentType
+	}
+	switch start := start(startBytes); {
+	case bytes.HasPrefix(start, []byte("%PDF-")):
+		return "application/pdf"
+	case isList(start):
+		return "text/xml"
+	}
+	return contentType
+}
 
 func formatOf(url, contentType string) format {
 	switch strings.ToLower(essence(lastType(contentType))) {
@@ -39,6 +58,8 @@ func formatOf(url, contentType string) format {
 		return formatFeed
 	case "application/vnd.apple.mpegurl", "application/x-mpegurl", "audio/mpegurl", "audio/x-mpegurl":
 		return formatPlaylist
+	case "application/pdf", "application/x-pdf":
+		return formatPDF
 	case "text/plain":
 		return max(formatOfName(url), formatPlain)
 	case "", "unknown/unknown", "application/unknown":
@@ -81,6 +102,8 @@ func formatOfName(url string) format {
 		return formatManifest
 	case extension == ".css":
 		return formatCSS
+	case strings.EqualFold(extension, ".pdf"):
+		return formatPDF
 	case extension == ".m3u8":
 		return formatPlaylist
 	case extension == ".xml", extension == ".rss", extension == ".atom", extension == ".txt", strings.HasSuffix(name, ".xml.gz"), strings.Contains(name, "sitemap"):

@@ -1,6 +1,9 @@
 package links
 
-import "bytes"
+import (
+	"bytes"
+	"cmp"
+)
 
 // A span is a part of the document. None starts at zero, so the zero span means "absent".
 type span struct{ start, end int32 }
@@ -26,7 +29,13 @@ const (
 	embedURL
 	likelyEmbedURL // by a convention that not every site keeps to
 	sourceSet
+	imageOrSet // it can be read as either
 	refresh
+	fallbackRefresh // only for browsers without scripts or frames
+	handler         // of an event
+	menuHandler     // of a select element, whose options follow
+	option
+	settings // of a plug-in
 	styleAttribute
 	styleElement
 	foreignStyleElement // of SVG or XHTML, in which character references count
@@ -56,9 +65,12 @@ type htmlScanner struct {
 	charset string // as first declared
 	title   span   // the text of the first title element
 
+	feed   feed
+	frames frames
+
 	nofollow   bool
 	hasRoot    bool
-	inFeed     bool // the root element is that of a feed or a sitemap
+	hasSheet   bool
 	inNoscript bool
 	hasScript  bool
 	hasContent bool
@@ -78,10 +90,14 @@ func (s *htmlScanner) needsBrowser() bool {
 // show counts text that lies between tags.
 func (s *htmlScanner) show(text []byte) {
 	s.read(text)
+	before := s.shown
 	for i := 0; i < len(text) && s.shown < littleText && !s.inNoscript; i++ {
 		if !isSpace(text[i]) {
 			s.shown++
 		}
+	}
+	if !s.inFallback {
+		s.frames.shown += s.shown - before
 	}
 }
 
@@ -183,13 +199,14 @@ func (s *htmlScanner) startTag(at int) int {
 	if !closed {
 		return end
 	}
-	if !s.hasRoot && (string(name) == "urlset" || string(name) == "sitemapindex" || string(name) == "rss") {
+	if !s.hasRoot && isListRoot(name) {
 		s.format = formatFeed // A program that makes these often forgets to say that they are no HTML.
 	}
 	if !s.hasRoot && s.format == formatFeed && isDocumentRoot(name, s.text[at:end]) {
 		s.format = formatXHTML
 	}
 	if s.hasRoot = true; s.format == formatFeed {
+		s.feed.lastTag = at - len("<")
 		return s.feedElement(name, &t, end)
 	}
 	if t.interesting {
@@ -213,6 +230,8 @@ func (s *htmlScanner) startTag(at int) int {
 		if s.shown < littleText && hasPrefixFold(trimSpace(s.text[end:]), "</div") && bytes.Contains(s.text[at:end], []byte(" id=")) {
 			s.hasMount = true
 		}
+	case "select":
+		s.add(cmp.Or(t.onChange, span{int32(end), int32(end)}), menuHandler)
 	case "template":
 		s.templates++
 	case "noscript", "noframes", "noembed":
@@ -292,11 +311,11 @@ func (s *htmlScanner) attributes(at int, t *tag) (end int, closed bool) {
 			}
 			continue
 		}
-		if !hasPrefixFold(name, "data-") {
-			t.set(name, value)
+		if hasPrefixFold(name, "data-") {
+			s.dataAttribute(name)
+		} else if t.set(name, value); !hasPrefixFold(name, "on") {
 			continue
 		}
-		s.dataAttribute(name)
 		if _, followed := lazySyntax(name, value.in(text), true); followed && t.firstLazy == 0 {
 			t.firstLazy, t.interesting = start, true
 		}
@@ -304,7 +323,7 @@ func (s *htmlScanner) attributes(at int, t *tag) (end int, closed bool) {
 	return len(text), false
 }
 
-// lazyAttributes notes the refs in the data attributes of a start tag, which must be closed.
+// lazyAttributes notes the refs in the data attributes and the handlers of a start tag, which must be closed.
 func (s *htmlScanner) lazyAttributes(t *tag) {
 	for at := t.firstLazy; s.text[at] != '>'; {
 		if s.text[at] == '/' || isSpace(s.text[at]) {

@@ -80,7 +80,7 @@ func scannerRefs(page []byte) []string {
 	var s htmlScanner
 	s.scan(page, formatHTML)
 	// Scripts are tested with the examples. Where they end shows in the refs that follow them.
-	s.refs = slices.DeleteFunc(s.refs, func(r ref) bool { return r.syntax == scriptElement || r.syntax == importMap })
+	s.refs = slices.DeleteFunc(s.refs, func(r ref) bool { return r.syntax == scriptElement || r.syntax == importMap || r.syntax == menuHandler })
 	for i := range s.refs {
 		if s.refs[i].syntax == foreignStyleElement {
 			s.refs[i].syntax = styleElement

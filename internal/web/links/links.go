@@ -1,6 +1,6 @@
 // Package links finds the URLs that a response refers to: in HTML, CSS, scripts,
-// manifests, feeds, sitemaps, HLS playlists and headers. It reports only what a
-// format's own rules say is a URL, and guesses none.
+// manifests, feeds, sitemaps, HLS playlists, PDFs and headers. It reports what a format's
+// own rules say is a URL, and what a page writes out for its scripts and plug-ins (written.go).
 //
 // It follows the HTML and CSS tokenizers' rules for where markup begins and
 // ends, but builds no tokens: one pass over the bytes notes where the
@@ -12,14 +12,16 @@ package links
 
 import (
 	"bytes"
+	"io"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
-// MaxBytes is how much of a document is searched.
+// MaxBytes is how much of a document is searched, unless stream.go reads it piece by piece.
 const MaxBytes = 16 << 20
 
 // maxBaseBytes bounds what each relative link costs. URLs half as long are
@@ -44,8 +46,12 @@ const stepsPerPause = 16 << 10
 type Document struct {
 	URL         string // normalised
 	ContentType string // all fields of that name, joined by commas
-	Body        []byte
+	Body        []byte // one byte more than MaxBytes shows that it goes on. A PDF needs none
 	Inherited   string // the Charset of the document that embeds it, for a style sheet that names none
+	IsSeed      bool   // if it only forwards to another page, that is reported as a redirect
+
+	// Stream calls use with a reader of the body from its start, up to a limit.
+	Stream func(limit int64, use func(io.Reader))
 
 	Refresh         string   // the header of that name
 	Link, RobotsTag []string // likewise
@@ -63,6 +69,8 @@ type Summary struct {
 	Title        string
 	Withheld     int64 // links, because of nofollow
 	NeedsBrowser bool  // it has scripts, and nothing to see until they have run
+	CutShort     bool  // part of it could not be searched
+	Live         bool  // it is the playlist of a stream that goes on
 	// Scripts is the same for pages whose scripts differ only in numbers and strings, and whose data
 	// attributes have the same names. It is zero if there is no script, and no frame.
 	Scripts uint64
@@ -79,10 +87,11 @@ type Finder struct {
 	doc      Document
 	yield    func(url []byte, hop crawl.Hop)
 	anchor   span // the href of the link that is being yielded
+	menu     menu
 	nofollow bool
-	withheld int64
-	steps    int  // since the latest pause
-	stopped  bool // by Document.Proceed
+	summary  Summary // what is known of it so far
+	steps    int     // since the latest pause
+	stopped  bool    // by Document.Proceed
 
 	value, cssValue []byte // a value without its character references; without its CSS escapes
 }
@@ -90,21 +99,48 @@ type Finder struct {
 // Find calls yield with each http or https URL in doc, normalised, in document order
 // and with repeats. The headers' come last. The URL is valid only during the call.
 func (f *Finder) Find(doc Document, yield func(url []byte, hop crawl.Hop)) Summary {
-	f.doc, f.yield, f.withheld, f.steps, f.stopped = doc, yield, 0, 0, false
+	f.doc, f.yield = doc, yield
+	f.steps, f.stopped = 0, false
 	f.nofollow = slices.ContainsFunc(doc.RobotsTag, saysNofollow)
 	defer f.forget()
 	if format := formatOf(doc.URL, doc.ContentType); format != formatOther {
 		f.resolver.SetBase(doc.URL)
-		f.findInBody(f.charset.open(doc.Body[:min(len(doc.Body), MaxBytes)], doc.ContentType), format)
+		f.findInBody(format)
 	}
-	title, charset := f.title(), f.charset.name
+	f.summarise()
 	if doc.Refresh != "" || len(doc.Link) > 0 {
 		f.findInHeaders(doc)
 	}
-	return Summary{Title: title, Charset: charset, Withheld: f.withheld, NeedsBrowser: f.scanner.needsBrowser(), Scripts: f.scanner.fingerprint(), Names: f.scanner.names()}
+	return f.summary
 }
 
-func (f *Finder) findInBody(body []byte, format format) {
+func (f *Finder) summarise() {
+	s, summary := &f.scanner, &f.summary
+	summary.Title, summary.Charset = f.title(), f.charset.name
+	if s.hasSheet && !f.charset.named && !s.isXML() {
+		// Chromium reads the sheets of such a page in windows-1252, unless its detector makes out another encoding
+		// than UTF-8. Only Chromium knows what that says, so the page is then rendered as if it had a script.
+		summary.Charset = defaultCharset
+		if !isUTF8(s.text) {
+			s.scripts += outline([]byte(defaultCharset))
+		}
+	}
+	summary.NeedsBrowser = s.needsBrowser()
+	summary.Scripts, summary.Names = s.fingerprint(), s.names()
+}
+
+func (f *Finder) findInBody(format format) {
+	long := len(f.doc.Body) > MaxBytes
+	switch {
+	case format == formatPDF:
+		f.findInPDF()
+	case !long || !f.findInLongList():
+		f.summary.CutShort = long && format != formatPlain && format != formatFeed
+		f.findInText(f.charset.open(f.doc.Body[:min(len(f.doc.Body), MaxBytes)], f.doc.ContentType), format)
+	}
+}
+
+func (f *Finder) findInText(body []byte, format format) {
 	switch format {
 	case formatCSS:
 		f.findInSheet(body)
@@ -120,23 +156,37 @@ func (f *Finder) findInBody(body []byte, format format) {
 		switch start := trimSpace(body); {
 		case format != formatFeed && looksLikeCSS(start):
 			f.findInSheet(body)
-		case format == formatPlain:
+		case format == formatPlain && !isFeed(start[:min(len(start), startBytes)]):
 		case bytes.HasPrefix(start, []byte("<")):
 			f.findInMarkup(body, format)
-		case hasPrefixFold(start, "http"):
+		case isURLList(start):
 			f.findInURLList(start)
 		}
 	}
 }
 
+// findInSheet reads a sheet as Chromium does. If that is only the default, and the bytes speak for another
+// encoding, it reads it in that too: so did the browsers for which the site was made.
 func (f *Finder) findInSheet(sheet []byte) {
 	f.charset.declare(charsetRule(sheet))
-	f.charset.declare(f.doc.Inherited)
-	if !f.charset.settled && looksLikeShiftJIS(sheet) {
-		f.charset.declare("shift_jis")
+	guessed := f.charset
+	if !guessed.settled && looksLikeShiftJIS(sheet) {
+		guessed.declare("shift_jis")
 	}
-	sheet = f.charset.toUTF8(f.charset.unshift(sheet))
-	f.charset = charset{settled: true, name: f.charset.name} // A sheet's queries are in UTF-8, whatever it is in.
+	byDefault := !f.charset.settled && f.doc.Inherited == defaultCharset
+	f.charset.declare(f.doc.Inherited)
+	read := f.charset
+	if !read.settled {
+		read = guessed
+	} else if byDefault && !isASCII(sheet) && (guessed.settled || utf8.Valid(sheet)) {
+		f.findInSheetAs(sheet, guessed)
+	}
+	f.findInSheetAs(sheet, read)
+}
+
+func (f *Finder) findInSheetAs(sheet []byte, in charset) {
+	sheet = in.toUTF8(in.unshift(sheet))
+	f.charset = charset{settled: true, name: in.name} // A sheet's queries are in UTF-8, whatever it is in.
 	f.findInCSS(sheet)
 }
 
@@ -161,7 +211,9 @@ func (f *Finder) forget() {
 		*f = Finder{}
 	}
 	f.scanner = htmlScanner{refs: f.scanner.refs[:0], named: f.scanner.named[:0]}
-	f.charset, f.doc, f.yield = charset{}, Document{}, nil
+	f.doc, f.yield = Document{}, nil
+	f.charset, f.menu = charset{}, menu{}
+	f.summary = Summary{}
 }
 
 func (f *Finder) findInMarkup(body []byte, format format) {
@@ -176,6 +228,7 @@ func (f *Finder) findInMarkup(body []byte, format format) {
 	if s.base.present() {
 		f.setBase(f.attribute(f.reference(s.base)))
 	}
+	f.reportForwardingFrames()  // first, since a URL keeps the way by which it was found
 	if len(s.refs) == maxRefs { // A second scan costs less than the memory for them all.
 		*s = htmlScanner{follow: f.follow}
 		s.scan(body, format)
@@ -190,7 +243,7 @@ func (f *Finder) follow(r ref) {
 	switch r.syntax {
 	case linkURL:
 		f.anchor = r.span
-		f.report(f.attribute(f.reference(r.span)), crawl.HopLink)
+		f.reportLink(f.attribute(f.reference(r.span)))
 		f.anchor = span{}
 	case literalLinkURL:
 		f.report(f.charset.toUTF8(f.reference(r.span).in(f.scanner.text)), crawl.HopLink)
@@ -204,10 +257,22 @@ func (f *Finder) follow(r ref) {
 		for url := range sourceSetURLs(f.attribute(r.span)) {
 			f.reportEmbed(url)
 		}
-	case refresh:
-		if url := refreshURL(f.attribute(f.reference(r.span))); len(url) > 0 {
-			f.report(url, crawl.HopLink)
-		}
+	case imageOrSet:
+		f.reportImageOrSet(f.attribute(r.span))
+	case refresh, fallbackRefresh:
+		f.reportRefresh(f.attribute(f.reference(r.span)), r.syntax == refresh)
+	case handler:
+		f.anchor = r.span
+		f.findInHandler(f.attribute(f.reference(r.span)))
+		f.anchor = span{}
+	case menuHandler:
+		f.beginMenu(f.attribute(f.reference(r.span)))
+	case option:
+		f.anchor = r.span
+		f.reportOption(f.attribute(f.reference(r.span)))
+		f.anchor = span{}
+	case settings:
+		f.findInSettings(f.attribute(f.reference(r.span)))
 	case styleAttribute:
 		f.findInCSS(f.attribute(r.span))
 	case foreignStyleElement:
@@ -259,7 +324,7 @@ func (f *Finder) report(ref []byte, hop crawl.Hop) {
 	switch url, ok := f.resolver.Resolve(f.charset.encodeQuery(ref)); {
 	case !ok:
 	case hop == crawl.HopLink && f.nofollow && f.doc.ObeyNofollow:
-		f.withheld++
+		f.summary.Withheld++
 	default:
 		f.yield(url, hop)
 	}

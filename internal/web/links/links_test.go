@@ -99,7 +99,7 @@ func TestEveryDataAttributeWithThePathOfAnImageIsAnEmbed(t *testing.T) {
 		`<p data-a='./a.jpg'/data-b='./b.jpg'/data-c=./c.jpg /=">" data-d=./no.jpg>`:                "E:a.jpg E:b.jpg E:c.jpg",
 		`<img data-srcset=auto data-lazy-srcset="{{a.jpg}} 1x">`:                                    "",
 		// These only begin like the path of an image.
-		`<div data-srcset="./a.jpg?w=4 4w, ./a.jpg?w=8 8w" data-original="url(./a.jpg?v=1)">`: "",
+		`<div data-srcset="./a.jpg?w=4 4w, ./a.jpg?w=8 8w" data-original="url(./a.jpg?v=1)">`: "E:a.jpg?w=4 E:a.jpg?w=8",
 		`<img data-srcset="./a.jpg?w=4 4w" data-lazy-srcset="./b.jpg?w=4 4w">`:                "E:a.jpg?w=4 E:b.jpg?w=4",
 		// Each is reported once.
 		`<img data-src=./a.jpg data-original=./b.jpg data-srcset=./c.jpg data-bg=./d.jpg>`: "E:a.jpg E:b.jpg E:c.jpg E:d.jpg",
@@ -117,9 +117,9 @@ func TestASetOfImagesIsToldFromOneByItsValue(t *testing.T) {
 		"<p data-big-srcset='./a.jpg\n' data-srcset='./b.jpg?v=1 '>":           "E:a.jpg E:b.jpg?v=1",
 		`<p data-a="./a.jpg?text=2 x" data-b="./b.jpg?text=a 4x4">`:            "E:a.jpg?text=2%20x E:b.jpg?text=a%204x4",
 		"<p data-a='400w,300h/a.jpg' data-b='./b\u00a02x,1.jpg'>":              "E:400w,300h/a.jpg E:b%C2%A02x,1.jpg",
-		`<p data-bgset="./a.jpg?v=1 180w 120h, ./b.jpg?v=1 360w 240h">`:        "",
-		"<p data-a='./a.jpg?v=1, ./b.jpg?v=1 1.5x' data-b='./a.jpg\n2x'>":      "",
-		`<a data-src="./a.jpg?v=1 1x,./b.jpg" data-srcset="./a.jpg?v, b.jpg">`: "",
+		`<p data-bgset="./a.jpg?v=1 180w 120h, ./b.jpg?v=1 360w 240h">`:        "E:a.jpg?v=1 E:b.jpg?v=1",
+		"<p data-a='./a.jpg?v=1, ./b.jpg?v=1 1.5x' data-b='./a.jpg\n2x'>":      "E:a.jpg?v=1 E:b.jpg?v=1 E:a.jpg",
+		`<a data-src="./a.jpg?v=1 1x,./b.jpg" data-srcset="./a.jpg?v, b.jpg">`: "E:a.jpg?v=1 E:b.jpg E:a.jpg?v E:b.jpg",
 	} {
 		if got := find("text/html", body); got != want {
 			t.Errorf("%s\n got %s\nwant %s", body, got, want)

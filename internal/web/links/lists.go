@@ -12,12 +12,28 @@ import (
 	"github.com/harborlight/fairshare/internal/web/robots"
 )
 
+// feed is what a scanner knows of a feed or a sitemap.
+type feed struct {
+	open    bool   // the root element is that of one
+	prefix  string // of that element's name, such as "ns0:". Other prefixes belong to extensions
+	lastTag int    // where the latest start tag begins
+}
+
+// isListRoot reports whether only a sitemap or a feed has such an element, with whatever prefix.
+func isListRoot(name []byte) bool {
+	name = name[bytes.IndexByte(name, ':')+1:]
+	return string(name) == "urlset" || string(name) == "sitemapindex" || string(name) == "rss"
+}
+
 // feedElement notes the refs of a start tag in a feed or a sitemap, and returns
 // where to go on. Any other XML is left at its root element.
 func (s *htmlScanner) feedElement(name []byte, t *tag, end int) int {
-	switch string(name) {
-	case "urlset", "sitemapindex", "rss", "feed", "rdf:rdf":
-		s.inFeed = true
+	if !s.feed.open {
+		s.feed.prefix = string(name[:bytes.IndexByte(name, ':')+1])
+	}
+	switch strings.TrimPrefix(string(name), s.feed.prefix) {
+	case "urlset", "sitemapindex", "rss", "feed", "rdf":
+		s.feed.open = true
 	case "enclosure":
 		s.add(t.url, linkURL)
 	case "link", "atom:link", "loc":
@@ -29,7 +45,7 @@ func (s *htmlScanner) feedElement(name []byte, t *tag, end int) int {
 			return s.urlText(end)
 		}
 	}
-	if !s.inFeed {
+	if !s.feed.open {
 		return len(s.text)
 	}
 	return end
@@ -57,6 +73,7 @@ func (f *Finder) findInPlaylist(playlist []byte) {
 	if !bytes.HasPrefix(playlist, []byte("#EXTM3U")) || !bytes.Contains(playlist, []byte("#EXT-X-")) {
 		return // A plain M3U file tends to name a radio station's endless stream.
 	}
+	f.summary.Live = bytes.Contains(playlist, []byte("#EXTINF")) && !bytes.Contains(playlist, []byte("#EXT-X-ENDLIST"))
 	for line := range bytes.Lines(playlist) {
 		if bytes.HasPrefix(line, []byte("#EXT-X-")) {
 			_, line, _ = bytes.Cut(line, []byte(`URI="`))
@@ -69,14 +86,19 @@ func (f *Finder) findInPlaylist(playlist []byte) {
 	}
 }
 
+func isURLList(text []byte) bool {
+	text = trimSpace(text)
+	return hasPrefixFold(text, "http://") || hasPrefixFold(text, "https://")
+}
+
 // findInURLList reads a sitemap in plain text.
 func (f *Finder) findInURLList(list []byte) {
-	for line := range bytes.Lines(list) {
+	for line := range bytes.FieldsFuncSeq(list, func(r rune) bool { return r == '\n' || r == '\r' }) {
 		if !f.proceed(1) {
 			return
 		}
-		if hasPrefixFold(line, "http://") || hasPrefixFold(line, "https://") {
-			f.report(line, crawl.HopLink)
+		if isURLList(line) {
+			f.report(trimSpace(line), crawl.HopLink)
 		}
 	}
 }
@@ -85,9 +107,7 @@ func (f *Finder) findInURLList(list []byte) {
 func (f *Finder) findInHeaders(doc Document) {
 	f.resolver.SetBase(doc.URL) // A base element does not apply to them.
 	f.charset = charset{settled: true}
-	if url := refreshURL([]byte(doc.Refresh)); len(url) > 0 {
-		f.report(url, crawl.HopLink)
-	}
+	f.reportRefresh([]byte(doc.Refresh), true)
 	for _, header := range doc.Link {
 		for link := range strings.SplitSeq(header, "<") {
 			url, parameters, _ := strings.Cut(link, ">")

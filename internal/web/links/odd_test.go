@@ -3,7 +3,6 @@ package links
 import (
 	"bytes"
 	"fmt"
-	"net/url"
 	"runtime"
 	"strconv"
 	"strings"
@@ -15,7 +14,6 @@ import (
 	"golang.org/x/text/encoding/korean"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 func encodeIn(t *testing.T, e encoding.Encoding, text string) string {
@@ -77,25 +75,30 @@ func TestASheetThatNamesNoEncodingIsReadInItsPages(t *testing.T) {
 	}
 }
 
-// The two sheets have the same bytes, so no reader can be right about both.
-func TestASheetIsReadRightlyThoughNothingNamesItsEncoding(t *testing.T) {
-	var breach error
-	for name, in := range map[string]*charmap.Charmap{"фон": charmap.Windows1251, "ôîí": charmap.Windows1252} {
-		got, _ := findIn(Document{URL: dir, ContentType: "text/css", Body: []byte(encodeIn(t, in, "p{b:url("+name+")}"))})
-		if got != "E:"+url.PathEscape(name) {
-			breach = fmt.Errorf("found %s for %s", got, name)
+// The last name of each is what Chromium 156 asks for.
+func TestASheetIsReadAsChromiumDoesThoughNothingNamesItsEncoding(t *testing.T) {
+	const markup = `<link rel=stylesheet href=a.css>`
+	_, page := findIn(Document{URL: dir, ContentType: "text/html", Body: []byte(markup + "фон")})
+	for name, want := range map[string]string{
+		encodeIn(t, charmap.Windows1251, "фон"): "E:%C3%B4%C3%AE%C3%AD",
+		"фон":                               "E:%D1%84%D0%BE%D0%BD E:%C3%91%E2%80%9E%C3%90%C2%BE%C3%90%C2%BD",
+		encodeIn(t, japanese.ShiftJIS, "写"): "E:%E5%86%99 E:%C5%BD%C3%8A",
+	} {
+		if got, _ := findIn(Document{URL: dir, ContentType: "text/css", Body: []byte("p{b:url(" + name + ")}"), Inherited: page.Charset}); got != want {
+			t.Errorf("found %s, want %s", got, want)
 		}
 	}
-	knownbug.Shows(t, "W6 (a sheet's encoding)", breach)
+	_, legacy := findIn(Document{URL: dir, ContentType: "text/html", Body: []byte(encodeIn(t, charmap.Windows1251, "фон"+markup))})
+	if page.Scripts != 0 || legacy.Scripts == 0 {
+		t.Error("only the page whose encoding Chromium would detect should be rendered")
+	}
 }
 
 // The value reads just like a srcset of one image, and the name does not say which it is.
-func TestAnImageWhoseQueryEndsLikeASetIsAnEmbed(t *testing.T) {
-	var breach error
-	if got := find("text/html", `<p data-a="./a.jpg?text=Zoom 2x">`); got != "E:a.jpg?text=Zoom%202x" {
-		breach = fmt.Errorf("found %q", got)
+func TestAnImageWhoseQueryEndsLikeASetIsFollowedInBothReadings(t *testing.T) {
+	if got := find("text/html", `<p data-a="./a.jpg?text=Zoom 2x">`); got != "E:a.jpg?text=Zoom E:a.jpg?text=Zoom%202x" {
+		t.Errorf("found %q", got)
 	}
-	knownbug.Shows(t, "review 21 (a query that ends like a set)", breach)
 }
 
 func TestNoDocumentSwellsWhileItIsSearched(t *testing.T) {

@@ -26,9 +26,10 @@ type lastTokens [8]token
 // findInScript reports the modules that a script imports, and the files that it names
 // relative to itself. Other strings that look like URLs are only guesses, and are left alone.
 func (f *Finder) findInScript(script []byte) {
-	if !bytes.Contains(script, []byte("import")) && !bytes.Contains(script, []byte("export")) {
+	if !mayNameURLs(script) {
 		return
 	}
+	f.summary.CutShort = f.summary.CutShort || mayNameURLs(script[min(len(script), maxScriptBytes):])
 	declaring := false // within an import or export statement, where "from" is a keyword
 	for t := range f.tokens(script) {
 		switch kind := t[0].kind; {
@@ -44,6 +45,10 @@ func (f *Finder) findInScript(script []byte) {
 			f.reportFile(t[4].value())
 		}
 	}
+}
+
+func mayNameURLs(script []byte) bool {
+	return bytes.Contains(script, []byte("import")) || bytes.Contains(script, []byte("export"))
 }
 
 // findInManifest reports a web app's icons and screenshots. JSON is JavaScript as far as tokens go.

@@ -1,0 +1,46 @@
+package links
+
+import "testing"
+
+func TestURLsThatAreWrittenOutForScriptsAndPlugInsAreFollowed(t *testing.T) {
+	for _, c := range [][2]string{
+		{`<select><option value="">a<option value=/b>b<option value=c.html><option value="d/"><option value="?e=1">`, "L:http://site.test/b L:c.html L:d/ L:page?e=1"},
+		{`<option value=Europe/Paris><option value=text/html><option value=1.5><option value=example.com><option value=.pdf><option value=1/2>`, ""},
+		{`<select onchange="top.location=this.options[this.selectedIndex].value"><option value=0><option value=a/b></select><select><option value=no/no>`, "L:a/b"},
+		{`<select onChange="location.href='a/' + this.value + '.htm'"><option value=""><option value=1998>`, "L:a/1998.htm"},
+		{`<a href="javascript:void(window.open('a','w','width=400,left=1'))"><a href=" JavaScript:f(%27b.html%27, 'Our mill. A.jpg')">`, "L:a L:b.html"},
+		{`<tr onclick="location='a'"><p ONDBLCLICK='document.location.href="b"'><i onclick="location.replace(&quot;c&quot;)">`, "L:a L:b L:c"},
+		{`<b onclick="showPhoto(f(1), './a'); popUp('b?id=1'); other('/no'); show('no')">`, "L:a L:b?id=1"},
+		{`<body onload="MM_preloadImages('a.gif','b/c.JPG')"><img onmouseover="this.src='d.png'">`, "E:a.gif E:b/c.JPG E:d.png"},
+		{`<b onclick="open('/no/' + id + '/no.html')"><b onclick="_gaq.push(['_trackPageview', '/no.pdf']); ga('send', '/no.html')">`, ""},
+		{`<b onclick="if (confirm('Sure?')) location='no'"><b onclick="$.post('no.php')"><b onclick="vote('no.php')"><b onclick="form.action='no.php'">`, ""},
+		{`<object><param name=Movie value=a><param name=quality value=high><param name=x value=b.wmv><param name=pluginspage value=http://no.test/no.html>`, "E:a E:b.wmv"},
+		{`<param name=flashvars value="file=a%2Fb.flv&amp;v=1.5&image=c.jpg"><embed src=d flashvars="e=f.xml"><bgsound src=g>`, "E:a/b.flv E:c.jpg E:d E:f.xml E:g"},
+	} {
+		if got := find("text/html", c[0]); got != c[1] {
+			t.Errorf("%s\n got %s\nwant %s", c[0], got, c[1])
+		}
+	}
+}
+
+func TestASeedThatOnlyForwardsRedirects(t *testing.T) {
+	const to, forwards = "http://new.test/", "R:http://new.test/ E:http://new.test/"
+	for _, c := range [][2]string{
+		{`<meta http-equiv=refresh content="5; url=//new.test">`, "R:" + to},
+		{`<meta http-equiv=refresh content="900; url=//new.test">`, "L:" + to},
+		{`<noscript><meta http-equiv=refresh content="0; url=//new.test"></noscript>`, "L:" + to},
+		{`<frameset rows="100%, *"><frame src=//new.test><frame src=a><noframes><a href=b></noframes>`, forwards + " E:a L:b"},
+		{`<title>A choir</title><iframe src=//new.test></iframe>`, forwards},
+		{`<frameset cols="20%,*"><frame src=a><frame src=//new.test>`, "E:a E:" + to},
+		{`<a href=a></a><iframe src=//new.test></iframe>`, "L:a E:" + to},
+		{`<noscript><iframe src=//new.test></iframe></noscript>`, "E:" + to},
+		{`<iframe src=//new.test/embed/1></iframe>`, "E:" + to + "embed/1"},
+	} {
+		if got, _ := findIn(Document{URL: dir, ContentType: "text/html", Body: []byte(c[0]), IsSeed: true}); got != c[1] {
+			t.Errorf("%s\n got %s\nwant %s", c[0], got, c[1])
+		}
+		if got := find("text/html", c[0]); got[0] == 'R' {
+			t.Errorf("%s redirects, though it is no seed", c[0])
+		}
+	}
+}
