@@ -8,6 +8,11 @@ const (
 	WarnSeedFailed       WarningCode = "seed_failed"
 	WarnSeedBlocked      WarningCode = "seed_blocked"
 	WarnSeedNofollow     WarningCode = "seed_nofollow"
+	WarnSeedLeadsNowhere WarningCode = "seed_leads_nowhere"
+	WarnNofollow         WarningCode = "nofollow"
+	WarnRedirectLoop     WarningCode = "redirect_loop"
+	WarnSearchCutShort   WarningCode = "search_cut_short"
+	WarnLive             WarningCode = "live_stream"
 	WarnNeedsBrowser     WarningCode = "needs_browser"
 	WarnNotRendered      WarningCode = "not_rendered"
 	WarnRenderIncomplete WarningCode = "render_incomplete"
@@ -34,7 +39,17 @@ func (c WarningCode) Advice() string {
 	case WarnSeedBlocked:
 		return "The site refused a seed, in its robots.txt or with a status such as 403. Ask its owner to admit the crawler."
 	case WarnSeedNofollow:
-		return "These seeds ask crawlers not to follow their links, so the rest of their sites may be missing. With the owner's leave, crawl them with robots set to ignore."
+		return "These seeds ask crawlers not to follow their links, so the rest of their sites may be missing. With the owner's leave, crawl them with nofollow set to ignore."
+	case WarnSeedLeadsNowhere:
+		return "All the links of these seeds lead out of the crawl's scope. If their sites have moved, give the new addresses as seeds: outside_hosts lists them."
+	case WarnNofollow:
+		return "These pages ask crawlers not to follow their links, so what only they link to is missing. With the owner's leave, crawl them with nofollow set to ignore."
+	case WarnRedirectLoop:
+		return "These redirects lead in a circle, or through a check of cookies that did not lead back, so the pages behind them may be missing. Open them in a browser."
+	case WarnSearchCutShort:
+		return "These files are saved, but not all of each could be searched for links: they are very large, or PDFs that are encrypted or damaged. Give what they link to as seeds."
+	case WarnLive:
+		return "These responses are live streams, or did not end, so only a sample of each was saved. For a longer one, or if one is a slow file after all, set fetch_timeout_ms."
 	case WarnNeedsBrowser:
 		return "These pages show nothing until their scripts have run, and no browser ran them. What the scripts would fetch is missing, so the pages may replay blank. " +
 			"Crawl them again with render set to auto, on a cluster that has a renderer: that needs Chromium."

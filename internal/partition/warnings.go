@@ -101,14 +101,29 @@ func (p *Partition) warnOfResponse(e crawl.Entry, result *wire.Result, redirects
 	if result.Truncated {
 		p.warn(crawl.WarnTruncated, 1, e.URL)
 	}
-	if p.spec.Retry.WasSeed(e) && result.Skips[string(crawl.SkipNofollow)] > 0 && p.spec.Scope.Kind != crawl.ScopePage {
-		p.warn(crawl.WarnSeedNofollow, 1, e.URL)
+	for _, code := range result.Warnings {
+		p.warn(crawl.WarningCode(code), 1, e.URL)
 	}
+	p.warnOfUnfollowed(e, result)
 	p.watchForTrap(e)
 	for why, n := range result.Skips {
 		if crawl.Skip(why).IsTrap() {
 			p.warn(crawl.WarnTrapSuspected, n, e.URL)
 		}
+	}
+}
+
+// warnOfUnfollowed notes a page at which the crawl stops, although its user wanted links followed.
+func (p *Partition) warnOfUnfollowed(e crawl.Entry, result *wire.Result) {
+	rules, isSeed := p.spec.Scope, p.spec.Retry.WasSeed(e)
+	if rules.Kind == crawl.ScopePage || rules.MaxDepth != nil && int(e.Depth) >= *rules.MaxDepth {
+		return
+	}
+	switch withheld := result.Skips[string(crawl.SkipNofollow)] > 0; {
+	case withheld && isSeed:
+		p.warn(crawl.WarnSeedNofollow, 1, e.URL)
+	case withheld && (!e.IsEmbed() || !p.isThirdParty(weburl.Host(e.URL))):
+		p.warn(crawl.WarnNofollow, 1, e.URL)
 	}
 }
 

@@ -236,6 +236,8 @@ type Task struct {
 	Sitemaps      bool                   `protobuf:"varint,50,opt,name=sitemaps,proto3" json:"sitemaps,omitempty"`                          // it is a robots.txt whose sitemaps the crawl wants as links
 	WithHeaders   bool                   `protobuf:"varint,51,opt,name=with_headers,json=withHeaders,proto3" json:"with_headers,omitempty"` // the crawl's own headers go with it
 	Repeated      bool                   `protobuf:"varint,52,opt,name=repeated,proto3" json:"repeated,omitempty"`                          // it has had the outcome COOKIE_TEST, and must not have it again
+	Cookie        []byte                 `protobuf:"bytes,90,opt,name=cookie,proto3" json:"cookie,omitempty"`                               // the value of that header, unless the visit has the cookies
+	Unsaved       bool                   `protobuf:"varint,91,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                            // it checks cookies for many pages, so only its redirect and its cookies are wanted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -378,6 +380,20 @@ func (x *Task) GetWithHeaders() bool {
 func (x *Task) GetRepeated() bool {
 	if x != nil {
 		return x.Repeated
+	}
+	return false
+}
+
+func (x *Task) GetCookie() []byte {
+	if x != nil {
+		return x.Cookie
+	}
+	return nil
+}
+
+func (x *Task) GetUnsaved() bool {
+	if x != nil {
+		return x.Unsaved
 	}
 	return false
 }
@@ -605,6 +621,8 @@ type Result struct {
 	RecordBytes    int64                  `protobuf:"varint,40,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`    // what it adds to the archive
 	Outside        []string               `protobuf:"bytes,70,rep,name=outside,proto3" json:"outside,omitempty"`                                // origins of links that are out of scope, each once
 	Charset        string                 `protobuf:"bytes,71,opt,name=charset,proto3" json:"charset,omitempty"`                                // that its style sheets inherit, unless that is UTF-8 or unknown
+	Warnings       []string               `protobuf:"bytes,90,rep,name=warnings,proto3" json:"warnings,omitempty"`                              // codes, of what the response leaves missing
+	Redirect       *Redirect              `protobuf:"bytes,91,opt,name=redirect,proto3" json:"redirect,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -758,6 +776,142 @@ func (x *Result) GetCharset() string {
 	return ""
 }
 
+func (x *Result) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *Result) GetRedirect() *Redirect {
+	if x != nil {
+		return x.Redirect
+	}
+	return nil
+}
+
+// Redirect is a response that the holder may have to keep back, so it brings its own records.
+type Redirect struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        string                 `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Records       []byte                 `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
+	Entries       []byte                 `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Redirect) Reset() {
+	*x = Redirect{}
+	mi := &file_visit_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Redirect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Redirect) ProtoMessage() {}
+
+func (x *Redirect) ProtoReflect() protoreflect.Message {
+	mi := &file_visit_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
+func (*Redirect) Descriptor() ([]byte, []int) {
+	return file_visit_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Redirect) GetTarget() string {
+	if x != nil {
+		return x.Target
+	}
+	return ""
+}
+
+func (x *Redirect) GetRecords() []byte {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *Redirect) GetEntries() []byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// Chain is what the target of a redirect has from the redirects before it. It is kept in the target's details.
+type Chain struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cookies       []*Cookie              `protobuf:"bytes,1,rep,name=cookies,proto3" json:"cookies,omitempty"`          // that they have set or deleted
+	Earlier       []uint64               `protobuf:"fixed64,2,rep,packed,name=earlier,proto3" json:"earlier,omitempty"` // digests of the URLs before its Via, oldest first
+	Returns       int32                  `protobuf:"varint,3,opt,name=returns,proto3" json:"returns,omitempty"`         // how often they have come back to one of their own URLs
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Chain) Reset() {
+	*x = Chain{}
+	mi := &file_visit_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Chain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Chain) ProtoMessage() {}
+
+func (x *Chain) ProtoReflect() protoreflect.Message {
+	mi := &file_visit_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Chain.ProtoReflect.Descriptor instead.
+func (*Chain) Descriptor() ([]byte, []int) {
+	return file_visit_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Chain) GetCookies() []*Cookie {
+	if x != nil {
+		return x.Cookies
+	}
+	return nil
+}
+
+func (x *Chain) GetEarlier() []uint64 {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+func (x *Chain) GetReturns() int32 {
+	if x != nil {
+		return x.Returns
+	}
+	return 0
+}
+
 // Terms are what a worker needs to know to run a crawl's visits.
 type Terms struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -771,7 +925,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_visit_proto_msgTypes[5]
+	mi := &file_visit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +937,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[5]
+	mi := &file_visit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +950,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{5}
+	return file_visit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Terms) GetVersion() int64 {
@@ -847,7 +1001,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_visit_proto_msgTypes[6]
+	mi := &file_visit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1013,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[6]
+	mi := &file_visit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1026,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{6}
+	return file_visit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExchangeRequest) GetCrawl() string {
@@ -964,7 +1118,7 @@ type ExchangeReply struct {
 
 func (x *ExchangeReply) Reset() {
 	*x = ExchangeReply{}
-	mi := &file_visit_proto_msgTypes[7]
+	mi := &file_visit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1130,7 @@ func (x *ExchangeReply) String() string {
 func (*ExchangeReply) ProtoMessage() {}
 
 func (x *ExchangeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[7]
+	mi := &file_visit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1143,7 @@ func (x *ExchangeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeReply.ProtoReflect.Descriptor instead.
 func (*ExchangeReply) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{7}
+	return file_visit_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExchangeReply) GetGone() bool {
@@ -1066,7 +1220,7 @@ const file_visit_proto_rawDesc = "" +
 	"\x05tasks\x18\x02 \x03(\v2\x0f.fairshare.TaskR\x05tasks\x12\x19\n" +
 	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\x12\x16\n" +
 	"\x06locate\x18\x04 \x01(\bR\x06locate\x12+\n" +
-	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b\x05\x10\x06\"\x91\x03\n" +
+	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b\x05\x10\x06\"\xc3\x03\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x10\n" +
@@ -1085,7 +1239,9 @@ const file_visit_proto_rawDesc = "" +
 	"\x05retry\x18\f \x01(\bR\x05retry\x12\x1a\n" +
 	"\bsitemaps\x182 \x01(\bR\bsitemaps\x12!\n" +
 	"\fwith_headers\x183 \x01(\bR\vwithHeaders\x12\x1a\n" +
-	"\brepeated\x184 \x01(\bR\brepeatedJ\x04\b5\x106\"\x9c\x02\n" +
+	"\brepeated\x184 \x01(\bR\brepeated\x12\x16\n" +
+	"\x06cookie\x18Z \x01(\fR\x06cookie\x12\x18\n" +
+	"\aunsaved\x18[ \x01(\bR\aunsavedJ\x04\b5\x106\"\x9c\x02\n" +
 	"\bVisitEnd\x12\x14\n" +
 	"\x05visit\x18\x01 \x01(\x03R\x05visit\x12\x14\n" +
 	"\x05tried\x18\x02 \x01(\x05R\x05tried\x12\x18\n" +
@@ -1115,7 +1271,7 @@ const file_visit_proto_rawDesc = "" +
 	"\fNO_SUCH_NAME\x10\x02\x12\t\n" +
 	"\x05LOCAL\x10\x03\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x04\x12\v\n" +
-	"\aDROPPED\x10\x05\"\xe0\x04\n" +
+	"\aDROPPED\x10\x05\"\xad\x05\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x03R\x04task\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.fairshare.OutcomeR\aoutcome\x12\x14\n" +
@@ -1134,11 +1290,21 @@ const file_visit_proto_rawDesc = "" +
 	"forScripts\x12!\n" +
 	"\frecord_bytes\x18( \x01(\x03R\vrecordBytes\x12\x18\n" +
 	"\aoutside\x18F \x03(\tR\aoutside\x12\x18\n" +
-	"\acharset\x18G \x01(\tR\acharset\x1a8\n" +
+	"\acharset\x18G \x01(\tR\acharset\x12\x1a\n" +
+	"\bwarnings\x18Z \x03(\tR\bwarnings\x12/\n" +
+	"\bredirect\x18[ \x01(\v2\x13.fairshare.RedirectR\bredirect\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"c\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"V\n" +
+	"\bRedirect\x12\x16\n" +
+	"\x06target\x18\x01 \x01(\tR\x06target\x12\x18\n" +
+	"\arecords\x18\x02 \x01(\fR\arecords\x12\x18\n" +
+	"\aentries\x18\x03 \x01(\fR\aentries\"h\n" +
+	"\x05Chain\x12+\n" +
+	"\acookies\x18\x01 \x03(\v2\x11.fairshare.CookieR\acookies\x12\x18\n" +
+	"\aearlier\x18\x02 \x03(\x06R\aearlier\x12\x18\n" +
+	"\areturns\x18\x03 \x01(\x05R\areturns\"c\n" +
 	"\x05Terms\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\tR\x05lease\x12\x12\n" +
@@ -1192,7 +1358,7 @@ func file_visit_proto_rawDescGZIP() []byte {
 }
 
 var file_visit_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_visit_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_visit_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_visit_proto_goTypes = []any{
 	(Outcome)(0),            // 0: fairshare.Outcome
 	(Failure_Kind)(0),       // 1: fairshare.Failure.Kind
@@ -1201,31 +1367,35 @@ var file_visit_proto_goTypes = []any{
 	(*VisitEnd)(nil),        // 4: fairshare.VisitEnd
 	(*Failure)(nil),         // 5: fairshare.Failure
 	(*Result)(nil),          // 6: fairshare.Result
-	(*Terms)(nil),           // 7: fairshare.Terms
-	(*ExchangeRequest)(nil), // 8: fairshare.ExchangeRequest
-	(*ExchangeReply)(nil),   // 9: fairshare.ExchangeReply
-	nil,                     // 10: fairshare.Result.SkipsEntry
-	(*Cookie)(nil),          // 11: fairshare.Cookie
-	(*Span)(nil),            // 12: fairshare.Span
+	(*Redirect)(nil),        // 7: fairshare.Redirect
+	(*Chain)(nil),           // 8: fairshare.Chain
+	(*Terms)(nil),           // 9: fairshare.Terms
+	(*ExchangeRequest)(nil), // 10: fairshare.ExchangeRequest
+	(*ExchangeReply)(nil),   // 11: fairshare.ExchangeReply
+	nil,                     // 12: fairshare.Result.SkipsEntry
+	(*Cookie)(nil),          // 13: fairshare.Cookie
+	(*Span)(nil),            // 14: fairshare.Span
 }
 var file_visit_proto_depIdxs = []int32{
 	3,  // 0: fairshare.Visit.tasks:type_name -> fairshare.Task
-	11, // 1: fairshare.Visit.cookies:type_name -> fairshare.Cookie
+	13, // 1: fairshare.Visit.cookies:type_name -> fairshare.Cookie
 	5,  // 2: fairshare.VisitEnd.failure:type_name -> fairshare.Failure
 	1,  // 3: fairshare.Failure.kind:type_name -> fairshare.Failure.Kind
 	0,  // 4: fairshare.Result.outcome:type_name -> fairshare.Outcome
-	10, // 5: fairshare.Result.skips:type_name -> fairshare.Result.SkipsEntry
-	11, // 6: fairshare.Result.cookies:type_name -> fairshare.Cookie
-	4,  // 7: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
-	6,  // 8: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
-	12, // 9: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
-	7,  // 10: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
-	2,  // 11: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 5: fairshare.Result.skips:type_name -> fairshare.Result.SkipsEntry
+	13, // 6: fairshare.Result.cookies:type_name -> fairshare.Cookie
+	7,  // 7: fairshare.Result.redirect:type_name -> fairshare.Redirect
+	13, // 8: fairshare.Chain.cookies:type_name -> fairshare.Cookie
+	4,  // 9: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
+	6,  // 10: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
+	14, // 11: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
+	9,  // 12: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
+	2,  // 13: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_visit_proto_init() }
@@ -1240,7 +1410,7 @@ func file_visit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_visit_proto_rawDesc), len(file_visit_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

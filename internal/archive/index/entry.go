@@ -60,6 +60,9 @@ func (e *Entry) fields() ([7]*int64, [12]*string) {
 // HopRobots ends the path to a robots.txt. Heritrix calls those prerequisites.
 const HopRobots = "P"
 
+// DetailLive marks the sample of a live stream, which no retry could complete.
+const DetailLive = "live"
+
 // IsRobots reports whether the URL was fetched as a robots.txt, and so is in no count.
 func (e *Entry) IsRobots() bool { return strings.HasSuffix(e.Hops, HopRobots) }
 
@@ -79,6 +82,9 @@ func (e *Entry) IsPage() bool {
 
 // NeedsRetry reports whether a retry asks for the URL again: it was given up, cut short, or answered with a 5xx or a 429.
 func (e *Entry) NeedsRetry() bool {
+	if e.Detail == DetailLive {
+		return false
+	}
 	return !e.IsRobots() && (e.Failure != "" || e.Truncated != "" || e.Status/100 == 5 || e.Status == http.StatusTooManyRequests)
 }
 

@@ -116,6 +116,9 @@ func entryOf(header func(name string) string) *Entry {
 	if e.IsRevisit() { // Its record lacks the payload, but the response was whole.
 		e.Truncated = ""
 	}
+	if text(warc.FieldLive) != "" {
+		e.Detail = DetailLive
+	}
 	if text(warc.FieldRobots) != "" {
 		e.Hops += HopRobots
 	}

@@ -40,7 +40,8 @@ type Found struct {
 	Skips map[crawl.Skip]int64 // nil if there are none
 	Entry index.Entry          // for the archive's index. Search finds its title, and Record the rest
 
-	Outside []string // the origins of the first links to other hosts that are out of scope
+	Outside  []string            // the origins of the first links to other hosts that are out of scope
+	Warnings []crawl.WarningCode // of what this response leaves missing
 
 	NeedsBrowser bool        // scripts build all that the page shows
 	Scripts      uint64      // see links.Summary
@@ -109,6 +110,7 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	doc := links.Document{
 		URL: x.URL, ContentType: contentType(x), ObeyNofollow: scope.ObeysNofollow(), Proceed: proceed, Inherited: p.Charset,
 		Refresh: x.Header("Refresh"), Link: slices.Collect(x.Headers("Link")), RobotsTag: slices.Collect(x.Headers("X-Robots-Tag")),
+		IsSeed: from.IsSeed(), Stream: x.ReadContent,
 	}
 	if scope.HasPatterns() {
 		scope = nil
@@ -116,9 +118,9 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 		scope = scope.At(from)
 	}
 	target := RedirectTarget(x)
-	if target == "" && Searchable(x) {
+	if target == "" && links.Searchable(x.URL, doc.ContentType) && !links.IsPDF(x.URL, doc.ContentType) {
 		var err error
-		if doc.Body, err = x.Content(links.MaxBytes); err != nil {
+		if doc.Body, err = x.Content(links.MaxBytes + 1); err != nil {
 			return Found{}, err
 		}
 	}
@@ -138,6 +140,12 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 	if summary.Withheld > 0 {
 		found.Skip(crawl.SkipNofollow, summary.Withheld)
 	}
+	if summary.CutShort {
+		found.Warnings = append(found.Warnings, crawl.WarnSearchCutShort)
+	}
+	if x.Live || summary.Live {
+		found.Warnings = append(found.Warnings, crawl.WarnLive)
+	}
 	return found, nil
 }
 
@@ -145,7 +153,7 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 func Searchable(x *fetch.Exchange) bool { return links.Searchable(x.URL, contentType(x)) }
 
 func contentType(x *fetch.Exchange) string {
-	return strings.Join(slices.Collect(x.Headers("Content-Type")), ",")
+	return links.Sniff(strings.Join(slices.Collect(x.Headers("Content-Type")), ","), x.Start)
 }
 
 // Sift makes the checks that Search left out. It calls proceed likewise, before each link.
@@ -198,7 +206,7 @@ func RedirectTarget(x *fetch.Exchange) string {
 // Heavy reports whether Page may take long or need much memory. To be sure, it
 // may decompress half a megabyte, which Page then need not do again.
 func Heavy(x *fetch.Exchange) bool {
-	if x.Size() > fetch.MemoryBytes {
+	if x.Size() > fetch.MemoryBytes || links.IsPDF(x.URL, contentType(x)) {
 		return true
 	}
 	if !Searchable(x) {

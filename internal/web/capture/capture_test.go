@@ -265,3 +265,12 @@ func FuzzAnyResponseCanBeCaptured(f *testing.F) {
 		}
 	})
 }
+
+func TestListsAndPDFsAreKnownByTheirFirstBytes(t *testing.T) {
+	const link = "http://site.test/found"
+	for _, body := range []string{gzipped("<urlset><url><loc>" + link + "</loc>"), gzipped(link), "%PDF-1.4\n1 0 obj <</URI(" + link + ")>> endobj"} {
+		if found, _ := search(t, respond(200, body, "Content-Type: application/octet-stream")); len(found) != 1 {
+			t.Errorf("in %q it found %q", body, found)
+		}
+	}
+}

@@ -75,6 +75,10 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title 
 	h.AddDigest("WARC-Payload-Digest", payloadDigest)
 	h.Add("Content-Type", responseType(x))
 	p.addTo(h)
+	if x.Live {
+		h.Add(warc.FieldLive, "true")
+		e.Detail = index.DetailLive
+	}
 	if e.NeedsRetry() {
 		p.keepCharset(h, &e)
 	}

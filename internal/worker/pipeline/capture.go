@@ -144,7 +144,7 @@ func (p *Pipeline) read(r *response, records *recordFile) (result *wire.Result) 
 	from := capture.Provenance{
 		Entry: entry, Lease: r.terms.Lease, Base: r.terms.Spec.DedupAgainst, Earlier: r.earlier, Charset: entry.Details.Get(crawl.Charset),
 	}
-	result = &wire.Result{Task: task.Id, Status: int32(r.Status), Truncated: r.Truncated != "", Cookies: r.cookies}
+	result = &wire.Result{Task: task.Id, Status: int32(r.Status), Truncated: r.Truncated != "" && !r.Live, Cookies: r.cookies}
 	var found capture.Found
 	var err error
 	switch {
@@ -162,14 +162,33 @@ func (p *Pipeline) read(r *response, records *recordFile) (result *wire.Result) 
 		p.opts.Log.Warn("a response could not be kept", "url", task.Url, "error", err)
 		return &wire.Result{Task: task.Id, Outcome: wire.Outcome_UNRECORDED}
 	}
+	if leadsNowhere(&r.terms.Spec, entry, found) {
+		found.Warnings = append(found.Warnings, crawl.WarnSeedLeadsNowhere)
+	}
 	addFound(result, found)
 	return result
+}
+
+// leadsNowhere reports whether a page is a seed that links only to other sites, as a notice of a move does.
+func leadsNowhere(spec *crawl.Spec, page crawl.Entry, found capture.Found) bool {
+	if !page.IsSeed() || len(found.Outside) == 0 || spec.IsRetry() || spec.Scope.Kind == crawl.ScopePage {
+		return false
+	}
+	for link := range found.Links.Each() {
+		if link.Hop != crawl.HopEmbed {
+			return false
+		}
+	}
+	return len(found.Skips) == 1 // Otherwise it has links in scope, which something else has left out.
 }
 
 func addFound(result *wire.Result, found capture.Found) {
 	result.Links, result.NeedsBrowser, result.Scripts = found.Links, found.NeedsBrowser, found.Scripts
 	result.Names, result.Outside, result.Charset = found.Names, found.Outside, found.Charset
 	result.ForScripts = isForScripts(found.Entry.MIME)
+	for _, code := range found.Warnings {
+		result.Warnings = append(result.Warnings, string(code))
+	}
 	if len(found.Skips) > 0 {
 		result.Skips = make(map[string]int64, len(found.Skips))
 		for why, n := range found.Skips {

@@ -37,7 +37,7 @@ func (p *Pipeline) isSlow(r *response) bool {
 		return false
 	}
 	content, fits := r.SmallContent()
-	return !fits || len(content) > quickBytes
+	return !fits || len(content) > quickBytes || capture.Heavy(r.Exchange)
 }
 
 // A sizeClass says how much memory a step of a slow page needs. Each class has workspaces

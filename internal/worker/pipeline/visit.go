@@ -205,6 +205,9 @@ func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 		URL: task.Url, UserAgent: p.userAgent, Referer: task.Via, Cookie: v.cookies.Header(time.Now(), task.Url),
 		Timeout: spec.Limits.FetchTimeout(), MaxBodyBytes: spec.Limits.MaxBodyBytes, Locate: v.lent.Locate, NewConnection: task.Retry,
 	}
+	if !task.Robots {
+		request.AsPage, request.SampleLive = !spec.Retry.IsGuest(partition.EntryOf(task)), spec.Limits.FetchTimeoutMS == nil
+	}
 	if spec.UserAgent != "" {
 		request.UserAgent = spec.UserAgent + " crawl/" + p.opts.Crawl
 	}
@@ -241,7 +244,7 @@ func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
 // of the crawl's own limits cut short would only be cut short again. But part of a robots.txt is
 // no answer, whoever's limit it was, since the rules that are missing would count as permission.
 func showsTrouble(x *fetch.Exchange, task *wire.Task, limits crawl.Limits) bool {
-	if task.Robots && x.Status/100 != 2 { // Its head says all.
+	if x.Live || task.Robots && x.Status/100 != 2 { // Its head says all.
 		return capture.IsTrouble(x.Status)
 	}
 	switch x.Truncated {
