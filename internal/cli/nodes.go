@@ -95,6 +95,8 @@ func tuneForCoordinator() {
 	}
 }
 
+const ledgerStoreUsage = "keep the ledger's copy at this `URL`, such as a bucket without a quota, so that coordinators start although --store is full"
+
 func coordinatorCommand() *cobra.Command {
 	var cfg coordinator.Config
 	var logs logFlags
@@ -124,6 +126,7 @@ func coordinatorCommand() *cobra.Command {
 	flags.StringToStringVar(&cfg.Peers, "peers", nil, "every coordinator, as `NAME=HOST:PORT,...` (default: this one alone)")
 	flags.StringVar(&cfg.Replaces, "replaces", "", "take over --name from the coordinator at this `address`; then correct the others' --peers")
 	flags.StringVar(&cfg.StoreURL, "store", "", storeUsage)
+	flags.StringVar(&cfg.LedgerStoreURL, "ledger-store", "", ledgerStoreUsage)
 	flags.Var((*byteSize)(&cfg.StoreCapacity), "store-capacity", capacityUsage)
 	flags.IntVar(&cfg.MaxRunning, "max-running", 0, maxRunningUsage)
 	flags.IntVar(&cfg.MaxWidth, "max-width", gate.DefaultMaxWidth, maxWidthUsage)
@@ -248,6 +251,7 @@ node's pid and command line. Other commands read that with --cluster DIR.`,
 	flags.StringVar(&cfg.StoreURL, "store", "", storeUsage+" (default DIR/store)")
 	flags.BoolVar(&cfg.NoRestart, "no-restart", false, "leave nodes dead when they die")
 	flags.IntVar(&maxRunning, "max-running", 0, maxRunningUsage)
+	forCoordinators.String("ledger-store", "", ledgerStoreUsage)
 	forCoordinators.Var(new(byteSize), "store-capacity", capacityUsage)
 	forCoordinators.Int("max-width", gate.DefaultMaxWidth, maxWidthUsage)
 	addReplayFlag(forCoordinators, new(string))

@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,6 +52,7 @@ type Parts struct {
 	Address       string            // where other nodes reach the services of Register
 	Names         map[string]string // of the coordinators, by their Address
 	Store         store.Store
+	LedgerStore   store.Store // for the ledger's copy; nil: Store
 	Network       rpc.Network
 	Dialer        *fetch.Dialer // to webhooks; it is used only if there are any
 	Poller        *wait.Poller
@@ -67,7 +69,9 @@ type Parts struct {
 	Identity func() string
 	// HandOver asks the coordinator at an address of Names to lead. It may be nil.
 	HandOver func(ctx context.Context, address string)
-	Log      *slog.Logger
+	// QuorumEnded is as in witness.Config.
+	QuorumEnded func() time.Time
+	Log         *slog.Logger
 }
 
 // Coordinator answers that it is unavailable unless Run is running.
@@ -77,6 +81,7 @@ type Coordinator struct {
 	leader   *leader.Service
 	observer *monitor.Observer
 	server   *server.Server
+	witness  atomic.Pointer[witness.Witness] // set by Run
 }
 
 // New returns a Coordinator that is yet to Run.
@@ -107,6 +112,7 @@ func (c *Coordinator) Server() *server.Server { return c.server }
 // Register serves the calls of other nodes.
 func (c *Coordinator) Register(services grpc.ServiceRegistrar) {
 	rpc.RegisterLedgerServer(services, ledgerService{c})
+	rpc.RegisterWitnessServer(services, witnessService{c})
 	rpc.RegisterLeaderServer(services, c.leader)
 	rpc.RegisterLeaderRelay(services, leaderRelay{c: c})
 }
@@ -114,9 +120,8 @@ func (c *Coordinator) Register(services grpc.ServiceRegistrar) {
 // Run works on data, and leads whenever isLeader says so, until ctx ends, the ledger
 // proves unreadable, or it fails with kv.ErrSuperseded. It may be called once.
 func (c *Coordinator) Run(ctx context.Context, data kv.KV, isLeader func() bool) error {
-	witnessed := witness.New(witness.Config{KV: data, Store: c.parts.Store, CheckStore: c.checkStore, Log: c.parts.Log})
 	loops, ctx := errgroup.WithContext(ctx)
-	loops.Go(func() error { return c.ledger.Run(ctx, witnessed) })
+	loops.Go(func() error { return c.ledger.Run(ctx, c.witnessed(data)) })
 	loops.Go(func() error { return c.leader.Run(ctx, isLeader) })
 	loops.Go(func() error { return c.followStandings(ctx) })
 	loops.Go(func() error { return c.followCapacity(ctx) })

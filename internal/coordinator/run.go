@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -36,6 +37,7 @@ type Config struct {
 	Peers             map[string]string // by name, this coordinator included
 	Replaces          string            // the address at which this name was before, if it has moved
 	StoreURL, Secret  string
+	LedgerStoreURL    string // empty: the ledger's copy lies in the store
 	OldSecret         string // the one before, if webhooks may still need it
 	MaxRunning        int    // zero: derived from the live slots
 	MaxWidth          int    // zero: gate.DefaultMaxWidth
@@ -81,6 +83,10 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	ledgerStore, err := openLedgerStore(ctx, cfg, objects)
+	if err != nil {
+		return err
+	}
 	poller, err := wait.NewPoller()
 	if err != nil {
 		return err
@@ -100,8 +106,9 @@ func Run(ctx context.Context, cfg Config) error {
 	identity.Store(new(""))
 	var joined atomic.Pointer[member.Member] // set before the coordinator can lead
 	c := New(Parts{
-		HandOver: func(ctx context.Context, to string) { joined.Load().HandOver(ctx, names(cfg)[to]) },
-		Address:  address, Names: names(cfg), Store: objects, Network: pool, Poller: poller, MaxRunning: cfg.MaxRunning, MaxWidth: cfg.MaxWidth, WarmRate: cfg.WarmRate,
+		HandOver:    func(ctx context.Context, to string) { joined.Load().HandOver(ctx, names(cfg)[to]) },
+		QuorumEnded: func() time.Time { return joined.Load().QuorumEnded() }, LedgerStore: ledgerStore,
+		Address: address, Names: names(cfg), Store: objects, Network: pool, Poller: poller, MaxRunning: cfg.MaxRunning, MaxWidth: cfg.MaxWidth, WarmRate: cfg.WarmRate,
 		StoreCapacity: cfg.StoreCapacity, Dialer: dialer, Upkeep: cfg.Upkeep, ReplayURL: cfg.ReplayURL, Secret: cfg.Secret, OldSecret: cfg.OldSecret,
 		Identity: func() string { return *identity.Load() }, Log: cfg.Log,
 	})
@@ -179,7 +186,7 @@ func serveAPI(ctx context.Context, cfg Config, c *Coordinator, listener net.List
 func runOnMember(ctx context.Context, cfg Config, c *Coordinator, identity *atomic.Pointer[string], joined *atomic.Pointer[member.Member]) error {
 	m, err := member.Start(ctx, member.Config{
 		Name: cfg.Name, Dir: cfg.Dir, Listen: cfg.Listen, Advertise: cfg.Advertise,
-		Peers: cfg.Peers, Replaces: cfg.Replaces, Secret: cfg.Secret, Store: c.parts.Store, Log: cfg.Log, Restart: cfg.Restart,
+		Peers: cfg.Peers, Replaces: cfg.Replaces, Secret: cfg.Secret, Store: c.parts.LedgerStore, Log: cfg.Log, Restart: cfg.Restart,
 	})
 	if err != nil {
 		return fmt.Errorf("join the ledger: %w", err)

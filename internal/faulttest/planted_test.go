@@ -152,7 +152,7 @@ func plantedBugs() map[string][]plant.Edit {
 			plant.Replace("internal/ledger/upkeep.go", "return deposed || s.HasWitnessed(revision)", "return revision >= 0"),
 		},
 		"tokens stay as they were when the coordinators convene": {
-			plant.Replace("internal/ledger/rules/witnessed.go", "next.Token = max(head.Token+1, (epoch-1)*tokensPerEpoch)", ""),
+			plant.Replace("internal/ledger/rules/convened.go", "next.Token = max(head.Token+1, (epoch-1)*tokensPerEpoch)", ""),
 		},
 		"revisions fall when the coordinators return on old disks": {
 			plant.Replace("internal/ledger/rules/witnessed.go", "revisionsPerEpoch = 1 << 40", "revisionsPerEpoch = 0"),

@@ -283,9 +283,6 @@ func (h *heads) noteWitness(e kv.Entry) {
 			if held || !h.crawls[object] { // a retired crawl keeps its last position
 				h.tell(object, reopening{at})
 			}
-			if stored := head.GetWitnessed(); stored != nil { // The store is full, and this is what it was found to hold.
-				h.tell(object, witnessing{at: positionOf(stored.Position)})
-			}
 		}
 	}
 	for len(h.unwitnessed) > 0 && h.unwitnessed[0].revision <= record.Witnessed {

@@ -103,6 +103,7 @@ type remoteTable struct {
 // New returns the gate of a new leader. leases are all that exist, read after the leader was
 // chosen. lastLeave is no earlier than the end of the last lease that is not among them: zero
 // if there never was one, and now if that is not known, which delays each first grant by a rest.
+// It lies in the future while a lease that a restore has lost may still last.
 //
 // Give the gate the ledger's inventory, host policies and notes before its first request.
 func New(now time.Time, epoch int64, leases []string, lastLeave time.Time) *Gate {
@@ -116,7 +117,7 @@ func New(now time.Time, epoch int64, leases []string, lastLeave time.Time) *Gate
 	}
 	g.now = g.clock.instant(now)
 	if !lastLeave.IsZero() {
-		g.lastLoss = min(g.clock.instant(lastLeave), g.now)
+		g.lastLoss = g.clock.instant(lastLeave)
 	}
 	for _, lease := range leases {
 		g.Join(now, lease)
@@ -168,7 +169,7 @@ func (g *Gate) Leave(now time.Time, lease string) {
 	g.now = g.clock.instant(now)
 	delete(g.sessions, lease)
 	if s.unheard {
-		g.lastLoss = g.now
+		g.lastLoss = max(g.lastLoss, g.now)
 		g.unheard--
 	}
 	maps.DeleteFunc(g.losses, func(_ string, l loss) bool { return l.at+maxLostRest < g.now })

@@ -97,6 +97,7 @@ type Ledger struct {
 type witness interface {
 	StoreStalls() bool
 	StoreIsFull() bool
+	CheckInCharge() error
 }
 
 // sharedSource makes a rand.Rand that is safe for concurrent use.
@@ -138,11 +139,16 @@ func (l *Ledger) Sync(ctx context.Context) error { return l.mirror.Sync(ctx) }
 
 // Confirm waits for the store to witness all that this coordinator knows. It gives up when the
 // witness has been stuck for witnessPatience, so during an outage it does not wait at all.
-func (l *Ledger) Confirm(ctx context.Context) {
+// It fails only if other coordinators may have taken over the store, for they would lack the change.
+func (l *Ledger) Confirm(ctx context.Context) error {
 	revision, since := view2(l, (*rules.State).LastChange)
 	ctx, cancel := context.WithDeadline(ctx, since.Add(witnessPatience))
 	defer cancel()
-	_ = l.mirror.Await(ctx, func(s *rules.State) bool { return s.HasWitnessed(revision) }) // the answer goes out anyway
+	err := l.mirror.Await(ctx, func(s *rules.State) bool { return s.HasWitnessed(revision) })
+	if w := l.witness.Load(); err != nil && w != nil {
+		return (*w).CheckInCharge()
+	}
+	return nil
 }
 
 // awaitShown is for an answer that would mislead without the witness. It waits until shown is true, or the

@@ -43,6 +43,8 @@ type folder struct {
 	room    func(path string) (free, total int64, known bool) // likewise
 	buffers sync.Pool                                         // of *[copyBytes]byte
 
+	reserving sync.Mutex // held while this process makes the reserve
+
 	mu sync.Mutex
 	// temp is a directory of a random name in tempDir, which is made only beside the cluster's claim. So
 	// if the volume goes away even during a Put, that cannot succeed in what lies under its mount point.
@@ -124,6 +126,16 @@ func (f *folder) Put(ctx context.Context, name string, data io.ReaderAt, size in
 	if err := CheckName(name); err != nil {
 		return err
 	}
+	if strings.HasPrefix(name, LedgerPrefix) {
+		return f.putWithReserve(ctx, name, data, size)
+	}
+	if err := f.keepReserve(ctx, 0); err != nil {
+		return fmt.Errorf("put %s: %w", name, err)
+	}
+	return f.put(ctx, name, data, size)
+}
+
+func (f *folder) put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
 	dir, err := f.tempPath()
 	if err != nil {
 		return folderError("put", name, err)
@@ -131,7 +143,7 @@ func (f *folder) Put(ctx context.Context, name string, data io.ReaderAt, size in
 	f.sweep(dir, time.Now())
 	random := rand.Text()
 	temp, path := filepath.Join(dir, random[:1], random), f.path(name)
-	err = f.write(ctx, temp, data, size)
+	err = f.write(ctx, temp, data, size, mustSpare(name, size))
 	if err == nil {
 		err = moveInto(temp, path)
 	}
@@ -143,7 +155,7 @@ func (f *folder) Put(ctx context.Context, name string, data io.ReaderAt, size in
 }
 
 // write makes a new file and syncs its content.
-func (f *folder) write(ctx context.Context, path string, data io.ReaderAt, size int64) (err error) {
+func (f *folder) write(ctx context.Context, path string, data io.ReaderAt, size int64, sparing bool) (err error) {
 	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
 	file, err := os.OpenFile(path, flags, fileMode)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -158,7 +170,7 @@ func (f *folder) write(ctx context.Context, path string, data io.ReaderAt, size 
 	buffer := f.buffers.Get().(*[copyBytes]byte)
 	defer f.buffers.Put(buffer)
 	var to io.Writer = file
-	if size > copyBytes {
+	if sparing {
 		to = &sparingWriter{f, file, size, size}
 	}
 	if err := copyRange(ctx, to, data, 0, size, buffer[:]); err != nil {
@@ -364,20 +376,14 @@ func (f *folder) readDir(dir string) ([]string, error) {
 	return names, err
 }
 
-// Delete syncs only for a marker. Any other that a power loss brings back is garbage still.
+// Delete does not sync. What a power loss brings back is garbage still.
 func (f *folder) Delete(ctx context.Context, name string) error {
 	if err := errors.Join(ctx.Err(), CheckName(name), f.prove()); err != nil {
 		return err
 	}
 	path := f.path(name)
-	info, _ := os.Lstat(path)
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTEMPTY) {
 		return folderError("delete", name, err)
-	}
-	if info != nil && info.Size() <= MarkerBytes {
-		if err := f.syncDir(filepath.Dir(path)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return folderError("delete", name, err)
-		}
 	}
 	for dir := filepath.Dir(path); dir != f.root; dir = filepath.Dir(dir) {
 		if syscall.Rmdir(dir) != nil {

@@ -142,19 +142,6 @@ func TestFolderThatVanishesDuringAPutIsNotMadeAgain(t *testing.T) {
 	}
 }
 
-func TestOnlyTheDeletionOfAMarkerIsSynced(t *testing.T) {
-	f := mustOpenFolder(t, t.TempDir())
-	for content, want := range map[string]string{strings.Repeat("x", MarkerBytes): "[/ledger]", strings.Repeat("x", MarkerBytes+1): "[]"} {
-		if err := f.Put(t.Context(), "ledger/a", strings.NewReader(content), int64(len(content))); err != nil {
-			t.Fatal(err)
-		}
-		synced := recordSyncs(f)
-		if err := f.Delete(t.Context(), "ledger/a"); err != nil || fmt.Sprint(*synced) != want {
-			t.Errorf("deleting %q synced %q, want %s: %v", content, *synced, want, err)
-		}
-	}
-}
-
 func TestLargeObjectsLeaveRoomForSmallOnes(t *testing.T) {
 	const disk, large = 4000 * copyBytes, 4 * copyBytes
 	f := mustOpenFolder(t, t.TempDir())

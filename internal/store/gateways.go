@@ -176,8 +176,7 @@ func call[T any](ctx context.Context, g *gateways, size int64, f func(try) (T, e
 			}
 		}()
 	}
-	later, _ := ctx.Value(hedgeLaterKey{}).(time.Duration)
-	patience := hedgeAfter + later + timeFor(size, hedgeByteRate)
+	patience := hedgeAfter + timeFor(size, hedgeByteRate)
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	var failure error

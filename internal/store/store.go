@@ -12,7 +12,6 @@ import (
 	"io"
 	"iter"
 	"sync/atomic"
-	"time"
 )
 
 // Errors that callers act on. Any other error may pass if the call is repeated.
@@ -36,42 +35,15 @@ type Store interface {
 	// in order of name.
 	List(ctx context.Context, prefix, after string) iter.Seq2[Object, error]
 
-	// Delete removes an object. Removing one that is absent is no error. A marker stays
-	// deleted, but a power loss may bring a larger object back.
+	// Delete removes an object. Removing one that is absent is no error. A power loss may bring it back.
 	Delete(ctx context.Context, name string) error
 }
-
-// CountUploads returns a context under which Put counts the uploads that it sends, if it can send several.
-// All but one of those may land after Put has returned, and so undo a deletion.
-func CountUploads(ctx context.Context) (context.Context, *atomic.Int64) {
-	uploads := new(atomic.Int64)
-	return context.WithValue(ctx, uploadsKey{}, uploads), uploads
-}
-
-type uploadsKey struct{}
-
-// NoteUpload is called by such a Put before each upload.
-func NoteUpload(ctx context.Context) {
-	if uploads, ok := ctx.Value(uploadsKey{}).(*atomic.Int64); ok {
-		uploads.Add(1)
-	}
-}
-
-// HedgeLater returns a context under which a slow call waits for so much longer before it is sent a second time.
-func HedgeLater(ctx context.Context, by time.Duration) context.Context {
-	return context.WithValue(ctx, hedgeLaterKey{}, by)
-}
-
-type hedgeLaterKey struct{}
 
 // Object is an entry of a listing.
 type Object struct {
 	Name string
 	Size int64
 }
-
-// MarkerBytes is the size up to which an object counts as a marker, whose absence may mean something.
-const MarkerBytes = 64
 
 // Write is Put for an object that is in memory.
 func Write(ctx context.Context, s Store, name string, data []byte) error {
@@ -95,4 +67,20 @@ func Probe(ctx context.Context, s Store, name string) error {
 		_, err = Read(ctx, s, name)
 	}
 	return err
+}
+
+// CountUploads returns a context under which Put counts the uploads that it sends, if it can send several.
+// All but one of those may land after Put has returned, and so undo a deletion.
+func CountUploads(ctx context.Context) (context.Context, *atomic.Int64) {
+	uploads := new(atomic.Int64)
+	return context.WithValue(ctx, uploadsKey{}, uploads), uploads
+}
+
+type uploadsKey struct{}
+
+// NoteUpload is called by such a Put before each upload.
+func NoteUpload(ctx context.Context) {
+	if uploads, ok := ctx.Value(uploadsKey{}).(*atomic.Int64); ok {
+		uploads.Add(1)
+	}
 }

@@ -155,7 +155,7 @@ type Head struct {
 	SettledSequence int64                  `protobuf:"varint,11,opt,name=settled_sequence,json=settledSequence,proto3" json:"settled_sequence,omitempty"` // the position whose log was last moved out of shared packs
 	Losses          *Losses                `protobuf:"bytes,20,opt,name=losses,proto3" json:"losses,omitempty"`                                           // absent unless it has lately lost a holder
 	Gaps            []*Gap                 `protobuf:"bytes,21,rep,name=gaps,proto3" json:"gaps,omitempty"`                                               // below sealed_bytes, in order
-	// What the store has of this head, if an epoch began while the store was full. Any change drops it.
+	// Only format 6 wrote this. Each convening drops it.
 	Witnessed     *Head `protobuf:"bytes,40,opt,name=witnessed,proto3" json:"witnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -737,18 +737,11 @@ type WitnessRecord struct {
 	Restoring bool                   `protobuf:"varint,3,opt,name=restoring,proto3" json:"restoring,omitempty"` // the ledger was behind the store, and may be only partly restored
 	Open      bool                   `protobuf:"varint,4,opt,name=open,proto3" json:"open,omitempty"`           // the ledger has caught up with the store, and may be used
 	Witnessed int64                  `protobuf:"varint,5,opt,name=witnessed,proto3" json:"witnessed,omitempty"` // the store holds every change up to this revision
-	// Set while the epoch has yet to be claimed, because the store was full. It names the
-	// store's last object of the ledger at that time, with which the ledger was compared.
-	UnclaimedAfter string `protobuf:"bytes,6,opt,name=unclaimed_after,json=unclaimedAfter,proto3" json:"unclaimed_after,omitempty"`
-	// Set until the epoch has been witnessed: an earlier record and the ledger's revision at its end, or those of the last
-	// object that was restored. They say whether the ledger includes an object that has landed since.
-	Former         *WitnessRecord `protobuf:"bytes,7,opt,name=former,proto3" json:"former,omitempty"`
-	FormerRevision int64          `protobuf:"varint,8,opt,name=former_revision,json=formerRevision,proto3" json:"former_revision,omitempty"`
-	// Set until the epoch has been witnessed, unless the ledger was restored: the revision up to which earlier epochs were.
-	WitnessedBefore int64 `protobuf:"varint,9,opt,name=witnessed_before,json=witnessedBefore,proto3" json:"witnessed_before,omitempty"`
-	Bid             int64 `protobuf:"varint,10,opt,name=bid,proto3" json:"bid,omitempty"` // the number that the next epoch is to have, if the one after this is taken
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Bid       int64                  `protobuf:"varint,10,opt,name=bid,proto3" json:"bid,omitempty"`            // the number that the next epoch is to have, if the one after this is taken
+	// Set until the epoch has been witnessed: for how long no lease had been renewed when it opened.
+	UnrenewedMs   int64 `protobuf:"varint,11,opt,name=unrenewed_ms,json=unrenewedMs,proto3" json:"unrenewed_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessRecord) Reset() {
@@ -816,37 +809,16 @@ func (x *WitnessRecord) GetWitnessed() int64 {
 	return 0
 }
 
-func (x *WitnessRecord) GetUnclaimedAfter() string {
-	if x != nil {
-		return x.UnclaimedAfter
-	}
-	return ""
-}
-
-func (x *WitnessRecord) GetFormer() *WitnessRecord {
-	if x != nil {
-		return x.Former
-	}
-	return nil
-}
-
-func (x *WitnessRecord) GetFormerRevision() int64 {
-	if x != nil {
-		return x.FormerRevision
-	}
-	return 0
-}
-
-func (x *WitnessRecord) GetWitnessedBefore() int64 {
-	if x != nil {
-		return x.WitnessedBefore
-	}
-	return 0
-}
-
 func (x *WitnessRecord) GetBid() int64 {
 	if x != nil {
 		return x.Bid
+	}
+	return 0
+}
+
+func (x *WitnessRecord) GetUnrenewedMs() int64 {
+	if x != nil {
+		return x.UnrenewedMs
 	}
 	return 0
 }
@@ -2171,19 +2143,17 @@ const file_records_proto_rawDesc = "" +
 	"\x06serial\x18\x03 \x01(\x03R\x06serial\x12\x1c\n" +
 	"\tdismissed\x18\x04 \x01(\bR\tdismissed\"(\n" +
 	"\fLeaderRecord\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xcc\x02\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xc6\x01\n" +
 	"\rWitnessRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x1c\n" +
 	"\trestoring\x18\x03 \x01(\bR\trestoring\x12\x12\n" +
 	"\x04open\x18\x04 \x01(\bR\x04open\x12\x1c\n" +
-	"\twitnessed\x18\x05 \x01(\x03R\twitnessed\x12'\n" +
-	"\x0funclaimed_after\x18\x06 \x01(\tR\x0eunclaimedAfter\x120\n" +
-	"\x06former\x18\a \x01(\v2\x18.fairshare.WitnessRecordR\x06former\x12'\n" +
-	"\x0fformer_revision\x18\b \x01(\x03R\x0eformerRevision\x12)\n" +
-	"\x10witnessed_before\x18\t \x01(\x03R\x0fwitnessedBefore\x12\x10\n" +
+	"\twitnessed\x18\x05 \x01(\x03R\twitnessed\x12\x10\n" +
 	"\x03bid\x18\n" +
-	" \x01(\x03R\x03bid\"\x92\x01\n" +
+	" \x01(\x03R\x03bid\x12!\n" +
+	"\funrenewed_ms\x18\v \x01(\x03R\vunrenewedMsJ\x04\b\x06\x10\n" +
+	"\"\x92\x01\n" +
 	"\rLedgerChanges\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\x05R\x06format\x121\n" +
@@ -2335,22 +2305,21 @@ var file_records_proto_depIdxs = []int32{
 	29, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
 	6,  // 2: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
 	30, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
-	9,  // 4: fairshare.WitnessRecord.former:type_name -> fairshare.WitnessRecord
-	11, // 5: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
-	16, // 6: fairshare.HostNote.width:type_name -> fairshare.HostWidth
-	15, // 7: fairshare.HostNote.rests:type_name -> fairshare.HostRests
-	28, // 8: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
-	17, // 9: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
-	31, // 10: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
-	0,  // 11: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
-	32, // 12: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
-	33, // 13: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
-	25, // 14: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	11, // 4: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
+	16, // 5: fairshare.HostNote.width:type_name -> fairshare.HostWidth
+	15, // 6: fairshare.HostNote.rests:type_name -> fairshare.HostRests
+	28, // 7: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
+	17, // 8: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
+	31, // 9: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
+	0,  // 10: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
+	32, // 11: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
+	33, // 12: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
+	25, // 13: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }

@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 	"time"
@@ -42,6 +43,12 @@ func (m *Member) clusterForEmptyDisks(ctx context.Context, s survey) (string, er
 	if len(owners) == 0 {
 		return strings.ToLower(rand.Text()), nil
 	}
+	if slices.Contains(owners, known) {
+		owners = []string{known}
+	}
+	if len(owners) > 1 {
+		return "", fmt.Errorf("no coordinator has any data, and the store's gateways lead to the clusters %v; check --store", owners)
+	}
 	if !s.restoreWanted() && known != owners[0] {
 		return "", fmt.Errorf("no coordinator has any data, but the store belongs to cluster %s; "+
 			"to bring that back, run `fairshare ledger restore %s`; or start afresh with an empty store", owners[0], m.cfg.Advertise)
@@ -66,20 +73,10 @@ func (m *Member) checkWitnessed(ctx context.Context) error {
 // without a ledger; and before it answers, so that none has data without a claim.
 func (m *Member) claimStore(ctx context.Context, cluster string) error {
 	if m.Status().Claimed {
-		return m.recheckStore(ctx, cluster)
+		return m.awaitStore(ctx, cluster, m.recheckStore)
 	}
-	for {
-		err := m.claim(ctx, cluster)
-		if err == nil {
-			break
-		}
-		if errors.Is(err, store.ErrForeign) {
-			return fmt.Errorf("check --store: %w", err)
-		}
-		m.cfg.Log.Warn("ledger: waiting for the store, to claim it", "error", err)
-		if !wait.Sleep(ctx, time.Second) {
-			return context.Cause(ctx)
-		}
+	if err := m.awaitStore(ctx, cluster, m.claim); err != nil {
+		return err
 	}
 	m.diskMu.Lock()
 	defer m.diskMu.Unlock()
@@ -89,10 +86,33 @@ func (m *Member) claimStore(ctx context.Context, cluster string) error {
 	return m.disk.save(r)
 }
 
-// recheckStore stops a member that has just been started with a mistyped or an unmounted store. Once it has
-// served, a wrong store is an outage like any other, and so is one wrong gateway: store.Bind keeps calls from those.
+// awaitStore repeats a step until it succeeds. A wrong store may be the right one in a moment,
+// as when a volume is mounted late, so it gives up only on a new folder that cannot be made.
+func (m *Member) awaitStore(ctx context.Context, cluster string, step func(context.Context, string) error) error {
+	var reminder wait.Reminder
+	for {
+		err := step(ctx, cluster)
+		if err == nil {
+			return nil
+		}
+		if _, ofPath := errors.AsType[*fs.PathError](err); ofPath && errors.Is(err, store.ErrForeign) {
+			return fmt.Errorf("check --store: %w", err)
+		}
+		m.update(func(s *Status) { s.Waiting = "check --store: " + err.Error() })
+		if reminder.Due() {
+			m.cfg.Log.Warn("ledger: waiting for this cluster's store; check --store", "error", err)
+		}
+		if !wait.Sleep(ctx, watchInterval) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// recheckStore holds back a member that has just been started with a mistyped or an unmounted store, and has joined
+// the others. Members that convene leave that to the witness. Once it has served, a wrong store is an
+// outage like any other, and so is one wrong gateway: store.Bind keeps calls from those.
 func (m *Member) recheckStore(ctx context.Context, cluster string) error {
-	if wait.Closed(m.ready) {
+	if wait.Closed(m.ready) || !m.QuorumEnded().IsZero() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
@@ -102,7 +122,7 @@ func (m *Member) recheckStore(ctx context.Context, cluster string) error {
 		check = store.CheckOwner // which asks only a gateway that has the claim
 	}
 	if err := check(ctx, m.cfg.Store, cluster); errors.Is(err, store.ErrForeign) {
-		return fmt.Errorf("check --store: %w", err)
+		return err
 	}
 	return nil
 }

@@ -251,17 +251,28 @@ func TestEmptyMembersNeverFoundASecondCluster(t *testing.T) {
 	c.check(c.nodes...)
 }
 
-func TestAClusterRefusesAnothersStore(t *testing.T) {
+// awaitComplaint waits until a member says why it does not serve. It may have its seat, and vote.
+func (c *cluster) awaitComplaint(n *node, words string) {
+	c.t.Helper()
+	c.eventually(fmt.Sprintf("%s to say %q", n.Member.Name, words), func() bool {
+		status := n.status()
+		return !status.Serving && strings.Contains(status.Waiting, words) && strings.Contains(n.log(), words)
+	})
+}
+
+func TestAMemberThatJoinsWithAnothersStoreWaits(t *testing.T) {
 	t.Parallel()
-	c, other := startCluster(t, 1), startCluster(t, 1)
+	c, other := startCluster(t, 3), startCluster(t, 1)
 	n := c.nodes[0]
 	c.kill(n)
+	own := n.StoreURL
 	n.StoreURL = other.nodes[0].StoreURL
 	c.start(n)
-	c.awaitExit(n)
-	if !strings.Contains(n.log(), "the store belongs to another cluster") {
-		t.Error("it ended for another reason")
-	}
+	c.awaitComplaint(n, "the store belongs to another cluster")
+	c.kill(n)
+	n.StoreURL = own
+	c.start(n)
+	c.check(c.nodes...)
 }
 
 func TestAMemberOnAnEmptyDiskDoesNotClaimABareMountPoint(t *testing.T) {
@@ -270,12 +281,13 @@ func TestAMemberOnAnEmptyDiskDoesNotClaimABareMountPoint(t *testing.T) {
 	n := c.nodes[0]
 	c.kill(n)
 	c.wipe(n)
+	volume := strings.TrimPrefix(n.StoreURL, "file://")
 	n.StoreURL = "file://" + bare
 	c.start(n)
-	c.awaitExit(n)
-	if made, _ := os.ReadDir(bare); len(made) > 0 || !strings.Contains(n.log(), "wrong store") {
-		t.Errorf("it made %v there, or ended for another reason", made)
-	}
+	c.awaitComplaint(n, "wrong store")
+	c.must(os.Remove(bare)) // which fails if it has made anything there
+	c.must(os.Symlink(volume, bare))
+	c.check(c.nodes...)
 }
 
 func (c *cluster) override(through *node, without ...string) {

@@ -42,6 +42,7 @@ type history struct {
 	Size        int64    // of the database
 
 	database  string // its path, on the member that read it
+	revision  int64  // the latest in the database
 	unchecked bool   // an older release wrote some of its values, without checksums
 }
 
@@ -182,7 +183,7 @@ func readDatabase(path string) (history, error) {
 			})
 		})
 	})
-	h.unchecked = values.unchecked
+	h.unchecked, h.revision = values.unchecked, values.last
 	return h, cmp.Or(err, values.end())
 }
 

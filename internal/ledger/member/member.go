@@ -94,6 +94,7 @@ type Member struct {
 	status      Status // all but what raft knows
 	raft        *raftNode
 	waiverUntil time.Time
+	quorumEnded time.Time
 }
 
 // Start returns once this member has caught up and may answer. Until then it
@@ -175,6 +176,14 @@ func (m *Member) IsLeader() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.status.Serving && m.raft.leads()
+}
+
+// QuorumEnded returns a time by which the last raft group had lost its quorum for good. It is zero
+// unless this member saw that while it waited for its present identity, and so whenever it has joined as a learner.
+func (m *Member) QuorumEnded() time.Time {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.quorumEnded
 }
 
 // HandOver asks the member of that name to lead in this one's place. It may fail without a word.

@@ -42,6 +42,9 @@ type DiskStatus struct {
 	Index  uint64   `json:"index"`
 	Roster []string `json:"roster,omitempty"` // of that epoch
 	Lost   bool     `json:"lost,omitempty"`   // unreadable, or never used
+
+	Applied  uint64 `json:"applied,omitempty"`  // the last entry that its database includes
+	Revision int64  `json:"revision,omitempty"` // of that database
 }
 
 func (d DiskStatus) compare(other DiskStatus) int {
@@ -73,6 +76,29 @@ func (s survey) leaders() []Status {
 		}
 	}
 	return leaders
+}
+
+// waiting counts the members that have no raft identity, and so will never vote under their last.
+func (s survey) waiting() (n int) {
+	for _, status := range s {
+		if status.ID == 0 {
+			n++
+		}
+	}
+	return n
+}
+
+// hidesValues reports whether another disk shows that a member's database ends too soon. One wrong bit
+// at its root can leave a perfect tree of its earliest values, but an entry adds at most one revision.
+func (s survey) hidesValues(member Status) bool {
+	for _, other := range s {
+		sameLog := other.Cluster == member.Cluster && other.Disk.Epoch == member.Disk.Epoch
+		entriesAhead := max(int64(other.Disk.Applied)-int64(member.Disk.Applied), 0)
+		if sameLog && other.Disk.Revision > member.Disk.Revision+entriesAhead {
+			return true
+		}
+	}
+	return false
 }
 
 func (s survey) waived() []string {
@@ -119,7 +145,7 @@ func (s survey) convener(roster []string) (Status, error) {
 		case status.Claimed:
 			claimed = status
 		}
-		if best.Name == "" || status.Disk.compare(best.Disk) > 0 {
+		if fresher := best.Name == "" || status.Disk.compare(best.Disk) > 0; fresher && !s.hidesValues(status) {
 			best = status
 		}
 	}
@@ -140,7 +166,7 @@ func (s survey) checkComplete(log DiskStatus, waived []string) error {
 	var lost []string
 	excused := true
 	for _, name := range log.Roster {
-		if s[name].Disk.Lost {
+		if s[name].Disk.Lost || s.hidesValues(s[name]) {
 			lost = append(lost, name)
 			excused = excused && slices.Contains(waived, name)
 		}

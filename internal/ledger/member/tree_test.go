@@ -3,7 +3,6 @@ package member
 import (
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -17,8 +16,6 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // writeDatabase makes a database as an older release would, with no checksum or census that could stand in for the checks of its tree.
@@ -101,10 +98,10 @@ func flipStructure(t *testing.T, compacted bool) {
 }
 
 // The test above draws one bit of each byte, and misses these. A root that counts no buckets, or that
-// names one leaf as all the values, leaves a perfect tree. A census would be among what is lost.
+// names one leaf as all the values, leaves a perfect tree. A census would be among what is lost,
+// so only another member can show it.
 func TestNoWrongBitInADatabasesRootHidesValues(t *testing.T) {
 	const values = 30
-	var breach error
 	for _, compacted := range []bool{false, true} {
 		path := filepath.Join(t.TempDir(), "db")
 		if err := writeDatabase(path, values, compacted); err != nil {
@@ -121,15 +118,44 @@ func TestNoWrongBitInADatabasesRootHidesValues(t *testing.T) {
 			if err := os.WriteFile(path, damaged, 0o600); err != nil {
 				t.Fatal(err)
 			}
-			if _, err := readDatabaseSafely(path); err != nil {
+			h, err := readDatabaseSafely(path)
+			if err != nil {
 				continue
 			}
-			if err := useDatabase(path, values); err != nil {
-				breach = errors.Join(breach, fmt.Errorf("compacted: %t: bit %d of the root passes, but %w", compacted, bit, err))
+			if err := useDatabase(path, values); err != nil && isCopiedOver(h, values) {
+				t.Errorf("compacted: %t: bit %d of the root passes, but %v", compacted, bit, err)
 			}
 		}
+		_ = os.WriteFile(path, sound, 0o600)
+		if h, err := readDatabase(path); err != nil || !isCopiedOver(h, values) {
+			t.Errorf("compacted: %t: the sound database is passed over: %v", compacted, err)
+		}
 	}
-	knownbug.Shows(t, "L4 (a wrong bit in a database's root)", breach)
+}
+
+// isCopiedOver reports whether a member with this database, and the freshest log, convenes beside two sound ones.
+func isCopiedOver(h history, soundRevision int64) bool {
+	roster, s := []string{"a", "b", "c"}, survey{}
+	for _, name := range roster {
+		disk := DiskStatus{Epoch: 1, Term: 1, Index: 50, Roster: roster, Applied: h.Index, Revision: soundRevision}
+		if name == "a" {
+			disk.Index, disk.Revision = 51, h.revision
+		}
+		s[name] = Status{Name: name, Roster: roster, Session: name, Disk: disk}
+	}
+	convener, _ := s.convener(roster)
+	return convener.Name == "a"
+}
+
+func TestADatabaseThatHasAppliedFewerEntriesHidesNoValues(t *testing.T) {
+	ahead, behind := Status{Disk: DiskStatus{Applied: 60, Revision: 40}}, Status{Disk: DiskStatus{Applied: 50, Revision: 30}}
+	s := survey{"a": ahead, "b": behind}
+	if s.hidesValues(ahead) || s.hidesValues(behind) {
+		t.Error("a sound disk counts as lost")
+	}
+	if behind.Disk.Revision--; !s.hidesValues(behind) {
+		t.Error("ten entries have made eleven revisions")
+	}
 }
 
 // readDatabaseSafely recovers as readHistory does.

@@ -33,13 +33,16 @@ func (m *Member) await(ctx context.Context) (identity, error) {
 	var own *history // read only if there is no leader, since it takes a while
 	var logged string
 	loggedAt := time.Now().Add(time.Second - wait.RemindEvery) // most waits are over before they are worth a line
+	m.noteQuorum(nil)                                          // What it saw in its last wait was of an earlier group.
 	for {
 		if id, ok := m.adopted(); ok {
 			return id, nil
 		}
 		var err error
 		pause := pollInterval
-		switch s := m.survey(ctx); {
+		s := m.survey(ctx)
+		m.noteQuorum(s)
+		switch {
 		case len(s.leaders()) > 0:
 			err = m.join(ctx, s)
 			if err != nil {
@@ -62,6 +65,16 @@ func (m *Member) await(ctx context.Context) (identity, error) {
 		if !wait.Sleep(ctx, pause) {
 			return identity{}, context.Cause(ctx)
 		}
+	}
+}
+
+func (m *Member) noteQuorum(s survey) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if s.waiting() < majority(len(m.cfg.Peers)) {
+		m.quorumEnded = time.Time{}
+	} else if m.quorumEnded.IsZero() {
+		m.quorumEnded = time.Now()
 	}
 }
 
@@ -121,6 +134,7 @@ func (m *Member) beginSession() (*history, error) {
 		} else {
 			status.Epoch, status.Roster = r.Epoch.Number, r.Epoch.Roster
 			status.Term, status.Index = own.last()
+			status.Applied, status.Revision = own.Index, max(own.revision, 1) // as an empty ledger has
 		}
 	}
 	m.update(func(s *Status) { s.Session, s.Disk = rand.Text(), status })
@@ -200,6 +214,9 @@ func (m *Member) convene(ctx context.Context, s survey, own history, cluster str
 	next := epoch{Cluster: cluster, Number: s.nextEpoch(), Group: mathrand.Uint64(), Roster: self.Roster}
 	var seats []Seat
 	for _, name := range sortedNames(s) {
+		if s.hidesValues(s[name]) {
+			m.cfg.Log.Error("ledger: a member's database lacks values, and counts as empty", "member", name)
+		}
 		seats = append(seats, Seat{ID: newID(next.Roster, name), Name: name, Address: s[name].Address})
 	}
 	seed, err := own.reseat(seats)

@@ -218,7 +218,7 @@ func (s *State) HeldBySilent(now time.Time) (n int) {
 }
 
 // LastLeave returns a time no earlier than the end of any lease that is known to
-// have ended, or zero if none has for hours.
+// have ended, or zero if none has for hours. Just after a restore it lies in the future.
 func (s *State) LastLeave() time.Time { return s.lastLeave }
 
 // Reloaded returns when this State read a ledger that had been convened again, or zero. Its disks
@@ -226,8 +226,9 @@ func (s *State) LastLeave() time.Time { return s.lastLeave }
 func (s *State) Reloaded() time.Time { return s.reloaded }
 
 // MarkLostLeases adds to the values of a ledger that is being restored the end of any lease that they lack.
-func MarkLostLeases(values map[string][]byte, epoch int64) {
-	values[fmt.Sprint(keyEnded, "before-epoch-", epoch)] = nil
+// No lease has been renewed for a time. If that is short, the end is yet to come, and the mark's age is negative.
+func MarkLostLeases(values map[string][]byte, epoch int64, unrenewed time.Duration) {
+	values[fmt.Sprint(keyEnded, "before-epoch-", epoch)] = []byte((unrenewed - timing.LeaseTTL).String())
 }
 
 // Cluster is the capacity that crawls share.

@@ -8,7 +8,6 @@ package rules
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -26,8 +25,6 @@ import (
 const (
 	// maxPastHeads bounds the memory of a crawl that commits while the witness is stuck.
 	maxPastHeads = 32
-	// tokensPerEpoch is far more holders than a crawl can have while the witness is stuck.
-	tokensPerEpoch = 1_000_000
 	// revisionsPerEpoch would last for thirty years at a thousand writes a second.
 	revisionsPerEpoch = 1 << 40
 )
@@ -85,10 +82,6 @@ func (s *State) hidesStop(c *crawlState) bool {
 	}
 	// Without a witnessed head readers must wait, as an earlier epoch may have shown the state.
 	head := s.witnessedHead(c)
-	if head != nil && head.inherited {
-		// Only commits count: upkeep changes the rest of a finished crawl's position.
-		return c.state() == crawl.Finished && head.Position.GetSequence() != c.head.Position.GetSequence()
-	}
 	return head != nil && (c.state() == crawl.Finished || slices.ContainsFunc(c.heads, func(h pastHead) bool {
 		return h.from <= stopped && h.GetPosition().GetSequence() > head.GetPosition().GetSequence()
 	}))
@@ -102,11 +95,8 @@ func (s *State) othersMayHideStop(c *crawlState) bool {
 		return false
 	}
 	// Until an epoch has been witnessed, its record is the one that opened it. Its first snapshot
-	// will have every stop before that, so only a head that is inherited on a full store can hide one.
-	// The next epoch may inherit it too, if no earlier one has witnessed the finish.
-	before := s.witness.record.GetWitnessedBefore()
-	inherits := c.state() == crawl.Finished && (s.witness.record.GetUnclaimedAfter() != "" || before > 0 && stopped > before)
-	return s.witness.revision() > 0 || stopped > s.stamps[WitnessKey].revision || inherits
+	// will have every stop before that, and nothing of those crawls is shown until then.
+	return s.witness.revision() > 0 || stopped > s.stamps[WitnessKey].revision
 }
 
 // hiddenStops counts the stopped crawls that any coordinator may show as running: by tenant, and all under "". They
@@ -130,7 +120,6 @@ type pastHead struct {
 	*wire.Head
 	from, until int64
 	last        *wire.Head // the last head with the same commits, which may have another holder
-	inherited   bool       // from the last epoch, to be shown until this one has been witnessed
 }
 
 // rememberHead keeps a crawl's heads since the witnessed one. If they are too many it
@@ -142,9 +131,6 @@ func (c *crawlState) rememberHead(head *wire.Head, revision, witnessed int64) {
 	c.heads = slices.DeleteFunc(c.heads, func(h pastHead) bool { return h.until <= witnessed })
 	if len(c.heads) == maxPastHeads {
 		c.heads = slices.Delete(c.heads, 1, 2)
-	}
-	if stored := head.GetWitnessed(); stored != nil {
-		c.heads = append(c.heads, pastHead{Head: stored, until: 1, last: head, inherited: true})
 	}
 	if head.GetPosition().GetSequence() == 0 {
 		revision = 0 // counts of zero cannot fall, so they need no witness
@@ -277,66 +263,4 @@ func Lacks(entries map[string]kv.Entry, change *wire.LedgerChange, revision int6
 		return own.(*wire.CrawlRecord).Version <= stored.Version
 	}
 	return false
-}
-
-// PrepareHeads prepares the ledger's values, by key, for a new epoch. Each crawl that has not
-// ended gets a token that no earlier epoch can have issued. So a holder that knows of commits,
-// seals or edits that the ledger has lost can commit nothing, and starts again from the head.
-//
-// If the store is full, it will witness nothing for a while. Witnessed then has the store's
-// values, and each head takes its own along, so that users can still be shown that.
-func PrepareHeads(values map[string][]byte, epoch int64, witnessed map[string][]byte) error {
-	for key, value := range values {
-		if kindOf(key) != keyHead {
-			continue
-		}
-		var head, stored wire.Head
-		var record wire.CrawlRecord
-		err := errors.Join(proto.Unmarshal(value, &head), proto.Unmarshal(witnessed[key], &stored),
-			proto.Unmarshal(values[keyCrawl+key[len(keyHead):]], &record))
-		if err != nil {
-			return fmt.Errorf("key %s: %w", key, err)
-		}
-		next := copyHead(&head)
-		if !crawl.State(record.State).Ended() {
-			next.Token = max(head.Token+1, (epoch-1)*tokensPerEpoch)
-		}
-		if witnessed != nil {
-			next.Witnessed = copyHead(&stored)
-		}
-		// The store has more only in an object that landed after its epoch was closed. Counts would fall from those.
-		if isAhead(&stored, &head) {
-			next.Witnessed = copyHead(&head)
-		}
-		if proto.Equal(next, &head) {
-			continue
-		}
-		values[key], err = proto.Marshal(next)
-		if err != nil {
-			return fmt.Errorf("key %s: %w", key, err)
-		}
-	}
-	return nil
-}
-
-// KeepHigherHeads replaces each head among values, by key, that is behind the same crawl's among others.
-func KeepHigherHeads(values, others map[string][]byte) error {
-	for key, value := range others {
-		if kindOf(key) != keyHead {
-			continue
-		}
-		var head, other wire.Head
-		if err := errors.Join(proto.Unmarshal(values[key], &head), proto.Unmarshal(value, &other)); err != nil {
-			return fmt.Errorf("key %s: %w", key, err)
-		}
-		if isAhead(&other, &head) {
-			values[key] = value
-		}
-	}
-	return nil
-}
-
-func isAhead(a, b *wire.Head) bool {
-	return cmp.Or(cmp.Compare(a.Position.GetSaved(), b.Position.GetSaved()),
-		cmp.Compare(a.Position.GetSequence(), b.Position.GetSequence()), cmp.Compare(a.SealedBytes, b.SealedBytes)) > 0
 }

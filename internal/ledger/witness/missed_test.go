@@ -45,10 +45,7 @@ func (s *set) restartAllWith(faults storetest.Hook) {
 	for _, m := range s.members {
 		m.kill()
 	}
-	s.kv.Convene(s.kv.Disk())
-	for i := range s.members {
-		s.startWith(i, faults)
-	}
+	s.conveneWith(s.kv.Disk(), faults)
 	s.awaitService()
 }
 
@@ -115,21 +112,6 @@ func TestARestartedCoordinatorCountsACrawlOfAnEpochThatIsNotWitnessed(t *testing
 		h := s.submit()
 		s.save(h, wire.Ending_FINISH)
 		s.wantCounted(s.restartOneWith(storeIsAway), h)
-		s.mustBeRunning(h)
-	})
-}
-
-func TestARestartedCoordinatorCountsAFinishThatAFullStoreLacks(t *testing.T) {
-	simulate(t, func(s *set) {
-		s.allowOneToRun()
-		h := s.submit()
-		s.saveMany(h, 1)
-		s.fillStore()
-		s.save(h, wire.Ending_FINISH)
-		s.restartAllWith(storeIsFull)
-		l, file := s.members[0], &wire.SealedFile{Object: "warc/a", Length: 2, Crcs: []uint32{0}}
-		must(l.Seal(s.ctx, &wire.SealRequest{Crawl: h.id, File: file, Epoch: must(l.Lead(s.ctx, "a")).Epoch}))
-		s.wantCounted(s.restartOneWith(storeIsFull), h)
 		s.mustBeRunning(h)
 	})
 }
@@ -271,22 +253,17 @@ func TestARefusalThatComesAfterTheStoreHasRoomLetsNoRunningCrawlBeDeleted(t *tes
 
 // Nothing else could make room for the finish.
 func TestACrawlWhoseFinishAFullStoreLacksCanBeDeleted(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		for i := range 3 {
-			simulate(t, func(s *set) {
-				h := s.submit()
-				s.saveMany(h, 1)
-				s.fillStore()
-				s.save(h, wire.Ending_FINISH)
-				if restarts {
-					s.restartAllWith(storeIsFull)
-				}
-				s.mustBeRunning(h)
-				if l := s.members[i]; l.Delete(s.ctx, must(l.Crawl(s.ctx, h.id)), nil) != nil {
-					t.Errorf("coordinator %d refuses; restarted: %v", i, restarts)
-				}
-			})
-		}
+	for i := range 3 {
+		simulate(t, func(s *set) {
+			h := s.submit()
+			s.saveMany(h, 1)
+			s.fillStore()
+			s.save(h, wire.Ending_FINISH)
+			s.mustBeRunning(h)
+			if l := s.members[i]; l.Delete(s.ctx, must(l.Crawl(s.ctx, h.id)), nil) != nil {
+				t.Errorf("coordinator %d refuses", i)
+			}
+		})
 	}
 }
 
@@ -315,28 +292,8 @@ func TestACrawlThatIsShownAsRunningCanBeStoppedWhileTheStoreIsAway(t *testing.T)
 	})
 }
 
-func TestAFinishThatTwoEpochsHaveNotWitnessedKeepsItsPlace(t *testing.T) {
-	simulate(t, func(s *set) {
-		s.allowOneToRun()
-		h := s.submit()
-		s.saveMany(h, 1)
-		s.cutStore()
-		s.save(h, wire.Ending_FINISH)
-		s.restartAllWith(storeRefuses(".snapshot"))
-		second := s.submitAt(s.members[0])
-		s.restartAllWith(storeIsFull)
-		s.mustBeRunning(h)
-		both := must(s.members[0].Crawl(s.ctx, second.id)).Record.State == string(crawl.Running)
-		if both {
-			t.Error("two crawls are shown as running, where one may run")
-		}
-		s.mendStore()
-		time.Sleep(time.Minute)
-		s.wantShown(h, crawl.Finished, 2)
-	})
-}
-
-func TestAFinishKeepsItsPlaceUntilSomeEpochHasWitnessedIt(t *testing.T) {
+// Its place may have gone to another crawl.
+func TestAFinishFromBeforeAConveningIsNeverShownAsRunning(t *testing.T) {
 	for _, restored := range []bool{false, true} {
 		simulate(t, func(s *set) {
 			s.allowOneToRun()
@@ -357,8 +314,13 @@ func TestAFinishKeepsItsPlaceUntilSomeEpochHasWitnessedIt(t *testing.T) {
 			term := must(s.members[0].Lead(s.ctx, "a"))
 			s.tasks.Go(func() { _ = term.Run(s.ctx) })
 			second := s.submitAt(s.members[0])
-			if c := must(s.members[0].Crawl(s.ctx, second.id)); c.Record.State != string(crawl.Queued) {
-				t.Errorf("a second crawl is %s, where one may run", c.Record.State)
+			for range 2 {
+				for _, m := range s.members {
+					if c, err := m.Crawl(s.ctx, h.id); !errors.Is(err, ledger.ErrUnavailable) {
+						t.Errorf("it is shown as %s: %v", c.Record.GetState(), err)
+					}
+				}
+				s.restartAllWith(storeRefuses(".snapshot"))
 			}
 			s.mendStore()
 			time.Sleep(2 * time.Second)

@@ -4,13 +4,12 @@ package witness
 //
 //	ledger/EPOCH/TO-FROM.changes    the last value of each key that changed after FROM, up to TO
 //	ledger/EPOCH/TO-FROM.snapshot   every key at TO
-//	ledger/EPOCH/claim              a raft group may use this epoch, until this is deleted
-//	ledger/EPOCH/closed             a later epoch has been claimed; this holds even if a claim lands late
-//	ledger/EPOCH/TRY.offer          this number has been set aside for a full store: see spares.go
-//	ledger/EPOCH/TRY.spare          and nobody has used it
+//	ledger/EPOCH/claim              a raft group has this epoch, and these are its coordinators' addresses
+//	ledger/EPOCH/closed             another group has taken over; it is empty
 //
 // FROM is always the revision that the ledger called witnessed when the object was made.
 // An object with data is stored twice, the second time with ".twin" after its name, and either will do.
+// Any other name in such a folder only says that the number is taken. Format 6 has left some.
 
 import (
 	"cmp"
@@ -33,24 +32,27 @@ import (
 )
 
 const (
-	prefix = "ledger/"
+	prefix = store.LedgerPrefix
 
 	kindChanges, kindSnapshot = "changes", "snapshot"
 	kindClaim, kindClosed     = "claim", "closed"
-	kindOffer, kindSpare      = "offer", "spare"
 
 	twinSuffix = ".twin"
 
 	// storeTimeout bounds a call to the store, apart from a second for each MiB.
 	storeTimeout = 10 * time.Second
 	// storeCalls is how many objects are read or deleted at once.
-	storeCalls = 16
-	// repeatTime is for how long a failed call is made again while an epoch is opened, and repeatPause how soon.
-	// Meanwhile the coordinator does not notice if another has opened it.
-	repeatTime, repeatPause = time.Second, 20 * time.Millisecond
+	storeCalls = 32
+	// A call that fails is made again for this long. Opening an epoch takes several calls, and starts over if one fails.
+	openingRepeats, recordingRepeats = 3 * time.Second, takeoverAfter / 2
+	// repeatPause is the least time between two tries.
+	repeatPause = 10 * time.Millisecond
 )
 
-var errClosed = errors.New("the epoch has been closed")
+var (
+	errClosed = errors.New("the epoch has been closed")
+	errApart  = fmt.Errorf("%w: its object %s says that this cluster needs --ledger-store", store.ErrForeign, store.ApartMarker)
+)
 
 // An epoch is one raft group's use of the store.
 type epoch struct {
@@ -63,22 +65,17 @@ type object struct {
 	epoch    epoch
 	kind     string
 	to, from int64
-	try      uint64 // of an offer or a spare, or else zero
 	size     int64
 	copies   int // that were listed
 }
 
 func (o object) hasData() bool { return o.kind == kindChanges || o.kind == kindSnapshot }
 
-func (o object) isSpareUpTo(number int64) bool {
-	return o.kind == kindSpare && o.epoch.number <= number
-}
+// isOfUsedEpoch reports whether the object shows that a group may be at work in its epoch.
+func (o object) isOfUsedEpoch() bool { return o.kind == kindClaim || o.hasData() }
 
 func (o object) name() string {
 	folder := fmt.Sprintf("%s%010d-%016x/", prefix, o.epoch.number, o.epoch.group)
-	if o.try != 0 {
-		return fmt.Sprintf("%s%012x.%s", folder, o.try, o.kind)
-	}
 	if !o.hasData() {
 		return folder + o.kind
 	}
@@ -97,11 +94,7 @@ func (o object) names() []string {
 func parse(stored store.Object) (object, bool) {
 	o := object{size: stored.Size, copies: 1}
 	_, err := fmt.Sscanf(strings.TrimSuffix(stored.Name, twinSuffix), prefix+"%d-%x/%s", &o.epoch.number, &o.epoch.group, &o.kind)
-	switch {
-	case err != nil || o.kind == kindClaim || o.kind == kindClosed:
-	case strings.HasSuffix(o.kind, kindOffer) || strings.HasSuffix(o.kind, kindSpare):
-		_, err = fmt.Sscanf(o.kind, "%x.%s", &o.try, &o.kind)
-	default:
+	if err == nil && strings.Contains(o.kind, "-") {
 		_, err = fmt.Sscanf(o.kind, "%d-%d.%s", &o.to, &o.from, &o.kind)
 	}
 	return o, err == nil && slices.Contains(o.names(), stored.Name)
@@ -109,8 +102,9 @@ func parse(stored store.Object) (object, bool) {
 
 // objects is the store, as the witness uses it.
 type objects struct {
-	store   store.Store
-	repeats bool // for opening an epoch, which takes many calls, and starts over if one fails
+	store        store.Store
+	coordinators []string // for claims
+	repeatFor    time.Duration
 }
 
 // call runs f, which calls the store. Its repeats stay within ctx, so they do nothing that one slow call could not.
@@ -118,7 +112,7 @@ func (s objects) call(ctx context.Context, f func() error) error {
 	for began := time.Now(); ; {
 		err := f()
 		answered := err == nil || errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrFull)
-		if answered || !s.repeats || time.Since(began) >= repeatTime || !wait.Sleep(ctx, repeatPause) {
+		if took := time.Since(began); answered || took >= s.repeatFor || !wait.Sleep(ctx, repeatPause+took/20) {
 			return err
 		}
 	}
@@ -149,6 +143,9 @@ func (s objects) listOnce(ctx context.Context) (all []object, _ error) {
 		if err != nil {
 			return nil, err
 		}
+		if stored.Name == store.ApartMarker {
+			return nil, errApart
+		}
 		o, ok := parse(stored)
 		if n := len(all); ok && n > 0 && all[n-1].name() == o.name() {
 			all[n-1].size, all[n-1].copies = max(all[n-1].size, o.size), 2
@@ -159,10 +156,16 @@ func (s objects) listOnce(ctx context.Context) (all []object, _ error) {
 	return all, nil
 }
 
-// put stores those of the entries that are durable. It sorts them, because two
-// coordinators may store the same name, and a name must have one content.
-func (s objects) put(ctx context.Context, o object, entries []kv.Entry) error {
+// encode returns an object's content, with those of the entries that are durable. It sorts
+// them, because two coordinators may store the same name, and a name must have one content.
+func (s objects) encode(o object, entries []kv.Entry) ([]byte, error) {
 	content := &wire.LedgerChanges{Name: o.name(), Format: wire.Format}
+	switch o.kind {
+	case kindClosed:
+		return nil, nil
+	case kindClaim:
+		content.Coordinators = s.coordinators
+	}
 	for _, e := range entries {
 		if rules.Durable(e.Key) {
 			content.Changes = append(content.Changes, &wire.LedgerChange{Key: e.Key, Value: e.Value, Deleted: e.Version == 0})
@@ -170,12 +173,16 @@ func (s objects) put(ctx context.Context, o object, entries []kv.Entry) error {
 	}
 	slices.SortFunc(content.Changes, func(a, b *wire.LedgerChange) int { return strings.Compare(a.Key, b.Key) })
 	data, err := proto.Marshal(content)
+	return pack.AppendChecksum(data), err
+}
+
+func (s objects) put(ctx context.Context, o object, entries []kv.Entry) error {
+	data, err := s.encode(o, entries)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := withTimeout(ctx, int64(len(data)))
 	defer cancel()
-	data = pack.AppendChecksum(data)
 	var puts errgroup.Group
 	for _, name := range o.names() {
 		puts.Go(func() error {
@@ -186,13 +193,13 @@ func (s objects) put(ctx context.Context, o object, entries []kv.Entry) error {
 }
 
 // get reads whichever copy is sound. Its error is one of isLost only if both copies are lost.
-func (s objects) get(ctx context.Context, o object) ([]*wire.LedgerChange, error) {
+func (s objects) get(ctx context.Context, o object) (*wire.LedgerChanges, error) {
 	var lost, unread error
 	for _, name := range o.names() {
-		changes, err := s.getCopy(ctx, o, name)
+		content, err := s.getCopy(ctx, o, name)
 		switch {
 		case err == nil:
-			return changes, nil
+			return content, nil
 		case isLost(err):
 			lost = errors.Join(lost, err)
 		default:
@@ -218,7 +225,7 @@ func (s objects) verify(ctx context.Context, data ...object) error {
 	})
 }
 
-func (s objects) getCopy(ctx context.Context, o object, name string) ([]*wire.LedgerChange, error) {
+func (s objects) getCopy(ctx context.Context, o object, name string) (*wire.LedgerChanges, error) {
 	ctx, cancel := withTimeout(ctx, o.size)
 	defer cancel()
 	var data []byte
@@ -237,26 +244,49 @@ func (s objects) getCopy(ctx context.Context, o object, name string) ([]*wire.Le
 	if content.Format > wire.Format {
 		return nil, fmt.Errorf("%s has format %d, and this release knows only up to %d; run the newer release", o.name(), content.Format, wire.Format)
 	}
-	return content.Changes, nil
+	return &content, nil
 }
 
-// checkOpen returns nil only if the store says that the epoch has its claim and its guard, and has not been closed.
-func (s objects) checkOpen(ctx context.Context, e epoch, guard object) error {
+func (s objects) has(ctx context.Context, marker object) (bool, error) {
 	ctx, cancel := withTimeout(ctx, 0)
 	defer cancel()
-	markers := []object{{epoch: e, kind: kindClaim}, guard, {epoch: e, kind: kindClosed}}
-	return each(ctx, markers, func(ctx context.Context, _ int, o object) error {
-		body, err := s.store.Get(ctx, o.name(), 0, -1)
-		if err == nil {
-			body.Close()
-		} else if !errors.Is(err, store.ErrNotFound) {
-			return err
+	err := s.call(ctx, func() error {
+		_, err := store.Read(ctx, s.store, marker.name())
+		return err
+	})
+	if errors.Is(err, store.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// checkOpen returns nil only if the store says that no other group has taken over from an epoch.
+func (s objects) checkOpen(ctx context.Context, e epoch) error {
+	claim, closed := object{epoch: e, kind: kindClaim}, object{epoch: e, kind: kindClosed}
+	return each(ctx, []object{claim, closed}, func(ctx context.Context, _ int, o object) error {
+		exists, err := s.has(ctx, o)
+		switch {
+		case o == closed && exists:
+			return errClosed
+		case o == claim && !exists && err == nil:
+			return s.reclaim(ctx, claim)
 		}
-		if exists := err == nil; exists == (o.kind == kindClosed) {
+		return err
+	})
+}
+
+// reclaim stores a claim again if the store has lost it. Successors delete it too, and in the end even the marker that closed it.
+func (s objects) reclaim(ctx context.Context, claim object) error {
+	all, err := s.list(ctx)
+	if err != nil {
+		return err
+	}
+	for _, o := range all {
+		if o.isOfUsedEpoch() && o.epoch != claim.epoch && o.epoch.number >= claim.epoch.number {
 			return errClosed
 		}
-		return nil
-	})
+	}
+	return s.put(ctx, claim, nil)
 }
 
 func (s objects) deleteIf(ctx context.Context, all []object, doomed func(object) bool) error {
@@ -320,8 +350,9 @@ func (s objects) load(ctx context.Context, data []object) (map[string][]byte, er
 		return nil, err
 	}
 	contents := make([][]*wire.LedgerChange, len(picked))
-	err = each(ctx, picked, func(ctx context.Context, i int, o object) (err error) {
-		contents[i], err = s.get(ctx, o)
+	err = each(ctx, picked, func(ctx context.Context, i int, o object) error {
+		content, err := s.get(ctx, o)
+		contents[i] = content.GetChanges()
 		return err
 	})
 	values := map[string][]byte{}

@@ -5,12 +5,10 @@ package witness
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
@@ -31,28 +29,23 @@ const (
 	ledgerTimeout = time.Second
 	// compactInterval is how often the recorder sees whether a snapshot is due.
 	compactInterval = 7500 * time.Millisecond
-	// idleCheckInterval is how often coordinators that have nothing to record ask whether another set has taken over.
-	idleCheckInterval = time.Second
-	// noticeTime is how soon they know, since they skip the first check after a change.
-	noticeTime = 2*idleCheckInterval + takeoverAfter
 	// verifyInterval is how often it also reads all that a restore would need.
 	verifyInterval = 5 * time.Minute
 	// requestBytes is how many bytes take about as long to read as one more object does.
 	requestBytes = 16 << 10
 	// keptEpochs is for how many further numbers the store remembers that an epoch is closed.
-	keptEpochs = 40 * (spareEpochs + 1)
+	keptEpochs = 40
 )
 
 // A recorder is one coordinator's part in recording, for as long as one watch lasts.
 type recorder struct {
 	kv        kv.KV
 	objects   objects
-	began     int64                  // it has seen every change after this revision
-	wake      wait.Signal            // its turn may have come nearer
-	triedAt   time.Time              // belongs to the goroutine that records
-	compacted int64                  // own as of the last compaction; belongs to the goroutine that compacts
-	verified  time.Time              // likewise
-	guard     atomic.Pointer[object] // nil until it has been found
+	began     int64       // it has seen every change after this revision
+	wake      wait.Signal // its turn may have come nearer
+	triedAt   time.Time   // belongs to the goroutine that records
+	compacted int64       // own as of the last compaction; belongs to the goroutine that compacts
+	verified  time.Time   // likewise
 
 	mu      sync.Mutex
 	record  record
@@ -137,16 +130,11 @@ func (r *recorder) awaitTurn(ctx context.Context) bool {
 }
 
 // storeChanges stores what is not witnessed. It returns the record that this follows, and the revision that it has reached.
-func (r *recorder) storeChanges(ctx context.Context, claimLate func(context.Context, record) error) (current record, to int64, err error) {
+func (r *recorder) storeChanges(ctx context.Context) (current record, to int64, err error) {
 	r.mu.Lock()
 	current, to, changes := r.record, r.seen, slices.Collect(maps.Values(r.pending))
 	r.mu.Unlock()
 
-	if current.UnclaimedAfter != "" {
-		if err := claimLate(ctx, current); err != nil {
-			return current, 0, err
-		}
-	}
 	if current.Witnessed < r.began { // it cannot know which keys were deleted before its watch began
 		var snapshot object
 		snapshot, err = r.storeSnapshot(ctx, current)
@@ -180,41 +168,7 @@ func (r *recorder) store(ctx context.Context, o object, entries []kv.Entry) erro
 	if err := r.objects.put(ctx, o, entries); err != nil {
 		return err
 	}
-	return r.checkOpen(ctx, o.epoch)
-}
-
-// checkOpen returns nil only if no later epoch has closed this one.
-func (r *recorder) checkOpen(ctx context.Context, e epoch) error {
-	if known := r.guard.Load(); known != nil {
-		return r.objects.checkOpen(ctx, e, *known)
-	}
-	r.mu.Lock()
-	guarded := r.record.Witnessed > 0
-	r.mu.Unlock()
-	all, err := r.objects.listFor(ctx, e)
-	if err != nil {
-		return err
-	}
-	// Some coordinator has had a guard while there was no successor, and any successor deletes that. So a higher spare that is missing says nothing.
-	if guarded {
-		all = slices.DeleteFunc(all, func(o object) bool { return o.try != 0 && o.epoch.number > e.number+1 })
-	}
-	found, err := guard(all, e)
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(all, func(o object) bool { return o.hasData() && o.epoch == e }) { // Only now is every later claim sure to close it.
-		r.guard.Store(&found)
-	}
-	return r.objects.checkOpen(ctx, e, found)
-}
-
-// isClosed asks the store whether the epoch is closed, unless changes are being witnessed, which shows that it is not.
-func (r *recorder) isClosed(ctx context.Context) bool {
-	r.mu.Lock()
-	current, idle := r.record, len(r.pending) == 0 && time.Since(r.since) > idleCheckInterval
-	r.mu.Unlock()
-	return idle && current.UnclaimedAfter == "" && errors.Is(r.checkOpen(ctx, current.epoch()), errClosed)
+	return r.objects.checkOpen(ctx, o.epoch)
 }
 
 func (r *recorder) storeSnapshot(ctx context.Context, current record) (object, error) {

@@ -4,6 +4,7 @@ package witness_test
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -33,7 +34,7 @@ func TestASlowCoordinatorOfAReplacedSetDoesNotStopTheSecondSet(t *testing.T) {
 		old.start(1)
 		time.Sleep(2 * time.Second)
 		old.setStoreFault(storetest.Fault{Err: storetest.ErrInjected}, old.members[:2]...) // so they keep their quorum for now
-		next := &set{T: t, ctx: old.ctx, tasks: old.tasks, bucket: old.bucket, kv: ledgertest.NewCluster()}
+		next := old.another()
 		next.kv.Convene(old.kv.Disk())
 		next.startAll()
 		next.awaitService()
@@ -64,7 +65,7 @@ func TestASlowCoordinatorLeavesOneSetRunningIfItsOwnIsStillRestoring(t *testing.
 			for _, m := range first.members {
 				m.kill()
 			}
-			second := &set{T: t, ctx: first.ctx, tasks: first.tasks, bucket: first.bucket, kv: ledgertest.NewCluster()}
+			second := first.another()
 			second.kv.Convene(first.kv.Disk())
 			if disks == "empty" {
 				old = ledgertest.Disk{}
@@ -87,4 +88,29 @@ func TestASlowCoordinatorLeavesOneSetRunningIfItsOwnIsStillRestoring(t *testing.
 			running[0].wantShown(h, crawl.Running, 3)
 		})
 	}
+}
+
+func TestOfTwoSetsThatConveneTogetherOneGoesOn(t *testing.T) {
+	forSeeds(t, func(first *set, random *rand.Rand) {
+		h, old := first.submit(), first.kv.Disk()
+		first.saveMany(h, 3)
+		for _, m := range first.members {
+			m.kill()
+		}
+		sets, disks := []*set{first, first.another()}, []ledgertest.Disk{{}, old, first.kv.Disk()}
+		for _, s := range sets {
+			s.kv.Convene(disks[random.IntN(len(disks))])
+		}
+		apart := time.Millisecond << random.IntN(10)
+		for _, i := range random.Perm(6) {
+			sets[i/3].startWith(i%3, storeTakes(time.Duration(random.IntN(300))*time.Millisecond))
+			time.Sleep(time.Duration(random.Int64N(int64(apart))))
+		}
+		time.Sleep(time.Minute)
+		running := slices.DeleteFunc(sets, (*set).hasStopped)
+		if len(running) != 1 {
+			first.Fatalf("%d sets go on", len(running))
+		}
+		running[0].wantShown(h, crawl.Running, 3)
+	})
 }

@@ -18,13 +18,16 @@
 //
 // Whenever the coordinators convene they form a new raft group, and the new group opens
 // an epoch: it closes all earlier epochs in the store, compares the ledger with what they
-// left, and restores it if it is behind. See open.go.
+// left, and restores it if it is behind. See claim.go and open.go.
 //
 // The store has no conditional writes, and needs none. A recorder stores an object and
 // then checks that its epoch is not closed. A new group closes that epoch and then lists
 // its objects. So either the new group finds the object, or the recorder finds the epoch
-// closed, and never reports the object as witnessed. An epoch is closed by storing a marker,
-// or, if the store is full, by deleting its claim and then its guard. See spares.go.
+// closed, and never reports the object as witnessed.
+// Coordinators that still run in a closed epoch stop before the new ones answer. See replaced.go.
+//
+// No epoch opens without these writes. So the copy has room of its own in the store
+// (see store.LedgerPrefix), and if that is full too, the coordinators wait.
 package witness
 
 import (
@@ -51,7 +54,13 @@ type Config struct {
 	Store store.Store
 	// CheckStore returns nil if the store answers, and is this cluster's.
 	CheckStore func(context.Context) error
-	Log        *slog.Logger
+	// Coordinators are the addresses at which successors can call this set's coordinators.
+	Coordinators []string
+	// Tell calls Doubt at the coordinator that has such an address.
+	Tell func(ctx context.Context, address string, group uint64) (concerned bool, err error)
+	// QuorumEnded returns a time by which this set's last raft group had lost its quorum for good, or zero. It may be nil.
+	QuorumEnded func() time.Time
+	Log         *slog.Logger
 }
 
 // A Witness is a kv.KV that has caught up with the store, and that copies its
@@ -61,13 +70,12 @@ type Witness struct {
 	cfg     Config
 	objects objects
 
-	group      uint64
+	group      atomic.Uint64
 	attachedAt time.Time
 	record     record // as of the last Snapshot
-	outbidding epoch  // the last for which it has made the group's tries start over
-	outbids    int    // how often it has done so since Attach
 	reminder   wait.Reminder
 
+	doubts       atomic.Int64              // reports that it has been replaced, which the store has not denied
 	storingSince atomic.Pointer[time.Time] // the first try to store changes that no success has followed
 	full         atomic.Bool               // the last try was refused for lack of room, and nothing has been witnessed since
 }
@@ -84,7 +92,7 @@ func (w *Witness) StoreIsFull() bool { return w.full.Load() }
 
 // New returns a Witness over cfg.KV.
 func New(cfg Config) *Witness {
-	return &Witness{KV: cfg.KV, cfg: cfg, objects: objects{store: cfg.Store, repeats: true}}
+	return &Witness{KV: cfg.KV, cfg: cfg, objects: objects{cfg.Store, cfg.Coordinators, openingRepeats}}
 }
 
 // record is the value of rules.WitnessKey, and the revision that wrote it.
@@ -113,39 +121,57 @@ func findRecord(entries []kv.Entry) (found record, err error) {
 	return found, err
 }
 
+// isOwn reports whether a record is of the attached group's epoch.
+func (w *Witness) isOwn(r record) bool { return r.WitnessRecord != nil && r.Group == w.group.Load() }
+
 // Attach implements kv.KV.
-func (w *Witness) Attach(ctx context.Context) (group uint64, err error) {
-	w.group, err = w.KV.Attach(ctx)
-	w.attachedAt, w.outbids = time.Now(), 0
-	return w.group, err
+func (w *Witness) Attach(ctx context.Context) (uint64, error) {
+	group, err := w.KV.Attach(ctx)
+	if err == nil && w.group.Swap(group) != group {
+		w.attachedAt = time.Now()
+		w.doubts.Store(0)
+	}
+	return group, err
 }
 
 // Snapshot returns the ledger once the attached group has opened its epoch. The first
-// coordinators to ask open it, which takes for as long as the store is away.
+// coordinators to ask open it, which takes for as long as the store is away, wrong or full.
 func (w *Witness) Snapshot(ctx context.Context) ([]kv.Entry, int64, error) {
 	for {
 		entries, revision, err := w.KV.Snapshot(ctx)
 		if err == nil {
 			w.record, err = findRecord(entries)
 		}
-		if err != nil || w.record.GetGroup() == w.group && w.record.GetOpen() {
+		if err != nil || w.isOwn(w.record) && w.record.GetOpen() {
 			return entries, revision, err
 		}
-		if w.record.GetGroup() == w.group && w.othersAreWriting(ctx, revision) {
+		if w.isOwn(w.record) && w.othersAreWriting(ctx, revision) {
 			continue
 		}
 		err = w.open(ctx, entries, revision)
 		if err != nil && !errors.Is(err, errOvertaken) {
-			w.warn(ctx, "ledger: waiting until it can be compared with the store", err)
+			w.warn(ctx, whyWaiting(err), err)
 			wait.Sleep(ctx, takeoverAfter)
 		}
 	}
 }
 
+const wrongStore = "ledger: waiting for this cluster's store; check --store and --ledger-store, and that folders are mounted"
+
+func whyWaiting(err error) string {
+	switch {
+	case errors.Is(err, store.ErrFull):
+		return "ledger: the store is full, so the coordinators are waiting for room; add some, or start them all with --ledger-store"
+	case errors.Is(err, store.ErrForeign):
+		return wrongStore
+	}
+	return "ledger: waiting until it can be compared with the store"
+}
+
 // Watch records the changes that it delivers. It fails with kv.ErrSuperseded
 // if the epoch has been closed although its raft group is still at work.
 func (w *Witness) Watch(ctx context.Context, after int64, deliver func([]kv.Entry)) error {
-	r := newRecorder(w.KV, objects{store: w.cfg.Store}, w.record, after)
+	r := newRecorder(w.KV, objects{w.cfg.Store, w.cfg.Coordinators, recordingRepeats}, w.record, after)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		return w.KV.Watch(ctx, after, func(entries []kv.Entry) {
@@ -159,7 +185,7 @@ func (w *Witness) Watch(ctx context.Context, after int64, deliver func([]kv.Entr
 	tasks.Go(func() error {
 		for r.awaitTurn(ctx) {
 			w.storingSince.CompareAndSwap(nil, new(time.Now()))
-			current, to, err := r.storeChanges(ctx, w.claimLate)
+			current, to, err := r.storeChanges(ctx)
 			w.full.Store(errors.Is(err, store.ErrFull))
 			if r.hasPassed(current) { // Another found room while the refusal was on its way.
 				w.full.Store(false)
@@ -168,8 +194,7 @@ func (w *Witness) Watch(ctx context.Context, after int64, deliver func([]kv.Entr
 				w.storingSince.Store(nil)
 				err = r.announce(ctx, current, to)
 			}
-			// This very set may have closed it, by convening again. The attached group is then gone.
-			if errors.Is(err, errClosed) && w.checkQuorum(ctx) == nil {
+			if errors.Is(err, errClosed) && w.yield(ctx) != nil {
 				return kv.ErrSuperseded
 			}
 			if err != nil && !errors.Is(err, errOvertaken) {
@@ -187,23 +212,8 @@ func (w *Witness) Watch(ctx context.Context, after int64, deliver func([]kv.Entr
 		}
 		return ctx.Err()
 	})
-	tasks.Go(func() error {
-		for wait.Sleep(ctx, idleCheckInterval) {
-			if r.isClosed(ctx) && w.checkQuorum(ctx) == nil {
-				return kv.ErrSuperseded
-			}
-		}
-		return ctx.Err()
-	})
+	tasks.Go(func() error { return w.keepChecking(ctx, r.objects, w.record.epoch()) })
 	return tasks.Wait()
-}
-
-// checkQuorum returns nil if the attached group is still at work.
-func (w *Witness) checkQuorum(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
-	defer cancel()
-	_, err := w.KV.Revision(ctx)
-	return err
 }
 
 func (w *Witness) warn(ctx context.Context, message string, err error) {

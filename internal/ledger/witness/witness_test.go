@@ -4,15 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
 	"math/rand/v2"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -20,172 +15,10 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
-	"github.com/harborlight/fairshare/internal/ledger/witness"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
 )
-
-// A set is three coordinators' ledgers over one raft group, on a simulated clock.
-type set struct {
-	*testing.T
-	ctx     context.Context
-	tasks   *sync.WaitGroup
-	bucket  *storetest.Store
-	kv      *ledgertest.Cluster
-	members [3]*member
-	wrap    func(store.Store) store.Store // for the members that start next; may be nil
-}
-
-type member struct {
-	*ledger.Ledger
-	client *ledgertest.Client
-	store  *storetest.Store
-	kill   func()
-	ended  chan error
-}
-
-func simulate(t *testing.T, test func(*set)) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithCancel(t.Context())
-		s := &set{T: t, ctx: ctx, tasks: new(sync.WaitGroup), bucket: storetest.New(), kv: ledgertest.NewCluster()}
-		defer s.tasks.Wait()
-		defer cancel()
-		s.startAll()
-		s.awaitService()
-		test(s)
-	})
-}
-
-func (s *set) start(i int) { s.startWith(i, nil) }
-
-func (s *set) startWith(i int, faults storetest.Hook) {
-	ctx, kill := context.WithCancel(s.ctx)
-	log := slog.New(slog.DiscardHandler)
-	m := &member{
-		Ledger: ledger.New(ledger.Config{MaxRunning: 1 << 20, Log: log}),
-		client: s.kv.Client(rand.Uint64()), store: s.bucket.View(faults), kill: kill, ended: make(chan error, 1),
-	}
-	m.client.SetFaults(ledgertest.Faults{Delay: 2 * time.Millisecond})
-	s.members[i] = m
-	var view store.Store = m.store
-	if s.wrap != nil {
-		view = s.wrap(view)
-	}
-	s.tasks.Go(func() {
-		defer m.client.Settle()
-		m.ended <- m.Run(ctx, witness.New(witness.Config{KV: m.client, Store: view, Log: log, CheckStore: func(context.Context) error { return nil }}))
-	})
-}
-
-func (s *set) startAll() {
-	for i := range s.members {
-		s.start(i)
-	}
-}
-
-// restart kills all three, and starts them again on a disk.
-func (s *set) restart(disk ledgertest.Disk) {
-	for _, m := range s.members {
-		m.kill()
-	}
-	s.kv.Convene(disk)
-	s.startAll()
-}
-
-func (s *set) awaitService() {
-	s.Helper()
-	deadline := time.Now().Add(time.Minute)
-	for _, m := range s.members {
-		for ; m.Sync(s.ctx) != nil; time.Sleep(10 * time.Millisecond) {
-			if time.Now().After(deadline) {
-				s.Fatal("the ledger does not serve")
-			}
-		}
-	}
-}
-
-func (s *set) setStoreFault(fault storetest.Fault, members ...*member) {
-	for _, m := range members {
-		m.store.SetHook(func(storetest.Call) storetest.Fault { return fault })
-	}
-}
-
-func (s *set) cutStore() {
-	s.setStoreFault(storetest.Fault{Err: storetest.ErrInjected}, s.members[:]...)
-}
-
-func (s *set) mendStore() { s.setStoreFault(storetest.Fault{}, s.members[:]...) }
-
-func (s *set) objects(suffix string) (names []string) {
-	for _, o := range s.bucket.Objects() {
-		if strings.HasSuffix(o.Name, suffix) {
-			names = append(names, o.Name)
-		}
-	}
-	return names
-}
-
-// A holding is a crawl as its worker knows it.
-type holding struct {
-	id           string
-	token, saved int64
-}
-
-func (s *set) submit() *holding {
-	l, spec := s.members[0], crawl.DefaultSpec()
-	spec.Seeds = []string{"http://news.test/"}
-	must(l.Renew(s.ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: "w", Name: "w", Slots: 8}, First: true}))
-	c := must(l.Submit(s.ctx, "tenant", spec, ""))
-	l.Confirm(s.ctx)
-	return &holding{id: c.ID, token: c.Head.Token}
-}
-
-// save commits one more page, and reports whether that was accepted.
-func (s *set) save(h *holding, ending wire.Ending) bool {
-	n := h.saved + 1
-	reply, err := s.members[0].Commit(s.ctx, &wire.CommitRequest{Lease: "w", Commits: []*wire.Commit{{
-		Crawl: h.id, Token: h.token, Version: 1, Generation: 1, Ending: ending,
-		Position: &wire.Position{Sequence: n, Saved: n, Discovered: n, ArchiveBytes: n},
-	}}})
-	if err != nil || reply.Results[0].Rejected {
-		return false
-	}
-	h.saved = n
-	return true
-}
-
-func (s *set) saveMany(h *holding, pages int) {
-	for range pages {
-		if !s.save(h, wire.Ending_KEEP) {
-			s.Fatalf("page %d was not accepted", h.saved+1)
-		}
-		time.Sleep(150 * time.Millisecond)
-	}
-}
-
-func (s *set) wantShown(h *holding, state crawl.State, saved int64) {
-	s.Helper()
-	for i, m := range s.members {
-		c, err := m.Crawl(s.ctx, h.id)
-		if err != nil || c.Head.Position.Saved != saved || c.Record.State != string(state) {
-			s.Fatalf("coordinator %d shows %v, %v, %v; want %s with %d pages", i, c.Record, c.Head, err, state, saved)
-		}
-		for _, listed := range []crawl.State{crawl.Running, crawl.Paused, crawl.Finished} {
-			page, _, err := m.Crawls(s.ctx, ledger.Query{State: listed, Limit: 10})
-			if err != nil || slices.ContainsFunc(page, func(c ledger.Crawl) bool { return c.ID == h.id }) != (listed == state) {
-				s.Fatalf("coordinator %d lists as %s: %v, %v", i, listed, page, err)
-			}
-		}
-	}
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func TestOldAndEmptyDisksCatchUpAndFenceTheHolder(t *testing.T) {
 	for _, disks := range []string{"old", "empty"} {
@@ -312,199 +145,6 @@ func (s *set) fillStore() {
 	}
 }
 
-// restartFull restarts all three while the store is full.
-func (s *set) restartFull(disk ledgertest.Disk) {
-	s.restart(disk)
-	s.fillStore()
-	s.awaitService()
-}
-
-func TestCoordinatorsThatRestartOnAFullStoreShowWhatItHas(t *testing.T) {
-	for _, diskIsOld := range []bool{false, true} {
-		simulate(t, func(s *set) {
-			running, finished, disk, saved := s.submit(), s.submit(), s.kv.Disk(), int64(5)
-			s.saveMany(running, 5)
-			s.save(finished, wire.Ending_FINISH)
-			time.Sleep(time.Second)
-			s.fillStore()
-			s.saveMany(running, 2)
-			if !diskIsOld {
-				disk, saved = s.kv.Disk(), 7
-			}
-			for range 2 {
-				s.restartFull(disk)
-				s.wantShown(running, crawl.Running, 5)
-				s.wantShown(finished, crawl.Finished, 1)
-				disk = s.kv.Disk()
-			}
-			s.mendStore()
-			time.Sleep(2 * time.Second)
-			s.wantShown(running, crawl.Running, saved)
-			s.restart(ledgertest.Disk{})
-			s.awaitService()
-			s.wantShown(running, crawl.Running, saved)
-		})
-	}
-}
-
-func TestAnEpochThatCouldNotBeClaimedYieldsToOneThatWas(t *testing.T) {
-	simulate(t, func(s *set) {
-		h := s.submit()
-		s.saveMany(h, 3)
-		time.Sleep(time.Second)
-		good := s.kv.Disk()
-		s.restartFull(good)
-		s.restartFull(s.kv.Disk()) // It has now been compared twice with the same objects.
-		unclaimed := s.kv.Disk()
-		s.restart(good)
-		s.awaitService()
-		h.token = must(s.members[0].Crawl(s.ctx, h.id)).Head.Token
-		s.saveMany(h, 4)
-		time.Sleep(time.Second)
-		s.restart(unclaimed)
-		s.awaitService()
-		s.wantShown(h, crawl.Running, 7)
-	})
-}
-
-func TestAnUnclaimedEpochDoesNotCloseALaterOne(t *testing.T) {
-	simulate(t, func(old *set) {
-		h := old.submit()
-		old.saveMany(h, 3)
-		time.Sleep(time.Second)
-		old.restartFull(old.kv.Disk())
-		later := &set{T: t, ctx: old.ctx, tasks: old.tasks, bucket: old.bucket, kv: ledgertest.NewCluster()}
-		later.startAll()
-		for _, m := range later.members {
-			m.store.SetHook(func(call storetest.Call) (fault storetest.Fault) {
-				if call.Op == storetest.Put && strings.HasSuffix(call.Name, "snapshot") {
-					fault.Delay = time.Second
-				}
-				return fault
-			})
-		}
-		later.awaitService()
-		old.mendStore()
-		time.Sleep(3 * time.Second)
-		if len(old.members[0].ended)+len(old.members[1].ended)+len(old.members[2].ended) == 0 {
-			t.Error("the old set carries on, although a restore would prefer the later one's snapshot")
-		}
-		later.wantShown(h, crawl.Running, 3)
-	})
-}
-
-func TestASecondSetOnAFullStoreFencesTheFirst(t *testing.T) {
-	for _, disks := range []string{"copied", "empty"} {
-		t.Run(disks, func(t *testing.T) {
-			simulate(t, func(old *set) {
-				h := old.submit()
-				old.saveMany(h, 3)
-				old.fillStore()
-				next := &set{T: t, ctx: old.ctx, tasks: old.tasks, bucket: old.bucket, kv: ledgertest.NewCluster()}
-				if disks == "copied" {
-					next.kv.Convene(old.kv.Disk())
-				}
-				next.startAll()
-				next.fillStore()
-				next.awaitService()
-
-				old.mendStore() // The old set is the first to find room.
-				old.save(h, wire.Ending_KEEP)
-				time.Sleep(3 * time.Second)
-				for _, m := range old.members {
-					if c, _ := m.CachedCrawl(h.id); c.Head.Position.Saved != 3 {
-						t.Errorf("the old set shows %d pages, which the new one lacks", c.Head.Position.Saved)
-					}
-				}
-				next.mendStore()
-				h.token, h.saved = must(next.members[0].Crawl(old.ctx, h.id)).Head.Token, 3
-				next.saveMany(h, 10)
-				next.wantShown(h, crawl.Running, 13)
-			})
-		})
-	}
-}
-
-func TestAFullStoreAllowsFiveRestartsOfCoordinatorsThatStartApart(t *testing.T) {
-	simulate(t, func(s *set) {
-		h, old := s.submit(), s.kv.Disk()
-		s.saveMany(h, 3)
-		for range 5 {
-			for _, m := range s.members {
-				m.kill()
-			}
-			s.kv.Convene(old)
-			for i := range s.members {
-				s.start(i)
-				s.fillStore()
-				time.Sleep(100 * time.Millisecond)
-			}
-			s.awaitService()
-			s.wantShown(h, crawl.Running, 3)
-			token := must(s.members[0].Crawl(s.ctx, h.id)).Head.Token
-			if token <= h.token {
-				t.Errorf("token %d followed %d", token, h.token)
-			}
-			h.token = token
-		}
-	})
-}
-
-func TestTriesThatFailDoNotUseUpTheSpareEpochs(t *testing.T) {
-	simulate(t, func(s *set) {
-		h, old := s.submit(), s.kv.Disk()
-		s.saveMany(h, 3)
-		time.Sleep(time.Second)
-		s.restart(old)
-		readsFailUntil := time.Now().Add(3 * time.Second)
-		for _, m := range s.members {
-			m.store.SetHook(func(call storetest.Call) (fault storetest.Fault) {
-				switch {
-				case call.Op == storetest.Put:
-					fault.Err = store.ErrFull
-				case call.Op == storetest.Get && time.Now().Before(readsFailUntil):
-					fault.Err = storetest.ErrInjected
-				}
-				return fault
-			})
-		}
-		s.awaitService()
-		s.wantShown(h, crawl.Running, 3)
-	})
-}
-
-func TestSpareEpochsAreSmallEnoughToStayDeleted(t *testing.T) {
-	simulate(t, func(s *set) {
-		s.submit()
-		spares := s.objects("spare")
-		if len(spares) == 0 {
-			t.Fatal("there are no spares")
-		}
-		for _, name := range spares {
-			if size := len(must(io.ReadAll(must(s.bucket.Get(s.ctx, name, 0, -1))))); size > store.MarkerBytes {
-				t.Errorf("%s has %d bytes", name, size)
-			}
-		}
-	})
-}
-
-func TestNoTokenIsIssuedTwiceWhileTheStoreIsFull(t *testing.T) {
-	simulate(t, func(s *set) {
-		h := s.submit()
-		time.Sleep(time.Second)
-		old := s.kv.Disk()
-		for _, restart := range []func(ledgertest.Disk){s.restartFull, s.restartFull, s.restart} {
-			restart(old)
-			s.awaitService()
-			token := must(s.members[0].Crawl(s.ctx, h.id)).Head.Token
-			if token <= h.token {
-				t.Errorf("token %d followed %d", token, h.token)
-			}
-			h.token = token
-		}
-	})
-}
-
 func TestAChangeIsNotRefusedForAFinishThatIsNotShown(t *testing.T) {
 	simulate(t, func(s *set) {
 		h := s.submit()
@@ -601,7 +241,7 @@ func TestAnOldSetThatIsStillAliveIsFenced(t *testing.T) {
 		h := old.submit()
 		old.saveMany(h, 3)
 		term := must(old.members[0].Lead(old.ctx, "a"))
-		next := &set{T: t, ctx: old.ctx, tasks: old.tasks, bucket: old.bucket, kv: ledgertest.NewCluster()}
+		next := old.another()
 		next.startAll()
 		next.awaitService()
 
@@ -797,7 +437,7 @@ func TestAnOldSetStopsAlthoughItHasNothingToWrite(t *testing.T) {
 	simulate(t, func(old *set) {
 		old.submit()
 		time.Sleep(time.Minute)
-		next := &set{T: t, ctx: old.ctx, tasks: old.tasks, bucket: old.bucket, kv: ledgertest.NewCluster()}
+		next := old.another()
 		next.startAll()
 		time.Sleep(6 * time.Second)
 		for i, m := range old.members {

@@ -1,0 +1,56 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/ledger/witness"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
+)
+
+// witnessed returns data with its copy in the store.
+func (c *Coordinator) witnessed(data kv.KV) kv.KV {
+	w := witness.New(witness.Config{
+		KV: data, Store: cmp.Or(c.parts.LedgerStore, c.parts.Store), CheckStore: c.checkStore,
+		Coordinators: slices.Sorted(maps.Keys(c.parts.Names)), Tell: c.tellReplaced, QuorumEnded: c.parts.QuorumEnded, Log: c.parts.Log,
+	})
+	c.witness.Store(w)
+	return w
+}
+
+func (c *Coordinator) tellReplaced(ctx context.Context, address string, group uint64) (concerned bool, err error) {
+	if address == c.parts.Address {
+		return false, nil
+	}
+	reply, err := rpc.NewWitnessClient(c.parts.Network.Conn(address)).Doubt(ctx, &rpc.DoubtRequest{Group: group})
+	return reply.GetConcerned(), err
+}
+
+// witnessService is rpc.WitnessServer.
+type witnessService struct{ *Coordinator }
+
+func (s witnessService) Doubt(_ context.Context, request *rpc.DoubtRequest) (*rpc.DoubtReply, error) {
+	w := s.witness.Load()
+	return &rpc.DoubtReply{Concerned: w != nil && w.Doubt(request.Group)}, nil
+}
+
+// openLedgerStore returns the store for the ledger's copy.
+func openLedgerStore(ctx context.Context, cfg Config, main store.Store) (store.Store, error) {
+	if cfg.LedgerStoreURL == "" {
+		return main, nil
+	}
+	if cfg.LedgerStoreURL == cfg.StoreURL {
+		return nil, errors.New("--ledger-store must be another bucket or folder than --store")
+	}
+	own, err := store.Open(ctx, cfg.LedgerStoreURL)
+	if err != nil {
+		return nil, fmt.Errorf("--ledger-store: %w", err)
+	}
+	return store.Apart(main, own), nil
+}

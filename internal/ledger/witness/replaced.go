@@ -1,0 +1,129 @@
+package witness
+
+// The coordinators whose epoch is closed may still run, and must stop answering before their successors begin.
+// They find out in two ways. They keep asking the store, and their successors call them, at the addresses in
+// their claim. A call only makes them wait for the store's word, since it may come from a copy of the cluster.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+)
+
+const (
+	// checkInterval is how often each coordinator asks the store whether its epoch has been closed.
+	checkInterval = 500 * time.Millisecond
+	// noticeTime is how soon it knows, if the store answers within half a second.
+	noticeTime = checkInterval + 500*time.Millisecond
+)
+
+var errInDoubt = fmt.Errorf("%w: other coordinators may have taken over the store", kv.ErrUnavailable)
+
+// Doubt takes the call of coordinators that have closed a raft group's epoch. If this one
+// is of that group it reports true, and answers nothing until the store says that its epoch is open.
+func (w *Witness) Doubt(group uint64) (concerned bool) {
+	if concerned = group == w.group.Load(); concerned {
+		w.doubts.Add(1)
+	}
+	return concerned
+}
+
+// CheckInCharge fails if this coordinator has been told that it is replaced, unless the store has denied that since.
+func (w *Witness) CheckInCharge() error {
+	if w.doubts.Load() > 0 {
+		return errInDoubt
+	}
+	return nil
+}
+
+// Revision implements kv.KV. Every read of the ledger begins with it.
+func (w *Witness) Revision(ctx context.Context) (int64, error) {
+	if err := w.CheckInCharge(); err != nil {
+		return 0, err
+	}
+	return w.KV.Revision(ctx)
+}
+
+// Apply implements kv.KV.
+func (w *Witness) Apply(ctx context.Context, batch []kv.Txn) ([]bool, int64, error) {
+	if err := w.CheckInCharge(); err != nil {
+		return nil, 0, err
+	}
+	return w.KV.Apply(ctx, batch)
+}
+
+// keepChecking fails with kv.ErrSuperseded once another set has closed the epoch.
+func (w *Witness) keepChecking(ctx context.Context, s objects, own epoch) error {
+	var reminder wait.Reminder
+	return wait.Every(ctx, checkInterval, func() error {
+		doubts := w.doubts.Load()
+		closed, err := s.has(ctx, object{epoch: own, kind: kindClosed})
+		switch {
+		case closed:
+			return w.yield(ctx)
+		case err == nil:
+			w.doubts.Add(-doubts)
+		case errors.Is(err, store.ErrForeign) && reminder.Due():
+			w.cfg.Log.Warn(wrongStore, "error", err)
+		}
+		return nil
+	})
+}
+
+// yield follows the news that the epoch is closed. It returns nil if the attached group is
+// gone, as this very set may then have closed it, by convening again.
+func (w *Witness) yield(ctx context.Context) error {
+	w.doubts.Add(1)
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	if _, err := w.KV.Revision(ctx); err != nil {
+		return nil
+	}
+	return kv.ErrSuperseded
+}
+
+// A notice tells the coordinators of closed epochs that they have been replaced.
+type notice struct {
+	objects objects
+	tell    func(ctx context.Context, address string, group uint64) (concerned bool, err error)
+
+	calls    sync.WaitGroup
+	deadline time.Time   // by when the store will have told them all
+	mayRun   atomic.Bool // one of them has not answered, or was still at work
+}
+
+// give begins to call the coordinators of an epoch that has just been closed.
+func (n *notice) give(ctx context.Context, closed epoch) {
+	n.deadline = time.Now().Add(noticeTime)
+	ctx, cancel := context.WithDeadline(ctx, n.deadline)
+	n.calls.Go(func() {
+		defer cancel()
+		claim, _ := n.objects.get(ctx, object{epoch: closed, kind: kindClaim})
+		if len(claim.GetCoordinators()) == 0 { // Only the store can tell them.
+			n.mayRun.Store(true)
+			<-ctx.Done()
+		}
+		var calls sync.WaitGroup
+		for _, address := range claim.GetCoordinators() {
+			calls.Go(func() { n.call(ctx, address, closed.group) })
+		}
+		calls.Wait()
+	})
+}
+
+func (n *notice) call(ctx context.Context, address string, group uint64) {
+	concerned, err := n.tell(ctx, address, group)
+	for err != nil && wait.Sleep(ctx, repeatPause) {
+		concerned, err = n.tell(ctx, address, group)
+	}
+	if concerned || err != nil {
+		n.mayRun.Store(true)
+	}
+}

@@ -1,0 +1,237 @@
+package witness_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/ledger/witness"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// A set is three coordinators' ledgers over one raft group, on a simulated clock.
+type set struct {
+	*testing.T
+	ctx       context.Context
+	tasks     *sync.WaitGroup
+	bucket    *storetest.Store
+	kv        *ledgertest.Cluster
+	members   [3]*member
+	network   *network
+	addresses []string
+	logged    *lockedBuffer
+	wrap      func(store.Store) store.Store // for the members that start next; may be nil
+}
+
+type member struct {
+	*ledger.Ledger
+	client *ledgertest.Client
+	store  *storetest.Store
+	kill   func()
+	ended  chan error
+}
+
+func simulate(t *testing.T, test func(*set)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		s := (&set{T: t, ctx: ctx, tasks: new(sync.WaitGroup), bucket: storetest.New(), network: new(network)}).another()
+		defer s.tasks.Wait()
+		defer cancel()
+		s.startAll()
+		s.awaitService()
+		test(s)
+	})
+}
+
+// another returns a set on other machines, with empty disks and the same store.
+func (s *set) another() *set {
+	next := &set{T: s.T, ctx: s.ctx, tasks: s.tasks, bucket: s.bucket, kv: ledgertest.NewCluster(), network: s.network, logged: new(lockedBuffer)}
+	for i := range next.members {
+		next.addresses = append(next.addresses, fmt.Sprintf("%p:%d", next, i))
+	}
+	return next
+}
+
+// A network carries the calls between the coordinators of all sets.
+type network struct {
+	witnesses sync.Map // by address
+	cut       atomic.Bool
+}
+
+func (n *network) tell(_ context.Context, address string, group uint64) (bool, error) {
+	w, ok := n.witnesses.Load(address)
+	if !ok || n.cut.Load() {
+		return false, errors.New("no answer")
+	}
+	return w.(*witness.Witness).Doubt(group), nil
+}
+
+type lockedBuffer struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (b *lockedBuffer) Write(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.text.Write(p)
+}
+
+func (b *lockedBuffer) has(words string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return strings.Contains(b.text.String(), words)
+}
+
+func (s *set) start(i int) { s.startWith(i, nil) }
+
+func (s *set) startWith(i int, faults storetest.Hook) {
+	ctx, kill := context.WithCancel(s.ctx)
+	log := slog.New(slog.NewTextHandler(s.logged, nil))
+	m := &member{
+		Ledger: ledger.New(ledger.Config{MaxRunning: 1 << 20, Log: log}),
+		client: s.kv.Client(rand.Uint64()), store: s.bucket.View(faults), kill: kill, ended: make(chan error, 1),
+	}
+	m.client.SetFaults(ledgertest.Faults{Delay: 2 * time.Millisecond})
+	s.members[i] = m
+	var view store.Store = m.store
+	if s.wrap != nil {
+		view = s.wrap(view)
+	}
+	w := witness.New(witness.Config{
+		KV: m.client, Store: view, CheckStore: func(context.Context) error { return nil },
+		Coordinators: s.addresses, Tell: s.network.tell, Log: log,
+	})
+	s.network.witnesses.Store(s.addresses[i], w)
+	s.tasks.Go(func() {
+		defer m.client.Settle()
+		m.ended <- m.Run(ctx, w)
+	})
+}
+
+func (s *set) startAll() {
+	for i := range s.members {
+		s.start(i)
+	}
+}
+
+// restart kills all three, and starts them again on a disk.
+func (s *set) restart(disk ledgertest.Disk) { s.conveneWith(disk, nil) }
+
+func (s *set) conveneWith(disk ledgertest.Disk, faults storetest.Hook) {
+	for _, m := range s.members {
+		m.kill()
+	}
+	s.kv.Convene(disk)
+	for i := range s.members {
+		s.startWith(i, faults)
+	}
+}
+
+func (s *set) awaitService() {
+	s.Helper()
+	deadline := time.Now().Add(time.Minute)
+	for _, m := range s.members {
+		for ; m.Sync(s.ctx) != nil; time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				s.Fatal("the ledger does not serve")
+			}
+		}
+	}
+}
+
+func (s *set) setStoreFault(fault storetest.Fault, members ...*member) {
+	for _, m := range members {
+		m.store.SetHook(func(storetest.Call) storetest.Fault { return fault })
+	}
+}
+
+func (s *set) cutStore() {
+	s.setStoreFault(storetest.Fault{Err: storetest.ErrInjected}, s.members[:]...)
+}
+
+func (s *set) mendStore() { s.setStoreFault(storetest.Fault{}, s.members[:]...) }
+
+func (s *set) objects(suffix string) (names []string) {
+	for _, o := range s.bucket.Objects() {
+		if strings.HasSuffix(o.Name, suffix) {
+			names = append(names, o.Name)
+		}
+	}
+	return names
+}
+
+// A holding is a crawl as its worker knows it.
+type holding struct {
+	id           string
+	token, saved int64
+}
+
+func (s *set) submit() *holding {
+	l, spec := s.members[0], crawl.DefaultSpec()
+	spec.Seeds = []string{"http://news.test/"}
+	must(l.Renew(s.ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: "w", Name: "w", Slots: 8}, First: true}))
+	c := must(l.Submit(s.ctx, "tenant", spec, ""))
+	l.Confirm(s.ctx)
+	return &holding{id: c.ID, token: c.Head.Token}
+}
+
+// save commits one more page, and reports whether that was accepted.
+func (s *set) save(h *holding, ending wire.Ending) bool {
+	n := h.saved + 1
+	reply, err := s.members[0].Commit(s.ctx, &wire.CommitRequest{Lease: "w", Commits: []*wire.Commit{{
+		Crawl: h.id, Token: h.token, Version: 1, Generation: 1, Ending: ending,
+		Position: &wire.Position{Sequence: n, Saved: n, Discovered: n, ArchiveBytes: n},
+	}}})
+	if err != nil || reply.Results[0].Rejected {
+		return false
+	}
+	h.saved = n
+	return true
+}
+
+func (s *set) saveMany(h *holding, pages int) {
+	for range pages {
+		if !s.save(h, wire.Ending_KEEP) {
+			s.Fatalf("page %d was not accepted", h.saved+1)
+		}
+		time.Sleep(150 * time.Millisecond)
+	}
+}
+
+func (s *set) wantShown(h *holding, state crawl.State, saved int64) {
+	s.Helper()
+	for i, m := range s.members {
+		c, err := m.Crawl(s.ctx, h.id)
+		if err != nil || c.Head.Position.Saved != saved || c.Record.State != string(state) {
+			s.Fatalf("coordinator %d shows %v, %v, %v; want %s with %d pages", i, c.Record, c.Head, err, state, saved)
+		}
+		for _, listed := range []crawl.State{crawl.Running, crawl.Paused, crawl.Finished} {
+			page, _, err := m.Crawls(s.ctx, ledger.Query{State: listed, Limit: 10})
+			if err != nil || slices.ContainsFunc(page, func(c ledger.Crawl) bool { return c.ID == h.id }) != (listed == state) {
+				s.Fatalf("coordinator %d lists as %s: %v, %v", i, listed, page, err)
+			}
+		}
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
