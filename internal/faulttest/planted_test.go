@@ -44,7 +44,7 @@ func plantedBugs() map[string][]plant.Edit {
 				flush()`),
 		},
 		"a new holder forgets the pages that were open": {
-			plant.Replace("internal/partition/renders.go", "if r.pages[digest(page.Url)] == page {",
+			plant.Replace("internal/partition/rendering/stored.go", "if q.pages[digest(page.Url)] == page {",
 				"if r.pages[digest(page.Url)] == page && page.Rounds > 0 { delete(r.pages, digest(page.Url)) } else if r.pages[digest(page.Url)] == page {"),
 		},
 		"a borrower reports before it has stored": {

@@ -14,7 +14,6 @@ type changes struct {
 	spans   []*wire.Span // records that are stored already
 	moved   []*wire.Span // copies of committed spans
 	seeds   []string
-	robots  []*wire.RobotsRules
 
 	bytes        int64 // of records
 	failureBytes int64 // the part of that for failures

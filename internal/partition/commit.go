@@ -23,6 +23,7 @@ type PendingCommit struct {
 	changes  changes
 	hosts    *wire.HostHistory
 	cookies  []*wire.SiteCookies
+	robots   []*wire.RobotsRules
 	renders  *wire.Renders
 	held     *wire.HeldLinks
 	frontier *frontier.PendingCommit // nil if the position stays
@@ -54,7 +55,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		c.commit.Ending, c.commit.Reason = p.ending()
 		c.commit.Successor = p.successor
 		if c.commit.Ending == wire.Ending_FINISH {
-			p.abandonRenders()
+			p.renders.Abandon()
 		}
 		if !p.run {
 			p.suspendHeld()
@@ -74,13 +75,14 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 	c.frontier = p.frontier.BeginCommit(c.keep == 0)
 	c.changes, p.changes = p.changes, changes{}
 	if c.frontier.Checkpoint {
-		c.keep, c.changes.seeds, c.changes.robots = 0, slices.Clone(p.addedSeeds), p.robots.checkpoint()
+		c.keep, c.changes.seeds = 0, slices.Clone(p.addedSeeds)
 	}
+	c.robots = p.robots.Take(c.keep == 0)
 	if n := c.frontier.OutOfScope; n > 0 {
 		p.counts.Skips[string(crawl.SkipScope)] += n
 	}
 	c.hosts, c.cookies = p.history.take(c.keep == 0), p.cookies.Take(c.keep == 0)
-	c.renders, c.held = p.renders.take(c.keep == 0), p.depths.take(c.keep == 0)
+	c.renders, c.held = p.renders.Take(c.keep == 0), p.depths.take(c.keep == 0)
 	c.commit.Position = &wire.Position{
 		Sequence:      p.log.position.GetSequence() + 1,
 		Saved:         p.counts.Saved,
@@ -153,7 +155,7 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 
 	entry := &wire.LogEntry{
 		Sequence: position.Sequence, Frontier: c.data, Objects: c.frontier.Objects,
-		Spans: added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.changes.robots, Hosts: c.hosts, Cookies: c.cookies, Renders: c.renders, Held: c.held,
+		Spans: added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.robots, Hosts: c.hosts, Cookies: c.cookies, Renders: c.renders, Held: c.held,
 	}
 	if c.keep == 0 {
 		spans := c.spans.all()
@@ -212,11 +214,10 @@ func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.Comm
 	l.dropSealed(&wire.Head{SealedBytes: result.SealedBytes, Gaps: result.Gaps})
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.awaitsSealing || len(p.renders.open) > 0 || p.failureBytes > freeFailureBytes {
+	if p.renders.Committed(l.position) || p.awaitsSealing || p.failureBytes > freeFailureBytes {
 		p.cfg.Wake()
 	}
 	p.failureBytes -= c.changes.failureBytes
-	p.renders.committed = l.position
 	if !p.closed { // Free may have given the memory back.
 		crowded := p.chargeSpans(l.spanBytes())
 		p.awaitsSealing = l.spans.count > maxUnsealedSpans || crowded && l.spans.count-l.gapSpans > crowdedUnsealedSpans

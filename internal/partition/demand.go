@@ -51,7 +51,7 @@ func (p *Partition) measureDemand(now time.Time) *wire.Demand {
 	if p.waitsForHosts(now) {
 		why = crawl.ByHost
 	}
-	if len(p.renders.pages) > 0 && d.Pending == 0 {
+	if p.renders.Len() > 0 && d.Pending == 0 {
 		why = crawl.ByRenderer
 	}
 	if now.Before(p.unrecorded) {

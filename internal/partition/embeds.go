@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/partition/robotstxt"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -64,14 +65,14 @@ func (p *Partition) announceEmbed(now time.Time, h *host) {
 }
 
 // othersRobots takes into the cache the rules that another crawl has fetched, if the gate shares them.
-func (p *Partition) othersRobots(now time.Time, host, origin string) *robotsEntry {
+func (p *Partition) othersRobots(now time.Time, host, origin string) *robotstxt.Entry {
 	rules := p.table.OthersRobots(now, host, origin)
 	if rules == nil {
 		return nil
 	}
-	e := decodeRobotsEntry(rules)
+	e := robotstxt.Decode(rules)
 	if e != nil {
-		p.robots.put(e)
+		p.robots.Put(e)
 	}
 	return e
 }

@@ -35,7 +35,7 @@ func (p *Partition) ending() (wire.Ending, string) {
 		return wire.Ending_RELEASE, ""
 	case limits.MaxPages != nil && p.counts.Saved >= *limits.MaxPages:
 		return wire.Ending_FINISH, crawl.ReasonMaxPages
-	case stats.Exhausted && len(p.renders.pages)+len(p.depths.held) == 0:
+	case stats.Exhausted && p.renders.Len()+len(p.depths.held) == 0:
 		return wire.Ending_FINISH, p.finishReason()
 	case limits.MaxFrontier != nil && stats.Pending > *limits.MaxFrontier:
 		return wire.Ending_PAUSE, crawl.ReasonMaxFrontier

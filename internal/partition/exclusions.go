@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/partition/robotstxt"
 	"github.com/harborlight/fairshare/internal/web/robots"
 )
 
@@ -52,10 +53,10 @@ func (p *Partition) checkExcluded(now time.Time, t *task) verdict {
 }
 
 // awaitCheck makes a host wait for CheckExclusions. Unless rules is nil, that matches its pages against them too.
-func (p *Partition) awaitCheck(h *host, rules *robotsEntry) {
+func (p *Partition) awaitCheck(h *host, rules *robotstxt.Entry) {
 	if h.rules == nil && rules != nil {
 		h.rules = rules
-		p.exclusions.rulesBytes += rules.size()
+		p.exclusions.rulesBytes += rules.Size()
 	}
 	if !h.unchecked {
 		h.unchecked = true
@@ -78,7 +79,7 @@ type check struct {
 	tasks    []*task
 	excluded []bool // for each of tasks
 
-	rules  *robotsEntry
+	rules  *robotstxt.Entry
 	allows map[*task]bool // has the pages that the rules are for
 }
 
@@ -96,7 +97,7 @@ func (p *Partition) CheckExclusions(clock func() time.Time, matcher crawl.Matche
 			if !proceed() {
 				return
 			}
-			c.allows[t] = c.rules.rules.AllowsYielding(weburl.RequestURI(t.item.URL), matcher.Yield)
+			c.allows[t] = c.rules.Rules.AllowsYielding(weburl.RequestURI(t.item.URL), matcher.Yield)
 		}
 		p.noteChecked(clock(), c)
 	}
@@ -121,7 +122,7 @@ func (p *Partition) nextUnchecked(now time.Time) *check {
 		if t.checkedUnder != c.patterns.ID() {
 			c.tasks = append(c.tasks, t)
 		}
-		if c.rules != nil && !t.allowed && weburl.Origin(t.item.URL) == c.rules.origin {
+		if c.rules != nil && !t.allowed && weburl.Origin(t.item.URL) == c.rules.Origin {
 			c.allows[t] = false
 		}
 	}
@@ -137,7 +138,7 @@ func (p *Partition) noteChecked(now time.Time, c *check) {
 	}
 	h.unchecked = false
 	if c.rules != nil {
-		h.rules, e.rulesBytes = nil, e.rulesBytes-c.rules.size()
+		h.rules, e.rulesBytes = nil, e.rulesBytes-c.rules.Size()
 	} else if h.rules != nil { // They came during this check.
 		p.awaitCheck(h, nil)
 	}

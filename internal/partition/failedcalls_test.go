@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -66,14 +67,9 @@ func (b *failingBench) render(job *wire.RenderJob) *wire.RenderReply {
 func (b *failingBench) step() {
 	time.Sleep(100 * time.Millisecond)
 	b.stepMissing()
-	r, jobs, jobBytes, putBack := &b.p.renders, 0, 0, b.p.renders.missed
-	for _, o := range r.open {
-		if putBack -= missedBytes(o.RenderPage); o.job != nil {
-			jobs, jobBytes = jobs+1, jobBytes+len(o.job.Terms.Spec)
-		}
-	}
-	if len(r.open) > maxOpenPages || jobs > 1 && jobBytes > maxAwaitingBytes || putBack > maxPutBackBytes {
-		b.t.Fatalf("%d pages are open, their jobs have %d bytes, and other pages remember %d", len(r.open), jobBytes, putBack)
+	use := b.p.renders.Use()
+	if use.OpenPages > rendering.MaxOpenPages || use.Jobs > 1 && use.JobBytes > rendering.MaxAwaitingBytes || use.PutBackBytes > 64<<10 {
+		b.t.Fatalf("%d pages are open, their jobs have %d bytes, and other pages remember %d", use.OpenPages, use.JobBytes, use.PutBackBytes)
 	}
 }
 
@@ -117,10 +113,10 @@ func TestFailingPagesThatFillTheRoomOrAllPlacesHoldUpNoOther(t *testing.T) {
 	for name, c := range map[string]struct{ longSeeds, bad, remember int }{
 		"the room for two calls":      {roomForTwo, 2, 0},
 		"the room for ten calls":      {50, 12, 0},
-		"all places":                  {0, maxOpenPages, 0},
+		"all places":                  {0, rendering.MaxOpenPages, 0},
 		"all places, many times over": {0, 100, 0},
 		"all places, in later rounds": {0, 40, 1000},
-		"the room and all places":     {roomForOne, maxOpenPages + 4, 0},
+		"the room and all places":     {roomForOne, rendering.MaxOpenPages + 4, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -136,8 +132,8 @@ func TestFailingPagesThatFillTheRoomOrAllPlacesHoldUpNoOther(t *testing.T) {
 func TestFailingPagesThatRememberManyURLsHoldUpNoOther(t *testing.T) {
 	const others = 5
 	synctest.Test(t, func(t *testing.T) {
-		b := newFailingBench(t, 2*maxOpenPages+others, 0)
-		b.bad, b.remember = 2*maxOpenPages, 8<<10
+		b := newFailingBench(t, 2*rendering.MaxOpenPages+others, 0)
+		b.bad, b.remember = 2*rendering.MaxOpenPages, 8<<10
 		var breach error
 		if b.finish(); b.rendered != others {
 			breach = fmt.Errorf("%d of the %d other pages were rendered", b.rendered, others)
@@ -148,7 +144,7 @@ func TestFailingPagesThatRememberManyURLsHoldUpNoOther(t *testing.T) {
 
 // Two bad pages take turns in the last place, and each comes to it as one that has not failed.
 func TestPagesThatFailedWhileRenderersWereAwayGetTheirTurnAgain(t *testing.T) {
-	const good = maxOpenPages - 1
+	const good = rendering.MaxOpenPages - 1
 	synctest.Test(t, func(t *testing.T) {
 		b := newFailingBench(t, good+2, roomForOne)
 		b.renderer = func(job *wire.RenderJob) *wire.RenderReply {
@@ -167,7 +163,7 @@ func TestPassingRoomOnMakesNoMoreCallsToRenderersThatAreAway(t *testing.T) {
 	for _, c := range []struct {
 		longSeeds, calls int
 		pause            time.Duration
-	}{{0, maxOpenPages, renderRetry}, {50, 10, renderAbsence}, {roomForTwo, 2, renderAbsence}, {roomForOne, 1, renderAbsence}} {
+	}{{0, rendering.MaxOpenPages, rendering.Retry}, {50, 10, rendering.Absence}, {roomForTwo, 2, rendering.Absence}, {roomForOne, 1, rendering.Absence}} {
 		synctest.Test(t, func(t *testing.T) {
 			b := newFailingBench(t, pages, c.longSeeds)
 			for b.away = true; len(b.failures) < 2*pages && len(b.failures) < 30*c.calls; {

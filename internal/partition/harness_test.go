@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/partition/robotstxt"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -74,7 +75,7 @@ func (b *bench) assignment() *wire.Assignment {
 }
 
 func (b *bench) open() (*Partition, error) {
-	cfg := Config{Store: b.store, Pool: b.pool, Robots: NewRobotsPool(1 << 30), Patterns: crawl.NewPatternCache(1 << 20), Agent: b.agent,
+	cfg := Config{Store: b.store, Pool: b.pool, Robots: robotstxt.NewPool(1 << 30), Patterns: crawl.NewPatternCache(1 << 20), Agent: b.agent,
 		NewName: b.newName, Wake: func() { b.woken.Store(true) }, RequestCommit: func() {}}
 	cfg.WebReachedSince = func(time.Time, string) bool { return b.cut == nil || !b.cut() }
 	cfg.WebDown = func() bool { return b.webDown }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/partition/robotstxt"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -35,12 +36,12 @@ type host struct {
 	lent       int               // pages on loans
 	retrying   int               // those of them that will need a control if they fail
 
-	thirdParty bool         // it is another site's, and the crawl wants only embeds of it
-	announced  bool         // the gate has been told of that
-	blocked    bool         // its pages wait for a robots.txt
-	blockedBy  *task        // the page for which that was asked for, if any
-	unchecked  bool         // they wait for CheckExclusions
-	rules      *robotsEntry // against which that is to match them too, if any
+	thirdParty bool             // it is another site's, and the crawl wants only embeds of it
+	announced  bool             // the gate has been told of that
+	blocked    bool             // its pages wait for a robots.txt
+	blockedBy  *task            // the page for which that was asked for, if any
+	unchecked  bool             // they wait for CheckExclusions
+	rules      *robotstxt.Entry // against which that is to match them too, if any
 
 	crawlDelay  time.Duration // the longest among its origins
 	delayOrigin string        // that asks for it

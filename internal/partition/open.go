@@ -9,6 +9,8 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/partition/rendering"
+	"github.com/harborlight/fairshare/internal/partition/robotstxt"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -23,7 +25,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 		token:   a.Head.Token,
 		lease:   fmt.Sprintf("%s/%d", a.Head.Partition, a.Head.Token),
 		queue:   newQueue(),
-		robots:  newRobotsCache(cfg.Robots),
+		robots:  robotstxt.NewCache(cfg.Robots),
 		local:   newLoan(),
 		loans:   map[string]*loan{},
 		counts:  &wire.Position{Saved: position.GetSaved(), Failed: position.GetFailed(), Skips: map[string]int64{}},
@@ -53,10 +55,10 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 		return nil, err
 	}
 	for _, entry := range stored.Entries {
-		p.robots.restore(entry.Robots)
+		p.robots.Restore(entry.Robots)
 		p.cookies.Restore(entry.Cookies)
 	}
-	p.restoreRenders(position, stored.Entries)
+	p.renders = rendering.Open(&renderedCrawl{Partition: p}, position, stored.Entries)
 	p.restoreHeld(clock(), stored.Entries)
 	p.chargeSpans(p.log.spanBytes())
 	p.table = cfg.Agent.Open(p.crawl, p.token, p.policy(), cfg.Wake)

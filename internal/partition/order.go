@@ -21,7 +21,7 @@ type embedReserve struct {
 // since a few pages, such as a blog's lists, have far more than the others.
 func (p *Partition) linkRoom() int64 {
 	limit, r := p.spec.Limits.MaxPages, &p.queue.reserve
-	waiting := r.waiting + p.renders.expectedURLs()
+	waiting := r.waiting + p.renders.ExpectedURLs()
 	embeds := r.taken + waiting
 	if r.pages == 0 && p.counts.Saved > 0 { // A new holder does not know what the last one saw.
 		embeds = max(embeds, 1)

@@ -31,6 +31,8 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/partition/rendering"
+	"github.com/harborlight/fairshare/internal/partition/robotstxt"
 	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -55,9 +57,9 @@ type Partition struct {
 	trapVote   trapVote
 	limits     limits
 	embedders  map[string]string // see noteEmbed
-	robots     *robotsCache
+	robots     *robotstxt.Cache
 	cookies    cookies.Jar
-	renders    renders
+	renders    *rendering.Queue
 	depths     depths
 	local      *loan
 	loans      map[string]*loan // to other workers
@@ -115,9 +117,8 @@ func (p *Partition) Free(now time.Time) {
 	p.endVisits(now, p.local)
 	p.table.Close(now)
 	p.frontier.Close()
-	p.robots.free()
-	p.cfg.Pool.ChargeBeside(p.owner.GetTenant(), -p.renders.charged)
-	p.renders.charged = 0
+	p.robots.Free()
+	p.renders.Free()
 	p.chargeHeld(-p.depths.bytes)
 	p.chargeSpans(0)
 }

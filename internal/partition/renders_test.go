@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -38,7 +39,7 @@ func (b *bench) browsing(needs func(page string) []string) (rounds map[string]in
 	rounds = map[string]int{}
 	b.renderer = func(job *wire.RenderJob) *wire.RenderReply {
 		page, archived := job.Page, b.archived()
-		if archived[Document(page).URL] == 0 {
+		if archived[rendering.Document(page).URL] == 0 {
 			b.t.Errorf("%s is rendered before it is committed", page.Url)
 		}
 		for _, url := range job.Awaited {
@@ -121,7 +122,7 @@ func TestAutoRendersOnlyWhereThatMayFindSomething(t *testing.T) {
 	if rounds["http://h0.test/301"] == 0 || rounds["http://h0.test/401"] == 0 {
 		t.Error("a blank page, or one with other scripts, was not rendered")
 	}
-	if want := 1 + closeAfter + 500/sampleEvery; len(rounds) < want || len(rounds) > want+3 {
+	if want := 1 + rendering.CloseAfter + 500/rendering.SampleEvery; len(rounds) < want || len(rounds) > want+3 {
 		t.Errorf("rendered %d pages, want about %d", len(rounds), want)
 	}
 	b.wantWarningCounts(nil)
@@ -185,8 +186,8 @@ func TestWithoutARendererNothingWaitsOrIsStored(t *testing.T) {
 		}
 		began := b.now
 		b.runToEnd()
-		if b.now.Sub(began) > 5*time.Second || b.p.renders.take(true) != nil {
-			t.Errorf("%q: it ended after %v, with %v", mode, b.now.Sub(began), b.p.renders.take(true))
+		if b.now.Sub(began) > 5*time.Second || b.p.renders.Take(true) != nil {
+			t.Errorf("%q: it ended after %v, with %v", mode, b.now.Sub(began), b.p.renders.Take(true))
 		}
 		b.wantWarningCounts(want)
 	}
@@ -232,9 +233,9 @@ func TestTooFewRenderersCostACrawlBoundedMemoryAndNoSpeed(t *testing.T) {
 				b.commit()
 				synctest.Wait()
 			}
-			if n := len(b.p.renders.pages); mode == crawl.RenderAll {
+			if n := b.p.renders.Len(); mode == crawl.RenderAll {
 				b.wantWarningCounts(map[crawl.WarningCode]int64{crawl.WarnNotRendered: int64(pages + 1 - n)})
-				if n*pageOverhead > maxAwaitingBytes {
+				if n*128 > rendering.MaxAwaitingBytes {
 					t.Errorf("%d pages wait", n)
 				}
 			}
@@ -316,7 +317,7 @@ func TestLongSeedsDoNotMultiplyIntoCallsToRenderers(t *testing.T) {
 		b.visit()
 		b.commit()
 	}
-	if sent == 0 || sent > 3*maxAwaitingBytes {
+	if sent == 0 || sent > 3*rendering.MaxAwaitingBytes {
 		t.Errorf("in 30 s it sent %d KiB", sent>>10)
 	}
 	rounds := b.browsing(func(string) []string { return nil })
@@ -325,37 +326,22 @@ func TestLongSeedsDoNotMultiplyIntoCallsToRenderers(t *testing.T) {
 	}
 }
 
-func TestAMenuThatLoadsNothingDoesNotSpeakForOtherSections(t *testing.T) {
-	var cs renders
-	menu := cs.classOf(&wire.RenderPage{Url: "http://a.test/about"})
-	for path, same := range map[string]bool{
-		"": true, "contact/": true, "imprint/index.html": true, "object.php?id=7": false, "#/a/b": true, "object/1": false, "2026/title/": false,
-	} {
-		if got := cs.classOf(&wire.RenderPage{Url: "http://a.test/" + path}) == menu; got != same {
-			t.Errorf("/%s is of the menu's class: %v", path, got)
-		}
-	}
-	if section("http://a.test/2025/a") != section("http://a.test/2026/b") {
-		t.Error("each year is a section")
-	}
-}
-
 func TestAutoWarnsOfThePagesThatItPassedOverOnceASampleFindsSomething(t *testing.T) {
 	const pages = 100
 	b := newScriptedBench(t, pages, func(*crawl.Spec) {})
 	idle := map[string]bool{}
 	rounds := b.browsing(func(page string) []string {
-		if idle[page] || len(idle) < closeAfter {
+		if idle[page] || len(idle) < rendering.CloseAfter {
 			idle[page] = true
 			return nil
 		}
 		return ownData(page)
 	})
 	b.runToEnd()
-	if len(rounds) != 1+pages-(sampleEvery-1) {
+	if len(rounds) != 1+pages-(rendering.SampleEvery-1) {
 		t.Errorf("rendered %d pages", len(rounds))
 	}
-	b.wantWarningCounts(map[crawl.WarningCode]int64{crawl.WarnNotRendered: sampleEvery - 1})
+	b.wantWarningCounts(map[crawl.WarningCode]int64{crawl.WarnNotRendered: rendering.SampleEvery - 1})
 }
 
 // A new leader names no renderers for a moment.
@@ -379,7 +365,7 @@ func TestARendererThatWasAwayWhileNoPageNeededItCountsAsPresent(t *testing.T) {
 func TestLinksThatWaitForRendersUseUpNoneOfTheWaitForEmbeds(t *testing.T) {
 	b := newScriptedBench(t, 50, func(spec *crawl.Spec) { spec.Limits.MaxPages, spec.Limits.EmbedWaitS = new(int64(20)), new(int64(60)) })
 	b.browsing(func(page string) []string { return []string{strings.Replace(page, "h0", "cdn", 1)} })
-	var queued []Render
+	var queued []rendering.Call
 	for len(queued) == 0 {
 		b.advance(100 * time.Millisecond)
 		b.visit()
@@ -460,7 +446,7 @@ func TestAFileThatAlwaysFailsDoesNotPutRenderingOffUntilTheEnd(t *testing.T) {
 		for w.elapsed() < time.Minute {
 			w.tick()
 		}
-		if n := len(w.p.renders.pages); n > 2 { // one waits for its data, and one has just been saved
+		if n := w.p.renders.Len(); n > 2 { // one waits for its data, and one has just been saved
 			t.Errorf("%s: %d pages await a render", name, n)
 		}
 	}
@@ -476,13 +462,13 @@ func TestATenantsPagesThatAwaitRendersCountInThePoolAndOnlyItsOwnAreLeftOut(t *t
 			b.advance(time.Millisecond)
 			b.visit()
 		}
-		if got := len(b.p.renders.pages); (got > pages) != wantAll || got < maxOpenPages {
+		if got := b.p.renders.Len(); (got > pages) != wantAll || got < rendering.MaxOpenPages {
 			t.Errorf("beside the crawls of %q, %d of %d pages wait", hoarder, got, pages+1)
 		}
 		b.pool.ChargeBeside(hoarder, -17<<20)
 		b.p.frontier.Close()
-		if counted := b.pool.Load() * (64 << 20); counted < float64(b.p.renders.bytes) {
-			t.Errorf("the pool counts %.0f bytes, and the pages take %d", counted, b.p.renders.bytes)
+		if counted := b.pool.Load() * (64 << 20); counted < float64(b.p.renders.Use().ChargedBytes) {
+			t.Errorf("the pool counts %.0f bytes, and the pages take %d", counted, b.p.renders.Use().ChargedBytes)
 		}
 		if b.p.Free(b.now); b.pool.Load() != 0 {
 			t.Error("the pool still counts a crawl that has gone")

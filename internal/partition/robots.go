@@ -2,15 +2,14 @@ package partition
 
 import (
 	"bytes"
-	"container/list"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/partition/robotstxt"
 	"github.com/harborlight/fairshare/internal/web/robots"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -21,12 +20,6 @@ const (
 	robotsRedirects    = 5              // as RFC 9309 asks
 	robotsLifetime     = 24 * time.Hour
 	unansweredLifetime = time.Minute
-
-	robotsCacheBytes = 12 << 20
-	// The log keeps the rules of a crawl's most recent hosts, so that a new holder
-	// neither spends a turn on robots.txt nor forgets a Crawl-delay.
-	robotsLoggedBytes = 128 << 10
-	robotsEntryBytes  = 200 // beside the rules themselves
 )
 
 // A lookup is the search for one origin's rules, through any redirects.
@@ -44,131 +37,6 @@ type lookup struct {
 // wantsSitemaps reports whether the lookup is for a site that the crawl explores. It is not, if
 // the crawl came there for an embed. A nil lookup wants none.
 func (l *lookup) wantsSitemaps() bool { return l != nil && !l.page.IsEmbed() }
-
-// robotsEntry is what is known of an origin's robots.txt.
-type robotsEntry struct {
-	origin  string
-	rules   *robots.Rules
-	expires time.Time
-
-	// Why the URLs that the rules forbid have failed.
-	why    crawl.Skip
-	detail string
-	// guessed rules stand in for a file that could not be had.
-	guessed bool
-}
-
-func (e *robotsEntry) size() int {
-	return robotsEntryBytes + len(e.origin) + len(e.detail) + e.rules.Size()
-}
-
-func (e *robotsEntry) encode() *wire.RobotsRules {
-	return &wire.RobotsRules{Origin: e.origin, Rules: e.rules.Encode(), ExpiresUnix: e.expires.Unix()}
-}
-
-// A RobotsPool divides a worker's memory for robots.txt equally among the crawls
-// that need more than their log keeps.
-type RobotsPool struct {
-	limitBytes int64
-	large      atomic.Int64
-}
-
-// NewRobotsPool returns a pool of about limitBytes.
-func NewRobotsPool(limitBytes int64) *RobotsPool { return &RobotsPool{limitBytes: limitBytes} }
-
-func (p *RobotsPool) part() int {
-	return int(max(robotsLoggedBytes, min(p.limitBytes/max(1, p.large.Load()), robotsCacheBytes)))
-}
-
-// robotsCache forgets the origins that were used longest ago.
-type robotsCache struct {
-	pool     *RobotsPool
-	large    bool // it has outgrown robotsLoggedBytes, and the pool counts it
-	byOrigin map[string]*list.Element
-	recent   list.List
-	bytes    int
-}
-
-func newRobotsCache(pool *RobotsPool) *robotsCache {
-	return &robotsCache{pool: pool, byOrigin: map[string]*list.Element{}}
-}
-
-func (c *robotsCache) get(origin string) *robotsEntry {
-	element := c.byOrigin[origin]
-	if element == nil {
-		return nil
-	}
-	c.recent.MoveToFront(element)
-	return element.Value.(*robotsEntry)
-}
-
-func (c *robotsCache) put(e *robotsEntry) {
-	if old := c.byOrigin[e.origin]; old != nil {
-		c.remove(old)
-	}
-	c.byOrigin[e.origin] = c.recent.PushFront(e)
-	c.bytes += e.size()
-	if !c.large && c.bytes > robotsLoggedBytes {
-		c.large = true
-		c.pool.large.Add(1)
-	}
-	c.trim()
-}
-
-// trim keeps the cache to its part, which shrinks as other crawls come to need theirs.
-func (c *robotsCache) trim() {
-	for c.large && c.bytes > c.pool.part() && c.recent.Len() > 1 {
-		c.remove(c.recent.Back())
-	}
-}
-
-func (c *robotsCache) free() {
-	if c.large {
-		c.large = false
-		c.pool.large.Add(-1)
-	}
-}
-
-func (c *robotsCache) remove(element *list.Element) {
-	e := c.recent.Remove(element).(*robotsEntry)
-	delete(c.byOrigin, e.origin)
-	c.bytes -= e.size()
-}
-
-// checkpoint returns what the log should keep, for restore.
-func (c *robotsCache) checkpoint() []*wire.RobotsRules {
-	var kept []*wire.RobotsRules
-	size := 0
-	for element := c.recent.Front(); element != nil; element = element.Next() {
-		e := element.Value.(*robotsEntry)
-		size += e.size()
-		if size > robotsLoggedBytes {
-			break
-		}
-		if !e.guessed {
-			kept = append(kept, e.encode())
-		}
-	}
-	slices.Reverse(kept)
-	return kept
-}
-
-func (c *robotsCache) restore(logged []*wire.RobotsRules) {
-	for _, r := range logged {
-		if e := decodeRobotsEntry(r); e != nil { // or they are fetched again
-			c.put(e)
-		}
-	}
-}
-
-// decodeRobotsEntry returns nil if the rules cannot be read.
-func decodeRobotsEntry(r *wire.RobotsRules) *robotsEntry {
-	rules, ok := robots.Decode(r.Rules)
-	if !ok {
-		return nil
-	}
-	return &robotsEntry{origin: r.Origin, rules: rules, expires: time.Unix(r.ExpiresUnix, 0), why: crawl.FailRobots}
-}
 
 func (p *Partition) obeysRobots() bool { return p.spec.Politeness.Robots == crawl.RobotsObey }
 
@@ -196,11 +64,11 @@ func (p *Partition) ignoreRobots(now time.Time) {
 // they are not known. That lookup then has the page.
 func (p *Partition) checkRobots(now time.Time, t *task) verdict {
 	origin := weburl.Origin(t.item.URL)
-	e := p.robots.get(origin)
+	e := p.robots.Get(origin)
 	if e != nil {
 		p.obeyDelay(now, t.host, e) // also from rules that have expired, so that the next ones can lower it
 	}
-	if e == nil || now.After(e.expires) {
+	if e == nil || now.After(e.Expires) {
 		e = p.othersRobots(now, t.host.name, origin)
 	}
 	if e == nil {
@@ -209,22 +77,22 @@ func (p *Partition) checkRobots(now time.Time, t *task) verdict {
 	}
 	p.obeyDelay(now, t.host, e)
 	uri := weburl.RequestURI(t.item.URL)
-	steps := e.rules.Steps(len(uri))
+	steps := e.Rules.Steps(len(uri))
 	if steps > p.exclusions.steps {
 		p.awaitCheck(t.host, e)
 		return postponed
 	}
 	p.exclusions.steps -= steps
-	return p.applyRobots(now, t, e, e.rules.Allows(uri))
+	return p.applyRobots(now, t, e, e.Rules.Allows(uri))
 }
 
 // applyRobots acts on what the rules say of a page.
-func (p *Partition) applyRobots(now time.Time, t *task, e *robotsEntry, allows bool) verdict {
+func (p *Partition) applyRobots(now time.Time, t *task, e *robotstxt.Entry, allows bool) verdict {
 	if !allows {
-		if !e.guessed {
+		if !e.Guessed {
 			p.noteEmbed(now, t.host, t.item.Entry, false)
 		}
-		p.fail(now, t, e.why, e.detail)
+		p.fail(now, t, e.Why, e.Detail)
 		return givenUp
 	}
 	t.allowed = true
@@ -232,14 +100,14 @@ func (p *Partition) applyRobots(now time.Time, t *task, e *robotsEntry, allows b
 }
 
 // obeyDelay keeps a host to the longest Crawl-delay of its origins. Only the origin that asked for that can lower it.
-func (p *Partition) obeyDelay(now time.Time, h *host, e *robotsEntry) {
-	delay := e.rules.CrawlDelay()
-	if delay < h.crawlDelay && e.origin == h.delayOrigin && !e.guessed {
+func (p *Partition) obeyDelay(now time.Time, h *host, e *robotstxt.Entry) {
+	delay := e.Rules.CrawlDelay()
+	if delay < h.crawlDelay && e.Origin == h.delayOrigin && !e.Guessed {
 		h.crawlDelay = 0
 		p.table.ForgetCrawlDelay(now, h.name)
 	}
 	if delay > h.crawlDelay && p.obeysRobots() {
-		h.crawlDelay, h.delayOrigin = delay, e.origin
+		h.crawlDelay, h.delayOrigin = delay, e.Origin
 		p.table.SetCrawlDelay(now, h.name, delay)
 	}
 }
@@ -312,8 +180,8 @@ func (p *Partition) lookupFailed(now time.Time, t *task, f *wire.Failure) {
 		p.hostChanged(now, p.endLookup(t))
 		return
 	}
-	l, old := t.lookup, p.robots.get(t.lookup.origin)
-	if old != nil && !old.guessed {
+	l, old := t.lookup, p.robots.Get(t.lookup.origin)
+	if old != nil && !old.Guessed {
 		p.abandonLookup(now, t, crawl.FailFetch, f.Error) // The page can go by the old rules.
 		return
 	}
@@ -365,14 +233,12 @@ func (p *Partition) lookupAnswered(now time.Time, t *task, result *wire.Result) 
 		from.URL = t.item.URL
 		p.frontier.Add(from, withoutRobotsFiles(result.Links))
 	}
-	e := &robotsEntry{origin: l.origin, rules: rules, expires: now.Add(robotsLifetime), why: crawl.FailRobots}
+	e := &robotstxt.Entry{Origin: l.origin, Rules: rules, Expires: now.Add(robotsLifetime), Why: crawl.FailRobots}
 	if p.speaksForOthers(l, result.Status) {
-		p.table.OfferRobots(now, l.host.name, e.encode())
+		p.table.OfferRobots(now, l.host.name, e.Encode())
 	}
 	p.finishLookup(now, t, e)
-	if p.robots.bytes <= robotsLoggedBytes {
-		p.changes.robots = append(p.changes.robots, e.encode())
-	}
+	p.robots.Log(e)
 }
 
 // abandonLookup ends a lookup that could not reach the file. The rules that were
@@ -382,22 +248,22 @@ func (p *Partition) abandonLookup(now time.Time, t *task, why crawl.Skip, detail
 		p.hostChanged(now, p.endLookup(t))
 		return
 	}
-	e := robotsEntry{origin: t.lookup.origin, rules: robots.DenyAll(), why: why, detail: robotsError + detail, guessed: true}
-	if old := p.robots.get(e.origin); old != nil && !old.guessed {
+	e := robotstxt.Entry{Origin: t.lookup.origin, Rules: robots.DenyAll(), Why: why, Detail: robotsError + detail, Guessed: true}
+	if old := p.robots.Get(e.Origin); old != nil && !old.Guessed {
 		e = *old
 	}
-	e.expires = now.Add(unansweredLifetime)
+	e.Expires = now.Add(unansweredLifetime)
 	p.finishLookup(now, t, &e)
 }
 
-func (p *Partition) finishLookup(now time.Time, t *task, e *robotsEntry) {
-	p.robots.put(e)
+func (p *Partition) finishLookup(now time.Time, t *task, e *robotstxt.Entry) {
+	p.robots.Put(e)
 	h := p.endLookup(t)
 	p.obeyDelay(now, h, e)
 	// Settle the pages that waited now: by the host's next turn the rules may
 	// have left the cache or expired, and the crawl would never get further.
 	h.pages = slices.DeleteFunc(h.pages, func(t *task) bool {
-		return p.obeysRobots() && !t.allowed && weburl.Origin(t.item.URL) == e.origin && p.checkRobots(now, t) == givenUp
+		return p.obeysRobots() && !t.allowed && weburl.Origin(t.item.URL) == e.Origin && p.checkRobots(now, t) == givenUp
 	})
 	p.hostChanged(now, h)
 }

@@ -27,7 +27,7 @@ func (p *Partition) save(t *task, result *wire.Result) {
 		p.history.noteAnswer(seedKey(weburl.Origin(t.item.URL)))
 	}
 	p.warnOfResponse(t.item.Entry, result, redirects)
-	p.offerPage(t.item.Entry, result)
+	p.renders.Offer(t.item.Entry, result, p.seedRoutes.Of(t.item.Entry))
 	if p.obeysRobots() {
 		links = withoutRobotsFiles(links)
 	}

@@ -3,18 +3,19 @@ package partition
 import (
 	"time"
 
+	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
 // A TickResult is what the holder must do after Tick.
 type TickResult struct {
-	Recalled  []int64   // visits on this worker that must make no further request
-	Cut       []int64   // and those that must cut their open request short too
-	Next      time.Time // when to call Tick again at the latest; zero if never
-	Closed    bool      // results are refused, so visits may as well be aborted
-	Unchecked bool      // CheckExclusions must be called, once
-	Visits    int       // running, here or elsewhere
-	Renders   []Render  // calls to make, each of which must end in Rendered
+	Recalled  []int64          // visits on this worker that must make no further request
+	Cut       []int64          // and those that must cut their open request short too
+	Next      time.Time        // when to call Tick again at the latest; zero if never
+	Closed    bool             // results are refused, so visits may as well be aborted
+	Unchecked bool             // CheckExclusions must be called, once
+	Visits    int              // running, here or elsewhere
+	Renders   []rendering.Call // calls to make, each of which must end in Rendered
 }
 
 // Tick does what time and background work have made due. After an error the
@@ -30,10 +31,10 @@ func (p *Partition) Tick(now time.Time) (TickResult, error) {
 	if err := p.frontier.Stats().Err; err != nil {
 		return result, err
 	}
-	p.robots.trim()
+	p.robots.Trim()
 	result.Next = wait.Earliest(result.Next, p.refresh(now))
-	if len(p.renders.pages) > 0 {
-		result.Renders, result.Next = p.reviewRenders(now), wait.Earliest(result.Next, now.Add(renderRetry))
+	if p.renders.Len() > 0 {
+		result.Renders, result.Next = p.renders.Review(now), wait.Earliest(result.Next, now.Add(rendering.Retry))
 	}
 	if !p.checkEnding(now) && !p.stopBy.IsZero() {
 		for _, deadline := range []time.Time{p.stopBy, p.stopBy.Add(sieveGrace)} {

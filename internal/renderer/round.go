@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/renderer/browser"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/web/fetch"
@@ -51,7 +52,7 @@ func (r *Renderer) round(ctx context.Context, job *wire.RenderJob) (*wire.Render
 		return nil, err
 	}
 	defer saved.reader.Close()
-	j := &round{archive: saved, from: partition.Document(job.Page), known: map[browser.Link]bool{}}
+	j := &round{archive: saved, from: rendering.Document(job.Page), known: map[browser.Link]bool{}}
 	j.Page, j.scope = job.Page, terms.Scope.MatchingWith(crawl.Matcher{Cache: r.patterns}).At(j.from)
 	if missing, _, err := saved.check(ctx, job.Awaited); err != nil || len(missing) > 0 {
 		j.Missing = int32(len(missing))

@@ -32,8 +32,8 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
-	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/partition/robotstxt"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
@@ -100,7 +100,7 @@ type Worker struct {
 
 	resources   *pipeline.Resources
 	frontiers   *frontier.Pool
-	robots      *partition.RobotsPool
+	robots      *robotstxt.Pool
 	repackBytes int64
 	maxCrawls   int
 	cells       *semaphore.Weighted // those that are running
@@ -136,7 +136,7 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		health:          health.New(parts.Store, spoolDir(cfg.Dir), parts.Fetcher, cfg.Log),
 		backgroundStore: &store.Yielding{Store: parts.Store},
 		frontiers:       frontiers,
-		robots:          partition.NewRobotsPool(memory / 100 * robotsPercent),
+		robots:          robotstxt.NewPool(memory / 100 * robotsPercent),
 		repackBytes:     memory / 100 * repackPercent,
 		cells:           semaphore.NewWeighted(wire.CellsPerWorker),
 		lender:          &lender{inCell: cfg.Cell != nil},

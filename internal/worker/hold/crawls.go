@@ -30,8 +30,8 @@ import (
 
 	"github.com/harborlight/fairshare/internal/worker/health"
 
-	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/partition/robotstxt"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -49,7 +49,7 @@ type Config struct {
 	Health    *health.Monitor // its Store is the way to the store
 	Network   rpc.Network
 	Frontiers *frontier.Pool
-	Robots    *partition.RobotsPool
+	Robots    *robotstxt.Pool
 	Grants    *atomic.Pointer[wire.Grants] // the leader's latest, under any lease
 
 	// ReportNow is called when a crawl's demand has grown, so that the leader should plan again.

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 	"github.com/harborlight/fairshare/internal/worker/crash"
@@ -23,7 +24,7 @@ func (h *holder) renderers() (live []string, expected bool) {
 }
 
 // render makes one call, and gives the partition its outcome.
-func (h *holder) render(p *partition.Partition, call partition.Render) {
+func (h *holder) render(p *partition.Partition, call rendering.Call) {
 	defer crash.Recover(h.Crashed)
 	ctx, cancel := context.WithTimeout(h.ctx, renderTimeout)
 	defer cancel()

@@ -1,4 +1,4 @@
-package partition
+package rendering
 
 // This file keeps pages whose calls to renderers fail from holding up the others. A failure does not
 // say whether the page is at fault or the renderer, so no page is given up for it. A call that has
@@ -16,18 +16,18 @@ const maxPutBackBytes = 64 << 10
 func (o *openPage) failing() bool { return !o.failedAt.IsZero() }
 
 // inTurn returns the open pages in the order in which they get room: first those that are not failing, and last the latest to fail.
-func (r *renders) inTurn() []*openPage {
-	pages := slices.Clone(r.open)
+func (q *Queue) inTurn() []*openPage {
+	pages := slices.Clone(q.open)
 	slices.SortStableFunc(pages, func(a, b *openPage) int { return a.failedAt.Compare(b.failedAt) })
 	return pages
 }
 
 // passRoom drops the failed jobs whose pause is over, if there is no room beside them.
-func (r *renders) passRoom(now time.Time) {
-	if r.hasRoomForJob() {
+func (q *Queue) passRoom(now time.Time) {
+	if q.hasRoomForJob() {
 		return
 	}
-	for _, o := range r.open {
+	for _, o := range q.open {
 		if o.pausing && !now.Before(o.notBefore) {
 			o.job, o.pausing = nil, false
 		}
@@ -35,29 +35,26 @@ func (r *renders) passRoom(now time.Time) {
 }
 
 // onlyFailing reports whether all open pages are failing, and no other can be opened beside them.
-func (r *renders) onlyFailing() bool {
-	return (len(r.open) == maxOpenPages || len(r.turns) == 0) && !slices.ContainsFunc(r.open, func(o *openPage) bool { return !o.failing() })
+func (q *Queue) onlyFailing() bool {
+	return (len(q.open) == MaxOpenPages || len(q.turns) == 0) && !slices.ContainsFunc(q.open, func(o *openPage) bool { return !o.failing() })
 }
 
 // passPlace puts one page back at the end of its queue, if failing pages keep others from being opened.
 // It takes the newest, so that renderers which are away for a moment change the order of few pages.
-func (r *renders) passPlace(now time.Time) {
-	if len(r.turns) == 0 || !r.onlyFailing() {
+func (q *Queue) passPlace(now time.Time) {
+	if len(q.turns) == 0 || !q.onlyFailing() {
 		return
 	}
-	putBack := r.missed
-	for _, o := range r.open {
-		putBack -= missedBytes(o.RenderPage)
-	}
-	for i, o := range slices.Backward(r.open) {
+	putBack := q.Use().PutBackBytes
+	for i, o := range slices.Backward(q.open) {
 		if bytes := missedBytes(o.RenderPage); bytes > 0 && putBack+bytes > maxPutBackBytes {
 			continue
 		}
 		// Its successor will be first in turn. Unless another page has been tried meanwhile, newcomers would get all the room.
 		triedSince := func(other *openPage) bool { return other != o && !other.failedAt.Before(o.since) }
-		if !o.running && !now.Before(o.notBefore) && slices.ContainsFunc(r.open, triedSince) {
-			r.open = slices.Delete(r.open, i, i+1) // It stepped aside when it failed.
-			r.enqueue(o.RenderPage)
+		if !o.running && !now.Before(o.notBefore) && slices.ContainsFunc(q.open, triedSince) {
+			q.open = slices.Delete(q.open, i, i+1) // It stepped aside when it failed.
+			q.enqueue(o.RenderPage)
 		}
 		return
 	}

@@ -1,4 +1,4 @@
-package partition
+package rendering
 
 // This file chooses which pages are rendered, and in which order. A render costs as much as several
 // hundred fetches, and most pages' scripts load nothing that those of their like have not.
@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	// A class is closed once closeAfter pages in a row have found nothing. Then one in sampleEvery is still rendered.
-	closeAfter  = 3
-	sampleEvery = 50
+	// A class is closed once CloseAfter pages in a row have found nothing. Then one in SampleEvery is still rendered.
+	CloseAfter  = 3
+	SampleEvery = 50
 
 	// maxRemembered bounds a crawl's routes, and its classes that have no pages.
 	maxRemembered = 10_000
@@ -51,20 +51,20 @@ type classes struct {
 	names        int // in their sought
 }
 
-func (r *renders) classOf(page *wire.RenderPage) *class {
+func (q *Queue) classOf(page *wire.RenderPage) *class {
 	key := digest(section(page.Url)) ^ page.Scripts
 	if _, route := crawl.SplitRoute(page.Url); strings.Contains(route, "?") {
 		key++
 	}
-	if r.byKey[key] == nil {
-		if r.byKey == nil {
-			r.byKey = map[uint64]*class{}
-		} else if len(r.byKey) > len(r.turns)+r.bound(maxRemembered) || r.exampleBytes > r.bound(maxAwaitingBytes) {
-			r.forgetIdleClasses()
+	if q.byKey[key] == nil {
+		if q.byKey == nil {
+			q.byKey = map[uint64]*class{}
+		} else if len(q.byKey) > len(q.turns)+q.bound(maxRemembered) || q.exampleBytes > q.bound(MaxAwaitingBytes) {
+			q.forgetIdleClasses()
 		}
-		r.byKey[key] = &class{}
+		q.byKey[key] = &class{}
 	}
-	return r.byKey[key]
+	return q.byKey[key]
 }
 
 func (cs *classes) forgetIdleClasses() {
@@ -88,30 +88,30 @@ func section(url string) string {
 	return weburl.Host(url) + "/" + strings.Join(strings.FieldsFunc(folder, unicode.IsDigit), "")
 }
 
-func (r *renders) enqueue(page *wire.RenderPage) {
-	c := r.classOf(page)
+func (q *Queue) enqueue(page *wire.RenderPage) {
+	c := q.classOf(page)
 	if len(c.queue) == 0 {
-		r.turns = append(r.turns, c)
+		q.turns = append(q.turns, c)
 	}
 	c.queue = append(c.queue, page)
 }
 
 // certain reports whether a page is rendered whatever its class has shown. A route is,
 // unless it has a query: most of those only name a heading of another route.
-func (p *Partition) certain(page *wire.RenderPage) bool {
+func (q *Queue) certain(page *wire.RenderPage) bool {
 	_, route := crawl.SplitRoute(page.Url)
-	return p.spec.Render == crawl.RenderAll || page.Blank || page.Scripts == 0 || route != "" && !strings.Contains(route, "?")
+	return q.crawl.Spec().Render == crawl.RenderAll || page.Blank || page.Scripts == 0 || route != "" && !strings.Contains(route, "?")
 }
 
-func (p *Partition) wanted(page *wire.RenderPage) bool {
-	c := p.renders.classOf(page)
-	return p.certain(page) || page.Rounds > 0 || c.fruitless < closeAfter || c.seeks(page)
+func (q *Queue) wanted(page *wire.RenderPage) bool {
+	c := q.classOf(page)
+	return q.certain(page) || page.Rounds > 0 || c.fruitless < CloseAfter || c.seeks(page)
 }
 
 // seeks reports whether a page has a name that the class's scripts look for, and that may yet lead to something.
 func (c *class) seeks(page *wire.RenderPage) bool {
 	for name := range crawl.Names(page.Names).All() {
-		if fruitless, ok := c.sought[name]; ok && fruitless < closeAfter {
+		if fruitless, ok := c.sought[name]; ok && fruitless < CloseAfter {
 			return true
 		}
 	}
@@ -119,10 +119,10 @@ func (c *class) seeks(page *wire.RenderPage) bool {
 }
 
 // namesToKeep saves a waiting page's memory, once it is known which of its names matter.
-func (p *Partition) namesToKeep(page *wire.RenderPage) (kept crawl.Names) {
-	sought := p.renders.classOf(page).sought
+func (q *Queue) namesToKeep(page *wire.RenderPage) (kept crawl.Names) {
+	sought := q.classOf(page).sought
 	for name := range crawl.Names(page.Names).All() {
-		if _, ok := sought[name]; (ok || sought == nil) && p.spec.Render == crawl.RenderAuto {
+		if _, ok := sought[name]; (ok || sought == nil) && q.crawl.Spec().Render == crawl.RenderAuto {
 			kept = kept.With(name)
 		}
 	}
@@ -130,28 +130,28 @@ func (p *Partition) namesToKeep(page *wire.RenderPage) (kept crawl.Names) {
 }
 
 // noteSought takes the names that a page's scripts looked for in its last round. If there are too many, all classes begin again.
-func (r *renders) noteSought(page *wire.RenderPage, names crawl.Names) {
-	if r.names > r.bound(maxSought) {
-		r.names = 0
-		for _, c := range r.byKey {
+func (q *Queue) noteSought(page *wire.RenderPage, names crawl.Names) {
+	if q.names > q.bound(maxSought) {
+		q.names = 0
+		for _, c := range q.byKey {
 			c.sought, c.fruitless = nil, 0
 		}
 	}
-	c := r.classOf(page)
+	c := q.classOf(page)
 	for name := range names.All() {
 		if c.sought == nil {
 			c.sought = map[uint16]int8{}
 		}
 		if _, ok := c.sought[name]; !ok {
-			c.sought[name], r.names = 0, r.names+1
+			c.sought[name], q.names = 0, q.names+1
 		}
 	}
 }
 
 // sample counts a page that is not wanted, and reports whether the class gets another chance with it.
 func (cs *classes) sample(c *class, page *wire.RenderPage) bool {
-	if c.unwanted++; c.unwanted%sampleEvery == 0 {
-		c.fruitless = closeAfter - 1
+	if c.unwanted++; c.unwanted%SampleEvery == 0 {
+		c.fruitless = CloseAfter - 1
 		return true
 	}
 	cs.exampleBytes += len(page.Url) - len(c.example)
@@ -160,53 +160,52 @@ func (cs *classes) sample(c *class, page *wire.RenderPage) bool {
 }
 
 // openPages lets the classes take turns, for as long as there is room.
-func (p *Partition) openPages(now time.Time) {
-	r := &p.renders
-	for passed := 0; passed < len(r.turns) && len(r.open) < maxOpenPages; {
-		c := r.turns[0]
-		r.turns = r.turns[1:]
+func (q *Queue) openPages(now time.Time) {
+	for passed := 0; passed < len(q.turns) && len(q.open) < MaxOpenPages; {
+		c := q.turns[0]
+		q.turns = q.turns[1:]
 		if c.open > c.spare {
 			passed++
 		} else {
 			page := c.queue[0]
 			c.queue[0], c.queue = nil, c.queue[1:]
-			if p.wanted(page) || r.sample(c, page) {
-				r.open, c.open = append(r.open, &openPage{RenderPage: page, since: now}), c.open+1
+			if q.wanted(page) || q.sample(c, page) {
+				q.open, c.open = append(q.open, &openPage{RenderPage: page, since: now}), c.open+1
 			} else {
-				p.removePage(page)
+				q.removePage(page)
 			}
 		}
 		if len(c.queue) > 0 {
-			r.turns = append(r.turns, c)
+			q.turns = append(q.turns, c)
 		}
 	}
 }
 
 // stepAside lets a page's class go on without it, because it is finished or may not be for a long time.
-func (r *renders) stepAside(o *openPage) {
+func (q *Queue) stepAside(o *openPage) {
 	if !o.aside {
 		o.aside = true
-		r.classOf(o.RenderPage).open--
+		q.classOf(o.RenderPage).open--
 	}
 }
 
 // judge counts a page that has had its last round.
-func (p *Partition) judge(page *wire.RenderPage) {
-	c := p.renders.classOf(page)
+func (q *Queue) judge(page *wire.RenderPage) {
+	c := q.classOf(page)
 	c.spare, c.fruitless = c.spare+1, c.fruitless+1
 	if page.Found {
 		if c.skipped > 0 && !c.seeks(page) { // Those may have needed a browser just as much.
-			p.warn(crawl.WarnNotRendered, c.skipped, c.example)
+			q.crawl.Warn(crawl.WarnNotRendered, c.skipped, c.example)
 		}
 		c.fruitless, c.skipped = 0, 0
-	} else if !p.certain(page) {
+	} else if !q.certain(page) {
 		c.spare = 0
 	}
 	for name := range crawl.Names(page.Names).All() {
 		if fruitless, ok := c.sought[name]; ok && page.Found {
 			c.sought[name] = 0
 		} else if ok {
-			c.sought[name] = min(fruitless+1, closeAfter)
+			c.sought[name] = min(fruitless+1, CloseAfter)
 		}
 	}
 }

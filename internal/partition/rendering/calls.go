@@ -1,0 +1,219 @@
+package rendering
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// An openPage is between its first round and its last.
+type openPage struct {
+	*wire.RenderPage
+	since time.Time // its latest round, or its opening
+	aside bool      // see stepAside
+
+	// Asking again is of no use before the crawl has settled so many URLs, and this time has come.
+	expected    int64
+	notBefore   time.Time
+	behindLinks bool // what it waits for may come only after links, so those must not wait for it
+
+	job     *wire.RenderJob // the next. It is sent once so many settled URLs are committed:
+	needs   int64
+	running bool
+
+	deferred bool // its latest reply was not taken for want of memory, so that round is made again
+
+	failedAt time.Time // zero unless its latest call failed. See failedcalls.go
+	pausing  bool      // job is that call's, and has not been sent again
+}
+
+// A Call is one to make to a renderer. It must end in Rendered.
+type Call struct {
+	Address string
+	Job     *wire.RenderJob
+}
+
+func settled(counts *wire.Position) int64 { return counts.GetSaved() + counts.GetFailed() }
+
+// Review returns the calls that are due, or gives the pages up if no renderer comes.
+func (q *Queue) Review(now time.Time) (calls []Call) {
+	q.charge()
+	live, expected := q.renderers()
+	if len(live) == 0 {
+		q.stall(now)
+	} else if !slices.ContainsFunc(q.open, func(o *openPage) bool { return o.job != nil }) {
+		q.stalled = time.Time{} // No call is unanswered, and the next may not be due for a long time.
+	}
+	q.absent = !q.stalled.IsZero() && now.Sub(q.stalled) > Absence
+	if !expected || q.waitedForRenderer(now, len(live) > 0) {
+		q.Abandon()
+	}
+	if len(live) == 0 || q.crawl.Progress().Stopping {
+		return nil
+	}
+	q.passRoom(now)
+	q.passPlace(now)
+	q.openPages(now)
+	for _, o := range q.inTurn() {
+		if !o.running && (o.job != nil || q.hasRoomForJob() && q.hasTurn(o)) && q.prepareJob(now, o) {
+			o.running, o.pausing, o.job.ArchiveBytes = true, false, q.committed.GetArchiveBytes()
+			calls = append(calls, Call{live[rand.N(len(live))], o.job})
+		}
+	}
+	return calls
+}
+
+// hasRoomForJob bounds a crawl's calls in bytes. Each carries the terms, and so up to a megabyte of seeds.
+func (q *Queue) hasRoomForJob() bool {
+	bytes := q.Use().JobBytes
+	return bytes == 0 || bytes+len(q.crawl.NewJob().Terms.Spec) <= MaxAwaitingBytes
+}
+
+// mayRemember reports whether an open page may come to remember more URLs. The one that has most always may, so the crawl goes on.
+func (q *Queue) mayRemember(o *openPage) bool {
+	if !q.crowded {
+		return true
+	}
+	sum, most := 0, 0
+	for _, other := range q.open {
+		bytes := missedBytes(other.RenderPage)
+		if sum += bytes; !other.failing() {
+			most = max(most, bytes)
+		}
+	}
+	return sum <= crowdedMissedBytes || missedBytes(o.RenderPage) >= most
+}
+
+// hasTurn lets deferred pages go one at a time, or all but one would be deferred again.
+func (q *Queue) hasTurn(o *openPage) bool {
+	repeating := func(other *openPage) bool { return other.deferred && other.job != nil && !other.failing() }
+	return q.mayRemember(o) && !(q.crowded && o.deferred && slices.ContainsFunc(q.open, repeating))
+}
+
+func (q *Queue) stall(now time.Time) {
+	if q.stalled.IsZero() {
+		q.stalled = now
+	}
+}
+
+// waitedForRenderer reports whether the crawl has nothing else left, and no renderer has answered it for embed_wait_s.
+// The calls that failed may have been the fault of their pages. So while others can be tried,
+// the wait counts only from when nothing else was left. It is never longer than that.
+func (q *Queue) waitedForRenderer(now time.Time, listed bool) bool {
+	limit := q.crawl.Spec().Limits.EmbedWaitS
+	if !q.crawl.Progress().Exhausted {
+		q.idle = time.Time{}
+		return false
+	}
+	if q.idle.IsZero() {
+		q.idle = now
+	}
+	over := func(since time.Time) bool {
+		return limit != nil && !since.IsZero() && now.Sub(since) > time.Duration(*limit)*time.Second
+	}
+	return over(q.stalled) && (!listed || q.onlyFailing() || over(q.idle))
+}
+
+// prepareJob reports whether it is time to ask a renderer about a page.
+func (q *Queue) prepareJob(now time.Time, o *openPage) bool {
+	if o.job == nil {
+		var awaited []string
+		for _, url := range o.Missed {
+			if now.Sub(o.since) > q.crawl.Spec().Limits.HostPatience() || !q.mayCome(o, url) {
+				continue
+			}
+			if q.crawl.Progress().Settled < o.expected || now.Before(o.notBefore) {
+				return false
+			}
+			awaited = append(awaited, url)
+		}
+		o.job = q.crawl.NewJob()
+		o.job.Page, o.job.Awaited = o.RenderPage, awaited
+		o.needs, o.notBefore = q.crawl.Progress().Settled, now
+	}
+	uncommitted := settled(q.committed) < o.needs
+	if uncommitted {
+		q.crawl.AwaitCommit()
+	}
+	return !uncommitted && !now.Before(o.notBefore)
+}
+
+// mayCome reports whether a URL that a page has missed is worth waiting for.
+func (q *Queue) mayCome(o *openPage, url string) bool {
+	prospect := q.crawl.Prospect(url)
+	if prospect.Retried {
+		if o.Rounds == 0 {
+			return false // The first round shows whether the page needs it.
+		}
+		q.stepAside(o)
+	}
+	// Once enough is settled the URL may have come, and its host be held for that very reason.
+	if prospect.BehindLinks && q.crawl.Progress().Settled < o.expected {
+		o.behindLinks = true
+	}
+	return prospect.MayCome
+}
+
+// Rendered takes the reply to a job, which is nil if the call failed.
+func (q *Queue) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderReply) {
+	i := slices.IndexFunc(q.open, func(o *openPage) bool { return o.job == job })
+	if i < 0 {
+		return
+	}
+	o := q.open[i]
+	o.running, o.failedAt = false, time.Time{}
+	if reply == nil {
+		o.failedAt, o.pausing = now, true
+		q.stall(now)
+		q.stepAside(o)
+		// A renderer that has too many of the tenant's jobs must read each further one to refuse it. So large ones wait longer.
+		o.notBefore = now.Add(min(Retry*time.Duration(1+len(job.Terms.Spec)>>13), Absence))
+		return
+	}
+	q.stalled = time.Time{}
+	if reply.Missing > 0 && missedBytes(reply.Page) > missedBytes(o.RenderPage) && !q.mayRemember(o) {
+		o.job, o.deferred = nil, true
+		return
+	}
+	page := proto.CloneOf(reply.Page)
+	q.addFinds(page, reply)
+	if page.Rounds > o.Rounds {
+		o.since = now
+	}
+	if reply.Missing > 0 {
+		if proto.Equal(page, o.RenderPage) {
+			page = o.RenderPage // or there would be two copies
+		} else {
+			q.put(page)
+			q.crawl.Changed()
+			q.charge()
+		}
+		*o = openPage{RenderPage: page, since: o.since, aside: o.aside, expected: o.needs + int64(reply.Missing), notBefore: now.Add(now.Sub(o.since) / 2)}
+		return
+	}
+	if reply.Incomplete {
+		q.crawl.Warn(crawl.WarnRenderIncomplete, 1, page.Url)
+	}
+	if page.Uncaptured {
+		q.crawl.Warn(crawl.WarnNotCaptured, 1, page.Url)
+	}
+	q.open, q.finished = slices.Delete(q.open, i, i+1), q.finished+1
+	q.stepAside(o)
+	q.noteSought(page, reply.Sought)
+	q.judge(page)
+	q.removePage(page)
+}
+
+// addFinds takes a round's links into the frontier, and makes its routes await renders of their own.
+func (q *Queue) addFinds(page *wire.RenderPage, reply *wire.RenderReply) {
+	from, found := Document(page), q.crawl.AddFinds(page, reply)
+	q.found, page.Found = q.found+found, page.Found || found > 0
+	for _, route := range reply.Routes {
+		q.offerRoute(from.Child(from.URL, crawl.HopLink), route, page.Scripts)
+	}
+}

@@ -1,0 +1,232 @@
+// Package rendering has one crawl's pages that await a render, from the step that saves one to the
+// step that takes what its last round found. They are committed like the frontier. A round only reads
+// the archive, so one that is lost, or made twice, costs nothing but time.
+//
+// The frontier cannot say whether a URL is done, but the archive can. So it is the renderer that
+// finds out whether a page has what it needs, and the Queue only judges when to ask again.
+//
+// queue.go takes pages in, classes.go chooses among them, calls.go makes their rounds, and stored.go
+// is what the log keeps. Nothing here does I/O, and time is an argument.
+package rendering
+
+import (
+	"slices"
+	"time"
+
+	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// MaxAwaitingBytes bounds the memory of the pages that wait, which is about 5,000 of them. Further
+	// ones are left out with a warning, so a crawl never slows down for want of renderers.
+	MaxAwaitingBytes = 1 << 20
+	pageOverhead     = 128
+	// While a tenant's crawls on one worker keep too much for rendering, their bounds are so many times lower.
+	crowdedDivisor = 32
+
+	// MaxOpenPages is how many pages a crawl may have begun and not finished.
+	MaxOpenPages = 16
+	// Each remembers up to 72 KiB of URLs between rounds. While their tenant keeps too much, and
+	// they have more than this, they take turns.
+	crowdedMissedBytes = 64 << 10
+
+	// Retry is how long a page waits after a call has failed.
+	Retry = time.Second
+	// Absence is how long links leave room for renders when no renderer answers. One may be starting.
+	Absence = 10 * Retry
+)
+
+// A Crawl is what a Queue needs of its partition.
+type Crawl interface {
+	Spec() *crawl.Spec
+	Progress() Progress
+	// Renderers returns the addresses of those that are live. If there is none, it reports whether the cluster may have some all the same.
+	Renderers() (live []string, expected bool)
+	// NewJob returns a job that lacks only its page. Jobs share their terms, which can be large.
+	NewJob() *wire.RenderJob
+	// Prospect says what can be expected of a URL that a page has missed.
+	Prospect(url string) Prospect
+	// AddFinds takes a round's links into the frontier, and returns how many of them are new.
+	AddFinds(page *wire.RenderPage, reply *wire.RenderReply) int64
+	Warn(code crawl.WarningCode, count int64, example string)
+	// Changed says that the next commit has something to hold, although no URL may have been settled.
+	Changed()
+	// AwaitCommit says that a call waits for the next commit.
+	AwaitCommit()
+	// Charge counts more or fewer bytes of memory, and reports whether the crawl's tenant has too many.
+	Charge(bytes int64) (crowded bool)
+}
+
+// Progress is how far a crawl has come, uncommitted work included.
+type Progress struct {
+	Settled   int64 // URLs that are saved or have failed
+	Exhausted bool  // nothing is left to fetch
+	Stopping  bool  // the partition is about to leave its holder
+	AtLimit   bool  // it has reached a limit, and takes no further page
+}
+
+// A Prospect is what the partition can tell of a URL that is not known to be in the archive.
+type Prospect struct {
+	MayCome     bool // its host has work going on. If not, the URL is done, or will be given up once all else is
+	Retried     bool // it has failed, and its last try may be the crawl's last request
+	BehindLinks bool // it may come only after links that are held back
+}
+
+// A Queue is not safe for concurrent use.
+type Queue struct {
+	crawl Crawl
+	stored
+	classes
+	open      []*openPage
+	committed *wire.Position
+
+	charged int64 // bytes
+	crowded bool  // as of that charge
+
+	stalled time.Time // since when no renderer has answered; zero if the latest call was
+	absent  bool      // that has lasted for Absence
+	idle    time.Time // since when the crawl has had nothing else left; zero while it has more
+
+	found, finished int64 // URLs and pages, under this holder
+}
+
+// Len is the number of pages that wait or are open.
+func (q *Queue) Len() int { return len(q.pages) }
+
+// Free gives the queue's memory back.
+func (q *Queue) Free() {
+	q.crawl.Charge(-q.charged)
+	q.charged = 0
+}
+
+// Document returns the entry of a page, or of the page whose route it is.
+func Document(page *wire.RenderPage) crawl.Entry {
+	url, _ := crawl.SplitRoute(page.Url)
+	return crawl.Entry{URL: url, Path: page.Path, Depth: page.Depth, Seed: page.Seed}
+}
+
+// charge brings the pool's count of all this state up to date. A page or a class takes about twice its overhead.
+func (q *Queue) charge() {
+	bytes := int64(q.bytes + q.missed + q.exampleBytes + pageOverhead*(len(q.pages)+2*len(q.byKey)+len(q.routes)/4+q.names/8))
+	if bytes+q.charged > 0 {
+		q.crowded, q.charged = q.crawl.Charge(bytes-q.charged), bytes
+	}
+}
+
+// bound returns what is left of one of the crawl's bounds, given what its tenant's other crawls keep.
+func (q *Queue) bound(most int) int {
+	if q.crowded {
+		return most / crowdedDivisor
+	}
+	return most
+}
+
+// renderers returns those that are live, and whether the crawl should count on having one.
+func (q *Queue) renderers() (live []string, expected bool) {
+	if mode := q.crawl.Spec().Render; mode != crawl.RenderAuto && mode != crawl.RenderAll {
+		return nil, false
+	}
+	live, expected = q.crawl.Renderers()
+	q.served = q.served || len(live) > 0
+	return live, expected || q.served
+}
+
+// Offer makes a page that is being saved await a render, if it should have one. So do these routes of it.
+func (q *Queue) Offer(e crawl.Entry, result *wire.Result, routes []string) {
+	if result.Status/100 != 2 || e.IsEmbed() || result.Scripts == 0 && !q.mendsPages(e, result) {
+		return
+	}
+	q.offer(&wire.RenderPage{Url: e.URL, Path: e.Path, Depth: e.Depth, Seed: e.Seed, Scripts: result.Scripts, Blank: result.NeedsBrowser, Names: result.Names})
+	for _, route := range routes {
+		q.offerRoute(e, route, result.Scripts)
+	}
+}
+
+// mendsPages reports whether a retry has saved a file that the scripts of the old crawl's pages may have lacked. A renderer finds those.
+func (q *Queue) mendsPages(e crawl.Entry, result *wire.Result) bool {
+	if !result.ForScripts || !q.crawl.Spec().Retry.WasEmbed(e) {
+		return false
+	}
+	_, expected := q.renderers()
+	return expected
+}
+
+func (q *Queue) offerRoute(e crawl.Entry, route string, scripts uint64) {
+	page := &wire.RenderPage{Url: e.URL + archiveindex.Printable(route, ""), Path: e.Path, Depth: e.Depth, Seed: e.Seed, Scripts: scripts}
+	switch key := digest(page.Url); {
+	case q.routes[key] || q.crawl.Progress().AtLimit || len(page.Url) > crawl.MaxURLBytes:
+	case len(q.routes) >= q.bound(maxRemembered):
+		q.warnUnrendered(page)
+	default:
+		q.routes[key], q.changes.Routes = true, append(q.changes.Routes, key)
+		q.offer(page)
+	}
+}
+
+func (q *Queue) offer(page *wire.RenderPage) {
+	defer q.charge()
+	page.Names = q.namesToKeep(page)
+	switch _, expected := q.renderers(); {
+	case !expected:
+		q.warnUnrendered(page)
+	case !q.wanted(page) && !q.sample(q.classOf(page), page):
+	case q.bytes > q.bound(MaxAwaitingBytes):
+		q.warnUnrendered(page)
+	default:
+		q.bytes += awaitingBytes(page)
+		q.put(page)
+		q.enqueue(page)
+	}
+}
+
+// warnUnrendered says nothing of a page that may well be whole, on a cluster that was not meant to render.
+func (q *Queue) warnUnrendered(page *wire.RenderPage) {
+	if page.Blank {
+		q.crawl.Warn(crawl.WarnNeedsBrowser, 1, page.Url)
+	} else if q.crawl.Spec().Render == crawl.RenderAll || q.served && q.wanted(page) {
+		q.crawl.Warn(crawl.WarnNotRendered, 1, page.Url)
+	}
+}
+
+// Abandon gives up all pages. Calls that are still running will find theirs gone.
+func (q *Queue) Abandon() {
+	for _, page := range q.Pages() {
+		q.warnUnrendered(page)
+		q.removePage(page)
+	}
+	q.open, q.classes = nil, classes{}
+}
+
+// ExpectedURLs is how much of max_pages to keep for what the pages that wait will find. Until
+// some are finished it can only guess. Links do not wait for renderers that do not answer.
+func (q *Queue) ExpectedURLs() int64 {
+	const guess = 32 // Too many only make links wait, and too few leave pages incomplete.
+	if len(q.pages) == 0 || q.absent || slices.ContainsFunc(q.open, func(o *openPage) bool { return o.behindLinks }) {
+		return 0
+	}
+	return int64(len(q.pages)) * (q.found + guess) / (q.finished + 1)
+}
+
+// Use is what a queue holds, by the measures in which it is bounded.
+type Use struct {
+	OpenPages    int
+	Jobs         int
+	JobBytes     int // of the terms that those carry
+	PutBackBytes int // of the URLs remembered by pages that wait to be opened again
+	ChargedBytes int64
+}
+
+// Use measures the queue.
+func (q *Queue) Use() Use {
+	use := Use{OpenPages: len(q.open), PutBackBytes: q.missed, ChargedBytes: q.charged}
+	for _, o := range q.open {
+		use.PutBackBytes -= missedBytes(o.RenderPage)
+		if o.job != nil {
+			use.Jobs++
+			use.JobBytes += len(o.job.Terms.Spec)
+		}
+	}
+	return use
+}

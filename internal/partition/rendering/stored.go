@@ -1,0 +1,113 @@
+package rendering
+
+import (
+	"hash/fnv"
+	"maps"
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// stored is the part of a Queue that outlasts its holder.
+type stored struct {
+	pages   map[uint64]*wire.RenderPage // all that wait or are open. A page is replaced, and never changed
+	bytes   int                         // their awaitingBytes
+	missed  int                         // their missedBytes
+	routes  map[uint64]bool             // that have been found
+	served  bool                        // see wire.Renders
+	changes *wire.Renders
+}
+
+// digest is the key of a page or a route in the log.
+func digest(url string) uint64 {
+	h := fnv.New64a()
+	h.Write([]byte(url))
+	return h.Sum64()
+}
+
+// Open returns the queue that a log holds.
+func Open(c Crawl, position *wire.Position, log []*wire.LogEntry) *Queue {
+	q := &Queue{crawl: c, committed: position}
+	q.stored = stored{pages: map[uint64]*wire.RenderPage{}, routes: map[uint64]bool{}, changes: &wire.Renders{}}
+	var order []*wire.RenderPage
+	for _, entry := range log {
+		for _, page := range entry.Renders.GetPages() {
+			q.pages[digest(page.Url)], order = page, append(order, page)
+		}
+		for _, key := range entry.Renders.GetDone() {
+			delete(q.pages, key)
+		}
+		for _, key := range entry.Renders.GetRoutes() {
+			q.routes[key] = true
+		}
+		q.served = q.served || entry.Renders.GetServed()
+	}
+	slices.SortStableFunc(order, func(a, b *wire.RenderPage) int { return len(b.Missed) - len(a.Missed) }) // those that were open go on
+	for _, page := range order {
+		if q.pages[digest(page.Url)] == page {
+			q.bytes, q.missed = q.bytes+awaitingBytes(page), q.missed+missedBytes(page)
+			q.enqueue(page)
+		}
+	}
+	return q
+}
+
+// Take returns what the next commit holds, which is nil for a crawl that has never rendered.
+func (q *Queue) Take(checkpoint bool) *wire.Renders {
+	if !q.served && len(q.pages)+len(q.changes.Done) == 0 {
+		return nil
+	}
+	taken := q.changes
+	if checkpoint {
+		taken = &wire.Renders{Pages: q.Pages(), Routes: slices.Collect(maps.Keys(q.routes))}
+	}
+	taken.Served, q.changes = q.served, &wire.Renders{}
+	return taken
+}
+
+// Committed tells the queue what renderers can read by now. It reports whether a call may have waited for that.
+func (q *Queue) Committed(position *wire.Position) (awaited bool) {
+	q.committed = position
+	return len(q.open) > 0
+}
+
+// Pages returns the open pages, and then those that wait.
+func (q *Queue) Pages() (pages []*wire.RenderPage) {
+	for _, o := range q.open {
+		pages = append(pages, o.RenderPage)
+	}
+	for _, c := range q.turns {
+		pages = append(pages, c.queue...)
+	}
+	return pages
+}
+
+func (q *Queue) put(page *wire.RenderPage) {
+	key := digest(page.Url)
+	q.missed += missedBytes(page) - missedBytes(q.pages[key])
+	q.pages[key], q.changes.Pages = page, append(q.changes.Pages, page)
+}
+
+func (q *Queue) removePage(page *wire.RenderPage) {
+	key := digest(page.Url)
+	q.missed -= missedBytes(q.pages[key])
+	delete(q.pages, key)
+	q.bytes, q.changes.Done = q.bytes-awaitingBytes(page), append(q.changes.Done, key)
+	q.crawl.Changed()
+	q.charge()
+}
+
+func awaitingBytes(page *wire.RenderPage) int {
+	return pageOverhead + len(page.Url) + len(page.Path) + len(page.Names)
+}
+
+// missedBytes is the memory of the URLs that a page remembers between rounds.
+func missedBytes(page *wire.RenderPage) (bytes int) {
+	const stringOverhead = 16
+	for _, urls := range [...][]string{page.GetMissed(), page.GetEarlier()} {
+		for _, url := range urls {
+			bytes += stringOverhead + len(url)
+		}
+	}
+	return bytes
+}
