@@ -45,7 +45,7 @@ func plantedBugs() map[string][]plant.Edit {
 		},
 		"a new holder forgets the pages that were open": {
 			plant.Replace("internal/partition/rendering/stored.go", "if q.pages[digest(page.Url)] == page {",
-				"if r.pages[digest(page.Url)] == page && page.Rounds > 0 { delete(r.pages, digest(page.Url)) } else if r.pages[digest(page.Url)] == page {"),
+				"if q.pages[digest(page.Url)] == page && page.Rounds > 0 { delete(q.pages, digest(page.Url)) } else if q.pages[digest(page.Url)] == page {"),
 		},
 		"a borrower reports before it has stored": {
 			{File: "internal/worker/ship/planted.go", New: "package ship\n func (s *Shipper) Add(crawl string, size int64, write WriteFunc) { s.add(crawl, size, write) }"},

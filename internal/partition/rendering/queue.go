@@ -95,6 +95,9 @@ type Queue struct {
 // Len is the number of pages that wait or are open.
 func (q *Queue) Len() int { return len(q.pages) }
 
+// Awaits reports whether a page waits or is open.
+func (q *Queue) Awaits(url string) bool { return q.pages[digest(url)] != nil }
+
 // Free gives the queue's memory back.
 func (q *Queue) Free() {
 	q.crawl.Charge(-q.charged)
@@ -166,6 +169,9 @@ func (q *Queue) offerRoute(e crawl.Entry, route string, scripts uint64) {
 }
 
 func (q *Queue) offer(page *wire.RenderPage) {
+	if q.Awaits(page.Url) {
+		return
+	}
 	defer q.charge()
 	page.Names = q.namesToKeep(page)
 	switch _, expected := q.renderers(); {
