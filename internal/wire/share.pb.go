@@ -228,10 +228,11 @@ type Demand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
 	Weight        int32                  `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
-	Slots         float64                `protobuf:"fixed64,3,opt,name=slots,proto3" json:"slots,omitempty"`                       // what it would keep busy alone, within max_slots
-	LatencyS      float64                `protobuf:"fixed64,4,opt,name=latency_s,json=latencyS,proto3" json:"latency_s,omitempty"` // of a typical fetch
-	Limit         string                 `protobuf:"bytes,5,opt,name=limit,proto3" json:"limit,omitempty"`                         // what holds it back apart from its share: a crawl.Bottleneck
-	RestS         float64                `protobuf:"fixed64,8,opt,name=rest_s,json=restS,proto3" json:"rest_s,omitempty"`          // between a connection's requests
+	Slots         float64                `protobuf:"fixed64,3,opt,name=slots,proto3" json:"slots,omitempty"`                           // what it would keep busy alone, within max_slots
+	LatencyS      float64                `protobuf:"fixed64,4,opt,name=latency_s,json=latencyS,proto3" json:"latency_s,omitempty"`     // of a typical fetch
+	Limit         string                 `protobuf:"bytes,5,opt,name=limit,proto3" json:"limit,omitempty"`                             // what holds it back apart from its share: a crawl.Bottleneck
+	WaitingFor    string                 `protobuf:"bytes,9,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // a URL that has failed or hangs, if the limit is a host
+	RestS         float64                `protobuf:"fixed64,8,opt,name=rest_s,json=restS,proto3" json:"rest_s,omitempty"`              // between a connection's requests
 	Owner         *Owner                 `protobuf:"bytes,30,opt,name=owner,proto3" json:"owner,omitempty"`
 	Pending       int64                  `protobuf:"varint,6,opt,name=pending,proto3" json:"pending,omitempty"`                 // URLs
 	CpuLoad       float64                `protobuf:"fixed64,7,opt,name=cpu_load,json=cpuLoad,proto3" json:"cpu_load,omitempty"` // what it costs its holder, pages fetched there included, in the unit of Usage.cpu_load
@@ -300,6 +301,13 @@ func (x *Demand) GetLatencyS() float64 {
 func (x *Demand) GetLimit() string {
 	if x != nil {
 		return x.Limit
+	}
+	return ""
+}
+
+func (x *Demand) GetWaitingFor() string {
+	if x != nil {
+		return x.WaitingFor
 	}
 	return ""
 }
@@ -752,13 +760,15 @@ const file_share_proto_rawDesc = "" +
 	"\n" +
 	"SiteAnswer\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x15\n" +
-	"\x06ago_ms\x18\x02 \x01(\x03R\x05agoMs\"\xf3\x01\n" +
+	"\x06ago_ms\x18\x02 \x01(\x03R\x05agoMs\"\x94\x02\n" +
 	"\x06Demand\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x05R\x06weight\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\x01R\x05slots\x12\x1b\n" +
 	"\tlatency_s\x18\x04 \x01(\x01R\blatencyS\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\tR\x05limit\x12\x15\n" +
+	"\x05limit\x18\x05 \x01(\tR\x05limit\x12\x1f\n" +
+	"\vwaiting_for\x18\t \x01(\tR\n" +
+	"waitingFor\x12\x15\n" +
 	"\x06rest_s\x18\b \x01(\x01R\x05restS\x12&\n" +
 	"\x05owner\x18\x1e \x01(\v2\x10.fairshare.OwnerR\x05owner\x12\x18\n" +
 	"\apending\x18\x06 \x01(\x03R\apending\x12\x19\n" +

@@ -21,6 +21,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Answer is what a good answer shows of its host.
+type Answer int32
+
+const (
+	Answer_OTHER     Answer = 0 // such as a redirect or a 404
+	Answer_CACHED    Answer = 1 // a cache may have given it
+	Answer_FILE      Answer = 2 // a success that is no HTML
+	Answer_PAGE      Answer = 3
+	Answer_FORBIDDEN Answer = 4 // a 403. It ends its visit
+)
+
+// Enum value maps for Answer.
+var (
+	Answer_name = map[int32]string{
+		0: "OTHER",
+		1: "CACHED",
+		2: "FILE",
+		3: "PAGE",
+		4: "FORBIDDEN",
+	}
+	Answer_value = map[string]int32{
+		"OTHER":     0,
+		"CACHED":    1,
+		"FILE":      2,
+		"PAGE":      3,
+		"FORBIDDEN": 4,
+	}
+)
+
+func (x Answer) Enum() *Answer {
+	p := new(Answer)
+	*p = x
+	return p
+}
+
+func (x Answer) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Answer) Descriptor() protoreflect.EnumDescriptor {
+	return file_visit_proto_enumTypes[0].Descriptor()
+}
+
+func (Answer) Type() protoreflect.EnumType {
+	return &file_visit_proto_enumTypes[0]
+}
+
+func (x Answer) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Answer.Descriptor instead.
+func (Answer) EnumDescriptor() ([]byte, []int) {
+	return file_visit_proto_rawDescGZIP(), []int{0}
+}
+
 type Outcome int32
 
 const (
@@ -66,11 +122,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_visit_proto_enumTypes[0].Descriptor()
+	return file_visit_proto_enumTypes[1].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_visit_proto_enumTypes[0]
+	return &file_visit_proto_enumTypes[1]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -79,7 +135,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{0}
+	return file_visit_proto_rawDescGZIP(), []int{1}
 }
 
 type Failure_Kind int32
@@ -124,11 +180,11 @@ func (x Failure_Kind) String() string {
 }
 
 func (Failure_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_visit_proto_enumTypes[1].Descriptor()
+	return file_visit_proto_enumTypes[2].Descriptor()
 }
 
 func (Failure_Kind) Type() protoreflect.EnumType {
-	return &file_visit_proto_enumTypes[1]
+	return &file_visit_proto_enumTypes[2]
 }
 
 func (x Failure_Kind) Number() protoreflect.EnumNumber {
@@ -137,7 +193,7 @@ func (x Failure_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Kind.Descriptor instead.
 func (Failure_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{3, 0}
+	return file_visit_proto_rawDescGZIP(), []int{4, 0}
 }
 
 // Visit is one connection's turn at one host. Its first request may be made at once.
@@ -233,6 +289,8 @@ type Task struct {
 	TimeoutNs     int64                  `protobuf:"varint,10,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"`       // for the whole fetch, if the crawl's own limit is not shorter; zero for none
 	Postponed     bool                   `protobuf:"varint,11,opt,name=postponed,proto3" json:"postponed,omitempty"`                        // it has had a Retry-After. The first one is no try, and so is never saved
 	Retry         bool                   `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                // a try has failed, so this one gets a new connection
+	Head          bool                   `protobuf:"varint,13,opt,name=head,proto3" json:"head,omitempty"`                                  // it only tests the host, with a HEAD. It is alone in its visit, is never among those tried, and gets no Result
+	Broke         *Break                 `protobuf:"bytes,14,opt,name=broke,proto3" json:"broke,omitempty"`                                 // a body that breaks off at this place again is the site's answer
 	Sitemaps      bool                   `protobuf:"varint,50,opt,name=sitemaps,proto3" json:"sitemaps,omitempty"`                          // it is a robots.txt whose sitemaps the crawl wants as links
 	WithHeaders   bool                   `protobuf:"varint,51,opt,name=with_headers,json=withHeaders,proto3" json:"with_headers,omitempty"` // the crawl's own headers go with it
 	Repeated      bool                   `protobuf:"varint,52,opt,name=repeated,proto3" json:"repeated,omitempty"`                          // it has had the outcome COOKIE_TEST, and must not have it again
@@ -363,6 +421,20 @@ func (x *Task) GetRetry() bool {
 	return false
 }
 
+func (x *Task) GetHead() bool {
+	if x != nil {
+		return x.Head
+	}
+	return false
+}
+
+func (x *Task) GetBroke() *Break {
+	if x != nil {
+		return x.Broke
+	}
+	return nil
+}
+
 func (x *Task) GetSitemaps() bool {
 	if x != nil {
 		return x.Sitemaps
@@ -408,9 +480,10 @@ type VisitEnd struct {
 	QuietNs       int64                  `protobuf:"varint,4,opt,name=quiet_ns,json=quietNs,proto3" json:"quiet_ns,omitempty"`       // since its last request ended, if it made one
 	LatencyNs     int64                  `protobuf:"varint,5,opt,name=latency_ns,json=latencyNs,proto3" json:"latency_ns,omitempty"` // the mean over its requests
 	RetryAfterNs  int64                  `protobuf:"varint,6,opt,name=retry_after_ns,json=retryAfterNs,proto3" json:"retry_after_ns,omitempty"`
-	Failure       *Failure               `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`                               // of its last request. All earlier ones got good answers
-	FirstByteNs   int64                  `protobuf:"varint,8,opt,name=first_byte_ns,json=firstByteNs,proto3" json:"first_byte_ns,omitempty"` // how long its last good answer took to begin, unless that was robots.txt
-	Address       string                 `protobuf:"bytes,9,opt,name=address,proto3" json:"address,omitempty"`                               // what it looked up, in place of any request
+	Failure       *Failure               `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`                                // of its last request. All earlier ones got good answers
+	FirstByteNs   int64                  `protobuf:"varint,8,opt,name=first_byte_ns,json=firstByteNs,proto3" json:"first_byte_ns,omitempty"`  // how long its last good answer took to begin, unless that was robots.txt
+	Address       string                 `protobuf:"bytes,9,opt,name=address,proto3" json:"address,omitempty"`                                // what it looked up, in place of any request
+	Answers       []Answer               `protobuf:"varint,10,rep,packed,name=answers,proto3,enum=fairshare.Answer" json:"answers,omitempty"` // one for each good answer, in order
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +581,66 @@ func (x *VisitEnd) GetAddress() string {
 	return ""
 }
 
+func (x *VisitEnd) GetAnswers() []Answer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+// Break is the place at which a body broke off.
+type Break struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Got           int64                  `protobuf:"varint,1,opt,name=got,proto3" json:"got,omitempty"`         // bytes
+	Missing       int64                  `protobuf:"varint,2,opt,name=missing,proto3" json:"missing,omitempty"` // zero if the response named no length
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Break) Reset() {
+	*x = Break{}
+	mi := &file_visit_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Break) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Break) ProtoMessage() {}
+
+func (x *Break) ProtoReflect() protoreflect.Message {
+	mi := &file_visit_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Break.ProtoReflect.Descriptor instead.
+func (*Break) Descriptor() ([]byte, []int) {
+	return file_visit_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Break) GetGot() int64 {
+	if x != nil {
+		return x.Got
+	}
+	return 0
+}
+
+func (x *Break) GetMissing() int64 {
+	if x != nil {
+		return x.Missing
+	}
+	return 0
+}
+
 // Failure is a request that got no good answer. It ends its visit.
 type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -516,6 +649,7 @@ type Failure struct {
 	ElapsedNs     int64                  `protobuf:"varint,3,opt,name=elapsed_ns,json=elapsedNs,proto3" json:"elapsed_ns,omitempty"`
 	Status        int32                  `protobuf:"varint,5,opt,name=status,proto3" json:"status,omitempty"` // of the response, if there was one
 	RetryAfter    bool                   `protobuf:"varint,6,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	Broke         *Break                 `protobuf:"bytes,7,opt,name=broke,proto3" json:"broke,omitempty"`                           // set if the status was good
 	HasResult     bool                   `protobuf:"varint,4,opt,name=has_result,json=hasResult,proto3" json:"has_result,omitempty"` // its task is the last of those tried. Otherwise it is the one after them
 	Unsent        bool                   `protobuf:"varint,15,opt,name=unsent,proto3" json:"unsent,omitempty"`                       // the worker refused the address, or sent the site nothing for another reason of its own
 	unknownFields protoimpl.UnknownFields
@@ -524,7 +658,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_visit_proto_msgTypes[3]
+	mi := &file_visit_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +670,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[3]
+	mi := &file_visit_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +683,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{3}
+	return file_visit_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Failure) GetKind() Failure_Kind {
@@ -585,6 +719,13 @@ func (x *Failure) GetRetryAfter() bool {
 		return x.RetryAfter
 	}
 	return false
+}
+
+func (x *Failure) GetBroke() *Break {
+	if x != nil {
+		return x.Broke
+	}
+	return nil
 }
 
 func (x *Failure) GetHasResult() bool {
@@ -629,7 +770,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_visit_proto_msgTypes[4]
+	mi := &file_visit_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +782,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[4]
+	mi := &file_visit_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +795,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{4}
+	return file_visit_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Result) GetTask() int64 {
@@ -802,7 +943,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_visit_proto_msgTypes[5]
+	mi := &file_visit_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +955,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[5]
+	mi := &file_visit_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +968,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{5}
+	return file_visit_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Redirect) GetTarget() string {
@@ -863,7 +1004,7 @@ type Chain struct {
 
 func (x *Chain) Reset() {
 	*x = Chain{}
-	mi := &file_visit_proto_msgTypes[6]
+	mi := &file_visit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +1016,7 @@ func (x *Chain) String() string {
 func (*Chain) ProtoMessage() {}
 
 func (x *Chain) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[6]
+	mi := &file_visit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +1029,7 @@ func (x *Chain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chain.ProtoReflect.Descriptor instead.
 func (*Chain) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{6}
+	return file_visit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Chain) GetCookies() []*Cookie {
@@ -925,7 +1066,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_visit_proto_msgTypes[7]
+	mi := &file_visit_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1078,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[7]
+	mi := &file_visit_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1091,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{7}
+	return file_visit_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Terms) GetVersion() int64 {
@@ -1001,7 +1142,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_visit_proto_msgTypes[8]
+	mi := &file_visit_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1154,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[8]
+	mi := &file_visit_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1167,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{8}
+	return file_visit_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExchangeRequest) GetCrawl() string {
@@ -1118,7 +1259,7 @@ type ExchangeReply struct {
 
 func (x *ExchangeReply) Reset() {
 	*x = ExchangeReply{}
-	mi := &file_visit_proto_msgTypes[9]
+	mi := &file_visit_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1271,7 @@ func (x *ExchangeReply) String() string {
 func (*ExchangeReply) ProtoMessage() {}
 
 func (x *ExchangeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_visit_proto_msgTypes[9]
+	mi := &file_visit_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1284,7 @@ func (x *ExchangeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeReply.ProtoReflect.Descriptor instead.
 func (*ExchangeReply) Descriptor() ([]byte, []int) {
-	return file_visit_proto_rawDescGZIP(), []int{9}
+	return file_visit_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExchangeReply) GetGone() bool {
@@ -1220,7 +1361,7 @@ const file_visit_proto_rawDesc = "" +
 	"\x05tasks\x18\x02 \x03(\v2\x0f.fairshare.TaskR\x05tasks\x12\x19\n" +
 	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\x12\x16\n" +
 	"\x06locate\x18\x04 \x01(\bR\x06locate\x12+\n" +
-	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b\x05\x10\x06\"\xc3\x03\n" +
+	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b\x05\x10\x06\"\xff\x03\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x10\n" +
@@ -1236,12 +1377,14 @@ const file_visit_proto_rawDesc = "" +
 	"timeout_ns\x18\n" +
 	" \x01(\x03R\ttimeoutNs\x12\x1c\n" +
 	"\tpostponed\x18\v \x01(\bR\tpostponed\x12\x14\n" +
-	"\x05retry\x18\f \x01(\bR\x05retry\x12\x1a\n" +
+	"\x05retry\x18\f \x01(\bR\x05retry\x12\x12\n" +
+	"\x04head\x18\r \x01(\bR\x04head\x12&\n" +
+	"\x05broke\x18\x0e \x01(\v2\x10.fairshare.BreakR\x05broke\x12\x1a\n" +
 	"\bsitemaps\x182 \x01(\bR\bsitemaps\x12!\n" +
 	"\fwith_headers\x183 \x01(\bR\vwithHeaders\x12\x1a\n" +
 	"\brepeated\x184 \x01(\bR\brepeated\x12\x16\n" +
 	"\x06cookie\x18Z \x01(\fR\x06cookie\x12\x18\n" +
-	"\aunsaved\x18[ \x01(\bR\aunsavedJ\x04\b5\x106\"\x9c\x02\n" +
+	"\aunsaved\x18[ \x01(\bR\aunsavedJ\x04\b5\x106\"\xc9\x02\n" +
 	"\bVisitEnd\x12\x14\n" +
 	"\x05visit\x18\x01 \x01(\x03R\x05visit\x12\x14\n" +
 	"\x05tried\x18\x02 \x01(\x05R\x05tried\x12\x18\n" +
@@ -1252,7 +1395,12 @@ const file_visit_proto_rawDesc = "" +
 	"\x0eretry_after_ns\x18\x06 \x01(\x03R\fretryAfterNs\x12,\n" +
 	"\afailure\x18\a \x01(\v2\x12.fairshare.FailureR\afailure\x12\"\n" +
 	"\rfirst_byte_ns\x18\b \x01(\x03R\vfirstByteNs\x12\x18\n" +
-	"\aaddress\x18\t \x01(\tR\aaddress\"\xbb\x02\n" +
+	"\aaddress\x18\t \x01(\tR\aaddress\x12+\n" +
+	"\aanswers\x18\n" +
+	" \x03(\x0e2\x11.fairshare.AnswerR\aanswers\"3\n" +
+	"\x05Break\x12\x10\n" +
+	"\x03got\x18\x01 \x01(\x03R\x03got\x12\x18\n" +
+	"\amissing\x18\x02 \x01(\x03R\amissing\"\xe3\x02\n" +
 	"\aFailure\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fairshare.Failure.KindR\x04kind\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1d\n" +
@@ -1260,7 +1408,8 @@ const file_visit_proto_rawDesc = "" +
 	"elapsed_ns\x18\x03 \x01(\x03R\telapsedNs\x12\x16\n" +
 	"\x06status\x18\x05 \x01(\x05R\x06status\x12\x1f\n" +
 	"\vretry_after\x18\x06 \x01(\bR\n" +
-	"retryAfter\x12\x1d\n" +
+	"retryAfter\x12&\n" +
+	"\x05broke\x18\a \x01(\v2\x10.fairshare.BreakR\x05broke\x12\x1d\n" +
 	"\n" +
 	"has_result\x18\x04 \x01(\bR\thasResult\x12\x16\n" +
 	"\x06unsent\x18\x0f \x01(\bR\x06unsent\"^\n" +
@@ -1332,7 +1481,14 @@ const file_visit_proto_rawDesc = "" +
 	"\areceipt\x18\a \x01(\tR\areceipt\x12\x1d\n" +
 	"\n" +
 	"name_ahead\x18\b \x01(\bR\tnameAhead\x12\x10\n" +
-	"\x03cut\x18\t \x03(\x03R\x03cut*l\n" +
+	"\x03cut\x18\t \x03(\x03R\x03cut*B\n" +
+	"\x06Answer\x12\t\n" +
+	"\x05OTHER\x10\x00\x12\n" +
+	"\n" +
+	"\x06CACHED\x10\x01\x12\b\n" +
+	"\x04FILE\x10\x02\x12\b\n" +
+	"\x04PAGE\x10\x03\x12\r\n" +
+	"\tFORBIDDEN\x10\x04*l\n" +
 	"\aOutcome\x12\f\n" +
 	"\bCAPTURED\x10\x00\x12\t\n" +
 	"\x05RETRY\x10\x01\x12\v\n" +
@@ -1357,45 +1513,50 @@ func file_visit_proto_rawDescGZIP() []byte {
 	return file_visit_proto_rawDescData
 }
 
-var file_visit_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_visit_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_visit_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_visit_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_visit_proto_goTypes = []any{
-	(Outcome)(0),            // 0: fairshare.Outcome
-	(Failure_Kind)(0),       // 1: fairshare.Failure.Kind
-	(*Visit)(nil),           // 2: fairshare.Visit
-	(*Task)(nil),            // 3: fairshare.Task
-	(*VisitEnd)(nil),        // 4: fairshare.VisitEnd
-	(*Failure)(nil),         // 5: fairshare.Failure
-	(*Result)(nil),          // 6: fairshare.Result
-	(*Redirect)(nil),        // 7: fairshare.Redirect
-	(*Chain)(nil),           // 8: fairshare.Chain
-	(*Terms)(nil),           // 9: fairshare.Terms
-	(*ExchangeRequest)(nil), // 10: fairshare.ExchangeRequest
-	(*ExchangeReply)(nil),   // 11: fairshare.ExchangeReply
-	nil,                     // 12: fairshare.Result.SkipsEntry
-	(*Cookie)(nil),          // 13: fairshare.Cookie
-	(*Span)(nil),            // 14: fairshare.Span
+	(Answer)(0),             // 0: fairshare.Answer
+	(Outcome)(0),            // 1: fairshare.Outcome
+	(Failure_Kind)(0),       // 2: fairshare.Failure.Kind
+	(*Visit)(nil),           // 3: fairshare.Visit
+	(*Task)(nil),            // 4: fairshare.Task
+	(*VisitEnd)(nil),        // 5: fairshare.VisitEnd
+	(*Break)(nil),           // 6: fairshare.Break
+	(*Failure)(nil),         // 7: fairshare.Failure
+	(*Result)(nil),          // 8: fairshare.Result
+	(*Redirect)(nil),        // 9: fairshare.Redirect
+	(*Chain)(nil),           // 10: fairshare.Chain
+	(*Terms)(nil),           // 11: fairshare.Terms
+	(*ExchangeRequest)(nil), // 12: fairshare.ExchangeRequest
+	(*ExchangeReply)(nil),   // 13: fairshare.ExchangeReply
+	nil,                     // 14: fairshare.Result.SkipsEntry
+	(*Cookie)(nil),          // 15: fairshare.Cookie
+	(*Span)(nil),            // 16: fairshare.Span
 }
 var file_visit_proto_depIdxs = []int32{
-	3,  // 0: fairshare.Visit.tasks:type_name -> fairshare.Task
-	13, // 1: fairshare.Visit.cookies:type_name -> fairshare.Cookie
-	5,  // 2: fairshare.VisitEnd.failure:type_name -> fairshare.Failure
-	1,  // 3: fairshare.Failure.kind:type_name -> fairshare.Failure.Kind
-	0,  // 4: fairshare.Result.outcome:type_name -> fairshare.Outcome
-	12, // 5: fairshare.Result.skips:type_name -> fairshare.Result.SkipsEntry
-	13, // 6: fairshare.Result.cookies:type_name -> fairshare.Cookie
-	7,  // 7: fairshare.Result.redirect:type_name -> fairshare.Redirect
-	13, // 8: fairshare.Chain.cookies:type_name -> fairshare.Cookie
-	4,  // 9: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
-	6,  // 10: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
-	14, // 11: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
-	9,  // 12: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
-	2,  // 13: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 0: fairshare.Visit.tasks:type_name -> fairshare.Task
+	15, // 1: fairshare.Visit.cookies:type_name -> fairshare.Cookie
+	6,  // 2: fairshare.Task.broke:type_name -> fairshare.Break
+	7,  // 3: fairshare.VisitEnd.failure:type_name -> fairshare.Failure
+	0,  // 4: fairshare.VisitEnd.answers:type_name -> fairshare.Answer
+	2,  // 5: fairshare.Failure.kind:type_name -> fairshare.Failure.Kind
+	6,  // 6: fairshare.Failure.broke:type_name -> fairshare.Break
+	1,  // 7: fairshare.Result.outcome:type_name -> fairshare.Outcome
+	14, // 8: fairshare.Result.skips:type_name -> fairshare.Result.SkipsEntry
+	15, // 9: fairshare.Result.cookies:type_name -> fairshare.Cookie
+	9,  // 10: fairshare.Result.redirect:type_name -> fairshare.Redirect
+	15, // 11: fairshare.Chain.cookies:type_name -> fairshare.Cookie
+	5,  // 12: fairshare.ExchangeRequest.ends:type_name -> fairshare.VisitEnd
+	8,  // 13: fairshare.ExchangeRequest.results:type_name -> fairshare.Result
+	16, // 14: fairshare.ExchangeRequest.spans:type_name -> fairshare.Span
+	11, // 15: fairshare.ExchangeReply.terms:type_name -> fairshare.Terms
+	3,  // 16: fairshare.ExchangeReply.visits:type_name -> fairshare.Visit
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_visit_proto_init() }
@@ -1409,8 +1570,8 @@ func file_visit_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_visit_proto_rawDesc), len(file_visit_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   11,
+			NumEnums:      3,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -58,7 +58,7 @@ type Config struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
-// A Request is one GET.
+// A Request is one GET, or one HEAD.
 type Request struct {
 	URL          string        // normalised
 	UserAgent    string        // it names the crawl, so it also says whose connections and TLS sessions may be used
@@ -73,6 +73,8 @@ type Request struct {
 	NewConnection bool
 	// AnyCertificate lets Headers go to a site whose certificate is not valid. Otherwise that fails with ErrCertificate.
 	AnyCertificate bool
+	// HeadOnly makes it a HEAD, which asks caches to pass it on.
+	HeadOnly bool
 	// AsPage prefers HTML, as a browser does when it follows a link.
 	AsPage bool
 	// SampleLive cuts a response short that has no end. See Exchange.Live.
@@ -118,7 +120,7 @@ func (c *Client) Do(ctx context.Context, req Request) (*Exchange, error) {
 	if err != nil {
 		return nil, err
 	}
-	x := &Exchange{URL: req.URL, Request: request, sent: request, Began: time.Now(), wire: spool{storage: c.storage}}
+	x := &Exchange{URL: req.URL, Request: request, sent: request, headOnly: req.HeadOnly, Began: time.Now(), wire: spool{storage: c.storage}}
 	if len(req.Headers) > 0 {
 		req.Headers = req.Headers.Redacted()
 		x.Request, _ = req.encode() // It differs only in those values, so it cannot fail now.
@@ -251,7 +253,7 @@ func (r Request) encode() ([]byte, error) {
 		}
 		text = append(text, "\r\n"...)
 	}
-	add("GET ", weburl.RequestURI(r.URL), " HTTP/1.1")
+	add(r.method(), " ", weburl.RequestURI(r.URL), " HTTP/1.1")
 	for _, field := range r.fields() {
 		add(field.name, ": ", field.value)
 	}
@@ -260,6 +262,13 @@ func (r Request) encode() ([]byte, error) {
 }
 
 type field struct{ name, value string }
+
+func (r Request) method() string {
+	if r.HeadOnly {
+		return http.MethodHead
+	}
+	return http.MethodGet
+}
 
 func (r Request) accept() string {
 	if r.AsPage { // Browsers also name newer formats of images, for which servers would convert the originals.
@@ -277,6 +286,9 @@ func (r Request) fields() []field {
 	if userinfo := weburl.Userinfo(r.URL); userinfo != "" {
 		user, password, _ := strings.Cut(userinfo, ":")
 		fields = append(fields, field{"Authorization", "Basic " + base64.StdEncoding.EncodeToString([]byte(unescape(user)+":"+unescape(password)))})
+	}
+	if r.HeadOnly {
+		fields = append(fields, field{"Cache-Control", "no-cache"})
 	}
 	if r.Cookie != "" {
 		fields = append(fields, field{"Cookie", r.Cookie})

@@ -34,14 +34,15 @@ type Exchange struct {
 	Truncated string // empty if the response is whole
 	Live      bool   // it is truncated because it has no end, so another try would bring no more
 
-	sent    []byte  // the request
-	head    string  // status line, fields and the empty line
-	framing framing // at the start of the body
-	stray   bool    // more followed its end
-	twice   bool    // and that began like another response
-	gzipped bool    // the content is a gzip file, as sitemaps often are
-	wire    spool
-	decoded decoded
+	sent     []byte  // the request
+	headOnly bool    // it is a HEAD
+	head     string  // status line, fields and the empty line
+	framing  framing // at the start of the body
+	stray    bool    // more followed its end
+	twice    bool    // and that began like another response
+	gzipped  bool    // the content is a gzip file, as sitemaps often are
+	wire     spool
+	decoded  decoded
 }
 
 // Size returns the length of the response as it arrived, header included.

@@ -192,6 +192,10 @@ func (x *Exchange) contentLength() (length int64, ok bool) {
 // readBody reads the rest of the response, or as much as it can and may. Only
 // the spool can make it fail.
 func (x *Exchange) readBody(r io.Reader, maxBytes int64) (reusable bool, err error) {
+	if x.headOnly { // Some servers send a body all the same, so the connection is not used again.
+		x.framing = exactly(0)
+		return false, x.wire.finish(len(x.wire.tail) - len(x.head))
+	}
 	x.framing, reusable = x.chooseFraming()
 	body := bodyTracker{framing: x.framing, payloadLeft: maxBytes, framingLeft: min(maxBytes, math.MaxInt64/2) + framingSlackBytes}
 	surplus := body.consume(x.wire.tail[len(x.head):])
