@@ -44,7 +44,7 @@ func (v *View) lookUpInCrowd(ctx context.Context, url string) (found []index.Ent
 	for _, p := range v.parts {
 		keys := []string{prefix}
 		if p.batch == nil {
-			c, err := v.index.crowd(ctx, p.file, prefix)
+			c, err := v.crowd(ctx, p.file, prefix)
 			if err != nil {
 				return nil, err
 			}
@@ -77,16 +77,16 @@ func (c *crowd) keys(url string) (keys []string) {
 }
 
 // crowd goes on reading after ctx has ended, or a crowd that takes longer than a lookup may would never be known.
-func (x *Index) crowd(ctx context.Context, file *wire.SealedFile, prefix string) (*crowd, error) {
+func (v *View) crowd(ctx context.Context, file *wire.SealedFile, prefix string) (*crowd, error) {
 	key := file.Index.Object + " " + prefix
-	done := x.crowds.DoChan(key, func() (any, error) {
-		if c, ok := x.cache.Get(crowdKey(key)).(*crowd); ok {
+	done := v.index.crowds.DoChan(key, func() (any, error) {
+		if c, ok := v.index.cache.Get(crowdKey(key)).(*crowd); ok {
 			return c, nil
 		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), scanTimeout)
 		defer cancel()
 		c := &crowd{seed: maphash.MakeSeed()}
-		for row, err := range index.Each(x.tableRows(ctx, file, prefix, file)) {
+		for row, err := range index.Each(v.tableRows(ctx, file, prefix, file)) {
 			if err != nil {
 				return nil, err
 			} else if !strings.HasPrefix(row.Key, prefix) {
@@ -97,7 +97,7 @@ func (x *Index) crowd(ctx context.Context, file *wire.SealedFile, prefix string)
 		}
 		slices.SortFunc(c.members, member.compare)
 		c.members = slices.Compact(c.members)
-		x.cache.Put(crowdKey(key), c, int64(len(key)+cap(c.members)*memberBytes))
+		v.index.cache.Put(crowdKey(key), c, int64(len(key)+cap(c.members)*memberBytes))
 		return c, nil
 	})
 	select {

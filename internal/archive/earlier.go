@@ -34,10 +34,11 @@ var errUnsealed = errors.New("too much of the archive is not sealed yet")
 // wait for a store that stalls. While lookups fail, it finds nothing, and tries one now and then.
 // It is safe for concurrent use.
 type Earlier struct {
-	index  *Index
-	source Source
-	reads  *rate.Limiter // its tenant's, for the bytes of unsealed entries
-	sound  sync.Map      // by crawl: whether it had no damageMark when that was first asked
+	index     *Index
+	source    Source
+	reads     *rate.Limiter // its tenant's, for the bytes of unsealed entries
+	sound     sync.Map      // by crawl: whether it had no damageMark when that was first asked
+	confirmed sync.Once     // has the first damaged original read again
 
 	mu       sync.Mutex
 	retryAt  time.Time // zero while lookups work

@@ -21,21 +21,28 @@ func (m Manifest) Size() int64 { return int64(len(m.info())) + m.Head.GetPositio
 func (m Manifest) info() []byte { return warc.Info(m.Crawl, m.Crawl+".warc.gz", m.Created, m.Info) }
 
 // OpenFile starts reading one sealed file, exactly as it lies in the store.
-func OpenFile(ctx context.Context, s store.Store, file *wire.SealedFile) (*Reader, error) {
+func OpenFile(ctx context.Context, s store.Store, file *wire.SealedFile, damaged DamageReporter) (*Reader, error) {
 	// It is read like an archive that holds nothing else, under its own warcinfo record.
 	alone := proto.CloneOf(file)
 	alone.Start = 0
 	head := &wire.Head{SealedBytes: file.Length, Position: &wire.Position{ArchiveBytes: file.Length}}
 	r, err := Open(ctx, s, func(context.Context) (Manifest, error) {
-		return Manifest{Crawl: path.Base(path.Dir(file.Object)), Head: head, Files: []*wire.SealedFile{alone}}, nil
+		return Manifest{Crawl: path.Base(path.Dir(file.Object)), Head: head, Files: []*wire.SealedFile{alone}, Damaged: damaged}, nil
 	})
 	if err != nil {
 		return nil, err
 	}
 	r.info, r.size = make([]byte, file.HeaderBytes), file.HeaderBytes+file.Length
-	if err := retry(r.ctx, func(int) error { return readMember(ctx, s, file.Object, 0, r.info, warc.IsInfo) }); err != nil {
+	err = retry(r.ctx, func(int) error {
+		err := readMember(ctx, s, file.Object, 0, r.info, warc.IsInfo)
+		if isDamage(err) {
+			return &pack.Damage{Place: &wire.Ref{Object: file.Object, Length: file.HeaderBytes}, Cause: err}
+		}
+		return err
+	})
+	if err != nil {
 		r.Close()
-		return nil, fmt.Errorf("header of %s: %w", file.Object, err)
+		return nil, fmt.Errorf("header of %s: %w", file.Object, damaged.Check(ctx, err))
 	}
 	return r, nil
 }

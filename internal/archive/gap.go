@@ -8,10 +8,8 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"sort"
 
-	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -27,13 +25,6 @@ type damageError struct {
 }
 
 func (e damageError) Unwrap() error { return e.error }
-
-func isDamage(err error) bool {
-	return errors.Is(err, pack.ErrDamaged) || errors.Is(err, store.ErrNotFound)
-}
-
-// damageMark names an empty object, which says that a Reader has met damage in a crawl. No new revisit then names an original there.
-func damageMark(crawl string) string { return Folder(crawl) + "damaged" }
 
 func (s Sealer) isDamaged(ctx context.Context, span *wire.Span) bool {
 	_, err := pack.Read(ctx, s.Store, span.Ref)

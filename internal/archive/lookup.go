@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -248,12 +249,13 @@ func (x *Index) hasTable(file *wire.SealedFile) bool {
 func (x *Index) isDamaged(root *wire.Ref) bool { return x.cache.Get(damagedKey(root.Object)) != nil }
 
 // tableRows yields the rows of a file's table. If that is damaged, it also blames the volume through which the file was found.
-func (x *Index) tableRows(ctx context.Context, file *wire.SealedFile, from string, through *wire.SealedFile) index.Rows {
+func (v *View) tableRows(ctx context.Context, file *wire.SealedFile, from string, through *wire.SealedFile) index.Rows {
 	return func(yield func([]index.Row, error) bool) {
-		for rows, err := range x.tables.Rows(ctx, file.Index, from) {
+		for rows, err := range v.index.tables.Rows(ctx, file.Index, from) {
 			if isDamage(err) {
-				x.cache.Put(damagedKey(file.Index.Object), true, 0)
-				x.cache.Put(damagedKey(through.Index.Object), true, 0)
+				v.index.cache.Put(damagedKey(file.Index.Object), true, 0)
+				v.index.cache.Put(damagedKey(through.Index.Object), true, 0)
+				err = fmt.Errorf("%w: %w", ErrIndexDamaged, v.damaged.Check(ctx, err))
 			}
 			if !yield(rows, err) {
 				return

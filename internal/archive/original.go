@@ -40,11 +40,22 @@ func (e *Earlier) Holds(ctx context.Context, record index.Place, payloadBytes in
 		err = e.check(ctx, retryPause, record, payloadBytes)
 	}
 	if isDamage(err) {
+		e.confirmed.Do(func() { go e.confirm(context.WithoutCancel(ctx), record) })
 		e.noteOutcome(nil) // the other records may be sound
 		return false, nil
 	}
 	e.noteOutcome(err)
 	return err == nil, err
+}
+
+// confirm has a Reader read a record that seems damaged. That takes seconds to be sure, and then reports it.
+func (e *Earlier) confirm(ctx context.Context, record index.Place) {
+	ctx, cancel := context.WithTimeout(ctx, checkedLife)
+	defer cancel()
+	if r, err := Open(ctx, e.index.store, e.source); err == nil && r.damaged != nil {
+		_, _ = r.Seek(record.Offset, io.SeekStart) // it fails only before the start
+		_, _ = io.CopyN(io.Discard, r, record.Length)
+	}
 }
 
 func (e *Earlier) check(ctx context.Context, age time.Duration, record index.Place, payloadBytes int64) error {

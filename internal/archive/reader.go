@@ -33,6 +33,7 @@ type Manifest struct {
 	Info    []byte // further fields of its warcinfo record
 	Head    *wire.Head
 	Files   []*wire.SealedFile // and volumes, in order
+	Damaged DamageReporter
 }
 
 // Proto returns the manifest as it is sent between nodes.
@@ -61,11 +62,12 @@ const (
 // Reader reads a warcinfo record and then the archive as it was at Open. It
 // returns no byte that has not passed a checksum.
 type Reader struct {
-	ctx    context.Context
-	cancel context.CancelFunc
-	store  store.Store
-	shared *Shared // the store, if it is one
-	source Source
+	ctx     context.Context
+	cancel  context.CancelFunc
+	store   store.Store
+	shared  *Shared // the store, if it is one
+	source  Source
+	damaged DamageReporter
 
 	crawl  string
 	info   []byte
@@ -94,7 +96,7 @@ func Open(ctx context.Context, s store.Store, source Source) (*Reader, error) {
 	})
 	if err != nil {
 		r.cancel()
-		return nil, err
+		return nil, r.damaged.Check(ctx, err)
 	}
 	r.crawl, r.info, r.size = manifest.Crawl, manifest.info(), manifest.Size()
 	return r, nil
@@ -111,6 +113,7 @@ func (r *Reader) locate() (Manifest, error) {
 	if err != nil {
 		return m, finalError{err}
 	}
+	r.damaged = m.Damaged
 	var tail []*wire.Span
 	if !pack.AllSealed(m.Head) {
 		log, err := pack.ReadLog(r.ctx, r.store, m.Head.Position)
@@ -159,9 +162,11 @@ func fileSpans(file *wire.SealedFile) []*wire.Span {
 }
 
 func retry(ctx context.Context, attempt func(try int) error) error {
+	var doubt doubt
 	for try := 0; ; try++ {
+		began := time.Now()
 		err := attempt(try)
-		if err == nil || try == readTries-1 || errors.As(err, new(finalError)) {
+		if err == nil || try == readTries-1 || errors.As(err, new(finalError)) || doubt.isSettled(began, err) {
 			return err
 		}
 		// The first repeat comes at once, since most often the bytes have merely moved.
@@ -184,7 +189,7 @@ func (r *Reader) Read(p []byte) (int, error) {
 			if isDamage(err) {
 				_ = store.Write(r.ctx, r.store, damageMark(r.crawl), nil) // or else the next to notice will
 			}
-			return 0, fmt.Errorf("archive at %d: %w", r.offset, err)
+			return 0, fmt.Errorf("archive at %d: %w", r.offset, r.damaged.Check(r.ctx, err))
 		}
 	}
 	n := copy(p[:min(int64(len(p)), r.size-r.offset)], r.current)

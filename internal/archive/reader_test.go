@@ -129,7 +129,7 @@ func TestRotInTheHeaderOfASealedFileIsNeverServed(t *testing.T) {
 		}
 		for at := range request.File.HeaderBytes {
 			s.Corrupt(request.File.Object, at)
-			if _, err := OpenFile(t.Context(), s, request.File); !errors.Is(err, pack.ErrDamaged) {
+			if _, err := OpenFile(t.Context(), s, request.File, nil); !errors.Is(err, pack.ErrDamaged) {
 				t.Errorf("with byte %d wrong: %v", at, err)
 			}
 			s.Corrupt(request.File.Object, at)

@@ -65,7 +65,7 @@ type salvage struct {
 // step deals with the rest of the sealed file, or the next unsealed records.
 func (s *salvage) step() error {
 	file, err := FileAt(s.ctx, s.store, s.files, s.at)
-	if isDamage(err) { // a volume's list
+	if isDamage(s.damaged.Check(s.ctx, err)) { // a volume's list
 		s.skipTo(fileEnd(s.files[slices.IndexFunc(s.files, func(f *wire.SealedFile) bool { return fileEnd(f) > s.at })]))
 		return nil
 	} else if err != nil {

@@ -38,9 +38,10 @@ type View struct {
 	compute  func(work func()) error
 	skipGaps bool
 
-	crawl string
-	base  int64 // the length of the warcinfo record
-	parts []part
+	damaged DamageReporter
+	crawl   string
+	base    int64 // the length of the warcinfo record
+	parts   []part
 }
 
 // A part is a run of the WARC, and where its index is: in a table, or in a batch.
@@ -65,12 +66,13 @@ func (v *View) open(ctx context.Context) error {
 	if v.compute == nil {
 		v.compute = func(work func()) error { work(); return nil }
 	}
-	return retry(ctx, func(int) error {
+	err := retry(ctx, func(int) error {
 		m, err := v.source(ctx)
 		if err != nil {
 			return finalError{err}
 		}
 		v.crawl, v.base, v.parts = m.Crawl, int64(len(m.info())), nil
+		v.damaged = m.Damaged
 		end := m.Head.GetPosition().GetArchiveBytes()
 		v.Version = cmp.Or(v.Version, v.base+end)
 		unsealed := []*wire.Gap{{Start: m.Head.GetSealedBytes(), Length: end - m.Head.GetSealedBytes()}}
@@ -89,6 +91,7 @@ func (v *View) open(ctx context.Context) error {
 		}
 		return nil
 	})
+	return v.damaged.Check(ctx, err)
 }
 
 func (v *View) endsWith(p part) bool {
@@ -145,7 +148,7 @@ func (v *View) addFile(ctx context.Context, p part) error {
 	}
 	if p.end > v.Version { // only rows by offset can be cut off there, so the others are made anew
 		p.batch = index.NewBatch(p.start)
-		for rows, err := range v.index.tableRows(ctx, p.file, index.ByOffset, p.file) {
+		for rows, err := range v.tableRows(ctx, p.file, index.ByOffset, p.file) {
 			if err == nil {
 				err = v.compute(func() {
 					for _, row := range rows {
@@ -209,7 +212,7 @@ type sortedKey struct{ crawl, kind string }
 
 func (v *View) rowsOf(ctx context.Context, p part, from string) index.Rows {
 	if p.batch == nil {
-		return v.index.tableRows(ctx, p.file, from, p.file)
+		return v.tableRows(ctx, p.file, from, p.file)
 	}
 	key := sortedKey{v.crawl, from[:1]}
 	if slices.Contains(index.TotalKinds(), key.kind) {
@@ -244,7 +247,7 @@ func (v *View) byOffset(ctx context.Context, from string) index.Rows {
 		}
 		files, err := Files(ctx, v.index.store, []*wire.SealedFile{p.file}, func(f *wire.SealedFile) bool { return wanted(v.base + fileEnd(f)) })
 		for _, file := range files {
-			sources = append(sources, v.index.tableRows(ctx, file, from, p.file))
+			sources = append(sources, v.tableRows(ctx, file, from, p.file))
 		}
 		return sources, err
 	}
@@ -252,7 +255,7 @@ func (v *View) byOffset(ctx context.Context, from string) index.Rows {
 		for _, p := range v.parts {
 			sources, err := sourcesOf(p)
 			if err != nil {
-				yield(nil, err)
+				yield(nil, v.damaged.Check(ctx, err))
 				return
 			}
 			for _, source := range sources {

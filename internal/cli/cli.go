@@ -130,6 +130,8 @@ func explain(err error) *failure {
 	switch {
 	case errors.Is(err, context.Canceled):
 		return &failure{errors.New("interrupted"), exitInterrupted, ""}
+	case client.IsDamage(err):
+		return &failure{err, exitFailure, "Until it is restored, 'fairshare download ID --skip-damaged' gets all the pages that are sound."}
 	case errors.Is(err, client.ErrUnreachable):
 		return &failure{err, exitTryLater, "Check FAIRSHARE_URL, or start a cluster with 'fairshare up --data DIR'."}
 	}

@@ -24,15 +24,16 @@ import (
 // crawlJob is one run of the crawl command, or of download, which is its second half.
 type crawlJob struct {
 	remote
-	request   api.CrawlRequest
-	seedsFile string
-	seedText  []byte // see readSeeds
-	headers   []string
-	output    string
-	originals bool
-	detach    bool
-	worker    worker.Config // of the embedded cluster
-	browser   browserFlags  // likewise
+	request     api.CrawlRequest
+	seedsFile   string
+	seedText    []byte // see readSeeds
+	headers     []string
+	output      string
+	originals   bool
+	skipDamaged bool
+	detach      bool
+	worker      worker.Config // of the embedded cluster
+	browser     browserFlags  // likewise
 }
 
 func crawlCommand() *cobra.Command {

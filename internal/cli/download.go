@@ -34,6 +34,7 @@ func downloadCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVarP(&job.output, "output", "o", "", outputUsage)
 	cmd.Flags().BoolVar(&job.originals, "originals", false, originalsUsage)
+	cmd.Flags().BoolVar(&job.skipDamaged, "skip-damaged", false, "of a damaged crawl, download a WARC with all the records that are sound")
 	cmd.Flags().BoolVar(&wait, "wait", false, "first wait for the crawl to end, and show its progress")
 	job.addFlags(cmd)
 	return cmd
@@ -98,6 +99,9 @@ func (j *crawlJob) checkOutput() error {
 	if isStdout(j.output) && j.json {
 		return usageError("--json and --output - both need standard output")
 	}
+	if j.skipDamaged && (j.originals || formatOf(j.output) != "warc") {
+		return usageError("--skip-damaged gives only a .warc.gz, without --originals")
+	}
 	if strings.HasSuffix(j.output, ".warc") {
 		return usageError("the archive is compressed: name it %s.gz", j.output)
 	}
@@ -139,10 +143,13 @@ func (j *crawlJob) save(ctx context.Context, c *client.Client, id string) (saved
 	path := cmp.Or(j.output, url.PathEscape(id)+".warc.gz")
 	meter := newMeter(os.Stderr)
 	defer meter.clear()
-	d := client.Download{Crawl: id, Format: formatOf(path), Originals: j.originals, Progress: meter.showDownload, Preparing: meter.showPreparation}
+	d := client.Download{Crawl: id, Format: formatOf(path), Originals: j.originals, SkipDamaged: j.skipDamaged, Progress: meter.showDownload, Preparing: meter.showPreparation}
 
 	if d.Originals {
 		id += "-originals" // or a later run without them would resume it
+	}
+	if d.SkipDamaged {
+		id += "-sound"
 	}
 	file, whole, err := openOutput(path, id)
 	if err != nil {
@@ -156,7 +163,7 @@ func (j *crawlJob) save(ctx context.Context, c *client.Client, id string) (saved
 		n, err := c.Download(ctx, d)
 		return savedFile{path, n}, err
 	}
-	if d.Format == "warc" && !d.Originals {
+	if d.Format == "warc" && !d.Originals && !d.SkipDamaged {
 		d.Offset = soundBytes(file)
 	}
 	if _, err = file.Seek(d.Offset, io.SeekStart); err == nil {

@@ -89,6 +89,9 @@ func (s ledgerService) Locate(ctx context.Context, request *wire.ManifestRequest
 	if errors.Is(err, pack.ErrDamaged) {
 		return nil, status.Error(codes.DataLoss, err.Error())
 	}
+	if err == nil && request.Damaged != nil {
+		manifest.Damaged(ctx, request.Damaged)
+	}
 	return withStatus(manifest.Proto(), err)
 }
 

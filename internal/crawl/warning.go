@@ -85,8 +85,8 @@ func (c WarningCode) Advice() string {
 	case WarnDepthLimit:
 		return "These links were left out because they lie deeper than max_depth. If you need them, crawl again with a higher limit, or with none."
 	case WarnDamaged:
-		return "Some saved pages lie in objects of the store that are damaged or missing. Ask the operator to restore them. " +
-			"Until then a download of the whole archive breaks off, but WASAPI has the sealed files with all the other pages."
+		return "Some of its objects in the store are damaged or missing. Ask the operator to restore them. " +
+			"Until then a download that needs them fails, but one with skip_damaged has all the other pages."
 	}
 	return ""
 }

@@ -52,12 +52,12 @@ func (a *crawlArchive) locate(ctx context.Context) (archive.Manifest, error) {
 	a.locating.Lock()
 	defer a.locating.Unlock()
 	for began := time.Now(); time.Since(a.located) > timing.SilentAfter; {
-		m, err := a.coordinators.Locate(ctx, a.job.Crawl)
+		m, err := a.coordinators.Archive(a.job.Crawl)(ctx)
 		switch {
 		case err != nil:
 			return a.manifest, err
 		case m.Head.GetPosition().GetArchiveBytes() >= a.job.ArchiveBytes:
-			a.manifest, a.located = archive.ManifestOf(m), time.Now()
+			a.manifest, a.located = m, time.Now()
 		case time.Since(began) > timing.SilentAfter || !wait.Sleep(ctx, timing.ClockMargin/3):
 			return a.manifest, errors.New("the store has not witnessed the crawl's latest commit")
 		}

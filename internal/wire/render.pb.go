@@ -153,6 +153,7 @@ func (*AnnounceReply) Descriptor() ([]byte, []int) {
 type ManifestRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
+	Damaged       *Ref                   `protobuf:"bytes,2,opt,name=damaged,proto3" json:"damaged,omitempty"` // a place at which the caller has found the archive damaged
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +193,13 @@ func (x *ManifestRequest) GetCrawl() string {
 		return x.Crawl
 	}
 	return ""
+}
+
+func (x *ManifestRequest) GetDamaged() *Ref {
+	if x != nil {
+		return x.Damaged
+	}
+	return nil
 }
 
 // RenderJob asks for one round of a page. It changes nothing, so it may be repeated or dropped.
@@ -385,9 +393,10 @@ const file_render_proto_rawDesc = "" +
 	"\awaiting\x18\x05 \x01(\x05R\awaiting\x12\x18\n" +
 	"\arenders\x18\x06 \x01(\x03R\arenders\x12\x15\n" +
 	"\x06cpu_ns\x18\a \x01(\x03R\x05cpuNs\"\x0f\n" +
-	"\rAnnounceReply\"'\n" +
+	"\rAnnounceReply\"Q\n" +
 	"\x0fManifestRequest\x12\x14\n" +
-	"\x05crawl\x18\x01 \x01(\tR\x05crawl\"\xcb\x01\n" +
+	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12(\n" +
+	"\adamaged\x18\x02 \x01(\v2\x0e.fairshare.RefR\adamaged\"\xcb\x01\n" +
 	"\tRenderJob\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12&\n" +
@@ -425,19 +434,21 @@ var file_render_proto_goTypes = []any{
 	(*ManifestRequest)(nil), // 2: fairshare.ManifestRequest
 	(*RenderJob)(nil),       // 3: fairshare.RenderJob
 	(*RenderReply)(nil),     // 4: fairshare.RenderReply
-	(*Terms)(nil),           // 5: fairshare.Terms
-	(*RenderPage)(nil),      // 6: fairshare.RenderPage
+	(*Ref)(nil),             // 5: fairshare.Ref
+	(*Terms)(nil),           // 6: fairshare.Terms
+	(*RenderPage)(nil),      // 7: fairshare.RenderPage
 }
 var file_render_proto_depIdxs = []int32{
-	5, // 0: fairshare.RenderJob.terms:type_name -> fairshare.Terms
-	6, // 1: fairshare.RenderJob.page:type_name -> fairshare.RenderPage
-	6, // 2: fairshare.RenderReply.page:type_name -> fairshare.RenderPage
-	6, // 3: fairshare.RenderReply.again:type_name -> fairshare.RenderPage
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 0: fairshare.ManifestRequest.damaged:type_name -> fairshare.Ref
+	6, // 1: fairshare.RenderJob.terms:type_name -> fairshare.Terms
+	7, // 2: fairshare.RenderJob.page:type_name -> fairshare.RenderPage
+	7, // 3: fairshare.RenderReply.page:type_name -> fairshare.RenderPage
+	7, // 4: fairshare.RenderReply.again:type_name -> fairshare.RenderPage
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_render_proto_init() }

@@ -104,6 +104,7 @@ func checkRedirect(next *http.Request, earlier []*http.Request) error {
 
 // Problem is an error that the API reported.
 type Problem struct {
+	Type   string `json:"type"`
 	Status int    `json:"status"`
 	Detail string `json:"detail"`
 }
@@ -116,6 +117,12 @@ func StatusOf(err error) int {
 		return p.Status
 	}
 	return 0
+}
+
+// IsDamage reports whether a call failed because an object in the cluster's store is damaged or missing.
+func IsDamage(err error) bool {
+	p, ok := errors.AsType[*Problem](err)
+	return ok && p.Type == api.ProblemDamaged
 }
 
 func readProblem(resp *http.Response) *Problem {
@@ -133,7 +140,7 @@ type finalError struct{ error }
 func (e finalError) Unwrap() error { return e.error }
 
 func worthRepeating(err error) bool {
-	if _, ok := errors.AsType[finalError](err); ok {
+	if _, ok := errors.AsType[finalError](err); ok || IsDamage(err) {
 		return false
 	}
 	switch StatusOf(err) {
@@ -209,7 +216,7 @@ func (r request) sendingTime() time.Duration {
 // send makes one attempt. Unless it fails, the caller closes the body.
 func (c *Client) send(ctx context.Context, base string, r request) (*http.Response, error) {
 	if name, _, _ := strings.Cut(r.path, "?"); path.Clean(name) != name { // it would be redirected to another call
-		return nil, &Problem{http.StatusNotFound, "nothing has a name that is empty, or only dots"}
+		return nil, &Problem{Status: http.StatusNotFound, Detail: "nothing has a name that is empty, or only dots"}
 	}
 	text, isText := r.body.(seedText)
 	body, contentType := bytes.NewBuffer(text), "text/plain"

@@ -26,6 +26,8 @@ type Download struct {
 	To     io.Writer
 	// Originals adds to a deduplicated crawl the records that its revisits refer to.
 	Originals bool
+	// SkipDamaged asks for the sound records of a "warc" that is damaged. That cannot be resumed.
+	SkipDamaged bool
 	// Offset is how much of the output the caller has already. Only "warc" without Originals
 	// can be taken up like that, since only it never changes but at its end.
 	Offset int64
@@ -44,6 +46,9 @@ func (c *Client) Download(ctx context.Context, d Download) (int64, error) {
 	if d.Originals {
 		t.query.Set("originals", "true")
 	}
+	if d.SkipDamaged {
+		t.query.Set("skip_damaged", "true")
+	}
 	err := c.persist(ctx, func(base string) (bool, error) {
 		before := t.Offset + t.prepared
 		err := t.attempt(ctx, base)
@@ -56,7 +61,10 @@ func (c *Client) Download(ctx context.Context, d Download) (int64, error) {
 	return t.Offset, err
 }
 
-var errPreparing = errors.New("the output is being prepared")
+var (
+	errPreparing = errors.New("the output is being prepared")
+	errNoResume  = errors.New("the download broke, and the server cannot resume it; start it again")
+)
 
 type transfer struct {
 	Download
@@ -104,6 +112,9 @@ func (t *transfer) open(ctx context.Context, base string) (io.ReadCloser, int64,
 	// nothing is missing at all.
 	overlap := min(t.Offset, 1)
 	header := http.Header{"Accept-Encoding": {"identity"}, "Prefer": {"wait=1"}}
+	if t.Offset > 0 && t.SkipDamaged {
+		return nil, 0, finalError{errNoResume}
+	}
 	if t.Offset > 0 {
 		header.Set("Range", fmt.Sprintf("bytes=%d-", t.Offset-overlap))
 		if t.etag != "" {
@@ -120,7 +131,7 @@ func (t *transfer) open(ctx context.Context, base string) (io.ReadCloser, int64,
 	}
 	if t.Offset > 0 && resp.StatusCode != http.StatusPartialContent {
 		resp.Body.Close()
-		return nil, 0, finalError{errors.New("the download broke, and the server cannot resume it; start it again")}
+		return nil, 0, finalError{errNoResume}
 	}
 	t.etag = resp.Header.Get("ETag")
 	if _, err := io.CopyN(io.Discard, resp.Body, overlap); err != nil {

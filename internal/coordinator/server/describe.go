@@ -9,7 +9,6 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
-	"github.com/harborlight/fairshare/internal/store/pack"
 )
 
 // answer describes the result of a call to the ledger or the catalog.
@@ -33,7 +32,7 @@ func (s *Server) describe(c ledger.Crawl) api.Crawl {
 		},
 		Pending:   position.GetDiscovered() - position.GetSaved() - position.GetFailed(),
 		SeedSaved: position.GetSaved() > 0 && !position.GetNoSeedSaved(),
-		Skips:     skipsOf(c), Warnings: warningsOf(c), Standing: s.cfg.Observer.Standing(c),
+		Skips:     skipsOf(c), Warnings: append(warningsOf(c), s.damageWarning(c)...), Standing: s.cfg.Observer.Standing(c),
 	}
 	for _, host := range position.GetOutside() {
 		shown.OutsideHosts = append(shown.OutsideHosts, api.OutsideHost{URL: host.Origin + "/", Pages: host.Pages})
@@ -77,13 +76,6 @@ func warningsOf(c ledger.Crawl) []api.Warning {
 	// No single response is at fault if the seeds redirect in a circle, or max_pages ends the crawl at a redirect.
 	if crawl.State(c.Record.State) == crawl.Finished && position.GetNoSeedSaved() && !seedExplained && !c.Spec.IsRetry() {
 		add(crawl.WarnSeedFailed, c.SeedCount(), c.Spec.Seeds[0])
-	}
-	if gaps := c.Head.Gaps; len(gaps) > 0 {
-		example := "the next try to seal them will name an object"
-		if i := pack.NamedGap(gaps); i >= 0 {
-			example = gaps[i].Object
-		}
-		add(crawl.WarnDamaged, int64(len(gaps)), example)
 	}
 	return warnings
 }

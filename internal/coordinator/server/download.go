@@ -90,8 +90,15 @@ func (s *Server) OpenArchive(ctx context.Context, caller Caller, id string) (*ar
 func (s *Server) Manifests(caller Caller, id string) archive.Source {
 	return func(ctx context.Context) (archive.Manifest, error) {
 		c, err := s.owned(ctx, caller, id)
-		return manifestOf(c), err
+		return s.readable(c), err
 	}
+}
+
+// readable is manifestOf for whoever reads the archive, and so may meet damage.
+func (s *Server) readable(c ledger.Crawl) archive.Manifest {
+	m := manifestOf(c)
+	m.Damaged = s.damageReporter(c.ID)
+	return m
 }
 
 func manifestOf(c ledger.Crawl) archive.Manifest {
@@ -132,7 +139,7 @@ func (s *Server) salvage(ctx context.Context, caller Caller, in *downloadInput) 
 		attach(w, warcType, c.ID+".sound.warc.gz")
 		sandbox(w)
 		if r.Method == http.MethodGet {
-			s.abortIf(r, s.cfg.Exports.Salvage(ctx, c, patientWriter{w}))
+			s.deliver(w, r, func(w http.ResponseWriter) error { return s.cfg.Exports.Salvage(ctx, c, w) })
 		}
 	}), err
 }
@@ -164,8 +171,10 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request, content io.ReadSe
 	}
 	identify(w, tag)
 	body := &download{content: content, size: size}
-	http.ServeContent(patientWriter{w}, r, "", time.Time{}, body)
-	s.abortIf(r, body.err)
+	s.deliver(w, r, func(w http.ResponseWriter) error {
+		http.ServeContent(w, r, "", time.Time{}, body)
+		return body.err
+	})
 }
 
 func identify(w http.ResponseWriter, tag string) {
@@ -177,17 +186,6 @@ func sandbox(w http.ResponseWriter) {
 	// Archived pages are hostile. Should a browser ever render them, it must not
 	// be with the dashboard's origin.
 	w.Header().Set("Content-Security-Policy", "sandbox; default-src 'none'")
-}
-
-// abortIf makes a download that has failed end in a transport error.
-func (s *Server) abortIf(r *http.Request, err error) {
-	if err == nil {
-		return
-	}
-	if r.Context().Err() == nil {
-		s.cfg.Log.Warn("a download broke", "path", r.URL.Path, "error", err)
-	}
-	panic(http.ErrAbortHandler) // the way to make net/http reset the stream
 }
 
 // A patientWriter gives a client maxStall for each write.

@@ -23,7 +23,7 @@ func (b breaking) Read(p []byte) (int, error) {
 	return b.Reader.Read(p)
 }
 
-func TestBrokenDownloadEndsInATransportError(t *testing.T) {
+func TestBrokenDownloadEndsInAProblemOrATransportError(t *testing.T) {
 	const size = 200_000
 	s := New(Config{Log: slog.New(slog.DiscardHandler)})
 	for _, http2 := range []bool{false, true} {
@@ -41,7 +41,11 @@ func TestBrokenDownloadEndsInATransportError(t *testing.T) {
 					resp.Body.Close()
 				}
 				server.Close()
-				if whole := readable == size; whole != (err == nil) {
+				if readable < heldBytes {
+					if err != nil || resp.StatusCode != http.StatusServiceUnavailable || resp.Header.Get("ETag") != "" {
+						t.Errorf("HTTP/2 %t, %q after %d bytes: want a problem, got %v, %v", http2, cause, readable, resp, err)
+					}
+				} else if whole := readable == size; whole != (err == nil) {
 					t.Errorf("HTTP/2 %t, %q after %d of %d bytes: the client got the error %v", http2, cause, readable, size, err)
 				}
 			}

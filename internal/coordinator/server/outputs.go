@@ -112,7 +112,7 @@ func (s *Server) exportable(ctx context.Context, caller Caller, id string) (expo
 	if err != nil {
 		return export.Crawl{}, err
 	}
-	manifest, position := manifestOf(c), c.Head.GetPosition()
+	manifest, position := s.readable(c), c.Head.GetPosition()
 	// The first to ask gets the manifest that is at hand. Those that ask again have found it out of date.
 	var asked atomic.Bool
 	return export.Crawl{
@@ -185,7 +185,7 @@ func (s *Server) downloadOutput(ctx context.Context, caller Caller, o output, in
 		}
 		identify(w, out.Tag)
 		w.Header().Set("Accept-Ranges", "bytes")
-		s.abortIf(r, out.Stream(patientWriter{w}))
+		s.deliver(w, r, func(w http.ResponseWriter) error { return out.Stream(w) })
 	}), err
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -34,11 +35,6 @@ var (
 	errUnavailable  = errors.New("the cluster is not available")
 	errIncomplete   = errors.New("incomplete")
 )
-
-// isDamage reports whether an object that a crawl needs is damaged or missing.
-func isDamage(err error) bool {
-	return errors.Is(err, pack.ErrDamaged) || errors.Is(err, store.ErrNotFound)
-}
 
 // unlessDeleted returns a call's error, unless the call missed an object because its crawl was deleted meanwhile.
 func (s *Server) unlessDeleted(ctx context.Context, caller Caller, input any, err error) error {
@@ -104,9 +100,9 @@ func (s *Server) problemFor(operation string, err error) *huma.ErrorModel {
 	case p.Status != http.StatusServiceUnavailable, errors.Is(err, errUnavailable), errors.Is(err, errIncomplete):
 	case errors.Is(err, ledger.ErrUnavailable), errors.Is(err, context.Canceled):
 		p.Detail = errUnavailable.Error()
-	case isDamage(err):
+	case pack.IsDamage(err):
 		s.cfg.Log.Warn("an API call met damaged data", "operation", operation, "error", err)
-		p.Detail = "some of this crawl's data in the store is damaged; tell the operator"
+		explainDamage(p, err)
 	default:
 		s.cfg.Log.Warn("an API call failed", "operation", operation, "error", err)
 		p.Detail = errUnavailable.Error()
@@ -141,7 +137,7 @@ func nameFieldsInDetail(_ huma.Context, _ string, body any) (any, error) {
 	if !ok {
 		return body, nil
 	}
-	p.Type = "about:blank"
+	p.Type = cmp.Or(p.Type, "about:blank")
 	p.Errors = p.Errors[:min(len(p.Errors), maxBlamed)]
 	var blamed []string
 	for _, e := range p.Errors {

@@ -351,9 +351,6 @@ func TestDownloadResumesTheVersionThatItBegan(t *testing.T) {
 }
 
 func TestDamagedArchiveNeverLooksWhole(t *testing.T) {
-	if os.Getenv("FAIRSHARE_TEST_LONG") == "" {
-		t.Skip("the reader tries the store again for a minute: set FAIRSHARE_TEST_LONG=1")
-	}
 	cluster, operator := start(t)
 	path := operator.submit(`{"seeds": ["http://a.test/100000/1"], "politeness": {"delay_ms": 10}}`)
 	localtest.Eventually(t, "pages are saved", func() bool {
@@ -381,8 +378,8 @@ func TestDamagedArchiveNeverLooksWhole(t *testing.T) {
 	if err != nil || damaged == 0 {
 		t.Fatalf("damaged %d objects: %v", damaged, err)
 	}
-	if a, err := operator.try("GET "+path+"/warc", ""); err == nil {
-		t.Errorf("the download ended quietly, with status %d and %d bytes", a.StatusCode, len(a.raw))
+	if a := operator.fetch(path + "/warc"); a.json["type"] != damagedType || !operator.warnsOfDamage(path) {
+		t.Errorf("the download ended with status %d and %d bytes, or left no warning", a.StatusCode, len(a.raw))
 	}
 }
 

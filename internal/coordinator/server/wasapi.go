@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -167,7 +168,7 @@ func (s *Server) readFiles(ctx context.Context, caller Caller, in *webdataInput,
 			return nil
 		}
 		files, err := s.filesOf(ctx, c, in)
-		if isDamage(err) { // one crawl must not hide all others
+		if pack.IsDamage(s.damageReporter(c.ID).Check(ctx, err)) { // one crawl must not hide all others
 			s.cfg.Log.Error("a list of sealed files is damaged", "crawl", c.ID, "error", err)
 			found.damaged = append(found.damaged, c.ID)
 			return nil
@@ -230,12 +231,12 @@ func (s *Server) downloadWebdata(ctx context.Context, caller Caller, in *webdata
 	start, _ := archive.StartOf(c.ID, name)
 	file, err := archive.FileAt(ctx, s.cfg.Store, c.Files, start)
 	if err != nil {
-		return nil, err
+		return nil, s.damageReporter(c.ID).Check(ctx, err)
 	}
 	if file.GetObject() != name {
 		return nil, fmt.Errorf("file %w", ledger.ErrNotFound)
 	}
-	content, err := archive.OpenFile(ctx, s.cfg.Store, file)
+	content, err := archive.OpenFile(ctx, s.cfg.Store, file, s.damageReporter(c.ID))
 	return stream(func(w http.ResponseWriter, r *http.Request) {
 		defer content.Close()
 		attach(w, warcType, in.Filename)

@@ -120,6 +120,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	loops.Go(func() error { return k.repeat(ctx, "remove deleted crawls", retireInterval, retirer.purge) })
 	loops.Go(func() error { return k.repeat(ctx, "expire idempotency keys", expireInterval, retirer.expireKeys) })
 	loops.Go(func() error { return k.repeat(ctx, "list an older release's crawls", retireInterval, retirer.markOld) })
+	loops.Go(func() error { return k.repeat(ctx, "look at damaged objects again", healInterval, k.forgetHealed) })
 	strays := newStraySweeper(k.cfg)
 	loops.Go(func() error { return k.repeat(ctx, "delete stray files", strayInterval, strays.sweep) })
 	lists := &listSweeper{cfg: k.cfg}

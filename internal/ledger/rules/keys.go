@@ -24,6 +24,7 @@ const (
 	keyFile     = "file/"     // + crawl/start: wire.SealedFile
 	keyRequest  = "request/"  // + digest of tenant and idempotency key: wire.RequestRecord
 	keyDeleted  = "deleted/"  // + crawl: wire.Deletion
+	keyDamage   = "damage/"   // + crawl: wire.Damage; it stays when the crawl retires
 	keyRetiring = "retiring/" // + crawl: the name of the first term that began to store its record
 	keyTenant   = "tenant/"   // + name: wire.TenantRecord
 	keyHost     = "host/"     // + host: wire.HostRecord
@@ -137,6 +138,8 @@ func newMessage(kind string) proto.Message {
 		return new(wire.RequestRecord)
 	case keyDeleted:
 		return new(wire.Deletion)
+	case keyDamage:
+		return new(wire.Damage)
 	case keyRetired:
 		return new(wire.Retirement)
 	case keyRetiredBytes:

@@ -195,6 +195,7 @@ func (t *Tx) Delete(doomed Crawl, asked int64) error {
 		t.addRetiredBytes(record.Tenant, -chargedBytes(doomed.Head))
 	}
 	t.forget(id)
+	t.delete(keyDamage + id)
 	t.noteRunDeleted(doomed)
 	t.put(keyDeleted+id, &wire.Deletion{Tenant: record.Tenant, At: t.env.Now.UnixNano()})
 	return nil

@@ -60,6 +60,7 @@ type State struct {
 	generations *wire.Generations
 	retired     *wire.Retirement
 	deleted     map[string]*wire.Deletion
+	damage      map[string]*wire.Damage
 	retiring    map[string]string
 	witness     witnessState
 	schedules   scheduleState
@@ -173,6 +174,7 @@ func NewState(config Config) *State {
 		leases:        map[string]*leaseState{},
 		ended:         map[string]endedLease{},
 		deleted:       map[string]*wire.Deletion{},
+		damage:        map[string]*wire.Damage{},
 		retiring:      map[string]string{},
 		tokens:        map[string]string{},
 		lists:         sortedSets[listKey]{},
@@ -289,6 +291,8 @@ func (s *State) applyOne(now time.Time, c *change) {
 	case keyHost:
 		setOrDelete(s.hosts, c.name, as[wire.HostRecord](c))
 		s.hostsChanged.Fire()
+	case keyDamage:
+		setOrDelete(s.damage, c.name, as[wire.Damage](c))
 	case keyNote:
 		setOrDelete(s.notes, c.name, as[wire.HostNote](c))
 	case keyInventory:

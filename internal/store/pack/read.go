@@ -19,9 +19,6 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// ErrDamaged means that stored bytes are not what was written, however often they are read.
-var ErrDamaged = errors.New("damaged")
-
 var (
 	// ErrGarbled means that the fault lies on the way from the store.
 	ErrGarbled = errors.New("each read brings other bytes")
@@ -59,13 +56,16 @@ func ReadInto(ctx context.Context, s store.Store, ref *wire.Ref, buffers ...[]by
 		if err == nil && crc == ref.Crc {
 			return nil
 		}
+		if errors.Is(err, store.ErrNotFound) {
+			return &Damage{ref, err}
+		}
 		if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
 			return fmt.Errorf("read %s: %w", ref.Object, err)
 		}
 		if wrong[crc] = true; try == rereads && len(wrong) > 1 {
 			return fmt.Errorf("%s at %d: %w", ref.Object, ref.Offset, ErrGarbled)
 		} else if try == rereads {
-			return fmt.Errorf("%s at %d: %w", ref.Object, ref.Offset, ErrDamaged)
+			return &Damage{ref, ErrDamaged}
 		}
 		if !wait.Sleep(ctx, wait.Backoff(try, rereadPause, time.Minute)) {
 			return ctx.Err()

@@ -132,19 +132,19 @@ func (c *Client) Announce(ctx context.Context, report *wire.RendererReport) erro
 	return err
 }
 
-// Locate returns where a crawl's archive lies. It makes only one attempt, since the crawl may be gone.
-func (c *Client) Locate(ctx context.Context, crawl string) (*wire.Manifest, error) {
-	return call(ctx, c, callTimeout, rpc.LedgerClient.Locate, &wire.ManifestRequest{Crawl: crawl})
-}
-
-// Archive is Locate as an archive.Source.
+// Archive tells where a crawl's archive lies. Each call makes only one attempt, since the crawl may be gone.
 func (c *Client) Archive(crawl string) archive.Source {
 	return func(ctx context.Context) (archive.Manifest, error) {
-		m, err := c.Locate(ctx, crawl)
+		located, err := call(ctx, c, callTimeout, rpc.LedgerClient.Locate, &wire.ManifestRequest{Crawl: crawl})
 		if err != nil {
 			return archive.Manifest{}, err
 		}
-		return archive.ManifestOf(m), nil
+		m := archive.ManifestOf(located)
+		m.Damaged = func(ctx context.Context, place *wire.Ref) {
+			// If this fails, the next reader tells of it.
+			_, _ = call(ctx, c, callTimeout, rpc.LedgerClient.Locate, &wire.ManifestRequest{Crawl: crawl, Damaged: place})
+		}
+		return m, nil
 	}
 }
 

@@ -1,0 +1,48 @@
+package upkeep_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/coordinator/catalog"
+	"github.com/harborlight/fairshare/internal/coordinator/upkeep"
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func TestARetiredCrawlIsKnownAsDamagedUntilItIsRestoredOrDeleted(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{KeepEnded: time.Second}, func(w *world) {
+		h := w.submit("library", "")
+		h.commit(0, wire.Ending_FINISH)
+		time.Sleep(time.Minute)
+		if _, err := w.ledger.Crawl(w.ctx, h.id); !errors.Is(err, ledger.ErrRetired) {
+			w.Fatalf("it has not retired: %v", err)
+		}
+		c := must(catalog.ReadRecord(w.ctx, w.store, h.id))
+		file := c.Files[0]
+		sound := must(store.Read(w.ctx, w.store, file.Object))
+		wantPlaces := func(when string, want int) {
+			time.Sleep(time.Minute)
+			if got := w.ledger.Damage(h.id); len(got) != want {
+				w.Errorf("%s it has the places %v", when, got)
+			}
+		}
+		header, records := &wire.Ref{Object: file.Object, Length: file.HeaderBytes}, pack.Split(file.Object, file.HeaderBytes, file.Length, file.Crcs)[0].Ref
+		for _, place := range []*wire.Ref{header, records} {
+			w.store.Corrupt(place.Object, place.Offset)
+			check(w.ledger.NoteDamage(w.ctx, h.id, &wire.Ref{Object: pack.Name(1, "collected"), Length: 1}))
+			check(w.ledger.NoteDamage(w.ctx, h.id, place))
+			wantPlaces("while it is damaged", 1)
+			check(w.store.Delete(w.ctx, file.Object))
+			check(store.Write(w.ctx, w.store, file.Object, sound))
+			wantPlaces("once it is restored", 0)
+		}
+		check(w.ledger.NoteDamage(w.ctx, h.id, header))
+		check(w.catalog.Delete(w.ctx, c))
+		check(w.ledger.NoteDamage(w.ctx, h.id, header))
+		wantPlaces("once it is deleted", 0)
+	})
+}

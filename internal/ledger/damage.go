@@ -1,0 +1,31 @@
+package ledger
+
+import (
+	"context"
+
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// Damage returns the places at which readers have found a crawl damaged, whether or not it has retired.
+func (l *Ledger) Damage(id string) []*wire.Ref {
+	return view(l, func(s *rules.State) []*wire.Ref { return s.Damage(id) })
+}
+
+// SomeDamaged returns up to n crawls that have such places. Each call may choose others.
+func (l *Ledger) SomeDamaged(n int) []string {
+	return view(l, func(s *rules.State) []string { return s.SomeDamaged(n) })
+}
+
+// NoteDamage adds a place to a crawl's.
+func (l *Ledger) NoteDamage(ctx context.Context, id string, place *wire.Ref) error {
+	return l.update(ctx, l.control, func(t *rules.Tx) error {
+		t.NoteDamage(id, place)
+		return nil
+	})
+}
+
+// ForgetDamage takes a place from a crawl's.
+func (term *Term) ForgetDamage(ctx context.Context, id string, place *wire.Ref) error {
+	return term.update(ctx, func(t *rules.Tx) { t.ForgetDamage(id, place) })
+}

@@ -1,0 +1,49 @@
+package rules
+
+// The places at which readers have met damage have keys of their own, since most
+// damage is found long after its crawl has left the ledger.
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// A crawl has one place for each damaged object, up to maxDamagedPlaces. Further ones are noted when a reader
+// meets them after these have been restored. A store that has lost everything can add 40 MB to the ledger.
+const maxDamagedPlaces, maxDamagedCrawls = 8, 50_000
+
+// Damage returns the places at which a crawl is known to be damaged, apart from the gaps of its head.
+func (s *State) Damage(id string) []*wire.Ref { return s.damage[id].GetPlaces() }
+
+// SomeDamaged returns up to n crawls that have such places. Each call may choose others.
+func (s *State) SomeDamaged(n int) (ids []string) {
+	for id := range s.damage {
+		if ids = append(ids, id); len(ids) == n {
+			break
+		}
+	}
+	return ids
+}
+
+// NoteDamage adds a place to a crawl's. The objects of a deleted crawl are missing for a good reason.
+func (t *Tx) NoteDamage(id string, place *wire.Ref) {
+	t.depend(keyDamage + id)
+	places := t.Damage(id)
+	known := slices.ContainsFunc(places, func(p *wire.Ref) bool { return p.Object == place.Object })
+	full := len(places) == maxDamagedPlaces || len(t.damage) >= maxDamagedCrawls
+	if !known && !full && !t.isDeleted(id) {
+		t.put(keyDamage+id, &wire.Damage{Places: append(slices.Clip(places), place)})
+	}
+}
+
+// ForgetDamage takes a place from a crawl's.
+func (t *Tx) ForgetDamage(id string, place *wire.Ref) {
+	var rest *wire.Damage
+	if places := slices.DeleteFunc(slices.Clone(t.Damage(id)), func(p *wire.Ref) bool { return proto.Equal(p, place) }); len(places) > 0 {
+		rest = &wire.Damage{Places: places}
+	}
+	t.replace(keyDamage+id, rest)
+}
