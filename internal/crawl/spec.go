@@ -2,10 +2,7 @@ package crawl
 
 import (
 	"cmp"
-	"fmt"
 	"time"
-
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 // Spec is a crawl request with every default filled in.
@@ -117,19 +114,4 @@ func DefaultSpec() Spec {
 		Politeness: Politeness{DelayMS: 1000, Connections: 1, Robots: RobotsObey},
 		Render:     RenderAuto,
 	}
-}
-
-// ErrLongSeed is ParseSeed's error for a URL that the trap rules would not let in.
-var ErrLongSeed = fmt.Errorf("longer than %d bytes", MaxURLBytes)
-
-// ParseSeed normalises a seed. Its errors are written for the user who gave it.
-func ParseSeed(seed string) (string, error) {
-	url, err := weburl.Normalize(seed)
-	if err != nil {
-		return "", fmt.Errorf("%.100q is not an absolute http or https URL, like https://example.org/", seed)
-	}
-	if len(url) > MaxURLBytes {
-		return "", ErrLongSeed
-	}
-	return url, nil
 }

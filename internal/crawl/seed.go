@@ -1,0 +1,58 @@
+package crawl
+
+import (
+	"fmt"
+	"net/netip"
+	"regexp"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
+
+// A seed is an absolute URL or a bare name, and may end in a route.
+
+// ErrLongSeed is ParseSeed's error for a URL that the trap rules would not let in.
+var ErrLongSeed = fmt.Errorf("longer than %d bytes", MaxURLBytes)
+
+// ParseSeed returns the normalised URL that is fetched first for a seed. Its errors are written for the user who gave it.
+func ParseSeed(seed string) (string, error) {
+	absolute := seed
+	if IsBareName(seed) {
+		absolute = "https://" + seed
+	}
+	url, err := weburl.Normalize(absolute)
+	if err != nil {
+		return "", fmt.Errorf("%.100q is not an absolute http or https URL, like https://example.org/, nor a name like example.org", seed)
+	}
+	if len(url) > MaxURLBytes {
+		return "", ErrLongSeed
+	}
+	return url, nil
+}
+
+// A bare name's last label begins with a letter, so that a number or a date is none.
+var dottedName = regexp.MustCompile(`^([\pL\pM\pN_-]+\.)+\pL[\pL\pM\pN-]+\.?$`)
+
+// IsBareName reports whether a seed lacks a scheme, as in example.org/news. It is then tried by https, and then by http.
+// A name without a dot or a port is more likely a slip than a host.
+func IsBareName(seed string) bool {
+	if end := strings.IndexAny(seed, "/?#"); end >= 0 {
+		seed = seed[:end]
+	}
+	host, port, hasPort := strings.Cut(seed, ":")
+	if hasPort && (port == "" || strings.Trim(port, "0123456789") != "") {
+		return false
+	}
+	_, notAnAddress := netip.ParseAddr(host)
+	return notAnAddress == nil || dottedName.MatchString(host) || hasPort && dottedName.MatchString(host+".invalid")
+}
+
+// SpellSeed returns a seed in the one spelling in which lists keep it: normalised, with its route, and still bare if it was.
+func SpellSeed(seed string) (string, error) {
+	url, err := ParseSeed(seed)
+	if bare := strings.TrimPrefix(url, "https://"); IsBareName(seed) && IsBareName(bare) {
+		url = bare
+	}
+	_, route := SplitRoute(seed)
+	return url + route, err
+}

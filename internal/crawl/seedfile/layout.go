@@ -1,0 +1,169 @@
+package seedfile
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// separators may part a table's columns. All but the tab can also be part of a URL.
+const separators = "\t,;|"
+
+// A layout says where a text has its seeds. The zero value is a list, with one seed a line.
+type layout struct {
+	separator rune
+	column    int
+	width     int  // the cells of a usual row
+	hasOthers bool // other columns have something too
+}
+
+// A sample is the start of a text, read as a table with one separator.
+type sample struct {
+	separator rune
+	header    []string   // the row before the first with a seed
+	rows      [][]string // those with a seed
+}
+
+func sampleOf(start string, separator rune) sample {
+	s := sample{separator: separator}
+	for row, err := range rowsOf(strings.NewReader(start), separator) {
+		switch {
+		case len(row.cells) == 0, isComment(row.cells[0]):
+		case slices.ContainsFunc(row.cells, isSeed):
+			s.rows = append(s.rows, slices.Clone(row.cells))
+		case len(s.rows) == 0 && err == nil:
+			s.header = slices.Clone(row.cells)
+		}
+	}
+	return s
+}
+
+// layoutOf takes the separator that plainly parts the most rows, if any does.
+func layoutOf(start string) (layout, error) {
+	var best sample
+	var doubt error
+	most := 0
+	for _, separator := range separators {
+		if !strings.ContainsRune(start, separator) {
+			continue
+		}
+		s := sampleOf(start, separator)
+		if parted := s.count(s.isPlainlyParted); parted > most && 3*parted >= len(s.rows) && 2*s.count(hasColumns) > len(s.rows) {
+			best, most = s, parted
+		} else if len(s.rows) > 0 && s.count(endsInWord) == len(s.rows) {
+			doubt = fmt.Errorf("a %q may part columns here, or belong to the URLs; add a first line that names the columns, or put each URL in double quotes", separator)
+		}
+	}
+	if most == 0 {
+		return layout{}, doubt
+	}
+	return best.layout()
+}
+
+func (s sample) count(holds func(cells []string) bool) (n int) {
+	for _, cells := range s.rows {
+		if holds(cells) {
+			n++
+		}
+	}
+	return n
+}
+
+func hasColumns(cells []string) bool { return len(cells) > 1 }
+
+// isPlainlyParted reports whether a row cannot well be one URL with separators of its own.
+func (s sample) isPlainlyParted(cells []string) bool {
+	if !hasColumns(cells) {
+		return false
+	}
+	seed := trim(cells[slices.IndexFunc(cells, isSeed)])
+	rest, _, _ := strings.Cut(strings.Join(cells[1:], ""), " #")
+	rest = strings.TrimRightFunc(rest, unicode.IsSpace)
+	switch {
+	case s.separator == '\t', len(s.header) >= len(cells):
+		return true
+	case strings.ContainsFunc(seed, unicode.IsSpace), strayColumns.MatchString(seed): // The separator is in a note, or in another's cell.
+		return false
+	case !isSeed(cells[0]), rest == "", unicode.IsSpace(rune(rest[0])):
+		return true
+	}
+	next, _, spaced := strings.Cut(rest, " ")
+	if isWhole(seed) && hasScheme(cells[1]) || strayColumns.MatchString(seed+string(s.separator)+next) {
+		return true
+	}
+	return (spaced || isWhole(seed)) && !urlTail.MatchString(next)
+}
+
+// urlTail matches what follows a separator that is a URL's own: a parameter, more of the path, or a file's name.
+var urlTail = regexp.MustCompile(`^_|[=%&]|\D/|/$|\.[a-z]{2,5}$|^-?\d+\.\d+z?$`)
+
+var word = regexp.MustCompile(`^(\pL+|\d{4}-\d\d-\d\d)$`)
+
+// endsInWord reports whether a row could as well be a URL and a label, such as /news,weekly.
+func endsInWord(cells []string) bool {
+	seed := trim(cells[0])
+	return hasColumns(cells) && !strings.ContainsAny(seed, "?# ") && word.MatchString(trim(cells[len(cells)-1]))
+}
+
+// columnNames are how headers name the seeds' column, the surest first.
+var columnNames = []*regexp.Regexp{
+	regexp.MustCompile(`(?i)seed`),
+	regexp.MustCompile(`(?i)^ur[li]s?$`),
+	regexp.MustCompile(`(?i)ur[li]|web|site|link|domain|host|address`),
+}
+
+// layout takes the column with the most seeds. A URL counts for more than a bare name, which could be a file's or a publisher's.
+func (s sample) layout() (layout, error) {
+	var widths []int
+	for _, cells := range s.rows {
+		widths = append(widths, len(cells))
+	}
+	slices.Sort(widths)
+	l := layout{separator: s.separator, width: max(len(s.header), widths[(len(widths)-1)/2])}
+	scores, filled := make([]int, slices.Max(widths)), map[int]bool{}
+	for _, cells := range s.rows {
+		for i, cell := range cells {
+			if cell = trim(cell); hasScheme(cell) {
+				scores[i] += 2
+			} else if isSeed(cell) {
+				scores[i]++
+			}
+			if cell != "" {
+				filled[i] = true
+			}
+		}
+	}
+	l.hasOthers = len(filled) > 1
+	columns := s.likeliest(scores)
+	if l.column = columns[0]; len(columns) > 1 {
+		return l, fmt.Errorf("columns %d and %d both have URLs; call one of them Seed in a first line, or give each seed a line of its own", columns[0]+1, columns[1]+1)
+	}
+	return l, nil
+}
+
+// likeliest returns the columns with seeds that the header names best, and of those the ones with the most.
+func (s sample) likeliest(scores []int) (columns []int) {
+	var best [2]int
+	for i, score := range scores {
+		rank := [2]int{0, score}
+		if name := slices.IndexFunc(columnNames, func(name *regexp.Regexp) bool { return name.MatchString(cellAt(s.header, i)) }); name >= 0 && score > 0 {
+			rank[0] = len(columnNames) - name
+		}
+		if order := slices.Compare(rank[:], best[:]); order > 0 {
+			best, columns = rank, []int{i}
+		} else if order == 0 {
+			columns = append(columns, i)
+		}
+	}
+	return columns
+}
+
+// mayHaveSplitSeed reports whether a row has cells too many, which may be the rest of an unquoted URL.
+func (l layout) mayHaveSplitSeed(cells []string) bool {
+	if l.separator == 0 || l.separator == '\t' || len(cells) <= l.width {
+		return false
+	}
+	return !isWhole(cellAt(cells, l.column)) && cellAt(cells, l.column+1) != "" && isSeed(cells[l.column])
+}

@@ -1,0 +1,198 @@
+package seedfile
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+func read(text io.Reader) (seeds, notes []string, err error) {
+	r := NewReader(text)
+	for seed, err := range r.Seeds() {
+		if err != nil {
+			return nil, nil, err
+		}
+		seeds = append(seeds, seed)
+	}
+	return seeds, r.Notes(), nil
+}
+
+const both = "http://a.org/ http://b.org/news"
+
+var readable = map[string]string{
+	"\ufeff# autumn\r\n http://a.org/ \r\n\r\nHTTP://B.ORG/news\u00a0":                              both,
+	"http://a.org/\rhttp://b.org/news":                                                              both,
+	"http://a.org/,Parish council,Weekly\nhttp://b.org/news,Town hall,Daily\n":                      both,
+	"http://a.org/,weekly\nhttp://b.org/news,daily\n":                                               both,
+	"http://a.org/,1\nhttp://b.org/news,2\n":                                                        both,
+	"http://a.org/,,,\nhttp://b.org/news,,,\n,,,\n":                                                 both,
+	"http://a.org/;Town, east;3\nhttp://b.org/news;Town, west;4\n":                                  both,
+	"http://a.org/\tCaf\xe9\nhttp://b.org/news\n":                                                   both,
+	"URL\nhttp://a.org/\n\ufeffURL\nhttp://b.org/news":                                              both,
+	"Our seeds, as of 3.1.2027\n\nId,Seed URL\n1,\"http://a.org/\"\n2,\n3,http://b.org/news":        both,
+	"sep=;\nName;Address\na.org;http://a.org/\nThe \"B\";http://b.org/news":                         both,
+	"Copy,URL\nhttp://x.org/1,http://a.org/\nhttp://x.org/2,http://b.org/news":                      both,
+	"URL,Note\nhttp://a.org/,\"two\nlines\"\nhttp://b.org/news,":                                    both,
+	"http://a.org/  # maps, and http://c.org/\nhttp://b.org/news # daily, or so":                    both,
+	"http://a.org/ The parish\nhttp://b.org/news - the town":                                        both,
+	"- [The parish](http://a.org/)\n2. Town: <http://b.org/news>":                                   both,
+	"“http://a.org/”\n'http://b.org/news'":                                                          both,
+	"http://a.org,Parish\nhttp://b.org/news":                                                        both,
+	"1,a.org\n2,bücher.de":                                                                          "a.org/ xn--bcher-kva.de/",
+	"Domain\na.org.\nlocalhost:8080/x\n10.0.0.1":                                                    "a.org./ localhost:8080/x 10.0.0.1/",
+	"http://a.org/annual report (1).pdf\nhttp://a.org/#/route":                                      "http://a.org/annual%20report%20(1).pdf http://a.org/#/route",
+	"http://a.org/0,1518,74,00.html\nhttp://a.org/0,1518,75,00.html":                                "http://a.org/0,1518,74,00.html http://a.org/0,1518,75,00.html",
+	"http://a.org/?tags=mill,river # a note\nhttp://a.org/Paris,_Texas\nhttp://a.org/?at=51.5,-0.1": "http://a.org/?tags=mill,river http://a.org/Paris,_Texas http://a.org/?at=51.5,-0.1",
+	"http://a.org/x.jsp;jsessionid=1":                                                               "http://a.org/x.jsp;jsessionid=1",
+	"\"http://a.org/Smith,John\"":                                                                   "http://a.org/Smith,John",
+}
+
+func TestFilesAsPeopleSaveThemGiveTheirSeeds(t *testing.T) {
+	for text, want := range readable {
+		if seeds, _, err := read(strings.NewReader(text)); strings.Join(seeds, " ") != want {
+			t.Errorf("%q gives %q, %v", text, seeds, err)
+		}
+	}
+}
+
+var refused = map[string]string{
+	"htp://a.org/\nhttp://b.org/":                                    "line 1: \"htp://a.org/\" is not",
+	"http://a.org/\r\n\r\nnonsense":                                  "line 3: \"nonsense\" is not",
+	"http://a.org/\rhttp://a.org/b\xfccher":                          "line 2: \"http://a.org/b\\xfccher\" is not in UTF-8",
+	"h\x00t\x00t\x00p\x00":                                           "encoding",
+	"http://a.org/\n+http://(org,a,":                                 "SURT",
+	"+a.org":                                                         "SURT",
+	"-a.org":                                                         "SURT",
+	"<?xml version=\"1.0\"?><urlset>":                                "sitemap",
+	"PK\x03\x04\x00":                                                 "workbook",
+	"\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1":                               "workbook",
+	`["http://a.org/"]`:                                              "JSON",
+	"http://a.org/news the town":                                     "has a space",
+	"http://a.org/ http://b.org/":                                    "more than one URL",
+	"a.org b.org":                                                    "more than one URL",
+	"http://a.org/,http://b.org/":                                    "columns 1 and 2",
+	"http://a.org/news,weekly\nhttp://a.org/sport,daily":             "may part columns",
+	"URL,Name\nhttp://a.org/,A\nhttp://a.org/0,1.html,B":             "line 3: it has 3 columns",
+	"http://a.org/,A a\nhttp://b.org/,\"B b\nhttp://c.org/,C c\n":    "line 2: a double quote",
+	"http://a.org/\nhttp://a.org/" + strings.Repeat("x", 1<<20):      "line 2: longer than",
+	"http://a.org/,A\nhttp://a.org/,\"" + strings.Repeat("x", 1<<20): "line 2: the row is too long",
+}
+
+func TestWhatCannotBeReadForSureIsRefusedWithItsCause(t *testing.T) {
+	for text, want := range refused {
+		if seeds, _, err := read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.80q gives %q, %v", text, seeds, err)
+		}
+	}
+}
+
+func TestItSaysWhatItTookAndWhatItPassedOver(t *testing.T) {
+	_, notes, _ := read(strings.NewReader("Id,URL\n# old\n1,http://a.org/ # ours\n2,\n3,\n"))
+	want := []string{
+		"took the seeds from column 2, and passed over the other columns", `passed over the heading "URL"`,
+		"passed over 1 line that begins with #", "passed over 1 note beside a seed", "passed over 2 rows with nothing in that column",
+	}
+	if !slices.Equal(notes, want) {
+		t.Errorf("got %q", notes)
+	}
+	if _, notes, _ := read(strings.NewReader(Line("http://a.org/"))); notes != nil {
+		t.Errorf("a clean text has the notes %q", notes)
+	}
+}
+
+func TestATextThatBreaksOffIsNotTakenForWhole(t *testing.T) {
+	for _, line := range []string{"http://a.org/\n", "http://a.org/,A\n"} {
+		for _, lines := range []int{0, 1, 10_000} {
+			text := io.MultiReader(strings.NewReader(strings.Repeat(line, lines)), iotest.ErrReader(io.ErrUnexpectedEOF))
+			if _, _, err := read(text); err == nil {
+				t.Errorf("%d of %q are accepted", lines, line)
+			}
+		}
+	}
+}
+
+func TestAnyExportOfATableGivesItsSeeds(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		pick := func(from ...string) string { return from[random.IntN(len(from))] }
+		var text bytes.Buffer
+		table := csv.NewWriter(&text)
+		table.Comma = rune(separators[random.IntN(len(separators))])
+		cells := make([]string, 2+random.IntN(4))
+		column := random.IntN(len(cells))
+		write := func(seed string, others ...string) {
+			for i := range cells {
+				cells[i] = pick(others...)
+			}
+			cells[column] = seed
+			table.Write(cells)
+		}
+		if random.IntN(2) == 0 {
+			write(pick("URL", "Adresse", "Seed URL"), "Name", "Group", "Added on")
+		}
+		var want []string
+		for i := range 6 + random.IntN(20) {
+			want = append(want, fmt.Sprintf("http://s%d.org/%s", i, pick("", "", "news/", "a.html", "about", "0,15,00.html", "a;b?c=d,e")))
+			write(want[i], "", "Weekly", "Towns, villages", `The "Post"; daily`, "17", "2027-01-31", "Musée d'art")
+		}
+		table.Flush()
+		data := strings.ReplaceAll(text.String(), "\n", pick("\n", "\r\n", "\r"))
+		if random.IntN(3) == 0 {
+			data, _ = unicode.UTF16(random.IntN(2) == 0, unicode.UseBOM).NewEncoder().String(data)
+		}
+		if seed%50 == 0 {
+			var packed strings.Builder
+			packer := gzip.NewWriter(&packed)
+			io.WriteString(packer, data)
+			packer.Close()
+			data = packed.String()
+		}
+		if got, _, err := read(iotest.HalfReader(strings.NewReader(data))); !slices.Equal(got, want) {
+			t.Fatalf("seed %d: %q, %v from\n%s", seed, got, err, &text)
+		}
+	}
+}
+
+// The command line sends on what it has read, so a second reading must change nothing.
+func FuzzSeedsAreReadBackAsTheyAre(f *testing.F) {
+	for text := range readable {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		seeds, _, err := read(strings.NewReader(text))
+		if _, named := errors.AsType[*LineError](err); err != nil && !named {
+			t.Fatal(err)
+		}
+		var lines strings.Builder
+		for _, seed := range seeds {
+			lines.WriteString(Line(seed))
+		}
+		if again, _, err := read(strings.NewReader(lines.String())); !slices.Equal(again, seeds) {
+			t.Fatalf("%q became %q, %v", seeds, again, err)
+		}
+	})
+}
+
+func BenchmarkRead(b *testing.B) {
+	for name, format := range map[string]string{"list": "https://www.site%d.org/news/\n", "names": "site%d.org\n", "table": "7,https://site%d.org/,\"Towns, villages\"\n"} {
+		var text []byte
+		for i := range 100_000 {
+			text = fmt.Appendf(text, format, i)
+		}
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				read(bytes.NewReader(text))
+			}
+		})
+	}
+}
