@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"slices"
 
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -82,6 +83,7 @@ func (term *Term) Events(ctx context.Context, id string, except ...string) (hook
 	})
 	if err == nil && len(events) > 0 {
 		err = term.AwaitWitness(ctx)
+		term.ledger.mirror.View(func(s *rules.State) { events = slices.DeleteFunc(events, s.IsWithdrawn) })
 	}
 	return hook, events, passed, err
 }

@@ -90,13 +90,13 @@ func add[I, O any](s *Server, rt route, handler func(context.Context, Caller, *I
 			admitted.decoded()
 		}
 		out, err := handler(ctx, admitted.caller, in)
+		if err == nil && (rt.kind() == writes || rt.kind() == uploads) {
+			admitted.leave() // or the tenant's next crawls would wait for the store before they start
+			err = s.Confirm(ctx)
+		}
 		if err != nil {
 			p := s.problemFor(rt.id, s.unlessDeleted(ctx, admitted.caller, in, err))
 			return nil, huma.ErrorWithHeaders(p, adviceFor(p.Status))
-		}
-		if rt.kind() == writes || rt.kind() == uploads {
-			admitted.leave() // or the tenant's next crawls would wait for the store before they start
-			s.Confirm(ctx)
 		}
 		return out, nil
 	})
@@ -108,8 +108,8 @@ func add[I, O any](s *Server, rt route, handler func(context.Context, Caller, *I
 }
 
 // Confirm must follow each change, before it is answered. It returns once the store has
-// witnessed the change, or within a second if the store is away.
-func (s *Server) Confirm(ctx context.Context) { s.cfg.Ledger.Confirm(ctx) }
+// witnessed the change, or within a second if the store is away. It fails if other coordinators have taken over.
+func (s *Server) Confirm(ctx context.Context) error { return s.cfg.Ledger.Confirm(ctx) }
 
 // admit lets a call through once its caller is known and has a turn.
 func (s *Server) admit(rt route) func(huma.Context, func(huma.Context)) {

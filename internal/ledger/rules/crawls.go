@@ -106,6 +106,9 @@ func (t *Tx) unended(id string) (*crawlState, error) {
 	if c == nil {
 		return nil, ErrNoCrawl
 	}
+	if running := t.unfinished(c); running != nil {
+		return running, nil
+	}
 	if c.state().Ended() {
 		return c, fmt.Errorf("%w: the crawl is %s", ErrConflict, c.state())
 	}

@@ -154,7 +154,7 @@ func (s *State) Roots() (roots []Root, floor int64) {
 // DropLog lets go of a crawl's log and frontier, if it has ended and is wholly sealed.
 func (t *Tx) DropLog(id string) {
 	c := t.crawl(id)
-	if c == nil || t.logged[id] == nil || !c.state().Ended() || !pack.AllSealed(c.head) {
+	if c == nil || t.logged[id] == nil || !t.hasEndedForGood(c) || !pack.AllSealed(c.head) {
 		return
 	}
 	head := copyHead(c.head)

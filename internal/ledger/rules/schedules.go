@@ -213,6 +213,8 @@ func (t *Tx) noteRunEnded(id string, record *wire.CrawlRecord, end *wire.Positio
 		runs := proto.CloneOf(s.Runs)
 		if s.Record.Dedup && crawl.State(record.State) == crawl.Finished && end.GetSaved() > 0 && !end.GetNoSeedSaved() {
 			runs.Base = id
+		} else if runs.Base == id { // Its finish has been taken back.
+			runs.Base = t.crawls[id].spec.DedupAgainst
 		}
 		t.put(keyRuns+s.ID, runs)
 	}

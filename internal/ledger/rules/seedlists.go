@@ -122,7 +122,7 @@ func (s *State) LeftoverSeedLists() (keys []Leftover) {
 		return nil
 	}
 	for _, c := range s.crawls {
-		if !c.state().Ended() {
+		if !s.hasEndedForGood(c) {
 			for _, ref := range c.unreadLists() {
 				delete(closed, ref.Id)
 			}

@@ -161,7 +161,7 @@ func (s *State) owner(c *crawlState) *wire.Owner {
 // HasEnded reports whether a crawl will never run again. One that is no longer known has been retired or deleted.
 func (s *State) HasEnded(id string) bool {
 	c := s.crawls[id]
-	return c == nil || c.state().Ended()
+	return c == nil || s.hasEndedForGood(c)
 }
 
 // TenantOf returns a crawl's tenant and its limit on connections. A crawl that is no longer known gets the lowest limit.

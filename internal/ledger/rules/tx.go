@@ -107,7 +107,14 @@ func (t *Tx) putCrawl(id string, record *wire.CrawlRecord, head *wire.Head) {
 	t.putRecord(id, record)
 	t.put(keyHead+id, head)
 	old := t.crawls[id]
-	if old == nil || old.record.State != record.State {
+	var known crawl.State
+	if old != nil {
+		known = old.state()
+	}
+	if known == crawl.Finished && record.State != string(known) {
+		known = t.takeFinishBack(old, record)
+	}
+	if record.State != string(known) {
 		t.putEvent(id, record)
 	}
 	if old != nil && len(old.record.Orders) > 0 && old.record.Orders[0] != record.Orders[0] {

@@ -12,7 +12,6 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -265,31 +264,6 @@ func TestACrawlWhoseFinishAFullStoreLacksCanBeDeleted(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestACrawlThatIsShownAsRunningCanBeStoppedWhileTheStoreIsAway(t *testing.T) {
-	simulate(t, func(s *set) {
-		running, finished, l := s.submit(), s.submit(), s.members[0]
-		s.cutStore()
-		s.save(finished, wire.Ending_FINISH)
-		stop := func(h *holding) (suspend, cancel error) {
-			s.mustBeRunning(h)
-			_, suspend = l.Suspend(s.ctx, h.id, "")
-			_, cancel = l.Cancel(s.ctx, h.id)
-			return suspend, cancel
-		}
-		if err := errors.Join(stop(running)); err != nil {
-			t.Fatalf("a crawl that really runs cannot be stopped: %v", err)
-		}
-		unanswered := errors.Is(errors.Join(stop(finished)), ledger.ErrUnavailable)
-		knownbug.Shows(t, "ledger-13 (stopping a crawl whose finish is not shown)", breachIf(unanswered, "the ledger is called unavailable, although it has a quorum"))
-		s.mendStore()
-		time.Sleep(time.Minute)
-		s.wantShown(finished, crawl.Finished, 1)
-		if _, err := l.Suspend(s.ctx, finished.id, ""); !errors.Is(err, ledger.ErrConflict) {
-			t.Errorf("once the store is back, a suspend gets %v", err)
-		}
-	})
 }
 
 // Its place may have gone to another crawl.

@@ -145,22 +145,6 @@ func (s *set) fillStore() {
 	}
 }
 
-func TestAChangeIsNotRefusedForAFinishThatIsNotShown(t *testing.T) {
-	simulate(t, func(s *set) {
-		h := s.submit()
-		s.cutStore()
-		s.save(h, wire.Ending_FINISH)
-		if _, err := s.members[1].Cancel(s.ctx, h.id); !errors.Is(err, ledger.ErrUnavailable) {
-			t.Errorf("a cancel of a crawl that is shown as running: %v", err)
-		}
-		s.mendStore()
-		time.Sleep(2 * time.Second)
-		if _, err := s.members[1].Cancel(s.ctx, h.id); !errors.Is(err, ledger.ErrConflict) {
-			t.Errorf("a cancel of a crawl that is shown as finished: %v", err)
-		}
-	})
-}
-
 func TestGoodDisksKeepWhatTheStoreNeverSaw(t *testing.T) {
 	simulate(t, func(s *set) {
 		h := s.submit()

@@ -1,0 +1,49 @@
+package rules
+
+// A crawl is shown as running until the store has witnessed its finish, and a crawl that is shown as running
+// can be changed. Such a change takes the finish back, and so acts as if it had come just before the last commit.
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// hasEndedForGood is false while a crawl could yet need its log or its seeds.
+func (s *State) hasEndedForGood(c *crawlState) bool {
+	return c.state().Ended() && s.HasWitnessed(s.witness.stopping[c.id])
+}
+
+// unfinished returns a finished crawl as if it were running, or nil if any coordinator may have shown the finish.
+// One that has not seen it happen cannot know, since the record may have been written again.
+func (t *Tx) unfinished(c *crawlState) *crawlState {
+	finished := t.witness.stopping[c.id]
+	if c.state() != crawl.Finished || finished <= t.loaded || t.HasWitnessed(finished) {
+		return nil
+	}
+	t.depend(WitnessKey)
+	running := *c
+	running.record = proto.CloneOf(c.record)
+	running.record.State, running.record.Reason = string(crawl.Running), ""
+	running.record.Finished = 0
+	return &running
+}
+
+// takeFinishBack undoes what followed from a crawl's finish, and returns the state that users know.
+func (t *Tx) takeFinishBack(c *crawlState, next *wire.CrawlRecord) crawl.State {
+	for _, name := range t.webhooks.ofCrawl[c.id] {
+		if crawl.State(t.webhooks.events[name].State) == crawl.Finished {
+			t.delete(keyEvent + name)
+		}
+	}
+	if !crawl.State(next.State).Ended() && next.Schedule != "" { // An end is noted anyway.
+		t.noteRunEnded(c.id, next, nil)
+	}
+	return crawl.Running
+}
+
+// IsWithdrawn reports whether an event is no longer to be sent.
+func (s *State) IsWithdrawn(event *wire.Event) bool {
+	return s.webhooks.events[eventName(event)] == nil
+}
