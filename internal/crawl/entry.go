@@ -50,19 +50,20 @@ func (e Entry) Follow(link Link) Entry {
 	return child
 }
 
-// handDown adds to a link's own details those that it has from its page: the charset, and through a redirect the routes.
+// handDown adds to a link's own details those that it has from its page: the charset, the trail, and through a redirect the routes.
 func (e Entry) handDown(own Details, hop Hop) Details {
 	if e.Details == "" {
 		return own
 	}
 	before, charset, after := e.Details.split(Charset)
-	if own+before+after == "" {
+	between, trail, after := after.split(Trail)
+	if own+before+between+after == "" {
 		return e.Details // All the links of the page share this copy.
 	}
 	if hop == HopRedirect {
 		own = own.With(Routes, e.Details.Get(Routes))
 	}
-	return own.With(Charset, charset)
+	return own.With(Charset, charset).With(Trail, trail)
 }
 
 // InCharset returns e with the character encoding that its children are to remember.

@@ -32,6 +32,7 @@ const (
 	ScriptHeaders Detail = 3 // that a script set, as lines of "Name: value"
 	Routes        Detail = 4 // that seeds name in the document, such as #/a, with spaces between them
 	Charset       Detail = 5 // of the document that led here, in which a style sheet that names none is read
+	Trail         Detail = 6 // how much was new on the pages that led here: see package novelty
 )
 
 // Details are the optional fields of a request. They are kept as they are stored and sent, each as its number, its

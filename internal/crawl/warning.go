@@ -23,6 +23,10 @@ const (
 	WarnCertificate      WarningCode = "certificate_invalid"
 	WarnTruncated        WarningCode = "truncated"
 	WarnTrapSuspected    WarningCode = "trap_suspected"
+	WarnBotFilter        WarningCode = "bot_filter"
+	WarnSameAnswer       WarningCode = "same_answer"
+	WarnActionSkipped    WarningCode = "action_not_followed"
+	WarnSeedInFolder     WarningCode = "seed_moved_to_folder"
 	WarnHostGivenUp      WarningCode = "host_given_up"
 	WarnEmbedsGivenUp    WarningCode = "embeds_given_up"
 	WarnHostLimit        WarningCode = "host_limit_reached"
@@ -72,7 +76,17 @@ func (c WarningCode) Advice() string {
 		return "Only the beginning of these responses was saved: they passed max_body_bytes or fetch_timeout_ms, stalled, or broke off. " +
 			"The crawl log says which. Raise the limit, or retry the crawl later."
 	case WarnTrapSuspected:
-		return "Links that look like a crawler trap were not followed. The example is a page that has some. If they are real pages, give them as seeds."
+		return "Links that look like a crawler trap were not followed. The example is a page that has some. Either their URLs are too long or repeat themselves, " +
+			"or pages like it had stopped bringing anything new, as an empty calendar's do. If they are real pages, give them as seeds, or set skip_traps to false and a limit."
+	case WarnBotFilter:
+		return "A bot filter answered these URLs with a test for people, and the archive has that in place of the pages. The crawler does not try to pass it. Ask the site's owner to admit the crawler."
+	case WarnSameAnswer:
+		return "Many URLs got the same short answer, which may be a bot filter's, a form for signing in, or a notice of an error. Look at the example in replay."
+	case WarnActionSkipped:
+		return "Links that seem to sign out or to change something, such as a basket, were not followed. The example is a page that has some. If they are harmless, name them in scope.include."
+	case WarnSeedInFolder:
+		return "These seeds have moved into a folder on another host, which may be a platform with many members. The crawl keeps to that folder, unless it has a seed list. " +
+			"If the whole host is the site, give its home page as a seed."
 	case WarnHostGivenUp:
 		return "These URLs were given up because their host stayed in trouble. Retry the crawl once that is back. To wait longer for a host that has answered before, raise host_patience_s."
 	case WarnEmbedsGivenUp:
