@@ -131,7 +131,6 @@ func TestCrawlsStartInTimeBesideAWorkerThatReachesNoSite(t *testing.T) {
 
 // Opening an epoch takes several calls to the store, one after another.
 func TestCrawlsStartInTimeWhileCoordinatorsConveneWithASlowStore(t *testing.T) {
-	judge := expectLateStarts(t)
 	forSeeds(t, 1, arriveAt(2, 10*second+ms, 10*second+100*ms), func(r *run, _ *dice) {
 		r.sleep(10 * second)
 		r.during("the coordinators restart while the store is slow", func() {
@@ -145,14 +144,13 @@ func TestCrawlsStartInTimeWhileCoordinatorsConveneWithASlowStore(t *testing.T) {
 			}
 			r.awaitCrawls()
 		})
-		judge(r)
+		r.judgeStarts(2 * second)
 	})
 }
 
 // Each call needs several requests, by which its gateway proves to be the cluster's, and so most tries fail.
 func TestCrawlsStartInTimeWhileCoordinatorsConveneWithAStoreThatFailsAThirdOfRequests(t *testing.T) {
 	const restartAt = 60 * second
-	judge := expectLateStarts(t)
 	fails := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("X-Amz-Request-Id", "1")
 		w.WriteHeader(http.StatusInternalServerError)
@@ -181,7 +179,7 @@ func TestCrawlsStartInTimeWhileCoordinatorsConveneWithAStoreThatFailsAThirdOfReq
 			r.sleep(14 * second)
 		})
 		r.awaitCrawls()
-		judge(r)
+		r.judgeStarts(2 * second)
 	})
 }
 

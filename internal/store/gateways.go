@@ -207,9 +207,16 @@ func call[T any](ctx context.Context, g *gateways, size int64, f func(try) (T, e
 			}
 			g.blame(used[o.try])
 			failure, running = o.err, slices.DeleteFunc(running, func(i int) bool { return i == o.try })
-			timer.Reset(rand.N(repeatAfter))
+			timer.Reset(pauseBeforeRepeat(ctx))
 		}
 	}
+}
+
+func pauseBeforeRepeat(ctx context.Context) time.Duration {
+	if ctx.Value(hurriedKey{}) != nil {
+		return 0
+	}
+	return rand.N(repeatAfter)
 }
 
 // watch runs f, and ends its context if it stalls.

@@ -168,7 +168,6 @@ func (s *s3) Put(ctx context.Context, name string, data io.ReaderAt, size int64)
 	source := &fence{data: data, abandon: abandon}
 	defer source.close()
 	_, err = call(ctx, s.gateways, size, proved(s, true, func(t try) (struct{}, error) {
-		NoteUpload(ctx)
 		err := s.upload(t, name, source, parts)
 		if errorCode(err) == minio.NoSuchBucket && s.owner.Load() == nil { // a new cluster is claiming it
 			err = s.uploadToNewBucket(t, name, source, parts)

@@ -100,23 +100,6 @@ func TestAGatewayThatHangsIsAvoidedUntilItIsBack(t *testing.T) {
 	})
 }
 
-func TestAPutCountsAnUploadThatItLeavesOnItsWay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, _ := scripted(t, func(r *http.Request) (*http.Response, error) {
-			if r.URL.Host == "g0" {
-				return hang(r)
-			}
-			return accept()
-		})
-		for _, want := range []int64{2, 1} {
-			ctx, uploads := CountUploads(t.Context())
-			if err := putSmall(ctx, s); err != nil || uploads.Load() != want {
-				t.Errorf("it counted %d uploads, and not %d: %v", uploads.Load(), want, err)
-			}
-		}
-	})
-}
-
 func TestAPauseOfTheWholeStoreIsRiddenOutWithoutAStorm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		end := time.Now().Add(10 * time.Second)

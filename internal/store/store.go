@@ -11,7 +11,6 @@ import (
 	"errors"
 	"io"
 	"iter"
-	"sync/atomic"
 )
 
 // Errors that callers act on. Any other error may pass if the call is repeated.
@@ -69,18 +68,8 @@ func Probe(ctx context.Context, s Store, name string) error {
 	return err
 }
 
-// CountUploads returns a context under which Put counts the uploads that it sends, if it can send several.
-// All but one of those may land after Put has returned, and so undo a deletion.
-func CountUploads(ctx context.Context) (context.Context, *atomic.Int64) {
-	uploads := new(atomic.Int64)
-	return context.WithValue(ctx, uploadsKey{}, uploads), uploads
-}
+// Hurried returns a context under which a call that fails is repeated, or given up, without a pause.
+// It is for a caller that the whole cluster waits for, and that paces its own repeats.
+func Hurried(ctx context.Context) context.Context { return context.WithValue(ctx, hurriedKey{}, true) }
 
-type uploadsKey struct{}
-
-// NoteUpload is called by such a Put before each upload.
-func NoteUpload(ctx context.Context) {
-	if uploads, ok := ctx.Value(uploadsKey{}).(*atomic.Int64); ok {
-		uploads.Add(1)
-	}
-}
+type hurriedKey struct{}

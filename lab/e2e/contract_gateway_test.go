@@ -174,7 +174,8 @@ func (q *quota) leave(room int64) (used int64) {
 // fullStore makes room in both of the guide's ways, after every node has been restarted on the full store.
 func fullStore(s shell) {
 	q := &quota{sizes: map[string]int64{}, limit: 1 << 40}
-	u := s.eager("--keep-ended", "1s", "--store", s.gateways(q.serve))
+	unlimited := s.gateways(func(w http.ResponseWriter, r *http.Request, store http.Handler) { store.ServeHTTP(w, r) })
+	u := s.eager("--keep-ended", "1s", "--store", s.gateways(q.serve), "--ledger-store", unlimited)
 	hog := u.submit(s.web.site("hog.test", routes{"/": linksTo(numbered("/%d", 20)), "*": noise(1 << 20)}), hasty)
 	hog.until("finished")
 	eventually(s.T, "the store holds it once", func() bool { return len(hog.sealed()) == 21 && q.leave(1<<40) < 22<<20 })

@@ -194,14 +194,14 @@ func (in *installation) returnOn(copies string) {
 	in.start(coordinators)
 }
 
-// restartTheDead restarts the nodes that have exited because they started without their cluster's folder. No other death is allowed.
+// restartTheDead restarts the workers that have exited because they started without their cluster's folder. No other death is allowed.
 func (in *installation) restartTheDead() {
 	for name := range strings.FieldsSeq(everything) {
 		if !alive(in.running[name].Process.Pid) {
 			log := strings.TrimSpace(in.log(name))
 			last := log[strings.LastIndexByte(log, '\n')+1:]
 			refusedStore := strings.Contains(last, "wrong store") || strings.HasSuffix(last, in.path("store")+": not a directory")
-			if !strings.HasPrefix(last, "fairshare: ") || !refusedStore {
+			if name[0] != 'w' || !strings.HasPrefix(last, "fairshare: ") || !refusedStore {
 				in.Errorf("%s has died, and its last words were %q", name, last)
 			}
 			in.signal(name, syscall.SIGKILL)

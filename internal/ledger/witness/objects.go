@@ -46,7 +46,7 @@ const (
 	// A call that fails is made again for this long. Opening an epoch takes several calls, and starts over if one fails.
 	openingRepeats, recordingRepeats = 3 * time.Second, takeoverAfter / 2
 	// repeatPause is the least time between two tries.
-	repeatPause = 10 * time.Millisecond
+	repeatPause = 5 * time.Millisecond
 )
 
 var (
@@ -112,7 +112,7 @@ func (s objects) call(ctx context.Context, f func() error) error {
 	for began := time.Now(); ; {
 		err := f()
 		answered := err == nil || errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrFull)
-		if took := time.Since(began); answered || took >= s.repeatFor || !wait.Sleep(ctx, repeatPause+took/20) {
+		if took := time.Since(began); answered || took >= s.repeatFor || !wait.Sleep(ctx, repeatPause+took/40) {
 			return err
 		}
 	}

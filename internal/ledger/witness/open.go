@@ -16,6 +16,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/ledger/rules"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -38,7 +39,7 @@ type plan struct {
 // open makes a ledger, which has these entries at this revision, ready for use by the attached group.
 func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) error {
 	var p plan
-	planning, stop := w.untilOvertaken(ctx, revision)
+	planning, stop := w.untilOvertaken(store.Hurried(ctx), revision)
 	steps, stepCtx := errgroup.WithContext(planning)
 	steps.Go(func() error { return w.checkStore(stepCtx) })
 	steps.Go(func() (err error) {
