@@ -63,7 +63,7 @@ type Parts struct {
 	Upkeep        upkeep.Policy
 	ReplayURL     string
 	Secret        string // the operator's token
-	OldSecret     string // the one before, if webhooks may still need it
+	OldSecret     string // the one before, if something may still be encrypted with it
 	// Identity returns the identity that the cluster's store bears, or nothing while
 	// that is unknown. If it is nil, any store is taken for the cluster's.
 	Identity func() string
@@ -89,12 +89,12 @@ func New(parts Parts) *Coordinator {
 	parts.Upkeep = parts.Upkeep.WithDefaults()
 	c := &Coordinator{parts: parts}
 	retired := catalog.NewCache(parts.Upkeep.CacheBytes)
-	c.ledger = ledger.New(ledger.Config{MaxRunning: parts.MaxRunning, Retirements: retired, Log: parts.Log})
+	cipher := ledger.Cipher{Secret: parts.Secret, OldSecret: parts.OldSecret}
+	c.ledger = ledger.New(ledger.Config{MaxRunning: parts.MaxRunning, Retirements: retired, Cipher: cipher, Log: parts.Log})
 	others := slices.DeleteFunc(slices.Sorted(maps.Keys(parts.Names)), func(address string) bool { return address == parts.Address })
 	c.leader = leader.New(leader.Config{
 		Address: parts.Address, Others: others, Network: parts.Network, Ledger: c.ledger, Store: parts.Store, CheckStore: c.checkStore, HandOver: parts.HandOver,
 		MaxWidth: parts.MaxWidth, WarmRate: parts.WarmRate, Upkeep: parts.Upkeep, Dialer: parts.Dialer, Log: parts.Log,
-		Secrets: ledger.Cipher(parts.Secret), OldSecrets: ledger.Cipher(parts.OldSecret),
 	})
 	c.observer = monitor.NewObserver(c.ledger, c.leader.Leads)
 	downloads := archive.Share(parts.Store, downloadBytes)

@@ -30,6 +30,7 @@ const (
 	ReasonDamaged     = "damaged_state"
 	ReasonPanic       = "internal_error"
 	ReasonCrashed     = "crashed_worker"
+	ReasonSecret      = "secret_changed"
 )
 
 // Progress counts committed work only, so no field ever decreases.

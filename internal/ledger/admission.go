@@ -34,7 +34,7 @@ func (l *Ledger) Submit(ctx context.Context, tenant string, spec crawl.Spec, ide
 
 // SubmitListed is Submit for a spec whose seeds are in a list, whether it names that or not.
 func (l *Ledger) SubmitListed(ctx context.Context, tenant string, spec crawl.Spec, list, idempotencyKey string) (Crawl, error) {
-	s := rules.Submission{ID: newID(), Tenant: tenant, Spec: spec, SeedList: list, Request: requestDigest(tenant, idempotencyKey)}
+	s := rules.Submission{ID: newID(), Tenant: tenant, Spec: l.cipher.EncryptSpec(spec), SeedList: list, Request: requestDigest(tenant, idempotencyKey)}
 	var id string
 	err := l.apply(ctx, &applicant{subject: s.Request, tenant: tenant, decide: func(a *rules.Admission) (err error) {
 		id, err = a.Submit(s)
@@ -44,7 +44,7 @@ func (l *Ledger) SubmitListed(ctx context.Context, tenant string, spec crawl.Spe
 		return Crawl{}, err
 	}
 	c, err := l.show(ctx, id)
-	if errors.Is(err, ErrNoCrawl) && !errors.Is(err, ErrRetired) {
+	if errors.Is(err, ErrNoCrawl) && !errors.Is(err, ErrRetired) || l.IsKept(id) {
 		err = ErrKeyOfDeleted
 	}
 	return c, err

@@ -6,40 +6,92 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"strings"
+
+	"github.com/harborlight/fairshare/internal/crawl"
 )
 
-// encryptedPrefix begins no webhook's secret, and is not base64, so an older release signs nothing with what follows.
+// encryptedPrefix begins nothing that an older release kept in the clear.
 const encryptedPrefix = "encrypted:"
 
-// A Cipher encrypts webhooks' secrets for the ledger, whose copy in the store workers may be able to read.
-// It is the cluster's secret, which they lack.
-type Cipher string
+var errLocked = errors.New("the cluster's secret has changed, so this waits until the operator gives the coordinators the old one as FAIRSHARE_OLD_TOKEN")
 
-func (c Cipher) aead() cipher.AEAD {
-	// None of these can fail with a key of this length.
-	key, _ := hkdf.Key(sha256.New, []byte(c), nil, "fairshare webhook secrets", sha256.Size)
+// A Cipher encrypts what tenants entrust to the ledger: crawls' headers, and webhooks' URLs and secrets.
+// Its key comes from the cluster's secret, which neither the store nor a worker has.
+type Cipher struct {
+	Secret    string
+	OldSecret string // the one before, or empty; it only decrypts
+}
+
+func aead(secret string) cipher.AEAD {
+	// None of these can fail with a key of this length. Older releases have used the same label.
+	key, _ := hkdf.Key(sha256.New, []byte(secret), nil, "fairshare webhook secrets", sha256.Size)
 	block, _ := aes.NewCipher(key)
 	aead, _ := cipher.NewGCMWithRandomNonce(block)
 	return aead
 }
 
-// Encrypt returns what the ledger keeps in place of a secret.
-func (c Cipher) Encrypt(secret string) string {
-	return encryptedPrefix + base64.StdEncoding.EncodeToString(c.aead().Seal(nil, nil, []byte(secret), nil))
+func (c Cipher) encrypt(text string) string {
+	return encryptedPrefix + base64.StdEncoding.EncodeToString(aead(c.Secret).Seal(nil, nil, []byte(text), nil))
 }
 
-// Decrypt returns the secret. Older releases kept that as it is.
+func decryptWith(secret, kept string) (text string, ok bool) {
+	data, _ := base64.StdEncoding.DecodeString(strings.TrimPrefix(kept, encryptedPrefix)) // Open notices any damage.
+	plain, err := aead(secret).Open(nil, nil, data, nil)
+	return string(plain), err == nil
+}
+
+// Decrypt returns the text for which the ledger keeps something. Older releases kept the text itself.
 func (c Cipher) Decrypt(kept string) (string, error) {
-	text, encrypted := strings.CutPrefix(kept, encryptedPrefix)
-	if !encrypted {
+	if !strings.HasPrefix(kept, encryptedPrefix) {
 		return kept, nil
 	}
-	data, _ := base64.StdEncoding.DecodeString(text) // Open notices any damage
-	secret, err := c.aead().Open(nil, nil, data, nil)
-	if err != nil {
-		return "", errors.New("the cluster's secret has changed, so this webhook's events wait until the operator gives the coordinators the old one as FAIRSHARE_OLD_TOKEN")
+	for _, secret := range []string{c.Secret, c.OldSecret} {
+		if text, ok := decryptWith(secret, kept); ok {
+			return text, nil
+		}
 	}
-	return string(secret), nil
+	return "", errLocked
+}
+
+// Reencrypt puts what is in the clear, or under the old secret, under the present one. It leaves anything else as it is.
+func (c Cipher) Reencrypt(kept string) string {
+	if _, current := decryptWith(c.Secret, kept); current {
+		return kept
+	}
+	text, err := c.Decrypt(kept)
+	if err != nil {
+		return kept
+	}
+	return c.encrypt(text)
+}
+
+// specSecrets is what a spec's field Encrypted holds.
+type specSecrets struct {
+	Headers crawl.Headers `json:"headers"`
+}
+
+// EncryptSpec returns a spec as it may be stored. It also takes one that has been stored before.
+func (c Cipher) EncryptSpec(spec crawl.Spec) crawl.Spec {
+	if spec.Encrypted != "" {
+		spec.Encrypted = c.Reencrypt(spec.Encrypted)
+	} else if len(spec.Headers) > 0 {
+		text, _ := json.Marshal(specSecrets{spec.Headers}) // They are only strings.
+		spec.Headers, spec.Encrypted = spec.Headers.Redacted(), c.encrypt(string(text))
+	}
+	return spec
+}
+
+// DecryptSpec returns a spec as its holder needs it. One that it cannot decrypt keeps its field Encrypted.
+func (c Cipher) DecryptSpec(spec crawl.Spec) crawl.Spec {
+	if spec.Encrypted == "" {
+		return spec
+	}
+	var secrets specSecrets
+	if text, err := c.Decrypt(spec.Encrypted); err == nil && json.Unmarshal([]byte(text), &secrets) == nil {
+		spec.Headers, spec.Encrypted = secrets.Headers, ""
+	}
+	return spec
 }

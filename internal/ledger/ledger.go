@@ -72,6 +72,7 @@ type Config struct {
 	// slots. All coordinators should agree on it.
 	MaxRunning  int
 	Retirements rules.RetirementListener // may be nil
+	Cipher      Cipher
 	Log         *slog.Logger
 }
 
@@ -80,6 +81,7 @@ type Config struct {
 // is no quorum. The others answer at once with what this coordinator knows.
 type Ledger struct {
 	log    *slog.Logger
+	cipher Cipher
 	mirror *kv.Mirror[*rules.State]
 	// Each kind of write has its own lane, so that none waits behind another kind.
 	renewals, commits, control *kv.Lane
@@ -109,6 +111,7 @@ func (sharedSource) Uint64() uint64 { return rand.Uint64() }
 func New(config Config) *Ledger {
 	l := &Ledger{
 		log:        config.Log,
+		cipher:     config.Cipher,
 		mirror:     kv.NewMirror(rules.NewState(rules.Config{MaxRunning: config.MaxRunning, Retirements: config.Retirements}), config.Log),
 		renewals:   kv.NewLane(4, 50*time.Millisecond, kv.CallTimeout/2),
 		commits:    kv.NewLane(2, 50*time.Millisecond, kv.CallTimeout),

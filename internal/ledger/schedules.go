@@ -22,7 +22,7 @@ const runsPerSecond, runBurst = 25, 20_000
 // CreateSchedule takes a record with a cron line, its zone and the choice of deduplication, and
 // the time of the first run. Otherwise it is like SubmitListed.
 func (l *Ledger) CreateSchedule(ctx context.Context, tenant string, spec crawl.Spec, list, key string, record *wire.ScheduleRecord, first time.Time) (Schedule, error) {
-	s := rules.Submission{ID: newID(), Tenant: tenant, Spec: spec, SeedList: list, Request: requestDigest("schedule/"+tenant, key)}
+	s := rules.Submission{ID: newID(), Tenant: tenant, Spec: l.cipher.EncryptSpec(spec), SeedList: list, Request: requestDigest("schedule/"+tenant, key)}
 	var id string
 	err := l.update(ctx, l.control, func(t *rules.Tx) (err error) {
 		id, err = t.CreateSchedule(s, record, first)

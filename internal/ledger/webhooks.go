@@ -8,9 +8,11 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// CreateWebhook gives a webhook its id, and adds it. A key that the tenant has used before yields the one that it made then.
+// CreateWebhook gives a webhook its id, encrypts its URL and its secret, and adds it.
+// A key that the tenant has used before yields the one that it made then.
 func (l *Ledger) CreateWebhook(ctx context.Context, tenant string, hook *wire.Webhook, key string) (Webhook, error) {
 	hook.Id = newID()
+	hook.Url, hook.Secret = l.cipher.encrypt(hook.Url), l.cipher.encrypt(hook.Secret)
 	var id string
 	err := l.update(ctx, l.control, func(t *rules.Tx) (err error) {
 		id, err = t.CreateWebhook(tenant, hook, requestDigest("webhook/"+tenant, key))
@@ -38,34 +40,6 @@ func (l *Ledger) DeleteWebhook(ctx context.Context, hook Webhook) error {
 		t.DeleteWebhook(hook.Tenant, hook.Id)
 		return nil
 	})
-}
-
-// ReencryptWebhooks follows a change of the cluster's secret. It encrypts anew those webhooks' secrets that only the old one
-// opens, and waits until the store has witnessed that. It returns how many neither opens, which it leaves as they are.
-func (term *Term) ReencryptWebhooks(ctx context.Context, old, current Cipher) (locked int, err error) {
-	reencrypt := func(kept string) string {
-		if _, err := current.Decrypt(kept); err != nil {
-			if secret, err := old.Decrypt(kept); err == nil {
-				return current.Encrypt(secret)
-			}
-		}
-		return kept
-	}
-	hooks, err := term.ledger.Webhooks(ctx, "")
-	if err != nil {
-		return 0, err
-	}
-	for _, hook := range hooks {
-		if _, err := current.Decrypt(hook.Secret); err == nil {
-			continue
-		}
-		if _, err := old.Decrypt(hook.Secret); err != nil {
-			locked++
-		} else if err := term.update(ctx, func(t *rules.Tx) { t.ReplaceWebhookSecrets(hook.Tenant, reencrypt) }); err != nil {
-			return 0, err
-		}
-	}
-	return locked, term.AwaitWitness(ctx)
 }
 
 // BusyWebhooks returns the ids of those that have events to receive.

@@ -82,7 +82,7 @@ func (l *Ledger) assignments(ctx context.Context, request *wire.WatchRequest) (*
 	}
 	reply, specs := view2(l, func(s *rules.State) (*wire.WatchReply, []crawl.Spec) { return s.Assignments(request, time.Now()) })
 	for i := 0; err == nil && i < len(specs); i++ {
-		reply.Changed[i].Spec, err = json.Marshal(specs[i])
+		reply.Changed[i].Spec, err = json.Marshal(l.cipher.DecryptSpec(specs[i]))
 	}
 	return reply, err
 }

@@ -41,6 +41,9 @@ func (p *Partition) applyAssignment(a *wire.Assignment) error {
 	if err := json.Unmarshal(a.Spec, &spec); err != nil {
 		return fmt.Errorf("spec: %w: %w", pack.ErrDamaged, err)
 	}
+	if spec.Encrypted != "" {
+		return ErrEncrypted
+	}
 	widened := spec
 	widened.Seeds = slices.Concat(spec.Seeds, p.addedSeeds)
 	terms, err := newTerms(p.terms.version()+1, p.lease, widened, len(a.Lists) > 0 || p.addedSeedBytes > maxAddedSeedBytes)

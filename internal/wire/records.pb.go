@@ -1390,6 +1390,8 @@ type Retirement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Newest        string                 `protobuf:"bytes,1,opt,name=newest,proto3" json:"newest,omitempty"`                               // the largest id of any crawl whose record has moved to the store
 	MarkedSince   int64                  `protobuf:"varint,2,opt,name=marked_since,json=markedSince,proto3" json:"marked_since,omitempty"` // in Unix seconds: the crawls that have retired since then are listed by when they were sealed, too
+	Reviewed      bool                   `protobuf:"varint,3,opt,name=reviewed,proto3" json:"reviewed,omitempty"`                          // every retired retry has its RetiredRetry, which older releases did not write
+	Encrypted     bool                   `protobuf:"varint,4,opt,name=encrypted,proto3" json:"encrypted,omitempty"`                        // no retired crawl has headers in the clear, as those of older releases had
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1438,6 +1440,126 @@ func (x *Retirement) GetMarkedSince() int64 {
 	return 0
 }
 
+func (x *Retirement) GetReviewed() bool {
+	if x != nil {
+		return x.Reviewed
+	}
+	return false
+}
+
+func (x *Retirement) GetEncrypted() bool {
+	if x != nil {
+		return x.Encrypted
+	}
+	return false
+}
+
+// RetiredRetry stays in the ledger for a retry whose record has moved to the store.
+type RetiredRetry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Of            []string               `protobuf:"bytes,2,rep,name=of,proto3" json:"of,omitempty"` // as in its spec
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetiredRetry) Reset() {
+	*x = RetiredRetry{}
+	mi := &file_records_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetiredRetry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetiredRetry) ProtoMessage() {}
+
+func (x *RetiredRetry) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetiredRetry.ProtoReflect.Descriptor instead.
+func (*RetiredRetry) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RetiredRetry) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *RetiredRetry) GetOf() []string {
+	if x != nil {
+		return x.Of
+	}
+	return nil
+}
+
+// KeptCrawl marks a crawl that has been deleted, but whose pages a retry needs.
+type KeptCrawl struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"` // that its tenant is charged for it, once it has retired
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptCrawl) Reset() {
+	*x = KeptCrawl{}
+	mi := &file_records_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptCrawl) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptCrawl) ProtoMessage() {}
+
+func (x *KeptCrawl) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptCrawl.ProtoReflect.Descriptor instead.
+func (*KeptCrawl) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *KeptCrawl) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *KeptCrawl) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // RetiredBytes is the size of the archives of one tenant's crawls whose records have moved to the store.
 type RetiredBytes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1448,7 +1570,7 @@ type RetiredBytes struct {
 
 func (x *RetiredBytes) Reset() {
 	*x = RetiredBytes{}
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1582,7 @@ func (x *RetiredBytes) String() string {
 func (*RetiredBytes) ProtoMessage() {}
 
 func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1595,7 @@ func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredBytes.ProtoReflect.Descriptor instead.
 func (*RetiredBytes) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{19}
+	return file_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RetiredBytes) GetBytes() int64 {
@@ -1494,7 +1616,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1628,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1641,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{20}
+	return file_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Deletion) GetTenant() string {
@@ -1549,7 +1671,7 @@ type RetiredCrawl struct {
 
 func (x *RetiredCrawl) Reset() {
 	*x = RetiredCrawl{}
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1683,7 @@ func (x *RetiredCrawl) String() string {
 func (*RetiredCrawl) ProtoMessage() {}
 
 func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1696,7 @@ func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredCrawl.ProtoReflect.Descriptor instead.
 func (*RetiredCrawl) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{21}
+	return file_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RetiredCrawl) GetRecord() *CrawlRecord {
@@ -1621,7 +1743,7 @@ type ScheduleRecord struct {
 
 func (x *ScheduleRecord) Reset() {
 	*x = ScheduleRecord{}
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1755,7 @@ func (x *ScheduleRecord) String() string {
 func (*ScheduleRecord) ProtoMessage() {}
 
 func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1768,7 @@ func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRecord.ProtoReflect.Descriptor instead.
 func (*ScheduleRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{22}
+	return file_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ScheduleRecord) GetTenant() string {
@@ -1715,7 +1837,7 @@ type ScheduleRuns struct {
 
 func (x *ScheduleRuns) Reset() {
 	*x = ScheduleRuns{}
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1849,7 @@ func (x *ScheduleRuns) String() string {
 func (*ScheduleRuns) ProtoMessage() {}
 
 func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1862,7 @@ func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRuns.ProtoReflect.Descriptor instead.
 func (*ScheduleRuns) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{23}
+	return file_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ScheduleRuns) GetDue() int64 {
@@ -1802,7 +1924,7 @@ type Webhooks struct {
 
 func (x *Webhooks) Reset() {
 	*x = Webhooks{}
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1936,7 @@ func (x *Webhooks) String() string {
 func (*Webhooks) ProtoMessage() {}
 
 func (x *Webhooks) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1949,7 @@ func (x *Webhooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhooks.ProtoReflect.Descriptor instead.
 func (*Webhooks) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{24}
+	return file_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Webhooks) GetWebhooks() []*Webhook {
@@ -1850,7 +1972,7 @@ type Webhook struct {
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1984,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1997,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{25}
+	return file_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Webhook) GetId() string {
@@ -1924,7 +2046,7 @@ type WebhookStatus struct {
 
 func (x *WebhookStatus) Reset() {
 	*x = WebhookStatus{}
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2058,7 @@ func (x *WebhookStatus) String() string {
 func (*WebhookStatus) ProtoMessage() {}
 
 func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2071,7 @@ func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WebhookStatus.ProtoReflect.Descriptor instead.
 func (*WebhookStatus) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{26}
+	return file_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WebhookStatus) GetError() string {
@@ -1983,7 +2105,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2117,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2130,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{27}
+	return file_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Event) GetWaiting() []string {
@@ -2199,11 +2321,19 @@ const file_records_proto_rawDesc = "" +
 	"\x06domain\x18\x01 \x01(\aR\x06domain\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\aR\x06tenant\x12\x18\n" +
 	"\afetched\x18\x03 \x01(\bR\afetched\x12\x1b\n" +
-	"\tseen_unix\x18\x04 \x01(\x03R\bseenUnix\"G\n" +
+	"\tseen_unix\x18\x04 \x01(\x03R\bseenUnix\"\x81\x01\n" +
 	"\n" +
 	"Retirement\x12\x16\n" +
 	"\x06newest\x18\x01 \x01(\tR\x06newest\x12!\n" +
-	"\fmarked_since\x18\x02 \x01(\x03R\vmarkedSince\"$\n" +
+	"\fmarked_since\x18\x02 \x01(\x03R\vmarkedSince\x12\x1a\n" +
+	"\breviewed\x18\x03 \x01(\bR\breviewed\x12\x1c\n" +
+	"\tencrypted\x18\x04 \x01(\bR\tencrypted\"6\n" +
+	"\fRetiredRetry\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
+	"\x02of\x18\x02 \x03(\tR\x02of\"9\n" +
+	"\tKeptCrawl\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"$\n" +
 	"\fRetiredBytes\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\"2\n" +
 	"\bDeletion\x12\x16\n" +
@@ -2263,7 +2393,7 @@ func file_records_proto_rawDescGZIP() []byte {
 	return file_records_proto_rawDescData
 }
 
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_records_proto_goTypes = []any{
 	(*CrawlRecord)(nil),    // 0: fairshare.CrawlRecord
 	(*Suspicion)(nil),      // 1: fairshare.Suspicion
@@ -2284,37 +2414,39 @@ var file_records_proto_goTypes = []any{
 	(*HostWidth)(nil),      // 16: fairshare.HostWidth
 	(*Embedder)(nil),       // 17: fairshare.Embedder
 	(*Retirement)(nil),     // 18: fairshare.Retirement
-	(*RetiredBytes)(nil),   // 19: fairshare.RetiredBytes
-	(*Deletion)(nil),       // 20: fairshare.Deletion
-	(*RetiredCrawl)(nil),   // 21: fairshare.RetiredCrawl
-	(*ScheduleRecord)(nil), // 22: fairshare.ScheduleRecord
-	(*ScheduleRuns)(nil),   // 23: fairshare.ScheduleRuns
-	(*Webhooks)(nil),       // 24: fairshare.Webhooks
-	(*Webhook)(nil),        // 25: fairshare.Webhook
-	(*WebhookStatus)(nil),  // 26: fairshare.WebhookStatus
-	(*Event)(nil),          // 27: fairshare.Event
-	nil,                    // 28: fairshare.HostNote.ReadersEntry
-	(*SeedListRef)(nil),    // 29: fairshare.SeedListRef
-	(*Lease)(nil),          // 30: fairshare.Lease
-	(*RobotsRules)(nil),    // 31: fairshare.RobotsRules
-	(*Head)(nil),           // 32: fairshare.Head
-	(*SealedFile)(nil),     // 33: fairshare.SealedFile
+	(*RetiredRetry)(nil),   // 19: fairshare.RetiredRetry
+	(*KeptCrawl)(nil),      // 20: fairshare.KeptCrawl
+	(*RetiredBytes)(nil),   // 21: fairshare.RetiredBytes
+	(*Deletion)(nil),       // 22: fairshare.Deletion
+	(*RetiredCrawl)(nil),   // 23: fairshare.RetiredCrawl
+	(*ScheduleRecord)(nil), // 24: fairshare.ScheduleRecord
+	(*ScheduleRuns)(nil),   // 25: fairshare.ScheduleRuns
+	(*Webhooks)(nil),       // 26: fairshare.Webhooks
+	(*Webhook)(nil),        // 27: fairshare.Webhook
+	(*WebhookStatus)(nil),  // 28: fairshare.WebhookStatus
+	(*Event)(nil),          // 29: fairshare.Event
+	nil,                    // 30: fairshare.HostNote.ReadersEntry
+	(*SeedListRef)(nil),    // 31: fairshare.SeedListRef
+	(*Lease)(nil),          // 32: fairshare.Lease
+	(*RobotsRules)(nil),    // 33: fairshare.RobotsRules
+	(*Head)(nil),           // 34: fairshare.Head
+	(*SealedFile)(nil),     // 35: fairshare.SealedFile
 }
 var file_records_proto_depIdxs = []int32{
 	1,  // 0: fairshare.CrawlRecord.suspicion:type_name -> fairshare.Suspicion
-	29, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
+	31, // 1: fairshare.CrawlRecord.lists:type_name -> fairshare.SeedListRef
 	6,  // 2: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
-	30, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
+	32, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
 	11, // 4: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
 	16, // 5: fairshare.HostNote.width:type_name -> fairshare.HostWidth
 	15, // 6: fairshare.HostNote.rests:type_name -> fairshare.HostRests
-	28, // 7: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
+	30, // 7: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
 	17, // 8: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
-	31, // 9: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
+	33, // 9: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
 	0,  // 10: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
-	32, // 11: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
-	33, // 12: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
-	25, // 13: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
+	34, // 11: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
+	35, // 12: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
+	27, // 13: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
@@ -2336,7 +2468,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

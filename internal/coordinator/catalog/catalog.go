@@ -58,7 +58,7 @@ func endedStates() []crawl.State { return []crawl.State{crawl.Finished, crawl.Ca
 // listPrefix begins the names of a tenant's crawls in one state, or of everyone's.
 func listPrefix(tenant string, state crawl.State) string {
 	if tenant == "" {
-		return fmt.Sprintf("ended/all/%s/", state)
+		return fmt.Sprintf("%s%s/", recordsPrefix, state)
 	}
 	return fmt.Sprintf("%s%s/%s/", tenantsPrefix, tenantDigest(tenant), state)
 }
@@ -143,21 +143,27 @@ func readRecord(ctx context.Context, s store.Store, id string, states ...crawl.S
 	failure := ledger.ErrNoCrawl
 	for i := range 2 {
 		for _, state := range states {
-			data, err := store.Read(ctx, s, bothOf(listPrefix("", state) + keyOf(id))[i])
-			if errors.Is(err, store.ErrNotFound) {
-				continue
-			} else if err != nil {
-				return ledger.Crawl{}, err
+			found, err := readCopy(ctx, s, bothOf(listPrefix("", state) + keyOf(id))[i], id)
+			if errors.Is(err, pack.ErrDamaged) {
+				failure = err
+			} else if !errors.Is(err, store.ErrNotFound) {
+				return found, err
 			}
-			if data, ok := pack.CutChecksum(data); ok {
-				if found, err := decode(id, data); err == nil {
-					return found, nil
-				}
-			}
-			failure = errDamaged(id)
 		}
 	}
 	return ledger.Crawl{}, failure
+}
+
+func readCopy(ctx context.Context, s store.Store, name, id string) (ledger.Crawl, error) {
+	data, err := store.Read(ctx, s, name)
+	if err != nil {
+		return ledger.Crawl{}, err
+	}
+	data, ok := pack.CutChecksum(data)
+	if !ok {
+		return ledger.Crawl{}, errDamaged(id)
+	}
+	return decode(id, data)
 }
 
 func errDamaged(id string) error {
@@ -183,7 +189,21 @@ func (c Catalog) Crawl(ctx context.Context, id string) (ledger.Crawl, error) {
 	return found, err
 }
 
+// Retried is Crawl for one that another crawl retries. It is found although it has been deleted.
+func (c Catalog) Retried(ctx context.Context, id string) (ledger.Crawl, error) {
+	found, _, err := c.locate(ctx, id)
+	return found, err
+}
+
 func (c Catalog) find(ctx context.Context, id string) (found ledger.Crawl, askedStore bool, err error) {
+	found, askedStore, err = c.locate(ctx, id)
+	if c.Ledger.IsKept(id) {
+		return ledger.Crawl{}, false, ledger.ErrNoCrawl
+	}
+	return found, askedStore, err
+}
+
+func (c Catalog) locate(ctx context.Context, id string) (found ledger.Crawl, askedStore bool, err error) {
 	found, err = c.Ledger.Crawl(ctx, id)
 	if !errors.Is(err, ledger.ErrRetired) || !IsID(id) {
 		return found, false, err

@@ -46,6 +46,9 @@ func (c Catalog) readEach(ctx context.Context, ids []string, known map[string]le
 			}
 			_ = reads.Wait() // see errs
 			for i, id := range some {
+				if c.Ledger.IsKept(id) {
+					continue
+				}
 				one, err := found[i], errs[i]
 				if errors.Is(err, errLarge) {
 					one, err = read(ctx, c, id)

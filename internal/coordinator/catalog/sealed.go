@@ -14,6 +14,7 @@ import (
 	"context"
 	"fmt"
 	"hash/maphash"
+	"slices"
 	"strings"
 	"time"
 
@@ -142,7 +143,7 @@ func (c Catalog) liveCrawls(ctx context.Context, query ledger.Query) (page []led
 	if more {
 		next = page[len(page)-1].ID
 	}
-	return page, next, err
+	return slices.DeleteFunc(page, func(one ledger.Crawl) bool { return c.Ledger.IsKept(one.ID) }), next, err
 }
 
 func eachCrawl(ctx context.Context, query ledger.Query, list func(context.Context, ledger.Query) ([]ledger.Crawl, string, error), visit func(ledger.Crawl) error) error {

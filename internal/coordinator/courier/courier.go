@@ -186,6 +186,10 @@ func (c *courier) send(ctx context.Context, client *http.Client, hook ledger.Web
 	if err != nil {
 		return err
 	}
+	target, err := c.secrets.Decrypt(hook.Url)
+	if err != nil {
+		return err
+	}
 	signer, err := standardwebhooks.NewWebhook(secret)
 	if err != nil {
 		return err
@@ -195,7 +199,7 @@ func (c *courier) send(ctx context.Context, client *http.Client, hook ledger.Web
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, hook.Url, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}

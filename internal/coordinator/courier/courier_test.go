@@ -74,7 +74,7 @@ func TestWebhooksCannotFloodASiteUnderManyNamesAndLoseNoEvent(t *testing.T) {
 			}
 		}
 		submit("flood", 700, strings.Fields("name0 name1 name2 name3 name4 name5 name6 name7 name8 name9")...)
-		tasks.Go(func() { _ = courier.Run(ctx, term, dialer, "secret") })
+		tasks.Go(func() { _ = courier.Run(ctx, term, dialer, l.Cipher()) })
 
 		time.Sleep(2 * time.Second)
 		if got := site.Load(); got > 400+60 {
@@ -113,7 +113,7 @@ func TestAConnectionServesOneWebhook(t *testing.T) {
 			go accept(far, &posts)
 			return near, nil
 		}}))
-		tasks.Go(func() { _ = courier.Run(ctx, term, dialer, "secret") })
+		tasks.Go(func() { _ = courier.Run(ctx, term, dialer, l.Cipher()) })
 		spec := crawl.DefaultSpec()
 		spec.Seeds = []string{"http://a.test/"}
 		for _, tenant := range []string{"one", "two"} {
@@ -131,12 +131,12 @@ func TestAWebhookGetsLaterEventsWhateverBecameOfOne(t *testing.T) {
 	for trouble, secret := range map[string]string{"a receiver refuses one event": "old", "the cluster's secret has changed": "new"} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
-			client, l := ledgertest.NewCluster().Client(0), ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})
+			client, l := ledgertest.NewCluster().Client(0), ledger.New(ledger.Config{Cipher: ledger.Cipher{Secret: "old"}, Log: slog.New(slog.DiscardHandler)})
 			var tasks sync.WaitGroup
 			defer func() { cancel(); tasks.Wait(); client.Settle() }()
 			tasks.Go(func() { _ = l.Run(ctx, client) })
 			term := must(l.Lead(ctx, "leader"))
-			must(l.CreateWebhook(ctx, "library", &wire.Webhook{Url: "http://hooks.test/", Secret: ledger.Cipher("old").Encrypt("whsec_c2VjcmV0")}, ""))
+			must(l.CreateWebhook(ctx, "library", &wire.Webhook{Url: "http://hooks.test/", Secret: "whsec_c2VjcmV0"}, ""))
 			spec := crawl.DefaultSpec()
 			spec.Seeds = []string{"http://a.test/"}
 			first := must(l.Submit(ctx, "library", spec, "")).ID
@@ -158,12 +158,12 @@ func TestAWebhookGetsLaterEventsWhateverBecameOfOne(t *testing.T) {
 				})
 				return near, nil
 			}}))
-			tasks.Go(func() { _ = courier.Run(ctx, term, dialer, ledger.Cipher(secret)) })
+			tasks.Go(func() { _ = courier.Run(ctx, term, dialer, ledger.Cipher{Secret: secret}) })
 			if secret == "new" {
 				if time.Sleep(10 * time.Minute); accepted.Load() {
 					t.Error("an event was sent that nothing could sign")
 				}
-				must(term.ReencryptWebhooks(ctx, "old", "new"))
+				must(term.Reencrypt(ctx, ledger.Cipher{Secret: "new", OldSecret: "old"}))
 			}
 			if time.Sleep(10 * time.Minute); !accepted.Load() {
 				t.Errorf("%s: the second crawl's event has not arrived", trouble)
@@ -225,7 +225,7 @@ func TestRefusedEventsHoldUpOnlyTheirOwnCrawlsAndAreNotLost(t *testing.T) {
 			refused[runCrawl()] = true
 			runCrawl()
 		}
-		tasks.Go(func() { _ = courier.Run(ctx, term, dialer, "secret") })
+		tasks.Go(func() { _ = courier.Run(ctx, term, dialer, l.Cipher()) })
 		want(10*time.Minute, 3, 6)
 		runCrawl()
 		want(time.Second, 4, 6)
@@ -270,7 +270,7 @@ func TestTheLedgerIsSearchedLessOftenTheMoreEventsAreSetAside(t *testing.T) {
 			})
 			return near, nil
 		}}))
-		tasks.Go(func() { _ = courier.Run(ctx, term, dialer, "secret") })
+		tasks.Go(func() { _ = courier.Run(ctx, term, dialer, l.Cipher()) })
 		time.Sleep(time.Second) // Events of one instant are in the order of their crawls' ids, which are random.
 		other := must(l.Submit(ctx, "library", spec, "")).ID
 		first := <-received
@@ -314,7 +314,7 @@ func TestASiteThatForbidsUsGetsNoStreamOfWebhooks(t *testing.T) {
 		for range 100 {
 			must(l.Submit(ctx, "a", spec, ""))
 		}
-		tasks.Go(func() { _ = courier.Run(ctx, term, dialer, "secret") })
+		tasks.Go(func() { _ = courier.Run(ctx, term, dialer, l.Cipher()) })
 		time.Sleep(2 * time.Second)
 		var breach error
 		if posts.Load() > 10 {

@@ -100,8 +100,7 @@ func (s *Service) lead(ctx context.Context) error {
 	tasks.Go(func() error { return follow(ctx, l.updateLeases) })
 	tasks.Go(func() error { return l.gate.run(ctx) })
 	tasks.Go(func() error { return l.upkeep.Run(ctx) })
-	tasks.Go(func() error { return courier.Run(ctx, term, s.cfg.Dialer, s.cfg.Secrets) })
-	tasks.Go(func() error { return l.reencryptWebhooks(ctx, s.cfg.OldSecrets, s.cfg.Secrets) })
+	tasks.Go(func() error { return courier.Run(ctx, term, s.cfg.Dialer, s.cfg.Ledger.Cipher()) })
 	tasks.Go(func() error { return l.noteRenderers(ctx) })
 	tasks.Go(func() error { return s.shunLostStore(ctx, ownStore) })
 	tasks.Go(func() error { return s.yieldToRecovery(ctx) })
@@ -111,22 +110,6 @@ func (s *Service) lead(ctx context.Context) error {
 		return wait.Every(ctx, planInterval, func() error { return l.probeStore(ctx, s.cfg.Store) })
 	})
 	return tasks.Wait()
-}
-
-// reencryptWebhooks lets webhooks outlast a change of the cluster's secret, if the operator has given the old one.
-func (l *leader) reencryptWebhooks(ctx context.Context, old, current ledger.Cipher) error {
-	if old == "" {
-		return nil
-	}
-	return wait.Retry(ctx, nil, func() error {
-		locked, err := l.term.ReencryptWebhooks(ctx, old, current)
-		if locked > 0 {
-			l.log.Warn("neither FAIRSHARE_TOKEN nor FAIRSHARE_OLD_TOKEN opens the secrets of some webhooks, so their events wait", "webhooks", locked)
-		} else if err == nil {
-			l.log.Info("no webhook needs FAIRSHARE_OLD_TOKEN any longer")
-		}
-		return err
-	})
 }
 
 // follow calls update now, and whenever the channel that it returned is closed.

@@ -32,11 +32,8 @@ type Config struct {
 	MaxWidth int           // zero: gate.DefaultMaxWidth
 	WarmRate int64         // zero: DefaultWarmRate
 	Dialer   *fetch.Dialer // to webhooks
-	Secrets  ledger.Cipher // of webhooks
-	// OldSecrets is what Secrets was before a change, or empty.
-	OldSecrets ledger.Cipher
-	Upkeep     upkeep.Policy
-	Log        *slog.Logger
+	Upkeep   upkeep.Policy
+	Log      *slog.Logger
 }
 
 // A Service answers the calls for the leader while its coordinator leads, and refuses them otherwise.

@@ -45,7 +45,8 @@ func (s *Server) describe(c ledger.Crawl) api.Crawl {
 // shownSpec has no secrets, and no null for a list.
 func shownSpec(spec crawl.Spec) crawl.Spec {
 	spec.Scope.Include, spec.Scope.Exclude = orEmpty(spec.Scope.Include), orEmpty(spec.Scope.Exclude)
-	spec.Headers = spec.Headers.Redacted()
+	spec.Headers, spec.Encrypted = spec.Headers.Redacted(), ""
+	spec.VerifyTLS = new(spec.VerifiesTLS())
 	return spec
 }
 
@@ -104,6 +105,8 @@ func whyPaused(reason *string) string {
 		return "Your archives have reached your max_bytes, or more than an equal part of a store that is nearly full. Delete some crawls, or ask the operator for room, then resume."
 	case crawl.ReasonDamaged:
 		return "Its stored state is damaged. Tell the operator, and resume once the store is repaired."
+	case crawl.ReasonSecret:
+		return "Its headers cannot be decrypted, since the cluster's secret has changed. Resume it once the operator has set FAIRSHARE_OLD_TOKEN."
 	case crawl.ReasonCrashed:
 		return "It crashed a worker that it had to itself. Tell the operator before you resume."
 	}

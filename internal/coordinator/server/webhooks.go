@@ -64,15 +64,14 @@ func (s *Server) CreateWebhook(ctx context.Context, caller Caller, r api.Webhook
 	}
 	key := make([]byte, 32)
 	rand.Read(key)
-	secrets := ledger.Cipher(s.cfg.Secret)
 	hook, err := s.cfg.Ledger.CreateWebhook(ctx, caller.Tenant, &wire.Webhook{
-		Url: target, Events: r.Events, Secret: secrets.Encrypt("whsec_" + base64.StdEncoding.EncodeToString(key)), Created: time.Now().UnixNano(),
+		Url: target, Events: r.Events, Secret: "whsec_" + base64.StdEncoding.EncodeToString(key), Created: time.Now().UnixNano(),
 	}, idempotencyKey)
 	if err != nil {
 		return api.Webhook{}, err
 	}
-	shown := describeWebhook(hook)
-	shown.Secret, err = secrets.Decrypt(hook.Secret)
+	shown := s.describeWebhook(hook)
+	shown.Secret, err = s.cfg.Ledger.Cipher().Decrypt(hook.Secret)
 	return shown, err
 }
 
@@ -83,7 +82,7 @@ func (s *Server) checkReceiver(ctx context.Context, raw string) (string, error) 
 	if err == nil {
 		_, err = url.Parse(target)
 	}
-	if err != nil {
+	if err != nil || crawl.IsBareName(raw) {
 		return "", fmt.Errorf("%.100q is not an absolute http or https URL, like https://example.org/hook", raw)
 	}
 	if s.cfg.Dialer.Refuses(ctx, target, time.Now().Add(time.Second)) {
@@ -92,10 +91,14 @@ func (s *Server) checkReceiver(ctx context.Context, raw string) (string, error) 
 	return target, nil
 }
 
-func describeWebhook(hook ledger.Webhook) api.Webhook {
-	target, _ := url.Parse(hook.Url) // it was checked
+func (s *Server) describeWebhook(hook ledger.Webhook) api.Webhook {
+	shown := crawl.Redacted
+	if plain, err := s.cfg.Ledger.Cipher().Decrypt(hook.Url); err == nil {
+		target, _ := url.Parse(plain) // it was checked
+		shown = target.Redacted()
+	}
 	return api.Webhook{
-		ID: hook.Id, Tenant: hook.Tenant, URL: target.Redacted(), Events: orEmpty(hook.Events), CreatedAt: timeOf(hook.Created),
+		ID: hook.Id, Tenant: hook.Tenant, URL: shown, Events: orEmpty(hook.Events), CreatedAt: timeOf(hook.Created),
 		Pending: hook.Pending, Dropped: hook.Status.GetDropped(), LastError: optional(hook.Status.GetError()),
 	}
 }
@@ -104,7 +107,7 @@ func (s *Server) listWebhooks(ctx context.Context, caller Caller, _ *struct{}) (
 	hooks, err := s.cfg.Ledger.Webhooks(ctx, caller.listsFor(""))
 	list := api.WebhookList{Webhooks: []api.Webhook{}}
 	for _, hook := range hooks {
-		list.Webhooks = append(list.Webhooks, describeWebhook(hook))
+		list.Webhooks = append(list.Webhooks, s.describeWebhook(hook))
 	}
 	return replyWith(list, err)
 }
@@ -122,7 +125,7 @@ func (s *Server) getWebhook(ctx context.Context, caller Caller, in *idPath) (*re
 	if err != nil {
 		return nil, err
 	}
-	return replyWith(describeWebhook(hook), nil)
+	return replyWith(s.describeWebhook(hook), nil)
 }
 
 func (s *Server) deleteWebhook(ctx context.Context, caller Caller, in *idPath) (*struct{}, error) {

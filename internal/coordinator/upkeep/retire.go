@@ -30,6 +30,7 @@ const (
 type retirer struct {
 	cfg      Config
 	jobs     *jobs
+	reviewer *reviewer
 	began    time.Time
 	rechecks map[string]recheck // by crawl; belongs to retire
 	purged   map[string]bool    // deleted crawls whose objects this term has removed; belongs to purge
@@ -42,13 +43,16 @@ type recheck struct {
 	due   time.Time
 }
 
-func newRetirer(cfg Config, jobs *jobs) *retirer {
-	return &retirer{cfg: cfg, jobs: jobs, began: time.Now(), rechecks: map[string]recheck{}}
+func newRetirer(cfg Config, jobs *jobs, reviewer *reviewer) *retirer {
+	return &retirer{cfg: cfg, jobs: jobs, reviewer: reviewer, began: time.Now(), rechecks: map[string]recheck{}}
 }
 
 // retire moves the records of ended crawls to the store. A record is stored before
 // the ledger forgets it, so whoever looks in the ledger first never misses one.
 func (r *retirer) retire(ctx context.Context) error {
+	if err := r.reviewer.reviewLedger(ctx); err != nil {
+		return err
+	}
 	due, err := r.cfg.Ledger.Retirable(ctx, time.Now().Add(-r.cfg.KeepEnded), r.cfg.MaxEnded, retireBatch)
 	if err == nil {
 		err = r.cfg.Term.BeginRetiring(ctx, due)
@@ -87,6 +91,9 @@ func (r *retirer) removeLateFiles(ctx context.Context) error {
 
 // purge removes the objects of deleted crawls, apart from packs, which are collected.
 func (r *retirer) purge(ctx context.Context) error {
+	if err := r.cfg.Term.DeleteUnneeded(ctx); err != nil {
+		return err
+	}
 	now, deletions := time.Now(), r.cfg.Ledger.Deletions()
 	expired := map[string]bool{} // before the objects are removed, so that none can land in between
 	for id, d := range deletions {

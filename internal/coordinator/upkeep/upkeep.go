@@ -115,7 +115,9 @@ func (k *Keeper) Run(ctx context.Context) error {
 	loops.Go(func() error { return k.repeat(ctx, "begin a generation", k.cfg.CollectEvery, k.advance) })
 	advanced := func(ctx context.Context) bool { return k.advanced.Await(ctx, time.Time{}) }
 	loops.Go(func() error { return k.whenever(ctx, "collect garbage", advanced, k.cfg.Collect) })
-	retirer := newRetirer(k.cfg, k.jobs)
+	reviewer := &reviewer{cfg: k.cfg}
+	loops.Go(func() error { return k.repeat(ctx, "review ended crawls", retireInterval, reviewer.review) })
+	retirer := newRetirer(k.cfg, k.jobs, reviewer)
 	loops.Go(func() error { return k.repeat(ctx, "retire ended crawls", retireInterval, retirer.retire) })
 	loops.Go(func() error { return k.repeat(ctx, "remove deleted crawls", retireInterval, retirer.purge) })
 	loops.Go(func() error { return k.repeat(ctx, "expire idempotency keys", expireInterval, retirer.expireKeys) })

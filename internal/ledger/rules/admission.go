@@ -78,6 +78,9 @@ func (a *Admission) Submit(s Submission) (string, error) {
 	if err := a.checkBase(s); err != nil {
 		return "", err
 	}
+	if err := a.checkRetried(s); err != nil {
+		return "", err
+	}
 	if s.Spec.DedupAgainst != "" {
 		a.account(s.Tenant).hasBase = true
 	}

@@ -32,7 +32,7 @@ func (t *Tx) checkBase(s Submission) error {
 	if base == "" {
 		return nil
 	}
-	if c := t.crawls[base]; t.isDeleted(base) || c != nil && c.record.Tenant != s.Tenant {
+	if c := t.crawls[base]; t.isGone(base) || c != nil && c.record.Tenant != s.Tenant {
 		return ErrNoBase()
 	}
 	return nil
@@ -41,9 +41,12 @@ func (t *Tx) checkBase(s Submission) error {
 // checkNoDependents takes the LastRetirement from before the store was found to have none.
 func (t *Tx) checkNoDependents(doomed Crawl, asked int64) error {
 	t.depend(keyDependents + doomed.Record.Tenant)
-	if dependents := t.dependents[doomed.ID]; len(dependents) > 0 {
-		t.depend(keyHead + dependents[0])
-		return ErrHasDependent(dependents[0])
+	for _, id := range t.dependents[doomed.ID] {
+		if !t.IsKept(id) { // The retries for which one is kept have the same base.
+			t.depend(keyHead + id)
+			t.depend(keyKept + id)
+			return ErrHasDependent(id)
+		}
 	}
 	for _, id := range t.schedules.bases[doomed.ID] {
 		if id != doomed.Record.Schedule { // for its own, see noteRunDeleted

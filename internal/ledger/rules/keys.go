@@ -26,6 +26,8 @@ const (
 	keyDeleted  = "deleted/"  // + crawl: wire.Deletion
 	keyDamage   = "damage/"   // + crawl: wire.Damage; it stays when the crawl retires
 	keyRetiring = "retiring/" // + crawl: the name of the first term that began to store its record
+	keyRetry    = "retry/"    // + crawl: wire.RetiredRetry
+	keyKept     = "kept/"     // + crawl: wire.KeptCrawl
 	keyTenant   = "tenant/"   // + name: wire.TenantRecord
 	keyHost     = "host/"     // + host: wire.HostRecord
 	keyNote     = "note/"     // + host: wire.HostNote
@@ -57,8 +59,10 @@ const (
 
 	// These have no value. All that matters is that they were written.
 	keyAdmissions = "admissions/" // + tenant, or nothing for the cluster: by each batch that admits or queues
-	keyDependents = "resting/"    // + tenant: by each batch in which one of its new crawls has a base
+	keyDependents = "resting/"    // + tenant: by each batch in which one of its new crawls has a base, or is a retry
 	keyRenderers  = "renderers/"  // it exists while the cluster has renderers, and for a while after
+
+	ReencryptedKey = "reencrypted/" // after secrets were encrypted anew; package witness reads it
 )
 
 func kindOf(key string) string { return key[:strings.IndexByte(key, '/')+1] }
@@ -75,8 +79,11 @@ func Durable(key string) bool {
 
 // Awaited reports whether a user is likely to be waiting for a change to this key to be witnessed.
 func Awaited(key string) bool {
-	kind := kindOf(key)
-	return kind == keyCrawl || kind == keyTenant || kind == keyHost || kind == keyDeleted || kind == keySchedule || kind == keyWebhooks
+	switch kindOf(key) {
+	case keyCrawl, keyTenant, keyHost, keyDeleted, keyKept, keySchedule, keyWebhooks:
+		return true
+	}
+	return false
 }
 
 // A change is an entry with its value decoded, ready for the mirror.
@@ -140,6 +147,10 @@ func newMessage(kind string) proto.Message {
 		return new(wire.Deletion)
 	case keyDamage:
 		return new(wire.Damage)
+	case keyRetry:
+		return new(wire.RetiredRetry)
+	case keyKept:
+		return new(wire.KeptCrawl)
 	case keyRetired:
 		return new(wire.Retirement)
 	case keyRetiredBytes:

@@ -87,10 +87,14 @@ func (t *Tx) BeginRetiring(id string, term Term) bool {
 	if t.crawl(id) == nil {
 		return false
 	}
+	t.noteRetiring(id, term)
+	return true
+}
+
+func (t *Tx) noteRetiring(id string, term Term) {
 	if t.depend(keyRetiring + id); t.retiring[id] == "" {
 		t.putBytes(keyRetiring+id, []byte(term.name()))
 	}
-	return true
 }
 
 // EndRetiring says that a term has stored a crawl's record, and will not do so again.
@@ -107,11 +111,15 @@ func (s *State) MayComeBack(id string) bool { return s.retiring[id] != "" }
 // records. Nothing but deletion can have changed them since.
 func (t *Tx) Retire(ids []string) {
 	t.depend(keyRetired)
-	t.put(keyRetired, &wire.Retirement{Newest: max(t.retired.GetNewest(), slices.Max(ids)), MarkedSince: cmp.Or(t.MarkedSince(), t.env.Now.Unix())})
+	t.put(keyRetired, &wire.Retirement{
+		Newest: max(t.retired.GetNewest(), slices.Max(ids)), MarkedSince: cmp.Or(t.MarkedSince(), t.env.Now.Unix()),
+		Reviewed: !t.NeedsReview(), Encrypted: !t.NeedsEncryption(),
+	})
 	bytes := map[string]int64{}
 	for _, id := range ids {
 		if c := t.crawl(id); c != nil {
 			bytes[c.record.Tenant] += chargedBytes(c.head)
+			t.noteRetired(c)
 		}
 		t.forget(id)
 	}
@@ -179,26 +187,40 @@ func (s *State) LeftoverRequests(before time.Time) (keys []Leftover) {
 func ageOf(id string) string { return id[:min(len(id), 6)] }
 
 // Delete forgets a crawl that has ended, in the ledger or retired, and notes that
-// its objects are to be removed. It needs no room in the store. For asked, see checkNoDependents.
+// its objects are to be removed. One that has retries is only hidden: see retries.go.
+// It needs no room in the store. For asked, see checkNoDependents.
 func (t *Tx) Delete(doomed Crawl, asked int64) error {
 	id, record, c := doomed.ID, doomed.Record, t.crawl(doomed.ID)
 	if c != nil && !c.state().Ended() {
 		return fmt.Errorf("%w: the crawl is %s; cancel it first", ErrConflict, c.state())
 	}
-	if t.isDeleted(id) {
+	if t.isGone(id) {
 		return nil
 	}
 	if err := t.checkNoDependents(doomed, asked); err != nil {
 		return err
 	}
-	if c == nil {
-		t.addRetiredBytes(record.Tenant, -chargedBytes(doomed.Head))
+	t.noteRunDeleted(doomed)
+	kept := &wire.KeptCrawl{Tenant: record.Tenant, Bytes: chargedBytes(doomed.Head)}
+	if t.mayHaveRetries(id) {
+		t.put(keyKept+id, kept)
+	} else {
+		t.erase(id, kept)
+	}
+	return nil
+}
+
+// erase deletes a crawl that nothing needs.
+func (t *Tx) erase(id string, c *wire.KeptCrawl) {
+	if t.crawl(id) == nil {
+		t.addRetiredBytes(c.Tenant, -c.Bytes)
+	}
+	if t.retries.retired[id] != nil {
+		t.delete(keyRetry + id)
 	}
 	t.forget(id)
 	t.delete(keyDamage + id)
-	t.noteRunDeleted(doomed)
-	t.put(keyDeleted+id, &wire.Deletion{Tenant: record.Tenant, At: t.env.Now.UnixNano()})
-	return nil
+	t.put(keyDeleted+id, &wire.Deletion{Tenant: c.Tenant, At: t.env.Now.UnixNano()})
 }
 
 // Deletions returns, by crawl, the deletions that have not been forgotten.

@@ -65,6 +65,7 @@ type State struct {
 	witness     witnessState
 	schedules   scheduleState
 	webhooks    webhookState
+	retries     retryState
 
 	// Indexes, so that no call and no change has to look at every crawl.
 	tokens   map[string]string      // a token's hash to its tenant
@@ -161,6 +162,7 @@ func NewState(config Config) *State {
 		witness:       witnessState{stopping: map[string]int64{}},
 		schedules:     scheduleState{map[string]Schedule{}, sortedSets[string]{}, sortedSets[string]{}, sortedSets[string]{}, map[string]int{}},
 		webhooks:      newWebhookState(),
+		retries:       newRetryState(),
 		stamps:        map[string]stamp{},
 		crawls:        map[string]*crawlState{},
 		files:         map[string][]*wire.SealedFile{},
@@ -302,6 +304,10 @@ func (s *State) applyOne(now time.Time, c *change) {
 		}
 	case keyEnded:
 		s.setEnded(now, c)
+	case keyRetry:
+		s.setRetiredRetry(c.name, as[wire.RetiredRetry](c))
+	case keyKept:
+		setOrDelete(s.retries.kept, c.name, as[wire.KeptCrawl](c))
 	case keyRetired:
 		s.retired = as[wire.Retirement](c)
 	case keyRetiredBytes:
@@ -387,6 +393,9 @@ func (s *State) setSpec(c *crawlState, encoded []byte, spec crawl.Spec) {
 func (s *State) editLists(c *crawlState, edit func(*sortedSet, string)) {
 	if base := c.spec.DedupAgainst; base != "" {
 		s.dependents.edit(base, c.id, edit)
+	}
+	for _, retried := range c.spec.Retry.Of {
+		s.retries.inLedger.edit(retried, c.id, edit)
 	}
 	for _, tenant := range []string{"", c.record.Tenant} {
 		s.lists.edit(listKey{tenant, ""}, c.id, edit)

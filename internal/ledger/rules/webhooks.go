@@ -162,19 +162,6 @@ func (t *Tx) CreateWebhook(tenant string, hook *wire.Webhook, request string) (s
 	return hook.Id, nil
 }
 
-// ReplaceWebhookSecrets puts what replace returns in the place of each of a tenant's secrets, as the ledger keeps them.
-func (t *Tx) ReplaceWebhookSecrets(tenant string, replace func(kept string) string) {
-	all, changed := proto.CloneOf(&wire.Webhooks{Webhooks: t.webhooksOf(tenant)}), false
-	for _, hook := range all.Webhooks {
-		if kept := replace(hook.Secret); kept != hook.Secret {
-			hook.Secret, changed = kept, true
-		}
-	}
-	if changed {
-		t.put(keyWebhooks+tenant, all)
-	}
-}
-
 // DeleteWebhook leaves the webhook's events to DropEvents.
 func (t *Tx) DeleteWebhook(tenant, id string) {
 	others := slices.DeleteFunc(slices.Clone(t.webhooksOf(tenant)), func(hook *wire.Webhook) bool { return hook.Id == id })

@@ -2,7 +2,6 @@ package witness_test
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,13 +10,6 @@ import (
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
-
-func breachIf(broken bool, how string) error {
-	if broken {
-		return errors.New(how)
-	}
-	return nil
-}
 
 func TestCoordinatorsThatRestartWhileTheStoreIsAwayServe(t *testing.T) {
 	simulate(t, func(s *set) {
@@ -37,6 +29,8 @@ func TestTheStoresCopyHasNoPasswordOfATenant(t *testing.T) {
 			data, _ := store.Read(s.ctx, s.bucket, name)
 			return bytes.Contains(data, []byte("hunter2"))
 		})
-		knownbug.Shows(t, "S7 (passwords in the ledger's copy)", breachIf(readable, "whoever reads the store has the password"))
+		if readable {
+			t.Error("whoever reads the store has the password")
+		}
 	})
 }

@@ -52,6 +52,7 @@ type recorder struct {
 	own     int64               // the revision of the last record that it wrote
 	seen    int64               // the last revision that the watch has delivered
 	awaited int64               // the revision of the last change that a user waits for
+	stale   int64               // objects from before this revision have secrets that were encrypted anew
 	pending map[string]kv.Entry // changes that are not witnessed, which are at most the ledger's keys
 	since   time.Time           // when the record last changed, or pending ceased to be empty
 }
@@ -75,6 +76,8 @@ func (r *recorder) note(entries []kv.Entry) {
 		}
 		if rules.Awaited(e.Key) {
 			r.awaited = e.Revision
+		} else if e.Key == rules.ReencryptedKey {
+			r.stale = e.Revision
 		}
 	}
 	next, err := findRecord(entries)
@@ -209,6 +212,7 @@ func (r *recorder) check(ctx context.Context, current record, all []object) erro
 func (r *recorder) compact(ctx context.Context) error {
 	r.mu.Lock()
 	current, own := r.record, r.own
+	stale := r.stale
 	r.mu.Unlock()
 	if own == r.compacted { // it is left to whoever has added objects
 		return nil
@@ -225,7 +229,8 @@ func (r *recorder) compact(ctx context.Context) error {
 			snapshot = o.size + requestBytes
 		}
 	}
-	if total <= 2*snapshot {
+	isStale := func(o object) bool { return o.hasData() && o.to < stale }
+	if total <= 2*snapshot && !slices.ContainsFunc(all, isStale) {
 		if err := r.check(ctx, current, all); !isLost(err) {
 			return err
 		}

@@ -73,6 +73,8 @@ func (h *holder) giveUp(cause error) {
 		commit.Ending, commit.Reason = wire.Ending_RELEASE, ""
 	} else if partition.Damaged(cause) {
 		commit.Reason = crawl.ReasonDamaged
+	} else if errors.Is(cause, partition.ErrEncrypted) {
+		commit.Reason = crawl.ReasonSecret
 	}
 	result, err := h.cfg.Shipper.Commit(h.cfg.Session.Context(), commit)
 	if err == nil && !result.Rejected && commit.Ending == wire.Ending_PAUSE {

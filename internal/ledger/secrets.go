@@ -1,0 +1,57 @@
+package ledger
+
+// This file has the calls by which the leader encrypts what an older release, or an older secret, has left.
+
+import (
+	"context"
+
+	"github.com/harborlight/fairshare/internal/ledger/rules"
+)
+
+// Cipher returns the one with which this coordinator keeps secrets.
+func (l *Ledger) Cipher() Cipher { return l.cipher }
+
+// Reencrypt puts all the ledger's secrets under a cipher's present key, and waits until the store has
+// witnessed that. It returns how many it cannot decrypt, which it leaves as they are.
+func (term *Term) Reencrypt(ctx context.Context, c Cipher) (locked int, _ error) {
+	for changed := false; ; changed = true { // A schedule can hand its old secrets to a run meanwhile.
+		all, err := read(ctx, term.ledger, func(s *rules.State) ([]rules.Secret, error) { return s.Secrets(), nil })
+		if err != nil {
+			return 0, err
+		}
+		var stale []rules.Secret
+		locked = 0
+		for _, secret := range all {
+			if _, err := c.Decrypt(secret.Kept); err != nil {
+				locked++
+			} else if c.Reencrypt(secret.Kept) != secret.Kept {
+				stale = append(stale, secret)
+			}
+		}
+		if len(stale) == 0 && !changed {
+			return locked, nil
+		} else if len(stale) == 0 {
+			return locked, term.AwaitWitness(ctx)
+		}
+		err = updateEach(ctx, term, stale, rules.HeadsPerTxn, func(t *rules.Tx, secret rules.Secret) { t.Reencrypt(secret, c) })
+		if err == nil {
+			err = term.update(ctx, (*rules.Tx).NoteReencrypted)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+}
+
+// WhileRewriting calls rewrite, which stores a retired crawl's record again, unless the crawl has been deleted.
+// A deletion that comes meanwhile is remembered for as long as the record can still land.
+func (term *Term) WhileRewriting(ctx context.Context, id string, rewrite func() error) error {
+	var exists bool
+	if err := term.update(ctx, func(t *rules.Tx) { exists = t.BeginRewriting(id, term.Term) }); err != nil || !exists {
+		return err
+	}
+	if err := rewrite(); err != nil {
+		return err
+	}
+	return term.update(ctx, func(t *rules.Tx) { t.EndRetiring(id, term.Term) })
+}
