@@ -23,7 +23,7 @@ type token struct {
 // enough for the longest phrase that is looked for, new URL("a", import.meta.
 type lastTokens [8]token
 
-// findInScript reports the modules that a script imports, and the files that it names
+// findInScript reports the modules that a script imports, the windows that it opens, and the files that it names
 // relative to itself. Other strings that look like URLs are only guesses, and are left alone.
 func (f *Finder) findInScript(script []byte) {
 	if !mayNameURLs(script) {
@@ -43,12 +43,14 @@ func (f *Finder) findInScript(script []byte) {
 			f.reportModule(t[1].value())
 		case kind == js.MetaToken && t[2].kind == js.ImportToken && t[3].kind == js.CommaToken && string(t[6].text) == "URL" && t[7].kind == js.NewToken:
 			f.reportFile(t[4].value())
+		case kind != js.AddToken && string(t[3].text) == "open" && t.navigates():
+			f.reportWritten(t[1].value(), nil, true)
 		}
 	}
 }
 
 func mayNameURLs(script []byte) bool {
-	return bytes.Contains(script, []byte("import")) || bytes.Contains(script, []byte("export"))
+	return bytes.Contains(script, []byte("import")) || bytes.Contains(script, []byte("export")) || bytes.Contains(script, []byte("window.open("))
 }
 
 // findInManifest reports a web app's icons and screenshots. JSON is JavaScript as far as tokens go.

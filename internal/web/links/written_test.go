@@ -11,6 +11,7 @@ func TestURLsThatAreWrittenOutForScriptsAndPlugInsAreFollowed(t *testing.T) {
 		{`<a href="javascript:void(window.open('a','w','width=400,left=1'))"><a href=" JavaScript:f(%27b.html%27, 'Our mill. A.jpg')">`, "L:a L:b.html"},
 		{`<tr onclick="location='a'"><p ONDBLCLICK='document.location.href="b"'><i onclick="location.replace(&quot;c&quot;)">`, "L:a L:b L:c"},
 		{`<b onclick="showPhoto(f(1), './a'); popUp('b?id=1'); other('/no'); show('no')">`, "L:a L:b?id=1"},
+		{`<script>function f(a) { window.open("a", "w"); window.open("no" + a); window.open(a); x.open("no"); location = "no" }</script>`, "L:a"},
 		{`<body onload="MM_preloadImages('a.gif','b/c.JPG')"><img onmouseover="this.src='d.png'">`, "E:a.gif E:b/c.JPG E:d.png"},
 		{`<b onclick="open('/no/' + id + '/no.html')"><b onclick="_gaq.push(['_trackPageview', '/no.pdf']); ga('send', '/no.html')">`, ""},
 		{`<b onclick="if (confirm('Sure?')) location='no'"><b onclick="$.post('no.php')"><b onclick="vote('no.php')"><b onclick="form.action='no.php'">`, ""},
