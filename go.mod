@@ -57,6 +57,7 @@ require (
 require (
 	github.com/hhrutter/tiff v1.0.7 // indirect
 	github.com/weppos/publicsuffix-go v0.50.4-0.20260715080728-6ed62ce99a4a // indirect
+	github.com/xdg-go/stringprep v1.0.4 // indirect
 	golang.org/x/image v0.47.0 // indirect
 )
 

@@ -1,6 +1,6 @@
 // Package pdf finds the links in a PDF file.
 //
-// pdfcpu parses the objects and decodes their streams. Its reader of whole files is not used, since that
+// pdfcpu parses the objects and decodes their streams. Its reader of whole files is not given the file, since that
 // keeps every object in memory, and a small file can make those take gigabytes. Instead the file passes by
 // once, one object at a time. So its size does not matter, and neither does a damaged table of objects.
 package pdf
@@ -25,35 +25,43 @@ const (
 	maxObjectBytes = 256 << 10 // Parsed, an object can take thirty times its size.
 	maxDepth       = 16
 
-	// A file's streams of objects may decode to freeBytes, and to maxSwelling times their size beyond that.
-	freeBytes   = 16 << 20
-	maxSwelling = 32
+	// These bound a file's work to about a second, beside reading it.
+	maxDecodedBytes = 64 << 20
+	maxParsedBytes  = 8 << 20
 )
 
 type reader struct {
 	yield     func(ref string)
 	proceed   func(steps int) bool
 	allowance int // of decoded bytes
+	parsed    int // bytes
 
-	encrypted bool
-	mayLink   bool // it has an object that is, or may hold, a link
-	missed    bool // one of those could not be read
+	missed bool // an object that may have a link could not be read
+
+	excerpt excerpt    // the objects that may have links, and that which describes an encryption
+	trailer types.Dict // nil unless the file is encrypted
 }
 
 // Links calls yield with the target of each link to a URL or to another file, and reports whether it has found all.
 // It tells proceed of each piece of work, by its bytes, and stops once that reports false.
 func Links(file io.Reader, proceed func(steps int) bool, yield func(ref string)) (all bool) {
-	r := reader{yield: yield, proceed: proceed, allowance: freeBytes}
+	r := reader{yield: yield, proceed: proceed, allowance: maxDecodedBytes}
 	objects := bufio.NewScanner(file)
 	objects.Buffer(make([]byte, 64<<10), maxStreamBytes)
 	objects.Split(newSplitter())
 	for objects.Scan() && proceed(len(objects.Bytes())) {
-		r.encrypted = r.encrypted || bytes.Contains(objects.Bytes(), []byte("/Encrypt"))
-		if _, object, ok := bytes.Cut(objects.Bytes(), []byte("obj")); ok {
-			r.indirectObject(object)
+		before, object, _ := bytes.Cut(objects.Bytes(), []byte("obj"))
+		if _, trailer, ok := bytes.Cut(before, []byte("trailer")); ok {
+			r.noteTrailer(trailer)
+		}
+		if r.indirectObject(object) {
+			r.excerpt.add(before, object)
 		}
 	}
-	return !r.missed && !(r.encrypted && r.mayLink)
+	if r.trailer != nil {
+		return r.searchEncrypted()
+	}
+	return !r.missed
 }
 
 // newSplitter returns a function that cuts a file after each object, and within those that are too large to hold.
@@ -73,13 +81,29 @@ func newSplitter() bufio.SplitFunc {
 	}
 }
 
-func (r *reader) indirectObject(object []byte) {
+// indirectObject searches an object, and reports whether it would be needed if the file were encrypted.
+func (r *reader) indirectObject(object []byte) bool {
 	dictionary, stream := cutStream(object)
 	if stream == nil {
-		r.object(object)
-	} else if bytes.Contains(dictionary, []byte("/ObjStm")) {
-		parsed, _ := r.parse(dictionary).(types.Dict)
-		r.objectStream(parsed, r.decode(parsed, stream))
+		return r.object(object) || bytes.Contains(object, []byte("/Standard")) && bytes.Contains(object, []byte("/Filter"))
+	}
+	if !bytes.Contains(dictionary, []byte("/ObjStm")) {
+		r.noteTrailer(dictionary) // A table of objects may be a stream.
+		return false
+	}
+	stream = bytes.TrimPrefix(bytes.TrimPrefix(stream, []byte("\r")), []byte("\n"))
+	stream = stream[:max(0, bytes.LastIndex(stream, []byte("endstream")))]
+	parsed, _ := r.parse(dictionary).(types.Dict)
+	r.objectStream(parsed, r.decode(parsed, stream))
+	return true
+}
+
+func (r *reader) noteTrailer(text []byte) {
+	if !bytes.Contains(text, []byte("/Encrypt")) {
+		return
+	}
+	if trailer, _ := r.parse(text).(types.Dict); trailer["Encrypt"] != nil {
+		r.trailer = trailer
 	}
 }
 
@@ -94,9 +118,6 @@ func cutStream(object []byte) (dictionary, stream []byte) {
 
 // decode returns nil for a stream that is damaged, encrypted or too large.
 func (r *reader) decode(dictionary types.Dict, stream []byte) []byte {
-	stream = bytes.TrimPrefix(bytes.TrimPrefix(stream, []byte("\r")), []byte("\n"))
-	stream = stream[:max(0, bytes.LastIndex(stream, []byte("endstream")))]
-	r.allowance += maxSwelling * len(stream)
 	filters := dictionary.ArrayEntry("Filter")
 	if name, ok := dictionary["Filter"].(types.Name); ok {
 		filters = types.Array{name}
@@ -146,22 +167,30 @@ func (r *reader) objectStream(dictionary types.Dict, stream []byte) {
 	r.object(objects[start:])
 }
 
-// object parses an object if it may have a link. A string by itself counts if it is a URL, since an action may refer to it.
-func (r *reader) object(text []byte) {
+// object parses an object if it may have a link, and reports whether it may. A string by itself counts if it is a URL, since an action may refer to it.
+func (r *reader) object(text []byte) bool {
 	has := func(name string) bool { return bytes.Contains(text, []byte(name)) }
 	switch {
 	case !r.proceed(len(text)):
+		return false
 	case bytes.HasPrefix(bytes.TrimSpace(text), []byte("(http")):
 		r.report(r.parse(text))
 	case has("/URI"), has("/GoToR"), has("/Launch"):
 		r.walk(r.parse(text))
+	default:
+		return false
 	}
+	return true
 }
 
 func (r *reader) parse(text []byte) types.Object {
 	source := string(text[:min(len(text), maxObjectBytes)])
+	if r.parsed += len(source); r.parsed > maxParsedBytes {
+		r.missed = true
+		return nil
+	}
 	parsed, err := model.ParseObject(context.Background(), &source, 0, maxDepth)
-	r.mayLink, r.missed = true, r.missed || err != nil
+	r.missed = r.missed || err != nil
 	return parsed
 }
 

@@ -5,6 +5,7 @@ import (
 	"compress/zlib"
 	"fmt"
 	"io"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -71,7 +72,7 @@ func TestLinksAreFoundInEveryFormAndPlace(t *testing.T) {
 	})
 }
 
-func TestAHostileFileTakesLittleMemoryAndSaysWhatItHides(t *testing.T) {
+func TestAHostileFileTakesBoundedWorkAndSaysWhatItHides(t *testing.T) {
 	const last = "<</URI(/last)>>"
 	bomb := packed(strings.Repeat(" ", 2*maxStreamBytes))
 	for name, c := range map[string]struct {
@@ -89,7 +90,7 @@ func TestAHostileFileTakesLittleMemoryAndSaysWhatItHides(t *testing.T) {
 		runtime.ReadMemStats(&before)
 		got, all := linksIn(strings.NewReader(c.file))
 		runtime.ReadMemStats(&after)
-		if allocated := after.TotalAlloc - before.TotalAlloc; all != c.all || !slices.Equal(got, []string{"/last"}) || allocated > 16*freeBytes {
+		if allocated := after.TotalAlloc - before.TotalAlloc; all != c.all || !slices.Equal(got, []string{"/last"}) || allocated > 8*maxDecodedBytes {
 			t.Errorf("%s: found %q, all: %t, with %d bytes in all", name, got, all, allocated)
 		}
 	}
@@ -103,4 +104,14 @@ func FuzzNoFileBreaksTheReader(f *testing.F) {
 			t.Errorf("found %q, but in pieces %q", whole, inPieces)
 		}
 	})
+}
+
+// qpdf wrote these. Each has an empty password, and the first and the last have streams of objects.
+func TestLinksAreFoundInEncryptedFiles(t *testing.T) {
+	for _, cipher := range []string{"rc4", "aes128", "aes256"} {
+		file, err := os.ReadFile("testdata/" + cipher + ".pdf")
+		if got, all := linksIn(bytes.NewReader(file)); err != nil || !all || !slices.Equal(got, []string{"http://a.test/0"}) {
+			t.Errorf("%s: found %q, all: %t, %v", cipher, got, all, err)
+		}
+	}
 }
