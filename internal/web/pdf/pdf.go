@@ -51,8 +51,8 @@ func Links(file io.Reader, proceed func(steps int) bool, yield func(ref string))
 	objects.Split(newSplitter())
 	for objects.Scan() && proceed(len(objects.Bytes())) {
 		before, object, _ := bytes.Cut(objects.Bytes(), []byte("obj"))
-		if _, trailer, ok := bytes.Cut(before, []byte("trailer")); ok {
-			r.noteTrailer(trailer)
+		if at := bytes.LastIndex(before, []byte("trailer")); at >= 0 {
+			r.noteTrailer(before[at+len("trailer"):])
 		}
 		if r.indirectObject(object) {
 			r.excerpt.add(before, object)
