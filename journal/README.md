@@ -52,6 +52,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 42 | [A cluster that is short of CPU begins less](42-short-of-cpu.md) |
 | 43 | [The cost of a polite page](43-the-cost-of-a-polite-page.md) |
 | 44 | [What the fixes cost](44-what-the-fixes-cost.md) |
+| 55 | [Links that are only written out, and responses without an end](55-links-that-are-only-written-out.md) |
 
 ## Bugs
 Each file says how a bug showed, what caused it, how it was mended, which test shows it, and what the fix cost. What remains of some is in the README's [known issues](../README.md#known-issues).
