@@ -2,8 +2,6 @@ package crawl
 
 import (
 	"slices"
-
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 // SeedRoutes are the routes that a crawl's seeds name.
@@ -17,7 +15,7 @@ func (s *Spec) SeedRoutes() SeedRoutes {
 	r := SeedRoutes{seeds: s.Seeds, byDocument: map[string][]string{}}
 	for _, seed := range slices.Concat(s.Retry.Seeds, s.Seeds) {
 		if _, route := SplitRoute(seed); route != "" {
-			if document, err := weburl.Normalize(seed); err == nil {
+			if document, err := ParseSeed(seed); err == nil {
 				r.byDocument[document] = append(r.byDocument[document], route)
 			}
 		}
@@ -32,7 +30,7 @@ func (r SeedRoutes) Of(e Entry) []string {
 	}
 	document := e.URL
 	if int(e.Seed) < len(r.seeds) {
-		document, _ = weburl.Normalize(r.seeds[e.Seed]) // It may have redirected to this page.
+		document, _ = ParseSeed(r.seeds[e.Seed]) // It may have redirected to this page.
 	}
 	return r.byDocument[document]
 }

@@ -48,7 +48,7 @@ func NewScope(rules ScopeRules, seeds []string) (*Scope, error) {
 	}
 	s := &Scope{rules: rules, include: NewPatterns(rules.Include), exclude: NewPatterns(rules.Exclude), seeds: make(map[string]bool)}
 	for i, seed := range seeds {
-		url, err := weburl.Normalize(seed)
+		url, err := ParseSeed(seed)
 		if err != nil {
 			return nil, fmt.Errorf("seeds[%d]: %w", i, err)
 		}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/partition/robotstxt"
@@ -82,7 +81,7 @@ func (p *Partition) openFrontier(ctx context.Context, entries []*wire.LogEntry) 
 	}
 	var seeds []crawl.Entry
 	for i, seed := range p.spec.Seeds {
-		url, err := weburl.Normalize(seed)
+		url, err := crawl.ParseSeed(seed)
 		if err != nil {
 			return fmt.Errorf("seed %d: %w: %w", i, pack.ErrDamaged, err)
 		}

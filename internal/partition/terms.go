@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -23,7 +22,7 @@ func newTerms(version int64, lease string, spec crawl.Spec, listed bool) (*Terms
 	// If a seed is no URL now, no link will lead to its host, so the scope can do without it.
 	var seeds []string
 	for _, seed := range spec.GivenSeeds() {
-		if url, err := weburl.Normalize(seed); err == nil {
+		if url, err := crawl.ParseSeed(seed); err == nil {
 			seeds = append(seeds, url)
 		}
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 const logTime = "2006-01-02T15:04:05.000Z"
@@ -44,7 +43,7 @@ func (c Crawl) seedName(number int64) string {
 	if name := index.Printable(seed, ""); name == seed && len(name) <= crawl.MaxURLBytes {
 		return name
 	}
-	normal, _ := weburl.Normalize(seed)
+	normal, _ := crawl.ParseSeed(seed)
 	return index.Printable(normal[:min(len(normal), crawl.MaxURLBytes)], "")
 }
 

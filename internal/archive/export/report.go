@@ -13,7 +13,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 // A Report is a crawl's totals.
@@ -101,7 +100,7 @@ func (c Crawl) seedRow(t index.Keyed) SeedRow {
 func (c Crawl) emptySeeds(prefix string, n int) (rows []index.Row) {
 	listed := map[string]bool{}
 	for number, seed := range first(c.Seeds, n) {
-		if normal, _ := weburl.Normalize(seed); !listed[cmp.Or(normal, seed)] { // the first of its spellings has the counts
+		if normal, _ := crawl.ParseSeed(seed); !listed[cmp.Or(normal, seed)] { // the first of its spellings has the counts
 			listed[cmp.Or(normal, seed)] = true
 			rows = append(rows, index.Row{Key: prefix + index.NumberKey(index.Seeds, int64(number))})
 		}
