@@ -105,8 +105,9 @@ func newRoot() *cobra.Command {
 	}
 	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), addSeedsCommand(), setCommand(), downloadCommand(), reportCommand(),
 		suspendCommand(), resumeCommand(), cancelCommand(), retryCommand(), deleteCommand(), scheduleCommand(), webhookCommand())
-	group("Running a cluster:", demoCommand(), upCommand(), coordinatorCommand(), workerCommand(), rendererCommand(), cellCommand())
-	group("For its operator:", clusterCommand(), tenantCommand(), hostCommand(), tokenCommand(), ledgerCommand(), profileCommand())
+	group("Running a cluster:", demoCommand(), upCommand(),
+		withSecret(coordinatorCommand()), withSecret(workerCommand()), withSecret(rendererCommand()), cellCommand())
+	group("For its operator:", clusterCommand(), tenantCommand(), hostCommand(), withSecret(tokenCommand()), withSecret(ledgerCommand()), profileCommand())
 	return root
 }
 

@@ -29,7 +29,7 @@ func ledgerStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "status HOST:PORT...", Short: "Show each coordinator's part in the ledger", Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, addresses []string) error {
-			secret, err := clusterSecret()
+			secret, err := clusterSecret(cmd)
 			if err != nil {
 				return err
 			}
@@ -88,7 +88,7 @@ If the cluster's old coordinators are still running somewhere, they lose the sto
 Coordinators on old copies of their disks need no command: they catch up by themselves.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			secret, err := clusterSecret()
+			secret, err := clusterSecret(cmd)
 			if err != nil {
 				return err
 			}
@@ -117,7 +117,7 @@ that are here, through any one of them, to stop waiting for the others' disks.
 			if !accepted {
 				return &failure{errors.New("nothing was done"), exitUsage, member.OverrideRisk + "\nTo go ahead, add --accept-data-loss."}
 			}
-			secret, err := clusterSecret()
+			secret, err := clusterSecret(cmd)
 			if err != nil {
 				return err
 			}

@@ -30,15 +30,6 @@ const (
 	maxWidthUsage   = "the most `connections` to a host that many sites embed, or to an address that many hosts share; 1 widens none"
 )
 
-func clusterSecret() (string, error) {
-	secret := os.Getenv("FAIRSHARE_TOKEN")
-	if secret == "" {
-		return "", &failure{errors.New("FAIRSHARE_TOKEN is not set"), exitUsage,
-			"Give every coordinator the same long, random secret, such as the output of 'openssl rand -hex 24', and workers that of 'fairshare token worker'."}
-	}
-	return secret, nil
-}
-
 // stopped returns nil for a node that ended because it was asked to, and otherwise its error.
 func stopped(ctx context.Context, err error) error {
 	if ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(ctx))) {
@@ -105,11 +96,11 @@ func coordinatorCommand() *cobra.Command {
 		Short: "Run a coordinator: the API, the ledger and the dashboard",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			cfg.Secret, err = clusterSecret()
+			cfg.Secret, err = clusterSecret(cmd)
 			if err != nil {
 				return err
 			}
-			cfg.OldSecret = os.Getenv("FAIRSHARE_OLD_TOKEN")
+			cfg.OperatorToken, cfg.OldSecret = os.Getenv("FAIRSHARE_TOKEN"), os.Getenv("FAIRSHARE_OLD_TOKEN")
 			if _, ok := cfg.Peers[cfg.Name]; !ok && len(cfg.Peers) > 0 {
 				return usageError("--peers must list every coordinator, this one (%s) included", cfg.Name)
 			}
@@ -154,7 +145,7 @@ func workerCommand() *cobra.Command {
 		Short: "Run a worker, which fetches. On SIGTERM it hands its crawls over",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			cfg.Secret, err = clusterSecret()
+			cfg.Secret, err = clusterSecret(cmd)
 			if err != nil {
 				return err
 			}

@@ -67,7 +67,7 @@ func rendererCommand() *cobra.Command {
 		Short: "Run a renderer, which finds what saved pages' scripts load. It needs Chromium",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			cfg.Secret, err = clusterSecret()
+			cfg.Secret, err = clusterSecret(cmd)
 			if err != nil {
 				return err
 			}

@@ -17,7 +17,7 @@ the cluster and fetch. It opens neither the API nor the ledger, and signs no
 download link. It is derived from the secret in FAIRSHARE_TOKEN, so no cluster
 has to be running, and it changes when the secret does.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			secret, err := clusterSecret()
+			secret, err := clusterSecret(cmd)
 			if err != nil {
 				return err
 			}

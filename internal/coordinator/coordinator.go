@@ -62,8 +62,9 @@ type Parts struct {
 	WarmRate      int64 // zero: leader.DefaultWarmRate
 	Upkeep        upkeep.Policy
 	ReplayURL     string
-	Secret        string // the operator's token
-	OldSecret     string // the one before, if something may still be encrypted with it
+	Secret        string // the cluster's
+	OperatorToken string
+	OldSecret     string // the one before Secret, if something may still be encrypted with it
 	// Identity returns the identity that the cluster's store bears, or nothing while
 	// that is unknown. If it is nil, any store is taken for the cluster's.
 	Identity func() string
@@ -101,7 +102,7 @@ func New(parts Parts) *Coordinator {
 	c.server = server.New(server.Config{
 		Ledger: c.ledger, Catalog: catalog.Catalog{Ledger: c.ledger, Cache: retired, Store: parts.Store}, Store: downloads, Network: parts.Network,
 		Observer: c.observer, Exports: export.New(downloads), Poller: parts.Poller, Names: parts.Names, Secret: parts.Secret, Log: parts.Log,
-		ReplayURL: parts.ReplayURL, Dialer: parts.Dialer,
+		OperatorToken: parts.OperatorToken, ReplayURL: parts.ReplayURL, Dialer: parts.Dialer,
 	})
 	return c
 }

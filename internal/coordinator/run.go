@@ -27,9 +27,6 @@ import (
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
-// minSecretBytes of random letters and digits are about 100 bits.
-const minSecretBytes = 20
-
 // Config describes a coordinator process. Its addresses are those of the API.
 type Config struct {
 	Name, Dir         string
@@ -38,7 +35,8 @@ type Config struct {
 	Replaces          string            // the address at which this name was before, if it has moved
 	StoreURL, Secret  string
 	LedgerStoreURL    string // empty: the ledger's copy lies in the store
-	OldSecret         string // the one before, if webhooks may still need it
+	OperatorToken     string // for the API; empty: Secret
+	OldSecret         string // the one before Secret, if something may still be encrypted with it
 	MaxRunning        int    // zero: derived from the live slots
 	MaxWidth          int    // zero: gate.DefaultMaxWidth
 	StoreCapacity     int64  // zero: what a folder's disk has room for, or else no bound
@@ -61,15 +59,16 @@ type Config struct {
 func Run(ctx context.Context, cfg Config) error {
 	cfg.Advertise = cmp.Or(cfg.Advertise, cfg.Peers[cfg.Name], cfg.Listen)
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
-	if err := rpc.CheckSecret(cfg.Secret); err != nil {
+	cfg.OperatorToken = cmp.Or(cfg.OperatorToken, cfg.Secret)
+	if err := cmp.Or(rpc.CheckSecret(cfg.Secret), rpc.CheckSecret(cfg.OperatorToken)); err != nil {
 		return err // before the API could take it for the operator's
 	}
 	security, err := rpc.NewSecurity(cfg.Secret)
 	if err != nil {
 		return err
 	}
-	if len(cfg.Secret) < minSecretBytes {
-		cfg.Log.Warn("FAIRSHARE_TOKEN is short: it can be guessed at the API, or offline by whoever overhears nodes or has the workers' token")
+	if len(cfg.OperatorToken) < rpc.MinSecretBytes {
+		cfg.Log.Warn("FAIRSHARE_TOKEN is short: it can be guessed at the API")
 	}
 	address, err := rpc.NodeAddress(cfg.Advertise)
 	if err != nil {
@@ -110,7 +109,7 @@ func Run(ctx context.Context, cfg Config) error {
 		QuorumEnded: func() time.Time { return joined.Load().QuorumEnded() }, LedgerStore: ledgerStore,
 		Address: address, Names: names(cfg), Store: objects, Network: pool, Poller: poller, MaxRunning: cfg.MaxRunning, MaxWidth: cfg.MaxWidth, WarmRate: cfg.WarmRate,
 		StoreCapacity: cfg.StoreCapacity, Dialer: dialer, Upkeep: cfg.Upkeep, ReplayURL: cfg.ReplayURL, Secret: cfg.Secret, OldSecret: cfg.OldSecret,
-		Identity: func() string { return *identity.Load() }, Log: cfg.Log,
+		OperatorToken: cfg.OperatorToken, Identity: func() string { return *identity.Load() }, Log: cfg.Log,
 	})
 	nodeServer := security.NewServer()
 	c.Register(nodeServer)

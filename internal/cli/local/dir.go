@@ -55,7 +55,9 @@ func ReadInfo(dir string) (Info, error) {
 type identity struct {
 	Token        string `json:"token"`
 	Coordinators int    `json:"coordinators"`
-	// OldTokens are those that were replaced, latest first. Webhooks may need any, since a run can end before they are encrypted anew.
+	// Secret is the cluster's once a Token has been too short for that. The token then opens only the API.
+	Secret string `json:"secret,omitempty"`
+	// OldTokens are the secrets that were replaced, latest first. Any may be needed, since a run can end before all is encrypted anew.
 	OldTokens []string `json:"old_tokens,omitempty"`
 }
 
@@ -78,14 +80,31 @@ func loadIdentity(cfg *Config) error {
 		return fmt.Errorf("the cluster in %s has %d coordinators, and that cannot change; leave out --coordinators, or use another directory",
 			cfg.Dir, last.Coordinators)
 	}
-	if last.Token != "" && last.Token != cfg.Token {
-		cfg.Log.Warn("FAIRSHARE_TOKEN replaces the cluster's secret, so download links must be made again")
-		last.OldTokens = append([]string{last.Token}, last.OldTokens...)
+	cfg.secret = last.Secret
+	if cfg.secret == "" && len(cfg.Token) < rpc.MinSecretBytes {
+		cfg.secret = rand.Text()
+	}
+	if before := cmp.Or(last.Secret, last.Token); before != "" && before != cmp.Or(cfg.secret, cfg.Token) {
+		cfg.Log.Warn("the cluster has a new secret, so download links must be made again")
+		last.OldTokens = append([]string{before}, last.OldTokens...)
 	}
 	if len(last.OldTokens) > 0 {
-		cfg.oldToken = last.OldTokens[0]
+		cfg.oldSecret = last.OldTokens[0]
 	}
-	return writeJSON(path, identity{cfg.Token, cfg.Coordinators, last.OldTokens})
+	err := writeJSON(path, identity{cfg.Token, cfg.Coordinators, cfg.secret, last.OldTokens})
+	if err != nil || cfg.secret == "" {
+		return err
+	}
+	return errors.Join(os.WriteFile(secretPath(cfg.Dir, "coordinator"), []byte(cfg.secret), 0o600),
+		os.WriteFile(secretPath(cfg.Dir, "worker"), []byte(rpc.WorkerToken(cfg.secret)), 0o600))
+}
+
+// secretPath is the --secret-file of the nodes in a role, for a cluster whose secret is not its token.
+func secretPath(dir, role string) string {
+	if role == "coordinator" {
+		return filepath.Join(dir, "secret")
+	}
+	return filepath.Join(dir, "worker-token")
 }
 
 func readJSON(path string, v any) error {

@@ -13,7 +13,7 @@ import (
 func TestASecretThatIsReplacedIsKeptForCoordinatorsAlone(t *testing.T) {
 	dir := t.TempDir()
 	for _, run := range []struct{ token, given, want string }{
-		{"first", "", ""}, {"second", "", "first"}, {"second", "", "first"}, {"", "", "first"}, {"", "other", "other"}, {"third", "", "second"},
+		{"the first of the secrets", "", ""}, {"the second of the secrets", "", "the first of the secrets"}, {"the second of the secrets", "", "the first of the secrets"}, {"", "", "the first of the secrets"}, {"", "other", "other"}, {"the third of the secrets", "", "the second of the secrets"},
 	} {
 		t.Setenv("FAIRSHARE_OLD_TOKEN", run.given)
 		c := &Cluster{cfg: Config{Dir: dir, Token: run.token, Workers: 1, Racks: 1, RendererFlags: []string{}, Log: slog.New(slog.DiscardHandler)}}
@@ -37,7 +37,7 @@ func TestASecretThatIsReplacedIsKeptForCoordinatorsAlone(t *testing.T) {
 
 // A run can fail before its leader has encrypted anything anew, and the next may bring yet another secret.
 func TestNoSecretIsDestroyedHoweverOftenItIsReplaced(t *testing.T) {
-	dir, tokens := t.TempDir(), []string{"first", "second", "third", "fourth"}
+	dir, tokens := t.TempDir(), []string{"the first of the secrets", "the second of the secrets", "the third of the secrets", "the fourth of the secrets"}
 	for _, token := range append(tokens, "") {
 		if err := loadIdentity(&Config{Dir: dir, Token: token, Log: slog.New(slog.DiscardHandler)}); err != nil {
 			t.Fatal(err)
@@ -48,5 +48,15 @@ func TestNoSecretIsDestroyedHoweverOftenItIsReplaced(t *testing.T) {
 		if strings.Count(string(kept), token) != 1 {
 			t.Errorf("want %q once in %s (%v)", token, kept, err)
 		}
+	}
+}
+
+func TestTheShortSecretOfAnOlderReleaseStillOpensWhatItEncrypted(t *testing.T) {
+	cfg := Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
+	if err := writeJSON(filepath.Join(cfg.Dir, "identity.json"), identity{Token: "crawl42", Coordinators: 1}); err != nil {
+		t.Fatal(err)
+	}
+	if err := loadIdentity(&cfg); err != nil || cfg.Token != "crawl42" || cfg.oldSecret != "crawl42" || cfg.secret == "" {
+		t.Errorf("%+v: %v", cfg, err)
 	}
 }

@@ -49,7 +49,8 @@ type Config struct {
 	StoreURL     string // empty: a folder in Dir
 	Token        string // empty: the same as the last time, or a new one
 	NoRestart    bool
-	oldToken     string // the one that Token replaced, if any
+	secret       string // of the cluster, unless that is Token
+	oldSecret    string // the one that the secret replaced, if any
 
 	CoordinatorFlags []string // further arguments for every coordinator
 	WorkerFlags      []string // and for every worker

@@ -42,7 +42,7 @@ func (c *Cluster) plan(host string, first int) {
 		c.api = append(c.api, "http://"+join[i])
 	}
 
-	env := append(os.Environ(), "FAIRSHARE_TOKEN="+c.cfg.Token, "FAIRSHARE_OLD_TOKEN="+cmp.Or(os.Getenv("FAIRSHARE_OLD_TOKEN"), c.cfg.oldToken))
+	env := append(os.Environ(), "FAIRSHARE_TOKEN="+c.cfg.Token, "FAIRSHARE_OLD_TOKEN="+cmp.Or(os.Getenv("FAIRSHARE_OLD_TOKEN"), c.cfg.oldSecret))
 	ownGroup := inForeground()
 	for i := range c.cfg.Coordinators {
 		flags := []string{"--listen", listen[i], "--advertise", join[i], "--peers", strings.Join(peers, ",")}
@@ -50,7 +50,7 @@ func (c *Cluster) plan(host string, first int) {
 		n.env, n.ownGroup = env, ownGroup
 		c.coordinators = append(c.coordinators, n)
 	}
-	env = append(os.Environ(), "FAIRSHARE_TOKEN="+rpc.WorkerToken(c.cfg.Token), "FAIRSHARE_OLD_TOKEN=")
+	env = append(os.Environ(), "FAIRSHARE_TOKEN="+rpc.WorkerToken(cmp.Or(c.cfg.secret, c.cfg.Token)), "FAIRSHARE_OLD_TOKEN=")
 	if c.cfg.RendererFlags != nil {
 		flags := []string{"--listen", net.JoinHostPort(reachable, "0"), "--join", strings.Join(join, ",")}
 		n := c.newNode("renderer", "r0", "", append(flags, c.cfg.RendererFlags...))
@@ -88,6 +88,9 @@ func workersNiceness(workers, cores int) int {
 func (c *Cluster) newNode(role, name, rack string, flags []string) *node {
 	data := nodeDir(c.cfg.Dir, name)
 	argv := append([]string{c.cfg.Program, role, "--name", name, "--data", data, "--store", c.cfg.StoreURL}, flags...)
+	if c.cfg.secret != "" {
+		argv = append(argv, "--secret-file", secretPath(c.cfg.Dir, role))
+	}
 	return &node{
 		Node: Node{
 			Name: name, Role: role, Rack: rack, Data: data, Argv: argv,

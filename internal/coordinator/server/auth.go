@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -111,7 +112,7 @@ func (s *Server) authenticate(r *http.Request, token string) (Caller, error) {
 		return Caller{}, fmt.Errorf("%w: send the header \"Authorization: Bearer TOKEN\"", errUnauthorized)
 	}
 	// Comparing digests hides the secret's length as well as its bytes.
-	given, want := sha256.Sum256([]byte(token)), sha256.Sum256([]byte(s.cfg.Secret))
+	given, want := sha256.Sum256([]byte(token)), sha256.Sum256([]byte(cmp.Or(s.cfg.OperatorToken, s.cfg.Secret)))
 	if hmac.Equal(given[:], want[:]) {
 		return Caller{Tenant: api.OperatorTenant, Operator: true}, nil
 	}

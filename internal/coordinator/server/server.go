@@ -57,10 +57,11 @@ type Config struct {
 	Exports  *export.Exporter
 	Poller   *wait.Poller
 	Names    map[string]string // of the coordinators, by their address for other nodes
-	Secret   string            // the operator's token; the same at every coordinator
+	Secret   string            // the cluster's, which signs links
 	Log      *slog.Logger
 
-	ReplayURL string // of ReplayWeb.page; empty if the operator wants none
+	OperatorToken string // empty: Secret
+	ReplayURL     string // of ReplayWeb.page; empty if the operator wants none
 }
 
 // A Server is safe for concurrent use.

@@ -39,6 +39,10 @@ func isTenantToken(text string) bool {
 	return found && len(random) == len(rand.Text()) && strings.Trim(random, "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567") == ""
 }
 
+// MinSecretBytes of random letters and digits are about 100 bits. Whoever overhears nodes, or has a link, the workers'
+// token or the store, can test guesses of the secret as fast as they can compute, so only its length protects it.
+const MinSecretBytes = 20
+
 // CheckSecret refuses the tokens that others hold too, and which would make them operators.
 // All of them come in one variable, so it takes only a shell in which another was tried.
 func CheckSecret(secret string) error {
