@@ -2,7 +2,34 @@ package crawl
 
 import (
 	"slices"
+	"strings"
 )
+
+// SeedEntry returns the entry of a seed that SpellSeed has spelt, and that has this number in its crawl.
+func SeedEntry(seed string, number uint32) Entry {
+	url, route := SplitRoute(seed)
+	if !strings.HasPrefix(url, "http://") && !strings.HasPrefix(url, "https://") {
+		url = "https://" + url
+	}
+	return Entry{URL: url, Seed: number}.WithRoute(route)
+}
+
+// maxRoutesBytes bounds the routes that one entry carries.
+const maxRoutesBytes = 4 * MaxURLBytes
+
+// Routes returns those that seeds name in the entry's document.
+func (e Entry) Routes() []string {
+	return strings.FieldsFunc(e.Details.Get(Routes), func(r rune) bool { return r == ' ' })
+}
+
+// WithRoute returns the entry with one more route, if it has room for that.
+func (e Entry) WithRoute(route string) Entry {
+	route = strings.ReplaceAll(route, " ", "%20")
+	if route != "" && len(e.Details.Get(Routes))+len(route) < maxRoutesBytes && !slices.Contains(e.Routes(), route) {
+		e.Details = e.Details.With(Routes, strings.Join(append(e.Routes(), route), " "))
+	}
+	return e
+}
 
 // SeedRoutes are the routes that a crawl's seeds name.
 type SeedRoutes struct {

@@ -42,13 +42,12 @@ type backlog struct {
 	sievable int
 
 	// Scratch space for a call of Add.
-	page         crawl.LinksBuilder
-	fingerprints []key
-	repeats      []bool
+	from    crawl.Entry
+	page    crawl.LinksBuilder
+	ways    []probe
+	repeats []bool
 
-	// recent holds fingerprints that are in the seen-set or the backlog, as a
-	// direct-mapped cache. Its length is a power of two.
-	recent []key
+	recent recentLinks // are in the seen-set or the backlog
 
 	awaited bool // a host may be idle until these links are admitted
 	hurried bool // the caller is waiting for their count
@@ -77,31 +76,31 @@ func (f *Frontier) sieveIsBehind() bool {
 }
 
 // addToBacklog keeps a page's links for the sieve, except those that were added recently.
-func (f *Frontier) addToBacklog(from *crawl.Entry, links crawl.Links) {
+func (f *Frontier) addToBacklog(kind linkKind, from *crawl.Entry, links crawl.Links) {
 	b := &f.backlog
 	repeats := b.repeats[:0]
 	for link := range links.Each() {
-		if link.Unchecked {
-			continue // It may be out of scope now, and in scope when it is next found.
+		if alwaysPasses(link) {
+			continue
 		}
-		b.fingerprints = append(b.fingerprints, f.hasher.fingerprint(link.Key()))
-		if len(b.fingerprints) == blockLinks {
-			repeats = b.checkRecent(repeats)
+		b.ways = append(b.ways, probe{key: f.hasher.fingerprint(link.Key()), rank: kind.rankOf(from, link.Hop)})
+		if len(b.ways) == blockLinks {
+			repeats = b.checkRecent(repeats, f.ranks.mindDepth)
 		}
 	}
-	repeats = b.checkRecent(repeats)
+	repeats = b.checkRecent(repeats, f.ranks.mindDepth)
 	if cap(repeats) <= blockLinks {
 		b.repeats = repeats
 	}
 
 	before, wasAwaited, kept := b.links, b.awaited, 0
 	endPage := func() {
-		b.append(toFollow, from, b.page.Links(), kept, f.budget)
+		b.append(kind, from, b.page.Links(), kept, f.budget)
 		b.page.Reset()
 		kept = 0
 	}
 	for link := range links.Each() {
-		if !link.Unchecked {
+		if !alwaysPasses(link) {
 			recent := repeats[0]
 			repeats = repeats[1:]
 			if recent {
@@ -122,7 +121,7 @@ func (f *Frontier) addToBacklog(from *crawl.Entry, links crawl.Links) {
 		endPage()
 	}
 	if f.budget.backlogBytes() < smallBacklogBytes && cap(b.open.plain) > blockBytes/8 {
-		b.page, b.fingerprints = crawl.LinksBuilder{}, nil
+		b.page, b.ways = crawl.LinksBuilder{}, nil
 		// The room that appending has just made must stay, or each small page would copy the whole block.
 		if held := len(b.open.plain); cap(b.open.plain)-held > blockBytes/8+held/2 {
 			b.open.plain = slices.Clone(b.open.plain)
@@ -133,16 +132,14 @@ func (f *Frontier) addToBacklog(from *crawl.Entry, links crawl.Links) {
 	}
 }
 
-// checkRecent appends to repeats whether each of b.fingerprints is in the cache of recent
+// checkRecent appends to repeats whether each of b.ways is in the cache of recent
 // links, and moves them all into that cache. This is a loop of its own so that the
 // processor's cache misses overlap.
-func (b *backlog) checkRecent(repeats []bool) []bool {
-	for _, fingerprint := range b.fingerprints {
-		slot := &b.recent[fingerprint.lo&uint64(len(b.recent)-1)]
-		repeats = append(repeats, *slot == fingerprint)
-		*slot = fingerprint
+func (b *backlog) checkRecent(repeats []bool, mindDepth bool) []bool {
+	for _, way := range b.ways {
+		repeats = append(repeats, b.recent.repeats(way.key, way.rank, mindDepth))
 	}
-	b.fingerprints = b.fingerprints[:0]
+	b.ways = b.ways[:0]
 	return repeats
 }
 
@@ -165,7 +162,12 @@ func (f *Frontier) noteLowHost() {
 	}
 }
 
-func (b *backlog) addSeed(e *crawl.Entry, limits budget) { b.append(toFollow, e, nil, 1, limits) }
+// tellSieve gives the sieve an entry that is no page's link. Once a frontier has spilled, nobody else may admit anything.
+func (f *Frontier) tellSieve(kind linkKind, e crawl.Entry) {
+	f.backlog.append(kind, &e, nil, 1, f.budget)
+	f.backlog.awaited = true
+	f.siever.wake()
+}
 
 func (b *backlog) append(kind linkKind, e *crawl.Entry, links crawl.Links, count int, limits budget) {
 	before := len(b.open.plain)
@@ -208,8 +210,11 @@ func (f *Frontier) dropBlock() {
 type linkKind uint8
 
 const (
-	toFollow linkKind = iota
-	scopeKey          // it is a crawl.Scope.SeedKey, and no URL
+	toFollow    linkKind = iota
+	scopeKey             // it is a crawl.Scope.SeedKey, and no URL
+	tooDeep              // see LeaveOut
+	toReadAgain          // see ReadAgain
+	requeued             // see Requeue. The item's Reason is added to this
 )
 
 // A link is one member of a block. Its URL is valid until the next.
@@ -218,6 +223,33 @@ type link struct {
 	kind linkKind
 	from *crawl.Entry
 	own  bool // from is its own entry, as with a seed, and not that of its page
+}
+
+func ownLink(kind linkKind, e *crawl.Entry) link {
+	return link{Link: crawl.Link{URL: []byte(e.URL), Details: e.Details}, kind: kind, from: e, own: true}
+}
+
+// rank returns that which the link would give its URL. One that is no way to it has crawl.RankUnknown.
+func (l link) rank() crawl.Rank {
+	switch {
+	case l.kind >= toReadAgain:
+		return crawl.RankUnknown
+	case l.own:
+		return l.from.Rank()
+	}
+	return l.kind.rankOf(l.from, l.Hop)
+}
+
+func (k linkKind) rankOf(from *crawl.Entry, hop crawl.Hop) crawl.Rank {
+	if k == tooDeep {
+		return crawl.RankTooDeep
+	}
+	return from.RankOf(hop)
+}
+
+// hasRoutes reports whether the link is a seed that names routes, or its target. The seen-set knows nothing of routes.
+func (l link) hasRoutes() bool {
+	return (l.own || l.Hop == crawl.HopRedirect) && l.from.Details.Get(crawl.Routes) != ""
 }
 
 func (l link) entry() crawl.Entry {
@@ -240,7 +272,7 @@ func eachLink(plain []byte, count int, visit func(link)) error {
 		from, tag := d.entry(&crawl.Entry{})
 		links := crawl.Links(d.bytes())
 		if len(links) == 0 {
-			counted(link{Link: crawl.Link{URL: []byte(from.URL), Details: from.Details}, kind: linkKind(tag), from: &from, own: true})
+			counted(ownLink(linkKind(tag), &from))
 		}
 		for l := range links.Each() {
 			counted(link{Link: l, kind: linkKind(tag), from: &from})

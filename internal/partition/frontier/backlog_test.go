@@ -31,7 +31,7 @@ func TestSmallPagesDoNotEachCopyASmallBacklogsOpenBlock(t *testing.T) {
 	copies, links := 0, f.backlog.links
 	for i := range pages {
 		before := unsafe.SliceData(f.backlog.open.plain)
-		f.addToBacklog(&from, linksOf(pageURL(0, i)))
+		f.addToBacklog(toFollow, &from, linksOf(pageURL(0, i)))
 		if unsafe.SliceData(f.backlog.open.plain) != before {
 			copies++
 		}

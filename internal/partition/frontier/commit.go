@@ -29,7 +29,8 @@ type delta struct {
 	keptBlocks     int      // at the backlog's front, which it held
 	droppedBlocks  int      // which it held, and are now sieved
 	readSeeds      bool     // from the lists
-	outOfScope     int64    // unchecked links that no seed covered
+	widened        bool
+	outOfScope     int64 // unchecked links that no seed covered
 }
 
 func (f *Frontier) dirty() bool {
@@ -45,6 +46,7 @@ type PendingCommit struct {
 	Discovered  int64    // URLs ever admitted
 	SeedsRead   int64    // the number of the next seed to read from the lists
 	OutOfScope  int64    // unchecked links that no seed covered, since the last commit
+	Widened     bool     // since then, a seed has added to the scope that the frontier keeps
 	Objects     []string // all that are needed if Checkpoint, else the new ones
 	Fresh       []string // those of Objects that are named for the first time
 	StoredBytes int64    // in all the objects that it had when it began
@@ -54,7 +56,7 @@ type PendingCommit struct {
 
 	number        uint64
 	pending       int64
-	scopeKeys     int64
+	ranks         ranks
 	spilled       bool
 	sweepPosition uint64
 	trees         *trees
@@ -79,7 +81,7 @@ func (f *Frontier) BeginCommit(checkpoint bool) *PendingCommit {
 	f.backlog.endBlock()
 	f.commits++
 	c := &PendingCommit{
-		Discovered: int64(f.young.end()) - f.lists.keys, SeedsRead: f.lists.next, OutOfScope: f.delta.outOfScope, scopeKeys: f.lists.keys,
+		Discovered: int64(f.young.end()) - f.ranks.uncounted, SeedsRead: f.lists.next, OutOfScope: f.delta.outOfScope, Widened: f.delta.widened, ranks: f.ranks,
 		f: f, number: f.commits, pending: f.pending, spilled: f.spilled, sweepPosition: f.sweep.position,
 	}
 	if !errors.Is(f.err, ErrDamaged) {
@@ -242,7 +244,7 @@ func (c *PendingCommit) encode(pace func()) []byte {
 	objects := objectNumbers{}
 	if c.Checkpoint {
 		b = appendBool(append(b, c.f.secret[:]...), c.spilled)
-		b = appendInt(appendInt(b, c.number-1), c.Discovered+c.scopeKeys-int64(len(c.urls)))
+		b = appendInt(appendInt(b, c.number-1), c.Discovered+c.ranks.uncounted-int64(len(c.urls)))
 		b = objects.appendTrees(b, c.trees)
 	}
 	b = appendInt(appendInt(appendInt(b, c.number), c.pending), c.sweepPosition)
@@ -252,9 +254,9 @@ func (c *PendingCommit) encode(pace func()) []byte {
 	for i, u := range c.urls {
 		b = appendBool(b, u.item != nil)
 		if u.item != nil {
-			b, previous = appendEntry(b, &u.item.Entry, previous, uint8(0)), &u.item.Entry
+			b, previous = appendEntry(b, &u.item.Entry, previous, u.item.Again), &u.item.Entry
 		} else {
-			b = appendKey(b, u.fingerprint)
+			b = appendKey(b, u.key)
 		}
 		if i%blockLinks == 0 {
 			pace()
@@ -275,8 +277,14 @@ func (c *PendingCommit) encode(pace func()) []byte {
 			b = objects.appendExtent(b, block.object, block.extent)
 		}
 	}
-	if c.SeedsRead+c.scopeKeys > 0 {
-		b = appendInt(appendInt(b, c.SeedsRead), c.scopeKeys)
+	return appendRanks(appendInt(b, c.SeedsRead), c.ranks)
+}
+
+func appendRanks(b []byte, r ranks) []byte {
+	b = appendInt(appendInt(appendInt(b, r.uncounted), r.again), r.shallower)
+	b = appendInt(appendInt(b, r.leftOut.count), len(r.leftOut.examples))
+	for _, url := range r.leftOut.examples {
+		b = appendBytes(b, url)
 	}
 	return b
 }

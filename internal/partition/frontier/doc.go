@@ -6,6 +6,9 @@
 // waits for I/O. State becomes durable through commits: first a checkpoint, and
 // then changes. The caller stores their bytes, and later hands them to Open.
 //
+// Its unit is a request, which it knows by crawl.Request.Key, and which is called a URL here. Each is given out to be
+// fetched once. When a better way to it turns up, it is given out to be read again: see ranks.go and again.go.
+//
 // # Small
 //
 // A new frontier is two maps and a slice, without a goroutine, a file or an
@@ -18,7 +21,7 @@
 // When the young URLs outgrow their budget they are flushed to the store, as
 // one more sorted run in each of three trees:
 //
-//	seen    fingerprint            every URL ever admitted
+//	seen    fingerprint, rank      every URL ever admitted, and each better way to it
 //	queue   host, number -> entry  URLs that were pending when flushed
 //	hosts   host -> record         which of the host's numbers are pending, and its usage
 //

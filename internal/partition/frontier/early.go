@@ -1,7 +1,7 @@
 package frontier
 
 // A young embed is taken early: before the older URLs of its host, so that a page is complete soon after
-// it is saved. It keeps its number and its place in every commit, so a crash only queues it again.
+// it is saved. The target of a redirect counts as one here, so that a chain is soon known. It keeps its number and its place in every commit, so a crash only queues it again.
 //
 // If it is done while still young, it never reaches the queue tree, and leaves no trace in its host's
 // record. If a flush has begun meanwhile, the record must skip it until the queue has passed it.
@@ -10,6 +10,8 @@ package frontier
 import (
 	"cmp"
 	"slices"
+
+	"github.com/harborlight/fairshare/internal/crawl"
 )
 
 // maxEarly bounds a host's URLs that are taken early or skipped, and so the size of its record.
@@ -32,9 +34,13 @@ func (h *host) earlyEmbeds() int {
 // appendYoung puts a young URL at the end of h's queue.
 func (h *host) appendYoung(item *Item) {
 	h.tail = append(h.tail, item)
-	if item.IsEmbed() {
+	if h.isReal() && goesEarly(item.Entry) {
 		h.embeds = append(h.embeds, item.number)
 	}
+}
+
+func goesEarly(e crawl.Entry) bool {
+	return e.Path != "" && crawl.Hop(e.Path[len(e.Path)-1]) != crawl.HopLink
 }
 
 // takeNext removes h's oldest young embed, or else its first ready URL.

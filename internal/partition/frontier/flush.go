@@ -29,7 +29,7 @@ func (f *Frontier) flush(j *job) error {
 	)
 	f.locked(func() {
 		urls, records = slices.Clone(f.young.urls), f.editedRecords()
-		epoch, pending = f.epoch, f.pending
+		epoch, pending = f.epoch, f.items()
 		f.epoch, f.flushBelow = f.epoch+1, f.young.end()
 	})
 	b := j.newBuilder(len(urls)*112 + len(records)*16)
@@ -87,7 +87,7 @@ func (f *Frontier) applyFlush(tables [kinds][]table, epoch uint64) {
 			f.trees = f.trees.replace(k, end, end, run{tables: tables[k], below: f.young.end()})
 		}
 	}
-	f.young = young{first: f.young.end(), seen: map[key]struct{}{}}
+	f.young = young{first: f.young.end()}
 	f.flushedEpoch, f.editedHosts = epoch, 0
 	depthBytes := f.depthBytes()
 	for _, h := range f.hosts {
@@ -105,7 +105,7 @@ func (f *Frontier) applyFlush(tables [kinds][]table, epoch uint64) {
 func inOrder(j *job, n int, keyOf func(i int) key) []probe {
 	sorted := make([]probe, n)
 	for i := range sorted {
-		sorted[i] = probe{keyOf(i), i}
+		sorted[i] = probe{key: keyOf(i), position: int32(i)}
 	}
 	sortPaced(j, sorted)
 	return sorted
@@ -113,8 +113,10 @@ func inOrder(j *job, n int, keyOf func(i int) key) []probe {
 
 func (b *builder) seen(urls []youngURL) []table {
 	b.begin(seenTree)
-	for _, p := range inOrder(b.j, len(urls), func(i int) key { return urls[i].fingerprint }) {
-		b.add(p.key, nil)
+	for _, p := range inOrder(b.j, len(urls), func(i int) key { return urls[i].key }) {
+		if p.key != (key{}) {
+			b.add(p.key, nil)
+		}
 	}
 	return b.end()
 }
@@ -128,7 +130,7 @@ func (b *builder) queue(urls []youngURL) []table {
 	}
 	b.begin(queueTree)
 	for _, p := range inOrder(b.j, len(items), func(i int) key { return key{items[i].host, items[i].number} }) {
-		b.value = appendEntry(b.value[:0], &items[p.position].Entry, &crawl.Entry{}, uint8(0))
+		b.value = appendEntry(b.value[:0], &items[p.position].Entry, &crawl.Entry{}, items[p.position].Again)
 		b.add(p.key, b.value)
 	}
 	return b.end()

@@ -31,6 +31,8 @@ type Config struct {
 
 	Scope *crawl.Scope        // for its kind, which never changes
 	Lists []*wire.SeedListRef // until SetLists
+
+	MindDepth bool // until the method of that name
 }
 
 // An Item is a URL that was taken from the queue.
@@ -39,6 +41,7 @@ type Item struct {
 	host       uint64
 	number     uint64 // how many URLs were admitted before it
 	takenBytes int32  // what it counts for while it is taken, so that the caller may change its Entry
+	Again      Reason // zero if it is to be fetched
 }
 
 func (i *Item) bytes() int64 {
@@ -47,15 +50,17 @@ func (i *Item) bytes() int64 {
 
 // Stats is the state of a Frontier, committed or not.
 type Stats struct {
-	Pending   int64            // admitted and not Done
-	Unsieved  int64            // links in the backlog
-	Unread    bool             // seeds are left in the lists, and the backlog waits for them
-	Exhausted bool             // nothing is queued, taken, unsieved or unread
-	Dirty     bool             // a commit would hold something
-	Throttled crawl.Bottleneck // why to take no more for now; commits must go on
-	Spilled   bool
-	Crowded   bool // so many hosts are set aside that no further one enters the window
-	HandFull  bool // the URLs that are taken and not done use up their part of its memory
+	Pending          int64            // admitted and not Done
+	Again, Shallower int64            // likewise, in the two queues of TakeAgain. They are not among the pending
+	Widened          bool             // the next commit will say so
+	Unsieved         int64            // links in the backlog
+	Unread           bool             // seeds are left in the lists, and the backlog waits for them
+	Exhausted        bool             // nothing is pending, unsieved or unread
+	Dirty            bool             // a commit would hold something
+	Throttled        crawl.Bottleneck // why to take no more for now; commits must go on
+	Spilled          bool
+	Crowded          bool // so many hosts are set aside that no further one enters the window
+	HandFull         bool // the URLs that are taken and not done use up their part of its memory
 	// Err ends the frontier's background work. It is ErrDamaged, ErrPanic or ErrLost,
 	// and after the last the frontier should be opened again from its last commit.
 	Err error
@@ -81,6 +86,7 @@ type Frontier struct {
 	hosts      map[uint64]*host
 	window     window
 	lists      lists
+	ranks      ranks
 	delta      delta
 	commits    uint64
 
@@ -123,18 +129,20 @@ type spill struct {
 type young struct {
 	first     uint64 // the number of urls[0]
 	urls      []youngURL
-	seen      map[key]struct{}
+	seen      keySet
 	itemBytes int64
 }
 
 type youngURL struct {
-	fingerprint key
-	item        *Item // nil when it is done
+	key  key   // in the seen-set; zero for an item that is to be read again
+	item *Item // nil when it is done
 }
 
 func (y *young) add(u youngURL) {
 	y.urls = append(y.urls, u)
-	y.seen[u.fingerprint] = struct{}{}
+	if u.key != (key{}) {
+		y.seen.add(u.key)
+	}
 	if u.item != nil {
 		y.itemBytes += u.item.bytes()
 	}
@@ -144,11 +152,6 @@ func (y *young) finish(number uint64) {
 	u := &y.urls[number-y.first]
 	y.itemBytes -= u.item.bytes()
 	u.item = nil
-}
-
-func (y *young) has(fingerprint key) bool {
-	_, ok := y.seen[fingerprint]
-	return ok
 }
 
 func (y *young) end() uint64  { return y.first + uint64(len(y.urls)) }
@@ -166,72 +169,51 @@ func New(cfg Config) *Frontier {
 
 func newFrontier(cfg Config, s secret) *Frontier {
 	f := &Frontier{cfg: cfg, secret: s, hasher: newHasher(s), hosts: map[uint64]*host{}, epoch: 1, siblings: cfg.Pool.siblings(cfg.Tenant)}
-	f.young.seen, f.tenantsExcess = map[key]struct{}{}, cfg.Pool.excessAt(cfg.Tenant)
+	f.tenantsExcess = cfg.Pool.excessAt(cfg.Tenant)
 	f.trees, f.queued, f.lists.refs = &trees{}, -1, cfg.Lists
+	f.ranks.mindDepth = cfg.MindDepth
 	f.lists.keepsScope = cfg.Scope != nil && cfg.Scope.Listed()
 	return f
 }
 
-// Seed admits the entries whose URLs have not been seen. It must be the first call on a
+// Seed admits seeds. It must be the first call on a
 // new frontier, which then goes on with its lists.
 func (f *Frontier) Seed(entries []crawl.Entry) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	defer f.spillForLists()
 	for _, e := range entries {
-		url := []byte(e.URL)
 		if f.spilled {
-			f.backlog.addSeed(&e, f.budget)
-			f.backlog.awaited = true
-			f.siever.wake()
-		} else if fingerprint := f.hasher.fingerprint([]byte(e.Key())); !f.young.has(fingerprint) {
-			f.admit(fingerprint, &Item{Entry: e, host: f.hasher.hostOf(url)})
+			f.tellSieve(toFollow, e)
+		} else {
+			f.admitNow(ownLink(toFollow, &e))
 		}
 		f.afterChange()
 	}
 }
 
-// Add admits the links of a page that have not been seen: at once while the
+// Add admits the links of a page that are new, or are better ways to their URLs: at once while the
 // frontier is small, and soon when it has spilled. It copies what it keeps.
 // It returns how many of them are new, or may be.
 func (f *Frontier) Add(from crawl.Entry, links crawl.Links) int64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	before := f.pending + int64(f.backlog.links)
-	f.add(from, links)
+	f.add(toFollow, from, links)
 	f.afterChange()
 	return f.pending + int64(f.backlog.links) - before
 }
 
-func (f *Frontier) add(from crawl.Entry, links crawl.Links) {
-	if f.spilled {
-		f.addToBacklog(&from, links)
-		return
-	}
-	for link := range links.Each() {
-		if f.spilled {
-			// It has spilled within this page. Those admitted already are sieved out.
-			f.addToBacklog(&from, links)
+func (f *Frontier) add(kind linkKind, page crawl.Entry, links crawl.Links) {
+	from := &f.backlog.from
+	*from = page
+	for l := range links.Each() {
+		if f.spilled { // If it has spilled within this page, those admitted already are sieved out.
+			f.addToBacklog(kind, from, links)
 			return
 		}
-		if fingerprint := f.hasher.fingerprint(link.Key()); !f.young.has(fingerprint) {
-			f.admit(fingerprint, &Item{Entry: from.Follow(link), host: f.hasher.hostOf(link.URL)})
-			f.afterChange()
-		}
+		f.admitNow(link{Link: l, kind: kind, from: from})
 	}
-}
-
-// admit numbers and queues a URL that is known to be new. A key of the scope has no item.
-func (f *Frontier) admit(fingerprint key, item *Item) {
-	if item == nil {
-		f.young.add(youngURL{fingerprint: fingerprint})
-		f.lists.keys++
-		return
-	}
-	item.number = f.young.end()
-	f.young.add(youngURL{fingerprint, item})
-	f.pending++
-	f.enqueue(item)
 }
 
 // Changed reports the hosts whose number of takeable URLs has changed since the
@@ -254,12 +236,16 @@ func (f *Frontier) takeChanged() (changed []*host) {
 	return changed
 }
 
-// Take returns up to n of the host's URLs, young embeds first and then the oldest, and how many
+// Take returns up to n of the host's URLs, young embeds and targets of redirects first and then the oldest, and how many
 // more can be taken. Taking is volatile: what is not Done at a commit is queued again after Open.
 func (f *Frontier) Take(host string, n int) (items []Item, ready int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	h := f.hosts[f.hasher.hostID([]byte(host))]
+	defer f.afterChange()
+	return f.takeFrom(f.hosts[f.hasher.hostID([]byte(host))], n)
+}
+
+func (f *Frontier) takeFrom(h *host, n int) (items []Item, ready int) {
 	if h == nil || !h.active {
 		return nil, 0
 	}
@@ -277,7 +263,6 @@ func (f *Frontier) Take(host string, n int) (items []Item, ready int) {
 	if f.spilled && h.untaken() <= h.taken {
 		f.noteLowHost()
 	}
-	f.afterChange()
 	return items, len(h.ready)
 }
 
@@ -313,9 +298,9 @@ func (f *Frontier) Charge(item Item, used Usage) {
 
 // Done removes a taken item for good. Items may be done in any order, and doing
 // one again has no effect.
-func (f *Frontier) Done(item Item) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+func (f *Frontier) Done(item Item) { f.locked(func() { f.done(item) }) }
+
+func (f *Frontier) done(item Item) {
 	h := f.hosts[item.host]
 	if h == nil || !f.release(h, item.number) {
 		return
@@ -325,8 +310,10 @@ func (f *Frontier) Done(item Item) {
 	if h.taken == 0 {
 		f.window.inHand--
 	}
-	f.pending--
-	f.taken--
+	*f.countOf(&item)--
+	if h.isReal() {
+		f.taken--
+	}
 	f.takenBytes -= int64(item.takenBytes)
 	if item.number >= f.young.first {
 		f.young.finish(item.number)
@@ -336,7 +323,6 @@ func (f *Frontier) Done(item Item) {
 	}
 	f.markEdited(h)
 	f.forget(h)
-	f.afterChange()
 }
 
 // Stats returns the state of the frontier.
@@ -345,6 +331,9 @@ func (f *Frontier) Stats() Stats {
 	defer f.mu.Unlock()
 	return Stats{
 		Pending:   f.pending,
+		Again:     f.ranks.again,
+		Shallower: f.ranks.shallower,
+		Widened:   f.delta.widened,
 		Unsieved:  int64(f.backlog.links),
 		Unread:    f.lists.unread() != nil,
 		Exhausted: f.pending == 0 && f.backlog.links == 0 && f.lists.unread() == nil,

@@ -11,7 +11,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
-// A key orders the records of a tree. It is a fingerprint in the seen tree, a
+// A key orders the records of a tree. It is a fingerprint with a rank in the seen tree, a
 // host and a number in the queue, and a host and zero in the hosts tree.
 type key struct{ hi, lo uint64 }
 
@@ -31,8 +31,8 @@ func keyAt(b []byte) key {
 type secret [16]byte
 
 // hostBits of a fingerprint come from the host, so that a page's links fall
-// into few blocks. With the other 104, the odds that any two of 80 million
-// URLs collide are below one in 10^15, even if they all share a host.
+// into few blocks. The last 16 hold a rank. With the other 88, the odds that any two of
+// 10 billion URLs collide are one in six million, even if they all share a host.
 const hostBits = 24
 
 // A hasher computes fingerprints without allocating. One goroutine owns it.
@@ -108,7 +108,14 @@ func (h *hasher) scopeFingerprint(seedKey []byte) key {
 	return h.fingerprint(append(append(make([]byte, 0, 256), scopeKeySalt...), seedKey...))
 }
 
-// fingerprint returns the key in the seen tree of a crawl.Request.Key. Exactness does not rest on
+func (h *hasher) fingerprintOf(l link) key {
+	if l.kind == scopeKey {
+		return h.scopeFingerprint(l.URL)
+	}
+	return h.fingerprint(l.Key())
+}
+
+// fingerprint stands for a crawl.Request.Key in the seen tree. Exactness does not rest on
 // the host's bits, so a fast hash will do for them.
 func (h *hasher) fingerprint(url []byte) key {
 	const urlMask = 1<<(64-hostBits) - 1

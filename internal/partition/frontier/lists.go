@@ -23,7 +23,6 @@ type lists struct {
 	keepsScope bool  // it may have keys of the scope, although it has no lists
 	skip       bool  // the crawl wants no more seeds, for now
 	next       int64 // the crawl's number for the next seed to read
-	keys       int64 // of the scope, among the fingerprints that have been admitted
 }
 
 // scoped reports whether the frontier judges unchecked links.
@@ -94,8 +93,9 @@ func (s *sieve) admitSeeds(j *job) error {
 			return err
 		}
 		for i, url := range urls {
-			batch.addSeed(&crawl.Entry{URL: url, Seed: uint32(at.next)}, limits)
-			s.addScopeKey(&batch, url, limits)
+			seed := crawl.SeedEntry(url, uint32(at.next))
+			batch.append(toFollow, &seed, nil, 1, limits)
+			s.addScopeKey(&batch, seed.URL, limits)
 			at.next++
 			if i%blockLinks == 0 {
 				j.pace()
@@ -142,17 +142,17 @@ func (s *sieve) checkScope(j *job, batch []*block, verdicts []verdict) error {
 	isKnown := func(seedKey []byte) bool {
 		fingerprint, position := s.hasher.scopeFingerprint(seedKey), len(candidates)-1
 		candidates[position]++
-		if s.young.has(fingerprint) || inBatch[fingerprint] {
+		if s.young.seen.has(fingerprint) || inBatch[fingerprint] {
 			return true
 		}
-		probes = append(probes, probe{fingerprint, position})
+		probes = append(probes, probe{key: fingerprint, position: int32(position)})
 		return false
 	}
 	for i, b := range batch {
 		err := s.visit(j, b, func(l link) {
 			candidates = append(candidates, 0)
 			if l.kind == scopeKey {
-				inBatch[s.fingerprintOf(l)] = true
+				inBatch[s.hasher.fingerprintOf(l)] = true
 			} else if l.Unchecked {
 				s.cfg.Scope.CoveredBy(l.URL, isKnown)
 			}
@@ -164,7 +164,7 @@ func (s *sieve) checkScope(j *job, batch []*block, verdicts []verdict) error {
 			continue
 		}
 		sortPaced(j, probes)
-		if probes, err = unseen(j, probes); err != nil {
+		if probes, err = search(j, probes, func(probe, crawl.Rank) bool { return true }); err != nil {
 			return err
 		}
 		for _, p := range probes {

@@ -165,8 +165,8 @@ func (r *refill) readRun(c *cursor, run run) error {
 			return nil
 		}
 		d := decoder{rest: c.value}
-		entry, _ := d.entry(&crawl.Entry{})
-		item := &Item{Entry: entry, host: r.host.id, number: c.key.lo}
+		entry, tag := d.entry(&crawl.Entry{})
+		item := &Item{Entry: entry, Again: Reason(tag), host: r.host.id, number: c.key.lo}
 		if err := c.check(&d); err != nil {
 			return err
 		}

@@ -174,8 +174,8 @@ func (m *machine) takeSome() {
 // frontier, embeds that have been flushed wait their turn, so a later one may pass them.
 func (m *machine) checkNext(item Item) {
 	queue := slices.DeleteFunc(slices.Clone(m.now.pending[weburl.Host(item.URL)]), func(e crawl.Entry) bool { return m.isTaken[e.URL] })
-	at, want := slices.Index(queue, item.Entry), max(slices.IndexFunc(queue, crawl.Entry.IsEmbed), 0)
-	if at != want && !(m.Stats().Spilled && (at == 0 || at > 0 && item.IsEmbed())) {
+	at, want := slices.Index(queue, item.Entry), max(slices.IndexFunc(queue, goesEarly), 0)
+	if at != want && !(m.Stats().Spilled && (at == 0 || at > 0 && goesEarly(item.Entry))) {
 		m.t.Fatalf("took %+v, at place %d in its queue; want place %d", item.Entry, at, want)
 	}
 }

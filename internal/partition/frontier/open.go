@@ -125,13 +125,17 @@ func (f *Frontier) replay(d *decoder) {
 	for n := d.length(); n > 0 && !d.bad; n-- {
 		var u youngURL
 		if pending := d.bool(); pending {
-			entry, _ := d.entry(previous)
-			u.item = &Item{Entry: entry, number: f.young.end()}
-			url := []byte(u.item.URL)
-			u.fingerprint, u.item.host = f.hasher.fingerprint([]byte(entry.Key())), f.hasher.hostOf(url)
+			entry, tag := d.entry(previous)
+			if tag == 0 {
+				u.item = &Item{Entry: entry, host: f.hasher.hostOf([]byte(entry.URL))}
+				u.key = f.hasher.fingerprint([]byte(entry.Key())).ranked(entry.Rank())
+			} else {
+				u.item = againItem(entry, Reason(tag))
+			}
+			u.item.number = f.young.end()
 			previous = &u.item.Entry
 		} else {
-			u.fingerprint = d.key()
+			u.key = d.key()
 		}
 		f.young.add(u)
 	}
@@ -149,8 +153,15 @@ func (f *Frontier) replay(d *decoder) {
 		f.markEdited(h)
 	}
 	f.replayBacklog(d)
+	if len(d.rest) > 0 { // Commits of earlier formats end before this part, or before the next.
+		f.lists.next, f.ranks.uncounted = d.count(), d.upTo(int64(f.young.end()))
+	}
 	if len(d.rest) > 0 {
-		f.lists.next, f.lists.keys = d.count(), d.upTo(int64(f.young.end()))
+		f.ranks.again, f.ranks.shallower = d.count(), d.count()
+		f.ranks.leftOut = leftOut{count: d.count()}
+		for range d.upTo(maxExamples) {
+			f.ranks.leftOut.examples = append(f.ranks.leftOut.examples, string(d.bytes()))
+		}
 	}
 	d.require(len(d.rest) == 0)
 }
@@ -185,7 +196,7 @@ func (f *Frontier) rebuildQueues(spilled bool) bool {
 		h.appendYoung(u.item)
 		f.markEdited(h)
 	}
-	f.window.waiting = f.pending
+	f.window.waiting = f.items()
 	var counted int64
 	for _, h := range f.hosts {
 		if h.stored() < 0 || !spilled && h.stored() > 0 {
@@ -194,7 +205,7 @@ func (f *Frontier) rebuildQueues(spilled bool) bool {
 		counted += h.count
 	}
 	if !spilled {
-		return counted == f.pending && len(f.objects) == 0 && f.backlog.links == 0
+		return counted == f.items() && len(f.objects) == 0 && f.backlog.links == 0
 	}
-	return counted <= f.pending && f.pending <= int64(f.young.end())
+	return counted <= f.items() && f.items() <= int64(f.young.end())
 }

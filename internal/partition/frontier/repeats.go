@@ -17,7 +17,7 @@ const (
 // one that is dropped did pass before. It is not safe for concurrent use.
 type Repeats struct {
 	hasher *hasher
-	recent []key // a direct-mapped cache
+	recent recentLinks
 	passed int
 	kept   crawl.LinksBuilder
 }
@@ -29,26 +29,25 @@ func NewRepeats() *Repeats {
 	return &Repeats{hasher: newHasher(s), recent: make([]key, minRepeats)}
 }
 
-// Drop returns links without those that it has passed lately for a page of that depth. The caller must see
-// to it that its results are added in order. Redirects always pass, since a seed's
-// widens the scope even if its target is known. So do unchecked links, which the holder may refuse one time and admit the next.
+// Drop returns the links of a page, without those that have lately passed by as good a way. The caller
+// must see to it that its results are added in order.
 func (r *Repeats) Drop(links crawl.Links, depth uint32) crawl.Links {
 	if r.passed > 2*len(r.recent) && len(r.recent) < maxRepeats {
 		r.recent = make([]key, 2*len(r.recent))
 	}
 	r.kept.Reset()
+	from := crawl.Entry{Depth: depth}
 	for link := range links.Each() {
-		if link.Unchecked {
+		if alwaysPasses(link) {
 			r.kept.AddLink(link)
-			continue
-		}
-		fingerprint := r.hasher.sum(link.Key())
-		fingerprint.hi ^= uint64(depth)
-		if slot := &r.recent[fingerprint.lo&uint64(len(r.recent)-1)]; *slot != fingerprint || link.Hop == crawl.HopRedirect {
-			*slot = fingerprint
+		} else if !r.recent.repeats(r.hasher.sum(link.Key()), from.RankOf(link.Hop), true) {
 			r.kept.AddLink(link)
 			r.passed++
 		}
 	}
 	return append(crawl.Links(nil), r.kept.Links()...)
 }
+
+// alwaysPasses reports whether a link may matter although it has just passed. A redirect can widen the scope
+// or bring routes, and an unchecked link may be out of scope one time and in scope the next.
+func alwaysPasses(link crawl.Link) bool { return link.Unchecked || link.Hop == crawl.HopRedirect }

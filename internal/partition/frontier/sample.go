@@ -52,7 +52,7 @@ func TakeSample(ctx context.Context, cfg Config, checkpoint []byte, changes [][]
 	}
 	s := Sample{Pending: f.pending}
 	for _, u := range f.young.urls {
-		if u.item != nil {
+		if u.item != nil && u.item.Again == 0 {
 			s.Young = append(s.Young, u.item.URL)
 		}
 	}
@@ -103,9 +103,9 @@ func appendBlockItems(items []Item, c *cursor, block int) (_ []Item, err error) 
 	}
 	for err = c.enter(block); err == nil; err = c.decode() {
 		d := decoder{rest: c.value}
-		entry, _ := d.entry(&crawl.Entry{})
+		entry, reason := d.entry(&crawl.Entry{})
 		item := Item{Entry: entry, host: c.key.hi, number: c.key.lo}
-		if !c.key.less(c.floor) {
+		if reason == 0 && !c.key.less(c.floor) {
 			items = append(items, item)
 		}
 		if err = c.check(&d); err != nil || len(c.rest) == 0 {

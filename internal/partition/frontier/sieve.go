@@ -3,9 +3,7 @@ package frontier
 import (
 	"fmt"
 	"math/bits"
-	"math/rand/v2"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -31,17 +29,6 @@ type sieve struct {
 // spareBlocks are buffers for a block of a backlog that is read back. They are borrowed, since no budget
 // counts them, and one for each of a thousand sieves would take a tenth of a worker's heap.
 var spareBlocks = sync.Pool{New: func() any { return new([]byte) }}
-
-// A probe asks whether a link of the batch has been seen.
-type probe struct {
-	key
-	position int // in the batch; set to alreadySeen once it is found
-}
-
-const (
-	probeBytes  = 24
-	alreadySeen = -1
-)
 
 func (s *sieve) step(j *job) (time.Duration, error) {
 	var (
@@ -76,19 +63,22 @@ func (s *sieve) step(j *job) (time.Duration, error) {
 // sift admits what is new in a batch, which is either the front of the backlog or seeds.
 func (s *sieve) sift(j *job, batch []*block, fromBacklog bool) error {
 	var checkScope bool
-	s.locked(func() { j.reading, checkScope = s.trees, fromBacklog && s.lists.scoped() })
+	found := &findings{ranks: map[int32][]crawl.Rank{}}
+	s.locked(func() {
+		j.reading, checkScope = s.trees, fromBacklog && s.lists.scoped()
+		found.mindDepth = s.ranks.mindDepth
+	})
 	before, began := j.computed(), time.Now()
-	verdicts, err := s.check(j, batch, checkScope)
-	if err != nil {
+	if err := s.check(j, batch, checkScope, found); err != nil {
 		return err
 	}
 	s.ended, s.cost = time.Now(), j.computed()-before
-	s.locked(func() { j.reading, s.scratchBytes = nil, s.scratchBytes-int64(len(verdicts))*(probeBytes-1) })
-	if err := s.admitBatch(j, batch, verdicts, fromBacklog); err != nil || !fromBacklog {
+	s.locked(func() { j.reading, s.scratchBytes = nil, s.scratchBytes-int64(len(found.verdicts))*(probeBytes-1) })
+	if err := s.admitBatch(j, batch, found, fromBacklog); err != nil || !fromBacklog {
 		return err
 	}
 	took := max(time.Since(began), time.Microsecond)
-	s.locked(func() { s.backlog.sievable = max(len(verdicts)*int(maxTrail)/int(took), 1) })
+	s.locked(func() { s.backlog.sievable = max(len(found.verdicts)*int(maxTrail)/int(took), 1) })
 	return nil
 }
 
@@ -134,107 +124,121 @@ func (s *sieve) nextBatch() []*block {
 	return slices.Clone(s.backlog.blocks[:blocks])
 }
 
-// A verdict is what the sieve has found out about a link.
-type verdict byte
+// findings are what the sieve has found out about a batch.
+type findings struct {
+	verdicts  []verdict              // for each link
+	ranks     map[int32][]crawl.Rank // all that each page has had, for those that are to be read again
+	mindDepth bool
+}
 
-const (
-	repeated verdict = iota
-	firstSeen
-	outOfScope
-	firstSeenAsEmbed // it is out of scope, but see Scope.TakesAsEmbed
-)
+// hear is an answer.
+func (f *findings) hear(p probe, has crawl.Rank) (enough bool) {
+	if p.rank == crawl.RankUnknown {
+		f.ranks[p.position] = append(f.ranks[p.position], has)
+		return false
+	}
+	v := &f.verdicts[p.position]
+	*v = v.with(has, p.rank, f.mindDepth)
+	return *v&covered != 0
+}
 
-// check returns a verdict for each link of the batch.
-func (s *sieve) check(j *job, batch []*block, checkScope bool) ([]verdict, error) {
+// check gives each link of the batch its verdict.
+func (s *sieve) check(j *job, batch []*block, checkScope bool, found *findings) error {
 	links := 0
 	for _, b := range batch {
 		links += b.links
 	}
-	verdicts := make([]verdict, links)
+	found.verdicts = make([]verdict, links)
 	if checkScope {
-		if err := s.checkScope(j, batch, verdicts); err != nil {
-			return nil, err
+		if err := s.checkScope(j, batch, found.verdicts); err != nil {
+			return err
 		}
 	}
-	probes, position, asEmbed := make([]probe, 0, links), 0, map[int]bool{}
+	probes, position := make([]probe, 0, links), int32(0)
 	for _, b := range batch {
 		err := s.visit(j, b, func(l link) {
-			if verdicts[position] == outOfScope && s.cfg.Scope.TakesAsEmbed(l.Hop) {
-				verdicts[position], asEmbed[position] = repeated, true
-			}
-			if verdicts[position] != outOfScope {
-				probes = append(probes, probe{s.fingerprintOf(l), position})
+			if l.kind < requeued && s.fitToScope(&l, found.verdicts[position]) {
+				probes = append(probes, probe{s.hasher.fingerprintOf(l), position, l.rank()})
 			}
 			position++
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
 	sortPaced(j, probes)
-	probes, err := unseen(j, slices.CompactFunc(probes, func(a, b probe) bool { return a.key == b.key }))
+	probes, err := search(j, found.withinBatch(j, probes), found.hear)
 	for part := range slices.Chunk(probes, 4<<10) {
 		for _, p := range part {
-			switch {
-			case s.young.has(p.key):
-			case asEmbed[p.position]:
-				verdicts[p.position] = firstSeenAsEmbed
-			default:
-				verdicts[p.position] = firstSeen
-			}
+			s.young.seen.eachRank(p.key, func(has crawl.Rank) { found.hear(p, has) })
 		}
 		j.pace()
 	}
-	return verdicts, err
+	return err
 }
 
-func (s *sieve) fingerprintOf(l link) key {
-	if l.kind == scopeKey {
-		return s.hasher.scopeFingerprint(l.URL)
+// fitToScope reports whether a link may enter the crawl. One that is out of scope may as an embed: see crawl.Scope.TakesAsEmbed.
+func (s *sieve) fitToScope(l *link, v verdict) bool {
+	if v&outOfScope == 0 {
+		return true
 	}
-	return s.hasher.fingerprint(l.Key())
+	takes := s.cfg.Scope.TakesAsEmbed(l.Hop)
+	l.Hop = crawl.HopEmbed
+	return takes
 }
 
-// unseen returns those of the sorted probes that the seen tree lacks.
-func unseen(j *job, probes []probe) ([]probe, error) {
-	var p prober
-	for _, r := range j.reading[seenTree] {
-		if err := p.searchRun(j, r, probes); err != nil {
-			return nil, err
+// withinBatch judges sorted probes by the links before them in the batch. It returns those that are not covered.
+func (f *findings) withinBatch(j *job, probes []probe) []probe {
+	kept, first := probes[:0], 0 // first is where those of the present URL begin
+	for i, p := range probes {
+		if first < len(kept) && kept[first].key != p.key {
+			first = len(kept)
 		}
-		probes = slices.DeleteFunc(probes, func(p probe) bool { return p.position == alreadySeen })
+		for _, earlier := range kept[first:] {
+			if earlier.rank != crawl.RankUnknown {
+				f.hear(p, earlier.rank)
+			}
+		}
+		if f.verdicts[p.position]&covered == 0 {
+			kept = append(kept, p)
+		}
+		if i%(4<<10) == 0 {
+			j.pace()
+		}
 	}
-	return probes, nil
+	return kept
 }
 
-// admitBatch admits the new links in their order of arrival, a block at a time.
+// admitBatch admits what the links add, in their order of arrival and a block at a time.
 // The state is consistent between any two blocks, so a commit may come there.
-func (s *sieve) admitBatch(j *job, batch []*block, verdicts []verdict, fromBacklog bool) error {
-	var urls []youngURL
+func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog bool) error {
+	var admissions []admission
+	var position int32
 	for _, b := range batch {
-		urls = urls[:0]
+		admissions = admissions[:0]
 		var refused int64
 		err := s.visit(j, b, func(l link) {
-			switch {
-			case verdicts[0] == outOfScope:
+			switch v := found.verdicts[position]; {
+			case l.kind > requeued:
+				admissions = append(admissions, admission{item: againItem(*l.from, Reason(l.kind-requeued))})
+			case l.kind == toReadAgain:
+				admissions = append(admissions, readings(*l.from, found.ranks[position], found.mindDepth)...)
+			case !s.fitToScope(&l, v):
 				refused++
-			case verdicts[0] == firstSeen && l.kind == scopeKey:
-				urls = append(urls, youngURL{fingerprint: s.fingerprintOf(l)})
-			case verdicts[0] == firstSeenAsEmbed:
-				l.Hop = crawl.HopEmbed
-				fallthrough
-			case verdicts[0] == firstSeen:
-				urls = append(urls, youngURL{s.fingerprintOf(l), &Item{Entry: l.entry(), host: s.hasher.hostOf(l.URL)}})
+			default:
+				if a, adds := s.hasher.decide(l, v); adds {
+					admissions = append(admissions, a)
+				}
 			}
-			verdicts = verdicts[1:]
+			position++
 		})
 		if err != nil {
 			return err
 		}
 		var flush bool
 		s.locked(func() {
-			for _, u := range urls {
-				s.admit(u.fingerprint, u.item)
+			for _, a := range admissions {
+				s.admit(a)
 			}
 			s.delta.outOfScope += refused
 			if fromBacklog {
@@ -274,123 +278,4 @@ func (s *sieve) visit(j *job, b *block, visit func(link)) error {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return j.ctx.Err()
-}
-
-func (p probe) before(o probe) bool {
-	if p.hi != o.hi {
-		return p.hi < o.hi
-	}
-	return p.lo < o.lo || p.lo == o.lo && p.position < o.position
-}
-
-// sortPaced is a quicksort that can give up its turn, which the library's cannot.
-// Its pivots are random and no two probes are equal, so no input makes it slow.
-func sortPaced(j *job, probes []probe) {
-	for len(probes) > 12 {
-		last := len(probes) - 1
-		pivotAt := rand.IntN(len(probes))
-		probes[pivotAt], probes[last] = probes[last], probes[pivotAt]
-		pivot, lower := probes[last], 0
-		for i, p := range probes[:last] {
-			// Swapping always, and counting conditionally, leaves no branch to mispredict.
-			probes[i], probes[lower] = probes[lower], p
-			_, borrow := bits.Sub64(uint64(p.position), uint64(pivot.position), 0)
-			_, borrow = bits.Sub64(p.lo, pivot.lo, borrow)
-			_, borrow = bits.Sub64(p.hi, pivot.hi, borrow)
-			lower += int(borrow)
-			if i&(4<<10-1) == 4<<10-1 {
-				j.pace()
-			}
-		}
-		probes[lower], probes[last] = pivot, probes[lower]
-		sortPaced(j, probes[:lower])
-		probes = probes[lower+1:]
-	}
-	for i := 1; i < len(probes); i++ {
-		for k := i; k > 0 && probes[k].before(probes[k-1]); k-- {
-			probes[k], probes[k-1] = probes[k-1], probes[k]
-		}
-	}
-}
-
-// A prober looks sorted probes up in the seen tree. It reads only the blocks
-// that they fall into, so a few links cost a few reads, and a large batch
-// costs one pass.
-type prober struct {
-	index   index
-	data    []byte
-	extents []extent
-}
-
-// A span of blocks is read in one call if at least one in sparseBlocks is needed.
-const (
-	spanBlocks   = 32
-	sparseBlocks = 3
-)
-
-func firstAtLeast(probes []probe, k key) int {
-	return sort.Search(len(probes), func(i int) bool { return !probes[i].less(k) })
-}
-
-func (p *prober) searchRun(j *job, r run, probes []probe) error {
-	probes = probes[firstAtLeast(probes, r.floor):]
-	for _, t := range r.tables {
-		probes = probes[firstAtLeast(probes, t.first):]
-		n := sort.Search(len(probes), func(i int) bool { return t.last.less(probes[i].key) })
-		if n == 0 {
-			continue
-		}
-		if err := p.searchTable(j, t, probes[:n]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (p *prober) searchTable(j *job, t table, probes []probe) (err error) {
-	if p.index, err = j.read(p.index, t.object, t.index); err != nil {
-		return err
-	}
-	// before counts the probes that belong to blocks before b.
-	before := func(b int) int {
-		if b >= p.index.blocks() {
-			return len(probes)
-		}
-		return firstAtLeast(probes, p.index.first(b))
-	}
-	for len(probes) > 0 {
-		first := p.index.find(probes[0].key)
-		n := before(first + spanBlocks)
-		last := p.index.find(probes[n-1].key)
-		if n*sparseBlocks < last-first {
-			last, n = first, before(first+1)
-		}
-		p.extents = p.extents[:0]
-		for b := first; b <= last; b++ {
-			p.extents = append(p.extents, p.index.extent(b))
-		}
-		if p.data, err = j.read(p.data, t.object, p.extents...); err != nil {
-			return err
-		}
-		markSeen(p.data, probes[:n])
-		probes = probes[n:]
-	}
-	return nil
-}
-
-// markSeen marks the probes that are among the sorted keys.
-func markSeen(keys []byte, probes []probe) {
-	const leap = 16 * keyBytes
-	for i := range probes {
-		k := probes[i].key
-		for len(keys) > leap && keyAt(keys[leap:]).hi < k.hi {
-			keys = keys[leap:]
-		}
-		for len(keys) > 0 && keyAt(keys).less(k) {
-			keys = keys[keyBytes:]
-		}
-		if len(keys) > 0 && keyAt(keys) == k {
-			probes[i].position = alreadySeen
-		}
-	}
 }

@@ -41,7 +41,11 @@ func (f *Frontier) waitingHosts() int64 {
 // sweepDue returns how long the next step of the sweep should wait.
 func (f *Frontier) sweepDue(now time.Time) time.Duration {
 	switch {
-	case f.window.waiting == 0 || !f.hasRoom():
+	case f.window.waiting == 0:
+		return idle
+	case f.waitingQueues() != nil:
+		return 0
+	case !f.hasRoom():
 		return idle
 	case f.window.hosts < f.budget.windowHosts()/2:
 		return 0
@@ -63,6 +67,8 @@ func (f *Frontier) rebalance(now time.Time) {
 		stay := now.Sub(h.entered)
 		switch {
 		case !h.active:
+		case !h.isReal():
+			f.trim(h, depthBytes)
 		case f.window.hosts > limit+limit/8:
 			f.deactivate(h)
 		case yield > 0 && (stay >= stuckStay || h.served && stay >= servedStay):
@@ -80,6 +86,11 @@ func (f *Frontier) sweepStep(j *job) error {
 		return err
 	}
 	defer f.hostsInUse.Release(1)
+
+	var queues []uint64
+	if f.locked(func() { j.reading, queues = f.trees, f.waitingQueues() }); queues != nil {
+		return f.openQueues(j, queues)
+	}
 
 	// The hosts tree may not know these, or not know that they wait.
 	var unflushed []uint64
@@ -145,16 +156,9 @@ func (f *Frontier) applySweep(records []hostRecord, lapped bool) error {
 			break
 		}
 		s.position = r.id + 1
-		h := f.host(r.id)
-		if !h.whole {
-			h.record = r.then(h.record)
-			h.whole = true
-		}
-		if h.waits() {
-			f.activate(h)
+		if f.bringIn(r) {
 			s.emptyLaps = 0
 		}
-		f.forget(h)
 	}
 	if lapped {
 		s.position = 0
@@ -165,4 +169,19 @@ func (f *Frontier) applySweep(records []hostRecord, lapped bool) error {
 		return fmt.Errorf("%w: no host has the %d URLs that wait", ErrDamaged, f.window.waiting)
 	}
 	return nil
+}
+
+// bringIn completes a host's record with the stored one, and reports whether that has brought the host into the window.
+func (f *Frontier) bringIn(r hostRecord) bool {
+	h := f.host(r.id)
+	defer f.forget(h)
+	if !h.whole {
+		h.record = r.then(h.record)
+		h.whole = true
+	}
+	if !h.waits() {
+		return false
+	}
+	f.activate(h)
+	return true
 }

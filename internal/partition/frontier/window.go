@@ -9,7 +9,7 @@ import (
 
 // What things cost in memory, with their places in maps and slices.
 const (
-	itemBytes       = 112 // without its strings
+	itemBytes       = 128 // without its strings
 	youngURLBytes   = 56  // a fingerprint in the map and in the list
 	hostBytes       = 256
 	callerHostBytes = 1024 // what the partition and the gate keep of a host that is in the window, or has URLs taken
@@ -125,7 +125,9 @@ func (f *Frontier) enqueue(item *Item) {
 // activate brings h into the window. Its record must count all its URLs.
 func (f *Frontier) activate(h *host) {
 	h.whole, h.active, h.served, h.entered = true, true, false, time.Now()
-	f.window.hosts++
+	if h.isReal() {
+		f.window.hosts++
+	}
 	f.window.waiting -= h.untaken()
 	f.supply(h)
 }
@@ -162,7 +164,7 @@ func (f *Frontier) chargeReady(h *host, bytes int64) {
 }
 
 func (f *Frontier) markChanged(h *host) {
-	if !h.changed {
+	if !h.changed && h.isReal() {
 		h.changed, f.window.changed = true, append(f.window.changed, h)
 	}
 }
@@ -201,7 +203,9 @@ func (f *Frontier) trim(h *host, depthBytes int64) {
 func (f *Frontier) deactivate(h *host) {
 	f.shorten(h, 0)
 	h.active, h.ready = false, nil
-	f.window.hosts--
+	if h.isReal() {
+		f.window.hosts--
+	}
 	f.window.waiting += h.untaken()
 	f.forget(h)
 }
@@ -228,7 +232,9 @@ func (f *Frontier) countTaken(h *host, item *Item) {
 		f.window.inHand++
 	}
 	h.taken++
-	f.taken++
+	if h.isReal() {
+		f.taken++
+	}
 	f.takenBytes += item.bytes()
 	h.served = true
 }

@@ -1,0 +1,130 @@
+package frontier
+
+// A URL that has been admitted is never fetched again, but its saved page may have to be read again. Such items wait in two queues
+// of their own, which are stored, spilled and loaded like those of hosts. They are in no count of URLs, take no
+// host's place in the window, and are not reported by Changed.
+
+import (
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+// A Reason says why a page is to be read again. Several may hold at once. They are stored.
+type Reason uint8
+
+// The reasons to read a page again.
+const (
+	NowAPage   Reason = 1 << iota // it had only been embedded
+	NowASeed                      // it had only been linked or embedded
+	Shallower                     // than by any way before
+	NewRoutes                     // a seed names routes in it
+	WiderScope                    // the crawl may now want links that it had left out
+)
+
+// The ids of the two queues. The odds that a host's id is one of them are as low as that it is another host's.
+const (
+	againQueue     = 1
+	shallowerQueue = 2
+)
+
+func (h *host) isReal() bool { return h.id != againQueue && h.id != shallowerQueue }
+
+func againItem(e crawl.Entry, why Reason) *Item {
+	item := &Item{Entry: e, Again: why, host: againQueue}
+	if why == Shallower {
+		item.host = shallowerQueue
+	}
+	return item
+}
+
+// countOf returns the count that an item is in until it is done.
+func (f *Frontier) countOf(item *Item) *int64 {
+	switch item.Again {
+	case 0:
+		return &f.pending
+	case Shallower:
+		return &f.ranks.shallower
+	}
+	return &f.ranks.again
+}
+
+// items counts all that are not done.
+func (f *Frontier) items() int64 { return f.pending + f.ranks.again + f.ranks.shallower }
+
+// TakeAgain returns up to n items that are to be read again. Their URLs may still be pending. Those that are only
+// shallower stay queued unless they are asked for, since they change nothing before some page lies at max_depth.
+func (f *Frontier) TakeAgain(n int, shallower bool) (items []Item) {
+	f.locked(func() {
+		items, _ = f.takeFrom(f.hosts[againQueue], n)
+		if shallower {
+			more, _ := f.takeFrom(f.hosts[shallowerQueue], n-len(items))
+			items = append(items, more...)
+		}
+	})
+	return items
+}
+
+// Requeue moves an item from TakeAgain to the end of its queue.
+func (f *Frontier) Requeue(item Item) {
+	f.locked(func() {
+		if f.spilled {
+			f.tellSieve(requeued+linkKind(item.Again), item.Entry)
+		} else {
+			f.number(key{}, againItem(item.Entry, item.Again))
+		}
+		f.done(item)
+	})
+}
+
+// ReadAgain queues saved pages with the reason WiderScope, each under the best ranks that it has had.
+func (f *Frontier) ReadAgain(pages ...crawl.Entry) {
+	f.locked(func() {
+		for _, page := range pages {
+			if f.spilled {
+				f.tellSieve(toReadAgain, page)
+				continue
+			}
+			var has []crawl.Rank
+			f.young.seen.eachRank(f.hasher.fingerprint([]byte(page.Key())), func(r crawl.Rank) { has = append(has, r) })
+			for _, a := range readings(page, has, f.ranks.mindDepth) {
+				f.admit(a)
+			}
+		}
+	})
+}
+
+// readings returns one for each of a page's ranks that no other covers. There are two at most.
+func readings(page crawl.Entry, has []crawl.Rank, mindDepth bool) (all []admission) {
+	slices.Sort(has)
+	if i := slices.IndexFunc(has, crawl.Rank.IsPage); i > 0 {
+		all = append(all, admission{item: againItem(page.AtRank(has[i]), WiderScope)})
+	}
+	if len(has) > 0 && (all == nil || mindDepth) {
+		all = append(all, admission{item: againItem(page.AtRank(has[0]), WiderScope)})
+	}
+	return all
+}
+
+// waitingQueues returns those of the two that have items, but whose records have yet to be read.
+func (f *Frontier) waitingQueues() (ids []uint64) {
+	waits := func(h *host) bool { return h == nil || !h.whole || h.waits() }
+	if f.ranks.again > 0 && waits(f.hosts[againQueue]) {
+		ids = append(ids, againQueue)
+	}
+	if f.ranks.shallower > 0 && waits(f.hosts[shallowerQueue]) {
+		ids = append(ids, shallowerQueue)
+	}
+	return ids
+}
+
+// openQueues is a step of the sweep out of turn, since its lap can take hours.
+func (f *Frontier) openQueues(j *job, ids []uint64) error {
+	records, _, err := readRecords(j, 0, ids, false)
+	f.locked(func() {
+		for _, r := range records {
+			f.bringIn(r)
+		}
+	})
+	return err
+}

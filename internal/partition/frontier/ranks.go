@@ -1,0 +1,213 @@
+package frontier
+
+// This file decides what comes of a way to a URL. The seen-set has a key for each way that was better than those before
+// it: the URL's fingerprint, with the rank of the way folded into its last bits. So a URL's keys lie side by side, and
+// merges know nothing of ranks. The first way queues the URL at its host, and a better one queues it to be read again.
+
+import (
+	"math"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+const rankMask = math.MaxUint16
+
+// ranked turns a fingerprint into the key of a way. A key from before format 7 is the fingerprint itself, and so has crawl.RankUnknown.
+func (k key) ranked(r crawl.Rank) key { return key{k.hi, k.lo ^ uint64(r)} }
+
+// rankIn returns the rank in one of a fingerprint's keys.
+func (k key) rankIn(stored key) crawl.Rank { return crawl.Rank(k.lo ^ stored.lo) }
+
+// least and most bound the keys of one URL.
+func (k key) least() key { return key{k.hi, k.lo &^ rankMask} }
+func (k key) most() key  { return key{k.hi, k.lo | rankMask} }
+
+// A keySet is the part of a seen-set that lies in memory.
+type keySet struct {
+	first map[key]uint16   // the last bits of each URL's first key, under its least
+	more  map[key][]uint16 // those of its later ones, which few have
+}
+
+func (s *keySet) add(k key) {
+	if s.first == nil {
+		s.first, s.more = map[key]uint16{}, map[key][]uint16{}
+	}
+	if _, ok := s.first[k.least()]; ok {
+		s.more[k.least()] = append(s.more[k.least()], uint16(k.lo))
+	} else {
+		s.first[k.least()] = uint16(k.lo)
+	}
+}
+
+// eachRank calls see with the rank of each of a fingerprint's keys.
+func (s *keySet) eachRank(fingerprint key, see func(crawl.Rank)) {
+	bits, ok := s.first[fingerprint.least()]
+	if !ok {
+		return
+	}
+	see(fingerprint.rankIn(key{lo: uint64(bits)}))
+	for _, bits := range s.more[fingerprint.least()] {
+		see(fingerprint.rankIn(key{lo: uint64(bits)}))
+	}
+}
+
+func (s *keySet) has(fingerprint key) bool {
+	_, ok := s.first[fingerprint.least()]
+	return ok
+}
+
+// A verdict is what has been found out about a link. It is zero for a URL that is new.
+type verdict uint8
+
+const (
+	wasTooDeep  verdict = 1 << iota // max_depth has left its URL out
+	wasAdmitted                     // by some way
+	wasPage                         // as a seed or a link
+	hadRole                         // in a role as good as this link's
+	covered                         // by a way that leaves this one nothing to add
+	outOfScope                      // no seed covers it
+)
+
+// with takes in a rank that a URL has already, for a link that would give it another.
+func (v verdict) with(has, would crawl.Rank, mindDepth bool) verdict {
+	if has == crawl.RankTooDeep {
+		v |= wasTooDeep
+	} else {
+		v |= wasAdmitted
+	}
+	if has.IsPage() {
+		v |= wasPage
+	}
+	if covers(has, would, false) {
+		v |= hadRole
+	}
+	if covers(has, would, mindDepth) {
+		v |= covered
+	}
+	return v
+}
+
+func covers(has, would crawl.Rank, mindDepth bool) bool {
+	if mindDepth {
+		return has.Covers(would)
+	}
+	return has.Role().Covers(would.Role())
+}
+
+// reason says why a link of some rank, which is not covered, has its URL read again.
+func (v verdict) reason(r crawl.Rank) (why Reason) {
+	if v&hadRole != 0 {
+		return Shallower
+	}
+	if v&wasPage == 0 {
+		why |= NowAPage
+	}
+	if r == crawl.RankSeed {
+		why |= NowASeed
+	}
+	return why
+}
+
+// An admission is what one link adds to a frontier.
+type admission struct {
+	key      key    // zero for none
+	item     *Item  // nil for none
+	tooDeep  string // the URL, if max_depth leaves it out
+	regained bool   // max_depth had left it out
+	widens   bool   // key is one of the scope
+}
+
+// decide returns what a link adds to the frontier, if anything. It needs no lock.
+func (h *hasher) decide(l link, v verdict) (a admission, adds bool) {
+	if v&covered != 0 && !l.hasRoutes() {
+		return a, false
+	}
+	if v&covered == 0 {
+		a.key = h.fingerprintOf(l).ranked(l.rank())
+	}
+	switch {
+	case l.kind == scopeKey:
+		a.widens = true
+	case l.kind == tooDeep:
+		a.tooDeep = string(l.URL)
+	case v&wasAdmitted == 0:
+		a.item, a.regained = &Item{Entry: l.entry(), host: h.hostOf(l.URL)}, v&wasTooDeep != 0
+	default:
+		var why Reason
+		if v&covered == 0 {
+			why = v.reason(l.rank())
+		}
+		if l.hasRoutes() {
+			why |= NewRoutes
+		}
+		a.item = againItem(l.entry(), why)
+	}
+	return a, true
+}
+
+// admitNow checks a link against a frontier that has not spilled, and admits what it adds.
+func (f *Frontier) admitNow(l link) {
+	var v verdict
+	would := l.rank()
+	f.young.seen.eachRank(f.hasher.fingerprintOf(l), func(has crawl.Rank) { v = v.with(has, would, f.ranks.mindDepth) })
+	if a, adds := f.hasher.decide(l, v); adds {
+		f.admit(a)
+		f.afterChange()
+	}
+}
+
+// admit numbers and queues what a link adds. Only a URL that is to be fetched shares its number with its key.
+func (f *Frontier) admit(a admission) {
+	f.ranks.leftOut.note(a)
+	f.delta.widened = f.delta.widened || a.widens
+	if a.item != nil && a.item.Again == 0 {
+		f.number(a.key, a.item)
+		return
+	}
+	if a.key != (key{}) {
+		f.number(a.key, nil)
+	}
+	if a.item != nil {
+		f.number(key{}, a.item)
+	}
+}
+
+func (f *Frontier) number(k key, item *Item) {
+	if item == nil || item.Again != 0 {
+		f.ranks.uncounted++
+	}
+	if item == nil {
+		f.young.add(youngURL{key: k})
+		return
+	}
+	item.number = f.young.end()
+	f.young.add(youngURL{k, item})
+	*f.countOf(item)++
+	f.enqueue(item)
+}
+
+// ranks is what a frontier keeps beside its URLs to fetch.
+type ranks struct {
+	mindDepth bool
+	uncounted int64 // numbers that went to anything but such a URL
+	again     int64 // items to be read again that are not done, except for:
+	shallower int64 // those that have no other reason than that
+	leftOut   leftOut
+}
+
+// MindDepth says whether a shallower way to a URL counts as a better one from now on. Depths are stored in either case.
+func (f *Frontier) MindDepth(mind bool) { f.locked(func() { f.ranks.mindDepth = mind }) }
+
+// A recentLinks remembers the ranks with which links have lately passed, as a direct-mapped cache. Its length is a power of two.
+type recentLinks []key
+
+// repeats reports whether a link that covers this one has passed. If none has, this one now does.
+func (r recentLinks) repeats(fingerprint key, would crawl.Rank, mindDepth bool) bool {
+	least := fingerprint.least()
+	slot := &r[least.lo/(rankMask+1)&uint64(len(r)-1)]
+	if slot.least() == least && covers(least.rankIn(*slot), would, mindDepth) {
+		return true
+	}
+	*slot = least.ranked(would)
+	return false
+}
