@@ -29,6 +29,7 @@ type Crawl struct {
 	Warnings      []Warning            `json:"warnings" nullable:"false" doc:"What the archive lacks. There is at most one for each code."`
 	Standing      Standing             `json:"standing"`
 	SeedCount     int                  `json:"seed_count" doc:"All that it has been given, those in lists and those added later included."`
+	SeedNotes     []string             `json:"seed_notes,omitzero" doc:"In the answer to added seeds: which column of their text was taken, and what was passed over."`
 	Pending       int64                `json:"pending" doc:"URLs discovered but neither saved nor failed."`
 	LimitedBy     string               `json:"limited_by" doc:"What holds the crawl back now, in words; empty once it has ended."`
 
@@ -48,6 +49,24 @@ type SeedList struct {
 	Seeds     int64     `json:"seeds" doc:"How many it has, repeats included."`
 	Bytes     int64     `json:"bytes" doc:"What it takes in the store, which counts against the tenant's max_bytes."`
 	ExpiresAt time.Time `json:"expires_at" doc:"No further crawl can name it after that."`
+	Notes     []string  `json:"notes,omitzero" doc:"In the answer to the upload: which column was taken, and what was passed over."`
+}
+
+// SeedPreview says how a text of seeds is read.
+type SeedPreview struct {
+	Count int64    `json:"count"`
+	Seeds []string `json:"seeds" nullable:"false" doc:"The first ones: at most 1,000, and as many as a crawl's request has room for."`
+	Notes []string `json:"notes" nullable:"false" doc:"Which column was taken, and what was passed over."`
+	bytes int
+}
+
+// Add counts a seed, and keeps it if there is room.
+func (p *SeedPreview) Add(seed string) {
+	const room = 512 << 10 // half of a request
+	p.Count++
+	if p.bytes += len(seed); p.Count <= crawl.MaxInlineSeeds && p.bytes <= room {
+		p.Seeds = append(p.Seeds, seed)
+	}
 }
 
 // SeedLists is a tenant's lists, oldest first.

@@ -115,7 +115,7 @@ func TestNewScopeNamesTheBadField(t *testing.T) {
 		"scope.kind": {Kind: "site"},
 		"seeds[0]":   {Kind: ScopeAny},
 	} {
-		if _, err := NewScope(rules, []string{"site.test"}); err == nil || !strings.HasPrefix(err.Error(), field) {
+		if _, err := NewScope(rules, []string{"nonsense"}); err == nil || !strings.HasPrefix(err.Error(), field) {
 			t.Errorf("%s: %v", field, err)
 		}
 	}

@@ -47,6 +47,9 @@ func IsBareName(seed string) bool {
 	return notAnAddress == nil || dottedName.MatchString(host) || hasPort && dottedName.MatchString(host+".invalid")
 }
 
+// routeSpelling treats white space as a browser does.
+var routeSpelling = strings.NewReplacer("\t", "", "\r", "", "\n", "", " ", "%20")
+
 // SpellSeed returns a seed in the one spelling in which lists keep it: normalised, with its route, and still bare if it was.
 func SpellSeed(seed string) (string, error) {
 	url, err := ParseSeed(seed)
@@ -54,5 +57,9 @@ func SpellSeed(seed string) (string, error) {
 		url = bare
 	}
 	_, route := SplitRoute(seed)
+	route = routeSpelling.Replace(route)
+	if err == nil && len(url)+len(route) > MaxURLBytes {
+		err = ErrLongSeed
+	}
 	return url + route, err
 }

@@ -22,7 +22,7 @@ func newTrustedHosts(spec crawl.Spec) trustedHosts {
 	}
 	hosts := trustedHosts{}
 	for _, seed := range spec.GivenSeeds() {
-		if url, err := weburl.Normalize(seed); err == nil {
+		if url, err := crawl.ParseSeed(seed); err == nil {
 			hosts[weburl.Host(url)] = hosts[weburl.Host(url)] || strings.HasPrefix(url, "http:")
 		}
 	}

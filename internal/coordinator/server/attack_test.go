@@ -138,7 +138,7 @@ func TestWhatOnlyLooksLikeASettingIsRefused(t *testing.T) {
 	// A client that copies a crawl would otherwise archive the site's login page.
 	operator.want(422, "POST /v1/crawls", `{"seeds": ["http://a.test/"], "headers": {"Authorization": "[redacted]"}}`)
 	// The URL standard would drop the breaks, and make one seed of them all.
-	operator.want(422, "POST /v1/seed-lists", "http://a.test/\rhttp://b.test/\r")
-	operator.want(422, "POST /v1/seed-lists", "# ours\rhttp://b.test/\nhttp://a.test/\n")
-	operator.want(422, "POST /v1/seed-lists", "http://a.test/\tThe Gazette\n")
+	for _, text := range []string{"http://a.test/\rhttp://b.test/\r", "# ours\rhttp://a.test/\nhttp://b.test/\n", "http://a.test/\tThe Gazette\nhttp://b.test/"} {
+		operator.want(200, "POST /v1/seed-lists/preview", text).has(t, `{"seeds": ["http://a.test/", "http://b.test/"]}`)
+	}
 }

@@ -45,6 +45,12 @@ func (s *Server) describe(c ledger.Crawl) api.Crawl {
 // shownSpec has no secrets, and no null for a list.
 func shownSpec(spec crawl.Spec) crawl.Spec {
 	spec.Scope.Include, spec.Scope.Exclude = orEmpty(spec.Scope.Include), orEmpty(spec.Scope.Exclude)
+	spec.Seeds = slices.Clone(spec.Seeds)
+	for i, seed := range spec.Seeds {
+		if crawl.IsBareName(seed) {
+			spec.Seeds[i] = "https://" + seed
+		}
+	}
 	spec.Headers, spec.Encrypted = spec.Headers.Redacted(), ""
 	spec.VerifyTLS = new(spec.VerifiesTLS())
 	return spec

@@ -23,6 +23,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/seedfile"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store/seedlist"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -36,12 +37,15 @@ const (
 )
 
 func (s *Server) addSeedRoutes() {
-	const lines = "One URL a line, perhaps gzipped, up to 10 million. Empty lines, and those that begin with #, are passed over."
+	const lines = "One URL or name a line, or a table with a column of them; perhaps gzipped; up to 10 million. Headings and notes are passed over."
 	text := &huma.MediaType{Schema: &huma.Schema{Type: huma.TypeString, Description: lines}}
 	object := &huma.MediaType{Schema: s.schema(reflect.TypeFor[api.SeedsRequest]())}
 	add(s, route{id: "create-seed-list", method: http.MethodPost, path: "/v1/seed-lists", status: http.StatusCreated,
 		upload:  &huma.RequestBody{Content: map[string]*huma.MediaType{"text/plain": text}},
 		summary: "Upload a list of seeds, which crawls can name for a week"}, s.createSeedList)
+	add(s, route{id: "preview-seed-list", method: http.MethodPost, path: "/v1/seed-lists/preview",
+		upload:  &huma.RequestBody{Content: map[string]*huma.MediaType{"text/plain": text}},
+		summary: "See how a text of seeds is read, without storing it"}, s.previewSeedList)
 	add(s, route{id: "list-seed-lists", method: http.MethodGet, path: "/v1/seed-lists",
 		summary: "List your seed lists"}, s.listSeedLists)
 	add(s, route{id: "delete-seed-list", method: http.MethodDelete, path: "/v1/seed-lists/{id}",
@@ -63,7 +67,7 @@ type Upload struct {
 // Resolve implements huma.Resolver.
 func (u *Upload) Resolve(ctx huma.Context) []error {
 	r, w := humago.Unwrap(ctx)
-	u.body = bufio.NewReaderSize(io.LimitReader(r.Body, 2*seedlist.MaxBytes), 8*httpBufferBytes) // a connection cuts small reads short
+	u.body = bufio.NewReaderSize(io.LimitReader(r.Body, 2*seedfile.MaxBytes), 8*httpBufferBytes) // a connection cuts small reads short
 	u.deadline = http.NewResponseController(w)
 	u.pay = ctx.Context().Value(admissionKey{}).(admission).pay
 	return nil
@@ -118,18 +122,41 @@ func (s *Server) storeSeeds(ctx context.Context, tenant string, text io.Reader, 
 	record := &wire.SeedListRecord{
 		Tenant: tenant, Expires: time.Now().Add(life).UnixNano(), Seeds: stored.Seeds, Bytes: stored.Bytes, First: stored.First,
 	}
-	if bad, ok := errors.AsType[*seedlist.LineError](err); ok {
-		err = invalid("body", "%v", bad)
-	} else if err == nil && stored.Seeds == 0 {
-		err = invalid("body", "it has no seeds")
-	} else if err == nil {
+	if err = blameText(stored.Seeds, err); err == nil {
 		err = s.cfg.Ledger.CompleteSeedList(ctx, id, record)
 	}
 	if err != nil {
 		s.closeSeedList(ctx, id)
 		return api.SeedList{}, err
 	}
-	return describeSeedList(id, record), nil
+	list := describeSeedList(id, record)
+	list.Notes = stored.Notes
+	return list, nil
+}
+
+// blameText makes a problem of what is wrong with a text that gave so many seeds, and then err.
+func blameText(seeds int64, err error) error {
+	if bad, ok := errors.AsType[*seedfile.LineError](err); ok {
+		return invalid("body", "%v", bad)
+	} else if err == nil && seeds == 0 {
+		return invalid("body", "it has no seeds")
+	}
+	return err
+}
+
+func (s *Server) previewSeedList(_ context.Context, _ Caller, in *struct{ Upload }) (*reply[api.SeedPreview], error) {
+	defer in.drain()
+	var preview api.SeedPreview
+	file := seedfile.NewReader(&in.Upload)
+	for seed, err := range file.Seeds() {
+		if err != nil {
+			return nil, blameText(preview.Count, err)
+		}
+		s.cfg.Poller.Yield()
+		preview.Add(seed)
+	}
+	preview.Notes = append([]string{}, file.Notes()...)
+	return replyWith(preview, blameText(preview.Count, nil))
 }
 
 // closeSeedList is for a list whose id no user has. If it fails, the list expires soon anyway.
@@ -143,8 +170,8 @@ func (s *Server) closeSeedList(ctx context.Context, id string) {
 func linesOf(seeds []string) io.Reader {
 	var text strings.Builder
 	for _, seed := range seeds {
-		url, _ := crawl.ParseSeed(seed)
-		text.WriteString(url + "\n")
+		spelt, _ := crawl.SpellSeed(seed)
+		text.WriteString(seedfile.Line(spelt))
 	}
 	return strings.NewReader(text.String())
 }
@@ -219,13 +246,14 @@ func (s *Server) AddSeeds(ctx context.Context, caller Caller, id string, text io
 	content := sha256.New()
 	text = io.TeeReader(io.MultiReader(strings.NewReader(list), text), content)
 	ended := crawl.State(c.Record.State).Ended()
+	var notes []string
 	if list == "" && !ended {
 		stored, err := s.storeSeeds(ctx, c.Record.Tenant, text, uploadTimeout)
 		if err != nil {
 			return api.Crawl{}, err
 		}
 		defer s.closeSeedList(ctx, stored.ID)
-		list = stored.ID
+		list, notes = stored.ID, stored.Notes
 	}
 	if _, err := io.Copy(io.Discard, text); err != nil {
 		return api.Crawl{}, err
@@ -246,5 +274,7 @@ func (s *Server) AddSeeds(ctx context.Context, caller Caller, id string, text io
 		}
 	}
 	s.chargeRewrite(caller, uploads, c)
-	return s.answer(c, err)
+	answer, err := s.answer(c, err)
+	answer.SeedNotes = notes
+	return answer, err
 }

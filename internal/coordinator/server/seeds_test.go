@@ -34,9 +34,9 @@ func TestBadSeedListIsRefusedWithItsLine(t *testing.T) {
 	for text, want := range map[string]string{
 		"# none\n": "no seeds",
 		"\ufeffhttp://a.test/\r\n\n# a comment\nftp://a.test/\n" + good: `line 4: "ftp://a.test/"`,
-		gzipped(good + "a.test"):                        "line 400001",
-		gzipped(good)[:5000]:                            "unexpected EOF",
-		"http://a.test/" + strings.Repeat("x", 100_000): "line 1: longer than 2048",
+		gzipped(good + "nonsense"):                                      "line 400001",
+		gzipped(good)[:5000]:                                            "unexpected EOF",
+		"http://a.test/" + strings.Repeat("x", 100_000):                 "line 1: longer than 2048",
 	} {
 		if detail := u.want(422, "POST /v1/seed-lists", text).json["detail"].(string); !strings.Contains(detail, want) {
 			t.Errorf("the answer is %q, want %q in it", detail, want)
@@ -45,6 +45,16 @@ func TestBadSeedListIsRefusedWithItsLine(t *testing.T) {
 	if lists := u.want(200, "GET /v1/seed-lists", "").json["seed_lists"].([]any); len(lists) != 0 {
 		t.Errorf("they left %v", lists)
 	}
+}
+
+func TestEveryWayInReadsATableAndSaysWhatItTook(t *testing.T) {
+	_, u := start(t)
+	const table = "Title,URL\rThe Gazette,http://b.test/\rThe Post,c.test\r"
+	const notes = `["took the seeds from column 2, and passed over the other columns", "passed over the heading \"URL\""]`
+	u.want(200, "POST /v1/seed-lists/preview", table).has(t, `{"count": 2, "seeds": ["http://b.test/", "c.test/"], "notes": `+notes+`}`)
+	u.want(201, "POST /v1/seed-lists", table).has(t, `{"seeds": 2, "notes": `+notes+`}`)
+	id := u.want(201, "POST /v1/crawls", fmt.Sprintf(`{"seeds": [%q]}`, localtest.Seed("a.test", 100_000))).json["id"].(string)
+	u.want(200, "POST /v1/crawls/"+id+"/seeds", table).has(t, `{"seed_count": 3, "seed_notes": `+notes+`}`)
 }
 
 func TestSeedListBelongsToItsTenant(t *testing.T) {
@@ -82,7 +92,7 @@ func TestSeedsAreAddedOnceAndOnlyBeforeTheEnd(t *testing.T) {
 	}
 	addAll()
 	addAll()
-	u.want(422, "POST "+path+"/seeds", `{"seeds": ["a.test"]}`)
+	u.want(422, "POST "+path+"/seeds", `{"seeds": ["nonsense"]}`)
 	u.want(200, "PATCH "+path, `{"politeness": {"delay_ms": 0}, "limits": {"max_pages_per_host": 2}}`)
 	u.want(200, "POST "+path+"/resume", "")
 	c := u.awaitEnd(path)

@@ -156,7 +156,7 @@ func TestBadInputNamesItsFieldAndChangesNothing(t *testing.T) {
 		{`{"seeds": []}`, 422, "body.seeds"},
 		{`{"seeds": null}`, 422, "body.seeds"},
 		{`{"seeds": ["http://a.test/", "ftp://a.test/"]}`, 422, "body.seeds[1]"},
-		{`{"seeds": ["a.test"]}`, 422, "body.seeds[0]"},
+		{`{"seeds": ["nonsense"]}`, 422, "body.seeds[0]"},
 		{`{"seeds": ["http://a.test/` + strings.Repeat("a", 2048) + `"]}`, 422, "body.seeds[0]"},
 		{with(`"wieght": 1`), 422, "body.wieght"},
 		{with(`"weight": "1"`), 422, "body.weight"},

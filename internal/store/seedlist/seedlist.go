@@ -1,34 +1,26 @@
 // Package seedlist keeps long lists of seeds in the store.
 //
-// A list is a folder of parts. Each part is gzipped text with one normalised URL a line, and is named
+// A list is a folder of parts. Each part is gzipped text with one seed a line, as crawl.SpellSeed spells it, and is named
 // for the number of its first seed. So neither writing nor reading a list takes memory for more
 // than a few parts, and all that a reader has to remember is the number of the next seed.
 package seedlist
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"strings"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/seedfile"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
-)
-
-// The bounds of one list. The bytes are those of its text, without compression.
-const (
-	MaxSeeds = 10_000_000
-	MaxBytes = 1 << 30
 )
 
 const (
@@ -40,74 +32,15 @@ const (
 func folder(id string) string                { return prefix + id + "/" }
 func partName(id string, first int64) string { return fmt.Sprintf("%s%08d.gz", folder(id), first) }
 
-// A LineError says what is wrong with the text of a list. Lines count from 1.
-type LineError struct {
-	Line int
-	Err  error
-}
-
-func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
-
-// Parse yields the normalised seeds of a text that has one a line, and may be gzipped. It passes
-// over empty lines and those that begin with #. It ends at the first error, which is a *LineError.
-// parseSeed is crawl.ParseSeed, or something more lenient that ends in it.
-func Parse(text io.Reader, parseSeed func(string) (string, error)) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
-		plain, err := expand(text)
-		if err != nil {
-			yield("", &LineError{1, err})
-			return
-		}
-		limited := &io.LimitedReader{R: plain, N: MaxBytes + 1}
-		lines, number, seeds := bufio.NewScanner(limited), 1, 0
-		for ; lines.Scan() && lines.Err() == nil; number++ {
-			// Spreadsheets begin their exports with a byte order mark.
-			line := strings.TrimSpace(strings.TrimPrefix(lines.Text(), "\ufeff"))
-			// The URL standard would drop these, and so join two lines, or a spreadsheet's columns.
-			if strings.Contains(line, "\r") || strings.Contains(line, "\t") && line[0] != '#' {
-				yield("", &LineError{number, errors.New("it has a tab or a carriage return within it; give one URL a line, and nothing else")})
-				return
-			}
-			if limited.N > 0 && (line == "" || line[0] == '#') {
-				continue
-			}
-			seeds++
-			url, err := parseSeed(line)
-			if seeds > MaxSeeds || limited.N == 0 {
-				err = fmt.Errorf("a list may have at most %d seeds, in %d bytes", MaxSeeds, MaxBytes)
-			}
-			if err != nil {
-				yield("", &LineError{number, err})
-				return
-			}
-			if !yield(url, nil) {
-				return
-			}
-		}
-		if err := lines.Err(); errors.Is(err, bufio.ErrTooLong) {
-			yield("", &LineError{number, crawl.ErrLongSeed})
-		} else if err != nil {
-			yield("", &LineError{number, err})
-		}
-	}
-}
-
-func expand(text io.Reader) (io.Reader, error) {
-	buffered := bufio.NewReader(text)
-	if magic, _ := buffered.Peek(2); string(magic) == "\x1f\x8b" { // the next read repeats any error that matters
-		return gzip.NewReader(buffered)
-	}
-	return buffered, nil
-}
-
 // A Summary describes a list that is stored.
 type Summary struct {
 	Seeds int64
 	Bytes int64 // in the store
 	First string
+	Notes []string // on how its text was read
 }
 
-// Write stores the seeds of a text, as Parse finds them. If it fails, some parts may be left to Delete.
+// Write stores the seeds of a text, as package seedfile finds them. If it fails, some parts may be left to Delete.
 func Write(ctx context.Context, objects store.Store, id string, text io.Reader, partTimeout time.Duration, poller *wait.Poller) (Summary, error) {
 	uploads, ctx := errgroup.WithContext(ctx)
 	uploads.SetLimit(partsAtOnce)
@@ -131,7 +64,8 @@ func Write(ctx context.Context, objects store.Store, id string, text io.Reader, 
 		list.Bytes += int64(packed.Len())
 		part, first = part[:0], list.Seeds
 	}
-	for url, err := range Parse(text, crawl.ParseSeed) {
+	file := seedfile.NewReader(text)
+	for url, err := range file.Seeds() {
 		if err := cmp.Or(context.Cause(ctx), err); err != nil {
 			_ = uploads.Wait() // any error of theirs comes second
 			return Summary{}, err
@@ -149,6 +83,7 @@ func Write(ctx context.Context, objects store.Store, id string, text io.Reader, 
 	if len(part) > 0 {
 		endPart()
 	}
+	list.Notes = file.Notes()
 	return list, uploads.Wait()
 }
 

@@ -21,8 +21,8 @@ export async function call(method, path, { body, headers, signal, token = sessio
   try {
     response = await fetch(path, {
       method,
-      headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json", ...headers },
-      body: body && JSON.stringify(body),
+      headers: { Authorization: `Bearer ${token}`, "Content-Type": body instanceof Blob ? "text/plain" : "application/json", ...headers },
+      body: body instanceof Blob ? body : body && JSON.stringify(body),
       signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
     });
   } catch {

@@ -3,6 +3,7 @@
 import { call, newKey, order, path } from "./api.js";
 import { h, render } from "./dom.js";
 import * as format from "./format.js";
+import { seedFields } from "./seeds.js";
 import { dialog, field, form, heading, numberInput, select } from "./widgets.js";
 
 const row = (...fields) => h("div", { class: "row" }, fields);
@@ -66,13 +67,13 @@ const readPace = (read) => ({
 export const withScheme = (seed) => (/^[a-z][a-z\d+.-]*:(?!\d)/i.test(seed) ? seed : `https://${seed}`);
 
 export function newCrawlPage(main, { me }) {
-  const seeds = textarea("seeds", 6, { required: true, placeholder: "https://example.org/" });
+  const seeds = seedFields();
   // The key stays while the request does, so a second click after a lost answer
   // finds the crawl that the first one made.
   let sent = {};
   async function submit(read) {
     const body = readPace(read);
-    body.seeds = read.lines("seeds").map(withScheme);
+    Object.assign(body, await seeds.request());
     body.politeness.robots = read.text("politeness.robots");
     body.render = read.text("render");
     body.dedup_against = read.text("dedup_against");
@@ -91,7 +92,7 @@ export function newCrawlPage(main, { me }) {
 
   const robots = { obey: "Obey it", ...(me.limits.may_ignore_robots && { ignore: "Ignore it" }) };
   render(main, h("div", { class: "narrow" }, heading("New crawl"), h("div", { class: "card" }, form(submit,
-    field("Seeds", seeds, "The addresses to start from, one on each line."),
+    seeds.fields,
     row(
       field("Name", h("input", { name: "name", maxlength: 1000, placeholder: "optional" })),
       field("What to archive", select("scope.kind", format.scopes, "host"))),
