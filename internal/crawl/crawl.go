@@ -51,6 +51,8 @@ const (
 	SkipDepth     Skip = "too_deep"
 	SkipNofollow  Skip = "nofollow"
 	SkipKnownTrap Skip = "known_trap"
+	SkipAction    Skip = "action"
+	SkipBarren    Skip = "trap_nothing_new"
 	SkipLength    Skip = "trap_url_length"
 	SkipSegments  Skip = "trap_path_segments"
 	SkipRepeats   Skip = "trap_repeated_segment"

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"strings"
 
+	"github.com/harborlight/fairshare/internal/crawl/urlwords"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
@@ -33,10 +34,11 @@ type Scope struct {
 	// apart, so that it need not copy them all.
 	seeds, recent map[string]bool
 
-	nofollow bool   // see ObeyingNofollow
-	listed   bool   // see WithLists
-	retry    *Retry // see ForRetry
-	page     string // what the kind keeps of the page that was given to At
+	actions  urlwords.ActionRule // see SignedIn
+	nofollow bool                // see ObeyingNofollow
+	listed   bool                // see WithLists
+	retry    *Retry              // see ForRetry
+	page     string              // what the kind keeps of the page that was given to At
 }
 
 // NewScope returns the scope of a crawl with these seeds. CheckPatterns must have accepted the patterns.
@@ -125,11 +127,13 @@ func (s *Scope) SeedKey(url string) string {
 	case ScopePage:
 		return url
 	case ScopePrefix:
-		return string(hostAndPath[:bytes.LastIndexByte(hostAndPath, '/')+1])
+		return string(s.bare(hostAndPath[:bytes.LastIndexByte(hostAndPath, '/')+1]))
+	case ScopeDomain:
+		return s.domainOf(host)
 	case ScopeAny:
 		return ""
 	}
-	return string(host)
+	return string(s.bare(host))
 }
 
 // CoversHost reports whether the scope's kind takes in the whole of a host, as one of the crawl's own.
@@ -191,7 +195,7 @@ func (s *Scope) mayBeListed(from Entry, url []byte, hop Hop) bool {
 // to it. A redirect's target is, because sites often keep their downloads on another host.
 func (s *Scope) TakesAsEmbed(hop Hop) bool { return hop == HopRedirect && s.rules.Embeds }
 
-// checkWay applies max_depth and the trap rules.
+// checkWay applies max_depth, and the rules for traps and actions.
 func (s *Scope) checkWay(from Entry, url []byte, hop Hop) Skip {
 	switch {
 	case hop == HopLink && s.rules.MaxDepth != nil && int64(from.Depth) >= int64(*s.rules.MaxDepth):
@@ -200,6 +204,8 @@ func (s *Scope) checkWay(from Entry, url []byte, hop Hop) Skip {
 		return SkipHops
 	case hop == HopLink && s.rules.SkipTraps && isKnownTrap(url):
 		return SkipKnownTrap
+	case s.isAction(from, url, hop):
+		return SkipAction
 	}
 	return checkPath(url)
 }
@@ -211,7 +217,7 @@ func (s *Scope) reaches(from Entry, url []byte, hop Hop) bool {
 	case hop == HopRedirect && from.IsSeed() && (s.retry == nil || s.retry.WasSeed(from) || s.retry.WasEmbed(from)): // A retried link's is judged as a link's.
 		return true
 	}
-	return s.covers(url) || s.matcher.Match(s.include, url)
+	return s.covers(url) || s.matcher.Match(s.include, url) || s.staysInFolder(from, url)
 }
 
 func (s *Scope) covers(url []byte) bool { return s.CoveredBy(url, s.hasSeed) }
@@ -222,7 +228,7 @@ func (s *Scope) CoveredBy(url []byte, hasSeed func(key []byte) bool) bool {
 	case ScopePage:
 		return hasSeed(url)
 	case ScopeHost:
-		return hasSeed(weburl.HostBytes(url))
+		return hasSeed(s.bare(weburl.HostBytes(url)))
 	case ScopeDomain:
 		for name, more := weburl.HostBytes(url), true; more; _, name, more = bytes.Cut(name, []byte(".")) {
 			if hasSeed(name) {
@@ -232,6 +238,7 @@ func (s *Scope) CoveredBy(url []byte, hasSeed func(key []byte) bool) bool {
 		return false
 	case ScopePrefix:
 		_, hostAndPath, _ := weburl.Split(url)
+		hostAndPath = s.bare(hostAndPath)
 		for i, c := range hostAndPath {
 			if c == '/' && hasSeed(hostAndPath[:i+1]) {
 				return true

@@ -44,6 +44,7 @@ type ScopeRules struct {
 	MaxDepth  *int     `json:"max_depth"`
 	Embeds    bool     `json:"embeds"`
 	SkipTraps bool     `json:"skip_traps"`
+	WWW       string   `json:"www,omitzero"`
 }
 
 // The values of ScopeRules.Kind.

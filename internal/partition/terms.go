@@ -33,6 +33,9 @@ func newTerms(version int64, lease string, spec crawl.Spec, listed bool) (*Terms
 	if spec.Politeness.Robots == crawl.RobotsObey {
 		scope = scope.ObeyingNofollow()
 	}
+	if len(spec.Headers) > 0 {
+		scope = scope.SignedIn()
+	}
 	if spec.IsRetry() {
 		scope = scope.ForRetry(&spec.Retry)
 	} else if listed {

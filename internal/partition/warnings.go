@@ -106,6 +106,9 @@ func (p *Partition) warnOfResponse(e crawl.Entry, result *wire.Result, redirects
 	}
 	p.warnOfUnfollowed(e, result)
 	p.watchForTrap(e)
+	if n := result.Skips[string(crawl.SkipAction)]; n > 0 {
+		p.warn(crawl.WarnActionSkipped, n, e.URL)
+	}
 	for why, n := range result.Skips {
 		if crawl.Skip(why).IsTrap() {
 			p.warn(crawl.WarnTrapSuspected, n, e.URL)

@@ -764,6 +764,7 @@ type Result struct {
 	Charset        string                 `protobuf:"bytes,71,opt,name=charset,proto3" json:"charset,omitempty"`                                // that its style sheets inherit, unless that is UTF-8 or unknown
 	Warnings       []string               `protobuf:"bytes,90,rep,name=warnings,proto3" json:"warnings,omitempty"`                              // codes, of what the response leaves missing
 	Redirect       *Redirect              `protobuf:"bytes,91,opt,name=redirect,proto3" json:"redirect,omitempty"`
+	Sketch         []byte                 `protobuf:"bytes,100,opt,name=sketch,proto3" json:"sketch,omitempty"` // novelty.Sketch
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -927,6 +928,13 @@ func (x *Result) GetWarnings() []string {
 func (x *Result) GetRedirect() *Redirect {
 	if x != nil {
 		return x.Redirect
+	}
+	return nil
+}
+
+func (x *Result) GetSketch() []byte {
+	if x != nil {
+		return x.Sketch
 	}
 	return nil
 }
@@ -1420,7 +1428,7 @@ const file_visit_proto_rawDesc = "" +
 	"\fNO_SUCH_NAME\x10\x02\x12\t\n" +
 	"\x05LOCAL\x10\x03\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x04\x12\v\n" +
-	"\aDROPPED\x10\x05\"\xad\x05\n" +
+	"\aDROPPED\x10\x05\"\xc5\x05\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x03R\x04task\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.fairshare.OutcomeR\aoutcome\x12\x14\n" +
@@ -1441,7 +1449,8 @@ const file_visit_proto_rawDesc = "" +
 	"\aoutside\x18F \x03(\tR\aoutside\x12\x18\n" +
 	"\acharset\x18G \x01(\tR\acharset\x12\x1a\n" +
 	"\bwarnings\x18Z \x03(\tR\bwarnings\x12/\n" +
-	"\bredirect\x18[ \x01(\v2\x13.fairshare.RedirectR\bredirect\x1a8\n" +
+	"\bredirect\x18[ \x01(\v2\x13.fairshare.RedirectR\bredirect\x12\x16\n" +
+	"\x06sketch\x18d \x01(\fR\x06sketch\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/web/links"
+	"github.com/harborlight/fairshare/internal/web/novelty"
 	"github.com/harborlight/fairshare/internal/web/robots"
 )
 
@@ -47,6 +48,9 @@ type Found struct {
 	Scripts      uint64      // see links.Summary
 	Names        crawl.Names // likewise
 	Charset      string      // likewise
+
+	Sketch      novelty.Sketch // nil for a redirect, and unless the crawl judges content
+	needsSketch bool           // Record is to make it
 }
 
 // Skip counts links that are not followed.
@@ -76,7 +80,8 @@ const maxOutsideBytes = 64
 // A searcher is the memory that finding links needs.
 type searcher struct {
 	collector
-	finder links.Finder
+	finder   links.Finder
+	sketcher novelty.Sketcher
 }
 
 // These carry nothing from one call to the next but capacity. Nothing is put back
@@ -112,10 +117,9 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 		Refresh: x.Header("Refresh"), Link: slices.Collect(x.Headers("Link")), RobotsTag: slices.Collect(x.Headers("X-Robots-Tag")),
 		IsSeed: from.IsSeed(), Stream: x.ReadContent,
 	}
-	if scope.HasPatterns() {
-		scope = nil
-	} else {
-		scope = scope.At(from)
+	var checks *crawl.Scope
+	if !scope.HasPatterns() {
+		checks = scope.At(from)
 	}
 	target := RedirectTarget(x)
 	if target == "" && links.Searchable(x.URL, doc.ContentType) && !links.IsPDF(x.URL, doc.ContentType) {
@@ -125,18 +129,21 @@ func Search(x *fetch.Exchange, p Provenance, scope *crawl.Scope, proceed func() 
 		}
 	}
 	s := searchers.Get().(*searcher)
-	s.begin(from, scope, len(doc.Body), proceed)
+	s.begin(from, checks, len(doc.Body), proceed)
 	var summary links.Summary
 	if target != "" {
 		s.add([]byte(target), crawl.HopRedirect)
 		summary.Charset = p.Charset
 	} else {
-		summary = s.finder.Find(doc, s.add)
+		summary = s.find(doc, scope)
 	}
 	found := s.end()
-	searchers.Put(s)
 	found.Entry.Title, found.NeedsBrowser, found.Scripts, found.Names = summary.Title, summary.NeedsBrowser, summary.Scripts, summary.Names
 	found.Charset = summary.Charset
+	if target == "" && scope.JudgesContent() {
+		s.sketch(x, doc, from, &found)
+	}
+	searchers.Put(s)
 	if summary.Withheld > 0 {
 		found.Skip(crawl.SkipNofollow, summary.Withheld)
 	}
@@ -182,6 +189,9 @@ func Record(w io.Writer, x *fetch.Exchange, p Provenance, found *Found) (err err
 	r := recorders.Get().(*recorder)
 	found.Entry, err = r.exchange(w, x, p, found.Entry.Title, false)
 	recorders.Put(r)
+	if found.needsSketch {
+		found.Sketch = novelty.OfFile(found.Entry.Digest)
+	}
 	return err
 }
 

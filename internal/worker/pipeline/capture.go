@@ -185,7 +185,7 @@ func leadsNowhere(spec *crawl.Spec, page crawl.Entry, found capture.Found) bool 
 func addFound(result *wire.Result, found capture.Found) {
 	result.Links, result.NeedsBrowser, result.Scripts = found.Links, found.NeedsBrowser, found.Scripts
 	result.Names, result.Outside, result.Charset = found.Names, found.Outside, found.Charset
-	result.ForScripts = isForScripts(found.Entry.MIME)
+	result.ForScripts, result.Sketch = isForScripts(found.Entry.MIME), found.Sketch
 	for _, code := range found.Warnings {
 		result.Warnings = append(result.Warnings, string(code))
 	}

@@ -1,0 +1,23 @@
+package crawl
+
+import "github.com/harborlight/fairshare/internal/crawl/urlwords"
+
+// SignsOut reports whether a link is left out because its label says that it signs out, whatever its URL is.
+func (s *Scope) SignsOut(url []byte, label func() []byte) bool {
+	return s.actions.SignedIn && !s.rules.IsEarlier() && urlwords.LabelSignsOut(url, label())
+}
+
+// SignedIn returns the scope of a crawl that has its user's credentials.
+func (s *Scope) SignedIn() *Scope {
+	other := *s
+	other.actions.SignedIn = true
+	return &other
+}
+
+// isAction reports whether a URL is left out as an action. A pattern in scope.include lets it in.
+func (s *Scope) isAction(from Entry, url []byte, hop Hop) bool {
+	if s.rules.IsEarlier() || from.embeds(hop) || hop == HopRedirect && from.IsSeed() {
+		return false
+	}
+	return s.actions.Matches(url) && !s.matcher.Match(s.include, url)
+}

@@ -1,0 +1,175 @@
+package urlwords
+
+// This file knows the links that do something when they are followed: they sign out, fill a basket, delete or vote.
+// Only their names can show that, since trying one is the harm. A name must be the whole of a path's segment or of
+// a parameter, and must stand where programs put commands, so that an article about such words is still fetched.
+
+import (
+	"bytes"
+	"encoding/hex"
+	"unicode/utf8"
+
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
+
+// maxNameBytes is more than any name in the vocabulary has.
+const maxNameBytes = 48
+
+// senseOf looks a name up, whatever its case, its escapes and the marks between its words.
+func senseOf(name []byte) sense {
+	var buffer [maxNameBytes]byte
+	squeezed, wide := buffer[:0], false
+	for i := 0; i < len(name); i++ {
+		c := name[i]
+		var escaped [1]byte
+		if c == '%' && i+2 < len(name) {
+			if _, err := hex.Decode(escaped[:], name[i+1:i+3]); err == nil {
+				c, i = escaped[0], i+2
+			}
+		}
+		switch {
+		case len(squeezed) == maxNameBytes, isDigit(c) && (c != '2' || i == 0): // add2cart has the only digit.
+			return 0
+		case c >= utf8.RuneSelf:
+			squeezed, wide = append(squeezed, c), true
+		case c == '2', 'a' <= c|0x20 && c|0x20 <= 'z':
+			squeezed = append(squeezed, c|0x20)
+		}
+	}
+	if wide {
+		return vocabulary[string(bytes.ToLower(squeezed))]
+	}
+	return vocabulary[string(squeezed)]
+}
+
+func isDigit(c byte) bool { return '0' <= c && c <= '9' }
+
+// isID reports whether a segment or a value may name a record. A year is more likely a part of a title.
+func isID(text []byte) bool {
+	isYear := len(text) == len("2000") && (string(text[:2]) == "19" || string(text[:2]) == "20")
+	return len(text) > 0 && !isYear && bytes.ContainsAny(text, "0123456789") && len(bytes.Trim(text, "0123456789abcdef-")) == 0
+}
+
+// cutLast separates a path's last segment that is not empty from the rest.
+func cutLast(path []byte) (rest, segment []byte) {
+	path = bytes.TrimSuffix(path, []byte("/"))
+	slash := bytes.LastIndexByte(path, '/')
+	return path[:slash+1], path[slash+1:]
+}
+
+// An ActionRule tells actions from pages.
+type ActionRule struct {
+	// SignedIn says that the crawl has its user's credentials. Signing out then costs every further page,
+	// so a doubtful link is left out. Otherwise it costs nothing, and such a link is followed.
+	SignedIn bool
+}
+
+// Matches reports whether a normalised URL is that of an action.
+func (r ActionRule) Matches(url []byte) bool {
+	_, _, path := weburl.Split(url)
+	_, query, _ := bytes.Cut(url, []byte("?"))
+	hasID := false
+	for rest := query; len(rest) > 0; {
+		var parameter []byte
+		parameter, rest, _ = bytes.Cut(rest, []byte("&"))
+		name, value, _ := bytes.Cut(parameter, []byte("="))
+		value, _, _ = bytes.Cut(value, []byte(";"))
+		if r.matchesParameter(path, name, value) {
+			return true
+		}
+		hasID = hasID || isID(value) && !senseOf(name).has(selects)
+	}
+	return r.matchesPath(path, hasID)
+}
+
+func (r ActionRule) matchesParameter(path, name, value []byte) bool {
+	_, last := cutLast(path)
+	last, _, _ = bytes.Cut(last, []byte("."))
+	switch key := senseOf(name); {
+	case key.has(signsOut | fillsBasket):
+		return true
+	case key.has(changes):
+		return isID(value)
+	case key.has(adds):
+		return senseOf(last).has(basket)
+	case key.has(commands):
+		command := senseOf(value)
+		if command.has(signsOut|fillsBasket|changes) || command.has(leaves) && r.SignedIn {
+			return true
+		}
+		return command.has(adds) && senseOf(last).has(basket)
+	case key.has(selects) && bytes.IndexByte(value, '/') > 0: // Some programs take their paths from the query.
+		return r.matchesPath(value, false)
+	default:
+		return key.has(selects) && len(name) > 1 && r.SignedIn && senseOf(value).has(signsOut)
+	}
+}
+
+// matchesPath looks at the last two segments. hasID says whether the query names a record.
+func (r ActionRule) matchesPath(path []byte, hasID bool) bool {
+	rest, last := cutLast(path)
+	if r.matchesSegment(rest, last, hasID) {
+		return true
+	}
+	rest, segment := cutLast(rest)
+	if id := isID(last); id || r.SignedIn || bytes.HasPrefix(last, []byte("index.")) {
+		return r.matchesSegment(rest, segment, id)
+	}
+	return false
+}
+
+// matchesSegment judges a segment by its name and by the folders above it.
+func (r ActionRule) matchesSegment(folders, segment []byte, hasID bool) bool {
+	segment, _, _ = bytes.Cut(segment, []byte(";"))
+	name, extension, _ := bytes.Cut(segment, []byte("."))
+	word := senseOf(name)
+	if !word.has(signsOut | leaves | fillsBasket | changes | adds) {
+		return false
+	}
+	_, parentName := cutLast(folders)
+	parent, isProgram := senseOf(parentName), senseOf(extension).has(program)
+	switch {
+	case len(extension) > 0 && !isProgram: // It is a document, as in a manual.
+		return word.has(signsOut) && r.SignedIn && !hasArticles(folders)
+	case word.has(adds|changes) && parent.has(basket):
+		return true
+	case word.has(changes) && isID(parentName) && !hasYear(folders):
+		return true
+	case hasArticles(folders) && !isProgram:
+		return false
+	case word.has(signsOut):
+		return r.SignedIn || isProgram || len(parentName) <= len("en") || parent.has(account)
+	case word.has(leaves):
+		return r.SignedIn && (isProgram || parent.has(account))
+	}
+	return word.has(fillsBasket) || word.has(changes) && hasID
+}
+
+// hasArticles reports whether what lies in these folders is named by its subject.
+func hasArticles(folders []byte) bool {
+	for folder := range bytes.SplitSeq(folders, []byte("/")) {
+		if senseOf(folder).has(articles) {
+			return true
+		}
+	}
+	return hasYear(folders)
+}
+
+func hasYear(folders []byte) bool {
+	for folder := range bytes.SplitSeq(folders, []byte("/")) {
+		if len(folder) > 0 && len(bytes.Trim(folder, "0123456789")) == 0 && !isID(folder) {
+			return true
+		}
+	}
+	return false
+}
+
+// LabelSignsOut reports whether a link's label says that it signs out, and its URL is not that of an article.
+func LabelSignsOut(url, label []byte) bool {
+	if !senseOf(label).has(signsOut) {
+		return false
+	}
+	_, _, path := weburl.Split(url)
+	folders, _ := cutLast(path)
+	return !hasArticles(folders)
+}

@@ -1,0 +1,84 @@
+package capture
+
+import (
+	"crypto/sha1"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/archive/warc"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/web/fetch"
+	"github.com/harborlight/fairshare/internal/web/links"
+	"github.com/harborlight/fairshare/internal/web/novelty"
+)
+
+// find searches a document, and lets the sketcher read along if the crawl judges content.
+func (s *searcher) find(doc links.Document, scope *crawl.Scope) links.Summary {
+	if scope.JudgesContent() {
+		s.sketcher.Begin(doc.URL)
+		doc.Reader = &s.sketcher
+	}
+	label := s.finder.Label
+	return s.finder.Find(doc, func(url []byte, hop crawl.Hop) {
+		if doc.Reader != nil && len(url) <= crawl.MaxURLBytes {
+			s.sketcher.Link(url, hop)
+		}
+		if hop == crawl.HopLink && scope.SignsOut(url, label) {
+			s.found.Skip(crawl.SkipAction, 1)
+		} else {
+			s.add(url, hop)
+		}
+	})
+}
+
+// maxExportBytes bounds the files that are known by their text, and not by their digests.
+const maxExportBytes = 16 << 10
+
+// sketch completes what find has begun. It leaves a file to Record, which computes its digest.
+func (s *searcher) sketch(x *fetch.Exchange, doc links.Document, from crawl.Entry, found *Found) {
+	kind := strings.ToLower(doc.ContentType)
+	isHTML := strings.Contains(kind, "html")
+	if isHTML || !from.IsEmbed() {
+		found.Sketch = s.sketcher.End(novelty.Outline{Body: doc.Body, Header: x.Header, Links: found.Links, IsHTML: isHTML, NeedsBrowser: found.NeedsBrowser})
+	}
+	isText := strings.HasPrefix(kind, "text/") || strings.Contains(kind, "json")
+	if found.Sketch == nil && isText && x.Size() <= maxExportBytes && novelty.FoundOnBarrenPage(from) {
+		if content, ok := x.SmallContent(); ok && len(content) <= maxExportBytes {
+			found.Sketch = s.sketcher.OfExport(doc.URL, content)
+		}
+	}
+	found.needsSketch = found.Sketch == nil
+	if found.Sketch.IsChallenge() { // Its links and its scripts are the way past the filter.
+		found.Links = found.Links.Without(func(link crawl.Link) bool { return link.Hop != crawl.HopEmbed })
+		found.NeedsBrowser, found.Scripts, found.Names = false, 0, nil
+		found.Warnings = append(found.Warnings, crawl.WarnBotFilter)
+	}
+}
+
+// Alias writes to w a record for a URL that was not fetched, because it is only another name of the saved page at
+// original. It has the form of a redirect, which every replay tool follows, and says that no site has sent it.
+func Alias(w io.Writer, p Provenance, original string, at time.Time) (index.Entry, error) {
+	r := recorders.Get().(*recorder)
+	e, empty := p.entry(p.Entry.URL, at), warc.Digest(sha1.Sum(nil))
+	e.Status, e.Digest = http.StatusFound, empty.String()
+
+	r.writer.Reset(w)
+	h := &r.header
+	h.Begin(warc.TypeResponse, warc.NewID(), at)
+	h.Add("WARC-Target-URI", p.Entry.URL)
+	h.AddDigest("WARC-Payload-Digest", empty)
+	h.Add("Content-Type", "application/http; msgtype=response")
+	p.addTo(h)
+	h.Add(fieldAliasOf, original)
+	r.writer.Write(h, []byte("HTTP/1.1 302 Found\r\nLocation: "+original+"\r\n"+fieldAliasOf+": "+original+"\r\nContent-Length: 0\r\n\r\n"))
+	e.Length = r.writer.Size()
+	err := r.writer.Flush()
+	r.writer.Reset(nil)
+	recorders.Put(r)
+	return e, err
+}
+
+const fieldAliasOf = "Fairshare-Alias-Of"

@@ -1,0 +1,81 @@
+package novelty
+
+// This file notices the pages with which a bot filter answers in place of a site. The usual ones are known by
+// what they say. Any other shows itself when many URLs get the same short answer.
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+)
+
+const (
+	// A filter's page has at most so much text, so many links within the site, and its signs among its first bytes.
+	shortAnswerBytes, fewLinks, signBytes = 1500, 2, 64 << 10
+	// A page with less text than this says nothing at all, like a frame set.
+	minAnswerBytes = 24
+	// So many URLs must get one answer before the crawl warns.
+	manyAnswers = 10
+)
+
+var (
+	// productSigns are only in the pages of filters, and not in those that they let through.
+	productSigns = []string{
+		"_cf_chl_opt", "cf-browser-verification", "anubis_challenge", "captcha-delivery.com", "px-captcha", "incapsula incident id",
+		"sucuri_cloudproxy_js", "/.well-known/ddos-guard/", "/.well-known/sgcaptcha/", "gokuprops", "bm-verify",
+	}
+	demands = []string{
+		`"g-recaptcha"`, `"h-captcha"`, `"cf-turnstile"`, "the captcha", "you are human", "you are a human", "you're human", "are you human",
+		"not a robot", "not a bot", "are you a robot", "checking your browser", "verifying your browser", "unusual traffic",
+		"ein mensch sind", "kein roboter", "pas un robot", "êtes humain", "êtes un humain", "eres humano", "soy un robot", "eres un robot",
+		"sei un robot", "é humano", "um robô", "geen robot", "jesteś robotem", "не робот", "人間であること", "人机验证",
+	}
+	// Without one of these a page can only speak of a test, and cannot set one.
+	meansOfTesting = []string{"<script", "<form", "<iframe", "refresh"}
+	// A form for a message or for signing in may have a captcha too.
+	otherPurposes = []string{"<textarea", "password", "e-mail", "email"}
+)
+
+func looksLikeChallenge(page Outline) bool {
+	if page.Header != nil && (page.Header("Cf-Mitigated") == "challenge" || page.Header("X-Amzn-Waf-Action") != "") {
+		return true
+	}
+	body := bytes.ToLower(page.Body[:min(len(page.Body), signBytes)])
+	hasAny := func(signs []string) bool {
+		return slices.ContainsFunc(signs, func(sign string) bool { return bytes.Contains(body, []byte(sign)) })
+	}
+	return hasAny(meansOfTesting) && (hasAny(productSigns) || hasAny(demands) && !hasAny(otherPurposes))
+}
+
+func hasFewLinks(links crawl.Links) bool {
+	n := 0
+	for _, hop := range links.All() {
+		if hop != crawl.HopEmbed {
+			if n++; n > fewLinks {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// countSameAnswer returns how many more URLs are now known to share their short answer with many others.
+func (t *Tracker) countSameAnswer(p *page) int64 {
+	isShort := minAnswerBytes <= p.textBytes && p.textBytes <= shortAnswerBytes && p.flags == 0
+	if !isShort || !p.isServed() || p.Entry.IsEmbed() || p.parent.grade == barren || !hasFewLinks(p.Links) {
+		return 0
+	}
+	key := p.key(answersKey, uint64(p.identity))
+	if t.scores.get(key) == manyAnswers {
+		return 1
+	}
+	if t.marks.add(key) { // Most answers come once, and need no count.
+		return 0
+	}
+	count := max(t.scores.get(key), 1) + 1
+	if t.scores.put(key, count); count == manyAnswers {
+		return manyAnswers
+	}
+	return 0
+}

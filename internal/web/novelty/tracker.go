@@ -1,0 +1,174 @@
+package novelty
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/net/publicsuffix"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
+
+// The sizes of a generation in each table. A Tracker takes at most about 3 MiB.
+const (
+	mostMarks         = 64 << 10
+	mostScoreBytes    = 384 << 10
+	mostOriginalBytes = 512 << 10
+
+	// A Tracker whose tenant is short of memory has this part of them.
+	crowdedPart = 8
+)
+
+// A Tracker is one crawl's memory of what its sites have shown. It is not safe for concurrent use.
+type Tracker struct {
+	marks     markSet // all that has been seen
+	scores    scores  // of families, kinds of link, and parameters
+	originals notes   // see aliases.go
+
+	host string // the latest
+	site uint64 // of that host
+
+	page page // scratch
+	link address
+}
+
+// Each use of a table has keys of its own.
+const (
+	textKey = iota
+	shapeKey
+	numberKey
+	dateKey
+	undatedKey
+	pictureKey
+	fileKey
+	linkKey
+	itemKey
+	answersKey
+	embedKindKey
+	linkKindKey
+	leastRunKey
+	leastDepthKey
+	untriedKey
+	spentKey
+	stepsKey
+	newShapesKey
+	parameterKey
+	witnessKey
+)
+
+// New returns a Tracker that goes on from what earlier ones have given to Take, oldest first.
+func New(stored [][]byte) *Tracker {
+	t := new(Tracker)
+	t.SetCrowded(false)
+	for _, data := range stored {
+		for _, restore := range []func([]byte){t.marks.restore, t.scores.restore, t.originals.restore} {
+			size, n := binary.Uvarint(data)
+			if n <= 0 || size > uint64(len(data)-n) {
+				break
+			}
+			restore(data[n : n+int(size)])
+			data = data[n+int(size):]
+		}
+	}
+	t.marks.log = nil
+	return t
+}
+
+// Take returns what a commit has to hold: the changes since the last call, or everything for a checkpoint.
+func (t *Tracker) Take(checkpoint bool) (data []byte) {
+	end := 0
+	for _, part := range [][]byte{t.marks.take(checkpoint), t.scores.take(checkpoint), t.originals.take(checkpoint)} {
+		if data = append(binary.AppendUvarint(data, uint64(len(part))), part...); len(part) > 0 {
+			end = len(data)
+		}
+	}
+	return data[:end]
+}
+
+// Bytes is the memory that the Tracker takes.
+func (t *Tracker) Bytes() int64 {
+	return int64(t.marks.bytes() + t.scores.bytes() + t.originals.bytes())
+}
+
+// SetCrowded says whether memory is short. The tables shrink as their generations turn.
+func (t *Tracker) SetCrowded(crowded bool) {
+	part := 1
+	if crowded {
+		part = crowdedPart
+	}
+	t.marks.most, t.scores.most, t.originals.most = mostMarks/part, mostScoreBytes/part, mostOriginalBytes/part
+}
+
+// A Page is a response that is being saved.
+type Page struct {
+	Entry     crawl.Entry
+	Status    int
+	Truncated bool
+	Sketch    Sketch
+	Links     crawl.Links
+}
+
+func (p *Page) isServed() bool { return p.Status/100 == 2 }
+
+// A Verdict says what follows from a page.
+type Verdict struct {
+	Trail   string      // the detail crawl.Trail for its links
+	Links   crawl.Links // those to follow
+	Dropped int64       // the others
+
+	SameAnswers int64 // further URLs that are known to have got the same short answer as many others
+}
+
+// A page is a Page that is being judged.
+type page struct {
+	Page
+	sketch
+	site        uint64
+	at, via     address
+	parent, own trail
+	isNarrow    bool // it has few links that its family has not had
+}
+
+// key makes a hash the site's own, so that one site's pages are never stale because of another's.
+func (p *page) key(use, hash uint64) uint64 { return mix(p.site+use, hash) }
+
+// Judge takes a page into account, and decides which of its links to follow.
+func (t *Tracker) Judge(saved Page) Verdict {
+	p, inherited := &t.page, saved.Entry.Details.Get(crawl.Trail)
+	*p = page{Page: saved, site: t.siteOf(saved.Entry), at: p.at, via: p.via, parent: decodeTrail(inherited)}
+	defer func() { p.Page, p.sketch = Page{}, sketch{} }()
+	switch {
+	case !p.decode(saved.Sketch): // A redirect only passes on what it was given.
+		return Verdict{Trail: inherited, Links: saved.Links}
+	case p.flags&isFile != 0:
+		t.noteAliases(p)
+		t.judgeFile(p)
+		return Verdict{Links: saved.Links}
+	}
+	p.at.parse([]byte(saved.Entry.URL))
+	p.via.parse([]byte(saved.Entry.Via))
+	t.noteAliases(p)
+	verdict := Verdict{SameAnswers: t.countSameAnswer(p)}
+	t.grade(p)
+	t.settle(p)
+	verdict.Links, verdict.Dropped = t.sift(p)
+	verdict.Trail = p.own.encode()
+	return verdict
+}
+
+// siteOf goes by the registered domain, since a trap may make up names of hosts. An embed belongs to its page's site.
+func (t *Tracker) siteOf(e crawl.Entry) uint64 {
+	host := weburl.Host(e.URL)
+	if e.IsEmbed() {
+		host = weburl.Host(e.Via)
+	}
+	if host != t.host {
+		domain, err := publicsuffix.EffectiveTLDPlusOne(host)
+		if err != nil {
+			domain = host
+		}
+		t.host, t.site = host, xxh3.HashString(domain)
+	}
+	return t.site
+}
