@@ -60,9 +60,9 @@ func plantedBugs() map[string][]plant.Edit {
 			plant.Replace("internal/worker/bulkhead/budget.go", "if a.closed {", "if false {"),
 		},
 		"a URL is tried again before its host has answered another": {
-			plant.Replace("internal/partition/trouble.go", "t.failures() > 0 && !probe && !blameless", "t.failures() > 0"),
-			plant.Replace("internal/partition/host.go", "return h.answerID > t.failedID", "return true"),
-			plant.Replace("internal/partition/pace.go", "max(p.passed-1, 0)", "0"),
+			plant.Replace("internal/partition/trouble/events.go", "blamed && !v.Probe && p.Failed() && p.vouched", "p.Failed()"),
+			plant.Replace("internal/partition/trouble/page.go", "p.awaits, p.vouched = 1, false", "p.awaits, p.vouched = 0, true"),
+			plant.Replace("internal/partition/trouble/host.go", "max(h.passed-1, 0)", "0"),
 		},
 		"a borrower outlasts its loan": {
 			plant.Replace("internal/worker/hold/borrower.go", "time.Duration(reply.ValidNs)", "time.Hour"),

@@ -56,6 +56,9 @@ func (e *entry) demandAt(at instant, latency time.Duration) microslots {
 	}
 	l.connections = min(l.connections, urls)
 	slots := l.slots(latency)
+	if e.pace.slows() {
+		slots = min(slots, float64(latency)/float64(e.interval()))
+	}
 	if s := e.shared; s != nil && s.weight > e.table.weight {
 		slots = min(slots, s.limits.slots(latency)*float64(e.table.weight)/float64(s.weight))
 	}

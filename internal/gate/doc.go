@@ -20,6 +20,7 @@
 //   - The hosts on one address share a bound (address.go).
 //
 // The last two find out how many connections a server bears in the same way (width.go).
+// A crawl whose requests a host refuses also keeps a gap between them (pace.go).
 //
 // # Exclusive grants and tickets
 //

@@ -35,6 +35,7 @@ type entry struct {
 	firstByte    time.Duration // of the latest answer, until it is reported
 	lookedUpAt   instant
 	overloadedAt instant
+	pace         *pace     // nil unless the host has refused or forbidden the crawl's requests
 	embedded     *embedded // nil unless the host serves embeds to other sites
 
 	exclusive bool
@@ -53,7 +54,7 @@ func (e *entry) limits() limits {
 
 // free is when the crawl's own politeness allows another turn.
 func (e *entry) free() instant {
-	return max(e.ends.free(e.limits(), len(e.turns)), e.retryAt)
+	return max(e.ends.free(e.limits(), len(e.turns)), e.retryAt, e.pacedUntil())
 }
 
 // warm reports whether the worker is likely to have a connection to the host, or its name in the cache.
@@ -78,6 +79,7 @@ func (e *entry) urgency() urgency {
 // gate what it needs to know.
 func (e *entry) settle(at instant) {
 	t := e.table
+	e.keepPace(at)
 	timer := min(e.expireTickets(at), e.expireTurns(at), e.reportOverstays(at), e.expire(at))
 	if e.retryAt > at {
 		timer = min(timer, e.retryAt)

@@ -48,6 +48,7 @@ type Table struct {
 	ignoresRobots bool
 
 	entries        map[string]*entry
+	paces          map[string]*pace               // of the hosts that have refused or forbidden requests
 	active         map[*entry]struct{}            // those with a turn open
 	idle           *int                           // what those with neither URLs nor turns count towards maxIdle
 	ticketed       queue[entry]                   // shared hosts, by their first ticket
@@ -305,7 +306,7 @@ func (t *Table) entry(host string) *entry {
 	e := t.entries[host]
 	if e == nil {
 		// The name may be part of a URL, which should not be kept alive.
-		e = &entry{table: t, host: strings.Clone(host), cap: unlimited()}
+		e = &entry{table: t, host: strings.Clone(host), cap: unlimited(), pace: t.paces[host]}
 		e.place.owner, e.timer.owner = e, e
 		t.entries[e.host] = e
 	}

@@ -85,6 +85,9 @@ func (e *entry) begin(at instant) *Turn {
 		turn.overdue = at + turnPatience + max(length-quantum, 0)
 	}
 	turn.urls = e.requests(length, l)
+	if e.pace.slows() {
+		turn.urls, e.pace.next = 1, at+e.interval()
+	}
 	turn.Requests = turn.urls
 	e.urls -= turn.urls
 	e.since = at
@@ -142,6 +145,9 @@ func (e *entry) end(at instant, turn *Turn, end instant) {
 		// Rests that are over still matter if the delay is raised.
 		l := e.limits()
 		e.ends = e.ends.with(end).resting(at, l.delay, l.connections)
+	} else if e.pace != nil && len(e.turns) == 0 {
+		// A turn without a request must cost no gap. The gate would forget the address that it has looked up during a long one.
+		e.pace.next = min(e.pace.next, at)
 	}
 	if e.shared != nil && turn.overdue != never {
 		e.charge(at, turn, end)

@@ -5,10 +5,15 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/gate"
+	"github.com/harborlight/fairshare/internal/partition/trouble"
 )
 
+// Bad pages come in runs, so each probe is taken from twice as far down the host's queue.
+// The pages in between wait in memory, so that stops once the crawl has maxSkipped in hand.
+const maxSkipped = 4096
+
 func (p *Partition) visitSize(h *host, turn *gate.Turn) int {
-	if h.troubled() || h.gap > 0 || p.spec.Limits.MaxSlots != nil && turn.Delay > 0 {
+	if h.trouble.InTrouble() || p.spec.Limits.MaxSlots != nil && turn.Delay > 0 {
 		return 1
 	}
 	return min(turn.Requests, p.pagesAllowed())
@@ -28,9 +33,10 @@ func (p *Partition) chooseTasks(now time.Time, h *host, turn *gate.Turn, local b
 			break
 		}
 		verdict := p.check(now, t, turn, len(tasks))
-		if verdict == allowed && t.failures()+t.lost == 0 && t.due.IsZero() && (h.control != nil || h.wantsControl(now)) {
+		mayBeSpare := verdict == allowed && t.lost == 0 && t.failures.IsNew()
+		if mayBeSpare && (h.spare != nil || h.wantsSpare(now)) {
 			// Each page takes the place of the one before, so that they keep their order.
-			if t, h.control = h.control, t; t == nil {
+			if t, h.spare = h.spare, t; t == nil {
 				continue
 			}
 			verdict = p.check(now, t, turn, len(tasks))
@@ -58,18 +64,19 @@ func (p *Partition) chooseTasks(now time.Time, h *host, turn *gate.Turn, local b
 
 // nextPage takes the host's next page, and more from the frontier if it must. It returns nil if there is none.
 func (p *Partition) nextPage(now time.Time, h *host, local bool, more int) *task {
-	switch {
+	switch plan := h.plan(now); {
 	case len(h.pages) > 0 && h.pages[0].awaited:
 		return takeAt(&h.pages, 0)
 	case p.retriesExcluded(h):
-		return takeAt(&h.retries, 0) // It fails without a request, so it needs no probe.
-	case h.troubled():
+		return takeAt(&h.trouble.Retries, 0) // It fails without a request, so it needs no probe.
+	case plan.Test != trouble.NoTest:
+		return nil
+	case plan.Retry >= 0:
+		return takeAt(&h.trouble.Retries, plan.Retry)
+	case h.trouble.InTrouble():
 		return p.chooseProbe(now, h, local)
 	case local && len(h.holderOnly) > 0:
 		return takeAt(&h.holderOnly, 0)
-	}
-	if t := h.takeRetry(now); t != nil {
-		return t
 	}
 	switch {
 	case !h.takesNew():
@@ -82,4 +89,22 @@ func (p *Partition) nextPage(now time.Time, h *host, local bool, more int) *task
 		return nil
 	}
 	return takeAt(&h.pages, 0)
+}
+
+// chooseProbe returns a new page with which to probe a host, or nil if there is none.
+func (p *Partition) chooseProbe(now time.Time, h *host, local bool) *task {
+	ahead := 1
+	if p.mayTakeAhead() {
+		ahead = min(1<<min(h.trouble.Failures()-1, 12), maxSkipped/4)
+	}
+	p.takeFromFrontier(now, h, ahead)
+	switch {
+	case len(h.pages) > 1 && h.ready == 0: // The very last page is the likeliest to lie beyond the run, and so the best control.
+		return takeAt(&h.pages, len(h.pages)-2)
+	case len(h.pages) > 0:
+		return takeAt(&h.pages, len(h.pages)-1)
+	case len(h.holderOnly) > 0 && local:
+		return takeAt(&h.holderOnly, 0)
+	}
+	return nil
 }

@@ -58,5 +58,8 @@ func (p *Partition) measureDemand(now time.Time) *wire.Demand {
 		why = crawl.ByDiskFull
 	}
 	d.Limit = string(cmp.Or(p.throttled(), why))
+	if d.Limit == string(crawl.ByHost) {
+		d.WaitingFor = p.awaitedURL()
+	}
 	return d
 }

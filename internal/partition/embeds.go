@@ -8,6 +8,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition/robotstxt"
+	"github.com/harborlight/fairshare/internal/partition/trouble"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -88,7 +89,7 @@ func (p *Partition) speaksForOthers(l *lookup, status int32) bool {
 // the cause may be this crawl's own time limit or this worker's network.
 func (p *Partition) shareFailure(now time.Time, l *lookup, f *wire.Failure) {
 	limit := p.spec.Limits.FetchTimeout()
-	if p.speaksForOthers(l, f.Status) && (limit == 0 || limit >= strangerPatience) && !p.webDown() {
+	if p.speaksForOthers(l, f.Status) && (limit == 0 || limit >= trouble.StrangerPatience) && !p.webDown() {
 		p.table.RobotsFailed(now, l.host.name, &wire.RobotsFailure{Origin: l.origin, Failure: f})
 	}
 }
@@ -98,11 +99,19 @@ func (p *Partition) shareFailure(now time.Time, l *lookup, f *wire.Failure) {
 func (p *Partition) applyOthersFailures(now time.Time) {
 	for name, other := range p.table.OthersFailures() {
 		h := p.queue.hosts[name]
-		if h == nil || !h.thirdParty || h.blocked && len(h.lookups) == 0 || h.probing || h.givenUp != "" || p.history.hasAnswered(other.Origin) {
+		if h == nil || !h.takesOthersProbes() || p.history.hasAnswered(other.Origin) {
 			continue
 		}
-		p.hostFailed(now, h, crawl.Entry{URL: other.Origin + robotsPath, Path: string(crawl.HopEmbed)}, other.Failure)
+		file := crawl.Entry{URL: other.Origin + robotsPath, Path: string(crawl.HopEmbed)}
+		h.trouble.HostFailed(now, p.describeFailure(file, other.Failure, false))
+		p.remember(now, h)
 		p.hostChanged(now, h)
 		p.cancelLookups(now, h)
 	}
+}
+
+// takesOthersProbes is false while a request of the crawl's own will show how the host is.
+func (h *host) takesOthersProbes() bool {
+	asking := h.trouble.Probing() || h.blocked && len(h.lookups) == 0
+	return h.thirdParty && !asking && h.trouble.GivenUp() == ""
 }

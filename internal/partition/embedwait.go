@@ -54,17 +54,17 @@ func (p *Partition) reviewEmbeds(now time.Time) time.Time {
 		return time.Time{}
 	}
 	if !w.noHostReady || q.fetching > 0 || !p.stopBy.IsZero() || p.webDown() {
-		return now.Add(minRest)
+		return now.Add(reviewEvery)
 	}
 	w.since = now
 	if w.waited > time.Duration(*limit)*time.Second && p.frontier.AllReported() {
 		for _, h := range q.hosts {
-			if h.thirdParty && h.givenUp == "" {
+			if h.thirdParty && h.trouble.GivenUp() == "" {
 				p.giveUp(now, h, crawl.FailEmbedWait)
 			}
 		}
 	}
-	return now.Add(minRest)
+	return now.Add(reviewEvery)
 }
 
 // visitBegan and visitEnded keep the crawl's own requests and politeness out of the wait.

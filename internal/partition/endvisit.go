@@ -47,7 +47,7 @@ func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 	delete(p.queue.turns, v.turn)
 
 	h := p.host(now, v.turn.Host)
-	h.probing = h.probing && !v.probe
+	h.trouble.End(v.Visit)
 	h.visits = slices.DeleteFunc(h.visits, func(other *visit) bool { return other == v })
 	tried := min(int(end.Tried), len(v.tasks))
 	p.visitEnded(v, tried)
@@ -66,20 +66,16 @@ func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 			p.queue.putBack(t)
 		}
 	}
-	if unsent < len(v.tasks) && h.control != nil { // It came after them.
-		h.addPage(h.control)
-		h.control = nil
+	if unsent < len(v.tasks) && h.spare != nil { // It came after them.
+		h.addPage(h.spare)
+		h.spare = nil
 	}
 	if !p.closed {
-		p.applyOutcomes(now, h, v, tried, end.Failure)
+		p.applyOutcomes(now, h, v, tried, end)
 	}
-	asked := end.Tried > 0 || end.Aborted || end.Failure != nil
+	asked := int(end.Tried)+len(end.Answers) > 0 || end.Aborted || end.Failure != nil
 	if end.Tried == 1 && end.Failure.GetUnsent() {
 		asked = false // The host needs no rest from a request that it never got.
-	}
-	// A visit that only looked the host up must cost no gap. The gate would forget the address during a long one.
-	if !asked && h.notBefore.After(now) && h.notBefore.Equal(v.gapEnd) {
-		h.notBefore = now
 	}
 	p.hostChanged(now, h) // before the turn ends, so that the crawl keeps its place at a shared host
 

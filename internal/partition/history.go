@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/harborlight/fairshare/internal/partition/trouble"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -24,6 +25,7 @@ type history struct {
 	tries                   map[uint64]*wire.Tries   // of pending URLs
 	troubles                map[uint64]*wire.Trouble // of hosts
 	answered, answeredEarly map[uint64]struct{}      // origins, in two generations
+	controls                trouble.Controls
 
 	changes *wire.HostHistory // since the last commit; nil if there are none
 }
@@ -45,8 +47,11 @@ func newHistory(tries map[uint64]int32, log []*wire.LogEntry) *history {
 		for _, key := range entry.Hosts.GetAnswered() {
 			h.addAnswered(key)
 		}
-		for key, trouble := range entry.Hosts.GetTroubles() {
-			h.putTrouble(key, trouble)
+		for _, control := range entry.Hosts.GetControls() {
+			h.controls.Restore(control)
+		}
+		for key, record := range entry.Hosts.GetTroubles() {
+			h.putTrouble(key, record)
 		}
 		for key, tries := range entry.Hosts.GetTries() {
 			h.putTries(key, tries)
@@ -61,7 +66,7 @@ func (h *history) take(checkpoint bool) *wire.HostHistory {
 	h.changes = nil
 	if checkpoint {
 		answered := slices.AppendSeq(slices.Collect(maps.Keys(h.answeredEarly)), maps.Keys(h.answered))
-		return &wire.HostHistory{Answered: answered, Troubles: maps.Clone(h.troubles), Tries: maps.Clone(h.tries)}
+		return &wire.HostHistory{Answered: answered, Troubles: maps.Clone(h.troubles), Tries: maps.Clone(h.tries), Controls: h.controls.All()}
 	}
 	return changes
 }
@@ -76,6 +81,13 @@ func (h *history) changed() *wire.HostHistory {
 func (h *history) noteAnswer(name string) {
 	if key := digest(name); h.addAnswered(key) {
 		h.changed().Answered = append(h.changed().Answered, key)
+	}
+}
+
+// noteControl records a control, unless it is nil.
+func (h *history) noteControl(control *wire.Control) {
+	if control != nil {
+		h.changed().Controls = append(h.changed().Controls, control)
 	}
 }
 
@@ -97,9 +109,9 @@ func (h *history) hasAnswered(name string) bool {
 	return lately || early
 }
 
-// worthKeeping reports whether a host is in trouble, or keeps a slower pace or more tries from earlier trouble.
+// worthKeeping reports whether a host is in trouble, or has shown something in earlier trouble.
 func worthKeeping(t *wire.Trouble) bool {
-	return t.Failures > 0 || t.GapMs > 0 || t.Recovered > 0
+	return t.GapMs > 0 || t.Failures+t.Recovered+t.HeadOutcome > 0
 }
 
 // noteTrouble records what is known of a host. An empty record forgets it.

@@ -79,6 +79,9 @@ func (p *Partition) lend(now time.Time, l *loan) (*wire.Visit, time.Time) {
 		if tasks := p.chooseTasks(now, h, turn, l == p.local, &failed); len(tasks) > 0 {
 			return p.startVisit(now, l, turn, tasks), now
 		}
+		if test := p.chooseTest(now, h, turn); test != nil {
+			return p.startTest(now, l, turn, h, test), now
+		}
 		p.hostChanged(now, h)
 		p.table.End(now, turn, time.Time{})
 		if p.queue.tasks >= maxTasks || l != p.local && len(h.holderOnly) > 0 {

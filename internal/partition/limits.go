@@ -84,7 +84,7 @@ func (p *Partition) reviewLimits(now time.Time) time.Time {
 	if now.Sub(p.limits.committed) > clockCommit {
 		p.changes.results++
 	}
-	return now.Add(min(deadline.Sub(now), minRest))
+	return now.Add(min(deadline.Sub(now), reviewEvery))
 }
 
 // applyLimits must follow a change of the limits or the lists.
@@ -153,7 +153,7 @@ func (p *Partition) hasLinksToDrop(h *host) bool {
 		return slices.ContainsFunc(tasks, func(t *task) bool { return !t.item.IsEmbed() })
 	}
 	return h.limit != "" && (h.ready > 0 && len(h.pages) == 0 && p.queue.tasks < maxTasks ||
-		hasLink(h.pages) || hasLink(h.holderOnly) || hasLink(h.retries))
+		hasLink(h.pages) || hasLink(h.holderOnly) || hasLink(h.trouble.Retries))
 }
 
 // dropLinks drops some links of a host that has reached a limit, and returns how many.
@@ -162,7 +162,7 @@ func (p *Partition) dropLinks(now time.Time, h *host) int {
 		p.takeFromFrontier(now, h, maxFailedAtOnce)
 	}
 	before := h.tasks
-	for _, list := range []*[]*task{&h.pages, &h.holderOnly, &h.retries} {
+	for _, list := range h.lists() {
 		*list = slices.DeleteFunc(*list, func(t *task) bool {
 			if !t.item.IsEmbed() {
 				p.dropLink(t, h.limit)

@@ -39,7 +39,7 @@ func (p *Partition) linkRoom() int64 {
 // host in trouble do not count: it is given up only when all links are done, so links must not wait for it.
 func (p *Partition) embedsAt(h *host) int64 {
 	switch {
-	case h.troubled(), h.givenUp != "", h.overdue, !h.takesNew():
+	case h.trouble.InTrouble(), h.trouble.GivenUp() != "", h.trouble.Overdue(), !h.takesNew():
 		return 0
 	case h.thirdParty:
 		return int64(h.ready + h.tasks - h.lent)

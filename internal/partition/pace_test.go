@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition/trouble"
 )
 
 // Slowing down does not stop these refusals, so it must not go on until the crawl all but stands still.
@@ -131,7 +132,7 @@ func TestAPageThatAlwaysSaysTooManyRequestsEndsEvenAtAHostThatLimitsItsRate(t *t
 	if got := w.head.Position; len(w.archived()) != 99 || got.Saved+got.Failed != 101 || got.Failed == 0 {
 		t.Errorf("%d pages are archived: %v", len(w.archived()), got)
 	}
-	if tries := w.requests(func(r loggedRequest) bool { return r.url == "http://h0.test/50" }); len(tries) > maxTries {
+	if tries := w.requests(func(r loggedRequest) bool { return r.url == "http://h0.test/50" }); len(tries) > trouble.MaxTries {
 		t.Errorf("tries: %v", tries)
 	}
 }

@@ -16,7 +16,7 @@ const maxWaitingLookups = 32
 // postpone ends a lookup that has been redirected to a host at which too many wait, and reports whether it did.
 func (p *Partition) postpone(now time.Time, l *lookup, targetName string) bool {
 	h, target := l.host, p.queue.hosts[targetName]
-	if target == nil || target == h || len(target.lookups) < maxWaitingLookups || h.tasks != len(h.pages)+1 || h.troubled() || h.unchecked {
+	if target == nil || target == h || len(target.lookups) < maxWaitingLookups || h.tasks != len(h.pages)+1 || h.trouble.InTrouble() || h.unchecked {
 		return false
 	}
 	tasks := append(h.pages[:len(h.pages):len(h.pages)], l.waiting)
@@ -43,7 +43,7 @@ func (p *Partition) recallPostponed(now time.Time, h *host) {
 		return
 	}
 	p.recall(h, maxWaitingLookups/2)
-	h.recallAt = now.Add(minRest)
+	h.recallAt = now.Add(reviewEvery)
 }
 
 // replaceLookup follows a lookup that has had its turn, so that a quick host is kept busy.

@@ -61,7 +61,7 @@ func (p *renderedCrawl) Prospect(url string) rendering.Prospect {
 	if h := p.queue.hosts[weburl.Host(url)]; h != nil && h.phase != noWork {
 		return rendering.Prospect{
 			MayCome:     h.phase != overdue,
-			Retried:     slices.ContainsFunc(h.retries, func(t *task) bool { return t.item.URL == url }),
+			Retried:     slices.ContainsFunc(h.trouble.Retries, func(t *task) bool { return t.item.URL == url }),
 			BehindLinks: h.held && h.lent == 0,
 		}
 	}

@@ -46,7 +46,7 @@ func (p *Partition) applyResult(now time.Time, t *task, result *wire.Result) {
 		p.queue.putBack(t)
 	case wire.Outcome_UNRECORDED:
 		p.retryUnrecorded(now, t)
-		p.unrecorded = slices.MaxFunc([]time.Time{now.Add(unrecordedBackoff), t.due}, time.Time.Compare).Add(unrecordedBackoff)
+		p.unrecorded = slices.MaxFunc([]time.Time{now.Add(unrecordedBackoff), t.failures.Due()}, time.Time.Compare).Add(unrecordedBackoff)
 	case wire.Outcome_UNSENT:
 		p.retryLater(now, t)
 	case wire.Outcome_REFUSED:

@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/partition/robotstxt"
+	"github.com/harborlight/fairshare/internal/partition/trouble"
 	"github.com/harborlight/fairshare/internal/web/robots"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -29,7 +30,6 @@ type lookup struct {
 	waiting   *task       // that page, until it has failed
 	host      *host       // blocked meanwhile
 	probe     bool        // it began while the host was in trouble
-	test      bool        // it only tests whether the whole site is failing: see testSite
 	redirects int
 	cookies   bool // one of its requests has had some
 }
@@ -43,14 +43,12 @@ func (p *Partition) obeysRobots() bool { return p.spec.Politeness.Robots == craw
 // ignoreRobots ends all that robots.txt has set going: its lookups, its delays, and trouble that was the file's alone.
 func (p *Partition) ignoreRobots(now time.Time) {
 	for _, v := range p.queue.turns {
-		if v.tasks[0].lookup != nil {
+		if v.test == nil && v.tasks[0].lookup != nil {
 			v.loan.cut = append(v.loan.cut, v.id)
 		}
 	}
 	for _, h := range p.queue.hosts {
-		if h.failure.robots {
-			h.endTrouble()
-			h.notBefore = now
+		if h.trouble.IgnoreRobots(now) {
 			p.remember(now, h)
 		}
 		h.crawlDelay = 0
@@ -115,19 +113,8 @@ func (p *Partition) obeyDelay(now time.Time, h *host, e *robotstxt.Entry) {
 // beginLookup begins a lookup for the origin of a page. The host's pages wait for it.
 func (p *Partition) beginLookup(now time.Time, t *task) {
 	h := t.host
-	l := &lookup{origin: weburl.Origin(t.item.URL), page: t.item.Entry, waiting: t, host: h, probe: h.troubled()}
+	l := &lookup{origin: weburl.Origin(t.item.URL), page: t.item.Entry, waiting: t, host: h, probe: h.trouble.InTrouble()}
 	h.blocked, h.blockedBy = true, t
-	p.queueLookup(now, l, l.origin+robotsPath)
-}
-
-// testSite asks for robots.txt again after a page has failed. An answer shows nothing, but no bad page can explain a failure.
-func (p *Partition) testSite(now time.Time, t *task) {
-	h := t.host
-	if h.blocked || !p.obeysRobots() || h.tries() > minTries {
-		return
-	}
-	l := &lookup{origin: weburl.Origin(t.item.URL), page: t.item.Entry, host: h, test: true}
-	h.blocked = true
 	p.queueLookup(now, l, l.origin+robotsPath)
 }
 
@@ -171,12 +158,8 @@ func (p *Partition) cancelIfNeedless(now time.Time, t *task) bool {
 
 // lookupFailed settles a failed request of a lookup. Wherever redirects have led it, the
 // failure is that of the host whose rules were sought, and of the page that waits for them.
-func (p *Partition) lookupFailed(now time.Time, t *task, f *wire.Failure) {
-	if l := t.lookup; l.test {
-		l.host.passed += minTries
-		p.remember(now, l.host)
-	}
-	if !p.obeysRobots() || t.lookup.test {
+func (p *Partition) lookupFailed(now time.Time, t *task, f *wire.Failure, inOutage bool) {
+	if !p.obeysRobots() {
 		p.hostChanged(now, p.endLookup(t))
 		return
 	}
@@ -188,7 +171,7 @@ func (p *Partition) lookupFailed(now time.Time, t *task, f *wire.Failure) {
 	detail := f.Error
 	f.Error = robotsError + detail
 	p.shareFailure(now, l, f)
-	if p.pageFailed(now, l.waiting, f, l.probe, true) {
+	if p.pageFailed(now, l.waiting, trouble.Visit{Probe: l.probe}, p.describeFailure(l.page, f, inOutage)) {
 		p.abandonLookup(now, t, crawl.FailFetch, detail) // The host is well, but not at this scheme or port.
 		return
 	}
@@ -198,10 +181,6 @@ func (p *Partition) lookupFailed(now time.Time, t *task, f *wire.Failure) {
 
 // lookupAnswered continues a lookup with the response to one of its requests.
 func (p *Partition) lookupAnswered(now time.Time, t *task, result *wire.Result) {
-	if t.lookup.test {
-		p.hostChanged(now, p.endLookup(t))
-		return
-	}
 	if result.Status >= http.StatusInternalServerError {
 		p.abandonLookup(now, t, crawl.FailRobots, http.StatusText(int(result.Status)))
 		return
@@ -223,11 +202,7 @@ func (p *Partition) lookupAnswered(now time.Time, t *task, result *wire.Result) 
 		}
 		return
 	}
-	if l.probe && (l.host.failure.robots || l.host.standing != wire.HostStanding_ANSWERED) {
-		l.host.passed += minTries // No bad page can explain that.
-	}
-	// The file ends only trouble of its own. It says nothing of the host's pages.
-	p.hostAnswered(now, l.host, l.origin, l.probe && (l.host.failure.robots || l.host.standing != wire.HostStanding_ANSWERED))
+	p.robotsServed(now, l)
 	if len(result.Links) > 0 {
 		from := l.page
 		from.URL = t.item.URL
@@ -244,10 +219,6 @@ func (p *Partition) lookupAnswered(now time.Time, t *task, result *wire.Result) 
 // abandonLookup ends a lookup that could not reach the file. The rules that were
 // known before stay in force; without any, RFC 9309 forbids everything.
 func (p *Partition) abandonLookup(now time.Time, t *task, why crawl.Skip, detail string) {
-	if t.lookup.test {
-		p.hostChanged(now, p.endLookup(t))
-		return
-	}
 	e := robotstxt.Entry{Origin: t.lookup.origin, Rules: robots.DenyAll(), Why: why, Detail: robotsError + detail, Guessed: true}
 	if old := p.robots.Get(e.Origin); old != nil && !old.Guessed {
 		e = *old

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition/trouble"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -94,7 +95,7 @@ func TestBadPagesAmongGoodOnesAreQuickOnAnyNumberOfConnections(t *testing.T) {
 					} else {
 						w.want(13-len(c.bad), 0)
 					}
-					if asked := w.requests(func(r loggedRequest) bool { return r.status != 200 }); len(c.bad) == 1 && len(asked) != minTries {
+					if asked := w.requests(func(r loggedRequest) bool { return r.status != 200 }); len(c.bad) == 1 && len(asked) != trouble.MinTries {
 						t.Errorf("tries: %v", asked)
 					}
 				})
@@ -195,6 +196,7 @@ func TestBadPagesGetThreeTriesAlthoughTheirHostsPatienceEndsFirst(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		w := &sleeper{troubledWeb: newTroubledWeb(t, 1, 300, func(s *crawl.Spec) { s.Limits.HostPatienceS = 2 })}
 		w.site = index(crawl.HopLink, numbered("http://h0.test/%d", 100)...)
+		w.refusesHead = true
 		asked := map[string]int{}
 		w.status = func(url string, _ time.Duration) int {
 			if !strings.HasSuffix(url, "0") || strings.HasSuffix(url, "/0") {
@@ -206,7 +208,7 @@ func TestBadPagesGetThreeTriesAlthoughTheirHostsPatienceEndsFirst(t *testing.T) 
 		w.ends(2 * time.Minute)
 		w.want(91, 10)
 		for url, times := range asked {
-			if times < minTries {
+			if times < trouble.MinTries {
 				t.Errorf("%s was given up after %d tries", url, times)
 			}
 		}

@@ -23,7 +23,7 @@ const (
 // throttledUntil is when to ask again, or zero. Nothing wakes a crawl when other frontiers have made room.
 func (p *Partition) throttledUntil(now time.Time) time.Time {
 	if !p.closed && p.throttled() == crawl.ByMemory {
-		return now.Add(minRest / 2)
+		return now.Add(reviewEvery / 2)
 	}
 	return time.Time{}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/partition/trouble"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -36,6 +37,8 @@ type troubledWeb struct {
 	address string // of all hosts. Without one they need no lookup, as under --connect-to
 	// status answers a request. Only a 200 for a page reaches bench.site, for its links.
 	status func(url string, at time.Duration) int
+	// refusesHead makes the sites answer every HEAD with 405. Otherwise status answers it, as it would a GET.
+	refusesHead bool
 	// latencyOf takes the place of latency, if it is set.
 	latencyOf func(url string) time.Duration
 	// everySecond may disturb the crawl, after its commit.
@@ -51,13 +54,19 @@ type loggedRequest struct {
 	url    string
 	at     time.Duration
 	status int
+	head   bool
+}
+
+func (r loggedRequest) String() string {
+	return fmt.Sprintf("(%v %s%s %d)", r.at, map[bool]string{true: "HEAD "}[r.head], strings.TrimPrefix(r.url, "http://h0.test"), r.status)
 }
 
 type runningVisit struct {
 	*wire.Visit
-	tried int
-	open  *loggedRequest // nil while it rests
-	until time.Time
+	tried   int
+	answers []wire.Answer
+	open    *loggedRequest // nil while it rests
+	until   time.Time
 }
 
 func newTroubledWeb(t *testing.T, connections int, delayMS int64, configure func(*crawl.Spec)) *troubledWeb {
@@ -83,7 +92,7 @@ func (w *troubledWeb) crawl(limit time.Duration) time.Duration {
 	w.t.Helper()
 	for w.ending == nil {
 		if w.elapsed() > limit {
-			w.t.Fatalf("the crawl has not ended after %v: %v", limit, w.head.Position)
+			w.t.Fatalf("the crawl has not ended after %v: %v", limit, w.log[max(len(w.log)-60, 0):])
 		}
 		w.tick()
 	}
@@ -123,8 +132,12 @@ func (w *troubledWeb) proceed(v *runningVisit) bool {
 	if w.latencyOf != nil {
 		latency = w.latencyOf(task.Url)
 	}
+	if task.Head && !task.Robots && w.refusesHead {
+		w.p.EndVisit(w.now, &wire.VisitEnd{Visit: v.Id, Answers: []wire.Answer{wire.Answer_OTHER}})
+		return true
+	}
 	if v.open == nil {
-		v.open = &loggedRequest{task.Url, w.elapsed(), w.status(task.Url, w.elapsed())}
+		v.open = &loggedRequest{task.Url, w.elapsed(), w.status(task.Url, w.elapsed()), task.Head}
 		w.log = append(w.log, *v.open)
 		switch v.open.status {
 		case timeOut:
@@ -136,16 +149,26 @@ func (w *troubledWeb) proceed(v *runningVisit) bool {
 		return false
 	}
 	request, failure := *v.open, w.failure(task, *v.open)
-	if failure == nil || failure.HasResult {
+	if failure == nil && (task.Head || !task.Robots) {
+		v.answers = append(v.answers, answerTo(task))
+	}
+	if !task.Head && (failure == nil || failure.HasResult) {
 		v.tried++
 		defer w.deliver(task, request.status)
 	}
 	v.open, v.until = nil, w.now.Add(time.Duration(v.DelayNs))
-	if failure == nil && v.tried < len(v.Tasks) {
+	if failure == nil && !task.Head && v.tried < len(v.Tasks) {
 		return false
 	}
-	w.p.EndVisit(w.now, &wire.VisitEnd{Visit: v.Id, Tried: int32(v.tried), LatencyNs: int64(latency), Failure: failure})
+	w.p.EndVisit(w.now, &wire.VisitEnd{Visit: v.Id, Tried: int32(v.tried), LatencyNs: int64(latency), Failure: failure, Answers: v.answers})
 	return true
+}
+
+func answerTo(task *wire.Task) wire.Answer {
+	if strings.HasSuffix(task.Url, ".png") {
+		return wire.Answer_FILE
+	}
+	return wire.Answer_PAGE
 }
 
 func (w *troubledWeb) failure(task *wire.Task, r loggedRequest) *wire.Failure {
@@ -155,6 +178,8 @@ func (w *troubledWeb) failure(task *wire.Task, r loggedRequest) *wire.Failure {
 		return nil
 	case 429, 503:
 		f.Kind = wire.Failure_OVERLOADED
+	case brokenOff:
+		f.Broke = &wire.Break{Got: int64(r.at), Missing: 2 * int64(r.at)} // never at the same place
 	case noSuchName:
 		f.Kind = wire.Failure_NO_SUCH_NAME
 	case dropped:
@@ -317,7 +342,7 @@ func TestAPageOnWhichTheWholeCrawlHangsIsWaitedForLikeASeed(t *testing.T) {
 	}{"the target of a seed's redirect": {redirected, "/1"}, "early in a chain": {chain(10), "/2"}, "late in a chain": {redirected, "/8"}} {
 		t.Run(name, func(t *testing.T) {
 			w := newTroubledWeb(t, 1, 1000, nil)
-			w.site = c.site
+			w.site, w.refusesHead = c.site, true
 			w.status = func(url string, at time.Duration) int {
 				return statusIf(strings.HasSuffix(url, c.downAt) && at < 90*time.Second, 503)
 			}
@@ -375,7 +400,7 @@ func TestPagesThatAlwaysFailGetThreeTriesAndCostLittleTime(t *testing.T) {
 	}
 }
 
-// No other page shows that their host is well, or else the host says that the fault is not theirs.
+// Neither another page nor a HEAD shows that their host is well, or else the host says that the fault is not theirs.
 func TestPagesThatMayNotBeBadWaitForTheHostsPatienceAndNoLonger(t *testing.T) {
 	const patience = 10 * time.Minute
 	for name, c := range map[string]struct {
@@ -393,7 +418,7 @@ func TestPagesThatMayNotBeBadWaitForTheHostsPatienceAndNoLonger(t *testing.T) {
 					t.Run(fmt.Sprint(name, " ", status, " for ", length, ", a crash every ", crashEvery), func(t *testing.T) {
 						urls := numbered("http://h0.test/%d", 40)
 						w := newTroubledWeb(t, 1, 0, func(s *crawl.Spec) { s.Limits.HostPatienceS = int64(patience.Seconds()) })
-						w.site = index(crawl.HopLink, urls...)
+						w.site, w.refusesHead = index(crawl.HopLink, urls...), status != 429
 						w.status = func(url string, at time.Duration) int {
 							return statusIf(at < length && slices.Contains(c.bad, slices.Index(urls, url)+1), status)
 						}
@@ -411,7 +436,7 @@ func TestPagesThatMayNotBeBadWaitForTheHostsPatienceAndNoLonger(t *testing.T) {
 						} else if w.want(41-len(c.bad), int64(len(c.bad))); w.warnings()[crawl.WarnHostGivenUp] == "" {
 							t.Errorf("it warns of %v", w.warnings())
 						}
-						if asked := len(w.requests(func(r loggedRequest) bool { return r.status != 200 })); asked > 20+minTries*len(c.bad) {
+						if asked := len(w.requests(func(r loggedRequest) bool { return r.status != 200 })); asked > 20+trouble.MinTries*len(c.bad) {
 							t.Errorf("%d requests failed", asked)
 						}
 					})
@@ -453,7 +478,7 @@ func TestARetryDoesNotWaitAnHourForAnEmbedsHostThatStillFails(t *testing.T) {
 		s.Retry, s.Seeds = crawl.Retry{Of: []string{"old"}, Seeds: s.Seeds, Guests: 1}, []string{"http://images.test/a.png"}
 	})
 	w.status = func(string, time.Duration) int { return 503 }
-	w.crawl(seedPatience + 10*time.Second)
+	w.crawl(trouble.SeedPatience + 10*time.Second)
 	w.want(0, 1)
 }
 
@@ -482,6 +507,7 @@ func TestAHostWithALongGapIsStillAskedIfItsAddressMustBeLookedUp(t *testing.T) {
 func TestPagesThatAlwaysFailDoNotSlowTheirHostEverMoreAfterAnOutage(t *testing.T) {
 	w := newTroubledWeb(t, 1, 200, func(s *crawl.Spec) { s.Limits.HostPatienceS = 60 })
 	w.site = index(crawl.HopLink, numbered("http://h0.test/%d", 20)...)
+	w.refusesHead = true
 	flaked := map[string]bool{}
 	w.status = func(url string, at time.Duration) int {
 		n := slices.Index(numbered("http://h0.test/%d", 20), url)
@@ -778,7 +804,7 @@ func TestCommittedTriesCountUnderTheNextHolder(t *testing.T) {
 	w.crawl(time.Minute)
 	w.want(2, 1)
 	tries := w.requests(func(r loggedRequest) bool { return r.url == bad })
-	if len(tries) != 3 || tries[1].at-tries[0].at < firstRetry || tries[2].at-tries[1].at < 2*firstRetry {
+	if len(tries) != 3 || tries[1].at-tries[0].at < trouble.FirstRetry || tries[2].at-tries[1].at < 2*trouble.FirstRetry {
 		t.Errorf("tries: %v", tries)
 	}
 }
@@ -820,7 +846,7 @@ func TestTheTriesOfHundredsOfURLsCountUnderTheNextHolder(t *testing.T) {
 	}
 	w.crawl(time.Minute)
 	w.want(1+hosts, hosts)
-	if tries := len(w.requests(func(r loggedRequest) bool { return r.status == reset })); tries != minTries*hosts {
+	if tries := len(w.requests(func(r loggedRequest) bool { return r.status == reset })); tries != trouble.MinTries*hosts {
 		t.Errorf("it made %d tries", tries)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition/trouble"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 )
 
@@ -20,13 +21,13 @@ func (p *Partition) retryUnrecorded(now time.Time, t *task) {
 	}
 	var waited time.Duration
 	for i := range t.unrecorded {
-		waited += wait.Backoff(i, unrecordedBackoff, maxRest)
+		waited += wait.Backoff(i, unrecordedBackoff, trouble.MaxRest)
 	}
-	if t.unrecorded >= minTries && waited >= p.spec.Limits.HostPatience() {
+	if t.unrecorded >= trouble.MinTries && waited >= p.spec.Limits.HostPatience() {
 		p.fail(now, t, crawl.FailFetch, "no worker has had the disk for it")
 		return
 	}
-	t.due, t.failedID = now.Add(wait.Backoff(t.unrecorded, unrecordedBackoff, maxRest)), -1
+	t.failures.Defer(now.Add(wait.Backoff(t.unrecorded, unrecordedBackoff, trouble.MaxRest)))
 	t.unrecorded++
 	p.rememberTries(t)
 	p.queue.putBack(t)
@@ -35,11 +36,11 @@ func (p *Partition) retryUnrecorded(now time.Time, t *task) {
 // retryLater makes a task wait after trouble of the worker's own, which costs it no try.
 func (p *Partition) retryLater(now time.Time, t *task) {
 	if t.lookup == nil {
-		t.due, t.failedID = now.Add(unrecordedBackoff), -1
+		t.failures.Defer(now.Add(unrecordedBackoff))
 		p.queue.putBack(t)
 		return
 	}
 	h := p.endLookup(t)
-	h.waitUntil(now.Add(unrecordedBackoff))
+	h.trouble.Pause(now.Add(unrecordedBackoff))
 	p.hostChanged(now, h)
 }

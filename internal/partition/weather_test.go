@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/partition/trouble"
 )
 
 // A weather decides the status of each request that it applies to.
@@ -139,13 +139,13 @@ func (w *troubledWeb) lostPagesLookBad() bool {
 			controlled[r.url], sinceAnswer[r.url] = !sinceAnswer[r.url], true
 		}
 	}
-	return len(tries) > 0 && slices.Min(slices.Collect(maps.Values(tries))) >= minTries && !slices.Contains(slices.Collect(maps.Values(controlled)), false)
+	return len(tries) > 0 && slices.Min(slices.Collect(maps.Values(tries))) >= trouble.MinTries && !slices.Contains(slices.Collect(maps.Values(controlled)), false)
 }
 
 func TestAHostWhoseRobotsFileHasFailedAndComeBackGivesItsPagesMoreTries(t *testing.T) {
 	w := newTroubledWeb(t, 1, 1000, nil)
 	w.site = index(crawl.HopLink, numbered("http://h0.test/%d", 2)...)
-	refusals := map[string]int{"http://h0.test/robots.txt": 1, "http://h0.test/1": minTries}
+	refusals := map[string]int{"http://h0.test/robots.txt": 1, "http://h0.test/1": trouble.MinTries}
 	w.status = func(url string, _ time.Duration) int {
 		refusals[url]--
 		return statusIf(refusals[url] >= 0, 502)
@@ -160,9 +160,5 @@ func TestASiteThatFlapsInStepWithOurRequestsLosesNoPage(t *testing.T) {
 	w.site = index(crawl.HopLink, numbered("http://h0.test/%d", 3)...)
 	w.status = func(string, time.Duration) int { return statusIf(slices.Contains([]int{2, 4, 6}, len(w.log)), 502) }
 	w.crawl(time.Hour)
-	var breach error
-	if len(w.archived()) < 4 {
-		breach = fmt.Errorf("a page was taken for a bad one: %v", w.log)
-	}
-	knownbug.Shows(t, "L2", breach)
+	w.want(4, 0)
 }

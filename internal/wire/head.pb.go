@@ -7,11 +7,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1478,6 +1479,7 @@ type HostHistory struct {
 	Answered      []uint64               `protobuf:"fixed64,1,rep,packed,name=answered,proto3" json:"answered,omitempty"` // origins that have given a good answer, oldest first
 	Troubles      map[uint64]*Trouble    `protobuf:"bytes,2,rep,name=troubles,proto3" json:"troubles,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Tries         map[uint64]*Tries      `protobuf:"bytes,3,rep,name=tries,proto3" json:"tries,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by the digests of pending URLs
+	Controls      []*Control             `protobuf:"bytes,4,rep,name=controls,proto3" json:"controls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1533,21 +1535,86 @@ func (x *HostHistory) GetTries() map[uint64]*Tries {
 	return nil
 }
 
+func (x *HostHistory) GetControls() []*Control {
+	if x != nil {
+		return x.Controls
+	}
+	return nil
+}
+
+// Control is a URL that was served, so that a HEAD for it can show whether its origin is well.
+type Control struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	Page          bool                   `protobuf:"varint,2,opt,name=page,proto3" json:"page,omitempty"` // it is HTML
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Control) Reset() {
+	*x = Control{}
+	mi := &file_head_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Control) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Control) ProtoMessage() {}
+
+func (x *Control) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Control.ProtoReflect.Descriptor instead.
+func (*Control) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Control) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Control) GetPage() bool {
+	if x != nil {
+		return x.Page
+	}
+	return false
+}
+
 // Tries are a pending URL's failed requests. An empty one says that the URL has an outcome.
 type Tries struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Spent         int32                  `protobuf:"varint,1,opt,name=spent,proto3" json:"spent,omitempty"`
-	Refusals      int32                  `protobuf:"varint,2,opt,name=refusals,proto3" json:"refusals,omitempty"`                      // with 429, which spend no try
-	DueUnixMs     int64                  `protobuf:"varint,3,opt,name=due_unix_ms,json=dueUnixMs,proto3" json:"due_unix_ms,omitempty"` // of the next
-	Controlled    bool                   `protobuf:"varint,4,opt,name=controlled,proto3" json:"controlled,omitempty"`                  // its host has served another page since the latest
-	Unrecorded    int32                  `protobuf:"varint,5,opt,name=unrecorded,proto3" json:"unrecorded,omitempty"`                  // responses for which a worker had no room
+	Refusals      int32                  `protobuf:"varint,2,opt,name=refusals,proto3" json:"refusals,omitempty"`                           // with 429, which spend no try
+	DueUnixMs     int64                  `protobuf:"varint,3,opt,name=due_unix_ms,json=dueUnixMs,proto3" json:"due_unix_ms,omitempty"`      // of the next
+	Controlled    bool                   `protobuf:"varint,4,opt,name=controlled,proto3" json:"controlled,omitempty"`                       // its host has shown itself to be well since the latest
+	Unrecorded    int32                  `protobuf:"varint,5,opt,name=unrecorded,proto3" json:"unrecorded,omitempty"`                       // responses for which a worker had no room
+	Awaits        int32                  `protobuf:"varint,6,opt,name=awaits,proto3" json:"awaits,omitempty"`                               // good answers of its host for which the next should wait
+	Asked         int32                  `protobuf:"varint,7,opt,name=asked,proto3" json:"asked,omitempty"`                                 // all of them, probes included
+	Cause         int32                  `protobuf:"varint,8,opt,name=cause,proto3" json:"cause,omitempty"`                                 // of the latest, as package trouble numbers them
+	BrokeAfter    int64                  `protobuf:"varint,9,opt,name=broke_after,json=brokeAfter,proto3" json:"broke_after,omitempty"`     // the bytes that came, if the latest body broke off
+	BrokeBefore   int64                  `protobuf:"varint,10,opt,name=broke_before,json=brokeBefore,proto3" json:"broke_before,omitempty"` // and those that were missing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tries) Reset() {
 	*x = Tries{}
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1626,7 @@ func (x *Tries) String() string {
 func (*Tries) ProtoMessage() {}
 
 func (x *Tries) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1639,7 @@ func (x *Tries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tries.ProtoReflect.Descriptor instead.
 func (*Tries) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{17}
+	return file_head_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Tries) GetSpent() int32 {
@@ -1610,6 +1677,41 @@ func (x *Tries) GetUnrecorded() int32 {
 	return 0
 }
 
+func (x *Tries) GetAwaits() int32 {
+	if x != nil {
+		return x.Awaits
+	}
+	return 0
+}
+
+func (x *Tries) GetAsked() int32 {
+	if x != nil {
+		return x.Asked
+	}
+	return 0
+}
+
+func (x *Tries) GetCause() int32 {
+	if x != nil {
+		return x.Cause
+	}
+	return 0
+}
+
+func (x *Tries) GetBrokeAfter() int64 {
+	if x != nil {
+		return x.BrokeAfter
+	}
+	return 0
+}
+
+func (x *Tries) GetBrokeBefore() int64 {
+	if x != nil {
+		return x.BrokeBefore
+	}
+	return 0
+}
+
 // Trouble is a host's run of failures. One without failures says that it is over.
 type Trouble struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1624,14 +1726,17 @@ type Trouble struct {
 	Recovered int32 `protobuf:"varint,12,opt,name=recovered,proto3" json:"recovered,omitempty"`      // failed requests that turned out to be the host's fault
 	// At a host that has refused requests: no last try is made before then.
 	LastTriesUnixMs int64 `protobuf:"varint,14,opt,name=last_tries_unix_ms,json=lastTriesUnixMs,proto3" json:"last_tries_unix_ms,omitempty"`
-	Limiting        bool  `protobuf:"varint,15,opt,name=limiting,proto3" json:"limiting,omitempty"` // it has been seen to limit its rate with 503
+	Limiting        bool  `protobuf:"varint,15,opt,name=limiting,proto3" json:"limiting,omitempty"`                          // it has been seen to limit its rate with 503
+	Heads           int32 `protobuf:"varint,16,opt,name=heads,proto3" json:"heads,omitempty"`                                // that it has served since its last page
+	HeadOutcome     int32 `protobuf:"varint,17,opt,name=head_outcome,json=headOutcome,proto3" json:"head_outcome,omitempty"` // of the latest HEAD, as package trouble numbers them
+	Status          int32 `protobuf:"varint,18,opt,name=status,proto3" json:"status,omitempty"`                              // of the latest page that failed
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1748,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1761,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{18}
+	return file_head_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -1729,6 +1834,27 @@ func (x *Trouble) GetLimiting() bool {
 	return false
 }
 
+func (x *Trouble) GetHeads() int32 {
+	if x != nil {
+		return x.Heads
+	}
+	return 0
+}
+
+func (x *Trouble) GetHeadOutcome() int32 {
+	if x != nil {
+		return x.HeadOutcome
+	}
+	return 0
+}
+
+func (x *Trouble) GetStatus() int32 {
+	if x != nil {
+		return x.Status
+	}
+	return 0
+}
+
 // Span is a run of WARC records, and its place in the crawl's archive. It is
 // small enough to be checked in memory before any of it is used.
 type Span struct {
@@ -1745,7 +1871,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1883,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1896,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{19}
+	return file_head_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Span) GetStart() int64 {
@@ -1813,7 +1939,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1951,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1964,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{20}
+	return file_head_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -1885,7 +2011,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +2023,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +2036,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{21}
+	return file_head_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -2007,7 +2133,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2145,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2158,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{22}
+	return file_head_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -2053,7 +2179,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2191,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2204,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{23}
+	return file_head_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -2109,7 +2235,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2247,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2260,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{24}
+	return file_head_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -2183,7 +2309,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2321,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2334,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{25}
+	return file_head_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Owner) GetTenant() string {
@@ -2365,18 +2491,22 @@ const file_head_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\tR\x04path\x12\x1b\n" +
 	"\thost_only\x18\x05 \x01(\bR\bhostOnly\x12\x16\n" +
 	"\x06secure\x18\x06 \x01(\bR\x06secure\x12!\n" +
-	"\fexpires_unix\x18\a \x01(\x03R\vexpiresUnix\"\xc1\x02\n" +
+	"\fexpires_unix\x18\a \x01(\x03R\vexpiresUnix\"\xf1\x02\n" +
 	"\vHostHistory\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\x06R\banswered\x12@\n" +
 	"\btroubles\x18\x02 \x03(\v2$.fairshare.HostHistory.TroublesEntryR\btroubles\x127\n" +
-	"\x05tries\x18\x03 \x03(\v2!.fairshare.HostHistory.TriesEntryR\x05tries\x1aO\n" +
+	"\x05tries\x18\x03 \x03(\v2!.fairshare.HostHistory.TriesEntryR\x05tries\x12.\n" +
+	"\bcontrols\x18\x04 \x03(\v2\x12.fairshare.ControlR\bcontrols\x1aO\n" +
 	"\rTroublesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12(\n" +
 	"\x05value\x18\x02 \x01(\v2\x12.fairshare.TroubleR\x05value:\x028\x01\x1aJ\n" +
 	"\n" +
 	"TriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12&\n" +
-	"\x05value\x18\x02 \x01(\v2\x10.fairshare.TriesR\x05value:\x028\x01\"\x99\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x10.fairshare.TriesR\x05value:\x028\x01\"/\n" +
+	"\aControl\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
+	"\x04page\x18\x02 \x01(\bR\x04page\"\xa1\x02\n" +
 	"\x05Tries\x12\x14\n" +
 	"\x05spent\x18\x01 \x01(\x05R\x05spent\x12\x1a\n" +
 	"\brefusals\x18\x02 \x01(\x05R\brefusals\x12\x1e\n" +
@@ -2386,7 +2516,14 @@ const file_head_proto_rawDesc = "" +
 	"controlled\x12\x1e\n" +
 	"\n" +
 	"unrecorded\x18\x05 \x01(\x05R\n" +
-	"unrecorded\"\xda\x02\n" +
+	"unrecorded\x12\x16\n" +
+	"\x06awaits\x18\x06 \x01(\x05R\x06awaits\x12\x14\n" +
+	"\x05asked\x18\a \x01(\x05R\x05asked\x12\x14\n" +
+	"\x05cause\x18\b \x01(\x05R\x05cause\x12\x1f\n" +
+	"\vbroke_after\x18\t \x01(\x03R\n" +
+	"brokeAfter\x12!\n" +
+	"\fbroke_before\x18\n" +
+	" \x01(\x03R\vbrokeBefore\"\xab\x03\n" +
 	"\aTrouble\x12\x1a\n" +
 	"\bfailures\x18\x01 \x01(\x05R\bfailures\x12$\n" +
 	"\x0efailed_unix_ms\x18\x02 \x01(\x03R\ffailedUnixMs\x12\x1b\n" +
@@ -2399,7 +2536,10 @@ const file_head_proto_rawDesc = "" +
 	"\x06gap_ms\x18\v \x01(\x03R\x05gapMs\x12\x1c\n" +
 	"\trecovered\x18\f \x01(\x05R\trecovered\x12+\n" +
 	"\x12last_tries_unix_ms\x18\x0e \x01(\x03R\x0flastTriesUnixMs\x12\x1a\n" +
-	"\blimiting\x18\x0f \x01(\bR\blimitingJ\x04\b\r\x10\x0e\"\x86\x01\n" +
+	"\blimiting\x18\x0f \x01(\bR\blimiting\x12\x14\n" +
+	"\x05heads\x18\x10 \x01(\x05R\x05heads\x12!\n" +
+	"\fhead_outcome\x18\x11 \x01(\x05R\vheadOutcome\x12\x16\n" +
+	"\x06status\x18\x12 \x01(\x05R\x06statusJ\x04\b\r\x10\x0e\"\x86\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12 \n" +
 	"\x03ref\x18\x02 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\x1c\n" +
@@ -2458,7 +2598,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),   // 0: fairshare.HostStanding
 	(*Ref)(nil),         // 1: fairshare.Ref
@@ -2478,35 +2618,36 @@ var file_head_proto_goTypes = []any{
 	(*SiteCookies)(nil), // 15: fairshare.SiteCookies
 	(*Cookie)(nil),      // 16: fairshare.Cookie
 	(*HostHistory)(nil), // 17: fairshare.HostHistory
-	(*Tries)(nil),       // 18: fairshare.Tries
-	(*Trouble)(nil),     // 19: fairshare.Trouble
-	(*Span)(nil),        // 20: fairshare.Span
-	(*RobotsRules)(nil), // 21: fairshare.RobotsRules
-	(*SealedFile)(nil),  // 22: fairshare.SealedFile
-	(*Volume)(nil),      // 23: fairshare.Volume
-	(*Digests)(nil),     // 24: fairshare.Digests
-	(*Manifest)(nil),    // 25: fairshare.Manifest
-	(*Owner)(nil),       // 26: fairshare.Owner
-	nil,                 // 27: fairshare.Position.SkipsEntry
-	nil,                 // 28: fairshare.Position.TriesEntry
-	nil,                 // 29: fairshare.HostHistory.TroublesEntry
-	nil,                 // 30: fairshare.HostHistory.TriesEntry
+	(*Control)(nil),     // 18: fairshare.Control
+	(*Tries)(nil),       // 19: fairshare.Tries
+	(*Trouble)(nil),     // 20: fairshare.Trouble
+	(*Span)(nil),        // 21: fairshare.Span
+	(*RobotsRules)(nil), // 22: fairshare.RobotsRules
+	(*SealedFile)(nil),  // 23: fairshare.SealedFile
+	(*Volume)(nil),      // 24: fairshare.Volume
+	(*Digests)(nil),     // 25: fairshare.Digests
+	(*Manifest)(nil),    // 26: fairshare.Manifest
+	(*Owner)(nil),       // 27: fairshare.Owner
+	nil,                 // 28: fairshare.Position.SkipsEntry
+	nil,                 // 29: fairshare.Position.TriesEntry
+	nil,                 // 30: fairshare.HostHistory.TroublesEntry
+	nil,                 // 31: fairshare.HostHistory.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
 	5,  // 0: fairshare.Head.position:type_name -> fairshare.Position
 	4,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
 	3,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
 	2,  // 3: fairshare.Head.witnessed:type_name -> fairshare.Head
-	27, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	28, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	1,  // 5: fairshare.Position.log:type_name -> fairshare.Ref
-	28, // 6: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	29, // 6: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
 	8,  // 7: fairshare.Position.warnings:type_name -> fairshare.Warning
 	6,  // 8: fairshare.Position.outside:type_name -> fairshare.OutsideHost
 	10, // 9: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	20, // 10: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	21, // 11: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	20, // 12: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	20, // 13: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	21, // 10: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	22, // 11: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	21, // 12: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	21, // 13: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
 	17, // 14: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
 	15, // 15: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
 	13, // 16: fairshare.LogEntry.renders:type_name -> fairshare.Renders
@@ -2514,24 +2655,25 @@ var file_head_proto_depIdxs = []int32{
 	12, // 18: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
 	14, // 19: fairshare.Renders.pages:type_name -> fairshare.RenderPage
 	16, // 20: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	29, // 21: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	30, // 22: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	0,  // 23: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	1,  // 24: fairshare.Span.ref:type_name -> fairshare.Ref
-	1,  // 25: fairshare.Span.entries:type_name -> fairshare.Ref
-	1,  // 26: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	24, // 27: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	1,  // 28: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	22, // 29: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	2,  // 30: fairshare.Manifest.head:type_name -> fairshare.Head
-	22, // 31: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	19, // 32: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	18, // 33: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	30, // 21: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	31, // 22: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	18, // 23: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 24: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	1,  // 25: fairshare.Span.ref:type_name -> fairshare.Ref
+	1,  // 26: fairshare.Span.entries:type_name -> fairshare.Ref
+	1,  // 27: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	25, // 28: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	1,  // 29: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	23, // 30: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	2,  // 31: fairshare.Manifest.head:type_name -> fairshare.Head
+	23, // 32: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	20, // 33: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	19, // 34: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -2545,7 +2687,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

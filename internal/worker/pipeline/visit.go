@@ -4,12 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"net/http"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/share"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -155,6 +151,11 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 		v.end.Failure = p.noResponse(task, err)
 	case showsTrouble(r.Exchange, task, v.terms.Spec.Limits):
 		v.end.Failure = p.badResponse(v, r)
+	case task.Head:
+		v.end.Answers = append(v.end.Answers, answerOf(r.Exchange))
+		r.Close()
+		r.disk.Release()
+		return false
 	default:
 		v.end.Tried++
 		if task.Robots {
@@ -162,8 +163,10 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 			return true
 		}
 		v.end.FirstByteNs = int64(r.FirstByte) // Not that of robots.txt, which is often a static file, and much faster than the site's pages.
+		answer := answerOf(r.Exchange)
+		v.end.Answers = append(v.end.Answers, answer)
 		p.goodResponse(r)
-		return true
+		return answer != wire.Answer_FORBIDDEN // A run of those slows the crawl.
 	}
 	v.end.Failure.ElapsedNs = int64(elapsed)
 	if v.end.Failure.HasResult {
@@ -204,6 +207,7 @@ func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 	request := fetch.Request{
 		URL: task.Url, UserAgent: p.userAgent, Referer: task.Via, Cookie: v.cookies.Header(time.Now(), task.Url),
 		Timeout: spec.Limits.FetchTimeout(), MaxBodyBytes: spec.Limits.MaxBodyBytes, Locate: v.lent.Locate, NewConnection: task.Retry,
+		HeadOnly: task.Head && !task.Robots, // That file is tested where HEAD is refused.
 	}
 	if !task.Robots {
 		request.AsPage, request.SampleLive = !spec.Retry.IsGuest(partition.EntryOf(task)), spec.Limits.FetchTimeoutMS == nil
@@ -238,85 +242,4 @@ func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
 	set := cookies.Parse(x.Began, x.URL, x.Headers("Set-Cookie"))
 	v.cookies = v.cookies.With(x.Began, set)
 	return &response{Exchange: x, task: task, terms: v.terms, cookies: set, disk: disk}, nil
-}
-
-// showsTrouble tells a site's passing trouble from its answer. A body that one
-// of the crawl's own limits cut short would only be cut short again. But part of a robots.txt is
-// no answer, whoever's limit it was, since the rules that are missing would count as permission.
-func showsTrouble(x *fetch.Exchange, task *wire.Task, limits crawl.Limits) bool {
-	if x.Live || task.Robots && x.Status/100 != 2 { // Its head says all.
-		return capture.IsTrouble(x.Status)
-	}
-	switch x.Truncated {
-	case "":
-		if task.Robots && x.CodingBreaksOff() {
-			x.Truncated = fetch.TruncatedDisconnect
-			return true
-		}
-	case fetch.TruncatedDisconnect, fetch.TruncatedOther:
-		return true
-	case fetch.TruncatedTime:
-		if task.Robots || limits.FetchTimeoutMS == nil {
-			return true
-		}
-	}
-	return capture.IsTrouble(x.Status)
-}
-
-// badResponse describes a response that shows trouble. It is saved only at the URL's last try,
-// and never if it is a 429, which says nothing about the page.
-func (p *Pipeline) badResponse(v *visit, r *response) *wire.Failure {
-	failure := &wire.Failure{Error: fmt.Sprint("status ", r.Status), Status: int32(r.Status)}
-	if r.Truncated != "" {
-		failure.Error += ", incomplete: " + r.Truncated
-	}
-	retryAfter := r.RetryAfter()
-	if r.Status == http.StatusTooManyRequests || r.Status == http.StatusServiceUnavailable && retryAfter == 0 {
-		failure.Kind = wire.Failure_OVERLOADED // 503 is what nginx's rate limits answer
-	}
-	if retryAfter > 0 {
-		v.end.RetryAfterNs = int64(retryAfter)
-		p.shared.cfg.RetryAfter(weburl.Host(r.task.Url), v.lastEnd.Add(retryAfter))
-	}
-	failure.RetryAfter = retryAfter > 0
-	failure.HasResult = r.task.LastTry && r.Status != http.StatusTooManyRequests && (r.task.Postponed || !failure.RetryAfter)
-	if failure.HasResult {
-		p.capture(r)
-	} else {
-		r.Close()
-		r.disk.Release()
-	}
-	return failure
-}
-
-// noResponse describes a request that got no response. If the cause lies in this worker, the URL also gets a result.
-func (p *Pipeline) noResponse(task *wire.Task, err error) *wire.Failure {
-	failure := &wire.Failure{Error: wire.ErrorText(fetch.Explain(err))}
-	switch fetch.CauseOf(err) {
-	case fetch.NoAnswer, fetch.ResolverFailed:
-		failure.Kind = wire.Failure_UNREACHABLE
-	case fetch.BadAnswer:
-		if errors.Is(err, fetch.ErrCertificate) { // Waiting will not help either, unless the site has been well before.
-			failure.Kind = wire.Failure_NO_SUCH_NAME
-		}
-	case fetch.Dropped:
-		failure.Kind = wire.Failure_DROPPED
-	case fetch.NoSuchName:
-		failure.Kind = wire.Failure_NO_SUCH_NAME
-	case fetch.Local:
-		failure.Kind, failure.HasResult = wire.Failure_LOCAL, true
-		failure.Unsent = localOutcome(err) != wire.Outcome_UNRECORDED
-		p.report(&wire.Result{Task: task.Id, Outcome: localOutcome(err), Error: failure.Error})
-	}
-	return failure
-}
-
-func localOutcome(err error) wire.Outcome {
-	switch {
-	case errors.Is(err, fetch.ErrRefused):
-		return wire.Outcome_REFUSED
-	case errors.Is(err, fetch.ErrSpool):
-		return wire.Outcome_UNRECORDED
-	}
-	return wire.Outcome_UNSENT
 }

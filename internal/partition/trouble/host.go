@@ -1,0 +1,162 @@
+package trouble
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// probeGap is how long a host that is likely dead rests for each host in trouble, so that a
+// crawl with thousands of them does not spend its slots on probes.
+const probeGap = 100 * time.Millisecond
+
+// A Task is a pending URL, as its crawl keeps it.
+type Task interface {
+	comparable
+	// Page returns its failures.
+	Page() *Page
+	// Control returns a URL for which a HEAD would show that the task's site is well, or "" if there is none.
+	Control() string
+}
+
+// A Host is what one crawl has concluded about one host. The zero value is a host that is well.
+type Host[T Task] struct {
+	// Retries are the pages that wait for another try, oldest first. The crawl adds and removes them.
+	Retries []T
+
+	outage  outage
+	overdue bool
+	givenUp crawl.Skip
+	restEnd time.Time
+	probing bool // a probe or a HEAD is open
+
+	heads      heads
+	passed     int       // failures that turned out to be the host's: one for each page, and MinTries for an outage
+	limiting   bool      // its 503s are like 429s: see Passed
+	answeredAt time.Time // its latest good answer under this holder
+	quietUntil time.Time // a rate limit may still be used up by that answer
+}
+
+// Terms are what a host's rests depend on in its crawl.
+type Terms struct {
+	Patience time.Duration // host_patience_s
+	Troubled int           // how many of the crawl's hosts are in trouble
+}
+
+// InTrouble reports whether the host is only probed.
+func (h *Host[T]) InTrouble() bool { return h.outage.failures > 0 }
+
+// NeverAnswered reports whether the host is in trouble at sites that have yet to give the crawl a good answer.
+func (h *Host[T]) NeverAnswered() bool { return h.InTrouble() && !h.outage.hasAnswered() }
+
+// Failures counts the failed requests since the host was last well.
+func (h *Host[T]) Failures() int { return h.outage.failures }
+
+// FirstFailedAt returns the time of the first of them under this holder.
+func (h *Host[T]) FirstFailedAt() time.Time { return h.outage.firstAt }
+
+// FailedAt returns the time of the latest.
+func (h *Host[T]) FailedAt() time.Time { return h.outage.failedAt }
+
+// Overdue reports whether the host's patience is used up.
+func (h *Host[T]) Overdue() bool { return h.overdue }
+
+// GivenUp returns why the host's URLs are being failed, or "".
+func (h *Host[T]) GivenUp() crawl.Skip { return h.givenUp }
+
+// HasHistory reports whether anything would be lost if the host were forgotten.
+func (h *Host[T]) HasHistory() bool { return h.passed > 0 || !h.outage.failedAt.IsZero() }
+
+// RestEnd is when the host may be asked again.
+func (h *Host[T]) RestEnd() time.Time { return h.restEnd }
+
+// RestsLong reports whether the host is in a rest for which it is worth putting its URLs aside.
+func (h *Host[T]) RestsLong(now time.Time) bool {
+	return h.InTrouble() && now.Before(h.restEnd) && h.outage.rest() >= MinRest
+}
+
+// LatestFailure returns the error of the latest failure during this trouble.
+func (h *Host[T]) LatestFailure() string { return h.outage.detail }
+
+// FailsAtRobots reports whether the latest failure was of a request for robots.txt.
+func (h *Host[T]) FailsAtRobots() bool { return h.outage.robots }
+
+// HasFailedAt reports whether an origin has failed during this trouble.
+func (h *Host[T]) HasFailedAt(origin string) bool { return slices.Contains(h.outage.origins, origin) }
+
+// Pause keeps the host's pages back until then at least.
+func (h *Host[T]) Pause(until time.Time) {
+	if until.After(h.restEnd) {
+		h.restEnd = until
+	}
+}
+
+// EndRest lets the host be asked at once.
+func (h *Host[T]) EndRest(now time.Time) { h.restEnd = now }
+
+// Schedule sets the time of the next probe of a host in trouble. A host becomes overdue only by a
+// failure under this holder, and there is a probe just as its patience ends.
+func (h *Host[T]) Schedule(terms Terms) {
+	o := &h.outage
+	rest, left := o.rest(), o.patienceLeft(terms.Patience)
+	h.overdue = left <= 0 && len(o.origins) > 0
+	if !o.excused && (h.overdue || o.standing == wire.HostStanding_STRANGER) {
+		rest = max(rest, time.Duration(terms.Troubled)*probeGap)
+	}
+	if !o.excused && !h.overdue {
+		rest = min(rest, left)
+	}
+	h.restEnd = o.failedAt.Add(rest)
+}
+
+func (h *Host[T]) recover() {
+	if !h.outage.failedAt.IsZero() {
+		h.outage = outage{}
+		h.overdue, h.givenUp = false, ""
+	}
+}
+
+// tries is how many tries a page gets here. One page that needed another may well be chance. But each
+// further one earns a try, so a rate limit that lets one page through in each round loses none.
+func (h *Host[T]) tries() int { return min(MinTries+max(h.passed-1, 0), MaxTries) }
+
+func (h *Host[T]) hasOneTryLeft(p *Page) bool { return p.tries >= h.tries()-1 }
+
+// Record returns what the crawl's next holder must know of the host.
+func (h *Host[T]) Record(now time.Time) *wire.Trouble {
+	o := &h.outage
+	r := &wire.Trouble{
+		Failures: int32(o.failures), FailedUnixMs: o.failedAt.UnixMilli(), Standing: o.standing, Excused: o.excused,
+		LastedMs: o.lasted.Milliseconds(), ChargedMs: o.charged.Milliseconds(), Recovered: int32(h.passed), Limiting: h.limiting,
+		Heads: int32(h.heads.served), HeadOutcome: int32(h.heads.latest), Status: h.heads.status,
+	}
+	if h.quietUntil.After(now) {
+		r.LastTriesUnixMs = h.quietUntil.UnixMilli()
+	}
+	return r
+}
+
+// Restore continues from an earlier holder's record. At most one rest has passed since, whatever
+// the clocks say, so the time for which a crawl was suspended uses up no patience.
+func (h *Host[T]) Restore(now time.Time, r *wire.Trouble, terms Terms) {
+	h.outage = outage{
+		failures: int(r.Failures), standing: r.Standing, excused: r.Excused, inherited: r.Excused,
+		lasted: time.Duration(r.LastedMs) * time.Millisecond, charged: time.Duration(r.ChargedMs) * time.Millisecond,
+	}
+	h.passed, h.limiting = int(r.Recovered), r.Limiting
+	h.heads = heads{served: int(r.Heads), latest: headOutcome(r.HeadOutcome), status: r.Status}
+	if r.LastTriesUnixMs != 0 {
+		h.quietUntil = now.Add(min(time.UnixMilli(r.LastTriesUnixMs).Sub(now), maxQuiet))
+	}
+	if !h.InTrouble() {
+		return
+	}
+	rested := max(now.Sub(time.UnixMilli(r.FailedUnixMs)), 0)
+	h.outage.failedAt = now.Add(-min(rested, h.outage.rest()))
+	h.Schedule(terms)
+	if r.Excused { // The last holder may have been the only one that reached no site.
+		h.EndRest(now)
+	}
+}
