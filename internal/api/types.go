@@ -35,6 +35,7 @@ type Crawl struct {
 
 	Schedule     string     `json:"schedule,omitzero" doc:"The schedule that made it, if any."`
 	ScheduledFor *time.Time `json:"scheduled_for,omitzero" doc:"When that run was due."`
+	Retries      []string   `json:"retries,omitzero" doc:"The crawls that retry it, oldest first."`
 }
 
 // OutsideHost is a host that a crawl's pages link to, but its scope leaves out.
@@ -94,11 +95,14 @@ type Standing struct {
 
 // CrawlQuery selects a page of the crawls that a caller owns.
 type CrawlQuery struct {
-	State  crawl.State `query:"state" enum:"queued,running,suspended,paused,finished,cancelled"`
-	Tenant string      `query:"tenant" doc:"For the operator: only this tenant's crawls."`
-	Limit  int         `query:"limit" minimum:"1" maximum:"1000" default:"100"`
-	Cursor string      `query:"cursor" maxLength:"256"`
-	Brief  bool        `query:"brief" doc:"Return only the first seed of each crawl."`
+	State    crawl.State       `query:"state" enum:"queued,running,suspended,paused,finished,cancelled"`
+	Tenant   string            `query:"tenant" doc:"For the operator: only this tenant's crawls."`
+	Name     string            `query:"name" maxLength:"1000" doc:"Only crawls whose name contains this, in upper or lower case."`
+	Schedule string            `query:"schedule" maxLength:"256" doc:"Only the runs of the schedule with this id."`
+	Warning  crawl.WarningCode `query:"warning" maxLength:"256" doc:"Only crawls that have the warning with this code. Or any."`
+	Limit    int               `query:"limit" minimum:"1" maximum:"1000" default:"100"`
+	Cursor   string            `query:"cursor" maxLength:"256"`
+	Brief    bool              `query:"brief" doc:"Return only the first seed of each crawl."`
 }
 
 // CrawlPage is one page of a list of crawls.
@@ -227,6 +231,11 @@ type HostPolicy struct {
 // HostList is every HostPolicy.
 type HostList struct {
 	Hosts []HostPolicy `json:"hosts" nullable:"false"`
+}
+
+// ReadToken can only read one crawl's archive.
+type ReadToken struct {
+	Token string `json:"token" doc:"For the crawl's /cdx and /warc, as a Basic password or a Bearer token."`
 }
 
 // DownloadLink fetches one crawl's archive without a token, for a while.

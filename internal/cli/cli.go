@@ -103,7 +103,7 @@ func newRoot() *cobra.Command {
 		}
 		root.AddCommand(commands...)
 	}
-	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), addSeedsCommand(), setCommand(), downloadCommand(), reportCommand(),
+	group("Crawls:", crawlCommand(), listCommand(), statusCommand(), addSeedsCommand(), setCommand(), downloadCommand(), reportCommand(), pywbCommand(),
 		suspendCommand(), resumeCommand(), cancelCommand(), retryCommand(), deleteCommand(), scheduleCommand(), webhookCommand())
 	group("Running a cluster:", demoCommand(), upCommand(),
 		withSecret(coordinatorCommand()), withSecret(workerCommand()), withSecret(rendererCommand()), cellCommand())

@@ -18,29 +18,30 @@ import (
 
 const outputUsage = "the `file` to write: a .warc.gz, .wacz, .cdxj, .log or .json (the report), or - for a WARC on standard output (default ID.warc.gz)"
 
-const originalsUsage = "add to a deduplicated crawl's download the records that its revisits refer to, so that it stands alone"
+const originalsUsage = "add the records that its revisits refer to, and the crawls that it retries, so that the download stands alone (default: only for a retry)"
 
 func downloadCommand() *cobra.Command {
 	var job crawlJob
 	var wait bool
+	var originals *bool
 	cmd := &cobra.Command{
 		Use:               "download ID",
 		Short:             "Download all that a crawl has saved so far. A broken download resumes",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: job.completeCrawls,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return job.download(cmd.Context(), args[0], wait)
+			return job.download(cmd.Context(), args[0], wait, originals)
 		},
 	}
 	cmd.Flags().StringVarP(&job.output, "output", "o", "", outputUsage)
-	cmd.Flags().BoolVar(&job.originals, "originals", false, originalsUsage)
+	optionalBool(cmd.Flags(), &originals, "originals", originalsUsage)
 	cmd.Flags().BoolVar(&job.skipDamaged, "skip-damaged", false, "of a damaged crawl, download a WARC with all the records that are sound")
 	cmd.Flags().BoolVar(&wait, "wait", false, "first wait for the crawl to end, and show its progress")
 	job.addFlags(cmd)
 	return cmd
 }
 
-func (j *crawlJob) download(ctx context.Context, id string, wait bool) error {
+func (j *crawlJob) download(ctx context.Context, id string, wait bool, originals *bool) error {
 	if err := j.checkOutput(); err != nil {
 		return err
 	}
@@ -52,6 +53,7 @@ func (j *crawlJob) download(ctx context.Context, id string, wait bool) error {
 	if err != nil {
 		return err
 	}
+	j.originals = *cmp.Or(originals, new(current.IsRetry()))
 	c, err = j.connect(followTimeout)
 	if err != nil {
 		return err

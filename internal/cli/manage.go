@@ -26,6 +26,9 @@ func listCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Aliases: []string{"ls"}, Short: "List crawls, newest first", Args: cobra.NoArgs}
 	cmd.Flags().StringVar((*string)(&query.State), "state", "", "only crawls in this state")
 	cmd.Flags().StringVar(&query.Tenant, "tenant", "", "for the operator: only this tenant's crawls")
+	cmd.Flags().StringVar(&query.Name, "name", "", "only crawls whose name contains this `text`")
+	cmd.Flags().StringVar(&query.Schedule, "schedule", "", "only the runs of the schedule with this `id`")
+	cmd.Flags().StringVar((*string)(&query.Warning), "warning", "", "only crawls that have the warning with this `code`, or any")
 	cmd.Flags().IntVarP(&most, "limit", "n", 50, "the most to list; 0 for all")
 	choices(cmd, "state", "queued", "running", "suspended", "paused", "finished", "cancelled")
 	return withCall(cmd, func(ctx context.Context, c *client.Client, _ []string) (api.CrawlPage, error) {
@@ -94,6 +97,9 @@ func showCrawl(w io.Writer, c api.Crawl) {
 	row(w, "seeds", seeds)
 	if c.IsRetry() {
 		row(w, "retries", c.Retry.Of[len(c.Retry.Of)-1])
+	}
+	for _, id := range c.Retries {
+		row(w, "retried by", id)
 	}
 	if c.DedupAgainst != "" {
 		row(w, "deduplicated against", c.DedupAgainst)
@@ -235,7 +241,7 @@ func stateCommand(verb, short string, change func(*client.Client, context.Contex
 }
 
 func deleteCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "delete ID", Short: "Delete a crawl that has ended, and its archive", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "delete ID", Short: "Delete a crawl that has ended, and its archive. Its retries keep its pages", Args: cobra.ExactArgs(1)}
 	return removing(cmd, (*client.Client).DeleteCrawl, "%s is deleted")
 }
 

@@ -372,12 +372,25 @@ func (c *Client) Crawl(ctx context.Context, id string) (api.Crawl, error) {
 // ListCrawls returns one page of crawls, newest first.
 func (c *Client) ListCrawls(ctx context.Context, q api.CrawlQuery) (api.CrawlPage, error) {
 	query := url.Values{"limit": {strconv.Itoa(q.Limit)}}
-	for name, value := range map[string]string{"state": string(q.State), "tenant": q.Tenant, "cursor": q.Cursor} {
+	for name, value := range map[string]string{
+		"state": string(q.State), "tenant": q.Tenant, "name": q.Name, "schedule": q.Schedule, "warning": string(q.Warning), "cursor": q.Cursor,
+	} {
 		if value != "" {
 			query.Set(name, value)
 		}
 	}
 	return get[api.CrawlPage](ctx, c, "/v1/crawls?"+query.Encode())
+}
+
+// ReadToken makes a token that can only read one crawl's archive.
+func (c *Client) ReadToken(ctx context.Context, id string) (api.ReadToken, error) {
+	return call[api.ReadToken](ctx, c, request{method: http.MethodPost, path: crawlPath(id) + "/read-token"})
+}
+
+// CrawlURL returns a crawl's address at the coordinator that answered last.
+func (c *Client) CrawlURL(id string) *url.URL {
+	address, _ := url.Parse(c.cfg.URLs[c.preferred.Load()] + crawlPath(id)) // New has checked it.
+	return address
 }
 
 // UpdateCrawl changes a crawl, also while it runs.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -24,7 +25,7 @@ type Download struct {
 	Crawl  string
 	Format string // the last segment of its path, such as "warc"
 	To     io.Writer
-	// Originals adds to a deduplicated crawl the records that its revisits refer to.
+	// Originals adds the records that its revisits refer to, and the crawls that it retries.
 	Originals bool
 	// SkipDamaged asks for the sound records of a "warc" that is damaged. That cannot be resumed.
 	SkipDamaged bool
@@ -43,8 +44,8 @@ type Download struct {
 // coordinator. It returns nil only if it has written all of that version.
 func (c *Client) Download(ctx context.Context, d Download) (int64, error) {
 	t := transfer{Download: d, client: c, query: url.Values{}}
-	if d.Originals {
-		t.query.Set("originals", "true")
+	if d.Originals || d.Format == "wacz" { // Only there can the default be another.
+		t.query.Set("originals", strconv.FormatBool(d.Originals))
 	}
 	if d.SkipDamaged {
 		t.query.Set("skip_damaged", "true")

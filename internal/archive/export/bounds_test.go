@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 )
@@ -165,7 +166,7 @@ func TestOpenDownloadsOfRunningCrawlsKeepOnlySoManyEntriesForEachTenant(t *testi
 			t.Errorf("the downloads of one crawl share their entries, and yet: %v", err)
 		}
 		third := running("third", "greedy")
-		_, err := e.Lookup(t.Context(), third, Query{URL: "http://seed.test/", Match: "exact", Limit: 1})
+		_, err := e.Lookup(t.Context(), third, must(cdx.Params{URL: "http://seed.test/", Match: "exact", Limit: 1}.Query()), WARCName)
 		if !errors.Is(err, ErrBusy) || !errors.Is(open(downloads, third), ErrBusy) {
 			t.Errorf("beyond the bound, a lookup or a download was not refused: %v", err)
 		}

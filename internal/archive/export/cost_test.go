@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/archive/warc"
 	"github.com/harborlight/fairshare/internal/store"
@@ -164,7 +165,7 @@ func timeOutputs(t *testing.T, f *fixture, state string, measure func(string, fu
 		for i := range took {
 			url, _ := giantURL(rand.Int64N(c.URLs))
 			began := time.Now()
-			if lines := must(e.Lookup(t.Context(), c, Query{URL: url, Match: "exact", Limit: 10})); !bytes.Contains(lines, []byte(url)) {
+			if lines := must(e.Lookup(t.Context(), c, must(cdx.Params{URL: url, Match: "exact", Limit: 10}.Query()), WARCName)); !bytes.Contains(lines, []byte(url)) {
 				t.Errorf("%s is not found", url)
 			}
 			took[i] = time.Since(began)

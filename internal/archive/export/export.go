@@ -55,14 +55,19 @@ type Crawl struct {
 	// Originals, unless it is nil, locates the crawls in which its revisits have their originals.
 	// Its WARC, WACZ and CDXJ then have those records too: see originals.go.
 	Originals func(crawl string) archive.Source
+	// Earlier are the crawls that it retries, oldest first, if those three are to have their records too: see parts.go.
+	Earlier []Crawl
 }
+
+// HasMore reports whether its WARC, WACZ and CDXJ have more than its own records.
+func (c Crawl) HasMore() bool { return c.Originals != nil || len(c.Earlier) > 0 }
 
 // A Format is a kind of output.
 type Format string
 
 // The formats that Open makes.
 const (
-	FormatWARC   Format = "warc" // only with Crawl.Originals
+	FormatWARC   Format = "warc" // only if Crawl.HasMore
 	FormatLog    Format = "log"
 	FormatCDXJ   Format = "cdxj"
 	FormatWACZ   Format = "wacz"
@@ -121,16 +126,19 @@ type job struct {
 	*Exporter
 	ctx   context.Context
 	crawl Crawl
-	view  *archive.View
+	view  *archive.View // of its own records, which are the last part
+	parts []part
+	apart bool // Each part is a file of its own, whose digests are known without reading it.
 }
 
 func (e *Exporter) newJob(ctx context.Context, c Crawl, version int64, giveUp <-chan time.Time) (job, error) {
 	j := job{Exporter: e, ctx: ctx, crawl: c}
-	view, err := e.views.open(ctx, c.Tenant, func() (*archive.View, error) { return e.index.View(ctx, c.Source, version, giveUp, j.compute) })
+	parts, err := j.openParts(version, giveUp)
 	if old, ok := errors.AsType[*archive.Unindexed](err); ok {
-		err = &Pending{Version: version, ReadBytes: old.Version}
+		err = &Pending{Version: version, ReadBytes: min(old.Version, version)}
+	} else if err == nil {
+		j.parts, j.view = parts, parts[len(parts)-1].view
 	}
-	j.view = view
 	return j, err
 }
 
@@ -178,7 +186,9 @@ func (e *Exporter) build(key layoutKey, j job, layOut func(job) ([]piece, error)
 		b = &build{done: make(chan struct{}), abandon: time.AfterFunc(abandonAfter, cancel)}
 		e.builds[key] = b
 		e.byTenant[j.crawl.Tenant]++
-		e.views.hold(j.ctx, j.crawl.Tenant, j.view)
+		for _, p := range j.parts {
+			e.views.hold(j.ctx, j.crawl.Tenant, p.view)
+		}
 		go func() {
 			defer cancel()
 			e.run(key, b, j, layOut)

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/cdx"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store/pack"
@@ -279,16 +280,16 @@ func TestALookupAnswersAsACDXServerDoes(t *testing.T) {
 	}
 	f.fail("http://a.test/x/2", crawl.FailFetch, "")
 	for _, c := range []struct {
-		Query
+		cdx.Params
 		minutes string
 	}{
-		{Query{"https://a.test/x/1", "exact", time.Time{}, 9}, "012"}, {Query{"http://a.test/x/1", "exact", f.now, 2}, "21"},
-		{Query{"http://a.test/x/2", "exact", time.Time{}, 9}, ""}, {Query{"http://a.test/x/", "prefix", time.Time{}, 9}, "012"},
-		{Query{"http://a.test/x", "prefix", time.Time{}, 9}, "0123"}, {Query{"http://a.test/z", "host", time.Time{}, 9}, "0123"},
-		{Query{"http://a.test/", "domain", time.Time{}, 9}, "01234"}, {Query{"http://a.test/", "domain", time.Time{}, 1}, "0"},
+		{cdx.Params{URL: "https://a.test/x/1", Match: "exact", Limit: 9}, "012"}, {cdx.Params{URL: "http://a.test/x/1", Closest: f.now.Format(index.TimeLayout), Limit: 2}, "21"},
+		{cdx.Params{URL: "http://a.test/x/2", Match: "exact", Limit: 9}, ""}, {cdx.Params{URL: "http://a.test/x/", Match: "prefix", Limit: 9}, "012"},
+		{cdx.Params{URL: "http://a.test/x", Match: "prefix", Limit: 9}, "0123"}, {cdx.Params{URL: "http://a.test/z", Match: "host", Limit: 9}, "0123"},
+		{cdx.Params{URL: "http://a.test/", Match: "domain", Limit: 9}, "01234"}, {cdx.Params{URL: "http://a.test/", Match: "domain", Limit: 1}, "0"},
 	} {
 		minutes, all := "", string(latest(t, f.roomy(), f.crawl(), FormatCDXJ))
-		for _, line := range linesOf(must(f.roomy().Lookup(t.Context(), f.crawl(), c.Query))) {
+		for _, line := range linesOf(must(f.roomy().Lookup(t.Context(), f.crawl(), must(c.Query()), WARCName))) {
 			if minutes += strings.Fields(line)[1][11:12]; !strings.Contains(all, line) {
 				t.Errorf("the CDXJ lacks %s", line)
 			}
@@ -502,7 +503,7 @@ func TestALookupOfLongURLsStaysSmall(t *testing.T) {
 		runs = append(runs, pack.Run{Records: []byte{0}, Entries: e.Append(nil)})
 	}
 	f.add(runs...)
-	lines := must(f.roomy().Lookup(t.Context(), f.crawl(), Query{URL: "http://a.test/", Match: "host", Limit: 10_000}))
+	lines := must(f.roomy().Lookup(t.Context(), f.crawl(), must(cdx.Params{URL: "http://a.test/", Match: "host", Limit: 10_000}.Query()), WARCName))
 	if len(lines) < 4<<20 || len(lines) > 5<<20 {
 		t.Errorf("the answer has %d bytes", len(lines))
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 )
@@ -83,7 +81,12 @@ func warcName(c Crawl) string { return c.ID + ".warc.gz" }
 func renderCDXJ(j job, c *chunk, rows []index.Row) {
 	filename, withOriginals := warcName(j.crawl), j.crawl.Originals != nil
 	add := func(key string, e *index.Entry) {
-		if !j.crawl.Retried || !e.NeedsRetry() {
+		switch {
+		case j.crawl.Retried && e.NeedsRetry():
+		case j.apart && len(j.parts) > 1:
+			crawl, own := j.unshift(*e)
+			c.data = appendCDXJ(c.data, key, &own, WARCName(crawl, e))
+		default:
 			c.data = appendCDXJ(c.data, key, e, filename)
 		}
 	}
@@ -94,7 +97,7 @@ func renderCDXJ(j job, c *chunk, rows []index.Row) {
 			add(rows[n].Key, &e)
 			if withOriginals && e.IsRevisit() {
 				original := originalOf(e)
-				original.Offset, c.originalBytes = j.view.Version+c.originalBytes, c.originalBytes+original.Length
+				original.Offset, c.originalBytes = j.size()+c.originalBytes, c.originalBytes+original.Length
 				add(original.URLKey(), &original)
 			}
 		}
@@ -131,128 +134,6 @@ func appendQuoted(line []byte, text string) []byte {
 		return strconv.AppendQuote(line, text)
 	}
 	return append(append(append(line, '"'), text...), '"')
-}
-
-// A Query asks for lines of the CDXJ, in the terms of pywb's CDX server.
-type Query struct {
-	URL     string    // normalised
-	Match   string    // "exact", "prefix", "host" or "domain"
-	Closest time.Time // if set, an exact match's lines are ordered by their distance from it
-	Limit   int
-}
-
-// maxLookupBytes ends an answer early, since it stays in memory until its client has read it. A site chooses how long its URLs are.
-const maxLookupBytes = 4 << 20
-
-// Lookup returns the lines of a crawl's latest CDXJ that a query asks for. After an exact
-// match that is a revisit comes the line of its original, from the CDXJ of the crawl that has that.
-func (e *Exporter) Lookup(ctx context.Context, c Crawl, q Query) (lines []byte, err error) {
-	left := q.Limit
-	add := func(entry index.Entry) (more bool) {
-		if entry.Failure == "" {
-			lines, left = appendCDXJ(lines, entry.URLKey(), &entry, warcName(c)), left-1
-		}
-		if entry.IsRevisit() && q.Match == "exact" { // A replay tool asks in this way for the original.
-			original := originalOf(entry)
-			lines = appendCDXJ(lines, original.URLKey(), &original, warcName(Crawl{ID: entry.Payload(c.ID).Crawl}))
-		}
-		return left > 0 && len(lines) < maxLookupBytes
-	}
-	if q.Match != "exact" {
-		err = e.scan(ctx, c, q, add)
-		return lines, err
-	}
-	view, err := e.views.open(ctx, c.Tenant, func() (*archive.View, error) { return e.index.Latest(ctx, c.Source) })
-	if err != nil {
-		return nil, err
-	}
-	entries, err := view.Lookup(ctx, q.URL)
-	if errors.Is(err, archive.ErrCrowded) {
-		entries, err = e.firstOfCrowd(ctx, c.Tenant, view, q)
-	}
-	slices.SortFunc(entries, q.compare)
-	for _, entry := range entries {
-		if !add(entry) {
-			break
-		}
-	}
-	return lines, err
-}
-
-// compare gives the order of an exact match's lines.
-func (q Query) compare(a, b index.Entry) int {
-	order := 0
-	if !q.Closest.IsZero() {
-		order = cmp.Compare(a.Time.Sub(q.Closest).Abs(), b.Time.Sub(q.Closest).Abs())
-	}
-	return cmp.Or(order, a.Time.Compare(b.Time), cmp.Compare(a.Offset, b.Offset))
-}
-
-// firstOfCrowd goes through all entries of an exact match in the tenant's turns, and keeps those that may be in the answer.
-func (e *Exporter) firstOfCrowd(ctx context.Context, tenant string, view *archive.View, q Query) (kept []index.Entry, _ error) {
-	prefix, bytes, more := index.URLPrefix(q.URL), 0, true
-	trim := func() {
-		slices.SortFunc(kept, q.compare)
-		n := 0
-		for bytes = 0; n < min(len(kept), q.Limit) && bytes < maxLookupBytes; n++ {
-			bytes += len(kept[n].URL)
-		}
-		kept = slices.Delete(kept, n, len(kept))
-	}
-	take := func(rows []index.Row) {
-		for _, row := range rows {
-			if more = strings.HasPrefix(row.Key, prefix); !more {
-				return
-			}
-			if entry := index.Decode(strings.Clone(row.Value)); entry.Failure == "" {
-				kept, bytes = append(kept, entry), bytes+len(entry.URL)
-			}
-			if len(kept) > 2*q.Limit || bytes > 2*maxLookupBytes {
-				trim()
-			}
-		}
-	}
-	for rows, err := range view.Rows(ctx, prefix) {
-		if err == nil {
-			err = e.pacer.compute(ctx, tenant, func() { take(rows) })
-		}
-		if err != nil {
-			return nil, err
-		} else if !more {
-			break
-		}
-	}
-	return kept, nil
-}
-
-// scan passes the entries that a query covers to add, until that reports false.
-func (e *Exporter) scan(ctx context.Context, c Crawl, q Query, add func(index.Entry) bool) error {
-	j, err := e.newJob(ctx, c, c.Version, nil)
-	if err != nil {
-		return err
-	}
-	from, until := q.keys()
-	for row, err := range index.Each(j.view.Rows(ctx, from)) {
-		if err != nil || row.Key >= until || !add(index.Decode(row.Value)) {
-			return err
-		}
-	}
-	return nil
-}
-
-// keys returns the range that a query covers. A key is like "org,example,news)/path".
-func (q Query) keys() (from, until string) {
-	key := strings.TrimSuffix(index.URLPrefix(q.URL), " ")
-	host, _, _ := strings.Cut(key, ")")
-	switch {
-	case q.Match == "host":
-		return host + ")", host + "*"
-	case q.Match == "domain":
-		return host + ")", host + "-" // takes in those that go on with a comma
-	case strings.HasSuffix(q.URL, "/") && !strings.HasSuffix(key, "/"):
-		key += "/"
-	}
-	return key, key + "\x7f"
 }
 
 // EachToRetry calls see with the entry of each URL that a retry asks for.

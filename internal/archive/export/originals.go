@@ -28,10 +28,10 @@ func originalOf(e index.Entry) index.Entry {
 	return e
 }
 
-// rows is the view's Rows. The order of rows with one key depends on how they were sealed,
+// rows is mergedRows. The order of rows with one key depends on how they were sealed,
 // so it sorts those if it decides where originals lie.
 func (j job) rows(from string) index.Rows {
-	rows := j.view.Rows(j.ctx, from)
+	rows := j.mergedRows(from)
 	if j.crawl.Originals == nil || from[:1] != index.ByURL {
 		return rows
 	}
@@ -104,15 +104,20 @@ func originalRecords(j job, key string) iter.Seq2[chunk, error] {
 	}
 }
 
-// ownRecords is the crawl's WARC as a text.
+// ownRecords is the WARCs of all parts as a text.
 func ownRecords(j job, key string) iter.Seq2[chunk, error] {
 	return func(yield func(chunk, error) bool) {
 		offset, _ := splitKey(key)
-		for data, err := range warcPiece(j.view.Version).from(j, offset) {
-			if !yield(chunk{key: joinKey(offset, ""), data: data}, err) {
-				return
+		for i, p := range j.parts {
+			if offset >= p.end() {
+				continue
 			}
-			offset += int64(len(data))
+			for data, err := range warcPiece(i, p.view.Version).from(j, offset-p.start) {
+				if !yield(chunk{key: joinKey(offset, ""), data: data}, err) || err != nil {
+					return
+				}
+				offset += int64(len(data))
+			}
 		}
 	}
 }

@@ -48,12 +48,16 @@ func (e *Exporter) Open(ctx context.Context, c Crawl, format Format, version int
 	if err != nil {
 		return nil, err
 	}
+	j.apart = format == FormatWACZ && c.Originals == nil
 	o := &Output{Version: version, job: j, format: format, stop: func() {}, release: func() {}}
-	o.Large = c.URLs > e.sizes.largeURLs
-	sum := crc32.Update(e.release, crc32.IEEETable, fmt.Append(nil, c.Originals != nil, c.Retried))
+	urls, sum := c.URLs, crc32.Update(e.release, crc32.IEEETable, fmt.Append(nil, c.Originals != nil, c.Retried))
+	for _, earlier := range c.Earlier {
+		urls, sum = urls+earlier.URLs, crc32.Update(sum, crc32.IEEETable, fmt.Append(nil, earlier.ID, earlier.Version))
+	}
+	o.Large = urls > e.sizes.largeURLs
 	switch format {
 	case FormatWACZ:
-		o.Large = version > e.sizes.largeBytes && c.Originals == nil // It changes the bytes, so it must follow from the version.
+		o.Large = j.size() > e.sizes.largeBytes && j.apart // It changes the bytes, so it must follow from the version.
 	case FormatWARC:
 		o.Large, o.texts = true, []text{ownRecords, originalRecords}
 	case FormatLog:

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/cdx"
+	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 )
 
@@ -37,11 +39,11 @@ func TestAURLIsFoundAmongAnyNumberThatDifferOnlyInTheirSession(t *testing.T) {
 			for _, q := range []struct{ closest, limit, lines, first, last int }{
 				{-1, 10_000, urls, 0, urls - 1}, {-1, 1100, 1100, 0, 1099}, {1200, 3, 3, 1200, 1201}, {urls - 1, 100, 100, urls - 1, urls - 100},
 			} {
-				query := Query{URL: url(0), Match: "exact", Limit: q.limit}
+				query := cdx.Params{URL: url(0), Match: "exact", Limit: q.limit}
 				if q.closest >= 0 {
-					query.Closest = times[q.closest]
+					query.Closest = strings.Replace(times[q.closest].Format(index.TimeLayout+".000"), ".", "", 1)
 				}
-				lines := strings.Split(strings.TrimSpace(string(must(e.Lookup(t.Context(), c, query)))), "\n")
+				lines := strings.Split(strings.TrimSpace(string(must(e.Lookup(t.Context(), c, must(query.Query()), WARCName)))), "\n")
 				if first, last := lines[0], lines[len(lines)-1]; len(lines) != q.lines || !strings.Contains(first, url(q.first)) || !strings.Contains(last, url(q.last)) {
 					t.Errorf("%s: %+v: %d lines, from %s to %s", stage, q, len(lines), first, last)
 				}

@@ -105,11 +105,11 @@ func bytesPiece(data []byte) piece {
 	}}
 }
 
-// warcPiece is the archive itself, which is never copied.
-func warcPiece(size int64) piece {
+// warcPiece is one part of the archive itself, which is never copied.
+func warcPiece(part int, size int64) piece {
 	return piece{size: size, from: func(j job, offset int64) iter.Seq2[[]byte, error] {
 		return func(yield func([]byte, error) bool) {
-			r, err := archive.Open(j.ctx, j.store, j.crawl.Source)
+			r, err := archive.Open(j.ctx, j.store, j.parts[part].Source)
 			if err != nil {
 				yield(nil, err)
 				return

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -18,14 +19,28 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
-func warcMember(j job) member {
-	return member{name: "archive/" + warcName(j.crawl), content: []piece{warcPiece(j.view.Version)}, size: j.view.Version}
+func warcMember(j job, part int) member {
+	p := j.parts[part]
+	return member{name: "archive/" + warcName(p.Crawl), content: []piece{warcPiece(part, p.view.Version)}, size: p.view.Version}
+}
+
+func measureWARCs(j job) (members []member, err error) {
+	if !j.apart {
+		whole, err := measureMember(j, "archive/"+warcName(j.crawl), nil, ownRecords, originalRecords)
+		return []member{whole}, err
+	}
+	for i := 0; err == nil && i < len(j.parts); i++ {
+		m := warcMember(j, i)
+		m.sha256, m.crc32, err = j.parts[i].view.Digests(j.ctx, j.compute)
+		members = append(members, m)
+	}
+	return members, err
 }
 
 // openWACZ returns the first pieces of a large WACZ, which need no layout.
 func openWACZ(j job) ([]piece, error) {
 	modified, err := j.modified()
-	warc := warcMember(j)
+	warc := warcMember(j, 0)
 	headers, _ := layOutZip([]member{warc}, modified, true)
 	return append([]piece{bytesPiece(headers[0])}, warc.content...), err
 }
@@ -39,17 +54,8 @@ func (j job) modified() (time.Time, error) {
 }
 
 func layOutWACZ(j job, large bool) (pieces []piece, err error) {
-	warc := warcMember(j)
-	if j.crawl.Originals != nil {
-		warc, err = measureMember(j, warc.name, nil, ownRecords, originalRecords)
-	} else {
-		warc.sha256, warc.crc32, err = j.view.Digests(j.ctx, j.compute)
-	}
-	if err != nil {
-		return nil, err
-	}
-	members := []member{warc}
-	for _, measureMore := range []func(job) ([]member, error){measureIndex, measurePages} {
+	var members []member
+	for _, measureMore := range []func(job) ([]member, error){measureWARCs, measureIndex, measurePages} {
 		more, err := measureMore(j)
 		if err != nil {
 			return nil, err
@@ -85,7 +91,7 @@ func describePackage(c Crawl, modified time.Time, members []member) (member, err
 	}
 	data, err := json.MarshalIndent(map[string]any{
 		"profile": "data-package", "wacz_version": "1.1.1", "software": "fairshare",
-		"title": c.seedName(0), "description": "Crawl " + c.ID,
+		"title": slices.Concat(c.Earlier, []Crawl{c})[0].seedName(0), "description": "Crawl " + c.ID,
 		"created": c.Created.UTC().Format(time.RFC3339), "modified": modified.Format(time.RFC3339),
 		"resources": resources,
 	}, "", "  ")
@@ -164,7 +170,7 @@ func measurePages(j job) ([]member, error) {
 // firstExtraPage returns the key of the first page for which the main list has no room, if there is one.
 func (j job) firstExtraPage() (string, error) {
 	room := j.sizes.mainPages
-	for row, err := range index.Each(j.view.Rows(j.ctx, index.ByOffset)) {
+	for row, err := range index.Each(j.rows(index.ByOffset)) {
 		if err != nil {
 			return "", err
 		}

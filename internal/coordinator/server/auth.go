@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
@@ -26,7 +27,8 @@ type Caller struct {
 	// Key, unless it is empty, names the change to a crawl that is asked for. The change is then made only once.
 	Key string
 
-	byLink bool // it has a download link, and no token
+	byLink    bool // it has a download link or a read token, and not the tenant's token
+	readsOnly bool // it has a read token
 }
 
 // sees reports whether the caller may see what belongs to a tenant.
@@ -71,7 +73,11 @@ func (s *Server) identify(r *http.Request, rt route, now time.Time) (Caller, err
 			return s.checkSignature(r.Context(), signature, r.URL.Path, now)
 		}
 	}
-	caller, err := s.authenticate(r, tokenOf(r, rt))
+	token := tokenOf(r, rt)
+	if rt.readToken && strings.HasPrefix(token, readTokenPrefix) {
+		return s.checkReadToken(r.Context(), token, r.PathValue("id"))
+	}
+	caller, err := s.authenticate(r, token)
 	if err == nil && rt.access == operator && !caller.Operator {
 		return Caller{}, errForbidden
 	}
@@ -149,9 +155,15 @@ func (s *Server) signLink(ctx context.Context, tenant, path string, expiry time.
 		return "", err
 	}
 	claim := base64.RawURLEncoding.EncodeToString([]byte(tenant)) + "." + strconv.FormatInt(expiry.Unix(), 10)
+	mac := s.mac("download link", claim, hex.EncodeToString(owner.Record.GetTokenSha256()), path)
+	return claim + "." + base64.RawURLEncoding.EncodeToString(mac), nil
+}
+
+// mac proves that a coordinator has put these parts together. The first names their purpose.
+func (s *Server) mac(parts ...string) []byte {
 	mac := hmac.New(sha256.New, []byte(s.cfg.Secret))
-	fmt.Fprintf(mac, "download link\x00%s\x00%x\x00%s", claim, owner.Record.GetTokenSha256(), path)
-	return claim + "." + base64.RawURLEncoding.EncodeToString(mac.Sum(nil)), nil
+	mac.Write([]byte(strings.Join(parts, "\x00")))
+	return mac.Sum(nil)
 }
 
 func (s *Server) checkSignature(ctx context.Context, signature, path string, now time.Time) (Caller, error) {

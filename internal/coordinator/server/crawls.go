@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/harborlight/fairshare/internal/api"
-	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/kv"
@@ -26,7 +25,7 @@ func (s *Server) addCrawlRoutes() {
 		summary: "Change a crawl, also while it runs"}, s.updateCrawl)
 	add(s, route{id: "delete-crawl", method: http.MethodDelete, path: "/v1/crawls/{id}",
 		summary: "Delete a crawl that has ended, and its archive",
-		details: "It is refused with 409 while another crawl is deduplicated against this one."}, s.deleteCrawl)
+		details: "It is refused with 409 while another crawl is deduplicated against this one. If it has retries, its pages stay as a part of their archives."}, s.deleteCrawl)
 	add(s, route{id: "suspend-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/suspend",
 		summary: "Stop fetching until the crawl is resumed"}, onChange("suspend", s.SuspendCrawl))
 	add(s, route{id: "resume-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/resume",
@@ -146,51 +145,6 @@ func (s *Server) prepare(ctx context.Context, tenant string, spec crawl.Spec, su
 	defer s.closeSeedList(ctx, list.ID)
 	spec.Seeds = nil
 	return submit(spec, list.ID)
-}
-
-func (s *Server) listCrawls(ctx context.Context, caller Caller, query *api.CrawlQuery) (*reply[api.CrawlPage], error) {
-	return replyWith(s.ListCrawls(ctx, caller, *query))
-}
-
-// maxPageBytes ends a page early. A reply is encoded in memory, and 1,000 crawls
-// may have a megabyte of seeds each.
-const maxPageBytes = 2 << 20
-
-// ListCrawls returns a page of the caller's crawls, newest first. The cursor is the page's
-// last id, so crawls that come and go meanwhile move no other crawl to another page.
-func (s *Server) ListCrawls(ctx context.Context, caller Caller, query api.CrawlQuery) (api.CrawlPage, error) {
-	if query.Cursor != "" && !catalog.IsID(query.Cursor) { // The store cannot be listed from it.
-		return api.CrawlPage{}, invalid("query.cursor", "not the next of an earlier page")
-	}
-	crawls, next, err := s.cfg.Catalog.Crawls(ctx, ledger.Query{Tenant: caller.listsFor(query.Tenant), State: query.State, Before: query.Cursor, Limit: query.Limit})
-	s.confirmShown(ctx, crawls...)
-	page, size := api.CrawlPage{Crawls: make([]api.Crawl, 0, len(crawls)), Next: optional(next)}, 0
-	for i, c := range crawls {
-		if size > maxPageBytes {
-			page.Next = &crawls[i-1].ID
-			break
-		}
-		if s.recordIsDamaged(c) {
-			page.Damaged = append(page.Damaged, c.ID)
-			continue
-		}
-		shown := s.describe(c)
-		if query.Brief {
-			shown.Seeds, shown.OutsideHosts, shown.Retry.Seeds = shown.Seeds[:1], nil, nil
-		}
-		page.Crawls = append(page.Crawls, shown)
-		size += textBytes(shown.Seeds, shown.Retry.Seeds, shown.Scope.Include, shown.Scope.Exclude)
-	}
-	return page, err
-}
-
-func textBytes(lists ...[]string) (n int) {
-	for _, list := range lists {
-		for _, text := range list {
-			n += len(text) + len(`"",`)
-		}
-	}
-	return n
 }
 
 // recordIsDamaged reports whether only the id of a listed crawl is known, and tells the operator if so.

@@ -28,7 +28,7 @@ const warcType = "application/gzip"
 const resuming = "To resume, send Range with the ETag as If-Range. Any coordinator serves that version, although the crawl has moved on."
 
 func (s *Server) addDownloadRoutes() {
-	add(s, route{id: "download-warc", method: http.MethodGet, path: "/v1/crawls/{id}/warc", basic: true, download: true,
+	add(s, route{id: "download-warc", method: http.MethodGet, path: "/v1/crawls/{id}/warc", basic: true, download: true, readToken: true,
 		summary: "Download all that is saved so far as one .warc.gz, which only ever grows at its end",
 		details: resuming + " Version and Prefer apply only with originals.", replies: s.outputReplies(warcType, nil)}, s.downloadWARC)
 	add(s, route{id: "create-download-link", method: http.MethodPost, path: "/v1/crawls/{id}/download-link",
@@ -106,20 +106,24 @@ func manifestOf(c ledger.Crawl) archive.Manifest {
 }
 
 func (s *Server) downloadWARC(ctx context.Context, caller Caller, in *downloadInput) (*huma.StreamResponse, error) {
-	if other, ok := strings.CutSuffix(in.Name, ".warc.gz"); ok && in.Signature == "" && catalog.IsID(other) {
-		in.ID = other
+	source := s.Manifests(caller, in.ID)
+	if other, _, _ := strings.Cut(in.Name, "."); other != in.ID && in.Signature == "" && catalog.IsID(other) {
+		if err := s.checkRecordName(in, other); caller.readsOnly && err != nil {
+			return nil, err
+		}
+		in.ID, source = other, s.neededManifests(caller, other)
 	}
 	if in.SkipDamaged {
 		return s.salvage(ctx, caller, in)
 	}
-	if in.Originals {
-		if c, err := s.owned(ctx, caller, in.ID); err != nil {
+	if in.Originals.Value {
+		if c, err := s.exportableWith(ctx, caller, in.ID, true); err != nil {
 			return nil, err
-		} else if c.Spec.DedupAgainst != "" {
+		} else if c.HasMore() {
 			return s.downloadOutput(ctx, caller, output{format: export.FormatWARC, mediaType: warcType, extension: ".warc.gz"}, &in.OutputInput)
 		}
 	}
-	content, err := s.OpenArchive(ctx, caller, in.ID)
+	content, err := archive.Open(ctx, s.cfg.Store, source)
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +135,7 @@ func (s *Server) downloadWARC(ctx context.Context, caller Caller, in *downloadIn
 }
 
 func (s *Server) salvage(ctx context.Context, caller Caller, in *downloadInput) (*huma.StreamResponse, error) {
-	if in.Originals || in.Range != "" {
+	if in.Originals.Value || in.Range != "" {
 		return nil, invalid("query.skip_damaged", "it cannot be had with originals, or in ranges")
 	}
 	c, err := s.exportable(ctx, caller, in.ID)

@@ -10,7 +10,6 @@ import (
 	"reflect"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -51,6 +50,7 @@ func (s *Server) addOutputRoutes() {
 	add(s, route{id: "get-activity", method: http.MethodGet, path: "/v1/crawls/{id}/activity",
 		summary: "Show the latest URLs, errors and busiest hosts. It is cheap to poll at any size"}, s.activity)
 	s.addCDXRoute()
+	s.addReadTokenRoute()
 }
 
 func reportOutput() output {
@@ -80,7 +80,7 @@ type OutputInput struct {
 	Signature string `query:"signature" doc:"From a download link, in place of a token."`
 	Version   int64  `query:"version" minimum:"1" doc:"The output as it was when the WARC had this length."`
 	AsOf      string `query:"as_of" maxLength:"2000" doc:"For a report, from its Content-Location: the skips and seeds that it showed then."`
-	Originals bool   `query:"originals" doc:"For a deduplicated crawl's WARC, WACZ or CDXJ: with the originals of its revisits at the WARC's end, so that it stands alone."`
+	Originals choice `query:"originals" doc:"Has a WARC, WACZ or CDXJ stand alone: with the records of the crawls that this one retries before its own, and the originals of its revisits after them. It is the default only for a retry's WACZ."`
 	Retried   bool   `query:"retried" doc:"For a WACZ or CDXJ that is replayed together with a retry: its index leaves out the responses that were cut short or have a 5xx or a 429."`
 	Prefer    string `header:"Prefer" doc:"With wait=SECONDS, an output that takes longer to prepare is answered with 202."`
 
@@ -104,27 +104,6 @@ func (in *OutputInput) giveUp() <-chan time.Time {
 		}
 	}
 	return nil
-}
-
-// exportable returns what the outputs of one of the caller's crawls are made from.
-func (s *Server) exportable(ctx context.Context, caller Caller, id string) (export.Crawl, error) {
-	c, err := s.owned(ctx, caller, id)
-	if err != nil {
-		return export.Crawl{}, err
-	}
-	manifest, position := s.readable(c), c.Head.GetPosition()
-	// The first to ask gets the manifest that is at hand. Those that ask again have found it out of date.
-	var asked atomic.Bool
-	return export.Crawl{
-		ID: c.ID, Tenant: c.Record.Tenant, Created: manifest.Created, Seeds: c.Spec.Seeds, Skips: skipsOf(c),
-		URLs: position.GetSaved() + position.GetFailed(), Version: manifest.Size(), Deduplicated: c.Spec.DedupAgainst != "",
-		Source: func(ctx context.Context) (archive.Manifest, error) {
-			if !asked.Swap(true) {
-				return manifest, nil
-			}
-			return s.Manifests(caller, id)(ctx)
-		},
-	}, nil
 }
 
 // openOutput opens the version that is asked for, or being resumed, or else the latest.
@@ -152,14 +131,11 @@ func (s *Server) openOutput(ctx context.Context, c export.Crawl, format export.F
 }
 
 func (s *Server) downloadOutput(ctx context.Context, caller Caller, o output, in *OutputInput) (*huma.StreamResponse, error) {
-	c, err := s.exportable(ctx, caller, in.ID)
+	c, err := s.exportableAs(ctx, caller, in.ID, o.format, in.Originals)
 	if err != nil {
 		return nil, err
 	}
 	c.Retried = in.Retried
-	if in.Originals && c.Deduplicated {
-		c.Originals = func(id string) archive.Source { return s.Manifests(Caller{Tenant: c.Tenant}, id) }
-	}
 	out, err := s.openOutput(ctx, c, o.format, in)
 	// Whoever wants all of a large output gets it at once, without being told its length.
 	streams := err == nil && out.Large && in.wantsAll
@@ -244,11 +220,11 @@ func (s *Server) activity(ctx context.Context, caller Caller, in *activityInput)
 type downloadLinkInput struct {
 	CrawlPath
 	Format    string `query:"format" enum:"warc,wacz,cdxj,log,report" default:"warc"`
-	Originals bool   `query:"originals" doc:"As for the download itself."`
+	Originals choice `query:"originals" doc:"As for the download itself."`
 }
 
 func (s *Server) createDownloadLink(ctx context.Context, caller Caller, in *downloadLinkInput) (*reply[api.DownloadLink], error) {
-	c, err := s.exportable(ctx, caller, in.ID)
+	c, err := s.exportableAs(ctx, caller, in.ID, export.Format(in.Format), in.Originals)
 	if err != nil {
 		return nil, err
 	}
@@ -265,8 +241,8 @@ func (s *Server) createDownloadLink(ctx context.Context, caller Caller, in *down
 	if in.Format == string(export.FormatReport) {
 		link += "&as_of=" + c.Now()
 	}
-	if in.Originals && c.Deduplicated {
-		link += "&originals=true"
+	if c.HasMore() || in.Originals.Sent && !in.Originals.Value {
+		link += fmt.Sprint("&originals=", c.HasMore())
 	}
 	return replyWith(api.DownloadLink{URL: link, ExpiresAt: expiry}, nil)
 }

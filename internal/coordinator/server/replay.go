@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -20,7 +19,7 @@ func (s *Server) addReplayRoutes() {
 		summary: "Make a link from which ReplayWeb.page replays what is saved so far, without a token for 12 hours"}, s.createReplayLink)
 	// ReplayWeb.page knows the format by the end of the path.
 	add(s, route{id: "get-replay", method: http.MethodGet, path: "/v1/crawls/{id}/replay.json", download: true,
-		summary: "List the WACZ files that replay a crawl: its own with its originals, and those of the crawls that it retries",
+		summary: "List the WACZ files that replay a crawl: one that has its originals, and the crawls that it retries",
 		details: "Their links expire with the one that is used for this call."}, s.listReplay)
 }
 
@@ -67,23 +66,9 @@ func (s *Server) listReplay(ctx context.Context, caller Caller, in *replayInput)
 	if in.Signature != "" {
 		_, expiry = claimOf(in.Signature)
 	}
-	list := replayList{Title: cmp.Or(c.Spec.Name, c.Spec.Seeds[0])}
-	include := func(c ledger.Crawl, version int64, retried bool) error {
-		version = cmp.Or(version, manifestOf(c).Size())
-		link, err := s.linkTo(ctx, c, "wacz", version, expiry)
-		link += fmt.Sprint("&originals=true&retried=", retried)
-		hash := fmt.Sprintf("%s-%d-%t", c.ID, version, retried) // The viewer puts it into URLs as it is.
-		list.Resources = append(list.Resources, replayFile{c.ID + ".wacz", link, hash})
-		return err
-	}
-	err = include(c, in.Version, false)
-	for _, id := range c.Spec.Retry.Of {
-		retried, missing := s.owned(ctx, caller, id)
-		if missing == nil {
-			err = errors.Join(err, include(retried, 0, true))
-		} else if !errors.Is(missing, ledger.ErrNotFound) { // its owner may have deleted it
-			return nil, missing
-		}
-	}
-	return replyWith(list, err)
+	version := cmp.Or(in.Version, manifestOf(c).Size())
+	link, err := s.linkTo(ctx, c, "wacz", version, expiry)
+	hash := fmt.Sprintf("%s-%d-whole", c.ID, version) // The viewer puts it into URLs as it is.
+	file := replayFile{c.ID + ".wacz", link + "&originals=true", hash}
+	return replyWith(replayList{Title: cmp.Or(c.Spec.Name, c.Spec.Seeds[0]), Resources: []replayFile{file}}, err)
 }

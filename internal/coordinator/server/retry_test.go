@@ -218,7 +218,7 @@ func TestTheReplayOfARetryHasNoCopyThatItReplaces(t *testing.T) {
 	for _, file := range operator.want(200, "GET /v1/crawls/"+retry.ID+"/replay.json", "").json["resources"].([]any) {
 		paths = append(paths, file.(map[string]any)["path"].(string))
 	}
-	if got := statuses(paths...); !slices.Equal(got, []string{"/broken 200", "/ 200"}) {
+	if got := statuses(paths...); !slices.Equal(got, []string{"/ 200", "/broken 200"}) {
 		t.Errorf("the replay has %q", got)
 	}
 }

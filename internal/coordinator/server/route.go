@@ -17,14 +17,15 @@ type route struct {
 	id, method, path, summary string
 	details                   string // for OpenAPI: what is too long for a field's tag
 
-	status   int // of success; zero: 200, or 204 without a body
-	access   access
-	download bool                      // it may last long, and a signature will do for a token
-	basic    bool                      // the token may come as a password, which is how WASAPI's clients and pywb send it
-	costly   bool                      // it takes a worker's time, and many reads from the store
-	long     bool                      // it may read a whole index, and has its own time limit
-	upload   *huma.RequestBody         // if set, the handler reads such a body itself, and has its own time limits
-	replies  map[string]*huma.Response // for those that OpenAPI cannot derive
+	status    int // of success; zero: 200, or 204 without a body
+	access    access
+	download  bool                      // it may last long, and a signature will do for a token
+	basic     bool                      // the token may come as a password, which is how WASAPI's clients and pywb send it
+	readToken bool                      // a read token of the crawl will do
+	costly    bool                      // it takes a worker's time, and many reads from the store
+	long      bool                      // it may read a whole index, and has its own time limit
+	upload    *huma.RequestBody         // if set, the handler reads such a body itself, and has its own time limits
+	replies   map[string]*huma.Response // for those that OpenAPI cannot derive
 }
 
 // reply is an answer that consists of a JSON body.
@@ -65,7 +66,7 @@ func add[I, O any](s *Server, rt route, handler func(context.Context, Caller, *I
 		Responses:       rt.replies,
 		MaxBodyBytes:    maxBodyBytes,
 		BodyReadTimeout: clientTimeout + maxBodyBytes*time.Second/leastBodyRate,
-		Middlewares:     huma.Middlewares{s.measure, s.admit(rt)},
+		Middlewares:     huma.Middlewares{s.measure, s.admit(rt), s.checkParameters},
 	}
 	if rt.access != anyone {
 		op.Security = []map[string][]string{{"token": {}}}

@@ -263,7 +263,7 @@ func TestPywbReplaysARunningCrawlStraightFromTheCluster(t *testing.T) {
 	request.Politeness.DelayMS = new(int64(100))
 	id := must(library.CreateCrawl(t.Context(), request)).ID
 
-	crawl := strings.Replace(cluster.URL, "//", "//anyone:"+token+"@", 1) + "/v1/crawls/" + id
+	crawl := strings.Replace(cluster.URL, "//", "//anyone:"+must(library.ReadToken(t.Context(), id)).Token+"@", 1) + "/v1/crawls/" + id
 	config := fmt.Sprintf("collections:\n  mine:\n    index: cdx+%s/cdx\n    archive_paths: %s/warc?name=\n", crawl, crawl)
 	must(0, os.WriteFile(filepath.Join(dir, "config.yaml"), []byte(config), 0o644))
 	pywb := startPywb(t, dir)

@@ -68,7 +68,7 @@ func TestOtherToolsReplayADeduplicatedCrawlWithItsOriginals(t *testing.T) {
 	}
 	replay(t, dir)
 
-	address := strings.Replace(cluster.URL, "//", "//anyone:"+token+"@", 1) + "/v1/crawls/" + last.ID
+	address := strings.Replace(cluster.URL, "//", "//anyone:"+must(library.ReadToken(t.Context(), last.ID)).Token+"@", 1) + "/v1/crawls/" + last.ID
 	config := fmt.Sprintf("collections:\n  remote:\n    index: cdx+%s/cdx\n    archive_paths: %s/warc?name=\n", address, address)
 	must(0, os.WriteFile(filepath.Join(dir, "config.yaml"), []byte(config), 0o644))
 	pywb := startPywb(t, dir)

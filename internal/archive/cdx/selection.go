@@ -1,0 +1,88 @@
+package cdx
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// MaxBytes ends an answer early, since it stays in memory until its client has read it. A site chooses how long its URLs are.
+const MaxBytes = 4 << 20
+
+// A Capture is one line of CDXJ, with its newline.
+type Capture struct {
+	Line     string
+	Original string // the line that is to follow it, if any; it does not count towards the limit
+
+	// These order the captures of one second.
+	Time   time.Time
+	Offset int64
+}
+
+func (c Capture) key() string { return c.Line[:strings.IndexByte(c.Line, ' ')] }
+func (c Capture) size() int   { return len(c.Line) + len(c.Original) }
+
+// A Selection keeps those of the captures that it is given which may be in the answer to a query.
+type Selection struct {
+	Query Query
+	kept  []Capture
+	bytes int
+}
+
+// Add takes captures in the order of their keys. It reports false once no later one can be in the answer.
+func (s *Selection) Add(c Capture) (more bool) {
+	q := s.Query
+	if inOrder := q.closest.IsZero() && !q.reverse; inOrder && (len(s.kept) >= q.limit || s.bytes >= MaxBytes) {
+		return false
+	}
+	if !q.admits(c.Line) {
+		return true
+	}
+	if c.Original != "" && !q.admits(c.Original) {
+		c.Original = ""
+	}
+	s.kept, s.bytes = append(s.kept, c), s.bytes+c.size()
+	if len(s.kept) > 2*q.limit || s.bytes > 2*MaxBytes {
+		s.trim()
+	}
+	return true
+}
+
+func (s *Selection) trim() {
+	slices.SortFunc(s.kept, s.Query.compare)
+	n := 0
+	for s.bytes = 0; n < min(len(s.kept), s.Query.limit) && s.bytes < MaxBytes; n++ {
+		s.bytes += s.kept[n].size()
+	}
+	s.kept = slices.Delete(s.kept, n, len(s.kept))
+}
+
+func (q Query) compare(a, b Capture) int {
+	order := cmp.Or(strings.Compare(a.key(), b.key()), a.Time.Compare(b.Time), cmp.Compare(a.Offset, b.Offset))
+	switch {
+	case !q.closest.IsZero():
+		return cmp.Or(cmp.Compare(q.distance(a), q.distance(b)), order)
+	case q.reverse:
+		return -order
+	}
+	return order
+}
+
+// distance is in milliseconds, since a time.Duration ends after three centuries.
+func (q Query) distance(c Capture) int64 {
+	ms := c.Time.UnixMilli() - q.closest.UnixMilli()
+	return max(ms, -ms)
+}
+
+// Text returns the answer.
+func (s *Selection) Text() (text []byte) {
+	s.trim()
+	for _, c := range s.kept {
+		text = append(text, s.Query.format(c.Line)...)
+		if c.Original != "" {
+			text = append(text, s.Query.format(c.Original)...)
+		}
+	}
+	return text
+}

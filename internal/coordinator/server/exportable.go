@@ -1,0 +1,101 @@
+package server
+
+// This file tells package export what a crawl's outputs are made from.
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/export"
+	"github.com/harborlight/fairshare/internal/ledger"
+)
+
+// exportable returns the own records of one of the caller's crawls.
+func (s *Server) exportable(ctx context.Context, caller Caller, id string) (export.Crawl, error) {
+	return s.exportableWith(ctx, caller, id, false)
+}
+
+// exportableAs is for an output in some format. A WACZ is for replay, and a retry cannot be replayed by itself.
+func (s *Server) exportableAs(ctx context.Context, caller Caller, id string, format export.Format, originals choice) (export.Crawl, error) {
+	switch {
+	case format == export.FormatLog, format == export.FormatReport:
+		originals.Value = false
+	case format == export.FormatWACZ && !originals.Sent:
+		c, err := s.owned(ctx, caller, id)
+		if err != nil {
+			return export.Crawl{}, err
+		}
+		originals.Value = c.Spec.IsRetry()
+	}
+	return s.exportableWith(ctx, caller, id, originals.Value)
+}
+
+// exportableWith can add what the crawl needs to stand alone: the originals of its revisits, and the crawls that it retries.
+func (s *Server) exportableWith(ctx context.Context, caller Caller, id string, originals bool) (export.Crawl, error) {
+	c, err := s.owned(ctx, caller, id)
+	if err != nil {
+		return export.Crawl{}, err
+	}
+	out := s.exportableOf(c, s.Manifests(caller, id))
+	if !originals {
+		return out, nil
+	}
+	if out.Deduplicated { // A retry has the same base as the crawls before it.
+		out.Originals = func(id string) archive.Source { return s.Manifests(Caller{Tenant: out.Tenant}, id) }
+	}
+	out.Earlier, err = s.retriedBy(ctx, c)
+	return out, err
+}
+
+func (s *Server) exportableOf(c ledger.Crawl, latest archive.Source) export.Crawl {
+	manifest, position := s.readable(c), c.Head.GetPosition()
+	// The first to ask gets the manifest that is at hand. Those that ask again have found it out of date.
+	var asked atomic.Bool
+	return export.Crawl{
+		ID: c.ID, Tenant: c.Record.Tenant, Created: manifest.Created, Seeds: c.Spec.Seeds, Skips: skipsOf(c),
+		URLs: position.GetSaved() + position.GetFailed(), Version: manifest.Size(), Deduplicated: c.Spec.DedupAgainst != "",
+		Source: func(ctx context.Context) (archive.Manifest, error) {
+			if !asked.Swap(true) {
+				return manifest, nil
+			}
+			return latest(ctx)
+		},
+	}
+}
+
+// retriedBy returns the crawls that one retries, and those that they retry, oldest first.
+func (s *Server) retriedBy(ctx context.Context, retry ledger.Crawl) ([]export.Crawl, error) {
+	owner, found := Caller{Tenant: retry.Record.Tenant}, map[string]export.Crawl{}
+	for ids := slices.Clone(retry.Spec.Retry.Of); len(ids) > 0; ids = ids[1:] {
+		if _, seen := found[ids[0]]; seen {
+			continue
+		}
+		c, err := s.cfg.Catalog.Retried(ctx, ids[0])
+		if errors.Is(err, ledger.ErrNoCrawl) { // An older release has deleted it for good.
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		found[c.ID] = s.exportableOf(c, s.neededManifests(owner, c.ID))
+		ids = append(ids, c.Spec.Retry.Of...)
+	}
+	return slices.SortedFunc(maps.Values(found), func(a, b export.Crawl) int { return strings.Compare(a.ID, b.ID) }), nil
+}
+
+// neededManifests is Manifests for a crawl that may have been deleted, and be kept for its retries.
+func (s *Server) neededManifests(caller Caller, id string) archive.Source {
+	return func(ctx context.Context) (archive.Manifest, error) {
+		c, err := s.owned(ctx, caller, id)
+		if errors.Is(err, ledger.ErrNoCrawl) && s.cfg.Ledger.IsKept(id) {
+			if c, err = s.cfg.Catalog.Retried(ctx, id); err == nil && !caller.sees(c.Record.Tenant) {
+				return archive.Manifest{}, ledger.ErrNoCrawl
+			}
+		}
+		return s.readable(c), err
+	}
+}

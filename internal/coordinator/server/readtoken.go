@@ -1,0 +1,77 @@
+package server
+
+// A read token is for a replay tool such as pywb, which shows its credentials to its visitors. It opens one
+// crawl's /cdx and /warc, and nothing else. Like a link it is stored nowhere, and ends with its tenant's token.
+
+import (
+	"context"
+	"crypto/hmac"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/api"
+	"github.com/harborlight/fairshare/internal/archive/export"
+	"github.com/harborlight/fairshare/internal/archive/index"
+)
+
+const readTokenPrefix = "fairshare-read-"
+
+func (s *Server) addReadTokenRoute() {
+	add(s, route{id: "create-read-token", method: http.MethodPost, path: "/v1/crawls/{id}/read-token",
+		summary: "Make a token for pywb, which can only read this crawl's /cdx and /warc",
+		details: "It lasts until the tenant's own token changes."}, s.createReadToken)
+}
+
+func (s *Server) createReadToken(ctx context.Context, caller Caller, in *CrawlPath) (*reply[api.ReadToken], error) {
+	c, err := s.owned(ctx, caller, in.ID)
+	if err != nil {
+		return nil, err
+	}
+	token, err := s.readToken(ctx, c.Record.Tenant, c.ID)
+	return replyWith(api.ReadToken{Token: token}, err)
+}
+
+func (s *Server) readToken(ctx context.Context, tenant, id string) (string, error) {
+	signature, err := s.signLink(ctx, tenant, "the archive of "+id, time.Unix(0, 0))
+	return readTokenPrefix + signature, err
+}
+
+func (s *Server) checkReadToken(ctx context.Context, token, id string) (Caller, error) {
+	tenant, _ := claimOf(strings.TrimPrefix(token, readTokenPrefix))
+	genuine, err := s.readToken(ctx, tenant, id)
+	if err != nil {
+		return Caller{}, err
+	}
+	if !hmac.Equal([]byte(token), []byte(genuine)) {
+		return Caller{}, errUnauthorized
+	}
+	return Caller{Tenant: tenant, byLink: true, readsOnly: true}, nil
+}
+
+// readersNames names the records in the lookups of a read token. Where one lies in another
+// crawl, such as the original of a revisit, its name opens that record and no more of that crawl.
+func (s *Server) readersNames(id string) export.Namer {
+	return func(other string, e *index.Entry) string {
+		if other == id {
+			return export.WARCName(id, e)
+		}
+		return s.recordName(id, other, fmt.Sprintf("bytes=%d-%d", e.Offset, e.End()-1))
+	}
+}
+
+func (s *Server) recordName(id, other, byteRange string) string {
+	return other + "." + hex.EncodeToString(s.mac("record", id, other, byteRange)[:16]) + ".warc.gz"
+}
+
+// checkRecordName lets a read token have the one record of another crawl that readersNames has named.
+func (s *Server) checkRecordName(in *downloadInput, other string) error {
+	genuine := s.recordName(in.ID, other, in.Range)
+	// With originals the range would be other bytes, and an If-Range that fails would give all of them.
+	if in.Originals.Value || in.IfRange != "" || !hmac.Equal([]byte(in.Name), []byte(genuine)) {
+		return fmt.Errorf("%w: of another crawl it reads only the records that /cdx has named, each by its own range", errUnauthorized)
+	}
+	return nil
+}
