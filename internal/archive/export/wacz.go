@@ -1,7 +1,6 @@
 package export
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -10,10 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"sync"
 	"time"
-
-	"github.com/klauspost/compress/gzip"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -103,50 +99,6 @@ func hashName(sha256 []byte) string { return "sha256:" + hex.EncodeToString(sha2
 func bytesMember(name string, data []byte) member {
 	sum := sha256.Sum256(data)
 	return member{name: name, content: []piece{bytesPiece(data)}, size: int64(len(data)), crc32: crc32.ChecksumIEEE(data), sha256: sum[:]}
-}
-
-// measureIndex returns the CDXJ as gzip members, and the first key of each. A replay tool loads all those keys, and then one block for a lookup.
-func measureIndex(j job) ([]member, error) {
-	keys := []byte(`!meta 0 {"format": "cdxj-gzip-1.0", "filename": "index.cdx.gz"}` + "\n")
-	count := 0
-	blocks, err := measureMember(j, "indexes/index.cdx.gz", func(c chunk, offset int64) {
-		if c.label != "" {
-			count++
-			sum := sha256.Sum256(c.data)
-			keys = fmt.Appendf(keys, `%s {"offset": %d, "length": %d, "digest": %q}`+"\n", c.label, offset, len(c.data), hashName(sum[:]))
-		}
-	}, listing{from: index.ByURL, render: renderBlock}.chunks)
-	var strays []member
-	if err == nil && count > 1 {
-		strays, err = measureStrays(j)
-	}
-	// ReplayWeb.page takes the last index that it meets to say whether there are blocks.
-	return append(strays, blocks, bytesMember("indexes/index.idx", keys)), err
-}
-
-// A blockWriter is the memory that compressing a block needs.
-type blockWriter struct {
-	lines      chunk
-	compressor *gzip.Writer
-}
-
-var blockWriters = sync.Pool{New: func() any {
-	compressor, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // It fails only for an unknown level.
-	return &blockWriter{compressor: compressor}
-}}
-
-// renderBlock writes a block even if it is empty, since no bytes at all are not gzip.
-func renderBlock(j job, c *chunk, rows []index.Row) {
-	w := blockWriters.Get().(*blockWriter)
-	w.lines = chunk{data: w.lines.data[:0], originalBytes: c.originalBytes}
-	renderCDXJ(j, &w.lines, rows)
-	key, _, _ := bytes.Cut(w.lines.data, []byte(" {"))
-	block := bytes.NewBuffer(c.data)
-	w.compressor.Reset(block)
-	w.compressor.Write(w.lines.data) // A bytes.Buffer does not fail.
-	w.compressor.Close()
-	c.data, c.label, c.originalBytes = block.Bytes(), string(key), w.lines.originalBytes
-	blockWriters.Put(w)
 }
 
 // measurePages keeps the list that a replay tool loads at once to a size that it can load.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -29,18 +30,32 @@ func TestTheViewersKeyKeepsEscapesAndSlashes(t *testing.T) {
 	}
 }
 
-func TestTheViewerFindsEveryURLInTheBlockOfItsKeyOrAmongTheStrays(t *testing.T) {
+func TestTheViewerFindsEveryURLInTheBlockOfItsKey(t *testing.T) {
 	f := newFixture(storetest.New(), "c")
 	var urls []string
-	for _, path := range []string{"/plain/%d.html", "/tag/%d/", "/image?url=%%2F%d.jpg&w=1", "/fetch/https%%3A%%2F%%2F%d", "//uploads/%d", "/uploads/%d"} {
+	for _, path := range []string{"/plain/%d.html", "/tag/%d/", "/image?url=%%2F%d.jpg&w=1", "/fetch/https%%3A%%2F%%2F%d", "//uploads/%d", "/uploads/%d", "/z/%d/"} {
 		for i := range 60 {
 			urls = append(urls, fmt.Sprintf("http://h.test"+path, i))
 			f.respond(urls[len(urls)-1], "L", htmlHead, nil)
 		}
 	}
-	wacz := latest(t, f.cramped(), f.crawl(), FormatWACZ)
+	e := f.cramped()
+	wacz := latest(t, e, f.crawl(), FormatWACZ)
+	out := must(e.Open(t.Context(), f.crawl(), FormatWACZ, f.crawl().Version, nil))
+	defer out.Close()
+	check(out.LayOut(nil))
+	for offset := f.data.Len(); offset+100 < len(wacz); offset += 100 {
+		must(out.Seek(int64(offset), io.SeekStart))
+		if part := must(io.ReadAll(io.LimitReader(out, 100))); !bytes.Equal(part, wacz[offset:][:100]) {
+			t.Fatalf("the range at %d differs", offset)
+		}
+	}
 	files := must(zip.NewReader(bytes.NewReader(wacz), int64(len(wacz))))
-	blocks, strays := must(fs.ReadFile(files, "indexes/index.cdx.gz")), string(must(fs.ReadFile(files, "indexes/extra.cdxj")))
+	blocks := must(fs.ReadFile(files, "indexes/index.cdx.gz"))
+	unpack := func(data []byte) string { return string(must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(data)))))) }
+	if lines := slices.Collect(strings.Lines(unpack(blocks))); !slices.IsSorted(lines) || len(lines) != len(urls)+5*60 {
+		t.Errorf("the index has %d lines, or is not sorted", len(lines))
+	}
 	_, labels, _ := strings.Cut(string(must(fs.ReadFile(files, "indexes/index.idx"))), "\n")
 	for _, url := range urls {
 		var block []byte
@@ -51,15 +66,8 @@ func TestTheViewerFindsEveryURLInTheBlockOfItsKeyOrAmongTheStrays(t *testing.T) 
 				block = blocks[at.Offset:][:at.Length]
 			}
 		}
-		loaded := strays
-		if block != nil {
-			loaded += string(must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(block))))))
-		}
-		if !strings.Contains(loaded, strconv.Quote(url)) {
+		if !strings.Contains(unpack(block), strconv.Quote(url)) {
 			t.Errorf("%s is not found", url)
 		}
-	}
-	if strings.Contains(strays, "/plain/") {
-		t.Error("an ordinary URL is among the strays")
 	}
 }

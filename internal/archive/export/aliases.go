@@ -1,0 +1,125 @@
+package export
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/archive/index"
+)
+
+// A WACZ's index is sorted by pywb's keys, but ReplayWeb.page computes other ones, and loads only the
+// block in which its own key would lie. So a line whose two keys differ gets an alias: a copy under the viewer's key.
+//
+// Aliases must be sorted in bounded memory. One pass notes the range of each chunk's aliases. A window of
+// them is then made from the chunks whose ranges reach into it, and those are few, since the two orders mostly agree.
+
+// maxWindowChunks bounds a window of aliases, in the size of chunks.
+const maxWindowChunks = 32
+
+// cdxjChunks is the text of a crawl's CDXJ.
+var cdxjChunks = listing{from: index.ByURL, render: renderCDXJ}.chunks
+
+// An aliasRange describes the aliases of one chunk of the CDXJ.
+type aliasRange struct{ chunk, first, last string }
+
+// surveyAliases returns the ranges by their first aliases. An index that fits into one block needs none.
+func surveyAliases(j job) (ranges []aliasRange, _ error) {
+	size := 0
+	for c, err := range cdxjChunks(j, "") {
+		var aliases []string
+		if err == nil {
+			err = j.compute(func() { aliases = aliasesOf(c.data) })
+		}
+		if err != nil {
+			return nil, err
+		}
+		if size += len(c.data); len(aliases) > 0 {
+			ranges = append(ranges, aliasRange{c.key, slices.Min(aliases), slices.Max(aliases)})
+		}
+	}
+	if size <= j.sizes.chunkBytes {
+		return nil, nil
+	}
+	slices.SortStableFunc(ranges, func(a, b aliasRange) int { return cmp.Compare(a.first, b.first) })
+	return ranges, nil
+}
+
+func aliasesOf(lines []byte) (aliases []string) {
+	for line := range strings.Lines(string(lines)) {
+		key, rest, _ := strings.Cut(line, " ")
+		_, fields, _ := strings.Cut(rest, ` {"url": `)
+		quoted, _ := strconv.QuotedPrefix(fields) // These read back what appendCDXJ has quoted.
+		url, _ := strconv.Unquote(quoted)
+		if other := index.ViewerKey(url); other != key {
+			aliases = append(aliases, other+" "+rest)
+		}
+	}
+	return aliases
+}
+
+// An aliasReader gives out aliases in order.
+type aliasReader struct {
+	ranges []aliasRange // without those at the front that are used up
+	last   string       // that it gave out
+	window []string     // the next ones
+	chunks int          // the size of that window, which grows so that a short read stays cheap
+}
+
+// nextBefore returns the next alias if that sorts before the line, or the line is empty. Otherwise it returns "".
+func (r *aliasReader) nextBefore(j job, line []byte) (string, error) {
+	if len(r.window) == 0 {
+		for len(r.ranges) > 0 && r.ranges[0].last <= r.last {
+			r.ranges = r.ranges[1:]
+		}
+		if len(r.ranges) == 0 || len(line) > 0 && r.ranges[0].first >= string(line) {
+			return "", nil
+		}
+		if err := r.fill(j); err != nil {
+			return "", err
+		}
+	}
+	if len(line) > 0 && r.window[0] >= string(line) {
+		return "", nil
+	}
+	r.last, r.window = r.window[0], r.window[1:]
+	return r.last, nil
+}
+
+func (r *aliasReader) fill(j job) error {
+	r.chunks = min(max(1, 2*r.chunks), maxWindowChunks)
+	beyond := "\xff" // the first alias that has found no room
+	add := func(c chunk) {
+		r.window = append(r.window, slices.DeleteFunc(aliasesOf(c.data), func(alias string) bool { return alias <= r.last || alias >= beyond })...)
+		if size := bytesOf(r.window); size > 2*r.chunks*j.sizes.chunkBytes && len(r.window) > 1 {
+			slices.Sort(r.window)
+			beyond = r.window[len(r.window)*3/4]
+			r.window = slices.Delete(r.window, len(r.window)*3/4, len(r.window))
+		}
+	}
+	for _, source := range r.ranges {
+		if source.first >= beyond {
+			break
+		} else if source.last <= r.last {
+			continue
+		}
+		for c, err := range cdxjChunks(j, source.chunk) {
+			if err == nil {
+				err = j.compute(func() { add(c) })
+			}
+			if err != nil {
+				return err
+			}
+			break
+		}
+	}
+	return j.compute(func() { slices.Sort(r.window) })
+}
+
+func bytesOf(lines []string) (n int) {
+	for _, line := range lines {
+		n += len(line)
+	}
+	return n
+}
