@@ -93,6 +93,7 @@ func (u *user) judgeCrawl(log []request) {
 		return
 	}
 	saved, failed := u.judgeRecords(records, log)
+	u.judgeHeads(log)
 	for _, d := range u.downloads {
 		if pages := count(records, func(r record) bool { return r.isPage() && r.end <= d.size }); int64(pages) < d.after.Saved {
 			c.breach("a download of %s has %d pages, after %d were reported saved", u.id, pages, d.after.Saved)
@@ -119,6 +120,28 @@ func (u *user) judgeCrawl(log []request) {
 	})
 	if len(page.Crawls) != 1 {
 		c.breach("one idempotency key of %s made %d crawls: %v", u.name, len(page.Crawls), err)
+	}
+}
+
+// judgeHeads checks that each HEAD is for a page that the site has served to this crawl, and that HEADs
+// are rare: two for each GET that has failed, and one more for each HEAD that has.
+func (u *user) judgeHeads(log []request) {
+	served, allowed := map[string]bool{}, 0
+	for _, r := range log {
+		failed := r.refused || r.outage != nil || !r.answered
+		switch {
+		case r.crawl != u.id:
+		case !r.head && failed:
+			allowed += 2
+		case !r.head:
+			served[r.url] = r.page >= 0 && r.site.kind(r.page) != missing && r.site.kind(r.page) != moved
+		case !served[r.url]:
+			u.c.breach("%s sent a HEAD for %s at %v, which it had not been served", u.id, r.url, r.start)
+		case allowed+2*u.c.web.unheard(u.id) <= 0:
+			u.c.breach("%s sent a HEAD for %s at %v, which no failure called for", u.id, r.url, r.start)
+		case !failed:
+			allowed--
+		}
 	}
 }
 
@@ -171,7 +194,7 @@ func (u *user) wasGiven(r record, log []request) bool {
 		return false
 	}
 	asked := log[serial]
-	return asked.crawl == u.id && asked.url == r.url() && !asked.refused && asked.outage == nil && bytes.Equal(asked.response(), r.block)
+	return asked.crawl == u.id && asked.url == r.url() && !asked.head && !asked.refused && asked.outage == nil && bytes.Equal(asked.response(), r.block)
 }
 
 // judgeComplete checks that a crawl which ran to its end has missed nothing.

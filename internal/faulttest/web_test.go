@@ -87,6 +87,7 @@ type request struct {
 	refused    bool        // with Retry-After
 	outage     *siteOutage // that it met, if any
 	answered   bool
+	head       bool
 }
 
 // response returns the bytes that answer a request. They name it, so a record
@@ -123,8 +124,12 @@ func (r *request) response() []byte {
 		_, _ = rand.NewChaCha8([32]byte{}).Read(noise) // it never fails
 		body.Write(noise)
 	}
+	length := body.Len()
+	if r.head {
+		body.Reset()
+	}
 	return fmt.Appendf(nil, "HTTP/1.1 %d %s\r\n%sRequest: %d\r\nContent-Length: %d\r\n\r\n%s",
-		status, http.StatusText(status), header, r.serial, body.Len(), body.Bytes())
+		status, http.StatusText(status), header, r.serial, length, body.Bytes())
 }
 
 // web serves the sites over pipes, and logs every request.
@@ -137,10 +142,11 @@ type web struct {
 	mu      sync.Mutex
 	log     []*request      // in order of start
 	refused map[string]bool // by crawl and URL
+	lost    map[string]int  // by crawl: see unheard
 }
 
 func newWeb(c *cluster, d *dice) *web {
-	w := &web{c: c, refused: map[string]bool{}}
+	w := &web{c: c, refused: map[string]bool{}, lost: map[string]int{}}
 	for i := range 4 {
 		s := &site{index: i, pages: 20 + d.below(60), hosts: pick(d, 1, 2, 5), latency: pick(d, 20*ms, 150*ms, 600*ms), retryAfter: 3 * second, large: -1}
 		switch i {
@@ -182,6 +188,9 @@ func (w *web) serve(from *process, conn net.Conn, in *bufio.Reader) bool {
 		return false
 	}
 	if route := w.c.routeFrom(from.node); route != open {
+		w.mu.Lock()
+		w.lost[crawlOf(asked)]++
+		w.mu.Unlock()
 		if route == dropping {
 			_, _ = in.ReadByte() // until the crawler hangs up
 		}
@@ -208,9 +217,21 @@ func (w *web) serve(from *process, conn net.Conn, in *bufio.Reader) bool {
 	return r.answered
 }
 
+func crawlOf(asked *http.Request) string {
+	_, crawl, _ := strings.Cut(asked.UserAgent(), "crawl/")
+	return crawl
+}
+
+// unheard counts a crawl's requests that were lost on a broken route, and so are not in the log.
+func (w *web) unheard(crawl string) int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.lost[crawl]
+}
+
 func (w *web) begin(asked *http.Request) *request {
-	r := &request{host: asked.Host, url: "http://" + asked.Host + asked.URL.Path, page: -1, end: never}
-	_, r.crawl, _ = strings.Cut(asked.UserAgent(), "crawl/")
+	r := &request{host: asked.Host, url: "http://" + asked.Host + asked.URL.Path, page: -1, end: never, head: asked.Method == http.MethodHead}
+	r.crawl = crawlOf(asked)
 	var host, index int
 	_, _ = fmt.Sscanf(r.host, "h%d.s%d.test", &host, &index) // the judge finds any URL that is wrong
 	if _, number, ok := strings.Cut(asked.URL.Path, "-"); ok {
