@@ -87,10 +87,11 @@ type Warning struct {
 // Standing is a running crawl's place in the latest division of slots. Unlike
 // progress it is an estimate, and it is zero while the leader has none.
 type Standing struct {
-	Demand float64          `json:"demand" doc:"The slots that it would keep busy if it had the cluster to itself."`
-	Share  float64          `json:"share" doc:"The slots that it is owed."`
-	InUse  float64          `json:"slots_in_use"`
-	Limit  crawl.Bottleneck `json:"limit" doc:"What holds it back, in a word, or empty. The crawl's limited_by explains it."`
+	Demand     float64          `json:"demand" doc:"The slots that it would keep busy if it had the cluster to itself."`
+	Share      float64          `json:"share" doc:"The slots that it is owed."`
+	InUse      float64          `json:"slots_in_use"`
+	Limit      crawl.Bottleneck `json:"limit" doc:"What holds it back, in a word, or empty. The crawl's limited_by explains it."`
+	WaitingFor string           `json:"waiting_for,omitempty" doc:"While the limit is host: a URL that fails or hangs there, which may be a robots.txt."`
 }
 
 // CrawlQuery selects a page of the crawls that a caller owns.

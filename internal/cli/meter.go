@@ -70,6 +70,9 @@ func (m *meter) showCrawl(c api.Crawl) {
 		text = stateOf(c) + ": " + text
 	} else if c.Standing.Limit == crawl.ByHost {
 		text += ", waiting for a host"
+		if url := c.Standing.WaitingFor; url != "" {
+			text += " to serve " + url
+		}
 	} else if c.Standing.Limit == crawl.ByStoreFull || c.Standing.Limit == crawl.ByDiskFull {
 		text += ", waiting for room on a full disk"
 	} else if c.Standing.Limit == crawl.ByStore {

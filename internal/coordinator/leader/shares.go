@@ -96,7 +96,7 @@ func (s *shares) standings() *rpc.StandingsReply {
 		}
 		for _, demand := range w.usage.GetDemands() {
 			if st, ok := s.planner.Standing(demand.Crawl); ok {
-				reply.Crawls[demand.Crawl] = &rpc.Standing{Demand: st.Demand, Share: st.Share, InUse: st.InUse, Limit: string(st.Limit)}
+				reply.Crawls[demand.Crawl] = &rpc.Standing{Demand: st.Demand, Share: st.Share, InUse: st.InUse, Limit: string(st.Limit), WaitingFor: demand.WaitingFor}
 			}
 		}
 	}

@@ -37,7 +37,11 @@ func (o *Observer) Standing(c ledger.Crawl) api.Standing {
 	case c.Recovering && (limit == "" || limit == crawl.ByPoliteness || limit.IsShare()):
 		limit = crawl.ByRecovery
 	}
-	return api.Standing{Demand: planned.GetDemand(), Share: planned.GetShare(), InUse: planned.GetInUse(), Limit: limit}
+	standing := api.Standing{Demand: planned.GetDemand(), Share: planned.GetShare(), InUse: planned.GetInUse(), Limit: limit}
+	if limit == crawl.ByHost {
+		standing.WaitingFor = planned.GetWaitingFor()
+	}
+	return standing
 }
 
 // StoreFailsFor reports whether a crawl's holder has said that the store is away or full.

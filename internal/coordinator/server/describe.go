@@ -130,7 +130,11 @@ func whyNotFaster(c api.Crawl) string {
 	case crawl.ByPoliteness:
 		return "Politeness: its hosts get their rest between requests, and other crawls get their turn at them."
 	case crawl.ByHost:
-		return "It waits for a host that fails or does not answer, and asks it again from time to time. Its URLs are kept until host_patience_s is over."
+		said := "It waits for a host that fails or does not answer, and asks it again from time to time. Its URLs are kept until host_patience_s is over."
+		if c.Standing.WaitingFor != "" {
+			said += " It is waiting for " + c.Standing.WaitingFor
+		}
+		return said
 	case crawl.ByRenderer:
 		return "It waits for a renderer to run its pages' scripts. If none answers, it finishes once embed_wait_s is over."
 	case crawl.ByRecovery:

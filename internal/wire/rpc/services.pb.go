@@ -7,12 +7,14 @@
 package rpc
 
 import (
-	wire "github.com/harborlight/fairshare/internal/wire"
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	wire "github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
@@ -704,6 +706,7 @@ type Standing struct {
 	Share         float64                `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
 	InUse         float64                `protobuf:"fixed64,3,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
 	Limit         string                 `protobuf:"bytes,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	WaitingFor    string                 `protobuf:"bytes,5,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // as in Demand
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,6 +769,13 @@ func (x *Standing) GetLimit() string {
 	return ""
 }
 
+func (x *Standing) GetWaitingFor() string {
+	if x != nil {
+		return x.WaitingFor
+	}
+	return ""
+}
+
 var File_rpc_services_proto protoreflect.FileDescriptor
 
 const file_rpc_services_proto_rawDesc = "" +
@@ -824,12 +834,14 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x05Start\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x0e\n" +
-	"\x02at\x18\x03 \x01(\x03R\x02at\"e\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\"\x86\x01\n" +
 	"\bStanding\x12\x16\n" +
 	"\x06demand\x18\x01 \x01(\x01R\x06demand\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\x12\x15\n" +
 	"\x06in_use\x18\x03 \x01(\x01R\x05inUse\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\tR\x05limit2\xd0\x05\n" +
+	"\x05limit\x18\x04 \x01(\tR\x05limit\x12\x1f\n" +
+	"\vwaiting_for\x18\x05 \x01(\tR\n" +
+	"waitingFor2\xd0\x05\n" +
 	"\x06Ledger\x127\n" +
 	"\x05Renew\x12\x17.fairshare.RenewRequest\x1a\x15.fairshare.RenewReply\x127\n" +
 	"\x05Leave\x12\x17.fairshare.LeaveRequest\x1a\x15.fairshare.LeaveReply\x127\n" +
