@@ -47,7 +47,15 @@ func isDigit(c byte) bool { return '0' <= c && c <= '9' }
 // isID reports whether a segment or a value may name a record. A year is more likely a part of a title.
 func isID(text []byte) bool {
 	isYear := len(text) == len("2000") && (string(text[:2]) == "19" || string(text[:2]) == "20")
-	return len(text) > 0 && !isYear && bytes.ContainsAny(text, "0123456789") && len(bytes.Trim(text, "0123456789abcdef-")) == 0
+	digits := 0
+	for _, c := range text {
+		if isDigit(c) {
+			digits++
+		} else if c != '-' && (c < 'a' || c > 'f') {
+			return false
+		}
+	}
+	return digits > 0 && !isYear
 }
 
 // cutLast separates a path's last segment that is not empty from the rest.

@@ -15,15 +15,15 @@ import (
 	"github.com/harborlight/fairshare/internal/web/novelty"
 )
 
-// find searches a document, and lets the sketcher read along if the crawl judges content.
+// find searches a document, and lets the sketcher read along if it must.
 func (s *searcher) find(doc links.Document, scope *crawl.Scope) links.Summary {
-	if scope.JudgesContent() {
+	if scope.JudgesContent() && novelty.NeedsReading(s.from) {
 		s.sketcher.Begin(doc.URL)
 		doc.Reader = &s.sketcher
 	}
 	label := s.finder.Label
 	return s.finder.Find(doc, func(url []byte, hop crawl.Hop) {
-		if doc.Reader != nil && len(url) <= crawl.MaxURLBytes {
+		if doc.Reader != nil {
 			s.sketcher.Link(url, hop)
 		}
 		if hop == crawl.HopLink && scope.SignsOut(url, label) {
@@ -41,8 +41,18 @@ const maxExportBytes = 16 << 10
 func (s *searcher) sketch(x *fetch.Exchange, doc links.Document, from crawl.Entry, found *Found) {
 	kind := strings.ToLower(doc.ContentType)
 	isHTML := strings.Contains(kind, "html")
-	if isHTML || !from.IsEmbed() {
-		found.Sketch = s.sketcher.End(novelty.Outline{Body: doc.Body, Header: x.Header, Links: found.Links, IsHTML: isHTML, NeedsBrowser: found.NeedsBrowser})
+	outline := novelty.Outline{Body: doc.Body, Header: x.Header, Links: found.Links, IsHTML: isHTML, NeedsBrowser: found.NeedsBrowser}
+	switch wasRead := novelty.NeedsReading(from); {
+	case !isHTML && (from.IsEmbed() || !wasRead):
+	case wasRead:
+		found.Sketch = s.sketcher.End(outline)
+	case x.Status/100 == 2 && !outline.MayBeChallenge():
+		found.Sketch = novelty.Unread()
+	default: // It cannot pass for fresh, so it is read after all.
+		s.sketcher.Begin(doc.URL)
+		doc.Reader = &s.sketcher
+		s.finder.Find(doc, s.sketcher.Link)
+		found.Sketch = s.sketcher.End(outline)
 	}
 	isText := strings.HasPrefix(kind, "text/") || strings.Contains(kind, "json")
 	if found.Sketch == nil && isText && x.Size() <= maxExportBytes && novelty.FoundOnBarrenPage(from) {

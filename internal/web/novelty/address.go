@@ -120,6 +120,12 @@ func (a *address) kindFrom(page *address) uint64 {
 	return kind
 }
 
+// isNear reports whether the address may be the next after another in a chain. A pager may count items, and not pages.
+func (a *address) isNear(other *address) bool {
+	const maxStep = 200
+	return a.shape == other.shape && slices.EqualFunc(a.numbers, other.numbers, func(m, n uint64) bool { return max(m, n)-min(m, n) <= maxStep })
+}
+
 // isStepFrom reports whether the address is of the same view as a page's. A month's name may be a part of its path.
 func (a *address) isStepFrom(page *address) bool {
 	renamed := a.section == page.section && a.folders != page.folders && a.depth == page.depth

@@ -22,11 +22,15 @@ const (
 // it only repeats an earlier page of a pager. Items show as new links or words, or as links that later pages lack.
 func (t *Tracker) continueChain(p *page, newWords bool) (items uint32, dry bool) {
 	own, parent := &p.own, &p.parent
-	own.fewest = p.links
-	if p.at.shape != p.via.shape && !p.at.isSecondPage(&p.via) {
+	for link := range p.Links.Each() {
+		if link.Hop == crawl.HopLink {
+			own.fewest++
+		}
+	}
+	if !p.at.isNear(&p.via) && !p.at.isSecondPage(&p.via) {
 		return 0, false
 	}
-	own.steps, own.fewest, own.listed = min(parent.steps+1, pagerSteps), min(parent.fewest, p.links), parent.listed
+	own.steps, own.fewest, own.listed = min(parent.steps+1, pagerSteps), min(parent.fewest, own.fewest), parent.listed
 	note := func(items uint32) {
 		if items >= listedItems {
 			own.listed = surelyListed
@@ -35,7 +39,7 @@ func (t *Tracker) continueChain(p *page, newWords bool) (items uint32, dry bool)
 		}
 	}
 	note(parent.fewest - own.fewest)
-	if newWords && parent.steps == pagerSteps {
+	if (newWords || p.flags&isUnread != 0) && (parent.steps == pagerSteps || own.listed == surelyListed) {
 		return 0, false
 	}
 	items, listing := t.addItems(p)

@@ -1,6 +1,7 @@
 package novelty
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"html"
@@ -69,9 +70,9 @@ type trial struct {
 	queue   []crawl.Entry
 	seen    map[string]bool
 
-	requests, dropped, sameAnswers int64
-	got                            map[string]int
-	aliases                        map[string]string
+	requests, dropped, sameAnswers, unread int64
+	got                                    map[string]int
+	aliases                                map[string]string
 }
 
 // A mode is a way in which a real crawl may differ from a plain one.
@@ -146,6 +147,9 @@ func read(e crawl.Entry, a answer, scope *crawl.Scope, got map[string]int) Page 
 		})
 		page.Sketch = s.End(Outline{Body: body, Links: kept.Links(), IsHTML: true})
 	}
+	if a.title != "" && page.Status == 200 && !NeedsReading(e) {
+		page.Sketch = Unread()
+	}
 	page.Links = kept.Links()
 	return page
 }
@@ -153,6 +157,9 @@ func read(e crawl.Entry, a answer, scope *crawl.Scope, got map[string]int) Page 
 func (c *trial) save(page Page) {
 	verdict := c.tracker.Judge(page)
 	c.dropped, c.sameAnswers = c.dropped+verdict.Dropped, c.sameAnswers+verdict.SameAnswers
+	if bytes.Equal(page.Sketch, Unread()) {
+		c.unread++
+	}
 	from := page.Entry
 	from.Details = from.Details.With(crawl.Trail, verdict.Trail)
 	for link := range verdict.Links.Each() {

@@ -37,7 +37,11 @@ var (
 	otherPurposes = []string{"<textarea", "password", "e-mail", "email"}
 )
 
-func looksLikeChallenge(page Outline) bool {
+// MayBeChallenge reports whether a page is a filter's, provided that it has little text.
+func (page Outline) MayBeChallenge() bool {
+	if !hasFewLinks(page.Links) {
+		return false
+	}
 	if page.Header != nil && (page.Header("Cf-Mitigated") == "challenge" || page.Header("X-Amzn-Waf-Action") != "") {
 		return true
 	}
@@ -50,8 +54,8 @@ func looksLikeChallenge(page Outline) bool {
 
 func hasFewLinks(links crawl.Links) bool {
 	n := 0
-	for _, hop := range links.All() {
-		if hop != crawl.HopEmbed {
+	for link := range links.Each() {
+		if link.Hop != crawl.HopEmbed {
 			if n++; n > fewLinks {
 				return false
 			}

@@ -24,6 +24,9 @@ func (t *Tracker) grade(p *page) {
 	newWords, rearranged := t.addText(p)
 	isFresh := t.addPictures(p) || newWords
 	items, dry := t.continueChain(p, newWords)
+	if p.flags&isUnread != 0 {
+		return
+	}
 	isNumbered := t.addNumbers(p, dry, rearranged) || items > 0 && p.own.basis == byNothing
 	if isFresh {
 		p.own.basis = byNothing

@@ -15,13 +15,13 @@ const (
 	isFile      = 1 << iota // it is known only by its digest
 	isShell                 // scripts build all that it shows
 	isChallenge             // it is a bot filter's
+	isUnread                // see lanes.go
 )
 
 // A sketch is a Sketch taken apart.
 type sketch struct {
 	flags     uint32
 	textBytes uint32
-	links     uint32 // in scope or not, with repeats
 	template  uint32 // the same for pages that have the same words, apart from those of their URLs
 	identity  uint32 // the same for pages that differ only in clocks and tokens
 	source    uint32 // likewise, but also if they lie in different folders
@@ -62,8 +62,8 @@ func (h hashes) pairs() iter.Seq2[uint32, uint32] {
 	}
 }
 
-func (s *sketch) fields() ([7]*uint32, [3]*hashes) {
-	return [...]*uint32{&s.flags, &s.textBytes, &s.links, &s.template, &s.identity, &s.source, &s.echoed}, [...]*hashes{&s.marks, &s.figures, &s.pictures}
+func (s *sketch) fields() ([6]*uint32, [3]*hashes) {
+	return [...]*uint32{&s.flags, &s.textBytes, &s.template, &s.identity, &s.source, &s.echoed}, [...]*hashes{&s.marks, &s.figures, &s.pictures}
 }
 
 func (s *sketch) encode() Sketch {

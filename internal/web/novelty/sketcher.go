@@ -40,6 +40,7 @@ type sums struct {
 	beyond   uint32 // the marks that found no room
 	tails    uint32 // the last segments of its links
 	embeds   uint32
+	links    uint32 // counts them
 	sessions uint32 // counts the links that may have a session's id
 }
 
@@ -119,6 +120,9 @@ func (s *Sketcher) OfExport(url string, text []byte) Sketch {
 
 // Link takes a URL that the page refers to, whether or not that is in scope.
 func (s *Sketcher) Link(url []byte, hop crawl.Hop) {
+	if len(url) > crawl.MaxURLBytes {
+		return
+	}
 	path, query := url, url[:0]
 	if i := bytes.IndexByte(path, '?'); i >= 0 {
 		path, query = url[:i], url[i:]
@@ -129,7 +133,7 @@ func (s *Sketcher) Link(url []byte, hop crawl.Hop) {
 	s.sums.tails += uint32(xxh3.Hash(url[bytes.LastIndexByte(path[:len(path)-1], '/'):len(path)]))
 	if hop != crawl.HopEmbed {
 		s.identity += uint32(mix(xxh3.Hash(path), s.withoutSessions(query)))
-		s.links++
+		s.sums.links++
 		return
 	}
 	s.sums.embeds += uint32(xxh3.Hash(url))
@@ -192,7 +196,7 @@ func (s *Sketcher) End(page Outline) Sketch {
 		return nil
 	}
 	// A token that most links carry is plainly a session's, so a forum's counters need not keep that from being seen.
-	if s.sums.sessions >= max(minSessionLinks, s.links/2) {
+	if s.sums.sessions >= max(minSessionLinks, s.sums.links/2) {
 		s.identity += s.template
 	} else {
 		s.identity += s.source + s.sums.embeds
@@ -204,7 +208,7 @@ func (s *Sketcher) End(page Outline) Sketch {
 	if page.NeedsBrowser {
 		s.flags |= isShell
 	}
-	if s.textBytes <= shortAnswerBytes && hasFewLinks(page.Links) && looksLikeChallenge(page) {
+	if s.textBytes <= shortAnswerBytes && page.MayBeChallenge() {
 		s.flags |= isChallenge
 	}
 	return s.encode()

@@ -50,6 +50,7 @@ const (
 	leastRunKey
 	leastDepthKey
 	untriedKey
+	laneKey
 	spentKey
 	stepsKey
 	newShapesKey
@@ -151,8 +152,11 @@ func (t *Tracker) Judge(saved Page) Verdict {
 	t.noteAliases(p)
 	verdict := Verdict{SameAnswers: t.countSameAnswer(p)}
 	t.grade(p)
-	t.settle(p)
+	if p.flags&isUnread == 0 {
+		t.settle(p)
+	}
 	verdict.Links, verdict.Dropped = t.sift(p)
+	p.own.calm = t.calmLanes(p)
 	verdict.Trail = p.own.encode()
 	return verdict
 }

@@ -18,6 +18,7 @@ const (
 // A trail is what a page hands down to its links. It travels with them through the frontier, so it is
 // there however long they have waited, and whoever holds the crawl by then. A seed's is all zeros.
 type trail struct {
+	calm    uint32 // two lanes: see lanes.go
 	grade   grade
 	content uint32 // of a page in a chain: its words and what it lists
 
@@ -44,8 +45,8 @@ const (
 	byOtherDates // whose years do not look like years
 )
 
-func (t *trail) fields() [11]*uint32 {
-	return [...]*uint32{&t.fewest, &t.steps, &t.listed, &t.content, (*uint32)(&t.grade), &t.source, &t.family, &t.kind, &t.length, &t.run, (*uint32)(&t.basis)}
+func (t *trail) fields() [12]*uint32 {
+	return [...]*uint32{&t.fewest, &t.calm, &t.steps, &t.listed, &t.content, (*uint32)(&t.grade), &t.source, &t.family, &t.kind, &t.length, &t.run, (*uint32)(&t.basis)}
 }
 
 // encode leaves out the zeros at the end, which are most of a fresh page's trail.

@@ -1,0 +1,115 @@
+package novelty
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
+
+func TestATrackerAndItsCheckpointsStayBounded(t *testing.T) {
+	for crowded, most := range map[bool]int64{false: 3 << 20, true: 3 << 20 / crowdedPart} {
+		tracker, random := New(nil), rand.New(rand.NewPCG(1, 2))
+		tracker.SetCrowded(crowded)
+		for i := range 30_000 {
+			var s sketch
+			for range 20 {
+				mark := random.Uint32()
+				s.marks = s.marks.with(mark).with(mark)
+			}
+			url := fmt.Sprintf("http://%s.test/%s/?utm_source=%d&%s=x", word(i), word(i), i, word(i))
+			tracker.Judge(Page{Entry: crawl.Entry{URL: url}, Status: 200, Sketch: s.encode()})
+			if tracker.Take(false); tracker.Bytes() > most {
+				t.Fatalf("%d bytes after %d pages", tracker.Bytes(), i)
+			}
+		}
+		if checkpoint := tracker.Take(true); int64(len(checkpoint)) > most/2 || New([][]byte{checkpoint}).Bytes() > 3<<20 {
+			t.Errorf("a checkpoint has %d bytes", len(checkpoint))
+		}
+	}
+}
+
+func TestATrapEndsAlthoughItsHolderDiesAfterEachPage(t *testing.T) {
+	c := calendars()["in Russian"]
+	c.steps, c.events = []int{-1, 1}, monthsAway(-30, 2)
+	steady, crashing := run(t, c.site(), mode{window: 1}, 3000), run(t, c.site(), mode{window: 1, crashEvery: 1}, 3000)
+	if len(crashing.queue) > 0 || crashing.requests != steady.requests {
+		t.Errorf("%d requests with crashes, and %d without", crashing.requests, steady.requests)
+	}
+}
+
+func TestMostPagesOfALargeSiteAreNotReadAndATrapAmongThemStillEnds(t *testing.T) {
+	const stories = 3000
+	s := home(func(r request) answer {
+		var n int
+		r.scan("/story/%d", &n)
+		if n >= stories {
+			return answer{title: "No such story", links: series("/story/%d", 2*n, 2*n+2)}
+		}
+		return answer{title: "Story", extra: prose(n), real: r.Path, links: series("/story/%d", 3*n+1, min(3*n+4, stories+1))}
+	}, "/story/0")
+	specimen{"stories", s, stories, stories + 500}.check(t, func(t *testing.T, c *trial) {
+		if c.unread < stories*3/4 {
+			t.Errorf("only %d were not read", c.unread)
+		}
+	})
+}
+
+func TestManyURLsWithOneShortAnswerAreNoticed(t *testing.T) {
+	for want, page := range map[int64]site{
+		40: func(r request) answer {
+			return answer{title: "Zugriff verweigert", extra: noises["tokens"](r) + noises["a clock"](r)}
+		},
+		0: func(r request) answer { return answer{title: r.Path} },
+	} {
+		if c := run(t, home(page, series("/p%d", 0, 40)...), mode{window: 1, crashEvery: 3}, 50); c.sameAnswers != want {
+			t.Errorf("%d URLs, want %d", c.sameAnswers, want)
+		}
+	}
+}
+
+func TestProseIsToldByEveryByte(t *testing.T) {
+	for c := range 256 {
+		for at := range 21 {
+			text := bytes.Repeat([]byte{0xff}, 21)
+			if text[at] = byte(c); hasDigitOrSlash(text) != ('/' <= c && c <= '9') {
+				t.Fatalf("%#x at %d", c, at)
+			}
+		}
+	}
+}
+
+// judgeAnything checks that no page, sketch or stored state can break a Tracker, and that no first page loses a link.
+func judgeAnything(t *testing.T, ref, link string, data []byte) {
+	url, err := weburl.Resolve("http://a.test/", ref)
+	if err != nil {
+		return
+	}
+	scope, _ := crawl.NewScope(crawl.ScopeRules{Kind: crawl.ScopeAny, Embeds: true}, nil)
+	page := read(crawl.Entry{URL: url}, answer{title: "x" + ref, extra: string(data) + `<img src="` + link + `">`, links: []string{link}}, scope, nil)
+	tracker := New(nil)
+	if verdict := tracker.Judge(page); verdict.Dropped > 0 && len(data) < 500 {
+		t.Errorf("%q lost links", url)
+	}
+	if name := tracker.Name(url); len(name) > len(url) || weburl.Origin(name) != weburl.Origin(url) {
+		t.Errorf("%q has the name %q", url, name)
+	}
+	page.Sketch, page.Entry.Details = data, crawl.Details("").With(crawl.Trail, string(data))
+	New([][]byte{data}).Judge(page)
+}
+
+func FuzzJudge(f *testing.F) {
+	f.Add("/(S(a))/b;jsessionid=1?utm_x=2026-06&c=%25", "//u;v@h/a;b?c", []byte("<p>12:30 &#1055; 1,5 a/b<script>x</script>"))
+	f.Fuzz(judgeAnything)
+}
+
+func TestRandomPagesBreakNothing(t *testing.T) {
+	r := request{random: rand.New(rand.NewPCG(3, 4))}
+	const alphabet = "//??&&==;;%25@.:,-+(S)<>#09aaZ \xc3"
+	for range 3000 {
+		judgeAnything(t, token(r, alphabet, r.random.IntN(20)), token(r, alphabet, r.random.IntN(12)), []byte(token(r, alphabet+"\x00\x00\x01", r.random.IntN(90))))
+	}
+}
