@@ -63,6 +63,10 @@ func (x *Index) Find(ctx context.Context, source Source, url string) (latest ind
 	if err != nil {
 		return latest, false, err
 	}
+	return v.latest(ctx, url)
+}
+
+func (v *View) latest(ctx context.Context, url string) (latest index.Entry, found bool, _ error) {
 	entries, err := v.Lookup(ctx, url)
 	if errors.Is(err, ErrCrowded) {
 		entries, err = v.lookUpInCrowd(ctx, url)

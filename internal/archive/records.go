@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bufio"
 	"context"
 	"io"
 	"sort"
@@ -54,6 +55,28 @@ func (r *Records) Read(data []byte, record index.Place, from int64) error {
 		_, err = io.ReadFull(a, data)
 	}
 	return err
+}
+
+// Records is NewRecords for the index's store.
+func (x *Index) Records(ctx context.Context, sources func(crawl string) Source) *Records {
+	return NewRecords(ctx, x.store, sources)
+}
+
+// Reader returns a record, which it reads from the store in pieces of some size.
+func (r *Records) Reader(record index.Place, pieceBytes int64) io.Reader {
+	return bufio.NewReaderSize(io.NewSectionReader(recordAt{r, record}, 0, record.Length), int(min(record.Length, pieceBytes)))
+}
+
+type recordAt struct {
+	records *Records
+	place   index.Place
+}
+
+func (r recordAt) ReadAt(data []byte, from int64) (int, error) {
+	if err := r.records.Read(data, r.place, from); err != nil {
+		return 0, err
+	}
+	return len(data), nil
 }
 
 func (r *Records) locate(crawl string) (*located, error) {

@@ -14,6 +14,22 @@ func SeedEntry(seed string, number uint32) Entry {
 	return Entry{URL: url, Seed: number}.WithRoute(route)
 }
 
+// SeedEntries is SeedEntry for seeds that are numbered from first on. Neighbours that name routes in one document become one entry.
+func SeedEntries(seeds []string, first uint32) []Entry {
+	entries := make([]Entry, 0, len(seeds))
+	for i, seed := range seeds {
+		e, last := SeedEntry(seed, first+uint32(i)), len(entries)-1
+		if last >= 0 && entries[last].URL == e.URL {
+			if joined := entries[last].WithRoute(e.Details.Get(Routes)); joined != entries[last] {
+				entries[last] = joined
+				continue
+			}
+		}
+		entries = append(entries, e)
+	}
+	return entries
+}
+
 // maxRoutesBytes bounds the routes that one entry carries.
 const maxRoutesBytes = 4 * MaxURLBytes
 
@@ -31,7 +47,8 @@ func (e Entry) WithRoute(route string) Entry {
 	return e
 }
 
-// SeedRoutes are the routes that a crawl's seeds name.
+// SeedRoutes are the routes that the seeds in a crawl's spec name. Entries carry routes too, but not those
+// that were queued before format 7, nor those of a retry that only its first crawl's seeds name.
 type SeedRoutes struct {
 	seeds      []string
 	byDocument map[string][]string // as the frontier spells it
@@ -53,11 +70,11 @@ func (s *Spec) SeedRoutes() SeedRoutes {
 // Of returns the routes to be rendered in e's document, if that is a seed or a seed's target.
 func (r SeedRoutes) Of(e Entry) []string {
 	if !e.IsSeed() || len(r.byDocument) == 0 {
-		return nil
+		return e.Routes()
 	}
 	document := e.URL
 	if int(e.Seed) < len(r.seeds) {
 		document, _ = ParseSeed(r.seeds[e.Seed]) // It may have redirected to this page.
 	}
-	return r.byDocument[document]
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.byDocument[document], e.Routes()))))
 }

@@ -1,13 +1,11 @@
 package renderer
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"sync"
 	"time"
 
@@ -102,21 +100,11 @@ type record struct {
 
 type recordKey struct{ crawl, url string }
 
-// response follows a revisit's head with its original's body.
 func (r record) response() (io.Reader, error) {
-	block, err := warc.Block(bytes.NewReader(r.data))
-	if err != nil || r.original == nil {
-		return block, err
+	if r.original == nil {
+		return warc.Block(bytes.NewReader(r.data))
 	}
-	original, err := warc.Block(bytes.NewReader(r.original))
-	if err != nil {
-		return nil, err
-	}
-	body := bufio.NewReader(original)
-	for line := "-"; err == nil && strings.TrimRight(line, "\r\n") != ""; {
-		line, err = body.ReadString('\n')
-	}
-	return io.MultiReader(block, body), nil // without an end of its head, it had no body
+	return warc.Revisited(bytes.NewReader(r.data), bytes.NewReader(r.original))
 }
 
 func (a *crawlArchive) record(ctx context.Context, url string) (record, error) {

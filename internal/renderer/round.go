@@ -87,7 +87,7 @@ func (j *round) render(ctx context.Context, spec *crawl.Spec) error {
 		return err
 	}
 	if j.Page.Rounds == 0 && len(j.Page.Missed) == 0 {
-		embeds = slices.DeleteFunc(embeds, func(url string) bool { return j.check(url, crawl.HopEmbed) == 0 })
+		embeds = slices.DeleteFunc(embeds, func(url string) bool { return !j.inScope(url, crawl.HopEmbed) })
 		if missing, _, err := j.archive.check(ctx, embeds); err != nil || len(missing) > 0 {
 			j.await(missing)
 			return err
@@ -127,24 +127,21 @@ func (j *round) search(document record) (embeds []string, _ error) {
 	return embeds, err
 }
 
-// check returns the hop with which a URL is in scope, or zero.
-func (j *round) check(url string, hop crawl.Hop) crawl.Hop {
-	if hop, skip := j.judge(url, hop); skip == "" {
-		return hop
-	}
-	return 0
+func (j *round) inScope(url string, hop crawl.Hop) bool {
+	_, skip := j.judge(url, hop)
+	return skip == ""
 }
 
-// judge is the scope's Check. Once the round is beyond its bounds, it excludes everything.
-func (j *round) judge(url string, hop crawl.Hop) (crawl.Hop, crawl.Skip) {
+// judge is the scope's Admit. Once the round is beyond its bounds, it excludes everything.
+func (j *round) judge(url string, hop crawl.Hop) (crawl.Link, crawl.Skip) {
 	if j.matched > matchingTime || j.bytes > maxFoundBytes {
 		j.Incomplete = true
-		return hop, crawl.SkipExcluded
+		return crawl.Link{}, crawl.SkipExcluded
 	}
 	began := time.Now()
-	hop, skip := j.scope.Check(j.from, []byte(url), hop)
+	link, skip := j.scope.Admit(j.from, crawl.Link{URL: []byte(url), Hop: hop})
 	j.matched += time.Since(began)
-	return hop, skip
+	return link, skip
 }
 
 func (j *round) await(missing []string) {
@@ -155,16 +152,20 @@ func (j *round) await(missing []string) {
 func (j *round) report(result browser.Result) {
 	var fresh crawl.LinksBuilder
 	add := func(link browser.Link) (inScope bool) {
-		hop := j.check(link.URL, link.Hop)
-		if hop != 0 && !j.known[link] {
+		admitted, skip := j.judge(link.URL, link.Hop)
+		if skip == "" && !j.known[link] {
 			j.known[link], j.bytes = true, j.bytes+len(link.URL)
-			fresh.Add([]byte(link.URL), hop)
+			fresh.AddLink(admitted)
 		}
-		return hop != 0
+		return skip == ""
 	}
 	var missing []string
 	for _, miss := range result.Missed {
-		if add(browser.Link{URL: miss.URL, Hop: crawl.HopEmbed}) && miss.Again {
+		hop := crawl.HopEmbed
+		if !miss.Used {
+			hop = links.PrefetchHop([]byte(miss.URL))
+		}
+		if add(browser.Link{URL: miss.URL, Hop: hop}) && miss.Again {
 			missing = append(missing, miss.URL)
 		}
 	}
@@ -174,7 +175,7 @@ func (j *round) report(result browser.Result) {
 	j.Links, j.Sought = fresh.Links(), result.Sought
 	for _, url := range result.Routes {
 		// To a reader a route is a link, so depth, exclusions and a scope of one page apply to it.
-		if document, route := crawl.SplitRoute(url); document == j.from.URL && j.check(url, crawl.HopLink) != 0 {
+		if document, route := crawl.SplitRoute(url); document == j.from.URL && j.inScope(url, crawl.HopLink) {
 			j.Routes, j.bytes = append(j.Routes, route), j.bytes+len(route)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -46,15 +47,17 @@ type Entry struct {
 	OddMIME string `json:"-"`
 	// Charset is that of the document that led here. Only entries that need a retry have it.
 	Charset string `json:"-"`
+	// Routes are its crawl.Routes, escaped like a segment of a path, and likewise.
+	Routes string `json:"-"`
 }
 
 // usualTexts is how many texts every entry stores. Few entries have the later ones, and the others need not grow.
 const usualTexts = 10
 
 // fields lists what is stored after the time. New fields go at the ends, and are zero in older entries.
-func (e *Entry) fields() ([7]*int64, [12]*string) {
+func (e *Entry) fields() ([7]*int64, [13]*string) {
 	return [...]*int64{&e.Offset, &e.Length, &e.DurationMS, &e.Status, &e.Bytes, &e.Seed, &e.Token},
-		[...]*string{&e.URL, &e.MIME, &e.Digest, &e.Title, &e.Hops, &e.Via, &e.Truncated, &e.Failure, &e.Detail, &e.Original, &e.OddMIME, &e.Charset}
+		[...]*string{&e.URL, &e.MIME, &e.Digest, &e.Title, &e.Hops, &e.Via, &e.Truncated, &e.Failure, &e.Detail, &e.Original, &e.OddMIME, &e.Charset, &e.Routes}
 }
 
 // HopRobots ends the path to a robots.txt. Heritrix calls those prerequisites.
@@ -72,6 +75,15 @@ func (e *Entry) IsError() bool { return e.Failure != "" || e.Status >= 400 && !e
 // IsHTML goes by the type that the response named.
 func (e *Entry) IsHTML() bool {
 	return strings.EqualFold(e.MIME, "text/html") || strings.EqualFold(e.MIME, "application/xhtml+xml")
+}
+
+// Way returns the way by which the URL was fetched, as far as the entry tells. It shares no memory with that.
+func (e *Entry) Way() crawl.Entry {
+	routes, _ := url.PathUnescape(e.Routes)
+	return crawl.Entry{
+		URL: strings.Clone(e.URL), Details: crawl.Details("").With(crawl.Routes, routes),
+		Path: strings.Clone(e.Hops), Depth: uint32(strings.Count(e.Hops, string(crawl.HopLink))), Seed: uint32(e.Seed),
+	}
 }
 
 // IsPage reports whether a reader would open it: it was served, and is a seed or HTML that is no embed.

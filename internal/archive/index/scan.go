@@ -110,7 +110,7 @@ func entryOf(header func(name string) string) *Entry {
 		URL: text("WARC-Target-URI"), Digest: text("WARC-Payload-Digest"), Truncated: text("WARC-Truncated"),
 		Hops: text(warc.FieldHops), Via: text(warc.FieldVia), Failure: text(warc.FieldFailure), Title: header(warc.FieldTitle),
 		DurationMS: number(text(warc.FieldDuration)), Seed: number(text(warc.FieldSeed)), Token: Token(text(warc.FieldLease)),
-		Original: text(warc.FieldOriginal), Charset: text(warc.FieldCharset),
+		Original: text(warc.FieldOriginal), Charset: text(warc.FieldCharset), Routes: text(warc.FieldRoutes),
 	}
 	e.Time, _ = time.Parse(time.RFC3339, text("WARC-Date"))
 	if e.IsRevisit() { // Its record lacks the payload, but the response was whole.

@@ -32,6 +32,26 @@ func Block(record io.Reader) (io.Reader, error) {
 	}
 }
 
+// Revisited returns the response that a revisit record stands for: its own head, and its original's body.
+func Revisited(revisit, original io.Reader) (io.Reader, error) {
+	head, err := Block(revisit)
+	if err != nil {
+		return nil, err
+	}
+	block, err := Block(original)
+	if err != nil {
+		return nil, err
+	}
+	body := bufio.NewReader(block)
+	for line := "-"; err == nil && strings.TrimRight(line, "\r\n") != ""; {
+		line, err = body.ReadString('\n')
+	}
+	if err != nil && err != io.EOF { // Without an end of its head, it had no body.
+		return nil, err
+	}
+	return io.MultiReader(head, body), nil
+}
+
 // IsSound reports whether data is whole records as this package writes them. Gzip's checksum
 // leaves out a member's header, so that must be one of ours, which differ only in their time.
 func IsSound(data []byte) bool {

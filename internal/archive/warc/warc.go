@@ -39,6 +39,7 @@ const (
 	FieldHops       = "Fairshare-Hops"        // the latest hops from the seed; absent for a seed
 	FieldVia        = "Fairshare-Via"         // where the URL was found; absent for a seed
 	FieldCharset    = "Fairshare-Charset"     // of the document where it was found, if the URL needs a retry
+	FieldRoutes     = "Fairshare-Routes"      // that seeds name in it, likewise
 	FieldSeed       = "Fairshare-Seed"        // index into the crawl's seeds
 	FieldDuration   = "Fairshare-Fetch-Ms"    // on a response: milliseconds from WARC-Date to its end
 	FieldTitle      = "Fairshare-Title"       // on a response: the title of its page

@@ -97,16 +97,12 @@ func (s *Server) planRetry(ctx context.Context, old ledger.Crawl) (_ crawl.Spec,
 	spec := old.Spec
 	spec.Retry, spec.SeedList = old.Spec.NextRetry(old.ID), ""
 	var seeds [seedKinds][]string
-	var given []crawl.Entry
 	var urls, size int
 	depth := math.MaxInt
-	err := s.eachRetrySeed(ctx, old, func(way crawl.Entry, kind int) error {
+	err := s.eachRetrySeed(ctx, old, spec.Retry.Seeds, func(way crawl.Entry, kind int) error {
 		urls, size, counts[kind] = urls+1, size+len(way.URL), counts[kind]+1
 		if urls <= crawl.MaxInlineSeeds {
 			seeds[kind] = append(seeds[kind], way.URL)
-			if kind == givenSeed {
-				given = append(given, crawl.Entry{URL: way.URL, Seed: way.Seed})
-			}
 		}
 		depth = min(depth, strings.Count(way.Path, string(crawl.HopLink)))
 		return nil
@@ -117,28 +113,11 @@ func (s *Server) planRetry(ctx context.Context, old ledger.Crawl) (_ crawl.Spec,
 	spec.Seeds, spec.Retry.Guests, spec.Retry.Links = slices.Concat(seeds[:]...), counts[guestSeed], counts[linkSeed]
 	if urls > crawl.MaxInlineSeeds || size > maxBodyBytes/4 {
 		spec.Seeds = nil
-	} else {
-		spec.Seeds = append(spec.Seeds, movedRoutes(&old.Spec, given, crawl.MaxInlineSeeds-urls, maxBodyBytes/4-size)...)
 	}
 	if limit := spec.Scope.MaxDepth; limit != nil {
 		spec.Scope.MaxDepth = new(max(*limit-depth, 0)) // Seeds have no depth of their own.
 	}
 	return spec, counts, err
-}
-
-// movedRoutes returns seeds for the routes that redirects have moved to these failed seeds, as many as
-// there is room for. The first crawl's seeds, which a retry also knows, name only the documents that redirected.
-func movedRoutes(old *crawl.Spec, failed []crawl.Entry, room, roomBytes int) (seeds []string) {
-	routes, known := old.SeedRoutes(), (&crawl.Spec{Retry: crawl.Retry{Seeds: old.GivenSeeds()}}).SeedRoutes()
-	for _, e := range failed {
-		own := known.Of(e)
-		for _, route := range routes.Of(e) {
-			if size := len(e.URL) + len(route); len(seeds) < room && size <= roomBytes && !slices.Contains(own, route) {
-				seeds, roomBytes = append(seeds, e.URL+route), roomBytes-size
-			}
-		}
-	}
-	return seeds
 }
 
 // writeRetrySeeds writes a retry's seeds, one kind after the other.
@@ -148,7 +127,7 @@ func (s *Server) writeRetrySeeds(ctx context.Context, w io.Writer, old ledger.Cr
 		if count == 0 {
 			continue
 		}
-		err := s.eachRetrySeed(ctx, old, func(way crawl.Entry, kind int) (err error) {
+		err := s.eachRetrySeed(ctx, old, nil, func(way crawl.Entry, kind int) (err error) {
 			if kind == wanted {
 				_, err = lines.WriteString(way.URL + "\n")
 			}
@@ -161,17 +140,24 @@ func (s *Server) writeRetrySeeds(ctx context.Context, w io.Writer, old ledger.Cr
 	return lines.Flush()
 }
 
-// eachRetrySeed calls see with each URL to be retried, and its kind.
-func (s *Server) eachRetrySeed(ctx context.Context, old ledger.Crawl, see func(way crawl.Entry, kind int) error) error {
+// eachRetrySeed calls see with each URL to be retried, and its kind. A seed is followed by one for each of its routes, except those that the known seeds name at that very URL.
+func (s *Server) eachRetrySeed(ctx context.Context, old ledger.Crawl, known []string, see func(way crawl.Entry, kind int) error) error {
 	c, err := s.exportable(ctx, Caller{Tenant: old.Record.Tenant}, old.ID)
 	if err != nil {
 		return err
 	}
+	routes, knownRoutes := old.Spec.SeedRoutes(), (&crawl.Spec{Retry: crawl.Retry{Seeds: known}}).SeedRoutes()
 	return s.cfg.Exports.EachToRetry(ctx, c, func(e *index.Entry) error {
-		way := crawl.Entry{URL: strings.Clone(e.URL), Path: e.Hops, Seed: uint32(e.Seed)}
+		way := e.Way()
 		switch retry := &old.Spec.Retry; {
 		case retry.WasSeed(way):
-			return see(way, givenSeed)
+			err, own := see(way, givenSeed), knownRoutes.Of(crawl.Entry{URL: way.URL})
+			for _, route := range routes.Of(way) {
+				if err == nil && !slices.Contains(own, route) {
+					err = see(crawl.Entry{URL: way.URL + route}, givenSeed)
+				}
+			}
+			return err
 		// It does not run a tenant's patterns, and so takes any link for one that they have let in.
 		case retry.IsGuest(way), len(old.Spec.Scope.Include) > 0:
 			return see(way, guestSeed)

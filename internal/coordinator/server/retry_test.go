@@ -371,3 +371,30 @@ func TestARetryKeepsTheRoutesOfASeedWhoseTargetFailed(t *testing.T) {
 		t.Errorf("the last retry asked for %q", asked)
 	}
 }
+
+// So many seeds are stored as a list, and so are those of the first retry.
+func TestARetryKeepsTheRoutesOfAList(t *testing.T) {
+	site := &mendingSite{pages: map[string]string{"old.test/": "http://new.test/"}, broken: map[string]int{"old.test/": 1, "new.test/": 2}}
+	seeds := []string{"http://old.test/first", "http://old.test/#/a b"}
+	for i := range crawl.MaxInlineSeeds {
+		seeds = append(seeds, fmt.Sprint("http://old.test/later/", i))
+	}
+	server := httptest.NewServer(site)
+	defer server.Close()
+	cluster := localtest.StartWith(t, "*="+server.Listener.Addr().String())
+	request := localtest.Hasty(seeds...)
+	request.Politeness.Robots = new(crawl.RobotsObey)
+	site.pages["old.test/robots.txt"] = "User-agent: *\nDisallow: /later/" // These fail without a request.
+	last := cluster.Finished(t, request)
+	for _, want := range []int{crawl.MaxInlineSeeds + 2, 2} {
+		site.endRound()
+		retry, err := cluster.Operator.RetryCrawl(t.Context(), last.ID, api.CrawlPatch{Politeness: api.PolitenessRequest{Robots: new(crawl.RobotsIgnore)}})
+		if err != nil || retry.SeedCount != want {
+			t.Fatalf("the retry has %d seeds, want %d: %v", retry.SeedCount, want, err)
+		}
+		last = cluster.Await(t, retry.ID)
+	}
+	if want := []string{"http://new.test/", "http://new.test/#/a%20b"}; !slices.Equal(last.Seeds, want) {
+		t.Errorf("the second retry has the seeds %q, want %q", last.Seeds, want)
+	}
+}

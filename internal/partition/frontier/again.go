@@ -94,6 +94,13 @@ func (f *Frontier) ReadAgain(pages ...crawl.Entry) {
 	})
 }
 
+// NoteFetched gives a page's rank to a URL that is fetched for it without being queued, as a robots.txt is. A better rank has that read again too.
+func (f *Frontier) NoteFetched(page crawl.Entry, url string) {
+	var link crawl.LinksBuilder
+	link.Add([]byte(url), crawl.HopEmbed)
+	f.locked(func() { f.add(fetchedApart, page, link.Links()) })
+}
+
 // readings returns one for each of a page's ranks that no other covers. There are two at most.
 func readings(page crawl.Entry, has []crawl.Rank, mindDepth bool) (all []admission) {
 	slices.Sort(has)

@@ -210,11 +210,12 @@ func (f *Frontier) dropBlock() {
 type linkKind uint8
 
 const (
-	toFollow    linkKind = iota
-	scopeKey             // it is a crawl.Scope.SeedKey, and no URL
-	tooDeep              // see LeaveOut
-	toReadAgain          // see ReadAgain
-	requeued             // see Requeue. The item's Reason is added to this
+	toFollow     linkKind = iota
+	scopeKey              // it is a crawl.Scope.SeedKey, and no URL
+	tooDeep               // see LeaveOut
+	fetchedApart          // see NoteFetched
+	toReadAgain           // see ReadAgain
+	requeued              // see Requeue. The item's Reason is added to this
 )
 
 // A link is one member of a block. Its URL is valid until the next.
@@ -241,8 +242,11 @@ func (l link) rank() crawl.Rank {
 }
 
 func (k linkKind) rankOf(from *crawl.Entry, hop crawl.Hop) crawl.Rank {
-	if k == tooDeep {
+	switch k {
+	case tooDeep:
 		return crawl.RankTooDeep
+	case fetchedApart:
+		return from.Rank()
 	}
 	return from.RankOf(hop)
 }
@@ -255,6 +259,9 @@ func (l link) hasRoutes() bool {
 func (l link) entry() crawl.Entry {
 	if l.own {
 		return *l.from
+	}
+	if l.kind == fetchedApart {
+		return crawl.Entry{URL: string(l.URL), Path: l.from.Path, Depth: l.from.Depth, Seed: l.from.Seed}
 	}
 	return l.from.Follow(l.Link)
 }

@@ -92,11 +92,11 @@ func (s *sieve) admitSeeds(j *job) error {
 		if err != nil {
 			return err
 		}
-		for i, url := range urls {
-			seed := crawl.SeedEntry(url, uint32(at.next))
+		seeds := crawl.SeedEntries(urls, uint32(at.next))
+		at.next += int64(len(urls))
+		for i, seed := range seeds {
 			batch.append(toFollow, &seed, nil, 1, limits)
 			s.addScopeKey(&batch, seed.URL, limits)
-			at.next++
 			if i%blockLinks == 0 {
 				j.pace()
 			}

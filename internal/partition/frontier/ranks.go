@@ -130,6 +130,7 @@ func (h *hasher) decide(l link, v verdict) (a admission, adds bool) {
 		a.widens = true
 	case l.kind == tooDeep:
 		a.tooDeep = string(l.URL)
+	case v&wasAdmitted == 0 && l.kind == fetchedApart:
 	case v&wasAdmitted == 0:
 		a.item, a.regained = &Item{Entry: l.entry(), host: h.hostOf(l.URL)}, v&wasTooDeep != 0
 	default:

@@ -100,6 +100,7 @@ type Result struct {
 type Miss struct {
 	URL   string
 	Again bool // With its answer the page may ask for more, so it is worth another round.
+	Used  bool // The page has not only prefetched it.
 }
 
 // A Link is a normalised URL that a page refers to.

@@ -244,7 +244,7 @@ func TestTheResultDescribesTheFinalPage(t *testing.T) {
 	got, _ := s.crawl(t, b)
 	slices.Sort(got.Uncaptured)
 	want := Result{
-		Missed:     []Miss{{home + "shown", false}},
+		Missed:     []Miss{{home + "shown", false, true}},
 		Links:      []Link{{home + "elsewhere", crawl.HopRedirect}},
 		Routes:     []string{home + "#/route", home + "app#!x"},
 		Uncaptured: []string{"POST " + home + "graphql", "WebSocket wss://site.test/socket"},
@@ -313,7 +313,7 @@ func TestNothingIsCarriedToTheNextPage(t *testing.T) {
 	second := scripted(`Promise.all([indexedDB.databases(), caches.keys(), navigator.serviceWorker.getRegistrations(), get('/api').catch(() => '')])
 		.then(found => new Image().src = '/found' + [...found, document.cookie, localStorage.a, sessionStorage.a, name].join(''))`)
 	got, err := b.Render(t.Context(), Page{URL: home, Captured: captured}, second)
-	if want := []Miss{{home + "api", true}, {home + "found", false}}; err != nil || !slices.Equal(got.Missed, want) {
+	if want := []Miss{{home + "api", true, true}, {home + "found", false, true}}; err != nil || !slices.Equal(got.Missed, want) {
 		t.Errorf("the second page missed %v, want %v: %v", got.Missed, want, err)
 	}
 }
@@ -437,7 +437,7 @@ func TestALateRequestOfOnePageIsNotTheNextPagesMiss(t *testing.T) {
 		once.Do(func() { request(first.frame, home+"late"); request("inner", home+"later") })
 		return ErrMissing
 	}})
-	if want := []Miss{{home + "api", true}}; err != nil || !slices.Equal(got.Missed, want) {
+	if want := []Miss{{home + "api", true, true}}; err != nil || !slices.Equal(got.Missed, want) {
 		t.Errorf("the second page missed %v, want %v: %v", got.Missed, want, err)
 	}
 }
@@ -470,7 +470,7 @@ func TestALateFirstRequestOfAFrameOrWorkerIsNotTheNextPagesMiss(t *testing.T) {
 		}
 		return ErrMissing
 	}})
-	if want := []Miss{{home + "api", true}}; err != nil || !slices.Equal(got.Missed, want) {
+	if want := []Miss{{home + "api", true, true}}; err != nil || !slices.Equal(got.Missed, want) {
 		t.Errorf("the second page missed %v, want %v: %v", got.Missed, want, err)
 	}
 }

@@ -57,8 +57,11 @@ type request struct {
 
 // isLeaf reports whether the page will ask for the same things with or without the answer.
 func (q request) isLeaf() bool {
-	return slices.Contains([]string{"Image", "Media", "Font", "TextTrack", "Manifest", "Prefetch"}, q.ResourceType) ||
-		strings.Contains(q.Request.Headers.Purpose, "prefetch")
+	return slices.Contains([]string{"Image", "Media", "Font", "TextTrack", "Manifest"}, q.ResourceType) || q.isPrefetch()
+}
+
+func (q request) isPrefetch() bool {
+	return q.ResourceType == "Prefetch" || strings.Contains(q.Request.Headers.Purpose, "prefetch")
 }
 
 // A resource is a URL that the page has asked for.
@@ -184,6 +187,7 @@ func (r *requests) decide(ctx context.Context, q request, mainFrame bool) func()
 		r.resources[key], r.order = res, append(r.order, res)
 	}
 	res.Again = res.Again || !q.isLeaf()
+	res.Used = res.Used || !q.isPrefetch()
 	res.forScripts = res.forScripts || !q.isLeaf() && q.ResourceType != "Document" && q.ResourceType != "Stylesheet"
 	if res.repeats++; res.repeats > maxVariants && (q.ResourceType == "XHR" || q.ResourceType == "Fetch") { // Any answer would only make it ask again.
 		return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -80,7 +81,7 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title 
 		e.Detail = index.DetailLive
 	}
 	if e.NeedsRetry() {
-		p.keepCharset(h, &e)
+		p.keepForRetry(h, &e)
 	}
 	h.AddInt(warc.FieldDuration, x.Duration.Milliseconds())
 	h.Add(warc.FieldTitle, title)
@@ -150,7 +151,7 @@ func (r *recorder) failure(w io.Writer, p Provenance, why crawl.Skip, detail str
 	h.Add("WARC-Target-URI", p.Entry.URL)
 	h.Add("Content-Type", "application/warc-fields")
 	p.addTo(h)
-	p.keepCharset(h, &e)
+	p.keepForRetry(h, &e)
 	h.Add(warc.FieldFailure, string(why))
 	r.writer.Write(h, block.Bytes())
 	e.Length = r.writer.Size()
@@ -171,8 +172,10 @@ func (p Provenance) addTo(h *warc.Header) {
 	h.Add(warc.FieldVia, p.Entry.Via)
 }
 
-// keepCharset lets a retry read a style sheet as its page would have had it read.
-func (p Provenance) keepCharset(h *warc.Header, e *index.Entry) {
+// keepForRetry lets a retry read a style sheet as its page would have had it read, and render the routes of a seed.
+func (p Provenance) keepForRetry(h *warc.Header, e *index.Entry) {
 	e.Charset = index.Printable(p.Charset, "")
 	h.Add(warc.FieldCharset, e.Charset)
+	e.Routes = url.PathEscape(p.Entry.Details.Get(crawl.Routes))
+	h.Add(warc.FieldRoutes, e.Routes)
 }

@@ -124,7 +124,7 @@ func (s *htmlScanner) element(name []byte, t *tag) {
 	case "body", "table", "thead", "tbody", "tfoot", "tr", "td", "th":
 		s.add(t.background, embedURL)
 	case "link":
-		switch relationHop(t.rel.in(s.text), t.kind.in(s.text)) {
+		switch relationHop(t.rel.in(s.text), t.kind.in(s.text), t.href.in(s.text)) {
 		case crawl.HopEmbed:
 			s.hasSheet = s.hasSheet || hasWord(t.rel.in(s.text), "stylesheet")
 			s.add(t.href, embedURL)
@@ -316,11 +316,13 @@ func isPreview(property []byte) bool {
 
 // relationHop says how a link element or header is followed: as an embed if a browser loads
 // it with the page, as a link if it leads to further pages, and otherwise (zero) not at all.
-func relationHop(rel, mediaType []byte) crawl.Hop {
+func relationHop(rel, mediaType, url []byte) crawl.Hop {
 	switch {
-	case hasWord(rel, "stylesheet", "preload", "modulepreload", "prefetch", "manifest", "icon", "mask-icon", "apple-touch-icon", "apple-touch-icon-precomposed"),
+	case hasWord(rel, "stylesheet", "preload", "modulepreload", "manifest", "icon", "mask-icon", "apple-touch-icon", "apple-touch-icon-precomposed"),
 		hasWord(rel, "search") && equalFold(mediaType, "application/opensearchdescription+xml"):
 		return crawl.HopEmbed
+	case hasWord(rel, "prefetch"):
+		return PrefetchHop(url)
 	case hasWord(rel, "next", "prev", "sitemap"),
 		hasWord(rel, "alternate") && hasWord(mediaType, "application/rss+xml", "application/atom+xml"):
 		return crawl.HopLink

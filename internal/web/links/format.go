@@ -28,9 +28,14 @@ func Searchable(url, contentType string) bool { return formatOf(url, contentType
 // IsPDF reports whether the response is searched by Document.Stream alone.
 func IsPDF(url, contentType string) bool { return formatOf(url, contentType) == formatPDF }
 
+// SaysOnlyFile reports whether a type leaves it to Sniff what the response is.
+func SaysOnlyFile(contentType string) bool {
+	return mentions([]byte(contentType), "gzip octet-stream download")
+}
+
 // Sniff returns a better type for a response whose own says only that it is a file, if that is a list or a PDF.
 func Sniff(contentType string, start func(size int64) []byte) string {
-	if !mentions([]byte(contentType), "gzip octet-stream download") {
+	if !SaysOnlyFile(contentType) {
 		return contentType
 	}
 	switch start := start(startBytes); {
