@@ -1,6 +1,7 @@
 package web
 
 import (
+	"bytes"
 	"io/fs"
 	"math"
 	"mime"
@@ -133,6 +134,8 @@ func (x *exchange) answer() bool {
 		return x.respond(200, textType, appendRobots(nil, site.Site))
 	case site.Kind == Folder:
 		return x.file()
+	case site.Kind.Hostile() && x.Head:
+		return x.respond(405, textType, nil)
 	case site.Kind.Hostile():
 		return x.misbehave()
 	}
@@ -166,6 +169,9 @@ func (x *exchange) ordinary() bool {
 	}
 	body, encoding := s.encode(s.body, site.Encoding, x.encodings)
 	s.message = append(x.appendHead(s.message[:0], 200, htmlType+encoding, len(body), xxh3.Hash(body)), body...)
+	if x.Head {
+		return x.finish(s.message)
+	}
 	return x.trickle(s.message)
 }
 
@@ -229,6 +235,9 @@ func (x *exchange) finish(last []byte) bool {
 	x.server.journal.add(x.Request, x.crawl, x.site)
 	if x.Aborted {
 		return false
+	}
+	if end := bytes.Index(last, []byte("\r\n\r\n")); x.Head && end >= 0 {
+		last = last[:end+len("\r\n\r\n")]
 	}
 	_, err := x.conn.Write(last)
 	return err == nil

@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// A Request is one line of a log, in 40 bytes.
+// A Request is one line of a log, in 48 bytes.
 //
 // Start is taken after the request has arrived, and End before the last byte is
 // written. So a client's own view of the request contains this one, and a slow
@@ -27,6 +27,7 @@ type Request struct {
 	Status      uint16 // zero if no valid response was begun
 	Aborted     bool
 	Troubled    bool // it met the site's Trouble, or its LimitPerSecond
+	Head        bool
 }
 
 // A Log is the requests that have ended, in no particular order.

@@ -153,7 +153,7 @@ func (s *Server) serve(socket *net.TCPConn) {
 			continue
 		}
 		x := exchange{server: s, conn: c, site: site, head: head}
-		x.Request = Request{Start: s.now(), Ref: locatePath(number, head.path), Serial: s.serial.Add(1)}
+		x.Request = Request{Start: s.now(), Ref: locatePath(number, head.path), Serial: s.serial.Add(1), Head: head.withoutBody}
 		if !x.answer() {
 			return
 		}
@@ -207,7 +207,10 @@ type connection struct {
 }
 
 // head is what matters of a request.
-type head struct{ path, host, crawl, encodings string }
+type head struct {
+	path, host, crawl, encodings string
+	withoutBody                  bool // it is a HEAD
+}
 
 func (c *connection) readRequest() (h head, err error) {
 	for {
@@ -222,7 +225,7 @@ func (c *connection) readRequest() (h head, err error) {
 			return h, nil
 		case h.path == "":
 			target, _, _ := bytes.Cut(value, []byte(" "))
-			h.path = string(target)
+			h.path, h.withoutBody = string(target), string(name) == "HEAD"
 		case bytes.EqualFold(name, []byte("Host:")):
 			withoutPort, _, _ := bytes.Cut(value, []byte(":"))
 			h.host = string(withoutPort)
