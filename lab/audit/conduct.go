@@ -104,6 +104,7 @@ func (s *story) checkConduct() {
 		}
 	}
 	s.checkRetryAfter()
+	s.checkHeads()
 }
 
 func (s *story) checkHalts(spans []span) {

@@ -122,7 +122,7 @@ func (s *story) matchRequests() {
 	})
 	for _, page := range s.final.Pages {
 		source := int32(-1)
-		if i, found := slices.BinarySearchFunc(order, page, compare); found && s.requests[order[i]].Status == page.Status {
+		if i, found := slices.BinarySearchFunc(order, page, compare); found && s.requests[order[i]].Status == page.Status && !s.requests[order[i]].Head {
 			source, s.archived[order[i]] = order[i], true
 		}
 		s.sourceOf = append(s.sourceOf, source)
@@ -174,7 +174,7 @@ func (s *story) checkNotAheadOfSite() {
 func (s *story) checkRefetches() {
 	spare := map[web.Ref][]int{}
 	for i, r := range s.requests {
-		if !s.archived[i] && r.Ref.Class() != web.Robots {
+		if !s.archived[i] && !r.Head && r.Ref.Class() != web.Robots {
 			spare[r.Ref] = append(spare[r.Ref], i)
 		}
 	}

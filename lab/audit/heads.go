@@ -1,0 +1,37 @@
+package audit
+
+import "github.com/harborlight/fairshare/lab/web"
+
+// headsPerFailure is how many HEADs a host may get for each GET that fails there. A fault allows as
+// many, since it can break a request unseen, or lose what the last HEADs showed.
+const headsPerFailure = 2
+
+// checkHeads wants each HEAD to be for a URL that the crawl has been served, and HEADs to be rare.
+// They are no refetches, but count as requests in every other check.
+func (s *story) checkHeads() {
+	served := map[web.Ref]bool{} // has only the URLs that get a HEAD, since a giant has millions
+	for _, r := range s.requests {
+		if r.Head {
+			served[r.Ref] = false
+		}
+	}
+	if len(served) == 0 {
+		return
+	}
+	allowed := map[int]int{} // by host
+	for _, r := range s.requests {
+		switch host := r.Ref.Host(); {
+		case r.Head && !served[r.Ref]:
+			s.breach(Refetch, "sent a HEAD for %s at %s, which it had not been served", s.site.URL(r.Ref), at(r.Start))
+		case r.Head:
+			if allowed[host]--; allowed[host]+headsPerFailure*len(s.auditor.Faults) < 0 {
+				s.breach(Politeness, "sent a HEAD for %s at %s, which no failure called for", s.site.URL(r.Ref), at(r.Start))
+			}
+		case r.Aborted, r.Troubled, retried(r.Status), s.site.Kind.Hostile(): // The log does not say which answers of a hostile site are broken.
+			allowed[host] += headsPerFailure
+		}
+		if _, gets := served[r.Ref]; gets && !r.Head && r.Status == 200 {
+			served[r.Ref] = true
+		}
+	}
+}
