@@ -87,6 +87,10 @@ var forgeries = []forgery{
 			v.Saved, v.Discovered = min(v.Saved, c.end.Saved-1), min(v.Discovered, c.end.Discovered-1)
 		})
 	})},
+	{3, "a well site gets many HEADs", onCrawl("plain", func(j *judge, c *life) bool {
+		j.again(c.hits[1], c.endedAt+0.5, headsPerFailure*(len(c.hits)+len(j.Faults))).Head = true
+		return true
+	})},
 	{3, "a saved page is fetched again", onCrawl("plain", func(j *judge, c *life) bool { return j.again(c.hits[1], c.endedAt+0.5, 1) != nil })},
 	{4, "a token has two holders", onCall(func(c *Call) bool { return c.Parts != nil && c.Parts[0].Worker != "" && c.Site <= 5 }, func(c *Call) { c.Parts[0].Worker = "other" })},
 	{5, "an old holder commits", onCrawl("ordered", func(j *judge, c *life) bool {

@@ -138,6 +138,7 @@ type Hit struct {
 	Sum         string `json:",omitempty"` // of every byte of the response
 	Gone        bool   `json:",omitempty"` // the client went away before the answer
 	RetryAfter  int    `json:",omitempty"`
+	Head        bool   `json:",omitempty"`
 
 	Payload, Agent, Cookie, Password string `json:",omitempty"` // at a scene's site; the first is of the body alone
 }

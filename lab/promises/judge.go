@@ -158,6 +158,7 @@ func evaluate(h *History, strict bool) *judge {
 		j.judgeExistence(c)
 		j.judgeArchive(c)
 		j.judgeRequests(c)
+		j.judgeHeads(c)
 	}
 	j.judgeLists()
 	j.judgeTokens()

@@ -265,7 +265,7 @@ func (j *judge) judgeProgress(c *life, a *archive) {
 		}
 	}
 	for _, hit := range c.hits {
-		if seen, saved := a.seen[hit.URL]; saved {
+		if seen, saved := a.seen[hit.URL]; saved && !hit.Head {
 			j.check(3, hit.T0 < seen || j.late(hit), "%v fetched %v, which was known to be saved at %.3f", c, hit, seen)
 		}
 	}

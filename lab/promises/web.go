@@ -252,7 +252,7 @@ func (w *web) converse(conn *net.TCPConn) {
 			io.WriteString(conn, w.receive(request))
 			continue
 		}
-		hit := &Hit{T0: now(), Nonce: w.nonce.Add(1), From: from, URL: "http://" + request.Host + request.RequestURI}
+		hit := &Hit{T0: now(), Nonce: w.nonce.Add(1), From: from, URL: "http://" + request.Host + request.RequestURI, Head: request.Method == http.MethodHead}
 		if at := strings.LastIndex(request.UserAgent(), "crawl/"); at >= 0 {
 			hit.Crawl = request.UserAgent()[at+len("crawl/"):]
 		}
@@ -270,6 +270,9 @@ func (w *web) converse(conn *net.TCPConn) {
 			w.history.add(Event{Hit: hit})
 			conn.SetLinger(0)
 			return
+		}
+		if header, _, _ := bytes.Cut(response, []byte("\r\n\r\n")); hit.Head {
+			response = append(header, "\r\n\r\n"...)
 		}
 		hit.Sum = digest(response)
 		w.history.add(Event{Hit: hit})
