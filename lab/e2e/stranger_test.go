@@ -382,12 +382,14 @@ type routes map[string]http.HandlerFunc
 type hit struct {
 	host, path, agent string
 	start, end        time.Time
+	head              bool
 }
 
 func newInternet(t *testing.T) *internet {
 	web := &internet{sites: map[string]routes{}}
 	web.Server = httptest.NewServer(web)
 	t.Cleanup(web.Close)
+	t.Cleanup(func() { web.judgeHeads(t) })
 	return web
 }
 
@@ -401,7 +403,7 @@ func (web *internet) site(host string, r routes) (seed string) {
 }
 
 func (web *internet) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	h := &hit{host: r.Host, path: r.RequestURI, agent: r.UserAgent()}
+	h := &hit{host: r.Host, path: r.RequestURI, agent: r.UserAgent(), head: r.Method == http.MethodHead}
 	if host, _, err := net.SplitHostPort(r.Host); err == nil {
 		h.host = host
 	}
@@ -424,12 +426,12 @@ func (web *internet) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// requests returns those for a path of a host, or for "" all of the host's.
+// requests returns the GETs for a path of a host, or for "" all of the host's requests, HEADs included.
 func (web *internet) requests(host, path string) (hits []hit) {
 	web.mu.Lock()
 	defer web.mu.Unlock()
 	for _, h := range web.hits {
-		if h.host == host && (path == "" || h.path == path) {
+		if h.host == host && (path == "" || h.path == path && !h.head) {
 			hits = append(hits, *h)
 		}
 	}
