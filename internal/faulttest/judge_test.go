@@ -123,24 +123,27 @@ func (u *user) judgeCrawl(log []request) {
 	}
 }
 
-// judgeHeads checks that each HEAD is for a page that the site has served to this crawl, and that HEADs
-// are rare: two for each GET that has failed, and one more for each HEAD that has.
+// judgeHeads checks that each HEAD is for a page that the site has served to this crawl, and that HEADs are rare. There may
+// be two for each GET that has failed, and two for each further process, which may not know what the last HEADs showed.
 func (u *user) judgeHeads(log []request) {
-	served, allowed := map[string]bool{}, 0
+	served, processes := map[string]bool{}, map[string]bool{}
+	heads, failures := 0, u.c.web.unheard(u.id)
 	for _, r := range log {
-		failed := r.refused || r.outage != nil || !r.answered
+		if r.crawl != u.id {
+			continue
+		}
+		processes[r.from] = true
 		switch {
-		case r.crawl != u.id:
-		case !r.head && failed:
-			allowed += 2
-		case !r.head:
-			served[r.url] = r.page >= 0 && r.site.kind(r.page) != missing && r.site.kind(r.page) != moved
-		case !served[r.url]:
+		case r.head && !served[r.url]:
 			u.c.breach("%s sent a HEAD for %s at %v, which it had not been served", u.id, r.url, r.start)
-		case allowed+2*u.c.web.unheard(u.id) <= 0:
-			u.c.breach("%s sent a HEAD for %s at %v, which no failure called for", u.id, r.url, r.start)
-		case !failed:
-			allowed--
+		case r.head:
+			if heads++; failures == 0 || heads > 2*(failures+len(processes)-1) {
+				u.c.breach("%s sent a HEAD for %s at %v, which no failure called for", u.id, r.url, r.start)
+			}
+		case r.refused, r.outage != nil, !r.answered:
+			failures++
+		default:
+			served[r.url] = r.page >= 0 && r.site.kind(r.page) != missing && r.site.kind(r.page) != moved
 		}
 	}
 }

@@ -80,6 +80,7 @@ func (s *site) url(n int) string {
 type request struct {
 	serial     int
 	crawl      string
+	from       string // the process
 	site       *site
 	host, url  string
 	page       int // -1 for robots.txt
@@ -196,7 +197,7 @@ func (w *web) serve(from *process, conn net.Conn, in *bufio.Reader) bool {
 		}
 		return false
 	}
-	r := w.begin(asked)
+	r := w.begin(from, asked)
 	// Reading notices at once if the crawler hangs up. Setting a deadline fails only if it has.
 	latency := w.c.dice.between(r.site.latency/2, r.site.latency*3/2)
 	if r.outage != nil && r.outage.status == hangs {
@@ -229,9 +230,9 @@ func (w *web) unheard(crawl string) int {
 	return w.lost[crawl]
 }
 
-func (w *web) begin(asked *http.Request) *request {
+func (w *web) begin(from *process, asked *http.Request) *request {
 	r := &request{host: asked.Host, url: "http://" + asked.Host + asked.URL.Path, page: -1, end: never, head: asked.Method == http.MethodHead}
-	r.crawl = crawlOf(asked)
+	r.crawl, r.from = crawlOf(asked), from.id
 	var host, index int
 	_, _ = fmt.Sscanf(r.host, "h%d.s%d.test", &host, &index) // the judge finds any URL that is wrong
 	if _, number, ok := strings.Cut(asked.URL.Path, "-"); ok {
