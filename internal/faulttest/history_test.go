@@ -85,11 +85,17 @@ func (h *history) attempt(lease string, commit *wire.Commit, call int64, result 
 	}
 	op.Input = commitment{
 		lease: lease, token: commit.Token, to: positionOf(commit.Position), ends: commit.Ending != wire.Ending_KEEP,
-		accepted: result != nil && !result.Rejected,
+		catchesUp: commit.CatchesUp && h.wasAcceptedLocked(lease, commit), accepted: result != nil && !result.Rejected,
 	}
 	if result != nil {
 		op.Return = h.tick()
 	}
+}
+
+// wasAcceptedLocked reports whether the lease has been told before that the position was committed under that token.
+func (h *history) wasAcceptedLocked(lease string, commit *wire.Commit) bool {
+	earlier := commitment{lease: lease, token: commit.Token, to: positionOf(commit.Position), accepted: true}
+	return slices.ContainsFunc(h.objects[commit.Crawl], func(op *porcupine.Operation) bool { return op.Input == earlier })
 }
 
 // A witness is a worker's network, which tells the history what passes.
@@ -186,6 +192,10 @@ type state struct {
 	shown    position // the last that the store has witnessed
 	pinned   int64    // the last token at that position, if the head has moved on from it
 
+	shownToken int64 // the last that the store has witnessed
+	spent      int64 // the highest token of earlier epochs, which may have been lost
+	read       int64 // the highest that a user has read
+
 	ended, leaving bool
 	promised       time.Duration // the lease stands until then at least
 }
@@ -208,7 +218,7 @@ func provided(possible bool, s state) []state {
 
 // under returns the state at a token, and whether the head can have that now.
 func (s state) under(token int64) (state, bool) {
-	if token > s.token {
+	if token > max(s.token, s.spent) {
 		s.token, s.holder, s.released = token, "", false
 	}
 	return s, token == s.token
@@ -240,29 +250,42 @@ func (e headWrite) apply(s state) []state {
 
 // A witnessing is the ledger's note that the store holds an earlier headWrite.
 type witnessing struct {
-	at     position
-	pinned int64
+	at            position
+	pinned, token int64
 }
 
 func (e witnessing) apply(s state) []state {
 	rises := e.at.sequence > s.shown.sequence || e.at == s.shown
+	keepsToken := e.token >= s.shownToken
 	s.shown, s.pinned = e.at, e.pinned
-	return provided(rises, s)
+	s.shownToken = e.token
+	return provided(rises && keepsToken, s)
 }
 
 // A reopening is the start of an epoch, which may have lost whatever was not witnessed.
-type reopening struct{ at position }
+type reopening struct {
+	at     position
+	token  int64
+	holder string
+}
 
 func (e reopening) apply(s state) []state {
 	keeps := e.at.sequence > s.shown.sequence || e.at == s.shown
 	s.at, s.pinned, s.ended, s.promised = e.at, 0, false, 0
-	return provided(keeps, s)
+	s.spent, s.token = max(s.spent, s.token), e.token
+	s.holder, s.released = e.holder, e.holder == ""
+	return provided(keeps && e.token >= max(s.shownToken, s.read), s)
 }
 
-// A tokenRead shows the present token, unless that would run ahead of the progress that is shown.
+// A tokenRead shows the witnessed token. Before any commit is witnessed, it shows the
+// present one, unless that would run ahead of the progress that is shown. No later epoch may go back behind it.
 type tokenRead struct{ token int64 }
 
 func (e tokenRead) apply(s state) []state {
+	if s.shown.sequence > 0 {
+		return provided(e.token == s.shownToken, s)
+	}
+	s.read = max(s.read, e.token)
 	if s.pinned > 0 {
 		return provided(e.token == s.pinned, s)
 	}
@@ -287,12 +310,14 @@ type commitment struct {
 	token          int64
 	to             position // zero if it only ends the holding
 	ends, accepted bool
+	catchesUp      bool // it repeats what an earlier epoch has accepted
 }
 
 func (e commitment) apply(s state) []state {
 	next, ok := s.heldBy(e.lease, e.token)
 	if next.released = e.ends; e.to.sequence > 0 {
-		ok, next.at = ok && e.to.sequence == s.at.sequence+1, e.to
+		follows := e.to.sequence == s.at.sequence+1 || e.catchesUp && e.to.sequence > s.at.sequence
+		ok, next.at = ok && follows, e.to
 	}
 	return append(provided(ok, next), provided(!e.accepted, s)...)
 }

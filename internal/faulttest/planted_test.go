@@ -152,7 +152,13 @@ func plantedBugs() map[string][]plant.Edit {
 			plant.Replace("internal/ledger/upkeep.go", "return deposed || s.HasWitnessed(revision)", "return revision >= 0"),
 		},
 		"tokens stay as they were when the coordinators convene": {
-			plant.Replace("internal/ledger/rules/convened.go", "next.Token = max(head.Token+1, (epoch-1)*tokensPerEpoch)", ""),
+			plant.Replace("internal/ledger/rules/convened.go", "(epoch - 1) * tokensPerEpoch", "0"),
+		},
+		"a holder goes on from a head that lacks a seal": {
+			plant.Replace("internal/partition/catchup.go", "head.SealedBytes < l.sealedBytes, ", ""),
+		},
+		"a lease that a restore brings back keeps its hosts": {
+			plant.Replace("internal/worker/session/renew.go", "r.reply.Epoch != earlier.reply.Epoch &&", "false &&"),
 		},
 		"revisions fall when the coordinators return on old disks": {
 			plant.Replace("internal/ledger/rules/witnessed.go", "revisionsPerEpoch = 1 << 40", "revisionsPerEpoch = 0"),

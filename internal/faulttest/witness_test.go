@@ -203,6 +203,7 @@ type submission struct {
 type writtenHead struct {
 	crawl string
 	headWrite
+	token    int64
 	revision int64
 	written  time.Duration
 }
@@ -252,9 +253,12 @@ func (h *heads) noteHead(id string, e kv.Entry) {
 	}
 	h.latest[id], h.crawls[id] = head, true
 	write := headWrite{positionOf(head.Position), before.GetToken()}
-	if write.at != positionOf(before.GetPosition()) && !h.opening {
+	moved := write.at != positionOf(before.GetPosition())
+	if moved && !h.opening {
 		h.tell(id, write)
-		h.unwitnessed = append(h.unwitnessed, writtenHead{id, write, e.Revision, h.c.now()})
+	}
+	if (moved || head.Token != before.GetToken()) && !h.opening {
+		h.unwitnessed = append(h.unwitnessed, writtenHead{id, write, head.Token, e.Revision, h.c.now()})
 	}
 }
 
@@ -278,20 +282,20 @@ func (h *heads) noteWitness(e kv.Entry) {
 			head, held := h.latest[object]
 			at := positionOf(head.GetPosition())
 			if held {
-				h.unwitnessed = append(h.unwitnessed, writtenHead{object, headWrite{at: at}, 1, h.c.now()})
+				h.unwitnessed = append(h.unwitnessed, writtenHead{object, headWrite{at: at}, head.Token, 1, h.c.now()})
 			}
 			if held || !h.crawls[object] { // a retired crawl keeps its last position
-				h.tell(object, reopening{at})
+				h.tell(object, reopening{at, head.GetToken(), head.GetHolder()})
 			}
 		}
 	}
 	for len(h.unwitnessed) > 0 && h.unwitnessed[0].revision <= record.Witnessed {
 		w, pinned := h.unwitnessed[0], int64(0)
 		h.unwitnessed = h.unwitnessed[1:]
-		if next := slices.IndexFunc(h.unwitnessed, func(next writtenHead) bool { return next.crawl == w.crawl }); next >= 0 {
+		if next := slices.IndexFunc(h.unwitnessed, func(next writtenHead) bool { return next.crawl == w.crawl && next.at != w.at }); next >= 0 {
 			pinned = h.unwitnessed[next].tokenBefore
 		}
-		h.tell(w.crawl, witnessing{w.at, pinned})
+		h.tell(w.crawl, witnessing{w.at, pinned, w.token})
 		if h.c.now()-w.written > shownWithin {
 			h.delays = append(h.delays, interval{w.written, h.c.now()})
 		}

@@ -36,7 +36,7 @@ func (l *Ledger) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.R
 	if err != nil {
 		return nil, err
 	}
-	return view(l, func(s *rules.State) *wire.RenewReply { return s.RenewReply(request, expired) }), nil
+	return view(l, func(s *rules.State) *wire.RenewReply { return s.RenewReply(request, expired, time.Now()) }), nil
 }
 
 // Leave ends a lease.

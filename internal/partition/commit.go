@@ -207,6 +207,7 @@ func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.Comm
 	l := p.log
 	if c.commit.Position != nil {
 		l.position, l.pieces, l.spans, l.moved = c.commit.Position, c.pieces, c.spans, c.moved
+		l.noteGeneration(c.commit)
 		if c.keep == 0 {
 			l.checkpointed = now
 		}

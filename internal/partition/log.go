@@ -34,6 +34,7 @@ type log struct {
 	filedBytes   int64    // of the archive that lay in sealed files, when spans last lost those
 	gapSpans     int      // how many of spans lie in gaps
 	checkpointed time.Time
+	generations  []int64 // of this holder's latest commits
 }
 
 type piece struct {

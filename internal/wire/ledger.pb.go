@@ -418,6 +418,8 @@ type RenewReply struct {
 	Removed       []string         `protobuf:"bytes,12,rep,name=removed,proto3" json:"removed,omitempty"`                                                                        // the lease does not hold them under that token
 	Newer         map[string]int64 `protobuf:"bytes,13,rep,name=newer,proto3" json:"newer,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // they have this later version
 	Replaced      bool             `protobuf:"varint,20,opt,name=replaced,proto3" json:"replaced,omitempty"`                                                                     // a newer lease has the same name
+	Epoch         int64            `protobuf:"varint,21,opt,name=epoch,proto3" json:"epoch,omitempty"`                                                                           // of the ledger, as in WitnessRecord
+	FormerEndedMs int64            `protobuf:"varint,22,opt,name=former_ended_ms,json=formerEndedMs,proto3" json:"former_ended_ms,omitempty"`                                    // for how long, at least, no earlier epoch has been able to end a lease
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +522,20 @@ func (x *RenewReply) GetReplaced() bool {
 		return x.Replaced
 	}
 	return false
+}
+
+func (x *RenewReply) GetEpoch() int64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RenewReply) GetFormerEndedMs() int64 {
+	if x != nil {
+		return x.FormerEndedMs
+	}
+	return 0
 }
 
 // LeaveRequest ends a lease early. The worker has no request open at any site,
@@ -686,6 +702,7 @@ type AssignmentVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         int64                  `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
 	Version       int64                  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Epoch         int64                  `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,6 +747,13 @@ func (x *AssignmentVersion) GetToken() int64 {
 func (x *AssignmentVersion) GetVersion() int64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *AssignmentVersion) GetEpoch() int64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -798,7 +822,7 @@ func (x *WatchReply) GetRemoved() []string {
 type Assignment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
-	Version       int64                  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // grows whenever spec or run changes
+	Version       int64                  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // grows whenever spec or run changes, and with the epoch
 	Spec          []byte                 `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`        // crawl.Spec as JSON, within the tenant's bounds
 	Run           bool                   `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`         // false: commit what was fetched, and release the partition
 	Head          *Head                  `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
@@ -806,6 +830,8 @@ type Assignment struct {
 	QuarantineMs  int64                  `protobuf:"varint,7,opt,name=quarantine_ms,json=quarantineMs,proto3" json:"quarantine_ms,omitempty"` // and wait before that
 	Owner         *Owner                 `protobuf:"bytes,30,opt,name=owner,proto3" json:"owner,omitempty"`                                   // absent for the operator's crawls
 	Lists         []*SeedListRef         `protobuf:"bytes,40,rep,name=lists,proto3" json:"lists,omitempty"`                                   // as in CrawlRecord
+	Epoch         int64                  `protobuf:"varint,50,opt,name=epoch,proto3" json:"epoch,omitempty"`                                  // of the ledger, as in WitnessRecord
+	Inherited     bool                   `protobuf:"varint,51,opt,name=inherited,proto3" json:"inherited,omitempty"`                          // its token is of an earlier epoch, so only a holder that has it already may use it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -903,6 +929,20 @@ func (x *Assignment) GetLists() []*SeedListRef {
 	return nil
 }
 
+func (x *Assignment) GetEpoch() int64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Assignment) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
+}
+
 // CommitRequest advances each of its heads or not, independently of the others.
 // Sending it again is safe, and is the only way to learn what became of it.
 type CommitRequest struct {
@@ -968,9 +1008,11 @@ type Commit struct {
 	// rejected if that lies below the garbage collector's floor.
 	Generation    int64  `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	Ending        Ending `protobuf:"varint,5,opt,name=ending,proto3,enum=fairshare.Ending" json:"ending,omitempty"`
-	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`       // for FINISH and PAUSE
-	Version       int64  `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`    // FINISH and PAUSE act as RELEASE unless the assignment still has this version
-	Successor     string `protobuf:"bytes,8,opt,name=successor,proto3" json:"successor,omitempty"` // for RELEASE: the lease that should hold it next, if any
+	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`                          // for FINISH and PAUSE
+	Version       int64  `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`                       // FINISH and PAUSE act as RELEASE unless the assignment still has this version
+	Successor     string `protobuf:"bytes,8,opt,name=successor,proto3" json:"successor,omitempty"`                    // for RELEASE: the lease that should hold it next, if any
+	Epoch         int64  `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`                           // of the last assignment whose head the holder has compared with its own commits
+	CatchesUp     bool   `protobuf:"varint,10,opt,name=catches_up,json=catchesUp,proto3" json:"catches_up,omitempty"` // an earlier epoch has accepted the position, so the head may be any number of commits behind
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1061,6 +1103,20 @@ func (x *Commit) GetSuccessor() string {
 	return ""
 }
 
+func (x *Commit) GetEpoch() int64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Commit) GetCatchesUp() bool {
+	if x != nil {
+		return x.CatchesUp
+	}
+	return false
+}
+
 type CommitReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Results       []*CommitResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"` // one for each commit, in order
@@ -1116,7 +1172,9 @@ type CommitResult struct {
 	TooOld      bool   `protobuf:"varint,4,opt,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"` // it was rejected, and names an object below the collector's floor
 	Gaps        []*Gap `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`                    // of the same head as sealed_bytes
 	// It is rejected for now only, as the crawl keeps being changed: keep the memory, and send the commit again, alone.
-	Again         bool `protobuf:"varint,6,opt,name=again,proto3" json:"again,omitempty"`
+	Again bool `protobuf:"varint,6,opt,name=again,proto3" json:"again,omitempty"`
+	// It is rejected for now only, as the ledger has another epoch: compare the head with what is in memory, and send it again.
+	Convened      bool `protobuf:"varint,7,opt,name=convened,proto3" json:"convened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1193,6 +1251,13 @@ func (x *CommitResult) GetAgain() bool {
 	return false
 }
 
+func (x *CommitResult) GetConvened() bool {
+	if x != nil {
+		return x.Convened
+	}
+	return false
+}
+
 var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
@@ -1225,7 +1290,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x03(\v2!.fairshare.RenewRequest.HeldEntryR\x04held\x1aU\n" +
 	"\tHeldEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.fairshare.AssignmentVersionR\x05value:\x028\x01\"\x8f\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.fairshare.AssignmentVersionR\x05value:\x028\x01\"\xcd\x03\n" +
 	"\n" +
 	"RenewReply\x12\x18\n" +
 	"\aexpired\x18\x01 \x01(\bR\aexpired\x12\x15\n" +
@@ -1240,7 +1305,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\bround_ms\x18\v \x01(\x03R\aroundMs\x12\x18\n" +
 	"\aremoved\x18\f \x03(\tR\aremoved\x126\n" +
 	"\x05newer\x18\r \x03(\v2 .fairshare.RenewReply.NewerEntryR\x05newer\x12\x1a\n" +
-	"\breplaced\x18\x14 \x01(\bR\breplaced\x1a8\n" +
+	"\breplaced\x18\x14 \x01(\bR\breplaced\x12\x14\n" +
+	"\x05epoch\x18\x15 \x01(\x03R\x05epoch\x12&\n" +
+	"\x0fformer_ended_ms\x18\x16 \x01(\x03R\rformerEndedMs\x1a8\n" +
 	"\n" +
 	"NewerEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1258,15 +1325,16 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"KnownEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.fairshare.AssignmentVersionR\x05value:\x028\x01\"C\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.fairshare.AssignmentVersionR\x05value:\x028\x01\"Y\n" +
 	"\x11AssignmentVersion\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x03R\x05token\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x03R\aversion\"s\n" +
+	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x03R\x05epoch\"s\n" +
 	"\n" +
 	"WatchReply\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12/\n" +
 	"\achanged\x18\x02 \x03(\v2\x15.fairshare.AssignmentR\achanged\x12\x18\n" +
-	"\aremoved\x18\x03 \x03(\tR\aremoved\"\x9d\x02\n" +
+	"\aremoved\x18\x03 \x03(\tR\aremoved\"\xd1\x02\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x18\n" +
@@ -1277,10 +1345,12 @@ const file_ledger_proto_rawDesc = "" +
 	"\btrial_ms\x18\x06 \x01(\x03R\atrialMs\x12#\n" +
 	"\rquarantine_ms\x18\a \x01(\x03R\fquarantineMs\x12&\n" +
 	"\x05owner\x18\x1e \x01(\v2\x10.fairshare.OwnerR\x05owner\x12,\n" +
-	"\x05lists\x18( \x03(\v2\x16.fairshare.SeedListRefR\x05lists\"R\n" +
+	"\x05lists\x18( \x03(\v2\x16.fairshare.SeedListRefR\x05lists\x12\x14\n" +
+	"\x05epoch\x182 \x01(\x03R\x05epoch\x12\x1c\n" +
+	"\tinherited\x183 \x01(\bR\tinherited\"R\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12+\n" +
-	"\acommits\x18\x02 \x03(\v2\x11.fairshare.CommitR\acommits\"\x80\x02\n" +
+	"\acommits\x18\x02 \x03(\v2\x11.fairshare.CommitR\acommits\"\xb5\x02\n" +
 	"\x06Commit\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x03R\x05token\x12/\n" +
@@ -1291,16 +1361,21 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06ending\x18\x05 \x01(\x0e2\x11.fairshare.EndingR\x06ending\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x18\n" +
 	"\aversion\x18\a \x01(\x03R\aversion\x12\x1c\n" +
-	"\tsuccessor\x18\b \x01(\tR\tsuccessor\"@\n" +
+	"\tsuccessor\x18\b \x01(\tR\tsuccessor\x12\x14\n" +
+	"\x05epoch\x18\t \x01(\x03R\x05epoch\x12\x1d\n" +
+	"\n" +
+	"catches_up\x18\n" +
+	" \x01(\bR\tcatchesUp\"@\n" +
 	"\vCommitReply\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.fairshare.CommitResultR\aresults\"\xb2\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.fairshare.CommitResultR\aresults\"\xce\x01\n" +
 	"\fCommitResult\x12\x1a\n" +
 	"\brejected\x18\x01 \x01(\bR\brejected\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12!\n" +
 	"\fsealed_bytes\x18\x03 \x01(\x03R\vsealedBytes\x12\x17\n" +
 	"\atoo_old\x18\x04 \x01(\bR\x06tooOld\x12\"\n" +
 	"\x04gaps\x18\x05 \x03(\v2\x0e.fairshare.GapR\x04gaps\x12\x14\n" +
-	"\x05again\x18\x06 \x01(\bR\x05again*6\n" +
+	"\x05again\x18\x06 \x01(\bR\x05again\x12\x1a\n" +
+	"\bconvened\x18\a \x01(\bR\bconvened*6\n" +
 	"\x06Ending\x12\b\n" +
 	"\x04KEEP\x10\x00\x12\v\n" +
 	"\aRELEASE\x10\x01\x12\n" +

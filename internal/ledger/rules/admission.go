@@ -234,7 +234,7 @@ func (a *Admission) start(id string, record *wire.CrawlRecord, head *wire.Head) 
 		record.Started = a.env.Now.UnixNano()
 	}
 	if head.Holder == "" {
-		handOver(head, a.placeAnywhere(head))
+		a.handOver(head, a.placeAnywhere(head))
 	}
 	a.putCrawl(id, record, head)
 }

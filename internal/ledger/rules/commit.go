@@ -40,9 +40,14 @@ func (t *Tx) commit(lease *leaseState, commit *wire.Commit) *wire.CommitResult {
 	}
 	head := copyHead(c.head)
 	advances := commit.Position != nil && !samePosition(commit.Position, head.Position)
+	// A holder may know of commits, seals and edits that the ledger has lost. Until it has looked, it can only let go.
+	convened, onlyLetsGo := t.epoch() > 1 && commit.Epoch != t.epoch(), commit.Position == nil && commit.Ending == wire.Ending_RELEASE
+	if repeats := commit.Position != nil && !advances; convened && !repeats && !onlyLetsGo {
+		return &wire.CommitResult{Rejected: true, Convened: true, Why: "the coordinators have convened"}
+	}
 	if advances {
 		if why := t.whyRejected(c, commit); why != "" {
-			head.Token++ // the holder then starts again from the head
+			t.fence(head) // the holder then starts again from the head
 			t.put(keyHead+c.id, head)
 			return &wire.CommitResult{Rejected: true, Why: why, TooOld: commit.Generation < t.generations.GetFloor()}
 		}
@@ -68,7 +73,7 @@ func samePosition(a, b *wire.Position) bool {
 func (t *Tx) whyRejected(c *crawlState, commit *wire.Commit) string {
 	from, to, maxPages := c.head.Position, commit.Position, c.spec.Limits.MaxPages
 	switch {
-	case to.Sequence != from.GetSequence()+1:
+	case to.Sequence <= from.GetSequence(), to.Sequence > from.GetSequence()+1 && !commit.CatchesUp:
 		return fmt.Sprintf("sequence %d does not follow %d", to.Sequence, from.GetSequence())
 	case commit.Generation < t.generations.GetFloor():
 		return fmt.Sprintf("generation %d lies below the floor, %d", commit.Generation, t.generations.Floor)
@@ -97,7 +102,7 @@ func (t *Tx) endHolding(c *crawlState, head *wire.Head, holder *leaseState, comm
 	case c.state() != crawl.Running:
 		t.put(keyHead+c.id, head)
 	case commit.Ending == wire.Ending_RELEASE || commit.Version != t.version(c):
-		handOver(head, t.successor(head, holder, commit.Successor))
+		t.handOver(head, t.successor(head, holder, commit.Successor))
 		t.put(keyHead+c.id, head)
 	default:
 		record := proto.CloneOf(c.record)

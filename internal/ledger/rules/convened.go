@@ -13,9 +13,18 @@ import (
 // tokensPerEpoch is far more holders than a crawl can have while the witness is stuck.
 const tokensPerEpoch = 1_000_000
 
-// PrepareHeads prepares the ledger's values, by key, for a new epoch. Each crawl that has not
-// ended gets a token that no earlier epoch can have issued. So a holder that knows of commits,
-// seals or edits that the ledger has lost can commit nothing, and starts again from the head.
+// firstToken is the least that an epoch issues. No earlier epoch can have issued it, whatever the ledger has lost.
+func firstToken(epoch int64) int64 { return (epoch - 1) * tokensPerEpoch }
+
+func (s *State) epoch() int64 { return s.witness.record.GetEpoch() }
+
+// fence gives a head a new token.
+func (s *State) fence(head *wire.Head) { head.Token = max(head.Token+1, firstToken(s.epoch())) }
+
+// PrepareHeads prepares the ledger's values, by key, for a new epoch.
+//
+// A head keeps its token, so that its holder can go on: see Tx.commit. Users have been shown no later token,
+// since they see only witnessed ones. The exception is a crawl that has yet to commit, which therefore gets a new one.
 func PrepareHeads(values map[string][]byte, epoch int64) error {
 	for key, value := range values {
 		if kindOf(key) != keyHead {
@@ -27,14 +36,11 @@ func PrepareHeads(values map[string][]byte, epoch int64) error {
 		if err != nil {
 			return fmt.Errorf("key %s: %w", key, err)
 		}
-		next := copyHead(&head)
-		if !crawl.State(record.State).Ended() {
-			next.Token = max(head.Token+1, (epoch-1)*tokensPerEpoch)
-		}
-		if proto.Equal(next, &head) {
+		if crawl.State(record.State).Ended() || head.Position.GetSequence() > 0 {
 			continue
 		}
-		values[key], err = proto.Marshal(next)
+		head.Token = max(head.Token+1, firstToken(epoch))
+		values[key], err = proto.Marshal(&head)
 		if err != nil {
 			return fmt.Errorf("key %s: %w", key, err)
 		}

@@ -128,7 +128,7 @@ func (t *Tx) move(c *crawlState) bool {
 	next := t.place(c.head, t.responsive)
 	if next != nil {
 		head := copyHead(t.crawl(c.id).head)
-		handOver(head, next)
+		t.handOver(head, next)
 		t.put(keyHead+c.id, head)
 	}
 	return next != nil
@@ -186,7 +186,7 @@ func (t *Tx) Adopt(orphan Orphan, verdicts map[string]*wire.Losses) {
 	}
 	head := copyHead(c.head)
 	head.Losses = cmp.Or(verdicts[c.id], head.Losses)
-	handOver(head, next)
+	t.handOver(head, next)
 	if next != nil {
 		startClock(head, t.env.Now)
 	}

@@ -42,12 +42,13 @@ func (t *Tx) Renew(request *wire.RenewRequest) (expired bool, err error) {
 }
 
 // RenewReply returns the answer to a renewal that has been written.
-func (s *State) RenewReply(request *wire.RenewRequest, expired bool) *wire.RenewReply {
+func (s *State) RenewReply(request *wire.RenewRequest, expired bool, now time.Time) *wire.RenewReply {
 	lease := s.leases[request.Lease.Id]
 	reply := &wire.RenewReply{
 		TtlMs: timing.LeaseTTL.Milliseconds(), Expired: expired, Replaced: lease != nil && lease.replaced,
 		Generation: s.Generation(), RoundMs: int64(1000 * s.count("", crawl.Running) / commitsPerSecond),
 	}
+	reply.Epoch, reply.FormerEndedMs = s.epoch(), now.Sub(s.reloaded).Milliseconds()
 	reply.LeaderAddress, reply.LeaderEpoch = s.Leader()
 	reply.Removed, reply.Newer = s.outdated(request.Lease.Id, request.Held)
 	return reply
@@ -137,6 +138,7 @@ func (s *State) Assignments(request *wire.WatchRequest, now time.Time) (reply *w
 		specs = append(specs, s.boundSpec(c))
 		reply.Changed = append(reply.Changed, &wire.Assignment{
 			Crawl: c.id, Version: s.version(c), Run: c.state() == crawl.Running && !c.record.Cancelling, Head: c.head, Owner: s.owner(c), Lists: c.record.Lists,
+			Epoch: s.epoch(), Inherited: c.head.Token < firstToken(s.epoch()),
 			TrialMs:      max(trialEnd(c.record.Suspicion).Sub(now), time.Duration(c.head.Losses.GetTrialNs())).Milliseconds(),
 			QuarantineMs: time.Duration(c.head.Losses.GetQuarantineNs()).Milliseconds(),
 		})
@@ -165,7 +167,7 @@ func (s *State) differences(request *wire.WatchRequest) (news []*crawlState, rem
 // version is that of a crawl's assignment. It includes the tenant's, whose bounds are
 // applied whenever the spec is read, so new bounds reach all its crawls without a write to each.
 func (s *State) version(c *crawlState) int64 {
-	return c.record.Version + s.tenants[c.record.Tenant].GetVersion()
+	return s.globalRevision(c.record.Version + s.tenants[c.record.Tenant].GetVersion())
 }
 
 // SeedBytes is about how many bytes seeds take when they are encoded.

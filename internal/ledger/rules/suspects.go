@@ -61,12 +61,12 @@ func (t *Tx) strike(c *crawlState, request *wire.AccuseRequest) {
 	switch {
 	case request.Alone && c.state() == crawl.Running:
 		head.Holder = ""
-		head.Token++
+		t.fence(head)
 		if !request.Unexplained || s.CellsKilled >= killedCells {
 			record.State, record.Reason = string(crawl.Paused), crawl.ReasonCrashed
 		}
 	case s.Strikes >= trialStrikes && t.leases[head.Holder].cell() == nil:
-		head.Token++ // its holder starts afresh, which ends its loans too
+		t.fence(head) // its holder starts afresh, which ends its loans too
 	}
 	t.putCrawl(c.id, record, head)
 }
@@ -84,7 +84,7 @@ func (t *Tx) enterCell(lease *wire.Lease) {
 	if c := t.crawl(lease.Cell.Crawl); c != nil && c.head.Holder != "" && c.head.Token == lease.Cell.Token {
 		head := copyHead(c.head)
 		head.Holder = lease.Id
-		head.Token++
+		t.fence(head)
 		t.put(keyHead+c.id, head)
 	}
 }

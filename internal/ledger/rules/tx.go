@@ -172,10 +172,10 @@ func copyHead(h *wire.Head) *wire.Head {
 }
 
 // handOver gives a partition to a lease under a new token, or to nobody.
-func handOver(head *wire.Head, to *leaseState) {
+func (s *State) handOver(head *wire.Head, to *leaseState) {
 	head.Holder = ""
 	if to != nil {
 		head.Holder = to.Lease.Id
-		head.Token++
+		s.fence(head)
 	}
 }

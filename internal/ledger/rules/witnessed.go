@@ -7,7 +7,6 @@ package rules
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -119,7 +118,7 @@ func (s *State) hiddenStops() map[string]int {
 type pastHead struct {
 	*wire.Head
 	from, until int64
-	last        *wire.Head // the last head with the same commits, which may have another holder
+	last        *wire.Head // whose holder is shown: itself, or the latest that has no commits either
 }
 
 // rememberHead keeps a crawl's heads since the witnessed one. If they are too many it
@@ -132,13 +131,10 @@ func (c *crawlState) rememberHead(head *wire.Head, revision, witnessed int64) {
 	if len(c.heads) == maxPastHeads {
 		c.heads = slices.Delete(c.heads, 1, 2)
 	}
-	if head.GetPosition().GetSequence() == 0 {
-		revision = 0 // counts of zero cannot fall, so they need no witness
-	}
-	c.heads = append(c.heads, pastHead{Head: head, from: revision, until: math.MaxInt64})
-	for i, h := range c.heads {
-		if cmp.Or(h.last, h.Head).GetPosition().GetSequence() == head.GetPosition().GetSequence() {
-			c.heads[i].last = head
+	c.heads = append(c.heads, pastHead{Head: head, from: revision, until: math.MaxInt64, last: head})
+	if head.GetPosition().GetSequence() == 0 { // Counts of zero cannot fall, so they need no witness.
+		for i := range c.heads {
+			c.heads[i].from, c.heads[i].last = 0, head
 		}
 	}
 }

@@ -53,7 +53,7 @@ func TestARunningLedgerMendsItsCopy(t *testing.T) {
 				}
 				s.restart(s.kv.Disk())
 				s.awaitService()
-				h.token = must(s.members[0].Crawl(s.ctx, h.id)).Head.Token
+				s.follow(h)
 				s.saveMany(h, 1)
 				time.Sleep(time.Minute)
 				for _, name := range slices.Concat(s.objects(".snapshot"), s.objects(".snapshot.twin")) {
@@ -99,7 +99,7 @@ func TestObjectsOfAnOlderEpochThatComeBackAreIgnored(t *testing.T) {
 		}
 		s.restart(disk)
 		s.awaitService()
-		h.token = must(s.members[0].Crawl(s.ctx, h.id)).Head.Token
+		s.follow(h)
 		s.saveMany(h, 100)
 		for _, disk := range []ledgertest.Disk{disk, {}} {
 			for name, data := range old {

@@ -168,15 +168,19 @@ func TestNoConveningLosesWhatWasShownOrIssuesATokenTwice(t *testing.T) {
 			if cancel(); err != nil {
 				continue
 			}
-			held := must(s.members[0].Watch(s.ctx, &wire.WatchRequest{Lease: "w"})).Changed
-			own := held[slices.IndexFunc(held, func(a *wire.Assignment) bool { return a.Crawl == h.id })].Head
-			if own.Token <= h.token || own.Position.GetSaved() < shown || s.hasStopped() {
-				s.Fatalf("round %d: %v follows token %d and %d pages; stopped: %v", round, own, h.token, shown, s.hasStopped())
+			last := h.token
+			if s.follow(h).Inherited {
+				release := &wire.Commit{Crawl: h.id, Token: h.token, Ending: wire.Ending_RELEASE}
+				must(s.members[0].Commit(s.ctx, &wire.CommitRequest{Lease: "w", Commits: []*wire.Commit{release}}))
+			}
+			own := s.follow(h).Head
+			if own.Token <= last || own.Position.GetSaved() < shown || s.hasStopped() {
+				s.Fatalf("round %d: %v follows token %d and %d pages; stopped: %v", round, own, last, shown, s.hasStopped())
 			}
 			for _, earlier := range accepted {
 				must(s.members[0].Crawl(s.ctx, earlier.id))
 			}
-			h.token, h.saved = own.Token, own.Position.GetSaved()
+			h.saved = own.Position.GetSaved()
 			s.saveMany(h, 2)
 			accepted = append(accepted, s.submitAt(s.members[0]))
 			if c, err := s.members[0].Crawl(s.ctx, h.id); err == nil {

@@ -92,7 +92,7 @@ func TestACrawlThatFinishesBehindAnEpochsFirstSnapshotKeepsItsPlace(t *testing.T
 		for range s.members {
 			<-began
 		}
-		_, h.token = s.members[0].Holder(h.id)
+		s.follow(h)
 		if !s.save(h, wire.Ending_FINISH) {
 			t.Error("the last page was not accepted")
 		}
@@ -182,7 +182,7 @@ func TestAScheduleWaitsUntilItsLastRunIsShownAsFinished(t *testing.T) {
 		otherRun := schedule(time.Now().Add(70 * time.Second))
 		time.Sleep(time.Second)
 		h := &holding{id: lastRun()}
-		_, h.token = l.Holder(h.id)
+		s.follow(h)
 		s.cutStore()
 		s.save(h, wire.Ending_FINISH)
 		time.Sleep(80 * time.Second)
@@ -276,7 +276,7 @@ func TestAFinishFromBeforeAConveningIsNeverShownAsRunning(t *testing.T) {
 			if restored {
 				s.conveneWith(ledgertest.Disk{}, storeRefuses(".snapshot"))
 				s.awaitService()
-				_, h.token = s.members[0].Holder(h.id)
+				s.follow(h)
 			}
 			s.cutStore()
 			if !s.save(h, wire.Ending_FINISH) {

@@ -46,7 +46,7 @@ func TestALedgerStoreLeadsOutOfAFullStoreAndCannotBeForgotten(t *testing.T) {
 			s.wrap = withLedgerStore
 			s.conveneWith(map[string]ledgertest.Disk{"own": s.kv.Disk(), "old": old}[disks], storeIsFull)
 			s.awaitService()
-			_, h.token = s.members[0].Holder(h.id)
+			s.follow(h)
 			s.saveMany(h, 2)
 			s.wantShown(h, crawl.Running, 5)
 			s.mendStore()

@@ -177,24 +177,34 @@ func (s *set) objects(suffix string) (names []string) {
 
 // A holding is a crawl as its worker knows it.
 type holding struct {
-	id           string
-	token, saved int64
+	id             string
+	token, saved   int64
+	epoch, version int64
+}
+
+// follow gives a holding its present assignment, and returns that.
+func (s *set) follow(h *holding) *wire.Assignment {
+	held := must(s.members[0].Watch(s.ctx, &wire.WatchRequest{Lease: "w"})).Changed
+	a := held[slices.IndexFunc(held, func(a *wire.Assignment) bool { return a.Crawl == h.id })]
+	h.token = a.Head.Token
+	h.epoch, h.version = a.Epoch, a.Version
+	return a
 }
 
 func (s *set) submit() *holding {
 	l, spec := s.members[0], crawl.DefaultSpec()
 	spec.Seeds = []string{"http://news.test/"}
-	must(l.Renew(s.ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: "w", Name: "w", Slots: 8}, First: true}))
+	reply := must(l.Renew(s.ctx, &wire.RenewRequest{Lease: &wire.Lease{Id: "w", Name: "w", Slots: 8}, First: true}))
 	c := must(l.Submit(s.ctx, "tenant", spec, ""))
 	l.Confirm(s.ctx)
-	return &holding{id: c.ID, token: c.Head.Token}
+	return &holding{id: c.ID, token: c.Head.Token, epoch: reply.Epoch, version: c.Version}
 }
 
 // save commits one more page, and reports whether that was accepted.
 func (s *set) save(h *holding, ending wire.Ending) bool {
 	n := h.saved + 1
 	reply, err := s.members[0].Commit(s.ctx, &wire.CommitRequest{Lease: "w", Commits: []*wire.Commit{{
-		Crawl: h.id, Token: h.token, Version: 1, Generation: 1, Ending: ending,
+		Crawl: h.id, Token: h.token, Epoch: h.epoch, Version: h.version, Generation: 1, Ending: ending,
 		Position: &wire.Position{Sequence: n, Saved: n, Discovered: n, ArchiveBytes: n},
 	}}})
 	if err != nil || reply.Results[0].Rejected {

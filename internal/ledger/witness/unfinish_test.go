@@ -18,7 +18,7 @@ func (s *set) finishUnseen(h *holding, term *ledger.Term) {
 	s.cutStore()
 	l := s.members[0]
 	must(l.Commit(s.ctx, &wire.CommitRequest{Lease: "w", Commits: []*wire.Commit{{
-		Crawl: h.id, Token: h.token, Version: 1, Generation: 1, Ending: wire.Ending_FINISH,
+		Crawl: h.id, Token: h.token, Epoch: h.epoch, Version: h.version, Generation: 1, Ending: wire.Ending_FINISH,
 		Position: &wire.Position{Sequence: 1, Saved: 1, Discovered: 1, ArchiveBytes: 1, Log: []*wire.Ref{{Object: "data/00000001/w-1"}}},
 	}}}))
 	must(l.Seal(s.ctx, &wire.SealRequest{Crawl: h.id, File: &wire.SealedFile{Object: "warc/a", Length: 1, Crcs: []uint32{0}}, Epoch: term.Epoch}))
@@ -112,7 +112,7 @@ func TestARunWhoseFinishIsTakenBackIsNotItsSchedulesBase(t *testing.T) {
 			id := must(l.CreateSchedule(s.ctx, "tenant", spec, "", "", &wire.ScheduleRecord{Cron: "* * * * *", Timezone: "UTC", Dedup: true}, time.Now())).ID
 			time.Sleep(time.Second)
 			h := &holding{id: must(l.Schedule(s.ctx, id)).Runs.Crawl}
-			_, h.token = l.Holder(h.id)
+			s.follow(h)
 			s.finishUnseen(h, term)
 			before := must(l.Schedule(s.ctx, id)).Runs.Base
 			must(s.changeTo(state, h))

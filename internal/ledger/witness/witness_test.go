@@ -128,7 +128,7 @@ func TestAPauseIsShownOnlyWithTheCommitThatCausedIt(t *testing.T) {
 
 		// A pause without a commit has nothing to wait for.
 		idle := s.submit()
-		pause := &wire.Commit{Crawl: idle.id, Token: idle.token, Version: 1, Ending: wire.Ending_PAUSE}
+		pause := &wire.Commit{Crawl: idle.id, Token: idle.token, Epoch: idle.epoch, Version: idle.version, Ending: wire.Ending_PAUSE}
 		must(s.members[0].Commit(s.ctx, &wire.CommitRequest{Lease: "w", Commits: []*wire.Commit{pause}}))
 		s.wantShown(idle, crawl.Paused, 0)
 	})
@@ -257,7 +257,7 @@ func TestASlowCoordinatorDoesNotFenceItsOwnSuccessors(t *testing.T) {
 		time.Sleep(time.Minute)
 		s.mendStore()
 		s.awaitService()
-		h.token = must(s.members[0].Crawl(s.ctx, h.id)).Token
+		s.follow(h)
 		s.saveMany(h, 10)
 		s.wantShown(h, crawl.Running, 10)
 	})
@@ -299,7 +299,7 @@ func TestTheStoresCopyIsBoundedAndReadsCostItNothing(t *testing.T) {
 			s.saveMany(h, 30)
 			s.restart(s.kv.Disk())
 			s.awaitService()
-			h.token = must(s.members[0].Crawl(s.ctx, h.id)).Head.Token
+			s.follow(h)
 			most = max(most, len(s.objects("")))
 		}
 		for range 100 {
@@ -379,6 +379,7 @@ func TestNoCountFallsUnderSeededFaults(t *testing.T) {
 					shown, tokens = c.Head.Position.Saved, c.Head.Token
 					if reply, err := s.members[0].Watch(s.ctx, &wire.WatchRequest{Lease: "w"}); err == nil {
 						h.token, h.saved = reply.Changed[0].Head.Token, reply.Changed[0].Head.Position.Saved
+						h.epoch = reply.Changed[0].Epoch
 					}
 				}
 				if shown < 50 {

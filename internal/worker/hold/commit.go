@@ -7,6 +7,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/worker/bulkhead"
@@ -22,6 +23,10 @@ func (h *holder) keepCommitting(p *partition.Partition) {
 	defer h.cfg.Repacker.Forget(p)
 	for start := (time.Time{}); h.awaitFlush() && wait.Sleep(h.ctx, minCommitGap-time.Since(start)); {
 		start = time.Now()
+		if err := h.enterEpoch(p); err != nil {
+			h.stop(err)
+			return
+		}
 		charges := h.takeCharges()
 		if pending := p.BeginCommit(start); pending != nil {
 			if err := h.commit(p, pending); err != nil {
@@ -48,7 +53,15 @@ func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit
 	if err := wait.Retry(h.ctx, hopeless, func() error { return pending.Prepare(h.ctx) }); err != nil {
 		return err
 	}
-	result, err := h.cfg.Shipper.Ship(h.ctx, h.crawl, pending.Size(), pending.Write)
+	var commit *wire.Commit
+	result, err := h.cfg.Shipper.Ship(h.ctx, h.crawl, pending.Size(), func(w *pack.Writer) *wire.Commit {
+		commit = pending.Write(w)
+		commit.Epoch = h.epoch
+		return commit
+	})
+	for err == nil && result.Convened {
+		result, err = h.commitAgain(p, commit)
+	}
 	if err != nil || pending.Ends() {
 		return errNotHeld
 	}
@@ -68,7 +81,7 @@ func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit
 // So it is if the fault lies in this worker's reads.
 func (h *holder) giveUp(cause error) {
 	a, _ := h.orders()
-	commit := &wire.Commit{Crawl: h.crawl, Token: h.token, Version: a.Version, Ending: wire.Ending_PAUSE, Reason: crawl.ReasonPanic}
+	commit := &wire.Commit{Crawl: h.crawl, Token: h.token, Epoch: h.epoch, Version: a.Version, Ending: wire.Ending_PAUSE, Reason: crawl.ReasonPanic}
 	if errors.Is(cause, frontier.ErrLost) || partition.Damaged(cause) && h.cfg.Health.Store.Garbles(h.cfg.Session.Context(), h.cfg.Shipper.Names.Name()) {
 		commit.Ending, commit.Reason = wire.Ending_RELEASE, ""
 	} else if partition.Damaged(cause) {

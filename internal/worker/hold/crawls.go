@@ -15,7 +15,7 @@
 // and holds them back while the worker is short of CPU (brake.go).
 // Each has its own goroutines and locks, and survives a panic in any other. One that
 // ends is thrown away with all that it had not committed, so there is no recovery but that
-// from a crash: the next holder reads the last commit.
+// from a crash: the next holder reads the last commit. A restart of the coordinators ends none (convened.go).
 package hold
 
 import (
@@ -106,6 +106,9 @@ func (c *Crawls) Assign(update session.Update) {
 	for _, a := range update.New {
 		c.dropLocked(a.Crawl)
 		c.holdLocked(a)
+	}
+	for _, a := range update.Convened {
+		c.carryOverLocked(a)
 	}
 	for _, a := range update.Changed {
 		if h := c.currentLocked(a.Crawl); h != nil {
@@ -204,7 +207,9 @@ func (c *Crawls) StopOutdated(held map[string]*wire.AssignmentVersion, reply *wi
 	defer c.mu.Unlock()
 	for _, crawl := range reply.Removed {
 		if h := c.currentLocked(crawl); h != nil && h.token == held[crawl].GetToken() {
-			h.stop(errNotHeld)
+			if a, _ := h.orders(); a.Epoch <= reply.Epoch { // A later epoch may have lost the removal.
+				h.stop(errNotHeld)
+			}
 		}
 	}
 	for crawl, version := range reply.Newer {

@@ -31,6 +31,7 @@ var errNotHeld = errors.New("the partition is no longer held here")
 type holder struct {
 	driver
 	token    int64
+	epoch    int64 // in which it may commit: see convened.go. It belongs to the goroutine that commits
 	began    time.Time
 	takeover *takeover // nil if the crawl is new
 
@@ -118,7 +119,11 @@ func (h *holder) run() {
 	}
 	h.pipeline.Close()
 	committer.Wait()
-	if cause := context.Cause(h.ctx); h.cfg.Session.Context().Err() == nil && !errors.Is(cause, errNotHeld) {
+	switch cause := context.Cause(h.ctx); {
+	case h.cfg.Session.Context().Err() != nil:
+	case h.isBehindEpoch():
+		h.restart()
+	case !errors.Is(cause, errNotHeld):
 		h.giveUp(cause)
 	}
 	if p != nil {
@@ -131,6 +136,10 @@ func (h *holder) serve(committer *sync.WaitGroup) {
 	defer h.stop(errNotHeld)
 	defer crash.Recover(h.Crashed)
 	a, _ := h.orders()
+	if a.Inherited {
+		return
+	}
+	h.epoch = a.Epoch
 	h.awaitRenewal(a)
 	p, err := h.load(a)
 	if err != nil {

@@ -20,10 +20,11 @@ import (
 
 // An Update is a change to the crawls that the ledger has assigned to a lease.
 type Update struct {
-	Removed []string
-	New     []*wire.Assignment // under a token that the session has not seen
-	Changed []*wire.Assignment // later versions under the same token
-	Total   int                // crawls that are assigned after this update
+	Removed  []string
+	New      []*wire.Assignment // under a token that the session has not seen
+	Changed  []*wire.Assignment // later versions under the same token
+	Convened []*wire.Assignment // likewise, but the first of a new epoch of the ledger
+	Total    int                // crawls that are assigned after this update
 }
 
 // Watch yields the changes to the lease's assignments, in order, until the session ends.
@@ -48,12 +49,15 @@ func advance(request *wire.WatchRequest, reply *wire.WatchReply) Update {
 		delete(request.Known, crawl)
 	}
 	for _, a := range reply.Changed {
-		if request.Known[a.Crawl].GetToken() == a.Head.Token {
-			update.Changed = append(update.Changed, a)
-		} else {
+		switch known := request.Known[a.Crawl]; {
+		case known.GetToken() != a.Head.Token:
 			update.New = append(update.New, a)
+		case known.GetEpoch() != a.Epoch:
+			update.Convened = append(update.Convened, a)
+		default:
+			update.Changed = append(update.Changed, a)
 		}
-		request.Known[a.Crawl] = &wire.AssignmentVersion{Token: a.Head.Token, Version: a.Version}
+		request.Known[a.Crawl] = &wire.AssignmentVersion{Token: a.Head.Token, Version: a.Version, Epoch: a.Epoch}
 	}
 	update.Total = len(request.Known)
 	return update

@@ -141,6 +141,11 @@ func (s *Session) renew(ch choice, first bool, held Assignments, outcomes chan<-
 func (s *Session) extend(r renewal, held Assignments) {
 	r.reply.Generation = max(r.reply.Generation, s.latest.Load().reply.Generation) // coordinators may lag
 	earlier := s.latest.Swap(&r)
+	// A restored ledger cannot tell whether the lease had expired, and the gate had given its hosts to others.
+	formerEnded := time.Now().Add(-time.Duration(r.reply.FormerEndedMs) * time.Millisecond)
+	if r.reply.Epoch != earlier.reply.Epoch && formerEnded.After(earlier.permitsUntil()) {
+		s.gate.agent.Surrender(time.Now(), r.reply.LeaderEpoch)
+	}
 	if s.leader.learn(r.reply.LeaderAddress, r.reply.LeaderEpoch) {
 		s.gate.news.Raise()
 	}
