@@ -9,7 +9,7 @@ import (
 func SeedEntry(seed string, number uint32) Entry {
 	url, route := SplitRoute(seed)
 	if !strings.HasPrefix(url, "http://") && !strings.HasPrefix(url, "https://") {
-		url = "https://" + url
+		return Entry{URL: "https://" + url, Seed: number, Details: Details("").With(SchemeGuessed, "1")}.WithRoute(route)
 	}
 	return Entry{URL: url, Seed: number}.WithRoute(route)
 }

@@ -34,5 +34,7 @@ func (p *Partition) fail(now time.Time, t *task, why crawl.Skip, detail string) 
 	p.drop(t)
 	p.counts.Failed++
 	p.counts.Skips[string(why)]++
-	p.warnOfFailure(t.item.Entry, why, detail)
+	if !p.servedByOtherScheme(t.item.Entry) {
+		p.warnOfFailure(t.item.Entry, why, detail)
+	}
 }

@@ -158,6 +158,7 @@ func (p *Partition) standing(page crawl.Entry, f *wire.Failure) wire.HostStandin
 // pageFailed settles a failed request for a page, or for the robots.txt that it waited for.
 // It reports whether that was the page's last try. If not, the page waits for its next.
 func (p *Partition) pageFailed(now time.Time, t *task, v trouble.Visit, f *trouble.Failure) (last bool) {
+	p.tryByHTTP(t, f.Failure)
 	h := t.host
 	left := p.frontier.Queued(h.name) + int64(len(h.pages)+len(h.holderOnly))
 	if h.spare != nil {
