@@ -3,6 +3,7 @@ package member
 // This file is a member without an identity: it joins or convenes.
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -71,10 +72,13 @@ func (m *Member) await(ctx context.Context) (identity, error) {
 func (m *Member) noteQuorum(s survey) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if s.waiting() < majority(len(m.cfg.Peers)) {
+	quorum, promised := majority(len(m.cfg.Peers)), m.status.Offered != 0 || m.status.ID != 0
+	switch {
+	case s.waiting() >= quorum:
+		m.quorumEnded = cmp.Or(m.quorumEnded, time.Now())
+	case promised && len(s) >= quorum && len(s.leaders()) == 0: // The others are beginning the new epoch.
+	default:
 		m.quorumEnded = time.Time{}
-	} else if m.quorumEnded.IsZero() {
-		m.quorumEnded = time.Now()
 	}
 }
 

@@ -64,7 +64,7 @@ func (s *State) retiredCrawl(c *crawlState) *wire.RetiredCrawl {
 func (s *State) Retirable(before time.Time, keep, limit int) map[string]*wire.RetiredCrawl {
 	var ended []*crawlState
 	for _, id := range slices.Concat(s.lists[listKey{"", crawl.Finished}], s.lists[listKey{"", crawl.Cancelled}]) {
-		if s.logged[id] == nil && s.crawls[s.crawls[id].spec.DedupAgainst] == nil { // see bases.go
+		if s.hasEndedForGood(s.crawls[id]) && s.logged[id] == nil && s.crawls[s.crawls[id].spec.DedupAgainst] == nil { // see bases.go
 			ended = append(ended, s.crawls[id])
 		}
 	}

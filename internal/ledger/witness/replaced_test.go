@@ -96,6 +96,8 @@ func TestAReplacedSetAcknowledgesNoChange(t *testing.T) {
 	simulate(t, func(old *set) {
 		h := old.submit()
 		old.network.cut.Store(true)
+		old.setStoreFault(storetest.Fault{Delay: 200 * time.Millisecond}, old.members[:]...)
+		time.Sleep(5250 * time.Millisecond) // It has stored everything, and has just had an answer.
 		old.another().startAll()
 		time.Sleep(100 * time.Millisecond) // The epoch is closed, and the old set has yet to ask.
 		must(old.members[0].Cancel(old.ctx, h.id))
