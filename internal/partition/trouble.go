@@ -10,7 +10,6 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition/trouble"
-	"github.com/harborlight/fairshare/internal/web/capture"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -124,7 +123,7 @@ func (p *Partition) robotsServed(now time.Time, l *lookup) {
 // notePassed learns from a page that is served although it had failed. It goes by the
 // result, and not by the end of the visit, so that the lesson is committed with the page.
 func (p *Partition) notePassed(now time.Time, t *task, result *wire.Result) {
-	if t.failures.Failed() && !capture.IsTrouble(int(result.Status)) && !result.Truncated {
+	if t.failures.Failed() && !crawl.IsTrouble(int(result.Status)) && !result.Truncated {
 		// Hosts often share a limit, so what one has shown counts for the others that refuse requests.
 		p.queue.limited = t.host.trouble.Passed(t.Page()) || p.queue.limited
 		p.remember(now, t.host)

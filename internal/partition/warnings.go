@@ -95,7 +95,7 @@ func (p *Partition) warnOfResponse(e crawl.Entry, result *wire.Result, redirects
 		p.counts.NoSeedSaved = p.counts.NoSeedSaved && !e.IsSeed()
 	case isRefusal(status):
 		p.warnBlocked(e)
-	case status/100 == 5, p.spec.Retry.WasSeed(e) && !redirects:
+	case crawl.IsWorthARetry(status), p.spec.Retry.WasSeed(e) && !redirects:
 		p.warnFailed(e)
 	}
 	if result.Truncated {

@@ -11,7 +11,6 @@ package index
 import (
 	"encoding/binary"
 	"fmt"
-	"net/http"
 	"net/url"
 	"strings"
 	"time"
@@ -92,12 +91,12 @@ func (e *Entry) IsPage() bool {
 	return e.Status/100 == 2 && !e.IsRobots() && (way.IsSeed() || e.IsHTML() && !way.IsEmbed())
 }
 
-// NeedsRetry reports whether a retry asks for the URL again: it was given up, cut short, or answered with a 5xx or a 429.
+// NeedsRetry reports whether a retry asks for the URL again: it was given up, cut short, or answered with an error that may pass.
 func (e *Entry) NeedsRetry() bool {
 	if e.Detail == DetailLive {
 		return false
 	}
-	return !e.IsRobots() && (e.Failure != "" || e.Truncated != "" || e.Status/100 == 5 || e.Status == http.StatusTooManyRequests)
+	return !e.IsRobots() && (e.Failure != "" || e.Truncated != "" || crawl.IsWorthARetry(int(e.Status)))
 }
 
 // End is where the entry's record ends.

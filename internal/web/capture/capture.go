@@ -9,7 +9,6 @@ package capture
 
 import (
 	"io"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -193,11 +192,6 @@ func Record(w io.Writer, x *fetch.Exchange, p Provenance, found *Found) (err err
 		found.Sketch = novelty.OfFile(found.Entry.Digest)
 	}
 	return err
-}
-
-// IsTrouble reports whether a status may well be different if the URL is asked for again.
-func IsTrouble(status int) bool {
-	return status == http.StatusTooManyRequests || status/100 == 5 && status != http.StatusNotImplemented
 }
 
 // RedirectTarget returns the normalised URL that x redirects to, or "".

@@ -34,7 +34,7 @@ func answerOf(x *fetch.Exchange) wire.Answer {
 // never an answer, since the rules that are missing would count as permission.
 func showsTrouble(x *fetch.Exchange, task *wire.Task, limits crawl.Limits) bool {
 	switch {
-	case capture.IsTrouble(x.Status):
+	case crawl.IsTrouble(x.Status):
 		return true
 	case x.Live, task.Robots && x.Status/100 != 2, capture.RedirectTarget(x) != "":
 		return false // Its head says all.
@@ -71,7 +71,7 @@ func (p *Pipeline) badResponse(v *visit, r *response) *wire.Failure {
 	if r.Truncated != "" {
 		failure.Error += ", incomplete: " + r.Truncated
 	}
-	if !capture.IsTrouble(r.Status) && !r.task.Robots {
+	if !crawl.IsTrouble(r.Status) && !r.task.Robots {
 		failure.Broke = &wire.Break{Got: r.BodySize(), Missing: r.Missing()}
 	}
 	retryAfter := r.RetryAfter()
