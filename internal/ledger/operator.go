@@ -4,8 +4,10 @@ package ledger
 
 import (
 	"context"
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/base32"
 	"fmt"
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
@@ -50,9 +52,15 @@ func (l *Ledger) Authenticate(ctx context.Context, token string) (string, error)
 	return tenant, err
 }
 
-// CreateTenant returns the new tenant's token, of which only a hash is kept.
+// CreateTenant returns the new tenant's token, of which only a hash is kept. With an idempotency key the token follows
+// from that and the cluster's secret, so a call whose answer was lost can be repeated.
 func (l *Ledger) CreateTenant(ctx context.Context, name string, limits *wire.TenantLimits) (string, error) {
 	token := newToken()
+	if key, _ := ctx.Value(orderKey{}).(string); key != "" {
+		mac := hmac.New(sha256.New, []byte(l.cipher.Secret))
+		mac.Write([]byte("tenant's token\x00" + key))
+		token = (rpc.TenantTokenPrefix + base32.StdEncoding.EncodeToString(mac.Sum(nil)))[:len(token)]
+	}
 	return token, l.update(ctx, l.control, func(t *rules.Tx) error { return t.CreateTenant(name, hashToken(token), limits) })
 }
 
@@ -94,6 +102,12 @@ func (l *Ledger) SetHost(ctx context.Context, host string, policy *wire.HostReco
 		t.SetHost(host, policy)
 		return nil
 	})
+	return err
+}
+
+// EditHost replaces a host's politeness with what edit makes of it, or of nil if it has none. It may call edit more than once.
+func (l *Ledger) EditHost(ctx context.Context, host string, edit func(*wire.HostRecord) (*wire.HostRecord, error)) error {
+	_, err := l.order(ctx, func(t *rules.Tx) error { return t.EditHost(host, edit) })
 	return err
 }
 

@@ -23,6 +23,15 @@ func (l *Ledger) CompleteSeedList(ctx context.Context, id string, record *wire.S
 	return l.update(ctx, l.control, func(t *rules.Tx) error { return t.CompleteSeedList(id, record) })
 }
 
+// FirstSeedList returns the list that was made first with an idempotency key. If that is another than this one, it closes this one.
+func (l *Ledger) FirstSeedList(ctx context.Context, tenant, id, key string) (first string, record *wire.SeedListRecord, err error) {
+	err = l.update(ctx, l.control, func(t *rules.Tx) error {
+		first, record = t.FirstSeedList(tenant, id, requestDigest("list/"+tenant, key))
+		return nil
+	})
+	return first, record, err
+}
+
 // CloseSeedList keeps further crawls from naming a list. It is deleted once those that have are done with it.
 func (l *Ledger) CloseSeedList(ctx context.Context, id string) error {
 	return l.update(ctx, l.control, func(t *rules.Tx) error {

@@ -19,6 +19,7 @@ import (
 	"io"
 	"maps"
 	mathrand "math/rand/v2"
+	"net"
 	"net/http"
 	"net/url"
 	"path"
@@ -254,10 +255,17 @@ func call[T any](ctx context.Context, c *Client, r request) (T, error) {
 
 func callFrom[T any](ctx context.Context, c *Client, first int, r request) (T, error) {
 	var out T
+	var mayHaveLanded bool
 	err := c.persistFrom(ctx, first, func(base string) (bool, error) {
 		ctx, cancel := context.WithTimeout(ctx, attemptTimeout+r.extraTime+r.sendingTime())
 		defer cancel()
 		resp, err := c.send(ctx, base, r)
+		if mayHaveLanded && r.method == http.MethodDelete && StatusOf(err) == http.StatusNotFound {
+			return false, nil // An earlier try has done it, and its answer was lost.
+		}
+		if op, _ := errors.AsType[*net.OpError](err); op == nil || op.Op != "dial" {
+			mayHaveLanded = true
+		}
 		if err != nil {
 			return false, err
 		}
@@ -351,7 +359,7 @@ type seedText []byte
 // CreateSeedList uploads seeds, one URL a line and perhaps gzipped. If the answer
 // to one try was lost, the list that it made is left to expire.
 func (c *Client) CreateSeedList(ctx context.Context, text []byte) (api.SeedList, error) {
-	return call[api.SeedList](ctx, c, request{method: http.MethodPost, path: "/v1/seed-lists", body: seedText(text)})
+	return call[api.SeedList](ctx, c, request{method: http.MethodPost, path: "/v1/seed-lists", header: newKey(), body: seedText(text)})
 }
 
 // DeleteSeedList deletes a list. The crawls that have named it still get its seeds.
@@ -441,7 +449,7 @@ func (c *Client) Await(ctx context.Context, id string, observe func(api.Crawl)) 
 // CreateTenant adds a tenant. If the answer to one try was lost, the next
 // reports a 409, and RotateToken yields a token.
 func (c *Client) CreateTenant(ctx context.Context, r api.TenantRequest) (api.Credentials, error) {
-	return call[api.Credentials](ctx, c, request{method: http.MethodPost, path: "/v1/tenants", body: r})
+	return call[api.Credentials](ctx, c, request{method: http.MethodPost, path: "/v1/tenants", header: newKey(), body: r})
 }
 
 // ListTenants returns every tenant.

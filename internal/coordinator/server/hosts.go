@@ -21,6 +21,8 @@ func (s *Server) addHostRoutes() {
 		summary: "List the hosts that have a politeness of their own"}, s.listHosts)
 	add(s, route{id: "set-host", method: http.MethodPut, path: "/v1/hosts/{host}", access: operator,
 		summary: "Set the most that all crawls together may ask of a host"}, s.setHost)
+	add(s, route{id: "update-host", method: http.MethodPatch, path: "/v1/hosts/{host}", access: operator,
+		summary: "Change a host's own politeness. What the body leaves out stays"}, s.updateHost)
 	add(s, route{id: "get-host", method: http.MethodGet, path: "/v1/hosts/{host}", access: operator,
 		summary: "Get a host's own politeness"}, s.getHost)
 	add(s, route{id: "delete-host", method: http.MethodDelete, path: "/v1/hosts/{host}", access: operator,
@@ -78,7 +80,8 @@ func (s *Server) listHosts(ctx context.Context, _ Caller, _ *struct{}) (*reply[a
 type setHostInput struct {
 	HostPath
 	OrderKey
-	Body api.HostRequest
+	IfNoneMatch string `header:"If-None-Match" enum:"*" doc:"Answer 409, and change nothing, if the host has a politeness already."`
+	Body        api.HostRequest
 }
 
 func (s *Server) setHost(ctx context.Context, _ Caller, in *setHostInput) (*reply[api.HostPolicy], error) {
@@ -89,11 +92,52 @@ func (s *Server) setHost(ctx context.Context, _ Caller, in *setHostInput) (*repl
 	if !canMatch(host) { // Only here, so that one which an earlier release accepted can be deleted.
 		return nil, invalid("path.host", "expected a host name like example.org, or *.example.org for each host below that; no other pattern is known")
 	}
-	if in.Body.Connections > gate.MaxConnections && !in.Body.Widen {
+	record, err := storedHost(in.Body)
+	if err != nil {
+		return nil, err
+	}
+	err = s.cfg.Ledger.EditHost(in.keyed(ctx, "host", host, in.Body), host, func(old *wire.HostRecord) (*wire.HostRecord, error) {
+		if old != nil && in.IfNoneMatch != "" {
+			return nil, fmt.Errorf("%w: %s has a politeness already; change that", ledger.ErrConflict, host)
+		}
+		return record, nil
+	})
+	return replyWith(describeHost(host, record), err)
+}
+
+func storedHost(r api.HostRequest) (*wire.HostRecord, error) {
+	if r.Connections > gate.MaxConnections && !r.Widen {
 		return nil, invalid("body.connections", "no crawl can ask for more than %d, so set widen", gate.MaxConnections)
 	}
-	record := &wire.HostRecord{DelayMs: in.Body.DelayMS, Connections: int64(in.Body.Connections), Widen: in.Body.Widen}
-	return replyWith(describeHost(host, record), s.cfg.Ledger.SetHost(in.keyed(ctx, "host", host, in.Body), host, record))
+	return &wire.HostRecord{DelayMs: r.DelayMS, Connections: int64(r.Connections), Widen: r.Widen}, nil
+}
+
+type updateHostInput struct {
+	HostPath
+	OrderKey
+	Body api.HostPatch
+}
+
+func (s *Server) updateHost(ctx context.Context, caller Caller, in *updateHostInput) (*reply[api.HostPolicy], error) {
+	host, err := in.name()
+	if err != nil {
+		return nil, err
+	}
+	names, err := s.storedNames(ctx, host)
+	for i := 0; err == nil && i < len(names); i++ {
+		err = s.cfg.Ledger.EditHost(in.keyed(ctx, "change host", names[i], in.Body), names[i], func(old *wire.HostRecord) (*wire.HostRecord, error) {
+			if old == nil {
+				return nil, fmt.Errorf("host policy %w", ledger.ErrNotFound)
+			}
+			policy := api.HostRequest{DelayMS: old.DelayMs, Connections: int(old.Connections), Widen: old.Widen}
+			in.Body.ApplyTo(&policy)
+			return storedHost(policy)
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.getHost(ctx, caller, &in.HostPath)
 }
 
 func (s *Server) getHost(ctx context.Context, _ Caller, in *HostPath) (*reply[api.HostPolicy], error) {

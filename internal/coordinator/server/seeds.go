@@ -100,9 +100,23 @@ func (u *Upload) Read(p []byte) (int, error) {
 // drain comes before a refusal. Many clients see only a broken connection if they get an answer while they are sending.
 func (u *Upload) drain() { _, _ = io.Copy(io.Discard, u) }
 
-func (s *Server) createSeedList(ctx context.Context, caller Caller, in *struct{ Upload }) (*reply[api.SeedList], error) {
+type createSeedListInput struct {
+	Upload
+	Key string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating a key with the same text returns the list that it made."`
+}
+
+func (s *Server) createSeedList(ctx context.Context, caller Caller, in *createSeedListInput) (*reply[api.SeedList], error) {
 	defer in.drain()
-	return replyWith(s.CreateSeedList(ctx, caller, &in.Upload))
+	digest := sha256.New()
+	list, err := s.CreateSeedList(ctx, caller, io.TeeReader(&in.Upload, digest))
+	if err != nil || in.Key == "" {
+		return replyWith(list, err)
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout) // A client that has gone will ask again.
+	defer cancel()
+	id, record, err := s.cfg.Ledger.FirstSeedList(ctx, caller.Tenant, list.ID, in.Key+string(digest.Sum(nil)))
+	list.ID, list.ExpiresAt = id, timeOf(record.GetExpires())
+	return replyWith(list, err)
 }
 
 // CreateSeedList stores a text of seeds for the caller's crawls to name.

@@ -57,7 +57,10 @@ func defaultLimits() api.TenantLimits {
 	return api.TenantLimits{MaxRunning: new(ledger.SafeRunning), MaxQueued: new(1000), TotalWeight: new(10), MayIgnoreRobots: true}
 }
 
-type createTenantInput struct{ Body api.TenantRequest }
+type createTenantInput struct {
+	Key  string `header:"Idempotency-Key" maxLength:"256" doc:"Repeating the call with its key gives the same token, unless that has been replaced."`
+	Body api.TenantRequest
+}
 
 func (s *Server) createTenant(ctx context.Context, _ Caller, in *createTenantInput) (*reply[api.Credentials], error) {
 	if in.Body.Name == api.OperatorTenant {
@@ -65,7 +68,7 @@ func (s *Server) createTenant(ctx context.Context, _ Caller, in *createTenantInp
 	}
 	limits := defaultLimits()
 	in.Body.ApplyTo(&limits)
-	token, err := s.cfg.Ledger.CreateTenant(ctx, in.Body.Name, storedLimits(limits))
+	token, err := s.cfg.Ledger.CreateTenant(OrderKey{in.Key}.keyed(ctx, "tenant", in.Body), in.Body.Name, storedLimits(limits))
 	return replyWith(api.Credentials{Name: in.Body.Name, Token: token}, err)
 }
 

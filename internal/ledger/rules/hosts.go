@@ -61,6 +61,16 @@ func (s *State) Host(host string) (*wire.HostRecord, error) {
 	return s.hosts[host], nil
 }
 
+// EditHost replaces a host's politeness with what edit makes of it, or of nil if it has none.
+func (t *Tx) EditHost(host string, edit func(*wire.HostRecord) (*wire.HostRecord, error)) error {
+	t.depend(keyHost + host)
+	policy, err := edit(t.hosts[host])
+	if err == nil {
+		t.SetHost(host, policy)
+	}
+	return err
+}
+
 // SetHost records the operator's politeness for a host, or removes it if policy is nil.
 func (t *Tx) SetHost(host string, policy *wire.HostRecord) { t.replace(keyHost+host, policy) }
 

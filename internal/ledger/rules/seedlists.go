@@ -91,6 +91,16 @@ func (t *Tx) CompleteSeedList(id string, record *wire.SeedListRecord) error {
 	return nil
 }
 
+// FirstSeedList closes a list if the same request has made one that is still open. It returns the one that stays.
+func (t *Tx) FirstSeedList(tenant, id, request string) (string, *wire.SeedListRecord) {
+	if first := t.earlierRequest(request); first != id && t.seedList(first).GetExpires() != 0 {
+		t.CloseSeedList(id)
+		return first, t.seedLists[first]
+	}
+	t.noteRequest(request, tenant, id)
+	return id, t.seedLists[id]
+}
+
 // CloseSeedList keeps further crawls from naming a list.
 func (t *Tx) CloseSeedList(id string) {
 	if list := t.seedList(id); list.GetExpires() != 0 {

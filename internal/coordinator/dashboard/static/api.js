@@ -2,7 +2,7 @@
 
 export const session = {
   get token() { return sessionStorage.getItem("token"); },
-  set token(value) { value ? sessionStorage.setItem("token", value) : sessionStorage.removeItem("token"); },
+  set token(value) { value ? sessionStorage.setItem("token", value) : sessionStorage.clear(); },
 };
 
 export class Problem extends Error {
@@ -17,7 +17,7 @@ export class Problem extends Error {
 
 export async function call(method, path, { body, headers, signal, token = session.token, timeoutMs = 15_000 } = {}) {
   const timeout = AbortSignal.timeout(timeoutMs);
-  let response;
+  let response, text;
   try {
     response = await fetch(path, {
       method,
@@ -25,27 +25,49 @@ export async function call(method, path, { body, headers, signal, token = sessio
       body: body instanceof Blob ? body : body && JSON.stringify(body),
       signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
     });
+    text = await response.text();
   } catch {
     throw new Problem(0, { detail: "The coordinator does not answer." });
   }
   if (response.status === 204) return null;
-  if (response.ok) return response.headers.get("Content-Type").includes("json") ? response.json() : response.text();
+  if (response.ok) return response.headers.get("Content-Type").includes("json") ? JSON.parse(text) : text;
   if (response.status === 401 && token === session.token) dispatchEvent(new Event("token-refused"));
-  throw new Problem(response.status, await response.json().catch(() => ({})));
+  throw new Problem(response.status, response.headers.get("Content-Type")?.includes("json") ? JSON.parse(text) : {});
 }
 
-export const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
 // order makes a change that a later one can undo. It repeats it under one key until it is
 // answered, for up to half a minute, since a try that got no answer may still arrive.
 export async function order(method, path, options) {
-  const headers = { "Idempotency-Key": newKey() };
+  const headers = { ...options?.headers, "Idempotency-Key": newKey() };
+  let repeated = false;
   for (const deadline = Date.now() + 30_000; ; await new Promise((wake) => setTimeout(wake, 500))) {
     try {
       return await call(method, path, { ...options, headers });
     } catch (problem) {
+      if (repeated && method === "DELETE" && problem.status === 404) return null; // An earlier try has done it.
       if (!problem.passing || problem.status === 429 || Date.now() > deadline) throw problem;
+      repeated = true;
     }
+  }
+}
+
+// create makes something. The tab remembers a request that may have taken effect without an answer, so that
+// sending it again finds what it has made, even from a dialog that was opened anew or a page that was reloaded.
+export async function create(path, options = {}) {
+  const text = JSON.stringify(options.body ?? {}).slice(0, 2 ** 20); // The API takes no more.
+  const last = JSON.parse(sessionStorage.getItem(path));
+  const key = last?.text === text ? last.key : newKey();
+  sessionStorage.setItem(path, JSON.stringify({ text, key }));
+  try {
+    const made = await call("POST", path, { ...options, headers: { "Idempotency-Key": key } });
+    sessionStorage.removeItem(path);
+    return made;
+  } catch (problem) {
+    if (!problem.passing) sessionStorage.removeItem(path);
+    if (problem.status === 0) problem.message += " Send this again as it is: that cannot make a second one.";
+    throw problem;
   }
 }
 

@@ -92,6 +92,16 @@ async function start() {
   }
 }
 
+// The second click of a double click, like a key that is held, would act on whatever the first has put in its place.
+function ignoreRepeat(event) {
+  const repeats = event.type === "click" ? event.detail > 1 && event.target.closest("button, a") : event.repeat && event.key === "Enter";
+  if (!repeats || event.target.closest("textarea")) return;
+  event.preventDefault();
+  event.stopPropagation();
+}
+
+addEventListener("click", ignoreRepeat, true);
+addEventListener("keydown", ignoreRepeat, true);
 addEventListener("hashchange", () => navigate());
 addEventListener("token-refused", () => signOut("Your token is no longer valid."));
 start();

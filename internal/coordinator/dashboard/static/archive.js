@@ -1,6 +1,6 @@
 // Looking into a crawl's archive: replaying it, finding a URL in it, and the hosts that it lacks.
 
-import { call, newKey, path } from "./api.js";
+import { call, create, path } from "./api.js";
 import { h, render } from "./dom.js";
 import * as format from "./format.js";
 import { withScheme } from "./settings.js";
@@ -26,7 +26,7 @@ export async function view(me, id, url) {
 export function findCard(me, id) {
   const results = h("div", { role: "status" });
   const lookUp = async (url, matchType) => {
-    const lines = await call("GET", `${path`/v1/crawls/${id}/cdx`}?${new URLSearchParams({ url, matchType, limit: matchesShown })}`);
+    const lines = await call("GET", `${path`/v1/crawls/${id}/cdx`}?${new URLSearchParams({ url, matchType, limit: matchesShown, originals: true })}`);
     const records = lines.split("\n").filter(Boolean).map((line) => JSON.parse(line.slice(line.indexOf(" {"))));
     const revisits = records.filter(({ mime }) => mime === "warc/revisit"); // The answer has their originals too.
     return [...new Map([...records, ...revisits].map((record) => [record.url, record])).values()];
@@ -69,7 +69,7 @@ export function outsideCard() {
 const hostOf = (url) => url.split("/")[2];
 
 function addSeed(crawl, url, added) {
-  const submit = () => call("POST", path`/v1/crawls/${crawl.id}/seeds`, { body: { seeds: [url] } }).then(() => added.add(url));
+  const submit = () => create(path`/v1/crawls/${crawl.id}/seeds`, { body: { seeds: [url] } }).then(() => added.add(url));
   dialog({ title: `Add ${hostOf(url)} to this crawl?`, verb: "Add it", submit },
     h("p", {}, `${url} becomes a seed, with the scope “${format.scopes[crawl.scope.kind]}”. A seed cannot be taken back.`));
 }
@@ -78,8 +78,7 @@ function crawlAnew(crawl, url) {
   const { name, weight, scope, limits, politeness, render, user_agent } = crawl;
   const alone = crawl.headers || crawl.retry || crawl.seed_count > crawl.seeds.length; // the dashboard cannot repeat those
   const body = { name: alone ? "" : name, seeds: alone ? [url] : [...crawl.seeds, url], weight, scope, limits, politeness, render, user_agent };
-  const headers = { "Idempotency-Key": newKey() };
-  const submit = () => call("POST", "/v1/crawls", { body, headers }).then((made) => { location.hash = `/crawls/${made.id}`; });
+  const submit = () => create("/v1/crawls", { body }).then((made) => { location.hash = `/crawls/${made.id}`; });
   dialog({ title: `Crawl ${alone ? "" : "again, with "}${hostOf(url)}?`, verb: "Start crawl", submit },
     h("p", {}, `This crawl has ended. A new one with the same settings starts from ${alone ? "" : "its seeds and "}${url}`));
 }

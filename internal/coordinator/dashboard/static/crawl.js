@@ -1,6 +1,6 @@
 // One crawl: how it is going, and what its owner can do about it.
 
-import { call, newKey, order, path, poll } from "./api.js";
+import { create, order, path, poll } from "./api.js";
 import { findCard, outsideCard, view } from "./archive.js";
 import { h, render } from "./dom.js";
 import { exclusionCard } from "./exclusions.js";
@@ -24,10 +24,13 @@ export function crawlPage(main, { me, id, signal }) {
   let history = [];
   let crawl;
 
-  // act runs what a button asks for, and shows its outcome.
-  const act = (action) => async () => {
+  // act runs what a button asks for, unless that is still running, and shows its outcome.
+  const act = (action, busy = false) => async () => {
+    if (busy) return;
+    busy = true;
     alert.textContent = "";
     await action().catch((problem) => { alert.textContent = problem.message; });
+    busy = false;
     refresh();
   };
   const actions = {
@@ -36,18 +39,17 @@ export function crawlPage(main, { me, id, signal }) {
     download: act(() => download(id, "warc")),
     view: act(() => view(me, id, frontPage(crawl))),
     edit: () => editCrawl(crawl, me, refresh),
-    retry(_, key = newKey()) {
-      const submit = () => call("POST", `${url}/retry`, { headers: { "Idempotency-Key": key }, timeoutMs: 600_000 })
-        .then((made) => { location.hash = `/crawls/${made.id}`; });
+    retry() {
+      const submit = () => create(`${url}/retry`, { timeoutMs: 600_000 }).then((made) => { location.hash = `/crawls/${made.id}`; });
       dialog({ title: "Retry what went wrong?", verb: "Start the retry", submit },
         h("p", {}, "A new crawl with the same settings fetches the URLs that failed, were cut short, or met a server that was failing or too busy, and the pages that only they link to."));
     },
     cancel: () => dialog(
-      { title: "Cancel this crawl?", verb: "Cancel the crawl", danger: true, submit: () => call("POST", `${url}/cancel`).then(refresh) },
+      { title: "Cancel this crawl?", verb: "Cancel the crawl", danger: true, submit: () => order("POST", `${url}/cancel`).then(refresh) },
       h("p", {}, "What it has saved stays, but it can never be resumed. To stop it only for a while, suspend it.")),
     remove: () => dialog(
-      { title: "Delete this crawl?", verb: "Delete for good", danger: true, submit: () => call("DELETE", url).then(() => { location.hash = "/"; }) },
-      h("p", {}, `Its archive of ${format.plural(crawl.progress.saved, "page")} is deleted too. Download it first if you need it.`)),
+      { title: "Delete this crawl?", verb: "Delete for good", danger: true, submit: () => order("DELETE", url).then(() => { location.hash = "/"; }) },
+      h("p", {}, whatGoes(crawl))),
   };
 
   const layout = [head, alert, top, charts, activityCards(id, signal),
@@ -63,7 +65,7 @@ export function crawlPage(main, { me, id, signal }) {
       crawl = latest;
       document.title = `${titleOf(crawl)} · fairshare`;
       render(head, header(crawl, me, actions));
-      render(top, overview(crawl, pace(history)), retryNotice(crawl), warningCard(crawl, actions));
+      render(top, overview(crawl, pace(history)), retryNotice(crawl), retriedNotice(crawl), warningCard(crawl, actions));
       render(charts, crawl.state === "running" && chartCards(history));
       showExclusions(crawl);
       render(leftOut, showOutside(crawl), skipCard(crawl));
@@ -71,6 +73,12 @@ export function crawlPage(main, { me, id, signal }) {
     },
   });
   poll({ url: () => `${url}/history`, everyMs: 2000, signal, fail() {}, show({ points }) { history = points; } });
+}
+
+function whatGoes({ progress, retry, retries }) {
+  const pages = format.plural(progress.saved, "page");
+  if (retries) return `Its archive of ${pages} stays as a part of its retry’s, and takes room until you delete that too.`;
+  return `Its archive of ${pages} is deleted too${retry ? ", with those of earlier crawls that were kept only for this retry" : ""}. Download it first if you need it.`;
 }
 
 // frontPage is where a replay begins, if a crawl has only one such place.
@@ -94,10 +102,12 @@ function header(crawl, me, actions) {
       h("p", { class: "byline" }, stateBadge(crawl), h("code", {}, crawl.id), me.operator && h("span", {}, crawl.tenant),
         crawl.schedule && h("a", { href: "#/schedules" }, "made by a schedule"))),
     h("div", { class: "actions" },
-      !hasEnded(crawl) && (stopped ? button("run", "Resume", actions.resume, { class: "primary" }) : button("run", "Suspend", actions.suspend)),
+      // Each has a place of its own, so that no second click or key that was meant for one reaches the other.
+      !hasEnded(crawl) && h("span", { "data-key": "run", class: "opposites" },
+        stopped ? button("resume", "Resume", actions.resume, { class: "primary" }) : [h("span"), button("suspend", "Suspend", actions.suspend)]),
       me.replay_url && crawl.progress.saved > 0 && button("view", "View", actions.view, { class: hasEnded(crawl) && "primary" }),
       button("download", "Download WARC", actions.download),
-      button("formats", "Other formats…", () => chooseDownload(crawl.id, crawl.dedup_against)),
+      button("formats", "Other formats…", () => chooseDownload(crawl.id, crawl.dedup_against || crawl.retry)),
       h("a", { "data-key": "report", class: "button", href: `#${path`/crawls/${crawl.id}/report`}` }, "Report"),
       !crawl.retry && button("schedule", "Schedule", () => scheduleCrawl(crawl, me)),
       hasEnded(crawl) ? button("delete", "Delete", actions.remove, { class: "danger" }) : button("cancel", "Cancel", actions.cancel, { class: "danger" })));
@@ -141,8 +151,12 @@ function ending(crawl) {
 }
 
 const retryNotice = ({ retry }) => retry && h("p", { class: "notice" },
-  "This crawl holds only what ", h("a", { href: `#${path`/crawls/${retry.of.at(-1)}`}` }, "an earlier one"), " missed, so keep both. View shows them together. ",
-  "A link there may lead to the earlier, broken copy of a page; Find a URL opens the new one.");
+  "This crawl fetches what ", h("a", { href: `#${path`/crawls/${retry.of.at(-1)}`}` }, "an earlier one"), " missed, and counts only that. ",
+  "View and the downloads have the pages of both, even if the earlier one is deleted.");
+
+const retriedNotice = ({ retries }) => retries && h("p", { class: "notice" },
+  "This crawl has been retried. For all the pages, view or download ",
+  retries.length > 1 ? "one of its retries: " : "its retry: ", retries.map((id, i) => [i > 0 && ", ", crawlLink(id)]), ".");
 
 const warningCard = (crawl, actions) => crawl.warnings.length > 0 && card("Warnings",
   h("ul", { class: "warnings" }, crawl.warnings.map(({ code, count, example, advice }) => h("li", { "data-key": code },

@@ -54,7 +54,7 @@ export function exclusionCard(url, changed, signal) {
     excludeForm.hidden = hasEnded(crawl);
     render(list, crawl.scope.exclude.length === 0
       ? h("p", { class: "hint" }, "Nothing is excluded.")
-      : h("ul", { class: "patterns" }, crawl.scope.exclude.map((each) => h("li", {},
+      : h("ul", { class: "patterns" }, crawl.scope.exclude.map((each) => h("li", { "data-key": each },
         h("code", {}, each),
         !hasEnded(crawl) && h("button", { class: "quiet", "aria-label": `Stop excluding ${each}`, onclick: remove(each) }, "Remove")))));
   }

@@ -10,17 +10,23 @@ const pageSize = 50;
 const states = ["running", "queued", "suspended", "paused", "finished", "cancelled"];
 
 export function listPage(main, { me, query, signal }) {
-  const filter = { state: query.get("state"), tenant: query.get("tenant"), cursor: query.get("cursor") };
+  const filter = Object.fromEntries(["state", "tenant", "name", "schedule", "warning", "cursor"].map((name) => [name, query.get(name)]));
   const search = (changes) => new URLSearchParams(Object.entries({ ...filter, ...changes }).filter(([, value]) => value));
   const link = (changes) => `#/?${search({ cursor: null, ...changes })}`;
 
   const results = h("div");
+  const name = h("input", {
+    type: "search", value: filter.name, placeholder: "Search names", "aria-label": "Search crawls by name",
+    onchange: () => { location.hash = link({ name: name.value.trim() }); },
+  });
   const account = !me.operator && h("p", { "aria-label": "Your limits" });
   render(main,
-    heading("Crawls", h("a", { class: "button primary", href: "#/new" }, "New crawl")),
+    heading("Crawls", name, h("a", { class: "button primary", href: "#/new" }, "New crawl")),
     account,
     h("nav", { class: "filters", "aria-label": "Filters" },
       [null, ...states].map((state) => h("a", { href: link({ state }), "aria-current": state === filter.state && "true" }, state ?? "all")),
+      h("a", { href: link({ warning: filter.warning ? null : "any" }), "aria-current": filter.warning && "true" }, "with warnings"),
+      filter.schedule && h("a", { class: "chosen", href: link({ schedule: null }) }, "runs of one schedule ✕"),
       filter.tenant && h("a", { class: "chosen", href: link({ tenant: null }), "aria-label": `Stop showing only ${filter.tenant}` }, `${filter.tenant} ✕`)),
     results);
 
@@ -32,7 +38,7 @@ export function listPage(main, { me, query, signal }) {
     fail: (problem) => render(results, failure(problem)),
     show: ({ crawls, next, damaged = [] }) => render(results,
       damaged.length > 0 && h("p", { role: "alert" }, `The records of these crawls are damaged. Tell the operator: ${damaged.join(", ")}`),
-      crawls.length > 0 ? crawlTable(crawls, me, link) : nothing(filter),
+      crawls.length > 0 ? crawlTable(crawls, me, link) : nothing(filter, next),
       h("nav", { class: "pages", "aria-label": "Pages" },
         filter.cursor && h("a", { class: "button", href: link({}) }, "Newest"),
         next && h("a", { class: "button", href: link({ cursor: next }) }, "Older"))),
@@ -66,8 +72,9 @@ function nameCell(crawl) {
   ];
 }
 
-function nothing({ state, tenant, cursor }) {
-  if (state || tenant || cursor) return empty(`No ${state ?? ""} crawls`, h("a", { href: "#/" }, "Show all crawls"));
+function nothing(filter, next) {
+  if (next) return empty("None so far", h("p", {}, "Choose Older to search on."));
+  if (Object.values(filter).some(Boolean)) return empty(`No ${filter.state ?? "such"} crawls`, h("a", { href: "#/" }, "Show all crawls"));
   return empty("No crawls yet",
     h("p", {}, "Paste a few addresses, and get back a WARC archive of what is there."),
     h("a", { class: "button primary", href: "#/new" }, "Start your first crawl"));

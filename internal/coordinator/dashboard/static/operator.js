@@ -1,6 +1,6 @@
 // The operator's pages: tenants and hosts.
 
-import { call, order, path } from "./api.js";
+import { create, order, path } from "./api.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
 import { dialog, directory, empty, field, numberInput, outOf, rowAction } from "./widgets.js";
@@ -49,14 +49,16 @@ const tenantLimits = [
   ["max_connections", "Most connections to a host", { min: 1, max: 64 }],
 ];
 
+const readLimits = (read) => ({
+  ...Object.fromEntries(tenantLimits.map(([name]) => [name, read.number(name)])),
+  may_ignore_robots: read.checked("may_ignore_robots"),
+});
+
 function editTenant(tenant, changed) {
   async function submit(read) {
-    const body = Object.fromEntries(tenantLimits.map(([name]) => [name, read.number(name)]));
-    // A new tenant gets the API's defaults for what is left empty.
-    if (!tenant) for (const [name] of tenantLimits) body[name] ??= undefined;
-    body.may_ignore_robots = read.checked("may_ignore_robots");
+    const body = read.changes(readLimits); // A new tenant gets the API's defaults for the rest.
     if (tenant) await order("PATCH", path`/v1/tenants/${tenant.name}`, { body });
-    else showToken(await call("POST", "/v1/tenants", { body: { name: read.text("name"), ...body } }));
+    else showToken(await create("/v1/tenants", { body: { name: read.text("name"), ...body } }));
     changed();
   }
   dialog({ title: tenant ? `Limits of ${tenant.name}` : "Add a tenant", verb: tenant ? "Save" : "Add", submit },
@@ -73,7 +75,9 @@ function showToken({ name, token }) {
 }
 
 function rotateToken({ name }, changed) {
-  const submit = () => order("POST", path`/v1/tenants/${name}/token`).then(showToken).then(changed);
+  // A 409 says that a try took effect, and that its answer, with the token, was lost.
+  const rotate = () => order("POST", path`/v1/tenants/${name}/token`).catch((problem) => (problem.status === 409 ? rotate() : Promise.reject(problem)));
+  const submit = () => rotate().then(showToken).then(changed);
   dialog({ title: `Give ${name} a new token?`, verb: "Make a new token", submit }, h("p", {}, "The old one stops working. Crawls carry on."));
 }
 
@@ -95,7 +99,7 @@ export function hostsPage(main, { signal }) {
       h("p", {}, "If a site’s owner asks for less traffic, set here the most that all crawls together may ask of it.")),
     columns: [
       { label: "Host", class: "lead", cell: (p) => p.host },
-      { label: "Connections", class: "number", cell: (p) => format.count(p.connections) },
+      { label: "Connections", class: "number", cell: (p) => [format.count(p.connections), p.widen && h("small", {}, "widened")] },
       { label: "Rest", class: "number", cell: (p) => `${format.count(p.delay_ms)} ms` },
       { label: "Actions", class: "tools", cell: (p) => [
         rowAction("Change", p.host, () => editHost(p, refresh)),
@@ -105,15 +109,21 @@ export function hostsPage(main, { signal }) {
   });
 }
 
+const readHost = (read) => ({ delay_ms: read.number("delay_ms"), connections: read.number("connections"), widen: read.checked("widen") });
+
 function editHost(policy, changed) {
-  const submit = (read) => order("PUT", path`/v1/hosts/${policy?.host ?? read.text("host")}`, {
-    body: { delay_ms: read.number("delay_ms"), connections: read.number("connections") },
-  }).then(changed);
+  async function submit(read) {
+    if (policy) await order("PATCH", path`/v1/hosts/${policy.host}`, { body: read.changes(readHost) });
+    else await order("PUT", path`/v1/hosts/${read.text("host")}`, { body: readHost(read), headers: { "If-None-Match": "*" } });
+    changed();
+  }
   dialog({ title: policy ? `Politeness at ${policy.host}` : "Add a host", verb: "Save", submit },
     !policy && field("Host", h("input", { name: "host", required: true, placeholder: "example.org" })),
     h("div", { class: "row" },
-      field("Connections", numberInput("connections", policy?.connections ?? 1, { min: 1, max: 64, required: true })),
-      field("Rest between requests, in ms", numberInput("delay_ms", policy?.delay_ms ?? 5000, { min: 0, required: true }))));
+      field("Connections", numberInput("connections", policy?.connections ?? 1, { min: 1, max: 4096, required: true })),
+      field("Rest between requests, in ms", numberInput("delay_ms", policy?.delay_ms ?? 5000, { min: 0, required: true }))),
+    field("Widen", h("input", { type: "checkbox", name: "widen", checked: policy?.widen }),
+      "Use that many connections while the host answers well, even if no crawl asks for as many."));
 }
 
 function removeHost({ host }, changed) {

@@ -22,7 +22,17 @@ export async function download(id, name, originals = true) {
   h("a", { href: link.url, download: "" }).click();
 }
 
-export function chooseDownload(id, deduplicated) {
+async function showPywb(id) {
+  const address = new URL(path`/v1/crawls/${id}`, location);
+  address.password = (await call("POST", `${address.pathname}/read-token`)).token;
+  address.username = "pywb";
+  const config = `collections:\n  mine:\n    index: cdx+${address}/cdx\n    archive_paths: ${address}/warc?name=\n`;
+  dialog({ title: "Replay with pywb", verb: "Close" },
+    field("config.yaml", h("textarea", { name: "config", rows: 9, readonly: true, onfocus: (event) => event.target.select() }, config),
+      "pywb shows these addresses to its visitors. The token in them can only read this archive, until your own token changes."));
+}
+
+export function chooseDownload(id, needsEarlier) {
   const originals = h("input", { type: "checkbox", checked: true });
   const status = h("p", { class: "hint", role: "status" });
   const choose = (name) => () => download(id, name, originals.checked).then(
@@ -30,8 +40,10 @@ export function chooseDownload(id, deduplicated) {
     (problem) => { status.textContent = problem.message; });
   dialog({ title: "Download what is saved so far", verb: "Done" },
     h("ul", { class: "patterns choices" }, formats.map(([name, label, use]) =>
-      h("li", {}, h("span", { class: "hint" }, use), h("button", { type: "button", onclick: choose(name) }, label)))),
-    deduplicated && field("With the unchanged pages of earlier crawls, which replay needs", originals),
+      h("li", {}, h("span", { class: "hint" }, use), h("button", { type: "button", onclick: choose(name) }, label))),
+    h("li", {}, h("span", { class: "hint" }, "Lets pywb replay the crawl straight from here, with no download."),
+      h("button", { type: "button", onclick: () => showPywb(id).catch((problem) => { status.textContent = problem.message; }) }, "pywb…"))),
+    needsEarlier && field("With the pages of earlier crawls that replay needs", originals),
     status);
 }
 

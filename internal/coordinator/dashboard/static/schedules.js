@@ -1,6 +1,6 @@
 // Schedules: their list, and the dialog that makes one of a crawl.
 
-import { call, newKey, path } from "./api.js";
+import { create, order, path } from "./api.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
 import { dialog, directory, empty, field, rowAction, select, titleOf } from "./widgets.js";
@@ -50,7 +50,10 @@ export function schedulesPage(main, { me, query, signal }) {
     whenEmpty: () => empty("No schedules yet",
       h("p", {}, "To archive a site again and again, crawl it once, and then choose “Schedule” on that crawl’s page.")),
     columns: [
-      { label: "Crawl", class: "lead", cell: (s) => [titleOf(s.crawl), h("small", {}, s.dedup ? "stores only what has changed" : "stores everything each time")] },
+      { label: "Crawl", class: "lead", cell: (s) => [
+        h("a", { href: `#/?schedule=${s.id}` }, titleOf(s.crawl)),
+        h("small", {}, s.dedup ? "stores only what has changed" : "stores everything each time"),
+      ] },
       me.operator && { label: "Tenant", class: "tenant", cell: (s) => s.tenant },
       { label: "Repeats", class: "wraps", cell: (s) => [inWords(s.cron), h("small", {}, s.timezone)] },
       { label: "Next run", cell: (s) => inZone(s.next_run_at, s.timezone) },
@@ -62,7 +65,7 @@ export function schedulesPage(main, { me, query, signal }) {
 }
 
 function deleteSchedule({ id, crawl }, changed) {
-  const submit = () => call("DELETE", path`/v1/schedules/${id}`).then(changed);
+  const submit = () => order("DELETE", path`/v1/schedules/${id}`).then(changed);
   dialog({ title: `Stop repeating ${titleOf(crawl)}?`, verb: "Delete schedule", danger: true, submit }, h("p", {}, "The crawls that it has made stay."));
 }
 
@@ -73,7 +76,6 @@ export function scheduleCrawl(crawl, me) {
       h("p", {}, "It has secret headers or a list of seeds, which the dashboard cannot read. Give them to “fairshare schedule create”."));
   }
   const { name, seeds, weight, scope, limits, politeness, render, user_agent } = crawl;
-  let sent = {}; // as for a new crawl, the key stays only while the request does
   async function submit(read) {
     const dedup = read.checked("dedup");
     const dedup_against = dedup && crawl.tenant === me.tenant ? crawl.id : undefined;
@@ -81,9 +83,7 @@ export function scheduleCrawl(crawl, me) {
       cron: read.text("cron"), timezone: read.text("timezone"), dedup,
       crawl: { name, seeds, weight, scope, limits, politeness, render, user_agent, dedup_against },
     };
-    const text = JSON.stringify(body);
-    if (sent.text !== text) sent = { text, key: newKey() };
-    await call("POST", "/v1/schedules", { body, headers: { "Idempotency-Key": sent.key } });
+    await create("/v1/schedules", { body });
     location.hash = "/schedules";
   }
   const every = select("every", repeats, "* * MON");

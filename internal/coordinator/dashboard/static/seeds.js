@@ -5,8 +5,11 @@ import { h } from "./dom.js";
 import * as format from "./format.js";
 import { field } from "./widgets.js";
 
+// Under one key the same text gives the same list, so a request that is sent again is the same request.
+const headers = { "Idempotency-Key": "dashboard" };
+
 // ask blames a complaint about the text on the form's field.
-const ask = (path, text) => call("POST", path, { body: new Blob([text]), timeoutMs: 3_600_000 }).catch((problem) => {
+const ask = (path, text) => call("POST", path, { body: new Blob([text]), headers, timeoutMs: 3_600_000 }).catch((problem) => {
   for (const complaint of problem.fields ?? []) complaint.location = "seeds";
   throw problem;
 });
@@ -34,7 +37,7 @@ export function seedFields() {
     describe();
   };
 
-  // The same text gives the same list, so that a request that is sent again is the same request.
+  // A long list is not uploaded again when another field had to be corrected.
   let last = {};
   async function request() {
     const from = source();

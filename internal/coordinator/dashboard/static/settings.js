@@ -1,6 +1,6 @@
 // The forms that start a crawl and change one.
 
-import { call, newKey, order, path } from "./api.js";
+import { create, order, path } from "./api.js";
 import { h, render } from "./dom.js";
 import * as format from "./format.js";
 import { seedFields } from "./seeds.js";
@@ -68,9 +68,6 @@ export const withScheme = (seed) => (/^[a-z][a-z\d+.-]*:(?!\d)/i.test(seed) ? se
 
 export function newCrawlPage(main, { me }) {
   const seeds = seedFields();
-  // The key stays while the request does, so a second click after a lost answer
-  // finds the crawl that the first one made.
-  let sent = {};
   async function submit(read) {
     const body = readPace(read);
     Object.assign(body, await seeds.request());
@@ -84,9 +81,7 @@ export function newCrawlPage(main, { me }) {
       exclude: read.lines("scope.exclude"),
       embeds: read.checked("scope.embeds"),
     };
-    const text = JSON.stringify(body);
-    if (sent.text !== text) sent = { text, key: newKey() };
-    const crawl = await call("POST", "/v1/crawls", { body, headers: { "Idempotency-Key": sent.key } });
+    const crawl = await create("/v1/crawls", { body });
     location.hash = `/crawls/${crawl.id}`;
   }
 
@@ -116,17 +111,11 @@ export function newCrawlPage(main, { me }) {
   seeds.focus();
 }
 
-// changesTo leaves out the settings that are as they were shown, since someone else may have changed those meanwhile.
-const changesTo = (shown, wanted) => Object.fromEntries(Object.entries(wanted).flatMap(([name, value]) => {
-  if (value !== null && typeof value === "object") return [[name, changesTo(shown[name], value)]];
-  return value === shown[name] ? [] : [[name, value]];
-}));
-
 export function editCrawl(crawl, me, changed) {
   dialog({
     title: "Change settings",
     verb: "Save",
-    submit: (read) => order("PATCH", path`/v1/crawls/${crawl.id}`, { body: changesTo(crawl, readPace(read)) }).then(changed),
+    submit: (read) => order("PATCH", path`/v1/crawls/${crawl.id}`, { body: read.changes(readPace) }).then(changed),
   },
   row(
     field("Name", h("input", { name: "name", value: crawl.name, maxlength: 1000 })),

@@ -1,6 +1,6 @@
 // Webhooks: where changes of crawls' states are posted.
 
-import { call, path } from "./api.js";
+import { create, order, path } from "./api.js";
 import { h } from "./dom.js";
 import * as format from "./format.js";
 import { dialog, directory, empty, field, rowAction } from "./widgets.js";
@@ -35,7 +35,7 @@ function addWebhook(changed) {
   async function submit(read) {
     const events = states.filter(read.checked).map((state) => `crawl.${state}`);
     if (events.length === 0) throw new Error("Choose at least one state.");
-    const { secret } = await call("POST", "/v1/webhooks", { body: { url: read.text("url"), events } });
+    const { secret } = await create("/v1/webhooks", { body: { url: read.text("url"), events } });
     changed();
     dialog({ title: "The webhook’s secret", verb: "Done" },
       field("Secret", h("input", { name: "secret", value: secret, readonly: true, onfocus: (event) => event.target.select() }),
@@ -48,6 +48,6 @@ function addWebhook(changed) {
 }
 
 function deleteWebhook({ id }, changed) {
-  const submit = () => call("DELETE", path`/v1/webhooks/${id}`).then(changed);
+  const submit = () => order("DELETE", path`/v1/webhooks/${id}`).then(changed);
   dialog({ title: "Delete this webhook?", verb: "Delete webhook", danger: true, submit }, h("p", {}, "Events that it has not received are lost."));
 }

@@ -105,17 +105,31 @@ export const numberInput = (name, value, attributes) => h("input", { type: "numb
 export const select = (name, options, value) =>
   h("select", { name }, Object.entries(options).map(([key, label]) => h("option", { value: key, selected: key === value }, label)));
 
-// form calls submit with readers of its controls, and shows what that throws.
-export function form(submit, ...children) {
-  const alert = h("p", { class: "error", role: "alert" });
-  const element = h("form", {}, children, alert);
-  const control = (name) => element.elements.namedItem(name);
-  const read = {
+function readersOf(form) {
+  const control = (name) => form.elements.namedItem(name);
+  return {
     text: (name) => control(name).value.trim(),
     lines: (name) => control(name).value.split("\n").map((line) => line.trim()).filter(Boolean),
     number: (name) => (control(name).value === "" ? null : control(name).valueAsNumber),
     checked: (name) => control(name).checked,
   };
+}
+
+const isObject = (value) => value?.constructor === Object;
+const changesTo = (shown, wanted) => Object.fromEntries(Object.entries(wanted).flatMap(([name, value]) => {
+  if (isObject(value) && isObject(shown[name])) return [[name, changesTo(shown[name], value)]];
+  return JSON.stringify(value) === JSON.stringify(shown[name]) ? [] : [[name, value]];
+}));
+
+// form calls submit with readers of its controls, and shows what that throws. A form that edits something sends
+// read.changes(bodyOf), which has only what the user has changed: someone else may have set the rest meanwhile.
+export function form(submit, ...children) {
+  const alert = h("p", { class: "error", role: "alert" });
+  const element = h("form", {}, children, alert);
+  const control = (name) => element.elements.namedItem(name);
+  const read = readersOf(element);
+  const shown = readersOf(element.cloneNode(true));
+  read.changes = (bodyOf) => changesTo(bodyOf(shown), bodyOf(read));
   element.onsubmit = async (event) => {
     event.preventDefault();
     if (element.ariaBusy === "true") return;
@@ -148,11 +162,12 @@ function blame(control, complaint) {
 export function dialog({ title, verb, danger, submit }, ...children) {
   const element = h("dialog", { "aria-label": title, onclose: () => element.remove() });
   render(element, h("h2", {}, title), form(async (read) => {
-    await submit?.(read);
+    if (!submit) return; // A second Enter must not dismiss a token that is shown only once.
+    await submit(read);
     element.close();
   }, children, h("div", { class: "actions" },
     submit && h("button", { type: "button", onclick: () => element.close() }, "Go back"),
-    h("button", { class: danger ? "danger solid" : "primary" }, verb))));
+    h("button", { class: danger ? "danger solid" : "primary", ...(!submit && { type: "button", onclick: () => element.close() }) }, verb))));
   document.body.append(element);
   element.showModal();
 }
