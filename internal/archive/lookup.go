@@ -57,6 +57,9 @@ func NewIndex(s store.Store, cacheBytes int64) *Index {
 	return &Index{store: s, cache: cache, tailReads: tailReads, tables: index.NewReader(s, cache), scanning: semaphore.NewWeighted(1)}
 }
 
+// Cache returns what the index keeps between calls, so that its owner can change the bound.
+func (x *Index) Cache() *lru.Cache { return x.cache }
+
 // Find returns the latest entry of exactly this URL, which must be normalised.
 func (x *Index) Find(ctx context.Context, source Source, url string) (latest index.Entry, found bool, _ error) {
 	v, err := x.Latest(ctx, source)

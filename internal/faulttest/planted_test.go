@@ -34,7 +34,7 @@ func plantedBugs() map[string][]plant.Edit {
 				return err })`),
 		},
 		"links are committed after their page": {
-			plant.Replace("internal/partition/partition.go", "	changes  changes\n", "	changes changes\n later []func()\n"),
+			plant.Replace("internal/partition/partition.go", "type Partition struct {", "type Partition struct {\n later []func()"),
 			plant.Replace("internal/partition/ending.go", "case stats.Exhausted &&", "case stats.Exhausted && len(p.later) == 0 &&"),
 			plant.Replace("internal/partition/save.go", "p.chargeLimits(t, result, p.frontier.Add(t.item.InCharset(result.Charset), links))",
 				"p.later = append(p.later, func() { p.chargeLimits(t, result, p.frontier.Add(t.item.InCharset(result.Charset), links)) })"),
@@ -57,7 +57,7 @@ func plantedBugs() map[string][]plant.Edit {
 				`),
 		},
 		"memory is given back after its account has closed": {
-			plant.Replace("internal/worker/bulkhead/budget.go", "if a.closed {", "if false {"),
+			plant.Replace("internal/share/memory/account.go", "if a.closed {", "if false {"),
 		},
 		"a URL is tried again before its host has answered another": {
 			plant.Replace("internal/partition/trouble/events.go", "blamed && !v.Probe && p.Failed() && p.vouched", "p.Failed()"),

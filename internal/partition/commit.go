@@ -220,13 +220,8 @@ func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.Comm
 	}
 	p.failureBytes -= c.changes.failureBytes
 	if !p.closed { // Free may have given the memory back.
-		crowded := p.chargeSpans(l.spanBytes())
-		p.awaitsSealing = l.spans.count > maxUnsealedSpans || crowded && l.spans.count-l.gapSpans > crowdedUnsealedSpans
+		p.logBytes = l.size()
+		p.chargeState()
+		p.awaitsSealing = l.spans.count > maxUnsealedSpans || l.spans.count-l.gapSpans > crowdedUnsealedSpans && p.cfg.Memory.Crowded()
 	}
-}
-
-// chargeSpans tells the pool how much memory the log's spans take now, and reports whether all crawls' take too much.
-func (p *Partition) chargeSpans(bytes int64) (crowded bool) {
-	crowded, p.spanSize = p.cfg.Pool.ChargeSpans(bytes-p.spanSize), bytes
-	return crowded
 }

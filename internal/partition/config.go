@@ -6,7 +6,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
-	"github.com/harborlight/fairshare/internal/partition/robotstxt"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store"
 )
 
@@ -15,7 +15,7 @@ import (
 type Config struct {
 	Store    store.Store
 	Pool     *frontier.Pool
-	Robots   *robotstxt.Pool
+	Memory   *memory.Account
 	Patterns *crawl.PatternCache
 	Agent    *gate.Agent
 	NewName  func() string // for a new object

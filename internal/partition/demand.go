@@ -28,7 +28,9 @@ func (p *Partition) measureDemand(now time.Time) *wire.Demand {
 	if p.closed {
 		return nil
 	}
+	p.chargeState()
 	p.frontier.Review()
+	p.robots.Trim()
 	slots, latency := p.table.Demand(now)
 	d := &wire.Demand{
 		Crawl: p.crawl, Owner: p.owner, Weight: int32(p.spec.Weight), Slots: slots, LatencyS: latency.Seconds(),

@@ -13,7 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
-	"github.com/harborlight/fairshare/internal/partition/robotstxt"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -22,14 +22,15 @@ import (
 // A bench is one crawl's partition with a real frontier and gate, on simulated
 // time. It plays the worker and the ledger. A page's record is its URL on a line.
 type bench struct {
-	t     *testing.T
-	now   time.Time
-	store *storetest.Store
-	pool  *frontier.Pool
-	gate  *gate.Gate
-	agent *gate.Agent
-	names atomic.Int64 // the frontier takes them in the background
-	woken atomic.Bool
+	t      *testing.T
+	now    time.Time
+	store  *storetest.Store
+	pool   *frontier.Pool
+	memory *memory.Tree
+	gate   *gate.Gate
+	agent  *gate.Agent
+	names  atomic.Int64 // the frontier takes them in the background
+	woken  atomic.Bool
 
 	spec    crawl.Spec
 	lists   []*wire.SeedListRef
@@ -47,21 +48,38 @@ type bench struct {
 }
 
 func newBench(t *testing.T, configure func(*crawl.Spec)) *bench {
-	pool, err := frontier.NewPool(t.TempDir(), 64<<20, func() {})
-	if err != nil {
-		t.Fatal(err)
-	}
-	b := &bench{t: t, now: time.Unix(1e9, 0), store: storetest.New(), pool: pool, spec: crawl.DefaultSpec(), head: &wire.Head{Partition: "p"}}
+	b := &bench{t: t, now: time.Unix(1e9, 0), store: storetest.New(), spec: crawl.DefaultSpec(), head: &wire.Head{Partition: "p"}}
 	b.site = func(*wire.Task) *wire.Result { return &wire.Result{} }
 	b.gate = gate.New(b.now, 1, nil, time.Time{})
 	b.spec.Seeds = []string{"http://h0.test/0"}
 	configure(&b.spec)
+	b.setMemory(64 << 20)
 	b.takeOver()
-	t.Cleanup(func() {
-		b.p.Free(b.now)
+	t.Cleanup(func() { b.p.Free(b.now) })
+	return b
+}
+
+// setMemory gives the next holder a worker on which its frontier may have half of so many bytes, and so may its state.
+func (b *bench) setMemory(bytes int64) {
+	b.memory = memory.NewTree(bytes / 2 * 3)
+	pool, err := frontier.NewPool(b.t.TempDir(), b.memory.Ceiling(), func() {})
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	b.pool = pool
+	b.t.Cleanup(func() {
+		b.p.frontier.Close()
 		pool.Close()
 	})
-	return b
+}
+
+// hoard has many crawls of a tenant fill the worker with their state. The bench's crawl has no tenant.
+func (b *bench) hoard(tenant string) (release func()) {
+	var charges []*memory.Charge
+	for range 100 {
+		charges = append(charges, b.memory.Open(tenant, nil).Charge(memory.State, b.memory.Ceiling()/99))
+	}
+	return func() { memory.ReleaseAll(charges) }
 }
 
 func (b *bench) newName() string {
@@ -75,7 +93,7 @@ func (b *bench) assignment() *wire.Assignment {
 }
 
 func (b *bench) open() (*Partition, error) {
-	cfg := Config{Store: b.store, Pool: b.pool, Robots: robotstxt.NewPool(1 << 30), Patterns: crawl.NewPatternCache(1 << 20), Agent: b.agent,
+	cfg := Config{Store: b.store, Pool: b.pool, Memory: b.memory.Open("", func() { b.woken.Store(true) }), Patterns: crawl.NewPatternCache(1 << 20), Agent: b.agent,
 		NewName: b.newName, Wake: func() { b.woken.Store(true) }, RequestCommit: func() {}}
 	cfg.WebReachedSince = func(time.Time, string) bool { return b.cut == nil || !b.cut() }
 	cfg.WebDown = func() bool { return b.webDown }

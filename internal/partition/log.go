@@ -77,8 +77,14 @@ func (l *log) setSpans(unsealed []*wire.Span) {
 	l.gapSpans = sort.Search(len(unsealed), func(i int) bool { return unsealed[i].Start >= l.sealedBytes })
 }
 
-// spanBytes is the memory that its spans take.
-func (l *log) spanBytes() int64 { return int64(cap(l.spans.data) + cap(l.moved.data)) }
+// size is the memory that the log takes, in bytes.
+func (l *log) size() int64 {
+	bytes := cap(l.spans.data) + cap(l.moved.data)
+	for _, piece := range l.pieces {
+		bytes += cap(piece.data)
+	}
+	return int64(bytes)
+}
 
 // aged reports whether a checkpoint is due even if nothing has changed.
 func (l *log) aged(now time.Time) bool { return len(l.pieces) > 0 && now.Sub(l.checkpointed) > maxAge }

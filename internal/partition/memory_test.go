@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
-	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/web/robots"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -47,13 +46,8 @@ func TestRecordsOfFailuresWaitForMemoryWhileNothingIsCommitted(t *testing.T) {
 func TestLongURLsThatAreRefusedDoNotFillTheMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const poolBytes = 1 << 20
-		pool, err := frontier.NewPool(t.TempDir(), poolBytes, func() {})
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(pool.Close)
 		w := newTroubledWeb(t, 1, 0, nil)
-		w.pool = pool
+		w.setMemory(poolBytes)
 		w.crash()
 		w.site = index(crawl.HopLink, numbered("http://h0.test/%d?"+strings.Repeat("x", 2000), 5000)...)
 		w.status = func(url string, _ time.Duration) int { return statusIf(strings.Contains(url, "5?"), 429) }
@@ -96,13 +90,8 @@ func TestHostsThatWaitForARedirectedRobotsFileStopNoOthersAndLoseNothing(t *test
 	const parked, good = 1000, 100
 	for _, crashEvery := range []time.Duration{time.Hour, 200 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			pool, err := frontier.NewPool(t.TempDir(), 1<<20, func() {})
-			if err != nil {
-				t.Fatal(err)
-			}
-			t.Cleanup(pool.Close)
 			w := newTroubledWeb(t, 1, 1000, nil)
-			w.pool = pool
+			w.setMemory(1 << 20)
 			w.crash()
 			seed := index(crawl.HopLink, slices.Concat(numbered("http://parked%d.test/", parked), numbered("http://good%d.test/", good))...)
 			w.site = func(task *wire.Task) *wire.Result {
@@ -143,13 +132,8 @@ func TestHostsThatWerePutBackReturnAsFastAsTheyCanBeServed(t *testing.T) {
 	}{"the host of their robots.txt is quick": {}, "robots.txt comes to be ignored": {1000, 15 * time.Second}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				pool, err := frontier.NewPool(t.TempDir(), 1<<20, func() {})
-				if err != nil {
-					t.Fatal(err)
-				}
-				t.Cleanup(pool.Close)
 				w := &sleeper{troubledWeb: newTroubledWeb(t, 8, c.delayMS, nil)}
-				w.pool = pool
+				w.setMemory(1 << 20)
 				w.crash()
 				seed := index(crawl.HopLink, numbered("http://parked%d.test/", parked)...)
 				w.site = func(task *wire.Task) *wire.Result {

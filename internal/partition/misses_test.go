@@ -73,7 +73,7 @@ func TestPagesThatRememberManyURLsTakeTurnsWhileTheirTenantKeepsTooMuch(t *testi
 		render, crowded, rounds, most := b.renderer, false, 0, int64(0)
 		crowd := func() {
 			if !crowded {
-				b.pool.ChargeBeside("", 17<<20)
+				b.hoard("")
 			}
 			crowded = true
 		}
@@ -103,7 +103,7 @@ func TestPagesThatRememberManyURLsTakeTurnsWhileTheirTenantKeepsTooMuch(t *testi
 // If it kept its turn, all the others would be given up with it at the end of embed_wait_s.
 func TestAPageWhoseCallsKeepFailingDoesNotKeepItsTurn(t *testing.T) {
 	b := newMissingBench(t)
-	b.pool.ChargeBeside("", 17<<20)
+	b.hoard("")
 	render := b.renderer
 	b.renderer = func(job *wire.RenderJob) *wire.RenderReply {
 		if job.Page.Url != b.spec.Seeds[0] {

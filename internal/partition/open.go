@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/partition/robotstxt"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -24,7 +25,8 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 		token:   a.Head.Token,
 		lease:   fmt.Sprintf("%s/%d", a.Head.Partition, a.Head.Token),
 		queue:   newQueue(),
-		robots:  robotstxt.NewCache(cfg.Robots),
+		robots:  robotstxt.NewCache(cfg.Memory),
+		state:   cfg.Memory.Charge(memory.State, 0),
 		local:   newLoan(),
 		loans:   map[string]*loan{},
 		counts:  &wire.Position{Saved: position.GetSaved(), Failed: position.GetFailed(), Skips: map[string]int64{}},
@@ -57,9 +59,10 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 		p.robots.Restore(entry.Robots)
 		p.cookies.Restore(entry.Cookies)
 	}
-	p.renders = rendering.Open(&renderedCrawl{Partition: p}, position, stored.Entries)
+	p.renders = rendering.Open(&renderedCrawl{Partition: p}, cfg.Memory, position, stored.Entries)
 	p.restoreHeld(clock(), stored.Entries)
-	p.chargeSpans(p.log.spanBytes())
+	p.logBytes = p.log.size()
+	p.chargeState()
 	p.table = cfg.Agent.Open(p.crawl, p.token, p.policy(), cfg.Wake)
 	p.table.SetOwner(p.owner)
 	p.table.SetIgnoresRobots(!p.obeysRobots())
@@ -68,7 +71,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 
 func (p *Partition) openFrontier(ctx context.Context, entries []*wire.LogEntry) (err error) {
 	cfg := frontier.Config{
-		Pool: p.cfg.Pool, Tenant: p.owner.GetTenant(), Store: p.cfg.Store, NewName: p.cfg.NewName, Wake: p.cfg.Wake,
+		Pool: p.cfg.Pool, Memory: p.cfg.Memory, Store: p.cfg.Store, NewName: p.cfg.NewName, Wake: p.cfg.Wake,
 		Scope: p.terms.Scope, Lists: p.lists, Garbled: p.cfg.Garbled,
 	}
 	if p.log.position.GetSequence() > 0 {

@@ -33,6 +33,7 @@ import (
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/partition/robotstxt"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/web/cookies"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -79,12 +80,14 @@ type Partition struct {
 	updatedTerms   int64 // the version of the terms at the last Update
 	expected       int64 // the highest version of the assignment that is known to exist
 
-	counts   *wire.Position // uncommitted work included
-	changes  changes
-	resumed  bool  // it was taken over from another holder, and has not saved a page since
-	spanSize int64 // the bytes that the pool has been charged for the log's spans
+	counts  *wire.Position // uncommitted work included
+	changes changes
+	resumed bool // it was taken over from another holder, and has not saved a page since
 
-	awaitsSealing bool // too many of those are not yet in sealed files
+	state    *memory.Charge // see chargeState
+	logBytes int64          // the memory that the log took at the last commit
+
+	awaitsSealing bool // too many spans are not yet in sealed files
 
 	failureBytes int64 // of the records of failures that are not committed yet
 
@@ -119,6 +122,5 @@ func (p *Partition) Free(now time.Time) {
 	p.frontier.Close()
 	p.robots.Free()
 	p.renders.Free()
-	p.chargeHeld(-p.depths.bytes)
-	p.chargeSpans(0)
+	p.state.Release()
 }

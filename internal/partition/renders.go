@@ -109,7 +109,3 @@ func (p *renderedCrawl) AwaitCommit() {
 		p.cfg.RequestCommit() // The crawl may have nothing else to do.
 	}
 }
-
-func (p *renderedCrawl) Charge(bytes int64) (crowded bool) {
-	return p.cfg.Pool.ChargeBeside(p.owner.GetTenant(), bytes)
-}

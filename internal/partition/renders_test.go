@@ -456,7 +456,7 @@ func TestATenantsPagesThatAwaitRendersCountInThePoolAndOnlyItsOwnAreLeftOut(t *t
 	const pages = 2000
 	for hoarder, wantAll := range map[string]bool{"": false, "another tenant": true} { // The bench's crawl has no tenant.
 		b := newScriptedBench(t, pages, func(spec *crawl.Spec) { spec.Render = crawl.RenderAll })
-		b.pool.ChargeBeside(hoarder, 17<<20)
+		release := b.hoard(hoarder)
 		b.renderer = func(*wire.RenderJob) *wire.RenderReply { return nil }
 		for b.p.counts.Saved <= pages {
 			b.advance(time.Millisecond)
@@ -465,12 +465,12 @@ func TestATenantsPagesThatAwaitRendersCountInThePoolAndOnlyItsOwnAreLeftOut(t *t
 		if got := b.p.renders.Len(); (got > pages) != wantAll || got < rendering.MaxOpenPages {
 			t.Errorf("beside the crawls of %q, %d of %d pages wait", hoarder, got, pages+1)
 		}
-		b.pool.ChargeBeside(hoarder, -17<<20)
+		release()
 		b.p.frontier.Close()
-		if counted := b.pool.Load() * (64 << 20); counted < float64(b.p.renders.Use().ChargedBytes) {
+		if counted := float64(b.memory.Used()); counted < float64(b.p.renders.Use().ChargedBytes) {
 			t.Errorf("the pool counts %.0f bytes, and the pages take %d", counted, b.p.renders.Use().ChargedBytes)
 		}
-		if b.p.Free(b.now); b.pool.Load() != 0 {
+		if b.p.Free(b.now); b.memory.Used() != 0 {
 			t.Error("the pool still counts a crawl that has gone")
 		}
 	}

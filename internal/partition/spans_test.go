@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -68,10 +67,10 @@ func TestUnsealedSpansTakeLittleMemoryAndCountInThePool(t *testing.T) {
 	const spans, most = 40_000, 40
 	b := newBench(t, func(*crawl.Spec) {})
 	b.commit()
-	idle := b.pool.Load()
+	idle := b.memory.Used()
 	wantCharged := func(when string) {
-		if charged := (b.pool.Load() - idle) * (64 << 20); charged < spans*most/2 || charged > spans*most {
-			t.Errorf("%s, the pool counts %.0f bytes for %d spans", when, charged, spans)
+		if charged := b.memory.Used() - idle; charged < spans*most/2 || charged > spans*most {
+			t.Errorf("%s, the pool counts %d bytes for %d spans", when, charged, spans)
 		}
 	}
 	b.p.log.checkpointed = b.now.Add(-2 * maxAge) // so that no piece of the log holds them
@@ -82,8 +81,8 @@ func TestUnsealedSpansTakeLittleMemoryAndCountInThePool(t *testing.T) {
 
 	held := liveHeapBytes()
 	b.head.SealedBytes = b.head.Position.ArchiveBytes
-	if b.commitSpans(0); b.pool.Load() != idle {
-		t.Errorf("once they are sealed the pool's load is %v, and it was %v", b.pool.Load(), idle)
+	if b.commitSpans(0); b.memory.Used() > idle+1<<10 {
+		t.Errorf("once they are sealed the pool's load is %v, and it was %v", b.memory.Used(), idle)
 	}
 	if each := (held - liveHeapBytes()) / spans; each > 2*most {
 		t.Errorf("each span took %d bytes", each)
@@ -91,14 +90,11 @@ func TestUnsealedSpansTakeLittleMemoryAndCountInThePool(t *testing.T) {
 }
 
 func TestCrawlsWaitForSealingOnceAllTheirSpansTakeTooMuchMemory(t *testing.T) {
-	pool, err := frontier.NewPool(t.TempDir(), 1<<20, func() {})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(pool.Close)
+	worker := newBench(t, func(*crawl.Spec) {})
+	worker.setMemory(3 << 19)
 	crawlWith := func(spans int) *bench {
 		b := newBench(t, func(*crawl.Spec) {})
-		b.pool = pool
+		b.memory = worker.memory
 		b.takeOver()
 		b.commitSpans(spans)
 		return b
@@ -124,15 +120,15 @@ func TestACommitThatIsAnsweredLateLeavesNoChargeForSpans(t *testing.T) {
 	}
 	pending.Write(pack.NewWriter(b.newName()))
 	b.p.Free(b.now)
-	if b.p.Committed(b.now, pending, &wire.CommitResult{}); b.pool.Load() != 0 {
-		t.Errorf("the pool's load is %v", b.pool.Load())
+	if b.p.Committed(b.now, pending, &wire.CommitResult{}); b.memory.Used() != 0 {
+		t.Errorf("the pool's load is %v", b.memory.Used())
 	}
 }
 
 // Sealing cannot take damaged spans away, so a crawl that waited for it would wait as long as its neighbours run.
 func TestDamagedSpansDoNotMakeACrawlWaitBecauseOfOthersSpans(t *testing.T) {
 	b := newBench(t, func(*crawl.Spec) {})
-	b.pool.ChargeSpans(33 << 20)
+	b.hoard("")
 	wantWait := func(want bool, when string) {
 		if b.commitSpans(0); (b.p.Demand(b.now).Limit == string(crawl.BySealing)) != want {
 			t.Errorf("%s, its limit is %q", when, b.p.Demand(b.now).Limit)

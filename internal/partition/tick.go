@@ -31,7 +31,6 @@ func (p *Partition) Tick(now time.Time) (TickResult, error) {
 	if err := p.frontier.Stats().Err; err != nil {
 		return result, err
 	}
-	p.robots.Trim()
 	result.Next = wait.Earliest(result.Next, p.refresh(now))
 	if p.renders.Len() > 0 {
 		result.Renders, result.Next = p.renders.Review(now), wait.Earliest(result.Next, now.Add(rendering.Retry))

@@ -56,10 +56,12 @@ func (r *reports) complete(usage *wire.Usage) {
 
 // keepReporting tells the leader of demand and use, and carries out its grants, until the
 // session ends. While there is no leader, the last grants stand.
-func (w *Worker) keepReporting(s *session.Session, crawls *hold.Crawls, r *reports) {
+func (w *Worker) keepReporting(s *session.Session, crawls *hold.Crawls, caches *sharedCaches, r *reports) {
 	var grants []*wire.Grant
 	ctx, last := s.Context(), w.readCounters()
 	for r.due.Await(ctx, last.at.Add(timing.RenewEvery)) && wait.Sleep(ctx, minReportGap-time.Since(last.at)) {
+		w.resources.Memory.Divide()
+		caches.fit()
 		now := w.readCounters()
 		usage := w.usage(crawls, last, now)
 		r.complete(usage)
@@ -100,7 +102,7 @@ func (w *Worker) usage(crawls *hold.Crawls, from, to counters) *wire.Usage {
 	period := to.at.Sub(from.at)
 	return &wire.Usage{
 		CpuLoad:    (to.cpu - from.cpu).Seconds() / period.Seconds() / float64(runtime.GOMAXPROCS(0)),
-		MemoryLoad: w.frontiers.Load(),
+		MemoryLoad: w.resources.Memory.Load(),
 		Warming:    to.downloads > from.downloads || w.frontiers.Warming() > 0,
 		Demands:    crawls.Demands(to.at, period),
 		Flows:      w.resources.Slots.Usage(),

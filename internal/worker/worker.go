@@ -27,13 +27,14 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/worker/health"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/harborlight/fairshare/internal/partition/frontier"
-	"github.com/harborlight/fairshare/internal/partition/robotstxt"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
@@ -98,12 +99,11 @@ type Worker struct {
 	health          *health.Monitor // its Store is the way to the store for all that is urgent
 	backgroundStore *store.Yielding // for long uploads that can wait, and must not look like a store that fails
 
-	resources   *pipeline.Resources
-	frontiers   *frontier.Pool
-	robots      *robotstxt.Pool
-	repackBytes int64
-	maxCrawls   int
-	cells       *semaphore.Weighted // those that are running
+	resources *pipeline.Resources
+	frontiers *frontier.Pool
+	index     *archive.Index
+	maxCrawls int
+	cells     *semaphore.Weighted // those that are running
 
 	lender *lender
 	grants atomic.Pointer[wire.Grants]
@@ -121,8 +121,9 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 	if err := os.MkdirAll(spoolDir(cfg.Dir), 0o700); err != nil {
 		return nil, err
 	}
-	memory := divisible(cfg.MemoryBytes, parts.ReservedBytes)
-	frontiers, err := frontier.NewPool(filepath.Join(cfg.Dir, "frontier"), memory/100*frontierPercent, parts.Poller.Yield)
+	bytes := divisible(cfg.MemoryBytes, parts.ReservedBytes)
+	tree := memory.NewTree(bytes / 100 * accountedPercent)
+	frontiers, err := frontier.NewPool(filepath.Join(cfg.Dir, "frontier"), tree.Ceiling(), parts.Poller.Yield)
 	if err != nil {
 		return nil, err
 	}
@@ -136,19 +137,18 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		health:          health.New(parts.Store, spoolDir(cfg.Dir), parts.Fetcher, cfg.Log),
 		backgroundStore: &store.Yielding{Store: parts.Store},
 		frontiers:       frontiers,
-		robots:          robotstxt.NewPool(memory / 100 * robotsPercent),
-		repackBytes:     memory / 100 * repackPercent,
+		index:           archive.NewIndex(parts.Store, mostCacheBytes(tree)),
 		cells:           semaphore.NewWeighted(wire.CellsPerWorker),
 		lender:          &lender{inCell: cfg.Cell != nil},
 	}
 	if parts.ReservedBytes > 0 { // Otherwise it shares its process, and its memory is only a budget.
-		w.maxCrawls = int(memory / crawlBytes)
+		w.maxCrawls = int(bytes / crawlBytes)
 	}
 	w.resources = pipeline.NewResources(pipeline.Config{
 		Fetcher: parts.Fetcher, Poller: parts.Poller, Contact: cfg.Contact, SpoolDir: spoolDir(cfg.Dir), Slots: cfg.Slots,
-		WorkerBytes: cfg.MemoryBytes, BudgetBytes: memory / 100 * budgetPercent, Spill: memory < cfg.MemoryBytes,
-		PatternBytes: memory / 100 * patternPercent,
-		Index:        archive.NewIndex(parts.Store, memory/100*indexPercent), Archives: coordinators.Archive,
+		WorkerBytes: cfg.MemoryBytes, Memory: tree, Spill: bytes < cfg.MemoryBytes,
+		Patterns: crawl.NewPatternCache(mostCacheBytes(tree)),
+		Index:    w.index, Archives: coordinators.Archive,
 		Observe: w.health.Web.Observe, RetryAfter: coordinators.RetryAfter, DiskFailed: w.health.DiskFailed,
 	})
 	rpc.RegisterLenderServer(parts.Server, w.lender)
@@ -187,7 +187,9 @@ func (w *Worker) runSession(ctx context.Context, drain <-chan struct{}) {
 	serving, stopServing := context.WithCancel(ctx) // it ends when the hand-over begins
 	defer stopServing()
 	shipper := ship.New(ctx, s, w.health.Store, w.cfg.CommitInterval)
-	repacker := ship.NewRepacker(w.repackBytes)
+	repacker := ship.NewRepacker(mostCacheBytes(w.resources.Memory))
+	caches := newSharedCaches(w.resources.Memory, w.resources.Patterns, w.index.Cache(), repacker)
+	defer caches.Close()
 	reports := newReports()
 	crawls := w.newCrawls(serving, s, shipper, repacker, reports)
 	w.lender.crawls.Store(crawls)
@@ -212,7 +214,7 @@ func (w *Worker) runSession(ctx context.Context, drain <-chan struct{}) {
 		loops.Go(func() { w.coordinators.EndDeadLease(ctx, dead, w.born) })
 	}
 	loops.Go(func() { w.followLedger(s, crawls, stopServing) })
-	loops.Go(func() { w.keepReporting(s, crawls, reports) })
+	loops.Go(func() { w.keepReporting(s, crawls, caches, reports) })
 	loops.Go(func() { w.health.Run(ctx, shipper.Names.Name) })
 	loops.Go(func() { repacker.Run(ctx, shipper.Names, w.backgroundStore, s.Log()) })
 	if w.nap != nil {
@@ -236,7 +238,7 @@ func (w *Worker) runSession(ctx context.Context, drain <-chan struct{}) {
 func (w *Worker) newCrawls(serving context.Context, s *session.Session, shipper *ship.Shipper, repacker *ship.Repacker, r *reports) *hold.Crawls {
 	cfg := hold.Config{
 		Session: s, Shipper: shipper, Repacker: repacker,
-		Resources: w.resources, Health: w.health, Network: w.network, Frontiers: w.frontiers, Robots: w.robots,
+		Resources: w.resources, Health: w.health, Network: w.network, Frontiers: w.frontiers,
 		Grants: &w.grants, ReportNow: r.due.Raise, Started: r.noteStart,
 	}
 	if w.cfg.Cell != nil {

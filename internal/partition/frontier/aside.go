@@ -61,7 +61,7 @@ func (f *Frontier) AllReported() bool {
 // crowded reports whether the hosts that are set aside, and the URLs that the caller has in hand, leave no room for more.
 func (f *Frontier) crowded() bool {
 	beyondBudget := f.window.aside >= f.budget.windowHosts() || f.window.aside > 0 && f.takenBytes > f.budget.windowBytes()
-	beyondFloor := f.window.aside >= minAsideHosts || f.window.aside >= minAsideHosts/8 && f.cfg.Pool.Load() > 1
+	beyondFloor := f.window.aside >= minAsideHosts || f.window.aside >= minAsideHosts/8 && f.cfg.Memory.Crowded()
 	return f.spilled && beyondBudget && beyondFloor
 }
 

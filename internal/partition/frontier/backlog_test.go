@@ -1,25 +1,20 @@
 package frontier
 
 import (
-	"crypto/rand"
 	"testing"
 	"unsafe"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/store/storetest"
 )
 
 // A renderer names a retry's pages one by one. A copy for each was a gigabyte of garbage a second.
 func TestSmallPagesDoNotEachCopyASmallBacklogsOpenBlock(t *testing.T) {
 	const pages = 5000
-	pool, err := NewPool(t.TempDir(), 2<<20, func() {})
-	if err != nil {
-		t.Fatal(err)
-	}
+	pool := newPool(t, t.TempDir(), 2<<20)
 	defer pool.Close()
 	turn := <-pool.turn // Nothing is sieved meanwhile.
 	defer func() { pool.turn <- turn }()
-	f := New(Config{Pool: pool, Store: storetest.New(), NewName: rand.Text, Wake: func() {}})
+	f := pool.open("")
 	defer f.Close()
 	from := crawl.Entry{URL: pageURL(0, 0)}
 	for i := 0; !f.spilled; i++ {

@@ -57,10 +57,7 @@ func TestACrowdOfFrontiersAtRestKeepsWithinThePool(t *testing.T) {
 		}
 		var all []*Frontier
 		for range crawls {
-			h := newHolder(t, pool, storetest.New())
-			h.Close()
-			h.cfg.Tenant = "many"
-			f := New(h.cfg)
+			f := pool.open("many")
 			defer f.Close()
 			f.Add(crawl.Entry{URL: urls[0]}, linksOf(urls...))
 			all = append(all, f)
@@ -73,26 +70,7 @@ func TestACrowdOfFrontiersAtRestKeepsWithinThePool(t *testing.T) {
 			rest()
 		}
 		if load := pool.Load(); load > 1 {
-			t.Errorf("%d frontiers use %.0f%% of the pool, and %d count as large", crawls, 100*load, pool.large.Load())
+			t.Errorf("%d frontiers use %.0f%% of the pool", crawls, 100*load)
 		}
 	})
-}
-
-// With the budget of a small frontier, its window would hold 25 hosts, whatever its crawl's weight.
-func TestACrowdOfSmallFrontiersLeavesTheLargeOnesAQuarterOfThePool(t *testing.T) {
-	const crawls, limit, smallBytes = 1000, 184 << 20, 140 << 10
-	pool := newPool(t, t.TempDir(), limit)
-	defer pool.Close()
-	for range crawls {
-		pool.charge(pool.siblings("many"), 0, smallBytes)
-	}
-	for range 50 {
-		pool.charge(pool.siblings("many"), smallBytes, 2*smallBytes)
-	}
-	if large := pool.charge(pool.siblings("another"), 0, 4<<20); large != limit/4/2 {
-		t.Errorf("the large frontier of the second tenant may have %d bytes", large)
-	}
-	if small := pool.charge(pool.siblings("many"), smallBytes, smallBytes); small > limit/crawls {
-		t.Errorf("a small one may have %d bytes", small)
-	}
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -23,7 +24,7 @@ var ErrDamaged = errors.New("damaged frontier")
 // from any goroutine, and may still be running when Close returns.
 type Config struct {
 	Pool    *Pool
-	Tenant  string // empty for the operator
+	Memory  *memory.Account
 	Store   store.Store
 	NewName func() string // returns a fresh object name; must not block
 	Wake    func()        // background work changed something; must not block
@@ -95,14 +96,9 @@ type Frontier struct {
 	editedHosts         int64  // since flushedEpoch
 	flushBelow          uint64 // the number up to which the latest flush, perhaps unfinished, takes URLs
 
-	budget        budget
-	chargedBytes  int64
-	excessBytes   int64 // what it holds only until its background work catches up
-	tenantsExcess *atomic.Int64
-	wakeDue       atomic.Bool   // see throttled
-	siblings      *atomic.Int64 // see Pool.charge
-	closed        bool
-	err           error
+	charges
+	closed bool
+	err    error
 
 	spill
 }
@@ -168,8 +164,7 @@ func New(cfg Config) *Frontier {
 }
 
 func newFrontier(cfg Config, s secret) *Frontier {
-	f := &Frontier{cfg: cfg, secret: s, hasher: newHasher(s), hosts: map[uint64]*host{}, epoch: 1, siblings: cfg.Pool.siblings(cfg.Tenant)}
-	f.tenantsExcess = cfg.Pool.excessAt(cfg.Tenant)
+	f := &Frontier{cfg: cfg, secret: s, hasher: newHasher(s), hosts: map[uint64]*host{}, epoch: 1}
 	f.trees, f.queued, f.lists.refs = &trees{}, -1, cfg.Lists
 	f.ranks.mindDepth = cfg.MindDepth
 	f.lists.keepsScope = cfg.Scope != nil && cfg.Scope.Listed()
@@ -346,23 +341,10 @@ func (f *Frontier) Stats() Stats {
 	}
 }
 
-// Review fits the frontier to its part of the pool, which shrinks as others grow. One that
-// is otherwise idle needs a call now and then.
-func (f *Frontier) Review() { f.locked(func() {}) }
-
 // BackgroundTime is how long the jobs have computed. Any goroutine may ask, at any time.
 func (f *Frontier) BackgroundTime() time.Duration { return time.Duration(f.backgroundNanos.Load()) }
 
 func (f *Frontier) throttled() crawl.Bottleneck {
-	if f.cfg.Pool.swamped(f.tenantsExcess.Load() - f.excessBytes) { // Its own excess has the bounds below.
-		if f.wakeDue.CompareAndSwap(false, true) { // Other frontiers end this, and they know nothing of this one.
-			time.AfterFunc(swampPoll, func() {
-				f.wakeDue.Store(false)
-				f.cfg.Wake()
-			})
-		}
-		return crawl.ByMemory
-	}
 	if !f.spilled {
 		return ""
 	}
@@ -377,11 +359,13 @@ func (f *Frontier) throttled() crawl.Bottleneck {
 		return crawl.ByStore
 	case full, f.backlog.memoryBytes > f.budget.backlogBytes(), f.unflushedBytes() > 4*maxYoungBytes:
 		return crawl.ByMemory
+	case f.overdrawn && !f.cfg.Memory.MayFetch(): // The account alone would not stop the borrowers.
+		return crawl.ByMemory
 	}
 	return ""
 }
 
-// Close gives the frontier's memory back to the pool and ends its background
+// Close gives the frontier's memory back and ends its background
 // work, without waiting for it. What was not committed is lost.
 func (f *Frontier) Close() {
 	f.mu.Lock()
@@ -390,8 +374,7 @@ func (f *Frontier) Close() {
 		return
 	}
 	f.closed = true
-	f.cfg.Pool.charge(f.siblings, f.chargedBytes, 0)
-	f.setExcess(0)
+	f.free()
 	if f.spilled {
 		f.stop()
 	}
@@ -401,24 +384,15 @@ func (f *Frontier) unflushedBytes() int64 { return f.young.bytes() + f.editedHos
 
 func (f *Frontier) needsFlush() bool { return f.unflushedBytes() > f.budget.youngBytes() }
 
-// afterChange must follow every change. It updates the memory charged to the pool, and
+// afterChange must follow every change. It updates the crawl's account, and
 // wakes the jobs that now have work.
 func (f *Frontier) afterChange() {
 	if f.closed {
 		return
 	}
-	used := f.young.bytes() + int64(len(f.hosts))*hostBytes + int64(f.window.hosts+max(f.window.inHand, f.window.aside))*callerHostBytes
-	if f.spilled {
-		used += f.takenBytes + int64(len(f.window.postponed))*postponedBytes
-		used += f.window.readyBytes + f.backlog.memoryBytes + int64(len(f.backlog.recent))*keyBytes + f.scratchBytes
-	}
-	f.budget, f.chargedBytes = f.cfg.Pool.charge(f.siblings, f.chargedBytes, used), used
-	excess := f.backlog.memoryBytes
-	if f.needsFlush() {
-		excess += f.unflushedBytes()
+	if f.charge() {
 		f.spillNow()
 	}
-	f.setExcess(excess)
 	if f.sieveIsBehind() {
 		f.behind.Store(f.siever)
 	} else if f.behind.Load() != nil {
@@ -426,14 +400,6 @@ func (f *Frontier) afterChange() {
 	}
 	if f.spilled && f.loadDue() {
 		f.loader.wake()
-	}
-}
-
-func (f *Frontier) setExcess(bytes int64) {
-	if change := bytes - f.excessBytes; change != 0 {
-		f.cfg.Pool.excess.Add(change)
-		f.tenantsExcess.Add(change)
-		f.excessBytes = bytes
 	}
 }
 
@@ -454,6 +420,7 @@ func (f *Frontier) start() {
 	f.spilled, f.stop, f.hostsInUse = true, stop, semaphore.NewWeighted(1)
 	f.loader, f.siever, f.merger = f.newJob(ctx, false), f.newJob(ctx, true), f.newJob(ctx, true)
 	f.backlog.recent = make([]key, 1) // The sieve sizes it.
+	f.charge()                        // A spilled frontier has another budget.
 	f.cfg.Pool.running.Go(func() {
 		var jobs sync.WaitGroup
 		jobs.Go(func() { f.loader.loop((&loader{Frontier: f, stride: 1}).step) })

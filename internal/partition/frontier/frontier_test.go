@@ -14,7 +14,7 @@ import (
 )
 
 // smallCrawl returns a frontier that has found 300 URLs and done none.
-func smallCrawl(t failer, pool *Pool, s *storetest.Store) *holder {
+func smallCrawl(t failer, pool *testPool, s *storetest.Store) *holder {
 	h := newHolder(t, pool, s)
 	for page := range 30 {
 		var urls []string
@@ -94,8 +94,8 @@ func TestClosedFrontiersLeaveThePoolEmpty(t *testing.T) {
 	}
 	h.Close()
 	pool.Close()
-	if pool.Load() != 0 || pool.large.Load() != 0 || pool.sizable.Load() != 0 || pool.owners.Load() != 0 || pool.diskUsed() != 0 {
-		t.Errorf("load %v, %d large frontiers, %d bytes cached", pool.Load(), pool.large.Load(), pool.diskUsed())
+	if pool.Load() != 0 || pool.diskUsed() != 0 {
+		t.Errorf("load %v, %d bytes cached", pool.Load(), pool.diskUsed())
 	}
 }
 

@@ -29,8 +29,8 @@ func FuzzOpen(f *testing.F) {
 		h.Done(h.take("site0.example", 2)[0])
 		h.Add(crawl.Entry{}, linksOf(pageURL(1, 1000)))
 		h.commit()
-		checkpoint, _ := unwrap(pool, formatCheckpoint, h.log[0])
-		changes, _ := unwrap(pool, formatChanges, h.log[1])
+		checkpoint, _ := unwrap(pool.Pool, formatCheckpoint, h.log[0])
+		changes, _ := unwrap(pool.Pool, formatChanges, h.log[1])
 		f.Add(checkpoint.rest, changes.rest)
 	}
 	dir := f.TempDir()

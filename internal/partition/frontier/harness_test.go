@@ -2,6 +2,7 @@ package frontier
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,7 +11,9 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/storetest"
 )
 
 type failer interface {
@@ -33,10 +36,10 @@ type holder struct {
 	collector  store.Store // without faults
 }
 
-func newHolder(t failer, pool *Pool, s store.Store) *holder {
+func newHolder(t failer, pool *testPool, s store.Store) *holder {
 	h := &holder{t: t, woken: make(chan struct{}, 1), ready: map[string]int{}, named: map[string]bool{}, collector: s}
 	h.cfg = Config{
-		Pool: pool, Store: s,
+		Pool: pool.Pool, Memory: pool.account(""), Store: s,
 		NewName: func() string { return objectName(h.names.Add(1)) },
 		Wake: func() {
 			select {
@@ -51,13 +54,30 @@ func newHolder(t failer, pool *Pool, s store.Store) *holder {
 
 func objectName(n int64) string { return fmt.Sprintf("data/%08d", n) }
 
-func newPool(t failer, dir string, memoryBytes int64) *Pool {
+// A testPool is a pool with the accounts of its worker.
+type testPool struct {
+	*Pool
+	tree *memory.Tree
+}
+
+// newPool returns a pool in which one frontier may have half of memoryBytes.
+func newPool(t failer, dir string, memoryBytes int64) *testPool {
 	t.Helper()
-	pool, err := NewPool(dir, memoryBytes, func() {})
+	tree := memory.NewTree(max(memoryBytes, 4<<10) / 2 * 3)
+	pool, err := NewPool(dir, tree.Ceiling(), func() {})
 	if err != nil {
 		t.Fatalf("%v", err)
 	}
-	return pool
+	return &testPool{pool, tree}
+}
+
+func (p *testPool) account(tenant string) *memory.Account { return p.tree.Open(tenant, func() {}) }
+
+func (p *testPool) Load() float64 { return p.tree.Load() }
+
+// open returns a frontier that is never committed.
+func (p *testPool) open(tenant string) *Frontier {
+	return New(Config{Pool: p.Pool, Memory: p.account(tenant), Store: storetest.New(), NewName: rand.Text, Wake: func() {}})
 }
 
 // commit makes a commit durable, asking for a checkpoint when changes outweigh the last.

@@ -17,7 +17,7 @@ func (p *Pool) diskUsed() int64 {
 func (f *Frontier) memoryUsed() int64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.chargedBytes
+	return f.usedBytes()
 }
 
 func (f *Frontier) hostsWaiting() int64 {

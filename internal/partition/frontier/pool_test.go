@@ -4,25 +4,12 @@ import (
 	"crypto/rand"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 )
-
-func TestATenantsFrontiersDivideWhatOneMayHave(t *testing.T) {
-	const limit, crawls = 400 << 20, 20
-	pool := newPool(t, t.TempDir(), limit)
-	defer pool.Close()
-	var last budget
-	for range crawls {
-		last = pool.charge(pool.siblings("attacker"), 0, 1<<20)
-	}
-	if other := pool.charge(pool.siblings("other"), 0, 1<<20); last != limit/2/crawls || other != limit/2 {
-		t.Errorf("each of the attacker's has %d MiB, and the other tenant's %d", last>>20, other>>20)
-	}
-}
 
 func TestHostsThatTheCallerKeepsHoldFurtherOnesBack(t *testing.T) {
 	const hosts = 5000
@@ -49,56 +36,52 @@ func TestHostsThatTheCallerKeepsHoldFurtherOnesBack(t *testing.T) {
 // Nothing can be flushed here, as on a worker whose background work is far behind.
 func TestCrawlsStopWhileTheirTenantsFrontiersWaitToBeFlushed(t *testing.T) {
 	const limit = 64 << 20
-	pool, err := NewPool(t.TempDir(), limit, func() {})
-	if err != nil {
-		t.Fatal(err)
-	}
+	pool := newPool(t, t.TempDir(), limit)
 	defer pool.Close()
 	turn := <-pool.turn
 	defer func() { pool.turn <- turn }()
-	open := func(tenant string) *Frontier {
-		return New(Config{Pool: pool, Tenant: tenant, Store: storetest.New(), NewName: rand.Text, Wake: func() {}})
-	}
 	var urls []string
 	for i := range 8000 {
 		urls = append(urls, pageURL(0, i))
 	}
+	var all []*Frontier
 	for range 400 {
-		f := open("many")
+		for _, f := range all {
+			f.Review()
+		}
+		f := pool.open("many")
+		all = append(all, f)
 		defer f.Close()
-		if f.Stats().Throttled == "" {
+		if f.cfg.Memory.MayFetch() {
 			f.Add(crawl.Entry{URL: urls[0]}, linksOf(urls...))
 		}
 	}
-	other := open("other")
+	other := pool.open("other")
 	defer other.Close()
-	if pool.Load() > 1 || other.Stats().Throttled != "" {
+	if pool.Load() > 1 || other.Stats().Throttled != "" || !other.cfg.Memory.MayFetch() {
 		t.Errorf("the pool's load is %.2f, and another tenant's crawl is held back by %q", pool.Load(), other.Stats().Throttled)
 	}
 }
 
-func TestACrawlThatOthersFrontiersHaveStoppedIsWoken(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pool, err := NewPool(t.TempDir(), 64<<20, func() {})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer pool.Close()
-		var woken atomic.Bool
-		f := New(Config{Pool: pool, Store: storetest.New(), NewName: rand.Text, Wake: func() { woken.Store(true) }})
-		defer f.Close()
-		for range 2 {
-			pool.usedBytes.Add(pool.limitBytes)
-			pool.excess.Add(pool.limitBytes)
-			if f.Stats().Throttled == "" {
-				t.Fatal("it is not stopped")
-			}
-			woken.Store(false)
-			pool.usedBytes.Add(-pool.limitBytes)
-			pool.excess.Add(-pool.limitBytes)
-			if time.Sleep(time.Second); !woken.Load() {
-				t.Fatal("nothing tells it that it may go on")
-			}
-		}
-	})
+func TestAFrontierThatOthersHaveStoppedIsWoken(t *testing.T) {
+	pool := newPool(t, t.TempDir(), 1<<20)
+	defer pool.Close()
+	turn := <-pool.turn // Nothing is flushed meanwhile.
+	defer func() { pool.turn <- turn }()
+	var woken atomic.Bool
+	f := New(Config{Pool: pool.Pool, Memory: pool.tree.Open("", func() { woken.Store(true) }), Store: storetest.New(), NewName: rand.Text, Wake: func() {}})
+	defer f.Close()
+	for page := 0; !f.Stats().Spilled; page++ {
+		f.Add(crawl.Entry{}, linksOf(pageURL(0, page)))
+	}
+	var others []*memory.Charge
+	for range 20 {
+		others = append(others, pool.account("").Charge(memory.Unflushed, 100<<10))
+	}
+	if f.Review(); f.Stats().Throttled != crawl.ByMemory {
+		t.Fatal("it is not stopped")
+	}
+	if memory.ReleaseAll(others); !woken.Load() || f.Stats().Throttled != "" {
+		t.Fatal("nothing tells it that it may go on")
+	}
 }

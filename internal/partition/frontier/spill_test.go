@@ -21,7 +21,7 @@ import (
 type giant struct {
 	*holder
 	dir     string
-	pool    *Pool
+	pool    *testPool
 	objects *storetest.Store
 }
 

@@ -15,6 +15,7 @@ import (
 
 	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -55,8 +56,6 @@ type Crawl interface {
 	Changed()
 	// AwaitCommit says that a call waits for the next commit.
 	AwaitCommit()
-	// Charge counts more or fewer bytes of memory, and reports whether the crawl's tenant has too many.
-	Charge(bytes int64) (crowded bool)
 }
 
 // Progress is how far a crawl has come, uncommitted work included.
@@ -82,8 +81,9 @@ type Queue struct {
 	open      []*openPage
 	committed *wire.Position
 
-	charged int64 // bytes
-	crowded bool  // as of that charge
+	account *memory.Account
+	memory  *memory.Charge
+	crowded bool // as of the latest charge
 
 	stalled time.Time // since when no renderer has answered; zero if the latest call was
 	absent  bool      // that has lasted for Absence
@@ -100,8 +100,7 @@ func (q *Queue) Awaits(url string) bool { return q.pages[digest(url)] != nil }
 
 // Free gives the queue's memory back.
 func (q *Queue) Free() {
-	q.crawl.Charge(-q.charged)
-	q.charged = 0
+	q.memory.Release()
 }
 
 // Document returns the entry of a page, or of the page whose route it is.
@@ -110,12 +109,15 @@ func Document(page *wire.RenderPage) crawl.Entry {
 	return crawl.Entry{URL: url, Path: page.Path, Depth: page.Depth, Seed: page.Seed}
 }
 
-// charge brings the pool's count of all this state up to date. A page or a class takes about twice its overhead.
+// charge brings the crawl's account up to date.
 func (q *Queue) charge() {
-	bytes := int64(q.bytes + q.missed + q.exampleBytes + pageOverhead*(len(q.pages)+2*len(q.byKey)+len(q.routes)/4+q.names/8))
-	if bytes+q.charged > 0 {
-		q.crowded, q.charged = q.crawl.Charge(bytes-q.charged), bytes
-	}
+	q.memory.Resize(q.size())
+	q.crowded = q.account.Crowded()
+}
+
+// size is the memory that the queue takes. A page or a class takes about twice its overhead.
+func (q *Queue) size() int64 {
+	return int64(q.bytes + q.missed + q.exampleBytes + pageOverhead*(len(q.pages)+2*len(q.byKey)+len(q.routes)/4+q.names/8))
 }
 
 // bound returns what is left of one of the crawl's bounds, given what its tenant's other crawls keep.
@@ -226,7 +228,7 @@ type Use struct {
 
 // Use measures the queue.
 func (q *Queue) Use() Use {
-	use := Use{OpenPages: len(q.open), PutBackBytes: q.missed, ChargedBytes: q.charged}
+	use := Use{OpenPages: len(q.open), PutBackBytes: q.missed, ChargedBytes: q.size()}
 	for _, o := range q.open {
 		use.PutBackBytes -= missedBytes(o.RenderPage)
 		if o.job != nil {

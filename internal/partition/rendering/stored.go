@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -26,8 +27,8 @@ func digest(url string) uint64 {
 }
 
 // Open returns the queue that a log holds.
-func Open(c Crawl, position *wire.Position, log []*wire.LogEntry) *Queue {
-	q := &Queue{crawl: c, committed: position}
+func Open(c Crawl, account *memory.Account, position *wire.Position, log []*wire.LogEntry) *Queue {
+	q := &Queue{crawl: c, account: account, memory: account.Charge(memory.State, 0), committed: position}
 	q.stored = stored{pages: map[uint64]*wire.RenderPage{}, routes: map[uint64]bool{}, changes: &wire.Renders{}}
 	var order []*wire.RenderPage
 	for _, entry := range log {

@@ -5,10 +5,10 @@ package robotstxt
 import (
 	"container/list"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/web/robots"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -44,24 +44,9 @@ func (e *Entry) Encode() *wire.RobotsRules {
 	return &wire.RobotsRules{Origin: e.Origin, Rules: e.Rules.Encode(), ExpiresUnix: e.Expires.Unix()}
 }
 
-// A Pool divides a worker's memory for robots.txt equally among the crawls
-// that need more than their log keeps.
-type Pool struct {
-	limitBytes int64
-	large      atomic.Int64
-}
-
-// NewPool returns a pool of about limitBytes.
-func NewPool(limitBytes int64) *Pool { return &Pool{limitBytes: limitBytes} }
-
-func (p *Pool) part() int {
-	return int(max(loggedBytes, min(p.limitBytes/max(1, p.large.Load()), maxCacheBytes)))
-}
-
 // A Cache forgets the origins that were used longest ago.
 type Cache struct {
-	pool     *Pool
-	large    bool // it has outgrown loggedBytes, and the pool counts it
+	memory   *memory.Charge
 	byOrigin map[string]*list.Element
 	recent   list.List
 	bytes    int
@@ -69,8 +54,8 @@ type Cache struct {
 }
 
 // NewCache returns an empty cache.
-func NewCache(pool *Pool) *Cache {
-	return &Cache{pool: pool, byOrigin: map[string]*list.Element{}}
+func NewCache(account *memory.Account) *Cache {
+	return &Cache{memory: account.Charge(memory.Elastic, 0), byOrigin: map[string]*list.Element{}}
 }
 
 // Get returns nil if the origin is not known. The entry may have expired.
@@ -90,27 +75,21 @@ func (c *Cache) Put(e *Entry) {
 	}
 	c.byOrigin[e.Origin] = c.recent.PushFront(e)
 	c.bytes += e.Size()
-	if !c.large && c.bytes > loggedBytes {
-		c.large = true
-		c.pool.large.Add(1)
-	}
 	c.Trim()
 }
 
-// Trim keeps the cache to its part, which shrinks as other crawls come to need theirs.
+// Trim keeps the cache to its allowance, which shrinks as other crawls come to need theirs.
 func (c *Cache) Trim() {
-	for c.large && c.bytes > c.pool.part() && c.recent.Len() > 1 {
+	least := min(int64(c.bytes), loggedBytes)
+	allowance := min(c.memory.Ask(memory.Request{Least: least, Need: int64(c.bytes)}), maxCacheBytes)
+	for int64(c.bytes) > allowance && c.recent.Len() > 1 {
 		c.remove(c.recent.Back())
 	}
+	c.memory.Resize(int64(c.bytes))
 }
 
-// Free gives up the part of the pool.
-func (c *Cache) Free() {
-	if c.large {
-		c.large = false
-		c.pool.large.Add(-1)
-	}
-}
+// Free gives the cache's memory back.
+func (c *Cache) Free() { c.memory.Withdraw() }
 
 func (c *Cache) remove(element *list.Element) {
 	e := c.recent.Remove(element).(*Entry)

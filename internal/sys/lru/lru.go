@@ -9,10 +9,11 @@ import (
 // A Cache drops the values that were used longest ago. It is safe for concurrent use.
 // Keys of different types never collide, so several users can share one bound.
 type Cache struct {
-	mu        sync.Mutex
-	roomBytes int64
-	byKey     map[any]*list.Element
-	order     list.List // of item, the latest used first
+	mu         sync.Mutex
+	limitBytes int64
+	roomBytes  int64
+	byKey      map[any]*list.Element
+	order      list.List // of item, the latest used first
 }
 
 type item struct {
@@ -25,7 +26,25 @@ const bytesPerItem = 256
 
 // New returns a Cache of about limitBytes.
 func New(limitBytes int64) *Cache {
-	return &Cache{roomBytes: limitBytes, byKey: map[any]*list.Element{}}
+	return &Cache{limitBytes: limitBytes, roomBytes: limitBytes, byKey: map[any]*list.Element{}}
+}
+
+// Size returns the bytes that the cache holds.
+func (c *Cache) Size() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.limitBytes - c.roomBytes
+}
+
+// SetLimit changes the bound. As with Put, the value that was used last stays in any case.
+func (c *Cache) SetLimit(bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.roomBytes += bytes - c.limitBytes
+	c.limitBytes = bytes
+	for c.roomBytes < 0 && c.order.Len() > 1 {
+		c.removeLocked(c.order.Back())
+	}
 }
 
 // Get returns the value under a key, or nil.

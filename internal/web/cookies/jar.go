@@ -82,3 +82,6 @@ func (j *Jar) Restore(taken []*wire.SiteCookies) {
 		j.put(&site{name: s.Site, list: s.Cookies})
 	}
 }
+
+// Size is the memory that the jar takes, in bytes.
+func (j *Jar) Size() int { return j.bytes }

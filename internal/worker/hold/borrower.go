@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 
 	"github.com/harborlight/fairshare/internal/partition"
@@ -17,7 +18,6 @@ import (
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
-	"github.com/harborlight/fairshare/internal/worker/bulkhead"
 	"github.com/harborlight/fairshare/internal/worker/crash"
 	"github.com/harborlight/fairshare/internal/worker/pipeline"
 	"github.com/harborlight/fairshare/internal/worker/session"
@@ -77,7 +77,7 @@ type storedPages struct {
 	results   []*wire.Result
 	spans     []*wire.Span
 	linkBytes int64
-	charges   []*bulkhead.Charge // for the links
+	charges   []*memory.Charge // for the links
 }
 
 // add takes a page whose records are stored, or that has none.
@@ -250,7 +250,7 @@ func (b *borrower) keepExchanging() error {
 			return err
 		}
 		receipt = reply.Receipt
-		bulkhead.ReleaseAll(charges)
+		memory.ReleaseAll(charges)
 		if reply.Terms != nil {
 			terms, err = partition.DecodeTerms(reply.Terms)
 			if err != nil {
@@ -288,7 +288,7 @@ func (b *borrower) holder() rpc.LenderClient {
 }
 
 // takeNews returns a request with all that there is to report, and the charges for its links.
-func (b *borrower) takeNews() (request *wire.ExchangeRequest, charges []*bulkhead.Charge) {
+func (b *borrower) takeNews() (request *wire.ExchangeRequest, charges []*memory.Charge) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	request = &wire.ExchangeRequest{Crawl: b.crawl, Loan: b.loan, Want: b.wantLocked()}

@@ -7,10 +7,10 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
-	"github.com/harborlight/fairshare/internal/worker/bulkhead"
 	"github.com/harborlight/fairshare/internal/worker/crash"
 )
 
@@ -33,11 +33,11 @@ func (h *holder) keepCommitting(p *partition.Partition) {
 				h.stop(err)
 			}
 		}
-		bulkhead.ReleaseAll(charges)
+		memory.ReleaseAll(charges)
 	}
 }
 
-func (h *holder) takeCharges() []*bulkhead.Charge {
+func (h *holder) takeCharges() []*memory.Charge {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	charges := h.uncommitted

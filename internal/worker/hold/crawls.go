@@ -31,7 +31,6 @@ import (
 	"github.com/harborlight/fairshare/internal/worker/health"
 
 	"github.com/harborlight/fairshare/internal/partition/frontier"
-	"github.com/harborlight/fairshare/internal/partition/robotstxt"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -49,7 +48,6 @@ type Config struct {
 	Health    *health.Monitor // its Store is the way to the store
 	Network   rpc.Network
 	Frontiers *frontier.Pool
-	Robots    *robotstxt.Pool
 	Grants    *atomic.Pointer[wire.Grants] // the leader's latest, under any lease
 
 	// ReportNow is called when a crawl's demand has grown, so that the leader should plan again.

@@ -14,7 +14,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
-	"github.com/harborlight/fairshare/internal/partition/robotstxt"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -62,7 +62,7 @@ func withCrawls(t *testing.T, test func(*testing.T, *Crawls, *storetest.Store)) 
 		s := session.New(ctx, client, session.Config{OutOfTouch: monitor.OutOfTouch})
 		c := New(Config{
 			Session: s, Shipper: ship.New(ctx, s, monitor.Store, time.Second), Repacker: ship.NewRepacker(0),
-			Resources: pipeline.NewResources(pipeline.Config{Slots: 1}), Health: monitor, Frontiers: frontiers, Robots: robotstxt.NewPool(1 << 20),
+			Resources: pipeline.NewResources(pipeline.Config{Slots: 1, Memory: memory.NewTree(3 << 20), Patterns: crawl.NewPatternCache(0)}), Health: monitor, Frontiers: frontiers,
 		})
 		var running sync.WaitGroup
 		defer c.Wait()

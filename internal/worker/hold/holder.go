@@ -12,11 +12,11 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
-	"github.com/harborlight/fairshare/internal/worker/bulkhead"
 	"github.com/harborlight/fairshare/internal/worker/crash"
 	"github.com/harborlight/fairshare/internal/worker/pipeline"
 )
@@ -47,10 +47,10 @@ type holder struct {
 	lendingTime  atomic.Int64  // nanoseconds spent on borrowers' calls
 	reportedTime time.Duration // all of its CPU time at the last report; it belongs to the caller of demand
 
-	mu          sync.Mutex         // also guards writes to knownVersion
-	assignment  *wire.Assignment   // the latest
-	successor   *string            // set when the partition should be handed over; empty means to anyone
-	uncommitted []*bulkhead.Charge // for the pages that the next commit will take
+	mu          sync.Mutex       // also guards writes to knownVersion
+	assignment  *wire.Assignment // the latest
+	successor   *string          // set when the partition should be handed over; empty means to anyone
+	uncommitted []*memory.Charge // for the pages that the next commit will take
 }
 
 func newHolder(cfg *Config, a *wire.Assignment) *holder {
@@ -181,7 +181,7 @@ func (h *holder) awaitRenewal(a *wire.Assignment) {
 
 func (h *holder) load(a *wire.Assignment) (p *partition.Partition, err error) {
 	cfg := partition.Config{
-		Store: h.cfg.Health.Store, Pool: h.cfg.Frontiers, Robots: h.cfg.Robots, Patterns: h.cfg.Resources.Patterns, Agent: h.cfg.Session.Agent(),
+		Store: h.cfg.Health.Store, Pool: h.cfg.Frontiers, Memory: h.pipeline.Account(), Patterns: h.cfg.Resources.Patterns, Agent: h.cfg.Session.Agent(),
 		NewName: h.cfg.Shipper.Names.Name, Wake: h.wake.Raise, RequestCommit: h.flush.Raise,
 		WebDown: h.cfg.Health.Web.LatelyDown, WebReachedSince: h.cfg.Health.Web.ReachedSince,
 		ChargeRecords: h.chargeRecords, HasMemory: h.pipeline.HasMemory, Garbled: h.cfg.Health.Store.Doubt, MaxVisits: h.cfg.limit.get, Renderers: h.renderers,

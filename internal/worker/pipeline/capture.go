@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/web/capture"
 	"github.com/harborlight/fairshare/internal/web/cookies"
@@ -30,7 +31,7 @@ type response struct {
 	processed chan struct{} // unless nil, it is closed once the page has been delivered or dropped
 
 	disk      *bulkhead.Allocation
-	memory    *bulkhead.Charge
+	memory    *memory.Charge
 	workspace *bulkhead.Seat // nil unless it keeps one until it is delivered
 }
 
@@ -46,7 +47,7 @@ func (p *Pipeline) report(result *wire.Result) {
 
 // capture queues a response for the CPU. If the crawl has a base, it is first looked up there.
 func (p *Pipeline) capture(r *response) {
-	r.memory = p.memory.Reserve(r.charge())
+	r.memory = p.memory.Charge(memory.Records, r.charge())
 	units, base := backlogUnits(r.Size()), r.terms.Spec.DedupAgainst
 	if base == "" || r.task.Robots {
 		p.queue(r, units)
@@ -242,8 +243,8 @@ func (p *Pipeline) attachRecords(page *Page, records *recordFile) (err error) {
 		page.Run = pack.Run{Records: bytes.Clone(records.memory.Bytes()), Entries: records.entries}
 	default:
 		// The file takes no memory, but charging for it bounds the crawl's use of the disk.
-		defer p.memory.Reserve(min(records.checksums.Size(), bulkhead.MaxAccountBytes/4)).Release()
-		defer p.memory.ReserveLinks(page.LinkBytes()).Release()
+		defer p.memory.Charge(memory.Records, min(records.checksums.Size(), memory.MaxPagesBytes/4)).Release()
+		defer p.memory.Charge(memory.Links, page.LinkBytes()).Release()
 		page.Spans, err = p.opts.Sink.Upload(p.ctx, records.file, &records.checksums, records.entries)
 	}
 	return err
@@ -257,7 +258,7 @@ func (p *Pipeline) deliver(page Page) {
 	for _, span := range page.Spans {
 		page.Result.RecordBytes += span.Ref.Length
 	}
-	page.RecordsCharge = p.memory.Reserve(page.Run.Size())
-	page.LinksCharge = p.memory.ReserveLinks(page.LinkBytes())
+	page.RecordsCharge = p.memory.Charge(memory.Records, page.Run.Size())
+	page.LinksCharge = p.memory.Charge(memory.Links, page.LinkBytes())
 	p.opts.Sink.Deliver(page)
 }

@@ -22,6 +22,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -69,7 +70,7 @@ func withRig(t *testing.T, cfg Config, site http.HandlerFunc, test func(*testing
 
 // ample is a worker that is short of nothing.
 func ample(t *testing.T) Config {
-	return Config{Slots: 8, SpoolDir: t.TempDir(), WorkerBytes: 1 << 30, BudgetBytes: 100 << 20}
+	return Config{Slots: 8, SpoolDir: t.TempDir(), WorkerBytes: 1 << 30, Memory: memory.NewTree(300 << 20), Patterns: crawl.NewPatternCache(0)}
 }
 
 func (r *rig) locked(do func()) {

@@ -30,6 +30,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/share"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/cookies"
@@ -59,7 +60,7 @@ type Page struct {
 	Depth    uint32       // zero unless the crawl minds depths
 
 	// The sink releases each charge when it no longer holds that part in memory.
-	RecordsCharge, LinksCharge *bulkhead.Charge
+	RecordsCharge, LinksCharge *memory.Charge
 }
 
 // LinkBytes is the size of what was found in the response: links, or the rules of a robots.txt.
@@ -96,7 +97,7 @@ type Pipeline struct {
 
 	// These are the crawl's parts of the shared resources.
 	flow      *share.Flow
-	memory    *bulkhead.Account
+	memory    *memory.Account
 	cpu       bulkhead.Queue
 	matching  bulkhead.Queue
 	workspace [sizeClasses]bulkhead.Queue
@@ -214,11 +215,14 @@ func (p *Pipeline) finishWork() {
 // ShouldFlush reports whether the sink should store its pages at once, because their
 // memory will soon stop the crawl.
 func (p *Pipeline) ShouldFlush() bool {
-	return p.memory.LinkBytes() > maxLinkBytes/2 || p.memory.NearLimit()
+	return p.memory.Used(memory.Links) > maxLinkBytes/2 || p.memory.NearLimit()
 }
 
 // Reserve charges the crawl for records that its sink has made itself.
-func (p *Pipeline) Reserve(size int64) *bulkhead.Charge { return p.memory.Reserve(size) }
+func (p *Pipeline) Reserve(size int64) *memory.Charge { return p.memory.Charge(memory.Records, size) }
+
+// Account returns the crawl's account of this worker's memory, which is closed with the pipeline.
+func (p *Pipeline) Account() *memory.Account { return p.memory }
 
 // HasMemory reports whether the crawl has room for more records. If not, Options.Wake is called once it has.
 func (p *Pipeline) HasMemory() bool { return p.memory.MayFetch() }

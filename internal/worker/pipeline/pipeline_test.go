@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -253,7 +254,7 @@ func TestFailureIsReportedOnlyIfItCounts(t *testing.T) {
 
 func TestCrawlWhosePagesAreNotStoredStopsAloneUntilTheyAre(t *testing.T) {
 	cfg := ample(t)
-	cfg.BudgetBytes = 100
+	cfg.Memory = memory.NewTree(300)
 	withRig(t, cfg, html(twoLinks), func(t *testing.T, r *rig) {
 		stuck, other := r.crawl("stuck"), r.crawl("other")
 		stuck.visit(t.Context(), 0, "/1")

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/worker/bulkhead"
@@ -27,10 +28,10 @@ type Config struct {
 	SpoolDir string // for records that do not fit in memory
 	Slots    int
 
-	WorkerBytes  int64 // all of the worker's memory, which decides how many large pages are read at once
-	BudgetBytes  int64 // the part for pages that are fetched and not yet stored
-	PatternBytes int64 // and the part for compiled patterns
-	// Spill is for a worker that has no memory to spare when the budget is overdrawn.
+	WorkerBytes int64 // all of the worker's memory, which decides how many large pages are read at once
+	Memory      *memory.Tree
+	Patterns    *crawl.PatternCache
+	// Spill is for a worker that has no memory to spare when its accounts are overdrawn.
 	// Responses then wait for the CPU on disk, which adds a tenth to their cost.
 	Spill bool
 
@@ -50,7 +51,7 @@ type Config struct {
 type Resources struct {
 	Slots    *Slots
 	CPU      *bulkhead.Scheduler
-	Memory   *bulkhead.Budget
+	Memory   *memory.Tree
 	Patterns *crawl.PatternCache
 
 	cfg        Config
@@ -65,8 +66,8 @@ func NewResources(cfg Config) *Resources {
 	return &Resources{
 		Slots:      newSlots(cfg.Slots),
 		CPU:        bulkhead.NewScheduler(cores, cores, maxOverruns, cfg.Poller),
-		Memory:     bulkhead.NewBudget(cfg.BudgetBytes),
-		Patterns:   crawl.NewPatternCache(cfg.PatternBytes),
+		Memory:     cfg.Memory,
+		Patterns:   cfg.Patterns,
 		cfg:        cfg,
 		disk:       bulkhead.NewDisk(spoolBytes, cfg.Poller),
 		workspaces: newWorkspaces(cfg.WorkerBytes),

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/web/capture"
 	"github.com/harborlight/fairshare/internal/web/fetch"
@@ -30,7 +31,7 @@ const (
 )
 
 func (p *Pipeline) isSlow(r *response) bool {
-	if r.terms.Scope.HasPatterns() || r.terms.Spec.IsRetry() || p.memory.LinkBytes() > maxLinkBytes || r.Size() > quickBytes {
+	if r.terms.Scope.HasPatterns() || r.terms.Spec.IsRetry() || p.memory.Used(memory.Links) > maxLinkBytes || r.Size() > quickBytes {
 		return true
 	}
 	if !r.task.Robots && !capture.Searchable(r.Exchange) {
@@ -134,10 +135,10 @@ func (p *Pipeline) readSlowly(r *response, records *recordFile, from capture.Pro
 
 // searchAlone lets the crawl search one slow page at a time, and none while the links of
 // earlier pages still fill memory. It returns the charge for the new links.
-func (p *Pipeline) searchAlone(search func() crawl.Links) *bulkhead.Charge {
+func (p *Pipeline) searchAlone(search func() crawl.Links) *memory.Charge {
 	p.searching <- struct{}{}
 	defer func() { <-p.searching }()
-	for p.memory.LinkBytes() > maxLinkBytes && wait.Sleep(p.ctx, linksPoll) {
+	for p.memory.Used(memory.Links) > maxLinkBytes && wait.Sleep(p.ctx, linksPoll) {
 	}
-	return p.memory.ReserveLinks(int64(len(search())))
+	return p.memory.Charge(memory.Links, int64(len(search())))
 }

@@ -61,6 +61,20 @@ func NewRepacker(limitBytes int64) *Repacker {
 	return &Repacker{limitBytes: limitBytes, halfFull: wait.NewSignal(), crawls: map[Mover]*keptRecords{}}
 }
 
+// Size returns the bytes of records that the repacker holds.
+func (r *Repacker) Size() int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.bytes
+}
+
+// SetLimit changes how much the repacker keeps. What it has stays until it next repacks.
+func (r *Repacker) SetLimit(bytes int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.limitBytes = bytes
+}
+
 func (k *keptRecords) slowUntil(t time.Time) bool {
 	return float64(k.to-k.from) <= slowCrawlBytes*t.Sub(k.since).Seconds()
 }
