@@ -3,6 +3,7 @@ package rules
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -46,4 +47,15 @@ func PrepareHeads(values map[string][]byte, epoch int64) error {
 		}
 	}
 	return nil
+}
+
+// noteConvening is for a State that has just been loaded. The time that convening took counts as silence
+// for each lease that has not been renewed in this epoch, since none could be renewed in it.
+func (s *State) noteConvening(now time.Time) {
+	s.reloaded = now.Add(-time.Duration(s.witness.record.GetUnrenewedMs()) * time.Millisecond)
+	for id, lease := range s.leases {
+		if s.stamps[keyRenewal+id].version == 0 {
+			lease.heard = s.reloaded
+		}
+	}
 }

@@ -35,6 +35,9 @@ type Term struct {
 	follows bool
 }
 
+// IsFirst reports whether there has been no other since the coordinators convened.
+func (t Term) IsFirst() bool { return t.number == 1 }
+
 func (t Term) name() string { return strconv.FormatInt(t.Epoch, 10) }
 
 // Lead makes the coordinator at address the leader, and returns its term's number for Term.
@@ -84,18 +87,38 @@ func (l *leaseState) hear(now time.Time, pulse int64) {
 	if l.pulse > 0 {
 		l.patience = min(max(3*PulseInterval*time.Duration(pulse-l.pulse), l.patience-l.patience/50), maxPatience)
 	}
+	if now.Sub(l.heard) > timing.SilentAfter {
+		l.back = now
+	}
 	l.heard, l.pulse = now, pulse
 }
 
+// workersAreBack reports whether half of the workers have renewed since writes got through again, and no more are returning.
+func (t *Tx) workersAreBack(from, to time.Time) bool {
+	back, last := 0, from
+	for _, lease := range t.workers {
+		if to.Sub(lease.heard) < timing.SilentAfter {
+			back++
+		}
+		if lease.back.After(last) {
+			last = lease.back
+		}
+	}
+	return 2*back >= len(t.workers) && to.Sub(last) > timing.SilentAfter
+}
+
 // ExpireLeases ends leases that were silent for timing.LeaseTTL or more, and returns their workers' names.
-// Only silence between from and to counts, which is a time in which writes got through.
+// Only silence between from and to counts, which is a time in which writes got through, until the other workers are back.
 //
 // That is safe because a lease's clock starts when this State sees its renewal, which is
 // after the worker sent it, and because the expiry depends on that renewal being the last.
 func (t *Tx) ExpireLeases(from, to time.Time) (workers []string) {
+	othersAreBack := t.workersAreBack(from, to)
 	for id, lease := range t.leases {
-		// Workers need a moment to find a coordinator again after a time in which nobody could write.
-		silent := min(to.Sub(lease.heard), to.Sub(from)-timing.SilentAfter)
+		silent := to.Sub(lease.heard)
+		if !othersAreBack { // Workers need a moment to find a coordinator again after a time in which nobody could write.
+			silent = min(silent, to.Sub(from)-timing.SilentAfter)
+		}
 		if silent >= timing.LeaseTTL && silent >= lease.patience && len(workers) < leasesPerTxn {
 			t.depend(keyRenewal + id)
 			t.endLease(id)

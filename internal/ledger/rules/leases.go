@@ -223,7 +223,7 @@ func (s *State) HeldBySilent(now time.Time) (n int) {
 // have ended, or zero if none has for hours. Just after a restore it lies in the future.
 func (s *State) LastLeave() time.Time { return s.lastLeave }
 
-// Reloaded returns when this State read a ledger that had been convened again, or zero. Its disks
+// Reloaded returns a time by which the earlier epochs had ended, or zero if there were none. Its disks
 // could lack a lease that the store never saw, and still be no older than the store.
 func (s *State) Reloaded() time.Time { return s.reloaded }
 

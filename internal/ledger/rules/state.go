@@ -138,6 +138,7 @@ type leaseState struct {
 	*wire.LeaseRecord
 	begun    int64          // a revision no earlier than its first
 	heard    time.Time      // when this State saw the last renewal, which is after it was sent
+	back     time.Time      // when it last renewed after a silence
 	pulse    int64          // the leader's latest at that moment; zero before the first
 	patience time.Duration  // for its silence, if that is more than timing.LeaseTTL
 	replaced bool           // a newer lease has its worker's name, so its process has probably died
@@ -202,7 +203,7 @@ func (s *State) PrepareLoad(entries []kv.Entry, revision int64) (func(time.Time)
 		s.config.Retirements.Loaded(s.retired.GetNewest())
 		s.witness.noteChange(now, revision) // deletions leave no trace in a snapshot
 		if s.witness.record.GetEpoch() > 1 {
-			s.reloaded = now
+			s.noteConvening(now)
 		}
 	}, err
 }
