@@ -173,7 +173,7 @@ func plantedBugs() map[string][]plant.Edit {
 			plant.Replace("internal/sys/wait/retry.go", "Backoff(failures, 20*time.Millisecond, time.Second)", "time.Millisecond"),
 		},
 		"a new gate does not wait to relearn": {
-			plant.Replace("internal/gate/gate.go", "		g.sessions[lease].unheard = true\n	}\n	g.unheard = len(g.sessions)\n", "}\n"),
+			plant.Replace("internal/gate/inventory.go", "if g.unheard[anybody] == 0 {", "if true {"),
 		},
 		"a worker that reaches no site keeps its crawls": {
 			plant.Replace("internal/coordinator/health/health.go", "case w.web >= timing.BarAfter:", "case false:"),

@@ -183,9 +183,7 @@ func TestCrawlsStartInTimeWhileCoordinatorsConveneWithAStoreThatFailsAThirdOfReq
 	})
 }
 
-// The store does not witness the gate's inventory, so after a restart the lost worker may have any host until its lease ends.
 func TestCrawlsStartInTimeWhenAWorkerIsLostWhileCoordinatorsRestart(t *testing.T) {
-	judge := expectLateStarts(t)
 	forSeeds(t, 1, arriveAt(2, 10*second+ms, 10*second+100*ms), func(r *run, _ *dice) {
 		r.sleep(10 * second)
 		r.during("the coordinators restart, and a worker is lost", func() {
@@ -199,7 +197,7 @@ func TestCrawlsStartInTimeWhenAWorkerIsLostWhileCoordinatorsRestart(t *testing.T
 			r.awaitCrawls()
 			r.start(r.workers[0])
 		})
-		judge(r)
+		r.judgeStarts(2 * second)
 	})
 }
 

@@ -34,7 +34,7 @@ type address struct {
 	name   string
 	tenant string // whose crawls alone have used it, if any
 	timer  place[address]
-	listed bool // in the inventory, so its hosts may be given out
+	listed taker // in the inventory, so that its hosts may be given to those
 
 	inUse     int     // hosts that have users, or rests that are not over
 	asks      []ask   // the limits of those that have users
@@ -267,6 +267,9 @@ func (g *Gate) settleAddress(a *address) {
 			a.clock, a.streak = p.line.next(), 0
 		}
 		h := p.line.pop()
+		if h.touched { // It may be waiting for the inventory, and gets in line again once it is settled.
+			continue
+		}
 		h.passed = true
 		g.settle(h)
 		h.passed = false

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -318,7 +317,6 @@ func TestAReadersWordRunsOutThoughAnotherRenewsTheDelay(t *testing.T) {
 	}
 }
 
-// No new gate can tell that the one before it gave the host to nobody.
 func TestACrawlDelayRunsOutThoughTheCoordinatorsKeepConvening(t *testing.T) {
 	r := newRig()
 	r.read(time.Minute, "c")
@@ -340,7 +338,9 @@ func TestACrawlDelayRunsOutThoughTheCoordinatorsKeepConvening(t *testing.T) {
 		table.Close(r.now)
 		r.sync()
 	}
-	knownbug.Shows(t, "P2 (a rest that begins anew)", breach)
+	if breach != nil {
+		t.Error(breach)
+	}
 }
 
 // The gate puts off its orders to the holder of a grant while a lease is unheard, and the table closes meanwhile.

@@ -78,6 +78,8 @@ func (g *Gate) newClaim(t *remoteTable, l limits, r *wire.GateReport) *claim {
 	c.kin = cmp.Or(g.kin[kinship{t.crawl, h}], &kin{})
 	c.kin.claims, g.kin[kinship{t.crawl, h}] = append(c.kin.claims, c), c.kin
 	h.claims++
+	h.claimant = h.claimant.and(t.session.taker())
+	h.ongoing = h.ongoing || t.session.unheard && (r.Capped || len(r.EndedAgo) > 0)
 	if t.token > 1 && l.delay > maxLostRest && g.now < g.lastLoss+l.delay && g.mayHaveLostRest(h) {
 		c.lostEnd = g.lastLoss
 	}

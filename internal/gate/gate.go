@@ -51,10 +51,10 @@ type Gate struct {
 	noted         map[string]int           // by payer: see Gate.keepWishes
 	ownWidths     map[string]*queue[width] // by tenant: those that only it has used, by when it last did
 
-	unheard  int     // leases that may hold something that the gate does not know of
-	lastLoss instant // a request that the gate knows nothing of may have ended this late
-	doubtAt  instant // see Doubt
-	arrivals int64   // claims so far
+	unheard  map[taker]int // counts the leases that may hold something that the gate does not know of
+	lastLoss instant       // a request that the gate knows nothing of may have ended this late
+	doubtAt  instant       // see Doubt
+	arrivals int64         // claims so far
 }
 
 // A loss is the end of a lease that held a crawl.
@@ -109,7 +109,7 @@ type remoteTable struct {
 func New(now time.Time, epoch int64, leases []string, lastLeave time.Time) *Gate {
 	g := &Gate{
 		MaxWidth: DefaultMaxWidth, Tenant: func(string) (string, int) { return "", 0 }, Ended: func(string) bool { return false },
-		epoch: epoch, inventory: newInventory(),
+		epoch: epoch, inventory: newInventory(), unheard: map[taker]int{},
 		sessions: map[string]*session{}, crawls: map[string][]*remoteTable{}, losses: map[string]loss{},
 		kin: map[kinship]*kin{}, hosts: map[string]*host{}, addresses: map[string]*address{}, widths: map[string]*width{},
 		policies: map[string]HostPolicy{}, notes: map[string]*wire.HostNote{}, unsavedWidths: map[*width]struct{}{},
@@ -122,8 +122,9 @@ func New(now time.Time, epoch int64, leases []string, lastLeave time.Time) *Gate
 	for _, lease := range leases {
 		g.Join(now, lease)
 		g.sessions[lease].unheard = true
+		g.unheard[g.sessions[lease].taker()]++
 	}
-	g.unheard = len(g.sessions)
+	g.unheard[anybody] = len(g.sessions)
 	return g
 }
 
@@ -170,7 +171,7 @@ func (g *Gate) Leave(now time.Time, lease string) {
 	delete(g.sessions, lease)
 	if s.unheard {
 		g.lastLoss = max(g.lastLoss, g.now)
-		g.unheard--
+		g.stopAwaiting(s)
 	}
 	maps.DeleteFunc(g.losses, func(_ string, l loss) bool { return l.at+maxLostRest < g.now })
 	for _, id := range slices.Sorted(maps.Keys(s.tables)) {
@@ -204,8 +205,7 @@ func (g *Gate) Handle(now time.Time, req *wire.GateRequest) *wire.GateReply {
 		g.hear(s, section)
 	}
 	if req.Complete && s.unheard {
-		s.unheard = false
-		g.unheard--
+		g.stopAwaiting(s)
 	}
 	g.settleTouched()
 

@@ -41,7 +41,10 @@ type host struct {
 	stop    bool // the turns that are out must be recalled
 	reorder bool // those that may be using it need new orders
 	touched bool // it has changed, and has not been settled
-	listed  bool // in the inventory, so it may be given out
+	ongoing bool // an earlier gate has dealt with a claim on it that has lasted since
+
+	claimant taker // includes the leases that claim it
+	listed   taker // in the inventory, so that it may be given to those
 }
 
 // An ask counts the users that have the same limits. Few differ.
@@ -171,7 +174,11 @@ func (g *Gate) earliest(h *host, delay time.Duration) instant {
 	if !g.mayHaveLostRest(h) {
 		delay = 0
 	}
-	return max(known, g.doubtAt+max(min(delay, maxDoubtedRest), floor), g.lastLoss+max(min(delay, maxLostRest), floor))
+	doubted := max(min(delay, maxDoubtedRest), floor)
+	if h.ongoing { // Its claims know its last request. Otherwise each restart would begin its Crawl-delay anew.
+		doubted = min(doubted, maxDoubtedRest)
+	}
+	return max(known, g.doubtAt+doubted, g.lastLoss+max(min(delay, maxLostRest), floor))
 }
 
 // grantBegins is when every rest is over that c's table does not know of.
@@ -200,9 +207,6 @@ func (g *Gate) touch(h *host) {
 // settleTouched decides about the hosts that have changed, except those that have to wait
 // for the inventory, and then about their addresses. Either may touch further hosts.
 func (g *Gate) settleTouched() {
-	if v := &g.inventory; g.unheard == 0 && v.contested != nil {
-		g.touched, v.contested = append(v.contested, g.touched...), nil
-	}
 	for len(g.touched) > 0 || g.addressTimers.next() <= g.now {
 		hosts := g.touched
 		g.touched = nil

@@ -16,7 +16,7 @@ func (s *sim) saveInventory(l *leader) {
 	}
 	if s.bug.dropInherited && l.gate.inventory.boundless && l.gate.InventoryDue() {
 		inherited := l.gate.inventory.inherited
-		l.gate.inventory.inherited = nil
+		l.gate.inventory.inherited = map[uint32]taker{}
 		defer func() { l.gate.inventory.inherited = inherited }()
 	}
 	change, due := l.gate.InventoryChange(s.time())
@@ -31,7 +31,7 @@ func (s *sim) saveInventory(l *leader) {
 			return
 		}
 		if change.Fresh {
-			l.inventory = []uint32{}
+			l.inventory = []uint64{}
 		}
 		l.inventory, l.saving = append(l.inventory, change.Hosts...), false
 		l.gate.InventorySaved(s.time())
@@ -112,6 +112,53 @@ func TestUnheardLeaseHoldsUpOnlyTheHostsThatWereInUse(t *testing.T) {
 	}
 }
 
+func TestAnUnheardLeaseHoldsUpNoHostThatOnlyOthersHad(t *testing.T) {
+	s := newSim(simConfig{workers: 3, inventories: true})
+	visit := func(host string) *simCrawl {
+		return s.add(simCrawl{Policy: Policy{1, 1, second}, hosts: []string{host}, pages: endless})
+	}
+	for _, host := range []string{"its own", "another's"} { // Workers take crawls in turn.
+		s.addSite(host, site{latency: 20 * ms})
+		visit(host)
+	}
+	s.run(second)
+	s.cut(s.workers[0], time.Minute)
+	s.replaceLeader(0, 0)
+	s.run(5 * second)
+	rival := visit("another's")
+	if s.run(10 * second); s.start(rival) > 2*second {
+		t.Errorf("a second crawl at a host of a worker that has been heard started after %v", s.start(rival))
+	}
+}
+
+func TestAfterARestartOnlyCrawlsWithLongRestsWaitForEveryLease(t *testing.T) {
+	for delay, waits := range map[time.Duration]bool{maxDoubtedRest: false, maxDoubtedRest + ms: true} {
+		r := newRig()
+		r.gate = New(r.now, 2, []string{"lease", "unheard"}, time.Time{})
+		r.gate.InheritAcrossRestart(nil)
+		table := r.open("c", Policy{1, 1, delay})
+		table.Want(r.now, "a", 9)
+		if r.sync(); (r.next(table) == nil) != waits {
+			t.Errorf("a crawl with a delay of %v waits: %v", delay, !waits)
+		}
+	}
+}
+
+func TestALeaseThatSurrendersBeginsNoTurnUntilANewGateAllowsIt(t *testing.T) {
+	r := newRig()
+	table := r.open("c", Policy{1, 1, 0})
+	table.Want(r.now, "a", 9)
+	r.sync()
+	r.agent.Surrender(r.now, 2)
+	if r.call(); r.next(table) != nil {
+		t.Fatal("it has kept its grant, or taken one from the old gate")
+	}
+	r.gate = New(r.now, 2, []string{"lease"}, time.Time{})
+	if r.sync(); r.next(table) == nil {
+		t.Error("it has not asked for its host again")
+	}
+}
+
 func TestInventoryIsBoundedAndForgetsIdleHosts(t *testing.T) {
 	now := wallClock(0)
 	g, sequence := New(now, 1, nil, time.Time{}), int64(0)
@@ -128,7 +175,7 @@ func TestInventoryIsBoundedAndForgetsIdleHosts(t *testing.T) {
 		}
 		return orders
 	}
-	save := func(what string, fresh bool, hosts int) []uint32 {
+	save := func(what string, fresh bool, hosts int) []uint64 {
 		t.Helper()
 		change, due := g.InventoryChange(now)
 		if !due || change.Fresh != fresh || len(change.Hosts) != hosts {

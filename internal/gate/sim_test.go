@@ -92,7 +92,7 @@ type leader struct {
 	dead  bool
 	alarm alarm
 
-	inventory []uint32 // as it is in the ledger; nil before the first write
+	inventory []uint64 // as it is in the ledger; nil before the first write
 	saving    bool
 }
 

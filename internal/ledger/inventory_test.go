@@ -15,16 +15,16 @@ func TestTermInheritsTheInventoryOfTheOneJustBeforeIt(t *testing.T) {
 	simulate(t, options{}, func(c *cluster) {
 		time.Sleep(time.Second) // for all to see the leader at work: its first pulse may precede their start
 		old := c.term
-		check(old.SaveInventory(c.ctx, 0, []uint32{1, 2}, true))
-		check(old.SaveInventory(c.ctx, 1, []uint32{2, 3}, true))
-		check(old.SaveInventory(c.ctx, 1, []uint32{2, 3}, true)) // as after an error
-		check(old.SaveInventory(c.ctx, 2, []uint32{1 << 31}, false))
+		check(old.SaveInventory(c.ctx, 0, []uint64{1, 2}, true))
+		check(old.SaveInventory(c.ctx, 1, []uint64{2, 3}, true))
+		check(old.SaveInventory(c.ctx, 1, []uint64{2, 3}, true)) // as after an error
+		check(old.SaveInventory(c.ctx, 2, []uint64{1 << 31}, false))
 		c.lead(1)
-		if err := old.SaveInventory(c.ctx, 3, []uint32{4}, false); !errors.Is(err, ledger.ErrDeposed) {
+		if err := old.SaveInventory(c.ctx, 3, []uint64{4}, false); !errors.Is(err, ledger.ErrDeposed) {
 			c.Errorf("a deposed leader's write: %v", err)
 		}
 		hosts, ok := c.term.Inherited()
-		if slices.Sort(hosts); !ok || !slices.Equal(hosts, []uint32{2, 3, 1 << 31}) {
+		if slices.Sort(hosts); !ok || !slices.Equal(hosts, []uint64{2, 3, 1 << 31}) {
 			c.Errorf("inherited %v, %v", hosts, ok)
 		}
 		c.lead(2)
@@ -43,7 +43,7 @@ func TestTermInheritsTheInventoryOfTheOneJustBeforeIt(t *testing.T) {
 func TestCoordinatorThatSawNoLeaderAtWorkInheritsNothing(t *testing.T) {
 	simulate(t, options{}, func(c *cluster) {
 		settle()
-		check(c.term.SaveInventory(c.ctx, 0, []uint32{1}, true))
+		check(c.term.SaveInventory(c.ctx, 0, []uint64{1}, true))
 		c.setFaults(ledgertest.Faults{Cut: true})
 		settle()
 		client, restored := c.kv.Client(99), ledger.New(ledger.Config{Log: slog.New(slog.DiscardHandler)})

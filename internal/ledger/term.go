@@ -21,8 +21,9 @@ const (
 	// After a gap of maxPulseGap between pulses, silence proves nothing: the workers
 	// could not write either, or this process was frozen.
 	maxPulseGap = time.Second
-	// forgetInterval is how often the marks of leases that ended long ago are deleted.
-	forgetInterval = 10 * time.Second
+	// forgetInterval is how often the marks of leases that ended long ago are deleted, and the others' ages noted.
+	// Marks would never age if the coordinators restarted more often.
+	forgetInterval = time.Second
 	// quotaInterval is how often the leader looks for tenants that may store no more, or have too many events.
 	quotaInterval = 250 * time.Millisecond
 	// notesPerTxn bounds a transaction of the gate's notes. With the evidence for the greatest width, one has 170 KB.
@@ -218,12 +219,12 @@ func (term *Term) SaveNotes(ctx context.Context, notes map[string]*wire.HostNote
 }
 
 // Inherited returns the gate's inventory as the term just before this one left it, if it left any.
-func (term *Term) Inherited() (hosts []uint32, ok bool) {
-	return view2(term.ledger, func(s *rules.State) ([]uint32, bool) { return s.Inherited(term.Term) })
+func (term *Term) Inherited() (hosts []uint64, ok bool) {
+	return view2(term.ledger, func(s *rules.State) ([]uint64, bool) { return s.Inherited(term.Term) })
 }
 
 // SaveInventory adds a part to this term's inventory, in place of all others if it is fresh.
 // After an error, repeat the call as it was.
-func (term *Term) SaveInventory(ctx context.Context, serial int, hosts []uint32, fresh bool) error {
+func (term *Term) SaveInventory(ctx context.Context, serial int, hosts []uint64, fresh bool) error {
 	return term.update(ctx, func(t *rules.Tx) { t.SaveInventory(term.Term, serial, hosts, fresh) })
 }

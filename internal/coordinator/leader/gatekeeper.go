@@ -56,7 +56,9 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 	}
 	k.gate.MaxWidth, k.gate.Tenant = min(cmp.Or(maxWidth, gate.DefaultMaxWidth), gate.MaxWidth), l.TenantOf
 	k.gate.Ended = l.HasEnded
-	if hosts, ok := term.Inherited(); ok {
+	if hosts, ok := term.Inherited(); ok && term.IsFirst() {
+		k.gate.InheritAcrossRestart(hosts)
+	} else if ok {
 		k.gate.Inherit(hosts)
 	}
 	k.gate.Doubt(l.Reloaded())

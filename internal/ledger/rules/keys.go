@@ -55,7 +55,7 @@ const (
 
 	keyPulse = kv.CensusKey // kv.Census; the leader writes it to learn that writes work
 
-	keyInventory = "inventory/" // + term's number/serial: digests of hosts, four bytes each
+	keyInventory = "inventory/" // + term's number/serial: listings of hosts, eight bytes each
 
 	// These have no value. All that matters is that they were written.
 	keyAdmissions = "admissions/" // + tenant, or nothing for the cluster: by each batch that admits or queues

@@ -52,6 +52,8 @@ func (w *Witness) open(ctx context.Context, entries []kv.Entry, revision int64) 
 	}
 	if p.restored != "" {
 		rules.MarkLostLeases(p.values, p.epoch.number, time.Since(p.renewed))
+	} else if w.record.GetOpen() { // An opening that was cut short may have deleted some of it.
+		rules.KeepInventory(p.values, entries)
 	}
 	if err := rules.PrepareHeads(p.values, p.epoch.number); err != nil {
 		return err
