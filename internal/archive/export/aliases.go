@@ -24,26 +24,22 @@ var cdxjChunks = listing{from: index.ByURL, render: renderCDXJ}.chunks
 // An aliasRange describes the aliases of one chunk of the CDXJ.
 type aliasRange struct{ chunk, first, last string }
 
-// surveyAliases returns the ranges by their first aliases. An index that fits into one block needs none.
-func surveyAliases(j job) (ranges []aliasRange, _ error) {
-	size := 0
+// surveyAliases returns the ranges by their first aliases, and the size of the CDXJ.
+func surveyAliases(j job) (ranges []aliasRange, size int, _ error) {
 	for c, err := range cdxjChunks(j, "") {
 		var aliases []string
 		if err == nil {
 			err = j.compute(func() { aliases = aliasesOf(c.data) })
 		}
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		if size += len(c.data); len(aliases) > 0 {
 			ranges = append(ranges, aliasRange{c.key, slices.Min(aliases), slices.Max(aliases)})
 		}
 	}
-	if size <= j.sizes.chunkBytes {
-		return nil, nil
-	}
 	slices.SortStableFunc(ranges, func(a, b aliasRange) int { return cmp.Compare(a.first, b.first) })
-	return ranges, nil
+	return ranges, size, nil
 }
 
 func aliasesOf(lines []byte) (aliases []string) {

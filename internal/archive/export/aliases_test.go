@@ -71,3 +71,17 @@ func TestTheViewerFindsEveryURLInTheBlockOfItsKey(t *testing.T) {
 		}
 	}
 }
+
+func TestManyQueriesOfOnePathBeginNoMoreBlocksThanTheViewerLoads(t *testing.T) {
+	f := newFixture(storetest.New(), "c")
+	e := f.cramped()
+	f.respond("http://h.test/", "", htmlHead, nil)
+	for i := range 30 * e.sizes.chunkBytes / 250 {
+		f.respond(fmt.Sprint("http://h.test/image?id=", i), "E", htmlHead, nil)
+	}
+	wacz := latest(t, e, f.crawl(), FormatWACZ)
+	labels := must(fs.ReadFile(must(zip.NewReader(bytes.NewReader(wacz), int64(len(wacz)))), "indexes/index.idx"))
+	if blocks := bytes.Count(labels, []byte("/image?")); blocks != 6 {
+		t.Errorf("%d blocks begin at that path", blocks)
+	}
+}
