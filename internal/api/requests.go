@@ -25,6 +25,7 @@ type CrawlRequest struct {
 	Limits     LimitsRequest     `json:"limits,omitzero"`
 	Politeness PolitenessRequest `json:"politeness,omitzero"`
 	Render     *string           `json:"render,omitzero" enum:"auto,all,off" nullable:"false" doc:"Which pages a browser runs, to find what their scripts load: those where it may find something, all that have scripts, or none. Default auto."`
+	Cookies    *string           `json:"cookies,omitzero" enum:"seed,all" nullable:"false" doc:"Which cookies a URL gets: those that its seed and its own redirects set, or all that any response has set. Default seed."`
 	UserAgent  *string           `json:"user_agent,omitzero" maxLength:"512" pattern:"^[ -~]*$" patternDescription:"printable ASCII" doc:"Replaces the start of the User-Agent header, which still ends in crawl/ID."`
 	Headers    crawl.Headers     `json:"headers,omitzero" doc:"Added to requests at the seeds' hosts, and nowhere else. Their values are never shown or archived."`
 	VerifyTLS  *bool             `json:"verify_tls,omitzero" doc:"Send headers over https only to a site whose certificate is valid. Default true."`
@@ -86,6 +87,7 @@ type PolitenessRequest struct {
 	DelayMS     *int64  `json:"delay_ms,omitzero" minimum:"0" maximum:"86400000" doc:"The rest after each response. Default 1,000."`
 	Connections *int    `json:"connections,omitzero" minimum:"1" maximum:"64" doc:"Requests open to one host. Default 1."`
 	Robots      *string `json:"robots,omitzero" enum:"obey,ignore" nullable:"false" doc:"Default obey."`
+	Nofollow    *string `json:"nofollow,omitzero" enum:"obey,ignore" nullable:"false" doc:"Whether a page that says nofollow stops its links while robots.txt is obeyed. Default obey."`
 }
 
 // TenantRequest asks for a new tenant.
@@ -122,6 +124,7 @@ func (r CrawlRequest) Spec() crawl.Spec {
 	}
 	spec.Headers, spec.DedupAgainst = r.Headers, r.DedupAgainst
 	overlay(&spec.Render, r.Render)
+	overlay(&spec.Cookies, r.Cookies)
 	overlay(&spec.UserAgent, r.UserAgent)
 	overlay(&spec.Scope.Kind, r.Scope.Kind)
 	overlay(&spec.Scope.Embeds, r.Scope.Embeds)
@@ -153,6 +156,7 @@ func (p CrawlPatch) ApplyTo(spec *crawl.Spec) {
 	overlay(&spec.Politeness.DelayMS, p.Politeness.DelayMS)
 	overlay(&spec.Politeness.Connections, p.Politeness.Connections)
 	overlay(&spec.Politeness.Robots, p.Politeness.Robots)
+	overlay(&spec.Politeness.Nofollow, p.Politeness.Nofollow)
 }
 
 // ApplyTo sets the fields that were sent.

@@ -82,10 +82,12 @@ func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 	optionalBool(flags, &r.Scope.Embeds, "embeds", "fetch images, styles and scripts from any host (default true)")
 	optionalBool(flags, &r.Scope.SkipTraps, "skip-traps", "leave out wikis' diffs and edit forms, reply links and the like (default true)")
 	flags.Var(optionalString(&r.Render), "render", "run pages' scripts in a browser, to find what they load: auto, all or off (default auto)")
+	flags.Var(optionalString(&r.Cookies), "cookies", "send a URL those of its seed and its own redirects, or all: seed or all (default seed)")
 	flags.Var(optionalString(&r.UserAgent), "user-agent", "the start of the User-Agent header, which still ends in crawl/ID")
 	flags.StringArrayVarP(&j.headers, "header", "H", nil, "send this `'Name: value'` to the seeds' hosts; @FILE reads such lines from a file (repeatable)")
 	addVerifyFlag(cmd, &r.VerifyTLS)
 	addPaceFlags(cmd, &r.Name, &r.Weight, &r.Limits, &r.Politeness)
+	choices(cmd, "cookies", crawl.CookiesSeed, crawl.CookiesAll)
 	choices(cmd, "render", crawl.RenderAuto, crawl.RenderAll, crawl.RenderOff)
 	choices(cmd, "scope", crawl.ScopePage, crawl.ScopePrefix, crawl.ScopeHost, crawl.ScopeDomain, crawl.ScopeAny)
 }
@@ -96,6 +98,7 @@ func addPaceFlags(cmd *cobra.Command, name **string, weight **int, limits *api.L
 	flags.Var(optionalMillis(&politeness.DelayMS), "delay", "a connection's rest after each response (a new crawl's: 1s)")
 	flags.Var(optionalInt(&politeness.Connections), "connections", "requests open to one host, up to 64 (a new crawl's: 1)")
 	flags.Var(optionalString(&politeness.Robots), "robots", "obey or ignore robots.txt (a new crawl's: obey)")
+	flags.Var(optionalString(&politeness.Nofollow), "nofollow", "obey or ignore pages that say nofollow (a new crawl's: obey)")
 	flags.Var(countLimit(&limits.MaxPages), "max-pages", "finish with this many saved, or none")
 	flags.Var(sizeLimit(&limits.MaxBytes), "max-bytes", "follow no further link once the archive is this large, or none")
 	flags.Var(secondsLimit(&limits.MaxSeconds), "max-time", "follow no further link after running this long, or none")
@@ -109,6 +112,7 @@ func addPaceFlags(cmd *cobra.Command, name **string, weight **int, limits *api.L
 	flags.Var(secondsLimit(&limits.EmbedWaitS), "embed-wait", "how long to wait at the end for other sites' embeds, or none (a new crawl's: 10m)")
 	flags.Var(optionalInt(weight), "weight", "its claim on a busy cluster, up to 1000 (a new crawl's: 1)")
 	flags.Var(optionalString(name), "name", "a name for people")
+	choices(cmd, "nofollow", crawl.RobotsObey, crawl.RobotsIgnore)
 	choices(cmd, "robots", crawl.RobotsObey, crawl.RobotsIgnore)
 }
 

@@ -61,6 +61,9 @@ const (
 	SkipRetried   Skip = "in_retried_crawl"
 )
 
+// SkipCookieCheck counts the URLs through which a page has redirected back to itself. They are in no other count.
+const SkipCookieCheck Skip = "cookie_check"
+
 // URLs that were in the frontier and count as failed.
 const (
 	FailRobots    Skip = "robots"

@@ -27,13 +27,14 @@ type Detail byte
 
 // The optional fields of a request.
 const (
-	Method        Detail = 1 // absent for a GET
-	Body          Detail = 2 // only with a Method
-	ScriptHeaders Detail = 3 // that a script set, as lines of "Name: value"
-	Routes        Detail = 4 // that seeds name in the document, such as #/a, with spaces between them
-	Charset       Detail = 5 // of the document that led here, in which a style sheet that names none is read
-	Trail         Detail = 6 // how much was new on the pages that led here: see package novelty
-	SchemeGuessed Detail = 7 // set in a seed that was a bare name
+	Method        Detail = 1  // absent for a GET
+	Body          Detail = 2  // only with a Method
+	ScriptHeaders Detail = 3  // that a script set, as lines of "Name: value"
+	Routes        Detail = 4  // that seeds name in the document, such as #/a, with spaces between them
+	Charset       Detail = 5  // of the document that led here, in which a style sheet that names none is read
+	Chain         Detail = 16 // of the redirects that led here, as a wire.Chain
+	Trail         Detail = 6  // how much was new on the pages that led here: see package novelty
+	SchemeGuessed Detail = 7  // set in a seed that was a bare name
 )
 
 // Details are the optional fields of a request. They are kept as they are stored and sent, each as its number, its

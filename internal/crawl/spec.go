@@ -15,6 +15,7 @@ type Spec struct {
 	Limits     Limits     `json:"limits"`
 	Politeness Politeness `json:"politeness"`
 	Render     string     `json:"render,omitzero" doc:"Absent in crawls from before this field, which render nothing."`
+	Cookies    string     `json:"cookies,omitzero" doc:"Absent in crawls from before this field, which send all back."`
 	UserAgent  string     `json:"user_agent,omitzero"`
 	Headers    Headers    `json:"headers,omitempty" doc:"Their values are never shown."`
 	VerifyTLS  *bool      `json:"verify_tls,omitzero" doc:"Absent means true."`
@@ -31,6 +32,15 @@ const (
 	RenderAll  = "all"
 	RenderOff  = "off"
 )
+
+// The values of Spec.Cookies.
+const (
+	CookiesSeed = "seed"
+	CookiesAll  = "all"
+)
+
+// SharesCookies reports whether every cookie goes to all later requests, and not only those of a URL's seed and its own redirects.
+func (s *Spec) SharesCookies() bool { return s.Cookies != CookiesSeed }
 
 // MaxInlineSeeds is the most seeds that a new crawl keeps in its Spec, and so in the ledger and
 // on each worker that fetches for it. More than that go into a list in the store.
@@ -95,9 +105,10 @@ type Politeness struct {
 	DelayMS     int64  `json:"delay_ms"`
 	Connections int    `json:"connections"`
 	Robots      string `json:"robots"`
+	Nofollow    string `json:"nofollow,omitzero" doc:"If ignore, pages that say nofollow are followed although robots.txt is obeyed."`
 }
 
-// The values of Politeness.Robots.
+// The values of Politeness.Robots. Nofollow is obeyed or ignored in the same words.
 const (
 	RobotsObey   = "obey"
 	RobotsIgnore = "ignore"
@@ -114,5 +125,6 @@ func DefaultSpec() Spec {
 		Limits:     Limits{MaxBodyBytes: 1 << 30, HostPatienceS: defaultHostPatienceS, EmbedWaitS: new(int64(600))},
 		Politeness: Politeness{DelayMS: 1000, Connections: 1, Robots: RobotsObey},
 		Render:     RenderAuto,
+		Cookies:    CookiesSeed,
 	}
 }

@@ -18,16 +18,17 @@ import (
 // A PendingCommit is the partition's next commit. Its steps are Prepare, Write, the upload
 // of the pack, the ledger's transaction, and Partition.Committed.
 type PendingCommit struct {
-	log      *log
-	commit   *wire.Commit
-	changes  changes
-	hosts    *wire.HostHistory
-	cookies  []*wire.SiteCookies
-	robots   []*wire.RobotsRules
-	renders  *wire.Renders
-	held     *wire.HeldLinks
-	frontier *frontier.PendingCommit // nil if the position stays
-	keep     int                     // pieces of the log
+	log       *log
+	commit    *wire.Commit
+	changes   changes
+	hosts     *wire.HostHistory
+	redirects *wire.Redirects
+	cookies   []*wire.SiteCookies
+	robots    []*wire.RobotsRules
+	renders   *wire.Renders
+	held      *wire.HeldLinks
+	frontier  *frontier.PendingCommit // nil if the position stays
+	keep      int                     // pieces of the log
 
 	data   []byte // the frontier's, from Prepare
 	pieces []piece
@@ -81,6 +82,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 	if n := c.frontier.OutOfScope; n > 0 {
 		p.counts.Skips[string(crawl.SkipScope)] += n
 	}
+	c.redirects = p.redirects.commit(c.keep == 0)
 	c.hosts, c.cookies = p.history.take(c.keep == 0), p.cookies.Take(c.keep == 0)
 	c.renders, c.held = p.renders.Take(c.keep == 0), p.depths.take(c.keep == 0)
 	c.commit.Position = &wire.Position{
@@ -155,7 +157,7 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 
 	entry := &wire.LogEntry{
 		Sequence: position.Sequence, Frontier: c.data, Objects: c.frontier.Objects,
-		Spans: added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.robots, Hosts: c.hosts, Cookies: c.cookies, Renders: c.renders, Held: c.held,
+		Spans: added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.robots, Hosts: c.hosts, Cookies: c.cookies, Redirects: c.redirects, Renders: c.renders, Held: c.held,
 	}
 	if c.keep == 0 {
 		spans := c.spans.all()

@@ -35,4 +35,3 @@ func (p *Partition) chargeHeld(int64)                                      {}
 func (p *Partition) suspendHeld()                                          {}
 func (p *Partition) releaseAllLinks()                                      {}
 func (p *Partition) countHeld() (int64, bool)                              { return 0, false }
-func (p *Partition) discovered(admitted int64) int64                       { return admitted }

@@ -51,6 +51,7 @@ func (p *Partition) checkEnding(now time.Time) (stopped bool) {
 	if p.closed {
 		return false
 	}
+	p.reviewRedirects(now)
 	ending, _ := p.ending()
 	needsSieve := !p.run && p.frontier.Stats().Spilled // to count the held links for suspendHeld
 	if ending == wire.Ending_FINISH || ending == wire.Ending_PAUSE || needsSieve && p.depths.bytes > maxHeldBytes {

@@ -16,6 +16,10 @@ func (p *Partition) fail(now time.Time, t *task, why crawl.Skip, detail string) 
 		p.abandonLookup(now, t, why, detail)
 		return
 	}
+	if t.checkKey != 0 { // It is in no count.
+		p.settle(t)
+		return
+	}
 	if why != crawl.FailExcluded {
 		var record bytes.Buffer
 		from := capture.Provenance{Entry: t.item.Entry, Lease: p.lease, Charset: t.item.Details.Get(crawl.Charset)}
@@ -30,8 +34,7 @@ func (p *Partition) fail(now time.Time, t *task, why crawl.Skip, detail string) 
 			p.cfg.ChargeRecords(run.Size())
 		}
 	}
-	p.frontier.Done(t.item)
-	p.drop(t)
+	p.settle(t)
 	p.counts.Failed++
 	p.counts.Skips[string(why)]++
 	if !p.servedByOtherScheme(t.item.Entry) {

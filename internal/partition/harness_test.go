@@ -142,7 +142,7 @@ func (b *bench) advance(d time.Duration) {
 func (b *bench) fetch(task *wire.Task) (result *wire.Result, record []byte) {
 	result = b.site(task)
 	result.Task = task.Id
-	if result.Outcome == wire.Outcome_CAPTURED {
+	if result.Outcome == wire.Outcome_CAPTURED && result.Redirect == nil && !task.Unsaved {
 		record = []byte("\npage " + task.Url + "\n")
 	}
 	return result, record

@@ -41,7 +41,7 @@ func TestACookieReachesBorrowersAndLaterHolders(t *testing.T) {
 	b.advance(time.Second)
 	b.advance(time.Second)
 	reply := b.p.Exchange(b.now, &wire.ExchangeRequest{Loan: "l", Sequence: 1, Want: 1}, time.Second)
-	if len(reply.Visits) != 1 || len(reply.Visits[0].Cookies) != 1 {
+	if len(reply.Visits) != 1 || string(reply.Visits[0].Tasks[0].Cookie) != "session=" {
 		t.Errorf("a borrower got %v", reply.Visits)
 	}
 }
@@ -57,7 +57,7 @@ func TestRobotsFetchedWithACrawlsOwnHeadersIsNotPassedToOthers(t *testing.T) {
 		"plain":            {func(*crawl.Spec) {}, 404, true},
 		"user agent":       {func(s *crawl.Spec) { s.UserAgent = "sqlmap" }, 403, false},
 		"too many cookies": {func(*crawl.Spec) {}, 431, false},
-		"cookies":          {func(s *crawl.Spec) { s.Seeds[0] = "http://www.cdn.test/login" }, 403, false},
+		"cookies":          {func(s *crawl.Spec) { s.Seeds[0], s.Cookies = "http://www.cdn.test/login", crawl.CookiesAll }, 403, false},
 		"headers": {func(s *crawl.Spec) {
 			// The seed's other port leaves the embed to be the first URL of its origin.
 			s.Headers, s.Seeds = crawl.Headers{"If-None-Match": "*"}, append(s.Seeds, origin+":81/")

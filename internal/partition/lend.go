@@ -51,7 +51,7 @@ func (p *Partition) pagesAllowed() int {
 		}
 	}
 	if limit := p.spec.Limits.MaxPages; limit != nil {
-		left := *limit - p.counts.Saved - p.reserved
+		left := *limit - p.counts.Saved - p.reserved - int64(len(p.redirects.held))
 		// Spread the last pages over the visits, so that none is left to finish alone.
 		// The first visits are short too, since it is not yet known how much room their pages' embeds need.
 		room = min(left, max(1, left/int64(2*len(p.queue.turns)+2)), p.counts.Saved+1, room)

@@ -119,7 +119,7 @@ func (p *Partition) roomAt(h *host) (room int64, reached crawl.Skip) {
 	}
 	used, room := p.frontier.Used(h.name), int64(plenty)
 	if limit := limits.MaxPagesPerHost; limit != nil {
-		if used.Pages >= *limit {
+		if used.Pages += p.redirects.pagesAt(h.name); used.Pages >= *limit {
 			return 0, crawl.FailHostPages
 		}
 		room = *limit - used.Pages
@@ -175,8 +175,9 @@ func (p *Partition) dropLinks(now time.Time, h *host) int {
 
 // dropLink leaves no record, since there may be millions.
 func (p *Partition) dropLink(t *task, why crawl.Skip) {
-	p.frontier.Done(t.item)
-	p.drop(t)
+	if p.settle(t); t.checkKey != 0 {
+		return
+	}
 	p.counts.Skips[string(why)]++
 	if why == p.limits.reached {
 		p.warn(crawl.WarnCrawlLimit, 1, t.item.URL)

@@ -7,6 +7,6 @@ const crawlBytes = 48 << 10
 // renders and the cache of robots.txt charge for themselves. Whatever else can grow must be in this sum.
 func (p *Partition) chargeState() {
 	bytes := crawlBytes + p.logBytes
-	bytes += int64(p.cookies.Size())
+	bytes += int64(p.cookies.Size() + p.redirects.size())
 	p.state.Resize(bytes)
 }

@@ -6,6 +6,8 @@ package partition
 import (
 	"slices"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
 )
 
 // An embedReserve is what a partition knows of the embeds that max_pages must leave room for.
@@ -81,11 +83,14 @@ func (p *Partition) releaseHeld(now time.Time) {
 	}
 }
 
-// addPage puts t at the end of the host's pages, or an embed before the links among them.
+// addPage puts t at the end of the host's pages, or before the links among them.
 func (h *host) addPage(t *task) {
 	at := len(h.pages)
-	for at > 0 && t.item.IsEmbed() && !h.pages[at-1].item.IsEmbed() {
+	for at > 0 && t.goesFirst() && !h.pages[at-1].goesFirst() {
 		at--
 	}
 	h.pages = slices.Insert(h.pages, at, t)
 }
+
+// goesFirst is true of embeds, and of the requests that a held redirect waits for.
+func (t *task) goesFirst() bool { return t.item.IsEmbed() || t.item.Details.Get(crawl.Chain) != "" }

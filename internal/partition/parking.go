@@ -22,6 +22,9 @@ func (p *Partition) postpone(now time.Time, l *lookup, targetName string) bool {
 	tasks := append(h.pages[:len(h.pages):len(h.pages)], l.waiting)
 	items := make([]frontier.Item, len(tasks))
 	for i, t := range tasks {
+		if t.checkKey != 0 { // It is not from the frontier.
+			return false
+		}
 		items[i] = t.item
 	}
 	ticket, ok := p.frontier.Postpone(items)

@@ -10,7 +10,8 @@
 //   - A URL is on at most one loan at a time, and leaves it only by a result, by
 //     the end of its visit, or with the whole loan. Reports from a loan that has
 //     ended are refused.
-//   - A result, its links and its records enter the partition in one step.
+//   - A result, its links and its records enter the partition in one step. Only a
+//     redirect's target goes ahead of it: see redirects.go.
 //   - A commit is a prefix of those steps, and is accepted whole or not at all.
 //     After a rejected commit the Partition is thrown away.
 //
@@ -59,6 +60,7 @@ type Partition struct {
 	limits     limits
 	embedders  map[string]string // see noteEmbed
 	robots     *robotstxt.Cache
+	redirects  redirects
 	cookies    cookies.Jar
 	renders    *rendering.Queue
 	depths     depths

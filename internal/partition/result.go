@@ -28,22 +28,19 @@ func (p *Partition) Deliver(now time.Time, result *wire.Result, records pack.Run
 // applyResult applies a result whose records have just been added to the changes.
 func (p *Partition) applyResult(now time.Time, t *task, result *wire.Result) {
 	p.changes.results++
-	p.limits.bytes += result.RecordBytes
-	p.cookies.Add(now, t.host.name, result.Cookies)
+	p.keepCookies(now, t, result)
 	switch result.Outcome {
 	case wire.Outcome_CAPTURED:
 		if t.lookup != nil {
+			p.limits.bytes += result.RecordBytes
 			p.lookupAnswered(now, t, result)
 		} else {
 			if result.Status < http.StatusBadRequest {
 				p.noteEmbed(now, t.host, t.item.Entry, true)
 			}
 			p.notePassed(now, t, result)
-			p.save(t, result)
+			p.answered(now, t, result)
 		}
-	case wire.Outcome_COOKIE_TEST:
-		t.repeated = true
-		p.queue.putBack(t)
 	case wire.Outcome_UNRECORDED:
 		p.retryUnrecorded(now, t)
 		p.unrecorded = slices.MaxFunc([]time.Time{now.Add(unrecordedBackoff), t.failures.Due()}, time.Time.Compare).Add(unrecordedBackoff)

@@ -11,7 +11,30 @@ import (
 const maxAddedSeedBytes = 2 << 20
 
 func (p *Partition) save(t *task, result *wire.Result) {
-	links, redirects := crawl.Links(result.Links), false
+	links := crawl.Links(result.Links)
+	redirects := p.followSeed(t, links)
+	if t.item.IsSeed() && !redirects {
+		p.history.noteAnswer(seedKey(weburl.Origin(t.item.URL)))
+	}
+	p.warnOfResponse(t.item.Entry, result, redirects)
+	p.renders.Offer(t.item.Entry, result, p.seedRoutes.Of(t.item.Entry))
+	if p.obeysRobots() {
+		links = withoutRobotsFiles(links)
+	}
+	links = p.holdBack(t.item.Entry, links)
+	p.chargeLimits(t, result, p.frontier.Add(t.item.InCharset(result.Charset), links))
+	p.settle(t)
+	p.counts.Saved++
+	p.countSkips(result.Skips)
+	p.counts.Outside = countOutside(p.counts.Outside, result.Outside)
+	if p.resumed {
+		p.resumed = false
+		p.cfg.RequestCommit() // recovery ends with this page's commit
+	}
+}
+
+// followSeed makes seeds of a seed's targets, and reports whether there are any.
+func (p *Partition) followSeed(t *task, links crawl.Links) (redirects bool) {
 	if t.item.IsSeed() {
 		for url, hop := range links.All() {
 			if hop == crawl.HopRedirect {
@@ -23,25 +46,7 @@ func (p *Partition) save(t *task, result *wire.Result) {
 			}
 		}
 	}
-	if t.item.IsSeed() && !redirects {
-		p.history.noteAnswer(seedKey(weburl.Origin(t.item.URL)))
-	}
-	p.warnOfResponse(t.item.Entry, result, redirects)
-	p.renders.Offer(t.item.Entry, result, p.seedRoutes.Of(t.item.Entry))
-	if p.obeysRobots() {
-		links = withoutRobotsFiles(links)
-	}
-	links = p.holdBack(t.item.Entry, links)
-	p.chargeLimits(t, result, p.frontier.Add(t.item.InCharset(result.Charset), links))
-	p.frontier.Done(t.item)
-	p.drop(t)
-	p.counts.Saved++
-	p.countSkips(result.Skips)
-	p.counts.Outside = countOutside(p.counts.Outside, result.Outside)
-	if p.resumed {
-		p.resumed = false
-		p.cfg.RequestCommit() // recovery ends with this page's commit
-	}
+	return redirects
 }
 
 func (p *Partition) addSeed(url string) {

@@ -13,10 +13,10 @@ type task struct {
 	item     frontier.Item
 	host     *host
 	aborts   int32
-	cuts     int  // those of its aborts that the gate asked for
-	lost     int  // loans that expired with it
-	allowed  bool // by robots.txt
-	repeated bool // it has been asked for again, to show that cookies are kept
+	cuts     int    // those of its aborts that the gate asked for
+	lost     int    // loans that expired with it
+	allowed  bool   // by robots.txt
+	checkKey uint64 // unless zero, it is a check of cookies from outside the frontier, and is awaited under this key
 
 	checkedUnder uint64 // the ID of the exclusions for which excluded is known
 	excluded     bool

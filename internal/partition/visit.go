@@ -45,7 +45,7 @@ func (p *Partition) newVisit(now time.Time, l *loan, turn *gate.Turn, h *host) (
 	l.visits[v.id], p.queue.turns[turn] = v, v
 	p.exclusions.steps = stepsPerVisit
 	p.visitBegan(now, v)
-	return v, &wire.Visit{Id: v.id, DelayNs: int64(turn.Delay), Locate: turn.Locate, Cookies: p.cookies.For(h.name)}
+	return v, &wire.Visit{Id: v.id, DelayNs: int64(turn.Delay), Locate: turn.Locate, Cookies: p.cookiesAt(h)}
 }
 
 func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []*task) *wire.Visit {
@@ -65,7 +65,7 @@ func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []
 		lent.Tasks[i] = &wire.Task{
 			Id: p.lastID, Url: t.item.URL, Details: []byte(t.item.Details), Via: t.item.Via, Path: t.item.Path, Depth: t.item.Depth, Seed: t.item.Seed,
 			Robots: t.lookup != nil, Aborts: t.aborts,
-			TimeoutNs: int64(p.timeout(now, t)), Sitemaps: t.lookup.wantsSitemaps(), WithHeaders: p.trusted.cover(t.item.URL), Repeated: t.repeated,
+			TimeoutNs: int64(p.timeout(now, t)), Sitemaps: t.lookup.wantsSitemaps(), Unsaved: t.checkKey != 0, WithHeaders: p.trusted.cover(t.item.URL),
 		}
 		h.trouble.Brief(v.Visit, t.Page(), lent.Tasks[i])
 		l.tasks[p.lastID] = t
@@ -73,13 +73,12 @@ func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []
 		if t.lookup == nil {
 			p.reserved++
 			h.lent++
-		} else if len(lent.Cookies) > 0 {
-			t.lookup.cookies = true
 		}
 		if t.retrying = h.trouble.MayNeedSpare(t.Page()) && !lent.Tasks[i].LastTry; t.retrying {
 			h.retrying++
 		}
 	}
+	p.lendCookies(now, tasks, lent)
 	p.hostChanged(now, h)
 	return lent
 }

@@ -7,12 +7,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -874,7 +873,8 @@ type LogEntry struct {
 	Moved         []*Span                `protobuf:"bytes,7,rep,name=moved,proto3" json:"moved,omitempty"`                        // copies of earlier spans, which take their places
 	GapSpans      []*Span                `protobuf:"bytes,20,rep,name=gap_spans,json=gapSpans,proto3" json:"gap_spans,omitempty"` // in a checkpoint: those of the head's gaps, in order
 	Hosts         *HostHistory           `protobuf:"bytes,8,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	Cookies       []*SiteCookies         `protobuf:"bytes,50,rep,name=cookies,proto3" json:"cookies,omitempty"` // each replaces what its site had
+	Cookies       []*SiteCookies         `protobuf:"bytes,50,rep,name=cookies,proto3" json:"cookies,omitempty"`     // each replaces what its site had
+	Redirects     *Redirects             `protobuf:"bytes,90,opt,name=redirects,proto3" json:"redirects,omitempty"` // replaces the earlier ones; absent if nothing has changed
 	Renders       *Renders               `protobuf:"bytes,60,opt,name=renders,proto3" json:"renders,omitempty"`
 	Held          *HeldLinks             `protobuf:"bytes,61,opt,name=held,proto3" json:"held,omitempty"` // replaces the earlier ones; absent if nothing has changed
 	unknownFields protoimpl.UnknownFields
@@ -977,6 +977,13 @@ func (x *LogEntry) GetHosts() *HostHistory {
 func (x *LogEntry) GetCookies() []*SiteCookies {
 	if x != nil {
 		return x.Cookies
+	}
+	return nil
+}
+
+func (x *LogEntry) GetRedirects() *Redirects {
+	if x != nil {
+		return x.Redirects
 	}
 	return nil
 }
@@ -1326,18 +1333,72 @@ func (x *RenderPage) GetNames() []byte {
 	return nil
 }
 
+// Redirects is what the next holder needs to hold the same redirects, as digests of URLs.
+type Redirects struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Awaited       []uint64               `protobuf:"fixed64,1,rep,packed,name=awaited,proto3" json:"awaited,omitempty"` // targets that have no outcome yet
+	Checks        []uint64               `protobuf:"fixed64,2,rep,packed,name=checks,proto3" json:"checks,omitempty"`   // of cookies. The frontier has seen them, but they are not saved
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Redirects) Reset() {
+	*x = Redirects{}
+	mi := &file_head_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Redirects) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Redirects) ProtoMessage() {}
+
+func (x *Redirects) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
+func (*Redirects) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Redirects) GetAwaited() []uint64 {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *Redirects) GetChecks() []uint64 {
+	if x != nil {
+		return x.Checks
+	}
+	return nil
+}
+
 // SiteCookies are the cookies of one registrable domain, oldest first.
 type SiteCookies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	Cookies       []*Cookie              `protobuf:"bytes,2,rep,name=cookies,proto3" json:"cookies,omitempty"`
+	Visitor       int64                  `protobuf:"zigzag64,3,opt,name=visitor,proto3" json:"visitor,omitempty"` // a cookies.Visitor
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteCookies) Reset() {
 	*x = SiteCookies{}
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1410,7 @@ func (x *SiteCookies) String() string {
 func (*SiteCookies) ProtoMessage() {}
 
 func (x *SiteCookies) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1423,7 @@ func (x *SiteCookies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCookies.ProtoReflect.Descriptor instead.
 func (*SiteCookies) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{14}
+	return file_head_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SiteCookies) GetSite() string {
@@ -1379,8 +1440,14 @@ func (x *SiteCookies) GetCookies() []*Cookie {
 	return nil
 }
 
-// A name or a value that is not UTF-8 is stored as a NUL and its base64. The cookie's
-// expiry is then negated, so that an older node takes it for expired and does not send it.
+func (x *SiteCookies) GetVisitor() int64 {
+	if x != nil {
+		return x.Visitor
+	}
+	return 0
+}
+
+// A name or a value that is not UTF-8 is stored as a NUL and its base64. Format 6 then negated the expiry.
 type Cookie struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1396,7 +1463,7 @@ type Cookie struct {
 
 func (x *Cookie) Reset() {
 	*x = Cookie{}
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1475,7 @@ func (x *Cookie) String() string {
 func (*Cookie) ProtoMessage() {}
 
 func (x *Cookie) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1488,7 @@ func (x *Cookie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cookie.ProtoReflect.Descriptor instead.
 func (*Cookie) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{15}
+	return file_head_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cookie) GetName() string {
@@ -1486,7 +1553,7 @@ type HostHistory struct {
 
 func (x *HostHistory) Reset() {
 	*x = HostHistory{}
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1565,7 @@ func (x *HostHistory) String() string {
 func (*HostHistory) ProtoMessage() {}
 
 func (x *HostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1578,7 @@ func (x *HostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHistory.ProtoReflect.Descriptor instead.
 func (*HostHistory) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{16}
+	return file_head_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HostHistory) GetAnswered() []uint64 {
@@ -1553,7 +1620,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1632,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1645,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{17}
+	return file_head_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Control) GetUrl() string {
@@ -1614,7 +1681,7 @@ type Tries struct {
 
 func (x *Tries) Reset() {
 	*x = Tries{}
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1693,7 @@ func (x *Tries) String() string {
 func (*Tries) ProtoMessage() {}
 
 func (x *Tries) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1706,7 @@ func (x *Tries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tries.ProtoReflect.Descriptor instead.
 func (*Tries) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{18}
+	return file_head_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Tries) GetSpent() int32 {
@@ -1736,7 +1803,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1815,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1828,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{19}
+	return file_head_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -1871,7 +1938,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1950,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1963,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{20}
+	return file_head_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Span) GetStart() int64 {
@@ -1939,7 +2006,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2018,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2031,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{21}
+	return file_head_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -2011,7 +2078,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2090,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2103,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{22}
+	return file_head_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -2133,7 +2200,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2212,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2225,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{23}
+	return file_head_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -2179,7 +2246,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2258,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2271,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{24}
+	return file_head_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -2235,7 +2302,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2314,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2327,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{25}
+	return file_head_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -2309,7 +2376,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2388,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2401,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{26}
+	return file_head_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Owner) GetTenant() string {
@@ -2436,7 +2503,7 @@ const file_head_proto_rawDesc = "" +
 	"\aexample\x18\x03 \x01(\tR\aexample\x12\x18\n" +
 	"\aexclude\x182 \x01(\tR\aexclude\"4\n" +
 	"\x03Log\x12-\n" +
-	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xd6\x03\n" +
+	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\x8a\x04\n" +
 	"\bLogEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\fR\bfrontier\x12\x18\n" +
@@ -2447,7 +2514,8 @@ const file_head_proto_rawDesc = "" +
 	"\x05moved\x18\a \x03(\v2\x0f.fairshare.SpanR\x05moved\x12,\n" +
 	"\tgap_spans\x18\x14 \x03(\v2\x0f.fairshare.SpanR\bgapSpans\x12,\n" +
 	"\x05hosts\x18\b \x01(\v2\x16.fairshare.HostHistoryR\x05hosts\x120\n" +
-	"\acookies\x182 \x03(\v2\x16.fairshare.SiteCookiesR\acookies\x12,\n" +
+	"\acookies\x182 \x03(\v2\x16.fairshare.SiteCookiesR\acookies\x122\n" +
+	"\tredirects\x18Z \x01(\v2\x14.fairshare.RedirectsR\tredirects\x12,\n" +
 	"\arenders\x18< \x01(\v2\x12.fairshare.RendersR\arenders\x12(\n" +
 	"\x04held\x18= \x01(\v2\x14.fairshare.HeldLinksR\x04held\"6\n" +
 	"\tHeldLinks\x12)\n" +
@@ -2480,10 +2548,14 @@ const file_head_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"uncaptured\x12\x18\n" +
 	"\aearlier\x18\v \x03(\tR\aearlier\x12\x14\n" +
-	"\x05names\x18\f \x01(\fR\x05names\"N\n" +
+	"\x05names\x18\f \x01(\fR\x05names\"=\n" +
+	"\tRedirects\x12\x18\n" +
+	"\aawaited\x18\x01 \x03(\x06R\aawaited\x12\x16\n" +
+	"\x06checks\x18\x02 \x03(\x06R\x06checks\"h\n" +
 	"\vSiteCookies\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12+\n" +
-	"\acookies\x18\x02 \x03(\v2\x11.fairshare.CookieR\acookies\"\xb6\x01\n" +
+	"\acookies\x18\x02 \x03(\v2\x11.fairshare.CookieR\acookies\x12\x18\n" +
+	"\avisitor\x18\x03 \x01(\x12R\avisitor\"\xb6\x01\n" +
 	"\x06Cookie\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x16\n" +
@@ -2598,7 +2670,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),   // 0: fairshare.HostStanding
 	(*Ref)(nil),         // 1: fairshare.Ref
@@ -2615,65 +2687,67 @@ var file_head_proto_goTypes = []any{
 	(*HeldPage)(nil),    // 12: fairshare.HeldPage
 	(*Renders)(nil),     // 13: fairshare.Renders
 	(*RenderPage)(nil),  // 14: fairshare.RenderPage
-	(*SiteCookies)(nil), // 15: fairshare.SiteCookies
-	(*Cookie)(nil),      // 16: fairshare.Cookie
-	(*HostHistory)(nil), // 17: fairshare.HostHistory
-	(*Control)(nil),     // 18: fairshare.Control
-	(*Tries)(nil),       // 19: fairshare.Tries
-	(*Trouble)(nil),     // 20: fairshare.Trouble
-	(*Span)(nil),        // 21: fairshare.Span
-	(*RobotsRules)(nil), // 22: fairshare.RobotsRules
-	(*SealedFile)(nil),  // 23: fairshare.SealedFile
-	(*Volume)(nil),      // 24: fairshare.Volume
-	(*Digests)(nil),     // 25: fairshare.Digests
-	(*Manifest)(nil),    // 26: fairshare.Manifest
-	(*Owner)(nil),       // 27: fairshare.Owner
-	nil,                 // 28: fairshare.Position.SkipsEntry
-	nil,                 // 29: fairshare.Position.TriesEntry
-	nil,                 // 30: fairshare.HostHistory.TroublesEntry
-	nil,                 // 31: fairshare.HostHistory.TriesEntry
+	(*Redirects)(nil),   // 15: fairshare.Redirects
+	(*SiteCookies)(nil), // 16: fairshare.SiteCookies
+	(*Cookie)(nil),      // 17: fairshare.Cookie
+	(*HostHistory)(nil), // 18: fairshare.HostHistory
+	(*Control)(nil),     // 19: fairshare.Control
+	(*Tries)(nil),       // 20: fairshare.Tries
+	(*Trouble)(nil),     // 21: fairshare.Trouble
+	(*Span)(nil),        // 22: fairshare.Span
+	(*RobotsRules)(nil), // 23: fairshare.RobotsRules
+	(*SealedFile)(nil),  // 24: fairshare.SealedFile
+	(*Volume)(nil),      // 25: fairshare.Volume
+	(*Digests)(nil),     // 26: fairshare.Digests
+	(*Manifest)(nil),    // 27: fairshare.Manifest
+	(*Owner)(nil),       // 28: fairshare.Owner
+	nil,                 // 29: fairshare.Position.SkipsEntry
+	nil,                 // 30: fairshare.Position.TriesEntry
+	nil,                 // 31: fairshare.HostHistory.TroublesEntry
+	nil,                 // 32: fairshare.HostHistory.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
 	5,  // 0: fairshare.Head.position:type_name -> fairshare.Position
 	4,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
 	3,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
 	2,  // 3: fairshare.Head.witnessed:type_name -> fairshare.Head
-	28, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	29, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	1,  // 5: fairshare.Position.log:type_name -> fairshare.Ref
-	29, // 6: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	30, // 6: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
 	8,  // 7: fairshare.Position.warnings:type_name -> fairshare.Warning
 	6,  // 8: fairshare.Position.outside:type_name -> fairshare.OutsideHost
 	10, // 9: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	21, // 10: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	22, // 11: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	21, // 12: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	21, // 13: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	17, // 14: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	15, // 15: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	13, // 16: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	11, // 17: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	12, // 18: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	14, // 19: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	16, // 20: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	30, // 21: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	31, // 22: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	18, // 23: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 24: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	1,  // 25: fairshare.Span.ref:type_name -> fairshare.Ref
-	1,  // 26: fairshare.Span.entries:type_name -> fairshare.Ref
-	1,  // 27: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	25, // 28: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	1,  // 29: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	23, // 30: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	2,  // 31: fairshare.Manifest.head:type_name -> fairshare.Head
-	23, // 32: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	20, // 33: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	19, // 34: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	22, // 10: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	23, // 11: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	22, // 12: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	22, // 13: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	18, // 14: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	16, // 15: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	15, // 16: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	13, // 17: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	11, // 18: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	12, // 19: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	14, // 20: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	17, // 21: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	31, // 22: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	32, // 23: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	19, // 24: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 25: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	1,  // 26: fairshare.Span.ref:type_name -> fairshare.Ref
+	1,  // 27: fairshare.Span.entries:type_name -> fairshare.Ref
+	1,  // 28: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	26, // 29: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	1,  // 30: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	24, // 31: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	2,  // 32: fairshare.Manifest.head:type_name -> fairshare.Head
+	24, // 33: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	21, // 34: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	20, // 35: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -2687,7 +2761,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -80,34 +80,31 @@ func (Answer) EnumDescriptor() ([]byte, []int) {
 type Outcome int32
 
 const (
-	Outcome_CAPTURED    Outcome = 0  // its records come with the result
-	Outcome_RETRY       Outcome = 1  // no longer sent: see Failure
-	Outcome_REFUSED     Outcome = 2  // the host's address is private
-	Outcome_UNRECORDED  Outcome = 3  // the worker could not keep the response, which is no fault of the site
-	Outcome_UNREADABLE  Outcome = 4  // the response broke our parser
-	Outcome_UNSENT      Outcome = 5  // the worker had no socket for the request, which is no fault of the site either
-	Outcome_COOKIE_TEST Outcome = 50 // the response set a cookie and redirected to its own URL, so that is asked for again
+	Outcome_CAPTURED   Outcome = 0 // its records come with the result
+	Outcome_RETRY      Outcome = 1 // no longer sent: see Failure
+	Outcome_REFUSED    Outcome = 2 // the host's address is private
+	Outcome_UNRECORDED Outcome = 3 // the worker could not keep the response, which is no fault of the site
+	Outcome_UNREADABLE Outcome = 4 // the response broke our parser
+	Outcome_UNSENT     Outcome = 5 // the worker had no socket for the request, which is no fault of the site either
 )
 
 // Enum value maps for Outcome.
 var (
 	Outcome_name = map[int32]string{
-		0:  "CAPTURED",
-		1:  "RETRY",
-		2:  "REFUSED",
-		3:  "UNRECORDED",
-		4:  "UNREADABLE",
-		5:  "UNSENT",
-		50: "COOKIE_TEST",
+		0: "CAPTURED",
+		1: "RETRY",
+		2: "REFUSED",
+		3: "UNRECORDED",
+		4: "UNREADABLE",
+		5: "UNSENT",
 	}
 	Outcome_value = map[string]int32{
-		"CAPTURED":    0,
-		"RETRY":       1,
-		"REFUSED":     2,
-		"UNRECORDED":  3,
-		"UNREADABLE":  4,
-		"UNSENT":      5,
-		"COOKIE_TEST": 50,
+		"CAPTURED":   0,
+		"RETRY":      1,
+		"REFUSED":    2,
+		"UNRECORDED": 3,
+		"UNREADABLE": 4,
+		"UNSENT":     5,
 	}
 )
 
@@ -203,7 +200,7 @@ type Visit struct {
 	Tasks         []*Task                `protobuf:"bytes,2,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	DelayNs       int64                  `protobuf:"varint,3,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"` // the rest between its requests
 	Locate        bool                   `protobuf:"varint,4,opt,name=locate,proto3" json:"locate,omitempty"`                  // if the host's address is subject to a bound, only look it up
-	Cookies       []*Cookie              `protobuf:"bytes,50,rep,name=cookies,proto3" json:"cookies,omitempty"`                // of the host's site
+	Cookies       []*Cookie              `protobuf:"bytes,50,rep,name=cookies,proto3" json:"cookies,omitempty"`                // of the host's site, if the crawl shares all its cookies
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,7 +290,6 @@ type Task struct {
 	Broke         *Break                 `protobuf:"bytes,14,opt,name=broke,proto3" json:"broke,omitempty"`                                 // a body that breaks off at this place again is the site's answer
 	Sitemaps      bool                   `protobuf:"varint,50,opt,name=sitemaps,proto3" json:"sitemaps,omitempty"`                          // it is a robots.txt whose sitemaps the crawl wants as links
 	WithHeaders   bool                   `protobuf:"varint,51,opt,name=with_headers,json=withHeaders,proto3" json:"with_headers,omitempty"` // the crawl's own headers go with it
-	Repeated      bool                   `protobuf:"varint,52,opt,name=repeated,proto3" json:"repeated,omitempty"`                          // it has had the outcome COOKIE_TEST, and must not have it again
 	Cookie        []byte                 `protobuf:"bytes,90,opt,name=cookie,proto3" json:"cookie,omitempty"`                               // the value of that header, unless the visit has the cookies
 	Unsaved       bool                   `protobuf:"varint,91,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                            // it checks cookies for many pages, so only its redirect and its cookies are wanted
 	unknownFields protoimpl.UnknownFields
@@ -445,13 +441,6 @@ func (x *Task) GetSitemaps() bool {
 func (x *Task) GetWithHeaders() bool {
 	if x != nil {
 		return x.WithHeaders
-	}
-	return false
-}
-
-func (x *Task) GetRepeated() bool {
-	if x != nil {
-		return x.Repeated
 	}
 	return false
 }
@@ -1369,7 +1358,7 @@ const file_visit_proto_rawDesc = "" +
 	"\x05tasks\x18\x02 \x03(\v2\x0f.fairshare.TaskR\x05tasks\x12\x19\n" +
 	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\x12\x16\n" +
 	"\x06locate\x18\x04 \x01(\bR\x06locate\x12+\n" +
-	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b\x05\x10\x06\"\xff\x03\n" +
+	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b\x05\x10\x06\"\xe9\x03\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x10\n" +
@@ -1389,10 +1378,9 @@ const file_visit_proto_rawDesc = "" +
 	"\x04head\x18\r \x01(\bR\x04head\x12&\n" +
 	"\x05broke\x18\x0e \x01(\v2\x10.fairshare.BreakR\x05broke\x12\x1a\n" +
 	"\bsitemaps\x182 \x01(\bR\bsitemaps\x12!\n" +
-	"\fwith_headers\x183 \x01(\bR\vwithHeaders\x12\x1a\n" +
-	"\brepeated\x184 \x01(\bR\brepeated\x12\x16\n" +
+	"\fwith_headers\x183 \x01(\bR\vwithHeaders\x12\x16\n" +
 	"\x06cookie\x18Z \x01(\fR\x06cookie\x12\x18\n" +
-	"\aunsaved\x18[ \x01(\bR\aunsavedJ\x04\b5\x106\"\xc9\x02\n" +
+	"\aunsaved\x18[ \x01(\bR\aunsavedJ\x04\b4\x105J\x04\b5\x106\"\xc9\x02\n" +
 	"\bVisitEnd\x12\x14\n" +
 	"\x05visit\x18\x01 \x01(\x03R\x05visit\x12\x14\n" +
 	"\x05tried\x18\x02 \x01(\x05R\x05tried\x12\x18\n" +
@@ -1497,7 +1485,7 @@ const file_visit_proto_rawDesc = "" +
 	"\x06CACHED\x10\x01\x12\b\n" +
 	"\x04FILE\x10\x02\x12\b\n" +
 	"\x04PAGE\x10\x03\x12\r\n" +
-	"\tFORBIDDEN\x10\x04*l\n" +
+	"\tFORBIDDEN\x10\x04*a\n" +
 	"\aOutcome\x12\f\n" +
 	"\bCAPTURED\x10\x00\x12\t\n" +
 	"\x05RETRY\x10\x01\x12\v\n" +
@@ -1507,8 +1495,7 @@ const file_visit_proto_rawDesc = "" +
 	"\n" +
 	"UNREADABLE\x10\x04\x12\n" +
 	"\n" +
-	"\x06UNSENT\x10\x05\x12\x0f\n" +
-	"\vCOOKIE_TEST\x102B0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\x06UNSENT\x10\x05\"\x04\b2\x102B0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_visit_proto_rawDescOnce sync.Once

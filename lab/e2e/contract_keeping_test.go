@@ -89,7 +89,7 @@ func ourFields(s shell) {
 		"/robots.txt": respond(200, "User-agent: *\nDisallow: /no", "Set-Cookie", "a=b"),
 		"/":           linksTo("/link /no"), "/link": html(`<img src="/embed">`), "/embed": redirect("/end"),
 	})
-	j := u.submit("http://first.test/ "+seed, hasty)
+	j := u.submit("http://first.test/ "+seed, hasty, `"cookies": "all"`)
 	pages := j.finishes("fields.test", "http://first.test/ / /link /embed /end", 1)
 	for field, want := range map[string]string{"Seed": "1", "Hops": "LER", "Via": seed + "embed", "Robots": ""} {
 		same(s.T, field, pages[seed+"end"].header.Get("Fairshare-"+field), want)

@@ -130,6 +130,9 @@ func withinBounds(spec crawl.Spec, limits *wire.TenantLimits) crawl.Spec {
 	if !limits.MayIgnoreRobots {
 		spec.Politeness.Robots = crawl.RobotsObey
 	}
+	if !limits.MayIgnoreRobots && spec.Politeness.Nofollow == crawl.RobotsIgnore {
+		spec.Politeness.Nofollow = crawl.RobotsObey
+	}
 	return spec
 }
 
@@ -145,6 +148,8 @@ func checkBounds(spec crawl.Spec, limits *wire.TenantLimits) error {
 		return &BoundError{"politeness.delay_ms", fmt.Sprintf("the tenant must rest at least %d ms", allowed.DelayMS)}
 	case asked.Robots != allowed.Robots:
 		return &BoundError{"politeness.robots", "the tenant must obey robots.txt"}
+	case asked.Nofollow != allowed.Nofollow:
+		return &BoundError{"politeness.nofollow", "the tenant must obey nofollow, as it must robots.txt"}
 	}
 	return nil
 }

@@ -1,8 +1,7 @@
 // Package cookies keeps the cookies of one crawl, as RFC 6265 says.
 //
-// The crawl's holder has the Jar. Each visit takes the List of its site along, on whichever worker it
-// runs, and each result brings back the cookies that its response set. They are committed with that
-// result, so the target of a redirect gets the redirect's cookies whatever crashes in between.
+// The crawl's holder has the Jar, and decides which request gets which cookies. Each result brings back those
+// that its response set, from whichever worker, and they are committed with it.
 //
 // The standard library's jar would not do: it has no bound, and cannot be stored or sent.
 package cookies
@@ -19,6 +18,7 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/net/publicsuffix"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -137,7 +137,7 @@ func pathOf(url string) string {
 	return path
 }
 
-// A List is cookies of one site, oldest first. Neither it nor its cookies are ever changed, so goroutines may share it.
+// A List is cookies of one site, or of one chain of redirects, oldest first. Neither it nor its cookies are ever changed, so goroutines may share it.
 type List []*wire.Cookie
 
 // Size returns roughly how many bytes the list takes.
@@ -155,6 +155,22 @@ func (l List) With(now time.Time, set List) List {
 	}
 	return slices.DeleteFunc(l.merged(set), func(c *wire.Cookie) bool { return expired(c, now) }).trimmed()
 }
+
+// Lasting returns the same cookies without their time limits, for a visitor who would have gone on at once.
+// Those that delete a cookie still do.
+func (l List) Lasting(now time.Time) (lasting List) {
+	for _, c := range l {
+		if c.ExpiresUnix != 0 {
+			c = proto.CloneOf(c)
+			c.ExpiresUnix = now.Add(maxLifetime).Unix()
+		}
+		lasting = append(lasting, c)
+	}
+	return lasting
+}
+
+// Then returns what a chain of redirects has set or deleted, after one more response.
+func (l List) Then(now time.Time, set List) List { return l.merged(set.Lasting(now)).trimmed() }
 
 func (l List) merged(set List) List {
 	l = slices.Clone(l)

@@ -20,11 +20,11 @@ import (
 )
 
 func (j *Jar) hear(now time.Time, url string, headers ...string) {
-	j.Add(now, weburl.Host(url), Parse(now, url, slices.Values(headers)))
+	j.Add(now, Everyone, weburl.Host(url), Parse(now, url, slices.Values(headers)))
 }
 
 func (j *Jar) header(now time.Time, url string) string {
-	return j.For(weburl.Host(url)).Header(now, url)
+	return j.For(Everyone, weburl.Host(url)).Header(now, url)
 }
 
 func TestARestoredJarSendsWhatTheStandardLibrarysWould(t *testing.T) {
@@ -140,9 +140,9 @@ func TestACookieInLatin1IsSentBack(t *testing.T) {
 	for _, cookie := range cookies {
 		var holder, successor Jar
 		result := carried(t, &wire.Result{Cookies: Parse(now, url, slices.Values([]string{cookie + "; Max-Age=60"}))})
-		holder.Add(now, "a.test", result.Cookies)
+		holder.Add(now, Everyone, "a.test", result.Cookies)
 		successor.Restore(carried(t, &wire.LogEntry{Cookies: holder.Take(false)}).Cookies)
-		lent := List(carried(t, &wire.Visit{Cookies: successor.For("a.test")}).Cookies)
+		lent := List(carried(t, &wire.Visit{Cookies: successor.For(Everyone, "a.test")}).Cookies)
 		if got := lent.Header(now.Add(59*time.Second), url); got != cookie {
 			t.Errorf("it sends %.40q, want %.40q", got, cookie)
 		}
@@ -201,4 +201,19 @@ func FuzzAnyCookieCanBeStoredAndSent(f *testing.F) {
 			t.Errorf("it sends %q", sent)
 		}
 	})
+}
+
+func TestSeedsOfOneSiteShareCookiesOnlyWhenTheJarIsFull(t *testing.T) {
+	const url = "http://a.test/"
+	var j Jar
+	now := time.Unix(1e9, 0)
+	for seed := range uint32(2000) {
+		if seed == 9 && j.For(FromSeed(seed), "a.test") != nil {
+			t.Error("a seed has another's cookies")
+		}
+		j.Add(now, FromSeed(seed), "a.test", Parse(now, url, slices.Values([]string{fmt.Sprint("visit=", seed)})))
+	}
+	if first, last := j.For(FromSeed(1), "a.test").Header(now, url), j.For(FromSeed(1999), "a.test").Header(now, url); first == "" || last != "visit=1999" {
+		t.Errorf("they have %q and %q", first, last)
+	}
 }

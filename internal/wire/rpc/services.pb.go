@@ -7,14 +7,12 @@
 package rpc
 
 import (
+	wire "github.com/harborlight/fairshare/internal/wire"
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
-	wire "github.com/harborlight/fairshare/internal/wire"
 )
 
 const (

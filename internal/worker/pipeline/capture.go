@@ -119,7 +119,7 @@ func (p *Pipeline) process(r *response) {
 	}
 	r.Close()
 	r.memory.Release()
-	if p.ctx.Err() != nil || p.attachRecords(&page, records) != nil {
+	if p.ctx.Err() != nil || !r.task.Unsaved && p.attachRecords(&page, records) != nil {
 		return
 	}
 	if r.slow { // taking in its links is work too
@@ -146,6 +146,9 @@ func (p *Pipeline) read(r *response, records *recordFile) (result *wire.Result) 
 		Entry: entry, Lease: r.terms.Lease, Base: r.terms.Spec.DedupAgainst, Earlier: r.earlier, Charset: entry.Details.Get(crawl.Charset),
 	}
 	result = &wire.Result{Task: task.Id, Status: int32(r.Status), Truncated: r.Truncated != "" && !r.Live, Cookies: r.cookies}
+	if target := capture.RedirectTarget(r.Exchange); target != "" && !task.Robots {
+		result.Redirect = &wire.Redirect{Target: target[:min(len(target), crawl.MaxURLBytes+1)]}
+	}
 	var found capture.Found
 	var err error
 	switch {
@@ -234,11 +237,16 @@ func (p *Pipeline) recordRobots(r *response, records io.Writer, from capture.Pro
 	return capture.Robots(records, r.Exchange, from)
 }
 
+// maxRedirectBytes bounds the records that go to the holder within a result, so that it can keep them back.
+const maxRedirectBytes = 64 << 10
+
 // attachRecords puts the records into the page, or uploads them if they did not fit in
 // memory. Only a slow page has such records, so no upload holds a turn at the CPU.
 func (p *Pipeline) attachRecords(page *Page, records *recordFile) (err error) {
 	switch {
 	case page.Result.Outcome != wire.Outcome_CAPTURED:
+	case page.Result.Redirect != nil && records.file == nil && records.memory.Len() <= maxRedirectBytes:
+		page.Result.Redirect.Records, page.Result.Redirect.Entries = bytes.Clone(records.memory.Bytes()), records.entries
 	case records.file == nil:
 		page.Run = pack.Run{Records: bytes.Clone(records.memory.Bytes()), Entries: records.entries}
 	default:
@@ -254,7 +262,7 @@ func (p *Pipeline) deliver(page Page) {
 	if page.Result.Outcome == wire.Outcome_UNRECORDED {
 		p.shared.cfg.DiskFailed()
 	}
-	page.Result.RecordBytes = int64(len(page.Records))
+	page.Result.RecordBytes = int64(len(page.Records) + len(page.Result.Redirect.GetRecords()))
 	for _, span := range page.Spans {
 		page.Result.RecordBytes += span.Ref.Length
 	}

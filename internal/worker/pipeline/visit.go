@@ -22,6 +22,8 @@ const (
 	memoryWait = 500 * time.Millisecond
 	// rulesWait is how long a visit waits for its robots.txt to be read. Other crawls may be waiting for the host.
 	rulesWait = 100 * time.Millisecond
+	// A visit ends after maxDetours, so that their targets come before further pages. The holder must keep each until then.
+	maxDetours = 2
 )
 
 // A visit is the state of one running wire.Visit.
@@ -40,6 +42,7 @@ type visit struct {
 	end      wire.VisitEnd
 	lastEnd  time.Time // of its latest request
 	requests int64
+	detours  int           // responses that were temporary redirects
 	busy     time.Duration // of all its requests
 }
 
@@ -57,7 +60,7 @@ func (p *Pipeline) run(v *visit) {
 	defer p.endVisit(v)
 	for i, task := range v.lent.Tasks {
 		if i > 0 {
-			if !p.rest(v) {
+			if v.detours == maxDetours || !p.rest(v) {
 				return
 			}
 			p.swapSlot(v, task)
@@ -165,7 +168,7 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 		v.end.FirstByteNs = int64(r.FirstByte) // Not that of robots.txt, which is often a static file, and much faster than the site's pages.
 		answer := answerOf(r.Exchange)
 		v.end.Answers = append(v.end.Answers, answer)
-		p.goodResponse(r)
+		p.capture(r)
 		return answer != wire.Answer_FORBIDDEN // A run of those slows the crawl.
 	}
 	v.end.Failure.ElapsedNs = int64(elapsed)
@@ -185,18 +188,6 @@ func (p *Pipeline) captureRules(v *visit, r *response) {
 	p.await(v, processed, rulesWait)
 }
 
-// goodResponse saves a response, unless it only tests whether we keep cookies. A URL has one
-// record, which would then be a redirect to itself and not the page.
-func (p *Pipeline) goodResponse(r *response) {
-	if len(r.cookies) == 0 || r.task.Repeated || capture.RedirectTarget(r.Exchange) != r.URL {
-		p.capture(r)
-		return
-	}
-	r.Close()
-	r.disk.Release()
-	p.report(&wire.Result{Task: r.task.Id, Outcome: wire.Outcome_COOKIE_TEST, Cookies: r.cookies})
-}
-
 // failureCounts reports whether a failed request is a try. It is not if this worker cut it short, or cannot reach the web.
 func (p *Pipeline) failureCounts(v *visit) bool {
 	return v.ctx.Err() == nil && (p.opts.FailureCounts == nil || p.opts.FailureCounts(v.ctx))
@@ -205,7 +196,7 @@ func (p *Pipeline) failureCounts(v *visit) bool {
 func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 	spec := &v.terms.Spec
 	request := fetch.Request{
-		URL: task.Url, UserAgent: p.userAgent, Referer: task.Via, Cookie: v.cookies.Header(time.Now(), task.Url),
+		URL: task.Url, UserAgent: p.userAgent, Referer: task.Via, Cookie: cmp.Or(string(task.Cookie), v.cookies.Header(time.Now(), task.Url)),
 		Timeout: spec.Limits.FetchTimeout(), MaxBodyBytes: spec.Limits.MaxBodyBytes, Locate: v.lent.Locate, NewConnection: task.Retry,
 		HeadOnly: task.Head && !task.Robots, // That file is tested where HEAD is refused.
 	}
@@ -239,7 +230,12 @@ func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
 		disk.Release()
 		return nil, err
 	}
+	if capture.RedirectTarget(x) != "" && !capture.IsPermanent(x.Status) {
+		v.detours++
+	}
 	set := cookies.Parse(x.Began, x.URL, x.Headers("Set-Cookie"))
-	v.cookies = v.cookies.With(x.Began, set)
+	if v.terms.Spec.SharesCookies() {
+		v.cookies = v.cookies.With(x.Began, set)
+	}
 	return &response{Exchange: x, task: task, terms: v.terms, cookies: set, disk: disk}, nil
 }

@@ -1,0 +1,55 @@
+package partition
+
+// A URL is asked for as by a visitor who came straight from its seed: with the cookies of that seed, which
+// are in the jar, and those of its own redirects, which are in its chain. So no link changes another page.
+
+import (
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/web/cookies"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// keepCookies puts a response's cookies into the jar, if other URLs are to get them.
+func (p *Partition) keepCookies(now time.Time, t *task, result *wire.Result) {
+	switch set := cookies.List(result.Cookies); {
+	case p.spec.SharesCookies():
+		p.cookies.Add(now, cookies.Everyone, t.host.name, set)
+	case t.lookup != nil && result.RobotsRedirect != "":
+		p.cookies.Add(now, cookies.Robot, t.host.name, set)
+	case t.lookup == nil && p.spec.Retry.WasSeed(t.item.Entry):
+		p.cookies.Add(now, cookies.FromSeed(t.item.Seed), t.host.name, set.Lasting(now))
+	}
+}
+
+// cookiesAt returns those for a whole visit. One that only tests the host asks as the page did that has failed.
+func (p *Partition) cookiesAt(h *host) cookies.List {
+	if len(h.trouble.Retries) > 0 {
+		return p.cookies.For(cookies.FromSeed(h.trouble.Retries[0].item.Seed), h.name)
+	}
+	return p.cookies.For(cookies.Everyone, h.name)
+}
+
+// lendCookies gives each task its own cookies, unless the crawl shares them all.
+func (p *Partition) lendCookies(now time.Time, tasks []*task, lent *wire.Visit) {
+	for i, t := range tasks {
+		if !p.spec.SharesCookies() {
+			lent.Cookies, lent.Tasks[i].Cookie = nil, []byte(p.cookiesOf(now, t).Header(now, t.item.URL))
+		}
+		if t.lookup != nil && len(lent.Cookies)+len(lent.Tasks[i].Cookie) > 0 {
+			t.lookup.cookies = true
+		}
+	}
+}
+
+func (p *Partition) cookiesOf(now time.Time, t *task) cookies.List {
+	if t.lookup != nil {
+		return p.cookies.For(cookies.Robot, t.host.name)
+	}
+	list := p.cookies.For(cookies.FromSeed(t.item.Seed), t.host.name)
+	if t.item.Details.Get(crawl.Chain) == "" {
+		return list
+	}
+	return list.With(now, chainOf(t.item.Entry).Cookies)
+}

@@ -1,0 +1,219 @@
+package partition
+
+// A page may send a new visitor through a check of cookies, and back to its own URL. A saved URL is never asked
+// for again, so a redirect is held, neither saved nor committed, until its target has an outcome. The target
+// enters the frontier at once, and carries the chain so far in its details.
+//
+// If the chain comes back with new cookies, the page is asked for again. The URLs in between are checks. They
+// are not saved, since other pages may need them too, and so they can be asked for outside the frontier.
+//
+// A new holder asks for the held URLs again. The log tells it which targets are still awaited, and which are checks.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/web/capture"
+	"github.com/harborlight/fairshare/internal/web/cookies"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// maxReturns ends a circle that sets a new cookie each time round.
+const maxReturns = 3
+
+func chainOf(e crawl.Entry) *wire.Chain {
+	chain := &wire.Chain{}
+	_ = proto.Unmarshal([]byte(e.Details.Get(crawl.Chain)), chain) // Only withChain writes it.
+	return chain
+}
+
+func withChain(details crawl.Details, chain *wire.Chain) crawl.Details {
+	encoded, _ := proto.Marshal(chain) // Cookies are UTF-8.
+	return details.With(crawl.Chain, string(encoded))
+}
+
+// answered takes the response to a request for a page.
+func (p *Partition) answered(now time.Time, t *task, result *wire.Result) {
+	if result.Redirect == nil || !p.redirected(now, t, result) {
+		p.saveAnswer(t, result)
+	}
+}
+
+func (p *Partition) saveAnswer(t *task, result *wire.Result) {
+	if t.checkKey != 0 {
+		p.settle(t)
+		return
+	}
+	p.changes.addRecords(pack.Run{Records: result.Redirect.GetRecords(), Entries: result.Redirect.GetEntries()})
+	p.limits.bytes += result.RecordBytes
+	p.save(t, result)
+}
+
+// redirected follows a redirect. It reports false if that is to be saved now.
+func (p *Partition) redirected(now time.Time, t *task, result *wire.Result) bool {
+	chain, target := chainOf(t.item.Entry), digest(result.Redirect.Target)
+	chain.Earlier = append(chain.Earlier, digest(t.item.URL))
+	chain.Cookies = cookies.List(chain.Cookies).Then(now, result.Cookies)
+	if i := slices.Index(chain.Earlier, target); i >= 0 {
+		return p.cameBack(now, t, result.Redirect.Target, chain, i)
+	}
+	r := &heldRedirect{item: t.item, result: result, awaits: target, unlikely: capture.IsPermanent(int(result.Status)) && len(chain.Cookies) == 0}
+	for link := range crawl.Links(result.Links).Each() { // The only one is the target, unless the crawl leaves that out.
+		link.Details = withChain(link.Details, chain)
+		p.goTo(now, t, r, link)
+	}
+	switch awaited := p.redirects.isAwaited(r.awaits); {
+	case t.checkKey != 0:
+		p.redirects.passOn(t.checkKey, r.awaits)
+	case awaited && p.redirects.hold(r, p.cfg.Memory.Crowded()):
+		p.drop(t)
+		return true
+	case r.broken:
+		p.warn(crawl.WarnRedirectLoop, 1, t.item.URL)
+	}
+	return false
+}
+
+// goTo has a redirect's target fetched and awaited, unless the crawl has seen it before.
+func (p *Partition) goTo(now time.Time, t *task, r *heldRedirect, link crawl.Link) {
+	if p.redirects.isCheck(r.awaits) {
+		p.lastID++
+		r.awaits, r.broken = r.awaits+uint64(p.lastID), true // Many pages may be at this check, each with a request of its own.
+		p.redirects.await(now, r.awaits)
+		p.withTask(now, frontier.Item{Entry: t.item.Follow(link)}, func(check *task) {
+			check.checkKey = r.awaits
+			p.queue.putBack(check)
+		})
+		return
+	}
+	var only crawl.LinksBuilder
+	only.AddLink(link)
+	links := only.Links()
+	r.result.Links = links
+	p.followSeed(t, links)
+	if p.obeysRobots() {
+		links = withoutRobotsFiles(links)
+	}
+	if p.frontier.Add(t.item.InCharset(r.result.Charset), links) > 0 {
+		p.redirects.await(now, r.awaits)
+	}
+}
+
+// cameBack deals with a redirect to the chain's own URL at start. It reports false if the chain is simply a circle.
+func (p *Partition) cameBack(now time.Time, t *task, url string, chain *wire.Chain, start int) bool {
+	page, checks := &t.item, chain.Earlier[start+1:]
+	if len(checks) > 0 {
+		page = p.redirects.itemOf(chain.Earlier[start])
+	}
+	had, unsaved := &wire.Chain{}, page != nil
+	if unsaved {
+		had = chainOf(page.Entry)
+	} else { // An earlier holder may have held it. It then goes round once more.
+		unsaved = p.redirects.isAwaited(checks[0]) || p.redirects.isCheck(checks[0])
+	}
+	if cookies.List(chain.Cookies).Header(now, url) == cookies.List(had.Cookies).Header(now, url) {
+		return false // No visitor gets a page either.
+	}
+	if !unsaved || chain.Returns == maxReturns {
+		p.warn(crawl.WarnRedirectLoop, 1, url) // If the page is saved already, others can still use its checks.
+	}
+	if chain.Returns == maxReturns {
+		return false
+	}
+	if page != nil {
+		page.Details = withChain(page.Details, &wire.Chain{Cookies: chain.Cookies, Earlier: had.Earlier, Returns: chain.Returns + 1})
+	}
+	if len(checks) == 0 {
+		p.queue.putBack(t)
+		return true
+	}
+	for _, r := range p.redirects.take(func(r *heldRedirect) bool { return r.item.URL == url }) {
+		p.withTask(now, r.item, p.queue.putBack)
+	}
+	p.dropChecks(t, checks)
+	isOthers := func(r *heldRedirect) bool {
+		return slices.Contains(checks, r.awaits) && !slices.Contains(chain.Earlier, r.key)
+	}
+	for _, r := range p.redirects.take(isOthers) {
+		p.withTask(now, r.item, func(t *task) { p.answered(now, t, r.result) }) // It needs a request of its own at the check.
+	}
+	return true
+}
+
+// dropChecks takes the URLs through which a page has come back out of the frontier. The last is t's.
+func (p *Partition) dropChecks(t *task, checks []uint64) {
+	dropped := p.redirects.take(func(r *heldRedirect) bool { return slices.Contains(checks, r.key) })
+	if t.checkKey == 0 {
+		dropped = append(dropped, &heldRedirect{item: t.item})
+	}
+	p.drop(t)
+	p.redirects.forget(t.checkKey)
+	for _, r := range dropped {
+		p.frontier.Done(r.item)
+		p.counts.Skips[string(crawl.SkipCookieCheck)]++
+		p.redirects.addCheck(digest(r.item.URL))
+	}
+}
+
+// withTask makes a task for use to queue or to settle.
+func (p *Partition) withTask(now time.Time, item frontier.Item, use func(*task)) {
+	h := p.host(now, weburl.Host(item.URL))
+	use(p.queue.newTask(h, item))
+	p.hostChanged(now, h)
+}
+
+// settle ends a task that has its outcome. The redirects that wait for it are saved before the next commit.
+func (p *Partition) settle(t *task) {
+	p.frontier.Done(t.item)
+	p.drop(t)
+	if len(p.redirects.awaited) > 0 {
+		p.redirects.forget(cmp.Or(t.checkKey, digest(t.item.URL)))
+	}
+}
+
+// reviewRedirects saves those that have nothing more to wait for.
+func (p *Partition) reviewRedirects(now time.Time) {
+	all := &p.redirects
+	if len(all.awaited)+len(all.held) == 0 {
+		return
+	}
+	all.expire(now)
+	if p.onlyRedirectsAreLeft() {
+		all.forgetAll()
+	}
+	// The next holder would ask for them again, which those that are unlikely to come back are not worth.
+	leaving := !p.stopBy.IsZero()
+	for due := leaving; due || all.due; due = false {
+		all.due = false
+		for _, r := range all.take(func(r *heldRedirect) bool { return !all.isAwaited(r.awaits) || leaving && r.unlikely }) {
+			all.giveUp(r.awaits)
+			if r.broken {
+				p.warn(crawl.WarnRedirectLoop, 1, r.item.URL)
+			}
+			p.withTask(now, r.item, func(t *task) { p.saveAnswer(t, r.result) })
+		}
+	}
+}
+
+// onlyRedirectsAreLeft reports whether no awaited URL can be fetched any more. A large frontier does not say whether a target was new.
+func (p *Partition) onlyRedirectsAreLeft() bool {
+	held := int64(len(p.redirects.held))
+	if limit := p.spec.Limits.MaxPages; limit != nil && p.counts.Saved+held >= *limit {
+		return true
+	}
+	stats := p.frontier.Stats()
+	return p.queue.tasks == 0 && stats.Pending+stats.Unsieved == held && !stats.Unread
+}
+
+// discovered leaves the checks out of the URLs that were admitted. It must never fall, so neither does it count those that may yet turn out to be checks.
+func (p *Partition) discovered(admitted int64) int64 {
+	certain := admitted - p.counts.Skips[string(crawl.SkipCookieCheck)] - int64(len(p.redirects.awaited))
+	return max(certain, p.log.position.GetDiscovered(), p.counts.Saved+p.counts.Failed)
+}

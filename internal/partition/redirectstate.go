@@ -1,0 +1,191 @@
+package partition
+
+// This file is the memory of redirects.go. A redirect that finds no room here, or waits too long, is saved as
+// it is. If its chain comes back after all, the crawl warns.
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	maxRedirectBytes = 3 << 20
+	maxAwaited       = 2048
+	maxChecks        = 2048
+	maxRedirectWait  = 15 * time.Minute
+	// In a large frontier many are awaited that will never come, since they were seen before. They must not take all the room.
+	crowdedRedirectWait = time.Minute
+)
+
+// A heldRedirect is a response that is not saved yet. Its item stays taken from the frontier.
+type heldRedirect struct {
+	item     frontier.Item
+	result   *wire.Result
+	key      uint64 // the digest of its URL
+	awaits   uint64 // that of its target, or a task's checkKey
+	bytes    int
+	unlikely bool // to come back: browsers may remember it, and no cookie has been set
+	broken   bool // its target is a check, so if it is saved it will not replay
+}
+
+// redirects are those that a crawl holds. The zero value is empty.
+type redirects struct {
+	held    []*heldRedirect
+	bytes   int
+	awaited map[uint64]time.Time // since when
+	checks  []uint64             // the one that was used longest ago is first
+
+	due      bool // something is no longer awaited
+	changed  bool // since the last commit
+	reviewed time.Time
+}
+
+func (s *redirects) size() int {
+	return s.bytes + 512*len(s.held) + 64*len(s.awaited) + 8*len(s.checks)
+}
+
+// hold reports false if the redirect must be saved at once.
+func (s *redirects) hold(r *heldRedirect, shortOfMemory bool) bool {
+	r.key, r.bytes = digest(r.item.URL), proto.Size(r.result)
+	room := maxRedirectBytes
+	if r.unlikely || shortOfMemory {
+		room /= 16
+	}
+	if len(r.result.Redirect.Records) == 0 || s.bytes+r.bytes > room { // Large records come as other pages' do.
+		s.giveUp(r.awaits)
+		return false
+	}
+	s.held, s.bytes = append(s.held, r), s.bytes+r.bytes
+	return true
+}
+
+// take removes the redirects that are chosen, and returns them.
+func (s *redirects) take(chosen func(*heldRedirect) bool) (taken []*heldRedirect) {
+	s.held = slices.DeleteFunc(s.held, func(r *heldRedirect) bool {
+		if !chosen(r) {
+			return false
+		}
+		taken, s.bytes = append(taken, r), s.bytes-r.bytes
+		return true
+	})
+	return taken
+}
+
+// itemOf returns nil unless the URL with that digest is held.
+func (s *redirects) itemOf(key uint64) *frontier.Item {
+	for _, r := range s.held {
+		if r.key == key {
+			return &r.item
+		}
+	}
+	return nil
+}
+
+// pagesAt counts those that a limit on a host's pages must leave room for.
+func (s *redirects) pagesAt(host string) (pages int64) {
+	for _, r := range s.held {
+		if !r.item.IsEmbed() && weburl.Host(r.item.URL) == host {
+			pages++
+		}
+	}
+	return pages
+}
+
+func (s *redirects) await(now time.Time, key uint64) {
+	if s.awaited == nil {
+		s.awaited = map[uint64]time.Time{}
+	}
+	if len(s.awaited) < maxAwaited {
+		s.awaited[key], s.changed = now, true
+	}
+}
+
+func (s *redirects) isAwaited(key uint64) bool { return !s.awaited[key].IsZero() }
+
+func (s *redirects) forget(key uint64) {
+	if s.isAwaited(key) {
+		delete(s.awaited, key)
+		s.due, s.changed = true, true
+	}
+}
+
+// giveUp forgets a target unless a redirect still waits for it.
+func (s *redirects) giveUp(key uint64) {
+	if s.isAwaited(key) && !slices.ContainsFunc(s.held, func(r *heldRedirect) bool { return r.awaits == key }) {
+		s.forget(key)
+	}
+}
+
+func (s *redirects) forgetAll() {
+	for key := range s.awaited {
+		s.forget(key)
+	}
+}
+
+func (s *redirects) expire(now time.Time) {
+	if now.Sub(s.reviewed) < time.Second {
+		return
+	}
+	s.reviewed = now
+	patience := maxRedirectWait
+	if len(s.awaited) > maxAwaited/2 || s.bytes > maxRedirectBytes/2 {
+		patience = crowdedRedirectWait
+	}
+	for key, since := range s.awaited {
+		if now.Sub(since) > patience {
+			s.forget(key)
+		}
+	}
+}
+
+// passOn has the redirect that waited for a check wait for the check's target.
+func (s *redirects) passOn(from, to uint64) {
+	for _, r := range s.held {
+		if r.awaits == from {
+			r.awaits = to
+		}
+	}
+}
+
+// isCheck also keeps a check that is in use from being forgotten.
+func (s *redirects) isCheck(key uint64) bool {
+	i := slices.Index(s.checks, key)
+	if i >= 0 {
+		s.checks = append(slices.Delete(s.checks, i, i+1), key)
+	}
+	return i >= 0
+}
+
+// addCheck puts a check in the middle of the list. Most serve one page only, and must not push out those that serve many.
+func (s *redirects) addCheck(key uint64) {
+	s.forget(key)
+	s.checks = s.checks[max(0, len(s.checks)+1-maxChecks):]
+	s.checks = slices.Insert(s.checks, min(len(s.checks), maxChecks/2), key)
+	s.changed = true
+}
+
+// commit returns what the log must hold, or nil if it has that already.
+func (s *redirects) commit(checkpoint bool) *wire.Redirects {
+	if !s.changed && (!checkpoint || len(s.awaited)+len(s.checks) == 0) {
+		return nil
+	}
+	s.changed = false
+	return &wire.Redirects{Awaited: slices.Sorted(maps.Keys(s.awaited)), Checks: slices.Clone(s.checks)}
+}
+
+func (s *redirects) restore(now time.Time, stored *wire.Redirects) {
+	if stored == nil {
+		return
+	}
+	*s = redirects{checks: stored.Checks}
+	for _, key := range stored.Awaited {
+		s.await(now, key)
+	}
+}
