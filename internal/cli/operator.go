@@ -129,6 +129,7 @@ func hostSetCommand() *cobra.Command {
 	cmd.Flags().Var(optionalMillis(&delayMS), "delay", "each connection's rest after a response")
 	cmd.Flags().IntVar(&request.Connections, "connections", 1, "requests open at once")
 	cmd.Flags().BoolVar(&request.Widen, "widen", false, "use up to --connections while the host answers well, even if no crawl asks for as many")
+	cmd.Long = cmd.Short + ".\n\nThis replaces all three of a host's settings, so give each that is to stay."
 	cmd.MarkFlagsOneRequired("delay", "widen")
 	return withCall(cmd, func(ctx context.Context, c *client.Client, args []string) (api.HostPolicy, error) {
 		if delayMS != nil {

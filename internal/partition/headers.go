@@ -1,15 +1,16 @@
 package partition
 
 import (
-	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/store/pack"
 )
 
 // ErrEncrypted means that the coordinators could not decrypt the crawl's headers. Without them it would save other pages than its user sees.
-var ErrEncrypted = errors.New("the crawl's headers are encrypted with an earlier secret of the cluster")
+var ErrEncrypted = fmt.Errorf("%w: the crawl's headers are encrypted with an earlier secret of the cluster", pack.ErrDamaged)
 
 // trustedHosts are those that get a crawl's own headers. A host maps to true if it gets them
 // over plain http too, which it does only if the user gave a seed so.

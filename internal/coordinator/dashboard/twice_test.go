@@ -71,7 +71,7 @@ func TestASecondClickUndoesAndRepeatsNothing(t *testing.T) {
 	b.press("Suspend")
 	b.sees("It was suspended")
 	b.do(chromedp.KeyEvent(kb.Enter))
-	click(1)
+	click(2)
 	b.pointAt("Resume")(2)
 	b.press("Remove")
 	localtest.Eventually(t, "the first pattern is gone", func() bool { return !strings.Contains(b.js(`document.body.innerText`), "/one/") })

@@ -68,6 +68,8 @@ type bucket struct {
 	objects map[string][]byte // the slices are never modified
 	written map[string][]byte // what was put, whatever Corrupt has done to it since
 	stats   Stats
+
+	replaceable string // see LetReplace
 }
 
 // New returns an empty store without faults.
@@ -83,6 +85,13 @@ func (s *Store) SetHook(hook Hook) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.hook = hook
+}
+
+// LetReplace lets the names under a prefix be given a second content. It is for a caller to which either is right.
+func (s *Store) LetReplace(prefix string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.replaceable = prefix
 }
 
 // Stats returns the totals of all views.
@@ -147,7 +156,8 @@ func (s *Store) Put(ctx context.Context, name string, data io.ReaderAt, size int
 		return fmt.Errorf("put %s: %w", name, err)
 	}
 	return s.do(ctx, Call{Put, name, size}, func() error {
-		if old, ok := s.written[name]; ok && !bytes.Equal(old, content) {
+		replaceable := s.replaceable != "" && strings.HasPrefix(name, s.replaceable)
+		if old, ok := s.written[name]; ok && !replaceable && !bytes.Equal(old, content) {
 			panic(fmt.Sprintf("storetest: %s written with two contents", name))
 		}
 		s.objects[name], s.written[name] = content, content

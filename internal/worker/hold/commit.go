@@ -84,10 +84,10 @@ func (h *holder) giveUp(cause error) {
 	commit := &wire.Commit{Crawl: h.crawl, Token: h.token, Epoch: h.epoch, Version: a.Version, Ending: wire.Ending_PAUSE, Reason: crawl.ReasonPanic}
 	if errors.Is(cause, frontier.ErrLost) || partition.Damaged(cause) && h.cfg.Health.Store.Garbles(h.cfg.Session.Context(), h.cfg.Shipper.Names.Name()) {
 		commit.Ending, commit.Reason = wire.Ending_RELEASE, ""
-	} else if partition.Damaged(cause) {
-		commit.Reason = crawl.ReasonDamaged
 	} else if errors.Is(cause, partition.ErrEncrypted) {
 		commit.Reason = crawl.ReasonSecret
+	} else if partition.Damaged(cause) {
+		commit.Reason = crawl.ReasonDamaged
 	}
 	result, err := h.cfg.Shipper.Commit(h.cfg.Session.Context(), commit)
 	if err == nil && !result.Rejected && commit.Ending == wire.Ending_PAUSE {

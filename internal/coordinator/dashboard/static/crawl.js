@@ -40,9 +40,13 @@ export function crawlPage(main, { me, id, signal }) {
     view: act(() => view(me, id, frontPage(crawl))),
     edit: () => editCrawl(crawl, me, refresh),
     retry() {
-      const submit = () => create(`${url}/retry`, { timeoutMs: 600_000 }).then((made) => { location.hash = `/crawls/${made.id}`; });
+      const unchecked = h("input", { type: "checkbox", name: "verify_tls" });
+      const submit = () => create(`${url}/retry`, { body: unchecked.checked ? { verify_tls: false } : {}, timeoutMs: 600_000 })
+        .then((made) => { location.hash = `/crawls/${made.id}`; });
       dialog({ title: "Retry what went wrong?", verb: "Start the retry", submit },
-        h("p", {}, "A new crawl with the same settings fetches the URLs that failed, were cut short, or met a server that was failing or too busy, and the pages that only they link to."));
+        h("p", {}, "A new crawl with the same settings fetches the URLs that failed, were cut short, or met a server that was failing or too busy, and the pages that only they link to."),
+        crawl.warnings.some(({ code }) => code === "certificate_invalid") &&
+          field("Send its secret headers although a certificate is not valid", unchecked, "Whoever intercepts the traffic can then read them."));
     },
     cancel: () => dialog(
       { title: "Cancel this crawl?", verb: "Cancel the crawl", danger: true, submit: () => order("POST", `${url}/cancel`).then(refresh) },
@@ -65,7 +69,7 @@ export function crawlPage(main, { me, id, signal }) {
       crawl = latest;
       document.title = `${titleOf(crawl)} · fairshare`;
       render(head, header(crawl, me, actions));
-      render(top, overview(crawl, pace(history)), retryNotice(crawl), retriedNotice(crawl), warningCard(crawl, actions));
+      render(top, overview(crawl, pace(history), actions), retryNotice(crawl), retriedNotice(crawl), warningCard(crawl, actions));
       render(charts, crawl.state === "running" && chartCards(history));
       showExclusions(crawl);
       render(leftOut, showOutside(crawl), skipCard(crawl));
@@ -93,8 +97,9 @@ function pace(history) {
   return recent.length > 0 ? { done: mean("done_per_second"), found: mean("found_per_second") } : {};
 }
 
+const isStopped = ({ state }) => state === "suspended" || state === "paused";
+
 function header(crawl, me, actions) {
-  const stopped = crawl.state === "suspended" || crawl.state === "paused";
   const button = (key, label, onclick, attributes) => h("button", { "data-key": key, onclick, ...attributes }, label);
   return h("div", { class: "heading" },
     h("div", {},
@@ -102,9 +107,7 @@ function header(crawl, me, actions) {
       h("p", { class: "byline" }, stateBadge(crawl), h("code", {}, crawl.id), me.operator && h("span", {}, crawl.tenant),
         crawl.schedule && h("a", { href: "#/schedules" }, "made by a schedule"))),
     h("div", { class: "actions" },
-      // Each has a place of its own, so that no second click or key that was meant for one reaches the other.
-      !hasEnded(crawl) && h("span", { "data-key": "run", class: "opposites" },
-        stopped ? button("resume", "Resume", actions.resume, { class: "primary" }) : [h("span"), button("suspend", "Suspend", actions.suspend)]),
+      !hasEnded(crawl) && !isStopped(crawl) && button("suspend", "Suspend", actions.suspend),
       me.replay_url && crawl.progress.saved > 0 && button("view", "View", actions.view, { class: hasEnded(crawl) && "primary" }),
       button("download", "Download WARC", actions.download),
       button("formats", "Other formats…", () => chooseDownload(crawl.id, crawl.dedup_against || crawl.retry)),
@@ -123,7 +126,7 @@ function timeLeft(crawl, { done, found }) {
   return found > done ? "growing" : `≥ ${left}`;
 }
 
-function overview(crawl, rates) {
+function overview(crawl, rates, actions) {
   const { saved, failed, bytes } = crawl.progress;
   const running = crawl.state === "running";
   const took = crawl.started_at && crawl.finished_at && (new Date(crawl.finished_at) - new Date(crawl.started_at)) / 1000;
@@ -138,7 +141,9 @@ function overview(crawl, rates) {
       took != null && ["Took", format.duration(took)]),
     progressBar(crawl),
     h("p", { class: crawl.state === "paused" || (hasEnded(crawl) && !crawl.seed_saved) ? "notice" : "verdict" },
-      running && h("strong", {}, "What limits it now: "), crawl.limited_by || ending(crawl)));
+      running && h("strong", {}, "What limits it now: "), crawl.limited_by || ending(crawl)),
+    // It is far from Suspend, so that no second click or key that was meant for one reaches the other.
+    isStopped(crawl) && h("div", { class: "actions" }, h("button", { class: "primary", onclick: actions.resume }, "Resume")));
 }
 
 function ending(crawl) {
