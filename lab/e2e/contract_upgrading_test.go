@@ -2,34 +2,62 @@ package e2e
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/rand"
 	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 )
 
-// TestContractOfUpgrading has the program at FAIRSHARE_TEST_OLD leave crawls in every state, and this one carry them on.
-// Without that variable both are this program.
+// TestContractOfUpgrading has each earlier release leave crawls in every state, and this program carry them on.
+// Without FAIRSHARE_TEST_OLD it starts from this program.
 func TestContractOfUpgrading(t *testing.T) {
-	long(t)
 	t.Parallel()
-	binary := program(t)
-	clauses := map[string]func(*installation){}
-	for how, signal := range map[string]syscall.Signal{"stopped": syscall.SIGTERM, "killed": syscall.SIGKILL} {
-		clauses[how+", with a folder"] = func(in *installation) { everyStateCarriesOn(in, signal) }
-		clauses[how+", with a bucket"] = func(in *installation) {
-			store, err := url.Parse(os.Getenv("FAIRSHARE_TEST_S3"))
-			need(in.T, err == nil && store.Host != "", "Ceph, at FAIRSHARE_TEST_S3")
-			store.Host += "-" + strings.ToLower(rand.Text()) // a bucket holds one cluster
-			in.store = store.String()
-			everyStateCarriesOn(in, signal)
-		}
+	binary, releases := program(t), earlierReleases()
+	if len(releases) == 0 {
+		releases = []string{binary}
 	}
-	together(t, func(t *testing.T) *installation { return plan(t, binary) }, clauses)
+	for _, old := range releases {
+		t.Run("from "+filepath.Base(old), func(t *testing.T) {
+			clauses := map[string]func(*installation){}
+			onBothStores := func(name string, clause func(*installation)) {
+				clauses[name+", with a folder"] = clause
+				clauses[name+", with a bucket"] = func(in *installation) {
+					store, err := url.Parse(os.Getenv("FAIRSHARE_TEST_S3"))
+					need(in.T, err == nil && store.Host != "", "Ceph, at FAIRSHARE_TEST_S3")
+					store.Host += "-" + strings.ToLower(rand.Text()) // a bucket holds one cluster
+					in.store = store.String()
+					clause(in)
+				}
+			}
+			onBothStores("stopped", func(in *installation) { everyStateCarriesOn(in, old, syscall.SIGTERM) })
+			onBothStores("killed", func(in *installation) { everyStateCarriesOn(in, old, syscall.SIGKILL) })
+			onBothStores("all that is stored", func(in *installation) { allThatIsStoredOpens(in, old) })
+			together(t, func(t *testing.T) *installation { return plan(t, binary) }, clauses)
+		})
+	}
+}
+
+func allThatIsStoredOpens(in *installation, old string) {
+	current := in.binary
+	in.binary = old
+	in.coordinatorFlags, in.workerFlags = strings.Fields("--keep-ended 1s --gc-period 1s"), strings.Fields("--memory 128MiB --slots 8")
+	in.open()
+	owner := in.tenant("veteran", "")
+	var checks []func()
+	if strings.TrimSpace(formatOf(in.T, old)) != "2" { // That release had none of these.
+		checks = append(checks, leaveRevisits(owner), leaveSeedList(owner), leaveSchedule(owner))
+	}
+	checks = slices.Insert(checks, 0, leaveLargeFrontier(owner))
+	in.signal(everything, syscall.SIGKILL)
+	in.binary = current
+	in.open()
+	for _, check := range checks {
+		check()
+	}
 }
 
 // A veteran is a crawl from before an upgrade, with what its owner had seen of it then.
@@ -76,9 +104,9 @@ func (v *veteran) isWhole() {
 	}
 }
 
-func everyStateCarriesOn(in *installation, signal syscall.Signal) {
+func everyStateCarriesOn(in *installation, old string, signal syscall.Signal) {
 	current := in.binary
-	in.binary = cmp.Or(os.Getenv("FAIRSHARE_TEST_OLD"), current)
+	in.binary = old
 	reopen := func(signal syscall.Signal, flags string) {
 		in.signal(workers, signal)
 		in.signal(coordinators, signal)
