@@ -1,12 +1,14 @@
 package faulttest
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
 // restartCoordinators kills them all, and after a time starts them on the disks that it is then given.
@@ -106,6 +108,51 @@ func TestPromisesHoldWhenRestoresUndoHandOvers(t *testing.T) {
 		for _, node := range r.workers {
 			r.start(node)
 		}
+		r.awaitCrawls()
+	})
+}
+
+func TestACrawlDelayRunsOutBetweenRestarts(t *testing.T) {
+	const delay = 20 * second
+	slowSite := func(r *run) {
+		steadyCrawl(r)
+		r.users[0].site.pages, r.users[0].site.crawlDelay = 7, delay
+	}
+	forSeeds(t, seeds(t)/4, slowSite, func(r *run, d *dice) {
+		r.during("the coordinators keep restarting", func() {
+			for r.now() < 3*delay {
+				r.sleep(d.between(5*second, 8*second))
+				r.restartCoordinators(pick(d, 0, 4*second), r.kv.Disk)
+			}
+		})
+		r.awaitCrawls()
+		log := r.web.requests()
+		for i := 1; i < len(log); i++ {
+			if rest := log[i].start - log[i-1].end; rest > delay+7*second { // Its turn may come while they are down.
+				r.breach("the site had a rest of %v", rest)
+			}
+		}
+	})
+}
+
+// The coordinators are down for longer than a lease lasts, so the holder that lives must ask for its host again.
+func TestAWorkerThatIsLostInARestartHoldsUpOnlyItsOwnCrawlAndThatBriefly(t *testing.T) {
+	const lostAt, down = 10 * second, 4 * second
+	forSeeds(t, 2, steadyCrawl, func(r *run, _ *dice) {
+		r.sleep(lostAt)
+		lost, within := r.holderOf(r.users[0]), timing.LeaseTTL+second
+		if r.seed%2 == 0 {
+			lost, within = r.workers[(slices.Index(r.workers, lost)+1)%len(r.workers)], second
+		}
+		r.during("the coordinators restart, and a worker is lost", func() {
+			r.process(lost).kill()
+			r.restartCoordinators(down, r.kv.Disk)
+			before := len(r.web.requests())
+			if r.sleep(within); len(r.web.requests()) == before {
+				r.breach("the crawl has made no request %v after the restart", within)
+			}
+			r.start(lost)
+		})
 		r.awaitCrawls()
 	})
 }

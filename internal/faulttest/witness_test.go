@@ -265,6 +265,9 @@ func (h *heads) noteHead(id string, e kv.Entry) {
 func (h *heads) noteWitness(e kv.Entry) {
 	var record wire.WitnessRecord
 	check(proto.Unmarshal(e.Value, &record))
+	if record.Group != h.group { // A new group's bid for an epoch rewrites the record of the last, which still says that it is open.
+		return
+	}
 	for id, s := range h.submitted {
 		switch {
 		case s.lost > 0:
