@@ -3,8 +3,9 @@ package crawl
 import (
 	"fmt"
 	"net/netip"
-	"regexp"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
@@ -30,8 +31,21 @@ func ParseSeed(seed string) (string, error) {
 	return url, nil
 }
 
-// A bare name's last label begins with a letter, so that a number or a date is none.
-var dottedName = regexp.MustCompile(`^([\pL\pM\pN_-]+\.)+\pL[\pL\pM\pN-]+\.?$`)
+// isName reports whether text is labels with dots between them. The last begins with a letter, so that a number or a date is no name.
+func isName(text string) bool {
+	var last string
+	for label := range strings.SplitSeq(text, ".") {
+		if last = label; label == "" || strings.TrimFunc(label, isOfLabel) != "" {
+			return false
+		}
+	}
+	first, size := utf8.DecodeRuneInString(last)
+	return unicode.IsLetter(first) && len(last) > size
+}
+
+func isOfLabel(r rune) bool {
+	return unicode.IsLetter(r) || unicode.IsDigit(r) || r == '-' || r == '_' || unicode.IsMark(r)
+}
 
 // IsBareName reports whether a seed lacks a scheme, as in example.org/news. It is then tried by https, and then by http.
 // A name without a dot or a port is more likely a slip than a host.
@@ -43,8 +57,11 @@ func IsBareName(seed string) bool {
 	if hasPort && (port == "" || strings.Trim(port, "0123456789") != "") {
 		return false
 	}
-	_, notAnAddress := netip.ParseAddr(host)
-	return notAnAddress == nil || dottedName.MatchString(host) || hasPort && dottedName.MatchString(host+".invalid")
+	if name := strings.TrimSuffix(host, "."); isName(name) {
+		return hasPort || strings.Contains(name, ".")
+	}
+	_, err := netip.ParseAddr(host)
+	return err == nil
 }
 
 // routeSpelling treats white space as a browser does.

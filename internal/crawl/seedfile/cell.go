@@ -59,16 +59,20 @@ func mayBeHeading(cell string) bool {
 var dottedWord = regexp.MustCompile(`[^\s\d.][.:]\pL\pL|^\S*\d\.\pL\pL`)
 
 // readCell returns the seed in a line or a cell, and whether there was more beside it.
-func readCell(cell string) (seed string, noted bool, err error) {
+// In a table or in quotes, separators are the seed's own.
+func readCell(cell string, inTable bool) (seed string, noted bool, err error) {
+	delimited := inTable || unquote(cell) != cell
 	cell = unquote(cell)
 	seed = cell
 	if strings.ContainsFunc(cell, isUnusual) || strings.HasPrefix(cell, "-") {
-		if seed, err = withoutNote(cell); err != nil {
+		if seed, err = withoutNote(cell, delimited); err != nil {
 			return "", false, err
 		}
 	}
 	noted = seed != cell
-	seed, err = crawl.SpellSeed(seed)
+	if seed, err = crawl.SpellSeed(seed); err == nil && strings.ContainsAny(seed, "(-") {
+		err = refuseRule(seed)
+	}
 	return seed, noted, err
 }
 
@@ -81,9 +85,9 @@ func isUnusual(r rune) bool {
 	return r <= ' ' || r > unicode.MaxASCII
 }
 
-func withoutNote(cell string) (string, error) {
-	if surt.MatchString(cell) {
-		return "", fmt.Errorf("%.100q is a rule of scope, such as Heritrix's SURT prefixes; take it out, and use scope.include or scope.exclude", cell)
+func withoutNote(cell string, delimited bool) (string, error) {
+	if err := refuseRule(cell); err != nil {
+		return "", err
 	}
 	cell = markdown.ReplaceAllString(bullet.ReplaceAllString(cell, ""), "<$1> ")
 	words := strings.Fields(cell)
@@ -91,7 +95,7 @@ func withoutNote(cell string) (string, error) {
 		cell = cell[strings.Index(cell, words[first]):]
 	}
 	seed, err := beforeNote(cell)
-	if columns := strayColumns.FindStringSubmatch(seed); columns != nil {
+	if columns := strayColumns.FindStringSubmatch(seed); columns != nil && !delimited {
 		seed = columns[1] + columns[2]
 	}
 	_, rest, _ := strings.Cut(cell, seed)
@@ -136,4 +140,11 @@ func isWhole(seed string) bool {
 		seed = rest
 	}
 	return !strings.Contains(seed, "/") || fileEnding.MatchString(seed)
+}
+
+func refuseRule(cell string) error {
+	if surt.MatchString(cell) {
+		return fmt.Errorf("%.100q is a rule of scope, such as Heritrix's SURT prefixes; take it out, and use scope.include or scope.exclude", cell)
+	}
+	return nil
 }

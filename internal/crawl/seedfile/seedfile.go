@@ -101,7 +101,7 @@ func (r *Reader) seedOf(cells []string) (string, error) {
 	case r.layout.mayHaveSplitSeed(cells):
 		return "", fmt.Errorf("it has %d columns where other rows have %d; if the URL has a %q of its own, put it in double quotes", len(cells), r.layout.width, r.layout.separator)
 	}
-	seed, noted, err := readCell(cell)
+	seed, noted, err := readCell(cell, r.layout.separator != 0)
 	switch {
 	case err != nil && r.seeds == 0 && len(r.headings) < maxHeadings && mayBeHeading(cell):
 		r.headings = append(r.headings, cell)

@@ -30,6 +30,7 @@ func read(text io.Reader) (seeds, notes []string, err error) {
 const both = "http://a.org/ http://b.org/news"
 
 var readable = map[string]string{
+	Line("http://a.org/x/,Y"): "http://a.org/x/,Y",
 	"\ufeff# autumn\r\n http://a.org/ \r\n\r\nHTTP://B.ORG/news\u00a0":                              both,
 	"http://a.org/\rhttp://b.org/news":                                                              both,
 	"http://a.org/,Parish council,Weekly\nhttp://b.org/news,Town hall,Daily\n":                      both,

@@ -1,0 +1,52 @@
+package partition
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func TestABareNameIsTriedByHTTPSAndThenByHTTP(t *testing.T) {
+	const never = time.Hour
+	for name, c := range map[string]struct {
+		seed            string
+		httpsFrom       time.Duration
+		https, http     int // what https does until then, and what http does
+		redirects       bool
+		saved, warnings string
+	}{
+		"both":                    {"h0.test", 0, 200, 200, false, "https://h0.test/", ""},
+		"only http":               {"h0.test", never, reset, 200, false, "http://h0.test/", ""},
+		"https is filtered":       {"h0.test", never, timeOut, 200, false, "http://h0.test/", ""},
+		"https is back soon":      {"h0.test", time.Second, reset, reset, false, "https://h0.test/", ""},
+		"http redirects to https": {"h0.test", 20 * time.Second, reset, 200, true, "https://h0.test/", ""},
+		"neither":                 {"h0.test", never, reset, reset, false, "", "seed_failed"},
+		"https was asked for":     {"https://h0.test", never, reset, 200, false, "", "seed_failed"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTroubledWeb(t, 1, 1000, func(s *crawl.Spec) { s.Seeds = []string{c.seed} })
+			w.status = func(url string, at time.Duration) int {
+				if strings.HasPrefix(url, "http:") {
+					return c.http
+				}
+				return statusIf(at < c.httpsFrom, c.https)
+			}
+			w.site = func(task *wire.Task) *wire.Result {
+				if c.redirects && task.Url == "http://h0.test/" {
+					return linking(crawl.HopRedirect, "https://h0.test/")
+				}
+				return &wire.Result{}
+			}
+			t.Log(w.crawl(10 * time.Minute))
+			if archived := w.archived(); c.saved != "" && archived[c.saved] != 1 || c.saved == "" && len(archived) > 0 {
+				t.Errorf("archived %v, want %q", archived, c.saved)
+			}
+			if _, warned := w.warnings()[crawl.WarnSeedFailed]; warned != (c.warnings != "") {
+				t.Errorf("the warnings are %v", w.warnings())
+			}
+		})
+	}
+}
