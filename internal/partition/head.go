@@ -41,7 +41,7 @@ func (p *Partition) chooseTest(now time.Time, h *host, turn *gate.Turn) *hostTes
 	case test.kind == trouble.RobotsTest && p.obeysRobots():
 		test.url = weburl.Origin(t.item.URL) + robotsPath
 	case test.kind == trouble.RobotsTest:
-		h.trouble.RobotsTested(false)
+		h.trouble.RobotsTestPassed()
 		return nil
 	case !p.isStillAllowed(test.url):
 		h.trouble.HeadShowedNothing()
@@ -80,8 +80,10 @@ func (p *Partition) testEnded(now time.Time, h *host, v *visit, end *wire.VisitE
 	switch {
 	case f == nil && len(end.Answers) == 0:
 		return // It was not made, or was cut short.
+	case v.test.kind == trouble.RobotsTest && failed:
+		h.trouble.RobotsTestFailed(now, p.describeFailure(v.test.failed, f, v.inOutage))
 	case v.test.kind == trouble.RobotsTest:
-		h.trouble.RobotsTested(failed)
+		h.trouble.RobotsTestPassed()
 	case failed:
 		h.trouble.HeadFailed(now, p.describeFailure(v.test.failed, f, v.inOutage))
 		if f.Kind == wire.Failure_OVERLOADED {

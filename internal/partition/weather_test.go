@@ -55,12 +55,13 @@ func oneOutage(random *rand.Rand) weather {
 }
 
 // crawlSmallSite crawls a small site of random shape, at a random pace, with up to three early changes of holder.
-func crawlSmallSite(t *testing.T, seed int, newWeather func(*rand.Rand) weather, robotsExempt bool) (w *troubledWeb, pages int) {
+func crawlSmallSite(t *testing.T, seed int, newWeather func(*rand.Rand) weather, robotsExempt, refusesHead bool) (w *troubledWeb, pages int) {
 	random := rand.New(rand.NewPCG(uint64(seed), 23))
 	w = newTroubledWeb(t, oneOf(random, 1, 1, 2, 4, 16), oneOf[int64](random, 0, 0, 300, 1000, 1000, 3000), nil)
 	pages, w.latency = oneOf(random, 2, 3, 4, 6, 9, 15), oneOf(random, step, 5*step, 40*step)
 	w.site = oneOf(random, chain(pages), tree(pages, 1), index(crawl.HopLink, numbered("http://h0.test/%d", pages-1)...))
 	current := newWeather(random)
+	w.refusesHead = refusesHead
 	w.address = os.Getenv("FAIRSHARE_ADDRESS") // With one, hosts must be looked up.
 	w.status = func(url string, at time.Duration) int {
 		if robotsExempt && isRobots(url) {
@@ -84,7 +85,11 @@ func crawlSmallSite(t *testing.T, seed int, newWeather func(*rand.Rand) weather,
 
 // Where a weather may cost a page, the site has behaved just as a well site with a bad page does. The
 // counts in the journal are from FAIRSHARE_SEEDS=1000.
-func TestSmallSitesLoseOnlyPagesThatLookBad(t *testing.T) {
+func TestSmallSitesLoseOnlyPagesThatLookBad(t *testing.T) { crawlInAllWeathers(t, false) }
+
+func TestSmallSitesThatRefuseHeadLoseOnlyPagesThatLookBad(t *testing.T) { crawlInAllWeathers(t, true) }
+
+func crawlInAllWeathers(t *testing.T, refusesHead bool) {
 	seeds, _ := strconv.Atoi(cmp.Or(os.Getenv("FAIRSHARE_SEEDS"), "40"))
 	quick, slow := rateLimit(time.Second/2, 3*time.Second), rateLimit(3*time.Second, 20*time.Second)
 	for name, c := range map[string]struct {
@@ -107,7 +112,7 @@ func TestSmallSitesLoseOnlyPagesThatLookBad(t *testing.T) {
 			incomplete := 0
 			for seed := range seeds {
 				t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-					w, pages := crawlSmallSite(t, seed, c.weather, c.robotsExempt)
+					w, pages := crawlSmallSite(t, seed, c.weather, c.robotsExempt, refusesHead)
 					if len(w.archived()) == pages {
 						return
 					}

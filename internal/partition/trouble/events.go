@@ -87,8 +87,8 @@ func (h *Host[T]) Served(now time.Time, v Visit, p *Page, answers []wire.Answer)
 func (h *Host[T]) answered(now time.Time, gap time.Duration, endsTrouble bool) {
 	if gap > 0 {
 		// A limit that has just let a request through may take as long for the next. The gap may not have
-		// found a slow limit yet, so each try that the host has earned doubles the shortest such wait.
-		took, least := now.Sub(cmp.Or(h.answeredAt, now)), wait.Backoff(h.tries()-MinTries, minQuiet, maxQuiet/2)
+		// found a slow limit yet, so each failure that has passed doubles the shortest such wait.
+		took, least := now.Sub(cmp.Or(h.answeredAt, now)), wait.Backoff(h.passed, minQuiet, maxQuiet/2)
 		h.quietUntil = now.Add(min(max(took, least, time.Duration(h.tries())*gap), maxQuiet))
 	}
 	h.answeredAt = now
@@ -101,6 +101,13 @@ func (h *Host[T]) answered(now time.Time, gap time.Duration, endsTrouble bool) {
 // its rate with 503, as it is once it has served a page that it had refused so as often as a bad one.
 func (h *Host[T]) Passed(p *Page) (limiting bool) {
 	h.passed++
+	if h.tries() == MinTries { // That has earned no try yet, but the host may be flapping.
+		for _, t := range h.Retries {
+			if other := t.Page(); h.hasOneTryLeft(other) {
+				other.awaits = max(other.awaits, lastControls)
+			}
+		}
+	}
 	h.limiting = h.limiting || p.tries >= MinTries && p.cause == overload
 	return h.limiting
 }
@@ -161,27 +168,26 @@ func (h *Host[T]) Failed(now time.Time, v Visit, p *Page, f *Failure) Verdict {
 	if own && h.isFinal(now, p, f) {
 		return Fail
 	}
+	if !p.Failed() {
+		h.heads.doubts++
+	}
 	// Other failures count only so that the last try is next when the host's last new page has been served.
 	counts := own || blamed && (p.tries == 0 || f.OneLeft)
-	switch {
-	case h.causeOf(f) == refusal:
+	spent := p.tries
+	if h.causeOf(f) == refusal {
 		p.refusals++
 		p.refusedAt = cmp.Or(p.refusedAt, now)
-	case counts && !h.hasOneTryLeft(p):
+	} else if counts && !h.hasOneTryLeft(p) {
 		p.tries++
-		h.heads.askedRobots = false
-		h.heads.reconsider()
-	case h.heads.latest == headFailed, h.outage.rest() >= cacheLifetime:
-		h.heads.reconsider()
 	}
+	h.heads.noteFailure(f.Status, p.tries > spent || h.outage.rest() >= cacheLifetime)
 	// A host that sends most of a body is up. The next try will show whether the page always ends there.
 	mayEndThere := p.broke == nil && isMostlyThere(f.Broke)
 	p.fail(now, f, h.causeOf(f))
-	h.heads.status = f.Status
 	if mayEndThere {
 		p.Defer(p.due)
 	} else if p.isSuspect() && h.hasOneTryLeft(p) {
-		p.awaits = lastControls
+		p.awaits = lastControls + min(h.passed, 1)
 	}
 	if own || mayEndThere && !v.Probe {
 		return Retry

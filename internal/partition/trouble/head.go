@@ -5,11 +5,14 @@ package trouble
 import (
 	"slices"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 const (
-	// A host that serves only HEADs is not well after all. It gets no more than maxHeads of those until it serves a page.
-	maxHeads = 12
+	// A host that serves only HEADs is not well after all. They are believed until so many have been served, and new pages
+	// have failed, since its last page. That is below maxRetries, so in an outage of a large site no page comes to its last try.
+	maxDoubts = maxRetries - 4
 	// While new pages fail one after another, one probe in headEvery is a HEAD.
 	headEvery = 4
 	// cacheLifetime is the rest after which a HEAD that showed nothing is worth repeating.
@@ -24,7 +27,8 @@ const (
 	NoTest Test = iota
 	// HeadTest is a HEAD for the control of a page that has failed.
 	HeadTest
-	// RobotsTest asks for robots.txt again, where a HEAD shows nothing. An answer shows nothing either, but no bad page can explain a failure.
+	// RobotsTest asks for robots.txt again. An answer shows nothing, but no bad page can explain a failure. So it
+	// finds trouble where HEADs are refused, and where they are served from a copy that does not say so.
 	RobotsTest
 )
 
@@ -34,32 +38,43 @@ type headOutcome uint8
 const (
 	headUnknown headOutcome = iota
 	headServed
-	headBlind  // It was refused, or a cache may have answered it.
-	headFailed // It failed as the pages do.
+	headBlind    // It was refused, or a cache may have answered it.
+	headFailed   // It failed as the pages do.
+	robotsFailed // A RobotsTest has failed, so no HEAD is believed until one is served.
 )
 
 // heads is what is known of a host's answers to HEAD.
 type heads struct {
 	latest      headOutcome
-	served      int   // since the host last served a page
-	askedRobots bool  // since the latest try
+	doubts      int   // see maxDoubts
+	askedRobots bool  // lately
 	status      int32 // of the host's latest failure at a page
 }
 
-func (h *heads) mayAsk() bool { return h.latest <= headServed && h.served < maxHeads }
+func (h *heads) mayAsk() bool { return h.latest <= headServed && h.doubts < maxDoubts }
 
-// reconsider allows another HEAD after one that has not helped.
-func (h *heads) reconsider() {
+// noteFailure allows another test after one that has not helped. One that showed nothing is repeated only if anew is set.
+func (h *heads) noteFailure(status int32, anew bool) {
+	h.status = status
+	switch {
+	case h.latest == headServed:
+	case h.latest == robotsFailed:
+		h.askedRobots = false
+	case h.latest == headFailed, anew:
+		h.latest, h.askedRobots = headUnknown, false
+	}
+}
+
+func (h *heads) noteServedPage() {
+	h.doubts, h.askedRobots = 0, false
 	if h.latest != headServed {
 		h.latest = headUnknown
 	}
 }
 
-func (h *heads) noteServedPage() {
-	h.served = 0
-	if h.latest == headFailed {
-		h.latest = headUnknown
-	}
+// needConfirming reports whether only HEADs have shown the host to be well since its last page, and robots.txt is yet to agree.
+func (h *heads) needConfirming() bool {
+	return h.latest == headServed && h.doubts > 0 && !h.askedRobots
 }
 
 // wantsHead reports whether a HEAD would bring a page nearer to its next try.
@@ -83,11 +98,15 @@ func (h *Host[T]) dueTest(now time.Time, s Supply) (int, Test) {
 	if i := slices.IndexFunc(h.Retries, func(t T) bool { return !headAt(t.Page()).After(now) && h.wantsHead(t) }); i >= 0 {
 		return i, HeadTest
 	}
-	// Without a spare no last try can follow, and once tries have been earned there is nothing more to learn.
-	if !s.Spare || h.heads.askedRobots || h.tries() > MinTries {
-		return -1, NoTest
-	}
-	return slices.IndexFunc(h.Retries, func(t T) bool { return t.Page().isSuspect() && !t.Page().vouched }), RobotsTest
+	// Where HEADs show nothing, a last try can follow only the spare. Once tries have been earned there is nothing more to learn.
+	inPlaceOfHead := h.heads.latest == robotsFailed || s.Spare && h.tries() == MinTries
+	return slices.IndexFunc(h.Retries, func(t T) bool {
+		p := t.Page()
+		if p.vouched {
+			return h.hasOneTryLeft(p) && h.heads.needConfirming()
+		}
+		return p.isSuspect() && inPlaceOfHead && !h.heads.askedRobots
+	}), RobotsTest
 }
 
 // BeginTest notes that a visit for a test begins.
@@ -96,20 +115,29 @@ func (h *Host[T]) BeginTest(now time.Time, gap time.Duration) Visit {
 	return Visit{Began: now, Probe: h.InTrouble(), gap: gap, alone: true}
 }
 
-// RobotsTested notes the outcome of a RobotsTest.
-func (h *Host[T]) RobotsTested(failed bool) {
+// RobotsTestPassed notes a RobotsTest that got a good answer, or that the crawl does not make.
+func (h *Host[T]) RobotsTestPassed() {
 	h.heads.askedRobots = true
-	if failed {
-		h.passed += MinTries
+	if h.heads.latest == robotsFailed {
+		h.heads.latest = headUnknown
 	}
+}
+
+// RobotsTestFailed notes one that got none.
+func (h *Host[T]) RobotsTestFailed(now time.Time, f *Failure) {
+	h.heads.latest, h.heads.askedRobots = robotsFailed, true
+	h.passed = max(h.passed, MinTries)
+	h.HostFailed(now, f)
 }
 
 // HeadServed notes that the site itself has served a HEAD for url. It returns the pages whose records have changed.
 func (h *Host[T]) HeadServed(now time.Time, v Visit, url string) (changed []T) {
-	h.heads.served++
+	h.heads.doubts++
 	h.heads.latest = headBlind
+	origin := weburl.Origin(url)
 	for _, t := range h.Retries {
-		if p := t.Page(); p.isSuspect() && t.Control() == url && p.addControls(v.Began, 1, p.cause != upstream) {
+		p, sameSite := t.Page(), isAtOrigin(t.Control(), origin)
+		if sameSite && p.isSuspect() && p.addControls(v.Began, 1, p.cause != upstream) {
 			changed = append(changed, t)
 			if p.vouched {
 				h.heads.latest = headServed
@@ -119,6 +147,8 @@ func (h *Host[T]) HeadServed(now time.Time, v Visit, url string) (changed []T) {
 	h.answered(now, v.gap, v.Probe && h.heads.latest == headServed)
 	return changed
 }
+
+func isAtOrigin(url, origin string) bool { return url != "" && weburl.Origin(url) == origin }
 
 // HeadShowedNothing notes a HEAD that was refused, or that a cache may have answered.
 func (h *Host[T]) HeadShowedNothing() { h.heads.latest = headBlind }
@@ -131,8 +161,6 @@ func (h *Host[T]) HeadFailed(now time.Time, f *Failure) {
 		return
 	}
 	h.heads.latest = headFailed
-	if h.tries() == MinTries || !h.InTrouble() { // One long outage is no reason for ever more tries.
-		h.passed += MinTries
-	}
+	h.passed += MinTries
 	h.HostFailed(now, f)
 }

@@ -130,7 +130,7 @@ func (h *Host[T]) Record(now time.Time) *wire.Trouble {
 	r := &wire.Trouble{
 		Failures: int32(o.failures), FailedUnixMs: o.failedAt.UnixMilli(), Standing: o.standing, Excused: o.excused,
 		LastedMs: o.lasted.Milliseconds(), ChargedMs: o.charged.Milliseconds(), Recovered: int32(h.passed), Limiting: h.limiting,
-		Heads: int32(h.heads.served), HeadOutcome: int32(h.heads.latest), Status: h.heads.status,
+		Heads: int32(h.heads.doubts), HeadOutcome: int32(h.heads.latest), Status: h.heads.status,
 	}
 	if h.quietUntil.After(now) {
 		r.LastTriesUnixMs = h.quietUntil.UnixMilli()
@@ -146,7 +146,7 @@ func (h *Host[T]) Restore(now time.Time, r *wire.Trouble, terms Terms) {
 		lasted: time.Duration(r.LastedMs) * time.Millisecond, charged: time.Duration(r.ChargedMs) * time.Millisecond,
 	}
 	h.passed, h.limiting = int(r.Recovered), r.Limiting
-	h.heads = heads{served: int(r.Heads), latest: headOutcome(r.HeadOutcome), status: r.Status}
+	h.heads = heads{doubts: int(r.Heads), latest: headOutcome(r.HeadOutcome), status: r.Status}
 	if r.LastTriesUnixMs != 0 {
 		h.quietUntil = now.Add(min(time.UnixMilli(r.LastTriesUnixMs).Sub(now), maxQuiet))
 	}

@@ -21,6 +21,8 @@ const (
 
 	// A try waits for one control, but the last for lastControls. With even numbers, a host could flap in step.
 	lastControls = 2
+	// A control that comes later than this after a failure leaves time for the host to have come back in between.
+	beside = 2 * time.Second
 )
 
 // A cause is a kind of failure. The numbers are stored.
@@ -104,9 +106,19 @@ func (p *Page) addControls(began time.Time, n int, vouching bool) bool {
 	if began.Before(p.failedAt) || p.isControlled() {
 		return false
 	}
+	if began.Sub(p.failedAt) > beside {
+		p.doubtControls()
+	}
 	p.awaits = max(p.awaits-n, 0)
 	p.vouched = p.vouched || vouching
 	return true
+}
+
+// doubtControls makes a last try that has had none of its controls wait for one more.
+func (p *Page) doubtControls() {
+	if p.awaits == lastControls && !p.vouched {
+		p.awaits++
+	}
 }
 
 // fail notes a failure that has been counted already, and sets the time of the next try.
@@ -154,6 +166,7 @@ func RestorePage(now time.Time, r *wire.Tries) Page {
 		awaits: int(r.Awaits), vouched: r.Controlled,
 		failedAt: now, due: now.Add(min(time.UnixMilli(r.DueUnixMs).Sub(now), MaxRest)),
 	}
+	p.doubtControls() // Much time may have passed.
 	if r.BrokeAfter+r.BrokeBefore > 0 {
 		p.broke = &wire.Break{Got: r.BrokeAfter, Missing: r.BrokeBefore}
 	}

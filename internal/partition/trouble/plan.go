@@ -55,10 +55,12 @@ func (h *Host[T]) Plan(now time.Time, s Supply) Plan {
 			plan.Change = wait.Earliest(plan.Change, at)
 		case !ok:
 			plan.Change = wait.Earliest(plan.Change, now.Add(MinRest)) // Nothing tells a host when others run out of work.
-		case plan.Requests == 0:
-			plan.Requests, plan.Retry = 1, i
 		default:
 			plan.Requests++
+			// Last tries go last, since each of the others that is served may earn them more.
+			if plan.Retry < 0 || h.hasOneTryLeft(h.Retries[plan.Retry].Page()) && !h.hasOneTryLeft(t.Page()) {
+				plan.Retry = i
+			}
 		}
 	}
 	if h.TakesNew(s) {
@@ -82,7 +84,7 @@ func (h *Host[T]) retryAt(t T, s Supply) (time.Time, bool) {
 		return p.due, false
 	case !last || !p.vouched || !h.TakesNew(s):
 		return p.due, true
-	case s.Busy: // Meanwhile the trouble may pass, or show itself.
+	case h.heads.needConfirming(), s.Busy: // Meanwhile the trouble may pass, or show itself.
 		return p.due, false
 	case p.cause == overload:
 		// Under a rate limit last tries go one at a time, since each that is served earns the others more.
@@ -137,6 +139,9 @@ func (h *Host[T]) NeedsSpare(now time.Time) bool {
 	}
 	return slices.ContainsFunc(h.Retries, func(t T) bool {
 		p := t.Page()
+		if p.cause == overload && h.InTrouble() && len(h.Retries) > 1 {
+			return false // A slow rate limit would refuse them all until the spare, and again after it.
+		}
 		return h.MayNeedSpare(p) && (!h.hasOneTryLeft(p) || p.due.After(now))
 	})
 }
