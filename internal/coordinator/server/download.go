@@ -114,7 +114,7 @@ func (s *Server) downloadWARC(ctx context.Context, caller Caller, in *downloadIn
 		in.ID, source = other, s.neededManifests(caller, other)
 	}
 	if in.SkipDamaged {
-		return s.salvage(ctx, caller, in)
+		return s.salvage(ctx, source, in)
 	}
 	if in.Originals.Value {
 		if c, err := s.exportableWith(ctx, caller, in.ID, true); err != nil {
@@ -134,11 +134,12 @@ func (s *Server) downloadWARC(ctx context.Context, caller Caller, in *downloadIn
 	}), nil
 }
 
-func (s *Server) salvage(ctx context.Context, caller Caller, in *downloadInput) (*huma.StreamResponse, error) {
+func (s *Server) salvage(ctx context.Context, source archive.Source, in *downloadInput) (*huma.StreamResponse, error) {
 	if in.Originals.Value || in.Range != "" {
 		return nil, invalid("query.skip_damaged", "it cannot be had with originals, or in ranges")
 	}
-	c, err := s.exportable(ctx, caller, in.ID)
+	c := export.Crawl{ID: in.ID, Source: source}
+	_, err := source(ctx)
 	return stream(func(w http.ResponseWriter, r *http.Request) {
 		attach(w, warcType, c.ID+".sound.warc.gz")
 		sandbox(w)
