@@ -109,6 +109,9 @@ func crawlInAllWeathers(t *testing.T, refusesHead bool) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			if !refusesHead {
+				c.incomplete /= 2
+			}
 			incomplete := 0
 			for seed := range seeds {
 				t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -16,10 +16,10 @@
 //
 // A page keeps its error only after three tries, and only if the host has answered other requests, the
 // controls, since the try before the last (page.go). A control is a new page. If there is none, it is a HEAD
-// for a page that the host has served (control.go). An answer for robots.txt is none, since many sites
-// serve that while they are down.
+// for a page that the host has served (head.go, controls.go). An answer for robots.txt is none, since
+// many sites serve that while they are down. But if it fails, the host is down whatever a HEAD says.
 //
-// The second try waits for one control, and the third for two, so a host cannot flap in step with them.
+// The last try waits for more controls than the second, so that a host cannot flap in step with them.
 // Each failure that turns out to have been the host's earns all its pages more tries. A 429 is never a try.
 // Where no control can be had, the page is the probe until the host's patience ends.
 package trouble

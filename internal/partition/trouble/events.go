@@ -89,6 +89,9 @@ func (h *Host[T]) answered(now time.Time, gap time.Duration, endsTrouble bool) {
 		// A limit that has just let a request through may take as long for the next. The gap may not have
 		// found a slow limit yet, so each failure that has passed doubles the shortest such wait.
 		took, least := now.Sub(cmp.Or(h.answeredAt, now)), wait.Backoff(h.passed, minQuiet, maxQuiet/2)
+		if h.InTrouble() {
+			took = max(took, h.outage.lasted+now.Sub(h.outage.failedAt))
+		}
 		h.quietUntil = now.Add(min(max(took, least, time.Duration(h.tries())*gap), maxQuiet))
 	}
 	h.answeredAt = now

@@ -5,6 +5,7 @@ package pipeline
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 
@@ -31,17 +32,28 @@ func answerOf(x *fetch.Exchange) wire.Answer {
 }
 
 // showsTrouble tells a site's passing trouble from its answer. Part of a robots.txt is
-// never an answer, since the rules that are missing would count as permission.
+// no answer, since the rules that are missing would count as permission.
 func showsTrouble(x *fetch.Exchange, task *wire.Task, limits crawl.Limits) bool {
 	switch {
 	case crawl.IsTrouble(x.Status):
 		return true
 	case x.Live, task.Robots && x.Status/100 != 2, capture.RedirectTarget(x) != "":
 		return false // Its head says all.
+	case task.Robots && lacksNoRule(x):
+		return false
 	case task.Robots && x.Truncated == "" && x.CodingBreaksOff():
 		x.Truncated = fetch.TruncatedDisconnect
 	}
 	return brokeOff(x, task, limits) && !breaksAt(x, task.Broke)
+}
+
+// lacksNoRule reports whether a robots.txt ends with a whole line, and is too few bytes short of its length to forbid anything more.
+func lacksNoRule(x *fetch.Exchange) bool {
+	if missing := x.Missing(); missing == 0 || missing >= int64(len("Disallow:")) || x.Header("Content-Encoding") != "" {
+		return false
+	}
+	body, err := io.ReadAll(x.Body()) // It has at most robots.MaxBytes.
+	return err == nil && (len(body) == 0 || body[len(body)-1] == '\n')
 }
 
 // brokeOff is false for a body that one of the crawl's own limits cut short, which would only be cut short again.
