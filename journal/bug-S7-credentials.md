@@ -15,5 +15,4 @@ Two parts had been mended before: workers have [a token of their own](33-no-tena
 
 **Checked independently:** the first fix refused every secret that began with `fs_`, so a cluster with such a one could not be upgraded. Only the exact form of a tenant's token is refused now (`TestSecretMayBeginLikeATenantsToken`).
 
-**Still open:** a short secret can be guessed offline (`TestAShortSecretCannotBeGuessedOffline`), and a crawl's `headers` go to a site whose certificate is not checked (`TestACrawlsHeadersGoOnlyToASiteThatProvesItsName`).
-Refusing either would refuse what the API accepts today.
+A short secret, and `headers` that went to any certificate, were mended in [56](56-secrets.md).

@@ -88,7 +88,7 @@ func (j job) shiftedRows(i int, from string) index.Rows {
 	}
 }
 
-// isReplaced reports whether a response went wrong, and a later part has a good one. A replay tool
+// isReplaced reports whether a response went wrong, and a later part has one that is no error. A replay tool
 // prefers the capture that is nearest in time, so links would otherwise lead to the broken one.
 func (j job) isReplaced(e *index.Entry, later []part) (bool, error) {
 	if !e.NeedsRetry() || e.Failure != "" {
@@ -96,6 +96,7 @@ func (j job) isReplaced(e *index.Entry, later []part) (bool, error) {
 	}
 	for _, p := range later {
 		again, err := p.view.Find(j.ctx, e.URL)
+		again.Truncated = "" // The retry's limits may have let it get further.
 		if err != nil || again.URL == e.URL && !again.NeedsRetry() {
 			return true, err
 		}
