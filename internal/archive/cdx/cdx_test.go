@@ -79,6 +79,7 @@ func TestAWrongParameterIsNamed(t *testing.T) {
 	}{
 		{"from", Params{From: "2026-01-01"}}, {"to", Params{To: "today"}}, {"closest", Params{Closest: "-1"}}, {"fl", Params{Fields: "url,colour"}},
 		{"filter", Params{Filters: []string{"colour:red"}}}, {"filter", Params{Filters: []string{"~url:("}}},
+		{"filter", Params{Filters: []string{"~url:(.*a){900}"}}},
 	} {
 		_, err := answer(c.Params, nil)
 		if blamed, ok := errors.AsType[*ParamError](err); !ok || blamed.Name != c.name {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"regexp"
+	"regexp/syntax"
 	"slices"
 	"strings"
 
@@ -64,10 +65,24 @@ func parseFilter(text string) (f filter, err error) {
 	return f, err
 }
 
+// maxPatternSize bounds a pattern's text, and its steps once its repeats are written out. A line takes each step for each of its bytes.
+const maxPatternSize = 200
+
 // matcherOf returns a test of whether a value begins with a match of the pattern.
 func matcherOf(pattern string) (func(string) bool, error) {
-	if _, err := crawl.CheckPatterns([]string{pattern}); err != nil { // That bounds its cost.
+	tooLarge := fmt.Errorf("a pattern may have about %d characters, with its repeats written out", maxPatternSize)
+	if len(pattern) > maxPatternSize {
+		return nil, tooLarge
+	}
+	if _, err := crawl.CheckPatterns([]string{pattern}); err != nil { // That bounds the cost of parsing it.
 		return nil, err
+	}
+	parsed, err := syntax.Parse(pattern, syntax.Perl)
+	if err != nil {
+		return nil, err
+	}
+	if program, err := syntax.Compile(parsed.Simplify()); err != nil || len(program.Inst) > maxPatternSize {
+		return nil, tooLarge
 	}
 	compiled, err := regexp.Compile("^(?:" + pattern + ")")
 	if err != nil {

@@ -3,6 +3,7 @@ package export
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/harborlight/fairshare/internal/archive"
 	"github.com/harborlight/fairshare/internal/archive/cdx"
@@ -52,6 +53,9 @@ func (e *Exporter) lookUpExactly(ctx context.Context, c Crawl, l *lookup) error 
 	return err
 }
 
+// rowsPerTurn is small, since a client's filters can make each row take milliseconds.
+const rowsPerTurn = 8
+
 // scan goes through the rows that a query covers, in the tenant's turns.
 func (j job) scan(l *lookup) error {
 	from, until := l.Query.Keys()
@@ -62,11 +66,13 @@ func (j job) scan(l *lookup) error {
 		}
 	}
 	for rows, err := range j.rows(from) {
-		if err == nil {
-			err = j.compute(func() { take(rows) })
-		}
-		if err != nil || !more {
+		if err != nil {
 			return err
+		}
+		for some := range slices.Chunk(rows, rowsPerTurn) {
+			if err := j.compute(func() { take(some) }); err != nil || !more {
+				return err
+			}
 		}
 	}
 	return nil

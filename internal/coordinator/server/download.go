@@ -108,7 +108,7 @@ func manifestOf(c ledger.Crawl) archive.Manifest {
 func (s *Server) downloadWARC(ctx context.Context, caller Caller, in *downloadInput) (*huma.StreamResponse, error) {
 	source := s.Manifests(caller, in.ID)
 	if other, _, _ := strings.Cut(in.Name, "."); other != in.ID && in.Signature == "" && catalog.IsID(other) {
-		if err := s.checkRecordName(in, other); caller.readsOnly && err != nil {
+		if err := s.checkRecordName(ctx, caller, in, other); err != nil {
 			return nil, err
 		}
 		in.ID, source = other, s.neededManifests(caller, other)

@@ -67,11 +67,15 @@ func (s *Server) recordName(id, other, byteRange string) string {
 }
 
 // checkRecordName lets a read token have the one record of another crawl that readersNames has named.
-func (s *Server) checkRecordName(in *downloadInput, other string) error {
+func (s *Server) checkRecordName(ctx context.Context, caller Caller, in *downloadInput, other string) error {
+	if !caller.readsOnly {
+		return nil
+	}
 	genuine := s.recordName(in.ID, other, in.Range)
 	// With originals the range would be other bytes, and an If-Range that fails would give all of them.
 	if in.Originals.Value || in.IfRange != "" || !hmac.Equal([]byte(in.Name), []byte(genuine)) {
 		return fmt.Errorf("%w: of another crawl it reads only the records that /cdx has named, each by its own range", errUnauthorized)
 	}
-	return nil
+	_, err := s.owned(ctx, caller, in.ID) // Deleting a crawl must end all that its token could read.
+	return err
 }

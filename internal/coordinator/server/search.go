@@ -59,7 +59,7 @@ func (s *Server) ListCrawls(ctx context.Context, caller Caller, query api.CrawlQ
 			shown.OutsideHosts, shown.Retry.Seeds = nil, nil
 		}
 		page.Crawls = append(page.Crawls, shown)
-		size += textBytes(shown.Seeds, shown.Retry.Seeds, shown.Scope.Include, shown.Scope.Exclude)
+		size += textBytes(shown.Seeds, shown.Retries, shown.Retry.Seeds, shown.Scope.Include, shown.Scope.Exclude)
 	}
 	return page, err
 }

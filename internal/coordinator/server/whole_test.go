@@ -146,6 +146,8 @@ func TestAReadTokenOpensOneArchiveAndNothingElse(t *testing.T) {
 	} {
 		pywb.want(401, call, "")
 	}
+	library.want(204, "DELETE "+path, "")
+	pywb.want(404, record, "", "Range", original.byteRange())
 	operator.want(200, "POST /v1/tenants/library/token", "")
 	pywb.want(401, "GET "+path+"/warc", "")
 }
