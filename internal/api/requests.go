@@ -56,7 +56,8 @@ type ScopeRequest struct {
 	Exclude   []string      `json:"exclude,omitzero" maxItems:"1000" doc:"RE2 patterns that narrow the scope. They win over the rest."`
 	MaxDepth  Nullable[int] `json:"max_depth,omitzero" minimum:"0" maximum:"1000000000" doc:"Links away from a seed. Null, the default: no limit."`
 	Embeds    *bool         `json:"embeds,omitzero" doc:"Fetch images, styles and scripts from any host. Default true."`
-	SkipTraps *bool         `json:"skip_traps,omitzero" doc:"Leave out well-known traps, such as wikis' diffs and edit forms, and reply links. Default true."`
+	SkipTraps *bool         `json:"skip_traps,omitzero" doc:"Leave out well-known traps, the links of pages that bring nothing new, and URLs that differ only in a session id or in tracking parameters. Default true."`
+	WWW       *string       `json:"www,omitzero" enum:"together,apart" nullable:"false" doc:"Whether example.org and www.example.org are one site. Default together."`
 }
 
 // ScopePatch is the part of a scope that can change.
@@ -129,6 +130,7 @@ func (r CrawlRequest) Spec() crawl.Spec {
 	overlay(&spec.Scope.Kind, r.Scope.Kind)
 	overlay(&spec.Scope.Embeds, r.Scope.Embeds)
 	overlay(&spec.Scope.SkipTraps, r.Scope.SkipTraps)
+	overlay(&spec.Scope.WWW, r.Scope.WWW)
 	CrawlPatch{r.Name, r.Weight, ScopePatch{Exclude: r.Scope.Exclude, MaxDepth: r.Scope.MaxDepth}, r.Limits, r.Politeness, r.VerifyTLS}.ApplyTo(&spec)
 	return spec
 }

@@ -11,7 +11,6 @@ import (
 // todaysScope has the defaults, but for what change does to them.
 func todaysScope(t testing.TB, seed string, change func(*ScopeRules)) *Scope {
 	rules := DefaultSpec().Scope
-	rules.WWW = WWWTogether
 	if change != nil {
 		change(&rules)
 	}

@@ -64,6 +64,9 @@ const (
 // SkipCookieCheck counts the URLs through which a page has redirected back to itself. They are in no other count.
 const SkipCookieCheck Skip = "cookie_check"
 
+// SkipAlias counts URLs that were saved as other names of a page, without a request.
+const SkipAlias Skip = "alias"
+
 // URLs that were in the frontier and count as failed.
 const (
 	FailRobots    Skip = "robots"

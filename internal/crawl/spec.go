@@ -121,7 +121,7 @@ func (p Politeness) Delay() time.Duration { return time.Duration(p.DelayMS) * ti
 func DefaultSpec() Spec {
 	return Spec{
 		Weight:     1,
-		Scope:      ScopeRules{Kind: ScopeHost, Include: []string{}, Exclude: []string{}, Embeds: true, SkipTraps: true},
+		Scope:      ScopeRules{Kind: ScopeHost, Include: []string{}, Exclude: []string{}, Embeds: true, SkipTraps: true, WWW: WWWTogether},
 		Limits:     Limits{MaxBodyBytes: 1 << 30, HostPatienceS: defaultHostPatienceS, EmbedWaitS: new(int64(600))},
 		Politeness: Politeness{DelayMS: 1000, Connections: 1, Robots: RobotsObey},
 		Render:     RenderAuto,

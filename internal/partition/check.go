@@ -35,5 +35,5 @@ func (p *Partition) check(now time.Time, t *task, turn *gate.Turn, chosen int) v
 			return postponed
 		}
 	}
-	return allowed
+	return p.checkAlias(now, t, chosen)
 }

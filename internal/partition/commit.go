@@ -25,6 +25,7 @@ type PendingCommit struct {
 	redirects *wire.Redirects
 	cookies   []*wire.SiteCookies
 	robots    []*wire.RobotsRules
+	novelty   []byte
 	renders   *wire.Renders
 	held      *wire.HeldLinks
 	frontier  *frontier.PendingCommit // nil if the position stays
@@ -85,6 +86,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 	c.redirects = p.redirects.commit(c.keep == 0)
 	c.hosts, c.cookies = p.history.take(c.keep == 0), p.cookies.Take(c.keep == 0)
 	c.renders, c.held = p.renders.Take(c.keep == 0), p.depths.take(c.keep == 0)
+	c.novelty = p.content.tracker.Take(c.keep == 0)
 	c.commit.Position = &wire.Position{
 		Sequence:      p.log.position.GetSequence() + 1,
 		Saved:         p.counts.Saved,
@@ -157,7 +159,8 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 
 	entry := &wire.LogEntry{
 		Sequence: position.Sequence, Frontier: c.data, Objects: c.frontier.Objects,
-		Spans: added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.robots, Hosts: c.hosts, Cookies: c.cookies, Redirects: c.redirects, Renders: c.renders, Held: c.held,
+		Novelty: c.novelty,
+		Spans:   added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.robots, Hosts: c.hosts, Cookies: c.cookies, Redirects: c.redirects, Renders: c.renders, Held: c.held,
 	}
 	if c.keep == 0 {
 		spans := c.spans.all()

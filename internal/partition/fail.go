@@ -25,19 +25,24 @@ func (p *Partition) fail(now time.Time, t *task, why crawl.Skip, detail string) 
 		from := capture.Provenance{Entry: t.item.Entry, Lease: p.lease, Charset: t.item.Details.Get(crawl.Charset)}
 		// A bytes.Buffer does not fail.
 		entry, _ := capture.Failure(&record, from, why, detail, now)
-		run := pack.Run{Records: bytes.Clone(record.Bytes()), Entries: entry.Append(nil)}
-		p.changes.addRecords(run)
-		p.limits.bytes += int64(len(run.Records))
-		p.changes.failureBytes += run.Size()
-		p.failureBytes += run.Size()
-		if p.cfg.ChargeRecords != nil {
-			p.cfg.ChargeRecords(run.Size())
-		}
+		p.addOwnRecord(record.Bytes(), entry.Append(nil))
 	}
 	p.settle(t)
 	p.counts.Failed++
 	p.counts.Skips[string(why)]++
 	if !p.servedByOtherScheme(t.item.Entry) {
 		p.warnOfFailure(t.item.Entry, why, detail)
+	}
+}
+
+// addOwnRecord adds a record that no request has made. It stays in memory until it is committed.
+func (p *Partition) addOwnRecord(record, entry []byte) {
+	run := pack.Run{Records: bytes.Clone(record), Entries: entry}
+	p.changes.addRecords(run)
+	p.limits.bytes += int64(len(run.Records))
+	p.changes.failureBytes += run.Size()
+	p.failureBytes += run.Size()
+	if p.cfg.ChargeRecords != nil {
+		p.cfg.ChargeRecords(run.Size())
 	}
 }

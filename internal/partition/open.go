@@ -43,6 +43,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 		return nil, err
 	}
 	p.log = newLog(stored, a.Head, clock())
+	p.restoreContent(stored.Entries)
 	p.history = newHistory(position.GetTries(), stored.Entries)
 	for _, entry := range stored.Entries {
 		for _, seed := range entry.Seeds {

@@ -56,7 +56,7 @@ type Partition struct {
 	history    *history
 	embedWait  embedWait
 	exclusions exclusions
-	trapVote   trapVote
+	content    content
 	limits     limits
 	embedders  map[string]string // see noteEmbed
 	robots     *robotstxt.Cache

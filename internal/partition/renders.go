@@ -78,7 +78,7 @@ func (p *renderedCrawl) AddFinds(page *wire.RenderPage, reply *wire.RenderReply)
 	}
 	for url, hop := range links.All() {
 		if hop == crawl.HopRedirect && from.IsSeed() { // Its script went there.
-			p.addSeed(string(url))
+			p.addSeed(from.URL, string(url))
 		}
 	}
 	found := p.frontier.Add(from, links)

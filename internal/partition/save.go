@@ -22,7 +22,8 @@ func (p *Partition) save(t *task, result *wire.Result) {
 		links = withoutRobotsFiles(links)
 	}
 	links = p.holdBack(t.item.Entry, links)
-	p.chargeLimits(t, result, p.frontier.Add(t.item.InCharset(result.Charset), links))
+	from, links := p.judge(t.item.InCharset(result.Charset), result, links)
+	p.chargeLimits(t, result, p.frontier.Add(from, links))
 	p.settle(t)
 	p.counts.Saved++
 	p.countSkips(result.Skips)
@@ -38,7 +39,7 @@ func (p *Partition) followSeed(t *task, links crawl.Links) (redirects bool) {
 	if t.item.IsSeed() {
 		for url, hop := range links.All() {
 			if hop == crawl.HopRedirect {
-				p.addSeed(string(url))
+				p.addSeed(t.item.URL, string(url))
 				if len(p.lists) == 0 && !p.spec.IsRetry() { // Lists have too many, and their seeds are fetched before any link.
 					p.history.noteAnswer(targetKey(string(url)))
 				}
@@ -49,9 +50,16 @@ func (p *Partition) followSeed(t *task, links crawl.Links) (redirects bool) {
 	return redirects
 }
 
-func (p *Partition) addSeed(url string) {
+// addSeed widens the scope by the URL to which a seed has moved.
+func (p *Partition) addSeed(seed, url string) {
 	if p.spec.IsRetry() {
 		return // Its seeds do not decide its scope.
+	}
+	if p.terms.Scope.MovesToFolder(seed, url) {
+		p.warn(crawl.WarnSeedInFolder, 1, seed)
+		if !p.terms.Scope.Listed() {
+			return // The scope lets links stay in such a folder.
+		}
 	}
 	if p.terms.Scope.Listed() {
 		p.frontier.Widen(url)

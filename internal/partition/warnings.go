@@ -16,9 +16,6 @@ import (
 // maxExampleBytes bounds a warning's example, since every commit rewrites it in the ledger.
 const maxExampleBytes = 512
 
-// trapLead is by how many pages one pattern of URLs must outnumber all others before it is suspected.
-const trapLead = 500
-
 // warn adds n to a warning's count, and keeps its first example. Call it in the step
 // that settles the URLs concerned, so that the two are committed together or not at all.
 func (p *Partition) warn(code crawl.WarningCode, n int64, exampleURL string) *wire.Warning {
@@ -60,33 +57,6 @@ func countOutside(hosts []*wire.OutsideHost, origins []string) []*wire.OutsideHo
 	return hosts
 }
 
-// A trapVote finds the pattern that most of a crawl's latest pages have, and were found on. It is
-// Boyer and Moore's majority vote, which needs no table that a site could fill.
-// A new holder begins the vote again.
-type trapVote struct {
-	pattern string
-	lead    int
-}
-
-// watchForTrap counts a saved page in the vote, and warns of it if its pattern is far ahead.
-func (p *Partition) watchForTrap(e crawl.Entry) {
-	if e.IsSeed() || e.IsEmbed() {
-		return
-	}
-	s, pattern := &p.trapVote, crawl.TrapPattern(e.URL)
-	switch {
-	case pattern == "" || len(pattern) > maxExampleBytes || s.lead > 0 && pattern != s.pattern || pattern != crawl.TrapPattern(e.Via):
-		s.lead = max(s.lead-1, 0)
-	case s.lead < trapLead:
-		s.pattern = pattern
-		s.lead++
-	default:
-		if w := p.warn(crawl.WarnTrapSuspected, 1, e.URL); w.Exclude != pattern {
-			w.Example, w.Exclude = example(e.URL), pattern
-		}
-	}
-}
-
 // warnOfResponse notes what a saved response leaves missing. The URL redirects if
 // the crawl goes on to its target.
 func (p *Partition) warnOfResponse(e crawl.Entry, result *wire.Result, redirects bool) {
@@ -105,7 +75,6 @@ func (p *Partition) warnOfResponse(e crawl.Entry, result *wire.Result, redirects
 		p.warn(crawl.WarningCode(code), 1, e.URL)
 	}
 	p.warnOfUnfollowed(e, result)
-	p.watchForTrap(e)
 	if n := result.Skips[string(crawl.SkipAction)]; n > 0 {
 		p.warn(crawl.WarnActionSkipped, n, e.URL)
 	}

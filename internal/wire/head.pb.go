@@ -750,8 +750,7 @@ type Warning struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"` // a crawl.WarningCode
 	Count         int64                  `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
-	Example       string                 `protobuf:"bytes,3,opt,name=example,proto3" json:"example,omitempty"`  // the first URL concerned
-	Exclude       string                 `protobuf:"bytes,50,opt,name=exclude,proto3" json:"exclude,omitempty"` // a pattern that would keep a suspected trap out
+	Example       string                 `protobuf:"bytes,3,opt,name=example,proto3" json:"example,omitempty"` // the first URL concerned
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,13 +802,6 @@ func (x *Warning) GetCount() int64 {
 func (x *Warning) GetExample() string {
 	if x != nil {
 		return x.Example
-	}
-	return ""
-}
-
-func (x *Warning) GetExclude() string {
-	if x != nil {
-		return x.Exclude
 	}
 	return ""
 }
@@ -876,7 +868,8 @@ type LogEntry struct {
 	Cookies       []*SiteCookies         `protobuf:"bytes,50,rep,name=cookies,proto3" json:"cookies,omitempty"`     // each replaces what its site had
 	Redirects     *Redirects             `protobuf:"bytes,90,opt,name=redirects,proto3" json:"redirects,omitempty"` // replaces the earlier ones; absent if nothing has changed
 	Renders       *Renders               `protobuf:"bytes,60,opt,name=renders,proto3" json:"renders,omitempty"`
-	Held          *HeldLinks             `protobuf:"bytes,61,opt,name=held,proto3" json:"held,omitempty"` // replaces the earlier ones; absent if nothing has changed
+	Novelty       []byte                 `protobuf:"bytes,100,opt,name=novelty,proto3" json:"novelty,omitempty"` // from novelty.Tracker.Take
+	Held          *HeldLinks             `protobuf:"bytes,61,opt,name=held,proto3" json:"held,omitempty"`        // replaces the earlier ones; absent if nothing has changed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +984,13 @@ func (x *LogEntry) GetRedirects() *Redirects {
 func (x *LogEntry) GetRenders() *Renders {
 	if x != nil {
 		return x.Renders
+	}
+	return nil
+}
+
+func (x *LogEntry) GetNovelty() []byte {
+	if x != nil {
+		return x.Novelty
 	}
 	return nil
 }
@@ -2496,14 +2496,13 @@ const file_head_proto_rawDesc = "" +
 	"\vSeedListRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x14\n" +
-	"\x05seeds\x18\x03 \x01(\x03R\x05seeds\"g\n" +
+	"\x05seeds\x18\x03 \x01(\x03R\x05seeds\"S\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12\x18\n" +
-	"\aexample\x18\x03 \x01(\tR\aexample\x12\x18\n" +
-	"\aexclude\x182 \x01(\tR\aexclude\"4\n" +
+	"\aexample\x18\x03 \x01(\tR\aexampleJ\x04\b2\x103\"4\n" +
 	"\x03Log\x12-\n" +
-	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\x8a\x04\n" +
+	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xa4\x04\n" +
 	"\bLogEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\fR\bfrontier\x12\x18\n" +
@@ -2516,7 +2515,8 @@ const file_head_proto_rawDesc = "" +
 	"\x05hosts\x18\b \x01(\v2\x16.fairshare.HostHistoryR\x05hosts\x120\n" +
 	"\acookies\x182 \x03(\v2\x16.fairshare.SiteCookiesR\acookies\x122\n" +
 	"\tredirects\x18Z \x01(\v2\x14.fairshare.RedirectsR\tredirects\x12,\n" +
-	"\arenders\x18< \x01(\v2\x12.fairshare.RendersR\arenders\x12(\n" +
+	"\arenders\x18< \x01(\v2\x12.fairshare.RendersR\arenders\x12\x18\n" +
+	"\anovelty\x18d \x01(\fR\anovelty\x12(\n" +
 	"\x04held\x18= \x01(\v2\x14.fairshare.HeldLinksR\x04held\"6\n" +
 	"\tHeldLinks\x12)\n" +
 	"\x05pages\x18\x01 \x03(\v2\x13.fairshare.HeldPageR\x05pages\"\x94\x01\n" +

@@ -45,6 +45,7 @@ func (s *Server) describe(c ledger.Crawl) api.Crawl {
 // shownSpec has no secrets, and no null for a list.
 func shownSpec(spec crawl.Spec) crawl.Spec {
 	spec.Scope.Include, spec.Scope.Exclude = orEmpty(spec.Scope.Include), orEmpty(spec.Scope.Exclude)
+	spec.Scope.WWW = cmp.Or(spec.Scope.WWW, crawl.WWWApart)
 	spec.Seeds = slices.Clone(spec.Seeds)
 	for i, seed := range spec.Seeds {
 		if crawl.IsBareName(seed) {
@@ -75,9 +76,6 @@ func warningsOf(c ledger.Crawl) []api.Warning {
 	for _, w := range position.GetWarnings() {
 		code := crawl.WarningCode(w.Code)
 		add(code, w.Count, w.Example)
-		if last := &warnings[len(warnings)-1]; w.Exclude != "" {
-			last.Exclude, last.Advice = w.Exclude, crawl.TrapAdvice(w.Exclude)
-		}
 		seedExplained = seedExplained || code == crawl.WarnSeedFailed || code == crawl.WarnSeedBlocked
 	}
 	// No single response is at fault if the seeds redirect in a circle, or max_pages ends the crawl at a redirect.

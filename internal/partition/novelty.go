@@ -1,0 +1,112 @@
+package partition
+
+// This file has package novelty judge the pages that are saved, and the URLs that are about to be fetched.
+
+import (
+	"bytes"
+	"maps"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/web/capture"
+	"github.com/harborlight/fairshare/internal/web/novelty"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// A URL waits for so long while another name of its page is being fetched, and its host is looked at again so often.
+	twinWait, twinPoll = 5 * time.Second, 25 * time.Millisecond
+	// maxFetching bounds content.fetching. A URL that finds no room may be fetched under two names.
+	maxFetching, fetchingBytes = 1024, 96
+)
+
+// content is what the crawl knows of what its pages hold.
+type content struct {
+	tracker  *novelty.Tracker
+	fetching map[uint64]fetching // by the digests of their names
+	swept    time.Time           // when those that never got an answer were last removed
+}
+
+type fetching struct {
+	url   uint64 // its digest
+	since time.Time
+}
+
+func (p *Partition) restoreContent(log []*wire.LogEntry) {
+	var stored [][]byte
+	for _, entry := range log {
+		stored = append(stored, entry.Novelty)
+	}
+	p.content = content{tracker: novelty.New(stored), fetching: map[uint64]fetching{}}
+}
+
+func (c *content) size() int64 { return c.tracker.Bytes() + int64(len(c.fetching))*fetchingBytes }
+
+// judge returns the links to follow from a page that is being saved, and the page with the trail that they inherit.
+func (p *Partition) judge(e crawl.Entry, result *wire.Result, links crawl.Links) (crawl.Entry, crawl.Links) {
+	if !p.terms.Scope.JudgesContent() {
+		return e, links
+	}
+	c := &p.content
+	delete(c.fetching, digest(c.tracker.Name(e.URL)))
+	c.tracker.SetCrowded(p.cfg.Memory.Crowded())
+	verdict := c.tracker.Judge(novelty.Page{Entry: e, Status: int(result.Status), Truncated: result.Truncated, Sketch: result.Sketch, Links: links})
+	if verdict.Dropped > 0 {
+		p.counts.Skips[string(crawl.SkipBarren)] += verdict.Dropped
+		p.warn(crawl.WarnTrapSuspected, verdict.Dropped, e.URL)
+	}
+	if verdict.SameAnswers > 0 {
+		p.warn(crawl.WarnSameAnswer, verdict.SameAnswers, e.URL)
+	}
+	e.Details = e.Details.With(crawl.Trail, verdict.Trail)
+	return e, verdict.Links
+}
+
+// checkAlias saves a URL without a request if it is only another name of a saved page.
+func (p *Partition) checkAlias(now time.Time, t *task, chosen int) verdict {
+	if !p.terms.Scope.JudgesContent() || t.checkKey != 0 {
+		return allowed
+	}
+	if limit := p.spec.Limits.MaxPages; limit != nil && p.counts.Saved+p.reserved+int64(chosen) >= *limit {
+		return postponed // Aliases have taken the room that the visit had when it was sized.
+	}
+	c, e := &p.content, t.item.Entry
+	// Only a plain link or embed can be one. A redirect may be the site's way of asking for a parameter.
+	mayBeAlias := !e.IsSeed() && e.Key() == e.URL && e.Path[len(e.Path)-1] != byte(crawl.HopRedirect)
+	name := c.tracker.Name(e.URL)
+	if original, ok := c.tracker.Original(name); ok && mayBeAlias && original != e.URL {
+		p.saveAlias(now, t, original)
+		return givenUp
+	}
+	twin, ok := c.fetching[digest(name)]
+	if !ok {
+		c.noteFetching(now, name, e.URL)
+	} else if mayBeAlias && twin.url != digest(e.URL) && now.Sub(twin.since) < twinWait {
+		t.host.trouble.Pause(now.Add(twinPoll))
+		return postponed
+	}
+	return allowed
+}
+
+func (c *content) noteFetching(now time.Time, name, url string) {
+	if now.Sub(c.swept) > twinWait {
+		maps.DeleteFunc(c.fetching, func(_ uint64, f fetching) bool { return now.Sub(f.since) >= twinWait })
+		c.swept = now
+	}
+	if len(c.fetching) < maxFetching {
+		c.fetching[digest(name)] = fetching{digest(url), now}
+	}
+}
+
+func (p *Partition) saveAlias(now time.Time, t *task, original string) {
+	var record bytes.Buffer
+	// A bytes.Buffer does not fail.
+	entry, _ := capture.Alias(&record, capture.Provenance{Entry: t.item.Entry, Lease: p.lease}, original, now)
+	p.addOwnRecord(record.Bytes(), entry.Append(nil))
+	var target crawl.LinksBuilder // The alias may be a shorter way to it.
+	target.Add([]byte(original), crawl.HopRedirect)
+	p.frontier.Add(t.item.Entry, target.Links())
+	p.settle(t)
+	p.counts.Saved++
+	p.counts.Skips[string(crawl.SkipAlias)]++
+}

@@ -1,0 +1,119 @@
+package partition
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/web/novelty"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// showing returns the result of a page with a text and links.
+func showing(task *wire.Task, text string, urls ...string) *wire.Result {
+	result := withStatus(200, linking(crawl.HopLink, urls...))
+	var sketcher novelty.Sketcher
+	sketcher.Begin(task.Url)
+	sketcher.Text([]byte(text))
+	result.Sketch = sketcher.End(novelty.Outline{IsHTML: true, Links: result.Links})
+	return result
+}
+
+func emptyPages(task *wire.Task) *wire.Result {
+	var n int
+	fmt.Sscanf(task.Url, "http://h0.test/%d", &n)
+	return showing(task, "Nothing here", fmt.Sprint("http://h0.test/", n+1))
+}
+
+func TestATrapEndsAtTheSamePageWhateverCrashes(t *testing.T) {
+	steady, crashing := newBench(t, ignoringRobots), newBench(t, ignoringRobots)
+	steady.site, crashing.site = emptyPages, emptyPages
+	steady.runToEnd()
+	crashing.runWithCrashes(1)
+	saved := steady.head.Position.Saved
+	for _, b := range []*bench{steady, crashing} {
+		if got := b.head.Position; got.Saved != saved || got.Skips[string(crawl.SkipBarren)] != 1 || b.warnings()[crawl.WarnTrapSuspected] != fmt.Sprint("1 http://h0.test/", saved-1) {
+			t.Errorf("position %v, want %d saved", got, saved)
+		}
+	}
+}
+
+func TestStoredCrawlsAndThoseWithoutSkipTrapsFollowATrap(t *testing.T) {
+	for _, change := range []func(*crawl.ScopeRules){func(r *crawl.ScopeRules) { r.WWW = "" }, func(r *crawl.ScopeRules) { r.SkipTraps = false }} {
+		b := newBench(t, func(s *crawl.Spec) {
+			ignoringRobots(s)
+			change(&s.Scope)
+			s.Limits.MaxPages = new(int64(400))
+		})
+		b.site = emptyPages
+		if b.runToEnd(); b.head.Position.Saved != 400 || len(b.warnings()) > 0 {
+			t.Errorf("position %v", b.head.Position)
+		}
+	}
+}
+
+// tracked is a site whose seed links to each of five stories under four names. It counts the requests for each story.
+func tracked(requests map[string]int) func(*wire.Task) *wire.Result {
+	return func(task *wire.Task) *wire.Result {
+		if story, _, ok := strings.Cut(task.Url, "?"); ok {
+			requests[story]++
+			return showing(task, story)
+		}
+		var urls []string
+		for i := range 20 {
+			urls = append(urls, fmt.Sprintf("http://h0.test/story%d?utm_source=%d", i/4, i))
+		}
+		return showing(task, "Home", urls...)
+	}
+}
+
+func TestAPageIsFetchedOnceAndEachOfItsNamesHasOneRecord(t *testing.T) {
+	for _, crashes := range []bool{false, true} {
+		requests := map[string]int{}
+		b := newBench(t, func(s *crawl.Spec) {
+			ignoringRobots(s)
+			s.Politeness.DelayMS = 0
+		})
+		if b.site = tracked(requests); crashes {
+			b.runWithCrashes(1)
+		} else {
+			b.runToEnd()
+		}
+		if got := b.head.Position; got.Saved != 21 || got.Discovered != 21 || got.Skips[string(crawl.SkipAlias)] != 15 {
+			t.Errorf("position %v", got)
+		}
+		for story, n := range requests {
+			if n != 1 && !crashes {
+				t.Errorf("%s was fetched %d times", story, n)
+			}
+		}
+	}
+}
+
+func TestAliasesTakeNoCrawlPastMaxPages(t *testing.T) {
+	for limit := int64(2); limit < 21; limit++ {
+		b := newBench(t, func(s *crawl.Spec) {
+			ignoringRobots(s)
+			s.Politeness.DelayMS, s.Limits.MaxPages = 0, &limit
+		})
+		b.site = tracked(map[string]int{})
+		if b.runToEnd(); b.head.Position.Saved != limit {
+			t.Errorf("saved %d of at most %d", b.head.Position.Saved, limit)
+		}
+	}
+}
+
+func TestASeedThatMovesToAPlatformDoesNotTakeInItsHost(t *testing.T) {
+	b := newBench(t, ignoringRobots)
+	b.site = func(task *wire.Task) *wire.Result {
+		if task.Path == "" {
+			return withStatus(301, linking(crawl.HopRedirect, "http://platform.test/choir/"))
+		}
+		return showing(task, "Choir", "http://platform.test/choir/concerts")
+	}
+	b.runToEnd()
+	if b.warnings()[crawl.WarnSeedInFolder] != "1 http://h0.test/0" || b.p.Terms().Scope.CoversHost("platform.test") {
+		t.Errorf("position %v", b.head.Position)
+	}
+}
