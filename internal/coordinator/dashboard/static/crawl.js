@@ -187,6 +187,8 @@ function settingsCard(crawl, actions) {
       ["Depth", `${scope.max_depth == null ? "No limit" : format.plural(scope.max_depth, "link")}, ${scope.embeds ? "with" : "without"} embeds`],
       ["Politeness", `${format.plural(politeness.connections, "connection")}, ${politeness.delay_ms / 1000} s of rest`],
       ["robots.txt", politeness.robots === "obey" ? "obeyed" : "ignored"],
+      politeness.nofollow === "ignore" && ["nofollow", "ignored"],
+      ["Cookies", format.cookies[crawl.cookies ?? "all"]],
       ["Scripts are run", format.renders[crawl.render ?? "off"]],
       ["Weight", format.count(crawl.weight)],
       limits.max_pages != null && ["Most pages", format.count(limits.max_pages)],

@@ -31,6 +31,8 @@ export function ago(time) {
   return seconds < 60 ? "just now" : `${duration(Math.max(seconds, 90))} ago`;
 }
 
+export const cookies = { seed: "Those of its seed and its redirects", all: "All that any page has set" };
+
 export const renders = { auto: "Where that may find something", all: "On every page", off: "Never" };
 
 export const scopes = {
@@ -56,6 +58,7 @@ const skips = {
   trap_repeated_segment: "Trap: path repeats itself",
   trap_redirects_and_embeds: "Trap: endless redirects or embeds",
   too_many_links_on_page: "Links beyond a page’s allowance",
+  cookie_check: "Checks of cookies, which led back to their pages",
   in_retried_crawl: "Links to what the retried crawl has",
   robots: "Failed: forbidden by robots.txt",
   excluded_while_queued: "Failed: excluded while queued",
@@ -78,6 +81,12 @@ const warnings = {
   render_incomplete: "Pages whose scripts did not finish",
   not_captured: "Pages with requests that cannot be archived",
   seed_nofollow: "Seeds that say nofollow",
+  seed_leads_nowhere: "Seeds that link only to other sites",
+  nofollow: "Pages that say nofollow",
+  redirect_loop: "Pages behind a check of cookies",
+  cookies_forgotten: "Sites whose cookies were forgotten",
+  search_cut_short: "Files not wholly searched for links",
+  live_stream: "Live streams, of which samples were saved",
   seed_failed: "Seeds that failed",
   seed_blocked: "Seeds that the site refused",
   url_failed: "URLs that failed",

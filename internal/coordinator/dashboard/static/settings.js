@@ -72,6 +72,8 @@ export function newCrawlPage(main, { me }) {
     const body = readPace(read);
     Object.assign(body, await seeds.request());
     body.politeness.robots = read.text("politeness.robots");
+    body.politeness.nofollow = read.text("politeness.nofollow");
+    body.cookies = read.text("cookies");
     body.render = read.text("render");
     body.dedup_against = read.text("dedup_against");
     body.scope = {
@@ -101,6 +103,9 @@ export function newCrawlPage(main, { me }) {
       row(
         depthField(),
         field("robots.txt", select("politeness.robots", robots, "obey"))),
+      row(
+        field("When a page says nofollow", select("politeness.nofollow", { obey: "Obey it", ...(me.limits.may_ignore_robots && { ignore: "Follow its links" }) }, "obey")),
+        field("Cookies that a page gets", select("cookies", format.cookies, "seed"))),
       field("Run pages’ scripts", select("render", format.renders, "auto"), "A browser finds what they load, if the cluster has a renderer."),
       field("Store only what has changed since", h("input", { name: "dedup_against", placeholder: "the id of an earlier crawl", spellcheck: "false" }),
         "That crawl keeps the unchanged pages, so it cannot be deleted before this one."),
