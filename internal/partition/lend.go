@@ -42,6 +42,9 @@ func (p *Partition) mayLend() bool {
 
 // pagesAllowed is how many pages the next visit may have under the crawl's limits.
 func (p *Partition) pagesAllowed() int {
+	if p.redirects.behind {
+		return 0
+	}
 	room := p.frontierRoom()
 	if limit := p.spec.Limits.MaxSlots; limit != nil {
 		// Counting visits enforces the limit across workers with no further

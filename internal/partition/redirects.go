@@ -137,6 +137,7 @@ func (p *Partition) cameBack(now time.Time, t *task, url string, chain *wire.Cha
 	for _, r := range p.redirects.take(func(r *heldRedirect) bool { return r.item.URL == url }) {
 		p.withTask(now, r.item, p.queue.putBack)
 	}
+	p.redirects.checked = now
 	p.dropChecks(t, checks)
 	isOthers := func(r *heldRedirect) bool {
 		return slices.Contains(checks, r.awaits) && !slices.Contains(chain.Earlier, r.key)
@@ -181,7 +182,7 @@ func (p *Partition) settle(t *task) {
 // reviewRedirects saves those that have nothing more to wait for.
 func (p *Partition) reviewRedirects(now time.Time) {
 	all := &p.redirects
-	if len(all.awaited)+len(all.held) == 0 {
+	if all.behind = p.checksAwaitSieve(now); len(all.awaited)+len(all.held) == 0 {
 		return
 	}
 	all.expire(now)
@@ -200,6 +201,20 @@ func (p *Partition) reviewRedirects(now time.Time) {
 			p.withTask(now, r.item, func(t *task) { p.saveAnswer(t, r.result) })
 		}
 	}
+}
+
+// checksAwaitSieve reports whether to begin no visit until a large frontier has sieved its new links, which it hurries.
+// Otherwise pages would go on redirecting to checks that cannot be fetched yet, until there was no room to hold them.
+func (p *Partition) checksAwaitSieve(now time.Time) bool {
+	if len(p.redirects.held) < maxAwaited/4 || now.Sub(p.redirects.checked) > time.Minute {
+		return false
+	}
+	stats := p.frontier.Stats()
+	if stats.Unsieved == 0 || stats.Unread {
+		return false
+	}
+	p.frontier.Hurry()
+	return true
 }
 
 // onlyRedirectsAreLeft reports whether no awaited URL can be fetched any more. A large frontier does not say whether a target was new.

@@ -45,6 +45,8 @@ type redirects struct {
 	due      bool // something is no longer awaited
 	changed  bool // since the last commit
 	reviewed time.Time
+	checked  time.Time // when a page last came back through a check
+	behind   bool      // see checksAwaitSieve
 }
 
 func (s *redirects) size() int {
@@ -185,6 +187,9 @@ func (s *redirects) restore(now time.Time, stored *wire.Redirects) {
 		return
 	}
 	*s = redirects{checks: stored.Checks}
+	if len(s.checks) > 0 {
+		s.checked = now
+	}
 	for _, key := range stored.Awaited {
 		s.await(now, key)
 	}
