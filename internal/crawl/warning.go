@@ -10,6 +10,7 @@ const (
 	WarnSeedNofollow     WarningCode = "seed_nofollow"
 	WarnSeedLeadsNowhere WarningCode = "seed_leads_nowhere"
 	WarnNofollow         WarningCode = "nofollow"
+	WarnCookiesForgotten WarningCode = "cookies_forgotten"
 	WarnRedirectLoop     WarningCode = "redirect_loop"
 	WarnSearchCutShort   WarningCode = "search_cut_short"
 	WarnLive             WarningCode = "live_stream"
@@ -48,8 +49,10 @@ func (c WarningCode) Advice() string {
 		return "All the links of these seeds lead out of the crawl's scope. If their sites have moved, give the new addresses as seeds: outside_hosts lists them."
 	case WarnNofollow:
 		return "These pages ask crawlers not to follow their links, so what only they link to is missing. With the owner's leave, crawl them with nofollow set to ignore."
+	case WarnCookiesForgotten:
+		return "So many seeds set cookies that those of these sites were forgotten. If their pages need them, crawl those sites again with fewer other seeds."
 	case WarnRedirectLoop:
-		return "These redirects lead in a circle, or through a check of cookies that did not lead back, so the pages behind them may be missing. Open them in a browser."
+		return "These URLs redirect through a check of cookies, and could be saved only as redirects. If a browser shows pages there, give them as seeds of another crawl."
 	case WarnSearchCutShort:
 		return "These files are saved, but not all of each could be searched for links: they are very large, or PDFs that are encrypted or damaged. Give what they link to as seeds."
 	case WarnLive:

@@ -13,7 +13,10 @@ import (
 
 // keepCookies puts a response's cookies into the jar, if other URLs are to get them.
 func (p *Partition) keepCookies(now time.Time, t *task, result *wire.Result) {
+	before := p.cookies.Size()
 	switch set := cookies.List(result.Cookies); {
+	case len(set) == 0:
+		return
 	case p.spec.SharesCookies():
 		p.cookies.Add(now, cookies.Everyone, t.host.name, set)
 	case t.lookup != nil && result.RobotsRedirect != "":
@@ -21,11 +24,20 @@ func (p *Partition) keepCookies(now time.Time, t *task, result *wire.Result) {
 	case t.lookup == nil && p.spec.Retry.WasSeed(t.item.Entry):
 		p.cookies.Add(now, cookies.FromSeed(t.item.Seed), t.host.name, set.Lasting(now))
 	}
+	limit := cookies.LargeJar
+	if p.spec.SharesCookies() {
+		limit = cookies.SmallJar
+	} else if p.cfg.Memory.Crowded() { // It may grow no further.
+		limit = max(cookies.SmallJar, before)
+	}
+	for _, site := range p.cookies.Trim(limit) {
+		p.warn(crawl.WarnCookiesForgotten, 1, "http://"+site+"/")
+	}
 }
 
 // cookiesAt returns those for a whole visit. One that only tests the host asks as the page did that has failed.
 func (p *Partition) cookiesAt(h *host) cookies.List {
-	if len(h.trouble.Retries) > 0 {
+	if len(h.trouble.Retries) > 0 && !p.spec.SharesCookies() {
 		return p.cookies.For(cookies.FromSeed(h.trouble.Retries[0].item.Seed), h.name)
 	}
 	return p.cookies.For(cookies.Everyone, h.name)

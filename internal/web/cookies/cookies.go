@@ -26,8 +26,7 @@ import (
 
 const (
 	maxListBytes = 8 << 10 // many servers refuse a longer header
-	maxJarBytes  = 128 << 10
-	cookieBytes  = 64 // what a cookie counts for beside its text
+	cookieBytes  = 64      // what a cookie counts for beside its text
 
 	maxLifetime = 400 * 24 * time.Hour // as in browsers
 )

@@ -21,6 +21,7 @@ import (
 
 func (j *Jar) hear(now time.Time, url string, headers ...string) {
 	j.Add(now, Everyone, weburl.Host(url), Parse(now, url, slices.Values(headers)))
+	j.Trim(SmallJar)
 }
 
 func (j *Jar) header(now time.Time, url string) string {
@@ -79,7 +80,7 @@ func TestSitesCanNeitherOverfillAJarNorPushOutOneInUse(t *testing.T) {
 			t.Fatalf("after %d cookies, it sends %d bytes", i, len(header))
 		}
 	}
-	if stored, err := proto.Marshal(&wire.LogEntry{Cookies: j.Take(true)}); err != nil || len(stored) > maxJarBytes {
+	if stored, err := proto.Marshal(&wire.LogEntry{Cookies: j.Take(true)}); err != nil || len(stored) > SmallJar {
 		t.Errorf("it stores %d bytes: %v", len(stored), err)
 	}
 }
@@ -203,17 +204,21 @@ func FuzzAnyCookieCanBeStoredAndSent(f *testing.F) {
 	})
 }
 
-func TestSeedsOfOneSiteShareCookiesOnlyWhenTheJarIsFull(t *testing.T) {
-	const url = "http://a.test/"
+func TestEachSeedKeepsItsOwnCookiesOrTheirLossIsReported(t *testing.T) {
+	const url, seeds = "http://a.test/", 20_000
 	var j Jar
-	now := time.Unix(1e9, 0)
-	for seed := range uint32(2000) {
-		if seed == 9 && j.For(FromSeed(seed), "a.test") != nil {
-			t.Error("a seed has another's cookies")
-		}
+	now, lost := time.Unix(1e9, 0), 0
+	for seed := range uint32(seeds) {
 		j.Add(now, FromSeed(seed), "a.test", Parse(now, url, slices.Values([]string{fmt.Sprint("visit=", seed)})))
+		lost += len(j.Trim(LargeJar))
 	}
-	if first, last := j.For(FromSeed(1), "a.test").Header(now, url), j.For(FromSeed(1999), "a.test").Header(now, url); first == "" || last != "visit=1999" {
-		t.Errorf("they have %q and %q", first, last)
+	kept := 0
+	for seed := range uint32(seeds) {
+		if j.For(FromSeed(seed), "a.test").Header(now, url) == fmt.Sprint("visit=", seed) {
+			kept++
+		}
+	}
+	if kept < seeds/2 || lost == 0 || kept+lost != seeds {
+		t.Errorf("it has kept %d, and reported %d", kept, lost)
 	}
 }

@@ -10,20 +10,25 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
+// The limits of a jar. Sites can fill one that takes every cookie, but only a user's seeds can fill one that takes theirs.
+const (
+	SmallJar = 128 << 10
+	LargeJar = 2 << 20
+)
+
 // A Visitor has cookies of its own at each site. The numbers are stored.
 type Visitor int64
 
 // The visitors beside those who come from a seed.
 const (
-	Everyone Visitor = 0  // its cookies also go to those from a seed who have none
+	Everyone Visitor = 0  // in a crawl that shares all its cookies
 	Robot    Visitor = -1 // asks for robots.txt
 )
 
 // FromSeed returns the visitor who came from the seed with that number.
 func FromSeed(number uint32) Visitor { return Visitor(number) + 1 }
 
-// A Jar is the cookies of all a crawl's sites. When it is full, it forgets the site that was
-// visited longest ago. The zero value is empty. It is not safe for concurrent use.
+// A Jar is the cookies of all a crawl's sites. The zero value is empty. It is not safe for concurrent use.
 type Jar struct {
 	sites map[key]*site
 	bytes int
@@ -51,11 +56,7 @@ func (j *Jar) For(visitor Visitor, host string) List {
 	if len(j.sites) == 0 {
 		return nil
 	}
-	name := siteOf(host)
-	s := j.sites[key{visitor, name}]
-	if s == nil && visitor != Robot {
-		s = j.sites[key{Everyone, name}]
-	}
+	s := j.sites[key{visitor, siteOf(host)}]
 	if s == nil {
 		return nil
 	}
@@ -64,7 +65,7 @@ func (j *Jar) For(visitor Visitor, host string) List {
 	return s.list
 }
 
-// Add takes the cookies that a host has set.
+// Add takes the cookies that a host has set. Trim must follow.
 func (j *Jar) Add(now time.Time, visitor Visitor, host string, set List) {
 	if len(set) > 0 {
 		j.put(&site{key: key{visitor, strings.Clone(siteOf(host))}, list: j.For(visitor, host).With(now, set), changed: true})
@@ -79,17 +80,25 @@ func (j *Jar) put(s *site) {
 		j.bytes -= old.size()
 	}
 	j.uses++
-	s.used, j.sites[s.key], j.bytes = j.uses, s, j.bytes+s.size()
-	for j.bytes > maxJarBytes {
-		oldest := slices.MinFunc(slices.Collect(maps.Values(j.sites)), byUse)
-		delete(j.sites, oldest.key)
-		if shared := (key{Everyone, s.name}); oldest.visitor > Everyone && oldest.name == s.name && j.sites[shared] == nil {
-			oldest.key, oldest.changed = shared, true // The site has too many seeds for each to keep its own.
-			j.sites[shared], oldest.used = oldest, j.uses
-			continue
-		}
-		j.bytes -= oldest.size()
+	j.bytes += s.size()
+	s.used, j.sites[s.key] = j.uses, s
+}
+
+// Trim forgets the sites that were visited longest ago, if the jar is larger than limit. It returns those that had a seed's cookies.
+func (j *Jar) Trim(limit int) (seedsSites []string) {
+	if j.bytes <= limit {
+		return nil
 	}
+	for _, s := range slices.SortedFunc(maps.Values(j.sites), byUse) {
+		if j.bytes <= limit-limit/8 { // The next few sites then need no sorting.
+			break
+		}
+		delete(j.sites, s.key)
+		if j.bytes -= s.size(); s.visitor > Everyone {
+			seedsSites = append(seedsSites, s.name)
+		}
+	}
+	return seedsSites
 }
 
 // Take returns what a commit must hold: the sites that have changed since the last call, or all of them.
@@ -107,6 +116,7 @@ func (j *Jar) Restore(taken []*wire.SiteCookies) {
 	for _, s := range taken {
 		j.put(&site{key: key{Visitor(s.Visitor), s.Site}, list: s.Cookies})
 	}
+	j.Trim(LargeJar)
 }
 
 // Size is the memory that the jar takes, in bytes.
