@@ -204,8 +204,8 @@ func addVerifyFlag(cmd *cobra.Command, verify **bool) {
 func retryCommand() *cobra.Command {
 	var patch api.CrawlPatch
 	cmd := &cobra.Command{
-		Use: "retry ID", Short: "Make a new crawl of the URLs that failed, were cut short or got a 5xx or a 429", Args: cobra.ExactArgs(1),
-		Long: `Make a new crawl of the URLs of an ended one that failed, were cut short or got a 5xx or a 429.
+		Use: "retry ID", Short: "Make a new crawl of the URLs that failed, were cut short or got an error that may pass", Args: cobra.ExactArgs(1),
+		Long: `Make a new crawl of the URLs of an ended one that failed, were cut short or got an error that may pass.
 
 It also fetches the pages that only those link to. It has the old crawl's settings,
 apart from those given here. 'fairshare download --wait' follows it.`,

@@ -33,7 +33,7 @@ func (s *Server) addCrawlRoutes() {
 	add(s, route{id: "cancel-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/cancel",
 		summary: "End a crawl, and keep what it has saved"}, onCrawl(s.CancelCrawl))
 	add(s, route{id: "retry-crawl", method: http.MethodPost, path: "/v1/crawls/{id}/retry", status: http.StatusCreated, long: true,
-		summary: "Make a new crawl of the URLs of an ended one that failed, were cut short or got a 5xx or a 429",
+		summary: "Make a new crawl of the URLs of an ended one that failed, were cut short or got an error that may pass",
 		details: "It has the old crawl's settings, apart from those in the body, and follows links to the pages that the old one lacks. " +
 			"It is refused with 409 if there are no such URLs."}, s.retryCrawl)
 	add(s, route{id: "list-partitions", method: http.MethodGet, path: "/v1/crawls/{id}/partitions",

@@ -108,7 +108,7 @@ func (s *Server) planRetry(ctx context.Context, old ledger.Crawl) (_ crawl.Spec,
 		return nil
 	})
 	if err == nil && urls == 0 {
-		err = fmt.Errorf("%w: no URL of the crawl failed, was cut short or got a 5xx or a 429", ledger.ErrConflict)
+		err = fmt.Errorf("%w: no URL of the crawl failed, was cut short or got an error that may pass", ledger.ErrConflict)
 	}
 	spec.Seeds, spec.Retry.Guests, spec.Retry.Links = slices.Concat(seeds[:]...), counts[guestSeed], counts[linkSeed]
 	if urls > crawl.MaxInlineSeeds || size > maxBodyBytes/4 {
