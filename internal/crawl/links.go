@@ -28,6 +28,9 @@ func (l Link) Key() []byte {
 // allocation each, and stay small under a long base URL.
 type Links []byte
 
+// MaxTooDeepBytes bounds the links beyond max_depth that one page reports. They serve only for a warning.
+const MaxTooDeepBytes = 32 << 10
+
 // An encoded link begins with a byte that has its hop and these flags.
 const (
 	flagUnchecked = 0x20
@@ -94,9 +97,6 @@ func (l Links) Without(drop func(Link) bool) Links {
 func (l Links) All() iter.Seq2[[]byte, Hop] {
 	return func(yield func([]byte, Hop) bool) {
 		for link := range l.Each() {
-			if link.Unchecked {
-				link.Hop |= flagUnchecked
-			}
 			if !yield(link.URL, link.Hop) {
 				return
 			}

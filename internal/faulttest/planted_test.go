@@ -36,8 +36,8 @@ func plantedBugs() map[string][]plant.Edit {
 		"links are committed after their page": {
 			plant.Replace("internal/partition/partition.go", "type Partition struct {", "type Partition struct {\n later []func()"),
 			plant.Replace("internal/partition/ending.go", "case stats.Exhausted &&", "case stats.Exhausted && len(p.later) == 0 &&"),
-			plant.Replace("internal/partition/save.go", "p.chargeLimits(t, result, p.frontier.Add(t.item.InCharset(result.Charset), links))",
-				"p.later = append(p.later, func() { p.chargeLimits(t, result, p.frontier.Add(t.item.InCharset(result.Charset), links)) })"),
+			plant.Replace("internal/partition/save.go", "p.chargeLimits(t, result, p.follow(t.item.Entry, result))",
+				"p.later = append(p.later, func() { p.chargeLimits(t, result, p.follow(t.item.Entry, result)) })"),
 			plant.Replace("internal/partition/commit.go", "c.frontier = p.frontier.BeginCommit(c.keep == 0)", `flush := func() { for _, add := range p.later { add() }; p.later = nil }
 				if p.closed { flush() }
 				c.frontier = p.frontier.BeginCommit(c.keep == 0)

@@ -19,9 +19,11 @@ func (p *Partition) Update(now time.Time, a *wire.Assignment) error {
 	if p.closed {
 		return nil
 	}
+	wasListed := p.terms.Scope.Listed()
 	if err := p.applyAssignment(a); err != nil {
 		return err
 	}
+	p.reviewScope(wasListed)
 	p.updatedTerms = p.terms.Version
 	p.table.SetOwner(p.owner)
 	p.table.SetPolicy(now, p.policy())

@@ -27,7 +27,7 @@ type PendingCommit struct {
 	robots    []*wire.RobotsRules
 	novelty   []byte
 	renders   *wire.Renders
-	held      *wire.HeldLinks
+	sweep     *wire.Sweep
 	frontier  *frontier.PendingCommit // nil if the position stays
 	keep      int                     // pieces of the log
 
@@ -58,12 +58,13 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		c.commit.Successor = p.successor
 		if c.commit.Ending == wire.Ending_FINISH {
 			p.renders.Abandon()
-		}
-		if !p.run {
-			p.suspendHeld()
+			p.warnOfDepth()
 		}
 		p.closed = true
 		p.cfg.Wake()
+	}
+	if p.rereads.Changed() {
+		p.changes.results++
 	}
 	if p.changes.results == 0 && p.changes.bytes == 0 && len(p.changes.moved) == 0 && !p.frontier.Stats().Dirty && !p.log.aged(now) {
 		// Only the answer to a commit tells a crawl that waits for sealing when it may go on.
@@ -85,7 +86,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 	}
 	c.redirects = p.redirects.commit(c.keep == 0)
 	c.hosts, c.cookies = p.history.take(c.keep == 0), p.cookies.Take(c.keep == 0)
-	c.renders, c.held = p.renders.Take(c.keep == 0), p.depths.take(c.keep == 0)
+	c.renders, c.sweep = p.renders.Take(c.keep == 0), p.takeSweep(c.frontier)
 	c.novelty = p.content.tracker.Take(c.keep == 0)
 	c.commit.Position = &wire.Position{
 		Sequence:      p.log.position.GetSequence() + 1,
@@ -95,7 +96,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		Skips:         maps.Clone(p.counts.Skips),
 		Warnings:      cloneEach(p.counts.Warnings),
 		Outside:       cloneEach(p.counts.Outside),
-		CountsLate:    p.frontier.Stats().Spilled || len(p.depths.held) > 0,
+		CountsLate:    p.frontier.Stats().Spilled,
 		NoSeedSaved:   p.counts.NoSeedSaved,
 		EmbedWaitMs:   max(p.embedWait.waited, 0).Milliseconds(),
 		SeedsRead:     c.frontier.SeedsRead,
@@ -160,7 +161,7 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 	entry := &wire.LogEntry{
 		Sequence: position.Sequence, Frontier: c.data, Objects: c.frontier.Objects,
 		Novelty: c.novelty,
-		Spans:   added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.robots, Hosts: c.hosts, Cookies: c.cookies, Redirects: c.redirects, Renders: c.renders, Held: c.held,
+		Spans:   added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.robots, Hosts: c.hosts, Cookies: c.cookies, Redirects: c.redirects, Renders: c.renders, Sweep: c.sweep,
 	}
 	if c.keep == 0 {
 		spans := c.spans.all()
@@ -220,6 +221,9 @@ func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.Comm
 	l.dropSealed(&wire.Head{SealedBytes: result.SealedBytes, Gaps: result.Gaps})
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.rereads.Committed(l.position); p.awaitsRereads(p.frontier.Stats()) {
+		p.cfg.Wake()
+	}
 	if p.renders.Committed(l.position) || p.awaitsSealing || p.failureBytes > freeFailureBytes {
 		p.cfg.Wake()
 	}

@@ -35,7 +35,7 @@ func (p *Partition) ending() (wire.Ending, string) {
 		return wire.Ending_RELEASE, ""
 	case limits.MaxPages != nil && p.counts.Saved >= *limits.MaxPages:
 		return wire.Ending_FINISH, crawl.ReasonMaxPages
-	case stats.Exhausted && p.renders.Len()+len(p.depths.held) == 0:
+	case stats.Exhausted && p.renders.Len() == 0 && !p.awaitsRereads(stats):
 		return wire.Ending_FINISH, p.finishReason()
 	case limits.MaxFrontier != nil && stats.Pending > *limits.MaxFrontier:
 		return wire.Ending_PAUSE, crawl.ReasonMaxFrontier
@@ -53,14 +53,7 @@ func (p *Partition) checkEnding(now time.Time) (stopped bool) {
 	}
 	p.reviewRedirects(now)
 	ending, _ := p.ending()
-	needsSieve := !p.run && p.frontier.Stats().Spilled // to count the held links for suspendHeld
-	if ending == wire.Ending_FINISH || ending == wire.Ending_PAUSE || needsSieve && p.depths.bytes > maxHeldBytes {
-		p.releaseAllLinks() // so that they are counted
-	}
 	unsieved := p.hurrySieve(ending)
-	if needsSieve && !unsieved {
-		_, unsieved = p.countHeld()
-	}
 	if ending == wire.Ending_KEEP {
 		if !p.stopBy.IsZero() {
 			p.stopBy = time.Time{}

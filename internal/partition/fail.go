@@ -20,6 +20,7 @@ func (p *Partition) fail(now time.Time, t *task, why crawl.Skip, detail string) 
 		p.settle(t)
 		return
 	}
+	t.item.Entry = p.rereads.BestWay(t.item.Entry)
 	if why != crawl.FailExcluded {
 		var record bytes.Buffer
 		from := capture.Provenance{Entry: t.item.Entry, Lease: p.lease, Charset: t.item.Details.Get(crawl.Charset)}

@@ -3,6 +3,7 @@ package partition
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -38,6 +39,8 @@ type bench struct {
 	head    *wire.Head
 	ending  *wire.Commit
 	p       *Partition
+
+	readAgain int // pages
 
 	// site answers a request. The default serves no links, and no robots.txt.
 	site    func(*wire.Task) *wire.Result
@@ -131,6 +134,9 @@ func (b *bench) advance(d time.Duration) {
 	if err != nil {
 		b.t.Fatal(err)
 	}
+	if result.Reread != nil {
+		b.reread(result.Reread)
+	}
 	for _, call := range result.Renders {
 		b.p.Rendered(b.now, call.Job, b.renderer(proto.CloneOf(call.Job)))
 	}
@@ -201,6 +207,12 @@ func (b *bench) runToEnd() {
 
 // archived counts the committed records of each URL but robots.txt.
 func (b *bench) archived() map[string]int {
+	pages := b.records()
+	maps.DeleteFunc(pages, func(url string, _ int) bool { return strings.HasSuffix(url, robotsPath) })
+	return pages
+}
+
+func (b *bench) records() map[string]int {
 	log, err := pack.ReadLog(b.t.Context(), b.store, b.head.Position)
 	if err != nil {
 		b.t.Fatal(err)
@@ -212,7 +224,7 @@ func (b *bench) archived() map[string]int {
 			b.t.Fatal(err)
 		}
 		for line := range strings.Lines(string(data)) {
-			if url, ok := strings.CutPrefix(strings.TrimSpace(line), "page "); ok && !strings.HasSuffix(url, robotsPath) {
+			if url, ok := strings.CutPrefix(strings.TrimSpace(line), "page "); ok {
 				pages[url]++
 			}
 		}

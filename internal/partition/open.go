@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
+	"github.com/harborlight/fairshare/internal/partition/reread"
 	"github.com/harborlight/fairshare/internal/partition/robotstxt"
 	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store"
@@ -62,7 +63,9 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 		p.redirects.restore(clock(), entry.Redirects)
 	}
 	p.renders = rendering.Open(&renderedCrawl{Partition: p}, cfg.Memory, position, stored.Entries)
-	p.restoreHeld(clock(), stored.Entries)
+	p.rereads = reread.Open(p.frontier, p.spec.Scope, position, stored.Entries)
+	p.reviewScope(p.terms.Scope.Listed())
+	p.admitHeld(stored.Entries)
 	p.logBytes = p.log.size()
 	p.chargeState()
 	p.table = cfg.Agent.Open(p.crawl, p.token, p.policy(), cfg.Wake)
@@ -74,7 +77,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 func (p *Partition) openFrontier(ctx context.Context, entries []*wire.LogEntry) (err error) {
 	cfg := frontier.Config{
 		Pool: p.cfg.Pool, Memory: p.cfg.Memory, Store: p.cfg.Store, NewName: p.cfg.NewName, Wake: p.cfg.Wake,
-		Scope: p.terms.Scope, Lists: p.lists, Garbled: p.cfg.Garbled,
+		Scope: p.terms.Scope, Lists: p.lists, MindDepth: p.spec.Scope.MindsDepth(), Garbled: p.cfg.Garbled,
 	}
 	if p.log.position.GetSequence() > 0 {
 		if len(entries) == 0 {
@@ -84,16 +87,16 @@ func (p *Partition) openFrontier(ctx context.Context, entries []*wire.LogEntry) 
 		p.frontier, err = frontier.Open(ctx, cfg, checkpoint, changes)
 		return err
 	}
-	var seeds []crawl.Entry
+	var seeds []string
 	for i, seed := range p.spec.Seeds {
-		url, err := crawl.ParseSeed(seed)
+		spelt, err := crawl.SpellSeed(seed)
 		if err != nil {
 			return fmt.Errorf("seed %d: %w: %w", i, pack.ErrDamaged, err)
 		}
-		seeds = append(seeds, crawl.Entry{URL: url, Seed: uint32(i)})
+		seeds = append(seeds, spelt)
 	}
 	p.frontier = frontier.New(cfg)
-	p.frontier.Seed(seeds)
+	p.frontier.Seed(crawl.SeedEntries(seeds, 0))
 	return nil
 }
 

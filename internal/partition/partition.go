@@ -19,7 +19,8 @@
 // limits.go, exclusions.go and robots.go check it, lend.go puts it in a visit, loan.go deals with borrowers,
 // result.go takes its outcome, and commit.go and log.go make that durable. If its
 // request fails, trouble.go and health.go decide whether the URL or its host is at fault.
-// Meanwhile depths.go holds deeper links back. If it has scripts, renders.go has a browser find what they load.
+// follow.go admits its links, and package reread has it read again if a better way to it turns up.
+// If it has scripts, renders.go has a browser find what they load.
 //
 // Only Open and PendingCommit.Prepare do I/O. Time is an argument.
 package partition
@@ -33,6 +34,7 @@ import (
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
+	"github.com/harborlight/fairshare/internal/partition/reread"
 	"github.com/harborlight/fairshare/internal/partition/robotstxt"
 	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/web/cookies"
@@ -63,7 +65,7 @@ type Partition struct {
 	redirects  redirects
 	cookies    cookies.Jar
 	renders    *rendering.Queue
-	depths     depths
+	rereads    *reread.Queue
 	local      *loan
 	loans      map[string]*loan // to other workers
 	reserved   int64            // pages on loans; they count against max_pages

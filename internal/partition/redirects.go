@@ -97,11 +97,7 @@ func (p *Partition) goTo(now time.Time, t *task, r *heldRedirect, link crawl.Lin
 	only.AddLink(link)
 	links := only.Links()
 	r.result.Links = links
-	p.followSeed(t, links)
-	if p.obeysRobots() {
-		links = withoutRobotsFiles(links)
-	}
-	if p.frontier.Add(t.item.InCharset(r.result.Charset), links) > 0 {
+	if p.addLinks(t.item.InCharset(r.result.Charset), links) > 0 {
 		p.redirects.await(now, r.awaits)
 	}
 }
@@ -173,6 +169,7 @@ func (p *Partition) withTask(now time.Time, item frontier.Item, use func(*task))
 // settle ends a task that has its outcome. The redirects that wait for it are saved before the next commit.
 func (p *Partition) settle(t *task) {
 	p.frontier.Done(t.item)
+	p.rereads.Settled(t.item.Entry)
 	p.drop(t)
 	if len(p.redirects.awaited) > 0 {
 		p.redirects.forget(cmp.Or(t.checkKey, digest(t.item.URL)))

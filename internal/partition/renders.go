@@ -72,16 +72,14 @@ func (p *renderedCrawl) Prospect(url string) rendering.Prospect {
 }
 
 func (p *renderedCrawl) AddFinds(page *wire.RenderPage, reply *wire.RenderReply) int64 {
-	from, links := rendering.Document(page), crawl.Links(reply.Links)
-	if p.obeysRobots() {
-		links = withoutRobotsFiles(links)
+	from := rendering.Document(page)
+	found, left := p.addLinks(from, reply.Links), p.leftOut(from, reply.Skips)
+	for link := range crawl.Links(reply.Links).Each() {
+		left.Outside = left.Outside || link.Unchecked // The frontier may refuse it.
 	}
-	for url, hop := range links.All() {
-		if hop == crawl.HopRedirect && from.IsSeed() { // Its script went there.
-			p.addSeed(from.URL, string(url))
-		}
-	}
-	found := p.frontier.Add(from, links)
+	left.ByScripts = left.Outside || len(reply.Skips) > 0
+	p.rereads.Note(left)
+	p.frontier.LeaveOut(reply.TooDeep)
 	for _, again := range reply.Again {
 		var link crawl.LinksBuilder
 		link.Add([]byte(again.Url), crawl.HopLink)

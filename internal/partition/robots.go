@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"bytes"
 	"net/http"
 	"slices"
 	"time"
@@ -18,7 +17,7 @@ import (
 const (
 	robotsPath         = "/robots.txt"
 	robotsError        = "robots.txt: " // begins the text of a lookup's failure
-	robotsRedirects    = 5              // as RFC 9309 asks
+	RobotsRedirects    = 5              // are followed, as RFC 9309 asks
 	robotsLifetime     = 24 * time.Hour
 	unansweredLifetime = time.Minute
 )
@@ -194,7 +193,7 @@ func (p *Partition) lookupAnswered(now time.Time, t *task, result *wire.Result) 
 		return
 	}
 	l := t.lookup
-	if result.RobotsRedirect != "" && l.redirects < robotsRedirects {
+	if result.RobotsRedirect != "" && l.redirects < RobotsRedirects {
 		p.drop(t)
 		l.redirects++
 		if !p.postpone(now, l, weburl.Host(result.RobotsRedirect)) {
@@ -206,8 +205,10 @@ func (p *Partition) lookupAnswered(now time.Time, t *task, result *wire.Result) 
 	if len(result.Links) > 0 {
 		from := l.page
 		from.URL = t.item.URL
-		p.frontier.Add(from, withoutRobotsFiles(result.Links))
+		p.addLinks(from, result.Links)
 	}
+	p.frontier.NoteFetched(l.page, l.origin+robotsPath)
+	p.rereads.Saved(crawl.Entry{URL: l.origin + robotsPath}, result.Task, p.leftOut(l.page, result.Skips))
 	e := &robotstxt.Entry{Origin: l.origin, Rules: rules, Expires: now.Add(robotsLifetime), Why: crawl.FailRobots}
 	if p.speaksForOthers(l, result.Status) {
 		p.table.OfferRobots(now, l.host.name, e.Encode())
@@ -237,29 +238,4 @@ func (p *Partition) finishLookup(now time.Time, t *task, e *robotstxt.Entry) {
 		return p.obeysRobots() && !t.allowed && weburl.Origin(t.item.URL) == e.Origin && p.checkRobots(now, t) == givenUp
 	})
 	p.hostChanged(now, h)
-}
-
-// withoutRobotsFiles drops links to robots.txt, which is archived by its lookup
-// and stays outside the crawl's counts.
-func withoutRobotsFiles(links crawl.Links) crawl.Links {
-	isRobots := func(url []byte) bool {
-		return bytes.HasSuffix(url, []byte(robotsPath)) && bytes.Count(url, []byte("/")) == len("///")
-	}
-	found := false
-	for url := range links.All() {
-		if isRobots(url) {
-			found = true
-			break
-		}
-	}
-	if !found {
-		return links
-	}
-	var kept crawl.LinksBuilder
-	for url, hop := range links.All() {
-		if !isRobots(url) {
-			kept.Add(url, hop)
-		}
-	}
-	return kept.Links()
 }

@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,22 +9,8 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store/seedlist"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
-
-// inScope answers a task with those of the URLs that a worker would pass on.
-func (b *bench) inScope(task *wire.Task, hop crawl.Hop, urls ...string) *wire.Result {
-	from, result := crawl.Entry{URL: task.Url, Path: task.Path, Depth: task.Depth}, &wire.Result{Status: 200}
-	var links crawl.LinksBuilder
-	for _, url := range urls {
-		if link, skip := b.p.Terms().Scope.At(from).Admit(from, crawl.Link{URL: []byte(url), Hop: hop}); skip == "" {
-			links.AddLink(link)
-		}
-	}
-	result.Links = links.Links()
-	return result
-}
 
 // Too few for a list, the seeds lead to more bytes of targets than the terms can carry.
 func TestEveryRedirectedSeedWidensTheScopeHoweverManyThereAre(t *testing.T) {
@@ -90,11 +75,9 @@ func TestASeedsTargetIsASeedAlthoughItWasQueuedBefore(t *testing.T) {
 }
 
 func TestASeedsTargetIsASeedAlthoughItWasSavedBefore(t *testing.T) {
-	var breach error
 	if !crawlTargetFoundBefore(t, true) {
-		breach = errors.New("its links were not followed")
+		t.Error("its links were not followed")
 	}
-	knownbug.Shows(t, "W10", breach)
 }
 
 // Seeds that are added to a crawl are always stored as a list, however few they are.
@@ -120,12 +103,10 @@ func TestTheRouteOfASeedThatIsAddedIsRendered(t *testing.T) {
 		if b.ending == nil || rounds["http://h0.test/#/given"] == 0 || rounds["http://h1.test/"] == 0 {
 			t.Fatalf("it rendered %v, and is at %v", rounds, b.head.Position)
 		}
-		var breach error
 		for _, route := range []string{"http://h0.test/#/added", "http://h1.test/#/added"} {
 			if rounds[route] == 0 {
-				breach = errors.Join(breach, fmt.Errorf("%s was not rendered", route))
+				t.Errorf("%s was not rendered", route)
 			}
 		}
-		knownbug.Shows(t, "review 32", breach)
 	})
 }

@@ -16,6 +16,7 @@ type TickResult struct {
 	Unchecked bool             // CheckExclusions must be called, once
 	Visits    int              // running, here or elsewhere
 	Renders   []rendering.Call // calls to make, each of which must end in Rendered
+	Reread    *Rereading       // to carry out, unless it is nil
 }
 
 // Tick does what time and background work have made due. After an error the
@@ -35,6 +36,8 @@ func (p *Partition) Tick(now time.Time) (TickResult, error) {
 	if p.renders.Len() > 0 {
 		result.Renders, result.Next = p.renders.Review(now), wait.Earliest(result.Next, now.Add(rendering.Retry))
 	}
+	job, next := p.reviewRereads(now)
+	result.Reread, result.Next = job, wait.Earliest(result.Next, next)
 	if !p.checkEnding(now) && !p.stopBy.IsZero() {
 		for _, deadline := range []time.Time{p.stopBy, p.stopBy.Add(sieveGrace)} {
 			if deadline.After(now) {

@@ -60,7 +60,9 @@ func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []
 	}
 	p.table.Prolong(turn, slices.MaxFunc(tasks, func(a, b *task) int { return a.cuts - b.cuts }).cuts)
 	for i, t := range tasks {
-		p.promote(t)
+		if t.lookup == nil {
+			t.item.Entry = p.rereads.BestWay(t.item.Entry)
+		}
 		p.lastID++
 		lent.Tasks[i] = &wire.Task{
 			Id: p.lastID, Url: t.item.URL, Details: []byte(t.item.Details), Via: t.item.Via, Path: t.item.Path, Depth: t.item.Depth, Seed: t.item.Seed,
@@ -89,4 +91,9 @@ func (v *visit) taskID(i int) int64 { return v.id + 1 + int64(i) }
 // EntryOf returns the entry that a task is to fetch.
 func EntryOf(task *wire.Task) crawl.Entry {
 	return crawl.Entry{URL: task.Url, Details: crawl.Details(task.Details), Via: task.Via, Path: task.Path, Depth: task.Depth, Seed: task.Seed}
+}
+
+// TaskOf is the inverse of EntryOf.
+func TaskOf(e crawl.Entry) *wire.Task {
+	return &wire.Task{Url: e.URL, Details: []byte(e.Details), Via: e.Via, Path: e.Path, Depth: e.Depth, Seed: e.Seed}
 }

@@ -60,14 +60,7 @@ func countOutside(hosts []*wire.OutsideHost, origins []string) []*wire.OutsideHo
 // warnOfResponse notes what a saved response leaves missing. The URL redirects if
 // the crawl goes on to its target.
 func (p *Partition) warnOfResponse(e crawl.Entry, result *wire.Result, redirects bool) {
-	switch status := int(result.Status); {
-	case status/100 == 2:
-		p.counts.NoSeedSaved = p.counts.NoSeedSaved && !e.IsSeed()
-	case isRefusal(status):
-		p.warnBlocked(e)
-	case crawl.IsWorthARetry(status), p.spec.Retry.WasSeed(e) && !redirects:
-		p.warnFailed(e)
-	}
+	p.warnOfStatus(e, int(result.Status), redirects)
 	if result.Truncated {
 		p.warn(crawl.WarnTruncated, 1, e.URL)
 	}
@@ -82,6 +75,17 @@ func (p *Partition) warnOfResponse(e crawl.Entry, result *wire.Result, redirects
 		if crawl.Skip(why).IsTrap() {
 			p.warn(crawl.WarnTrapSuspected, n, e.URL)
 		}
+	}
+}
+
+func (p *Partition) warnOfStatus(e crawl.Entry, status int, redirects bool) {
+	switch {
+	case status/100 == 2:
+		p.counts.NoSeedSaved = p.counts.NoSeedSaved && !e.IsSeed()
+	case isRefusal(status):
+		p.warnBlocked(e)
+	case crawl.IsWorthARetry(status), p.spec.Retry.WasSeed(e) && !redirects:
+		p.warnFailed(e)
 	}
 }
 

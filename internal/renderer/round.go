@@ -150,12 +150,18 @@ func (j *round) await(missing []string) {
 
 // report puts into the reply what the browser has found, as far as that is in scope and not known.
 func (j *round) report(result browser.Result) {
-	var fresh crawl.LinksBuilder
+	var fresh, tooDeep crawl.LinksBuilder
+	j.Skips = map[string]int64{}
 	add := func(link browser.Link) (inScope bool) {
 		admitted, skip := j.judge(link.URL, link.Hop)
 		if skip == "" && !j.known[link] {
 			j.known[link], j.bytes = true, j.bytes+len(link.URL)
 			fresh.AddLink(admitted)
+		} else if !j.known[link] {
+			j.Skips[string(skip)]++
+			if skip == crawl.SkipDepth && len(tooDeep.Links()) < crawl.MaxTooDeepBytes {
+				tooDeep.AddLink(admitted)
+			}
 		}
 		return skip == ""
 	}
@@ -172,10 +178,17 @@ func (j *round) report(result browser.Result) {
 	for _, link := range result.Links {
 		add(link)
 	}
-	j.Links, j.Sought = fresh.Links(), result.Sought
+	j.Links, j.TooDeep = fresh.Links(), tooDeep.Links()
+	j.Sought = result.Sought
 	for _, url := range result.Routes {
 		// To a reader a route is a link, so depth, exclusions and a scope of one page apply to it.
-		if document, route := crawl.SplitRoute(url); document == j.from.URL && j.inScope(url, crawl.HopLink) {
+		document, route := crawl.SplitRoute(url)
+		if document != j.from.URL {
+			continue
+		}
+		if _, skip := j.judge(url, crawl.HopLink); skip != "" {
+			j.Skips[string(skip)]++
+		} else {
 			j.Routes, j.bytes = append(j.Routes, route), j.bytes+len(route)
 		}
 	}

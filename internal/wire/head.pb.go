@@ -869,7 +869,8 @@ type LogEntry struct {
 	Redirects     *Redirects             `protobuf:"bytes,90,opt,name=redirects,proto3" json:"redirects,omitempty"` // replaces the earlier ones; absent if nothing has changed
 	Renders       *Renders               `protobuf:"bytes,60,opt,name=renders,proto3" json:"renders,omitempty"`
 	Novelty       []byte                 `protobuf:"bytes,100,opt,name=novelty,proto3" json:"novelty,omitempty"` // from novelty.Tracker.Take
-	Held          *HeldLinks             `protobuf:"bytes,61,opt,name=held,proto3" json:"held,omitempty"`        // replaces the earlier ones; absent if nothing has changed
+	Held          *HeldLinks             `protobuf:"bytes,61,opt,name=held,proto3" json:"held,omitempty"`        // only before format 7. It replaces the earlier ones
+	Sweep         *Sweep                 `protobuf:"bytes,70,opt,name=sweep,proto3" json:"sweep,omitempty"`      // replaces the earlier one; absent if nothing has changed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1002,6 +1003,132 @@ func (x *LogEntry) GetHeld() *HeldLinks {
 	return nil
 }
 
+func (x *LogEntry) GetSweep() *Sweep {
+	if x != nil {
+		return x.Sweep
+	}
+	return nil
+}
+
+// Sweep says which saved pages must be read again because the scope has widened.
+type Sweep struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	From      int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`                            // in the archive
+	Until     int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`                          // zero if no sweep is under way
+	NextUntil int64                  `protobuf:"varint,3,opt,name=next_until,json=nextUntil,proto3" json:"next_until,omitempty"` // of the one that is to follow, if any
+	Widened   bool                   `protobuf:"varint,4,opt,name=widened,proto3" json:"widened,omitempty"`                      // one is to follow, up to the end of this commit
+	// The reasons for which links have been left out.
+	LeftOutside   bool `protobuf:"varint,5,opt,name=left_outside,json=leftOutside,proto3" json:"left_outside,omitempty"`
+	LeftExcluded  bool `protobuf:"varint,6,opt,name=left_excluded,json=leftExcluded,proto3" json:"left_excluded,omitempty"`
+	ReachedDepth  bool `protobuf:"varint,7,opt,name=reached_depth,json=reachedDepth,proto3" json:"reached_depth,omitempty"`
+	LeftByScripts bool `protobuf:"varint,8,opt,name=left_by_scripts,json=leftByScripts,proto3" json:"left_by_scripts,omitempty"` // only a browser had found some of them
+	// The scope's rules when this was written, by which a new holder tells that they have widened.
+	MaxDepth      int64    `protobuf:"varint,9,opt,name=max_depth,json=maxDepth,proto3" json:"max_depth,omitempty"`
+	Exclusions    []uint64 `protobuf:"fixed64,10,rep,packed,name=exclusions,proto3" json:"exclusions,omitempty"` // digests
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sweep) Reset() {
+	*x = Sweep{}
+	mi := &file_head_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sweep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sweep) ProtoMessage() {}
+
+func (x *Sweep) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
+func (*Sweep) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Sweep) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Sweep) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Sweep) GetNextUntil() int64 {
+	if x != nil {
+		return x.NextUntil
+	}
+	return 0
+}
+
+func (x *Sweep) GetWidened() bool {
+	if x != nil {
+		return x.Widened
+	}
+	return false
+}
+
+func (x *Sweep) GetLeftOutside() bool {
+	if x != nil {
+		return x.LeftOutside
+	}
+	return false
+}
+
+func (x *Sweep) GetLeftExcluded() bool {
+	if x != nil {
+		return x.LeftExcluded
+	}
+	return false
+}
+
+func (x *Sweep) GetReachedDepth() bool {
+	if x != nil {
+		return x.ReachedDepth
+	}
+	return false
+}
+
+func (x *Sweep) GetLeftByScripts() bool {
+	if x != nil {
+		return x.LeftByScripts
+	}
+	return false
+}
+
+func (x *Sweep) GetMaxDepth() int64 {
+	if x != nil {
+		return x.MaxDepth
+	}
+	return 0
+}
+
+func (x *Sweep) GetExclusions() []uint64 {
+	if x != nil {
+		return x.Exclusions
+	}
+	return nil
+}
+
 // HeldLinks are links of saved pages that have yet to enter the frontier, oldest first.
 type HeldLinks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1012,7 +1139,7 @@ type HeldLinks struct {
 
 func (x *HeldLinks) Reset() {
 	*x = HeldLinks{}
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1151,7 @@ func (x *HeldLinks) String() string {
 func (*HeldLinks) ProtoMessage() {}
 
 func (x *HeldLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1164,7 @@ func (x *HeldLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLinks.ProtoReflect.Descriptor instead.
 func (*HeldLinks) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{10}
+	return file_head_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeldLinks) GetPages() []*HeldPage {
@@ -1061,7 +1188,7 @@ type HeldPage struct {
 
 func (x *HeldPage) Reset() {
 	*x = HeldPage{}
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1200,7 @@ func (x *HeldPage) String() string {
 func (*HeldPage) ProtoMessage() {}
 
 func (x *HeldPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1213,7 @@ func (x *HeldPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPage.ProtoReflect.Descriptor instead.
 func (*HeldPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{11}
+	return file_head_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeldPage) GetUrl() string {
@@ -1144,7 +1271,7 @@ type Renders struct {
 
 func (x *Renders) Reset() {
 	*x = Renders{}
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1283,7 @@ func (x *Renders) String() string {
 func (*Renders) ProtoMessage() {}
 
 func (x *Renders) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1296,7 @@ func (x *Renders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renders.ProtoReflect.Descriptor instead.
 func (*Renders) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{12}
+	return file_head_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Renders) GetPages() []*RenderPage {
@@ -1221,7 +1348,7 @@ type RenderPage struct {
 
 func (x *RenderPage) Reset() {
 	*x = RenderPage{}
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1360,7 @@ func (x *RenderPage) String() string {
 func (*RenderPage) ProtoMessage() {}
 
 func (x *RenderPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1373,7 @@ func (x *RenderPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderPage.ProtoReflect.Descriptor instead.
 func (*RenderPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{13}
+	return file_head_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RenderPage) GetUrl() string {
@@ -1344,7 +1471,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1483,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1496,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{14}
+	return file_head_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Redirects) GetAwaited() []uint64 {
@@ -1398,7 +1525,7 @@ type SiteCookies struct {
 
 func (x *SiteCookies) Reset() {
 	*x = SiteCookies{}
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1537,7 @@ func (x *SiteCookies) String() string {
 func (*SiteCookies) ProtoMessage() {}
 
 func (x *SiteCookies) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1550,7 @@ func (x *SiteCookies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCookies.ProtoReflect.Descriptor instead.
 func (*SiteCookies) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{15}
+	return file_head_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SiteCookies) GetSite() string {
@@ -1463,7 +1590,7 @@ type Cookie struct {
 
 func (x *Cookie) Reset() {
 	*x = Cookie{}
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1602,7 @@ func (x *Cookie) String() string {
 func (*Cookie) ProtoMessage() {}
 
 func (x *Cookie) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1615,7 @@ func (x *Cookie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cookie.ProtoReflect.Descriptor instead.
 func (*Cookie) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{16}
+	return file_head_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Cookie) GetName() string {
@@ -1553,7 +1680,7 @@ type HostHistory struct {
 
 func (x *HostHistory) Reset() {
 	*x = HostHistory{}
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1692,7 @@ func (x *HostHistory) String() string {
 func (*HostHistory) ProtoMessage() {}
 
 func (x *HostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1705,7 @@ func (x *HostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHistory.ProtoReflect.Descriptor instead.
 func (*HostHistory) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{17}
+	return file_head_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HostHistory) GetAnswered() []uint64 {
@@ -1620,7 +1747,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1759,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1772,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{18}
+	return file_head_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Control) GetUrl() string {
@@ -1681,7 +1808,7 @@ type Tries struct {
 
 func (x *Tries) Reset() {
 	*x = Tries{}
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1820,7 @@ func (x *Tries) String() string {
 func (*Tries) ProtoMessage() {}
 
 func (x *Tries) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1833,7 @@ func (x *Tries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tries.ProtoReflect.Descriptor instead.
 func (*Tries) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{19}
+	return file_head_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Tries) GetSpent() int32 {
@@ -1803,7 +1930,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1942,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1955,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{20}
+	return file_head_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -1938,7 +2065,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2077,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2090,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{21}
+	return file_head_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Span) GetStart() int64 {
@@ -2006,7 +2133,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2145,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2158,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{22}
+	return file_head_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -2078,7 +2205,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2217,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2230,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{23}
+	return file_head_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -2200,7 +2327,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2339,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2352,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{24}
+	return file_head_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -2246,7 +2373,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2385,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2398,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{25}
+	return file_head_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -2302,7 +2429,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2441,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2454,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{26}
+	return file_head_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -2376,7 +2503,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2515,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2528,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{27}
+	return file_head_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Owner) GetTenant() string {
@@ -2502,7 +2629,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12\x18\n" +
 	"\aexample\x18\x03 \x01(\tR\aexampleJ\x04\b2\x103\"4\n" +
 	"\x03Log\x12-\n" +
-	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xa4\x04\n" +
+	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xcc\x04\n" +
 	"\bLogEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\fR\bfrontier\x12\x18\n" +
@@ -2517,7 +2644,23 @@ const file_head_proto_rawDesc = "" +
 	"\tredirects\x18Z \x01(\v2\x14.fairshare.RedirectsR\tredirects\x12,\n" +
 	"\arenders\x18< \x01(\v2\x12.fairshare.RendersR\arenders\x12\x18\n" +
 	"\anovelty\x18d \x01(\fR\anovelty\x12(\n" +
-	"\x04held\x18= \x01(\v2\x14.fairshare.HeldLinksR\x04held\"6\n" +
+	"\x04held\x18= \x01(\v2\x14.fairshare.HeldLinksR\x04held\x12&\n" +
+	"\x05sweep\x18F \x01(\v2\x10.fairshare.SweepR\x05sweep\"\xbc\x02\n" +
+	"\x05Sweep\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x1d\n" +
+	"\n" +
+	"next_until\x18\x03 \x01(\x03R\tnextUntil\x12\x18\n" +
+	"\awidened\x18\x04 \x01(\bR\awidened\x12!\n" +
+	"\fleft_outside\x18\x05 \x01(\bR\vleftOutside\x12#\n" +
+	"\rleft_excluded\x18\x06 \x01(\bR\fleftExcluded\x12#\n" +
+	"\rreached_depth\x18\a \x01(\bR\freachedDepth\x12&\n" +
+	"\x0fleft_by_scripts\x18\b \x01(\bR\rleftByScripts\x12\x1b\n" +
+	"\tmax_depth\x18\t \x01(\x03R\bmaxDepth\x12\x1e\n" +
+	"\n" +
+	"exclusions\x18\n" +
+	" \x03(\x06R\n" +
+	"exclusions\"6\n" +
 	"\tHeldLinks\x12)\n" +
 	"\x05pages\x18\x01 \x03(\v2\x13.fairshare.HeldPageR\x05pages\"\x94\x01\n" +
 	"\bHeldPage\x12\x10\n" +
@@ -2670,7 +2813,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),   // 0: fairshare.HostStanding
 	(*Ref)(nil),         // 1: fairshare.Ref
@@ -2683,71 +2826,73 @@ var file_head_proto_goTypes = []any{
 	(*Warning)(nil),     // 8: fairshare.Warning
 	(*Log)(nil),         // 9: fairshare.Log
 	(*LogEntry)(nil),    // 10: fairshare.LogEntry
-	(*HeldLinks)(nil),   // 11: fairshare.HeldLinks
-	(*HeldPage)(nil),    // 12: fairshare.HeldPage
-	(*Renders)(nil),     // 13: fairshare.Renders
-	(*RenderPage)(nil),  // 14: fairshare.RenderPage
-	(*Redirects)(nil),   // 15: fairshare.Redirects
-	(*SiteCookies)(nil), // 16: fairshare.SiteCookies
-	(*Cookie)(nil),      // 17: fairshare.Cookie
-	(*HostHistory)(nil), // 18: fairshare.HostHistory
-	(*Control)(nil),     // 19: fairshare.Control
-	(*Tries)(nil),       // 20: fairshare.Tries
-	(*Trouble)(nil),     // 21: fairshare.Trouble
-	(*Span)(nil),        // 22: fairshare.Span
-	(*RobotsRules)(nil), // 23: fairshare.RobotsRules
-	(*SealedFile)(nil),  // 24: fairshare.SealedFile
-	(*Volume)(nil),      // 25: fairshare.Volume
-	(*Digests)(nil),     // 26: fairshare.Digests
-	(*Manifest)(nil),    // 27: fairshare.Manifest
-	(*Owner)(nil),       // 28: fairshare.Owner
-	nil,                 // 29: fairshare.Position.SkipsEntry
-	nil,                 // 30: fairshare.Position.TriesEntry
-	nil,                 // 31: fairshare.HostHistory.TroublesEntry
-	nil,                 // 32: fairshare.HostHistory.TriesEntry
+	(*Sweep)(nil),       // 11: fairshare.Sweep
+	(*HeldLinks)(nil),   // 12: fairshare.HeldLinks
+	(*HeldPage)(nil),    // 13: fairshare.HeldPage
+	(*Renders)(nil),     // 14: fairshare.Renders
+	(*RenderPage)(nil),  // 15: fairshare.RenderPage
+	(*Redirects)(nil),   // 16: fairshare.Redirects
+	(*SiteCookies)(nil), // 17: fairshare.SiteCookies
+	(*Cookie)(nil),      // 18: fairshare.Cookie
+	(*HostHistory)(nil), // 19: fairshare.HostHistory
+	(*Control)(nil),     // 20: fairshare.Control
+	(*Tries)(nil),       // 21: fairshare.Tries
+	(*Trouble)(nil),     // 22: fairshare.Trouble
+	(*Span)(nil),        // 23: fairshare.Span
+	(*RobotsRules)(nil), // 24: fairshare.RobotsRules
+	(*SealedFile)(nil),  // 25: fairshare.SealedFile
+	(*Volume)(nil),      // 26: fairshare.Volume
+	(*Digests)(nil),     // 27: fairshare.Digests
+	(*Manifest)(nil),    // 28: fairshare.Manifest
+	(*Owner)(nil),       // 29: fairshare.Owner
+	nil,                 // 30: fairshare.Position.SkipsEntry
+	nil,                 // 31: fairshare.Position.TriesEntry
+	nil,                 // 32: fairshare.HostHistory.TroublesEntry
+	nil,                 // 33: fairshare.HostHistory.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
 	5,  // 0: fairshare.Head.position:type_name -> fairshare.Position
 	4,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
 	3,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
 	2,  // 3: fairshare.Head.witnessed:type_name -> fairshare.Head
-	29, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	30, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	1,  // 5: fairshare.Position.log:type_name -> fairshare.Ref
-	30, // 6: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	31, // 6: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
 	8,  // 7: fairshare.Position.warnings:type_name -> fairshare.Warning
 	6,  // 8: fairshare.Position.outside:type_name -> fairshare.OutsideHost
 	10, // 9: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	22, // 10: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	23, // 11: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	22, // 12: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	22, // 13: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	18, // 14: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	16, // 15: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	15, // 16: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
-	13, // 17: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	11, // 18: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	12, // 19: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	14, // 20: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	17, // 21: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	31, // 22: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	32, // 23: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	19, // 24: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 25: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	1,  // 26: fairshare.Span.ref:type_name -> fairshare.Ref
-	1,  // 27: fairshare.Span.entries:type_name -> fairshare.Ref
-	1,  // 28: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	26, // 29: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	1,  // 30: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	24, // 31: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	2,  // 32: fairshare.Manifest.head:type_name -> fairshare.Head
-	24, // 33: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	21, // 34: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	20, // 35: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	23, // 10: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	24, // 11: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	23, // 12: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	23, // 13: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	19, // 14: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	17, // 15: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	16, // 16: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	14, // 17: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	12, // 18: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	11, // 19: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
+	13, // 20: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	15, // 21: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	18, // 22: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	32, // 23: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	33, // 24: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	20, // 25: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 26: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	1,  // 27: fairshare.Span.ref:type_name -> fairshare.Ref
+	1,  // 28: fairshare.Span.entries:type_name -> fairshare.Ref
+	1,  // 29: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	27, // 30: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	1,  // 31: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	25, // 32: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	2,  // 33: fairshare.Manifest.head:type_name -> fairshare.Head
+	25, // 34: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	22, // 35: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	21, // 36: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -2761,7 +2906,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -290,12 +290,14 @@ func (x *RenderJob) GetArchiveBytes() int64 {
 type RenderReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Page          *RenderPage            `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
-	Missing       int32                  `protobuf:"varint,2,opt,name=missing,proto3" json:"missing,omitempty"`       // URLs that the next round waits for; zero if there is none
-	Links         []byte                 `protobuf:"bytes,3,opt,name=links,proto3" json:"links,omitempty"`            // crawl.Links: those in scope that only a browser finds
-	Routes        []string               `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`          // of the page's own document, such as #/a
-	Incomplete    bool                   `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"` // its scripts could not be run to their end
-	Sought        []byte                 `protobuf:"bytes,6,opt,name=sought,proto3" json:"sought,omitempty"`          // crawl.Names: those by which its scripts looked for elements
-	Again         []*RenderPage          `protobuf:"bytes,7,rep,name=again,proto3" json:"again,omitempty"`            // pages of retried crawls that may have lacked it, if it is no page. Only url and depth are set
+	Missing       int32                  `protobuf:"varint,2,opt,name=missing,proto3" json:"missing,omitempty"`                                                                        // URLs that the next round waits for; zero if there is none
+	Links         []byte                 `protobuf:"bytes,3,opt,name=links,proto3" json:"links,omitempty"`                                                                             // crawl.Links: those in scope that only a browser finds
+	Skips         map[string]int64       `protobuf:"bytes,10,rep,name=skips,proto3" json:"skips,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // of the others that only a browser finds
+	TooDeep       []byte                 `protobuf:"bytes,11,opt,name=too_deep,json=tooDeep,proto3" json:"too_deep,omitempty"`                                                         // as in Result
+	Routes        []string               `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`                                                                           // of the page's own document, such as #/a
+	Incomplete    bool                   `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                                                                  // its scripts could not be run to their end
+	Sought        []byte                 `protobuf:"bytes,6,opt,name=sought,proto3" json:"sought,omitempty"`                                                                           // crawl.Names: those by which its scripts looked for elements
+	Again         []*RenderPage          `protobuf:"bytes,7,rep,name=again,proto3" json:"again,omitempty"`                                                                             // pages of retried crawls that may have lacked it, if it is no page. Only url and depth are set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +349,20 @@ func (x *RenderReply) GetMissing() int32 {
 func (x *RenderReply) GetLinks() []byte {
 	if x != nil {
 		return x.Links
+	}
+	return nil
+}
+
+func (x *RenderReply) GetSkips() map[string]int64 {
+	if x != nil {
+		return x.Skips
+	}
+	return nil
+}
+
+func (x *RenderReply) GetTooDeep() []byte {
+	if x != nil {
+		return x.TooDeep
 	}
 	return nil
 }
@@ -403,17 +419,24 @@ const file_render_proto_rawDesc = "" +
 	"\x05terms\x18\x03 \x01(\v2\x10.fairshare.TermsR\x05terms\x12)\n" +
 	"\x04page\x18\x04 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\aawaited\x18\x05 \x03(\tR\aawaited\x12#\n" +
-	"\rarchive_bytes\x18\x06 \x01(\x03R\farchiveBytes\"\xe5\x01\n" +
+	"\rarchive_bytes\x18\x06 \x01(\x03R\farchiveBytes\"\xf3\x02\n" +
 	"\vRenderReply\x12)\n" +
 	"\x04page\x18\x01 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\x05R\amissing\x12\x14\n" +
-	"\x05links\x18\x03 \x01(\fR\x05links\x12\x16\n" +
+	"\x05links\x18\x03 \x01(\fR\x05links\x127\n" +
+	"\x05skips\x18\n" +
+	" \x03(\v2!.fairshare.RenderReply.SkipsEntryR\x05skips\x12\x19\n" +
+	"\btoo_deep\x18\v \x01(\fR\atooDeep\x12\x16\n" +
 	"\x06routes\x18\x04 \x03(\tR\x06routes\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
 	"incomplete\x12\x16\n" +
 	"\x06sought\x18\x06 \x01(\fR\x06sought\x12+\n" +
-	"\x05again\x18\a \x03(\v2\x15.fairshare.RenderPageR\x05againB0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
+	"\x05again\x18\a \x03(\v2\x15.fairshare.RenderPageR\x05again\x1a8\n" +
+	"\n" +
+	"SkipsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B0Z.github.com/harborlight/fairshare/internal/wireb\x06proto3"
 
 var (
 	file_render_proto_rawDescOnce sync.Once
@@ -427,28 +450,30 @@ func file_render_proto_rawDescGZIP() []byte {
 	return file_render_proto_rawDescData
 }
 
-var file_render_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_render_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_render_proto_goTypes = []any{
 	(*RendererReport)(nil),  // 0: fairshare.RendererReport
 	(*AnnounceReply)(nil),   // 1: fairshare.AnnounceReply
 	(*ManifestRequest)(nil), // 2: fairshare.ManifestRequest
 	(*RenderJob)(nil),       // 3: fairshare.RenderJob
 	(*RenderReply)(nil),     // 4: fairshare.RenderReply
-	(*Ref)(nil),             // 5: fairshare.Ref
-	(*Terms)(nil),           // 6: fairshare.Terms
-	(*RenderPage)(nil),      // 7: fairshare.RenderPage
+	nil,                     // 5: fairshare.RenderReply.SkipsEntry
+	(*Ref)(nil),             // 6: fairshare.Ref
+	(*Terms)(nil),           // 7: fairshare.Terms
+	(*RenderPage)(nil),      // 8: fairshare.RenderPage
 }
 var file_render_proto_depIdxs = []int32{
-	5, // 0: fairshare.ManifestRequest.damaged:type_name -> fairshare.Ref
-	6, // 1: fairshare.RenderJob.terms:type_name -> fairshare.Terms
-	7, // 2: fairshare.RenderJob.page:type_name -> fairshare.RenderPage
-	7, // 3: fairshare.RenderReply.page:type_name -> fairshare.RenderPage
-	7, // 4: fairshare.RenderReply.again:type_name -> fairshare.RenderPage
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 0: fairshare.ManifestRequest.damaged:type_name -> fairshare.Ref
+	7, // 1: fairshare.RenderJob.terms:type_name -> fairshare.Terms
+	8, // 2: fairshare.RenderJob.page:type_name -> fairshare.RenderPage
+	8, // 3: fairshare.RenderReply.page:type_name -> fairshare.RenderPage
+	5, // 4: fairshare.RenderReply.skips:type_name -> fairshare.RenderReply.SkipsEntry
+	8, // 5: fairshare.RenderReply.again:type_name -> fairshare.RenderPage
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_render_proto_init() }
@@ -464,7 +489,7 @@ func file_render_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_render_proto_rawDesc), len(file_render_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -737,7 +737,8 @@ type Result struct {
 	Task           int64                  `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
 	Outcome        Outcome                `protobuf:"varint,2,opt,name=outcome,proto3,enum=fairshare.Outcome" json:"outcome,omitempty"`
 	Error          string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
-	Links          []byte                 `protobuf:"bytes,4,opt,name=links,proto3" json:"links,omitempty"` // crawl.Links
+	Links          []byte                 `protobuf:"bytes,4,opt,name=links,proto3" json:"links,omitempty"`                     // crawl.Links
+	TooDeep        []byte                 `protobuf:"bytes,30,opt,name=too_deep,json=tooDeep,proto3" json:"too_deep,omitempty"` // likewise: the first of those that max_depth leaves out
 	Skips          map[string]int64       `protobuf:"bytes,5,rep,name=skips,proto3" json:"skips,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	RobotsRules    []byte                 `protobuf:"bytes,6,opt,name=robots_rules,json=robotsRules,proto3" json:"robots_rules,omitempty"`
 	RobotsRedirect string                 `protobuf:"bytes,7,opt,name=robots_redirect,json=robotsRedirect,proto3" json:"robots_redirect,omitempty"`
@@ -812,6 +813,13 @@ func (x *Result) GetError() string {
 func (x *Result) GetLinks() []byte {
 	if x != nil {
 		return x.Links
+	}
+	return nil
+}
+
+func (x *Result) GetTooDeep() []byte {
+	if x != nil {
+		return x.TooDeep
 	}
 	return nil
 }
@@ -1416,12 +1424,13 @@ const file_visit_proto_rawDesc = "" +
 	"\fNO_SUCH_NAME\x10\x02\x12\t\n" +
 	"\x05LOCAL\x10\x03\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x04\x12\v\n" +
-	"\aDROPPED\x10\x05\"\xc5\x05\n" +
+	"\aDROPPED\x10\x05\"\xe0\x05\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x03R\x04task\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.fairshare.OutcomeR\aoutcome\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x14\n" +
-	"\x05links\x18\x04 \x01(\fR\x05links\x122\n" +
+	"\x05links\x18\x04 \x01(\fR\x05links\x12\x19\n" +
+	"\btoo_deep\x18\x1e \x01(\fR\atooDeep\x122\n" +
 	"\x05skips\x18\x05 \x03(\v2\x1c.fairshare.Result.SkipsEntryR\x05skips\x12!\n" +
 	"\frobots_rules\x18\x06 \x01(\fR\vrobotsRules\x12'\n" +
 	"\x0frobots_redirect\x18\a \x01(\tR\x0erobotsRedirect\x12\x16\n" +

@@ -43,8 +43,8 @@ var plantedBugs = []plantedBug{
 	{"links committed apart from their page", "crash", []string{"nothing lost"}, []plant.Edit{
 		plant.Replace("internal/partition/partition.go", "type Partition struct {", "type Partition struct {\n late []func()"),
 		plant.Replace("internal/partition/ending.go", "case stats.Exhausted &&", "case stats.Exhausted && len(p.late) == 0 &&"),
-		plant.Replace("internal/partition/save.go", "p.chargeLimits(t, result, p.frontier.Add(t.item.InCharset(result.Charset), links))",
-			`add := func() { p.chargeLimits(t, result, p.frontier.Add(t.item.InCharset(result.Charset), links)) }
+		plant.Replace("internal/partition/save.go", "p.chargeLimits(t, result, p.follow(t.item.Entry, result))",
+			`add := func() { p.chargeLimits(t, result, p.follow(t.item.Entry, result)) }
 			if p.counts.Saved < 20 { add() } else { p.late = append(p.late, add) }`),
 		plant.Replace("internal/partition/commit.go", "	p.cfg.Wake() // it may",
 			"if p.frontier.Stats().Exhausted { for _, add := range p.late { add() }; p.late = nil }\n p.cfg.Wake() // it may"),

@@ -94,6 +94,11 @@ func (f *Frontier) ReadAgain(pages ...crawl.Entry) {
 	})
 }
 
+// AddAgain is Add for a page that has been read before, whose links that are out of scope have been counted.
+func (f *Frontier) AddAgain(from crawl.Entry, links crawl.Links) {
+	f.locked(func() { f.add(foundAgain, from, links) })
+}
+
 // NoteFetched gives a page's rank to a URL that is fetched for it without being queued, as a robots.txt is. A better rank has that read again too.
 func (f *Frontier) NoteFetched(page crawl.Entry, url string) {
 	var link crawl.LinksBuilder

@@ -214,6 +214,7 @@ const (
 	scopeKey              // it is a crawl.Scope.SeedKey, and no URL
 	tooDeep               // see LeaveOut
 	fetchedApart          // see NoteFetched
+	foundAgain            // like toFollow, but in a page that has been read before
 	toReadAgain           // see ReadAgain
 	requeued              // see Requeue. The item's Reason is added to this
 )

@@ -29,6 +29,7 @@ type delta struct {
 	keptBlocks     int      // at the backlog's front, which it held
 	droppedBlocks  int      // which it held, and are now sieved
 	readSeeds      bool     // from the lists
+	leftOutside    bool
 	widened        bool
 	outOfScope     int64 // unchecked links that no seed covered
 }
@@ -46,6 +47,7 @@ type PendingCommit struct {
 	Discovered  int64    // URLs ever admitted
 	SeedsRead   int64    // the number of the next seed to read from the lists
 	OutOfScope  int64    // unchecked links that no seed covered, since the last commit
+	LeftOutside bool     // there have been such links, if only among those of AddAgain or those taken as embeds
 	Widened     bool     // since then, a seed has added to the scope that the frontier keeps
 	Objects     []string // all that are needed if Checkpoint, else the new ones
 	Fresh       []string // those of Objects that are named for the first time
@@ -81,7 +83,8 @@ func (f *Frontier) BeginCommit(checkpoint bool) *PendingCommit {
 	f.backlog.endBlock()
 	f.commits++
 	c := &PendingCommit{
-		Discovered: int64(f.young.end()) - f.ranks.uncounted, SeedsRead: f.lists.next, OutOfScope: f.delta.outOfScope, Widened: f.delta.widened, ranks: f.ranks,
+		Discovered: int64(f.young.end()) - f.ranks.uncounted, SeedsRead: f.lists.next, OutOfScope: f.delta.outOfScope,
+		LeftOutside: f.delta.leftOutside, Widened: f.delta.widened, ranks: f.ranks,
 		f: f, number: f.commits, pending: f.pending, spilled: f.spilled, sweepPosition: f.sweep.position,
 	}
 	if !errors.Is(f.err, ErrDamaged) {

@@ -217,14 +217,18 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 	for _, b := range batch {
 		admissions = admissions[:0]
 		var refused int64
+		var all verdict
 		err := s.visit(j, b, func(l link) {
+			all |= found.verdicts[position]
 			switch v := found.verdicts[position]; {
 			case l.kind > requeued:
 				admissions = append(admissions, admission{item: againItem(*l.from, Reason(l.kind-requeued))})
 			case l.kind == toReadAgain:
 				admissions = append(admissions, readings(*l.from, found.ranks[position], found.mindDepth)...)
 			case !s.fitToScope(&l, v):
-				refused++
+				if l.kind != foundAgain {
+					refused++
+				}
 			default:
 				if a, adds := s.hasher.decide(l, v); adds {
 					admissions = append(admissions, a)
@@ -241,6 +245,7 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 				s.admit(a)
 			}
 			s.delta.outOfScope += refused
+			s.delta.leftOutside = s.delta.leftOutside || all&outOfScope != 0
 			if fromBacklog {
 				s.dropBlock()
 			}

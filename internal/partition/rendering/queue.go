@@ -149,6 +149,30 @@ func (q *Queue) Offer(e crawl.Entry, result *wire.Result, routes []string) {
 	}
 }
 
+// OfferAgain is Offer for a page that has been offered before. That is rendered again only if it may find more, and if
+// there is a renderer, since it has had its warning otherwise. Of the routes, those are rendered that are new.
+func (q *Queue) OfferAgain(e crawl.Entry, result *wire.Result, routes []string, mayFindMore bool) {
+	if _, expected := q.renderers(); mayFindMore && expected {
+		q.Offer(e, result, routes)
+	} else if result.Status/100 == 2 && result.Scripts != 0 {
+		for _, route := range routes {
+			q.offerRoute(e, route, result.Scripts)
+		}
+	}
+}
+
+// routeKey returns the key under which a route is remembered, and whether it has been found before, at no greater depth if that matters.
+func (q *Queue) routeKey(page *wire.RenderPage) (key uint64, known bool) {
+	key = digest(page.Url)
+	if q.crawl.Spec().Scope.MindsDepth() {
+		for range page.Depth {
+			known = known || q.routes[key]
+			key++
+		}
+	}
+	return key, known || q.routes[key]
+}
+
 // mendsPages reports whether a retry has saved a file that the scripts of the old crawl's pages may have lacked. A renderer finds those.
 func (q *Queue) mendsPages(e crawl.Entry, result *wire.Result) bool {
 	if !result.ForScripts || !q.crawl.Spec().Retry.WasEmbed(e) {
@@ -160,8 +184,8 @@ func (q *Queue) mendsPages(e crawl.Entry, result *wire.Result) bool {
 
 func (q *Queue) offerRoute(e crawl.Entry, route string, scripts uint64) {
 	page := &wire.RenderPage{Url: e.URL + archiveindex.Printable(route, ""), Path: e.Path, Depth: e.Depth, Seed: e.Seed, Scripts: scripts}
-	switch key := digest(page.Url); {
-	case q.routes[key] || q.crawl.Progress().AtLimit || len(page.Url) > crawl.MaxURLBytes:
+	switch key, known := q.routeKey(page); {
+	case known || q.crawl.Progress().AtLimit || len(page.Url) > crawl.MaxURLBytes:
 	case len(q.routes) >= q.bound(maxRemembered):
 		q.warnUnrendered(page)
 	default:

@@ -86,6 +86,7 @@ func (q *Queue) Pages() (pages []*wire.RenderPage) {
 func (q *Queue) put(page *wire.RenderPage) {
 	key := digest(page.Url)
 	q.missed += missedBytes(page) - missedBytes(q.pages[key])
+	q.changes.Done = slices.DeleteFunc(q.changes.Done, func(done uint64) bool { return done == key }) // It may be rendered again.
 	q.pages[key], q.changes.Pages = page, append(q.changes.Pages, page)
 }
 

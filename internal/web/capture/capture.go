@@ -36,9 +36,10 @@ type Provenance struct {
 
 // Found is what a page leads to. It belongs to the caller.
 type Found struct {
-	Links crawl.Links
-	Skips map[crawl.Skip]int64 // nil if there are none
-	Entry index.Entry          // for the archive's index. Search finds its title, and Record the rest
+	Links   crawl.Links
+	TooDeep crawl.LinksBuilder   // the first of those that max_depth leaves out
+	Skips   map[crawl.Skip]int64 // nil if there are none
+	Entry   index.Entry          // for the archive's index. Search finds its title, and Record the rest
 
 	Outside  []string            // the origins of the first links to other hosts that are out of scope
 	Warnings []crawl.WarningCode // of what this response leaves missing
@@ -63,6 +64,9 @@ func (f *Found) Skip(why crawl.Skip, links int64) {
 // refuse counts a link of the page from that is not followed.
 func (f *Found) refuse(from crawl.Entry, url []byte, why crawl.Skip) {
 	f.Skip(why, 1)
+	if why == crawl.SkipDepth && len(f.TooDeep.Links()) < crawl.MaxTooDeepBytes {
+		f.TooDeep.Add(url, crawl.HopLink)
+	}
 	if why != crawl.SkipScope || len(f.Outside) == crawl.MaxOutsideHosts {
 		return
 	}
@@ -271,14 +275,18 @@ func readRobots(x *fetch.Exchange) (RobotsFile, error) {
 const maxSitemaps = 256
 
 // Sitemaps returns the file's sitemaps that are in scope, as links of the page that the file was fetched for.
-func (f RobotsFile) Sitemaps(page crawl.Entry, scope *crawl.Scope, proceed func() bool) crawl.Links {
+func (f RobotsFile) Sitemaps(page crawl.Entry, scope *crawl.Scope, proceed func() bool) Found {
+	found := Found{Entry: f.Entry}
 	var kept crawl.LinksBuilder
 	for _, url := range f.sitemaps {
 		if link, skip := scope.Admit(page, crawl.Link{URL: []byte(url), Hop: crawl.HopLink}); proceed() && skip == "" {
 			kept.AddLink(link)
+		} else if skip != "" {
+			found.Skip(skip, 1)
 		}
 	}
-	return kept.Links()
+	found.Links = kept.Links()
+	return found
 }
 
 // wholeLines drops a last line that was cut short: half a rule covers more than the whole.

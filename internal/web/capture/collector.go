@@ -74,7 +74,8 @@ func (c *collector) add(url []byte, hop crawl.Hop) {
 }
 
 func (c *collector) end() Found {
-	found := Found{Links: c.builder.Links(), Skips: c.found.Skips, Outside: c.found.Outside}
+	found := c.found
+	found.Links = c.builder.Links()
 	switch {
 	case len(found.Links) == 0:
 		found.Links = nil

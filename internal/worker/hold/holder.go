@@ -232,6 +232,9 @@ func (h *holder) feed(p *partition.Partition, followed *wire.Assignment) error {
 		if tick.Unchecked {
 			h.pipeline.Match(func(m crawl.Matcher, proceed func() bool) { p.CheckExclusions(time.Now, m, proceed) })
 		}
+		if tick.Reread != nil {
+			h.pipeline.Reread(tick.Reread)
+		}
 		for _, call := range tick.Renders {
 			go h.render(p, call)
 		}

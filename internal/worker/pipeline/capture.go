@@ -39,6 +39,19 @@ type response struct {
 // take memory before it is delivered, and by then it is too late to stop a thousand others.
 func (r *response) charge() int64 { return max(r.Memory(), min(r.Size(), fetch.MemoryBytes)) }
 
+func (r *response) provenance() capture.Provenance {
+	entry := partition.EntryOf(r.task)
+	return capture.Provenance{
+		Entry: entry, Lease: r.terms.Lease, Base: r.terms.Spec.DedupAgainst, Earlier: r.earlier, Charset: entry.Details.Get(crawl.Charset),
+	}
+}
+
+func (r *response) leaveWorkspace() {
+	if r.workspace != nil {
+		r.workspace.Leave()
+	}
+}
+
 // report delivers an outcome that has no records. It waits for the CPU like any other,
 // so that a visit never waits for the sink's lock.
 func (p *Pipeline) report(result *wire.Result) {
@@ -105,16 +118,14 @@ func (p *Pipeline) process(r *response) {
 	records := &recordFile{dir: p.shared.cfg.SpoolDir}
 	defer func() {
 		r.disk.Release() // only now, since its records take about as much
-		if r.workspace != nil {
-			r.workspace.Leave()
-		}
+		r.leaveWorkspace()
 		records.close()
 		if r.processed != nil {
 			close(r.processed)
 		}
 	}()
 	page := Page{Result: p.read(r, records), Retried: r.task.Retry}
-	if r.terms.Spec.Scope.MaxDepth != nil {
+	if r.terms.Spec.Scope.MindsDepth() {
 		page.Depth = r.task.Depth
 	}
 	r.Close()
@@ -141,10 +152,7 @@ func (p *Pipeline) read(r *response, records *recordFile) (result *wire.Result) 
 		p.opts.Log.Error("a response could not be read", "url", task.Url, "error", err)
 		result = &wire.Result{Task: task.Id, Outcome: wire.Outcome_UNREADABLE, Error: wire.ErrorText(err)}
 	})
-	entry := partition.EntryOf(task)
-	from := capture.Provenance{
-		Entry: entry, Lease: r.terms.Lease, Base: r.terms.Spec.DedupAgainst, Earlier: r.earlier, Charset: entry.Details.Get(crawl.Charset),
-	}
+	from := r.provenance()
 	result = &wire.Result{Task: task.Id, Status: int32(r.Status), Truncated: r.Truncated != "" && !r.Live, Cookies: r.cookies}
 	if target := capture.RedirectTarget(r.Exchange); target != "" && !task.Robots {
 		result.Redirect = &wire.Redirect{Target: target[:min(len(target), crawl.MaxURLBytes+1)]}
@@ -166,7 +174,7 @@ func (p *Pipeline) read(r *response, records *recordFile) (result *wire.Result) 
 		p.opts.Log.Warn("a response could not be kept", "url", task.Url, "error", err)
 		return &wire.Result{Task: task.Id, Outcome: wire.Outcome_UNRECORDED}
 	}
-	if leadsNowhere(&r.terms.Spec, entry, found) {
+	if leadsNowhere(&r.terms.Spec, from.Entry, found) {
 		found.Warnings = append(found.Warnings, crawl.WarnSeedLeadsNowhere)
 	}
 	addFound(result, found)
@@ -189,6 +197,7 @@ func leadsNowhere(spec *crawl.Spec, page crawl.Entry, found capture.Found) bool 
 func addFound(result *wire.Result, found capture.Found) {
 	result.Links, result.NeedsBrowser, result.Scripts = found.Links, found.NeedsBrowser, found.Scripts
 	result.Names, result.Outside, result.Charset = found.Names, found.Outside, found.Charset
+	result.TooDeep = found.TooDeep.Links()
 	result.ForScripts, result.Sketch = isForScripts(found.Entry.MIME), found.Sketch
 	for _, code := range found.Warnings {
 		result.Warnings = append(result.Warnings, string(code))
@@ -213,10 +222,10 @@ func (p *Pipeline) readRobots(r *response, records io.Writer, from capture.Prove
 	case !r.task.Sitemaps:
 	case scope.HasPatterns():
 		p.match(func(m crawl.Matcher, proceed func() bool) {
-			found.Links = file.Sitemaps(from.Entry, scope.MatchingWith(m), proceed)
+			found = file.Sitemaps(from.Entry, scope.MatchingWith(m), proceed)
 		})
 	default:
-		found.Links = file.Sitemaps(from.Entry, scope, func() bool { return true })
+		found = file.Sitemaps(from.Entry, scope, func() bool { return true })
 	}
 	p.dropRetried(&found, r.terms.Spec.Retry.Of)
 	return found, err

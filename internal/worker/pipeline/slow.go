@@ -126,6 +126,9 @@ func (p *Pipeline) readSlowly(r *response, records *recordFile, from capture.Pro
 		return found.Links
 	})
 	defer charge.Release()
+	if records == nil { // It has been saved before.
+		return found, cmp.Or(err, p.ctx.Err())
+	}
 	if record == small {
 		r.Pace(nil) // without a workspace, any number of pages could wait with a compressor each
 	}

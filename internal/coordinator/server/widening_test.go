@@ -1,0 +1,66 @@
+package server_test
+
+import (
+	"compress/gzip"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+)
+
+// The pages are read again from records of every kind: small and large, in chunks and compressed, and revisits.
+func TestAddedSeedsBringBackTheLinksThatLedToThem(t *testing.T) {
+	noise := make([]byte, 600<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	site := &mendingSite{pages: map[string]string{
+		"a.test/":      `<a href=/large></a><a href=/packed></a><a href=//b.test/1></a><a href=//c.test/></a>`,
+		"a.test/large": fmt.Sprintf("<p>%x<a href=//b.test/2></a>", noise),
+	}}
+	var release atomic.Pointer[chan struct{}]
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.Host + r.URL.Path {
+		case "slow.test/": // It keeps the crawl from finishing.
+			select {
+			case <-*release.Load():
+			case <-r.Context().Done():
+			}
+		case "a.test/packed":
+			w.Header().Set("Content-Type", "text/html")
+			w.Header().Set("Content-Encoding", "gzip")
+			w.(http.Flusher).Flush()
+			packed := gzip.NewWriter(w)
+			fmt.Fprint(packed, "<a href=//b.test/3></a>")
+			packed.Close()
+		default:
+			site.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	cluster := localtest.StartWith(t, "*="+server.Listener.Addr().String())
+	request := localtest.Hasty("http://a.test/", "http://slow.test/")
+	for range 2 {
+		release.Store(new(make(chan struct{})))
+		c, err := cluster.Operator.CreateCrawl(t.Context(), request)
+		for err == nil && c.Progress.Saved < 3 {
+			c, err = cluster.Operator.Crawl(t.Context(), c.ID)
+		}
+		if err == nil {
+			_, err = cluster.Operator.AddSeeds(t.Context(), c.ID, []byte("http://b.test/"))
+		}
+		if close(*release.Load()); err != nil {
+			t.Fatal(err)
+		}
+		c = cluster.Await(t, c.ID)
+		want := strings.Fields("a.test/ a.test/large b.test/ b.test/1 b.test/2 b.test/3")
+		if asked := site.endRound(); !slices.Equal(asked, want) || c.Progress.Discovered != c.Progress.Saved {
+			t.Errorf("with the base %q it asked for %q, and ended at %+v", request.DedupAgainst, asked, c.Progress)
+		}
+		request.DedupAgainst = c.ID
+	}
+}

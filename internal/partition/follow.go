@@ -1,0 +1,125 @@
+package partition
+
+// This file takes a page's links into the crawl, whether they come from a fetch, a render or a second reading.
+
+import (
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+	"github.com/harborlight/fairshare/internal/partition/reread"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// maxAddedSeedBytes bounds the redirects that widen the scope: they are written into every
+// checkpoint, and go to every borrower. Further targets go into the frontier, as those of a list do.
+const maxAddedSeedBytes = 2 << 20
+
+// follow takes the links in the text of a page that is being saved, and returns how many of them are new, or may be.
+func (p *Partition) follow(e crawl.Entry, result *wire.Result) int64 {
+	added := p.addLinks(p.judge(e.InCharset(result.Charset), result, result.Links))
+	p.noteUnfollowed(e, result)
+	return added
+}
+
+// noteUnfollowed remembers what a page could add under a better rank or a wider scope.
+func (p *Partition) noteUnfollowed(e crawl.Entry, result *wire.Result) {
+	p.frontier.LeaveOut(result.TooDeep)
+	left := p.leftOut(e, result.Skips)
+	if result.Status/100 == 3 && !hasTarget(result) {
+		left.Outside = true // Its target has been taken only as an embed.
+	}
+	p.rereads.Saved(e, result.Task, left)
+	// The sitemaps in a robots.txt are links of the best page at its origin.
+	if mayImprove := e.IsSeed() || p.spec.Scope.MindsDepth(); mayImprove && p.obeysRobots() && !e.IsEmbed() {
+		p.frontier.NoteFetched(e, weburl.Origin(e.URL)+robotsPath)
+	}
+}
+
+// leftOut returns why a page, which has these skips, may have more links than were followed.
+func (p *Partition) leftOut(e crawl.Entry, skips map[string]int64) reread.LeftOut {
+	limit := p.spec.Scope.MaxDepth
+	return reread.LeftOut{
+		Outside:  skips[string(crawl.SkipScope)] > 0 && (limit == nil || *limit > 0),
+		Excluded: skips[string(crawl.SkipExcluded)] > 0,
+		TooDeep:  skips[string(crawl.SkipDepth)] > 0 || limit != nil && int64(e.Depth) >= int64(*limit),
+	}
+}
+
+// addLinks returns how many of a page's links are new, or may be.
+func (p *Partition) addLinks(from crawl.Entry, links crawl.Links) int64 {
+	added := p.frontier.Add(from, p.vetLinks(from, links))
+	if from.IsSeed() {
+		p.rereads.Fill() // A target that is queued already should be fetched as the seed that it is.
+	}
+	return added
+}
+
+// vetLinks widens the scope by a seed's redirects, and returns the links that are for the frontier.
+func (p *Partition) vetLinks(from crawl.Entry, links crawl.Links) crawl.Links {
+	isSeed, obeys := from.IsSeed(), p.obeysRobots()
+	if !isSeed && !obeys {
+		return links
+	}
+	return links.Without(func(link crawl.Link) bool {
+		if isSeed && link.Hop == crawl.HopRedirect {
+			p.addSeed(from.URL, string(link.URL))
+		}
+		return obeys && isRobotsFile(link.URL)
+	})
+}
+
+// hasTarget reports whether the crawl goes on from a response to its target.
+func hasTarget(result *wire.Result) bool {
+	for link := range crawl.Links(result.Links).Each() {
+		if link.Hop == crawl.HopRedirect {
+			return true
+		}
+	}
+	return false
+}
+
+// IsRobotsFile reports whether a URL is a robots.txt that the crawl obeys. That is archived by its lookup, and stays outside the crawl's counts.
+func (t *Terms) IsRobotsFile(url string) bool {
+	return t.Spec.Politeness.Robots == crawl.RobotsObey && isRobotsFile(url)
+}
+
+func isRobotsFile[URL string | []byte](url URL) bool {
+	origin := len(url) - len(robotsPath)
+	return origin > 0 && string(url[origin:]) == robotsPath && strings.Count(string(url), "/") == len("///")
+}
+
+// addSeed widens the scope by the URL to which a seed has moved.
+func (p *Partition) addSeed(seed, url string) {
+	if p.spec.IsRetry() {
+		return // Its seeds do not decide its scope.
+	}
+	if p.terms.Scope.MovesToFolder(seed, url) {
+		p.warn(crawl.WarnSeedInFolder, 1, seed)
+		if !p.terms.Scope.Listed() {
+			return // The scope lets links stay in such a folder.
+		}
+	}
+	if p.terms.Scope.Listed() {
+		p.frontier.Widen(url)
+		return
+	}
+	if wider := p.terms.widen(url); wider != p.terms {
+		p.addedSeeds, p.addedSeedBytes = append(p.addedSeeds, url), p.addedSeedBytes+len(url)
+		p.changes.seeds = append(p.changes.seeds, url)
+		p.terms = wider
+		p.seedAdded()
+		p.rereads.Outdate(p.lastID)
+	}
+	if p.addedSeedBytes > maxAddedSeedBytes {
+		p.terms = p.terms.withLists()
+		p.frontier.KeepScope()
+	}
+}
+
+// seedAdded has the links brought back that lead into the scope's new part. In a scope of pages, that is only the seed itself.
+func (p *Partition) seedAdded() {
+	if p.spec.Scope.Kind != crawl.ScopePage && !p.spec.IsRetry() {
+		p.rereads.SeedAdded(p.renders.Len() > 0)
+	}
+}

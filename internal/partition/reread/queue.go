@@ -1,0 +1,214 @@
+// Package reread decides when a crawl's saved pages are read again from its archive.
+//
+// A URL is fetched once, by the first way that leads to it. What its page adds to the crawl depends on the
+// best way, and on the scope. So the frontier queues an item for each better way, and a sweep of the archive queues
+// one for each page when the scope has widened. Reading such a page needs neither a turn at its host nor a slot. It changes
+// nothing until its links are added and the item is done, in one step, so a reading that is lost or repeated costs only time.
+//
+// The frontier cannot say whether a URL is still pending, but the archive says whether it is saved. An item whose page is
+// missing is therefore tried again, until it is missing at a time when nothing is pending: a limit or an exclusion has then dropped the URL.
+//
+// The package does no I/O. Its caller holds the partition's lock.
+package reread
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// maxInHand items are taken from the frontier at a time, which counts their memory.
+	maxInHand = 64
+
+	// After a job that finds none of its pages, the next waits ever longer.
+	minRest = 250 * time.Millisecond
+	maxRest = 4 * time.Second
+
+	minPatience = 10 * time.Second
+)
+
+// A Job is either pages to read, or a part of the archive to list.
+type Job struct {
+	ArchiveBytes int64 // the archive is at least this long
+	Pages        []crawl.Entry
+	From, Until  int64         // offsets in the archive
+	Patience     time.Duration // for each page. It grows while jobs fail, since the store may only be slow
+
+	items []*frontier.Item // for each of Pages
+	final bool             // no URL was pending, and all were committed
+	found int              // pages
+}
+
+// Progress is what a Queue must know of the rest of its partition.
+type Progress struct {
+	Settled   int64                 // URLs that are saved or have failed, committed or not
+	Rendering func(url string) bool // whether a page awaits a render, which is by its earlier way
+}
+
+// A Queue is one partition's pages to be read again. It has one job at a time.
+type Queue struct {
+	frontier  *frontier.Frontier
+	committed *wire.Position
+	hand      []*frontier.Item
+	job       *Job
+
+	rest      time.Duration
+	restEnds  time.Time // a crawl that has nothing else to do need not wait for this
+	failures  int       // of jobs, in a row
+	notBefore time.Time // but for this, after an error
+
+	sweep sweep
+}
+
+// Open returns the queue that a log describes, which is empty for a new crawl.
+func Open(f *frontier.Frontier, rules crawl.ScopeRules, position *wire.Position, log []*wire.LogEntry) *Queue {
+	q := &Queue{frontier: f, sweep: openSweep(rules, position, log)}
+	q.Committed(position)
+	return q
+}
+
+// queued counts the items that matter, in hand or not.
+func (q *Queue) queued(stats frontier.Stats) int64 {
+	if q.sweep.ReachedDepth {
+		return stats.Again + stats.Shallower
+	}
+	return stats.Again
+}
+
+// Idle reports whether no reading is left that could add to the crawl.
+func (q *Queue) Idle(stats frontier.Stats) bool {
+	return q.queued(stats) == 0 && !stats.Widened && q.sweep.idle()
+}
+
+// Fill takes items from the frontier, so that BestWay knows of them.
+func (q *Queue) Fill() {
+	for _, item := range q.frontier.TakeAgain(maxInHand-len(q.hand), q.sweep.ReachedDepth) {
+		q.hand = append(q.hand, &item)
+	}
+}
+
+// Next returns the job to start, if one is due, and otherwise when to ask again. Zero means after the next Wake.
+func (q *Queue) Next(now time.Time, progress Progress) (*Job, time.Time) {
+	stats := q.frontier.Stats()
+	if q.Idle(stats) {
+		return nil, time.Time{}
+	}
+	if q.Fill(); q.job != nil {
+		return nil, time.Time{}
+	}
+	if now.Before(q.notBefore) {
+		return nil, q.notBefore
+	}
+	job := &Job{ArchiveBytes: q.committed.GetArchiveBytes(), Patience: time.Duration(1+q.failures) * minPatience}
+	job.final = stats.Exhausted && progress.Settled == q.committed.GetSaved()+q.committed.GetFailed()
+	if job.From, job.Until = q.sweep.next(now, stats); job.Until == 0 && (job.final || !now.Before(q.restEnds)) {
+		for _, item := range q.hand {
+			// One reading may have a page rendered, and the next must wait for that.
+			if !progress.Rendering(item.URL) && !slices.ContainsFunc(job.Pages, func(e crawl.Entry) bool { return isFor(item, e) }) {
+				job.items, job.Pages = append(job.items, item), append(job.Pages, item.Entry)
+			}
+		}
+	}
+	if job.Until == 0 && len(job.Pages) == 0 {
+		return nil, now.Add(minRest)
+	}
+	q.job = job
+	return job, time.Time{}
+}
+
+// Found says that the archive has one of the job's pages. It returns why that was read, or zero if it no longer
+// matters. Otherwise the item is done, and the caller must take what was read before it gives up the lock.
+func (q *Queue) Found(page int) frontier.Reason {
+	q.job.found++
+	item := q.job.items[page]
+	if !q.release(item) {
+		return 0
+	}
+	q.frontier.Done(*item)
+	return item.Again
+}
+
+// Listed takes the pages that the job has found up to an offset.
+func (q *Queue) Listed(now time.Time, pages []crawl.Entry, end int64) {
+	q.frontier.ReadAgain(pages...)
+	q.sweep.advance(now, end)
+}
+
+// End ends the job. If it is whole, the archive lacks the pages that were not found.
+func (q *Queue) End(now time.Time, whole bool) {
+	job := q.job
+	q.job, q.rest = nil, min(max(2*q.rest, minRest), maxRest)
+	if !whole {
+		q.notBefore = now.Add(q.rest)
+		q.failures++
+		return
+	}
+	q.failures = 0
+	if 2*job.found >= len(job.items) {
+		q.rest = 0
+	} else if job.found > 0 {
+		q.rest = minRest
+	}
+	q.restEnds = now.Add(q.rest)
+	othersWait := q.queued(q.frontier.Stats()) > maxInHand
+	for _, item := range job.items {
+		switch {
+		case job.final && q.release(item):
+			q.frontier.Done(*item)
+		case othersWait && q.release(item):
+			q.frontier.Requeue(*item)
+		}
+	}
+}
+
+// release reports whether an item was still in hand.
+func (q *Queue) release(item *frontier.Item) bool {
+	i := slices.Index(q.hand, item)
+	if i >= 0 {
+		q.hand = slices.Delete(q.hand, i, i+1)
+	}
+	return i >= 0
+}
+
+// BestWay returns the entry with which to fetch a URL: that of a better way, if one is in hand, and with the routes of all.
+// That is only a short cut, which spares a reading and puts the better way into the record. An embed does not become a link by it, as limits spare embeds.
+func (q *Queue) BestWay(e crawl.Entry) crawl.Entry {
+	for _, item := range q.hand {
+		if !isFor(item, e) {
+			continue
+		}
+		staysEmbed := e.IsEmbed() && !item.IsEmbed() && !item.IsSeed()
+		if item.Rank() != e.Rank() && item.Rank().Covers(e.Rank()) && !staysEmbed {
+			details := e.Details
+			e = item.Entry
+			e.Details = details
+		}
+		for _, route := range item.Routes() {
+			e = e.WithRoute(route)
+		}
+	}
+	return e
+}
+
+// Settled says that a URL has been saved, or has failed, with this entry. Items to which that leaves nothing to add are done.
+func (q *Queue) Settled(e crawl.Entry) {
+	lacks := func(route string) bool { return !slices.Contains(e.Routes(), route) }
+	q.hand = slices.DeleteFunc(q.hand, func(item *frontier.Item) bool {
+		if !isFor(item, e) || item.Again == frontier.WiderScope {
+			return false
+		}
+		needless := e.Rank().Covers(item.Rank()) && !slices.ContainsFunc(item.Routes(), lacks)
+		if needless {
+			q.frontier.Done(*item)
+		}
+		return needless
+	})
+}
+
+func isFor(item *frontier.Item, e crawl.Entry) bool {
+	return item.URL == e.URL && item.Key() == e.Key()
+}

@@ -1,0 +1,144 @@
+package partition
+
+// This file joins the partition to its reread.Queue.
+
+import (
+	"time"
+
+	archiveindex "github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/partition/reread"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// A Rereading is a job that reads the crawl's archive. It must end in End.
+type Rereading struct {
+	*reread.Job
+	Terms *Terms
+
+	p *Partition
+}
+
+// reviewRereads returns the job to start, if one is due, and otherwise when to look again.
+func (p *Partition) reviewRereads(now time.Time) (*Rereading, time.Time) {
+	stats := p.frontier.Stats()
+	if !p.awaitsRereads(stats) || !p.stopBy.IsZero() {
+		return nil, time.Time{}
+	}
+	if uncommitted := stats.Dirty || p.rereads.Changed(); uncommitted && stats.Exhausted {
+		p.cfg.RequestCommit() // Only what is committed can be read, and the crawl has nothing else to do.
+	}
+	job, next := p.rereads.Next(now, reread.Progress{Settled: p.counts.Saved + p.counts.Failed, Rendering: p.renders.Awaits})
+	if job == nil {
+		return nil, next
+	}
+	return &Rereading{Job: job, Terms: p.terms, p: p}, next
+}
+
+// awaitsRereads is false for a crawl that has reached a limit, since that would follow none of the links.
+func (p *Partition) awaitsRereads(stats frontier.Stats) bool {
+	return p.limits.reached == "" && !p.rereads.Idle(stats)
+}
+
+func (r *Rereading) locked(step func(*Partition)) {
+	r.p.mu.Lock()
+	defer r.p.mu.Unlock()
+	if !r.p.closed {
+		step(r.p)
+		r.p.cfg.Wake()
+	}
+}
+
+// Read takes what was found in one of the job's pages.
+func (r *Rereading) Read(page int, result *wire.Result) {
+	r.locked(func(p *Partition) {
+		if why := p.rereads.Found(page); why != 0 {
+			p.applyReading(r.Pages[page], why, result)
+		}
+	})
+}
+
+// Failed says that the archive has only a record of why one of the job's pages was given up.
+func (r *Rereading) Failed(page int, why crawl.Skip, detail string) {
+	r.locked(func(p *Partition) {
+		e, reason := r.Pages[page], p.rereads.Found(page)
+		if routes := e.Routes(); reason&frontier.NewRoutes != 0 { // They came too late for the record, so no retry will know of them.
+			p.warn(crawl.WarnNotRendered, int64(len(routes)), e.URL+archiveindex.Printable(routes[0], ""))
+		}
+		switch {
+		case reason&frontier.NowASeed == 0:
+		case why == crawl.FailRobots && detail == "":
+			p.warnBlocked(e)
+		default:
+			p.warnFailed(e)
+		}
+	})
+}
+
+// Listed takes the pages that lie between the job's From and an offset.
+func (r *Rereading) Listed(now time.Time, pages []crawl.Entry, end int64) {
+	r.locked(func(p *Partition) { p.rereads.Listed(now, pages, end) })
+}
+
+// End ends the job. Unless it has an error, the archive lacks the pages of which nothing was said.
+func (r *Rereading) End(now time.Time, err error) {
+	r.locked(func(p *Partition) { p.rereads.End(now, err == nil) })
+}
+
+// applyReading is the part of saving a page that depends on its rank or on the scope. The page is in all counts already.
+func (p *Partition) applyReading(e crawl.Entry, why frontier.Reason, result *wire.Result) {
+	if p.terms.IsRobotsFile(e.URL) {
+		p.frontier.AddAgain(e, p.vetLinks(e, result.Links))
+		return
+	}
+	p.frontier.AddAgain(e.InCharset(result.Charset), p.vetLinks(e, result.Links))
+	p.noteUnfollowed(e, result)
+	if why&frontier.NowASeed != 0 {
+		p.warnOfStatus(e, int(result.Status), hasTarget(result))
+	}
+	if why&frontier.NowAPage != 0 {
+		p.renders.Offer(e, result, p.seedRoutes.Of(e))
+		return
+	}
+	mayFindMore := why&(frontier.NowASeed|frontier.Shallower) != 0 || why == frontier.WiderScope && p.rereads.LeftByScripts()
+	p.renders.OfferAgain(e, result, p.seedRoutes.Of(e), mayFindMore)
+}
+
+// reviewScope must follow each assignment, and is told whether the crawl had seed lists before that.
+func (p *Partition) reviewScope(wasListed bool) {
+	p.frontier.MindDepth(p.spec.Scope.MindsDepth())
+	if p.rereads.SetRules(p.spec.Scope, p.renders.Len() > 0) || p.terms.Scope.Listed() != wasListed {
+		p.rereads.Outdate(p.lastID)
+	}
+}
+
+// takeSweep returns what a commit has to hold of the queue, given what the frontier has judged since the last one.
+func (p *Partition) takeSweep(c *frontier.PendingCommit) *wire.Sweep {
+	p.rereads.Note(reread.LeftOut{Outside: c.LeftOutside})
+	if c.Widened {
+		p.seedAdded()
+	}
+	return p.rereads.Take(c.Checkpoint)
+}
+
+// warnOfDepth is for the crawl's end. Until then, a shorter way may turn up to any URL that max_depth has left out.
+func (p *Partition) warnOfDepth() {
+	if count, example := p.frontier.LeftOut(); count > 0 && p.spec.Scope.MaxDepth != nil {
+		p.warn(crawl.WarnDepthLimit, count, example)
+		p.changes.results++
+	}
+}
+
+// admitHeld admits the links that a log of format 6 kept waiting for shallower pages.
+func (p *Partition) admitHeld(log []*wire.LogEntry) {
+	var latest *wire.HeldLinks
+	for _, entry := range log {
+		if entry.Held != nil {
+			latest = entry.Held
+		}
+	}
+	for _, page := range latest.GetPages() {
+		p.frontier.Add(crawl.Entry{URL: page.Url, Path: page.Path, Depth: page.Depth, Seed: page.Seed}, page.Links)
+	}
+}

@@ -1,0 +1,184 @@
+package pipeline
+
+// A saved page is read again like a slow page that has just been fetched: with the crawl's own memory, disk and turns at the CPU.
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/archive/index"
+	"github.com/harborlight/fairshare/internal/archive/warc"
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/partition/reread"
+	"github.com/harborlight/fairshare/internal/share/memory"
+	"github.com/harborlight/fairshare/internal/web/capture"
+	"github.com/harborlight/fairshare/internal/web/links"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/worker/crash"
+)
+
+const (
+	// parallelRereads hide the store's latency. A crawl that is short of memory reads one page at a time.
+	parallelRereads = 8
+
+	// A record of up to wholeRecordBytes is read in one piece. A larger one is read only if its type says that it has links.
+	wholeRecordBytes = 256 << 10
+)
+
+// A rereader carries out one partition.Rereading.
+type rereader struct {
+	*Pipeline
+	job     *partition.Rereading
+	index   *archive.Own
+	records *archive.Records
+}
+
+// Reread carries out a job in the background.
+func (p *Pipeline) Reread(job *partition.Rereading) {
+	go p.asBacklog(1, func() {
+		err := p.reread(job)
+		if err != nil && p.ctx.Err() == nil {
+			p.opts.Log.Info("saved pages cannot be read again just now", "error", err)
+		}
+		job.End(time.Now(), errors.Join(err, p.ctx.Err()))
+	})()
+}
+
+func (p *Pipeline) reread(job *partition.Rereading) error {
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	// A call to the store may hang. A job that finishes no page for so long is ended, and what is left of it is tried again.
+	stalled := time.AfterFunc(job.Patience, cancel)
+	defer stalled.Stop()
+
+	cfg := &p.shared.cfg
+	own, err := cfg.Index.Own(ctx, cfg.Archives(p.opts.Crawl), job.ArchiveBytes)
+	if err != nil {
+		return err
+	}
+	r := &rereader{Pipeline: p, job: job, index: own, records: cfg.Index.Records(ctx, cfg.Archives)}
+	if len(job.Pages) == 0 {
+		return r.list(ctx)
+	}
+	var pages errgroup.Group
+	if pages.SetLimit(parallelRereads); p.memory.NearLimit() {
+		pages.SetLimit(1)
+	}
+	for i := range job.Pages {
+		pages.Go(func() error {
+			defer crash.Recover(p.opts.Sink.Crashed)
+			defer stalled.Reset(job.Patience)
+			return r.readPage(ctx, i)
+		})
+	}
+	return pages.Wait()
+}
+
+func (r *rereader) list(ctx context.Context) error {
+	entries, end, err := r.index.List(ctx, r.job.From, r.job.Until, reread.ListedAtOnce)
+	if err != nil {
+		return err
+	}
+	var pages []crawl.Entry
+	for _, e := range entries {
+		if mayHaveLinks(&e) {
+			pages = append(pages, e.Way())
+		}
+	}
+	r.job.Listed(time.Now(), pages, end)
+	return nil
+}
+
+func mayHaveLinks(e *index.Entry) bool {
+	return e.Failure == "" && (e.Status/100 == 3 || links.Searchable(e.URL, e.MIME) || mayBeMistyped(e))
+}
+
+// mayBeMistyped reports whether a response is small, and of a type that says only that it is a file.
+func mayBeMistyped(e *index.Entry) bool {
+	return e.Length <= wholeRecordBytes && links.SaysOnlyFile(e.MIME)
+}
+
+func (r *rereader) readPage(ctx context.Context, page int) error {
+	way := r.job.Pages[page]
+	task := partition.TaskOf(way)
+	task.Robots = r.job.Terms.IsRobotsFile(way.URL)
+	task.Sitemaps = task.Robots && !way.IsEmbed()
+	for redirects := 0; ; redirects++ {
+		e, err := r.index.Find(ctx, task.Url)
+		if err != nil || e.URL == "" {
+			return err
+		}
+		if e.Failure != "" {
+			r.job.Failed(page, crawl.Skip(e.Failure), e.Detail)
+			return nil
+		}
+		result, err := r.searchRecord(ctx, task, &e)
+		if err != nil {
+			return err
+		}
+		if result.RobotsRedirect == "" || redirects == partition.RobotsRedirects {
+			defer r.memory.Charge(memory.Links, int64(len(result.Links))).Release()
+			cpu := r.cpuSeat() // Taking in its links is work too.
+			cpu.Take()
+			defer cpu.Leave()
+			r.job.Read(page, result)
+			return nil
+		}
+		task.Url = result.RobotsRedirect
+	}
+}
+
+// searchRecord returns the result that fetching a saved response would have now. One that is damaged, or breaks the parser, has no links.
+func (r *rereader) searchRecord(ctx context.Context, task *wire.Task, e *index.Entry) (result *wire.Result, _ error) {
+	result = &wire.Result{Status: int32(e.Status)}
+	if !task.Robots && !mayHaveLinks(e) {
+		return result, nil
+	}
+	unreadable := func(err error) {
+		r.opts.Log.Error("a saved page could not be read again", "url", task.Url, "error", err)
+	}
+	defer crash.Recover(unreadable)
+	defer r.memory.Charge(memory.Records, min(e.Bytes+e.Length, 3*wholeRecordBytes)).Release()
+	disk := r.shared.disk.Allocate(r.opts.Tenant, r.opts.Crawl)
+	defer disk.Release()
+
+	saved := &response{task: task, terms: r.job.Terms, slow: true}
+	stream, err := r.open(e)
+	if err == nil {
+		saved.Exchange, err = r.shared.cfg.Fetcher.Load(task.Url, stream, func(size int64) error { return disk.Grow(ctx, size) })
+	}
+	if partition.Damaged(err) {
+		unreadable(err)
+		return result, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer saved.Close()
+	defer saved.leaveWorkspace()
+	saved.Truncated = e.Truncated
+
+	search := r.readSlowly
+	if task.Robots {
+		search = func(saved *response, _ *recordFile, from capture.Provenance) (capture.Found, error) {
+			return r.readRobots(saved, io.Discard, from, result)
+		}
+	}
+	found, err := search(saved, nil, saved.provenance())
+	addFound(result, found)
+	return result, err
+}
+
+// open returns the HTTP response in a record.
+func (r *rereader) open(e *index.Entry) (io.Reader, error) {
+	record := r.records.Reader(index.Place{Crawl: r.opts.Crawl, Offset: e.Offset, Length: e.Length}, wholeRecordBytes)
+	if !e.IsRevisit() {
+		return warc.Block(record)
+	}
+	return warc.Revisited(record, r.records.Reader(e.Payload(r.opts.Crawl), wholeRecordBytes))
+}
