@@ -11,6 +11,8 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/partition/rendering"
+	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -26,7 +28,8 @@ type PendingCommit struct {
 	cookies   []*wire.SiteCookies
 	robots    []*wire.RobotsRules
 	novelty   []byte
-	renders   *wire.Renders
+	renders   *rendering.Commit
+	store     store.Store
 	sweep     *wire.Sweep
 	frontier  *frontier.PendingCommit // nil if the position stays
 	keep      int                     // pieces of the log
@@ -52,7 +55,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 	if p.closed {
 		return nil
 	}
-	c := &PendingCommit{log: p.log, commit: &wire.Commit{Crawl: p.crawl, Token: p.token, Version: p.version}}
+	c := &PendingCommit{log: p.log, store: p.cfg.Store, renders: &rendering.Commit{}, commit: &wire.Commit{Crawl: p.crawl, Token: p.token, Version: p.version}}
 	if p.checkEnding(now) {
 		c.commit.Ending, c.commit.Reason = p.ending()
 		c.commit.Successor = p.successor
@@ -86,7 +89,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 	}
 	c.redirects = p.redirects.commit(c.keep == 0)
 	c.hosts, c.cookies = p.history.take(c.keep == 0), p.cookies.Take(c.keep == 0)
-	c.renders, c.sweep = p.renders.Take(c.keep == 0), p.takeSweep(c.frontier)
+	c.renders, c.sweep = p.renders.BeginCommit(c.keep == 0, p.cfg.NewName), p.takeSweep(c.frontier)
 	c.novelty = p.content.tracker.Take(c.keep == 0)
 	c.commit.Position = &wire.Position{
 		Sequence:      p.log.position.GetSequence() + 1,
@@ -122,6 +125,9 @@ func (p *Partition) Move(copies []*wire.Span) {
 
 // Prepare stores what the frontier needs stored. It may be repeated after an error.
 func (c *PendingCommit) Prepare(ctx context.Context) (err error) {
+	if err := c.renders.Prepare(ctx, c.store); err != nil {
+		return err
+	}
 	if c.frontier != nil {
 		c.data, err = c.frontier.Finish(ctx)
 	}
@@ -138,7 +144,8 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 	if position == nil {
 		return c.commit
 	}
-	fresh := slices.Clone(c.frontier.Fresh)
+	spilled, fresh := c.renders.Objects()
+	fresh = slices.Concat(fresh, c.frontier.Fresh)
 	position.ArchiveBytes, position.EntryBytes = c.log.position.GetArchiveBytes(), c.log.position.GetEntryBytes()
 	var added []*wire.Span
 	own := w.Records(c.changes.records)
@@ -159,9 +166,9 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 	}
 
 	entry := &wire.LogEntry{
-		Sequence: position.Sequence, Frontier: c.data, Objects: c.frontier.Objects,
+		Sequence: position.Sequence, Frontier: c.data, Objects: slices.Concat(c.frontier.Objects, spilled),
 		Novelty: c.novelty,
-		Spans:   added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.robots, Hosts: c.hosts, Cookies: c.cookies, Redirects: c.redirects, Renders: c.renders, Sweep: c.sweep,
+		Spans:   added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.robots, Hosts: c.hosts, Cookies: c.cookies, Redirects: c.redirects, Renders: c.renders.Entry, Sweep: c.sweep,
 	}
 	if c.keep == 0 {
 		spans := c.spans.all()
@@ -224,7 +231,8 @@ func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.Comm
 	if p.rereads.Committed(l.position); p.awaitsRereads(p.frontier.Stats()) {
 		p.cfg.Wake()
 	}
-	if p.renders.Committed(l.position) || p.awaitsSealing || p.failureBytes > freeFailureBytes {
+	rendersDue := !p.closed && p.renders.Committed(c.renders, l.position)
+	if rendersDue || p.awaitsSealing || p.failureBytes > freeFailureBytes {
 		p.cfg.Wake()
 	}
 	p.failureBytes -= c.changes.failureBytes

@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -41,7 +39,7 @@ func newFailingBench(t *testing.T, pages, longSeeds int) *failingBench {
 		result.Scripts = digest(task.Url)
 		return result
 	}
-	b.renderer = b.render
+	b.renderer, b.rendererWorks = b.render, func() bool { return !b.away }
 	return b
 }
 
@@ -68,7 +66,7 @@ func (b *failingBench) step() {
 	time.Sleep(100 * time.Millisecond)
 	b.stepMissing()
 	use := b.p.renders.Use()
-	if use.OpenPages > rendering.MaxOpenPages || use.Jobs > 1 && use.JobBytes > rendering.MaxAwaitingBytes || use.PutBackBytes > 64<<10 {
+	if use.OpenPages > rendering.MaxOpenPages || use.Jobs > 1 && use.JobBytes > rendering.MaxAwaitingBytes || use.PutBackBytes > 2*rendering.MaxAwaitingBytes {
 		b.t.Fatalf("%d pages are open, their jobs have %d bytes, and other pages remember %d", use.OpenPages, use.JobBytes, use.PutBackBytes)
 	}
 }
@@ -127,19 +125,6 @@ func TestFailingPagesThatFillTheRoomOrAllPlacesHoldUpNoOther(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestFailingPagesThatRememberManyURLsHoldUpNoOther(t *testing.T) {
-	const others = 5
-	synctest.Test(t, func(t *testing.T) {
-		b := newFailingBench(t, 2*rendering.MaxOpenPages+others, 0)
-		b.bad, b.remember = 2*rendering.MaxOpenPages, 8<<10
-		var breach error
-		if b.finish(); b.rendered != others {
-			breach = fmt.Errorf("%d of the %d other pages were rendered", b.rendered, others)
-		}
-		knownbug.Shows(t, "review 33", breach)
-	})
 }
 
 // Two bad pages take turns in the last place, and each comes to it as one that has not failed.
@@ -206,6 +191,7 @@ func TestAPageIsTriedAlthoughAnothersCallsHaveFailedForAllOfEmbedWait(t *testing
 	b := newScriptedBench(t, 1, func(spec *crawl.Spec) { spec.Politeness.DelayMS, spec.Limits.EmbedWaitS = 30_000, new(int64(10)) })
 	rounds := b.browsing(func(string) []string { return nil })
 	browsing := b.renderer
+	b.rendererWorks = func() bool { return true }
 	b.renderer = func(job *wire.RenderJob) *wire.RenderReply {
 		if job.Page.Path == "" {
 			return nil
@@ -261,18 +247,29 @@ func TestRenderersThatAreListedButNeverAnswerKeepNoCrawlBeyondEmbedWait(t *testi
 	}
 }
 
-// The crawl cannot tell these failures from those of renderers that are away.
+func TestFailingPagesThatRememberManyURLsHoldUpNoOther(t *testing.T) {
+	const others = 5
+	for _, c := range []struct {
+		bad, remember int
+		crowded       bool
+	}{{2 * rendering.MaxOpenPages, 8 << 10, false}, {36, 64 << 10, false}, {36, 64 << 10, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newFailingBench(t, c.bad+others, 0)
+			if b.bad, b.remember = c.bad, c.remember; c.crowded {
+				b.hoard("")
+			}
+			b.finish()
+			b.wantRendered(others)
+		})
+	}
+}
+
 func TestPagesWhoseCallsFailForAllOfEmbedWaitHoldUpNoOther(t *testing.T) {
 	const bad, others = 50, 5
 	synctest.Test(t, func(t *testing.T) {
 		b := newFailingBench(t, bad+others, roomForOne)
 		b.bad = bad
-		var breach error
-		if b.finish(); b.rendered != others {
-			breach = fmt.Errorf("%d of the %d other pages were rendered", b.rendered, others)
-		}
-		b.bad += others - b.rendered // It must warn of those too.
-		b.wantRendered(b.rendered)
-		knownbug.Shows(t, "review 33", breach)
+		b.finish()
+		b.wantRendered(others)
 	})
 }

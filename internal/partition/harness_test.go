@@ -47,7 +47,8 @@ type bench struct {
 	webDown bool
 	cut     func() bool // of the route, whether or not it has been noticed
 	// renderer answers a job, or returns nil as if the call had failed. Without it the cluster has none.
-	renderer func(*wire.RenderJob) *wire.RenderReply
+	renderer      func(*wire.RenderJob) *wire.RenderReply
+	rendererWorks func() bool // says whether a control is answered. Without it none is
 }
 
 func newBench(t *testing.T, configure func(*crawl.Spec)) *bench {
@@ -138,7 +139,13 @@ func (b *bench) advance(d time.Duration) {
 		b.reread(result.Reread)
 	}
 	for _, call := range result.Renders {
-		b.p.Rendered(b.now, call.Job, b.renderer(proto.CloneOf(call.Job)))
+		var reply *wire.RenderReply
+		if call.Job.Page != nil {
+			reply = b.renderer(proto.CloneOf(call.Job))
+		} else if b.rendererWorks != nil && b.rendererWorks() {
+			reply = &wire.RenderReply{}
+		}
+		b.p.Rendered(b.now, call.Job, reply)
 	}
 	b.agent.Tick(b.now)
 	b.gate.Tick(b.now)

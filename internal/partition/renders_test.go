@@ -186,8 +186,8 @@ func TestWithoutARendererNothingWaitsOrIsStored(t *testing.T) {
 		}
 		began := b.now
 		b.runToEnd()
-		if b.now.Sub(began) > 5*time.Second || b.p.renders.Take(true) != nil {
-			t.Errorf("%q: it ended after %v, with %v", mode, b.now.Sub(began), b.p.renders.Take(true))
+		if b.now.Sub(began) > 5*time.Second || b.p.renders.BeginCommit(true, b.newName).Entry != nil {
+			t.Errorf("%q: it ended after %v, with %v", mode, b.now.Sub(began), b.p.renders.BeginCommit(true, b.newName).Entry)
 		}
 		b.wantWarningCounts(want)
 	}
@@ -233,8 +233,8 @@ func TestTooFewRenderersCostACrawlBoundedMemoryAndNoSpeed(t *testing.T) {
 				b.commit()
 				synctest.Wait()
 			}
-			if n := b.p.renders.Len(); mode == crawl.RenderAll {
-				b.wantWarningCounts(map[crawl.WarningCode]int64{crawl.WarnNotRendered: int64(pages + 1 - n)})
+			if n := len(b.p.renders.Pages()); mode == crawl.RenderAll {
+				b.wantWarningCounts(nil)
 				if n*128 > rendering.MaxAwaitingBytes {
 					t.Errorf("%d pages wait", n)
 				}
@@ -448,30 +448,6 @@ func TestAFileThatAlwaysFailsDoesNotPutRenderingOffUntilTheEnd(t *testing.T) {
 		}
 		if n := w.p.renders.Len(); n > 2 { // one waits for its data, and one has just been saved
 			t.Errorf("%s: %d pages await a render", name, n)
-		}
-	}
-}
-
-func TestATenantsPagesThatAwaitRendersCountInThePoolAndOnlyItsOwnAreLeftOut(t *testing.T) {
-	const pages = 2000
-	for hoarder, wantAll := range map[string]bool{"": false, "another tenant": true} { // The bench's crawl has no tenant.
-		b := newScriptedBench(t, pages, func(spec *crawl.Spec) { spec.Render = crawl.RenderAll })
-		release := b.hoard(hoarder)
-		b.renderer = func(*wire.RenderJob) *wire.RenderReply { return nil }
-		for b.p.counts.Saved <= pages {
-			b.advance(time.Millisecond)
-			b.visit()
-		}
-		if got := b.p.renders.Len(); (got > pages) != wantAll || got < rendering.MaxOpenPages {
-			t.Errorf("beside the crawls of %q, %d of %d pages wait", hoarder, got, pages+1)
-		}
-		release()
-		b.p.frontier.Close()
-		if counted := float64(b.memory.Used()); counted < float64(b.p.renders.Use().ChargedBytes) {
-			t.Errorf("the pool counts %.0f bytes, and the pages take %d", counted, b.p.renders.Use().ChargedBytes)
-		}
-		if b.p.Free(b.now); b.memory.Used() != 0 {
-			t.Error("the pool still counts a crawl that has gone")
 		}
 	}
 }

@@ -166,6 +166,10 @@ func (r *Renderer) Close() {
 
 // Render implements rpc.RendererServer.
 func (r *Renderer) Render(ctx context.Context, job *wire.RenderJob) (reply *wire.RenderReply, err error) {
+	if job.Page == nil {
+		refused := r.turns.run(ctx, job, func() { err = r.control(ctx, job) })
+		return &wire.RenderReply{}, cmp.Or(refused, err)
+	}
 	refused := r.turns.run(ctx, job, func() { reply, err = r.round(ctx, job) })
 	if err != nil && ctx.Err() == nil {
 		r.cfg.Log.Warn("a page could not be rendered, and will be tried again", "crawl", job.Crawl, "url", job.Page.Url, "error", err)

@@ -1260,13 +1260,16 @@ func (x *HeldPage) GetUntilUnixMs() int64 {
 
 // Renders are changes to the pages that await a render. They are known by the digests of their URLs.
 type Renders struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pages         []*RenderPage          `protobuf:"bytes,1,rep,name=pages,proto3" json:"pages,omitempty"` // each replaces what its URL had
-	Done          []uint64               `protobuf:"fixed64,2,rep,packed,name=done,proto3" json:"done,omitempty"`
-	Routes        []uint64               `protobuf:"fixed64,3,rep,packed,name=routes,proto3" json:"routes,omitempty"` // that have been found
-	Served        bool                   `protobuf:"varint,4,opt,name=served,proto3" json:"served,omitempty"`         // the crawl has had a renderer, and so waits for one
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Pages          []*RenderPage          `protobuf:"bytes,1,rep,name=pages,proto3" json:"pages,omitempty"` // each replaces what its URL had
+	Done           []uint64               `protobuf:"fixed64,2,rep,packed,name=done,proto3" json:"done,omitempty"`
+	Routes         []uint64               `protobuf:"fixed64,3,rep,packed,name=routes,proto3" json:"routes,omitempty"`                              // that have been found
+	Served         bool                   `protobuf:"varint,4,opt,name=served,proto3" json:"served,omitempty"`                                      // the crawl has had a renderer, and so waits for one
+	Spilled        []*SpilledPages        `protobuf:"bytes,5,rep,name=spilled,proto3" json:"spilled,omitempty"`                                     // they join the end of those that lie in the store
+	Loaded         int32                  `protobuf:"varint,6,opt,name=loaded,proto3" json:"loaded,omitempty"`                                      // so many have left the front of those
+	SpilledExample string                 `protobuf:"bytes,7,opt,name=spilled_example,json=spilledExample,proto3" json:"spilled_example,omitempty"` // the URL of one such page
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Renders) Reset() {
@@ -1327,6 +1330,80 @@ func (x *Renders) GetServed() bool {
 	return false
 }
 
+func (x *Renders) GetSpilled() []*SpilledPages {
+	if x != nil {
+		return x.Spilled
+	}
+	return nil
+}
+
+func (x *Renders) GetLoaded() int32 {
+	if x != nil {
+		return x.Loaded
+	}
+	return 0
+}
+
+func (x *Renders) GetSpilledExample() string {
+	if x != nil {
+		return x.SpilledExample
+	}
+	return ""
+}
+
+// SpilledPages await renders, and lie in the store as a Renders that has only pages.
+type SpilledPages struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ref           *Ref                   `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
+	Count         int32                  `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpilledPages) Reset() {
+	*x = SpilledPages{}
+	mi := &file_head_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpilledPages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpilledPages) ProtoMessage() {}
+
+func (x *SpilledPages) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpilledPages.ProtoReflect.Descriptor instead.
+func (*SpilledPages) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SpilledPages) GetRef() *Ref {
+	if x != nil {
+		return x.Ref
+	}
+	return nil
+}
+
+func (x *SpilledPages) GetCount() int32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // RenderPage is a saved page that awaits a render. It begins with the fields of crawl.Entry.
 type RenderPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1348,7 +1425,7 @@ type RenderPage struct {
 
 func (x *RenderPage) Reset() {
 	*x = RenderPage{}
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1437,7 @@ func (x *RenderPage) String() string {
 func (*RenderPage) ProtoMessage() {}
 
 func (x *RenderPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1450,7 @@ func (x *RenderPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderPage.ProtoReflect.Descriptor instead.
 func (*RenderPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{14}
+	return file_head_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RenderPage) GetUrl() string {
@@ -1471,7 +1548,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1560,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1573,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{15}
+	return file_head_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Redirects) GetAwaited() []uint64 {
@@ -1525,7 +1602,7 @@ type SiteCookies struct {
 
 func (x *SiteCookies) Reset() {
 	*x = SiteCookies{}
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1614,7 @@ func (x *SiteCookies) String() string {
 func (*SiteCookies) ProtoMessage() {}
 
 func (x *SiteCookies) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1627,7 @@ func (x *SiteCookies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCookies.ProtoReflect.Descriptor instead.
 func (*SiteCookies) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{16}
+	return file_head_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SiteCookies) GetSite() string {
@@ -1590,7 +1667,7 @@ type Cookie struct {
 
 func (x *Cookie) Reset() {
 	*x = Cookie{}
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1679,7 @@ func (x *Cookie) String() string {
 func (*Cookie) ProtoMessage() {}
 
 func (x *Cookie) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1692,7 @@ func (x *Cookie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cookie.ProtoReflect.Descriptor instead.
 func (*Cookie) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{17}
+	return file_head_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cookie) GetName() string {
@@ -1680,7 +1757,7 @@ type HostHistory struct {
 
 func (x *HostHistory) Reset() {
 	*x = HostHistory{}
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1769,7 @@ func (x *HostHistory) String() string {
 func (*HostHistory) ProtoMessage() {}
 
 func (x *HostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1782,7 @@ func (x *HostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHistory.ProtoReflect.Descriptor instead.
 func (*HostHistory) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{18}
+	return file_head_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HostHistory) GetAnswered() []uint64 {
@@ -1747,7 +1824,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1836,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1849,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{19}
+	return file_head_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Control) GetUrl() string {
@@ -1808,7 +1885,7 @@ type Tries struct {
 
 func (x *Tries) Reset() {
 	*x = Tries{}
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1897,7 @@ func (x *Tries) String() string {
 func (*Tries) ProtoMessage() {}
 
 func (x *Tries) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1910,7 @@ func (x *Tries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tries.ProtoReflect.Descriptor instead.
 func (*Tries) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{20}
+	return file_head_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Tries) GetSpent() int32 {
@@ -1930,7 +2007,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2019,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2032,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{21}
+	return file_head_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -2065,7 +2142,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2154,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2167,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{22}
+	return file_head_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Span) GetStart() int64 {
@@ -2133,7 +2210,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2222,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2235,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{23}
+	return file_head_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -2205,7 +2282,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2294,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2307,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{24}
+	return file_head_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -2327,7 +2404,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2416,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2429,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{25}
+	return file_head_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -2373,7 +2450,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2462,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2475,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{26}
+	return file_head_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -2429,7 +2506,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2518,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2531,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{27}
+	return file_head_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -2503,7 +2580,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2592,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2605,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{28}
+	return file_head_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Owner) GetTenant() string {
@@ -2669,12 +2746,18 @@ const file_head_proto_rawDesc = "" +
 	"\x05depth\x18\x03 \x01(\rR\x05depth\x12\x12\n" +
 	"\x04seed\x18\x04 \x01(\rR\x04seed\x12\x14\n" +
 	"\x05links\x18\x05 \x01(\fR\x05links\x12\"\n" +
-	"\runtil_unix_ms\x18\x06 \x01(\x03R\vuntilUnixMs\"z\n" +
+	"\runtil_unix_ms\x18\x06 \x01(\x03R\vuntilUnixMs\"\xee\x01\n" +
 	"\aRenders\x12+\n" +
 	"\x05pages\x18\x01 \x03(\v2\x15.fairshare.RenderPageR\x05pages\x12\x12\n" +
 	"\x04done\x18\x02 \x03(\x06R\x04done\x12\x16\n" +
 	"\x06routes\x18\x03 \x03(\x06R\x06routes\x12\x16\n" +
-	"\x06served\x18\x04 \x01(\bR\x06served\"\xa2\x02\n" +
+	"\x06served\x18\x04 \x01(\bR\x06served\x121\n" +
+	"\aspilled\x18\x05 \x03(\v2\x17.fairshare.SpilledPagesR\aspilled\x12\x16\n" +
+	"\x06loaded\x18\x06 \x01(\x05R\x06loaded\x12'\n" +
+	"\x0fspilled_example\x18\a \x01(\tR\x0espilledExample\"F\n" +
+	"\fSpilledPages\x12 \n" +
+	"\x03ref\x18\x01 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x05R\x05count\"\xa2\x02\n" +
 	"\n" +
 	"RenderPage\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
@@ -2813,86 +2896,89 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_head_proto_goTypes = []any{
-	(HostStanding)(0),   // 0: fairshare.HostStanding
-	(*Ref)(nil),         // 1: fairshare.Ref
-	(*Head)(nil),        // 2: fairshare.Head
-	(*Gap)(nil),         // 3: fairshare.Gap
-	(*Losses)(nil),      // 4: fairshare.Losses
-	(*Position)(nil),    // 5: fairshare.Position
-	(*OutsideHost)(nil), // 6: fairshare.OutsideHost
-	(*SeedListRef)(nil), // 7: fairshare.SeedListRef
-	(*Warning)(nil),     // 8: fairshare.Warning
-	(*Log)(nil),         // 9: fairshare.Log
-	(*LogEntry)(nil),    // 10: fairshare.LogEntry
-	(*Sweep)(nil),       // 11: fairshare.Sweep
-	(*HeldLinks)(nil),   // 12: fairshare.HeldLinks
-	(*HeldPage)(nil),    // 13: fairshare.HeldPage
-	(*Renders)(nil),     // 14: fairshare.Renders
-	(*RenderPage)(nil),  // 15: fairshare.RenderPage
-	(*Redirects)(nil),   // 16: fairshare.Redirects
-	(*SiteCookies)(nil), // 17: fairshare.SiteCookies
-	(*Cookie)(nil),      // 18: fairshare.Cookie
-	(*HostHistory)(nil), // 19: fairshare.HostHistory
-	(*Control)(nil),     // 20: fairshare.Control
-	(*Tries)(nil),       // 21: fairshare.Tries
-	(*Trouble)(nil),     // 22: fairshare.Trouble
-	(*Span)(nil),        // 23: fairshare.Span
-	(*RobotsRules)(nil), // 24: fairshare.RobotsRules
-	(*SealedFile)(nil),  // 25: fairshare.SealedFile
-	(*Volume)(nil),      // 26: fairshare.Volume
-	(*Digests)(nil),     // 27: fairshare.Digests
-	(*Manifest)(nil),    // 28: fairshare.Manifest
-	(*Owner)(nil),       // 29: fairshare.Owner
-	nil,                 // 30: fairshare.Position.SkipsEntry
-	nil,                 // 31: fairshare.Position.TriesEntry
-	nil,                 // 32: fairshare.HostHistory.TroublesEntry
-	nil,                 // 33: fairshare.HostHistory.TriesEntry
+	(HostStanding)(0),    // 0: fairshare.HostStanding
+	(*Ref)(nil),          // 1: fairshare.Ref
+	(*Head)(nil),         // 2: fairshare.Head
+	(*Gap)(nil),          // 3: fairshare.Gap
+	(*Losses)(nil),       // 4: fairshare.Losses
+	(*Position)(nil),     // 5: fairshare.Position
+	(*OutsideHost)(nil),  // 6: fairshare.OutsideHost
+	(*SeedListRef)(nil),  // 7: fairshare.SeedListRef
+	(*Warning)(nil),      // 8: fairshare.Warning
+	(*Log)(nil),          // 9: fairshare.Log
+	(*LogEntry)(nil),     // 10: fairshare.LogEntry
+	(*Sweep)(nil),        // 11: fairshare.Sweep
+	(*HeldLinks)(nil),    // 12: fairshare.HeldLinks
+	(*HeldPage)(nil),     // 13: fairshare.HeldPage
+	(*Renders)(nil),      // 14: fairshare.Renders
+	(*SpilledPages)(nil), // 15: fairshare.SpilledPages
+	(*RenderPage)(nil),   // 16: fairshare.RenderPage
+	(*Redirects)(nil),    // 17: fairshare.Redirects
+	(*SiteCookies)(nil),  // 18: fairshare.SiteCookies
+	(*Cookie)(nil),       // 19: fairshare.Cookie
+	(*HostHistory)(nil),  // 20: fairshare.HostHistory
+	(*Control)(nil),      // 21: fairshare.Control
+	(*Tries)(nil),        // 22: fairshare.Tries
+	(*Trouble)(nil),      // 23: fairshare.Trouble
+	(*Span)(nil),         // 24: fairshare.Span
+	(*RobotsRules)(nil),  // 25: fairshare.RobotsRules
+	(*SealedFile)(nil),   // 26: fairshare.SealedFile
+	(*Volume)(nil),       // 27: fairshare.Volume
+	(*Digests)(nil),      // 28: fairshare.Digests
+	(*Manifest)(nil),     // 29: fairshare.Manifest
+	(*Owner)(nil),        // 30: fairshare.Owner
+	nil,                  // 31: fairshare.Position.SkipsEntry
+	nil,                  // 32: fairshare.Position.TriesEntry
+	nil,                  // 33: fairshare.HostHistory.TroublesEntry
+	nil,                  // 34: fairshare.HostHistory.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
 	5,  // 0: fairshare.Head.position:type_name -> fairshare.Position
 	4,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
 	3,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
 	2,  // 3: fairshare.Head.witnessed:type_name -> fairshare.Head
-	30, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	31, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	1,  // 5: fairshare.Position.log:type_name -> fairshare.Ref
-	31, // 6: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	32, // 6: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
 	8,  // 7: fairshare.Position.warnings:type_name -> fairshare.Warning
 	6,  // 8: fairshare.Position.outside:type_name -> fairshare.OutsideHost
 	10, // 9: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	23, // 10: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	24, // 11: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	23, // 12: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	23, // 13: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	19, // 14: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	17, // 15: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	16, // 16: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	24, // 10: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	25, // 11: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	24, // 12: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	24, // 13: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	20, // 14: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	18, // 15: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	17, // 16: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
 	14, // 17: fairshare.LogEntry.renders:type_name -> fairshare.Renders
 	12, // 18: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
 	11, // 19: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
 	13, // 20: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	15, // 21: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	18, // 22: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	32, // 23: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	33, // 24: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	20, // 25: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 26: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	1,  // 27: fairshare.Span.ref:type_name -> fairshare.Ref
-	1,  // 28: fairshare.Span.entries:type_name -> fairshare.Ref
-	1,  // 29: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	27, // 30: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	1,  // 31: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	25, // 32: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	2,  // 33: fairshare.Manifest.head:type_name -> fairshare.Head
-	25, // 34: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	22, // 35: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	21, // 36: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	16, // 21: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	15, // 22: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	1,  // 23: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	19, // 24: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	33, // 25: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	34, // 26: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	21, // 27: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 28: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	1,  // 29: fairshare.Span.ref:type_name -> fairshare.Ref
+	1,  // 30: fairshare.Span.entries:type_name -> fairshare.Ref
+	1,  // 31: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	28, // 32: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	1,  // 33: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	26, // 34: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	2,  // 35: fairshare.Manifest.head:type_name -> fairshare.Head
+	26, // 36: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	23, // 37: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	22, // 38: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -2906,7 +2992,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -208,7 +208,7 @@ type RenderJob struct {
 	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
 	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Terms         *Terms                 `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"`
-	Page          *RenderPage            `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
+	Page          *RenderPage            `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`                                      // Without one it is a control, which only shows whether the renderer could serve the crawl.
 	Awaited       []string               `protobuf:"bytes,5,rep,name=awaited,proto3" json:"awaited,omitempty"`                                // those of page.missed without which it is not worth rendering yet
 	ArchiveBytes  int64                  `protobuf:"varint,6,opt,name=archive_bytes,json=archiveBytes,proto3" json:"archive_bytes,omitempty"` // the archive is at least this long
 	unknownFields protoimpl.UnknownFields

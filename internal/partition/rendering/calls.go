@@ -50,12 +50,19 @@ func (q *Queue) Review(now time.Time) (calls []Call) {
 		q.stalled = time.Time{} // No call is unanswered, and the next may not be due for a long time.
 	}
 	q.absent = !q.stalled.IsZero() && now.Sub(q.stalled) > Absence
-	if !expected || q.waitedForRenderer(now, len(live) > 0) {
+	if !expected || q.waitedForRenderer(now) {
 		q.Abandon()
 	}
 	if len(live) == 0 || q.crawl.Progress().Stopping {
 		return nil
 	}
+	if job := q.nextControl(now); job != nil {
+		calls = append(calls, Call{live[rand.N(len(live))], job})
+	}
+	if q.crawl.Progress().AtLimit {
+		q.abandonSpilled() // The crawl is to end soon.
+	}
+	q.reviewSpill(now)
 	q.passRoom(now)
 	q.passPlace(now)
 	q.openPages(now)
@@ -93,30 +100,6 @@ func (q *Queue) mayRemember(o *openPage) bool {
 func (q *Queue) hasTurn(o *openPage) bool {
 	repeating := func(other *openPage) bool { return other.deferred && other.job != nil && !other.failing() }
 	return q.mayRemember(o) && !(q.crowded && o.deferred && slices.ContainsFunc(q.open, repeating))
-}
-
-func (q *Queue) stall(now time.Time) {
-	if q.stalled.IsZero() {
-		q.stalled = now
-	}
-}
-
-// waitedForRenderer reports whether the crawl has nothing else left, and no renderer has answered it for embed_wait_s.
-// The calls that failed may have been the fault of their pages. So while others can be tried,
-// the wait counts only from when nothing else was left. It is never longer than that.
-func (q *Queue) waitedForRenderer(now time.Time, listed bool) bool {
-	limit := q.crawl.Spec().Limits.EmbedWaitS
-	if !q.crawl.Progress().Exhausted {
-		q.idle = time.Time{}
-		return false
-	}
-	if q.idle.IsZero() {
-		q.idle = now
-	}
-	over := func(since time.Time) bool {
-		return limit != nil && !since.IsZero() && now.Sub(since) > time.Duration(*limit)*time.Second
-	}
-	return over(q.stalled) && (!listed || q.onlyFailing() || over(q.idle))
 }
 
 // prepareJob reports whether it is time to ask a renderer about a page.
@@ -161,6 +144,10 @@ func (q *Queue) mayCome(o *openPage, url string) bool {
 
 // Rendered takes the reply to a job, which is nil if the call failed.
 func (q *Queue) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderReply) {
+	if job == q.control {
+		q.controlEnded(now, reply != nil)
+		return
+	}
 	i := slices.IndexFunc(q.open, func(o *openPage) bool { return o.job == job })
 	if i < 0 {
 		return
@@ -169,6 +156,7 @@ func (q *Queue) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderR
 	o.running, o.failedAt = false, time.Time{}
 	if reply == nil {
 		o.failedAt, o.pausing = now, true
+		q.tried[digest(o.Url)] = true
 		q.stall(now)
 		q.stepAside(o)
 		// A renderer that has too many of the tenant's jobs must read each further one to refuse it. So large ones wait longer.
@@ -176,6 +164,7 @@ func (q *Queue) Rendered(now time.Time, job *wire.RenderJob, reply *wire.RenderR
 		return
 	}
 	q.stalled = time.Time{}
+	delete(q.tried, digest(o.Url))
 	if reply.Missing > 0 && missedBytes(reply.Page) > missedBytes(o.RenderPage) && !q.mayRemember(o) {
 		o.job, o.deferred = nil, true
 		return

@@ -9,6 +9,7 @@ package rendering
 // Nothing here is committed. A new holder only renders a few pages more.
 
 import (
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -96,6 +97,14 @@ func (q *Queue) enqueue(page *wire.RenderPage) {
 	c.queue = append(c.queue, page)
 }
 
+func (q *Queue) enqueueFirst(page *wire.RenderPage) {
+	c := q.classOf(page)
+	if len(c.queue) == 0 {
+		q.turns = slices.Insert(q.turns, 0, c)
+	}
+	c.queue = slices.Insert(c.queue, 0, page)
+}
+
 // certain reports whether a page is rendered whatever its class has shown. A route is,
 // unless it has a query: most of those only name a heading of another route.
 func (q *Queue) certain(page *wire.RenderPage) bool {
@@ -172,6 +181,7 @@ func (q *Queue) openPages(now time.Time) {
 			if q.wanted(page) || q.sample(c, page) {
 				q.open, c.open = append(q.open, &openPage{RenderPage: page, since: now}), c.open+1
 			} else {
+				delete(q.tried, digest(page.Url))
 				q.removePage(page)
 			}
 		}
@@ -208,4 +218,12 @@ func (q *Queue) judge(page *wire.RenderPage) {
 			c.sought[name] = min(fruitless+1, CloseAfter)
 		}
 	}
+}
+
+// bound returns what is left of a bound on what is known of classes. A crawl that forgets some only renders more pages.
+func (q *Queue) bound(most int) int {
+	if q.crowded {
+		return most / 32
+	}
+	return most
 }

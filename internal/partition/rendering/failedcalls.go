@@ -1,16 +1,63 @@
 package rendering
 
 // This file keeps pages whose calls to renderers fail from holding up the others. A failure does not
-// say whether the page is at fault or the renderer, so no page is given up for it. A call that has
+// say whether the page is at fault or the renderer, so a control asks whether the renderer works. A call that has
 // failed keeps its room and its page's place for one pause, which bounds the rate of calls. Then both pass on.
 
 import (
 	"slices"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// maxPutBackBytes bounds the URLs that are remembered by pages which wait to be opened again.
-const maxPutBackBytes = 64 << 10
+// controlGap is the time between two controls.
+const controlGap = 2 * Retry
+
+// failures is what a queue knows of why its calls go unanswered.
+type failures struct {
+	stalled time.Time       // since when no renderer has answered about a page; zero if the latest call was
+	tried   map[uint64]bool // the pages whose latest call has failed
+	absent  bool            // the stall has lasted for Absence
+
+	control    *wire.RenderJob // that is running
+	controlDue time.Time
+	worked     time.Time // when a control was last answered
+}
+
+func (f *failures) stall(now time.Time) {
+	if f.stalled.IsZero() {
+		f.stalled, f.controlDue = now, now.Add(controlGap)
+	}
+}
+
+// nextControl returns a job without a page, if one is due. It has no terms either, and so needs no room.
+func (q *Queue) nextControl(now time.Time) *wire.RenderJob {
+	if q.stalled.IsZero() || q.control != nil || now.Before(q.controlDue) {
+		return nil
+	}
+	q.control = q.crawl.NewJob()
+	q.control.Terms = nil
+	return q.control
+}
+
+func (f *failures) controlEnded(now time.Time, answered bool) {
+	f.control, f.controlDue = nil, now.Add(controlGap)
+	if answered {
+		f.worked = now
+	}
+}
+
+// waitedForRenderer reports whether the crawl has nothing else left, and has waited embed_wait_s for an answer about a page.
+// While controls are answered, the pages are at fault, so that wait does not end before each has been tried.
+func (q *Queue) waitedForRenderer(now time.Time) bool {
+	limit := q.crawl.Spec().Limits.EmbedWaitS
+	over := func(since time.Time) bool { return now.Sub(since) > time.Duration(*limit)*time.Second }
+	if limit == nil || q.stalled.IsZero() || !q.crawl.Progress().Exhausted {
+		return false
+	}
+	return over(q.stalled) && (len(q.tried) >= q.Len() || over(q.worked.Add(controlGap)))
+}
 
 // failing reports whether the page's latest call failed. That may go on for ever.
 func (o *openPage) failing() bool { return !o.failedAt.IsZero() }
@@ -45,17 +92,12 @@ func (q *Queue) passPlace(now time.Time) {
 	if len(q.turns) == 0 || !q.onlyFailing() {
 		return
 	}
-	putBack := q.Use().PutBackBytes
-	for i, o := range slices.Backward(q.open) {
-		if bytes := missedBytes(o.RenderPage); bytes > 0 && putBack+bytes > maxPutBackBytes {
-			continue
-		}
-		// Its successor will be first in turn. Unless another page has been tried meanwhile, newcomers would get all the room.
-		triedSince := func(other *openPage) bool { return other != o && !other.failedAt.Before(o.since) }
-		if !o.running && !now.Before(o.notBefore) && slices.ContainsFunc(q.open, triedSince) {
-			q.open = slices.Delete(q.open, i, i+1) // It stepped aside when it failed.
-			q.enqueue(o.RenderPage)
-		}
-		return
+	i := len(q.open) - 1
+	o := q.open[i]
+	// Its successor will be first in turn. Unless another page has been tried meanwhile, newcomers would get all the room.
+	triedSince := func(other *openPage) bool { return other != o && !other.failedAt.Before(o.since) }
+	if !o.running && !now.Before(o.notBefore) && slices.ContainsFunc(q.open, triedSince) {
+		q.open = slices.Delete(q.open, i, i+1) // It stepped aside when it failed.
+		q.enqueue(o.RenderPage)
 	}
 }

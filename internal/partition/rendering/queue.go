@@ -5,8 +5,8 @@
 // The frontier cannot say whether a URL is done, but the archive can. So it is the renderer that
 // finds out whether a page has what it needs, and the Queue only judges when to ask again.
 //
-// queue.go takes pages in, classes.go chooses among them, calls.go makes their rounds, and stored.go
-// is what the log keeps. Nothing here does I/O, and time is an argument.
+// queue.go takes pages in, classes.go chooses among them, calls.go makes their rounds, stored.go is what the log
+// keeps, and spill.go what lies in the store. Only Commit.Prepare does I/O, and time is an argument.
 package rendering
 
 import (
@@ -20,16 +20,15 @@ import (
 )
 
 const (
-	// MaxAwaitingBytes bounds the memory of the pages that wait, which is about 5,000 of them. Further
-	// ones are left out with a warning, so a crawl never slows down for want of renderers.
+	// MaxAwaitingBytes bounds the memory of the pages that wait, which is about 5,000 of them. Further ones wait in the store.
 	MaxAwaitingBytes = 1 << 20
-	pageOverhead     = 128
-	// While a tenant's crawls on one worker keep too much for rendering, their bounds are so many times lower.
-	crowdedDivisor = 32
+	// crowdedAwaitingBytes takes its place while the crawl has more than its part of a worker that is full.
+	crowdedAwaitingBytes = 64 << 10
+	pageOverhead         = 128
 
 	// MaxOpenPages is how many pages a crawl may have begun and not finished.
 	MaxOpenPages = 16
-	// Each remembers up to 72 KiB of URLs between rounds. While their tenant keeps too much, and
+	// Each remembers up to 72 KiB of URLs between rounds. While the crawl is crowded, and
 	// they have more than this, they take turns.
 	crowdedMissedBytes = 64 << 10
 
@@ -77,6 +76,7 @@ type Prospect struct {
 type Queue struct {
 	crawl Crawl
 	stored
+	spill spill
 	classes
 	open      []*openPage
 	committed *wire.Position
@@ -85,17 +85,15 @@ type Queue struct {
 	memory  *memory.Charge
 	crowded bool // as of the latest charge
 
-	stalled time.Time // since when no renderer has answered; zero if the latest call was
-	absent  bool      // that has lasted for Absence
-	idle    time.Time // since when the crawl has had nothing else left; zero while it has more
+	failures
 
 	found, finished int64 // URLs and pages, under this holder
 }
 
 // Len is the number of pages that wait or are open.
-func (q *Queue) Len() int { return len(q.pages) }
+func (q *Queue) Len() int { return len(q.pages) + q.spill.pages }
 
-// Awaits reports whether a page waits or is open.
+// Awaits reports whether a page waits in memory, or is open.
 func (q *Queue) Awaits(url string) bool { return q.pages[digest(url)] != nil }
 
 // Free gives the queue's memory back.
@@ -117,15 +115,7 @@ func (q *Queue) charge() {
 
 // size is the memory that the queue takes. A page or a class takes about twice its overhead.
 func (q *Queue) size() int64 {
-	return int64(q.bytes + q.missed + q.exampleBytes + pageOverhead*(len(q.pages)+2*len(q.byKey)+len(q.routes)/4+q.names/8))
-}
-
-// bound returns what is left of one of the crawl's bounds, given what its tenant's other crawls keep.
-func (q *Queue) bound(most int) int {
-	if q.crowded {
-		return most / crowdedDivisor
-	}
-	return most
+	return int64(q.bytes + q.missed + q.exampleBytes + pageOverhead*(len(q.pages)+len(q.spill.parts)+len(q.tried)/4+2*len(q.byKey)+len(q.routes)/4+q.names/8))
 }
 
 // renderers returns those that are live, and whether the crawl should count on having one.
@@ -186,7 +176,7 @@ func (q *Queue) offerRoute(e crawl.Entry, route string, scripts uint64) {
 	page := &wire.RenderPage{Url: e.URL + archiveindex.Printable(route, ""), Path: e.Path, Depth: e.Depth, Seed: e.Seed, Scripts: scripts}
 	switch key, known := q.routeKey(page); {
 	case known || q.crawl.Progress().AtLimit || len(page.Url) > crawl.MaxURLBytes:
-	case len(q.routes) >= q.bound(maxRemembered):
+	case len(q.routes) >= maxRemembered:
 		q.warnUnrendered(page)
 	default:
 		q.routes[key], q.changes.Routes = true, append(q.changes.Routes, key)
@@ -204,7 +194,7 @@ func (q *Queue) offer(page *wire.RenderPage) {
 	case !expected:
 		q.warnUnrendered(page)
 	case !q.wanted(page) && !q.sample(q.classOf(page), page):
-	case q.bytes > q.bound(MaxAwaitingBytes):
+	case q.bytes+q.spill.bytes > MaxQueuedBytes:
 		q.warnUnrendered(page)
 	default:
 		q.bytes += awaitingBytes(page)
@@ -229,16 +219,18 @@ func (q *Queue) Abandon() {
 		q.removePage(page)
 	}
 	q.open, q.classes = nil, classes{}
+	clear(q.tried)
+	q.abandonSpilled()
 }
 
 // ExpectedURLs is how much of max_pages to keep for what the pages that wait will find. Until
 // some are finished it can only guess. Links do not wait for renderers that do not answer.
 func (q *Queue) ExpectedURLs() int64 {
 	const guess = 32 // Too many only make links wait, and too few leave pages incomplete.
-	if len(q.pages) == 0 || q.absent || slices.ContainsFunc(q.open, func(o *openPage) bool { return o.behindLinks }) {
+	if q.Len() == 0 || q.absent || slices.ContainsFunc(q.open, func(o *openPage) bool { return o.behindLinks }) {
 		return 0
 	}
-	return int64(len(q.pages)) * (q.found + guess) / (q.finished + 1)
+	return int64(q.Len()) * (q.found + guess) / (q.finished + 1)
 }
 
 // Use is what a queue holds, by the measures in which it is bounded.

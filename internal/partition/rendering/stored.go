@@ -30,6 +30,7 @@ func digest(url string) uint64 {
 func Open(c Crawl, account *memory.Account, position *wire.Position, log []*wire.LogEntry) *Queue {
 	q := &Queue{crawl: c, account: account, memory: account.Charge(memory.State, 0), committed: position}
 	q.stored = stored{pages: map[uint64]*wire.RenderPage{}, routes: map[uint64]bool{}, changes: &wire.Renders{}}
+	q.tried = map[uint64]bool{}
 	var order []*wire.RenderPage
 	for _, entry := range log {
 		for _, page := range entry.Renders.GetPages() {
@@ -41,6 +42,7 @@ func Open(c Crawl, account *memory.Account, position *wire.Position, log []*wire
 		for _, key := range entry.Renders.GetRoutes() {
 			q.routes[key] = true
 		}
+		q.spill.apply(entry.Renders)
 		q.served = q.served || entry.Renders.GetServed()
 	}
 	slices.SortStableFunc(order, func(a, b *wire.RenderPage) int { return len(b.Missed) - len(a.Missed) }) // those that were open go on
@@ -53,26 +55,36 @@ func Open(c Crawl, account *memory.Account, position *wire.Position, log []*wire
 	return q
 }
 
-// Take returns what the next commit holds, which is nil for a crawl that has never rendered.
-func (q *Queue) Take(checkpoint bool) *wire.Renders {
-	if !q.served && len(q.pages)+len(q.changes.Done) == 0 {
-		return nil
+// BeginCommit takes what the next commit holds, which is nothing for a crawl that has never rendered.
+func (q *Queue) BeginCommit(checkpoint bool, newName func() string) *Commit {
+	c := &Commit{}
+	if !q.served && q.Len()+len(q.changes.Done) == 0 && q.changes.Loaded == 0 {
+		return c
 	}
-	taken := q.changes
+	q.spillExcess(c, newName)
+	c.reading = q.spill.wanted
+	c.Entry, q.changes = q.changes, &wire.Renders{}
 	if checkpoint {
-		taken = &wire.Renders{Pages: q.Pages(), Routes: slices.Collect(maps.Keys(q.routes))}
+		c.Entry = &wire.Renders{
+			Pages: q.Pages(), Routes: slices.Collect(maps.Keys(q.routes)),
+			Spilled: slices.Clone(q.spill.parts), SpilledExample: q.spill.example,
+		}
 	}
-	taken.Served, q.changes = q.served, &wire.Renders{}
-	return taken
+	// A reader applies Done last, so it must not name a page that has come back since.
+	c.Entry.Done = slices.DeleteFunc(c.Entry.Done, func(key uint64) bool { return q.pages[key] != nil })
+	c.Entry.Pages = slices.DeleteFunc(c.Entry.Pages, func(page *wire.RenderPage) bool { return q.pages[digest(page.Url)] != page })
+	c.Entry.Served = q.served
+	return c
 }
 
-// Committed tells the queue what renderers can read by now. It reports whether a call may have waited for that.
-func (q *Queue) Committed(position *wire.Position) (awaited bool) {
+// Committed tells the queue of an accepted commit, and what renderers can read by now. It reports whether Review is due.
+func (q *Queue) Committed(c *Commit, position *wire.Position) (due bool) {
 	q.committed = position
-	return len(q.open) > 0
+	q.takeBack(c)
+	return len(q.open)+len(c.reading) > 0
 }
 
-// Pages returns the open pages, and then those that wait.
+// Pages returns the open pages, and then those that wait in memory.
 func (q *Queue) Pages() (pages []*wire.RenderPage) {
 	for _, o := range q.open {
 		pages = append(pages, o.RenderPage)

@@ -30,7 +30,7 @@ func (h *holder) render(p *partition.Partition, call rendering.Call) {
 	defer cancel()
 	reply, err := rpc.NewRendererClient(h.cfg.Network.Conn(call.Address)).Render(ctx, call.Job)
 	if status.Code(err) == codes.Internal { // The page made it panic, and would again.
-		h.log.Error("a page could not be rendered", "url", call.Job.Page.Url, "error", err)
+		h.log.Error("a page could not be rendered", "url", call.Job.Page.GetUrl(), "error", err)
 		reply = &wire.RenderReply{Page: call.Job.Page, Incomplete: true}
 	}
 	p.Rendered(time.Now(), call.Job, reply)

@@ -1,0 +1,60 @@
+package renderer
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/archive"
+	"github.com/harborlight/fairshare/internal/renderer/browser"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// A fakeBrowser ends each render with its error.
+type fakeBrowser struct {
+	Browser
+	err error
+}
+
+func (b fakeBrowser) Render(context.Context, browser.Page, browser.Archive) (browser.Result, error) {
+	return browser.Result{}, b.err
+}
+
+func TestAControlFailsIfTheStoreOrTheBrowserDoes(t *testing.T) {
+	for _, broken := range []string{"nothing", "store", "browser"} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, s := t.Context(), storetest.New()
+			records, logs := pack.NewWriter(pack.Name(1, "records")), pack.NewWriter(pack.Name(1, "log"))
+			spans := records.Records([]pack.Run{{Records: make([]byte, 100)}})
+			log, err := proto.Marshal(&wire.Log{Entries: []*wire.LogEntry{{Sequence: 1, Spans: spans}}})
+			head := &wire.Head{Position: &wire.Position{ArchiveBytes: 100, Sequence: 1, Log: []*wire.Ref{logs.Section(log)}}}
+			if err := errors.Join(err, records.Upload(ctx, s), logs.Upload(ctx, s)); err != nil {
+				t.Fatal(err)
+			}
+			saved := &crawlArchive{
+				Renderer: &Renderer{idle: make(chan Browser, 1)}, manifest: archive.Manifest{Crawl: "c", Head: head}, located: time.Now().Add(time.Hour),
+			}
+			if saved.reader, err = archive.Open(ctx, s, saved.locate); err != nil {
+				t.Fatal(err)
+			}
+			defer saved.reader.Close()
+			var b fakeBrowser
+			switch broken {
+			case "store":
+				s.Delete(ctx, spans[0].Ref.Object)
+			case "browser":
+				b.err = errors.New("it has crashed")
+			}
+			saved.idle <- b
+			if err := saved.tryOut(ctx); (err == nil) != (broken == "nothing") {
+				t.Errorf("with %s broken: %v", broken, err)
+			}
+		})
+	}
+}
