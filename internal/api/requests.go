@@ -51,13 +51,14 @@ type CrawlPatch struct {
 
 // ScopeRequest sets crawl.ScopeRules.
 type ScopeRequest struct {
-	Kind      *string       `json:"kind,omitzero" enum:"page,prefix,host,domain,any" nullable:"false" doc:"Default host."`
-	Include   []string      `json:"include,omitzero" maxItems:"1000" doc:"RE2 patterns, searched in the whole URL, that widen the scope."`
-	Exclude   []string      `json:"exclude,omitzero" maxItems:"1000" doc:"RE2 patterns that narrow the scope. They win over the rest."`
-	MaxDepth  Nullable[int] `json:"max_depth,omitzero" minimum:"0" maximum:"1000000000" doc:"Links away from a seed. Null, the default: no limit."`
-	Embeds    *bool         `json:"embeds,omitzero" doc:"Fetch images, styles and scripts from any host. Default true."`
-	SkipTraps *bool         `json:"skip_traps,omitzero" doc:"Leave out well-known traps, the links of pages that bring nothing new, and URLs that differ only in a session id or in tracking parameters. Default true."`
-	WWW       *string       `json:"www,omitzero" enum:"together,apart" nullable:"false" doc:"Whether example.org and www.example.org are one site. Default together."`
+	Kind       *string       `json:"kind,omitzero" enum:"page,prefix,host,domain,any" nullable:"false" doc:"Default host."`
+	Include    []string      `json:"include,omitzero" maxItems:"1000" doc:"RE2 patterns, searched in the whole URL, that widen the scope."`
+	Exclude    []string      `json:"exclude,omitzero" maxItems:"1000" doc:"RE2 patterns that narrow the scope. They win over the rest."`
+	MaxDepth   Nullable[int] `json:"max_depth,omitzero" minimum:"0" maximum:"1000000000" doc:"Links away from a seed. Null, the default: no limit."`
+	Embeds     *bool         `json:"embeds,omitzero" doc:"Fetch images, styles and scripts from any host. Default true."`
+	SkipTraps  *bool         `json:"skip_traps,omitzero" doc:"Leave out well-known traps, the links of pages that bring nothing new, and URLs that differ only in a session id or in tracking parameters. Default true."`
+	TrySitemap *bool         `json:"try_sitemap,omitzero" doc:"Also ask each seed's site for /sitemap.xml, although nothing names it. Default false."`
+	WWW        *string       `json:"www,omitzero" enum:"together,apart" nullable:"false" doc:"Whether example.org and www.example.org are one site. Default together."`
 }
 
 // ScopePatch is the part of a scope that can change.
@@ -87,7 +88,7 @@ type LimitsRequest struct {
 type PolitenessRequest struct {
 	DelayMS     *int64  `json:"delay_ms,omitzero" minimum:"0" maximum:"86400000" doc:"The rest after each response. Default 1,000."`
 	Connections *int    `json:"connections,omitzero" minimum:"1" maximum:"64" doc:"Requests open to one host. Default 1."`
-	Robots      *string `json:"robots,omitzero" enum:"obey,ignore" nullable:"false" doc:"Default obey."`
+	Robots      *string `json:"robots,omitzero" enum:"obey,links,ignore" nullable:"false" doc:"With links, robots.txt is obeyed for seeds and links, but not for embeds. Default obey."`
 	Nofollow    *string `json:"nofollow,omitzero" enum:"obey,ignore" nullable:"false" doc:"Whether a page that says nofollow stops its links while robots.txt is obeyed. Default obey."`
 }
 
@@ -130,6 +131,7 @@ func (r CrawlRequest) Spec() crawl.Spec {
 	overlay(&spec.Scope.Kind, r.Scope.Kind)
 	overlay(&spec.Scope.Embeds, r.Scope.Embeds)
 	overlay(&spec.Scope.SkipTraps, r.Scope.SkipTraps)
+	overlay(&spec.Scope.TrySitemap, r.Scope.TrySitemap)
 	overlay(&spec.Scope.WWW, r.Scope.WWW)
 	CrawlPatch{r.Name, r.Weight, ScopePatch{Exclude: r.Scope.Exclude, MaxDepth: r.Scope.MaxDepth}, r.Limits, r.Politeness, r.VerifyTLS}.ApplyTo(&spec)
 	return spec

@@ -81,6 +81,7 @@ func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 	flags.Var(countLimit(&r.Scope.MaxDepth), "max-depth", maxDepthUsage)
 	optionalBool(flags, &r.Scope.Embeds, "embeds", "fetch images, styles and scripts from any host (default true)")
 	optionalBool(flags, &r.Scope.SkipTraps, "skip-traps", "leave out well-known traps, and stop where pages bring nothing new (default true)")
+	optionalBool(flags, &r.Scope.TrySitemap, "try-sitemap", "also ask each seed's site for /sitemap.xml")
 	flags.Var(optionalString(&r.Scope.WWW), "www", "together, the default, takes example.org and www.example.org for one site; apart does not")
 	flags.Var(optionalString(&r.Render), "render", "run pages' scripts in a browser, to find what they load: auto, all or off (default auto)")
 	flags.Var(optionalString(&r.Cookies), "cookies", "send a URL those of its seed and its own redirects, or all: seed or all (default seed)")
@@ -98,7 +99,7 @@ func addPaceFlags(cmd *cobra.Command, name **string, weight **int, limits *api.L
 	flags := cmd.Flags()
 	flags.Var(optionalMillis(&politeness.DelayMS), "delay", "a connection's rest after each response (a new crawl's: 1s)")
 	flags.Var(optionalInt(&politeness.Connections), "connections", "requests open to one host, up to 64 (a new crawl's: 1)")
-	flags.Var(optionalString(&politeness.Robots), "robots", "obey or ignore robots.txt (a new crawl's: obey)")
+	flags.Var(optionalString(&politeness.Robots), "robots", "obey or ignore robots.txt, or links: obey it for all but embeds (a new crawl's: obey)")
 	flags.Var(optionalString(&politeness.Nofollow), "nofollow", "obey or ignore pages that say nofollow (a new crawl's: obey)")
 	flags.Var(countLimit(&limits.MaxPages), "max-pages", "finish with this many saved, or none")
 	flags.Var(sizeLimit(&limits.MaxBytes), "max-bytes", "follow no further link once the archive is this large, or none")
@@ -113,8 +114,8 @@ func addPaceFlags(cmd *cobra.Command, name **string, weight **int, limits *api.L
 	flags.Var(secondsLimit(&limits.EmbedWaitS), "embed-wait", "how long to wait at the end for other sites' embeds, or none (a new crawl's: 10m)")
 	flags.Var(optionalInt(weight), "weight", "its claim on a busy cluster, up to 1000 (a new crawl's: 1)")
 	flags.Var(optionalString(name), "name", "a name for people")
-	choices(cmd, "nofollow", crawl.RobotsObey, crawl.RobotsIgnore)
-	choices(cmd, "robots", crawl.RobotsObey, crawl.RobotsIgnore)
+	choices(cmd, "nofollow", crawl.RobotsObey, crawl.RobotsLinks, crawl.RobotsIgnore)
+	choices(cmd, "robots", crawl.RobotsObey, crawl.RobotsLinks, crawl.RobotsIgnore)
 }
 
 // readRequest completes the request with its seeds and headers.

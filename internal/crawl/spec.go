@@ -48,13 +48,14 @@ const MaxInlineSeeds = 1000
 
 // ScopeRules say which URLs belong to a crawl. Exclude wins over the rest.
 type ScopeRules struct {
-	Kind      string   `json:"kind"`
-	Include   []string `json:"include"`
-	Exclude   []string `json:"exclude"`
-	MaxDepth  *int     `json:"max_depth"`
-	Embeds    bool     `json:"embeds"`
-	SkipTraps bool     `json:"skip_traps"`
-	WWW       string   `json:"www,omitzero"`
+	Kind       string   `json:"kind"`
+	Include    []string `json:"include"`
+	Exclude    []string `json:"exclude"`
+	MaxDepth   *int     `json:"max_depth"`
+	Embeds     bool     `json:"embeds"`
+	SkipTraps  bool     `json:"skip_traps"`
+	TrySitemap bool     `json:"try_sitemap,omitempty"`
+	WWW        string   `json:"www,omitzero"`
 }
 
 // The values of ScopeRules.Kind.
@@ -111,8 +112,12 @@ type Politeness struct {
 // The values of Politeness.Robots. Nofollow is obeyed or ignored in the same words.
 const (
 	RobotsObey   = "obey"
+	RobotsLinks  = "links" // It is obeyed for seeds and links, and embeds are fetched regardless.
 	RobotsIgnore = "ignore"
 )
+
+// ReadsRobots reports whether robots.txt is obeyed, at least for links.
+func (p Politeness) ReadsRobots() bool { return p.Robots == RobotsObey || p.Robots == RobotsLinks }
 
 // Delay is the rest between the end of a response and a connection's next request.
 func (p Politeness) Delay() time.Duration { return time.Duration(p.DelayMS) * time.Millisecond }

@@ -23,7 +23,7 @@ func (p *Partition) check(now time.Time, t *task, turn *gate.Turn, chosen int) v
 	if v := p.checkExcluded(now, t); v != allowed {
 		return v
 	}
-	if p.obeysRobots() && !t.allowed {
+	if p.robotsBind(t.item.Entry) && !t.allowed {
 		if v := p.checkRobots(now, t); v != allowed {
 			t.awaited = v == postponed
 			return v

@@ -7,8 +7,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
-	"github.com/harborlight/fairshare/internal/partition/robotstxt"
-	"github.com/harborlight/fairshare/internal/partition/trouble"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -62,56 +60,6 @@ func (p *Partition) announceEmbed(now time.Time, h *host) {
 	h.announced = true
 	if e, ok := p.frontier.Peek(h.name); ok {
 		p.noteEmbed(now, h, e, false)
+		h.sought = weburl.Origin(e.URL)
 	}
-}
-
-// othersRobots takes into the cache the rules that another crawl has fetched, if the gate shares them.
-func (p *Partition) othersRobots(now time.Time, host, origin string) *robotstxt.Entry {
-	rules := p.table.OthersRobots(now, host, origin)
-	if rules == nil {
-		return nil
-	}
-	e := robotstxt.Decode(rules)
-	if e != nil {
-		p.robots.Put(e)
-	}
-	return e
-}
-
-// speaksForOthers reports whether other crawls would have had the same outcome of a lookup. A tenant can
-// provoke a refusal with its own headers or user agent, or with cookies that it has had the site set.
-func (p *Partition) speaksForOthers(l *lookup, status int32) bool {
-	badRequest := status == http.StatusBadRequest || status == http.StatusRequestHeaderFieldsTooLarge
-	return l.page.IsEmbed() && len(p.spec.Headers) == 0 && p.spec.UserAgent == "" && !l.cookies && !badRequest
-}
-
-// shareFailure passes a failed lookup at a third party on to the crawls that wait there, unless
-// the cause may be this crawl's own time limit or this worker's network.
-func (p *Partition) shareFailure(now time.Time, l *lookup, f *wire.Failure) {
-	limit := p.spec.Limits.FetchTimeout()
-	if p.speaksForOthers(l, f.Status) && (limit == 0 || limit >= trouble.StrangerPatience) && !p.webDown() {
-		p.table.RobotsFailed(now, l.host.name, &wire.RobotsFailure{Origin: l.origin, Failure: f})
-	}
-}
-
-// applyOthersFailures counts other crawls' failed lookups as this crawl's probes, at third
-// parties that have never answered it.
-func (p *Partition) applyOthersFailures(now time.Time) {
-	for name, other := range p.table.OthersFailures() {
-		h := p.queue.hosts[name]
-		if h == nil || !h.takesOthersProbes() || p.history.hasAnswered(other.Origin) {
-			continue
-		}
-		file := crawl.Entry{URL: other.Origin + robotsPath, Path: string(crawl.HopEmbed)}
-		h.trouble.HostFailed(now, p.describeFailure(file, other.Failure, false))
-		p.remember(now, h)
-		p.hostChanged(now, h)
-		p.cancelLookups(now, h)
-	}
-}
-
-// takesOthersProbes is false while a request of the crawl's own will show how the host is.
-func (h *host) takesOthersProbes() bool {
-	asking := h.trouble.Probing() || h.blocked && len(h.lookups) == 0
-	return h.thirdParty && !asking && h.trouble.GivenUp() == ""
 }

@@ -38,7 +38,7 @@ func (p *Partition) chooseTest(now time.Time, h *host, turn *gate.Turn) *hostTes
 	}
 	test := &hostTest{plan.Test, t.Control(), t.item.Entry}
 	switch {
-	case test.kind == trouble.RobotsTest && p.obeysRobots():
+	case test.kind == trouble.RobotsTest && p.robotsBind(t.item.Entry):
 		test.url = weburl.Origin(t.item.URL) + robotsPath
 	case test.kind == trouble.RobotsTest:
 		h.trouble.RobotsTestPassed()

@@ -79,10 +79,13 @@ func TestRobotsFetchedWithACrawlsOwnHeadersIsNotPassedToOthers(t *testing.T) {
 		}
 
 		b.spec, b.head, b.ending = crawl.DefaultSpec(), &wire.Head{Partition: "victim", Token: b.head.Token}, nil
-		b.spec.Seeds = []string{origin + "/private"}
+		b.spec.Seeds = []string{"http://victim.test/"}
 		asked := false
 		b.site = func(task *wire.Task) *wire.Result {
-			asked = asked || task.Robots
+			asked = asked || task.Url == origin+robotsPath
+			if task.Url == b.spec.Seeds[0] {
+				return linking(crawl.HopEmbed, origin+"/private")
+			}
 			return &wire.Result{}
 		}
 		b.takeOver()

@@ -58,6 +58,7 @@ type clearance struct {
 
 	blocked   bool             // its pages wait for a robots.txt
 	blockedBy *task            // the page for which that was asked for, if any
+	sought    string           // the origin whose rules were last wanted
 	unchecked bool             // they wait for CheckExclusions
 	rules     *robotstxt.Entry // against which that is to match them too, if any
 

@@ -37,7 +37,12 @@ type lookup struct {
 // the crawl came there for an embed. A nil lookup wants none.
 func (l *lookup) wantsSitemaps() bool { return l != nil && !l.page.IsEmbed() }
 
-func (p *Partition) obeysRobots() bool { return p.spec.Politeness.Robots == crawl.RobotsObey }
+func (p *Partition) obeysRobots() bool { return p.spec.Politeness.ReadsRobots() }
+
+// robotsBind reports whether robots.txt decides on a URL.
+func (p *Partition) robotsBind(page crawl.Entry) bool {
+	return p.obeysRobots() && (p.spec.Politeness.Robots == crawl.RobotsObey || !page.IsEmbed())
+}
 
 // ignoreRobots ends all that robots.txt has set going: its lookups, its delays, and trouble that was the file's alone.
 func (p *Partition) ignoreRobots(now time.Time) {
@@ -65,8 +70,8 @@ func (p *Partition) checkRobots(now time.Time, t *task) verdict {
 	if e != nil {
 		p.obeyDelay(now, t.host, e) // also from rules that have expired, so that the next ones can lower it
 	}
-	if e == nil || now.After(e.Expires) {
-		e = p.othersRobots(now, t.host.name, origin)
+	if !e.Serves(t.item.Entry) || now.After(e.Expires) {
+		e = p.othersRobots(now, t)
 	}
 	if e == nil {
 		p.beginLookup(now, t)
@@ -114,6 +119,7 @@ func (p *Partition) beginLookup(now time.Time, t *task) {
 	h := t.host
 	l := &lookup{origin: weburl.Origin(t.item.URL), page: t.item.Entry, waiting: t, host: h, probe: h.trouble.InTrouble()}
 	h.blocked, h.blockedBy = true, t
+	h.sought = l.origin
 	p.queueLookup(now, l, l.origin+robotsPath)
 }
 
@@ -148,7 +154,7 @@ func (p *Partition) cancelLookups(now time.Time, h *host) {
 // reports whether it did. If the host has other pages, the next of them begins a new one.
 func (p *Partition) cancelIfNeedless(now time.Time, t *task) bool {
 	l := t.lookup
-	if excluded, _ := p.excludedAtOnce(l.page.URL); !excluded && p.obeysRobots() {
+	if excluded, _ := p.excludedAtOnce(l.page.URL); !excluded && p.robotsBind(l.page) {
 		return false
 	}
 	p.hostChanged(now, p.endLookup(t))
@@ -158,12 +164,12 @@ func (p *Partition) cancelIfNeedless(now time.Time, t *task) bool {
 // lookupFailed settles a failed request of a lookup. Wherever redirects have led it, the
 // failure is that of the host whose rules were sought, and of the page that waits for them.
 func (p *Partition) lookupFailed(now time.Time, t *task, f *wire.Failure, inOutage bool) {
-	if !p.obeysRobots() {
+	if !p.robotsBind(t.lookup.page) {
 		p.hostChanged(now, p.endLookup(t))
 		return
 	}
 	l, old := t.lookup, p.robots.Get(t.lookup.origin)
-	if old != nil && !old.Guessed {
+	if old.Serves(l.page) && !old.Guessed {
 		p.abandonLookup(now, t, crawl.FailFetch, f.Error) // The page can go by the old rules.
 		return
 	}
@@ -210,6 +216,7 @@ func (p *Partition) lookupAnswered(now time.Time, t *task, result *wire.Result) 
 	p.frontier.NoteFetched(l.page, l.origin+robotsPath)
 	p.rereads.Saved(crawl.Entry{URL: l.origin + robotsPath}, result.Task, p.leftOut(l.page, result.Skips))
 	e := &robotstxt.Entry{Origin: l.origin, Rules: rules, Expires: now.Add(robotsLifetime), Why: crawl.FailRobots}
+	e.ForEmbeds = !l.wantsSitemaps() && result.Status < http.StatusMultipleChoices
 	if p.speaksForOthers(l, result.Status) {
 		p.table.OfferRobots(now, l.host.name, e.Encode())
 	}
@@ -221,7 +228,7 @@ func (p *Partition) lookupAnswered(now time.Time, t *task, result *wire.Result) 
 // known before stay in force; without any, RFC 9309 forbids everything.
 func (p *Partition) abandonLookup(now time.Time, t *task, why crawl.Skip, detail string) {
 	e := robotstxt.Entry{Origin: t.lookup.origin, Rules: robots.DenyAll(), Why: why, Detail: robotsError + detail, Guessed: true}
-	if old := p.robots.Get(e.Origin); old != nil && !old.Guessed {
+	if old := p.robots.Get(e.Origin); old.Serves(t.lookup.page) && !old.Guessed {
 		e = *old
 	}
 	e.Expires = now.Add(unansweredLifetime)
@@ -235,7 +242,10 @@ func (p *Partition) finishLookup(now time.Time, t *task, e *robotstxt.Entry) {
 	// Settle the pages that waited now: by the host's next turn the rules may
 	// have left the cache or expired, and the crawl would never get further.
 	h.pages = slices.DeleteFunc(h.pages, func(t *task) bool {
-		return p.obeysRobots() && !t.allowed && weburl.Origin(t.item.URL) == e.Origin && p.checkRobots(now, t) == givenUp
+		if t.allowed || weburl.Origin(t.item.URL) != e.Origin {
+			return false
+		}
+		return p.robotsBind(t.item.Entry) && e.Serves(t.item.Entry) && p.checkRobots(now, t) == givenUp
 	})
 	p.hostChanged(now, h)
 }

@@ -9,6 +9,7 @@ func (p *Partition) save(t *task, result *wire.Result) {
 	redirects := t.item.IsSeed() && hasTarget(result)
 	if t.item.IsSeed() && !redirects {
 		p.history.noteAnswer(seedKey(weburl.Origin(t.item.URL)))
+		p.trySitemap(t.item.Entry)
 	}
 	p.warnOfResponse(t.item.Entry, result, redirects)
 	p.renders.Offer(t.item.Entry, result, p.seedRoutes.Of(t.item.Entry))

@@ -30,7 +30,7 @@ func newTerms(version int64, lease string, spec crawl.Spec, listed bool) (*Terms
 	if err != nil {
 		return nil, fmt.Errorf("scope: %w", err)
 	}
-	if spec.Politeness.Robots == crawl.RobotsObey && spec.Politeness.Nofollow != crawl.RobotsIgnore {
+	if spec.Politeness.ReadsRobots() && spec.Politeness.Nofollow != crawl.RobotsIgnore {
 		scope = scope.ObeyingNofollow()
 	}
 	if len(spec.Headers) > 0 {

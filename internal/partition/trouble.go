@@ -144,7 +144,7 @@ func (p *Partition) standing(page crawl.Entry, f *wire.Failure) wire.HostStandin
 	switch {
 	case p.history.hasAnswered(weburl.Origin(page.URL)):
 		return wire.HostStanding_ANSWERED
-	case p.frontier.Stats().Crowded: // Then the other hosts would have to wait too.
+	case p.frontier.Stats().Full: // Then the other hosts would have to wait too.
 		return wire.HostStanding_STRANGER
 	case !page.IsSeed() && f.Status != http.StatusTooManyRequests: // One that limits our rate is alive, and worth a wait.
 		return wire.HostStanding_STRANGER

@@ -2204,6 +2204,7 @@ type RobotsRules struct {
 	Origin        string                 `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
 	Rules         []byte                 `protobuf:"bytes,2,opt,name=rules,proto3" json:"rules,omitempty"`
 	ExpiresUnix   int64                  `protobuf:"varint,3,opt,name=expires_unix,json=expiresUnix,proto3" json:"expires_unix,omitempty"`
+	ForEmbeds     bool                   `protobuf:"varint,9,opt,name=for_embeds,json=forEmbeds,proto3" json:"for_embeds,omitempty"` // the crawl has not been told of the file's sitemaps
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2257,6 +2258,13 @@ func (x *RobotsRules) GetExpiresUnix() int64 {
 		return x.ExpiresUnix
 	}
 	return 0
+}
+
+func (x *RobotsRules) GetForEmbeds() bool {
+	if x != nil {
+		return x.ForEmbeds
+	}
+	return false
 }
 
 // SealedFile is an ordinary WARC file: a warcinfo record of its own, and then a
@@ -2842,11 +2850,13 @@ const file_head_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12 \n" +
 	"\x03ref\x18\x02 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\x1c\n" +
 	"\tcontinued\x18\x03 \x01(\bR\tcontinued\x12(\n" +
-	"\aentries\x18\x04 \x01(\v2\x0e.fairshare.RefR\aentries\"^\n" +
+	"\aentries\x18\x04 \x01(\v2\x0e.fairshare.RefR\aentries\"}\n" +
 	"\vRobotsRules\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x14\n" +
 	"\x05rules\x18\x02 \x01(\fR\x05rules\x12!\n" +
-	"\fexpires_unix\x18\x03 \x01(\x03R\vexpiresUnix\"\xe0\x02\n" +
+	"\fexpires_unix\x18\x03 \x01(\x03R\vexpiresUnix\x12\x1d\n" +
+	"\n" +
+	"for_embeds\x18\t \x01(\bR\tforEmbeds\"\xe0\x02\n" +
 	"\n" +
 	"SealedFile\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x14\n" +

@@ -104,7 +104,7 @@ func (a *Admission) Submit(s Submission) (string, error) {
 // warcInfo returns what a crawl's warcinfo records say of it, as it was submitted.
 func warcInfo(s Submission) []byte {
 	asJSON := func(v any) string { return string(compactJSON(v)) }
-	robots := map[string]string{crawl.RobotsObey: "classic", crawl.RobotsIgnore: "ignore"} // in the standard's words
+	robots := map[string]string{crawl.RobotsObey: "classic", crawl.RobotsIgnore: "ignore", crawl.RobotsLinks: "classic, except for embeds"} // in the standard's words
 	return warc.InfoFields("operator", s.Tenant, "description", s.Spec.Name, "robots", robots[s.Spec.Politeness.Robots],
 		"seeds", strings.Join(s.Spec.Seeds, " "), "seed-list", s.SeedList,
 		"dedup-against", s.Spec.DedupAgainst, "retry-of", strings.Join(s.Spec.Retry.Of, " "),

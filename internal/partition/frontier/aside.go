@@ -60,9 +60,12 @@ func (f *Frontier) AllReported() bool {
 
 // crowded reports whether the hosts that are set aside, and the URLs that the caller has in hand, leave no room for more.
 func (f *Frontier) crowded() bool {
-	beyondBudget := f.window.aside >= f.budget.windowHosts() || f.window.aside > 0 && f.takenBytes > f.budget.windowBytes()
 	beyondFloor := f.window.aside >= minAsideHosts || f.window.aside >= minAsideHosts/8 && f.cfg.Memory.Crowded()
-	return f.spilled && beyondBudget && beyondFloor
+	return f.outgrows(f.budget) && beyondFloor
+}
+
+func (f *Frontier) outgrows(b budget) bool {
+	return f.spilled && (f.window.aside >= b.windowHosts() || f.takenBytes > b.windowBytes())
 }
 
 // hasRoom reports whether a spilled frontier may bring another host into its window. A host leaves that

@@ -61,6 +61,7 @@ type Stats struct {
 	Throttled        crawl.Bottleneck // why to take no more for now; commits must go on
 	Spilled          bool
 	Crowded          bool // so many hosts are set aside that no further one enters the window
+	Full             bool // it would be crowded even if the crawl had its worker to itself
 	HandFull         bool // the URLs that are taken and not done use up their part of its memory
 	// Err ends the frontier's background work. It is ErrDamaged, ErrPanic or ErrLost,
 	// and after the last the frontier should be opened again from its last commit.
@@ -336,6 +337,7 @@ func (f *Frontier) Stats() Stats {
 		Throttled: f.throttled(),
 		Spilled:   f.spilled,
 		Crowded:   f.crowded(),
+		Full:      f.window.aside >= minAsideHosts && f.outgrows(budget(f.cfg.Pool.mostBytes)),
 		HandFull:  f.spilled && f.takenBytes > f.budget.windowBytes(),
 		Err:       f.err,
 	}

@@ -32,7 +32,12 @@ type Entry struct {
 	Detail string
 	// Guessed rules stand in for a file that could not be had.
 	Guessed bool
+	// ForEmbeds rules came without the sitemaps that their file may name.
+	ForEmbeds bool
 }
+
+// Serves reports whether the entry has told the crawl all that it needs for a URL. A nil entry has not.
+func (e *Entry) Serves(page crawl.Entry) bool { return e != nil && (!e.ForEmbeds || page.IsEmbed()) }
 
 // Size is the memory that the entry takes, in bytes.
 func (e *Entry) Size() int {
@@ -41,7 +46,7 @@ func (e *Entry) Size() int {
 
 // Encode returns the entry as it is logged, and passed to other crawls.
 func (e *Entry) Encode() *wire.RobotsRules {
-	return &wire.RobotsRules{Origin: e.Origin, Rules: e.Rules.Encode(), ExpiresUnix: e.Expires.Unix()}
+	return &wire.RobotsRules{Origin: e.Origin, Rules: e.Rules.Encode(), ExpiresUnix: e.Expires.Unix(), ForEmbeds: e.ForEmbeds}
 }
 
 // A Cache forgets the origins that were used longest ago.
@@ -142,5 +147,5 @@ func Decode(r *wire.RobotsRules) *Entry {
 	if !ok {
 		return nil
 	}
-	return &Entry{Origin: r.Origin, Rules: rules, Expires: time.Unix(r.ExpiresUnix, 0), Why: crawl.FailRobots}
+	return &Entry{Origin: r.Origin, Rules: rules, Expires: time.Unix(r.ExpiresUnix, 0), Why: crawl.FailRobots, ForEmbeds: r.ForEmbeds}
 }

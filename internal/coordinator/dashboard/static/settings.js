@@ -82,12 +82,13 @@ export function newCrawlPage(main, { me }) {
       include: read.lines("scope.include"),
       exclude: read.lines("scope.exclude"),
       embeds: read.checked("scope.embeds"),
+      try_sitemap: read.checked("scope.try_sitemap"),
     };
     const crawl = await create("/v1/crawls", { body });
     location.hash = `/crawls/${crawl.id}`;
   }
 
-  const robots = { obey: "Obey it", ...(me.limits.may_ignore_robots && { ignore: "Ignore it" }) };
+  const robots = { obey: "Obey it", ...(me.limits.may_ignore_robots && { links: "Obey it, except for images, styles and scripts", ignore: "Ignore it" }) };
   render(main, h("div", { class: "narrow" }, heading("New crawl"), h("div", { class: "card" }, form(submit,
     seeds.fields,
     row(
@@ -111,6 +112,7 @@ export function newCrawlPage(main, { me }) {
         "That crawl keeps the unchanged pages, so it cannot be deleted before this one."),
       linkLimitFields({}),
       shareFields({ weight: 1, limits: {} }, me.limits),
+      field("Look for /sitemap.xml, even if nothing links to it", h("input", { type: "checkbox", name: "scope.try_sitemap" })),
       field("Fetch images, styles and scripts from any host", h("input", { type: "checkbox", name: "scope.embeds", checked: true }))),
     h("div", { class: "actions" }, h("button", { class: "primary" }, "Start crawl"))))));
   seeds.focus();

@@ -1,0 +1,17 @@
+package partition
+
+import (
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
+
+// trySitemap queues the usual place of a seed's sitemap, if the user has asked for that. It
+// lies outside a scope of one folder, but may name pages within it. Exclusions apply when it is lent.
+func (p *Partition) trySitemap(seed crawl.Entry) {
+	if !p.spec.Scope.TrySitemap || p.spec.IsRetry() {
+		return
+	}
+	var link crawl.LinksBuilder
+	link.Add([]byte(weburl.Origin(seed.URL)+"/sitemap.xml"), crawl.HopLink)
+	p.frontier.Add(seed, link.Links())
+}
