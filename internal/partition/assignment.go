@@ -52,6 +52,7 @@ func (p *Partition) applyAssignment(a *wire.Assignment) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", pack.ErrDamaged, err)
 	}
+	p.specBytes = len(a.Spec)
 	p.cfg.Memory.SetWeight(spec.Weight, int(a.Owner.GetTotalWeight()))
 	p.version, p.run, p.spec, p.lists, p.terms = a.Version, a.Run, spec, a.Lists, terms
 	p.owner, p.trusted, p.exclusions.steps = a.Owner, newTrustedHosts(spec), stepsPerVisit

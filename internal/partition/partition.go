@@ -79,6 +79,7 @@ type Partition struct {
 	seedRoutes     crawl.SeedRoutes
 	lists          []*wire.SeedListRef
 	addedSeeds     []string
+	specBytes      int
 	addedSeedBytes int
 	terms          *Terms
 	updatedTerms   int64 // the version of the terms at the last Update

@@ -75,3 +75,6 @@ func (c *Controls) For(failed crawl.Entry) string {
 	}
 	return ""
 }
+
+// Len is the number of origins that have a control.
+func (c *Controls) Len() int { return len(c.byOrigin) }
