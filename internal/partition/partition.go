@@ -18,7 +18,7 @@
 // The files follow a URL's way. queue.go and host.go hold it until its host's turn, order.go puts embeds first,
 // limits.go, exclusions.go and robots.go check it, lend.go puts it in a visit, loan.go deals with borrowers,
 // result.go takes its outcome, and commit.go and log.go make that durable. If its
-// request fails, trouble.go and health.go decide whether the URL or its host is at fault.
+// request fails, package trouble decides whether the URL or its host is at fault.
 // follow.go admits its links, and package reread has it read again if a better way to it turns up.
 // If it has scripts, renders.go has a browser find what they load.
 //

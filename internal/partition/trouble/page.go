@@ -2,7 +2,6 @@ package trouble
 
 import (
 	"cmp"
-	"net/http"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -38,7 +37,7 @@ const (
 
 func causeOf(f *Failure) cause {
 	switch {
-	case f.Status == http.StatusTooManyRequests:
+	case f.Status == 429:
 		return refusal
 	case f.Kind == wire.Failure_DROPPED:
 		return dropped
@@ -53,7 +52,7 @@ func causeOf(f *Failure) cause {
 // isGatewayError reports whether a status says that a proxy cannot reach the server behind it. 520 to 530 are Cloudflare's.
 func isGatewayError(status int32) bool {
 	switch status {
-	case http.StatusBadGateway, http.StatusGatewayTimeout:
+	case 502, 504:
 		return true
 	}
 	return 520 <= status && status <= 530
