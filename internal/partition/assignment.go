@@ -12,6 +12,23 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
+// An assignment is the crawl's settings, as the ledger last gave them and its seeds' redirects have widened them.
+type assignment struct {
+	version        int64 // of the assignment
+	run            bool
+	spec           crawl.Spec
+	specBytes      int
+	owner          *wire.Owner
+	trusted        trustedHosts
+	seedRoutes     crawl.SeedRoutes
+	lists          []*wire.SeedListRef
+	addedSeeds     []string
+	addedSeedBytes int
+	terms          *Terms
+	updatedTerms   int64 // the version of the terms at the last Update
+	expected       int64 // the highest version of the assignment that is known to exist
+}
+
 // Update applies a later version of the assignment.
 func (p *Partition) Update(now time.Time, a *wire.Assignment) error {
 	p.mu.Lock()

@@ -33,7 +33,11 @@ type PendingCommit struct {
 	sweep     *wire.Sweep
 	frontier  *frontier.PendingCommit // nil if the position stays
 	keep      int                     // pieces of the log
+	written
+}
 
+// written is what a commit's later steps have made.
+type written struct {
 	data   []byte // the frontier's, from Prepare
 	pieces []piece
 	spans  spanList

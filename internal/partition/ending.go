@@ -17,6 +17,14 @@ const (
 // sieveGrace is how much longer a suspended crawl is held while its links are counted.
 const sieveGrace = 5 * time.Second
 
+// A departure is how far the partition has come in leaving its holder.
+type departure struct {
+	leaving   bool
+	successor string
+	stopBy    time.Time // when visits must have stopped; zero while the crawl goes on
+	closed    bool      // it takes no more results
+}
+
 // HandOver makes the partition wind down, so that a coming commit releases it to
 // successor, or to any worker if that is empty.
 func (p *Partition) HandOver(now time.Time, successor string) {

@@ -27,6 +27,14 @@ type loan struct {
 	reply    *wire.ExchangeReply // to that sequence, in case the borrower did not get it
 }
 
+// lending is all of a partition's loans.
+type lending struct {
+	local    *loan
+	loans    map[string]*loan // to other workers
+	reserved int64            // pages on loans; they count against max_pages
+	lastID   int64            // of tasks and visits
+}
+
 func newLoan() *loan { return &loan{visits: map[int64]*visit{}, tasks: map[int64]*task{}} }
 
 func (l *loan) takeRecalled() (recalled, cut []int64) {

@@ -22,16 +22,15 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	position := a.Head.GetPosition()
 	p := &Partition{
 		cfg:     cfg,
-		crawl:   a.Crawl,
-		token:   a.Head.Token,
-		lease:   fmt.Sprintf("%s/%d", a.Head.Partition, a.Head.Token),
+		holding: holding{crawl: a.Crawl, token: a.Head.Token, lease: fmt.Sprintf("%s/%d", a.Head.Partition, a.Head.Token)},
 		queue:   newQueue(),
-		robots:  robotstxt.NewCache(cfg.Memory),
-		state:   cfg.Memory.Charge(memory.State, 0),
-		local:   newLoan(),
-		loans:   map[string]*loan{},
-		counts:  &wire.Position{Saved: position.GetSaved(), Failed: position.GetFailed(), Skips: map[string]int64{}},
-		resumed: position.GetSequence() > 0 || a.Head.Token > 1,
+		sites:   sites{robots: robotstxt.NewCache(cfg.Memory)},
+		lending: lending{local: newLoan(), loans: map[string]*loan{}},
+		progress: progress{
+			counts:  &wire.Position{Saved: position.GetSaved(), Failed: position.GetFailed(), Skips: map[string]int64{}},
+			resumed: position.GetSequence() > 0 || a.Head.Token > 1,
+		},
+		load: load{state: cfg.Memory.Charge(memory.State, 0)},
 	}
 	p.embedWait.waited = time.Duration(position.GetEmbedWaitMs()) * time.Millisecond
 	p.embedWait.committed = p.embedWait.waited

@@ -20,88 +20,70 @@
 // result.go takes its outcome, and commit.go and log.go make that durable. If its
 // request fails, package trouble decides whether the URL or its host is at fault.
 // follow.go admits its links, and package reread has it read again if a better way to it turns up.
-// If it has scripts, renders.go has a browser find what they load.
+// If it has scripts, package rendering has a browser find what they load.
 //
 // Only Open and PendingCommit.Prepare do I/O. Time is an argument.
 package partition
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/partition/reread"
 	"github.com/harborlight/fairshare/internal/partition/robotstxt"
-	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/web/cookies"
-	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // A Partition is safe for concurrent use, but makes one commit at a time.
 type Partition struct {
-	cfg   Config
+	cfg Config
+	holding
+
+	mu       sync.Mutex
+	frontier *frontier.Frontier
+	table    *gate.Table
+	queue    queue
+	assignment
+	sites
+	bounds
+	lending
+	afterwork
+	progress
+	load
+	departure
+}
+
+// A holding is the lease under which the partition was opened. It never changes.
+type holding struct {
 	crawl string
 	token int64
 	lease string // PARTITION/TOKEN, as it is written into records
-	log   *log   // not guarded by mu: only the goroutine that commits uses it
+}
 
-	demand atomic.Pointer[wire.Demand] // the latest that Demand measured
+// sites is what the crawl has learnt of the sites that it visits.
+type sites struct {
+	history   *history
+	robots    *robotstxt.Cache
+	cookies   cookies.Jar
+	embedders map[string]string // see noteEmbed
+}
 
-	mu         sync.Mutex
-	frontier   *frontier.Frontier
-	table      *gate.Table
-	queue      queue
-	history    *history
-	embedWait  embedWait
-	exclusions exclusions
-	content    content
+// bounds is the state of the rules by which the crawl leaves URLs out.
+type bounds struct {
 	limits     limits
-	embedders  map[string]string // see noteEmbed
-	robots     *robotstxt.Cache
-	redirects  redirects
-	cookies    cookies.Jar
-	renders    *rendering.Queue
-	rereads    *reread.Queue
-	local      *loan
-	loans      map[string]*loan // to other workers
-	reserved   int64            // pages on loans; they count against max_pages
-	lastID     int64            // of tasks and visits
+	exclusions exclusions
+	embedWait  embedWait
+	content    content
+}
 
-	version        int64 // of the assignment
-	run            bool
-	spec           crawl.Spec
-	owner          *wire.Owner
-	trusted        trustedHosts
-	seedRoutes     crawl.SeedRoutes
-	lists          []*wire.SeedListRef
-	addedSeeds     []string
-	specBytes      int
-	addedSeedBytes int
-	terms          *Terms
-	updatedTerms   int64 // the version of the terms at the last Update
-	expected       int64 // the highest version of the assignment that is known to exist
-
-	counts  *wire.Position // uncommitted work included
-	changes changes
-	resumed bool // it was taken over from another holder, and has not saved a page since
-
-	state    *memory.Charge // see chargeState
-	logBytes int64          // the memory that the log took at the last commit
-
-	awaitsSealing bool // too many spans are not yet in sealed files
-
-	failureBytes int64 // of the records of failures that are not committed yet
-
-	unrecorded time.Time // until when it counts as waiting for a worker that has room for a response
-
-	leaving   bool
-	successor string
-	stopBy    time.Time // when visits must have stopped; zero while the crawl goes on
-	closed    bool      // it takes no more results
+// afterwork is the URLs that have been fetched, and still keep the crawl from finishing.
+type afterwork struct {
+	redirects redirects
+	renders   *rendering.Queue
+	rereads   *reread.Queue
 }
 
 // Close stops the partition from lending and from taking results. Visits that

@@ -2,9 +2,12 @@ package partition
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/share/memory"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
@@ -19,6 +22,16 @@ const (
 	// Failures need no request, so a want of memory must stop the whole crawl, borrowers and all. A few do not.
 	freeFailureBytes = 16 << 10
 )
+
+// load is what the crawl takes of its worker, and may have to wait for.
+type load struct {
+	state         *memory.Charge              // see chargeState
+	logBytes      int64                       // the memory that the log took at the last commit
+	failureBytes  int64                       // of the records of failures that are not committed yet
+	awaitsSealing bool                        // too many spans are not yet in sealed files
+	unrecorded    time.Time                   // until when it counts as waiting for a worker that has room for a response
+	demand        atomic.Pointer[wire.Demand] // the latest that Demand measured
+}
 
 // throttledUntil is when to ask again, or zero. Nothing wakes a crawl when other frontiers have made room.
 func (p *Partition) throttledUntil(now time.Time) time.Time {
