@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/renderer/browser"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // scriptedSite returns a --connect-to rule. Its home page needs two rounds to reach the last of its three URLs, and then posts.
@@ -40,6 +41,7 @@ func TestWithoutChromiumCrawlSaysSoAndWarns(t *testing.T) {
 }
 
 func TestUpHasARendererWhoseDeathCostsACrawlNothing(t *testing.T) {
+	long.AndWithRace(t)
 	t.Parallel()
 	chromium, err := browser.Find("auto")
 	if err == nil {

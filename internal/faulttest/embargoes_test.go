@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
@@ -52,6 +53,7 @@ func mishaps() map[string]mishap {
 
 // The judge excuses a Retry-After that is near a fault. Here one is judged in the midst of it.
 func TestRetryAfterHoldsWhateverBefallsTheWorkerThatSawIt(t *testing.T) {
+	long.AndWithRace(t)
 	t.Parallel()
 	for name, m := range mishaps() {
 		t.Run(name, func(t *testing.T) {
@@ -62,6 +64,7 @@ func TestRetryAfterHoldsWhateverBefallsTheWorkerThatSawIt(t *testing.T) {
 
 // Nobody else can know of it. The only way to be sure would be to leave all the hosts of a dead worker alone for ten minutes.
 func TestRetryAfterHoldsThoughItsReaderDiesBeforeItCanTellAnybody(t *testing.T) {
+	long.AndWithRace(t)
 	var breach atomic.Pointer[error]
 	t.Cleanup(func() { knownbug.MayShow(t, "P4", *cmp.Or(breach.Load(), new(error))) })
 	m := mishaps()["it is cut off until its lease has ended"]

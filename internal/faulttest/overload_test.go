@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
 )
 
@@ -81,6 +82,7 @@ func TestWorkersThatAreShortOfCPUGetSlowerAndWasteNothing(t *testing.T) {
 // Both must want more than their parts while they are judged. They take up to 50 s to find
 // enough links, and the heavier needs enough pages to keep three quarters of all slots until the end.
 func TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU(t *testing.T) {
+	long.AndWithRace(t)
 	const bearable, latency, judgedFrom, until = 32, 6 * second, 60 * second, 100 * second
 	twoGiants := func(r *run) {
 		r.users = r.users[:2]

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -224,6 +225,7 @@ func (h harm) String() string {
 }
 
 func TestCrawlThatKillsWithoutEvidenceIsStoppedAlone(t *testing.T) {
+	long.AndWithRace(t)
 	for name, c := range map[string]struct {
 		culprits  []habit
 		maxDeaths int

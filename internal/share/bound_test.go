@@ -6,6 +6,8 @@ import (
 	"os"
 	"strconv"
 	"testing"
+
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // anyMix draws a cluster of any size of worker, and crawls of any kind on it. Small ones keep
@@ -28,6 +30,7 @@ func anyMix(seed uint64) *sim {
 // This is the bound of the package comment. FAIRSHARE_MIXES=1000 runs so many mixes. The
 // simulated workers panic above their ceilings.
 func TestSharesKeepTheBoundOnRandomMixes(t *testing.T) {
+	long.AndWithRace(t)
 	const from = 40
 	mixes, _ := strconv.Atoi(os.Getenv("FAIRSHARE_MIXES"))
 	for seed := range uint64(cmp.Or(mixes, 12)) {

@@ -21,6 +21,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // tab drives Chromium by what a person sees: labels and words. With
@@ -33,6 +34,7 @@ type tab struct {
 }
 
 func needChromium(t *testing.T) {
+	long.AndWithRace(t)
 	if _, err := exec.LookPath("chromium"); err != nil && os.Getenv("FAIRSHARE_REQUIRE_TOOLS") == "" {
 		t.Skip("needs chromium")
 	}

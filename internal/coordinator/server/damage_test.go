@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 func TestOnceADownloadHasMetADamagedOriginalTheNextCrawlStoresThePageAgain(t *testing.T) {
+	long.AndWithRace(t)
 	cluster, operator := start(t)
 	request := localtest.Hasty(localtest.Seed("h.test", 3))
 	next := func(wantRevisits int64) {

@@ -23,6 +23,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // A mendingSite has pages that fail in its first rounds.
@@ -224,6 +225,7 @@ func TestTheReplayOfARetryHasNoCopyThatItReplaces(t *testing.T) {
 }
 
 func TestOnceAScriptOrItsDataIsBackARetrySavesWhatItLoads(t *testing.T) {
+	long.AndWithRace(t)
 	t.Parallel()
 	const show = `if (document.querySelector(".gallery")) fetch(location.pathname + ".json").then(r => r.json()).then(name => new Image().src = name)`
 	site := &mendingSite{

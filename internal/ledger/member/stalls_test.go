@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/member"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/sys/ports/portstest"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
@@ -112,6 +113,7 @@ func slowSyncs(cfg member.Config) func() {
 }
 
 func TestTheLeadGoesFromASlowDiskOnlyToAFasterOne(t *testing.T) {
+	long.AndWithRace(t)
 	t.Parallel()
 	const slow, lessSlow = 600 * time.Millisecond, 500 * time.Millisecond
 	c := startCluster(t, 3)

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // A giant is a spilled frontier in a bubble, with a pool and a store of its own.
@@ -92,6 +93,7 @@ func TestColdGiantGivesURLsAndCommitsAtOnce(t *testing.T) {
 }
 
 func TestGiantThatDiedWithAFullBacklogResumesAtOnce(t *testing.T) {
+	long.AndWithRace(t)
 	withGiant(t, 4<<20, 100_000, 500, func(t *testing.T, g giant) {
 		g.objects.SetHook(delayGets(time.Minute / 2)) // so that nothing is sieved
 		page := 100_000

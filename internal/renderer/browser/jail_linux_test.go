@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // wrapped returns a program that runs the browser with more flags, after some commands.
@@ -165,6 +166,7 @@ func listen(t *testing.T, network, address string, arrived func()) {
 }
 
 func TestABrowserWithoutItsSandboxIsRefused(t *testing.T) {
+	long.AndWithRace(t)
 	t.Parallel()
 	for flag, want := range map[string]string{"--no-sandbox": "sandbox is off", "--disable-seccomp-filter-sandbox": "sandbox is off", "; #": "no such library"} {
 		commands := ""
@@ -202,6 +204,7 @@ func TestOneFailedStartDoesNotMeanThatTheMachineCannotRender(t *testing.T) {
 
 // Chromium neither answers nor ends if its zygote dies at the wrong moment.
 func TestAStartThatHangsIsNotTheLast(t *testing.T) {
+	long.AndWithRace(t)
 	if testing.Short() {
 		t.Skip("waits until the first start is given up")
 	}

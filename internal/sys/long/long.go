@@ -16,3 +16,11 @@ func Only(t testing.TB) {
 		t.Skip("set FAIRSHARE_TEST_LONG=1")
 	}
 }
+
+// AndWithRace is Only for a test that CI also runs under the race detector, where it sets just FAIRSHARE_REQUIRE_TOOLS.
+func AndWithRace(t testing.TB) {
+	t.Helper()
+	if os.Getenv("FAIRSHARE_REQUIRE_TOOLS") == "" {
+		Only(t)
+	}
+}
