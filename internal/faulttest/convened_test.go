@@ -147,9 +147,12 @@ func TestAWorkerThatIsLostInARestartHoldsUpOnlyItsOwnCrawlAndThatBriefly(t *test
 		r.during("the coordinators restart, and a worker is lost", func() {
 			r.process(lost).kill()
 			r.restartCoordinators(down, r.kv.Disk)
-			before := len(r.web.requests())
-			if r.sleep(within); len(r.web.requests()) == before {
-				r.breach("the crawl has made no request %v after the restart", within)
+			for before := len(r.web.requests()); len(r.web.requests()) == before && r.now() < time.Minute; {
+				r.sleep(10 * ms)
+			}
+			took := r.now() - lostAt - down
+			if r.t.Logf("the next request came after %v", took); took > within {
+				r.breach("the crawl made its next request %v after the restart", took)
 			}
 			r.start(lost)
 		})
