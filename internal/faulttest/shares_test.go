@@ -77,7 +77,8 @@ func strikeHolders(t *testing.T, weights [3]int, cut func(node string) condition
 					got += max(0, min(q.end, from+window)-max(q.start, from))
 				}
 			}
-			if part := got.Seconds() / (live.Seconds() * float64(u.spec.Weight) / float64(weights[0]+weights[1]+weights[2])); part < 0.9 {
+			part := got.Seconds() / (live.Seconds() * float64(u.spec.Weight) / float64(weights[0]+weights[1]+weights[2]))
+			if t.Logf("the giant of weight %d had %.1f%% of its share", u.spec.Weight, 100*part); part < 0.9 {
 				fail(r, fmt.Errorf("the giant of weight %d had %.0f%% of its share", u.spec.Weight, 100*part))
 			}
 		}

@@ -201,11 +201,8 @@ func TestCrawlsStartInTimeWhenAWorkerIsLostWhileCoordinatorsRestart(t *testing.T
 	})
 }
 
-// Placement does not know of the cut, and the worker keeps trying to load the crawl until the leader bars it.
 func TestAnOrphanResumesInTimeThoughItsNextHolderIsCutFromTheStore(t *testing.T) {
 	const lostAt, resumeWithin = 10 * second, timing.LeaseTTL + 5*second
-	var shown error
-	t.Cleanup(func() { knownbug.MayShow(t, "P2", shown) })
 	oneSteadyCrawl := func(r *run) {
 		r.users = r.users[:1]
 		u := r.users[0]
@@ -230,8 +227,9 @@ func TestAnOrphanResumesInTimeThoughItsNextHolderIsCutFromTheStore(t *testing.T)
 			r.start(lost)
 		})
 		log := r.web.requests()
-		if i := slices.IndexFunc(log, func(q request) bool { return q.start > lostAt+second }); i >= 0 && log[i].start-lostAt > resumeWithin {
-			shown = fmt.Errorf("the crawl resumed after %v", log[i].start-lostAt)
+		took := log[slices.IndexFunc(log, func(q request) bool { return q.start > lostAt+second })].start - lostAt
+		if r.t.Logf("it resumed after %v", took); took > resumeWithin {
+			r.breach("the crawl resumed after %v", took)
 		}
 	})
 }

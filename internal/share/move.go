@@ -11,6 +11,7 @@ package share
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -49,7 +50,7 @@ func (p *Planner) planMoves(now time.Time) {
 		}
 	}
 	homes := slices.DeleteFunc(slices.Clone(p.workers), func(w *worker) bool {
-		return !w.mayBorrow() || w.shedding || w.usage.MemoryLoad > highLoad || now.Sub(w.heard) > silenceTime
+		return !w.mayBorrow() || w.ailing() || w.shedding || w.usage.MemoryLoad > highLoad || now.Sub(w.heard) > silenceTime
 	})
 	if len(homes) == 0 {
 		return
@@ -89,8 +90,12 @@ func (p *Planner) findBlind(now time.Time) {
 	}
 	for _, w := range p.workers {
 		failing := w.usage.GetWebFailingMs()
-		w.blind = failing > 0 && now.Sub(w.heard) < silenceTime && answered.Sub(ago(w, failing)) > timing.WellBelow
+		w.blind = failing > 0 && now.Sub(w.heard) < silenceTime && answered.Sub(ago(w, failing)) > timing.RenewEvery
 	}
+}
+
+func (w *worker) ailing() bool {
+	return w.blind || time.Duration(w.usage.GetStoreFailingMs())*time.Millisecond >= timing.SilentAfter
 }
 
 // watchLoans notes whether the crawl's loans lie idle while it takes all that it can at home.
@@ -147,10 +152,14 @@ func (a *account) countAsMoved() {
 
 // Load says how poor a home a worker would be for one more partition: about 1 when its own narrow
 // crawls take all its slots, its memory, or its CPU. Other work does not count, since that makes way.
+// It is infinite while the store or the web fails the worker.
 func (p *Planner) Load(id string) float64 {
 	w := p.byLease[id]
 	if w == nil {
 		return 0
+	}
+	if w.ailing() {
+		return math.Inf(1)
 	}
 	var cpu, slots float64
 	for _, a := range w.held {

@@ -437,6 +437,7 @@ type Grants struct {
 	YieldMs        int64                  `protobuf:"varint,20,opt,name=yield_ms,json=yieldMs,proto3" json:"yield_ms,omitempty"`                      // sealing is to leave the store to recovering crawls for so long
 	Answered       *SiteAnswer            `protobuf:"bytes,71,opt,name=answered,proto3" json:"answered,omitempty"`                                    // some worker's latest, by which this one can test its way to the web
 	FailedHost     string                 `protobuf:"bytes,72,opt,name=failed_host,json=failedHost,proto3" json:"failed_host,omitempty"`              // that of some worker which reaches no site
+	CutFromStore   bool                   `protobuf:"varint,73,opt,name=cut_from_store,json=cutFromStore,proto3" json:"cut_from_store,omitempty"`     // the store has served the leader and most workers promptly since it began to fail this one
 	Renderers      []string               `protobuf:"bytes,80,rep,name=renderers,proto3" json:"renderers,omitempty"`                                  // the addresses of those that are live
 	HasRenderers   bool                   `protobuf:"varint,81,opt,name=has_renderers,json=hasRenderers,proto3" json:"has_renderers,omitempty"`       // the cluster has some, even if none is live
 	unknownFields  protoimpl.UnknownFields
@@ -534,6 +535,13 @@ func (x *Grants) GetFailedHost() string {
 		return x.FailedHost
 	}
 	return ""
+}
+
+func (x *Grants) GetCutFromStore() bool {
+	if x != nil {
+		return x.CutFromStore
+	}
+	return false
 }
 
 func (x *Grants) GetRenderers() []string {
@@ -779,7 +787,7 @@ const file_share_proto_rawDesc = "" +
 	"\agranted\x18\x04 \x01(\x01R\agranted\x12\x16\n" +
 	"\x06earned\x18\x06 \x01(\x01R\x06earned\x12\x12\n" +
 	"\x04full\x18\a \x01(\bR\x04full\x12\x13\n" +
-	"\x05lag_s\x18\b \x01(\x01R\x04lagSJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\x95\x03\n" +
+	"\x05lag_s\x18\b \x01(\x01R\x04lagSJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xbb\x03\n" +
 	"\x06Grants\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12(\n" +
 	"\x06grants\x18\x02 \x03(\v2\x10.fairshare.GrantR\x06grants\x12%\n" +
@@ -790,7 +798,8 @@ const file_share_proto_rawDesc = "" +
 	"\byield_ms\x18\x14 \x01(\x03R\ayieldMs\x121\n" +
 	"\banswered\x18G \x01(\v2\x15.fairshare.SiteAnswerR\banswered\x12\x1f\n" +
 	"\vfailed_host\x18H \x01(\tR\n" +
-	"failedHost\x12\x1c\n" +
+	"failedHost\x12$\n" +
+	"\x0ecut_from_store\x18I \x01(\bR\fcutFromStore\x12\x1c\n" +
 	"\trenderers\x18P \x03(\tR\trenderers\x12#\n" +
 	"\rhas_renderers\x18Q \x01(\bR\fhasRenderersJ\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\xa7\x02\n" +
 	"\x05Grant\x12\x14\n" +

@@ -74,6 +74,9 @@ func (w *Worker) keepReporting(s *session.Session, crawls *hold.Crawls, caches *
 			w.resources.Slots.Apply(reply)
 			w.grants.Store(reply)
 			crawls.Move(reply.Moves)
+			if reply.CutFromStore && w.health.Store.Unreadable() {
+				crawls.AbandonTakeovers()
+			}
 			w.backgroundStore.Yield(time.Duration(reply.YieldMs) * time.Millisecond)
 			w.frontiers.SetWarmRate(reply.WarmBytesPerS)
 		}

@@ -9,6 +9,9 @@
 // A worker that is blamed for the leader is dismissed, which ends its lease. One that is
 // blamed for anything else is barred: it loses its partitions and loans until it is well.
 //
+// A bar throws work away, and so takes ten seconds. A worker is told much sooner that it seems to be cut
+// from the store, and then gives up only what it has yet to load. That leaves no state, and so cannot flap.
+//
 // The package does no I/O, and takes the time as an argument.
 package health
 
@@ -48,6 +51,8 @@ type Board struct {
 	workers map[string]*worker // by lease
 	sites   []answer           // the workers' latest, as of the last judgement
 	failed  []string           // likewise, their failed hosts
+
+	storeWorked time.Time // when the last probe began that the store answered promptly
 }
 
 type worker struct {
@@ -133,7 +138,7 @@ func (b *Board) StoreInDoubt() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, w := range b.workers {
-		if w.store >= timing.WellBelow {
+		if w.store >= timing.SilentAfter {
 			return true
 		}
 	}
@@ -147,6 +152,29 @@ func (b *Board) StoreFailed(now time.Time) {
 	for _, w := range b.workers {
 		w.excusedFromBar = now
 	}
+}
+
+// StoreWorked notes that the store has answered a probe of the leader's.
+func (b *Board) StoreWorked(began, now time.Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	served := 0
+	for _, w := range b.workers {
+		if w.reported && w.store < timing.RenewEvery {
+			served++
+		}
+	}
+	if now.Sub(began) < timing.RenewEvery && 2*served >= len(b.workers) { // A swamped store serves somebody at any moment.
+		b.storeWorked = began
+	}
+}
+
+// CutFromStore reports whether the store has worked for others well after it began to fail a worker.
+func (b *Board) CutFromStore(now time.Time, lease string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	w := b.workers[lease]
+	return w != nil && now.Sub(b.storeWorked) < timing.SilentAfter && b.storeWorked.Sub(w.heard.Add(-w.store)) >= timing.SilentAfter
 }
 
 // Judge applies the rule. It must be called often, and repeats a verdict until Join has shown its effect.

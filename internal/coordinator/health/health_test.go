@@ -103,3 +103,27 @@ func TestWorkerThatIsCutFromASwampedStoreIsBarredAsSoonAsAnyOther(t *testing.T) 
 	}
 	knownbug.Shows(t, "H11", breach)
 }
+
+func TestAWorkerIsToldOfACutOnlyWhileTheStoreServesOthersPromptly(t *testing.T) {
+	for name, c := range map[string]struct {
+		failingMs []int64
+		probe     time.Duration
+		want      bool
+	}{
+		"it alone is failed":         {[]int64{1500, 0, 0}, time.Millisecond, true},
+		"only briefly":               {[]int64{400, 0, 0}, time.Millisecond, false},
+		"most are kept waiting":      {[]int64{1500, 900, 0}, time.Millisecond, false},
+		"the leader is kept waiting": {[]int64{1500, 0, 0}, 600 * time.Millisecond, false},
+	} {
+		var board Board
+		now := time.Unix(1e9, 0)
+		for i, ms := range c.failingMs {
+			board.Join(now, &wire.LeaseRecord{Lease: &wire.Lease{Id: fmt.Sprint("w", i)}})
+			board.Hear(now, &wire.Usage{Lease: fmt.Sprint("w", i), StoreFailingMs: ms})
+		}
+		board.StoreWorked(now, now.Add(c.probe))
+		if got := board.CutFromStore(now.Add(c.probe), "w0"); got != c.want || board.CutFromStore(now.Add(time.Minute), "w0") {
+			t.Errorf("%s: it is told so: %v, or still a minute later", name, got)
+		}
+	}
+}

@@ -15,8 +15,12 @@ import (
 func (l *leader) probeStore(ctx context.Context, s store.Store) error {
 	ctx, cancel := context.WithTimeout(ctx, timing.WellBelow)
 	defer cancel()
-	if l.health.StoreInDoubt() && store.Probe(ctx, s, "probe") != nil {
+	switch began := time.Now(); {
+	case !l.health.StoreInDoubt():
+	case store.Probe(ctx, s, "probe") != nil:
 		l.health.StoreFailed(time.Now())
+	default:
+		l.health.StoreWorked(began, time.Now())
 	}
 	return nil
 }

@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"math"
+
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
@@ -13,6 +15,8 @@ const (
 	// every coordinator to the same one. Giants are rare, and worth a longer search.
 	smallChoices = 2
 	giantChoices = 32
+	// ailingCost puts a worker that cannot work behind all that can.
+	ailingCost = 1e6
 )
 
 // placed is what one decision has added to a worker.
@@ -104,6 +108,9 @@ func (t *Tx) cost(l *leaseState, giant bool) float64 {
 	}
 	load := min(1, t.env.Loads[l.Lease.Id])
 	cost := float64(1+p.partitions+p.giants*giantWeight) * crawlsPerSlot / float64(roomOf(l.Lease)) * (1 + 3*load*load)
+	if math.IsInf(t.env.Loads[l.Lease.Id], 1) {
+		return ailingCost + cost
+	}
 	if giant {
 		return float64(p.giants) + cost/(1+cost)
 	}

@@ -23,6 +23,8 @@ const (
 	// Nor can a tenant with many crawls, since the tenant that has most is the one to make room.
 	maxSites      = 8
 	sitesPerCrawl = 2
+	// So many failures in a row, at more than one host, have a doubt tested at once.
+	urgentFailures = 8
 	// longestPause is the most that a worker waits before it probes a site again.
 	longestPause = time.Minute
 )
@@ -71,6 +73,7 @@ type doubt struct {
 	route, resolver bool
 	host            string // the first that failed
 	severalHosts    bool
+	failures        int
 	urgent          bool          // a partition waits for the outcome
 	confirmed       bool          // no known site can be reached either
 	settled         chan struct{} // closed when the doubt is confirmed or over
@@ -110,6 +113,10 @@ func (w *Web) failed(host string, cause fetch.Cause) {
 	d := w.doubt
 	d.add(host)
 	d.last = time.Now()
+	d.failures++
+	if d.failures >= urgentFailures && d.severalHosts && time.Since(w.reachedAt) > longestPause { // A crawl of dead hosts must not cause many probes.
+		d.urgent = true
+	}
 	d.route, d.resolver = d.route || cause != fetch.ResolverFailed, d.resolver || cause == fetch.ResolverFailed
 }
 

@@ -2,6 +2,7 @@ package hold
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/store"
 )
 
@@ -43,5 +45,14 @@ func (t *takeover) Get(ctx context.Context, name string, offset, length int64) (
 func (t *takeover) finish() {
 	if !t.finished.Swap(true) {
 		t.log.Info("resumed", "after", time.Since(t.began).Round(100*time.Microsecond), "reads", t.reads.Load(), "bytes", t.bytes.Load())
+	}
+}
+
+// AbandonTakeovers releases the crawls that are still being resumed. They have fetched nothing here, so nothing is lost.
+func (c *Crawls) AbandonTakeovers() {
+	for _, h := range c.allHolders() {
+		if h.takeover != nil && !h.takeover.finished.Load() {
+			h.stop(fmt.Errorf("this worker cannot read the store: %w", frontier.ErrLost))
+		}
 	}
 }
