@@ -14,9 +14,9 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
-// namedGaps is how many of a head's gaps name their object. Each further one takes about 13 bytes. Their
-// number is bounded by that of the unsealed spans which a crawl may have, since each gap holds at least one.
-const namedGaps = 100
+// namedGaps is how many of a head's gaps name their object. Each further one takes about 13 bytes.
+// Beyond exactGaps, a gap takes all that its job was to seal, sound records too, since every commit writes the whole head.
+const namedGaps, exactGaps = 100, 5000
 
 // A damageError says from where in the archive a read met damage.
 type damageError struct {
@@ -49,7 +49,7 @@ func (s Sealer) findDamage(ctx context.Context, spans []*wire.Span, offset int64
 // span that begins a record.
 func (s Sealer) leaveGap(ctx context.Context, job *wire.Job, spans []*wire.Span, damaged int) *wire.SealRequest {
 	n := damaged + 1
-	for n < len(spans) && (spans[n-1].Continued || s.isDamaged(ctx, spans[n])) {
+	for n < len(spans) && (len(job.Head.Gaps) >= exactGaps || spans[n-1].Continued || s.isDamaged(ctx, spans[n])) {
 		n++
 	}
 	gap := &wire.Gap{Start: spans[0].Start, Length: spanEnd(spans[n-1]) - spans[0].Start}

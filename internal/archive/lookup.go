@@ -163,7 +163,10 @@ func (x *Index) extend(ctx context.Context, batch *index.Batch, m Manifest, base
 	if err != nil {
 		return err
 	}
-	spans := slices.DeleteFunc(log.Unsealed(m.Head), func(s *wire.Span) bool { return s.Start < have-base || s.Start >= end })
+	spans, err := log.Between(ctx, x.store, m.Head, have-base, end)
+	if err != nil {
+		return err
+	}
 	for runs := range slices.Chunk(wholeRuns(pack.Join(spans)), parallelReads) {
 		entries := make([][]byte, len(runs))
 		var reads errgroup.Group

@@ -69,14 +69,15 @@ type Reader struct {
 	source  Source
 	damaged DamageReporter
 
-	crawl  string
-	info   []byte
-	size   int64
-	offset int64
-	files  []*wire.SealedFile
-	gaps   []*wire.Gap
-	tail   []*wire.Span // all that are unsealed
-	spans  []*wire.Span // those of one file, or some of the tail, without a gap
+	crawl   string
+	info    []byte
+	size    int64
+	offset  int64
+	files   []*wire.SealedFile
+	gaps    []*wire.Gap
+	shelves []*wire.Shelf
+	tail    []*wire.Span // all that are unsealed, and on no shelf
+	spans   []*wire.Span // those of one file, or some of the tail, without a gap
 
 	current []byte  // the bytes from offset on, as far as they are at hand
 	piece   []byte  // their memory, if the store is Shared
@@ -120,7 +121,7 @@ func (r *Reader) locate() (Manifest, error) {
 		if err != nil {
 			return m, err
 		}
-		tail = pack.Join(log.Unsealed(m.Head))
+		tail, r.shelves = pack.Join(log.Unsealed(m.Head)), log.Shelves(m.Head)
 	}
 	r.files, r.gaps, r.tail, r.spans = m.Files, m.Head.GetGaps(), tail, nil
 	r.drop()
@@ -137,15 +138,22 @@ func (r *Reader) findSpans(at int64) error {
 		r.spans = fileSpans(file)
 		return err
 	}
-	first := sort.Search(len(r.tail), func(i int) bool { return spanEnd(r.tail[i]) > at })
-	if first == len(r.tail) || r.tail[first].Start > at {
+	spans, err := pack.ReadShelves(r.ctx, r.store, r.shelves, r.gaps, at, at+1)
+	if err != nil {
+		return err
+	}
+	if len(spans) == 0 {
+		spans = r.tail
+	}
+	first := sort.Search(len(spans), func(i int) bool { return spanEnd(spans[i]) > at })
+	if first == len(spans) || spans[first].Start > at {
 		return errMissingSpans(r.crawl, at)
 	}
 	end := first + 1
-	for end < len(r.tail) && r.tail[end].Start == spanEnd(r.tail[end-1]) {
+	for end < len(spans) && spans[end].Start == spanEnd(spans[end-1]) {
 		end++
 	}
-	r.spans = r.tail[first:end]
+	r.spans = spans[first:end]
 	return nil
 }
 

@@ -74,7 +74,9 @@ func (s *salvage) step() error {
 	if file != nil {
 		return s.salvageFile(file)
 	}
-	if s.findSpans(s.at) != nil { // the log is damaged
+	if err := s.findSpans(s.at); err != nil && !isDamage(err) {
+		return err
+	} else if err != nil { // the log is damaged
 		end := s.size - s.base
 		if next := slices.IndexFunc(s.files, func(f *wire.SealedFile) bool { return f.Start > s.at }); next >= 0 {
 			end = min(end, s.files[next].Start)

@@ -206,7 +206,10 @@ func (s Sealer) nextSpans(ctx context.Context, job *wire.Job) ([]*wire.Span, err
 	if job.Gap != nil {
 		start, fileBytes = job.Gap.Start, job.Gap.Length
 	}
-	spans := slices.DeleteFunc(log.Unsealed(job.Head), func(span *wire.Span) bool { return span.Start < start })
+	spans, err := log.Between(ctx, s.Store, job.Head, start, start+BytesToSeal(job))
+	if err != nil {
+		return nil, err
+	}
 	var entryBytes int64
 	whole := 0 // spans, up to the end of a record
 	for i, span := range spans {

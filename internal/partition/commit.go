@@ -38,11 +38,12 @@ type PendingCommit struct {
 
 // written is what a commit's later steps have made.
 type written struct {
-	data   []byte // the frontier's, from Prepare
-	pieces []piece
-	spans  spanList
-	moved  spanList
-	own    *Section
+	data    []byte // the frontier's, from Prepare
+	pieces  []piece
+	spans   spanList
+	moved   spanList
+	shelves []*wire.Shelf // all, if it adds any
+	own     *Section
 }
 
 // A Section is the records that a commit stored itself, and the span that they became.
@@ -181,6 +182,9 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 			c.spans, c.moved = spanList{}.with(spans), spanList{}
 		}
 		pack.Checkpoint(entry, spans, c.log.sealedBytes)
+		if entry.Shelves = c.log.shelves; pack.Shelve(w, entry, shelfSpans) {
+			c.spans, c.shelves = spanList{}.with(entry.GapSpans).with(entry.Spans), entry.Shelves
+		}
 	}
 	encoded, err := proto.Marshal(&wire.Log{Entries: []*wire.LogEntry{entry}})
 	if err != nil {
@@ -208,6 +212,9 @@ func (c *PendingCommit) boundGenerations(entry *wire.LogEntry) {
 		position.OldestGeneration, position.NewestGeneration = c.log.position.OldestGeneration, c.log.position.NewestGeneration
 	}
 	names := (&pack.Log{Entries: []*wire.LogEntry{entry}}).Objects(&wire.Head{Position: position})
+	for _, shelf := range entry.Shelves {
+		names = append(names, pack.Name(shelf.OldestGeneration, ""), pack.Name(shelf.NewestGeneration, ""))
+	}
 	for _, span := range entry.Moved {
 		names = append(names, span.Ref.Object)
 	}
@@ -225,6 +232,10 @@ func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.Comm
 	if c.commit.Position != nil {
 		l.position, l.pieces, l.spans, l.moved = c.commit.Position, c.pieces, c.spans, c.moved
 		l.noteGeneration(c.commit)
+		if c.shelves != nil {
+			l.shelves = c.shelves
+			l.setSpans(l.spans.all())
+		}
 		if c.keep == 0 {
 			l.checkpointed = now
 		}
@@ -243,6 +254,7 @@ func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.Comm
 	if !p.closed { // Free may have given the memory back.
 		p.logBytes = l.size()
 		p.chargeState()
-		p.awaitsSealing = l.spans.count > maxUnsealedSpans || l.spans.count-l.gapSpans > crowdedUnsealedSpans && p.cfg.Memory.Crowded()
+		sealable := l.spans.count - l.gapSpans
+		p.awaitsSealing = sealable > maxUnsealedSpans || sealable > crowdedUnsealedSpans && p.cfg.Memory.Crowded()
 	}
 }

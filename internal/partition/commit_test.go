@@ -8,7 +8,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store/pack"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -61,19 +60,31 @@ func TestCrawlThatWaitsForSealingLearnsOfItWithNothingToCommit(t *testing.T) {
 	}
 }
 
-// Each checkpoint repeats the spans of gaps, so that they can heal.
 func TestACrawlGoesOnWithAnyNumberOfDamagedSpans(t *testing.T) {
 	b := newBench(t, func(*crawl.Spec) {})
-	for i := range maxUnsealedSpans + 1 {
-		b.p.changes.spans = append(b.p.changes.spans, &wire.Span{Ref: &wire.Ref{Object: pack.Name(1, fmt.Sprint(i)), Length: 1}})
+	const rounds, spans = 3, maxUnsealedSpans + 1
+	for range rounds {
+		b.commitSpans(spans)
+		b.head.SealedBytes, b.head.Gaps = b.head.Position.ArchiveBytes, []*wire.Gap{{Length: b.head.Position.ArchiveBytes}}
+		if b.commit(); b.p.Demand(b.now).Limit == "sealing" {
+			t.Fatalf("it waits for %d damaged spans to be sealed", b.head.Position.Spans)
+		}
+		if b.commit(); b.p.log.spans.count >= shelfSpans || b.head.Position.Log[0].Length > 10<<10 {
+			t.Fatalf("it keeps %d spans in memory, and its checkpoint has %d bytes", b.p.log.spans.count, b.head.Position.Log[0].Length)
+		}
+		b.takeOver()
 	}
-	b.commit()
-	b.head.SealedBytes, b.head.Gaps = b.head.Position.ArchiveBytes, []*wire.Gap{{Length: b.head.Position.ArchiveBytes}}
-	var breach error
-	if b.commit(); b.p.Demand(b.now).Limit == "sealing" {
-		breach = fmt.Errorf("it waits for %d damaged spans to be sealed", maxUnsealedSpans+1)
+	log, err := pack.ReadLog(t.Context(), b.store, b.head.Position)
+	if err != nil {
+		t.Fatal(err)
 	}
-	knownbug.Shows(t, "L6 (over 50,000 damaged spans)", breach)
+	if found, err := log.Between(t.Context(), b.store, b.head, 0, b.head.SealedBytes); len(found) != rounds*spans {
+		t.Errorf("%d spans can be found: %v", len(found), err)
+	}
+	b.head.Gaps = nil
+	if b.commitSpans(1); len(b.p.log.shelves) > 0 {
+		t.Error("it keeps the shelves of a gap that has been sealed")
+	}
 }
 
 func TestSpansOfAGapOutlastCheckpointsAndTakeoversUntilItIsSealed(t *testing.T) {

@@ -17,6 +17,9 @@ const (
 	// and more than maxTailBytes, or when it has kept its pack alive for maxAge.
 	maxTailBytes = 512 << 10
 	maxAge       = 10 * time.Minute
+
+	// So many spans of gaps leave the memory for a shelf of about 600 KB.
+	shelfSpans = 10_000
 )
 
 // A log is the committed state of a partition, as the holder remembers it.
@@ -28,11 +31,12 @@ const (
 type log struct {
 	position     *wire.Position
 	pieces       []piece
-	spans        spanList // those not known to be sealed
-	moved        spanList // copies, which take their places among those at the next checkpoint
-	sealedBytes  int64    // spans below this lie in gaps
-	filedBytes   int64    // of the archive that lay in sealed files, when spans last lost those
-	gapSpans     int      // how many of spans lie in gaps
+	spans        spanList      // those not known to be sealed
+	moved        spanList      // copies, which take their places among those at the next checkpoint
+	sealedBytes  int64         // spans below this lie in gaps
+	filedBytes   int64         // of the archive that lay in sealed files, when spans last lost those
+	gapSpans     int           // how many of spans lie in gaps
+	shelves      []*wire.Shelf // which have further spans of gaps
 	checkpointed time.Time
 	generations  []int64 // of this holder's latest commits
 }
@@ -46,6 +50,7 @@ type piece struct {
 func newLog(stored *pack.Log, head *wire.Head, now time.Time) *log {
 	l := &log{position: head.Position, sealedBytes: head.SealedBytes, filedBytes: filedBytes(head), checkpointed: now}
 	l.setSpans(stored.Unsealed(head))
+	l.shelves = stored.Shelves(head)
 	for i, ref := range head.GetPosition().GetLog() {
 		l.pieces = append(l.pieces, piece{ref: ref})
 		if i > 0 {
@@ -69,6 +74,9 @@ func (l *log) dropSealed(head *wire.Head) {
 	if filed := filedBytes(head); filed != l.filedBytes || head.SealedBytes > l.sealedBytes {
 		l.filedBytes, l.sealedBytes = filed, max(l.sealedBytes, head.SealedBytes)
 		l.setSpans(slices.DeleteFunc(l.spans.all(), func(s *wire.Span) bool { return pack.IsSealed(head, s.Start) }))
+		if head.SealedBytes == l.sealedBytes { // A restored head may lack gaps.
+			l.shelves = pack.InUse(l.shelves, head.Gaps)
+		}
 	}
 }
 
@@ -87,7 +95,9 @@ func (l *log) size() int64 {
 }
 
 // aged reports whether a checkpoint is due even if nothing has changed.
-func (l *log) aged(now time.Time) bool { return len(l.pieces) > 0 && now.Sub(l.checkpointed) > maxAge }
+func (l *log) aged(now time.Time) bool {
+	return len(l.pieces) > 0 && now.Sub(l.checkpointed) > maxAge || l.gapSpans >= shelfSpans
+}
 
 // keep returns how many pieces the next commit leaves as they are. None means a checkpoint.
 func (l *log) keep(now time.Time) int {

@@ -864,6 +864,7 @@ type LogEntry struct {
 	Robots        []*RobotsRules         `protobuf:"bytes,6,rep,name=robots,proto3" json:"robots,omitempty"`
 	Moved         []*Span                `protobuf:"bytes,7,rep,name=moved,proto3" json:"moved,omitempty"`                        // copies of earlier spans, which take their places
 	GapSpans      []*Span                `protobuf:"bytes,20,rep,name=gap_spans,json=gapSpans,proto3" json:"gap_spans,omitempty"` // in a checkpoint: those of the head's gaps, in order
+	Shelves       []*Shelf               `protobuf:"bytes,21,rep,name=shelves,proto3" json:"shelves,omitempty"`                   // in a checkpoint: further ones, which come before those, in order
 	Hosts         *HostHistory           `protobuf:"bytes,8,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	Cookies       []*SiteCookies         `protobuf:"bytes,50,rep,name=cookies,proto3" json:"cookies,omitempty"`     // each replaces what its site had
 	Redirects     *Redirects             `protobuf:"bytes,90,opt,name=redirects,proto3" json:"redirects,omitempty"` // replaces the earlier ones; absent if nothing has changed
@@ -957,6 +958,13 @@ func (x *LogEntry) GetMoved() []*Span {
 func (x *LogEntry) GetGapSpans() []*Span {
 	if x != nil {
 		return x.GapSpans
+	}
+	return nil
+}
+
+func (x *LogEntry) GetShelves() []*Shelf {
+	if x != nil {
+		return x.Shelves
 	}
 	return nil
 }
@@ -2630,6 +2638,84 @@ func (x *Owner) GetTotalWeight() int32 {
 	return 0
 }
 
+// A Shelf is many spans of gaps, stored once, so that neither the holder's memory nor its checkpoints grow with them.
+type Shelf struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ref   *Ref                   `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`      // of a LogEntry that has only gap_spans
+	Start int64                  `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"` // of the first span in the archive
+	End   int64                  `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`     // of the last
+	// The spans' objects are of these generations or between them.
+	OldestGeneration int64 `protobuf:"varint,4,opt,name=oldest_generation,json=oldestGeneration,proto3" json:"oldest_generation,omitempty"`
+	NewestGeneration int64 `protobuf:"varint,5,opt,name=newest_generation,json=newestGeneration,proto3" json:"newest_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Shelf) Reset() {
+	*x = Shelf{}
+	mi := &file_head_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shelf) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shelf) ProtoMessage() {}
+
+func (x *Shelf) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
+func (*Shelf) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Shelf) GetRef() *Ref {
+	if x != nil {
+		return x.Ref
+	}
+	return nil
+}
+
+func (x *Shelf) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Shelf) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *Shelf) GetOldestGeneration() int64 {
+	if x != nil {
+		return x.OldestGeneration
+	}
+	return 0
+}
+
+func (x *Shelf) GetNewestGeneration() int64 {
+	if x != nil {
+		return x.NewestGeneration
+	}
+	return 0
+}
+
 var File_head_proto protoreflect.FileDescriptor
 
 const file_head_proto_rawDesc = "" +
@@ -2714,7 +2800,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12\x18\n" +
 	"\aexample\x18\x03 \x01(\tR\aexampleJ\x04\b2\x103\"4\n" +
 	"\x03Log\x12-\n" +
-	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xcc\x04\n" +
+	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xf8\x04\n" +
 	"\bLogEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\fR\bfrontier\x12\x18\n" +
@@ -2723,7 +2809,8 @@ const file_head_proto_rawDesc = "" +
 	"\x05seeds\x18\x05 \x03(\tR\x05seeds\x12.\n" +
 	"\x06robots\x18\x06 \x03(\v2\x16.fairshare.RobotsRulesR\x06robots\x12%\n" +
 	"\x05moved\x18\a \x03(\v2\x0f.fairshare.SpanR\x05moved\x12,\n" +
-	"\tgap_spans\x18\x14 \x03(\v2\x0f.fairshare.SpanR\bgapSpans\x12,\n" +
+	"\tgap_spans\x18\x14 \x03(\v2\x0f.fairshare.SpanR\bgapSpans\x12*\n" +
+	"\ashelves\x18\x15 \x03(\v2\x10.fairshare.ShelfR\ashelves\x12,\n" +
 	"\x05hosts\x18\b \x01(\v2\x16.fairshare.HostHistoryR\x05hosts\x120\n" +
 	"\acookies\x182 \x03(\v2\x16.fairshare.SiteCookiesR\acookies\x122\n" +
 	"\tredirects\x18Z \x01(\v2\x14.fairshare.RedirectsR\tredirects\x12,\n" +
@@ -2886,7 +2973,13 @@ const file_head_proto_rawDesc = "" +
 	"\x05files\x18\x05 \x03(\v2\x15.fairshare.SealedFileR\x05files\"B\n" +
 	"\x05Owner\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12!\n" +
-	"\ftotal_weight\x18\x02 \x01(\x05R\vtotalWeight*M\n" +
+	"\ftotal_weight\x18\x02 \x01(\x05R\vtotalWeight\"\xab\x01\n" +
+	"\x05Shelf\x12 \n" +
+	"\x03ref\x18\x01 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\x03R\x03end\x12+\n" +
+	"\x11oldest_generation\x18\x04 \x01(\x03R\x10oldestGeneration\x12+\n" +
+	"\x11newest_generation\x18\x05 \x01(\x03R\x10newestGeneration*M\n" +
 	"\fHostStanding\x12\f\n" +
 	"\bSTRANGER\x10\x00\x12\x0f\n" +
 	"\vSILENT_SEED\x10\x01\x12\x10\n" +
@@ -2906,7 +2999,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
 	(*Ref)(nil),          // 1: fairshare.Ref
@@ -2939,19 +3032,20 @@ var file_head_proto_goTypes = []any{
 	(*Digests)(nil),      // 28: fairshare.Digests
 	(*Manifest)(nil),     // 29: fairshare.Manifest
 	(*Owner)(nil),        // 30: fairshare.Owner
-	nil,                  // 31: fairshare.Position.SkipsEntry
-	nil,                  // 32: fairshare.Position.TriesEntry
-	nil,                  // 33: fairshare.HostHistory.TroublesEntry
-	nil,                  // 34: fairshare.HostHistory.TriesEntry
+	(*Shelf)(nil),        // 31: fairshare.Shelf
+	nil,                  // 32: fairshare.Position.SkipsEntry
+	nil,                  // 33: fairshare.Position.TriesEntry
+	nil,                  // 34: fairshare.HostHistory.TroublesEntry
+	nil,                  // 35: fairshare.HostHistory.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
 	5,  // 0: fairshare.Head.position:type_name -> fairshare.Position
 	4,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
 	3,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
 	2,  // 3: fairshare.Head.witnessed:type_name -> fairshare.Head
-	31, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	32, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	1,  // 5: fairshare.Position.log:type_name -> fairshare.Ref
-	32, // 6: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	33, // 6: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
 	8,  // 7: fairshare.Position.warnings:type_name -> fairshare.Warning
 	6,  // 8: fairshare.Position.outside:type_name -> fairshare.OutsideHost
 	10, // 9: fairshare.Log.entries:type_name -> fairshare.LogEntry
@@ -2959,36 +3053,38 @@ var file_head_proto_depIdxs = []int32{
 	25, // 11: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
 	24, // 12: fairshare.LogEntry.moved:type_name -> fairshare.Span
 	24, // 13: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	20, // 14: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	18, // 15: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	17, // 16: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
-	14, // 17: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	12, // 18: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	11, // 19: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
-	13, // 20: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	16, // 21: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	15, // 22: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	1,  // 23: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	19, // 24: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	33, // 25: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	34, // 26: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	21, // 27: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 28: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	1,  // 29: fairshare.Span.ref:type_name -> fairshare.Ref
-	1,  // 30: fairshare.Span.entries:type_name -> fairshare.Ref
-	1,  // 31: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	28, // 32: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	1,  // 33: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	26, // 34: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	2,  // 35: fairshare.Manifest.head:type_name -> fairshare.Head
-	26, // 36: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	23, // 37: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	22, // 38: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	31, // 14: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	20, // 15: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	18, // 16: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	17, // 17: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	14, // 18: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	12, // 19: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	11, // 20: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
+	13, // 21: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	16, // 22: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	15, // 23: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	1,  // 24: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	19, // 25: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	34, // 26: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	35, // 27: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	21, // 28: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 29: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	1,  // 30: fairshare.Span.ref:type_name -> fairshare.Ref
+	1,  // 31: fairshare.Span.entries:type_name -> fairshare.Ref
+	1,  // 32: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	28, // 33: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	1,  // 34: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	26, // 35: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	2,  // 36: fairshare.Manifest.head:type_name -> fairshare.Head
+	26, // 37: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	1,  // 38: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	23, // 39: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	22, // 40: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -3002,7 +3098,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

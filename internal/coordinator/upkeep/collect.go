@@ -154,15 +154,14 @@ func (c *Collector) mark(ctx context.Context, roots []ledger.Root, floor int64) 
 			continue
 		}
 		reads.Go(func(ctx context.Context) error {
-			needed, err := c.needs(ctx, root.Head)
+			needed, unknown, err := c.needs(ctx, root.Head)
 			m.mu.Lock()
 			defer m.mu.Unlock()
-			if err != nil {
-				m.unknown = append(m.unknown, [2]int64{position.OldestGeneration, position.NewestGeneration})
-				return fmt.Errorf("keeping generations %d to %d for crawl %s: %w",
-					position.OldestGeneration, position.NewestGeneration, root.Crawl, err)
-			}
 			m.addLocked(needed)
+			if err != nil {
+				m.unknown = append(m.unknown, unknown...)
+				return fmt.Errorf("keeping the generations %v for crawl %s: %w", unknown, root.Crawl, err)
+			}
 			if root.Head.Holder == "" {
 				unheld[root.Head] = needed
 			}
@@ -174,13 +173,15 @@ func (c *Collector) mark(ctx context.Context, roots []ledger.Root, floor int64) 
 	return m, err
 }
 
-func (c *Collector) needs(ctx context.Context, head *wire.Head) ([]mark, error) {
+// needs returns what a head needs. With an error, it may also need anything in the unknown ranges of generations.
+func (c *Collector) needs(ctx context.Context, head *wire.Head) (needed []mark, unknown [][2]int64, err error) {
 	if needed, ok := c.unheld[head]; ok {
-		return needed, nil
+		return needed, nil, nil
 	}
+	all := [][2]int64{{head.Position.OldestGeneration, head.Position.NewestGeneration}}
 	c.readDebt.Add(1)
 	if err := c.pace.Wait(ctx); err != nil {
-		return nil, err
+		return nil, all, err
 	}
 	// One unread log can keep every generation, and among thousands of reads from a busy store some always fail.
 	log, err := pack.ReadLog(ctx, c.cfg.Store, head.Position)
@@ -188,13 +189,21 @@ func (c *Collector) needs(ctx context.Context, head *wire.Head) ([]mark, error) 
 		log, err = pack.ReadLog(ctx, c.cfg.Store, head.Position)
 	}
 	if err != nil {
-		return nil, err
+		return nil, all, err
 	}
-	var needed []mark
 	for _, name := range log.Objects(head) {
 		needed = append(needed, c.markOf(name))
 	}
-	return needed, nil
+	for _, shelf := range log.Shelves(head) {
+		spans, failure := pack.ReadShelves(ctx, c.cfg.Store, []*wire.Shelf{shelf}, head.Gaps, shelf.Start, shelf.End)
+		if failure != nil {
+			unknown, err = append(unknown, [2]int64{shelf.OldestGeneration, shelf.NewestGeneration}), failure
+		}
+		for _, span := range spans {
+			needed = append(needed, c.markOf(span.Ref.Object))
+		}
+	}
+	return needed, unknown, err
 }
 
 func (m *marks) addLocked(needed []mark) {

@@ -159,8 +159,9 @@ func (w *world) objects(prefix string) (names []string, size int64) {
 // A holder commits to one crawl.
 type holder struct {
 	*world
-	id     string
-	tamper func(*wire.Commit) // plants a bug
+	id      string
+	tamper  func(*wire.Commit) // plants a bug
+	shelves bool               // every span of a gap
 }
 
 func (w *world) submit(tenant, key string) *holder {
@@ -198,6 +199,9 @@ func (h *holder) commit(delay time.Duration, ending wire.Ending) {
 	position := &wire.Position{Sequence: entry.Sequence, ArchiveBytes: span.Start + span.Ref.Length, Spans: old.Spans + 1, Log: slices.Clone(old.Log)}
 	if len(old.Log) == 4 { // a checkpoint, which names the first table again
 		pack.Checkpoint(entry, append(log.Unsealed(c.Head), span), c.Head.SealedBytes)
+		if entry.Shelves = log.Shelves(c.Head); h.shelves {
+			pack.Shelve(writer, entry, 1)
+		}
 		entry.Objects = append(entry.Objects, log.Entries[0].Objects[len(log.Entries[0].Objects)-1])
 		position.Log, log.Entries = nil, nil
 	}

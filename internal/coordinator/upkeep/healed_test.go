@@ -2,6 +2,7 @@ package upkeep_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,5 +45,32 @@ func TestARetiredCrawlIsKnownAsDamagedUntilItIsRestoredOrDeleted(t *testing.T) {
 		check(w.catalog.Delete(w.ctx, c))
 		check(w.ledger.NoteDamage(w.ctx, h.id, header))
 		wantPlaces("once it is deleted", 0)
+	})
+}
+
+func TestSpansOnShelvesKeepTheirPacksAndHeal(t *testing.T) {
+	simulate(t, 1, upkeep.Policy{SealBytes: 2000, SealAge: time.Minute}, func(w *world) {
+		h := w.submit("library", "")
+		h.shelves = true
+		h.commit(0, wire.Ending_KEEP)
+		span, restore := h.damageNextSpan(func(r *wire.Ref) { w.store.Corrupt(r.Object, r.Offset) })
+		for range 120 {
+			h.commit(time.Second, wire.Ending_KEEP)
+		}
+		h.commit(0, wire.Ending_FINISH)
+		time.Sleep(5 * time.Minute)
+		head := must(w.ledger.Crawl(w.ctx, h.id)).Head
+		log := must(pack.ReadLog(w.ctx, w.store, head.Position))
+		if packs, _ := w.objects(pack.Prefix); len(log.Shelves(head)) != 1 || len(log.Unsealed(head)) > 0 || !slices.Contains(packs, span.Ref.Object) {
+			w.Fatalf("want the span only on a shelf, and its pack kept: %v, %v", log.Shelves(head), packs)
+		}
+		restore()
+		if err := h.audit(0); err != nil {
+			w.Errorf("once restored: %v", err)
+		}
+		time.Sleep(10 * time.Minute)
+		if packs, _ := w.objects(pack.Prefix); h.audit(0) != nil || len(packs) > 0 {
+			w.Errorf("want it sealed; audit: %v; packs: %v", h.audit(0), packs)
+		}
 	})
 }

@@ -191,7 +191,7 @@ func AllSealed(head *wire.Head) bool {
 	return head.GetSealedBytes() >= head.GetPosition().GetArchiveBytes() && len(head.GetGaps()) == 0
 }
 
-// Unsealed returns, in order, the spans that lie in none of a head's sealed files.
+// Unsealed returns, in order, the spans that lie in none of a head's sealed files, and on no shelf.
 func (l *Log) Unsealed(head *wire.Head) []*wire.Span {
 	var spans []*wire.Span
 	for _, entry := range l.Entries {
@@ -223,7 +223,7 @@ func Move(spans, copies []*wire.Span) {
 }
 
 // Objects returns, with repeats, the objects that a head needs for as long as it
-// names this log.
+// names this log, apart from those that its shelves name.
 func (l *Log) Objects(head *wire.Head) []string {
 	var names []string
 	for _, piece := range head.GetPosition().GetLog() {
@@ -231,6 +231,9 @@ func (l *Log) Objects(head *wire.Head) []string {
 	}
 	for _, entry := range l.Entries {
 		names = append(names, entry.Objects...)
+		for _, shelf := range entry.Shelves {
+			names = append(names, shelf.Ref.Object)
+		}
 	}
 	for _, span := range l.Unsealed(head) {
 		names = append(names, span.Ref.Object)
