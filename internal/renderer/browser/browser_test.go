@@ -24,6 +24,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/web/links"
 )
 
@@ -34,6 +35,7 @@ var captured = time.Unix(1_700_000_000, 0)
 // start skips the test on a machine that has no browser, or cannot contain one.
 func start(t testing.TB, config Config) *Browser {
 	t.Helper()
+	long.AndWithRace(t)
 	var b *Browser
 	var err error
 	if config.Program == "" {
