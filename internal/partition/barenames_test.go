@@ -40,7 +40,9 @@ func TestABareNameIsTriedByHTTPSAndThenByHTTP(t *testing.T) {
 				}
 				return &wire.Result{}
 			}
-			t.Log(w.crawl(10 * time.Minute))
+			if took := w.crawl(10 * time.Minute); c.saved != "" && took > 90*time.Second {
+				t.Errorf("the crawl took %v: %v", took, w.log)
+			}
 			if archived := w.archived(); c.saved != "" && archived[c.saved] != 1 || c.saved == "" && len(archived) > 0 {
 				t.Errorf("archived %v, want %q", archived, c.saved)
 			}

@@ -3,6 +3,7 @@ package partition
 import (
 	"time"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/gate"
 )
 
@@ -17,6 +18,10 @@ const (
 
 // check decides whether t may join a visit that has so many tasks already.
 func (p *Partition) check(now time.Time, t *task, turn *gate.Turn, chosen int) verdict {
+	if p.servedByOtherScheme(t.item.Entry) {
+		p.fail(now, t, crawl.FailFetch, "the site answers by the other scheme")
+		return givenUp
+	}
 	if v := p.checkLimits(t, chosen); v != allowed {
 		return v
 	}
