@@ -14,7 +14,7 @@ So one pass serves both (`upkeep/review.go`). The leader encrypts the ledger, ha
 That gives a name a second content, against the store's rule. Deleting first would keep the rule, and lose the record if it is the last sound copy.
 A crawl whose headers no key opens is paused, because without them it would archive login pages. The first version tried to open it for ever, which `TestContractOfSecrets` found.
 
-etcd's log and free pages on the coordinators' own disks keep the old bytes until they are written over. etcd has no call that cuts its log. The changelog says so.
+A search of an upgraded cluster's files still found the password on the coordinator's disk. We had expected it in etcd's log, but convening drops that. It was in the database's free pages, so each member now defragments once (`member/wipe.go`).
 
 ## In flight
 Whether a certificate is checked is part of a connection's *line*, like its crawl and its origin. So no pooled connection or TLS session that was opened without the check can carry a secret.

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 )
 
 const password, withPassword = "opensesame", `"headers": {"Authorization": "opensesame"}`
@@ -55,8 +56,8 @@ func headersNeedACertificate(in *installation) {
 	refused.until("finished").has(in.T, "seed_saved", true)
 }
 
-func (in *installation) storeHas(text string) bool {
-	return slices.ContainsFunc(objects(in.dir, "store"), func(path string) bool {
+func (in *installation) filesHave(text string) bool {
+	return slices.ContainsFunc(objects(in.dir, ""), func(path string) bool {
 		data, _ := os.ReadFile(path) // It may have been deleted meanwhile.
 		return bytes.Contains(data, []byte(text))
 	})
@@ -90,9 +91,14 @@ func secretsAtRest(in *installation) {
 	waiter.call(201, "POST", "/v1/schedules", `{"cron": "@yearly", "crawl": {"seeds": ["`+seed+`"], `+withPassword+`}}`)
 	waiter.call(201, "POST", "/v1/webhooks", `{"url": "http://me:`+password+`@hooks.test/"}`)
 
+	in.signal(everything, syscall.SIGTERM) // What a crash leaves only in etcd's log is taken over into the next log.
 	in.binary = current
 	reopen()
-	eventually(in.T, "the store has no password", func() bool { return !in.storeHas(password) })
+	for deadline := time.Now().Add(5 * time.Minute); in.filesHave(password); time.Sleep(time.Second) { // etcd compacts only after half a minute.
+		if time.Now().After(deadline) {
+			in.Fatal("some file still has the password")
+		}
+	}
 
 	old := in.token
 	in.token = rand.Text()
@@ -107,5 +113,5 @@ func secretsAtRest(in *installation) {
 	retry := job{in.user, in.call(201, "POST", "/v1/crawls/"+ended.id+"/retry", "").text("id")}
 	retry.until("finished").has(in.T, "progress.saved", 1)
 	eventually(in.T, "the webhook is called", func() bool { return len(in.web.requests("hooks.test", "/")) > 0 })
-	same(in.T, "the password is in the store or in a log", in.storeHas(password) || strings.Contains(in.logs(), password), false)
+	same(in.T, "the password is in some file", in.filesHave(password), false)
 }

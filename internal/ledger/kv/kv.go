@@ -42,6 +42,9 @@ var ErrUnavailable = errors.New("the ledger is not available")
 // ErrTooLarge refuses a transaction of more than MaxTxnBytes. It was not sent, and to repeat it is of no use.
 var ErrTooLarge = errors.New("the change is too large for the ledger")
 
+// WipeKey is written to have the values that were replaced before that removed from every disk, and from the store.
+const WipeKey = "reencrypted/"
+
 // ErrCompacted ends a watch whose next changes have been forgotten.
 var ErrCompacted = errors.New("the revision has been compacted")
 

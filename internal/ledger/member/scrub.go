@@ -130,11 +130,13 @@ func readPage(tx etcdbackend.ReadTx, from, end []byte, limit int64, to *audit) (
 	return revisions, nil
 }
 
-// keepScrubbing finds damage while the other disks are likely to be sound still.
-func (n *raftNode) keepScrubbing(ctx context.Context) {
+// keepScrubbing finds damage while the other disks are likely to be sound still. It also has a sound database wiped.
+func (n *raftNode) keepScrubbing(ctx context.Context, wipedNote string) {
 	for pause := scrubInterval; wait.Sleep(ctx, pause); {
 		began := time.Now()
-		_ = n.scrub() // Member.watch acts on it
+		if n.scrub() == nil { // Member.watch acts on damage.
+			_ = n.wipe(ctx, wipedNote) // It is tried again the next time.
+		}
 		pause = max(scrubInterval, 100*time.Since(began))
 	}
 }

@@ -47,7 +47,7 @@ func (m *Member) serve(life context.Context, id identity) error {
 	var watcher sync.WaitGroup
 	watcher.Go(func() { end(m.watch(ctx, node)) })
 	watcher.Go(func() { m.shunSlowDisk(ctx, node) })
-	watcher.Go(func() { node.keepScrubbing(ctx) })
+	watcher.Go(func() { node.keepScrubbing(ctx, m.disk.path(wipedFile)) })
 	for name := range m.cfg.Peers {
 		if name != m.cfg.Name {
 			watcher.Go(func() { m.mendStreams(ctx, node, name) })

@@ -62,7 +62,7 @@ const (
 	keyDependents = "resting/"    // + tenant: by each batch in which one of its new crawls has a base, or is a retry
 	keyRenderers  = "renderers/"  // it exists while the cluster has renderers, and for a while after
 
-	ReencryptedKey = "reencrypted/" // after secrets were encrypted anew; package witness reads it
+	ReencryptedKey = kv.WipeKey // after secrets were encrypted anew
 )
 
 func kindOf(key string) string { return key[:strings.IndexByte(key, '/')+1] }

@@ -96,6 +96,9 @@ func (t *Tx) NoteRetry(id, tenant string, of []string) {
 
 // NoteReviewed says that NoteRetry has been called for all retired retries, and whether all their headers are encrypted.
 func (t *Tx) NoteReviewed(encrypted bool) {
+	if t.NeedsReview() { // Those crawls have been in the ledger too.
+		t.NoteReencrypted()
+	}
 	if t.depend(keyRetired); t.retired != nil {
 		retired := proto.CloneOf(t.retired)
 		retired.Reviewed, retired.Encrypted = true, encrypted

@@ -90,7 +90,7 @@ func WithSpec(record *wire.CrawlRecord, spec crawl.Spec) *wire.CrawlRecord {
 	return record
 }
 
-// NoteReencrypted has the witness replace all that it has stored so far.
+// NoteReencrypted has the old values removed from the coordinators' disks, and from the witness's objects.
 func (t *Tx) NoteReencrypted() { t.touch(ReencryptedKey) }
 
 // BeginRewriting is BeginRetiring for a crawl that has retired already. It reports false if that has been deleted.
