@@ -94,11 +94,8 @@ func (p *Partition) addSeed(seed, url string) {
 	if p.spec.IsRetry() {
 		return // Its seeds do not decide its scope.
 	}
-	if p.terms.Scope.MovesToFolder(seed, url) {
-		p.warn(crawl.WarnSeedInFolder, 1, seed)
-		if !p.terms.Scope.Listed() {
-			return // The scope lets links stay in such a folder.
-		}
+	if p.terms.Scope.MovesToFolder(seed, url) && !p.terms.Scope.Listed() {
+		return // The scope lets links stay in such a folder.
 	}
 	if p.terms.Scope.Listed() {
 		p.frontier.Widen(url)
@@ -114,6 +111,15 @@ func (p *Partition) addSeed(seed, url string) {
 	if p.addedSeedBytes > maxAddedSeedBytes {
 		p.terms = p.terms.withLists()
 		p.frontier.KeepScope()
+	}
+}
+
+// warnOfFolder is apart from addSeed, which sees the target of a held redirect twice.
+func (p *Partition) warnOfFolder(seed string, links crawl.Links) {
+	for link := range links.Each() {
+		if link.Hop == crawl.HopRedirect && p.terms.Scope.MovesToFolder(seed, string(link.URL)) {
+			p.warn(crawl.WarnSeedInFolder, 1, seed)
+		}
 	}
 }
 

@@ -85,16 +85,21 @@ func (p *Partition) takeFromFrontier(now time.Time, h *host, n int) {
 	items, ready := p.frontier.Take(h.name, n)
 	h.ready = ready
 	for _, item := range items {
-		h.thirdParty = h.thirdParty && item.IsEmbed()
-		if item.IsEmbed() {
-			p.queue.reserve.taken++
-		}
-		t := p.queue.newTask(h, item)
-		if tries := p.history.triesOf(item.Key()); tries != nil {
-			t.failures, t.unrecorded = trouble.RestorePage(now, tries), int(tries.Unrecorded)
-		}
-		p.queue.putBack(t)
+		p.takeIn(now, h, item)
 	}
+}
+
+// takeIn makes a task of a URL that has been taken from the frontier.
+func (p *Partition) takeIn(now time.Time, h *host, item frontier.Item) {
+	h.thirdParty = h.thirdParty && item.IsEmbed()
+	if item.IsEmbed() {
+		p.queue.reserve.taken++
+	}
+	t := p.queue.newTask(h, item)
+	if tries := p.history.triesOf(item.Key()); tries != nil {
+		t.failures, t.unrecorded = trouble.RestorePage(now, tries), int(tries.Unrecorded)
+	}
+	p.queue.putBack(t)
 }
 
 func (p *Partition) drop(t *task) {

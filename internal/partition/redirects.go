@@ -179,6 +179,7 @@ func (p *Partition) settle(t *task) {
 // reviewRedirects saves those that have nothing more to wait for.
 func (p *Partition) reviewRedirects(now time.Time) {
 	all := &p.redirects
+	p.takeRescued(now)
 	if all.behind = p.checksAwaitSieve(now); len(all.awaited)+len(all.held) == 0 {
 		return
 	}
@@ -197,6 +198,19 @@ func (p *Partition) reviewRedirects(now time.Time) {
 			}
 			p.withTask(now, r.item, func(t *task) { p.saveAnswer(t, r.result) })
 		}
+	}
+}
+
+// takeRescued keeps a large frontier from putting awaited targets behind all the pages that would be held for them.
+func (p *Partition) takeRescued(now time.Time) {
+	room := 0
+	if p.redirects.likely > 0 && p.queue.tasks < maxTasks/8 {
+		room = maxAwaited
+	}
+	for _, item := range p.frontier.Rescued(room) {
+		h := p.host(now, weburl.Host(item.URL))
+		p.takeIn(now, h, item)
+		p.hostChanged(now, h)
 	}
 }
 

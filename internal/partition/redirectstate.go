@@ -39,6 +39,7 @@ type heldRedirect struct {
 type redirects struct {
 	held    []*heldRedirect
 	bytes   int
+	likely  int                  // those of them that may well come back
 	awaited map[uint64]time.Time // since when
 	checks  []uint64             // the one that was used longest ago is first
 
@@ -64,8 +65,15 @@ func (s *redirects) hold(r *heldRedirect, shortOfMemory bool) bool {
 		s.giveUp(r.awaits)
 		return false
 	}
-	s.held, s.bytes = append(s.held, r), s.bytes+r.bytes
+	s.held = append(s.held, r)
+	s.count(r, 1)
 	return true
+}
+
+func (s *redirects) count(r *heldRedirect, sign int) {
+	if s.bytes += sign * r.bytes; !r.unlikely {
+		s.likely += sign
+	}
 }
 
 // take removes the redirects that are chosen, and returns them.
@@ -74,7 +82,8 @@ func (s *redirects) take(chosen func(*heldRedirect) bool) (taken []*heldRedirect
 		if !chosen(r) {
 			return false
 		}
-		taken, s.bytes = append(taken, r), s.bytes-r.bytes
+		taken = append(taken, r)
+		s.count(r, -1)
 		return true
 	})
 	return taken

@@ -11,6 +11,9 @@ func (p *Partition) save(t *task, result *wire.Result) {
 		p.history.noteAnswer(seedKey(weburl.Origin(t.item.URL)))
 		p.trySitemap(t.item.Entry)
 	}
+	if redirects && !p.spec.IsRetry() {
+		p.warnOfFolder(t.item.URL, result.Links)
+	}
 	p.warnOfResponse(t.item.Entry, result, redirects)
 	p.renders.Offer(t.item.Entry, result, p.seedRoutes.Of(t.item.Entry))
 	p.chargeLimits(t, result, p.follow(t.item.Entry, result))

@@ -28,6 +28,7 @@ func (f *Frontier) flush(j *job) error {
 		pending int64
 	)
 	f.locked(func() {
+		f.rescueEarly()
 		urls, records = slices.Clone(f.young.urls), f.editedRecords()
 		epoch, pending = f.epoch, f.items()
 		f.epoch, f.flushBelow = f.epoch+1, f.young.end()

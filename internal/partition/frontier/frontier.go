@@ -113,6 +113,7 @@ type spill struct {
 	wanted  *object   // to be downloaded for the loader
 	backlog backlog
 	sweep   sweep
+	rescue  rescue
 
 	loader, siever, merger *job
 	stop                   context.CancelFunc
