@@ -2,6 +2,7 @@
 
 Coordinators may come back on old copies of their disks, or on empty ones. This file tells how the cluster loses nothing that it has shown when they do.
 The code is `internal/ledger/witness`, and `witnessed.go` in `internal/ledger/rules`. What an operator does is in [the guide](../docs/operating.md#backups).
+The spares for a full store, and the waits of a restore, have since been [replaced](49-room-for-the-ledger.md).
 
 ## The problem, and how we knew
 [The disk guard](06-the-disk-guard.md) protects the ledger from a minority of bad disks. If most are old, nothing among the coordinators can tell. We first saw that by accident, on separate VMs,
