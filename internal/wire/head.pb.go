@@ -2006,7 +2006,7 @@ type Trouble struct {
 	// At a host that has refused requests: no last try is made before then.
 	LastTriesUnixMs int64 `protobuf:"varint,14,opt,name=last_tries_unix_ms,json=lastTriesUnixMs,proto3" json:"last_tries_unix_ms,omitempty"`
 	Limiting        bool  `protobuf:"varint,15,opt,name=limiting,proto3" json:"limiting,omitempty"`                          // it has been seen to limit its rate with 503
-	Heads           int32 `protobuf:"varint,16,opt,name=heads,proto3" json:"heads,omitempty"`                                // that it has served since its last page
+	Heads           int32 `protobuf:"varint,16,opt,name=heads,proto3" json:"heads,omitempty"`                                // that it has served since its last page, and the new pages that have failed since
 	HeadOutcome     int32 `protobuf:"varint,17,opt,name=head_outcome,json=headOutcome,proto3" json:"head_outcome,omitempty"` // of the latest HEAD, as package trouble numbers them
 	Status          int32 `protobuf:"varint,18,opt,name=status,proto3" json:"status,omitempty"`                              // of the latest page that failed
 	unknownFields   protoimpl.UnknownFields

@@ -286,7 +286,7 @@ type Task struct {
 	TimeoutNs     int64                  `protobuf:"varint,10,opt,name=timeout_ns,json=timeoutNs,proto3" json:"timeout_ns,omitempty"`       // for the whole fetch, if the crawl's own limit is not shorter; zero for none
 	Postponed     bool                   `protobuf:"varint,11,opt,name=postponed,proto3" json:"postponed,omitempty"`                        // it has had a Retry-After. The first one is no try, and so is never saved
 	Retry         bool                   `protobuf:"varint,12,opt,name=retry,proto3" json:"retry,omitempty"`                                // a try has failed, so this one gets a new connection
-	Head          bool                   `protobuf:"varint,13,opt,name=head,proto3" json:"head,omitempty"`                                  // it only tests the host, with a HEAD. It is alone in its visit, is never among those tried, and gets no Result
+	Head          bool                   `protobuf:"varint,13,opt,name=head,proto3" json:"head,omitempty"`                                  // it only tests the host, with a HEAD unless it is robots.txt. It is alone in its visit, is never among those tried, and gets no Result
 	Broke         *Break                 `protobuf:"bytes,14,opt,name=broke,proto3" json:"broke,omitempty"`                                 // a body that breaks off at this place again is the site's answer
 	Sitemaps      bool                   `protobuf:"varint,50,opt,name=sitemaps,proto3" json:"sitemaps,omitempty"`                          // it is a robots.txt whose sitemaps the crawl wants as links
 	WithHeaders   bool                   `protobuf:"varint,51,opt,name=with_headers,json=withHeaders,proto3" json:"with_headers,omitempty"` // the crawl's own headers go with it
