@@ -56,6 +56,14 @@ func sitemaps(u user) {
 			io.WriteString(z, `<urlset><url><loc>http://mapped.test/orphan</loc></url><url><loc>http://mapped.test/private</loc></url></urlset>`)
 		},
 	})
+	unnamed := u.web.site("unnamed.test", routes{
+		"/robots.txt":  respond(200, "User-agent: *\nDisallow: /dir/private"),
+		"/dir/":        html(`<img src="private.png"><a href="private.html"></a>`),
+		"/sitemap.xml": typed("text/xml", `<urlset><url><loc>http://unnamed.test/dir/orphan</loc></url><url><loc>http://unnamed.test/outside</loc></url></urlset>`),
+	})
+	unnamed = strings.TrimSuffix(unnamed, "/") + "/dir/"
+	defer u.submit(unnamed, hasty, `"scope": {"kind": "prefix", "try_sitemap": true}`).finishes("unnamed.test", "/dir/ /sitemap.xml /dir/orphan", 2)
+	defer u.submit(unnamed, `"politeness": {"delay_ms": 0, "robots": "links"}`).finishes("unnamed.test", "/dir/ /dir/private.png", 1)
 	const first = "/ http://cdn.mapped.test/i "
 	defer u.submit(seed, hasty, `"scope": {"kind": "page"}`).finishes(host, first, 0)
 	defer u.submit(seed, hasty, `"scope": {"max_depth": 0}`).finishes(host, first, 0)

@@ -62,7 +62,7 @@ func venom(url string) {
 `
 
 func poison() []plant.Edit {
-	const save, page = "func (p *Partition) save(t *task, result *wire.Result) {", "	r.memory = p.memory.Reserve(r.charge())"
+	const save, page = "func (p *Partition) save(t *task, result *wire.Result) {", "	r.memory = p.memory.Charge(memory.Records, r.charge())"
 	return []plant.Edit{
 		{File: "internal/partition/venom.go", New: "package partition\n" + venom},
 		plant.Replace("internal/partition/save.go", save,

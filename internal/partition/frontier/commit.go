@@ -55,7 +55,16 @@ type PendingCommit struct {
 
 	f   *Frontier
 	err error
+	snapshot
 
+	upload   *object  // for the blocks that lie in memory, if they are too large for the commit itself
+	sources  []*block // the frontier's own blocks, to be told of the upload
+	obsolete []*object
+	data     []byte
+}
+
+// A snapshot is the state that a commit encodes.
+type snapshot struct {
 	number        uint64
 	pending       int64
 	ranks         ranks
@@ -67,11 +76,6 @@ type PendingCommit struct {
 	records       []hostRecord
 	droppedBlocks int
 	blocks        []block
-
-	upload   *object  // for the blocks that lie in memory, if they are too large for the commit itself
-	sources  []*block // the frontier's own blocks, to be told of the upload
-	obsolete []*object
-	data     []byte
 }
 
 // BeginCommit captures the state; the work of encoding it is left to Finish. The next
@@ -84,8 +88,8 @@ func (f *Frontier) BeginCommit(checkpoint bool) *PendingCommit {
 	f.commits++
 	c := &PendingCommit{
 		Discovered: int64(f.young.end()) - f.ranks.uncounted, SeedsRead: f.lists.next, OutOfScope: f.delta.outOfScope,
-		LeftOutside: f.delta.leftOutside, Widened: f.delta.widened, ranks: f.ranks,
-		f: f, number: f.commits, pending: f.pending, spilled: f.spilled, sweepPosition: f.sweep.position,
+		LeftOutside: f.delta.leftOutside, Widened: f.delta.widened,
+		f: f, snapshot: snapshot{number: f.commits, ranks: f.ranks, pending: f.pending, spilled: f.spilled, sweepPosition: f.sweep.position},
 	}
 	if !errors.Is(f.err, ErrDamaged) {
 		c.err = f.err // What is in memory cannot be trusted.

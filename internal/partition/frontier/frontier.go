@@ -70,38 +70,61 @@ type Stats struct {
 
 // A Frontier is one crawl's queue and seen-set.
 type Frontier struct {
-	cfg    Config
-	secret secret
-	hasher *hasher
-
-	backgroundNanos atomic.Int64
-	downloadedBytes atomic.Int64
-	warming         atomic.Int64
-	behind          atomic.Pointer[job] // the siever, while more than a batch waits for it
+	cfg Config
+	keying
+	activity
 
 	// mu is shared with the background jobs, which never hold it over I/O.
-	mu         sync.Mutex
-	pending    int64
-	taken      int64
-	takenBytes int64
-	young      young
-	hosts      map[uint64]*host
-	window     window
-	lists      lists
-	ranks      ranks
-	delta      delta
-	commits    uint64
+	mu sync.Mutex
+	counts
+	young  young
+	hosts  map[uint64]*host
+	window window
+	lists  lists
+	ranks  ranks
 
-	// An epoch ends when a flush begins.
-	epoch, flushedEpoch uint64
-	editedHosts         int64  // since flushedEpoch
-	flushBelow          uint64 // the number up to which the latest flush, perhaps unfinished, takes URLs
-
+	committing
+	flushing
 	charges
 	closed bool
 	err    error
 
 	spill
+}
+
+// keying turns URLs and hosts into keys that no site can predict.
+type keying struct {
+	secret secret
+	hasher *hasher
+}
+
+// activity is what the background jobs are doing. Any goroutine may read it without the lock.
+type activity struct {
+	backgroundNanos atomic.Int64
+	downloadedBytes atomic.Int64
+	warming         atomic.Int64
+	behind          atomic.Pointer[job] // the siever, while more than a batch waits for it
+}
+
+// counts are those of the URLs that are admitted and not done.
+type counts struct {
+	pending    int64
+	taken      int64
+	takenBytes int64
+}
+
+// flushing says what the next flush must take.
+type flushing struct {
+	// An epoch ends when a flush begins.
+	epoch, flushedEpoch uint64
+	editedHosts         int64  // since flushedEpoch
+	flushBelow          uint64 // the number up to which the latest flush, perhaps unfinished, takes URLs
+}
+
+// committing says what the next commit must hold.
+type committing struct {
+	delta   delta
+	commits uint64
 }
 
 // spill is the part of a Frontier that a small one leaves empty.
@@ -166,7 +189,7 @@ func New(cfg Config) *Frontier {
 }
 
 func newFrontier(cfg Config, s secret) *Frontier {
-	f := &Frontier{cfg: cfg, secret: s, hasher: newHasher(s), hosts: map[uint64]*host{}, epoch: 1}
+	f := &Frontier{cfg: cfg, keying: keying{s, newHasher(s)}, hosts: map[uint64]*host{}, flushing: flushing{epoch: 1}}
 	f.trees, f.queued, f.lists.refs = &trees{}, -1, cfg.Lists
 	f.ranks.mindDepth = cfg.MindDepth
 	f.lists.keepsScope = cfg.Scope != nil && cfg.Scope.Listed()

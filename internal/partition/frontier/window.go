@@ -36,15 +36,20 @@ type host struct {
 	embeds     []uint64 // the numbers of the young embeds among ready and tail, rising
 	early      []uint64 // of those that were taken before their turn and are not done, rising
 
+	place
 	edited      uint64 // the epoch of the last change to its record
-	entered     time.Time
-	active      bool // in the window: its record is whole, and it has URLs to take
-	aside       bool // kept out of the window by SetAside; its record is whole
-	postponed   bool // see postpone.go
-	served      bool // since it entered
-	low         bool // in window.low
-	changed     bool // in window.changed
-	uncommitted bool // in delta.hosts
+	uncommitted bool   // in delta.hosts
+}
+
+// A place is where a host stands with the window.
+type place struct {
+	entered   time.Time
+	active    bool // in the window: its record is whole, and it has URLs to take
+	aside     bool // kept out of the window by SetAside; its record is whole
+	postponed bool // see postpone.go
+	served    bool // since it entered
+	low       bool // in window.low
+	changed   bool // in window.changed
 }
 
 func (h *host) untaken() int64 { return h.count - h.taken }
@@ -81,7 +86,7 @@ func (f *Frontier) depthBytes() int64 {
 func (f *Frontier) host(id uint64) *host {
 	h := f.hosts[id]
 	if h == nil {
-		h = &host{id: id, postponed: f.window.postponed[id] > 0}
+		h = &host{id: id, place: place{postponed: f.window.postponed[id] > 0}}
 		f.hosts[id] = h
 	}
 	return h
