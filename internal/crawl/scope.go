@@ -174,15 +174,6 @@ func (s *Scope) Admit(from Entry, link Link) (Link, Skip) {
 	return link, SkipScope
 }
 
-// Check is Admit for a GET.
-func (s *Scope) Check(from Entry, url []byte, hop Hop) (Hop, Skip) {
-	link, skip := s.Admit(from, Link{URL: url, Hop: hop})
-	if link.Unchecked {
-		link.Hop |= flagUnchecked
-	}
-	return link.Hop, skip
-}
-
 // mayBeListed reports whether a link would be followed if a seed in the crawl's lists covered it.
 func (s *Scope) mayBeListed(from Entry, url []byte, hop Hop) bool {
 	if !s.listed || from.embeds(hop) {

@@ -35,7 +35,7 @@ func TestEachKindTakesInMoreThanTheLast(t *testing.T) {
 		scope := newScope(t, ofKind(outer.kind))
 		for j, ring := range rings {
 			for _, url := range ring.adds {
-				if _, got := scope.Check(Entry{}, []byte(url), HopLink); (got == "") != (j <= i) {
+				if _, got := scope.check(Entry{}, []byte(url), HopLink); (got == "") != (j <= i) {
 					t.Errorf("%s, %s: %q", outer.kind, url, got)
 				}
 			}
@@ -80,14 +80,14 @@ func TestScopeRules(t *testing.T) {
 		{"", HopRedirect, home + "a/a/a/a", SkipRepeats},
 	} {
 		from := Entry{Path: c.path, Depth: uint32(strings.Count(c.path, "L"))}
-		if _, got := scope.Check(from, []byte(c.url), c.hop); got != c.want {
+		if _, got := scope.check(from, []byte(c.url), c.hop); got != c.want {
 			t.Errorf("%s, then %c to %.80s: got %q, want %q", c.path, c.hop, c.url, got, c.want)
 		}
 	}
-	if hop, _ := scope.Check(Entry{Path: "L"}, []byte(away), HopRedirect); hop != HopEmbed {
+	if hop, _ := scope.check(Entry{Path: "L"}, []byte(away), HopRedirect); hop != HopEmbed {
 		t.Errorf("a redirect out of scope is passed on as %c", hop)
 	}
-	if _, got := newScope(t, func(r *ScopeRules) { r.Embeds = false }).Check(Entry{}, []byte(home), HopEmbed); got != SkipScope {
+	if _, got := newScope(t, func(r *ScopeRules) { r.Embeds = false }).check(Entry{}, []byte(home), HopEmbed); got != SkipScope {
 		t.Error("an embed is fetched although embeds are off")
 	}
 }
@@ -100,7 +100,7 @@ func TestWidenKeepsEverySeedAndChangesNoOlderScope(t *testing.T) {
 	}
 	for seeds, scope := range scopes {
 		for i := range 3 * maxRecentSeeds {
-			if _, got := scope.Check(Entry{}, []byte(url(i)), HopLink); (got == "") != (i < seeds) {
+			if _, got := scope.check(Entry{}, []byte(url(i)), HopLink); (got == "") != (i < seeds) {
 				t.Fatalf("after %d seeds, %s: %q", seeds, url(i), got)
 			}
 		}
@@ -131,7 +131,7 @@ func BenchmarkCheckWithManySeeds(b *testing.B) {
 		scope := newScope(b, ofKind(kind), seeds...)
 		b.Run(kind, func(b *testing.B) {
 			for b.Loop() {
-				scope.Check(Entry{}, url, HopLink)
+				scope.check(Entry{}, url, HopLink)
 			}
 		})
 	}
@@ -146,8 +146,13 @@ func TestCostlyPatternYieldsAndStillMatches(t *testing.T) {
 	}
 	for last, want := range map[string]Skip{"y": "", "z": SkipExcluded} {
 		yields, url := 0, "http://a.test/"+strings.Repeat("x", 1000)+last
-		if _, got := scope.MatchingWith(Matcher{Yield: func() { yields++ }}).Check(Entry{}, []byte(url), HopLink); got != want || yields < 20 {
+		if _, got := scope.MatchingWith(Matcher{Yield: func() { yields++ }}).check(Entry{}, []byte(url), HopLink); got != want || yields < 20 {
 			t.Errorf("ending in %s: %q after %d yields", last, got, yields)
 		}
 	}
+}
+
+func (s *Scope) check(from Entry, url []byte, hop Hop) (Hop, Skip) {
+	link, skip := s.Admit(from, Link{URL: url, Hop: hop})
+	return link.Hop, skip
 }

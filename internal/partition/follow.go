@@ -81,7 +81,7 @@ func hasTarget(result *wire.Result) bool {
 
 // IsRobotsFile reports whether a URL is a robots.txt that the crawl obeys. That is archived by its lookup, and stays outside the crawl's counts.
 func (t *Terms) IsRobotsFile(url string) bool {
-	return t.Spec.Politeness.Robots == crawl.RobotsObey && isRobotsFile(url)
+	return t.Spec.Politeness.ReadsRobots() && isRobotsFile(url)
 }
 
 func isRobotsFile[URL string | []byte](url URL) bool {

@@ -180,8 +180,8 @@ func TestSeedsThatAreAddedWidenTheScopeAndKeepTheCrawlFromEnding(t *testing.T) {
 			from := crawl.Entry{URL: task.Url, Path: task.Path}
 			var links crawl.LinksBuilder
 			for _, url := range pages[task.Url] {
-				if hop, skip := b.p.Terms().Scope.At(from).Check(from, []byte(url), crawl.HopLink); skip == "" {
-					links.Add([]byte(url), hop)
+				if link, skip := b.p.Terms().Scope.At(from).Admit(from, crawl.Link{URL: []byte(url), Hop: crawl.HopLink}); skip == "" {
+					links.AddLink(link)
 				}
 			}
 			return &wire.Result{Links: links.Links()}

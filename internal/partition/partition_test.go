@@ -273,7 +273,7 @@ func TestRedirectedSeedWidensTheScopeForGood(t *testing.T) {
 	}
 	b.commit()
 	b.takeOver()
-	if _, skip := b.p.Terms().Scope.Check(crawl.Entry{}, []byte("http://www.moved.test/news"), crawl.HopLink); skip != "" {
+	if _, skip := b.p.Terms().Scope.Admit(crawl.Entry{}, crawl.Link{URL: []byte("http://www.moved.test/news"), Hop: crawl.HopLink}); skip != "" {
 		t.Errorf("a page of the new host is skipped: %s", skip)
 	}
 }

@@ -334,3 +334,13 @@ func TestNoPageIsReadAgainForADepthThatIsNeverReached(t *testing.T) {
 		t.Errorf("it has read %d pages again, and is at %+v", w.readAgain, w.p.frontier.Stats())
 	}
 }
+
+func TestLinksThatALogOfFormat6HeldBackAreFollowed(t *testing.T) {
+	b := newBench(t, func(*crawl.Spec) {})
+	held := func(url string) *wire.LogEntry {
+		return &wire.LogEntry{Held: &wire.HeldLinks{Pages: []*wire.HeldPage{{Url: "http://h0.test/1", Path: "L", Depth: 1, Links: linking(crawl.HopLink, url).Links}}}}
+	}
+	b.p.admitHeld([]*wire.LogEntry{held("http://h0.test/replaced"), held("http://h0.test/held"), {}})
+	b.runToEnd()
+	b.wantExactly(map[string]int{"http://h0.test/0": 1, "http://h0.test/held": 1})
+}

@@ -61,7 +61,7 @@ func depth(u user) {
 		fmt.Sscanf(r.URL.Path, "/%d", &n)
 		linksTo(fmt.Sprint("/", n+1))(w, r)
 	}}
-	defer u.submit(u.web.site("chain.test", chain), hasty).finishes("chain.test", "/ "+numbered("/%d", 20), 0)
+	defer u.submit(u.web.site("chain.test", chain), hasty, `"scope": {"max_depth": 20}`).finishes("chain.test", "/ "+numbered("/%d", 20), 0)
 	seed := u.web.site("depth.test", routes{
 		"/":      html(`<a href="/1"></a><img src="/0.png">`),
 		"/1":     redirect("/moved"),

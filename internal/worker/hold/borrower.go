@@ -140,7 +140,7 @@ func (b *borrower) Deliver(page pipeline.Page) {
 		b.wake.Raise()
 		return
 	}
-	if page.LinkBytes() <= maxDedupBytes && !page.Retried { // Its links may give a URL a lower depth than those that overtook them.
+	if page.LinkBytes() <= maxDedupBytes {
 		page.Result.Links = b.repeats.Drop(page.Result.Links, page.Depth)
 		page.LinksCharge.Resize(page.LinkBytes())
 	}

@@ -207,7 +207,6 @@ func TestBorrowerThatCannotStoreALargePageGivesTheLoanUp(t *testing.T) {
 	})
 }
 
-// The holder keeps deeper pages' links back meanwhile, so that these can go first.
 func TestBorrowerPassesALinkOnAgainForAPageThatADeeperOneHasOvertaken(t *testing.T) {
 	withCrawls(t, func(t *testing.T, c *Crawls, _ *storetest.Store) {
 		b := newBorrower(c.cfg, &wire.Grant{Crawl: "c", Weight: 1})
@@ -221,23 +220,6 @@ func TestBorrowerPassesALinkOnAgainForAPageThatADeeperOneHasOvertaken(t *testing
 		}
 		if len(b.unstored[1].Result.Links) == 0 {
 			t.Error("the shorter way to the link is lost")
-		}
-	})
-}
-
-func TestBorrowerPassesOnEveryLinkOfARetriedPage(t *testing.T) {
-	withCrawls(t, func(t *testing.T, c *Crawls, _ *storetest.Store) {
-		b := newBorrower(c.cfg, &wire.Grant{Crawl: "c", Weight: 1})
-		defer b.pipeline.Close()
-		var links crawl.LinksBuilder
-		links.Add([]byte("http://a.test/x"), crawl.HopLink)
-		for _, retried := range []bool{false, false, true} {
-			b.Deliver(pipeline.Page{
-				Result: &wire.Result{Links: links.Links()}, Run: pack.Run{Records: []byte("page")}, LinksCharge: b.pipeline.Reserve(0), Retried: retried,
-			})
-		}
-		if repeat, retried := b.unstored[1].Result.Links, b.unstored[2].Result.Links; len(repeat) > 0 || len(retried) == 0 {
-			t.Errorf("an ordinary page passes on %q, and a retried one %q", repeat, retried)
 		}
 	})
 }

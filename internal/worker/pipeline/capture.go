@@ -124,7 +124,7 @@ func (p *Pipeline) process(r *response) {
 			close(r.processed)
 		}
 	}()
-	page := Page{Result: p.read(r, records), Retried: r.task.Retry}
+	page := Page{Result: p.read(r, records)}
 	if r.terms.Spec.Scope.MindsDepth() {
 		page.Depth = r.task.Depth
 	}
