@@ -73,7 +73,7 @@ type LimitsRequest struct {
 	MaxPages       Nullable[int64] `json:"max_pages,omitzero" minimum:"1" maximum:"1e15" doc:"Finish with exactly this many saved. Null: no limit."`
 	MaxFrontier    Nullable[int64] `json:"max_frontier,omitzero" minimum:"1" maximum:"1e15" doc:"Pause when more URLs are pending. Null: no limit."`
 	MaxSlots       Nullable[int]   `json:"max_slots,omitzero" minimum:"1" maximum:"1000000000" doc:"Requests open at once. Null: no limit."`
-	FetchTimeoutMS Nullable[int64] `json:"fetch_timeout_ms,omitzero" minimum:"1" maximum:"86400000" doc:"Cut a fetch short after this long. Null, the default: after 60 s of silence, or once it has run a minute and averages under 16 KiB a second."`
+	FetchTimeoutMS Nullable[int64] `json:"fetch_timeout_ms,omitzero" minimum:"1" maximum:"86400000" doc:"Cut a fetch short after this long. Null, the default: after 60 s of silence, or once it is far too slow, or has given a sample of a live stream."`
 	MaxBodyBytes   *int64          `json:"max_body_bytes,omitzero" minimum:"1" maximum:"1099511627776" doc:"Default 1 GiB."`
 	HostPatienceS  *int64          `json:"host_patience_s,omitzero" minimum:"1" maximum:"2592000" doc:"How long a host may stay in trouble before its URLs can be given up. Default 3,600."`
 	EmbedWaitS     Nullable[int64] `json:"embed_wait_s,omitzero" minimum:"0" maximum:"2592000" doc:"How long it waits for embeds at other sites' hosts, once nothing else is left. Default 600. Null: no bound."`

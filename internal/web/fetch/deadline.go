@@ -12,6 +12,9 @@ const (
 	// minBytesPerSecond is the least average rate, once a fetch has run for maxSilence.
 	// Without it, a site could keep a slot for ever by sending a byte now and then.
 	minBytesPerSecond = 16 << 10
+	// A file may be as slow as slowBytesPerSecond, if at its pace it will be whole within maxSlowFile.
+	slowBytesPerSecond = 1 << 10
+	maxSlowFile        = 15 * time.Minute
 )
 
 // A timedReader reads one response, and gives up when the site has taken too long.
@@ -24,6 +27,7 @@ type timedReader struct {
 
 	samples bool          // see Request.SampleLive
 	sample  time.Duration // after which the response counts as live, or zero
+	length  int64         // of the body, or zero if that is unknown
 }
 
 // deadline is when the fetch ends, unless more arrives before then.
@@ -40,7 +44,18 @@ func (r *timedReader) patience() time.Time {
 		return r.began.Add(r.timeout)
 	}
 	earned := time.Duration(r.received/minBytesPerSecond) * time.Second
+	if r.samples && r.mayEndSoon() {
+		earned = time.Duration(r.received/slowBytesPerSecond) * time.Second
+	}
 	return time.Now().Add(min(maxSilence, max(maxSilence, earned)-time.Since(r.began)))
+}
+
+func (r *timedReader) mayEndSoon() bool {
+	elapsed := time.Since(r.began)
+	if r.length == 0 {
+		return elapsed < possibleSample
+	}
+	return elapsed.Seconds()*float64(r.length) < maxSlowFile.Seconds()*float64(r.received)
 }
 
 func (r *timedReader) Read(p []byte) (int, error) {

@@ -24,7 +24,7 @@ const (
 )
 
 // sampleTime returns for how long the response is read before it counts as live, or zero if it is a file.
-func (x *Exchange) sampleTime() time.Duration {
+func (x *Exchange) sampleTime(maxBytes int64) time.Duration {
 	length, hasLength := x.contentLength()
 	if x.Status/100 != 2 || hasLength && length < tokenLength {
 		return 0
@@ -34,7 +34,7 @@ func (x *Exchange) sampleTime() time.Duration {
 	switch {
 	case x.saysItIsLive(kind):
 		return certainSample
-	case hasLength, x.Header("Content-Disposition") != "":
+	case hasLength && length < maxBytes, x.Header("Content-Disposition") != "":
 		return 0
 	case isMedia(kind) && x.forbidsCaching():
 		return likelySample
@@ -75,7 +75,8 @@ func mayBeEndless(kind string) bool {
 // beginSample limits the reading of a body that may be live, and returns how many of its bytes to keep.
 func (r *timedReader) beginSample(x *Exchange, maxBytes int64) int64 {
 	if r.samples {
-		r.sample = x.sampleTime()
+		r.sample = x.sampleTime(maxBytes)
+		r.length, _ = x.contentLength()
 	}
 	if r.sample == certainSample {
 		return min(maxBytes, certainSampleBytes)

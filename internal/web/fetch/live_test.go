@@ -25,18 +25,21 @@ func TestWhatIsLiveIsSampledAndSlowFilesComeWhole(t *testing.T) {
 		"a station":                     {ok + "audio/mpeg\r\nicy-name: Valley", 24_000, endless, true, 20},
 		"an old Shoutcast station":      {"ICY 200 OK\r\ncontent-type:audio/mpeg", 4_000, endless, true, 20},
 		"a station with a token length": {ok + "audio/aacp\r\nIce-Audio-Info: x\r\nContent-Length: 1073741824", 24_000, endless, true, 20},
+		"a nameless one with a length":  {ok + "audio/mpeg\r\nContent-Length: 2147483647", 24_000, endless, true, 100},
 		"a camera":                      {ok + "multipart/x-mixed-replace;boundary=a", 50_000, endless, true, 20},
 		"a camera that floods":          {ok + "multipart/x-mixed-replace", 20 << 20, endless, true, 1},
 		"events":                        {ok + "text/event-stream" + chunked, 10, endless, true, 20},
 		"events that never come":        {ok + "text/event-stream", 0, 30, true, 20},
 		"television":                    {ok + "video/mp2t\r\nCache-Control: no-store" + chunked, 20_000, endless, true, 60},
-		"a thin station without a name": {ok + "application/ogg", 4_000, endless, true, 60},
+		"a thin station without a name": {ok + "application/ogg", 4_000, endless, true, 100},
 		"a station without a name":      {ok + "audio/mpeg", 24_000, endless, true, 100},
 		"a chat":                        {ok + "text/html" + chunked, 100, endless, true, 60},
 		"a log":                         {ok + "application/x-ndjson" + chunked, 20_000, endless, true, 100},
 
 		"a recording":                  {ok + "audio/mpeg\r\nicy-name: Valley\r\nContent-Length: 3000000", 20_000, 150, false, 149},
 		"a recording without a length": {ok + "audio/mpeg", 20_000, 75, false, 75},
+		"a very slow scan":             {ok + "image/tiff\r\nContent-Length: 1200000", 2_000, 600, false, 599},
+		"a very slow table":            {ok + "text/csv" + chunked, 2_000, 90, false, 90},
 		"a film behind a proxy":        {ok + "video/mp4\r\nETag: \"a\"" + chunked, 20_000, 150, false, 150},
 		"a download":                   {ok + "audio/mpeg\r\nPragma: no-cache\r\nContent-Disposition: attachment", 20_000, 150, false, 150},
 		"an archive that is made late": {ok + "application/zip" + chunked, 20_000, 150, false, 150},
@@ -58,7 +61,7 @@ func TestWhatIsLiveIsSampledAndSlowFilesComeWhole(t *testing.T) {
 					}
 					io.WriteString(conn, end)
 				}}
-				x := mustFetch(t, newClient(t, Config{Dial: s.dial}), Request{URL: "http://a.test/", SampleLive: true})
+				x := mustFetch(t, newClient(t, Config{Dial: s.dial}), Request{URL: "http://a.test/", SampleLive: true, MaxBodyBytes: 1 << 30})
 				if x.Status != 200 || x.Live != c.live || (x.Truncated != "") != c.live || x.Duration != time.Duration(c.took)*time.Second {
 					t.Errorf("status %d, live: %t, truncated: %q, after %v", x.Status, x.Live, x.Truncated, x.Duration)
 				}
