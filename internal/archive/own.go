@@ -1,7 +1,7 @@
 package archive
 
 // A holder reads pages of its own crawl again, most of which are not sealed yet. A View would keep all their
-// entries, which can take tens of megabytes for one crawl. So this keeps only a hash of each URL, and where to read its entry.
+// entries, which can take tens of megabytes for one crawl. So this keeps only a hash of each URL, and what it takes to read the record.
 
 import (
 	"cmp"
@@ -31,9 +31,12 @@ type Own struct {
 }
 
 type urlPlace struct {
-	hash uint64
-	end  int64 // of the URL's record
+	hash  uint64
+	end   int64  // of the URL's record
+	entry string // encoded, without its long texts
 }
+
+const urlPlaceBytes = 32
 
 // ownPlaces are those of the records up to an offset. The cache has them under an ownKey.
 type ownPlaces struct {
@@ -78,11 +81,19 @@ func (o *Own) findPlaces(ctx context.Context, sealedEnd int64) error {
 	}
 	known.places = slices.DeleteFunc(slices.Clone(known.places), func(p urlPlace) bool { return p.end <= sealedEnd })
 	err := o.eachUnsealed(ctx, known.end, func(e index.Entry) bool {
-		known.end, known.places = e.End(), append(known.places, urlPlace{xxh3.HashString(e.URL), e.End()})
+		slim := index.Entry{
+			Time: e.Time, Status: e.Status, Bytes: e.Bytes, MIME: e.MIME, Offset: e.Offset, Length: e.Length,
+			Truncated: e.Truncated, Failure: e.Failure, Detail: e.Detail[:min(len(e.Detail), 32)], Original: e.Original,
+		}
+		known.end, known.places = e.End(), append(known.places, urlPlace{xxh3.HashString(e.URL), e.End(), string(slim.Append(nil))})
 		return true
 	})
 	slices.SortFunc(known.places, func(a, b urlPlace) int { return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(b.end, a.end)) })
-	cache.Put(key, known, int64(cap(known.places))*16)
+	bytes := cap(known.places) * urlPlaceBytes
+	for _, place := range known.places {
+		bytes += len(place.entry)
+	}
+	cache.Put(key, known, int64(bytes))
 	o.places = known.places
 	return err
 }
@@ -139,20 +150,12 @@ func (o *Own) stillLiesIn(ctx context.Context, span *wire.Span) bool {
 }
 
 // Find returns the latest entry of exactly this URL, which is empty if there is none. It may lack what only a log needs.
-func (o *Own) Find(ctx context.Context, url string) (found index.Entry, _ error) {
+func (o *Own) Find(ctx context.Context, url string) (index.Entry, error) {
 	printable := index.Printable(url, "")
-	hash := xxh3.HashString(printable)
-	for _, place := range o.places[sort.Search(len(o.places), func(i int) bool { return o.places[i].hash >= hash }):] {
-		if place.hash != hash {
-			break
-		}
-		err := o.eachUnsealed(ctx, place.end-1, func(e index.Entry) bool {
-			found = e
-			return false
-		})
-		if err != nil || found.URL == printable {
-			return found, err
-		}
+	if i, ok := slices.BinarySearchFunc(o.places, xxh3.HashString(printable), func(p urlPlace, hash uint64) int { return cmp.Compare(p.hash, hash) }); ok {
+		found := index.Decode(o.places[i].entry)
+		found.URL = printable
+		return found, nil
 	}
 	found, _, err := o.sealed.latest(ctx, url)
 	return found, err

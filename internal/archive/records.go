@@ -27,7 +27,8 @@ type Records struct {
 // A located archive has a Reader, and all its files at hand.
 type located struct {
 	*Reader
-	files []*wire.SealedFile
+	files    []*wire.SealedFile
+	unsealed []*wire.Span // as they lay at first
 }
 
 // NewRecords returns Records that are bound to ctx, which must end once they are no longer needed.
@@ -93,14 +94,19 @@ func (r *Records) locate(crawl string) (*located, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &located{reader, files}
+	a := &located{reader, files, reader.tail}
 	r.archives[crawl] = a
 	return a, nil
 }
 
-// readAlone reads no more of a sealed file than one record, where a Reader would read a whole span for the
+// readAlone reads no more than one record, where a Reader would read a whole span for the
 // sake of its checksum. The record's own checksum stands in for that. It reports whether all went well.
 func (r *Records) readAlone(a *located, data []byte, at int64) bool {
+	if i := sort.Search(len(a.unsealed), func(i int) bool { return spanEnd(a.unsealed[i]) >= at+int64(len(data)) }); i < len(a.unsealed) {
+		if span := a.unsealed[i]; span.Start <= at {
+			return readMember(r.ctx, r.store, span.Ref.Object, span.Ref.Offset+at-span.Start, data, warc.IsSound) == nil
+		}
+	}
 	i := sort.Search(len(a.files), func(i int) bool { return fileEnd(a.files[i]) > at })
 	if i == len(a.files) || a.files[i].Start > at {
 		return false

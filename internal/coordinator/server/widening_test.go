@@ -14,13 +14,15 @@ import (
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 )
 
-// The pages are read again from records of every kind: small and large, in chunks and compressed, and revisits.
+// The pages are read again from records of every kind: small and large, in chunks and compressed, revisits, and a robots.txt that has moved.
 func TestAddedSeedsBringBackTheLinksThatLedToThem(t *testing.T) {
 	noise := make([]byte, 600<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	site := &mendingSite{pages: map[string]string{
-		"a.test/":      `<a href=/large></a><a href=/packed></a><a href=//b.test/1></a><a href=//c.test/></a>`,
-		"a.test/large": fmt.Sprintf("<p>%x<a href=//b.test/2></a>", noise),
+		"a.test/":           `<a href=/large></a><a href=/packed></a><a href=//b.test/1></a><a href=//c.test/></a>`,
+		"a.test/robots.txt": "http://a.test/rules.txt",
+		"a.test/rules.txt":  "Sitemap: http://b.test/map.xml",
+		"a.test/large":      fmt.Sprintf("<p>%x<a href=//b.test/2></a>", noise),
 	}}
 	var release atomic.Pointer[chan struct{}]
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -57,7 +59,7 @@ func TestAddedSeedsBringBackTheLinksThatLedToThem(t *testing.T) {
 			t.Fatal(err)
 		}
 		c = cluster.Await(t, c.ID)
-		want := strings.Fields("a.test/ a.test/large b.test/ b.test/1 b.test/2 b.test/3")
+		want := strings.Fields("a.test/ a.test/large a.test/rules.txt b.test/ b.test/1 b.test/2 b.test/3 b.test/map.xml")
 		if asked := site.endRound(); !slices.Equal(asked, want) || c.Progress.Discovered != c.Progress.Saved {
 			t.Errorf("with the base %q it asked for %q, and ended at %+v", request.DedupAgainst, asked, c.Progress)
 		}
