@@ -29,13 +29,15 @@ These are tiny crawls on simulated time, with up to three changes of holder. Eac
 | a page that passes makes the other last tries wait for new controls; robots.txt must agree | 3 of 2,000 | not run |
 | last tries go after other retries | 2 of 1,500 | 0 of 1,500 |
 | the same, at sites that refuse HEAD | 12 of 1,500 | 2 of 1,500 |
+| there, the second try after 4 s in place of 2 (not kept) | 12 of 1,500 | 5 of 1,500 |
 
 Over all eight weathers, none of the first 2,400 crawls is incomplete, where eight were. Of 12,000, four are, each with a warning. Where HEAD is refused it is 17, and 2d4cedb has 21 in the four weathers that can lose pages.
+Five of the 12 lie in the first 300 seeds, so with just that many the test of sites that refuse HEAD exceeds its allowance by one.
 
 Of 3,000 small sites with one to three bad pages, every crawl ended within 19.74 s of its last good page, with three HEADs on average and seven at most.
 The slowest has three bad pages and no other, at 1.4 s a request: nine tries and five tests. A longer delay makes that longer in proportion.
 
-    FAIRSHARE_SEEDS=300 go test ./internal/partition -v -run OnlyPagesThatLookBad | grep incomplete
+    FAIRSHARE_SEEDS=1500 go test ./internal/partition -v -run OnlyPagesThatLookBad | grep incomplete
     FAIRSHARE_SEEDS=3000 go test ./internal/partition -v -run SmallSitesWithBadPages
 
 ## Wrong guesses
