@@ -105,9 +105,11 @@ func (n *notice) give(ctx context.Context, closed epoch) {
 	ctx, cancel := context.WithDeadline(ctx, n.deadline)
 	n.calls.Go(func() {
 		defer cancel()
-		claim, _ := n.objects.get(ctx, object{epoch: closed, kind: kindClaim})
+		claim, err := n.objects.get(ctx, object{epoch: closed, kind: kindClaim})
 		if len(claim.GetCoordinators()) == 0 { // Only the store can tell them.
-			n.mayRun.Store(true)
+			if !errors.Is(err, store.ErrNotFound) { // Only a later epoch deletes a claim, and that has given them notice.
+				n.mayRun.Store(true)
+			}
 			<-ctx.Done()
 		}
 		var calls sync.WaitGroup
