@@ -36,6 +36,9 @@ func (b simulatedBrowser) Render(ctx context.Context, page browser.Page, saved b
 	if err != nil || !wait.Sleep(ctx, b.c.dice.between(20*ms, 200*ms)) {
 		return result, errors.Join(err, ctx.Err())
 	}
+	if !strings.Contains(text, "<script>") { // It is the empty page of a control.
+		return result, nil
+	}
 	var index, n int
 	if _, err := fmt.Sscanf(text[strings.Index(text, "<script>"):], "<script>show(%d, %d)", &index, &n); err != nil {
 		return result, err

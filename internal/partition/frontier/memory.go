@@ -16,6 +16,8 @@ const (
 	maxWindowHosts = 16 << 10
 	// windowHostBytes of URLs are the least that the window keeps ready for a host.
 	windowHostBytes = 2 << 10
+	// readAheadBytes of URLs last the fastest crawl for several seconds, so more would only take memory.
+	readAheadBytes = 12 << 20
 )
 
 // A budget is the memory that one frontier may use for now, in bytes. Its

@@ -80,7 +80,9 @@ type window struct {
 
 // depthBytes is how much of each host's queue the window has room for.
 func (f *Frontier) depthBytes() int64 {
-	return min(f.budget.windowBytes()/int64(max(f.window.hosts, 1)), maxDepthBytes)
+	hosts := int64(max(f.window.hosts, 1))
+	useful := max(readAheadBytes, hosts*windowHostBytes)
+	return min(min(f.budget.windowBytes(), useful)/hosts, maxDepthBytes)
 }
 
 func (f *Frontier) host(id uint64) *host {
