@@ -100,7 +100,7 @@ func needsBrowser(u user) {
 	j.get("").has(u.T, "warnings.0.code", "needs_browser", "warnings.0.count", 1, "warnings.0.example", seed+"app")
 }
 
-// The pattern that the warning offers must end the crawl.
+// A trap ends by itself, unless the crawl is told to follow it.
 func growingTrap(u user) {
 	const host = "filters.test"
 	seed := u.web.site(host, routes{"/": linksTo("/shop?a=0&b=0"), "*": func(w http.ResponseWriter, r *http.Request) {
@@ -109,11 +109,11 @@ func growingTrap(u user) {
 		}
 	}})
 	j := u.submit(seed, hasty)
-	eventually(u.T, "it suspects the trap", func() bool { return strings.Contains(string(j.get("").body), "trap_suspected") })
-	const pattern = `^http://filters\.test/shop\?.*&`
-	j.get("").has(u.T, "warnings.0.exclude", pattern)
-	j.patch(fmt.Sprintf(`{"scope": {"exclude": [%q]}}`, pattern))
-	j.until("finished")
+	j.until("finished").has(u.T, "warnings.0.code", "trap_suspected")
+	if n := len(u.web.requests(host, "")); n > 300 {
+		u.Errorf("it took %d requests", n)
+	}
+	u.submit(seed, hasty, `"scope": {"skip_traps": false}, "limits": {"max_pages": 400}`).until("finished").has(u.T, "progress.saved", 400)
 }
 
 // The cookies that open the site are set once, by a redirect, and must outlast the crawl's holder. One of them is in Latin-1.

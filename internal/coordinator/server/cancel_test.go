@@ -21,7 +21,7 @@ func TestCancelledCrawlHasCountedEveryLinkOfItsSavedPages(t *testing.T) {
 	t.Cleanup(site.Close)
 	cluster := localtest.StartWith(t, "*.test="+site.Listener.Addr().String())
 	u := user{t, cluster.URL, cluster.Token}
-	path := u.submit(`{"seeds": ["http://wide.test/p"], "politeness": {"delay_ms": 20, "robots": "ignore"}}`)
+	path := u.submit(`{"seeds": ["http://wide.test/p"], "scope": {"skip_traps": false}, "politeness": {"delay_ms": 20, "robots": "ignore"}}`)
 	count := func(a answer, name string) float64 { return a.json["progress"].(map[string]any)[name].(float64) }
 	for count(u.want(200, "GET "+path, ""), "saved") < 100 { // By then its frontier has spilled.
 		time.Sleep(20 * time.Millisecond)

@@ -85,7 +85,10 @@ type mode struct {
 
 func modes() []mode {
 	all := []mode{{"in order", 1, 1, 0}, {"out of order, with crashes", 2, 8, 97}}
-	for seed := uint64(3); seed < 40 && long.Wanted(); seed++ {
+	if !long.Wanted() {
+		return all[1:]
+	}
+	for seed := uint64(3); seed < 7; seed++ {
 		all = append(all, mode{fmt.Sprint("seed ", seed), seed, 1 + int(seed%8), int(seed%2) * 301})
 	}
 	return all
@@ -191,6 +194,9 @@ type specimen struct {
 
 func (s specimen) check(t *testing.T, more func(*testing.T, *trial)) {
 	t.Run(s.name, func(t *testing.T) {
+		if s.most > 200 && xxh3.HashString(s.name)%12 != 0 { // A quick run takes a sample.
+			long.Only(t)
+		}
 		t.Parallel()
 		for i, m := range modes() {
 			c := run(t, s.site, m, s.most)

@@ -36,7 +36,6 @@ type Tracker struct {
 // Each use of a table has keys of its own.
 const (
 	textKey = iota
-	shapeKey
 	numberKey
 	dateKey
 	undatedKey
@@ -44,6 +43,11 @@ const (
 	fileKey
 	linkKey
 	itemKey
+	lastContentKey = itemKey
+)
+
+const (
+	shapeKey = lastContentKey + 1 + iota
 	answersKey
 	embedKindKey
 	linkKindKey
@@ -107,6 +111,7 @@ type Page struct {
 	Status    int
 	Truncated bool
 	Sketch    Sketch
+	Rendered  bool // the sketch is of what a browser shows, and the page has been judged by its source before
 	Links     crawl.Links
 }
 
@@ -117,6 +122,7 @@ type Verdict struct {
 	Trail   string      // the detail crawl.Trail for its links
 	Links   crawl.Links // those to follow
 	Dropped int64       // the others
+	Barren  bool
 
 	SameAnswers int64 // further URLs that are known to have got the same short answer as many others
 }
@@ -132,7 +138,12 @@ type page struct {
 }
 
 // key makes a hash the site's own, so that one site's pages are never stale because of another's.
-func (p *page) key(use, hash uint64) uint64 { return mix(p.site+use, hash) }
+func (p *page) key(use, hash uint64) uint64 {
+	if p.Rendered && use <= lastContentKey { // Nor is a page stale in a browser because of its own source.
+		use = ^use
+	}
+	return mix(p.site+use, hash)
+}
 
 // Judge takes a page into account, and decides which of its links to follow.
 func (t *Tracker) Judge(saved Page) Verdict {
@@ -149,15 +160,20 @@ func (t *Tracker) Judge(saved Page) Verdict {
 	}
 	p.at.parse([]byte(saved.Entry.URL))
 	p.via.parse([]byte(saved.Entry.Via))
-	t.noteAliases(p)
-	verdict := Verdict{SameAnswers: t.countSameAnswer(p)}
+	var verdict Verdict
+	if !p.Rendered {
+		t.noteAliases(p)
+		verdict.SameAnswers = t.countSameAnswer(p)
+	}
 	t.grade(p)
-	if p.flags&isUnread == 0 {
+	if p.flags&isUnread == 0 && (p.flags&isShell == 0 || p.own.grade != numbered) { // Those grades are only guesses.
 		t.settle(p)
 	}
 	verdict.Links, verdict.Dropped = t.sift(p)
-	p.own.calm = t.calmLanes(p)
-	verdict.Trail = p.own.encode()
+	if !p.Rendered {
+		p.own.calm = t.calmLanes(p)
+	}
+	verdict.Trail, verdict.Barren = p.own.encode(), p.own.grade == barren
 	return verdict
 }
 
