@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -74,9 +73,9 @@ func TestACrawlsAccountIsNearWhatItKeepsOnTheHeap(t *testing.T) {
 				w.spec.Seeds = []string{"http://h0.test/"}
 				w.takeOver()
 				kept := before - liveHeapBytes()
-				t.Log(fmt.Sprint(kept>>10, " ", charged>>10))
+				t.Logf("it kept %d KiB, and was charged for %d", kept>>10, charged>>10)
 				if kept > charged*3/2 || charged > 2*kept {
-					t.Errorf("it kept %d KiB, and was charged for %d", kept>>10, charged>>10)
+					t.Error("its account is far from that")
 				}
 			})
 		})

@@ -10,6 +10,8 @@ import (
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
+const controlURL = "http://control.invalid/"
+
 // control does all that a round needs, but with none of the crawl's pages: it reads from the archive, and runs
 // an empty page. If that works while the calls about some pages fail, those pages are at fault.
 func (r *Renderer) control(ctx context.Context, job *wire.RenderJob) error {
@@ -28,7 +30,7 @@ func (a *crawlArchive) tryOut(ctx context.Context) error {
 	if _, err := io.CopyN(io.Discard, a.reader, 1); err != nil {
 		return err
 	}
-	_, err := a.load(ctx, browser.Page{URL: "http://control.invalid/", Captured: time.Now()}, emptyPages{})
+	_, err := a.load(ctx, browser.Page{URL: controlURL, Captured: time.Now()}, emptyPages{})
 	return err
 }
 

@@ -3,6 +3,7 @@ package renderer
 import (
 	"context"
 	"errors"
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/harborlight/fairshare/internal/renderer/browser"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -56,5 +58,23 @@ func TestAControlFailsIfTheStoreOrTheBrowserDoes(t *testing.T) {
 				t.Errorf("with %s broken: %v", broken, err)
 			}
 		})
+	}
+}
+
+func TestARealBrowserRunsThePageOfAControl(t *testing.T) {
+	long.Only(t)
+	var b *browser.Browser
+	program, err := browser.Find("")
+	if err == nil {
+		b, err = browser.Start(t.Context(), browser.Config{Program: program})
+	}
+	if err != nil && os.Getenv("FAIRSHARE_REQUIRE_TOOLS") == "" {
+		t.Skip(err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	defer b.Close()
+	if _, err := b.Render(t.Context(), browser.Page{URL: controlURL, Captured: time.Now()}, emptyPages{}); err != nil {
+		t.Error(err)
 	}
 }
