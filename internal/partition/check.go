@@ -13,7 +13,7 @@ const (
 	allowed verdict = iota
 	givenUp
 	postponed // not in this turn
-	lookingUp // not until its robots.txt is known
+	lookingUp // not until its robots.txt is known, or the redirect to it
 )
 
 // check decides whether t may join a visit that has so many tasks already.
@@ -21,6 +21,10 @@ func (p *Partition) check(now time.Time, t *task, turn *gate.Turn, chosen int) v
 	if p.servedByOtherScheme(t.item.Entry) {
 		p.fail(now, t, crawl.FailFetch, "the site answers by the other scheme")
 		return givenUp
+	}
+	if p.redirects.park(t.item) {
+		p.drop(t)
+		return lookingUp
 	}
 	if v := p.checkLimits(t, chosen); v != allowed {
 		return v

@@ -7,7 +7,7 @@ package partition
 // If the chain comes back with new cookies, the page is asked for again. The URLs in between are checks. They
 // are not saved, since other pages may need them too, and so they can be asked for outside the frontier.
 //
-// A new holder asks for the held URLs again. The log tells it which targets are still awaited, and which are checks.
+// A new holder asks for the held URLs again, before their targets. The log tells it which targets are still awaited, and which are checks.
 
 import (
 	"cmp"
@@ -108,16 +108,14 @@ func (p *Partition) cameBack(now time.Time, t *task, url string, chain *wire.Cha
 	if len(checks) > 0 {
 		page = p.redirects.itemOf(chain.Earlier[start])
 	}
-	had, unsaved := &wire.Chain{}, page != nil
-	if unsaved {
+	had := &wire.Chain{}
+	if page != nil {
 		had = chainOf(page.Entry)
-	} else { // An earlier holder may have held it. It then goes round once more.
-		unsaved = p.redirects.isAwaited(checks[0]) || p.redirects.isCheck(checks[0])
 	}
 	if cookies.List(chain.Cookies).Header(now, url) == cookies.List(had.Cookies).Header(now, url) {
 		return false // No visitor gets a page either.
 	}
-	if !unsaved || chain.Returns == maxReturns {
+	if page == nil || chain.Returns == maxReturns {
 		p.warn(crawl.WarnRedirectLoop, 1, url) // If the page is saved already, others can still use its checks.
 	}
 	if chain.Returns == maxReturns {
@@ -134,7 +132,7 @@ func (p *Partition) cameBack(now time.Time, t *task, url string, chain *wire.Cha
 		p.withTask(now, r.item, p.queue.putBack)
 	}
 	p.redirects.checked = now
-	p.dropChecks(t, checks)
+	p.dropChecks(now, t, checks)
 	isOthers := func(r *heldRedirect) bool {
 		return slices.Contains(checks, r.awaits) && !slices.Contains(chain.Earlier, r.key)
 	}
@@ -145,7 +143,7 @@ func (p *Partition) cameBack(now time.Time, t *task, url string, chain *wire.Cha
 }
 
 // dropChecks takes the URLs through which a page has come back out of the frontier. The last is t's.
-func (p *Partition) dropChecks(t *task, checks []uint64) {
+func (p *Partition) dropChecks(now time.Time, t *task, checks []uint64) {
 	dropped := p.redirects.take(func(r *heldRedirect) bool { return slices.Contains(checks, r.key) })
 	if t.checkKey == 0 {
 		dropped = append(dropped, &heldRedirect{item: t.item})
@@ -153,9 +151,14 @@ func (p *Partition) dropChecks(t *task, checks []uint64) {
 	p.drop(t)
 	p.redirects.forget(t.checkKey)
 	for _, r := range dropped {
-		p.frontier.Done(r.item)
-		p.counts.Skips[string(crawl.SkipCookieCheck)]++
-		p.redirects.addCheck(digest(r.item.URL))
+		key := digest(r.item.URL)
+		if p.redirects.isAwaited(key) {
+			p.frontier.Done(r.item)
+			p.counts.Skips[string(crawl.SkipCookieCheck)]++
+		} else { // It has been counted as discovered, so it needs an outcome.
+			p.withTask(now, r.item, func(t *task) { p.fail(now, t, crawl.FailFetch, "it only checks cookies for other pages") })
+		}
+		p.redirects.addCheck(key)
 	}
 }
 
@@ -180,10 +183,13 @@ func (p *Partition) settle(t *task) {
 func (p *Partition) reviewRedirects(now time.Time) {
 	all := &p.redirects
 	p.takeRescued(now)
-	if all.behind = p.checksAwaitSieve(now); len(all.awaited)+len(all.held) == 0 {
+	if all.behind = p.checksAwaitSieve(now); len(all.awaited)+len(all.held)+len(all.parked) == 0 {
 		return
 	}
 	all.expire(now)
+	if all.due {
+		p.takeAllIn(now, all.unpark())
+	}
 	if p.onlyRedirectsAreLeft() {
 		all.forgetAll()
 	}
@@ -191,13 +197,14 @@ func (p *Partition) reviewRedirects(now time.Time) {
 	leaving := !p.stopBy.IsZero()
 	for due := leaving; due || all.due; due = false {
 		all.due = false
-		for _, r := range all.take(func(r *heldRedirect) bool { return !all.isAwaited(r.awaits) || leaving && r.unlikely }) {
+		for _, r := range all.take(func(r *heldRedirect) bool { return !all.isAwaited(r.awaits) || leaving && all.mayLetGo(r) }) {
 			all.giveUp(r.awaits)
 			if r.broken {
 				p.warn(crawl.WarnRedirectLoop, 1, r.item.URL)
 			}
 			p.withTask(now, r.item, func(t *task) { p.saveAnswer(t, r.result) })
 		}
+		p.takeAllIn(now, all.unpark())
 	}
 }
 
@@ -207,7 +214,11 @@ func (p *Partition) takeRescued(now time.Time) {
 	if p.redirects.likely > 0 && p.queue.tasks < maxTasks/8 {
 		room = maxAwaited
 	}
-	for _, item := range p.frontier.Rescued(room) {
+	p.takeAllIn(now, p.frontier.Rescued(room))
+}
+
+func (p *Partition) takeAllIn(now time.Time, items []frontier.Item) {
+	for _, item := range items {
 		h := p.host(now, weburl.Host(item.URL))
 		p.takeIn(now, h, item)
 		p.hostChanged(now, h)
@@ -235,7 +246,7 @@ func (p *Partition) onlyRedirectsAreLeft() bool {
 		return true
 	}
 	stats := p.frontier.Stats()
-	return p.queue.tasks == 0 && stats.Pending+stats.Unsieved == held && !stats.Unread
+	return p.queue.tasks == 0 && stats.Pending+stats.Unsieved == held+int64(len(p.redirects.parked)) && !stats.Unread
 }
 
 // discovered leaves the checks out of the URLs that were admitted. It must never fall, so neither does it count those that may yet turn out to be checks.

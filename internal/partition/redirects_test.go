@@ -184,3 +184,28 @@ func TestACheckThatManyPagesUseOutlastsThoseThatOneUses(t *testing.T) {
 		t.Errorf("it is not among %d checks", len(s.checks))
 	}
 }
+
+func TestANewHolderCountsNoTargetBeforeItsRedirect(t *testing.T) {
+	b, urls := newBench(t, func(*crawl.Spec) {}), []string{homePage, "http://h0.test/a", "http://h0.test/b", "http://h1.test/"}
+	var asked []string
+	b.site = func(task *wire.Task) *wire.Result {
+		if !task.Robots {
+			asked = append(asked, task.Url)
+		}
+		if i := slices.Index(urls[:3], task.Url); i >= 0 {
+			return b.redirecting(task, urls[i+1])
+		}
+		return &wire.Result{Status: 200}
+	}
+	for len(asked) < 3 {
+		b.advance(time.Second)
+		b.visit()
+	}
+	if b.commit(); b.head.Position.Saved != 0 || b.head.Position.Discovered != 1 {
+		t.Errorf("it has committed %v", b.head.Position)
+	}
+	b.takeOver()
+	if b.runToEnd(); !slices.Equal(asked[3:], urls) || b.head.Position.Saved != 4 {
+		t.Errorf("it asked for %v, and ended at %v", asked, b.head.Position)
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -41,9 +42,10 @@ type redirects struct {
 	bytes   int
 	likely  int                  // those of them that may well come back
 	awaited map[uint64]time.Time // since when
+	parked  []frontier.Item      // targets whose redirects an earlier holder held
 	checks  []uint64             // the one that was used longest ago is first
 
-	due      bool // something is no longer awaited
+	due      bool // something may have no more to wait for
 	changed  bool // since the last commit
 	reviewed time.Time
 	checked  time.Time // when a page last came back through a check
@@ -51,7 +53,7 @@ type redirects struct {
 }
 
 func (s *redirects) size() int {
-	return s.bytes + 512*len(s.held) + 64*len(s.awaited) + 8*len(s.checks)
+	return s.bytes + 512*(len(s.held)+len(s.parked)) + 64*len(s.awaited) + 8*len(s.checks)
 }
 
 // hold reports false if the redirect must be saved at once.
@@ -67,6 +69,7 @@ func (s *redirects) hold(r *heldRedirect, shortOfMemory bool) bool {
 	}
 	s.held = append(s.held, r)
 	s.count(r, 1)
+	s.due = s.due || len(s.parked) > 0
 	return true
 }
 
@@ -127,11 +130,41 @@ func (s *redirects) forget(key uint64) {
 	}
 }
 
+// mayLetGo is true of a redirect that is unlikely to come back, unless an earlier one still waits for it.
+func (s *redirects) mayLetGo(r *heldRedirect) bool { return r.unlikely && !s.isAwaited(r.key) }
+
 // giveUp forgets a target unless a redirect still waits for it.
 func (s *redirects) giveUp(key uint64) {
-	if s.isAwaited(key) && !slices.ContainsFunc(s.held, func(r *heldRedirect) bool { return r.awaits == key }) {
+	if s.isOrphan(key) {
 		s.forget(key)
 	}
+}
+
+func (s *redirects) isOrphan(key uint64) bool {
+	return s.isAwaited(key) && !slices.ContainsFunc(s.held, func(r *heldRedirect) bool { return r.awaits == key })
+}
+
+// park keeps a target back until its redirect is held again, so that it is not saved before that. It reports whether it did.
+func (s *redirects) park(item frontier.Item) bool {
+	if len(s.awaited) == 0 || item.Details.Get(crawl.Chain) == "" || !s.isOrphan(digest(item.URL)) {
+		return false
+	}
+	s.parked = append(s.parked, item)
+	return true
+}
+
+// unpark removes the targets that need wait no longer, and returns them.
+func (s *redirects) unpark() (free []frontier.Item) {
+	s.parked = slices.DeleteFunc(s.parked, func(item frontier.Item) bool {
+		if key := digest(item.URL); s.isOrphan(key) {
+			return false
+		} else if !s.isAwaited(key) { // The redirect has led elsewhere this time.
+			item.Details = item.Details.With(crawl.Chain, "")
+		}
+		free = append(free, item)
+		return true
+	})
+	return free
 }
 
 func (s *redirects) forgetAll() {
