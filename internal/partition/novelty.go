@@ -5,9 +5,11 @@ package partition
 import (
 	"bytes"
 	"maps"
+	"net/http"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/web/capture"
 	"github.com/harborlight/fairshare/internal/web/novelty"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -51,15 +53,48 @@ func (p *Partition) judge(e crawl.Entry, result *wire.Result, links crawl.Links)
 	delete(c.fetching, digest(c.tracker.Name(e.URL)))
 	c.tracker.SetCrowded(p.cfg.Memory.Crowded())
 	verdict := c.tracker.Judge(novelty.Page{Entry: e, Status: int(result.Status), Truncated: result.Truncated, Sketch: result.Sketch, Links: links})
-	if verdict.Dropped > 0 {
-		p.counts.Skips[string(crawl.SkipBarren)] += verdict.Dropped
-		p.warn(crawl.WarnTrapSuspected, verdict.Dropped, e.URL)
-	}
+	p.countDropped(verdict.Dropped, e.URL)
 	if verdict.SameAnswers > 0 {
 		p.warn(crawl.WarnSameAnswer, verdict.SameAnswers, e.URL)
 	}
 	e.Details = e.Details.With(crawl.Trail, verdict.Trail)
 	return e, verdict.Links
+}
+
+// judgeRendered is judge for the links that only a browser has found. Each round reports them
+// all, so those that one drops come back if a later one shows something new.
+func (p *Partition) judgeRendered(page *wire.RenderPage, reply *wire.RenderReply) (crawl.Entry, crawl.Links) {
+	from, links, trail := rendering.Document(page), crawl.Links(reply.Links), string(page.OwnTrail)
+	isLast := reply.Missing == 0
+	if trail == "" && p.terms.Scope.JudgesContent() && len(reply.Sketch) > 0 && (isLast || hasLink(links)) {
+		e := from
+		e.Via, e.Details = page.Via, e.Details.With(crawl.Trail, string(page.Trail))
+		verdict := p.content.tracker.Judge(novelty.Page{Entry: e, Status: http.StatusOK, Sketch: reply.Sketch, Links: links, Rendered: true})
+		if links, trail = verdict.Links, verdict.Trail; !verdict.Barren {
+			page.OwnTrail = []byte(trail)
+		}
+		if isLast {
+			p.countDropped(verdict.Dropped, from.URL)
+		}
+	}
+	from.Details = from.Details.With(crawl.Trail, trail)
+	return from, links
+}
+
+func hasLink(links crawl.Links) bool {
+	for link := range links.Each() {
+		if link.Hop == crawl.HopLink {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *Partition) countDropped(links int64, pageURL string) {
+	if links > 0 {
+		p.counts.Skips[string(crawl.SkipBarren)] += links
+		p.warn(crawl.WarnTrapSuspected, links, pageURL)
+	}
 }
 
 // checkAlias saves a URL without a request if it is only another name of a saved page.

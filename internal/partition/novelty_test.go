@@ -117,3 +117,25 @@ func TestASeedThatMovesToAPlatformDoesNotTakeInItsHost(t *testing.T) {
 		t.Errorf("position %v", b.head.Position)
 	}
 }
+
+func TestATrapThatScriptsBuildEndsAndRealPagesInTheSameShellDoNot(t *testing.T) {
+	const pages = 300
+	for text, wantAll := range map[string]bool{"Nothing here%.0s": false, "Document %s": true} {
+		b := newBench(t, ignoringRobots)
+		b.site = func(task *wire.Task) *wire.Result {
+			var sketcher novelty.Sketcher
+			sketcher.Begin(task.Url)
+			return &wire.Result{Status: 200, Scripts: 1, NeedsBrowser: true, Sketch: sketcher.End(novelty.Outline{IsHTML: true, NeedsBrowser: true})}
+		}
+		b.renderer = func(job *wire.RenderJob) *wire.RenderReply {
+			var n int
+			fmt.Sscanf(job.Page.GetUrl(), "http://h0.test/%d", &n)
+			shown := showing(&wire.Task{Url: job.Page.GetUrl()}, fmt.Sprintf(text, fmt.Sprint(n)), fmt.Sprint("http://h0.test/", (n+1)%pages))
+			return &wire.RenderReply{Page: job.Page, Links: shown.Links, Sketch: shown.Sketch}
+		}
+		b.runToEnd()
+		if _, warned := b.warnings()[crawl.WarnTrapSuspected]; warned == wantAll || (b.head.Position.Saved == pages) != wantAll {
+			t.Errorf("%q: position %v", text, b.head.Position)
+		}
+	}
+}

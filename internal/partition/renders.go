@@ -72,8 +72,8 @@ func (p *renderedCrawl) Prospect(url string) rendering.Prospect {
 }
 
 func (p *renderedCrawl) AddFinds(page *wire.RenderPage, reply *wire.RenderReply) int64 {
-	from := rendering.Document(page)
-	found, left := p.addLinks(from, reply.Links), p.leftOut(from, reply.Skips)
+	from, links := p.judgeRendered(page, reply)
+	found, left := p.addLinks(from, links), p.leftOut(from, reply.Skips)
 	for link := range crawl.Links(reply.Links).Each() {
 		left.Outside = left.Outside || link.Unchecked // The frontier may refuse it.
 	}

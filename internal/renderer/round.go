@@ -179,7 +179,7 @@ func (j *round) report(result browser.Result) {
 		add(link)
 	}
 	j.Links, j.TooDeep = fresh.Links(), tooDeep.Links()
-	j.Sought = result.Sought
+	j.Sought, j.Sketch = result.Sought, result.Sketch
 	for _, url := range result.Routes {
 		// To a reader a route is a link, so depth, exclusions and a scope of one page apply to it.
 		document, route := crawl.SplitRoute(url)

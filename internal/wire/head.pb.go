@@ -1427,6 +1427,9 @@ type RenderPage struct {
 	Uncaptured    bool                   `protobuf:"varint,10,opt,name=uncaptured,proto3" json:"uncaptured,omitempty"` // it makes requests that no crawl can
 	Earlier       []string               `protobuf:"bytes,11,rep,name=earlier,proto3" json:"earlier,omitempty"`        // browser.Result.Earlier
 	Names         []byte                 `protobuf:"bytes,12,opt,name=names,proto3" json:"names,omitempty"`            // as in Result, or those of them that matter
+	Via           string                 `protobuf:"bytes,100,opt,name=via,proto3" json:"via,omitempty"`
+	Trail         []byte                 `protobuf:"bytes,101,opt,name=trail,proto3" json:"trail,omitempty"`                       // the detail crawl.Trail that it came with
+	OwnTrail      []byte                 `protobuf:"bytes,102,opt,name=own_trail,json=ownTrail,proto3" json:"own_trail,omitempty"` // that of its links, once a round has shown something new
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1541,6 +1544,27 @@ func (x *RenderPage) GetEarlier() []string {
 func (x *RenderPage) GetNames() []byte {
 	if x != nil {
 		return x.Names
+	}
+	return nil
+}
+
+func (x *RenderPage) GetVia() string {
+	if x != nil {
+		return x.Via
+	}
+	return ""
+}
+
+func (x *RenderPage) GetTrail() []byte {
+	if x != nil {
+		return x.Trail
+	}
+	return nil
+}
+
+func (x *RenderPage) GetOwnTrail() []byte {
+	if x != nil {
+		return x.OwnTrail
 	}
 	return nil
 }
@@ -2852,7 +2876,7 @@ const file_head_proto_rawDesc = "" +
 	"\x0fspilled_example\x18\a \x01(\tR\x0espilledExample\"F\n" +
 	"\fSpilledPages\x12 \n" +
 	"\x03ref\x18\x01 \x01(\v2\x0e.fairshare.RefR\x03ref\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x05R\x05count\"\xa2\x02\n" +
+	"\x05count\x18\x02 \x01(\x05R\x05count\"\xe7\x02\n" +
 	"\n" +
 	"RenderPage\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
@@ -2869,7 +2893,10 @@ const file_head_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"uncaptured\x12\x18\n" +
 	"\aearlier\x18\v \x03(\tR\aearlier\x12\x14\n" +
-	"\x05names\x18\f \x01(\fR\x05names\"=\n" +
+	"\x05names\x18\f \x01(\fR\x05names\x12\x10\n" +
+	"\x03via\x18d \x01(\tR\x03via\x12\x14\n" +
+	"\x05trail\x18e \x01(\fR\x05trail\x12\x1b\n" +
+	"\town_trail\x18f \x01(\fR\bownTrail\"=\n" +
 	"\tRedirects\x12\x18\n" +
 	"\aawaited\x18\x01 \x03(\x06R\aawaited\x12\x16\n" +
 	"\x06checks\x18\x02 \x03(\x06R\x06checks\"h\n" +

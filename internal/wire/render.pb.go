@@ -297,6 +297,7 @@ type RenderReply struct {
 	Routes        []string               `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`                                                                           // of the page's own document, such as #/a
 	Incomplete    bool                   `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                                                                  // its scripts could not be run to their end
 	Sought        []byte                 `protobuf:"bytes,6,opt,name=sought,proto3" json:"sought,omitempty"`                                                                           // crawl.Names: those by which its scripts looked for elements
+	Sketch        []byte                 `protobuf:"bytes,100,opt,name=sketch,proto3" json:"sketch,omitempty"`                                                                         // novelty.Sketch of what it shows, if it was run
 	Again         []*RenderPage          `protobuf:"bytes,7,rep,name=again,proto3" json:"again,omitempty"`                                                                             // pages of retried crawls that may have lacked it, if it is no page. Only url and depth are set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -388,6 +389,13 @@ func (x *RenderReply) GetSought() []byte {
 	return nil
 }
 
+func (x *RenderReply) GetSketch() []byte {
+	if x != nil {
+		return x.Sketch
+	}
+	return nil
+}
+
 func (x *RenderReply) GetAgain() []*RenderPage {
 	if x != nil {
 		return x.Again
@@ -419,7 +427,7 @@ const file_render_proto_rawDesc = "" +
 	"\x05terms\x18\x03 \x01(\v2\x10.fairshare.TermsR\x05terms\x12)\n" +
 	"\x04page\x18\x04 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\aawaited\x18\x05 \x03(\tR\aawaited\x12#\n" +
-	"\rarchive_bytes\x18\x06 \x01(\x03R\farchiveBytes\"\xf3\x02\n" +
+	"\rarchive_bytes\x18\x06 \x01(\x03R\farchiveBytes\"\x8b\x03\n" +
 	"\vRenderReply\x12)\n" +
 	"\x04page\x18\x01 \x01(\v2\x15.fairshare.RenderPageR\x04page\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\x05R\amissing\x12\x14\n" +
@@ -431,7 +439,8 @@ const file_render_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
 	"incomplete\x12\x16\n" +
-	"\x06sought\x18\x06 \x01(\fR\x06sought\x12+\n" +
+	"\x06sought\x18\x06 \x01(\fR\x06sought\x12\x16\n" +
+	"\x06sketch\x18d \x01(\fR\x06sketch\x12+\n" +
 	"\x05again\x18\a \x03(\v2\x15.fairshare.RenderPageR\x05again\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +

@@ -133,7 +133,10 @@ func (q *Queue) Offer(e crawl.Entry, result *wire.Result, routes []string) {
 	if result.Status/100 != 2 || e.IsEmbed() || result.Scripts == 0 && !q.mendsPages(e, result) {
 		return
 	}
-	q.offer(&wire.RenderPage{Url: e.URL, Path: e.Path, Depth: e.Depth, Seed: e.Seed, Scripts: result.Scripts, Blank: result.NeedsBrowser, Names: result.Names})
+	q.offer(&wire.RenderPage{
+		Url: e.URL, Path: e.Path, Depth: e.Depth, Seed: e.Seed, Via: e.Via, Trail: []byte(e.Details.Get(crawl.Trail)),
+		Scripts: result.Scripts, Blank: result.NeedsBrowser, Names: result.Names,
+	})
 	for _, route := range routes {
 		q.offerRoute(e, route, result.Scripts)
 	}

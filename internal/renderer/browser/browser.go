@@ -24,6 +24,7 @@ import (
 	"github.com/chromedp/cdproto/cdp"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/web/novelty"
 )
 
 // MaxRounds is how often one page is worth rendering.
@@ -87,12 +88,13 @@ type Archive interface {
 // A Result is what a render found.
 type Result struct {
 	Missed     []Miss
-	Needed     []string    // the scripts that it asked for, and their data, whether or not it got them
-	Links      []Link      // of the final DOM
-	Routes     []string    // URLs that end in #/… or #!…, each of which is a page to render but not to fetch
-	Uncaptured []string    // examples of what no crawl can save, such as "POST https://example.org/graphql"
-	Earlier    []string    // for the next round: a few KiB of the URLs that were missed so far
-	Sought     crawl.Names // the words of the selectors, class names and ids by which its scripts looked for elements
+	Needed     []string       // the scripts that it asked for, and their data, whether or not it got them
+	Links      []Link         // of the final DOM
+	Routes     []string       // URLs that end in #/… or #!…, each of which is a page to render but not to fetch
+	Uncaptured []string       // examples of what no crawl can save, such as "POST https://example.org/graphql"
+	Earlier    []string       // for the next round: a few KiB of the URLs that were missed so far
+	Sought     crawl.Names    // the words of the selectors, class names and ids by which its scripts looked for elements
+	Sketch     novelty.Sketch // of the final DOM
 	CPU        time.Duration
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	webfetch "github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/web/links"
+	"github.com/harborlight/fairshare/internal/web/novelty"
 )
 
 // The bounds of one render.
@@ -285,6 +286,10 @@ func (r *requests) search(documents []document, selectors string) {
 	sought.Add([]byte(selectors))
 	r.found.Sought = sought.Names
 	var finder links.Finder
+	var sketcher novelty.Sketcher
+	document, _ := crawl.SplitRoute(r.page.URL)
+	sketcher.Begin(document)
+	defer func() { r.found.Sketch = sketcher.End(novelty.Outline{IsHTML: true}) }()
 	room := maxHeardBytes // A long base makes a long URL of each short reference.
 	for i := range documents {
 		doc := &documents[i]
@@ -294,10 +299,12 @@ func (r *requests) search(documents []document, selectors string) {
 		}
 		summary := finder.Find(links.Document{
 			URL: base, ContentType: "text/html; charset=utf-8", Body: []byte(doc.HTML), ObeyNofollow: r.page.ObeyNofollow, Proceed: func() bool { return room > 0 },
+			Reader: &sketcher,
 		}, func(url []byte, hop crawl.Hop) {
 			if room -= len(url); room < 0 {
 				return
 			}
+			sketcher.Link(url, hop)
 			// What the page has requested is saved or missed already, perhaps with another time in its URL.
 			if hop == crawl.HopLink || r.resources[r.page.key(string(url))] == nil && !beacons.Match(url) {
 				r.link(string(url), hop)
