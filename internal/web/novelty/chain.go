@@ -16,6 +16,8 @@ const (
 	pagerSteps, listedItems = 8, 3
 	// surelyListed stands for listedItems on a single page.
 	surelyListed = 100
+	// A chain that has never listed anything is taken for a pager after barePages, if its URLs call it one.
+	barePages = 1000
 )
 
 // continueChain fills in the page's place in its chain. It returns how many new items the page lists, and whether
@@ -23,7 +25,7 @@ const (
 func (t *Tracker) continueChain(p *page, newWords bool) (items uint32, dry bool) {
 	own, parent := &p.own, &p.parent
 	for link := range p.Links.Each() {
-		if link.Hop == crawl.HopLink {
+		if link.Hop == crawl.HopLink && !differOnlyInDigits(link.URL, p.Entry.URL) {
 			own.fewest++
 		}
 	}
@@ -51,7 +53,8 @@ func (t *Tracker) continueChain(p *page, newWords bool) (items uint32, dry bool)
 	}
 	own.content = p.template + listing
 	repeats := own.listed == surelyListed && !t.marks.add(p.key(itemKey, mix(p.at.shape, uint64(own.content))))
-	return items, repeats || own.listed >= listedItems && own.content == parent.content
+	mayBePager := own.listed >= listedItems || parent.length >= barePages && p.at.namesPager()
+	return items, repeats || mayBePager && own.content == parent.content
 }
 
 // addItems counts the page's links to other shapes that no chain has had, and returns a hash of all such links.

@@ -195,3 +195,10 @@ func TestTrapsCostTheRestOfTheirSiteNothing(t *testing.T) {
 		return errors(r)
 	}, "/thing/0", "/old/leaflet.html", c.link(c.month, today, false)), 3002, 6000}.checkTrap(t)
 }
+
+func TestACatalogueWhosePagesLinkToSomeOfTheirNeighboursIsSavedWhole(t *testing.T) {
+	whole(t, "from one to six", 2000, home(func(r request) answer {
+		n := r.number("id")
+		return answer{title: fmt.Sprint("Coin ", n), real: r.RawQuery, links: series("/coin?id=%d", n+1, min(n+7-n%6, 2000))}
+	}, "/coin?id=0"))
+}

@@ -24,7 +24,7 @@ type trail struct {
 
 	// A chain is a run of pages of one shape, each found on the one before, such as those of a pager.
 	steps  uint32 // from the chain's first page
-	fewest uint32 // links that any of its pages had
+	fewest uint32 // links to other shapes that any of its pages had
 	listed uint32 // items that its pages have shown, up to surelyListed
 
 	// These are zero for a fresh page.

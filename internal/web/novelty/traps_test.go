@@ -326,6 +326,7 @@ func TestEndlessPagersEnd(t *testing.T) {
 		"the first":     func(int, int) int { return 1 },
 		"all again":     func(n, pages int) int { return 1 + (n-1)%pages },
 	}
+	specimen{"one that never had an item", pager("/news?page=%d", 0, 10, ends["empty pages"]), 0, 1200}.checkTrap(t)
 	for name, beyond := range ends {
 		specimen{name, pager("/news?page=%d", 95, 10, beyond), 95, 900}.checkNoisyTrap(t)
 		specimen{name + " after one", pager("/news/page/%d/", 7, 10, beyond), 7, 300}.checkTrap(t)
