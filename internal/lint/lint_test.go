@@ -44,7 +44,7 @@ var owners = map[string]string{
 }
 
 // deciders take time and events as arguments, and do no I/O.
-var deciders = strings.Fields("share gate partition/trouble ledger/rules coordinator/monitor web/links web/robots archive/warc crawl crawl/weburl wire")
+var deciders = strings.Fields("share gate partition/trouble ledger/rules coordinator/monitor web/links web/novelty web/robots archive/warc crawl crawl/urlwords crawl/weburl wire")
 
 // imports returns what each package's code imports, tests aside.
 func imports(t *testing.T) map[string][]string {

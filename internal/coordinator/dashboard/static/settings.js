@@ -82,6 +82,8 @@ export function newCrawlPage(main, { me }) {
       include: read.lines("scope.include"),
       exclude: read.lines("scope.exclude"),
       embeds: read.checked("scope.embeds"),
+      skip_traps: read.checked("scope.skip_traps"),
+      www: read.checked("scope.www") ? "together" : "apart",
       try_sitemap: read.checked("scope.try_sitemap"),
     };
     const crawl = await create("/v1/crawls", { body });
@@ -113,6 +115,8 @@ export function newCrawlPage(main, { me }) {
       linkLimitFields({}),
       shareFields({ weight: 1, limits: {} }, me.limits),
       field("Look for /sitemap.xml, even if nothing links to it", h("input", { type: "checkbox", name: "scope.try_sitemap" })),
+      field("Take names with and without www for one site", h("input", { type: "checkbox", name: "scope.www", checked: true })),
+      field("Stop at traps, such as empty calendars", h("input", { type: "checkbox", name: "scope.skip_traps", checked: true })),
       field("Fetch images, styles and scripts from any host", h("input", { type: "checkbox", name: "scope.embeds", checked: true }))),
     h("div", { class: "actions" }, h("button", { class: "primary" }, "Start crawl"))))));
   seeds.focus();
