@@ -79,11 +79,18 @@ func (f *Frontier) sieveIsBehind() bool {
 func (f *Frontier) addToBacklog(kind linkKind, from *crawl.Entry, links crawl.Links) {
 	b := &f.backlog
 	repeats := b.repeats[:0]
+	var hop crawl.Hop
+	var rank crawl.Rank // that it gives, as far as that matters
 	for link := range links.Each() {
 		if alwaysPasses(link) {
 			continue
 		}
-		b.ways = append(b.ways, probe{key: f.hasher.fingerprint(link.Key()), rank: kind.rankOf(from, link.Hop)})
+		if link.Hop != hop {
+			if hop, rank = link.Hop, kind.rankOf(from, link.Hop); !f.ranks.mindDepth {
+				rank = rank.Role()
+			}
+		}
+		b.ways = append(b.ways, probe{key: f.hasher.fingerprint(link.Key()), rank: rank})
 		if len(b.ways) == blockLinks {
 			repeats = b.checkRecent(repeats, f.ranks.mindDepth)
 		}
@@ -133,11 +140,15 @@ func (f *Frontier) addToBacklog(kind linkKind, from *crawl.Entry, links crawl.Li
 }
 
 // checkRecent appends to repeats whether each of b.ways is in the cache of recent
-// links, and moves them all into that cache. This is a loop of its own so that the
-// processor's cache misses overlap.
+// links, and moves them all into that cache. The first loop has no branch, so that the
+// processor's cache misses overlap. It settles most links, which repeat with the very same rank.
 func (b *backlog) checkRecent(repeats []bool, mindDepth bool) []bool {
+	first := len(repeats)
 	for _, way := range b.ways {
-		repeats = append(repeats, b.recent.repeats(way.key, way.rank, mindDepth))
+		repeats = append(repeats, b.recent.holds(way.key, way.rank))
+	}
+	for i, way := range b.ways {
+		repeats[first+i] = repeats[first+i] || b.recent.repeats(way.key, way.rank, mindDepth)
 	}
 	b.ways = b.ways[:0]
 	return repeats

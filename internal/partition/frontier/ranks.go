@@ -197,15 +197,32 @@ type ranks struct {
 }
 
 // MindDepth says whether a shallower way to a URL counts as a better one from now on. Depths are stored in either case.
-func (f *Frontier) MindDepth(mind bool) { f.locked(func() { f.ranks.mindDepth = mind }) }
+func (f *Frontier) MindDepth(mind bool) {
+	f.locked(func() {
+		if mind != f.ranks.mindDepth {
+			f.ranks.mindDepth = mind
+			clear(f.backlog.recent) // It has depths only while they matter.
+		}
+	})
+}
 
 // A recentLinks remembers the ranks with which links have lately passed, as a direct-mapped cache. Its length is a power of two.
 type recentLinks []key
 
+func (r recentLinks) slot(fingerprint key) *key {
+	return &r[fingerprint.lo/(rankMask+1)&uint64(len(r)-1)]
+}
+
+// holds reports whether a link has passed with exactly this rank.
+func (r recentLinks) holds(fingerprint key, rank crawl.Rank) bool {
+	has, want := r.slot(fingerprint), fingerprint.least().ranked(rank)
+	return (has.hi^want.hi)|(has.lo^want.lo) == 0
+}
+
 // repeats reports whether a link that covers this one has passed. If none has, this one now does.
 func (r recentLinks) repeats(fingerprint key, would crawl.Rank, mindDepth bool) bool {
 	least := fingerprint.least()
-	slot := &r[least.lo/(rankMask+1)&uint64(len(r)-1)]
+	slot := r.slot(fingerprint)
 	if slot.least() == least && covers(least.rankIn(*slot), would, mindDepth) {
 		return true
 	}
