@@ -19,8 +19,20 @@ func firstToken(epoch int64) int64 { return (epoch - 1) * tokensPerEpoch }
 
 func (s *State) epoch() int64 { return s.witness.record.GetEpoch() }
 
-// fence gives a head a new token.
-func (s *State) fence(head *wire.Head) { head.Token = max(head.Token+1, firstToken(s.epoch())) }
+// fence gives a head a new token. That of a head without commits needs no jump, since PrepareHeads
+// has seen to it. So a new crawl's token counts its holders, by which its early moves are bounded.
+func (s *State) fence(head *wire.Head) {
+	if s.hasInheritedToken(head) {
+		head.Token = firstToken(s.epoch())
+	} else {
+		head.Token++
+	}
+}
+
+// hasInheritedToken reports whether an earlier epoch may have issued a head's token, and later ones.
+func (s *State) hasInheritedToken(head *wire.Head) bool {
+	return head.Position.GetSequence() > 0 && head.Token < firstToken(s.epoch())
+}
 
 // PrepareHeads prepares the ledger's values, by key, for a new epoch.
 //
