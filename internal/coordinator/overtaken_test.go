@@ -25,7 +25,8 @@ func TestADownloadThatADeletionOvertakesReportsNoDamage(t *testing.T) {
 		c.join("w1")
 		id, ledger := c.submit(), rpc.NewLedgerClient(c.network.Conn(nodeAddress(1)))
 		position := &wire.Position{Sequence: 1, Saved: 1, Discovered: 1, ArchiveBytes: 10, Spans: 1, Log: []*wire.Ref{{Object: "data/00000001/a", Length: 1}}}
-		commit := &wire.Commit{Crawl: id, Token: c.partition(id).Token, Version: 1, Generation: 1, Position: position, Ending: wire.Ending_FINISH}
+		a := must(ledger.Watch(c.ctx, &wire.WatchRequest{Lease: "w1"})).Changed[0]
+		commit := &wire.Commit{Crawl: id, Token: a.Head.Token, Version: a.Version, Generation: 1, Position: position, Ending: wire.Ending_FINISH}
 		if reply := must(ledger.Commit(c.ctx, &wire.CommitRequest{Lease: "w1", Commits: []*wire.Commit{commit}})); reply.Results[0].Rejected {
 			c.Fatal("the commit was rejected")
 		}
