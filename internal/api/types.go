@@ -81,6 +81,7 @@ type Warning struct {
 	Count   int64             `json:"count" doc:"How many URLs or links it concerns."`
 	Example string            `json:"example" doc:"The first of them, cut to 512 bytes."`
 	Advice  string            `json:"advice" doc:"What it means and what to do, for people."`
+	Exclude string            `json:"exclude,omitzero" doc:"For trap_suspected, in crawls and schedules from before scope.www: a pattern for scope.exclude that would keep the trap out."`
 }
 
 // Standing is a running crawl's place in the latest division of slots. Unlike

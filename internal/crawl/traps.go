@@ -2,6 +2,7 @@ package crawl
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -78,4 +79,45 @@ func hasParameter(query []byte, want string) bool {
 		}
 	}
 	return false
+}
+
+var digits = regexp.MustCompile(`[0-9]+`)
+
+// TrapPattern returns a pattern for scope.exclude that covers url and the URLs like it, or "" if url
+// is unlikely to be part of a trap. Sites name their pages by one word or number. The URLs of
+// calendars, filters and sorted views vary in several places, and so their combinations never end.
+func TrapPattern(url string) string {
+	origin := weburl.Origin(url)
+	path, query, hasQuery := strings.Cut(weburl.RequestURI(url), "?")
+	var end string
+	switch {
+	case strings.Contains(query, "&"):
+		end = `\?.*&`
+	case countNumbers(path)+countNumbers(query) < 2:
+		return ""
+	case hasQuery && countNumbers(path) > 0: // The path names the page, so any query makes only another view of it.
+		end = `\?`
+	case hasQuery:
+		name, _, _ := strings.Cut(query, "=")
+		end = `\?` + withAnyNumbers(name)
+	default:
+		end = "$"
+	}
+	return "^" + regexp.QuoteMeta(origin) + withAnyNumbers(path) + end
+}
+
+func withAnyNumbers(text string) string {
+	return digits.ReplaceAllLiteralString(regexp.QuoteMeta(text), `\d+`)
+}
+
+func countNumbers(text string) (n int) {
+	isDigit := func(i int) bool { return i >= 0 && '0' <= text[i] && text[i] <= '9' }
+	for i := 0; i < len(text); i++ {
+		if text[i] == '%' {
+			i += len("20") // An escape's digits are no number.
+		} else if isDigit(i) && !isDigit(i-1) {
+			n++
+		}
+	}
+	return n
 }

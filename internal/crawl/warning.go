@@ -112,3 +112,8 @@ func (c WarningCode) Advice() string {
 func (s Skip) IsTrap() bool {
 	return s == SkipLength || s == SkipSegments || s == SkipRepeats || s == SkipHops || s == SkipPageLinks
 }
+
+// TrapAdvice is the advice for WarnTrapSuspected once a pattern of URLs is known to keep growing.
+func TrapAdvice(pattern string) string {
+	return "URLs like the example keep leading to more of their kind, and crowd out the rest of the crawl. If they are not needed, add this to scope.exclude: " + pattern
+}

@@ -27,6 +27,7 @@ type content struct {
 	tracker  *novelty.Tracker
 	fetching map[uint64]fetching // by the digests of their names
 	swept    time.Time           // when those that never got an answer were last removed
+	vote     trapVote
 }
 
 type fetching struct {
@@ -47,6 +48,7 @@ func (c *content) size() int64 { return c.tracker.Bytes() + int64(len(c.fetching
 // judge returns the links to follow from a page that is being saved, and the page with the trail that they inherit.
 func (p *Partition) judge(e crawl.Entry, result *wire.Result, links crawl.Links) (crawl.Entry, crawl.Links) {
 	if !p.terms.Scope.JudgesContent() {
+		p.watchForTrap(e)
 		return e, links
 	}
 	c := &p.content

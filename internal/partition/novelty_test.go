@@ -139,3 +139,20 @@ func TestATrapThatScriptsBuildEndsAndRealPagesInTheSameShellDoNot(t *testing.T) 
 		}
 	}
 }
+
+func TestOnlyAStoredCrawlSuspectsAPatternOfURLs(t *testing.T) {
+	for www, want := range map[string]int{"": 1, crawl.WWWTogether: 0} {
+		b := newBench(t, func(s *crawl.Spec) {
+			ignoringRobots(s)
+			s.Politeness.DelayMS = 0
+			s.Scope.WWW, s.Limits.MaxPages = www, new(int64(trapLead+10))
+		})
+		b.site = func(task *wire.Task) *wire.Result {
+			return showing(task, task.Url, fmt.Sprint("http://h0.test/story?mode=flat&sid=", task.Depth))
+		}
+		b.runToEnd()
+		if got := b.head.Position.Warnings; len(got) != want || want > 0 && got[0].Exclude != `^http://h0\.test/story\?.*&` {
+			t.Errorf("www %q: %v", www, got)
+		}
+	}
+}

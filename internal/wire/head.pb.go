@@ -750,7 +750,8 @@ type Warning struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"` // a crawl.WarningCode
 	Count         int64                  `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
-	Example       string                 `protobuf:"bytes,3,opt,name=example,proto3" json:"example,omitempty"` // the first URL concerned
+	Example       string                 `protobuf:"bytes,3,opt,name=example,proto3" json:"example,omitempty"`  // the first URL concerned
+	Exclude       string                 `protobuf:"bytes,50,opt,name=exclude,proto3" json:"exclude,omitempty"` // a pattern that would keep a suspected trap out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +803,13 @@ func (x *Warning) GetCount() int64 {
 func (x *Warning) GetExample() string {
 	if x != nil {
 		return x.Example
+	}
+	return ""
+}
+
+func (x *Warning) GetExclude() string {
+	if x != nil {
+		return x.Exclude
 	}
 	return ""
 }
@@ -2818,11 +2826,12 @@ const file_head_proto_rawDesc = "" +
 	"\vSeedListRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x14\n" +
-	"\x05seeds\x18\x03 \x01(\x03R\x05seeds\"S\n" +
+	"\x05seeds\x18\x03 \x01(\x03R\x05seeds\"g\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12\x18\n" +
-	"\aexample\x18\x03 \x01(\tR\aexampleJ\x04\b2\x103\"4\n" +
+	"\aexample\x18\x03 \x01(\tR\aexample\x12\x18\n" +
+	"\aexclude\x182 \x01(\tR\aexclude\"4\n" +
 	"\x03Log\x12-\n" +
 	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xf8\x04\n" +
 	"\bLogEntry\x12\x1a\n" +

@@ -76,6 +76,9 @@ func warningsOf(c ledger.Crawl) []api.Warning {
 	for _, w := range position.GetWarnings() {
 		code := crawl.WarningCode(w.Code)
 		add(code, w.Count, w.Example)
+		if last := &warnings[len(warnings)-1]; w.Exclude != "" {
+			last.Exclude, last.Advice = w.Exclude, crawl.TrapAdvice(w.Exclude)
+		}
 		seedExplained = seedExplained || code == crawl.WarnSeedFailed || code == crawl.WarnSeedBlocked
 	}
 	// No single response is at fault if the seeds redirect in a circle, or max_pages ends the crawl at a redirect.
