@@ -122,10 +122,7 @@ func (b *LinksBuilder) AddLink(link Link) {
 	if link.Details != "" {
 		head |= flagDetails
 	}
-	shared := 0
-	for limit := min(len(url), len(b.last)); shared < limit && url[shared] == b.last[shared]; {
-		shared++
-	}
+	shared := SharedPrefix(url, b.last)
 	b.links = append(b.links, head)
 	b.links = binary.AppendUvarint(b.links, uint64(shared))
 	b.links = binary.AppendUvarint(b.links, uint64(len(url)-shared))
@@ -134,6 +131,19 @@ func (b *LinksBuilder) AddLink(link Link) {
 		b.links = append(binary.AppendUvarint(b.links, uint64(len(link.Details))), link.Details...)
 	}
 	b.last = append(b.last[:shared], url[shared:]...)
+}
+
+// SharedPrefix returns how many bytes two texts begin with alike.
+func SharedPrefix[Text string | []byte](a, b Text) int {
+	const word = 8
+	shared, limit := 0, min(len(a), len(b))
+	for shared+word <= limit && string(a[shared:shared+word]) == string(b[shared:shared+word]) {
+		shared += word
+	}
+	for shared < limit && a[shared] == b[shared] {
+		shared++
+	}
+	return shared
 }
 
 func (b *LinksBuilder) addFirst(links Links, n int) {

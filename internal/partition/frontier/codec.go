@@ -46,10 +46,7 @@ func appendBytes[T ~string | ~[]byte](b []byte, v T) []byte {
 
 // appendText writes s as what it adds to a prefix of base.
 func appendText(b []byte, s, base string) []byte {
-	shared := 0
-	for limit := min(len(s), len(base), math.MaxUint8); shared < limit && s[shared] == base[shared]; {
-		shared++
-	}
+	shared := min(crawl.SharedPrefix(s, base), math.MaxUint8)
 	return appendBytes(append(b, byte(shared)), s[shared:])
 }
 

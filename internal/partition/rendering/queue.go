@@ -133,19 +133,23 @@ func (q *Queue) Offer(e crawl.Entry, result *wire.Result, routes []string) {
 	if result.Status/100 != 2 || e.IsEmbed() || result.Scripts == 0 && !q.mendsPages(e, result) {
 		return
 	}
-	q.offer(&wire.RenderPage{
-		Url: e.URL, Path: e.Path, Depth: e.Depth, Seed: e.Seed, Via: e.Via, Trail: []byte(e.Details.Get(crawl.Trail)),
-		Scripts: result.Scripts, Blank: result.NeedsBrowser, Names: result.Names,
-	})
+	q.offer(pageOf(e, result))
 	for _, route := range routes {
 		q.offerRoute(e, route, result.Scripts)
 	}
 }
 
+func pageOf(e crawl.Entry, result *wire.Result) *wire.RenderPage {
+	return &wire.RenderPage{
+		Url: e.URL, Path: e.Path, Depth: e.Depth, Seed: e.Seed, Via: e.Via, Trail: []byte(e.Details.Get(crawl.Trail)),
+		Scripts: result.Scripts, Blank: result.NeedsBrowser, Names: result.Names,
+	}
+}
+
 // OfferAgain is Offer for a page that has been offered before. That is rendered again only if it may find more, and if
-// there is a renderer, since it has had its warning otherwise. Of the routes, those are rendered that are new.
+// it would get a render, since it has been counted for a warning otherwise. Of the routes, those are rendered that are new.
 func (q *Queue) OfferAgain(e crawl.Entry, result *wire.Result, routes []string, mayFindMore bool) {
-	if _, expected := q.renderers(); mayFindMore && expected {
+	if _, expected := q.renderers(); mayFindMore && expected && q.wanted(pageOf(e, result)) {
 		q.Offer(e, result, routes)
 	} else if result.Status/100 == 2 && result.Scripts != 0 {
 		for _, route := range routes {
