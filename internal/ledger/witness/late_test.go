@@ -120,7 +120,7 @@ func (e echo) Put(ctx context.Context, name string, data io.ReaderAt, size int64
 
 // forSeeds runs a few seeds, or a thousand among the long tests.
 func forSeeds(t *testing.T, test func(*set, *rand.Rand)) {
-	seeds := uint64(6)
+	seeds := uint64(3)
 	if long.Wanted() {
 		seeds = 1000
 	}

@@ -27,7 +27,6 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
-	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -43,10 +42,6 @@ const (
 	storeTimeout = 10 * time.Second
 	// storeCalls is how many objects are read or deleted at once.
 	storeCalls = 32
-	// A call that fails is made again for this long. Opening an epoch takes several calls, and starts over if one fails.
-	openingRepeats, recordingRepeats = 3 * time.Second, takeoverAfter / 2
-	// repeatPause is the least time between two tries.
-	repeatPause = 5 * time.Millisecond
 )
 
 var (
@@ -104,18 +99,7 @@ func parse(stored store.Object) (object, bool) {
 type objects struct {
 	store        store.Store
 	coordinators []string // for claims
-	repeatFor    time.Duration
-}
-
-// call runs f, which calls the store. Its repeats stay within ctx, so they do nothing that one slow call could not.
-func (s objects) call(ctx context.Context, f func() error) error {
-	for began := time.Now(); ; {
-		err := f()
-		answered := err == nil || errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrFull)
-		if took := time.Since(began); answered || took >= s.repeatFor || !wait.Sleep(ctx, repeatPause+took/40) {
-			return err
-		}
-	}
+	repeats      repeats
 }
 
 func withTimeout(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
@@ -128,14 +112,10 @@ func Exists(ctx context.Context, s store.Store) (bool, error) {
 	return slices.ContainsFunc(all, object.hasData), err
 }
 
-func (s objects) list(ctx context.Context) (all []object, err error) {
+func (s objects) list(ctx context.Context) ([]object, error) {
 	ctx, cancel := withTimeout(ctx, 0)
 	defer cancel()
-	err = s.call(ctx, func() (err error) {
-		all, err = s.listOnce(ctx)
-		return err
-	})
-	return all, err
+	return ask(ctx, s.repeats, s.listOnce)
 }
 
 func (s objects) listOnce(ctx context.Context) (all []object, _ error) {
@@ -186,7 +166,7 @@ func (s objects) put(ctx context.Context, o object, entries []kv.Entry) error {
 	var puts errgroup.Group
 	for _, name := range o.names() {
 		puts.Go(func() error {
-			return s.call(ctx, func() error { return store.Write(ctx, s.store, name, data) })
+			return s.repeats.do(ctx, func(ctx context.Context) error { return store.Write(ctx, s.store, name, data) })
 		})
 	}
 	return puts.Wait()
@@ -226,13 +206,7 @@ func (s objects) verify(ctx context.Context, data ...object) error {
 }
 
 func (s objects) getCopy(ctx context.Context, o object, name string) (*wire.LedgerChanges, error) {
-	ctx, cancel := withTimeout(ctx, o.size)
-	defer cancel()
-	var data []byte
-	err := s.call(ctx, func() (err error) {
-		data, err = store.Read(ctx, s.store, name)
-		return err
-	})
+	data, err := s.read(ctx, name, o.size)
 	if err != nil {
 		return nil, err
 	}
@@ -247,13 +221,14 @@ func (s objects) getCopy(ctx context.Context, o object, name string) (*wire.Ledg
 	return &content, nil
 }
 
-func (s objects) has(ctx context.Context, marker object) (bool, error) {
-	ctx, cancel := withTimeout(ctx, 0)
+func (s objects) read(ctx context.Context, name string, size int64) ([]byte, error) {
+	ctx, cancel := withTimeout(ctx, size)
 	defer cancel()
-	err := s.call(ctx, func() error {
-		_, err := store.Read(ctx, s.store, marker.name())
-		return err
-	})
+	return ask(ctx, s.repeats, func(ctx context.Context) ([]byte, error) { return store.Read(ctx, s.store, name) })
+}
+
+func (s objects) has(ctx context.Context, marker object) (bool, error) {
+	_, err := s.read(ctx, marker.name(), 0)
 	if errors.Is(err, store.ErrNotFound) {
 		return false, nil
 	}
@@ -298,7 +273,7 @@ func (s objects) deleteIf(ctx context.Context, all []object, doomed func(object)
 		defer cancel()
 		var err error
 		for _, name := range o.names() {
-			err = errors.Join(err, s.call(ctx, func() error { return s.store.Delete(ctx, name) }))
+			err = errors.Join(err, s.repeats.do(ctx, func(ctx context.Context) error { return s.store.Delete(ctx, name) }))
 		}
 		return err
 	})

@@ -97,7 +97,7 @@ func (w *Witness) untilOvertaken(ctx context.Context, after int64) (_ context.Co
 func (w *Witness) checkStore(ctx context.Context) error {
 	ctx, cancel := withTimeout(ctx, 0)
 	defer cancel()
-	return w.objects.call(ctx, func() error { return w.cfg.CheckStore(ctx) })
+	return w.objects.repeats.do(ctx, w.cfg.CheckStore)
 }
 
 // plan claims an epoch, and compares the ledger with the store. It returns once former coordinators have had their notice.

@@ -92,7 +92,8 @@ func (w *Witness) StoreIsFull() bool { return w.full.Load() }
 
 // New returns a Witness over cfg.KV.
 func New(cfg Config) *Witness {
-	return &Witness{KV: cfg.KV, cfg: cfg, objects: objects{cfg.Store, cfg.Coordinators, openingRepeats}}
+	opening := repeats{lanes: 3, during: openerTimeout} // The whole cluster waits for it, and it starts over if a call fails.
+	return &Witness{KV: cfg.KV, cfg: cfg, objects: objects{cfg.Store, cfg.Coordinators, opening}}
 }
 
 // record is the value of rules.WitnessKey, and the revision that wrote it.
@@ -171,7 +172,7 @@ func whyWaiting(err error) string {
 // Watch records the changes that it delivers. It fails with kv.ErrSuperseded
 // if the epoch has been closed although its raft group is still at work.
 func (w *Witness) Watch(ctx context.Context, after int64, deliver func([]kv.Entry)) error {
-	r := newRecorder(w.KV, objects{w.cfg.Store, w.cfg.Coordinators, recordingRepeats}, w.record, after)
+	r := newRecorder(w.KV, objects{w.cfg.Store, w.cfg.Coordinators, repeats{lanes: 1, during: takeoverAfter / 2}}, w.record, after)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		return w.KV.Watch(ctx, after, func(entries []kv.Entry) {
