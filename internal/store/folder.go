@@ -167,6 +167,9 @@ func (f *folder) write(ctx context.Context, path string, data io.ReaderAt, size 
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
+	if data == (noise{}) && setAside(file, size) {
+		return f.sync(file)
+	}
 	buffer := f.buffers.Get().(*[copyBytes]byte)
 	defer f.buffers.Put(buffer)
 	var to io.Writer = file

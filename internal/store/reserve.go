@@ -9,6 +9,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"strings"
 	"syscall"
@@ -40,7 +41,12 @@ func (f *folder) reservedBytes() int64 {
 	if err != nil {
 		return 0
 	}
-	return info.Size()
+	return roomOf(info)
+}
+
+// roomOf counts blocks beyond a file's end too.
+func roomOf(info fs.FileInfo) int64 {
+	return max(info.Size(), 512*info.Sys().(*syscall.Stat_t).Blocks)
 }
 
 // keepReserve makes the reserve if there is none, or if it is too small for a snapshot of this size.
@@ -79,7 +85,7 @@ func mustSpare(name string, size int64) bool {
 	return size > copyBytes && name != reserveFile && !strings.HasPrefix(name, LedgerPrefix)
 }
 
-// noise is content that no file system can compress.
+// noise is content that only takes room, and that no file system can compress.
 type noise struct{}
 
 func (noise) ReadAt(p []byte, _ int64) (int, error) { return rand.Read(p) }

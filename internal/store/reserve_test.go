@@ -16,7 +16,7 @@ func onSmallDisk(f *folder, capacity int64, quota bool) {
 	used := func() (bytes int64) {
 		filepath.Walk(f.root, func(_ string, info fs.FileInfo, err error) error {
 			if err == nil && !info.IsDir() {
-				bytes += info.Size()
+				bytes += roomOf(info)
 			}
 			return nil
 		})
