@@ -52,6 +52,8 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 42 | [A cluster that is short of CPU begins less](42-short-of-cpu.md) |
 | 43 | [The cost of a polite page](43-the-cost-of-a-polite-page.md) |
 | 44 | [What the fixes cost](44-what-the-fixes-cost.md) |
+| 45 | [The frontier's unit is a request](45-the-unit-is-a-request.md) |
+| 46 | [A URL counts by its best way](46-the-best-way.md) |
 | 47 | [A HEAD as the control](47-a-head-as-the-control.md) |
 | 48 | [A ledger without etcd was built, and lost](48-a-ledger-without-etcd.md) |
 | 49 | [The ledger's copy has room of its own, and convening is short](49-room-for-the-ledger.md) |
@@ -181,7 +183,7 @@ Those were known at f72ae09. The rest were found while they were mended, and are
 | review 21 | [Some lazy images were not fetched](bug-review-21-lazy-images.md) |
 | review 30 | [A crawl went on beyond `max_bytes` if many of its URLs failed](bug-review-30-failures-and-max-bytes.md) |
 | review 31 | [A route that a seed named was not always rendered](bug-review-31-routes-of-seeds.md) |
-| review 32 | [A seed that is added to a crawl loses its route](bug-review-32-routes-of-added-seeds.md) (open) |
+| review 32 | [A seed that is added to a crawl loses its route](bug-review-32-routes-of-added-seeds.md) |
 | review 33 | [One failing page can stop the renders of a crawl with many seeds](bug-review-33-a-failed-call-keeps-its-room.md) (partly open) |
 | store 1 | [A revisit could name an original that was already lost](bug-store-1-revisits-of-lost-originals.md) |
 | store 2 | [A backup could miss a file that the store had not witnessed](bug-store-2-files-that-appeared-too-late.md) |

@@ -103,3 +103,5 @@ All three cases have tests that are expected to fail. Each fix that we tried lef
   And it broke `TestLinksStopWaitingForASlowPageOnceTooManyHave`, so we undid it.
   We also tried a bound of 4 MiB. That passes the test, but only moves the bound, and each commit writes all waiting links again. A crawl of 700 pages with 2 KB of links each wrote 27 MiB of log where it writes 3.6, so we undid that too.
   Waiting cannot be exact in bounded memory. That takes a depth for each URL in the seen-set, and reading saved pages back from the archive. We have not built that.
+
+No link waits any more: see [46](46-the-best-way.md), which closes this.

@@ -19,3 +19,5 @@ So a warning needs a new field in those records. One that stood only in the answ
 **Until then,** give routes among the first seeds of a crawl, in a request with at most 1,000.
 
 **Test.** `TestTheRouteOfASeedThatIsAddedIsRendered` in `partition` is expected to fail.
+
+Entries now carry their routes: see [45](45-the-unit-is-a-request.md), which closes this.

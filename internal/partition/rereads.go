@@ -29,6 +29,9 @@ func (p *Partition) reviewRereads(now time.Time) (*Rereading, time.Time) {
 	if uncommitted := stats.Dirty || p.rereads.Changed(); uncommitted && stats.Exhausted {
 		p.cfg.RequestCommit() // Only what is committed can be read, and the crawl has nothing else to do.
 	}
+	if stats.Throttled != "" { // Its links need room like any others.
+		return nil, now.Add(time.Second)
+	}
 	job, next := p.rereads.Next(now, reread.Progress{Settled: p.counts.Saved + p.counts.Failed, Rendering: p.renders.Awaits})
 	if job == nil {
 		return nil, next
@@ -83,7 +86,13 @@ func (r *Rereading) Listed(now time.Time, pages []crawl.Entry, end int64) {
 
 // End ends the job. Unless it has an error, the archive lacks the pages of which nothing was said.
 func (r *Rereading) End(now time.Time, err error) {
-	r.locked(func(p *Partition) { p.rereads.End(now, err == nil) })
+	r.locked(func(p *Partition) {
+		if Damaged(err) {
+			p.rereads.EndDamaged(now)
+		} else {
+			p.rereads.End(now, err == nil)
+		}
+	})
 }
 
 // applyReading is the part of saving a page that depends on its rank or on the scope. The page is in all counts already.

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/seedlist"
+	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 )
@@ -343,4 +344,32 @@ func TestLinksThatALogOfFormat6HeldBackAreFollowed(t *testing.T) {
 	b.p.admitHeld([]*wire.LogEntry{held("http://h0.test/replaced"), held("http://h0.test/held"), {}})
 	b.runToEnd()
 	b.wantExactly(map[string]int{"http://h0.test/0": 1, "http://h0.test/held": 1})
+}
+
+// Page 3 is saved at depth 2 before page 2 redirects to it, and only its second reading leads to page 4.
+func TestASecondReadingOutlastsAnOutageOfTheStoreButDoesNotWaitForDamage(t *testing.T) {
+	for failure, want := range map[error]int{storetest.ErrInjected: 5, pack.ErrDamaged: 4} {
+		b := newBench(t, func(s *crawl.Spec) { s.Scope.MaxDepth = new(2) })
+		links := map[string][]string{"http://h0.test/0": {"http://h0.test/1", "http://h0.test/2"}, "http://h0.test/1": {"http://h0.test/3"}, "http://h0.test/3": {"http://h0.test/4"}}
+		b.site = func(task *wire.Task) *wire.Result {
+			if task.Url != "http://h0.test/2" {
+				return b.inScope(task, crawl.HopLink, links[task.Url]...)
+			} else if b.archived()["http://h0.test/3"] == 0 {
+				return &wire.Result{Outcome: wire.Outcome_UNSENT}
+			}
+			return b.inScope(task, crawl.HopRedirect, "http://h0.test/3")
+		}
+		for end := b.now.Add(10 * time.Minute); b.ending == nil && b.now.Before(end); {
+			b.now = b.now.Add(time.Second)
+			if tick, _ := b.p.Tick(b.now); tick.Reread != nil {
+				tick.Reread.End(b.now, failure)
+			}
+			b.advance(0)
+			b.visit()
+			b.commit()
+		}
+		if b.runToEnd(); len(b.archived()) != want {
+			t.Errorf("after %q it has saved %v", failure, b.archived())
+		}
+	}
 }

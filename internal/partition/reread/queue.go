@@ -28,7 +28,8 @@ const (
 	minRest = 250 * time.Millisecond
 	maxRest = 4 * time.Second
 
-	minPatience = 10 * time.Second
+	minPatience  = 10 * time.Second
+	damagedTries = 4
 )
 
 // A Job is either pages to read, or a part of the archive to list.
@@ -163,6 +164,16 @@ func (q *Queue) End(now time.Time, whole bool) {
 			q.frontier.Requeue(*item)
 		}
 	}
+}
+
+// EndDamaged ends a job that has met damage. Objects that have just been moved look the same, so it is tried again for
+// a while. Then the crawl goes on without those readings, as it does without saved pages that are damaged.
+func (q *Queue) EndDamaged(now time.Time) {
+	hopeless := q.failures >= damagedTries
+	if q.job.final = hopeless; hopeless && q.job.Until > 0 {
+		q.sweep.advance(now, q.job.Until)
+	}
+	q.End(now, hopeless)
 }
 
 // release reports whether an item was still in hand.
