@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -40,7 +41,8 @@ func (s *Server) damageWarning(c ledger.Crawl) []api.Warning {
 		w.Example = gaps[i].Object
 	}
 	for _, place := range slices.Backward(s.cfg.Ledger.Damage(c.ID)) {
-		if !slices.ContainsFunc(gaps, func(g *wire.Gap) bool { return g.Object == place.Object }) {
+		sealedSince := strings.HasPrefix(place.Object, pack.Prefix) && pack.AllSealed(c.Head)
+		if !sealedSince && !slices.ContainsFunc(gaps, func(g *wire.Gap) bool { return g.Object == place.Object }) {
 			w.Count, w.Example = w.Count+1, place.Object
 		}
 	}
