@@ -99,7 +99,7 @@ func (p *Partition) countDropped(links int64, pageURL string) {
 	}
 }
 
-// checkAlias saves a URL without a request if it is only another name of a saved page.
+// checkAlias saves a URL without a request if it is only another name of a saved page. Any other it briefs.
 func (p *Partition) checkAlias(now time.Time, t *task, chosen int) verdict {
 	if !p.terms.Scope.JudgesContent() || t.checkKey != 0 {
 		return allowed
@@ -122,6 +122,7 @@ func (p *Partition) checkAlias(now time.Time, t *task, chosen int) verdict {
 		t.host.trouble.Pause(now.Add(twinPoll))
 		return postponed
 	}
+	t.item.Details = c.tracker.Brief(e)
 	return allowed
 }
 

@@ -74,8 +74,8 @@ type ActionRule struct {
 
 // Matches reports whether a normalised URL is that of an action.
 func (r ActionRule) Matches(url []byte) bool {
-	_, _, path := weburl.Split(url)
-	_, query, _ := bytes.Cut(url, []byte("?"))
+	path, query, _ := bytes.Cut(url[min(len(url), len("https://")):], []byte("?")) // This runs for every link, and is faster than weburl.Split.
+	path = path[max(0, bytes.IndexByte(path, '/')):]
 	hasID := false
 	for rest := query; len(rest) > 0; {
 		var parameter []byte

@@ -3,13 +3,17 @@ package capture
 import (
 	"bytes"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/archive/index"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/web/novelty"
+	"github.com/harborlight/fairshare/lab/web"
 )
 
 func scopeWith(t testing.TB, seed, www string, skipTraps bool) *crawl.Scope {
@@ -81,31 +85,64 @@ func TestAnAliasHasTheEntryThatItsRecordGives(t *testing.T) {
 	}
 }
 
-// BenchmarkMeasure compares a page's cost with the measure, the holder's judgement included, and without it.
-// Each corpus is one small crawl, of which the first pages are all read. It takes turns between them, so that both meet the same machine.
+// BenchmarkMeasure crawls a site, and takes each page with the measure, the holder's part included, and without it.
 func BenchmarkMeasure(b *testing.B) {
-	for _, c := range corpora() {
-		b.Run(c.name, func(b *testing.B) {
-			pages, tracker := c.fetch(b), novelty.New(nil)
-			scopes := [2]*crawl.Scope{scopeWith(b, pages[0].URL, crawl.WWWTogether, false), scopeWith(b, pages[0].URL, crawl.WWWTogether, true)}
-			var spent [2]time.Duration
-			for b.Loop() {
-				for i, scope := range scopes {
-					began, trail := time.Now(), ""
-					for _, x := range pages {
-						e := crawl.Entry{URL: x.URL, Via: pages[0].URL, Path: "LLL", Depth: 3, Details: crawl.Details("").With(crawl.Trail, trail)}
-						if found, _ := Page(io.Discard, x, Provenance{Entry: e}, scope); found.Sketch != nil {
-							trail = tracker.Judge(novelty.Page{Entry: e, Status: x.Status, Sketch: found.Sketch, Links: found.Links}).Trail
-						}
-					}
+	synthetic, err := web.Listen("127.0.0.1:0", nil)
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer synthetic.Close()
+	for _, site := range []web.Site{{Name: "standard"}, {Name: "small", KB: 2, Links: 4, Fresh: 2}} {
+		graph := site.Graph()
+		b.Run(site.Name, func(b *testing.B) { measureCrawl(b, graph.URL(web.Seed), synthetic.Address()) })
+	}
+	b.Run("manual", func(b *testing.B) {
+		server := httptest.NewServer(http.FileServerFS(manual(b)))
+		defer server.Close()
+		measureCrawl(b, "http://manual.test/", server.Listener.Addr().String())
+	})
+}
+
+func measureCrawl(b *testing.B, seed, address string) {
+	const mostPages = 10_000
+	client, err := fetch.NewClient(fetch.Config{ConnectTo: []string{"*.test=" + address}})
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer client.Close()
+	scopes := [2]*crawl.Scope{scopeWith(b, seed, crawl.WWWTogether, false), scopeWith(b, seed, crawl.WWWTogether, true)}
+	var spent [2]time.Duration
+	pages := 0
+	for b.Loop() {
+		tracker, queue, seen := novelty.New(nil), []crawl.Entry{{URL: seed}}, map[string]bool{seed: true}
+		for i := 0; i < min(len(queue), mostPages); i, pages = i+1, pages+1 {
+			e := queue[i]
+			e.Details = tracker.Brief(e)
+			x, err := client.Do(b.Context(), fetch.Request{URL: e.URL, UserAgent: "fairshare/1 crawl/0123456789abcdef"})
+			if err != nil {
+				b.Fatal(err)
+			}
+			var verdict novelty.Verdict
+			for _, turn := range []int{i % 2, 1 - i%2} { // The second finds the page in the cache.
+				began := time.Now()
+				if found, _ := Page(io.Discard, x, Provenance{Entry: e}, scopes[turn]); turn == 1 {
+					verdict = tracker.Judge(novelty.Page{Entry: e, Status: x.Status, Sketch: found.Sketch, Links: found.Links})
 					tracker.Take(false)
-					tracker = novelty.New(nil)
-					spent[i] += time.Since(began)
+				}
+				spent[turn] += time.Since(began)
+			}
+			if x.Close(); verdict.Dropped > 0 {
+				b.Fatalf("%s lost links", e.URL)
+			}
+			e.Details = e.Details.With(crawl.Trail, verdict.Trail)
+			for link := range verdict.Links.Each() {
+				if !seen[string(link.URL)] {
+					seen[string(link.URL)], queue = true, append(queue, e.Follow(link))
 				}
 			}
-			perPage := func(d time.Duration) float64 { return float64(d.Microseconds()) / float64(b.N*len(pages)) }
-			b.ReportMetric(perPage(spent[0]), "µs/page")
-			b.ReportMetric(perPage(spent[1]-spent[0]), "µs-more")
-		})
+		}
 	}
+	b.ReportMetric(float64(pages/b.N), "pages")
+	b.ReportMetric(float64(spent[0].Microseconds())/float64(pages), "µs/page")
+	b.ReportMetric(100*(spent[1].Seconds()/spent[0].Seconds()-1), "%more")
 }

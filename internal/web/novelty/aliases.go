@@ -112,7 +112,7 @@ func (t *Tracker) isIdle(url string, p parameter) bool {
 
 // without returns a URL without the parameters that drop accepts.
 func without(url string, drop func(parameter) bool) string {
-	if !strings.ContainsAny(url, "?;(") {
+	if !strings.Contains(url, "?") && !strings.Contains(url, ";") && !strings.Contains(url, "(") {
 		return url
 	}
 	var kept strings.Builder

@@ -24,12 +24,16 @@ const (
 // it only repeats an earlier page of a pager. Items show as new links or words, or as links that later pages lack.
 func (t *Tracker) continueChain(p *page, newWords bool) (items uint32, dry bool) {
 	own, parent := &p.own, &p.parent
+	isChained := p.at.isNear(&p.via) || p.at.isSecondPage(&p.via)
+	if !isChained && p.flags&isUnread != 0 {
+		return 0, false
+	}
 	for link := range p.Links.Each() {
 		if link.Hop == crawl.HopLink && !differOnlyInDigits(link.URL, p.Entry.URL) {
 			own.fewest++
 		}
 	}
-	if !p.at.isNear(&p.via) && !p.at.isSecondPage(&p.via) {
+	if !isChained {
 		return 0, false
 	}
 	own.steps, own.fewest, own.listed = min(parent.steps+1, pagerSteps), min(parent.fewest, own.fewest), parent.listed

@@ -111,6 +111,7 @@ func run(t testing.TB, s site, m mode, most int64) *trial {
 			continue
 		}
 		c.requests++
+		e.Details = c.tracker.Brief(e)
 		parsed, _ := url.Parse(e.URL)
 		c.save(read(e, s(request{parsed, random, int(c.requests)}), scope, c.got))
 		if m.crashEvery > 0 && int(c.requests)%m.crashEvery == 0 {

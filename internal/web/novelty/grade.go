@@ -56,6 +56,9 @@ func (t *Tracker) addText(p *page) (isNew, rearranged bool) {
 	for i, n := 0, p.marks.len(); i < n; i++ {
 		mark := p.marks.at(i)
 		unseen := t.marks.add(p.key(textKey, uint64(mark)))
+		if unseen {
+			p.newMarks++
+		}
 		switch {
 		case mark&isPart != 0:
 			isNew = isNew || newBlock && unseen

@@ -146,8 +146,10 @@ func isDate(digits []byte) bool {
 	case 8:
 		yearFirst := isYear(n/1e4) && isMonth(n/100%100) && n%100 <= 31
 		return yearFirst || isYear(n%1e4) && n/1e6 <= 31 && n/1e4%100 <= 31 && isMonth(min(n/1e6, n/1e4%100))
-	case 9, 10, 12, 13:
+	case 9, 10:
 		return n%900 == 0
+	case 12, 13:
+		return n%900_000 == 0
 	}
 	return false
 }

@@ -41,7 +41,7 @@ const isPart = 1
 // The classes of a block's numbers.
 const (
 	smallFigure    = iota // they may be days, weeks or months
-	dateFigure            // some are years or dates, and the rest are small
+	dateFigure            // some are years, and the rest are small
 	longFigure            // some are long enough to be random
 	ordinaryFigure        // prices, measures, shelf marks
 

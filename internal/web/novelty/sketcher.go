@@ -336,7 +336,7 @@ func (s *Sketcher) readCode(code []byte) {
 
 func classOf(digits []byte, n uint64, code []byte) uint8 {
 	switch {
-	case isDate(digits):
+	case len(digits) == len("2006") && isYear(n): // Longer dates cannot be told from random numbers.
 		return dateFigure
 	case len(digits) >= 5:
 		return longFigure

@@ -134,6 +134,7 @@ type page struct {
 	site        uint64
 	at, via     address
 	parent, own trail
+	newMarks    int
 	isNarrow    bool // it has few links that its family has not had
 }
 
@@ -170,8 +171,8 @@ func (t *Tracker) Judge(saved Page) Verdict {
 		t.settle(p)
 	}
 	verdict.Links, verdict.Dropped = t.sift(p)
-	if !p.Rendered {
-		p.own.calm = t.calmLanes(p)
+	if !p.Rendered && p.flags&isUnread == 0 {
+		t.countForLane(p)
 	}
 	verdict.Trail, verdict.Barren = p.own.encode(), p.own.grade == barren
 	return verdict

@@ -18,7 +18,7 @@ const (
 // A trail is what a page hands down to its links. It travels with them through the frontier, so it is
 // there however long they have waited, and whoever holds the crawl by then. A seed's is all zeros.
 type trail struct {
-	calm    uint32 // two lanes: see lanes.go
+	calm    uint32 // is 1 in a task whose response need not be read: see lanes.go
 	grade   grade
 	content uint32 // of a page in a chain: its words and what it lists
 
