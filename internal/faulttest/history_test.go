@@ -361,11 +361,37 @@ func (c *cluster) judgeHistory() {
 		for _, op := range recorded {
 			operations = append(operations, *op)
 		}
+		c.judgeTokens(object, operations)
 		if !porcupine.CheckOperations(model, operations) {
 			for _, op := range operations {
 				c.log.Info("history", "of", object, "call", op.Call, "return", op.Return, "event", fmt.Sprintf("%T%+[1]v", op.Input))
 			}
 			c.breach("the history of %s is not linearizable", object)
+		}
+	}
+}
+
+// judgeTokens checks what the model forgets at a reopening: through all epochs, a token has one lease and one series of commits.
+func (c *cluster) judgeTokens(crawl string, operations []porcupine.Operation) {
+	holders, commits := map[int64]string{}, map[[2]int64]position{}
+	note := func(lease string, token int64, at position) {
+		if other, ok := holders[token]; ok && other != lease {
+			c.breach("token %d of %s was held by %s and by %s", token, crawl, other, lease)
+		}
+		step := [2]int64{token, at.sequence}
+		if other, ok := commits[step]; ok && at.sequence > 0 && other != at {
+			c.breach("under token %d, %s was at %v and at %v", token, crawl, other, at)
+		}
+		holders[token], commits[step] = lease, at
+	}
+	for _, op := range operations {
+		switch e := op.Input.(type) {
+		case assignment:
+			note(e.lease, e.token, e.at)
+		case commitment:
+			if e.accepted {
+				note(e.lease, e.token, e.to)
+			}
 		}
 	}
 }

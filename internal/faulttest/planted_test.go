@@ -154,6 +154,9 @@ func plantedBugs() map[string][]plant.Edit {
 		"tokens stay as they were when the coordinators convene": {
 			plant.Replace("internal/ledger/rules/convened.go", "(epoch - 1) * tokensPerEpoch", "0"),
 		},
+		"a partition is loaded under a token of an earlier epoch": {
+			plant.Replace("internal/worker/hold/holder.go", "if a.Inherited {", "if false {"),
+		},
 		"a holder goes on from a head that lacks a seal": {
 			plant.Replace("internal/partition/catchup.go", "head.SealedBytes < l.sealedBytes, ", ""),
 		},
