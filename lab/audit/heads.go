@@ -1,6 +1,10 @@
 package audit
 
-import "github.com/harborlight/fairshare/lab/web"
+import (
+	"time"
+
+	"github.com/harborlight/fairshare/lab/web"
+)
 
 // headsPerFailure is how many HEADs a host may get for each GET that fails there. A fault allows as
 // many, since it can break a request unseen, or lose what the last HEADs showed.
@@ -24,7 +28,7 @@ func (s *story) checkHeads() {
 		case r.Head && !served[r.Ref]:
 			s.breach(Refetch, "sent a HEAD for %s at %s, which it had not been served", s.site.URL(r.Ref), at(r.Start))
 		case r.Head:
-			if allowed[host]--; allowed[host]+headsPerFailure*len(s.auditor.Faults) < 0 {
+			if allowed[host]--; allowed[host]+headsPerFailure*s.faultsBefore(r.Start) < 0 {
 				s.breach(Politeness, "sent a HEAD for %s at %s, which no failure called for", s.site.URL(r.Ref), at(r.Start))
 			}
 		case r.Aborted, r.Troubled, retried(r.Status), s.site.Kind.Hostile(): // The log does not say which answers of a hostile site are broken.
@@ -34,4 +38,14 @@ func (s *story) checkHeads() {
 			served[r.Ref] = true
 		}
 	}
+}
+
+// faultsBefore counts those that can have harmed a request by then.
+func (s *story) faultsBefore(when time.Duration) (n int) {
+	for _, f := range s.auditor.Faults {
+		if f.Harms() && f.At <= when {
+			n++
+		}
+	}
+	return n
 }

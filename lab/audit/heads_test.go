@@ -4,6 +4,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/harborlight/fairshare/lab/record"
+	"github.com/harborlight/fairshare/lab/workload"
 )
 
 func TestAHeadIsNoRefetchButMustBePoliteRareAndForAServedPage(t *testing.T) {
@@ -31,6 +34,18 @@ func TestAHeadIsNoRefetchButMustBePoliteRareAndForAServedPage(t *testing.T) {
 		}
 		if report := Judge(&s.Run); report.Passed() != (test.says == "") || !strings.Contains(report.String(), test.says) {
 			t.Errorf("%s: %v", name, report)
+		}
+	}
+}
+
+func TestOnlyAnEarlierFaultExcusesAHead(t *testing.T) {
+	for faultAt, excuses := range map[time.Duration]bool{inTakeover - ms: true, inTakeover + time.Second: false} {
+		s := newScene()
+		s.Faults = []record.Fault{{Do: workload.Freeze, At: faultAt, Until: faultAt + ms}}
+		s.serve(0, s.final.Pages[3].Ref, inTakeover)
+		s.Log.Requests[len(s.Log.Requests)-1].Head = true
+		if report := Judge(&s.Run); strings.Contains(report.String(), "no failure called for") == excuses {
+			t.Errorf("with a fault at %v: %v", faultAt, report)
 		}
 	}
 }

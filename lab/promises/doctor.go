@@ -125,6 +125,7 @@ var forgeries = []forgery{
 	})},
 	{16, "an error page is archived", onCrawl("plain", func(j *judge, c *life) bool { j.lastPage(c).Status = 503; return true })},
 	{17, "a record has other bytes", onCrawl("plain", func(j *judge, c *life) bool { j.lastPage(c).Sum = "0"; return true })},
+	{17, "a record is the answer to a HEAD", onCrawl("plain", func(j *judge, c *life) bool { j.nonces[j.lastPage(c).Nonce].Head = true; return true })},
 	{18, "a crawl is paused for nothing", onCrawl("plain", func(_ *judge, c *life) bool { return c.editLast(func(v *View) { v.State = "paused" }) })},
 	{19, "a node dies", func(j *judge) bool { j.Notes = append(j.Notes, &Note{Kind: "died"}); return true }},
 	{20, "an answer is 500", onCall(func(c *Call) bool { return c.Status == 503 && c.Op == "get" }, func(c *Call) { c.Status = 500 })},

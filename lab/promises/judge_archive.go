@@ -156,7 +156,7 @@ func (j *judge) judgeRecords(c *life, a *archive) {
 	for _, rec := range a.recs {
 		j.check(17, rec.Flaw == "", "%v: the %s of %s: %s", c, rec.Type, rec.URL, rec.Flaw)
 		if hit := j.nonces[rec.Nonce]; rec.Type == "response" {
-			j.check(17, hit != nil && hit.Crawl == c.id && hit.URL == rec.URL && hit.Sum == rec.Sum, "%v: the record of %s, with nonce %d, is not what the site sent it: %v", c, rec.URL, rec.Nonce, hit)
+			j.check(17, hit != nil && !hit.Head && hit.Crawl == c.id && hit.URL == rec.URL && hit.Sum == rec.Sum, "%v: the record of %s, with nonce %d, is not what the site sent it: %v", c, rec.URL, rec.Nonce, hit)
 		} else if rec.Type == "request" {
 			requests[rec.URL]++
 		}
