@@ -187,7 +187,11 @@ func (g tangle) crawlInAnyOrder(b *bench, random *rand.Rand, change func()) {
 			for _, task := range v.Tasks {
 				result := g.answer(terms, task)
 				result.Task = task.Id
-				answers = append(answers, func() { b.p.Deliver(b.now, result, pack.Run{Records: []byte("\npage " + task.Url + "\n")}, nil) })
+				run := pack.Run{Records: []byte("\npage " + task.Url + "\n")}
+				if result.Status == 301 && !task.Robots { // The partition holds it until its target has an outcome.
+					result.Redirect, run = &wire.Redirect{Target: g.text[task.Url][0].to, Records: run.Records}, pack.Run{}
+				}
+				answers = append(answers, func() { b.p.Deliver(b.now, result, run, nil) })
 			}
 		}
 		switch n := random.IntN(100); {
