@@ -23,6 +23,7 @@ On real processes, with eight hosts, a tenth of the pages redirecting, and four 
 | the same, now | 47,548 | 0 | 47,548 | 37 |
 | the same, with two workers killed | 47,548 | 0 | 47,548 | 21 |
 | two seeds added after 21,618 pages | 29,934 | 0 | 29,934 | 39 from then |
+| `max_depth` raised from 4 to 5 after 24,289 pages | 29,934 | 0 | 29,934 | 19 from then |
 
 ## What it costs
 The frontier alone takes 17.5, 18.0 and 14.9 µs for each new URL, where 2d4cedb took 15.8, 17.2 and 16.8 at the same moments on a busy machine. Its peak memory is 178 to 186 MB, and was 176 to 187

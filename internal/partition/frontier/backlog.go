@@ -42,10 +42,11 @@ type backlog struct {
 	sievable int
 
 	// Scratch space for a call of Add.
-	from    crawl.Entry
-	page    crawl.LinksBuilder
-	ways    []probe
-	repeats []bool
+	betterWays int64 // links that were kept, but are known not to be new
+	from       crawl.Entry
+	page       crawl.LinksBuilder
+	ways       []probe
+	repeats    []bool
 
 	recent recentLinks // are in the seen-set or the backlog
 
@@ -78,11 +79,14 @@ func (f *Frontier) sieveIsBehind() bool {
 // addToBacklog keeps a page's links for the sieve, except those that were added recently.
 func (f *Frontier) addToBacklog(kind linkKind, from *crawl.Entry, links crawl.Links) {
 	b := &f.backlog
+	// An unchecked link may be out of scope now, and in scope when it is next found. The cache knows nothing of routes.
+	hasRoutes := from.Details.Get(crawl.Routes) != ""
+	uncached := func(link crawl.Link) bool { return link.Unchecked || hasRoutes && link.Hop == crawl.HopRedirect }
 	repeats := b.repeats[:0]
 	var hop crawl.Hop
 	var rank crawl.Rank // that it gives, as far as that matters
 	for link := range links.Each() {
-		if alwaysPasses(link) {
+		if uncached(link) {
 			continue
 		}
 		if link.Hop != hop {
@@ -107,7 +111,7 @@ func (f *Frontier) addToBacklog(kind linkKind, from *crawl.Entry, links crawl.Li
 		kept = 0
 	}
 	for link := range links.Each() {
-		if !alwaysPasses(link) {
+		if !uncached(link) {
 			recent := repeats[0]
 			repeats = repeats[1:]
 			if recent {
@@ -148,7 +152,13 @@ func (b *backlog) checkRecent(repeats []bool, mindDepth bool) []bool {
 		repeats = append(repeats, b.recent.holds(way.key, way.rank))
 	}
 	for i, way := range b.ways {
-		repeats[first+i] = repeats[first+i] || b.recent.repeats(way.key, way.rank, mindDepth)
+		if repeats[first+i] {
+			continue
+		}
+		known := b.recent.slot(way.key).least() == way.least() && !b.recent.holds(way.key, crawl.RankTooDeep)
+		if repeats[first+i] = b.recent.repeats(way.key, way.rank, mindDepth); known && !repeats[first+i] {
+			b.betterWays++
+		}
 	}
 	b.ways = b.ways[:0]
 	return repeats

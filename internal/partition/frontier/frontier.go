@@ -219,9 +219,10 @@ func (f *Frontier) Add(from crawl.Entry, links crawl.Links) int64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	before := f.pending + int64(f.backlog.links)
+	f.backlog.betterWays = 0
 	f.add(toFollow, from, links)
 	f.afterChange()
-	return f.pending + int64(f.backlog.links) - before
+	return f.pending + int64(f.backlog.links) - before - f.backlog.betterWays
 }
 
 func (f *Frontier) add(kind linkKind, page crawl.Entry, links crawl.Links) {

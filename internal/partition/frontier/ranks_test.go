@@ -219,3 +219,22 @@ func TestCharsetsAndKeysOfTheScopeAreReadFromEarlierFormats(t *testing.T) {
 		lastOld, lastNew = c.old, got
 	}
 }
+
+// A render that finds a new URL makes its crawl render more, and warn of the pages that it has passed over.
+func TestABetterWayToARecentURLDoesNotCountAsNew(t *testing.T) {
+	inEverySize(t, func(t *testing.T, h *holder) {
+		h.grow(0, 500, 1)
+		var redirect crawl.LinksBuilder
+		redirect.Add([]byte(pageURL(1, 0)), crawl.HopRedirect)
+		h.LeaveOut(linksOf(pageURL(1, 0)))
+		rest()
+		h.Close() // Otherwise the sieve might resize, and so empty, the cache of recent links in between.
+		synctest.Wait()
+		if got := h.Add(crawl.Entry{Path: "LE"}, redirect.Links()); got != 1 {
+			t.Errorf("its first way counts as %d new URLs", got)
+		}
+		if got := h.Add(crawl.Entry{Path: "L"}, linksOf(pageURL(1, 0))); got != 0 {
+			t.Errorf("a better one counts as %d", got)
+		}
+	})
+}
