@@ -57,6 +57,8 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 47 | [A HEAD as the control](47-a-head-as-the-control.md) |
 | 48 | [A ledger without etcd was built, and lost](48-a-ledger-without-etcd.md) |
 | 49 | [The ledger's copy has room of its own, and convening is short](49-room-for-the-ledger.md) |
+| 50 | [Traps end by what their pages hold](50-a-measure-of-new-content.md) |
+| 51 | [Other names of a page, actions, and where a site ends](51-other-names-and-actions.md) |
 | 54 | [A URL is archived as a visitor from its seed gets it](54-cookies-and-redirects.md) |
 | 55 | [Links that are only written out, and responses without an end](55-links-that-are-only-written-out.md) |
 | 56 | [Secrets are encrypted, and go only to those who prove their name](56-secrets.md) |

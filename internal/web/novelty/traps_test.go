@@ -22,8 +22,8 @@ var noises = map[string]func(request) string{
 		return fmt.Sprintf("<p>Ray %s, request %s-%s-%s</p><p>%s</p><script>csrf=%q</script>", token(r, hexDigits, 16),
 			token(r, hexDigits, 8), token(r, hexDigits, 4), token(r, hexDigits, 12), token(r, base64URL, 22), token(r, base64URL, 32))
 	},
-	"short tokens": func(r request) string {
-		return fmt.Sprintf("<p>Trace %s</p><p>Key %s</p><p>Ticket %d</p>", token(r, hexDigits, 8), token(r, base64URL[:62], 11), r.random.IntN(1e9))
+	"short tokens": func(r request) string { // Each has a digit. One of letters alone may be a word, and buys a further allowance.
+		return fmt.Sprintf("<p>Trace %s7</p><p>Key %s7</p><p>Ticket %d</p>", token(r, hexDigits, 7), token(r, base64URL[:62], 10), r.random.IntN(1e9))
 	},
 	"a counter": func(r request) string {
 		return fmt.Sprintf("<p>You are visitor %d</p><p>Made in %.3f seconds</p>", 100+r.serial, r.random.Float64())
