@@ -23,6 +23,8 @@ No GET may be repeated for a saved URL. These ways were weighed, and only the la
 A check that several pages share could not be asked for again if it were saved, so checks are not saved. They are left out of `discovered`, or a finished crawl would have URLs pending.
 Permanent redirects are held too, but get little room, and are saved when the crawl leaves its holder.
 
+At first a new holder could save a target before it had asked for the redirect again. `lab/promises` caught that, as a count of a URL that no saved page named. Such a target now waits (744b7ac).
+
 ## What load showed
 Simulated crashes passed long before real load did. We used three workers on three cores, and hosts at which every page needs a check: a third with one check for each page, a third with one for all, and a third
 that redirect to themselves. The holder was killed up to three times. Each row is one run.

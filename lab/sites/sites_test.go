@@ -67,7 +67,8 @@ func TestArchivesOfRealProgramsAreCompleteAndReplay(t *testing.T) {
 			warc, said = crawl("auto")
 			verdict = must(reading.Judge(warc))(t)
 			t.Log("with one:", verdict)
-			if 100*len(verdict.Missing) > verdict.Asked || strings.Contains(said, "warning:") {
+			warnings := strings.Count(said, "warning:") - strings.Count(said, "warning: nofollow: http://wiki.test/") // MediaWiki's special pages do say that.
+			if 100*len(verdict.Missing) > verdict.Asked || warnings > 0 {
 				t.Errorf("it lacks %q, and says:\n%s", verdict.Missing, said)
 			}
 			replays(warc, site.Pages...)
