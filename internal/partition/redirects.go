@@ -59,8 +59,12 @@ func (p *Partition) saveAnswer(t *task, result *wire.Result) {
 // redirected follows a redirect. It reports false if that is to be saved now.
 func (p *Partition) redirected(now time.Time, t *task, result *wire.Result) bool {
 	chain, target := chainOf(t.item.Entry), digest(result.Redirect.Target)
+	set := cookies.List(result.Cookies)
+	if len(chain.Earlier) == 0 { // Further on, the page has asked for the switch itself.
+		set = set.PassedOn(t.item.URL, result.Redirect.Target)
+	}
 	chain.Earlier = append(chain.Earlier, digest(t.item.URL))
-	chain.Cookies = cookies.List(chain.Cookies).Then(now, result.Cookies)
+	chain.Cookies = cookies.List(chain.Cookies).Then(now, set)
 	if i := slices.Index(chain.Earlier, target); i >= 0 {
 		return p.cameBack(now, t, result.Redirect.Target, chain, i)
 	}

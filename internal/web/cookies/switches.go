@@ -1,0 +1,49 @@
+package cookies
+
+import (
+	"net/url"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/currency"
+	"golang.org/x/text/language"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// PassedOn returns those of a redirect's cookies that its target is to get. A link that switches the language or the
+// currency, and then goes to a page that it names, must not decide how that page is archived for everybody.
+func (l List) PassedOn(from, to string) List {
+	if !slices.ContainsFunc(l, isPreference) || !namesTarget(from, to) {
+		return l
+	}
+	return slices.DeleteFunc(slices.Clone(l), isPreference)
+}
+
+func isPreference(c *wire.Cookie) bool {
+	if _, err := currency.ParseISO(c.Value); err == nil {
+		return true
+	}
+	// Nearly any three letters are some language's code.
+	hasShortCode := strings.IndexAny(c.Value+"-", "-_") == len("en")
+	_, err := language.Parse(c.Value)
+	return hasShortCode && err == nil
+}
+
+// namesTarget is true of /lang?next=/a and of /a?lang=cy, if they redirect to /a.
+func namesTarget(from, to string) bool {
+	base, err := url.Parse(from)
+	if err != nil || from == to {
+		return false
+	}
+	isTarget := func(value string) bool {
+		named, err := base.Parse(value)
+		return err == nil && named.String() == to
+	}
+	for _, values := range base.Query() {
+		if slices.ContainsFunc(values, isTarget) {
+			return true
+		}
+	}
+	return strings.HasPrefix(from, to+"?") || strings.HasPrefix(from, to+"&")
+}
