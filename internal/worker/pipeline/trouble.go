@@ -3,6 +3,7 @@ package pipeline
 // This file tells a site's answer from its trouble, and describes both to the crawl's holder.
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -73,7 +74,14 @@ func breaksAt(x *fetch.Exchange, before *wire.Break) bool {
 	if before == nil {
 		return false
 	}
-	return x.BodySize() == before.Got || before.Missing > 0 && x.Missing() == before.Missing
+	return x.BodySize() == before.Got || x.Missing() == before.Missing && (before.Missing > 0 || endsItsPage(x))
+}
+
+// endsItsPage reports whether a body that names no length has come as far as the last tag of a page.
+func endsItsPage(x *fetch.Exchange) bool {
+	const lastTag, reach = "</html>", 1 << 10 // Comments may follow it.
+	content, _ := x.SmallContent()
+	return bytes.Contains(bytes.ToLower(content[max(0, len(content)-reach):]), []byte(lastTag))
 }
 
 // badResponse describes a response that shows trouble. It is saved only at the URL's last try,

@@ -31,6 +31,7 @@ func TestAHeadHasNoResultAndSaysWhatItShowed(t *testing.T) {
 
 func TestWhichBrokenResponsesAreTheSitesAnswer(t *testing.T) {
 	const short = "HTTP/1.0 200 OK\r\nContent-Type: text/html\r\nContent-Length: 16\r\n\r\n<a href=\"/b\">"
+	const unended = "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nTransfer-Encoding: chunked\r\n\r\nb\r\n<a href=/b>\r\n"
 	for name, c := range map[string]struct {
 		response      string
 		before        *wire.Break
@@ -40,6 +41,8 @@ func TestWhichBrokenResponsesAreTheSitesAnswer(t *testing.T) {
 		"at another place":            {response: short, before: &wire.Break{Got: 9, Missing: 7}},
 		"after as many bytes":         {response: short, before: &wire.Break{Got: 13}, saved: true},
 		"as far from its end":         {response: short, before: &wire.Break{Got: 15, Missing: 3}, saved: true},
+		"in another chunk":            {response: unended, before: &wire.Break{Got: 30}},
+		"after its last tag":          {response: unended + "7\r\n</HTML>\r\n", before: &wire.Break{Got: 30}, saved: true},
 		"a redirect":                  {response: "HTTP/1.0 302 Found\r\nLocation: /b\r\nContent-Length: 9\r\n\r\n", saved: true},
 		"a time-out":                  {response: "HTTP/1.0 408 Request Timeout\r\n\r\n"},
 		"no rule can be missing":      {response: "HTTP/1.0 200 OK\r\nContent-Length: 17\r\n\r\nUser-agent: *\n", robots: true, saved: true},
