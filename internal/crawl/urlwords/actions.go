@@ -108,8 +108,10 @@ func (r ActionRule) matchesParameter(path, name, value []byte) bool {
 		return command.has(adds) && senseOf(last).has(basket)
 	case key.has(selects) && bytes.IndexByte(value, '/') > 0: // Some programs take their paths from the query.
 		return r.matchesPath(value, false)
+	case key.has(articles), len(name) == 1, string(name) == "title": // Its value is a subject, or what is searched for.
+		return false
 	default:
-		return key.has(selects) && len(name) > 1 && r.SignedIn && senseOf(value).has(signsOut)
+		return r.SignedIn && senseOf(value).has(signsOut)
 	}
 }
 
@@ -174,6 +176,9 @@ func hasYear(folders []byte) bool {
 
 // LabelSignsOut reports whether a link's label says that it signs out, and its URL is not that of an article.
 func LabelSignsOut(url, label []byte) bool {
+	if i := bytes.LastIndexAny(label, "([:"); i > 0 && !senseOf(label).has(signsOut) { // The user's name may follow.
+		label = label[:i]
+	}
 	if !senseOf(label).has(signsOut) {
 		return false
 	}

@@ -14,7 +14,7 @@ import (
 type tag struct {
 	href, xlinkHref, src, srcset, poster, data, background, style span
 	rel, kind, name, property, httpEquiv, content, charset, url   span
-	value, flashVars, sizes, onChange                             span
+	value, flashVars, sizes, onChange, archive                    span
 
 	// Where its first attribute begins that lazySyntax may follow, or zero. There can be a million, so they are read again and not kept.
 	firstLazy int
@@ -47,6 +47,8 @@ func (t *tag) set(name []byte, value span) {
 		field = &t.value
 	case "flashvars":
 		field = &t.flashVars
+	case "archive":
+		field = &t.archive
 	case "rows", "cols":
 		field = &t.sizes
 	case "onchange":
@@ -120,7 +122,11 @@ func (s *htmlScanner) element(name []byte, t *tag) {
 	case "input":
 		if equalFold(t.kind.in(s.text), "image") {
 			s.add(t.src, embedURL)
+		} else if t.value.present() && (!t.kind.present() || equalFold(t.kind.in(s.text), "text")) {
+			s.read(t.value.in(s.text))
 		}
+	case "applet":
+		s.add(t.archive, embedURL)
 	case "body", "table", "thead", "tbody", "tfoot", "tr", "td", "th":
 		s.add(t.background, embedURL)
 	case "link":
@@ -143,7 +149,7 @@ func (s *htmlScanner) element(name []byte, t *tag) {
 }
 
 // lazySyntax says whether and how an attribute is followed as one that scripts move into src, srcset
-// or the style, to load an image lazily, or as a handler. Whatever it follows on any element, it follows on media too.
+// or the style, to load an image lazily, or as a handler or its link. Whatever it follows on any element, it follows on media too.
 func lazySyntax(name, value []byte, ofMedia bool) (_ syntax, followed bool) {
 	var buffer nameBuffer
 	switch string(buffer.lower(name)) {
@@ -154,6 +160,14 @@ func lazySyntax(name, value []byte, ofMedia bool) (_ syntax, followed bool) {
 	case "data-srcset", "data-lazy-srcset":
 		if ofMedia && looksLikeURL(value) {
 			return sourceSet, true
+		}
+	case "data-href", "data-link":
+		if (isLocation(value) || hopByExtension(value) == crawl.HopLink) && !isProse(value) && !isImagePath(value) {
+			return linkURL, true
+		}
+	case "data-url": // It often names what a script would send something to, so it must be a document.
+		if hasWord(value[bytes.LastIndexByte(value, '.')+1:], "html", "htm", "pdf") && looksLikeURL(value) {
+			return linkURL, true
 		}
 	case "data-bg", "data-background", "data-background-image":
 		if isCSSBackground(value) {

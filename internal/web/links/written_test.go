@@ -15,6 +15,7 @@ func TestURLsThatAreWrittenOutForScriptsAndPlugInsAreFollowed(t *testing.T) {
 		{`<body onload="MM_preloadImages('a.gif','b/c.JPG')"><img onmouseover="this.src='d.png'">`, "E:a.gif E:b/c.JPG E:d.png"},
 		{`<b onclick="open('/no/' + id + '/no.html')"><b onclick="_gaq.push(['_trackPageview', '/no.pdf']); ga('send', '/no.html')">`, ""},
 		{`<b onclick="if (confirm('Sure?')) location='no'"><b onclick="$.post('no.php')"><b onclick="vote('no.php')"><b onclick="form.action='no.php'">`, ""},
+		{`<tr data-href="./a"><p data-link=b.php><p data-url=c.html><p data-url=/no><p data-href=#no><p data-link=true><applet archive=d.jar>`, "L:a L:b.php L:c.html E:d.jar"},
 		{`<object><param name=Movie value=a><param name=quality value=high><param name=x value=b.wmv><param name=pluginspage value=http://no.test/no.html>`, "E:a E:b.wmv"},
 		{`<param name=flashvars value="file=a%2Fb.flv&amp;v=1.5&image=c.jpg"><embed src=d flashvars="e=f.xml"><bgsound src=g>`, "E:a/b.flv E:c.jpg E:d E:f.xml E:g"},
 	} {
