@@ -41,6 +41,7 @@ func TestAFiltersPageIsNoticedAndLeadsNoFurther(t *testing.T) {
 		respond(200, `<h1>Verify that you are human</h1>`+wayPast, isHTML),
 		respond(200, `<h1>Bitte bestätigen Sie, dass Sie kein Roboter sind</h1>`+wayPast, isHTML),
 		respond(200, `<script id="anubis_challenge" type="application/json">{}</script>`+wayPast, isHTML),
+		respond(200, `<title>Request Rejected</title>Please consult with your administrator.`, isHTML),
 		respond(403, `<p>Un momento`+wayPast, isHTML, "cf-mitigated: challenge"),
 	} {
 		if found := foundIn(t, scope, response); !slices.Contains(found.Warnings, crawl.WarnBotFilter) || len(found.Links) > 0 || found.Scripts != 0 {
@@ -70,9 +71,20 @@ func TestOnlyCrawlsThatJudgeContentGetSketches(t *testing.T) {
 }
 
 func TestALinkIsLeftOutIfItsLabelSignsOut(t *testing.T) {
-	found := foundIn(t, scopeWith(t, pageURL, crawl.WWWTogether, true).SignedIn(), respond(200, `<a href="/s/9"><b>Sign out</b></a>`, isHTML))
-	if len(found.Links) > 0 || found.Skips[crawl.SkipAction] != 1 {
-		t.Errorf("%+v", found)
+	scope := scopeWith(t, pageURL, crawl.WWWTogether, true).SignedIn()
+	for link, want := range map[string]int64{
+		`<a href="/s/9"><b>Sign out</b></a>`:                 1,
+		`<a href="/s/9">Logout [ anna7 ]</a>`:                1,
+		`<a title="Sign out" href="/s/9"><i></i></a>`:        1,
+		`<a href="/s/9"><svg aria-label=Abmelden></svg></a>`: 1,
+		`<a href="/?id=4&logintype=logout">Go</a>`:           1,
+		`<a href="/?tag=logout">Go</a>`:                      0,
+		`<a href="/?title=Logout">Go</a>`:                    0,
+		`<a href="/s/9">Log out of your old life</a>`:        0,
+	} {
+		if found := foundIn(t, scope, respond(200, link, isHTML)); (len(found.Links) == 0) != (want == 1) || found.Skips[crawl.SkipAction] != want {
+			t.Errorf("%s: %+v", link, found)
+		}
 	}
 }
 

@@ -56,6 +56,9 @@ func TestPagesAreNotFetchedAgainForEachSession(t *testing.T) {
 			menu := series(`<a href="/index.php?f=%d&sid=`+cmp.Or(r.text("sid"), hex(r))+`">`, 0, 8)
 			return fmt.Sprint("<p>Viewed ", r.serial, " times", menu)
 		}),
+		"with the server's time": everywhere(forum(`sid=(\w+)`, inQuery("sid"), hex), func(r request) string {
+			return fmt.Sprintf("<p>Made in %.3f seconds", r.random.Float64()/2)
+		}),
 		"in a folder": forum(`S\((\w+)`, func(path, query, session string) string { return "/(S(" + session + "))" + path + "?" + query }, hex),
 	} {
 		specimen{name, s, 40, 160}.check(t, checkAliases)

@@ -153,6 +153,7 @@ func (t *Tracker) judgeFile(p *page) {
 
 // sift returns the links to follow, and counts the others.
 func (t *Tracker) sift(p *page) (_ crawl.Links, dropped int64) {
+	edition := t.editionOf(p)
 	if p.own.grade == fresh {
 		return p.Links, 0
 	}
@@ -163,7 +164,7 @@ func (t *Tracker) sift(p *page) (_ crawl.Links, dropped int64) {
 			return false
 		}
 		key := p.key(linkKey, xxh3.Hash(link.URL))
-		if !t.marks.has(key) && !t.admit(p, link.URL) {
+		if !t.marks.has(key) && !isInEdition(link.URL, edition) && !t.admit(p, link.URL) {
 			dropped++
 			return true
 		}

@@ -5,9 +5,14 @@ package novelty
 
 import (
 	"bytes"
+	"net/http"
 	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 const (
@@ -25,7 +30,9 @@ var (
 		"_cf_chl_opt", "cf-browser-verification", "anubis_challenge", "captcha-delivery.com", "px-captcha", "incapsula incident id",
 		"sucuri_cloudproxy_js", "/.well-known/ddos-guard/", "/.well-known/sgcaptcha/", "gokuprops", "bm-verify",
 	}
-	demands = []string{
+	// refusals are in the pages of filters that offer no test.
+	refusals = []string{"<title>request rejected<", "<title>request blocked<", "<title>pardon our interruption", "your support id is"}
+	demands  = []string{
 		`"g-recaptcha"`, `"h-captcha"`, `"cf-turnstile"`, "the captcha", "you are human", "you are a human", "you're human", "are you human",
 		"not a robot", "not a bot", "are you a robot", "checking your browser", "verifying your browser", "unusual traffic",
 		"ein mensch sind", "kein roboter", "pas un robot", "êtes humain", "êtes un humain", "eres humano", "soy un robot", "eres un robot",
@@ -49,6 +56,9 @@ func (page Outline) MayBeChallenge() bool {
 	hasAny := func(signs []string) bool {
 		return slices.ContainsFunc(signs, func(sign string) bool { return bytes.Contains(body, []byte(sign)) })
 	}
+	if hasAny(refusals) {
+		return true
+	}
 	return hasAny(meansOfTesting) && (hasAny(productSigns) || hasAny(demands) && !hasAny(otherPurposes))
 }
 
@@ -70,7 +80,29 @@ func (t *Tracker) countSameAnswer(p *page) int64 {
 	if !isShort || !p.isServed() || p.Entry.IsEmbed() || p.parent.grade == barren || !hasFewLinks(p.Links) {
 		return 0
 	}
-	key := p.key(answersKey, uint64(p.identity))
+	return t.countAnswer(p.key(answersKey, uint64(p.identity)))
+}
+
+// countSameTarget is countSameAnswer for pages that all turn a visitor away to one place, such as a form
+// for signing in or for consent. Those that have moved for good are not missing.
+func (t *Tracker) countSameTarget(p *page) int64 {
+	if p.Status == http.StatusMovedPermanently || p.Status == http.StatusPermanentRedirect || p.Entry.IsEmbed() {
+		return 0
+	}
+	from, _, _ := strings.Cut(p.Entry.URL, "?")
+	for link := range p.Links.Each() {
+		to, query, _ := bytes.Cut(link.URL, []byte("?"))
+		if !bytes.Contains(unescape(query), unescape([]byte(weburl.RequestURI(from)))) { // It is more than the way back.
+			to = link.URL
+		}
+		if key := p.key(answersKey, xxh3.Hash(to)); link.Hop == crawl.HopRedirect && t.marks.add(mix(key, xxh3.HashString(from))) {
+			return t.countAnswer(key)
+		}
+	}
+	return 0
+}
+
+func (t *Tracker) countAnswer(key uint64) int64 {
 	if t.scores.get(key) == manyAnswers {
 		return 1
 	}

@@ -40,6 +40,10 @@ var differences = map[string]func(n int) answer{
 	"a download": func(n int) answer {
 		return answer{title: "Scan", links: []string{fmt.Sprintf("/file/%x.pdf", mix(1, uint64(n)))}}
 	},
+	"a field's value": func(n int) answer { return answer{title: "Record", extra: "<input readonly value=" + word(n) + ">"} },
+	"a link to another site": func(n int) answer {
+		return answer{title: "Film", links: []string{fmt.Sprintf("http://films.test/watch?v=%x", mix(1, uint64(n)))}}
+	},
 	"a script's data": func(n int) answer {
 		return answer{title: "Viewer", extra: fmt.Sprintf(`<script type="application/json">{"text": %q}</script>`, prose(n)[3:90])}
 	},
@@ -201,4 +205,33 @@ func TestACatalogueWhosePagesLinkToSomeOfTheirNeighboursIsSavedWhole(t *testing.
 		n := r.number("id")
 		return answer{title: fmt.Sprint("Coin ", n), real: r.RawQuery, links: series("/coin?id=%d", n+1, min(n+7-n%6, 2000))}
 	}, "/coin?id=0"))
+}
+
+func TestStoriesWithRandomIDsWhoseTextIsDataAreAllSaved(t *testing.T) {
+	paths := each(0, 400, func(n int) string { return fmt.Sprintf("/story/%016x", mix(1, uint64(n))) })
+	whole(t, "a chain", len(paths), home(func(r request) answer {
+		data := fmt.Sprintf(`<script type="application/json">{"text": %q}</script>`, prose(r.Path))
+		return answer{title: "Story", extra: data, real: r.Path, links: []string{paths[(slices.Index(paths, r.Path)+1)%len(paths)]}}
+	}, paths[0]))
+}
+
+func TestATranslationIsFoundBehindPagesThatAreNotTranslated(t *testing.T) {
+	const topics = 150
+	languages := strings.Fields("/en/ /da/ /ko/")
+	c := run(t, home(func(r request) answer {
+		language, path, _ := strings.Cut(r.Path[1:], "/")
+		a := answer{title: "Manual", extra: prose(path), real: r.Path}
+		switch {
+		case path == "":
+			a.links = each(0, topics, func(n int) string { return word(n) + "/" })
+		case strings.HasSuffix(path, "/"):
+			a.links = []string{"details.html"}
+		case language == "ko" && strings.HasPrefix(path, word(topics-1)):
+			a.extra = prose(r.Path)
+		}
+		return a
+	}, languages...), mode{window: 1, crashEvery: 97}, 2000)
+	if want := len(languages) * (1 + 2*topics); len(c.got) != want || c.dropped > 0 {
+		t.Errorf("got %d of %d pages, and dropped %d links", len(c.got), want, c.dropped)
+	}
 }

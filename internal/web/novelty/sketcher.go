@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 const (
@@ -22,12 +23,15 @@ const (
 	minSessionLinks = 8
 	// A longer script is hashed as it stands.
 	shortScriptBytes = 512
+	// A string in a page's data is text if it has so many bytes, and so many spaces unless its script uses none.
+	sentenceBytes, sentenceSpaces = 24, 3
 )
 
 // A Sketcher makes the sketch of one page at a time, and keeps its memory for the next. The zero value is ready to use.
 type Sketcher struct {
 	sketch
 	url   string
+	host  []byte // without www
 	page  address
 	inURL uint64 // a bit for each of page.words, by its hash
 	sums  sums
@@ -40,6 +44,7 @@ type sums struct {
 	beyond   uint32 // the marks that found no room
 	tails    uint32 // the last segments of its links
 	embeds   uint32
+	outside  uint32 // its links to other hosts
 	links    uint32 // counts them
 	sessions uint32 // counts the links that may have a session's id
 }
@@ -51,13 +56,15 @@ type block struct {
 	count      int
 	echoes     uint64 // a bit for each of the URL's words that it has, by its place
 	figures    uint64
-	classes    uint8 // a bit for each class of figure
+	classes    uint8  // a bit for each class of figure
+	fraction   uint32 // what its latest number has added to the source, if that is below one
 	isDuration bool
 }
 
 // Begin starts the sketch of the page at a normalised URL.
 func (s *Sketcher) Begin(url string) {
 	*s = Sketcher{sketch: sketch{marks: s.marks[:0], figures: s.figures[:0], pictures: s.pictures[:0]}, url: url, page: s.page, parts: s.parts}
+	s.host = []byte(strings.TrimPrefix(weburl.Host(url), "www."))
 	s.page.parse([]byte(url))
 	for _, word := range s.page.words {
 		s.inURL |= bitOf(word)
@@ -90,6 +97,7 @@ func (s *Sketcher) Text(text []byte) {
 
 // Script takes a script's source. It may be the page's data or only a nonce, so it counts as a number would.
 func (s *Sketcher) Script(text []byte) {
+	s.readSentences(bytes.TrimSpace(text))
 	var hash uint64
 	if len(text) <= shortScriptBytes {
 		b := s.read(text)
@@ -100,6 +108,20 @@ func (s *Sketcher) Script(text []byte) {
 	s.source += uint32(hash)
 	s.block = block{figures: hash, classes: 1 << longFigure}
 	s.addFigure()
+}
+
+// readSentences takes the text that a page has as JSON, for its scripts to show.
+func (s *Sketcher) readSentences(data []byte) {
+	if len(data) == 0 || data[0] != '{' && data[0] != '[' {
+		return
+	}
+	shown := s.textBytes
+	for text := range bytes.SplitSeq(data, []byte(`"`)) {
+		if len(text) >= sentenceBytes && (classes[text[0]] == wide || bytes.Count(text, []byte(" ")) >= sentenceSpaces) {
+			s.Text(text)
+		}
+	}
+	s.textBytes = shown
 }
 
 // OfExport returns the sketch of a small text that is no markup. It is a file's, but
@@ -134,6 +156,9 @@ func (s *Sketcher) Link(url []byte, hop crawl.Hop) {
 	if hop != crawl.HopEmbed {
 		s.identity += uint32(mix(xxh3.Hash(path), s.withoutSessions(query)))
 		s.sums.links++
+		if !bytes.Contains(url, s.host) { // A link for sharing the page only echoes its URL.
+			s.sums.outside += uint32(xxh3.Hash(url))
+		}
 		return
 	}
 	s.sums.embeds += uint32(xxh3.Hash(url))
@@ -202,6 +227,10 @@ func (s *Sketcher) End(page Outline) Sketch {
 		s.identity += s.source + s.sums.embeds
 	}
 	s.source += s.sums.tails
+	if s.sums.outside != 0 { // They may be all that a directory's page has, or only advertisements, so they count as a number would.
+		s.block = block{figures: uint64(s.sums.outside), classes: 1 << longFigure}
+		s.addFigure()
+	}
 	if s.sums.beyond != 0 {
 		s.marks = s.marks.with(s.sums.beyond &^ isPart)
 	}
@@ -305,7 +334,9 @@ func (s *Sketcher) addWord(word uint64) {
 	}
 	if b.classes != 0 && slices.Contains(units, word) {
 		b.isDuration = true
+		s.source -= b.fraction
 	}
+	b.fraction = 0
 }
 
 // readCode takes a piece with numbers. Those that the URL has too are only its echo.
@@ -327,7 +358,10 @@ func (s *Sketcher) readCode(code []byte) {
 		}
 	}
 	if kinds&(1<<longFigure) == 0 {
-		s.source += uint32(mix(s.block.words, hashWord(code)))
+		hash := uint32(mix(s.block.words, hashWord(code)))
+		if s.source += hash; len(code) > len("0.") && code[0] == '0' && classes[code[1]] == point {
+			s.block.fraction = hash
+		}
 	}
 	if kinds != 0 {
 		s.block.figures, s.block.classes = mix(s.block.figures, hashWord(code)), s.block.classes|kinds

@@ -60,6 +60,7 @@ const (
 	newShapesKey
 	parameterKey
 	witnessKey
+	editionKey
 )
 
 // New returns a Tracker that goes on from what earlier ones have given to Take, oldest first.
@@ -153,7 +154,7 @@ func (t *Tracker) Judge(saved Page) Verdict {
 	defer func() { p.Page, p.sketch = Page{}, sketch{} }()
 	switch {
 	case !p.decode(saved.Sketch): // A redirect only passes on what it was given.
-		return Verdict{Trail: inherited, Links: saved.Links}
+		return Verdict{Trail: inherited, Links: saved.Links, SameAnswers: t.countSameTarget(p)}
 	case p.flags&isFile != 0:
 		t.noteAliases(p)
 		t.judgeFile(p)

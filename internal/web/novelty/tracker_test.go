@@ -64,6 +64,12 @@ func TestManyURLsWithOneShortAnswerAreNoticed(t *testing.T) {
 			return answer{title: "Zugriff verweigert", extra: noises["tokens"](r) + noises["a clock"](r)}
 		},
 		0: func(r request) answer { return answer{title: r.Path} },
+		39: func(r request) answer {
+			if r.Path == "/p0" {
+				return answer{title: "Sign in", links: series("/p%d", 0, 5)}
+			}
+			return answer{location: "/p0?next=" + r.Path}
+		},
 	} {
 		if c := run(t, home(page, series("/p%d", 0, 40)...), mode{window: 1, crashEvery: 3}, 50); c.sameAnswers != want {
 			t.Errorf("%d URLs, want %d", c.sameAnswers, want)
