@@ -182,6 +182,10 @@ func (c *PendingCommit) Finish(ctx context.Context) ([]byte, error) {
 				return 0, err
 			}
 		}
+		if err := j.acquire(j.pool.encoding); err != nil {
+			return 0, err
+		}
+		defer j.pool.encoding.Release(1)
 		c.data = c.compress(c.encode(j.pace), j.pace)
 		return 0, nil
 	})

@@ -1,6 +1,7 @@
 package frontier
 
 import (
+	"context"
 	"slices"
 
 	"github.com/harborlight/fairshare/internal/crawl"
@@ -21,6 +22,12 @@ func (f *Frontier) flush(j *job) error {
 	if err := f.awaitMerges(j); err != nil {
 		return err
 	}
+	var bytes int64
+	f.locked(func() { bytes = min(f.unflushedBytes(), maxFlushingBytes) })
+	if err := j.wait(func(ctx context.Context) error { return j.pool.flushing.Acquire(ctx, bytes) }); err != nil {
+		return err
+	}
+	defer j.pool.flushing.Release(bytes)
 	var (
 		urls    []youngURL
 		records []hostRecord

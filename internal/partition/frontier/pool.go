@@ -18,6 +18,11 @@ const (
 	maxWarmRate      = 64 << 20 // bytes a second
 	warmQuantumBytes = 256 << 10
 
+	// maxFlushingBytes of young URLs may be on their way to the store at once. A flush takes about half as much again.
+	maxFlushingBytes = 48 << 20
+	// maxEncodings of large commits run at once.
+	maxEncodings = 4
+
 	// maxBlockBytes bounds what any stored bytes may expand to.
 	maxBlockBytes = 64 << 20
 )
@@ -28,9 +33,12 @@ const (
 type Pool struct {
 	mostBytes int64 // of memory, for any one frontier
 
-	yield     func()
-	turn      chan time.Duration  // the right to compute, and how long it was used since its last rest
-	merging   *semaphore.Weighted // bounds the tables being built by merges
+	yield   func()
+	turn    chan time.Duration  // the right to compute, and how long it was used since its last rest
+	merging *semaphore.Weighted // bounds the tables being built by merges
+	// Jobs take turns, so without these a crowd's would all have their buffers at once, which no account holds.
+	flushing, encoding *semaphore.Weighted
+
 	warm      *rate.Limiter
 	warming   atomic.Int64
 	downloads atomic.Int64
@@ -61,6 +69,8 @@ func NewPool(dir string, mostBytes int64, yield func()) (*Pool, error) {
 		yield:     yield,
 		turn:      make(chan time.Duration, 1),
 		merging:   semaphore.NewWeighted(2),
+		flushing:  semaphore.NewWeighted(maxFlushingBytes),
+		encoding:  semaphore.NewWeighted(maxEncodings),
 		warm:      rate.NewLimiter(maxWarmRate, warmQuantumBytes),
 		cache:     cache,
 		encoder:   encoder,

@@ -16,7 +16,14 @@ type Request struct {
 }
 
 // A claim is the fields of a request, or their sums over a crawl or a tenant. They never fall.
-type claim [4]int64
+type claim [most + 1]int64
+
+const (
+	least = iota
+	need
+	want
+	most
+)
 
 func (c *claim) add(other claim) {
 	for i := range c {
@@ -31,13 +38,14 @@ func (c *Charge) Ask(r Request) int64 {
 	defer t.mu.Unlock()
 	next := t.nextClaim(c.claim, r)
 	if next == c.claim || a.closed {
-		return max(c.allowance, next[0])
+		return max(c.allowance, next[least])
 	}
 	if c.claim == (claim{}) {
 		a.askers = append(a.askers, c)
 	}
-	// Until the next division, those fields that were met still are.
-	allowance, change := max(min(c.allowance, next[len(next)-1]), next[0]), int64(0)
+	// The fields that were met still are, if the last division has left room for that.
+	kept := max(min(c.allowance, next[most]), next[least])
+	allowance, change := kept, int64(0)
 	for i, old := range c.claim {
 		if c.allowance >= old {
 			allowance = max(allowance, next[i])
@@ -45,14 +53,18 @@ func (c *Charge) Ask(r Request) int64 {
 		change = max(change, next[i]-old, old-next[i])
 	}
 	c.claim, c.allowance = next, allowance
-	t.changed(change)
+	if t.spare -= allowance - kept; allowance > kept && t.spare < 0 {
+		t.divide()
+	} else {
+		t.changed(change)
+	}
 	return c.allowance
 }
 
 // nextClaim leaves some room beyond a request, so that the claim does not change with each URL.
 func (t *Tree) nextClaim(c claim, r Request) claim {
 	asked := max(min(r.Least, t.Ceiling()), 1)
-	c[0] = asked // Nothing bounds the sum of these, so they get no room.
+	c[least] = asked // Nothing bounds the sum of these, so they get no room.
 	for i, bytes := range [...]int64{r.Need, r.Want, r.Most} {
 		switch old := c[i+1]; {
 		case bytes <= asked:
@@ -116,15 +128,16 @@ func (t *Tree) setLevels(c class) {
 }
 
 // left is what frontiers and caches may divide. Pages come faster than a frontier can be flushed, so some room is kept for them.
-func (t *Tree) left() int64 {
+func (t *Tree) left(sum claim) int64 {
 	left := t.limit - t.used.of(lasting) - max(t.used.of(inTransit), t.limit/4)
 	// What a crowd takes in any case must not leave nothing for the few that need more.
-	sum := sumOfClaims(t.tenants)
-	return max(left, min(sum[1], sum[0]+t.limit/16))
+	return max(left, min(sum[need], sum[least]+t.limit/16))
 }
 
 func (t *Tree) setAllowances() {
-	apportion(t.tenants, t.left(), func(n *tenant, part int64) {
+	sum := sumOfClaims(t.tenants)
+	t.spare = t.left(sum) - sum[want]
+	apportion(t.tenants, t.left(sum), func(n *tenant, part int64) {
 		apportion(n.accounts, part, func(a *Account, part int64) {
 			apportion(a.askers, part, func(c *Charge, part int64) { c.allowance = part })
 		})
@@ -177,13 +190,13 @@ func (v vessel) at(level float64) int64 {
 // fill returns the level at which the vessels hold exactly capacity, which is their weighted max-min
 // division. It is infinite if all can be full, and zero if their lows alone are too much.
 func fill[T any](all []T, capacity float64, vesselOf func(T) vessel) (level float64) {
-	var held, most float64
+	var held, full float64
 	for _, each := range all {
 		v := vesselOf(each)
 		held += float64(v.low)
-		most += float64(v.high)
+		full += float64(v.high)
 	}
-	if most <= capacity {
+	if full <= capacity {
 		return math.Inf(1)
 	}
 	if held >= capacity {

@@ -30,6 +30,7 @@ type Tree struct {
 	used    usage
 	tenants []*tenant
 	churn   int64                 // bytes charged or released since the last division
+	spare   int64                 // what that left beyond all wants, and has not been granted since
 	stopped map[*Account]struct{} // waiting for MayFetch
 }
 

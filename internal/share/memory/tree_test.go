@@ -107,6 +107,21 @@ func TestAllowancesGoByTenantsAndThenByWeight(t *testing.T) {
 	}
 }
 
+// One page can bring a frontier megabytes, and hundreds of such pages may have been fetched already.
+func TestANewcomerToAFullWorkerCannotGrowBeyondItsPartBetweenTwoDivisions(t *testing.T) {
+	const crawls = 400
+	tree := NewTree(crawls << 20)
+	for range crawls {
+		tree.open("", 1).Charge(Elastic, 0).Ask(Request{Want: 12 << 20})
+	}
+	c := tree.open("", 1).Charge(Elastic, 0)
+	for used := int64(0); used <= c.Ask(Request{Want: used}); used += 1 << 10 {
+		if used > 1<<20 {
+			t.Fatalf("it has grown to %d bytes", used)
+		}
+	}
+}
+
 func TestNoByteIsAllowedTwiceOrWithheldForNothing(t *testing.T) {
 	const limit = 1 << 20
 	rapid.Check(t, func(t *rapid.T) {
