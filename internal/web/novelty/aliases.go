@@ -63,7 +63,7 @@ func parameters(url string) iter.Seq[parameter] {
 				end = at + 1 + i
 			}
 			name, value, _ := strings.Cut(url[at+1:end], "=")
-			if url[at] != '/' || strings.HasPrefix(name, "(S(") {
+			if url[at] != '/' || strings.HasPrefix(name, "(S(") && strings.HasPrefix(url[end:], "/") {
 				if count++; !yield(parameter{at, end, strings.ToLower(name), value}) {
 					return
 				}
