@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/ledger/kv"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
@@ -30,4 +31,22 @@ func TestAHeaderThatLooksEncryptedIsSentAsItWasGiven(t *testing.T) {
 	if got := cipher.DecryptSpec(cipher.EncryptSpec(stored)).Headers["X-Key"]; got != stolen {
 		t.Errorf("the site gets %q", got)
 	}
+}
+
+// A leader that died between the two would leave the old bytes for good, since the next finds nothing to encrypt.
+func TestTheWriteThatEncryptsASecretAnewAlsoAsksForTheWipe(t *testing.T) {
+	simulate(t, options{}, func(c *cluster) {
+		spec := newSpec()
+		spec.Headers = crawl.Headers{"Authorization": "hunter2"}
+		id := must(c.ledgers[0].Submit(c.ctx, "library", spec, "")).ID
+		must(c.term.Reencrypt(c.ctx, ledger.Cipher{Secret: "a new secret"}))
+		entries, _, err := c.kv.Client(0).Snapshot(c.ctx)
+		revisions := map[string]int64{}
+		for _, e := range entries {
+			revisions[e.Key] = e.Revision
+		}
+		if encrypted, wiped := revisions["crawl/"+id], revisions[kv.WipeKey]; err != nil || wiped != encrypted {
+			t.Errorf("it was encrypted at revision %d, and the wipe was asked for at %d: %v", encrypted, wiped, err)
+		}
+	})
 }

@@ -34,9 +34,6 @@ func (term *Term) Reencrypt(ctx context.Context, c Cipher) (locked int, _ error)
 			return locked, term.AwaitWitness(ctx)
 		}
 		err = updateEach(ctx, term, stale, rules.HeadsPerTxn, func(t *rules.Tx, secret rules.Secret) { t.Reencrypt(secret, c) })
-		if err == nil {
-			err = term.update(ctx, (*rules.Tx).NoteReencrypted)
-		}
 		if err != nil {
 			return 0, err
 		}

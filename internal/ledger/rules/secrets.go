@@ -51,6 +51,9 @@ func (t *Tx) Reencrypt(secret Secret, e Encrypter) {
 	if t.writes(secret.kind + secret.name) {
 		return
 	}
+	if !t.writes(ReencryptedKey) {
+		t.NoteReencrypted()
+	}
 	switch secret.kind {
 	case keyCrawl:
 		if c := t.crawl(secret.name); c != nil { // Its version stays, since nothing changes for its holder.
