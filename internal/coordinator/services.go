@@ -82,7 +82,7 @@ func (s ledgerService) Announce(ctx context.Context, report *wire.RendererReport
 }
 
 func (s ledgerService) Locate(ctx context.Context, request *wire.ManifestRequest) (*wire.Manifest, error) {
-	manifest, err := s.server.Manifests(server.Caller{Operator: true}, request.Crawl)(ctx)
+	manifest, err := s.server.NeededManifests(server.Caller{Operator: true}, request.Crawl)(ctx)
 	if errors.Is(err, ledger.ErrNotFound) {
 		return nil, status.Error(codes.NotFound, err.Error())
 	}

@@ -111,7 +111,7 @@ func (s *Server) downloadWARC(ctx context.Context, caller Caller, in *downloadIn
 		if err := s.checkRecordName(ctx, caller, in, other); err != nil {
 			return nil, err
 		}
-		in.ID, source = other, s.neededManifests(caller, other)
+		in.ID, source = other, s.NeededManifests(caller, other)
 	}
 	if in.SkipDamaged {
 		return s.salvage(ctx, source, in)

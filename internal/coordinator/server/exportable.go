@@ -81,14 +81,14 @@ func (s *Server) retriedBy(ctx context.Context, retry ledger.Crawl) ([]export.Cr
 		} else if err != nil {
 			return nil, err
 		}
-		found[c.ID] = s.exportableOf(c, s.neededManifests(owner, c.ID))
+		found[c.ID] = s.exportableOf(c, s.NeededManifests(owner, c.ID))
 		ids = append(ids, c.Spec.Retry.Of...)
 	}
 	return slices.SortedFunc(maps.Values(found), func(a, b export.Crawl) int { return strings.Compare(a.ID, b.ID) }), nil
 }
 
-// neededManifests is Manifests for a crawl that may have been deleted, and be kept for its retries.
-func (s *Server) neededManifests(caller Caller, id string) archive.Source {
+// NeededManifests is Manifests for a crawl that may have been deleted, and be kept for its retries.
+func (s *Server) NeededManifests(caller Caller, id string) archive.Source {
 	return func(ctx context.Context) (archive.Manifest, error) {
 		c, err := s.owned(ctx, caller, id)
 		if errors.Is(err, ledger.ErrNoCrawl) && s.cfg.Ledger.IsKept(id) {

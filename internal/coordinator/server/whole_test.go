@@ -122,6 +122,30 @@ func TestARetryHasAllThePagesAlthoughTheCrawlsBeforeItAreDeleted(t *testing.T) {
 	operator.want(204, "DELETE /v1/crawls/"+base, "")
 }
 
+func TestARetryFetchesNoPageAgainThatADeletedCrawlKeepsForIt(t *testing.T) {
+	t.Parallel()
+	site := &mendingSite{
+		pages:  map[string]string{"news.test/": `<a href=/broken></a><a href=/fine></a>`, "news.test/broken": `<a href=/></a>`},
+		broken: map[string]int{"news.test/broken": 1},
+	}
+	server := httptest.NewServer(site)
+	defer server.Close()
+	cluster := localtest.StartWith(t, "*="+server.Listener.Addr().String())
+	operator := user{t, cluster.URL, cluster.Token}
+	owner := operator.as(cluster.Tenant(t, "library"))
+	first := cluster.Await(t, owner.want(201, "POST /v1/crawls", `{"seeds": ["http://news.test/"], "politeness": {"delay_ms": 0}}`).json["id"].(string)).ID
+	site.endRound()
+
+	operator.want(200, "PATCH /v1/tenants/library", `{"max_running": 0}`)
+	retry := owner.want(201, "POST /v1/crawls/"+first+"/retry", "").json["id"].(string)
+	owner.want(204, "DELETE /v1/crawls/"+first, "")
+	operator.want(200, "PATCH /v1/tenants/library", `{"max_running": 1}`)
+	cluster.Await(t, retry)
+	if asked := site.endRound(); !slices.Equal(asked, []string{"news.test/broken"}) {
+		t.Errorf("the retry asked for %v", asked)
+	}
+}
+
 func TestAReadTokenOpensOneArchiveAndNothingElse(t *testing.T) {
 	cluster, operator := start(t)
 	library, public, private := operator.as(cluster.Tenant(t, "library")), localtest.Seed("a.test", 1), localtest.Seed("private.test", 1)
