@@ -59,6 +59,8 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 49 | [The ledger's copy has room of its own, and convening is short](49-room-for-the-ledger.md) |
 | 50 | [Traps end by what their pages hold](50-a-measure-of-new-content.md) |
 | 51 | [Other names of a page, actions, and where a site ends](51-other-names-and-actions.md) |
+| 52 | [One tree of accounts for a worker's memory](52-one-tree-of-accounts.md) |
+| 53 | [What other crawls did must not change what a crawl finds](53-what-others-did-changes-nothing.md) |
 | 54 | [A URL is archived as a visitor from its seed gets it](54-cookies-and-redirects.md) |
 | 55 | [Links that are only written out, and responses without an end](55-links-that-are-only-written-out.md) |
 | 56 | [Secrets are encrypted, and go only to those who prove their name](56-secrets.md) |
@@ -186,7 +188,7 @@ Those were known at f72ae09. The rest were found while they were mended, and are
 | review 30 | [A crawl went on beyond `max_bytes` if many of its URLs failed](bug-review-30-failures-and-max-bytes.md) |
 | review 31 | [A route that a seed named was not always rendered](bug-review-31-routes-of-seeds.md) |
 | review 32 | [A seed that is added to a crawl loses its route](bug-review-32-routes-of-added-seeds.md) |
-| review 33 | [One failing page can stop the renders of a crawl with many seeds](bug-review-33-a-failed-call-keeps-its-room.md) (partly open) |
+| review 33 | [One failing page can stop the renders of a crawl with many seeds](bug-review-33-a-failed-call-keeps-its-room.md) |
 | store 1 | [A revisit could name an original that was already lost](bug-store-1-revisits-of-lost-originals.md) |
 | store 2 | [A backup could miss a file that the store had not witnessed](bug-store-2-files-that-appeared-too-late.md) |
 | store 3 | [Two ways in which an export never came](bug-store-3-exports-that-never-came.md) |

@@ -95,7 +95,7 @@ func (o *Observer) workerMetrics(emit emitter) {
 	}
 	emit(gauge, "worker_cpu_mean_ratio", "The part of their cores that workers use.", cpu, nil)
 	emit(gauge, "worker_cpu_max_ratio", "The same for the busiest worker.", mostCPU, nil)
-	emit(gauge, "worker_frontier_memory_max_ratio", "The part of its memory for frontiers that the fullest worker uses.", mostMemory, nil)
+	emit(gauge, "worker_frontier_memory_max_ratio", "The part of its memory for crawls' frontiers, pages and state that the fullest worker uses.", mostMemory, nil)
 	emit(gauge, "workers_store_failing", "Workers whose uploads are not getting through.", failing, nil)
 	emit(gauge, "workers_web_failing", "Workers that reach no site.", cutOff, nil)
 }
