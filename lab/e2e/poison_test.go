@@ -65,6 +65,7 @@ func poison() []plant.Edit {
 	const save, page = "func (p *Partition) save(t *task, result *wire.Result) {", "	r.memory = p.memory.Charge(memory.Records, r.charge())"
 	return []plant.Edit{
 		{File: "internal/partition/venom.go", New: "package partition\n" + venom},
+		plant.Replace("internal/partition/save.go", "import (", "import (\n\"bytes\""),
 		plant.Replace("internal/partition/save.go", save,
 			save+`if bytes.Contains([]byte(t.item.URL), []byte(".panic.")) { venom(t.item.URL) }`),
 		// Here it strikes whoever fetched the page, holder or borrower.
