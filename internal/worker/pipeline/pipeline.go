@@ -64,7 +64,7 @@ type Page struct {
 
 // LinkBytes is the size of what was found in the response: links, or the rules of a robots.txt.
 func (p Page) LinkBytes() int64 {
-	return int64(len(p.Result.Links) + len(p.Result.TooDeep) + len(p.Result.Names) + len(p.Result.RobotsRules) + len(p.Result.Redirect.GetRecords()) + cookies.List(p.Result.Cookies).Size())
+	return int64(len(p.Result.Links) + len(p.Result.TooDeep) + len(p.Result.Names) + len(p.Result.Sketch) + len(p.Result.RobotsRules) + len(p.Result.Redirect.GetRecords()) + cookies.List(p.Result.Cookies).Size())
 }
 
 // Options describe the crawl of one pipeline. None of the functions may block, except FailureCounts.

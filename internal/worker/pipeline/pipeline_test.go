@@ -105,7 +105,7 @@ func TestLargeRecordsAreUploadedBeforeTheirPageIsDelivered(t *testing.T) {
 		if len(pages[0].Records) > 0 || len(pages[0].Spans) != 1 || pages[0].Spans[0].Ref.Crc != pack.Checksum(0, p.uploaded) {
 			t.Fatalf("%d bytes of records in memory, and the spans %v", len(pages[0].Records), pages[0].Spans)
 		}
-		if !strings.Contains(unzip(t, p.uploaded), body) || r.Memory.Used() != 0 {
+		if !strings.Contains(unzip(t, p.uploaded), body) || r.Memory.Used() != int64(len(pages[0].Result.Sketch)) {
 			t.Errorf("the upload lacks the body, or %d bytes are still charged", r.Memory.Used())
 		}
 	})
