@@ -102,7 +102,7 @@ func (w *Witness) checkStore(ctx context.Context) error {
 
 // plan claims an epoch, and compares the ledger with the store. It returns once former coordinators have had their notice.
 func (w *Witness) plan(ctx context.Context, entries []kv.Entry, revision int64) (plan, error) {
-	former := notice{objects: w.objects, tell: w.cfg.Tell}
+	former := notice{objects: w.objects, tell: w.cfg.Tell, untold: &w.untold}
 	defer former.calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -93,6 +93,7 @@ func (w *Witness) yield(ctx context.Context) error {
 type notice struct {
 	objects objects
 	tell    func(ctx context.Context, address string, group uint64) (concerned bool, err error)
+	untold  *sync.Map // gets each predecessor that does not answer
 
 	calls    sync.WaitGroup
 	deadline time.Time   // by when the store will have told them all
@@ -128,4 +129,27 @@ func (n *notice) call(ctx context.Context, address string, group uint64) {
 	if concerned || err != nil {
 		n.mayRun.Store(true)
 	}
+	if err != nil {
+		n.untold.Store(predecessor{address, group}, nil)
+	}
+}
+
+// A predecessor is a coordinator of a closed epoch.
+type predecessor struct {
+	address string
+	group   uint64
+}
+
+// keepTelling calls those that missed their notice until they answer, since the store may never reach them again.
+func (w *Witness) keepTelling(ctx context.Context) error {
+	return wait.Every(ctx, noticeTime, func() error {
+		for key := range w.untold.Range {
+			call, cancel := context.WithTimeout(ctx, noticeTime)
+			if _, err := w.cfg.Tell(call, key.(predecessor).address, key.(predecessor).group); err == nil {
+				w.untold.Delete(key)
+			}
+			cancel()
+		}
+		return nil
+	})
 }

@@ -121,3 +121,21 @@ func TestARestoreOfACopyOfTheStoreStopsNoCoordinator(t *testing.T) {
 		trial.wantShown(h, crawl.Running, 0)
 	})
 }
+
+func TestASetThatIsCutFromTheStoreStopsOnceItsSuccessorsCanReachIt(t *testing.T) {
+	simulate(t, func(old *set) {
+		h := old.submit()
+		old.cutStore()
+		old.network.cut.Store(true)
+		_ = old.replace(h.id) // Nothing can tell the old set yet.
+		time.Sleep(time.Minute)
+		old.network.cut.Store(false)
+		time.Sleep(time.Minute)
+		if c, err := old.members[0].Crawl(old.ctx, h.id); err == nil {
+			t.Errorf("it shows a cancelled crawl as %s", c.Record.State)
+		}
+		if _, err := old.members[0].Suspend(old.ctx, h.id, ""); err == nil && old.members[0].Confirm(old.ctx) == nil {
+			t.Error("it confirms a change that its successors will never have")
+		}
+	})
+}

@@ -35,6 +35,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -76,6 +77,7 @@ type Witness struct {
 	reminder   wait.Reminder
 
 	doubts       atomic.Int64              // reports that it has been replaced, which the store has not denied
+	untold       sync.Map                  // see keepTelling
 	storingSince atomic.Pointer[time.Time] // the first try to store changes that no success has followed
 	full         atomic.Bool               // the last try was refused for lack of room, and nothing has been witnessed since
 }
@@ -214,6 +216,7 @@ func (w *Witness) Watch(ctx context.Context, after int64, deliver func([]kv.Entr
 		return ctx.Err()
 	})
 	tasks.Go(func() error { return w.keepChecking(ctx, r.objects, w.record.epoch()) })
+	tasks.Go(func() error { return w.keepTelling(ctx) })
 	return tasks.Wait()
 }
 
