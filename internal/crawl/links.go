@@ -17,7 +17,7 @@ type Link struct {
 
 // Key is the Request.Key of the link.
 func (l Link) Key() []byte {
-	if l.Details == "" || l.Details.Get(Method) == "" {
+	if l.Details.isPlain() {
 		return l.URL
 	}
 	return l.Details.appendIdentity(slices.Clone(l.URL))

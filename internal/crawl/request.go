@@ -13,9 +13,9 @@ type Request struct {
 }
 
 // Key is what tells requests apart: the URL, the method and the digest of the body. A crawl makes one
-// request for each key. That of a GET is its URL, and every other begins with the URL and a space.
+// request for each key. That of a plain GET is its URL, and every other begins with the URL and a space.
 func (r Request) Key() string {
-	if r.Details.Get(Method) == "" {
+	if r.Details.isPlain() {
 		return r.URL
 	}
 	return string(r.Details.appendIdentity([]byte(r.URL)))
@@ -35,6 +35,7 @@ const (
 	Chain         Detail = 16 // of the redirects that led here, as a wire.Chain
 	Trail         Detail = 6  // how much was new on the pages that led here: see package novelty
 	SchemeGuessed Detail = 7  // set in a seed that was a bare name
+	WasCheck      Detail = 8  // the URL has left the frontier unsaved, as a check of cookies. It needs another key to return as a page
 )
 
 // Details are the optional fields of a request. They are kept as they are stored and sent, each as its number, its
@@ -78,7 +79,9 @@ func (d Details) split(field Detail) (before Details, value string, after Detail
 	return d[:at], "", d[at:]
 }
 
-// appendIdentity turns a URL into the key of a request that has a method.
+func (d Details) isPlain() bool { return d == "" || d.Get(Method) == "" && d.Get(WasCheck) == "" }
+
+// appendIdentity turns a URL into the key of a request that is not plain.
 func (d Details) appendIdentity(url []byte) []byte {
 	digest := sha256.Sum256([]byte(d.Get(Body)))
 	return hex.AppendEncode(append(url, " "+d.Get(Method)+" "...), digest[:])

@@ -22,6 +22,10 @@ func (p *Partition) check(now time.Time, t *task, turn *gate.Turn, chosen int) v
 		p.fail(now, t, crawl.FailFetch, "the site answers by the other scheme")
 		return givenUp
 	}
+	if t.checkKey != 0 && !p.redirects.isCheck(digest(t.item.URL)) { // It may have been saved meanwhile.
+		p.settle(t)
+		return givenUp
+	}
 	if p.redirects.park(t.item) {
 		p.drop(t)
 		return lookingUp

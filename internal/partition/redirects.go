@@ -41,15 +41,21 @@ func withChain(details crawl.Details, chain *wire.Chain) crawl.Details {
 
 // answered takes the response to a request for a page.
 func (p *Partition) answered(now time.Time, t *task, result *wire.Result) {
-	if result.Redirect == nil || !p.redirected(now, t, result) {
+	if result.Redirect != nil && wasCheck(t) {
+		p.fail(now, t, crawl.FailFetch, onlyChecks)
+	} else if result.Redirect == nil || !p.redirected(now, t, result) {
 		p.saveAnswer(t, result)
 	}
 }
 
 func (p *Partition) saveAnswer(t *task, result *wire.Result) {
 	if t.checkKey != 0 {
+		p.checkAnswered(t, result)
 		p.settle(t)
 		return
+	}
+	if wasCheck(t) {
+		p.redirects.removeCheck(digest(t.item.URL))
 	}
 	p.changes.addRecords(pack.Run{Records: result.Redirect.GetRecords(), Entries: result.Redirect.GetEntries()})
 	p.limits.bytes += result.RecordBytes
@@ -160,9 +166,11 @@ func (p *Partition) dropChecks(now time.Time, t *task, checks []uint64) {
 			p.frontier.Done(r.item)
 			p.counts.Skips[string(crawl.SkipCookieCheck)]++
 		} else { // It has been counted as discovered, so it needs an outcome.
-			p.withTask(now, r.item, func(t *task) { p.fail(now, t, crawl.FailFetch, "it only checks cookies for other pages") })
+			p.withTask(now, r.item, func(t *task) { p.fail(now, t, crawl.FailFetch, onlyChecks) })
 		}
-		p.redirects.addCheck(key)
+		if p.redirects.addCheck(key); r.item.IsSeed() {
+			p.redirects.addCheck(passedBySeed(key))
+		}
 	}
 }
 
