@@ -23,8 +23,9 @@ A lost claim is stored again, since deleting one no longer closes an epoch.
 
 A forgotten `--ledger-store` would let old disks pass for good ones. So the main store gets a marker as soon as it has room for one, and coordinators without the flag then wait.
 
+The reserve was first a file of random bytes, which made a folder look 4 MiB fuller to whoever adds up its files. Where the file system allows, it is now blocks behind an empty file.
 On a folder of 64 MB that another program had filled, all coordinators were restarted eight times. A crawl was then deleted, and a new one finished.
-`witness` has 1,346 lines where it had 1,445, although it now also calls replaced coordinators. `store` has about 230 more.
+`witness` has 1,407 lines where it had 1,445, although it now also calls replaced coordinators. `store` has about 260 more.
 
 ## A set that has been replaced
 [Waiting at every convening](bug-ledger-9-an-idle-set-served-on.md) had cost 2.5 s, and did nothing for a set that is cut from the store. Now a claim lists its coordinators' addresses, and whoever closes it calls them.
@@ -38,6 +39,7 @@ We also found that a replaced set acknowledged a change after waiting for the st
 |---|---|
 | Good disks guess the first listing, and all markers go side by side | Two calls in a row are left, or three if the last object must be read |
 | Repeats go on until another coordinator has opened the epoch, and the S3 client adds no pause to them | With the client's pauses, 4 of 20 starts beside a failing store took over 2 s; without them, none of 100 |
+| A call that has failed is repeated in three lanes | The slowest of 320 such starts took 1.3 s, and 1.7 s with one lane |
 | A restore leaves the wait for leases that it may lack to the gate, and counts it from when most members were seen to wait | Admission no longer waits for them, and the election lies within the 3 s |
 | Coordinators read one marker twice a second, and not three once a second when idle | A restore waits 1 s for a replaced set, and not 2.5 s |
 
@@ -46,13 +48,14 @@ The guess needed a simpler rule for two sets that convene together. A group now 
 | seconds | 2d4cedb | now |
 |---|---|---|
 | a start while each call to the store takes 500 ms: median and worst of 30 | 4.1, 4.7 | 1.1, 1.6 |
-| the same while a third of all requests fail | 7.0, 14.8 | 0.9, 1.7 |
-| from starting three coordinators on old disks to an admission; to its first request | 3.9 to 4.0; 4.4 to 4.9 | 1.9 to 2.1; 3.1 |
-| the same on empty disks, with `ledger restore` | 4.4 to 4.5; 5.0 to 5.3 | 1.9 to 2.6; 3.1, and once 4.5 |
-| the same on their own disks | 1.0 to 1.5; 1.3 to 1.9 | 1.0 to 1.5; 1.0 to 1.8 |
+| the same while a third of all requests fail | 7.0, 14.8 | 0.8, 1.3, of 320 |
+| from starting three coordinators on old disks to an admission; to its first request | 3.9 to 4.0; 4.4 to 4.9 | 1.9 to 2.3; 3.1 |
+| the same on empty disks, with `ledger restore` | 4.4 to 4.5; 5.0 to 5.3 | 1.9 to 2.6; 3.1 to 3.2, and once 4.5 |
+| the same on their own disks | 1.0 to 1.5; 1.3 to 1.9 | 1.0 to 1.7; 1.0 to 1.9 |
 
-The first two rows are on simulated time (`go test ./internal/faulttest -run WhileCoordinatorsConvene`, with its bar lowered so that it prints each time). The others are three to six runs of real processes on a folder, with a crawl that has no delay.
-The 4.5 s were probably a member that forgot when the quorum had ended, because it saw the others begin. That is mended. No first request can come sooner than a lease after the old quorum's end.
+The first two rows are on simulated time (`go test ./internal/faulttest -run WhileCoordinatorsConvene`, with its bar lowered so that it prints each time). The others are three to twelve runs of real processes on a folder, with a crawl that has no delay.
+The 4.5 s were probably a member that forgot when the quorum had ended, because it saw the others begin. That is mended.
+So is a first request that took 2.2 s on good disks soon after a restore, when the mark of lost leases was aged only every 10 s. No first request can come sooner than a lease after the old quorum's end.
 
 Coordinators that meet a wrong store now wait for the right one. Only a new folder that cannot be made still ends the process.
 
