@@ -84,7 +84,7 @@ func (c WarningCode) Advice() string {
 	case WarnBotFilter:
 		return "A bot filter answered these URLs with a test for people, and the archive has that in place of the pages. The crawler does not try to pass it. Ask the site's owner to admit the crawler."
 	case WarnSameAnswer:
-		return "Many URLs got the same short answer, which may be a bot filter's, a form for signing in, or a notice of an error. Look at the example in replay."
+		return "Many URLs got the same answer, which may be a bot filter's, a form for signing in, or a notice of an error. Look at the example in replay. If the site misses a cookie, set cookies to all."
 	case WarnActionSkipped:
 		return "Links that seem to sign out or to change something, such as a basket, were not followed. The example is a page that has some. If they are harmless, name them in scope.include."
 	case WarnSeedInFolder:

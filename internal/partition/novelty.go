@@ -54,7 +54,9 @@ func (p *Partition) judge(e crawl.Entry, result *wire.Result, links crawl.Links)
 	c := &p.content
 	delete(c.fetching, digest(c.tracker.Name(e.URL)))
 	c.tracker.SetCrowded(p.cfg.Memory.Crowded())
-	verdict := c.tracker.Judge(novelty.Page{Entry: e, Status: int(result.Status), Truncated: result.Truncated, Sketch: result.Sketch, Links: links})
+	page := novelty.Page{Entry: e, Status: int(result.Status), Truncated: result.Truncated, Sketch: result.Sketch, Links: links}
+	page.WithholdsCookies = len(result.Cookies) > 0 && !e.IsSeed() && !p.spec.SharesCookies()
+	verdict := c.tracker.Judge(page)
 	p.countDropped(verdict.Dropped, e.URL)
 	if verdict.SameAnswers > 0 {
 		p.warn(crawl.WarnSameAnswer, verdict.SameAnswers, e.URL)

@@ -48,6 +48,7 @@ type answer struct {
 	links    []string
 	bytes    string
 	location string
+	cookies  bool
 	real     string // its name, if the crawl must get it
 }
 
@@ -131,7 +132,7 @@ func read(e crawl.Entry, a answer, scope *crawl.Scope, got map[string]int) Page 
 			kept.AddLink(link)
 		}
 	}
-	page := Page{Entry: e, Status: cmp.Or(a.status, 200)}
+	page := Page{Entry: e, Status: cmp.Or(a.status, 200), WithholdsCookies: a.cookies}
 	switch {
 	case a.location != "":
 		target, _ := weburl.Resolve(e.URL, a.location)

@@ -44,3 +44,8 @@ func isInEdition(url []byte, prefix string) bool {
 	rest, ok := strings.CutPrefix(string(url), prefix)
 	return ok && !strings.Contains(rest, "?")
 }
+
+// isTwin reports whether a link on a copy leads to the same page in another edition, as one on its original did.
+func isTwin(link []byte, page, prefix string) bool {
+	return prefix != "" && strings.HasSuffix(string(link), page[len(prefix)-len("/"):]) && strings.Count(string(link), "/") == strings.Count(page, "/")
+}

@@ -151,7 +151,7 @@ func (t *Tracker) judgeFile(p *page) {
 	}
 }
 
-// sift returns the links to follow, and counts the others.
+// sift returns the links to follow, and counts the others that may be a loss.
 func (t *Tracker) sift(p *page) (_ crawl.Links, dropped int64) {
 	edition := t.editionOf(p)
 	if p.own.grade == fresh {
@@ -165,7 +165,9 @@ func (t *Tracker) sift(p *page) (_ crawl.Links, dropped int64) {
 		}
 		key := p.key(linkKey, xxh3.Hash(link.URL))
 		if !t.marks.has(key) && !isInEdition(link.URL, edition) && !t.admit(p, link.URL) {
-			dropped++
+			if _, saved := t.Original(string(link.URL)); !saved && !isTwin(link.URL, p.Entry.URL, edition) {
+				dropped++
+			}
 			return true
 		}
 		t.marks.add(key)

@@ -76,8 +76,10 @@ func hasFewLinks(links crawl.Links) bool {
 
 // countSameAnswer returns how many more URLs are now known to share their short answer with many others.
 func (t *Tracker) countSameAnswer(p *page) int64 {
-	isShort := minAnswerBytes <= p.textBytes && p.textBytes <= shortAnswerBytes && p.flags == 0
-	if !isShort || !p.isServed() || p.Entry.IsEmbed() || p.parent.grade == barren || !hasFewLinks(p.Links) {
+	isShort := minAnswerBytes <= p.textBytes && p.textBytes <= shortAnswerBytes && hasFewLinks(p.Links)
+	// A site that misses a cookie says so on a page of its own, with all its menus.
+	mayBeNotice := p.flags == 0 && (isShort || p.parent.withheld != 0)
+	if !mayBeNotice || !p.isServed() || p.Entry.IsEmbed() || p.parent.grade == barren {
 		return 0
 	}
 	return t.countAnswer(p.key(answersKey, uint64(p.identity)))

@@ -210,7 +210,7 @@ func TestACatalogueWhosePagesLinkToSomeOfTheirNeighboursIsSavedWhole(t *testing.
 func TestStoriesWithRandomIDsWhoseTextIsDataAreAllSaved(t *testing.T) {
 	paths := each(0, 400, func(n int) string { return fmt.Sprintf("/story/%016x", mix(1, uint64(n))) })
 	whole(t, "a chain", len(paths), home(func(r request) answer {
-		data := fmt.Sprintf(`<script type="application/json">{"text": %q}</script>`, prose(r.Path))
+		data := fmt.Sprintf(`<script>window.state = {"text": %q}</script>`, prose(r.Path))
 		return answer{title: "Story", extra: data, real: r.Path, links: []string{paths[(slices.Index(paths, r.Path)+1)%len(paths)]}}
 	}, paths[0]))
 }
@@ -225,7 +225,7 @@ func TestATranslationIsFoundBehindPagesThatAreNotTranslated(t *testing.T) {
 		case path == "":
 			a.links = each(0, topics, func(n int) string { return word(n) + "/" })
 		case strings.HasSuffix(path, "/"):
-			a.links = []string{"details.html"}
+			a.links = []string{"details.html", "/en/" + path}
 		case language == "ko" && strings.HasPrefix(path, word(topics-1)):
 			a.extra = prose(r.Path)
 		}

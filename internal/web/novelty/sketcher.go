@@ -97,7 +97,7 @@ func (s *Sketcher) Text(text []byte) {
 
 // Script takes a script's source. It may be the page's data or only a nonce, so it counts as a number would.
 func (s *Sketcher) Script(text []byte) {
-	s.readSentences(bytes.TrimSpace(text))
+	s.readSentences(text)
 	var hash uint64
 	if len(text) <= shortScriptBytes {
 		b := s.read(text)
@@ -112,7 +112,9 @@ func (s *Sketcher) Script(text []byte) {
 
 // readSentences takes the text that a page has as JSON, for its scripts to show.
 func (s *Sketcher) readSentences(data []byte) {
-	if len(data) == 0 || data[0] != '{' && data[0] != '[' {
+	const reach = 64 // It may be assigned to a variable.
+	_, object, _ := bytes.Cut(data[:min(len(data), reach)], []byte("{"))
+	if !bytes.HasPrefix(bytes.TrimSpace(object), []byte(`"`)) {
 		return
 	}
 	shown := s.textBytes

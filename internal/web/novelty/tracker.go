@@ -114,6 +114,8 @@ type Page struct {
 	Sketch    Sketch
 	Rendered  bool // the sketch is of what a browser shows, and the page has been judged by its source before
 	Links     crawl.Links
+
+	WithholdsCookies bool // it has set some, and its links will not get them
 }
 
 func (p *Page) isServed() bool { return p.Status/100 == 2 }
@@ -174,6 +176,9 @@ func (t *Tracker) Judge(saved Page) Verdict {
 	verdict.Links, verdict.Dropped = t.sift(p)
 	if !p.Rendered && p.flags&isUnread == 0 {
 		t.countForLane(p)
+	}
+	if p.WithholdsCookies {
+		p.own.withheld = 1
 	}
 	verdict.Trail, verdict.Barren = p.own.encode(), p.own.grade == barren
 	return verdict

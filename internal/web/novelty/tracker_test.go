@@ -119,3 +119,17 @@ func TestRandomPagesBreakNothing(t *testing.T) {
 		judgeAnything(t, token(r, alphabet, r.random.IntN(20)), token(r, alphabet, r.random.IntN(12)), []byte(token(r, alphabet+"\x00\x00\x01", r.random.IntN(90))))
 	}
 }
+
+func TestPagesThatMissTheCookieOfAnInnerPageAreNoticed(t *testing.T) {
+	for cookies, want := range map[bool]int64{true: 20, false: 0} {
+		catalogue := home(func(r request) answer {
+			if r.Path == "/catalogue" {
+				return answer{title: "Catalogue", cookies: cookies, links: series("/record?id=%d", 0, 20)}
+			}
+			return answer{title: "Your session has ended", links: []string{"/", "/catalogue", "/record?id=0"}}
+		}, "/catalogue")
+		if c := run(t, catalogue, mode{window: 1, crashEvery: 3}, 50); c.sameAnswers != want {
+			t.Errorf("%d URLs, want %d", c.sameAnswers, want)
+		}
+	}
+}

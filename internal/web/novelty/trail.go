@@ -34,6 +34,8 @@ type trail struct {
 	length uint32 // pages since the last that was fresh, or listed something
 	run    uint32 // barren pages in a row, if it is one
 	basis  basis
+
+	withheld uint32 // is 1 if the page has set cookies that its links do not get
 }
 
 // A basis is what the numbers in a family's URLs are taken for.
@@ -45,8 +47,8 @@ const (
 	byOtherDates // whose years do not look like years
 )
 
-func (t *trail) fields() [12]*uint32 {
-	return [...]*uint32{&t.fewest, &t.calm, &t.steps, &t.listed, &t.content, (*uint32)(&t.grade), &t.source, &t.family, &t.kind, &t.length, &t.run, (*uint32)(&t.basis)}
+func (t *trail) fields() [13]*uint32 {
+	return [...]*uint32{&t.fewest, &t.calm, &t.steps, &t.listed, &t.content, (*uint32)(&t.grade), &t.source, &t.family, &t.kind, &t.length, &t.run, (*uint32)(&t.basis), &t.withheld}
 }
 
 // encode leaves out the zeros at the end, which are most of a fresh page's trail.
