@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // holderOf returns the worker that holds a user's crawl, or any if none does.
@@ -18,6 +19,7 @@ func (r *run) holderOf(u *user) string {
 }
 
 func TestAGiantKeepsItsShareThoughItsHoldersAreCutOff(t *testing.T) {
+	long.AndWithRace(t)
 	cut := func(node string) condition {
 		return dropCalls(func(from, to, _ string) bool { return from == node || to == node }, true)
 	}
@@ -30,6 +32,7 @@ func refuseSites(node string) condition {
 
 // It takes 3 s to move. Its hosts rest meanwhile, so it seems to want nothing.
 func TestAGiantKeepsItsShareThoughItsHoldersReachNoSite(t *testing.T) {
+	long.AndWithRace(t)
 	var shown error
 	t.Cleanup(func() { knownbug.MayShow(t, "P2", shown) })
 	strikeHolders(t, [3]int{1, 2, 3}, refuseSites, func(_ *run, breach error) { shown = breach })
@@ -37,6 +40,7 @@ func TestAGiantKeepsItsShareThoughItsHoldersReachNoSite(t *testing.T) {
 
 // The others give up only 2% of their shares, which is too little to repay it.
 func TestAGiantWithMostOfTheSlotsKeepsItsShareThoughItsHoldersReachNoSite(t *testing.T) {
+	long.AndWithRace(t)
 	var shown error
 	t.Cleanup(func() { knownbug.MayShow(t, "P2", shown) })
 	strikeHolders(t, [3]int{1, 10, 1}, refuseSites, func(_ *run, breach error) { shown = breach })
