@@ -38,7 +38,7 @@ func Site(t testing.TB) (connectTo string) {
 			return
 		}
 		w.Header().Set("Content-Type", "text/html")
-		fmt.Fprint(w, `<title><script>window.hacked = true</script></title>`)
+		fmt.Fprintf(w, `<title><script>window.hacked = true</script></title><p>Page %d</p>`, page) // Pages that are alike would be taken for a trap.
 		for child := 2 * page; child <= min(2*page+1, pages); child++ {
 			fmt.Fprintf(w, `<a href="%d">more</a>`, child)
 		}
