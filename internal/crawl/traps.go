@@ -63,8 +63,8 @@ var knownTraps = [][]string{
 
 func isKnownTrap(url []byte) bool {
 	path, query, ok := bytes.Cut(url, []byte("?"))
-	if i := bytes.Index(path, []byte("/Special:")); i >= 0 { // MediaWiki also takes the title from the path.
-		query, ok = slices.Concat([]byte("title="), path[i+1:], []byte("&"), query), true
+	if i := bytes.Index(path, []byte("Special:")); i > 0 && path[i-1] == '/' { // MediaWiki also takes the title from the path.
+		query, ok = slices.Concat([]byte("title="), path[i:], []byte("&"), query), true
 	}
 	return ok && slices.ContainsFunc(knownTraps, func(trap []string) bool {
 		return !slices.ContainsFunc(trap, func(parameter string) bool { return !hasParameter(query, parameter) })

@@ -80,7 +80,12 @@ func (t *Tracker) addItems(p *page) (items, listing uint32) {
 
 // differOnlyInDigits is a quick way to see that two URLs have one shape.
 func differOnlyInDigits(a []byte, b string) bool {
-	i, j := 0, 0
+	const word = 8
+	i := 0
+	for i+word <= min(len(a), len(b)) && string(a[i:i+word]) == b[i:i+word] {
+		i += word
+	}
+	j := i
 	for i < len(a) || j < len(b) {
 		switch {
 		case i < len(a) && j < len(b) && a[i] == b[j]:

@@ -56,7 +56,9 @@ func kindOf(from, to *address) uint32 {
 }
 
 func (t *Tracker) addScore(key uint64, change, most int) {
-	t.scores.put(key, min(t.scores.get(key)+change, most))
+	if score := t.scores.get(key); min(score+change, most) != score {
+		t.scores.put(key, min(score+change, most))
+	}
 }
 
 // settle records what the link to a page has led to.
@@ -109,6 +111,9 @@ func (t *Tracker) evidence(p *page, kind uint32) int {
 	// A trap may make up words, so a kind that has nothing against it is as good as the family's other untried kinds have been.
 	if count == 0 && p.own.run > nearRun && t.scores.get(p.accountKey(untriedKey, p.own.family)) == maxEvidence {
 		return maxEvidence
+	}
+	if count == 0 {
+		return 0
 	}
 	// Barren pages that all lie further out than this one may be the next level of an index, whose real pages are yet to come.
 	for use, distance := range p.distances() {

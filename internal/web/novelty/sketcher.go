@@ -158,7 +158,7 @@ func (s *Sketcher) Link(url []byte, hop crawl.Hop) {
 	if hop != crawl.HopEmbed {
 		s.identity += uint32(mix(xxh3.Hash(path), s.withoutSessions(query)))
 		s.sums.links++
-		if !bytes.Contains(url, s.host) { // A link for sharing the page only echoes its URL.
+		if !s.namesHost(url) { // A link for sharing the page only echoes its URL.
 			s.sums.outside += uint32(xxh3.Hash(url))
 		}
 		return
@@ -215,6 +215,12 @@ type Outline struct {
 	Links        crawl.Links // those in scope
 	IsHTML       bool
 	NeedsBrowser bool
+}
+
+// namesHost reports whether the page's host is anywhere in a URL. It is nearly always right behind the scheme.
+func (s *Sketcher) namesHost(url []byte) bool {
+	afterScheme := min(bytes.IndexByte(url, '/')+len("//"), len(url))
+	return bytes.HasPrefix(url[afterScheme:], s.host) || bytes.Contains(url, s.host)
 }
 
 // End returns the sketch, or nil if the response is to count as a file. A sitemap or a feed does, unless it is as good as empty.
