@@ -66,6 +66,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 56 | [Secrets are encrypted, and go only to those who prove their name](56-secrets.md) |
 | 57 | [A retry owns the pages before it, and nothing that is sent twice acts twice](57-retries-and-second-clicks.md) |
 | 58 | [Damage is never silent](58-damage-is-never-silent.md) |
+| 59 | [No restart or restore stops a live holder](59-holders-outlast-restarts.md) |
 | 60 | [One reader of seeds](60-one-reader-of-seeds.md) |
 | 61 | [What we assumed of S3, DNS and the viewers](61-others-assumptions.md) |
 
