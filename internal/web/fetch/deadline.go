@@ -27,6 +27,7 @@ type timedReader struct {
 
 	samples bool          // see Request.SampleLive
 	sample  time.Duration // after which the response counts as live, or zero
+	unsure  *Exchange     // whose body may yet show that it is a file
 	length  int64         // of the body, or zero if that is unknown
 }
 
@@ -59,6 +60,7 @@ func (r *timedReader) mayEndSoon() bool {
 }
 
 func (r *timedReader) Read(p []byte) (int, error) {
+	r.sniff()
 	_ = r.stream.SetReadDeadline(r.deadline()) // the read finds out if it is closed
 	n, err := r.stream.Read(p)
 	if n > 0 {

@@ -5,6 +5,8 @@ package fetch
 // says, the longer it may run before it is taken for live.
 
 import (
+	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -81,7 +83,26 @@ func (r *timedReader) beginSample(x *Exchange, maxBytes int64) int64 {
 	if r.sample == certainSample {
 		return min(maxBytes, certainSampleBytes)
 	}
+	if r.sample > 0 {
+		r.unsure = x
+	}
 	return maxBytes
+}
+
+// sniff calls the sample off if a slow body begins as a document or an archive does, whatever its header says.
+func (r *timedReader) sniff() {
+	if r.unsure == nil || time.Since(r.began) < certainSample {
+		return
+	}
+	start := make([]byte, 16)
+	if _, err := io.ReadFull(r.unsure.Payload(), start); err != nil {
+		return
+	}
+	kind := http.DetectContentType(start)
+	if strings.HasPrefix(kind, "application/") && !isMedia(kind) && !mayBeEndless(kind) && len(r.unsure.codings()) == 0 {
+		r.sample = 0
+	}
+	r.unsure = nil
 }
 
 // tookSample reports whether a body that has just been cut short was live. One that never said so must still have been coming.

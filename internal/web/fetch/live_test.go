@@ -34,6 +34,7 @@ func TestWhatIsLiveIsSampledAndSlowFilesComeWhole(t *testing.T) {
 		"a thin station without a name": {ok + "application/ogg", 4_000, endless, true, 100},
 		"a station without a name":      {ok + "audio/mpeg", 24_000, endless, true, 100},
 		"a chat":                        {ok + "text/html" + chunked, 100, endless, true, 60},
+		"a compressed log":              {ok + "text/plain\r\nContent-Encoding: gzip\r\n\r\n\x1f\x8b\x08", 20_000, endless, true, 100},
 		"a log":                         {ok + "application/x-ndjson" + chunked, 20_000, endless, true, 100},
 
 		"a recording":                  {ok + "audio/mpeg\r\nicy-name: Valley\r\nContent-Length: 3000000", 20_000, 150, false, 149},
@@ -42,6 +43,7 @@ func TestWhatIsLiveIsSampledAndSlowFilesComeWhole(t *testing.T) {
 		"a very slow table":            {ok + "text/csv" + chunked, 2_000, 90, false, 90},
 		"a film behind a proxy":        {ok + "video/mp4\r\nETag: \"a\"" + chunked, 20_000, 150, false, 150},
 		"a download":                   {ok + "audio/mpeg\r\nPragma: no-cache\r\nContent-Disposition: attachment", 20_000, 150, false, 150},
+		"an archive without its type":  {ok + "application/octet-stream\r\n\r\nPK\x03\x04", 20_000, 150, false, 150},
 		"an archive that is made late": {ok + "application/zip" + chunked, 20_000, 150, false, 150},
 	} {
 		t.Run(name, func(t *testing.T) {
