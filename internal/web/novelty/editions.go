@@ -30,6 +30,7 @@ func (t *Tracker) editionOf(p *page) (prefix string) {
 		if p.own.grade == fresh {
 			t.marks.keep(key)
 		} else if t.marks.has(key) {
+			t.marks.keep(key) // It must last as long as the marks of its text, which each copy renews.
 			return url[:len(url)-len(rest)]
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
 )
 
 // whole checks that a crawl gets so many real pages. It may leave out others.
@@ -164,6 +166,9 @@ func TestPagesByDateAreAllSavedIfEachHasSomething(t *testing.T) {
 		"a picture": func(n int) string {
 			return fmt.Sprintf(`<img src="/file/%s.png">`, today.AddDate(0, 0, -n).Format("20060102"))
 		},
+		"a draw": func(n int) string {
+			return strings.Join(each(0, 6, func(i int) string { return fmt.Sprint("<li>", 1+mix(uint64(n), uint64(i))%49) }), "")
+		},
 		"readings": func(n int) string {
 			return fmt.Sprintf("<p>Rain: %.1f mm</p><p>Pressure: %d</p>", float64(mix(1, uint64(n))%300)/10, 980+mix(2, uint64(n))%60)
 		},
@@ -234,4 +239,29 @@ func TestATranslationIsFoundBehindPagesThatAreNotTranslated(t *testing.T) {
 	if want := len(languages) * (1 + 2*topics); len(c.got) != want || c.dropped > 0 {
 		t.Errorf("got %d of %d pages, and dropped %d links", len(c.got), want, c.dropped)
 	}
+}
+
+func TestCopiesAreKnownForAsLongAsTheirText(t *testing.T) {
+	tracker := New(nil)
+	tracker.SetCrowded(true)
+	scope, _ := crawl.NewScope(crawl.DefaultSpec().Scope, []string{"http://valley.test/"})
+	for n := range 20 {
+		edition := "http://valley.test/" + word(n) + "/"
+		page := read(crawl.Entry{URL: edition + "index.html"}, answer{title: "Contents", links: each(0, 100, word)}, scope, nil)
+		tracker.Judge(page)
+		p := &tracker.page
+		if p.Page = page; p.decode(page.Sketch) && n > 0 && tracker.editionOf(p) != edition {
+			t.Fatalf("%s is not known as a copy", page.Entry.URL)
+		}
+		for i := range tracker.marks.most / 2 {
+			tracker.marks.add(mix(uint64(n), uint64(i)))
+		}
+	}
+}
+
+func TestPagesThatShowOnlyAKeyAreAllSaved(t *testing.T) {
+	whole(t, "a chain", 400, home(func(r request) answer {
+		n := r.number("id")
+		return answer{title: "Key", extra: "<pre>" + token(r, base64URL, 200), real: r.RawQuery, links: series("/key?id=%d", n+1, min(n+2, 400))}
+	}, "/key?id=0"))
 }

@@ -25,6 +25,8 @@ const (
 	shortScriptBytes = 512
 	// A string in a page's data is text if it has so many bytes, and so many spaces unless its script uses none.
 	sentenceBytes, sentenceSpaces = 24, 3
+	// A page that shows so much that looks random has keys or checksums, and not just the id of its request.
+	keyBytes = 128
 )
 
 // A Sketcher makes the sketch of one page at a time, and keeps its memory for the next. The zero value is ready to use.
@@ -36,6 +38,7 @@ type Sketcher struct {
 	inURL uint64 // a bit for each of page.words, by its hash
 	sums  sums
 	block block
+	cells cells
 	parts []uint64
 }
 
@@ -44,6 +47,7 @@ type sums struct {
 	beyond   uint32 // the marks that found no room
 	tails    uint32 // the last segments of its links
 	embeds   uint32
+	tokens   tokens // those that it shows
 	outside  uint32 // its links to other hosts
 	links    uint32 // counts them
 	sessions uint32 // counts the links that may have a session's id
@@ -59,7 +63,16 @@ type block struct {
 	classes    uint8  // a bit for each class of figure
 	fraction   uint32 // what its latest number has added to the source, if that is below one
 	isDuration bool
+	tokens     tokens
 }
+
+// tokens are the pieces that look random, and that the URL lacks.
+type tokens struct {
+	hash  uint64
+	bytes int
+}
+
+func (t *tokens) add(other tokens) { t.hash, t.bytes = t.hash+other.hash, t.bytes+other.bytes }
 
 // Begin starts the sketch of the page at a normalised URL.
 func (s *Sketcher) Begin(url string) {
@@ -88,9 +101,12 @@ func (s *Sketcher) Text(text []byte) {
 		return
 	}
 	b := s.read(text)
+	s.sums.tokens.add(b.tokens)
 	if b.count > 0 {
 		s.addMark(b.words, b.own)
 		s.addParts()
+	} else if s.page.dates != 0 {
+		s.cells.add(text)
 	}
 	s.addFigure()
 }
@@ -228,6 +244,9 @@ func (s *Sketcher) End(page Outline) Sketch {
 	if !page.IsHTML && (s.textBytes == 0 || !hasFewLinks(page.Links)) {
 		return nil
 	}
+	if shown := s.sums.tokens; shown.bytes >= keyBytes {
+		s.addMark(shown.hash, shown.hash)
+	}
 	// A token that most links carry is plainly a session's, so a forum's counters need not keep that from being seen.
 	if s.sums.sessions >= max(minSessionLinks, s.sums.links/2) {
 		s.identity += s.template
@@ -237,6 +256,10 @@ func (s *Sketcher) End(page Outline) Sketch {
 	s.source += s.sums.tails
 	if s.sums.outside != 0 { // They may be all that a directory's page has, or only advertisements, so they count as a number would.
 		s.block = block{figures: uint64(s.sums.outside), classes: 1 << longFigure}
+		s.addFigure()
+	}
+	if s.cells.areData() {
+		s.block = block{figures: s.cells.hash, classes: 1 << ordinaryFigure}
 		s.addFigure()
 	}
 	if s.sums.beyond != 0 {
@@ -313,6 +336,8 @@ func (s *Sketcher) readPiece(piece []byte, has uint8) {
 	case isToken(piece, has):
 		if strings.Contains(s.url, string(piece)) { // It may be the page's own name.
 			s.source += uint32(xxh3.Hash(piece))
+		} else {
+			s.block.tokens.add(tokens{xxh3.Hash(piece), len(piece)})
 		}
 	case has&wide == 0 && isCode(piece, has):
 		s.readCode(piece)
