@@ -30,7 +30,7 @@ func refuseSites(node string) condition {
 	return condition{route: func(from string) route { return map[bool]route{true: refusing, false: open}[from == node] }}
 }
 
-// It takes 3 s to move. Its hosts rest meanwhile, so it seems to want nothing.
+// Its hosts rest until it has moved, so it seems to want nothing.
 func TestAGiantKeepsItsShareThoughItsHoldersReachNoSite(t *testing.T) {
 	long.AndWithRace(t)
 	var shown error
