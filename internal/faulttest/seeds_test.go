@@ -274,7 +274,8 @@ func forTroubles(t *testing.T, troubles []trouble, test func(*run, *dice, troubl
 // sites and the users, unless it is nil.
 func forSeeds(t *testing.T, n int, adjust func(*run), scenario func(*run, *dice)) {
 	t.Parallel()
-	for seed := range n {
+	first, _ := strconv.Atoi(os.Getenv("FAIRSHARE_FIRST")) // zero, unless new seeds are wanted
+	for seed := first; seed < first+n; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			r := &run{seed: seed}

@@ -522,7 +522,7 @@ func TestEntriesToRetryAreWhatAnotherTryMayMend(t *testing.T) {
 		got = append(got, path.Base(e.URL))
 		return nil
 	}))
-	if want := []string{"429", "500", "silent"}; !slices.Equal(got, want) {
+	if want := []string{"403", "429", "500", "silent"}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
