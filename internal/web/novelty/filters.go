@@ -5,7 +5,6 @@ package novelty
 
 import (
 	"bytes"
-	"net/http"
 	"slices"
 	"strings"
 
@@ -88,7 +87,7 @@ func (t *Tracker) countSameAnswer(p *page) int64 {
 // countSameTarget is countSameAnswer for pages that all turn a visitor away to one place, such as a form
 // for signing in or for consent. Those that have moved for good are not missing.
 func (t *Tracker) countSameTarget(p *page) int64 {
-	if p.Status == http.StatusMovedPermanently || p.Status == http.StatusPermanentRedirect || p.Entry.IsEmbed() {
+	if movedForGood := p.Status == 301 || p.Status == 308; movedForGood || p.Entry.IsEmbed() {
 		return 0
 	}
 	from, _, _ := strings.Cut(p.Entry.URL, "?")
