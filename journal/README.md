@@ -71,7 +71,7 @@ If you read only five, read [1](01-one-pack-one-commit.md) for how a page is sav
 | 61 | [What we assumed of S3, DNS and the viewers](61-others-assumptions.md) |
 
 ## Bugs
-Each file says how a bug showed, what caused it, how it was mended, which test shows it, and what the fix cost. What remains of some is in the README's [known issues](../README.md#known-issues).
+Each file says how a bug showed, what caused it, how it was mended, which test shows it, and what the fix cost. What remains of some is in the [known issues](../docs/known-issues.md).
 L means lost data, W a wrong answer, H a hang or a crash, S harm by a stranger or a tenant, P another broken promise, and T a test that failed by chance.
 Those were known at f72ae09. The rest were found while they were mended, and are numbered by area. [What the fixes cost](44-what-the-fixes-cost.md) sums them up.
 
