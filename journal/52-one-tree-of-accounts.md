@@ -34,6 +34,7 @@ Seeds, tasks, the history of failures and the log's last pieces had been in no b
 - **Growth on trust.** At first a frontier whose request had been met could grow until the next division. One worker of 512 MiB, with 1,000 crawls whose first pages have 8,000 links each, peaked at 449 MiB that way, so we thought it safe.
   A later build, on busier cores, peaked at 586 and 736. Each newcomer took 2 MiB before it was cut back, and all those then flushed together, with 250 MiB of buffers that no account held.
   Growth now comes only out of room that the last division left. That alone gave 450 MiB. With bounds on concurrent flushes and encodings too, it was 445 and 446; 2d4cedb has 447. The collector's target decides all of those figures. In one profiled run the live heap was at most 267 MiB.
+- **A third for transit was too much.** Responses that wait for the CPU fill any ceiling. In one run each of `lab run cost`, a worker peaked at 265 MiB at 2d4cedb, at 274 with a third, and at 243 with a quarter.
 - **A giant took more.** It peaked at 158, 170 and 176 MiB, against 148, 146 and 165 before, in alternate runs. Profiles showed more URLs in its window, though its budget should be the same, and we did not find out why. No crawl needs so many, so a frontier now reads at most 12 MiB ahead, or 2 KiB for each host.
 
 | three runs, side by side on three cores | the worker's peak, MiB | pages for each CPU-second |

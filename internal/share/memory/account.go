@@ -129,9 +129,9 @@ func (a *Account) hasRoom(c class) bool {
 	t := a.tree
 	total := t.used.of(c)
 	switch {
-	case total < t.Ceiling():
+	case total < t.ceiling(c):
 		return true
-	case a.tenant.used.of(c) == 0 && total < t.Ceiling()*3/2:
+	case a.tenant.used.of(c) == 0 && total < t.ceiling(c)*3/2:
 		return true // Among very many tenants, a part is less than a page.
 	}
 	return a.isOwed(c, a.used.of(c)+t.step())
@@ -160,7 +160,7 @@ func (a *Account) NearLimit() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	held := a.pagesBytes()
-	return held > MaxPagesBytes/4 || t.used.of(inTransit) > t.Ceiling()/2 && !a.isOwed(inTransit, 2*held)
+	return held > MaxPagesBytes/4 || t.used.of(inTransit) > t.ceiling(inTransit)/2 && !a.isOwed(inTransit, 2*held)
 }
 
 // Crowded reports whether the crawl has more state than its part, on a worker that has no room for that.

@@ -116,7 +116,7 @@ func (t *Tree) divide() {
 
 // setLevels divides half of a class's ceiling, by what each tenant and crawl now holds of it.
 func (t *Tree) setLevels(c class) {
-	capacity := float64(t.Ceiling() / 2)
+	capacity := float64(t.ceiling(c) / 2)
 	level := math.Inf(1)
 	if float64(t.used.of(c)) > capacity {
 		level = fill(t.tenants, capacity, func(n *tenant) vessel { return vessel{n.weight(), 0, n.used.of(c)} })
@@ -129,7 +129,7 @@ func (t *Tree) setLevels(c class) {
 
 // left is what frontiers and caches may divide. Pages come faster than a frontier can be flushed, so some room is kept for them.
 func (t *Tree) left(sum claim) int64 {
-	left := t.limit - t.used.of(lasting) - max(t.used.of(inTransit), t.limit/4)
+	left := t.limit - t.used.of(lasting) - max(t.used.of(inTransit), t.ceiling(inTransit))
 	// What a crowd takes in any case must not leave nothing for the few that need more.
 	return max(left, min(sum[need], sum[least]+t.limit/16))
 }

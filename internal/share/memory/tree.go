@@ -10,7 +10,7 @@
 //   - Frontiers and caches work in any amount. They say how much they could use, and keep within
 //     what they are allowed: see [Charge.Ask]. They divide all that the others leave.
 //
-// Transit and state may each take a third of the limit before anybody is held back.
+// Transit may take a quarter of the limit, and state a third, before anybody is held back.
 // No byte is allowed to two askers, so a crowd that grows in step cannot pass the limit.
 package memory
 
@@ -80,8 +80,16 @@ func NewTree(limitBytes int64) *Tree {
 	return &Tree{limit: limitBytes, stopped: map[*Account]struct{}{}}
 }
 
-// Ceiling is what transit, or state, or any one frontier may take.
+// Ceiling is what all state, or any one frontier may take.
 func (t *Tree) Ceiling() int64 { return t.limit / 3 }
+
+// ceiling is what a class may take before anybody is held back. Crawls that are short of CPU always fill that of transit, and gain nothing by it.
+func (t *Tree) ceiling(c class) int64 {
+	if c == inTransit {
+		return t.limit / 4
+	}
+	return t.Ceiling()
+}
 
 // Used returns the sum of all charges.
 func (t *Tree) Used() int64 {

@@ -8,7 +8,7 @@ import (
 )
 
 // withCeiling returns a tree in which so many bytes may be in transit.
-func withCeiling(bytes int64) *Tree { return NewTree(3 * bytes) }
+func withCeiling(bytes int64) *Tree { return NewTree(4 * bytes) }
 
 func (t *Tree) open(tenant string, weight int) *Account {
 	a := t.Open(tenant, func() {})
@@ -48,7 +48,7 @@ func TestManyCrawlsThatPassACeilingHoldBackOnlyTheirTenant(t *testing.T) {
 	for kind, goesOn := range map[Kind]func(*Account) bool{
 		Records: (*Account).MayFetch, Unflushed: (*Account).MayFetch, State: func(a *Account) bool { return !a.Crowded() },
 	} {
-		tree := withCeiling(64 << 20)
+		tree := NewTree(192 << 20)
 		for range 40 {
 			tree.open("many", 100).Charge(kind, 2*pageBytes)
 		}
