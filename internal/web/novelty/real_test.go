@@ -221,14 +221,18 @@ func TestStoriesWithRandomIDsWhoseTextIsDataAreAllSaved(t *testing.T) {
 }
 
 func TestATranslationIsFoundBehindPagesThatAreNotTranslated(t *testing.T) {
-	const topics = 150
-	languages := strings.Fields("/en/ /da/ /ko/")
+	const topics = 30
+	languages := strings.Fields("/en/ /da/ /de/ /es/ /fr/ /more")
 	c := run(t, home(func(r request) answer {
 		language, path, _ := strings.Cut(r.Path[1:], "/")
 		a := answer{title: "Manual", extra: prose(path), real: r.Path}
 		switch {
+		case r.Path == "/more": // Korean comes when the other copies have spent the site's allowance.
+			return answer{title: "More languages", links: []string{"/asia"}}
+		case r.Path == "/asia":
+			return answer{title: "Languages of the east", links: []string{"/ko/"}}
 		case path == "":
-			a.links = each(0, topics, func(n int) string { return word(n) + "/" })
+			a.links = append([]string{"details.html"}, each(0, topics, func(n int) string { return word(n) + "/" })...)
 		case strings.HasSuffix(path, "/"):
 			a.links = []string{"details.html", "/en/" + path}
 		case language == "ko" && strings.HasPrefix(path, word(topics-1)):
@@ -236,7 +240,7 @@ func TestATranslationIsFoundBehindPagesThatAreNotTranslated(t *testing.T) {
 		}
 		return a
 	}, languages...), mode{window: 1, crashEvery: 97}, 2000)
-	if want := len(languages) * (1 + 2*topics); len(c.got) != want || c.dropped > 0 {
+	if want := len(languages) * (2 + 2*topics); len(c.got) != want || c.dropped > 0 {
 		t.Errorf("got %d of %d pages, and dropped %d links", len(c.got), want, c.dropped)
 	}
 }
