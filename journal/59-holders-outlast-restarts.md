@@ -51,10 +51,12 @@ The later commits have other changes too, among them a quicker restore. There we
 | holders go on (8788a91) | 5801 | 1,340 | 547 | 6.8% | 80% | 4 | 4.1 s |
 | and the gate (cb641c3) | 5801 | 449 | 316 | 6.0% | 83% | 6 | 2.8 s |
 | | 5802 | 400 | 338 | 8.1% | 79% | 14 | 4.4 s |
-| and all below (c61ab79) | 5803 | 74 | 348 | 5.2% | 77% | 16 | 10.5 s |
+| and all below (c61ab79) | 5801 | 96 | 281 | 6.2% | 83% | 2 | 1.7 s |
+| | 5803 | 74 | 348 | 5.2% | 77% | 16 | 10.5 s |
 
 **No run passes.** What remains is mostly the convening itself, which waits for all three coordinators, and the leases of lost holders.
-The runs of cb641c3 also broke rows 1 and 11, by a redirect whose target was committed without it. Seed 5803 at c61ab79 broke row 25, by a crawl that was lost with all disks a moment after its start.
+The run of 8788a91 also broke row 3, probably because its checker was older than the HEADs that test a host. Those of cb641c3 broke row 11, and one row 1, by a redirect whose target was committed without it.
+Both of c61ab79 broke row 25, each by one crawl that had started and was lost with all disks, 0.06 s and 0.5 s after its POST, which had no answer yet.
 
 ## Quick verdicts
 A prototype barred a worker after a second, and its bars flapped, since a worker is readmitted whenever the others seem unwell too. We left the bar at ten seconds, and made quicker only what loses nothing and leaves no state:
