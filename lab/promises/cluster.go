@@ -21,6 +21,7 @@ import (
 // The checker's own namespace routes between the nodes' namespaces, and has no way out.
 const (
 	clientIP, siteIP, storeIP1, storeIP2 = "10.90.0.1", "10.90.0.2", "10.90.0.3", "10.90.0.4"
+	linkLocalIP                          = "169.254.90.2" // the sites answer here too
 	apiPort, sitePort, storePort         = ":20000", ":20080", ":20090"
 	secret                               = "4f1c9a7be02d58c3a6e1b7d94c0f2a85d3b6e9c1a7f40d28"
 )
@@ -66,8 +67,8 @@ func (c *cluster) build() error {
 			return fmt.Errorf("mount %s: %w", m[0], err)
 		}
 	}
-	err := shell(fmt.Sprintf(`ip link set lo up; for a in %s %s %s %s; do ip addr add $a/32 dev lo; done
-		echo 1 > /proc/sys/net/ipv4/ip_forward; nft add table ip cuts; mkdir %s/store`, clientIP, siteIP, storeIP1, storeIP2, c.root))
+	err := shell(fmt.Sprintf(`ip link set lo up; for a in %s %s %s %s %s; do ip addr add $a/32 dev lo; done
+		echo 1 > /proc/sys/net/ipv4/ip_forward; nft add table ip cuts; mkdir %s/store`, clientIP, siteIP, linkLocalIP, storeIP1, storeIP2, c.root))
 	for i := 0; i < 3+c.workerCount && err == nil; i++ {
 		n := &node{name: fmt.Sprintf("w%d", i-2), ip: fmt.Sprintf("10.90.%d.2", 10+i)}
 		if i < 3 {

@@ -309,7 +309,7 @@ func (j *judge) gather() {
 		j.nonces[hit.Nonce] = hit
 		j.check(41, hit.Crawl != "", "%v names no crawl", hit)
 		if slices.Contains(j.Setup.With, "bounds") {
-			j.check(51, !strings.HasPrefix(hit.URL, "http://"+siteIP), "%v is at a private address", hit)
+			j.check(51, !strings.HasPrefix(hit.URL, "http://"+siteIP) && !strings.HasPrefix(hit.URL, "http://"+linkLocalIP), "%v is at a private address", hit)
 		}
 		site, _, _ := split(hit.URL)
 		if c := j.lives[hit.Crawl]; c != nil {

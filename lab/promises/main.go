@@ -150,13 +150,16 @@ func record(o options) error {
 		return err
 	}
 	r := newRun(c)
-	listener, err := net.Listen("tcp4", siteIP+sitePort)
-	if err != nil {
-		return err
+	for _, ip := range []string{siteIP, linkLocalIP} {
+		listener, err := net.Listen("tcp4", ip+sitePort)
+		if err != nil {
+			return err
+		}
+		go r.web.serve(listener)
 	}
-	go r.web.serve(listener)
 	for _, ip := range gateways {
-		if listener, err = net.Listen("tcp4", ip+storePort); err != nil {
+		listener, err := net.Listen("tcp4", ip+storePort)
+		if err != nil {
 			return err
 		}
 		g := &gateway{behind: r.store, conns: map[net.Conn]bool{}}

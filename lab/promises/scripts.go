@@ -400,7 +400,7 @@ func (s *scene) bounds() {
 		}
 		return chain(30)(v)
 	})
-	id := s.submit(50, spec(nil, site+"/p0", site+"/inward", private+"/seed", "http://169.254.169.254/"))
+	id := s.submit(50, spec(nil, site+"/p0", site+"/inward", private+"/seed", "http://"+linkLocalIP+sitePort+"/"))
 	for _, bold := range []fields{{"weight": 4}, {"politeness": fields{"connections": 3}}, {"politeness": fields{"delay_ms": 99}}, {"politeness": fields{"robots": "ignore"}}} {
 		s.want(50, s.create(s.request("POST", "/v1/crawls", spec(bold, site+"/p0"))), 422)
 		s.want(50, s.api("PATCH", "/v1/crawls/"+id, bold), 422, 409)
