@@ -35,6 +35,8 @@ var promises = map[int]string{
 	81: "WASAPI's pages", 82: "quota", 84: "a host in trouble is waited for", 93: "the workers' token", 94: "large and empty patterns",
 	98: "no response is another tenant's", 99: "rough sites lose no page",
 	60: "exclusion-preview and activity", 89: "every kind of link", 92: "replay links", 104: "skips, outside_hosts and warcinfo",
+	106: "max_depth goes by the best way", 140: "a bad page ends its crawl", 141: "checks of cookies", 142: "a trap ends",
+	143: "a retry outlasts its crawl", 144: "no header is stored in the clear",
 }
 
 // A read is one crawl in one answer.

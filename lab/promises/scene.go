@@ -244,7 +244,7 @@ func (s *scene) pages(id string) map[string]*Rec {
 		}
 		hit := s.web.sent(rec.Nonce)
 		s.check(1, pages[rec.URL] == nil, "crawl %s has %s twice", id, rec.URL)
-		s.check(17, rec.Flaw == "" && hit.Crawl == id && hit.URL == rec.URL && (hit.Sum == rec.Sum || rec.Truncated || rec.Type == "revisit"),
+		s.check(17, rec.Flaw == "" && !hit.Head && hit.Crawl == id && hit.URL == rec.URL && (hit.Sum == rec.Sum || rec.Truncated || rec.Type == "revisit"),
 			"crawl %s: the record of %s, with nonce %d, is not what the site sent it: %v %s", id, rec.URL, rec.Nonce, hit, rec.Flaw)
 		pages[rec.URL] = rec
 	}

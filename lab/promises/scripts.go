@@ -43,6 +43,12 @@ var scripts = []script{
 	{name: "links", play: (*scene).links},
 	{name: "link-limits", play: (*scene).linkLimits},
 	{name: "preview", play: (*scene).preview},
+	{name: "bad-page", play: (*scene).badPage},
+	{name: "cookie-check", play: (*scene).cookieCheck},
+	{name: "depths", play: (*scene).depths},
+	{name: "trap", play: (*scene).trap},
+	{name: "orphan-retry", play: (*scene).orphanRetry},
+	{name: "secrets", play: (*scene).secrets},
 }
 
 // chain is a site of so many pages, from /p0, each of which links to the next.

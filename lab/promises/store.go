@@ -10,6 +10,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,6 +27,7 @@ type store struct {
 	mu      sync.Mutex
 	objects map[string]object
 	unknown sync.Once
+	words   sync.Map // each marked word that was ever uploaded, to the path of an object that had it
 
 	noBucket atomic.Bool
 }
@@ -52,6 +54,7 @@ func (s *store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		panic(http.ErrAbortHandler)
 	}
+	s.search(r.URL.Path, body)
 	w.Header().Set("X-Amz-Request-Id", strconv.FormatUint(rand.Uint64(), 16))
 	writes, unlucky := r.Method != "GET" && r.Method != "HEAD", rand.IntN(3) == 0
 	switch {
@@ -102,6 +105,17 @@ func (s *store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		io.WriteString(w, "<DeleteResult></DeleteResult>")
 	default:
 		s.refuse(w, r)
+	}
+}
+
+const wordMark = "marked-"
+
+var markedWord = regexp.MustCompile(wordMark + "[0-9a-f]{16}")
+
+// search notes the marked words in an upload. It unpacks nothing.
+func (s *store) search(path string, body []byte) {
+	for _, word := range markedWord.FindAll(body, -1) {
+		s.words.Store(string(word), path)
 	}
 }
 

@@ -256,10 +256,11 @@ func (w *web) converse(conn *net.TCPConn) {
 		if at := strings.LastIndex(request.UserAgent(), "crawl/"); at >= 0 {
 			hit.Crawl = request.UserAgent()[at+len("crawl/"):]
 		}
+		hit.Cookie = request.Header.Get("Cookie")
 		latency := 20 * time.Millisecond
 		response, manner := w.answerScene(hit, previous)
 		if previous = hit; response != nil {
-			hit.Agent, hit.Cookie, hit.Password = request.UserAgent(), request.Header.Get("Cookie"), request.Header.Get(passwordHeader)
+			hit.Agent, hit.Password = request.UserAgent(), request.Header.Get(passwordHeader)
 		} else {
 			latency, response = w.answer(hit)
 		}
