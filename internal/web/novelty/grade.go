@@ -4,6 +4,11 @@ package novelty
 
 import (
 	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 const (
@@ -22,13 +27,13 @@ func (t *Tracker) grade(p *page) {
 		t.countFigures(p)
 	}
 	newWords, rearranged := t.addText(p)
-	isFresh := t.addPictures(p) || newWords
+	newPictures, newHost := t.addPictures(p), t.addHost(p)
 	items, dry := t.continueChain(p, newWords)
 	if p.flags&isUnread != 0 {
 		return
 	}
 	isNumbered := t.addNumbers(p, dry, rearranged) || items > 0 && p.own.basis == byNothing
-	if isFresh {
+	if newWords || newPictures || newHost {
 		p.own.basis = byNothing
 		return
 	}
@@ -129,7 +134,26 @@ func (t *Tracker) addEcho(p *page, onlyLarge bool) bool {
 	} else if p.own.content == p.parent.content {
 		place = mix(place, uint64(p.own.content))
 	}
-	return echo != 0 && t.marks.add(p.key(numberKey, mix(place, echo)))
+	if echo == 0 {
+		return false
+	}
+	// Each of a site's hosts may number its own pages. Only a mirror has the same words under the same number.
+	number := p.key(numberKey, mix(place, echo))
+	newOnHost, newWithWords := t.marks.add(mix(number, p.host())), t.marks.add(mix(number, uint64(p.template)))
+	return newOnHost && newWithWords
+}
+
+// addHost reports whether the page is the first of its host, and has a choice of text that no other such page has had.
+// The front pages of a publisher's local papers may all draw on the same stories.
+func (t *Tracker) addHost(p *page) bool {
+	if p.flags&isUnread != 0 || !p.isServed() || p.at.tokens != 0 {
+		return false
+	}
+	return t.marks.keep(p.key(hostKey, p.host())) && t.marks.keep(p.key(hostKey, uint64(p.template)))
+}
+
+func (p *page) host() uint64 {
+	return xxh3.HashString(strings.TrimPrefix(weburl.Host(p.Entry.URL), "www."))
 }
 
 // addDates reports whether the page shows a date that is new. It is none if its block has had other numbers at this shape.

@@ -269,3 +269,21 @@ func TestPagesThatShowOnlyAKeyAreAllSaved(t *testing.T) {
 		return answer{title: "Key", extra: "<pre>" + token(r, base64URL, 200), real: r.RawQuery, links: series("/key?id=%d", n+1, min(n+2, 400))}
 	}, "/key?id=0"))
 }
+
+func TestHostsThatDrawOnTheSameTextsAreAllSaved(t *testing.T) {
+	const hosts, stories, texts = 300, 3, 40
+	tracker := New(nil)
+	scope, _ := crawl.NewScope(crawl.DefaultSpec().Scope, series("http://h%d.valley.test/", 0, hosts))
+	for host := range hosts {
+		e := crawl.Entry{URL: fmt.Sprintf("http://h%d.valley.test/", host)}
+		for n := range stories {
+			// The second half of the hosts mirror the first.
+			choice := each(0, 8, func(i int) string { return prose(mix(uint64(host%(hosts/2)), uint64(8*n+i)) % texts) })
+			page := read(e, answer{title: fmt.Sprint("Story ", n), extra: strings.Join(choice, "")}, scope, nil)
+			if got, want := tracker.Judge(page).Barren, host >= hosts/2; got != want {
+				t.Fatalf("%s: barren is %v, want %v", e.URL, got, want)
+			}
+			e = crawl.Entry{URL: fmt.Sprintf("http://h%d.valley.test/story/%d", host, n+1), Via: e.URL}
+		}
+	}
+}

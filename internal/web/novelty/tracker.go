@@ -61,6 +61,7 @@ const (
 	parameterKey
 	witnessKey
 	editionKey
+	hostKey
 )
 
 // New returns a Tracker that goes on from what earlier ones have given to Take, oldest first.
