@@ -26,11 +26,13 @@ type address struct {
 	queryNumbers int
 	dateDigits   int    // of the last date, by which a month differs from a day
 	dates        uint32 // a bit for each of numbers that may be a year or a date
+
+	onlyShape bool // its words, numbers and tokens are not wanted
 }
 
 // parse reads a normalised URL into a, and reuses a's memory.
 func (a *address) parse(text []byte) {
-	*a = address{words: a.words[:0], numbers: a.numbers[:0]}
+	*a = address{words: a.words[:0], numbers: a.numbers[:0], onlyShape: a.onlyShape}
 	host, _, path := weburl.Split(text)
 	if len(host) > 0 && classes[host[len(host)-1]] == lower { // The numbers of an IP address say nothing of the page.
 		a.read(bytes.TrimPrefix(host, []byte("www.")))
@@ -78,6 +80,10 @@ func unescape(text []byte) []byte {
 }
 
 func (a *address) readPiece(piece []byte, has uint8) {
+	if a.onlyShape && has&digit != 0 {
+		a.shape = mix(a.shape, 0)
+		return
+	}
 	if isToken(piece, has) || has&^point == digit && isClock(piece) && !isDate(piece) {
 		a.shape, a.tokens = mix(a.shape, 0), mix(a.tokens, hashWord(piece))
 		return
@@ -98,6 +104,9 @@ func (a *address) readPiece(piece []byte, has uint8) {
 }
 
 func (a *address) addWords(text []byte) {
+	if a.onlyShape {
+		return
+	}
 	for word, rest := nextRun(text, letter); len(word) > 0 && len(a.words) < maxParts; word, rest = nextRun(rest, letter) {
 		if hash := hashWord(word); !slices.Contains(a.words, hash) {
 			a.words = append(a.words, hash)

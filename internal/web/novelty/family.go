@@ -195,11 +195,14 @@ func (t *Tracker) isNarrow(p *page) bool {
 
 // admit decides on a link that the family has not had before, and charges for it.
 func (t *Tracker) admit(p *page, url []byte) bool {
+	known := t.marks.has(p.key(shapeKey, t.shaper.shapeOf(url)))
+	if known && p.own.grade == numbered {
+		return true
+	}
 	link := &t.link
 	link.parse(url)
-	known := t.marks.has(p.key(shapeKey, link.shape))
 	// If a shape without numbers is known, so is its only URL.
-	if known && (p.own.grade == numbered || len(link.numbers) == 0 && link.tokens == 0) {
+	if known && len(link.numbers) == 0 && link.tokens == 0 {
 		return true
 	}
 	evidence := t.evidence(p, kindOf(&p.at, link))

@@ -29,8 +29,9 @@ type Tracker struct {
 	host string // the latest
 	site uint64 // of that host
 
-	page page // scratch
-	link address
+	page   page // scratch
+	link   address
+	shaper shaper
 }
 
 // Each use of a table has keys of its own.
