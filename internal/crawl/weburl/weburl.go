@@ -97,7 +97,11 @@ func authorityStart[T string | []byte](url T) int {
 func hostBounds[T string | []byte](url T) (start, end, path int) {
 	start = authorityStart(url)
 	end = -1
-	for path = start; path < len(url) && url[path] != '/'; path++ {
+	path = start
+	for path+8 <= len(url) && isPlainName(url[path:path+8]) {
+		path += 8
+	}
+	for ; path < len(url) && url[path] != '/'; path++ {
 		switch url[path] {
 		case ':':
 			end = path
@@ -111,4 +115,18 @@ func hostBounds[T string | []byte](url T) (start, end, path int) {
 		end = path
 	}
 	return start, end, path
+}
+
+// These repeat a byte, so that eight bytes of text can be looked at as one number.
+const ones, tops = 0x0101010101010101, 0x8080808080808080
+
+// below is not zero if one of eight bytes is less than limit, which is ASCII.
+func below(eight, limit uint64) uint64 { return (eight - ones*limit) &^ eight & tops }
+
+// isPlainName reports whether eight bytes have nothing that ends a host's name or a user's.
+func isPlainName[T string | []byte](text T) bool {
+	_ = text[7]
+	eight := uint64(text[0]) | uint64(text[1])<<8 | uint64(text[2])<<16 | uint64(text[3])<<24 |
+		uint64(text[4])<<32 | uint64(text[5])<<40 | uint64(text[6])<<48 | uint64(text[7])<<56
+	return below(eight^ones*'/', 1)|below(eight^ones*':', 1)|below(eight^ones*'@', 1) == 0
 }
