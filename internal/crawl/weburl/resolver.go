@@ -2,6 +2,7 @@ package weburl
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 )
 
@@ -32,7 +33,12 @@ func (r *Resolver) SetBase(url string) {
 // if that is not an http or https URL. Bytes beyond ASCII in the path and the
 // query are percent-encoded as they are: their encoding is the caller's business.
 func (r *Resolver) Resolve(ref []byte) ([]byte, bool) {
-	scheme, rest, ok := cutScheme(r.clean(ref))
+	ref = r.clean(ref)
+	if r.path < len(r.base) && bytes.HasPrefix(ref, r.base[:r.path+1]) { // The page's own origin needs no checks.
+		r.url = appendPath(append(r.url[:0], ref[:r.path+1]...), r.path, ref[r.path+1:])
+		return r.url, true
+	}
+	scheme, rest, ok := cutScheme(ref)
 	if !ok || scheme == "" && len(r.base) == 0 {
 		return nil, false
 	}
@@ -64,7 +70,11 @@ func (r *Resolver) clean(ref []byte) []byte {
 	for len(ref) > 0 && ref[len(ref)-1] <= ' ' {
 		ref = ref[:len(ref)-1]
 	}
-	for _, c := range ref {
+	rest := ref
+	for len(rest) >= 8 && below(binary.LittleEndian.Uint64(rest), '\r'+1) == 0 {
+		rest = rest[8:]
+	}
+	for _, c := range rest {
 		if c <= '\r' {
 			r.stripped = slices.DeleteFunc(append(r.stripped[:0], ref...), func(c byte) bool {
 				return c == '\t' || c == '\n' || c == '\r'

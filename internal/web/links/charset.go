@@ -3,6 +3,7 @@ package links
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"strings"
 	"unicode/utf8"
 
@@ -183,6 +184,9 @@ func looksLikeShiftJIS(text []byte) (likely bool) {
 }
 
 func isASCII(text []byte) bool {
+	for len(text) >= 8 && binary.LittleEndian.Uint64(text)&0x8080808080808080 == 0 {
+		text = text[8:]
+	}
 	for _, c := range text {
 		if c >= utf8.RuneSelf {
 			return false
