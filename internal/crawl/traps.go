@@ -62,6 +62,9 @@ var knownTraps = [][]string{
 }
 
 func isKnownTrap(url []byte) bool {
+	if bytes.IndexByte(url, '?') < 0 && bytes.IndexByte(url, 'S') < 0 { // Most links have neither a query nor "Special:".
+		return false
+	}
 	path, query, ok := bytes.Cut(url, []byte("?"))
 	if i := bytes.Index(path, []byte("Special:")); i > 0 && path[i-1] == '/' { // MediaWiki also takes the title from the path.
 		query, ok = slices.Concat([]byte("title="), path[i:], []byte("&"), query), true

@@ -58,6 +58,14 @@ func isID(text []byte) bool {
 	return digits > 0 && !isYear
 }
 
+// cut is bytes.Cut for one byte, in half the time.
+func cut(text []byte, mark byte) (before, after []byte) {
+	if i := bytes.IndexByte(text, mark); i >= 0 {
+		return text[:i], text[i+1:]
+	}
+	return text, nil
+}
+
 // cutLast separates a path's last segment that is not empty from the rest.
 func cutLast(path []byte) (rest, segment []byte) {
 	path = bytes.TrimSuffix(path, []byte("/"))
@@ -74,14 +82,14 @@ type ActionRule struct {
 
 // Matches reports whether a normalised URL is that of an action.
 func (r ActionRule) Matches(url []byte) bool {
-	path, query, _ := bytes.Cut(url[min(len(url), len("https://")):], []byte("?")) // This runs for every link, and is faster than weburl.Split.
+	path, query := cut(url[min(len(url), len("https://")):], '?') // This runs for every link, and is faster than weburl.Split.
 	path = path[max(0, bytes.IndexByte(path, '/')):]
 	hasID := false
 	for rest := query; len(rest) > 0; {
 		var parameter []byte
-		parameter, rest, _ = bytes.Cut(rest, []byte("&"))
-		name, value, _ := bytes.Cut(parameter, []byte("="))
-		value, _, _ = bytes.Cut(value, []byte(";"))
+		parameter, rest = cut(rest, '&')
+		name, value := cut(parameter, '=')
+		value, _ = cut(value, ';')
 		if r.matchesParameter(path, name, value) {
 			return true
 		}
@@ -92,7 +100,7 @@ func (r ActionRule) Matches(url []byte) bool {
 
 func (r ActionRule) matchesParameter(path, name, value []byte) bool {
 	_, last := cutLast(path)
-	last, _, _ = bytes.Cut(last, []byte("."))
+	last, _ = cut(last, '.')
 	switch key := senseOf(name); {
 	case key.has(signsOut | fillsBasket):
 		return true
@@ -130,8 +138,11 @@ func (r ActionRule) matchesPath(path []byte, hasID bool) bool {
 
 // matchesSegment judges a segment by its name and by the folders above it.
 func (r ActionRule) matchesSegment(folders, segment []byte, hasID bool) bool {
-	segment, _, _ = bytes.Cut(segment, []byte(";"))
-	name, extension, _ := bytes.Cut(segment, []byte("."))
+	if len(segment) == 0 || isDigit(segment[0]) { // No name in the vocabulary begins so.
+		return false
+	}
+	segment, _ = cut(segment, ';')
+	name, extension := cut(segment, '.')
 	word := senseOf(name)
 	if !word.has(signsOut | leaves | fillsBasket | changes | adds) {
 		return false
