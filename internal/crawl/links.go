@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
 // A Link is a request that a page leads to.
@@ -134,10 +136,10 @@ func (b *LinksBuilder) AddLink(link Link) {
 }
 
 // SharedPrefix returns how many bytes two texts begin with alike.
-func SharedPrefix[Text string | []byte](a, b Text) int {
+func SharedPrefix[A, B string | []byte](a A, b B) int {
 	const word = 8
 	shared, limit := 0, min(len(a), len(b))
-	for shared+word <= limit && string(a[shared:shared+word]) == string(b[shared:shared+word]) {
+	for shared+word <= limit && weburl.Eight(a[shared:shared+word]) == weburl.Eight(b[shared:shared+word]) {
 		shared += word
 	}
 	for shared < limit && a[shared] == b[shared] {

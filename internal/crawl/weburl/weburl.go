@@ -117,7 +117,14 @@ func hostBounds[T string | []byte](url T) (start, end, path int) {
 	return start, end, path
 }
 
-// These repeat a byte, so that eight bytes of text can be looked at as one number.
+// Eight returns the first eight bytes of a text as one number, so that they can be looked at together.
+func Eight[T string | []byte](text T) uint64 {
+	_ = text[7]
+	return uint64(text[0]) | uint64(text[1])<<8 | uint64(text[2])<<16 | uint64(text[3])<<24 |
+		uint64(text[4])<<32 | uint64(text[5])<<40 | uint64(text[6])<<48 | uint64(text[7])<<56
+}
+
+// These have the lowest and the highest bit of each byte.
 const ones, tops = 0x0101010101010101, 0x8080808080808080
 
 // below is not zero if one of eight bytes is less than limit, which is ASCII.
@@ -125,8 +132,6 @@ func below(eight, limit uint64) uint64 { return (eight - ones*limit) &^ eight & 
 
 // isPlainName reports whether eight bytes have nothing that ends a host's name or a user's.
 func isPlainName[T string | []byte](text T) bool {
-	_ = text[7]
-	eight := uint64(text[0]) | uint64(text[1])<<8 | uint64(text[2])<<16 | uint64(text[3])<<24 |
-		uint64(text[4])<<32 | uint64(text[5])<<40 | uint64(text[6])<<48 | uint64(text[7])<<56
+	eight := Eight(text)
 	return below(eight^ones*'/', 1)|below(eight^ones*':', 1)|below(eight^ones*'@', 1) == 0
 }

@@ -80,11 +80,7 @@ func (t *Tracker) addItems(p *page) (items, listing uint32) {
 
 // differOnlyInDigits is a quick way to see that two URLs have one shape.
 func differOnlyInDigits(a []byte, b string) bool {
-	const word = 8
-	i := 0
-	for i+word <= min(len(a), len(b)) && string(a[i:i+word]) == b[i:i+word] {
-		i += word
-	}
+	i := crawl.SharedPrefix(a, b)
 	j := i
 	for i < len(a) || j < len(b) {
 		switch {
