@@ -36,16 +36,45 @@ func (r *Repeats) Drop(links crawl.Links, depth uint32) crawl.Links {
 		r.recent = make([]key, 2*len(r.recent))
 	}
 	r.kept.Reset()
-	from := crawl.Entry{Depth: depth}
+	repeats := r.check(links, crawl.Entry{Depth: depth})
 	for link := range links.Each() {
 		if alwaysPasses(link) {
 			r.kept.AddLink(link)
-		} else if !r.recent.repeats(r.hasher.sum(link.Key()), from.RankOf(link.Hop), true) {
+			continue
+		}
+		if !repeats[0] {
 			r.kept.AddLink(link)
 			r.passed++
 		}
+		repeats = repeats[1:]
 	}
 	return append(crawl.Links(nil), r.kept.Links()...)
+}
+
+// check says of each link that may be dropped whether it is a repeat. It looks many up at a time, so that the waits for memory overlap.
+func (r *Repeats) check(links crawl.Links, from crawl.Entry) []bool {
+	const together = 64
+	ways, repeats := make([]probe, 0, together), make([]bool, 0, together)
+	lookUp := func() {
+		first := len(repeats)
+		for _, way := range ways {
+			repeats = append(repeats, r.recent.holds(way.key, way.rank))
+		}
+		for i, way := range ways {
+			repeats[first+i] = repeats[first+i] || r.recent.repeats(way.key, way.rank, true)
+		}
+		ways = ways[:0]
+	}
+	for link := range links.Each() {
+		if alwaysPasses(link) {
+			continue
+		}
+		if ways = append(ways, probe{key: r.hasher.sum(link.Key()), rank: from.RankOf(link.Hop)}); len(ways) == together {
+			lookUp()
+		}
+	}
+	lookUp()
+	return repeats
 }
 
 // alwaysPasses reports whether a link may matter although it has just passed. A redirect can widen the scope

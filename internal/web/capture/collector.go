@@ -15,6 +15,8 @@ const (
 	freeLinksBytes = 1 << 20
 
 	linksPerPause = 256
+	// A page of this size usually has dozens of links.
+	manyLinksBytes = 16 << 10
 )
 
 // A collector gathers the links of one page that are in scope.
@@ -40,6 +42,9 @@ func (c *collector) begin(from crawl.Entry, scope *crawl.Scope, pageBytes int, p
 	c.from, c.scope, c.seed = from, scope, maphash.MakeSeed()
 	c.maxBytes = min(freeLinksBytes+maxSwelling*pageBytes, maxLinksBytes)
 	c.proceed, c.count, c.stopped = proceed, 0, false
+	if pageBytes >= manyLinksBytes {
+		clear(c.recent[:]) // This brings it into the processor's cache in one sweep. Otherwise each link waits for memory.
+	}
 }
 
 func (c *collector) add(url []byte, hop crawl.Hop) {
