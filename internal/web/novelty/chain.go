@@ -64,7 +64,7 @@ func (t *Tracker) continueChain(p *page, newWords bool) (items uint32, dry bool)
 // addItems counts the page's links to other shapes that no chain has had, and returns a hash of all such links.
 func (t *Tracker) addItems(p *page) (items, listing uint32) {
 	for link := range p.Links.Each() {
-		if link.Hop != crawl.HopLink || differOnlyInDigits(link.URL, p.Entry.URL) || t.shaper.shapeOf(link.URL) == p.at.shape {
+		if link.Hop != crawl.HopLink || t.shaper.shapeOf(link.URL) == p.at.shape || differOnlyInDigits(link.URL, p.Entry.URL) {
 			continue
 		}
 		if t.link.parse(link.URL); t.link.tokens != 0 || isViewOf(&t.link, &p.at) {
