@@ -193,6 +193,10 @@ func (s *Server) listPartitions(ctx context.Context, caller Caller, in *CrawlPat
 // Partitions says who holds one of the caller's crawls.
 func (s *Server) Partitions(ctx context.Context, caller Caller, id string) ([]api.Partition, error) {
 	c, err := s.owned(ctx, caller, id)
+	if err == nil && c.Token != c.Head.Token { // Its new holder may be fetching already, but is shown only once the store has it.
+		_ = s.cfg.Ledger.Confirm(ctx) // If these coordinators are replaced, the read fails too.
+		c, err = s.owned(ctx, caller, id)
+	}
 	if err != nil {
 		return nil, err
 	}
