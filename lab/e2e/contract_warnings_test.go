@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -157,9 +158,11 @@ func downloadsAmongNewcomers(s shell) {
 }
 
 // stalledDownload ends each try after a minute of silence, and saves what the last one brought. Another page shows that the host is well.
+// Each try stalls at another place, or the second would be taken for the site's answer.
 func stalledDownload(s shell) {
+	var more atomic.Int64
 	seed := s.web.site("stalled.test", routes{"/": linksTo("/file /well"), "/well": respond(200, ""), "/file": func(w http.ResponseWriter, r *http.Request) {
-		io.CopyN(w, rand.Reader, 8<<20)
+		io.CopyN(w, rand.Reader, 7<<20+more.Add(1<<20))
 		<-r.Context().Done()
 	}})
 	j := s.up("--workers", "1").submit(seed, hasty)

@@ -250,7 +250,11 @@ func TestTheResultDescribesTheFinalPage(t *testing.T) {
 		Links:      []Link{{home + "elsewhere", crawl.HopRedirect}},
 		Routes:     []string{home + "#/route", home + "app#!x"},
 		Uncaptured: []string{"POST " + home + "graphql", "WebSocket wss://site.test/socket"},
+		Sketch:     got.Sketch,
 		CPU:        max(got.CPU, 1),
+	}
+	if len(got.Sketch) == 0 {
+		t.Error("the page has no sketch")
 	}
 	for _, path := range []string{"made", "", "app", "shadow", "framed"} {
 		want.Links = append(want.Links, Link{home + path, crawl.HopLink})
