@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/cli"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // With this variable set the test binary is the fairshare program, for the tests
@@ -142,6 +143,7 @@ func TestTheOutputsNameChoosesItsFormat(t *testing.T) {
 }
 
 func TestInterruptedEmbeddedCrawlKeepsWhatItSaved(t *testing.T) {
+	long.AndWithRace(t)
 	t.Parallel()
 	sh := newShell(t)
 	log := filepath.Join(t.TempDir(), "log")

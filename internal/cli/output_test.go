@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
 	"github.com/harborlight/fairshare/internal/sys/filelock"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // withArchive returns a shell at a cluster, and the id and the archive of a crawl that has finished there.
@@ -113,6 +114,7 @@ func (s shell) interruptInPipe(awaited string, args ...string) (code int) {
 }
 
 func TestCtrlCInAPipeStillWritesTheArchive(t *testing.T) {
+	long.AndWithRace(t)
 	t.Parallel()
 	sh := newShell(t)
 	code := sh.interruptInPipe("at least", "crawl", localtest.Seed("a.test", 1_000_000), "--connect-to", localtest.Site(t), "--delay", "50ms", "-o", "a.warc.gz")

@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/cli/local"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/sys/ports"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -158,6 +159,7 @@ func TestUpSupervisesStopsAndCarriesOn(t *testing.T) {
 }
 
 func TestNodesOfAKilledUpDoNotWedgeTheNext(t *testing.T) {
+	long.AndWithRace(t)
 	t.Parallel()
 	sh := newShell(t)
 	first := sh.up("--workers", "2")
@@ -205,6 +207,7 @@ func TestPortsPassFromAKilledUpToTheNextWithoutAGap(t *testing.T) {
 }
 
 func TestArgvStartsANodeAgainFromAnywhere(t *testing.T) {
+	long.AndWithRace(t)
 	t.Parallel()
 	u := newShell(t, "FAIRSHARE_TOKEN=chosen-by-the-operator").up("--coordinators", "3", "--workers", "1", "--no-restart")
 	if len(u.API) != 3 || u.Token != "chosen-by-the-operator" {

@@ -3,10 +3,13 @@ package faulttest
 import (
 	"fmt"
 	"testing"
+
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // Crawls come to the worker when their holders crash, and it cannot load them.
 func TestCrawlsFinishWhileAWorkersReadsAreGarbledForEver(t *testing.T) {
+	long.AndWithRace(t)
 	for _, steadily := range []bool{false, true} {
 		t.Run(fmt.Sprint("steadily=", steadily), func(t *testing.T) {
 			forSeeds(t, seeds(t)/4, nil, func(r *run, d *dice) {

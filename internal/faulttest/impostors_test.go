@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 const clusterID = "ours"
@@ -68,6 +69,7 @@ func (r *run) useGateways(d *dice, gateways int) {
 }
 
 func TestNothingIsLostToWhateverAnswersInTheStoresPlace(t *testing.T) {
+	long.AndWithRace(t)
 	forSeeds(t, seeds(t)/2, nil, func(r *run, d *dice) {
 		gateways := pick(d, 1, 3)
 		r.useGateways(d, gateways)

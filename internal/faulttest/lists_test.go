@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 func anyStorm(r *run, d *dice) { r.storm(d, stormFaults()) }
@@ -29,6 +30,7 @@ func (u *user) useList(d *dice) {
 }
 
 func TestCrawlsOfSeedListsAreCompleteAmidAStormOfFaults(t *testing.T) {
+	long.AndWithRace(t)
 	forSeeds(t, seeds(t)/2, func(r *run) {
 		for _, u := range r.users {
 			u.useList(r.dice)

@@ -3,6 +3,8 @@ package faulttest
 import (
 	"testing"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // What a site does during an outage, apart from answering with a status.
@@ -52,6 +54,7 @@ func TestNoPageIsLostToOutagesOfSitesAmidAStormOfFaults(t *testing.T) {
 
 // Each host then has only its last few pages pending, and robots.txt is all that answers.
 func TestNoPageIsLostWhileSitesServeOnlyRobotsFilesAmidAStormOfFaults(t *testing.T) {
+	long.AndWithRace(t)
 	addOutages := func(r *run) {
 		d := r.dice.split()
 		for _, s := range r.web.sites[1:] {

@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/api"
 	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // A route is what becomes of a worker's connections to sites, old and new.
@@ -130,6 +131,7 @@ func TestNothingFailsWhileNoWorkerReachesAnySite(t *testing.T) {
 
 // The workers that were once answered are gone, and with them what they knew.
 func TestNothingFailsIfWorkersRestartWhileNoSiteIsReached(t *testing.T) {
+	long.AndWithRace(t)
 	lastingGiant := func(r *run) {
 		u := r.users[0]
 		u.plan, u.site.latency, u.spec.Limits.MaxPages, u.spec.Limits.MaxSlots = nil, second, nil, nil

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -311,6 +312,7 @@ func (s *sim) wideStorm() *sim {
 }
 
 func TestPolitenessHoldsAtWidenedHostsAndAddresses(t *testing.T) {
+	long.AndWithRace(t)
 	for _, seed := range []uint64{1356, 1399, 1723} { // A new gate once filled an address that unheard leases were using.
 		if err := wideStorm(seed, bug{}).audit(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -31,6 +32,7 @@ func TestATenantsSharesKeepToItsTotalWeight(t *testing.T) {
 
 // The victim is owed half of the slots. Its neighbour's hundred crawls could each keep one for an hour.
 func TestManyCrawlsGainATenantNoSlots(t *testing.T) {
+	long.AndWithRace(t)
 	for _, latency := range []float64{0.2, 20, 3600} {
 		t.Run(fmt.Sprint(latency, " s"), func(t *testing.T) {
 			simulate(t, simConfig{workers: 2, slots: 32}, func(t *testing.T, s *sim) {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 func TestChangingATokenRecallsItsDownloadLinks(t *testing.T) {
@@ -101,6 +102,7 @@ func TestSeedsAfterTheFirstObjectAreNotDroppedInSilence(t *testing.T) {
 }
 
 func TestRecalledLinkEndsItsDownloadsAndNeverTakesItsTenantsTurns(t *testing.T) {
+	long.AndWithRace(t)
 	t.Parallel()
 	film := make([]byte, 16<<20) // more than a socket holds
 	rand.Read(film)

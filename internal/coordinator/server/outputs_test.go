@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 const steady = `{"seeds": ["http://a.test/100000/1"], "politeness": {"delay_ms": 20}}`
@@ -25,6 +26,7 @@ func (u user) grows(crawl string) {
 }
 
 func TestOutputsResumeTheVersionThatTheyBegan(t *testing.T) {
+	long.AndWithRace(t)
 	_, operator := start(t)
 	crawl := operator.submit(steady)
 	operator.grows(crawl)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/api/client"
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 const damagedType = "urn:fairshare:problem:damaged"
@@ -62,6 +63,7 @@ func flip(where func(size int) int) func(string) error {
 }
 
 func TestEveryWayOutOfADamagedFileNamesItAndWarns(t *testing.T) {
+	long.AndWithRace(t)
 	cluster, operator := start(t)
 	var calls sync.WaitGroup
 	defer calls.Wait()

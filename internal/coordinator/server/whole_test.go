@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/cli/local/localtest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // A cdxLine is what a line of CDXJ says of its record.
@@ -61,6 +62,7 @@ func pagesIn(t *testing.T, index []byte, read func(cdxLine) []byte) (pages []str
 }
 
 func TestARetryHasAllThePagesAlthoughTheCrawlsBeforeItAreDeleted(t *testing.T) {
+	long.AndWithRace(t)
 	t.Parallel()
 	site := &mendingSite{pages: map[string]string{"news.test/": `<a href=/once></a><a href=/twice></a><a href=/fine></a>`}}
 	server := httptest.NewServer(site)

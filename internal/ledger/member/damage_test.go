@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/rules"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/knownbug"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 const markerKey, markerValue = "the-key/", "the value"
@@ -85,6 +86,7 @@ func wantMarker(t *testing.T, members []*member.Member) {
 }
 
 func TestOneWrongBitIsNotCopiedOverTheGoodDisks(t *testing.T) {
+	long.AndWithRace(t)
 	configs := inProcess(t, 3)
 	members := startAll(t, configs...)
 	writeMarker(t, members[0])
@@ -100,6 +102,7 @@ func TestOneWrongBitIsNotCopiedOverTheGoodDisks(t *testing.T) {
 }
 
 func TestALeaderDoesNotHandItsDamageToAMemberThatRejoins(t *testing.T) {
+	long.AndWithRace(t)
 	configs := inProcess(t, 3)
 	members := startAll(t, configs...)
 	writeMarker(t, members[0])
@@ -140,6 +143,7 @@ func TestALoneCoordinatorKeepsItsDamagedDiskAndTurnsToTheStore(t *testing.T) {
 }
 
 func TestOneWrongBitFromAReleaseWithoutChecksumsIsOutvoted(t *testing.T) {
+	long.AndWithRace(t)
 	configs := inProcess(t, 3)
 	members := startAll(t, configs...)
 	(&cluster{t: t}).eventually("a write", func() bool {
@@ -239,6 +243,7 @@ func wantKeys(t *testing.T, members []*member.Member, want int) {
 }
 
 func TestADiskThatHasLostAWholeValueIsNotCopied(t *testing.T) {
+	long.AndWithRace(t)
 	configs := inProcess(t, 3)
 	members := startAll(t, configs...)
 	keys := writeCounted(t, members[0])

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/member"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // forgetWrites stages the loss. A and B acknowledge 20 writes while C is down;
@@ -85,6 +86,7 @@ func TestTwoBadDisksOfFiveLoseNothing(t *testing.T) {
 }
 
 func TestALongerLogFromADeposedLeaderDoesNotWin(t *testing.T) {
+	long.AndWithRace(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	nodes := c.byRole()
@@ -104,6 +106,7 @@ func TestALongerLogFromADeposedLeaderDoesNotWin(t *testing.T) {
 }
 
 func TestRestartsOneAtATimeKeepTheQuorum(t *testing.T) {
+	long.AndWithRace(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.load(5 * time.Millisecond)
@@ -298,6 +301,7 @@ func (c *cluster) override(through *node, without ...string) {
 }
 
 func TestTheOperatorCanGoOnWithoutAMajority(t *testing.T) {
+	long.AndWithRace(t)
 	t.Parallel()
 	c := startCluster(t, 3)
 	nodes := c.byRole()

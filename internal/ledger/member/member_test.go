@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger/member"
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
@@ -231,6 +232,7 @@ func TestAMemberStartsWhileItsProcessStartsOthers(t *testing.T) {
 }
 
 func TestAWrongStoreIsOnlyAnOutageToAMemberThatHasServed(t *testing.T) {
+	long.AndWithRace(t)
 	configs := inProcess(t, 3)
 	own := storetest.New()
 	members := startAll(t, configs...)

@@ -65,6 +65,7 @@ func (w *network) relay(from, to net.Conn, made int64) {
 
 // Without resets the members would hear nothing of each other, and in the end convene under new identities.
 func TestMembersHearEachOtherAgainAfterACut(t *testing.T) {
+	long.AndWithRace(t)
 	t.Parallel()
 	c, links := newCluster(t, 3), new(network)
 	for _, n := range c.nodes {

@@ -16,6 +16,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // writeDatabase makes a database as an older release would, with no checksum or census that could stand in for the checks of its tree.
@@ -62,6 +64,7 @@ func useDatabase(path string, values int) error {
 }
 
 func TestAWrongBitInADatabasesStructureIsNoticedOrHarmless(t *testing.T) {
+	long.AndWithRace(t)
 	for _, compacted := range []bool{false, true} {
 		t.Run(fmt.Sprint("compacted=", compacted), func(t *testing.T) { flipStructure(t, compacted) })
 	}

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/web/fetch"
 )
 
@@ -43,6 +44,7 @@ func requestsOf(t *testing.T, crawler func(seed string)) map[string]bool {
 }
 
 func TestTheManualYieldsAllThatWgetFinds(t *testing.T) {
+	long.AndWithRace(t)
 	_, err := exec.LookPath("wget")
 	needTool(t, err == nil, "wget")
 	theirs := requestsOf(t, func(seed string) {
