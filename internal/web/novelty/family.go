@@ -96,6 +96,17 @@ func (t *Tracker) blame(p *page) {
 		t.addScore(p.accountKey(untriedKey, p.own.family), 1, maxEvidence)
 	}
 	t.addScore(key, 1, maxEvidence)
+	t.addScore(p.key(shapeKey, p.at.shape), 1, 1)
+}
+
+// knowsShape reports whether a page of a shape has been saved. New shapes have the strictest rule, so to forget one can cost
+// pages. Each link therefore renews its shape's mark, and a barren page's shape is kept in the table that has the evidence against it.
+func (t *Tracker) knowsShape(key uint64) bool {
+	if !t.marks.has(key) && t.scores.get(key) == 0 {
+		return false
+	}
+	t.marks.add(key)
+	return true
 }
 
 // distances yields how far the page lies from a page that was not barren, and from a seed.
@@ -195,7 +206,7 @@ func (t *Tracker) isNarrow(p *page) bool {
 
 // admit decides on a link that the family has not had before, and charges for it.
 func (t *Tracker) admit(p *page, url []byte) bool {
-	known := t.marks.has(p.key(shapeKey, t.shaper.shapeOf(url)))
+	known := t.knowsShape(p.key(shapeKey, t.shaper.shapeOf(url)))
 	if known && p.own.grade == numbered {
 		return true
 	}

@@ -22,8 +22,10 @@ const (
 
 // grade fills in the page's own trail.
 func (t *Tracker) grade(p *page) {
-	knownShape := !t.marks.keep(p.key(shapeKey, p.at.shape))
+	shape := p.key(shapeKey, p.at.shape)
+	knownShape := t.knowsShape(shape)
 	if !knownShape {
+		t.marks.keep(shape)
 		t.countFigures(p)
 	}
 	newWords, rearranged := t.addText(p)

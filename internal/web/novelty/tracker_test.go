@@ -133,3 +133,31 @@ func TestPagesThatMissTheCookieOfAnInnerPageAreNoticed(t *testing.T) {
 		}
 	}
 }
+
+// A shape that passed for a new one would be taken for a filter's, and lose its links.
+func TestACatalogueLosesNoLinksToAShapeThatHasNotBeenFetchedForLong(t *testing.T) {
+	const seed, items = "http://valley.test/", 1000
+	scope, err := crawl.NewScope(crawl.DefaultSpec().Scope, []string{seed})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, firstToLink := range []int{0, items - 200} {
+		tracker := New(nil)
+		tracker.SetCrowded(true)
+		judge := func(folder string, n int, links []string) int64 {
+			e := crawl.Entry{URL: fmt.Sprint(seed, folder, n), Via: seed + "item/500", Path: "L", Depth: 1}
+			return tracker.Judge(read(e, answer{title: fmt.Sprint(n), links: links}, scope, nil)).Dropped
+		}
+		dropped := judge("item/", 500, nil) + judge("map/", 30_000, nil)
+		for i := range items {
+			links := series("/item/%d", 100_000+40*i, 100_040+40*i)
+			if i >= firstToLink {
+				links = append(links, fmt.Sprint("/map/", 40_000+i))
+			}
+			dropped += judge("item/", 50_000+i, links)
+		}
+		if dropped > 0 {
+			t.Errorf("with links to maps from item %d on, %d were dropped", firstToLink, dropped)
+		}
+	}
+}
