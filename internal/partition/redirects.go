@@ -202,7 +202,11 @@ func (p *Partition) reviewRedirects(now time.Time) {
 	if all.due {
 		p.takeAllIn(now, all.unpark())
 	}
-	if p.onlyRedirectsAreLeft() {
+	if limit := p.spec.Limits.MaxPages; limit != nil && p.counts.Saved+int64(len(all.held)) >= *limit {
+		for _, r := range all.held { // An earlier holder's redirects will not be saved, so their targets must stay uncounted.
+			all.forget(r.awaits)
+		}
+	} else if p.onlyRedirectsAreLeft() {
 		all.forgetAll()
 	}
 	// The next holder would ask for them again, which those that are unlikely to come back are not worth.
@@ -254,9 +258,6 @@ func (p *Partition) checksAwaitSieve(now time.Time) bool {
 // onlyRedirectsAreLeft reports whether no awaited URL can be fetched any more. A large frontier does not say whether a target was new.
 func (p *Partition) onlyRedirectsAreLeft() bool {
 	held := int64(len(p.redirects.held))
-	if limit := p.spec.Limits.MaxPages; limit != nil && p.counts.Saved+held >= *limit {
-		return true
-	}
 	stats := p.frontier.Stats()
 	return p.queue.tasks == 0 && stats.Pending+stats.Unsieved == held+int64(len(p.redirects.parked)) && !stats.Unread
 }

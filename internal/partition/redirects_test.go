@@ -209,3 +209,25 @@ func TestANewHolderCountsNoTargetBeforeItsRedirect(t *testing.T) {
 		t.Errorf("it asked for %v, and ended at %v", asked, b.head.Position)
 	}
 }
+
+func TestACrawlThatEndsAtALoweredLimitCountsNoTargetOfAnUnsavedRedirect(t *testing.T) {
+	const moved = "http://h0.test/moved"
+	b, asked, limit := newBench(t, func(*crawl.Spec) {}), false, int64(2)
+	b.site = func(task *wire.Task) *wire.Result {
+		if task.Url == moved && !asked { // The next holder gets a page, which fills the limit.
+			asked = true
+			return b.redirecting(task, "http://h0.test/target")
+		}
+		return linking(crawl.HopLink, moved)
+	}
+	for !asked {
+		b.advance(time.Second)
+		b.visit()
+	}
+	b.commit()
+	b.spec.Limits.MaxPages = &limit
+	b.takeOver()
+	if b.runToEnd(); b.head.Position.Saved != limit || b.head.Position.Discovered != 2 {
+		t.Errorf("it ended at %v", b.head.Position)
+	}
+}
