@@ -171,6 +171,10 @@ func (h *Host[T]) Failed(now time.Time, v Visit, p *Page, f *Failure) Verdict {
 	if own && h.isFinal(now, p, f) {
 		return Fail
 	}
+	// A 429 that follows another kind of failure is as much the host's as one at the first request.
+	if causeOf(f) == refusal && p.isSuspect() {
+		own = false
+	}
 	if !p.Failed() {
 		h.heads.doubts++
 	}

@@ -80,6 +80,9 @@ func (h *heads) needConfirming() bool {
 // wantsHead reports whether a HEAD would bring a page nearer to its next try.
 func (h *Host[T]) wantsHead(t T) bool {
 	p := t.Page()
+	if h.overdue && p.refusals > 0 {
+		return false // A HEAD would renew the host's patience, and the last try might be refused again.
+	}
 	lacks := p.isSuspect() && !p.isControlled()
 	return lacks && h.heads.mayAsk() && t.Control() != ""
 }

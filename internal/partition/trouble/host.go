@@ -105,8 +105,9 @@ func (h *Host[T]) Schedule(terms Terms) {
 	if !o.excused && (h.overdue || o.standing == wire.HostStanding_STRANGER) {
 		rest = max(rest, time.Duration(terms.Troubled)*probeGap)
 	}
+	o.deadline = time.Time{}
 	if !o.excused && !h.overdue {
-		rest = min(rest, left)
+		rest, o.deadline = min(rest, left), o.failedAt.Add(left)
 	}
 	h.restEnd = o.failedAt.Add(rest)
 }

@@ -42,6 +42,7 @@ type outage struct {
 	origins   []string  // whose URLs are given up if the host is
 	detail    string    // of the latest
 	robots    bool      // the latest was of a request for robots.txt
+	deadline  time.Time // when its patience ends; zero while that is not being used up
 	lastProbe time.Time // when it was granted the probe after which it may be given up
 }
 

@@ -175,7 +175,8 @@ func (h *Host[T]) planProbe(now time.Time, s Supply) Plan {
 		return h.planSparingProbe(now)
 	}
 	next := slices.MinFunc(h.Retries, compareAsProbes)
-	if at := next.Page().probeAt(); at.After(now) && h.outage.hasAnswered() && !h.overdue {
+	at := wait.Earliest(next.Page().probeAt(), h.outage.deadline)
+	if at.After(now) && h.outage.hasAnswered() && !h.overdue {
 		return Plan{Retry: -1, Change: at}
 	}
 	return Plan{Requests: 1, Retry: slices.Index(h.Retries, next)}
