@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
@@ -79,6 +80,7 @@ func TestAHolderGoesOnThroughRestartsAndRestores(t *testing.T) {
 
 // A restore brings back leases that had expired, and holders that had been replaced, although they never heard of that.
 func TestPromisesHoldWhenRestoresUndoHandOvers(t *testing.T) {
+	long.AndWithRace(t)
 	onlyWatch := func(r *run) {
 		for _, u := range r.users {
 			u.arrival, u.plan = 0, nil

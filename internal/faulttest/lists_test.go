@@ -40,6 +40,7 @@ func TestCrawlsOfSeedListsAreCompleteAmidAStormOfFaults(t *testing.T) {
 
 // Each crawl saves only its seeds, and is about to finish whenever its user adds the next.
 func TestSeedsThatRaceTheFinishAreFetchedOrRefused(t *testing.T) {
+	long.AndWithRace(t)
 	forSeeds(t, seeds(t)/2, func(r *run) {
 		for _, u := range r.users {
 			u.addSeedsOneByOne(r.dice.split())

@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/server"
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // A curator crawls one site again and again, each time against an earlier crawl, while a colleague tries to delete that.
@@ -28,6 +29,7 @@ type curator struct {
 
 // One site's pages are built by scripts, so its crawls are complete only if the renderer follows revisits.
 func TestNoRevisitLosesItsOriginalAmidDeletionsAndFaults(t *testing.T) {
+	long.AndWithRace(t)
 	forSeeds(t, seeds(t)/4, func(r *run) { r.users = nil }, func(r *run, d *dice) {
 		r.mu.Lock()
 		r.renderers = []string{"r0"}

@@ -57,6 +57,7 @@ func (r *run) awaitReadmission() {
 
 // The victim holds some crawls and borrows from the giant.
 func TestCrawlsLoseNothingToAWorkerThatReachesNoSite(t *testing.T) {
+	long.AndWithRace(t)
 	forSeeds(t, seeds(t)/2, nil, func(r *run, d *dice) {
 		r.sleep(pick(d, 0, d.between(0, 30*second)))
 		r.during("a worker reaches no site", func() {
@@ -111,6 +112,7 @@ func TestBorrowersDoNotMakeACutOffHolderBlameThePages(t *testing.T) {
 // Some crawls arrive during the outage, and their seeds have never answered. The outage waits until
 // a site has answered, since before that it is the same as dead seeds.
 func TestNothingFailsWhileNoWorkerReachesAnySite(t *testing.T) {
+	long.AndWithRace(t)
 	forSeeds(t, seeds(t)/4, nil, func(r *run, d *dice) {
 		r.sleep(d.between(5*second, 30*second))
 		for !slices.ContainsFunc(r.web.requests(), func(asked request) bool { return asked.answered }) {

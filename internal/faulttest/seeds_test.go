@@ -141,6 +141,7 @@ func TestOutageEvictsNobodyAndEndsWithoutAStorm(t *testing.T) {
 }
 
 func TestWorkerThatIsStoppedWhileTheLedgerStallsStillHandsOver(t *testing.T) {
+	long.AndWithRace(t)
 	forSeeds(t, 2, nil, func(r *run, d *dice) {
 		r.sleep(15 * second)
 		r.during("the ledger stalls for longer than a lease", func() {

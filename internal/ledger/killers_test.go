@@ -313,6 +313,7 @@ func (w *ward) wantPeace(innocents, guilty []string, maxDeaths int, takesWorker 
 }
 
 func TestKillsFromOutsideCostNoCrawlAnything(t *testing.T) {
+	long.AndWithRace(t)
 	for name, storm := range map[string]struct {
 		kills   int
 		gap     time.Duration

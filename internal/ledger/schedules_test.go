@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/ledger/kv"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
 func TestSchedulesThatAreAlwaysDueArePacedAndDelayNoOtherTenant(t *testing.T) {
+	long.AndWithRace(t)
 	simulate(t, options{}, func(c *cluster) {
 		schedule := func(tenant string) string {
 			return must(c.ledgers[0].CreateSchedule(c.ctx, tenant, newSpec(), "", "", &wire.ScheduleRecord{Cron: "* * * * *", Timezone: "UTC"}, time.Now())).ID

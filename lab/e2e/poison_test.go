@@ -76,9 +76,7 @@ func poison() []plant.Edit {
 }
 
 func TestPoison(t *testing.T) {
-	if testing.Short() {
-		t.Skip("starts clusters")
-	}
+	long(t)
 	binary := plant.Lay(t, poison()...).Program(t)
 	scenario := func(name string, workers int, test func(*supervised)) {
 		t.Run(fmt.Sprint(name, " on ", workers), func(t *testing.T) {

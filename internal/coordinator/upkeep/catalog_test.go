@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -113,6 +114,7 @@ func (m model) check(w *world, r *reader) error {
 }
 
 func TestEveryCoordinatorListsWhatAPlainModelDoesWhateverItRecalls(t *testing.T) {
+	long.AndWithRace(t)
 	sizes := []int64{0, 4 << 10, 20 << 10, 1 << 20}
 	for seed := range uint64(6) {
 		simulate(t, seed, upkeep.Policy{KeepEnded: 10 * time.Second, MaxEnded: 3, Grace: time.Minute}, func(w *world) {

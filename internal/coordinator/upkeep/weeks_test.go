@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -28,6 +29,7 @@ import (
 // until each half hour's files are sealed and merged, since its four million idle rounds would take hours.
 // With FAIRSHARE_LONG_CRAWLS=500 it is the real size, and three weeks; otherwise it is three days.
 func TestTheLedgerDoesNotGrowWithTheFilesOfLongCrawls(t *testing.T) {
+	long.AndWithRace(t)
 	crawls, days := 2, 3
 	if n, err := strconv.Atoi(os.Getenv("FAIRSHARE_LONG_CRAWLS")); err == nil {
 		crawls, days = n, 21

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -74,6 +75,10 @@ func TestLinksAreFoundInEveryFormAndPlace(t *testing.T) {
 
 func TestAHostileFileTakesBoundedWorkAndSaysWhatItHides(t *testing.T) {
 	const last = "<</URI(/last)>>"
+	most := uint64(8 * maxDecodedBytes)
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		most *= 2 // With the race detector, a bytes.Buffer allocates twice each time that it grows.
+	}
 	bomb := packed(strings.Repeat(" ", 2*maxStreamBytes))
 	for name, c := range map[string]struct {
 		file string
@@ -90,7 +95,7 @@ func TestAHostileFileTakesBoundedWorkAndSaysWhatItHides(t *testing.T) {
 		runtime.ReadMemStats(&before)
 		got, all := linksIn(strings.NewReader(c.file))
 		runtime.ReadMemStats(&after)
-		if allocated := after.TotalAlloc - before.TotalAlloc; all != c.all || !slices.Equal(got, []string{"/last"}) || allocated > 8*maxDecodedBytes {
+		if allocated := after.TotalAlloc - before.TotalAlloc; all != c.all || !slices.Equal(got, []string{"/last"}) || allocated > most {
 			t.Errorf("%s: found %q, all: %t, with %d bytes in all", name, got, all, allocated)
 		}
 	}
