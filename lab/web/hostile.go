@@ -176,6 +176,7 @@ func (x *exchange) swellingLinks(n int) bool {
 }
 
 func (x *exchange) brokenHTTP(n int) bool {
+	const notGzip = "HTTP/1.1 200 OK\r\n" + htmlType + "Content-Encoding: gzip\r\nConnection: close\r\n\r\nnot gzip"
 	answers := []string{
 		"",
 		string(appendNoise(nil, 7, 2000)),
@@ -183,12 +184,16 @@ func (x *exchange) brokenHTTP(n int) bool {
 		"HTTP/1.1 200 OK\r\nContent-Length: 5000\r\n\r\nshort",
 		"HTTP/1.1 200 OK\r\nContent-Length: -1\r\n\r\nnegative",
 		"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\nffffffffffffffffff\r\nchunk",
-		"HTTP/1.1 200 OK\r\n" + htmlType + "Content-Encoding: gzip\r\nConnection: close\r\n\r\nnot gzip",
+		notGzip,
 		"HTTP/1.1 99999 What\r\n\r\n",
 		"HTTP/1.1 301 Moved\r\nLocation: http://[::bad\r\nConnection: close\r\n\r\n",
 		strings.Repeat("HTTP/1.1 100 Continue\r\n\r\n", 1000),
 	}
-	x.finish([]byte(answers[n%len(answers)]))
+	answer := answers[n%len(answers)]
+	if answer == notGzip { // Only its content is broken, so the page has been served.
+		x.Status = 200
+	}
+	x.finish([]byte(answer))
 	return false
 }
 
