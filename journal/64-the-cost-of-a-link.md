@@ -46,3 +46,8 @@ Worker CPU in seconds for `giant-frontier` cut to its giant, with 500 hosts, 80 
 So the aim of being no slower was missed by 5 to 15%. The largest rest is `Tracker.Judge`, with 3% of the samples.
 These sites have 30 pages fetched on each host, so hardly a lane becomes calm, and nearly every page is read. Lanes for a whole domain would spare most of that.
 They were not tried, because they change results: one host's stories would hide another's trap.
+
+## A host's name that looks random
+One run of `site-trouble` then lost two pages of 1,200, with the warning `trap_suspected`. The first guess, that each story's slug gave it a shape of its own, was wrong: sites of that size lost nothing.
+The cause was the host's name, which in that workload is long enough to pass for a random token. Every URL then had a token, and numbers beside a token are distrusted. Hosting services give out such names too.
+A host's tokens are now kept apart. In 17 such crawls of 39,400 pages, the pages that count as barren fell from 25,542 to 3,601, and the crawls that dropped links from two to none.

@@ -13,9 +13,10 @@ const maxParts = 32
 
 // An address is what the measure sees in a URL.
 type address struct {
-	shape   uint64 // the same for URLs that differ only in numbers and tokens
-	folders uint64 // the shape of its host and path
-	section uint64 // the shape of its host and its path's first word
+	shape      uint64 // the same for URLs that differ only in numbers and tokens
+	hostTokens uint64 // kept apart from the other tokens, since a hosting service may give a site such a name
+	folders    uint64 // the shape of its host and path
+	section    uint64 // the shape of its host and its path's first word
 
 	words   []uint64
 	numbers []uint64
@@ -37,6 +38,7 @@ func (a *address) parse(text []byte) {
 	if len(host) > 0 && classes[host[len(host)-1]] == lower { // The numbers of an IP address say nothing of the page.
 		a.read(bytes.TrimPrefix(host, []byte("www.")))
 		a.numbers, a.dates = a.numbers[:0], 0
+		a.hostTokens, a.tokens = a.tokens, 0
 	}
 	first, rest, _ := bytes.Cut(bytes.TrimPrefix(path, []byte("/")), []byte("/"))
 	a.read(first)

@@ -148,7 +148,8 @@ func (t *Tracker) addEcho(p *page, onlyLarge bool) bool {
 // addHost reports whether the page is the first of its host, and has a choice of text that no other such page has had.
 // The front pages of a publisher's local papers may all draw on the same stories.
 func (t *Tracker) addHost(p *page) bool {
-	if p.flags&isUnread != 0 || !p.isServed() || p.at.tokens != 0 {
+	madeUp := p.at.hostTokens != 0 && p.at.hostTokens != p.via.hostTokens
+	if p.flags&isUnread != 0 || !p.isServed() || p.at.tokens != 0 || madeUp {
 		return false
 	}
 	return t.marks.keep(p.key(hostKey, p.host())) && t.marks.keep(p.key(hostKey, uint64(p.template)))

@@ -161,3 +161,24 @@ func TestACatalogueLosesNoLinksToAShapeThatHasNotBeenFetchedForLong(t *testing.T
 		}
 	}
 }
+
+func TestACatalogueIsOneAlsoUnderAHostNameThatLooksRandom(t *testing.T) {
+	const seed = "http://d1f3a9c07be24.hosting.test/"
+	scope, err := crawl.NewScope(crawl.DefaultSpec().Scope, []string{seed})
+	if err != nil {
+		t.Fatal(err)
+	}
+	barren := func(seed string) (n int) {
+		tracker := New(nil)
+		for i := range 300 {
+			e := crawl.Entry{URL: fmt.Sprint(seed, "item/", i+1), Via: fmt.Sprint(seed, "item/", i), Path: "L", Depth: 1}
+			if tracker.Judge(read(e, answer{title: fmt.Sprintf("Shelf %d, box %d", i/20+1, i%20+1)}, scope, nil)).Barren {
+				n++
+			}
+		}
+		return n
+	}
+	if got, want := barren(seed), barren("http://valley.test/"); got != want {
+		t.Errorf("%d pages bring nothing new, and %d under a plain name", got, want)
+	}
+}
