@@ -77,3 +77,7 @@ A hand-over that fetches until its successor is ready was not built.
 - We let every token of an epoch begin at a million, a new crawl's too. But a new crawl leaves a dead worker only under its first three tokens. One run of the test for starts passed, and 13 of 40 then failed.
 - The first real restores still waited 3 s after they had ended. The claim of the old disks' own epoch had long been deleted, so its coordinators could not be called, and counted as running (3985308).
 - The model of heads took a new group's bid for the opening of its epoch, and so called 10 of 120 histories not linearizable. The system was right.
+
+## The pause between tries
+`TestAWorkerThatIsLostInARestartHoldsUpOnlyItsOwnCrawlAndThatBriefly` failed about once in eight runs. After an outage of 4 s, a worker's calls to the ledger paused for up to 1.5 s between tries, and its crawl waited for one of them.
+Those pauses now end at 0.75 s. The next request came after at most 0.71 s in 164 runs, against 1.45 s before. The test is unchanged.

@@ -18,6 +18,10 @@ import (
 
 const callTimeout = 2 * time.Second
 
+// retryEvery is the mean pause between the tries of a call while the ledger is away. Crawls stand still
+// until such calls get through, so they notice its return about as soon as a renewal would.
+const retryEvery = timing.RenewEvery
+
 // A Client is a worker's way to the coordinators. It stays with one of them until that
 // fails to answer. It is safe for concurrent use, and outlasts sessions.
 type Client struct {
@@ -157,7 +161,7 @@ func call[Request, Reply any](ctx context.Context, c *Client, timeout time.Durat
 // callUntilAnswered repeats a call, and fails only when ctx ends. An attempt that fails may
 // have taken effect, so every call to the ledger is safe to repeat.
 func callUntilAnswered[Request, Reply any](ctx context.Context, c *Client, timeout time.Duration, m method[rpc.LedgerClient, Request, Reply], request Request) (reply Reply, err error) {
-	err = wait.Retry(ctx, nil, func() (err error) {
+	err = wait.RetryEvery(ctx, retryEvery, nil, func() (err error) {
 		reply, err = call(ctx, c, timeout, m, request)
 		return err
 	})

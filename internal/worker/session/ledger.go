@@ -66,7 +66,7 @@ func advance(request *wire.WatchRequest, reply *wire.WatchReply) Update {
 // Commit returns one result for each commit. If it fails, the commits may still take effect.
 func (s *Session) Commit(ctx context.Context, commits []*wire.Commit) (results []*wire.CommitResult, err error) {
 	request := &wire.CommitRequest{Lease: s.lease, Commits: commits}
-	err = wait.Retry(ctx, nil, func() error {
+	err = wait.RetryEvery(ctx, retryEvery, nil, func() error {
 		reply, err := call(ctx, s.client, callTimeout, rpc.LedgerClient.Commit, request)
 		results = reply.GetResults()
 		if err == nil && len(results) != len(commits) {
@@ -92,7 +92,7 @@ func (s *Session) Settle(request *wire.SettleRequest) error {
 // call, so while there is no answer it logs what an operator should check.
 func (c *Client) ClusterID(ctx context.Context) (id string, err error) {
 	complaints := c.newComplaints()
-	err = wait.Retry(ctx, nil, func() error {
+	err = wait.RetryEvery(ctx, retryEvery, nil, func() error {
 		ch := c.chosen()
 		reply, err := call(ctx, c, callTimeout, rpc.LedgerClient.Identify, &wire.IdentifyRequest{})
 		if err != nil && ctx.Err() == nil {
@@ -117,7 +117,7 @@ func (c *Client) AwaitStore(ctx context.Context, s store.Store) error {
 	}
 	store.Bind(s, cluster, c.log)
 	foreign := func(err error) bool { return errors.Is(err, store.ErrForeign) }
-	err = wait.Retry(ctx, foreign, func() error {
+	err = wait.RetryEvery(ctx, retryEvery, foreign, func() error {
 		err := store.CheckClaim(ctx, s, cluster)
 		if err != nil && !foreign(err) {
 			c.log.Warn("waiting for the store", "error", err)
@@ -167,7 +167,7 @@ func (c *Client) EndDeadLease(ctx context.Context, lease string, died time.Time)
 	loansOver := died.Add(timing.LoanOverAfter + timing.ClockMargin)
 	for next := died.Add(timing.ClockMargin); wait.Sleep(ctx, time.Until(next)); next = loansOver {
 		var reply *wire.LeaveReply
-		err := wait.Retry(ctx, nil, func() (err error) {
+		err := wait.RetryEvery(ctx, retryEvery, nil, func() (err error) {
 			request := &wire.LeaveRequest{Lease: lease, UnlessLending: time.Now().Before(loansOver)}
 			reply, err = call(ctx, c, callTimeout, rpc.LedgerClient.Leave, request)
 			return err
