@@ -51,3 +51,15 @@ They were not tried, because they change results: one host's stories would hide 
 One run of `site-trouble` then lost two pages of 1,200, with the warning `trap_suspected`. The first guess, that each story's slug gave it a shape of its own, was wrong: sites of that size lost nothing.
 The cause was the host's name, which in that workload is long enough to pass for a random token. Every URL then had a token, and numbers beside a token are distrusted. Hosting services give out such names too.
 A host's tokens are now kept apart. In 17 such crawls of 39,400 pages, the pages that count as barren fell from 25,542 to 3,601, and the crawls that dropped links from two to none.
+
+## Against 2d4cedb
+Three alternate runs of each program on an otherwise idle machine of 32 cores, with the three workloads side by side on cores of their own. All 18 audits passed.
+`giant-frontier` had `--set duration=50s --set warmup=10s --set groups.giant.max_pages=40000 --set groups.giant.max_slots=80 --set groups.small.site.pages=5..20 --set judge.share_5m=0 --set 'faults=[]'`. It was not run at full size.
+
+| `lab run` | pages per CPU-second, 2d4cedb | e330e9f | a worker's peak in MiB, 2d4cedb | e330e9f |
+|---|---|---|---|---|
+| `bench` | 769, 804, 825 | 846, 790, 771 | 164, 162, 205 | 150, 146, 171 |
+| `giant-frontier` | 390, 423, 402 | 428, 400, 399 | 162, 146, 153 | 147, 135, 147 |
+| `cost` | 1,706, 2,013, 1,906 | 1,894, 1,751, 1,720 | 233, 232, 229 | 247, 221, 223 |
+
+The medians are 2%, 1% and 8% lower, and each lies within the old program's range. A coordinator's peak is up to 11 MiB higher.
