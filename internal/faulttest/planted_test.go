@@ -173,7 +173,7 @@ func plantedBugs() map[string][]plant.Edit {
 			plant.Replace("internal/ledger/term.go", "if now.Sub(lastPulse) > maxPulseGap {", "if false {"),
 		},
 		"retries do not back off": {
-			plant.Replace("internal/sys/wait/retry.go", "Backoff(failures, 20*time.Millisecond, time.Second)", "time.Millisecond"),
+			plant.Replace("internal/sys/wait/retry.go", "Backoff(failures, 20*time.Millisecond, mean)", "time.Millisecond"),
 		},
 		"a new gate does not wait to relearn": {
 			plant.Replace("internal/gate/inventory.go", "if g.unheard[anybody] == 0 {", "if true {"),
