@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-releases=(f72ae09 2d4cedb) # formats 2 and 6
+releases=(f72ae09 2d4cedb a22cef2) # formats 2, 6 and 7
 
 if [[ $(git rev-parse --is-shallow-repository) == true ]]; then
 	git fetch --quiet --unshallow
