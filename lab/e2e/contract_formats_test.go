@@ -45,9 +45,7 @@ func strangersWait(in *installation, ours, theirs string) {
 	same(in.T, "the stranger's health", ask(in.API[2], "", "GET", "/healthz", "").status, 503)
 	for name := range strings.FieldsSeq("w2 c3") {
 		same(in.T, name+" only waits", alive(in.running[name].Process.Pid), true)
-		if formatOf(in.T, theirs) != "" { // a release from before there were formats knows nothing of them
-			same(in.T, name+" says why", strings.Contains(in.log(name), "format"), true)
-		}
+		same(in.T, name+" says why", strings.Contains(in.log(name), "format"), true)
 	}
 	in.signal("w2 c3", syscall.SIGTERM)
 	in.wipe("c3")

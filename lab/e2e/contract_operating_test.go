@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -317,11 +318,11 @@ func upgradeInTurn(in *installation) {
 
 func upgradeAtOnce(in *installation) { upgrade(in, lastReleaseOr(in.binary), []string{everything}) }
 
-func formatOf(t *testing.T, binary string) string {
+func formatOf(t *testing.T, binary string) int {
 	output, err := exec.Command(binary, "--version").Output()
 	noError(t, err)
 	_, format, _ := strings.Cut(string(output), "format")
-	return format
+	return must(strconv.Atoi(strings.TrimSpace(format)))
 }
 
 // upgrade restarts one group of nodes after another.

@@ -108,7 +108,7 @@ func mountedLate(in *installation) {
 // upgradeFromAFullStore has format 6 convene twice without storing anything, under numbers that it had set aside.
 func upgradeFromAFullStore(in *installation, disks string) {
 	current := in.binary
-	in.binary = lastReleaseOr("")
+	in.binary = format6Or(in.T, "")
 	need(in.T, in.binary != "", "an earlier release, at FAIRSHARE_TEST_OLD")
 	q := in.openWithQuota()
 	j, finish := in.lasting("veteran.test")

@@ -70,7 +70,7 @@ func (in *installation) logs() (all string) {
 	return all
 }
 
-// secretsAtRest begins under the last release, if there is one, and then changes the cluster's secret.
+// secretsAtRest begins under format 6, if that has been built, and then changes the cluster's secret.
 func secretsAtRest(in *installation) {
 	reopen := func(env ...string) {
 		in.signal(everything, syscall.SIGKILL)
@@ -82,7 +82,7 @@ func secretsAtRest(in *installation) {
 		w.WriteHeader(http.StatusNotImplemented) // so that the crawl can be retried
 	}})
 	current := in.binary
-	in.binary, in.coordinatorFlags = lastReleaseOr(current), []string{"--keep-ended", "1s", "--connect-to", in.web.rule()}
+	in.binary, in.coordinatorFlags = format6Or(in.T, current), []string{"--keep-ended", "1s", "--connect-to", in.web.rule()}
 	reopen()
 	ended := in.submit(seed, hasty, withPassword)
 	eventually(in.T, "its record is in the store", func() bool { return len(objects(in.dir, "store/ended")) > 0 })

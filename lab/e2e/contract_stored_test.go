@@ -108,8 +108,12 @@ func leaveSeedList(u user) (check func()) {
 }
 
 // leaveSchedule makes one with the old defaults and a secret header. Its runs keep all of those.
-func leaveSchedule(u user) (check func()) {
+func leaveSchedule(u user, format int) (check func()) {
 	const oldMaxDepth = 20
+	settings := hasty
+	if format > 6 { // Those are no longer its defaults.
+		settings += fmt.Sprintf(`, "scope": {"max_depth": %d, "www": "apart"}`, oldMaxDepth)
+	}
 	site := routes{"/": func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("X-Key") == "sesame" {
 			linksTo("/1 http://www.scheduled.test/")(w, r)
@@ -118,7 +122,7 @@ func leaveSchedule(u user) (check func()) {
 	for i := 1; i <= oldMaxDepth+5; i++ {
 		site[fmt.Sprint("/", i)] = linksTo(fmt.Sprint("/", i+1))
 	}
-	request := fmt.Sprintf(`{"cron": "* * * * *", "crawl": {"seeds": [%q], "headers": {"X-Key": "sesame"}, %s}}`, u.web.site("scheduled.test", site), hasty)
+	request := fmt.Sprintf(`{"cron": "* * * * *", "crawl": {"seeds": [%q], "headers": {"X-Key": "sesame"}, %s}}`, u.web.site("scheduled.test", site), settings)
 	path := "/v1/schedules/" + u.call(201, "POST", "/v1/schedules", request).text("id")
 	return func() {
 		// A run that the old program has left unfinished makes the new one skip the next.

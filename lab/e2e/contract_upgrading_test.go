@@ -48,8 +48,8 @@ func allThatIsStoredOpens(in *installation, old string) {
 	in.open()
 	owner := in.tenant("veteran", "")
 	var checks []func()
-	if strings.TrimSpace(formatOf(in.T, old)) != "2" { // That release had none of these.
-		checks = append(checks, leaveRevisits(owner), leaveSeedList(owner), leaveSchedule(owner))
+	if format := formatOf(in.T, old); format > 2 { // That release had none of these.
+		checks = append(checks, leaveRevisits(owner), leaveSeedList(owner), leaveSchedule(owner, format))
 	}
 	checks = slices.Insert(checks, 0, leaveLargeFrontier(owner))
 	in.signal(everything, syscall.SIGKILL)

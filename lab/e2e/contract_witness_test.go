@@ -17,7 +17,10 @@ func TestContractOfTheWitness(t *testing.T) {
 	onRequest(t)
 	t.Parallel()
 	binary := program(t)
-	clauses := map[string]func(*installation){"after an upgrade": restoreAfterUpgrade}
+	clauses := map[string]func(*installation){
+		"after an upgrade":               func(in *installation) { restoreAfterUpgrade(in, lastReleaseOr(in.binary)) },
+		"after an upgrade from format 6": func(in *installation) { restoreAfterUpgrade(in, format6Or(in.T, in.binary)) },
+	}
 	for name, substitute := range map[string]func(string) error{
 		"gone":   func(string) error { return nil },
 		"empty":  func(path string) error { return os.Mkdir(path, 0o700) },
@@ -262,11 +265,10 @@ func storeAway(in *installation, substitute func(path string) error) {
 	c.finishes()
 }
 
-// restoreAfterUpgrade starts with the last release, if that has been built.
-// Its crawls must outlast the loss of all disks just after the upgrade.
-func restoreAfterUpgrade(in *installation) {
+// restoreAfterUpgrade requires that an old release's crawls outlast the loss of all disks just after the upgrade.
+func restoreAfterUpgrade(in *installation, old string) {
 	current := in.binary
-	in.binary = lastReleaseOr(current)
+	in.binary = old
 	in.open()
 	c := &crowd{observer: in.tenant("veteran", "").observe()}
 	for range 3 {
