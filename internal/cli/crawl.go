@@ -97,7 +97,8 @@ func (j *crawlJob) addRequestFlags(cmd *cobra.Command) {
 // addPaceFlags adds the settings that a running crawl can change too.
 func addPaceFlags(cmd *cobra.Command, name **string, weight **int, limits *api.LimitsRequest, politeness *api.PolitenessRequest) {
 	flags := cmd.Flags()
-	flags.Var(optionalMillis(&politeness.DelayMS), "delay", "a connection's rest after each response (a new crawl's: 1s)")
+	flags.Var(optionalMillis(&politeness.DelayMS), "delay", "the least time between pages; without --embed-delay, between all requests (a new crawl's: 1s)")
+	flags.Var(optionalMillis(&politeness.EmbedDelayMS), "embed-delay", "the shortest rest, after a quick response (a new crawl's: 30ms)")
 	flags.Var(optionalInt(&politeness.Connections), "connections", "requests open to one host, up to 64 (a new crawl's: 1)")
 	flags.Var(optionalString(&politeness.Robots), "robots", "obey or ignore robots.txt, or links: obey it for all but embeds (a new crawl's: obey)")
 	flags.Var(optionalString(&politeness.Nofollow), "nofollow", "obey or ignore pages that say nofollow (a new crawl's: obey)")

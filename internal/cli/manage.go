@@ -135,8 +135,8 @@ func showCrawl(w io.Writer, c api.Crawl) {
 		row(w, "exclude", pattern)
 	}
 	row(w, "weight", c.Weight)
-	row(w, "politeness", fmt.Sprintf("%s a host, %v rest, robots.txt: %s",
-		plural(c.Politeness.Connections, "connection"), c.Politeness.Delay(), c.Politeness.Robots))
+	row(w, "politeness", fmt.Sprintf("%s a host, %v between pages, rests from %v, robots.txt: %s",
+		plural(c.Politeness.Connections, "connection"), c.Politeness.Delay(), c.Politeness.EmbedDelay(), c.Politeness.Robots))
 	row(w, "limits", fmt.Sprintf("pages %s, frontier %s, slots %s",
 		orNone(c.Limits.MaxPages), orNone(c.Limits.MaxFrontier), orNone(c.Limits.MaxSlots)))
 	row(w, "links stop at", fmt.Sprintf("bytes %s, seconds %s; for each host: pages %s, bytes %s",

@@ -103,10 +103,12 @@ func (l Limits) FetchTimeout() time.Duration {
 
 // Politeness is the most that a crawl asks of any one host name.
 type Politeness struct {
-	DelayMS     int64  `json:"delay_ms"`
-	Connections int    `json:"connections"`
-	Robots      string `json:"robots"`
-	Nofollow    string `json:"nofollow,omitzero" doc:"If ignore, pages that say nofollow are followed although robots.txt is obeyed."`
+	DelayMS int64 `json:"delay_ms"`
+	// EmbedDelayMS is nil in crawls from before this field, whose rests are all DelayMS.
+	EmbedDelayMS *int64 `json:"embed_delay_ms,omitzero"`
+	Connections  int    `json:"connections"`
+	Robots       string `json:"robots"`
+	Nofollow     string `json:"nofollow,omitzero" doc:"If ignore, pages that say nofollow are followed although robots.txt is obeyed."`
 }
 
 // The values of Politeness.Robots. Nofollow is obeyed or ignored in the same words.
@@ -119,8 +121,22 @@ const (
 // ReadsRobots reports whether robots.txt is obeyed, at least for links.
 func (p Politeness) ReadsRobots() bool { return p.Robots == RobotsObey || p.Robots == RobotsLinks }
 
-// Delay is the rest between the end of a response and a connection's next request.
+// Delay is the least time from the end of a page to its connection's next page, and the longest rest after any response.
 func (p Politeness) Delay() time.Duration { return time.Duration(p.DelayMS) * time.Millisecond }
+
+// EmbedDelay is the shortest rest after any response.
+func (p Politeness) EmbedDelay() time.Duration {
+	return time.Duration(min(*cmp.Or(p.EmbedDelayMS, &p.DelayMS), p.DelayMS)) * time.Millisecond
+}
+
+// AtLeast returns the politeness with both delays raised to a floor.
+func (p Politeness) AtLeast(floorMS int64) Politeness {
+	p.DelayMS = max(p.DelayMS, floorMS)
+	if p.EmbedDelayMS != nil && *p.EmbedDelayMS < floorMS {
+		p.EmbedDelayMS = &floorMS
+	}
+	return p
+}
 
 // DefaultSpec returns what a request gets for the fields that it leaves out.
 func DefaultSpec() Spec {
@@ -128,7 +144,7 @@ func DefaultSpec() Spec {
 		Weight:     1,
 		Scope:      ScopeRules{Kind: ScopeHost, Include: []string{}, Exclude: []string{}, Embeds: true, SkipTraps: true, WWW: WWWTogether},
 		Limits:     Limits{MaxBodyBytes: 1 << 30, HostPatienceS: defaultHostPatienceS, EmbedWaitS: new(int64(600))},
-		Politeness: Politeness{DelayMS: 1000, Connections: 1, Robots: RobotsObey},
+		Politeness: Politeness{DelayMS: 1000, EmbedDelayMS: new(int64(30)), Connections: 1, Robots: RobotsObey},
 		Render:     RenderAuto,
 		Cookies:    CookiesSeed,
 	}

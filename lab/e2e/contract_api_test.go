@@ -71,7 +71,7 @@ func defaults(u user) {
 	}
 	// The request as the contract spells it, nulls and all.
 	owner.submit("http://defaults.test/", `"name": "", "weight": 1, "scope": {"kind": "host", "include": [], "exclude": [], "max_depth": null, "embeds": true},
-		"limits": {"max_pages": null, "max_frontier": null, "max_slots": null}, "politeness": {"delay_ms": 1000, "connections": 1, "robots": "obey"}`)
+		"limits": {"max_pages": null, "max_frontier": null, "max_slots": null}, "politeness": {"delay_ms": 1000, "embed_delay_ms": 30, "connections": 1, "robots": "obey"}`)
 	owner.submit("http://bounds.test/", `"weight": 1000, "politeness": {"connections": 64}`).get("").has(u.T, "politeness.delay_ms", 1000)
 }
 

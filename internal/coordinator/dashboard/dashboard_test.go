@@ -194,7 +194,7 @@ func TestLibrarianArchivesASiteByKeyboard(t *testing.T) {
 	b.look("new")
 	b.fill("Seeds", localtest.Seed("news.test", 100_000))
 	b.fill("Name", "Local news")
-	b.fill("Seconds between requests", "0.1"+kb.Enter)
+	b.fill("Seconds between pages", "0.1"+kb.Enter)
 	b.sees("What limits it now: Politeness")
 
 	b.focus("Suspend")
@@ -482,7 +482,7 @@ func TestLibrarianRetriesACrawlAndRepeatsIt(t *testing.T) {
 
 	b.js(`location.hash = "/new"`)
 	b.fill("Seeds", request.Seeds[0])
-	b.fill("Seconds between requests", "0")
+	b.fill("Seconds between pages", "0")
 	b.press("More settings")
 	b.fill("Store only what has changed since", "nothing"+kb.Enter)
 	b.sees("no such crawl")

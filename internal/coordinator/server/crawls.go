@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -16,7 +17,7 @@ import (
 func (s *Server) addCrawlRoutes() {
 	add(s, route{id: "create-crawl", method: http.MethodPost, path: "/v1/crawls", status: http.StatusCreated,
 		summary: "Submit a crawl. It is durable when this returns",
-		details: "If the tenant's min_delay_ms is above the default delay, that is the default."}, s.createCrawl)
+		details: "If the tenant's min_delay_ms is above a default delay, that is the default."}, s.createCrawl)
 	add(s, route{id: "list-crawls", method: http.MethodGet, path: "/v1/crawls",
 		summary: "List crawls, newest first"}, s.listCrawls)
 	add(s, route{id: "get-crawl", method: http.MethodGet, path: "/v1/crawls/{id}",
@@ -102,13 +103,14 @@ func (s *Server) specOf(ctx context.Context, caller Caller, r api.CrawlRequest) 
 	if err := s.runCheck(ctx, caller, func() error { return checkRequest(r) }); err != nil {
 		return spec, err
 	}
-	// Of the defaults, only the delay can lie beyond a tenant's bounds.
+	// Of the defaults, only the delays can lie beyond a tenant's bounds.
 	if r.Politeness.DelayMS == nil && !caller.Operator {
 		tenant, err := s.cfg.Ledger.Tenant(kv.Synced(ctx), caller.Tenant) // as in createCrawl
 		if err != nil {
 			return spec, err
 		}
-		spec.Politeness.DelayMS = max(spec.Politeness.DelayMS, tenant.Record.Limits.GetMinDelayMs())
+		spec.Politeness = spec.Politeness.AtLeast(tenant.Record.Limits.GetMinDelayMs())
+		spec.Politeness.EmbedDelayMS = cmp.Or(r.Politeness.EmbedDelayMS, spec.Politeness.EmbedDelayMS)
 	}
 	return spec, nil
 }

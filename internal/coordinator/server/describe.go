@@ -46,6 +46,7 @@ func (s *Server) describe(c ledger.Crawl) api.Crawl {
 func shownSpec(spec crawl.Spec) crawl.Spec {
 	spec.Scope.Include, spec.Scope.Exclude = orEmpty(spec.Scope.Include), orEmpty(spec.Scope.Exclude)
 	spec.Scope.WWW = cmp.Or(spec.Scope.WWW, crawl.WWWApart)
+	spec.Politeness.EmbedDelayMS = new(spec.Politeness.EmbedDelay().Milliseconds())
 	spec.Seeds = slices.Clone(spec.Seeds)
 	for i, seed := range spec.Seeds {
 		if crawl.IsBareName(seed) {

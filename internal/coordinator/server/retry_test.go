@@ -331,14 +331,14 @@ func TestARetryKeepsWithinBoundsThatWereTightenedSince(t *testing.T) {
 	cluster := localtest.StartWith(t, "*.test="+site.Listener.Addr().String())
 	operator := user{t, cluster.URL, cluster.Token}
 	owner := operator.as(cluster.Tenant(t, "library"))
-	const asked = `"weight": 3, "politeness": {"delay_ms": 0, "connections": 1, "robots": "ignore"}`
+	const asked = `"weight": 3, "politeness": {"delay_ms": 0, "embed_delay_ms": 0, "connections": 1, "robots": "ignore"}`
 	old := owner.submit(`{"seeds": ["http://old.test/"], ` + asked + `}`)
 	cluster.Await(t, path.Base(old))
 	operator.want(200, "PATCH /v1/tenants/library", `{"max_weight": 2, "min_delay_ms": 5, "may_ignore_robots": false}`)
 	owner.want(200, "GET "+old, "").has(t, "{"+asked+"}")
 	owner.want(422, "POST "+old+"/retry", `{"weight": 3}`)
 	for _, caller := range []user{owner, operator} {
-		caller.want(201, "POST "+old+"/retry", "{}").has(t, `{"weight": 2, "politeness": {"delay_ms": 5, "connections": 1, "robots": "obey"}}`)
+		caller.want(201, "POST "+old+"/retry", "{}").has(t, `{"weight": 2, "politeness": {"delay_ms": 5, "embed_delay_ms": 5, "connections": 1, "robots": "obey"}}`)
 	}
 }
 

@@ -109,7 +109,7 @@ func TestLeftOutFieldsGetTheContractsDefaults(t *testing.T) {
 		"scope": {"kind": "host", "include": [], "exclude": [], "max_depth": null, "embeds": true, "skip_traps": true, "www": "together"},
 		"limits": {"max_pages": null, "max_frontier": null, "max_slots": null, "fetch_timeout_ms": null, "max_body_bytes": 1073741824, "host_patience_s": 3600, "embed_wait_s": 600,
 			"max_bytes": null, "max_seconds": null, "max_pages_per_host": null, "max_bytes_per_host": null},
-		"politeness": {"delay_ms": 1000, "connections": 1, "robots": "obey"},
+		"politeness": {"delay_ms": 1000, "embed_delay_ms": 30, "connections": 1, "robots": "obey"},
 		"state": "running", "reason": null, "queue_position": null, "finished_at": null}`)
 	if _, noisy := a.json["$schema"]; noisy {
 		t.Error("the reply has a $schema")
@@ -120,7 +120,7 @@ func TestZeroAndFalseAreNotMistakenForLeftOut(t *testing.T) {
 	_, operator := start(t)
 	operator.want(201, "POST /v1/crawls", `{"seeds": ["http://a.test/9/1"], "scope": {"max_depth": 0, "embeds": false, "skip_traps": false}, "politeness": {"delay_ms": 0}}`).
 		has(t, `{"scope": {"kind": "host", "include": [], "exclude": [], "max_depth": 0, "embeds": false, "skip_traps": false, "www": "together"},
-			"politeness": {"delay_ms": 0, "connections": 1, "robots": "obey"}}`)
+			"politeness": {"delay_ms": 0, "embed_delay_ms": 0, "connections": 1, "robots": "obey"}}`)
 }
 
 func TestPatchChangesOnlyWhatItNames(t *testing.T) {
@@ -132,7 +132,7 @@ func TestPatchChangesOnlyWhatItNames(t *testing.T) {
 		"scope": {"kind": "host", "include": [], "exclude": ["x"], "max_depth": null, "embeds": true, "skip_traps": true, "www": "together"},
 		"limits": {"max_pages": null, "max_frontier": 1000000, "max_slots": 2, "fetch_timeout_ms": null, "max_body_bytes": 1073741824, "host_patience_s": 3600, "embed_wait_s": 600,
 			"max_bytes": null, "max_seconds": null, "max_pages_per_host": null, "max_bytes_per_host": null},
-		"politeness": {"delay_ms": 0, "connections": 2, "robots": "obey"}}`)
+		"politeness": {"delay_ms": 0, "embed_delay_ms": 0, "connections": 2, "robots": "obey"}}`)
 	operator.want(200, "PATCH "+path, `{"scope": {"exclude": []}}`).
 		has(t, `{"scope": {"kind": "host", "include": [], "exclude": [], "max_depth": null, "embeds": true, "skip_traps": true, "www": "together"}}`)
 
@@ -185,7 +185,7 @@ func TestBadInputNamesItsFieldAndChangesNothing(t *testing.T) {
 
 	// encoding/json would merge the two, and let through what was never validated.
 	operator.want(201, "POST /v1/crawls", with(`"politeness": {"connections": 9999}, "politeness": {}`)).
-		has(t, `{"politeness": {"delay_ms": 1000, "connections": 1, "robots": "obey"}}`)
+		has(t, `{"politeness": {"delay_ms": 1000, "embed_delay_ms": 30, "connections": 1, "robots": "obey"}}`)
 }
 
 func TestEveryErrorIsAProblemDocument(t *testing.T) {
@@ -268,8 +268,28 @@ func TestFieldLeftOutGetsTheTenantsBound(t *testing.T) {
 	_, operator := start(t)
 	tenant := operator.as(operator.want(201, "POST /v1/tenants", `{"name": "gentle", "min_delay_ms": 5000}`).json["token"])
 	tenant.want(201, "POST /v1/crawls", `{"seeds": ["http://a.test/"]}`).
-		has(t, `{"politeness": {"delay_ms": 5000, "connections": 1, "robots": "obey"}}`)
+		has(t, `{"politeness": {"delay_ms": 5000, "embed_delay_ms": 5000, "connections": 1, "robots": "obey"}}`)
 	tenant.want(422, "POST /v1/crawls", `{"seeds": ["http://a.test/"], "politeness": {"delay_ms": 1000}}`)
+}
+
+func TestADelayThatIsNamedAloneSetsBoth(t *testing.T) {
+	_, operator := start(t)
+	tenant := operator.as(operator.want(201, "POST /v1/tenants", `{"name": "gentle", "min_delay_ms": 100}`).json["token"])
+	shown := func(delay, embedDelay int) string {
+		return fmt.Sprintf(`{"politeness": {"delay_ms": %d, "embed_delay_ms": %d, "connections": 1, "robots": "obey"}}`, delay, embedDelay)
+	}
+	path := tenant.submit(`{"seeds": ["http://a.test/100000/1"]}`)
+	tenant.want(200, "GET "+path, "").has(t, shown(1000, 100))
+	tenant.want(200, "PATCH "+path, `{"politeness": {"delay_ms": 2000}}`).has(t, shown(2000, 2000))
+	tenant.want(200, "PATCH "+path, `{"politeness": {"embed_delay_ms": 200}}`).has(t, shown(2000, 200))
+	tenant.want(200, "PATCH "+path, `{"politeness": {"connections": 1}}`).has(t, shown(2000, 200))
+	for _, refused := range []string{`{"embed_delay_ms": 99}`, `{"embed_delay_ms": 2001}`, `{"delay_ms": 500, "embed_delay_ms": 501}`} {
+		tenant.want(422, "PATCH "+path, `{"politeness": `+refused+`}`)
+		tenant.want(422, "POST /v1/crawls", `{"seeds": ["http://a.test/"], "politeness": `+refused+`}`)
+		tenant.want(422, "POST /v1/schedules", `{"cron": "0 0 1 1 *", "crawl": {"seeds": ["http://a.test/"], "politeness": `+refused+`}}`)
+	}
+	operator.want(200, "PATCH /v1/tenants/gentle", `{"min_delay_ms": 300}`)
+	tenant.want(200, "GET "+path, "").has(t, shown(2000, 300))
 }
 
 func TestOldTokensStopWorking(t *testing.T) {

@@ -126,7 +126,7 @@ func withinBounds(spec crawl.Spec, limits *wire.TenantLimits) crawl.Spec {
 	if limits.MaxConnections != nil {
 		spec.Politeness.Connections = min(spec.Politeness.Connections, int(*limits.MaxConnections))
 	}
-	spec.Politeness.DelayMS = max(spec.Politeness.DelayMS, limits.GetMinDelayMs())
+	spec.Politeness = spec.Politeness.AtLeast(limits.GetMinDelayMs())
 	if !limits.MayIgnoreRobots {
 		spec.Politeness.Robots = crawl.RobotsObey
 	}
@@ -146,6 +146,10 @@ func checkBounds(spec crawl.Spec, limits *wire.TenantLimits) error {
 		return &BoundError{"politeness.connections", fmt.Sprintf("the tenant is allowed at most %d", allowed.Connections)}
 	case asked.DelayMS != allowed.DelayMS:
 		return &BoundError{"politeness.delay_ms", fmt.Sprintf("the tenant must rest at least %d ms", allowed.DelayMS)}
+	case asked.EmbedDelay() != allowed.EmbedDelay():
+		return &BoundError{"politeness.embed_delay_ms", fmt.Sprintf("the tenant must rest at least %d ms", allowed.EmbedDelay().Milliseconds())}
+	case asked.EmbedDelayMS != nil && *asked.EmbedDelayMS > asked.DelayMS:
+		return &BoundError{"politeness.embed_delay_ms", fmt.Sprintf("it cannot exceed delay_ms, which is %d", asked.DelayMS)}
 	case asked.Robots != allowed.Robots:
 		return &BoundError{"politeness.robots", "the tenant must obey robots.txt"}
 	case asked.Nofollow != allowed.Nofollow:

@@ -185,7 +185,7 @@ function settingsCard(crawl, actions) {
       ["Scope", format.scopes[scope.kind]],
       scope.include.length > 0 && ["Also follows", scope.include.map((pattern) => h("code", {}, pattern))],
       ["Depth", `${scope.max_depth == null ? "No limit" : format.plural(scope.max_depth, "link")}, ${scope.embeds ? "with" : "without"} embeds`],
-      ["Politeness", `${format.plural(politeness.connections, "connection")}, ${politeness.delay_ms / 1000} s of rest`],
+      ["Politeness", `${format.plural(politeness.connections, "connection")}, ${politeness.delay_ms / 1000} s between pages, rests from ${politeness.embed_delay_ms / 1000} s`],
       ["robots.txt", { obey: "obeyed", links: "obeyed, except for embeds", ignore: "ignored" }[politeness.robots]],
       scope.try_sitemap && ["Also tries", "/sitemap.xml"],
       politeness.nofollow === "ignore" && ["nofollow", "ignored"],

@@ -11,10 +11,16 @@ const textarea = (name, rows, attributes) => h("textarea", { name, rows, spellch
 const optionalLimit = (name, value) => numberInput(name, value, { min: 1, placeholder: "no limit" });
 const depthField = (value) => field("Most links away from a seed", numberInput("scope.max_depth", value, { min: 0, placeholder: "no limit" }));
 
+const seconds = (bounds) => ({ min: (bounds.min_delay_ms ?? 0) / 1000, step: 0.001 });
+
+// It is empty until the user chooses, since a delay that is sent alone sets both.
+const embedDelayField = ({ embed_delay_ms }, bounds) => field("Shortest rest, in seconds",
+  numberInput("politeness.embed_delay_ms", null, { ...seconds(bounds), placeholder: embed_delay_ms / 1000 }),
+  "After a quick image or script. If you change only the seconds between pages, those apply here too.");
+
 function politenessFields({ delay_ms, connections }, bounds) {
   return [
-    field("Seconds between requests",
-      numberInput("politeness.delay_ms", delay_ms / 1000, { min: (bounds.min_delay_ms ?? 0) / 1000, step: 0.001, required: true })),
+    field("Seconds between pages", numberInput("politeness.delay_ms", delay_ms / 1000, { ...seconds(bounds), required: true })),
     field("Connections to each host",
       numberInput("politeness.connections", connections, { min: 1, max: bounds.max_connections ?? 64, required: true })),
   ];
@@ -59,6 +65,7 @@ const readPace = (read) => ({
   },
   politeness: {
     delay_ms: Math.round(read.number("politeness.delay_ms") * 1000),
+    embed_delay_ms: readScaled(read, "politeness.embed_delay_ms", 1000),
     connections: read.number("politeness.connections"),
   },
 });
@@ -69,7 +76,7 @@ export const withScheme = (seed) => (/^[a-z][a-z\d+.-]*:(?!\d)/i.test(seed) ? se
 export function newCrawlPage(main, { me }) {
   const seeds = seedFields();
   async function submit(read) {
-    const body = readPace(read);
+    const body = { ...readPace(read), politeness: read.changes(readPace).politeness };
     Object.assign(body, await seeds.request());
     body.politeness.robots = read.text("politeness.robots");
     body.politeness.nofollow = read.text("politeness.nofollow");
@@ -109,6 +116,7 @@ export function newCrawlPage(main, { me }) {
       row(
         field("When a page says nofollow", select("politeness.nofollow", { obey: "Obey it", ...(me.limits.may_ignore_robots && { ignore: "Follow its links" }) }, "obey")),
         field("Cookies that a page gets", select("cookies", format.cookies, "seed"))),
+      embedDelayField({ embed_delay_ms: Math.max(30, me.limits.min_delay_ms) }, me.limits),
       field("Run pages’ scripts", select("render", format.renders, "auto"), "A browser finds what they load, if the cluster has a renderer."),
       field("Store only what has changed since", h("input", { name: "dedup_against", placeholder: "the id of an earlier crawl", spellcheck: "false" }),
         "That crawl keeps the unchanged pages, so it cannot be deleted before this one."),
@@ -132,6 +140,7 @@ export function editCrawl(crawl, me, changed) {
     field("Name", h("input", { name: "name", value: crawl.name, maxlength: 1000 })),
     field("Most pages", optionalLimit("limits.max_pages", crawl.limits.max_pages))),
   row(politenessFields(crawl.politeness, me.limits)),
+  embedDelayField(crawl.politeness, me.limits),
   linkLimitFields(crawl.limits),
   depthField(crawl.scope.max_depth),
   shareFields(crawl, me.limits));
