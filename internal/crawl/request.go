@@ -36,6 +36,7 @@ const (
 	Trail         Detail = 6  // how much was new on the pages that led here: see package novelty
 	SchemeGuessed Detail = 7  // set in a seed that was a bare name
 	WasCheck      Detail = 8  // the URL has left the frontier unsaved, as a check of cookies. It needs another key to return as a page
+	Forbidden     Detail = 9  // robots.txt forbids the link. It has another key, so that the URL can still be fetched as an embed
 )
 
 // Details are the optional fields of a request. They are kept as they are stored and sent, each as its number, its
@@ -79,7 +80,9 @@ func (d Details) split(field Detail) (before Details, value string, after Detail
 	return d[:at], "", d[at:]
 }
 
-func (d Details) isPlain() bool { return d == "" || d.Get(Method) == "" && d.Get(WasCheck) == "" }
+func (d Details) isPlain() bool {
+	return d == "" || d.Get(Method) == "" && d.Get(WasCheck) == "" && d.Get(Forbidden) == ""
+}
 
 // appendIdentity turns a URL into the key of a request that is not plain.
 func (d Details) appendIdentity(url []byte) []byte {

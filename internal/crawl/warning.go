@@ -22,6 +22,7 @@ const (
 	WarnURLBlocked       WarningCode = "url_blocked"
 	WarnAddressRefused   WarningCode = "address_refused"
 	WarnCertificate      WarningCode = "certificate_invalid"
+	WarnHeadersNotSent   WarningCode = "headers_not_sent"
 	WarnTruncated        WarningCode = "truncated"
 	WarnTrapSuspected    WarningCode = "trap_suspected"
 	WarnBotFilter        WarningCode = "bot_filter"
@@ -75,6 +76,8 @@ func (c WarningCode) Advice() string {
 	case WarnCertificate:
 		return "These URLs were not requested, because the crawl's headers would have gone to a site whose certificate is not valid. " +
 			"Ask the operator to name its authority in the workers' SSL_CERT_FILE. Or, if the headers may be overheard, retry the crawl with verify_tls set to false."
+	case WarnHeadersNotSent:
+		return "These pages were fetched without the crawl's headers, so perhaps signed out. Headers go only to the names that the seeds have, and these differ by www. Give a seed under each name."
 	case WarnTruncated:
 		return "Only the beginning of these responses was saved: they passed max_body_bytes or fetch_timeout_ms, stalled, or broke off. " +
 			"The crawl log says which. Raise the limit, or retry the crawl later."

@@ -36,6 +36,10 @@ func (p *Partition) check(now time.Time, t *task, turn *gate.Turn, chosen int) v
 	if v := p.checkExcluded(now, t); v != allowed {
 		return v
 	}
+	if wasForbidden(t) {
+		p.fail(now, t, crawl.FailRobots, "")
+		return givenUp
+	}
 	if p.robotsBind(t.item.Entry) && !t.allowed {
 		if v := p.checkRobots(now, t); v != allowed {
 			t.awaited = v == postponed

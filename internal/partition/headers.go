@@ -37,3 +37,18 @@ func (h trustedHosts) cover(url string) bool {
 	plain, known := h[weburl.Host(url)]
 	return plain || known && strings.HasPrefix(url, "https:")
 }
+
+// coverOnlyTwinOf reports whether a URL goes without the headers that its host's other name, with or without www, gets.
+func (h trustedHosts) coverOnlyTwinOf(url string) bool {
+	if len(h) == 0 {
+		return false
+	}
+	host := weburl.Host(url)
+	twin, hasWWW := strings.CutPrefix(host, "www.")
+	if !hasWWW {
+		twin = "www." + host
+	}
+	_, isTrusted := h[host]
+	_, isTwinTrusted := h[twin]
+	return isTwinTrusted && !isTrusted
+}

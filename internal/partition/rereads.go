@@ -137,7 +137,7 @@ func (p *Partition) takeSweep(c *frontier.PendingCommit) *wire.Sweep {
 // warnOfDepth is for the crawl's end. Until then, a shorter way may turn up to any URL that max_depth has left out.
 func (p *Partition) warnOfDepth() {
 	if count, example := p.frontier.LeftOut(); count > 0 && p.spec.Scope.MaxDepth != nil {
-		p.warn(crawl.WarnDepthLimit, count, example)
+		p.warn(crawl.WarnDepthLimit, 0, example).Count = count // An earlier holder may have come to the end too.
 		p.changes.results++
 	}
 }

@@ -68,6 +68,9 @@ func (p *Partition) warnOfResponse(e crawl.Entry, result *wire.Result, redirects
 		p.warn(crawl.WarningCode(code), 1, e.URL)
 	}
 	p.warnOfUnfollowed(e, result)
+	if !e.IsEmbed() && p.trusted.coverOnlyTwinOf(e.URL) {
+		p.warn(crawl.WarnHeadersNotSent, 1, e.URL)
+	}
 	if n := result.Skips[string(crawl.SkipAction)]; n > 0 {
 		p.warn(crawl.WarnActionSkipped, n, e.URL)
 	}

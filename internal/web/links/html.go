@@ -193,9 +193,9 @@ func (s *htmlScanner) endTag(at int) int {
 func (s *htmlScanner) startTag(at int) int {
 	var t tag
 	var buffer nameBuffer
-	end := s.nameEnd(at)
-	name := buffer.lower(s.text[at:end])
-	end, closed := s.attributes(end, &t)
+	nameEnd := s.nameEnd(at)
+	name := buffer.lower(s.text[at:nameEnd])
+	end, closed := s.attributes(nameEnd, &t)
 	if !closed {
 		return end
 	}
@@ -214,6 +214,9 @@ func (s *htmlScanner) startTag(at int) int {
 	}
 	if t.firstLazy > 0 {
 		s.lazyAttributes(&t)
+	}
+	if s.reader != nil && (s.foreign > 0 || t.src.present()) {
+		s.readDrawing(&t, nameEnd)
 	}
 	if t.selfClosing && s.foreign > 0 {
 		return end

@@ -12,6 +12,8 @@ type TextReader interface {
 	Text(text []byte)
 	// Script takes the content of a script element, which may be data.
 	Script(text []byte)
+	// Drawing takes a part of a picture that lies in the page itself: a data URL, or the geometry of a shape in SVG.
+	Drawing(part []byte)
 }
 
 func (s *htmlScanner) read(text []byte) {
@@ -23,6 +25,24 @@ func (s *htmlScanner) read(text []byte) {
 func (s *htmlScanner) readScript(text []byte) {
 	if s.reader != nil {
 		s.reader.Script(text)
+	}
+}
+
+// readDrawing takes a closed start tag, whose attributes begin at at.
+func (s *htmlScanner) readDrawing(t *tag, at int) {
+	if source := t.src.in(s.text); hasPrefixFold(source, "data:image/") {
+		s.reader.Drawing(source)
+	}
+	for s.foreign > 0 && !s.isXML() && s.text[at] != '>' {
+		if s.text[at] == '/' || isSpace(s.text[at]) {
+			at++
+			continue
+		}
+		name, value, next := s.attribute(at)
+		switch at = next; string(name) { // Others may have ids, which some programs make up anew for each page.
+		case "d", "points", "x", "y", "x1", "y1", "x2", "y2", "cx", "cy", "r", "rx", "ry", "width", "height", "transform":
+			s.reader.Drawing(value.in(s.text))
+		}
 	}
 }
 

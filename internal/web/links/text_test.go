@@ -9,8 +9,18 @@ import (
 
 type textLog []string
 
-func (l *textLog) Text(text []byte)   { *l = append(*l, string(text)) }
-func (l *textLog) Script(text []byte) { *l = append(*l, "script "+string(text)) }
+func (l *textLog) Text(text []byte)    { *l = append(*l, string(text)) }
+func (l *textLog) Script(text []byte)  { *l = append(*l, "script "+string(text)) }
+func (l *textLog) Drawing(part []byte) { *l = append(*l, "drawing "+string(part)) }
+
+func TestAReaderGetsInlinePicturesButNotTheirIDs(t *testing.T) {
+	var got textLog
+	body := `<img src="data:image/png;base64,AA" width=3><img src=/a><svg><path id=x7 d="M0 1" fill="url(#g1)"/><circle r=2 /></svg><p width=4>`
+	new(Finder).Find(Document{URL: "http://a.test/", ContentType: "text/html", Body: []byte(body), Reader: &got}, func([]byte, crawl.Hop) {})
+	if want := (textLog{"drawing data:image/png;base64,AA", "drawing M0 1", "drawing 2"}); !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
 
 func TestAReaderGetsEachTextButNoStyleOrComment(t *testing.T) {
 	var got textLog

@@ -37,7 +37,7 @@ var (
 		"ein mensch sind", "kein roboter", "pas un robot", "êtes humain", "êtes un humain", "eres humano", "soy un robot", "eres un robot",
 		"sei un robot", "é humano", "um robô", "geen robot", "jesteś robotem", "не робот", "人間であること", "人机验证",
 	}
-	// Without one of these a page can only speak of a test, and cannot set one.
+	// Without one of these a page can only speak of a test, unless it is a bare notice that leads nowhere.
 	meansOfTesting = []string{"<script", "<form", "<iframe", "refresh"}
 	// A form for a message or for signing in may have a captcha too.
 	otherPurposes = []string{"<textarea", "password", "e-mail", "email"}
@@ -58,14 +58,17 @@ func (page Outline) MayBeChallenge() bool {
 	if hasAny(refusals) {
 		return true
 	}
-	return hasAny(meansOfTesting) && (hasAny(productSigns) || hasAny(demands) && !hasAny(otherPurposes))
+	mayTest := hasAny(meansOfTesting) || hasAtMost(0, page.Links) && len(body) <= shortAnswerBytes
+	return mayTest && (hasAny(productSigns) || hasAny(demands) && !hasAny(otherPurposes))
 }
 
-func hasFewLinks(links crawl.Links) bool {
+func hasFewLinks(links crawl.Links) bool { return hasAtMost(fewLinks, links) }
+
+func hasAtMost(most int, links crawl.Links) bool {
 	n := 0
 	for link := range links.Each() {
 		if link.Hop != crawl.HopEmbed {
-			if n++; n > fewLinks {
+			if n++; n > most {
 				return false
 			}
 		}

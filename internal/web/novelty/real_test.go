@@ -287,3 +287,26 @@ func TestHostsThatDrawOnTheSameTextsAreAllSaved(t *testing.T) {
 		}
 	}
 }
+
+func TestPagesThatDifferOnlyInADrawingOrAChecksumAreAllSaved(t *testing.T) {
+	const pages = 400
+	name := func(n int) string { return fmt.Sprintf("/item/%016x", mix(1, uint64(n))) }
+	numbers := map[string]int{}
+	for n := range pages {
+		numbers[name(n)] = n
+	}
+	for kind, markup := range map[string]func(request) string{
+		"a path":     func(r request) string { return fmt.Sprintf(`<svg><path d="M0 0L%d 9z"/></svg>`, numbers[r.Path]) },
+		"bars":       func(r request) string { return fmt.Sprintf(`<svg><rect height="%d"></rect></svg>`, numbers[r.Path]) },
+		"a data URL": func(r request) string { return `<img src="data:image/png;base64,` + token(r, base64URL, 60) + `">` },
+		"a SHA-1":    func(r request) string { return "<p>Checksum " + token(r, hexDigits, 40) },
+		"a SHA-256": func(r request) string {
+			return "<code>" + token(r, hexDigits, 64) + "</code><p>" + token(r, "123456789", 7) + " bytes"
+		},
+	} {
+		whole(t, kind, pages, home(func(r request) answer {
+			n := numbers[r.Path]
+			return answer{title: "Item", extra: markup(r), real: r.Path, links: each(n+1, min(n+2, pages), name)}
+		}, name(0)))
+	}
+}

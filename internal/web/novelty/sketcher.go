@@ -49,7 +49,8 @@ type sums struct {
 	embeds   uint32
 	tokens   tokens // those that it shows
 	outside  uint32 // its links to other hosts
-	links    uint32 // counts them
+	drawn    uint64 // its inline pictures, and the checksums that it shows
+	links    uint32 // counts all its links
 	sessions uint32 // counts the links that may have a session's id
 }
 
@@ -64,6 +65,7 @@ type block struct {
 	fraction   uint32 // what its latest number has added to the source, if that is below one
 	isDuration bool
 	tokens     tokens
+	checksums  uint64
 }
 
 // tokens are the pieces that look random, and that the URL lacks.
@@ -102,6 +104,7 @@ func (s *Sketcher) Text(text []byte) {
 	}
 	b := s.read(text)
 	s.sums.tokens.add(b.tokens)
+	s.sums.drawn += b.checksums
 	if b.count > 0 {
 		s.addMark(b.words, b.own)
 		s.addParts()
@@ -125,6 +128,9 @@ func (s *Sketcher) Script(text []byte) {
 	s.block = block{figures: hash, classes: 1 << longFigure}
 	s.addFigure()
 }
+
+// Drawing takes a part of an inline picture. That may be a chart or only a captcha, so it counts as a number would.
+func (s *Sketcher) Drawing(part []byte) { s.sums.drawn = mix(s.sums.drawn, xxh3.Hash(part)) }
 
 // readSentences takes the text that a page has as JSON, for its scripts to show.
 func (s *Sketcher) readSentences(data []byte) {
@@ -247,6 +253,11 @@ func (s *Sketcher) End(page Outline) Sketch {
 	if shown := s.sums.tokens; shown.bytes >= keyBytes {
 		s.addMark(shown.hash, shown.hash)
 	}
+	if drawn := s.sums.drawn; drawn != 0 {
+		s.source += uint32(drawn)
+		s.block = block{figures: drawn, classes: 1 << ordinaryFigure}
+		s.addFigure()
+	}
 	// A token that most links carry is plainly a session's, so a forum's counters need not keep that from being seen.
 	if s.sums.sessions >= max(minSessionLinks, s.sums.links/2) {
 		s.identity += s.template
@@ -337,7 +348,10 @@ func (s *Sketcher) readPiece(piece []byte, has uint8) {
 		if strings.Contains(s.url, string(piece)) { // It may be the page's own name.
 			s.source += uint32(xxh3.Hash(piece))
 		} else {
-			s.block.tokens.add(tokens{xxh3.Hash(piece), len(piece)})
+			hash := xxh3.Hash(piece)
+			if s.block.tokens.add(tokens{hash, len(piece)}); isChecksum(piece) {
+				s.block.checksums += hash
+			}
 		}
 	case has&wide == 0 && isCode(piece, has):
 		s.readCode(piece)

@@ -1,0 +1,87 @@
+package partition
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/web/robots"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// gallery serves pages with these references. Those that begin with a plus are embeds.
+func gallery(pages map[string]string) func(*wire.Task) *wire.Result {
+	return func(task *wire.Task) *wire.Result {
+		if task.Robots {
+			return &wire.Result{RobotsRules: robots.Parse([]byte("user-agent: *\ndisallow: /x")).Encode()}
+		}
+		path := strings.TrimPrefix(task.Url, "http://h0.test")
+		var links crawl.LinksBuilder
+		for _, ref := range strings.Fields(pages[path]) {
+			hop := crawl.HopLink
+			if ref[0] == '+' {
+				ref, hop = ref[1:], crawl.HopEmbed
+			}
+			links.Add([]byte("http://h0.test"+ref), hop)
+		}
+		return &wire.Result{Status: 200, Links: links.Links()}
+	}
+}
+
+func TestALinkThatIsStoppedDoesNotKeepOutAnEmbedOfItsURL(t *testing.T) {
+	linksAlone := func(s *crawl.Spec) { s.Politeness.Robots = crawl.RobotsLinks }
+	onePage := func(s *crawl.Spec) { s.Limits.MaxPagesPerHost = new(int64(1)) }
+	for name, c := range map[string]struct {
+		configure func(*crawl.Spec)
+		pages     map[string]string
+		want      string
+		failed    int64
+	}{
+		"robots.txt, on one page":      {linksAlone, map[string]string{"/0": "/x1 +/x1"}, "/0 /x1", 0},
+		"robots.txt, on a later page":  {linksAlone, map[string]string{"/0": "/x1 /x2 /a", "/a": "/b /x2", "/b": "+/x1"}, "/0 /a /b /x1", 2},
+		"robots.txt, on an early page": {linksAlone, map[string]string{"/0": "+/x1 /a", "/a": "/x1"}, "/0 /a /x1", 1},
+		"a limit":                      {onePage, map[string]string{"/0": "/a /picture +/picture"}, "/0 /picture", 1},
+	} {
+		b := newBench(t, c.configure)
+		b.site = gallery(c.pages)
+		b.runToEnd()
+		saved := b.archived()
+		if got := strings.ReplaceAll(strings.Join(slices.Sorted(maps.Keys(saved)), " "), "http://h0.test", ""); got != c.want || b.p.counts.Saved != int64(len(saved)) {
+			t.Errorf("%s: it saved %v, want %s once each", name, saved, c.want)
+		}
+		if got := b.p.counts.Failed; got != c.failed {
+			t.Errorf("%s: %d have failed, want %d", name, got, c.failed)
+		}
+	}
+}
+
+func TestACrawlWarnsOfPagesThatItFetchesWithoutItsHeaders(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) { s.Headers = crawl.Headers{"Cookie": "session=1"} })
+	b.site = func(*wire.Task) *wire.Result {
+		var links crawl.LinksBuilder
+		links.Add([]byte("http://h0.test/a"), crawl.HopLink)
+		links.Add([]byte("http://www.h0.test/b"), crawl.HopLink)
+		links.Add([]byte("http://www.h0.test/picture"), crawl.HopEmbed)
+		return &wire.Result{Status: 200, Links: links.Links()}
+	}
+	b.runToEnd()
+	if w := b.p.counts.Warnings; len(w) != 1 || w[0].Code != string(crawl.WarnHeadersNotSent) || w[0].Count != 1 || w[0].Example != "http://www.h0.test/b" {
+		t.Errorf("it warns %v", w)
+	}
+}
+
+func TestASecondEndDoesNotCountTheDepthsLinksAgain(t *testing.T) {
+	b := newBench(t, func(s *crawl.Spec) { s.Scope.MaxDepth = new(0) })
+	b.site = func(*wire.Task) *wire.Result {
+		var links crawl.LinksBuilder
+		links.Add([]byte("http://h0.test/deep"), crawl.HopLink)
+		return &wire.Result{Status: 200, TooDeep: links.Links()}
+	}
+	b.runToEnd()
+	b.p.warnOfDepth() // as a holder does whose predecessor's last commit did not end the crawl
+	if w := b.p.counts.Warnings; len(w) != 1 || w[0].Count != 1 {
+		t.Errorf("it warns %v", w)
+	}
+}
