@@ -76,3 +76,15 @@ We tried to refute each limit about sites, calls and outputs. The first two rows
 | TLS beyond bounds, and on a Mac; depths beyond 32,000 | These are bounds of our build. A handshake in a process of its own could be interrupted |
 | numbered pages, flapping sites, double answers, old copies of disks, shared robots.txt, late changes | They stand |
 | ReplayWeb.page | Not tried |
+
+## Three of the seven, and three other losses, mended in format 8
+| case | change |
+|---|---|
+| an inline drawing | The geometry of SVG's shapes, and pictures in `data:` URLs, count as a number does. Ids and colours do not, since programs make up ids for each page |
+| a hash and a long number | Forty or 64 hex digits count as a number. We left 32 out: an MD5 is spelt like most ids of sessions, and a trap that shows one would run for 10,000 pages |
+| a test's words with no script or form | They suffice on a page of under 1,500 bytes that has no link |
+| a picture that is linked before it is embedded | A page's embeds are admitted first if the crawl has a rule that spares them. A link that known robots rules forbid gets a key of its own. We first meant to give the embed the other key, but an embed that is seen before and after the rules are read would then be fetched twice |
+| pages at a `www` twin go without `headers` | They now give a warning. To send the secret there would break the documented bound on where it goes |
+| `depth_limit_reached` counted four for two | It was added at the crawl's end, and a crawl can end twice: a change or a restore takes back a finish that the store has not witnessed. It is now set. We found this by reading, and did not see the run again |
+
+The other four cost requests or time, and no page. Each has a real site that gives the same answers, so they are among the limits.

@@ -66,6 +66,7 @@ const skips = {
   robots: "Failed: forbidden by robots.txt",
   excluded_while_queued: "Failed: excluded while queued",
   address_refused: "Failed: private address refused",
+  headers_not_sent: "Pages fetched without your headers",
   certificate_invalid: "URLs whose certificate is not valid",
   fetch_failed: "Failed: no response",
   max_pages_per_host: "Failed: its host had reached the limit of pages",
