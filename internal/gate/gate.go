@@ -190,12 +190,33 @@ func (g *Gate) Leave(now time.Time, lease string) {
 
 // Handle takes an agent's reports and returns its orders.
 func (g *Gate) Handle(now time.Time, req *wire.GateRequest) *wire.GateReply {
-	reply := &wire.GateReply{Epoch: g.epoch}
-	s := g.sessions[req.Lease]
-	if s == nil || req.Epoch != g.epoch || req.Sequence <= s.sequence {
-		return reply
-	}
+	return g.HandleAll(now, []*wire.GateRequest{req})[0]
+}
+
+// HandleAll is Handle for several agents at once. A host that many of them speak of is settled only
+// once, so each report costs less the more there are.
+func (g *Gate) HandleAll(now time.Time, requests []*wire.GateRequest) []*wire.GateReply {
 	g.now = g.clock.instant(now)
+	replies := make([]*wire.GateReply, len(requests))
+	for i, req := range requests {
+		replies[i] = &wire.GateReply{Epoch: g.epoch}
+		if s := g.sessions[req.Lease]; s != nil && req.Epoch == g.epoch && req.Sequence > s.sequence {
+			g.hearRequest(s, req)
+			replies[i].Sequence = req.Sequence
+		}
+	}
+	g.settleTouched()
+	for i, reply := range replies {
+		if s := g.sessions[requests[i].Lease]; reply.Sequence > 0 && reply.Sequence == s.sequence {
+			g.giveOrders(s, reply)
+		} else {
+			reply.Sequence = 0 // Its agent has called again, so it has given up on this reply.
+		}
+	}
+	return replies
+}
+
+func (g *Gate) hearRequest(s *session, req *wire.GateRequest) {
 	if req.Answered != s.sequence {
 		g.takeBack(s)
 	}
@@ -207,9 +228,9 @@ func (g *Gate) Handle(now time.Time, req *wire.GateRequest) *wire.GateReply {
 	if req.Complete && s.unheard {
 		g.stopAwaiting(s)
 	}
-	g.settleTouched()
+}
 
-	reply.Sequence = req.Sequence
+func (g *Gate) giveOrders(s *session, reply *wire.GateReply) {
 	for _, c := range s.outbox.take() {
 		switch {
 		case !c.live():
@@ -221,7 +242,6 @@ func (g *Gate) Handle(now time.Time, req *wire.GateRequest) *wire.GateReply {
 		}
 	}
 	reply.More = s.outbox.size > 0
-	return reply
 }
 
 // Tick runs the timers that are due. It returns when to call it again, or the zero time.

@@ -35,6 +35,7 @@ type gatekeeper struct {
 	timer        *time.Timer
 	ended        chan struct{} // closed with the term
 	inventoryDue wait.Signal
+	calls        gateCalls
 
 	mu       sync.Mutex
 	gate     *gate.Gate
@@ -52,7 +53,7 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 	k := &gatekeeper{
 		ledger: l, term: term, timer: time.NewTimer(0), ended: make(chan struct{}), saved: make(chan struct{}),
 		gate: gate.New(time.Now(), term.Epoch, ids, l.LastLeave()), bells: map[string]chan struct{}{},
-		inventoryDue: wait.NewSignal(),
+		inventoryDue: wait.NewSignal(), calls: gateCalls{waiting: wait.NewSignal()},
 	}
 	k.gate.MaxWidth, k.gate.Tenant = min(cmp.Or(maxWidth, gate.DefaultMaxWidth), gate.MaxWidth), l.TenantOf
 	k.gate.Ended = l.HasEnded
@@ -109,9 +110,30 @@ func (k *gatekeeper) leave(lease string) {
 	})
 }
 
-func (k *gatekeeper) handle(request *wire.GateRequest) (reply *wire.GateReply) {
-	k.do(func(now time.Time) { reply = k.gate.Handle(now, request) })
-	return reply
+// handle has the gate answer a request, together with whatever others wait for it.
+func (k *gatekeeper) handle(ctx context.Context, request *wire.GateRequest) (*wire.GateReply, error) {
+	call := k.calls.add(ctx, request)
+	select {
+	case reply := <-call.reply:
+		if reply == nil {
+			return nil, errTooLate
+		}
+		return reply, nil
+	case <-k.ended:
+		return nil, ledger.ErrDeposed
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// serve answers one batch of calls, and then runs the timers. So an agent whose call waits is not taken for silent.
+func (k *gatekeeper) serve() {
+	k.do(func(now time.Time) {
+		calls, requests := k.calls.take(now)
+		for i, reply := range k.gate.HandleAll(now, requests) {
+			calls[i].reply <- reply
+		}
+	})
 }
 
 // retryAfter puts Retry-Afters in force, and returns once they will outlive the term.
@@ -167,7 +189,9 @@ func (k *gatekeeper) run(ctx context.Context) error {
 	for {
 		select {
 		case <-k.timer.C:
-			k.do(func(time.Time) {})
+			k.serve()
+		case <-k.calls.waiting:
+			k.serve()
 		case <-ctx.Done():
 			return tasks.Wait()
 		}

@@ -101,7 +101,7 @@ func (s *Service) Gate(ctx context.Context, request *wire.GateRequest) (*wire.Ga
 	if err != nil {
 		return nil, err
 	}
-	return l.gate.handle(request), nil
+	return orUnavailable(l.gate.handle(ctx, request))
 }
 
 // AwaitGate implements rpc.LeaderServer.

@@ -1,0 +1,68 @@
+package leader
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// replyMargin is the least time that a caller must have left. A reply that comes too late has to be taken back, and its request comes again.
+	replyMargin = 300 * time.Millisecond
+	// batchReports closes a batch, so that the gate is done with it well within replyMargin.
+	batchReports = 4096
+)
+
+var errTooLate = errors.New("the gate is too busy to answer in time")
+
+// gateCalls are the calls that wait for the gate, oldest first. An agent has one call open at a time, and those that have been given up are
+// dropped unserved. So there are hardly more than leases, and all the gate's time goes to replies that arrive.
+type gateCalls struct {
+	waiting wait.Signal
+
+	mu    sync.Mutex
+	calls []gateCall
+}
+
+type gateCall struct {
+	ctx     context.Context
+	request *wire.GateRequest
+	reply   chan *wire.GateReply // gets nil if the call is dropped, which to its agent is a lost request
+}
+
+func (q *gateCalls) add(ctx context.Context, request *wire.GateRequest) gateCall {
+	call := gateCall{ctx, request, make(chan *wire.GateReply, 1)}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.calls = append(q.calls, call)
+	q.waiting.Raise()
+	return call
+}
+
+// take returns the next batch, and its requests.
+func (q *gateCalls) take(now time.Time) (batch []gateCall, requests []*wire.GateRequest) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting.Lower()
+	taken := 0
+	for reports := 0; taken < len(q.calls) && reports < batchReports; taken++ {
+		call := q.calls[taken]
+		if deadline, ok := call.ctx.Deadline(); call.ctx.Err() != nil || ok && deadline.Sub(now) < replyMargin {
+			call.reply <- nil
+			continue
+		}
+		batch, requests = append(batch, call), append(requests, call.request)
+		for _, table := range call.request.Tables {
+			reports += len(table.Reports)
+		}
+	}
+	if q.calls = slices.Delete(q.calls, 0, taken); len(q.calls) > 0 {
+		q.waiting.Raise()
+	}
+	return batch, requests
+}
