@@ -76,6 +76,7 @@ type snapshot struct {
 	records       []hostRecord
 	droppedBlocks int
 	blocks        []block
+	front         []hostFront
 }
 
 // BeginCommit captures the state; the work of encoding it is left to Finish. The next
@@ -101,6 +102,7 @@ func (f *Frontier) BeginCommit(checkpoint bool) *PendingCommit {
 		c.upload = &object{name: f.cfg.NewName(), named: true}
 	}
 	c.Checkpoint = checkpoint || f.delta.needCheckpoint || c.upload != nil
+	c.front = f.takeFront(c.Checkpoint)
 	if c.Checkpoint {
 		c.trees, c.urls, c.sources = f.trees, slices.Clone(f.young.urls), slices.Clone(f.backlog.blocks)
 		c.records = f.editedRecords()
@@ -288,7 +290,7 @@ func (c *PendingCommit) encode(pace func()) []byte {
 			b = objects.appendExtent(b, block.object, block.extent)
 		}
 	}
-	return appendRanks(appendInt(b, c.SeedsRead), c.ranks)
+	return appendFront(appendRanks(appendInt(b, c.SeedsRead), c.ranks), c.front)
 }
 
 func appendRanks(b []byte, r ranks) []byte {

@@ -47,8 +47,8 @@
 // and costs no place there, until the caller brings it back.
 //
 // A checkpoint lists the trees' tables and holds only the young URLs and the
-// records changed since the last flush. Open therefore reads nothing, and the
-// first URL costs a block or two from each run, whatever the crawl's size.
+// records changed since the last flush, and the front of the queue (front.go). Open
+// therefore reads nothing, and has its first URLs at once, whatever the crawl's size.
 //
 // Checksums form a chain: a commit covers the indexes of its tables, and an index
 // covers its blocks.

@@ -137,6 +137,7 @@ type spill struct {
 	backlog backlog
 	sweep   sweep
 	rescue  rescue
+	front   front
 
 	loader, siever, merger *job
 	stop                   context.CancelFunc
@@ -328,6 +329,7 @@ func (f *Frontier) done(item Item) {
 	}
 	h.count--
 	h.taken--
+	removeNumber(&h.inHand, item.number)
 	if h.taken == 0 {
 		f.window.inHand--
 	}
@@ -341,6 +343,8 @@ func (f *Frontier) done(item Item) {
 		if item.number < f.delta.firstURL {
 			f.delta.done = append(f.delta.done, item.number)
 		}
+	} else {
+		f.front.done++
 	}
 	f.markEdited(h)
 	f.forget(h)
@@ -375,18 +379,20 @@ func (f *Frontier) throttled() crawl.Bottleneck {
 	if !f.spilled {
 		return ""
 	}
+	storeFails := false // That stops nothing while there are URLs to give, and room for their links.
 	for _, j := range f.jobs() {
-		if j.trouble != "" {
-			return j.trouble
+		if j.trouble == crawl.ByDisk {
+			return crawl.ByDisk
 		}
+		storeFails = storeFails || j.trouble == crawl.ByStore
 	}
 	full := f.backlog.links > f.backlogLimit()+min(f.backlog.inherited, maxInherited*f.budget.backlogLinks())
+	short := full || f.backlog.memoryBytes > f.budget.backlogBytes() || f.unflushedBytes() > 4*maxYoungBytes ||
+		f.overdrawn && !f.cfg.Memory.MayFetch() // The account alone would not stop the borrowers.
 	switch {
-	case full && f.warming.Load() > 0:
+	case full && f.warming.Load() > 0, storeFails && (short || f.window.readyBytes == 0):
 		return crawl.ByStore
-	case full, f.backlog.memoryBytes > f.budget.backlogBytes(), f.unflushedBytes() > 4*maxYoungBytes:
-		return crawl.ByMemory
-	case f.overdrawn && !f.cfg.Memory.MayFetch(): // The account alone would not stop the borrowers.
+	case short:
 		return crawl.ByMemory
 	}
 	return ""

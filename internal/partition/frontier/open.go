@@ -13,17 +13,22 @@ import (
 
 // Open returns the frontier that a checkpoint and the changes after it describe.
 // Empty changes are skipped. It reads nothing from the store: a small frontier's
-// URLs can be taken at once, and a spilled one calls Wake when it has its first.
+// URLs can be taken at once, and so can the front of a spilled one, which calls Wake when it has more.
 func Open(ctx context.Context, cfg Config, checkpoint []byte, changes [][]byte) (*Frontier, error) {
 	f, spilled, err := decode(ctx, cfg, checkpoint, changes)
 	if err != nil {
 		return nil, err
+	}
+	front, ok := f.readFront()
+	if !ok {
+		return nil, fmt.Errorf("%w: the front of its queue is malformed", ErrDamaged)
 	}
 	f.resetDelta()
 	f.locked(func() {
 		if spilled {
 			f.startupEnds, f.backlog.inherited = time.Now().Add(startupPeriod), f.backlog.links
 			f.start()
+			f.openFront(front)
 			return
 		}
 		for _, h := range f.hosts {
@@ -162,6 +167,9 @@ func (f *Frontier) replay(d *decoder) {
 		for range d.upTo(maxExamples) {
 			f.ranks.leftOut.examples = append(f.ranks.leftOut.examples, string(d.bytes()))
 		}
+	}
+	if len(d.rest) > 0 {
+		f.replayFront(d)
 	}
 	d.require(len(d.rest) == 0)
 }

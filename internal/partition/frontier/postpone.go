@@ -41,7 +41,7 @@ func (f *Frontier) Postpone(items []Item) (_ Ticket, ok bool) {
 	}
 	f.taken -= h.taken
 	f.window.inHand--
-	h.taken, h.afterTaken, h.postponed = 0, 0, true
+	h.taken, h.inHand, h.afterTaken, h.postponed = 0, nil, 0, true
 	if f.window.postponed == nil {
 		f.window.postponed = map[uint64]int64{}
 	}

@@ -29,7 +29,8 @@ type host struct {
 	name string // known once a URL has been ready
 
 	taken      int64
-	afterTaken uint64 // every pending URL from this number on is still to be taken, except those in early
+	afterTaken uint64  // every pending URL from this number on is still to be taken, except those in early
+	inHand     []*Item // those taken, by number
 	ready      []*Item
 	readyBytes int64
 	tail       []*Item
@@ -239,6 +240,7 @@ func (f *Frontier) countTaken(h *host, item *Item) {
 		f.window.inHand++
 	}
 	h.taken++
+	h.hold(item)
 	if h.isReal() {
 		f.taken++
 	}
