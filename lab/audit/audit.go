@@ -266,7 +266,7 @@ func (s *story) boldestAt(t time.Duration) workload.Terms {
 	bold := s.termsAt(t)
 	for i, c := range s.changes {
 		if c.Sent <= t && (i == len(s.changes)-1 || t < s.changes[i+1].Received+takesEffect+max(c.Delay, s.changes[i+1].Delay)) {
-			bold.Connections, bold.Delay = max(bold.Connections, c.Connections), min(bold.Delay, c.Delay)
+			bold = bold.Boldest(c.Terms)
 			if bold.MaxSlots != 0 && (c.MaxSlots == 0 || c.MaxSlots > bold.MaxSlots) {
 				bold.MaxSlots = c.MaxSlots
 			}

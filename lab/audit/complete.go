@@ -65,7 +65,7 @@ func (s *story) checkHostLimits(implied, saved *refSet) (left int64) {
 	if !s.Plan.LimitsHosts() {
 		return 0
 	}
-	isLink := func(r web.Ref) bool { return r.Class() != web.Image && r.Class() != web.Style }
+	isLink := web.Ref.IsPage
 	maxPages, maxBytes := cmp.Or(s.Plan.MaxPagesPerHost, math.MaxInt), cmp.Or(s.Plan.MaxBytesPerHost, math.MaxInt)
 	pages, bytes, linkBytes := map[int]int{}, map[int]int{}, map[int]int{}
 	for _, page := range s.final.Pages {

@@ -19,7 +19,9 @@ type span struct {
 	start, end time.Duration
 	ref        web.Ref
 	story      *story
-	refused    bool // with 429 or 503
+	ownRest    time.Duration // that its own crawl's terms ask for after it
+	refused    bool          // with 429 or 503
+	full       bool          // its rest does not depend on how long it took
 }
 
 // spans returns the requests that the crawl must answer for, in order of start.
@@ -30,7 +32,10 @@ func (s *story) spans() []span {
 			r.End -= noticeWithin
 		}
 		if !s.frozen(i) {
-			spans = append(spans, span{r.Start, r.End, r.Ref, s, !r.Aborted && (r.Status == 429 || r.Status == 503)})
+			terms := s.boldestAt(r.End)
+			next := span{start: r.Start, end: r.End, ref: r.Ref, story: s, ownRest: terms.Delay, full: r.Aborted}
+			next.ownRest, next.refused = next.rest(terms), !r.Aborted && (r.Status == 429 || r.Status == 503)
+			spans = append(spans, next)
 		}
 	}
 	return spans
@@ -95,10 +100,7 @@ func (s *story) checkConduct() {
 		checkRule(Limits, "max_slots", spans, most, func(t time.Duration) (int, time.Duration) { return s.boldestAt(t).MaxSlots, 0 })
 	}
 	for host := range byHost(spans) {
-		checkRule(Politeness, "its own politeness", host, mostConnections, func(t time.Duration) (int, time.Duration) {
-			terms := s.boldestAt(t)
-			return terms.Connections, terms.Delay
-		})
+		s.auditor.checkRests("its own politeness", host, s.boldestAt)
 		if !s.Plan.IgnoreRobots {
 			s.checkRobots(host)
 		}

@@ -135,6 +135,9 @@ func (s *story) addWaits(tallies ...*Waits) {
 	for _, w := range tallies {
 		w.Start.add(start)
 		w.FirstPage.add(firstPage)
+		if s.Plan.EmbedDelay.Given {
+			w.Took.add(s.took())
+		}
 		starts, stretches := &w.StartAlone, &w.Stretch
 		if s.usage.shared {
 			starts, stretches = &w.StartShared, &w.StretchShared

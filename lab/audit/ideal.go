@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"container/heap"
 	"slices"
 	"time"
@@ -20,31 +21,46 @@ func (s *story) hasIdeal() bool {
 // rested. Other crawls do not exist, and what is never served takes no time.
 func (s *story) ideal() time.Duration {
 	var (
-		rested   = map[int][]time.Duration{} // by host: when each connection can next be used
+		hosts    = map[int][]idealConnection{}
 		queue    = &knownURLs{{ref: web.Seed}}
+		refused  = s.firstRefusals()
 		end      time.Duration
 		children []web.Ref
 	)
-	for pages := 0; queue.Len() > 0 && (s.Plan.MaxPages == 0 || pages < s.Plan.MaxPages); pages++ {
+	for pages := 0; queue.Len() > 0 && (s.Plan.MaxPages == 0 || pages < s.Plan.MaxPages); {
 		url := heap.Pop(queue).(knownURL)
-		rest := s.Plan.Delay
+		site, host := s.site.SiteOf(url.ref), url.ref.Host()
+		var floor time.Duration
 		if !s.Plan.IgnoreRobots {
-			rest = max(rest, s.site.SiteOf(url.ref).CrawlDelay())
+			floor = site.CrawlDelay()
 		}
-		connections := rested[url.ref.Host()]
+		rest := func(class web.Class, done time.Duration) time.Duration {
+			if first, ok := refused[host]; ok && done > first {
+				return max(floor, s.Plan.Delay)
+			}
+			return max(floor, restAfter(s.Plan.Terms, site.LatencyOf(class, s.Submit.Sent+done-s.usage.siteBorn)))
+		}
+		connections := hosts[host]
 		if connections == nil {
-			connections = make([]time.Duration, s.Plan.Connections)
+			connections = make([]idealConnection, s.Plan.Connections)
 			if !s.Plan.IgnoreRobots {
 				for i := range connections {
-					connections[i] = s.answeredAt(url.ref, url.since)
+					connections[i].rested = s.answeredAt(web.NewRef(web.Robots, host, 0), url.since)
 				}
-				connections[0] += rest // it fetched robots.txt
+				connections[0].rested += rest(web.Robots, connections[0].rested)
 			}
-			rested[url.ref.Host()] = connections
+			hosts[host] = connections
 		}
-		next := slices.Index(connections, slices.Min(connections))
-		done := s.answeredAt(url.ref, max(url.since, connections[next]))
-		connections[next], end = done+rest, max(end, done)
+		c := &connections[slices.Index(connections, slices.MinFunc(connections, func(a, b idealConnection) int { return cmp.Compare(a.rested, b.rested) }))]
+		if url.ref.IsPage() && c.forPage > max(url.since, c.rested) { // Embeds may go in between.
+			heap.Push(queue, knownURL{url.ref, c.forPage})
+			continue
+		}
+		done := s.answeredAt(url.ref, max(url.since, c.rested))
+		c.rested, end, pages = done+rest(url.ref.Class(), done), max(end, done), pages+1
+		if url.ref.IsPage() {
+			c.forPage = done + s.Plan.Delay
+		}
 		children = s.site.Children(children[:0], url.ref)
 		for _, child := range children {
 			if !s.forbidden(child) && !s.site.NeverServed(child) {
@@ -55,6 +71,20 @@ func (s *story) ideal() time.Duration {
 	return end
 }
 
+// An idealConnection says when it can next be used, and when for a page.
+type idealConnection struct{ rested, forPage time.Duration }
+
+// firstRefusals says by host when the crawl first met one, counted from its submission. Its rests are full from then on.
+func (s *story) firstRefusals() map[int]time.Duration {
+	first := map[int]time.Duration{}
+	for _, r := range slices.Backward(s.requests) {
+		if r.Status == 429 || r.Status == 503 {
+			first[r.Ref.Host()] = r.End - s.Submit.Sent
+		}
+	}
+	return first
+}
+
 // answeredAt is the earliest that a URL which is wanted at t can have arrived. Both are counted from the submission.
 func (s *story) answeredAt(ref web.Ref, t time.Duration) time.Duration {
 	site := s.site.SiteOf(ref)
@@ -63,7 +93,7 @@ func (s *story) answeredAt(ref web.Ref, t time.Duration) time.Duration {
 	if from <= t && t < until && !knownAddress {
 		t = until
 	}
-	return t + site.Latency(s.Submit.Sent+t-s.usage.siteBorn)
+	return t + site.LatencyOf(ref.Class(), s.Submit.Sent+t-s.usage.siteBorn)
 }
 
 type knownURL struct {

@@ -93,6 +93,7 @@ type Waits struct {
 	StartAlone    Sample `json:"start_alone"`
 	StartShared   Sample `json:"start_shared"`
 	FirstPage     Sample `json:"first_page"`
+	Took          Sample `json:"took"` // from the submission to the finish, for crawls with the default politeness
 	Stretch       Sample `json:"stretch"`
 	StretchShared Sample `json:"stretch_shared"`
 }
@@ -286,6 +287,9 @@ func (r *Report) printWaits(p *printer) {
 	p.sample("  slowest 1%: answer", r.Slowest.Answer, showSeconds)
 	p.sample("  and then request", r.Slowest.Request, showSeconds)
 	p.sample("first page", r.FirstPage, showSeconds)
+	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
+		p.sample("finished, "+name, r.Groups[name].Took, showSeconds)
+	}
 	p.sample("stretch", r.Stretch, showRatio)
 	p.sample("  seeded at one host", r.StretchShared, showRatio)
 	p.sample("  in the warm-up", r.Cold, showRatio)

@@ -152,12 +152,14 @@ func (s *story) replayDemand(now, end time.Duration) {
 
 // duty is the part of the time for which one of the crawl's connections may have a request open.
 func (s *story) duty(t time.Duration) float64 {
-	rest := s.rest(s.termsAt(t).Delay)
-	if rest == 0 || !s.modelled() {
+	terms := s.termsAt(t)
+	if s.rest(terms.Delay) == 0 || !s.modelled() {
 		return 1
 	}
-	latency := s.site.Latency(t - s.usage.siteBorn)
-	return float64(latency) / float64(latency+rest)
+	page, file := s.site.Latency(t-s.usage.siteBorn), s.site.LatencyOf(web.Image, t-s.usage.siteBorn)
+	withRest := func(took time.Duration) float64 { return float64(took + s.rest(restAfter(terms, took))) }
+	files := s.site.FilesPerPage()
+	return (float64(page) + files*float64(file)) / max(withRest(page)+files*withRest(file), float64(page+s.rest(terms.Delay)))
 }
 
 // rest is what the crawl's delay comes to, given the site's robots.txt.

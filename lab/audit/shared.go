@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/fairshare/lab/record"
 	"github.com/harborlight/fairshare/lab/web"
+	"github.com/harborlight/fairshare/lab/workload"
 )
 
 // The contract's terms for a host that many sites embed, and for an address that many hosts share.
@@ -97,7 +98,7 @@ func (a *auditor) checkCommons() (loads []Load) {
 		for i := range address.spans {
 			address.spans[i].refused = false
 		}
-		least := func(time.Duration) (int, time.Duration) { return addressConnections, 0 }
+		least := func(time.Duration) workload.Terms { return workload.Terms{Connections: addressConnections} }
 		loads = append(loads, a.checkWidth(address, least, func(time.Duration) int { return mostWidth }))
 	}
 	slices.SortFunc(loads, func(a, b Load) int { return cmp.Or(b.Requests-a.Requests, cmp.Compare(a.Name, b.Name)) })
@@ -118,26 +119,25 @@ func (a *auditor) checkSharedSite(crawls []*story) {
 		spans = append(spans, slices.DeleteFunc(s.spans(), func(r span) bool { return r.ref.ThirdParty() })...)
 	}
 	for host := range byHost(spans) {
-		checkRule(Politeness, "the politeness of all crawls together", host, mostConnections, a.boldestOf(crawls))
+		a.checkRests("the politeness of all crawls together", host, a.boldestOf(crawls))
 		a.checkCrawlDelay(crawls, host)
 	}
 }
 
 // boldestOf is the rule of the boldest among those crawls that are running at the time.
-func (a *auditor) boldestOf(crawls []*story) rule {
+func (a *auditor) boldestOf(crawls []*story) boldestTerms {
 	var longest time.Duration // a rest that began under a bolder crawl's terms may end under them
 	for _, s := range crawls {
 		longest = max(longest, s.Plan.Delay)
 	}
-	return func(t time.Duration) (connections int, rest time.Duration) {
-		rest = never
+	return func(t time.Duration) workload.Terms {
+		bold := workload.Terms{Delay: never}
 		for _, s := range crawls {
 			if s.Submit.Sent-a.Log.ClockError <= t && t <= s.wanted+takesEffect+min(longest, takesEffect) {
-				terms := s.boldestAt(t)
-				connections, rest = max(connections, terms.Connections), min(rest, terms.Delay)
+				bold = bold.Boldest(s.boldestAt(t))
 			}
 		}
-		return connections, rest
+		return bold
 	}
 }
 
@@ -148,8 +148,7 @@ func (a *auditor) checkCrawlDelay(crawls []*story, host []span) {
 	})
 	boldest := a.boldestOf(crawls)
 	checkRule(Robots, "Crawl-delay, with all crawls together", pages, mostConnections, func(t time.Duration) (int, time.Duration) {
-		connections, _ := boldest(t)
-		return connections, pages[0].story.site.SiteOf(pages[0].ref).CrawlDelay()
+		return boldest(t).Connections, pages[0].story.site.SiteOf(pages[0].ref).CrawlDelay()
 	})
 }
 
@@ -182,7 +181,7 @@ func (c *ceiling) advance(t time.Duration, least, earned int) {
 }
 
 // checkWidth holds the requests to a third party or an address to the least rule, or to the ceiling if that is higher.
-func (a *auditor) checkWidth(c *commons, least rule, earned func(time.Duration) int) Load {
+func (a *auditor) checkWidth(c *commons, least boldestTerms, earned func(time.Duration) int) Load {
 	load := Load{Name: c.name, Crawls: len(c.crawls), Requests: len(c.spans)}
 	load.Fragile = c.site.Cores > 0 || c.crawls[0].site.ThirdParties == 0
 	if len(c.spans) == 0 {
@@ -190,21 +189,27 @@ func (a *auditor) checkWidth(c *commons, least rule, earned func(time.Duration) 
 	}
 	// The first connection may be added at once, and so the clock starts a second early.
 	bound := ceiling{rose: c.spans[0].start - time.Second, halved: -never, troubles: a.troubles(c.spans)}
-	ends := latestEnds{most: mostWidth}
+	var earlier tail
+	var pace haste
 	for _, r := range c.spans {
-		connections, rest := least(r.start)
+		terms := least(r.start)
+		connections := terms.Connections
 		bound.advance(r.start, connections, earned(r.start))
 		// One more may seem to be in use, since a connection is added and used at different moments.
 		allowed := bound.width
 		if earned(r.start) > allowed {
 			allowed++
 		}
-		inUse := ends.after(r.start-rest) + 1
+		inUse := earlier.inUse(r.start, terms) + 1
 		if connections > 0 && r.end >= r.start && inUse > allowed {
 			r.story.breach(Politeness, "made %d connections busy or resting at %s, where all crawls together could have %d: %s was asked for at %s",
 				inUse, c.name, allowed, r.story.site.URL(r.ref), at(r.start))
 		}
-		ends.add(r.end)
+		if pace.exceeds(r, allowed) {
+			r.story.breach(Politeness, "multiplied the short rest at %s, which had %d requests within a full rest, and a width of %d: %s was asked for at %s",
+				c.name, len(pace.starts), allowed, r.story.site.URL(r.ref), at(r.start))
+		}
+		earlier = append(earlier, r)
 		bound.peak = max(bound.peak, inUse)
 		load.add(r)
 	}
@@ -238,7 +243,7 @@ func (r span) slowdown() float64 {
 	if site.Cores == 0 {
 		return 1
 	}
-	return max(1, float64(r.end-r.start)/float64(site.Latency(0)))
+	return max(1, float64(r.end-r.start)/float64(site.LatencyOf(r.ref.Class(), 0)))
 }
 
 // A Load is what all crawls together asked of a third party or of an address.

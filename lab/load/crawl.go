@@ -318,6 +318,9 @@ func specOf(name string, p workload.Crawl) map[string]any {
 		}
 	}
 	politeness := map[string]any{"delay_ms": p.Delay.Milliseconds(), "connections": p.Connections}
+	if p.EmbedDelay.Given { // A plan has one only by default.
+		delete(politeness, "delay_ms")
+	}
 	if p.IgnoreRobots {
 		politeness["robots"] = "ignore"
 	}

@@ -126,7 +126,7 @@ func (x *exchange) answer() bool {
 			return x.respond(429, textType+"Retry-After: "+strconv.Itoa(int(RetryAfter.Seconds()))+"\r\n", []byte("Slow down.\n"))
 		}
 	}
-	if !x.conn.linger(site.cores.latency(x.Start, site.Latency(x.Start-site.born))) {
+	if !x.conn.linger(site.cores.latency(x.Start, site.LatencyOf(x.Ref.Class(), x.Start-site.born))) {
 		return x.abort()
 	}
 	switch {
@@ -152,7 +152,7 @@ func (x *exchange) ordinary() bool {
 	case ref.Class() == Redirect:
 		return x.redirect(string(appendPath(nil, NewRef(Page, ref.Host(), ref.Number()))))
 	case ref.Class() == Image:
-		return x.respond(200, "Content-Type: image/png\r\n", appendNoise([]byte("\x89PNG\r\n\x1a\n"), site.salt^uint64(ref), 4000))
+		return x.respond(200, "Content-Type: image/png\r\n", appendNoise([]byte("\x89PNG\r\n\x1a\n"), site.salt^uint64(ref), site.fileBytes()))
 	case ref.Class() == Style:
 		return x.respond(200, "Content-Type: text/css\r\n", appendStyle(nil, site.Graph, ref))
 	case ref.Class() == Private:

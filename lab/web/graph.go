@@ -123,6 +123,7 @@ func (g *Graph) Children(to []Ref, r Ref) []Ref {
 	if every(g.Images, page) || every(g.Built, page) {
 		to = append(to, NewRef(Image, host, page))
 	}
+	to = g.appendFiles(to, host, page)
 	if every(g.Failing, page) {
 		to = append(to, NewRef(Failing, host, page/int64(g.Failing)))
 	}
@@ -144,6 +145,11 @@ func (g *Graph) Outlinks(to []Ref, r Ref) []Ref {
 	if r.Class() == Page && r.Host() == 0 && r != Seed {
 		to = append(to, g.everywhere...)
 	}
+	if r.Class() == Page && g.FileKB > 0 {
+		if full += ownPictures + sharedFiles; r.Number() > 0 {
+			to = appendSharedFiles(to, r.Host())
+		}
+	}
 	random := stream(g.salt ^ uint64(r))
 	for r.Class() == Page && len(to) < full {
 		host := r.Host()
@@ -160,7 +166,7 @@ func (g *Graph) Status(r Ref) int {
 	switch {
 	case r.ThirdParty() && (r.Class() == Image || r.Class() == Style || r.Class() == Robots):
 		return 200
-	case r.Class() == Other || r.Host() >= max(1, g.Hosts) || r.Number() >= g.pagesOn(r.Host()):
+	case r.Class() == Other || r.Host() >= max(1, g.Hosts) || g.pageOf(r) >= g.pagesOn(r.Host()):
 		return 404
 	case r.Class() == Redirect:
 		return 301

@@ -31,6 +31,7 @@ type Site struct {
 	// EndlessHosts makes one host in so many endless.
 	EndlessHosts int
 	KB           int // size of a page; 30
+	FileKB       int // if set, its pages have real weight, in files of this size: see weight.go
 	Links        int // on a page; 50
 	Fresh        int // how many of those lead to children; a tenth
 	TLS          int // if 1, the site's URLs are https
@@ -87,7 +88,7 @@ type parameter struct {
 func (s *Site) parameters() []parameter {
 	return []parameter{
 		{"p", &s.Pages}, {"n", &s.Hosts}, {"u", &s.Uneven}, {"k", &s.KB}, {"a", &s.Links}, {"f", &s.Fresh},
-		{"t", &s.TLS}, {"l", &s.LatencyMS}, {"sa", &s.SlowAfterMS}, {"sl", &s.SlowMS},
+		{"fk", &s.FileKB}, {"t", &s.TLS}, {"l", &s.LatencyMS}, {"sa", &s.SlowAfterMS}, {"sl", &s.SlowMS},
 		{"r", &s.Redirects}, {"v", &s.Private}, {"i", &s.Images}, {"e", &s.Flaky},
 		{"d", &s.CrawlDelayS}, {"rk", &s.RobotsKB}, {"lc", &s.LimitConnections}, {"ld", &s.LimitDelayMS},
 		{"ls", &s.LimitPerSecond}, {"ks", &s.KBPerSecond}, {"b", &s.Failing}, {"dh", &s.DeadHosts},
@@ -119,6 +120,9 @@ func (s Site) Check() error {
 	}
 	if s.Hosts+s.Pages*s.DeadHosts > firstParty || s.Fresh > s.links() {
 		return fmt.Errorf("site %s: too many hosts, or more fresh links than links", s.Domain())
+	}
+	if s.FileKB > 0 && s.Images+s.Built > 0 {
+		return fmt.Errorf("site %s: pages of real weight have no further images", s.Domain())
 	}
 	_, err := ParseSite(s.Domain())
 	return err

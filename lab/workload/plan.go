@@ -54,7 +54,27 @@ func popular(random *rand.Rand, n int) int { return Range{Low: 1, High: n}.draw(
 type Terms struct {
 	Weight, Connections int
 	Delay               time.Duration
-	MaxSlots            int // zero is no limit
+	EmbedDelay          Setting // in milliseconds; Delay unless it is given
+	MaxSlots            int     // zero is no limit
+}
+
+// The contract's default politeness.
+const defaultDelay, defaultEmbedDelayMS = time.Second, 30
+
+// LeastRest is the shortest rest after a response.
+func (t Terms) LeastRest() time.Duration {
+	if t.EmbedDelay.Given {
+		return time.Duration(t.EmbedDelay.Value) * time.Millisecond
+	}
+	return t.Delay
+}
+
+// Boldest returns the terms with the more connections and the shorter rests of both.
+func (t Terms) Boldest(other Terms) Terms {
+	least := min(t.LeastRest(), other.LeastRest())
+	t.Connections, t.Delay = max(t.Connections, other.Connections), min(t.Delay, other.Delay)
+	t.EmbedDelay = Setting{least < t.Delay, int(least.Milliseconds())}
+	return t
 }
 
 // With returns the terms after a Patch.
@@ -66,7 +86,7 @@ func (t Terms) With(a Action) Terms {
 		t.Connections = a.Connections.Value
 	}
 	if a.DelayMS.Given {
-		t.Delay = time.Duration(a.DelayMS.Value) * time.Millisecond
+		t.Delay, t.EmbedDelay = time.Duration(a.DelayMS.Value)*time.Millisecond, Setting{}
 	}
 	if a.MaxSlots.Given {
 		t.MaxSlots = a.MaxSlots.Value
@@ -184,7 +204,7 @@ func (g Group) arrivals(random *rand.Rand, end time.Duration) []time.Duration {
 }
 
 func (g Group) crawl(r *rand.Rand) Crawl {
-	return Crawl{
+	c := Crawl{
 		Group: g.Name, Background: g.Background, IgnoreRobots: g.IgnoreRobots, Exclude: g.Exclude, Actions: g.Actions,
 		Terms: Terms{
 			Weight: max(1, g.Weight.draw(r)), Connections: max(1, g.Connections.draw(r)),
@@ -195,6 +215,10 @@ func (g Group) crawl(r *rand.Rand) Crawl {
 		MaxPagesPerHost: g.MaxPagesPerHost.draw(r), MaxBytesPerHost: g.MaxBytesPerHost.draw(r), SeedList: g.SeedList,
 		LateSeeds: g.LateSeeds, Runs: g.Runs,
 	}
+	if g.DefaultPoliteness {
+		c.Delay, c.EmbedDelay = defaultDelay, Setting{true, defaultEmbedDelayMS}
+	}
+	return c
 }
 
 func (s Site) draw(name string, r *rand.Rand) web.Site {
@@ -211,7 +235,7 @@ func (s Site) draw(name string, r *rand.Rand) web.Site {
 		Embeds: party, EmbeddedFiles: s.EmbeddedFiles.draw(r),
 		Trouble: trouble, TroubleAfterS: s.TroubleAfterS.draw(r), TroubleForS: s.TroubleForS.draw(r),
 		Encoding: s.Encoding.draw(r), NameMS: s.NameMS.draw(r), Server: s.Server.draw(r), Cores: s.Cores.draw(r), ThirdParties: s.ThirdParties.draw(r),
-		Scripts: s.Scripts.draw(r), Built: s.Built.draw(r), Changing: s.Changing.draw(r),
+		Scripts: s.Scripts.draw(r), Built: s.Built.draw(r), Changing: s.Changing.draw(r), FileKB: s.FileKB.draw(r),
 	}
 }
 

@@ -149,6 +149,8 @@ type Group struct {
 	MaxBodyBytes    Range `yaml:"max_body_bytes"`
 	MaxPagesPerHost Range `yaml:"max_pages_per_host"`
 	MaxBytesPerHost Range `yaml:"max_bytes_per_host"`
+	// DefaultPoliteness sends no delay, so embeds get short rests. Otherwise DelayMS is the rest after every response.
+	DefaultPoliteness bool `yaml:"default_politeness"`
 	// SeedList has the crawl start from an uploaded list of the front pages of all its site's hosts, with the scope "host".
 	SeedList bool `yaml:"seed_list"`
 	// LateSeeds leaves the second half of those hosts out of the list, and adds them so long after the submission.
@@ -171,6 +173,7 @@ type Site struct {
 	Uneven           Range  `yaml:"uneven"`
 	EndlessHosts     Range  `yaml:"endless_hosts"`
 	KB               Range  `yaml:"kb"`
+	FileKB           Range  `yaml:"file_kb"`
 	Links            Range  `yaml:"links"`
 	Fresh            Range  `yaml:"fresh"`
 	TLS              Range  `yaml:"tls"`
