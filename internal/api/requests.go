@@ -122,6 +122,7 @@ type HostRequest struct {
 func (r CrawlRequest) Spec() crawl.Spec {
 	spec := crawl.DefaultSpec()
 	spec.Seeds, spec.SeedList = r.Seeds, r.SeedList
+	spec.Politeness.EmbedDelayMS = new(int64(crawl.DefaultEmbedDelayMS))
 	if r.Scope.Include != nil {
 		spec.Scope.Include = r.Scope.Include
 	}

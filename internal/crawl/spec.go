@@ -104,7 +104,7 @@ func (l Limits) FetchTimeout() time.Duration {
 // Politeness is the most that a crawl asks of any one host name.
 type Politeness struct {
 	DelayMS int64 `json:"delay_ms"`
-	// EmbedDelayMS is nil in crawls from before this field, whose rests are all DelayMS.
+	// EmbedDelayMS is nil in crawls from before this field. Every rest is then DelayMS.
 	EmbedDelayMS *int64 `json:"embed_delay_ms,omitzero"`
 	Connections  int    `json:"connections"`
 	Robots       string `json:"robots"`
@@ -138,13 +138,16 @@ func (p Politeness) AtLeast(floorMS int64) Politeness {
 	return p
 }
 
-// DefaultSpec returns what a request gets for the fields that it leaves out.
+// DefaultEmbedDelayMS is for a request that names neither delay.
+const DefaultEmbedDelayMS = 30
+
+// DefaultSpec returns what a request gets for the fields that it leaves out, apart from DefaultEmbedDelayMS.
 func DefaultSpec() Spec {
 	return Spec{
 		Weight:     1,
 		Scope:      ScopeRules{Kind: ScopeHost, Include: []string{}, Exclude: []string{}, Embeds: true, SkipTraps: true, WWW: WWWTogether},
 		Limits:     Limits{MaxBodyBytes: 1 << 30, HostPatienceS: defaultHostPatienceS, EmbedWaitS: new(int64(600))},
-		Politeness: Politeness{DelayMS: 1000, EmbedDelayMS: new(int64(30)), Connections: 1, Robots: RobotsObey},
+		Politeness: Politeness{DelayMS: 1000, Connections: 1, Robots: RobotsObey},
 		Render:     RenderAuto,
 		Cookies:    CookiesSeed,
 	}
