@@ -2,21 +2,27 @@ package share
 
 // A crawl whose holder fails soon seems to want nothing: its hosts rest, or it leaves its slots unused, or it is not
 // reported at all. It would thus gain no lag, and lose the one that it had. So a crawl that is hungry before such a fault,
-// and again soon after, is taken to have been hungry all along.
+// and again soon after, is taken to have been hungry all along. Meanwhile its slots go only to crawls that can soon give them back.
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
+// longestLapse outlasts an outage of the store, and the takeover that has waited for it.
+const longestLapse = time.Minute
+
 // A lapse is the time since a crawl was last hungry. It outlasts the crawl's account.
 type lapse struct {
-	began  time.Time
-	due    float64 // slots, then
-	lag    float64 // then, less the slot-seconds that it has used since
-	faulty bool    // its holder has been seen to fail, or the leader has changed
+	began   time.Time
+	holder  *worker // then
+	latency float64 // seconds, then
+	due     float64 // slots, then
+	lag     float64 // then, less the slot-seconds that it has used since
+	faulty  bool    // it has been seen to stall, or the leader has changed
 }
 
 // adoptLapses has a new leader begin a lapse for each crawl that the last one granted slots, since its holder may be loading it again.
@@ -24,34 +30,68 @@ func (p *Planner) adoptLapses(now time.Time) {
 	for _, w := range p.workers {
 		for _, u := range w.usage.GetFlows() {
 			if u.Granted > 0 {
-				p.lapses[u.Crawl] = lapse{now, p.lapses[u.Crawl].due + u.Granted, u.LagS, true}
+				p.lapses[u.Crawl] = lapse{began: now, due: p.lapses[u.Crawl].due + u.Granted, lag: u.LagS, faulty: true}
 			}
 		}
+	}
+}
+
+// noteLoading tells a crawl that is changing holders from one that has ended.
+func (p *Planner) noteLoading(crawl string, w *worker) {
+	if l, known := p.lapses[crawl]; known && l.holder != w {
+		l.faulty = true
+		p.lapses[crawl] = l
 	}
 }
 
 // reviewLapses adds to the lags what crawls have missed in the lapses that end with this plan.
 func (p *Planner) reviewLapses(now, lastPlan time.Time, elapsed float64) {
-	maps.DeleteFunc(p.lapses, func(_ string, l lapse) bool { return now.Sub(l.began) > settleTime })
+	maps.DeleteFunc(p.lapses, func(_ string, l lapse) bool { return now.Sub(l.began) > longestLapse })
 	for _, a := range p.accounts {
 		id := a.demand.Crawl
 		l, known := p.lapses[id]
 		l.lag -= a.inUse * elapsed
+		l.faulty = l.faulty || known && a.holder != l.holder
 		switch {
 		case a.hungry():
 			if lapsed := l.began.Before(lastPlan) || a.since.After(lastPlan); lapsed && l.faulty {
-				a.lag = max(a.lag, l.lag+min(l.due, a.due)*now.Sub(l.began).Seconds())
+				a.lag, a.struck = max(a.lag, l.lag+min(l.due, a.due)*now.Sub(l.began).Seconds()), true
 			}
-			p.lapses[id] = lapse{now, a.due, a.lag, a.holderFails(now)}
+			p.lapses[id] = lapse{now, a.holder, a.latency(), a.due, a.lag, a.stalls(now)}
 		case known:
-			l.faulty = l.faulty || a.holderFails(now)
+			l.faulty = l.faulty || a.stalls(now)
 			p.lapses[id] = l
 		}
 	}
 }
 
-// holderFails reports whether the crawl has no holder, or one that is silent, or lacks the web or the store.
-func (a *account) holderFails(now time.Time) bool {
-	w := a.holder
-	return w == nil || now.Sub(w.heard) > silenceTime || w.usage.WebFailingMs > 0 || a.demand.Limit == string(crawl.ByStore)
+// stalls reports whether the crawl has no holder, or one that is silent or lacks the web or the store, or
+// whether it has work for its share and does not get on with it. Its own sites and pages are no such reason.
+func (a *account) stalls(now time.Time) bool {
+	w, limit := a.holder, crawl.Bottleneck(a.demand.Limit)
+	return w == nil || now.Sub(w.heard) > silenceTime || w.usage.WebFailingMs > 0 || limit == crawl.ByStore ||
+		a.overstated && a.demand.Slots > a.entitled && limit != crawl.ByCPU && limit != crawl.ByHost
+}
+
+// holdSlowCrawlsBack keeps their shares from rising by what others leave in a lapse. They would keep
+// those slots for long after the others are back. Each account has the vessel of the same index.
+func (p *Planner) holdSlowCrawlsBack(vessels []vessel, capacity float64) {
+	var left float64
+	for id, l := range p.lapses {
+		if a := p.byCrawl[id]; a == nil && (l.faulty || p.planned.Sub(l.began) < reactionTime) {
+			left += l.due
+		} else if a != nil && (l.faulty || a.stalls(p.planned)) {
+			left += max(0, l.due-a.want)
+		}
+	}
+	if left == 0 {
+		return
+	}
+	firm := slices.Clone(vessels)
+	level := p.levelWithinTotals(firm, max(capacity-left, 0))
+	for i, a := range p.accounts {
+		if a.slow() {
+			vessels[i].want = min(a.want, max(firm[i].at(level), a.share, p.lapses[a.demand.Crawl].due-a.padding()))
+		}
+	}
 }

@@ -42,7 +42,7 @@ func grantFor(p *Planner, lease, crawl string) *wire.Grant {
 	return nil
 }
 
-func about(got, want float64) bool { return math.Abs(got-want) <= maxCut*want }
+func about(got, want float64) bool { return math.Abs(got-want) <= usualCut*want }
 
 func TestSharesAreWeightedMaxMin(t *testing.T) {
 	p := plannerOf(50, "a", "b")
