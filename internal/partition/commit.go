@@ -212,7 +212,7 @@ func (c *PendingCommit) boundGenerations(entry *wire.LogEntry) {
 		position.OldestGeneration, position.NewestGeneration = c.log.position.OldestGeneration, c.log.position.NewestGeneration
 	}
 	names := (&pack.Log{Entries: []*wire.LogEntry{entry}}).Objects(&wire.Head{Position: position})
-	for _, shelf := range entry.Shelves {
+	for _, shelf := range slices.Concat(entry.Shelves, entry.ObjectShelves) {
 		names = append(names, pack.Name(shelf.OldestGeneration, ""), pack.Name(shelf.NewestGeneration, ""))
 	}
 	for _, span := range entry.Moved {

@@ -863,23 +863,25 @@ func (x *Log) GetEntries() []*LogEntry {
 // LogEntry is what one commit added. The first entry of a log is a checkpoint:
 // it stands for everything before it.
 type LogEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      int64                  `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Frontier      []byte                 `protobuf:"bytes,2,opt,name=frontier,proto3" json:"frontier,omitempty"` // the frontier's checkpoint, or its changes
-	Objects       []string               `protobuf:"bytes,3,rep,name=objects,proto3" json:"objects,omitempty"`   // further objects that the frontier needs
-	Spans         []*Span                `protobuf:"bytes,4,rep,name=spans,proto3" json:"spans,omitempty"`       // in the archive's order, without gaps
-	Seeds         []string               `protobuf:"bytes,5,rep,name=seeds,proto3" json:"seeds,omitempty"`       // targets of redirected seeds, which widen the scope
-	Robots        []*RobotsRules         `protobuf:"bytes,6,rep,name=robots,proto3" json:"robots,omitempty"`
-	Moved         []*Span                `protobuf:"bytes,7,rep,name=moved,proto3" json:"moved,omitempty"`                        // copies of earlier spans, which take their places
-	GapSpans      []*Span                `protobuf:"bytes,20,rep,name=gap_spans,json=gapSpans,proto3" json:"gap_spans,omitempty"` // in a checkpoint: those of the head's gaps, in order
-	Shelves       []*Shelf               `protobuf:"bytes,21,rep,name=shelves,proto3" json:"shelves,omitempty"`                   // in a checkpoint: further ones, which come before those, in order
-	Hosts         *HostHistory           `protobuf:"bytes,8,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	Cookies       []*SiteCookies         `protobuf:"bytes,50,rep,name=cookies,proto3" json:"cookies,omitempty"`     // each replaces what its site had
-	Redirects     *Redirects             `protobuf:"bytes,90,opt,name=redirects,proto3" json:"redirects,omitempty"` // replaces the earlier ones; absent if nothing has changed
-	Renders       *Renders               `protobuf:"bytes,60,opt,name=renders,proto3" json:"renders,omitempty"`
-	Novelty       []byte                 `protobuf:"bytes,100,opt,name=novelty,proto3" json:"novelty,omitempty"` // from novelty.Tracker.Take
-	Held          *HeldLinks             `protobuf:"bytes,61,opt,name=held,proto3" json:"held,omitempty"`        // only before format 7. It replaces the earlier ones
-	Sweep         *Sweep                 `protobuf:"bytes,70,opt,name=sweep,proto3" json:"sweep,omitempty"`      // replaces the earlier one; absent if nothing has changed
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence int64                  `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Frontier []byte                 `protobuf:"bytes,2,opt,name=frontier,proto3" json:"frontier,omitempty"` // the frontier's checkpoint, or its changes
+	Objects  []string               `protobuf:"bytes,3,rep,name=objects,proto3" json:"objects,omitempty"`   // further objects that the frontier needs
+	// In a checkpoint: shelves that name yet more of those. Each lies in one of the objects above.
+	ObjectShelves []*Shelf       `protobuf:"bytes,22,rep,name=object_shelves,json=objectShelves,proto3" json:"object_shelves,omitempty"`
+	Spans         []*Span        `protobuf:"bytes,4,rep,name=spans,proto3" json:"spans,omitempty"` // in the archive's order, without gaps
+	Seeds         []string       `protobuf:"bytes,5,rep,name=seeds,proto3" json:"seeds,omitempty"` // targets of redirected seeds, which widen the scope
+	Robots        []*RobotsRules `protobuf:"bytes,6,rep,name=robots,proto3" json:"robots,omitempty"`
+	Moved         []*Span        `protobuf:"bytes,7,rep,name=moved,proto3" json:"moved,omitempty"`                        // copies of earlier spans, which take their places
+	GapSpans      []*Span        `protobuf:"bytes,20,rep,name=gap_spans,json=gapSpans,proto3" json:"gap_spans,omitempty"` // in a checkpoint: those of the head's gaps, in order
+	Shelves       []*Shelf       `protobuf:"bytes,21,rep,name=shelves,proto3" json:"shelves,omitempty"`                   // in a checkpoint: further ones, which come before those, in order
+	Hosts         *HostHistory   `protobuf:"bytes,8,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Cookies       []*SiteCookies `protobuf:"bytes,50,rep,name=cookies,proto3" json:"cookies,omitempty"`     // each replaces what its site had
+	Redirects     *Redirects     `protobuf:"bytes,90,opt,name=redirects,proto3" json:"redirects,omitempty"` // replaces the earlier ones; absent if nothing has changed
+	Renders       *Renders       `protobuf:"bytes,60,opt,name=renders,proto3" json:"renders,omitempty"`
+	Novelty       []byte         `protobuf:"bytes,100,opt,name=novelty,proto3" json:"novelty,omitempty"` // from novelty.Tracker.Take
+	Held          *HeldLinks     `protobuf:"bytes,61,opt,name=held,proto3" json:"held,omitempty"`        // only before format 7. It replaces the earlier ones
+	Sweep         *Sweep         `protobuf:"bytes,70,opt,name=sweep,proto3" json:"sweep,omitempty"`      // replaces the earlier one; absent if nothing has changed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -931,6 +933,13 @@ func (x *LogEntry) GetFrontier() []byte {
 func (x *LogEntry) GetObjects() []string {
 	if x != nil {
 		return x.Objects
+	}
+	return nil
+}
+
+func (x *LogEntry) GetObjectShelves() []*Shelf {
+	if x != nil {
+		return x.ObjectShelves
 	}
 	return nil
 }
@@ -2670,13 +2679,13 @@ func (x *Owner) GetTotalWeight() int32 {
 	return 0
 }
 
-// A Shelf is many spans of gaps, stored once, so that neither the holder's memory nor its checkpoints grow with them.
+// A Shelf is many spans of gaps or names of objects, stored once, so that neither the holder's memory nor its checkpoints grow with them.
 type Shelf struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Ref   *Ref                   `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`      // of a LogEntry that has only gap_spans
+	Ref   *Ref                   `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`      // of a LogEntry that has only gap_spans, or only objects
 	Start int64                  `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"` // of the first span in the archive
 	End   int64                  `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`     // of the last
-	// The spans' objects are of these generations or between them.
+	// The objects that it names are of these generations or between them.
 	OldestGeneration int64 `protobuf:"varint,4,opt,name=oldest_generation,json=oldestGeneration,proto3" json:"oldest_generation,omitempty"`
 	NewestGeneration int64 `protobuf:"varint,5,opt,name=newest_generation,json=newestGeneration,proto3" json:"newest_generation,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -2833,11 +2842,12 @@ const file_head_proto_rawDesc = "" +
 	"\aexample\x18\x03 \x01(\tR\aexample\x12\x18\n" +
 	"\aexclude\x182 \x01(\tR\aexclude\"4\n" +
 	"\x03Log\x12-\n" +
-	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xf8\x04\n" +
+	"\aentries\x18\x01 \x03(\v2\x13.fairshare.LogEntryR\aentries\"\xb1\x05\n" +
 	"\bLogEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x01(\fR\bfrontier\x12\x18\n" +
-	"\aobjects\x18\x03 \x03(\tR\aobjects\x12%\n" +
+	"\aobjects\x18\x03 \x03(\tR\aobjects\x127\n" +
+	"\x0eobject_shelves\x18\x16 \x03(\v2\x10.fairshare.ShelfR\robjectShelves\x12%\n" +
 	"\x05spans\x18\x04 \x03(\v2\x0f.fairshare.SpanR\x05spans\x12\x14\n" +
 	"\x05seeds\x18\x05 \x03(\tR\x05seeds\x12.\n" +
 	"\x06robots\x18\x06 \x03(\v2\x16.fairshare.RobotsRulesR\x06robots\x12%\n" +
@@ -3085,42 +3095,43 @@ var file_head_proto_depIdxs = []int32{
 	8,  // 7: fairshare.Position.warnings:type_name -> fairshare.Warning
 	6,  // 8: fairshare.Position.outside:type_name -> fairshare.OutsideHost
 	10, // 9: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	24, // 10: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	25, // 11: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	24, // 12: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	24, // 13: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	31, // 14: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
-	20, // 15: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	18, // 16: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	17, // 17: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
-	14, // 18: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	12, // 19: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	11, // 20: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
-	13, // 21: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	16, // 22: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	15, // 23: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	1,  // 24: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	19, // 25: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	34, // 26: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	35, // 27: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	21, // 28: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 29: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	1,  // 30: fairshare.Span.ref:type_name -> fairshare.Ref
-	1,  // 31: fairshare.Span.entries:type_name -> fairshare.Ref
-	1,  // 32: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	28, // 33: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	1,  // 34: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	26, // 35: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	2,  // 36: fairshare.Manifest.head:type_name -> fairshare.Head
-	26, // 37: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	1,  // 38: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	23, // 39: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	22, // 40: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	31, // 10: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	24, // 11: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	25, // 12: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	24, // 13: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	24, // 14: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	31, // 15: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	20, // 16: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	18, // 17: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	17, // 18: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	14, // 19: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	12, // 20: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	11, // 21: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
+	13, // 22: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	16, // 23: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	15, // 24: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	1,  // 25: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	19, // 26: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	34, // 27: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	35, // 28: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	21, // 29: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 30: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	1,  // 31: fairshare.Span.ref:type_name -> fairshare.Ref
+	1,  // 32: fairshare.Span.entries:type_name -> fairshare.Ref
+	1,  // 33: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	28, // 34: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	1,  // 35: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	26, // 36: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	2,  // 37: fairshare.Manifest.head:type_name -> fairshare.Head
+	26, // 38: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	1,  // 39: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	23, // 40: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	22, // 41: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }

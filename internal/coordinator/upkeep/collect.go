@@ -191,6 +191,13 @@ func (c *Collector) needs(ctx context.Context, head *wire.Head) (needed []mark, 
 	if err != nil {
 		return nil, all, err
 	}
+	shelved, err := log.ShelvedObjects(ctx, c.cfg.Store)
+	if err != nil {
+		return nil, all, err
+	}
+	for _, name := range shelved {
+		needed = append(needed, c.markOf(name))
+	}
 	for _, name := range log.Objects(head) {
 		needed = append(needed, c.markOf(name))
 	}

@@ -2,6 +2,7 @@ package pack
 
 // The spans of gaps must be remembered until their objects are restored, which may be never.
 // So a log keeps only the latest, and puts the others on shelves, which are read only when they are needed.
+// A giant frontier does the same with the names of its objects.
 
 import (
 	"context"
@@ -59,13 +60,9 @@ func ReadShelves(ctx context.Context, s store.Store, shelves []*wire.Shelf, gaps
 		if shelf.End <= start || end <= shelf.Start {
 			continue
 		}
-		data, err := Read(ctx, s, shelf.Ref)
+		entry, err := readShelf(ctx, s, shelf)
 		if err != nil {
 			return nil, err
-		}
-		var entry wire.LogEntry
-		if err := proto.Unmarshal(data, &entry); err != nil {
-			return nil, fmt.Errorf("shelf: %w: %w", ErrDamaged, err)
 		}
 		spans = append(spans, slices.DeleteFunc(entry.GapSpans, func(span *wire.Span) bool { return !InGap(gaps, span.Start) })...)
 	}
@@ -79,4 +76,49 @@ func (l *Log) Between(ctx context.Context, s store.Store, head *wire.Head, start
 		return nil, err
 	}
 	return slices.DeleteFunc(append(spans, l.Unsealed(head)...), func(span *wire.Span) bool { return span.Start < start || span.Start >= end }), nil
+}
+
+func readShelf(ctx context.Context, s store.Store, shelf *wire.Shelf) (*wire.LogEntry, error) {
+	data, err := Read(ctx, s, shelf.Ref)
+	if err != nil {
+		return nil, err
+	}
+	entry := &wire.LogEntry{}
+	if err := proto.Unmarshal(data, entry); err != nil {
+		return nil, fmt.Errorf("shelf: %w: %w", ErrDamaged, err)
+	}
+	return entry, nil
+}
+
+// ShelveObjects returns the bytes of a shelf with these names, and the shelf as it is if they begin an object.
+func ShelveObjects(object string, names []string) ([]byte, *wire.Shelf) {
+	data, _ := proto.Marshal(&wire.LogEntry{Objects: names}) // they are UTF-8
+	shelf := &wire.Shelf{Ref: &wire.Ref{Object: object, Length: int64(len(data)), Crc: Checksum(0, data)}, OldestGeneration: math.MaxInt64}
+	for _, name := range names {
+		shelf.OldestGeneration = min(shelf.OldestGeneration, Generation(name))
+		shelf.NewestGeneration = max(shelf.NewestGeneration, Generation(name))
+	}
+	return data, shelf
+}
+
+// ObjectsOn returns the names on some shelves of objects.
+func ObjectsOn(ctx context.Context, s store.Store, shelves []*wire.Shelf) ([]string, error) {
+	names, reads := make([][]string, len(shelves)), store.NewGroup(ctx)
+	for i, shelf := range shelves {
+		reads.Go(func(ctx context.Context) error {
+			entry, err := readShelf(ctx, s, shelf)
+			names[i] = entry.GetObjects()
+			return err
+		})
+	}
+	err := reads.Wait()
+	return slices.Concat(names...), err
+}
+
+// ShelvedObjects returns the frontier's objects that Objects leaves out.
+func (l *Log) ShelvedObjects(ctx context.Context, s store.Store) ([]string, error) {
+	if len(l.Entries) == 0 {
+		return nil, nil
+	}
+	return ObjectsOn(ctx, s, l.Entries[0].ObjectShelves)
 }

@@ -1,0 +1,49 @@
+package upkeep
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/fairshare/internal/ledger"
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+func TestObjectsOnAShelfAreKeptEvenIfItCannotBeRead(t *testing.T) {
+	for _, readable := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			check := func(err error) {
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			s, ctx := storetest.New(), t.Context()
+			table, stray := pack.Name(1, "table"), pack.Name(1, "stray")
+			data, shelf := pack.ShelveObjects(pack.Name(2, "shelf"), []string{table})
+			for _, name := range []string{table, stray, shelf.Ref.Object} {
+				check(store.Write(ctx, s, name, data))
+			}
+			entry := &wire.LogEntry{Sequence: 1, Objects: []string{shelf.Ref.Object}, ObjectShelves: []*wire.Shelf{shelf}}
+			w := pack.NewWriter(pack.Name(3, "log"))
+			encoded, _ := proto.Marshal(&wire.Log{Entries: []*wire.LogEntry{entry}})
+			log := w.Section(encoded)
+			check(w.Upload(ctx, s))
+			if !readable {
+				s.Corrupt(shelf.Ref.Object, 0)
+			}
+			position := &wire.Position{Sequence: 1, OldestGeneration: 1, NewestGeneration: 3, Log: []*wire.Ref{log}}
+			c := NewCollector(Config{Store: s})
+			marks, err := c.mark(ctx, []ledger.Root{{Head: &wire.Head{Holder: "worker", Position: position}}}, 4)
+			check(c.sweep(ctx, marks))
+			_, tableErr := store.Read(ctx, s, table)
+			_, strayErr := store.Read(ctx, s, stray)
+			if (err == nil) != readable || tableErr != nil || readable && strayErr == nil {
+				t.Errorf("readable %v: marking: %v; the table: %v; the stray: %v", readable, err, tableErr, strayErr)
+			}
+		})
+	}
+}
