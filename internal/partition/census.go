@@ -59,7 +59,7 @@ func (h *host) hasMoreThanLastTries() bool {
 
 func (h *host) currentPhase() phase {
 	switch {
-	case h.ready+h.tasks+len(h.postponed) == 0 && !h.loading && !h.blocked:
+	case h.ready+h.tasks == 0 && !h.loading && !h.blocked:
 		return noWork
 	case h.trouble.Overdue(), h.trouble.GivenUp() != "":
 		return overdue

@@ -42,7 +42,8 @@ func (p *Partition) isThirdParty(name string) bool {
 func (p *Partition) reviewEmbeds(now time.Time) time.Time {
 	q, w, limit := &p.queue, &p.embedWait, p.spec.Limits.EmbedWaitS
 	w.pause(now)
-	if q.ownHosts > 0 {
+	hasOwn := q.ownHosts > 0 || q.window.own() > 0
+	if hasOwn {
 		w.waited = 0
 	}
 	if (w.waited - w.committed).Abs() > clockCommit {
@@ -50,14 +51,14 @@ func (p *Partition) reviewEmbeds(now time.Time) time.Time {
 		p.changes.results++
 	}
 	// Hosts whose links are held back may be waiting for renders, which is no wait for another site.
-	if limit == nil || q.ownHosts > 0 || len(q.hosts) <= q.inPhase[noWork]+len(q.reserve.held) {
+	if limit == nil || hasOwn || len(q.hosts)+int(q.window.postponed[classThirdParty]) <= q.inPhase[noWork]+len(q.reserve.held) {
 		return time.Time{}
 	}
 	if !w.noHostReady || q.fetching > 0 || !p.stopBy.IsZero() || p.webDown() {
 		return now.Add(reviewEvery)
 	}
 	w.since = now
-	if w.waited > time.Duration(*limit)*time.Second && p.frontier.AllReported() {
+	if p.embedWaitIsOver() && p.frontier.AllReported() {
 		for _, h := range q.hosts {
 			if h.thirdParty && h.trouble.GivenUp() == "" {
 				p.giveUp(now, h, crawl.FailEmbedWait)
@@ -65,6 +66,11 @@ func (p *Partition) reviewEmbeds(now time.Time) time.Time {
 		}
 	}
 	return now.Add(reviewEvery)
+}
+
+func (p *Partition) embedWaitIsOver() bool {
+	limit := p.spec.Limits.EmbedWaitS
+	return limit != nil && p.embedWait.waited > time.Duration(*limit)*time.Second
 }
 
 // visitBegan and visitEnded keep the crawl's own requests and politeness out of the wait.

@@ -82,6 +82,10 @@ func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 	var lastEnd time.Time
 	if asked {
 		lastEnd = now.Add(-time.Duration(end.QuietNs))
+		p.queue.window.noteTurn(now, h)
+	}
+	if end.Address != "" {
+		h.line = lineOf(end.Address)
 	}
 	if end.RetryAfterNs > 0 {
 		p.table.RetryAfter(now, h.name, lastEnd.Add(time.Duration(end.RetryAfterNs)))

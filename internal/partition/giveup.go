@@ -29,21 +29,23 @@ func (p *Partition) timeout(now time.Time, t *task) time.Duration {
 	return 0
 }
 
-// reviewOverdue gives up overdue hosts if the crawl has nothing else to do, or no memory for
-// more. Otherwise it lets them be probed. It returns when to look again, or zero.
+// onlyOverdueAreLeft reports whether hosts may be given up, unless the frontier has others that it has yet to report.
+func (p *Partition) onlyOverdueAreLeft() bool {
+	q := &p.queue
+	return q.inPhase[working]+q.inPhase[resting] == 0 && q.window.unfinished() == 0 && !p.webDown()
+}
+
+// reviewOverdue gives up overdue hosts if the crawl has nothing else to do. Otherwise it lets them be probed.
+// It returns when to look again, or zero.
 func (p *Partition) reviewOverdue(now time.Time) time.Time {
 	q := &p.queue
 	if len(q.overdue) == 0 || !p.stopBy.IsZero() {
 		return time.Time{}
 	}
-	mayGiveUp := !p.webDown()
-	if !mayGiveUp {
+	if p.webDown() {
 		q.webDownAt = now
 	}
-	for mayGiveUp && len(q.overdue) > 0 && p.frontier.Stats().Crowded {
-		p.giveUp(now, q.overdue[0], crawl.FailHost)
-	}
-	if !mayGiveUp || q.inPhase[working]+q.inPhase[resting] > 0 {
+	if !p.onlyOverdueAreLeft() {
 		for len(q.overdue) > 0 && !q.overdue.next().After(now) {
 			p.hostChanged(now, q.overdue[0])
 		}

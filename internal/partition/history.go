@@ -78,8 +78,10 @@ func (h *history) changed() *wire.HostHistory {
 	return h.changes
 }
 
-func (h *history) noteAnswer(name string) {
-	if key := digest(name); h.addAnswered(key) {
+func (h *history) noteAnswer(name string) { h.noteAnswerOf(digest(name)) }
+
+func (h *history) noteAnswerOf(key uint64) {
+	if h.addAnswered(key) {
 		h.changed().Answered = append(h.changed().Answered, key)
 	}
 }
@@ -108,6 +110,9 @@ func (h *history) hasAnswered(name string) bool {
 	_, early := h.answeredEarly[key]
 	return lately || early
 }
+
+// hasForgottenAnswers reports whether so many origins have answered that hasAnswered may be wrong about one.
+func (h *history) hasForgottenAnswers() bool { return h.answeredEarly != nil }
 
 // worthKeeping reports whether a host is in trouble, or has shown something in earlier trouble.
 func worthKeeping(t *wire.Trouble) bool {
@@ -142,8 +147,10 @@ func (h *history) putTrouble(key uint64, trouble *wire.Trouble) {
 }
 
 // noteTries records a URL's failures. An empty record forgets it.
-func (h *history) noteTries(url string, tries *wire.Tries) {
-	if key := digest(url); h.tries[key] != nil || len(h.tries) < maxTried {
+func (h *history) noteTries(url string, tries *wire.Tries) { h.noteTriesOf(digest(url), tries) }
+
+func (h *history) noteTriesOf(key uint64, tries *wire.Tries) {
+	if h.tries[key] != nil || len(h.tries) < maxTried {
 		h.putTries(key, tries)
 		h.changed().Tries[key] = tries
 	}

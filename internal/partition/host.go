@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl"
-	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/partition/robotstxt"
 	"github.com/harborlight/fairshare/internal/partition/trouble"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -22,6 +21,7 @@ type host struct {
 
 	backlog
 	clearance
+	stay
 	trouble  trouble.Host[*task] // it has the pages that have failed
 	controls *trouble.Controls   // the crawl's
 
@@ -38,7 +38,6 @@ type host struct {
 type backlog struct {
 	ready      int      // URLs that the frontier can give at once
 	loading    bool     // the frontier has URLs for it, but none is ready yet
-	aside      bool     // it is taken out of the frontier's window while it rests
 	pages      []*task  // in hand; they go before the frontier's
 	holderOnly []*task  // likewise, but never lent to a borrower; see maxLostLoans
 	spare      *task    // a page that is kept back: see wantsSpare
@@ -52,9 +51,7 @@ type backlog struct {
 
 // A clearance is what stands between a host's pages and their requests: robots.txt and the exclusions.
 type clearance struct {
-	lookups   []*task
-	postponed []frontier.Ticket // hosts whose lookups found no room here: see parking.go
-	recallAt  time.Time         // when more of them may come
+	lookups []*task
 
 	blocked   bool             // its pages wait for a robots.txt
 	blockedBy *task            // the page for which that was asked for, if any

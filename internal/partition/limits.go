@@ -90,6 +90,7 @@ func (p *Partition) reviewLimits(now time.Time) time.Time {
 // applyLimits must follow a change of the limits or the lists.
 func (p *Partition) applyLimits(now time.Time) {
 	p.limits.reached, _ = p.limitReached(now)
+	p.queue.window.terms = 0
 	p.frontier.SetLists(p.lists, p.limits.reached != "")
 	for _, h := range p.queue.hosts {
 		p.hostChanged(now, h)

@@ -38,6 +38,7 @@ type queue struct {
 	fetching int                   // visits at hosts that were well
 
 	census
+	window  window
 	reserve embedReserve
 	alarms  alarms // hosts that wait for a time, except for:
 	overdue alarms // overdue hosts, by the ends of their rests
@@ -57,6 +58,7 @@ func (p *Partition) host(now time.Time, name string) *host {
 	h := p.queue.hosts[name]
 	if h == nil {
 		h = &host{name: name, thirdParty: p.isThirdParty(name), controls: &p.history.controls}
+		h.arrived, h.idleSince = now, now
 		p.queue.hosts[name] = h
 		p.queue.inPhase[noWork]++
 		if record := p.history.troubles[digest(name)]; record != nil {
@@ -131,7 +133,6 @@ func (p *Partition) hostChanged(now time.Time, h *host) {
 	if q.hosts[h.name] != h {
 		return // It has just been forgotten.
 	}
-	p.recallPostponed(now, h)
 	if h.spare != nil && !h.wantsSpare(now) {
 		h.pages, h.spare = slices.Insert(h.pages, 0, h.spare), nil
 	}
@@ -139,7 +140,7 @@ func (p *Partition) hostChanged(now time.Time, h *host) {
 		h.trouble.SharesLimit()
 	}
 	p.checkRoom(h)
-	p.reviewBacklog(now, h)
+	p.reviewBacklog(h)
 	q.count(h)
 	h.otherWork = p.hasOtherWork(h)
 	plan := h.plan(now)
@@ -156,21 +157,21 @@ func (p *Partition) hostChanged(now time.Time, h *host) {
 	}
 }
 
-// reviewBacklog puts the URLs of a host aside while it rests, and notes what the frontier has for it.
-func (p *Partition) reviewBacklog(now time.Time, h *host) {
+// reviewBacklog notes what the frontier has for a host.
+func (p *Partition) reviewBacklog(h *host) {
 	retries, givenUp := len(h.trouble.Retries), h.trouble.GivenUp() != ""
 	h.cramped = retries > fewRetries && p.frontier.Stats().HandFull || h.trouble.NeverAnswered() && !p.mayTakeAhead()
-	if aside := h.trouble.RestsLong(now) && !givenUp && h.limit == ""; aside != h.aside {
-		h.aside, h.ready = aside, p.frontier.SetAside(h.name, aside)
-	}
 	hasFailed := h.trouble.InTrouble() || retries > 0 || givenUp
 	h.loading = h.ready == 0 && hasFailed && p.frontier.Queued(h.name) > 0
+	if h.loading && h.trouble.InTrouble() {
+		p.frontier.Readmit(h.name)
+	}
 }
 
 // hasOtherWork reports whether a host's last tries can wait. No more URLs wait than the log can count tries for.
 func (p *Partition) hasOtherWork(h *host) bool {
 	switch {
-	case len(h.trouble.Retries) == 0, h.limit != "", len(p.history.tries) >= maxTried, p.queue.tasks >= maxTasks:
+	case len(h.trouble.Retries) == 0, h.returned, h.limit != "", len(p.history.tries) >= maxTried, p.queue.tasks >= maxTasks:
 		return false
 	}
 	return p.queue.busyHosts > 0 || h.hasMoreThanLastTries()
@@ -189,8 +190,6 @@ func (p *Partition) setAlarm(now time.Time, h *host, change time.Time) {
 	switch {
 	case givenUp && h.newPages()+len(h.trouble.Retries) > 0, p.hasLinksToDrop(h):
 		q.alarms.set(h, now)
-	case len(h.postponed) > 0:
-		q.alarms.set(h, wait.Earliest(change, now.Add(reviewEvery)))
 	case h.trouble.Overdue() && !givenUp && now.Before(h.trouble.RestEnd()):
 		q.overdue.set(h, h.trouble.RestEnd())
 	default:
@@ -203,9 +202,6 @@ func (p *Partition) forget(h *host) {
 	if h.paced {
 		p.table.ForgetPace(h.name)
 	}
-	if h.aside {
-		p.frontier.SetAside(h.name, false)
-	}
 	p.queue.alarms.set(h, time.Time{})
 	p.queue.inPhase[noWork]--
 	p.queue.reserve.forget(h)
@@ -216,8 +212,11 @@ func (p *Partition) forget(h *host) {
 // when it should be called again at the latest.
 func (p *Partition) refresh(now time.Time) time.Time {
 	q := &p.queue
-	p.frontier.Changed(func(name string, ready int) {
+	p.frontier.Changed(func(name string, ready int, note string) {
 		h := p.host(now, name)
+		if note != "" {
+			p.welcomeBack(now, h, note)
+		}
 		h.ready = ready
 		p.hostChanged(now, h)
 	})
@@ -234,7 +233,8 @@ func (p *Partition) refresh(now time.Time) time.Time {
 	if len(p.local.recalled)+len(p.local.cut) > 0 {
 		p.cfg.Wake()
 	}
-	next := wait.Earliest(p.reviewLimits(now), wait.Earliest(p.reviewEmbeds(now), p.reviewOverdue(now)))
+	next := wait.Earliest(p.reviewLimits(now), p.reviewWindow(now))
+	next = wait.Earliest(next, wait.Earliest(p.reviewEmbeds(now), p.reviewOverdue(now)))
 	for failed := 0; len(q.alarms) > 0 && !q.alarms.next().After(now) && failed < maxFailedAtOnce; {
 		h := q.alarms[0]
 		if h.trouble.GivenUp() != "" && p.throttled() != "" {

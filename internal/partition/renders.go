@@ -65,7 +65,7 @@ func (p *renderedCrawl) Prospect(url string) rendering.Prospect {
 			BehindLinks: h.held && h.lent == 0,
 		}
 	}
-	if p.frontier.AllReported() {
+	if p.frontier.AllReported() && p.queue.window.unfinished() == 0 {
 		return rendering.Prospect{}
 	}
 	return rendering.Prospect{MayCome: true, BehindLinks: len(p.queue.reserve.held) > 0 && p.frontier.Stats().Unsieved == 0}

@@ -58,7 +58,6 @@ func (p *Partition) ignoreRobots(now time.Time) {
 		h.crawlDelay = 0
 		p.table.ForgetCrawlDelay(now, h.name)
 		p.cancelLookups(now, h)
-		p.recall(h, len(h.postponed))
 	}
 }
 
@@ -202,9 +201,7 @@ func (p *Partition) lookupAnswered(now time.Time, t *task, result *wire.Result) 
 	if result.RobotsRedirect != "" && l.redirects < RobotsRedirects {
 		p.drop(t)
 		l.redirects++
-		if !p.postpone(now, l, weburl.Host(result.RobotsRedirect)) {
-			p.hostChanged(now, p.queueLookup(now, l, result.RobotsRedirect))
-		}
+		p.hostChanged(now, p.queueLookup(now, l, result.RobotsRedirect))
 		return
 	}
 	p.robotsServed(now, l)

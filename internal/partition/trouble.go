@@ -32,7 +32,8 @@ func (p *Partition) AnsweredSite() string {
 func seedKey(origin string) string { return origin + " seed" }
 
 func (p *Partition) troubleTerms() trouble.Terms {
-	return trouble.Terms{Patience: p.spec.Limits.HostPatience(), Troubled: p.queue.inPhase[resting] + p.queue.inPhase[overdue]}
+	q := &p.queue
+	return trouble.Terms{Patience: p.spec.Limits.HostPatience(), Troubled: q.inPhase[resting] + q.inPhase[overdue] + int(q.window.troubled())}
 }
 
 // applyOutcomes applies what a visit's requests have shown about their host. It goes by the end of
@@ -144,8 +145,8 @@ func (p *Partition) standing(page crawl.Entry, f *wire.Failure) wire.HostStandin
 	switch {
 	case p.history.hasAnswered(weburl.Origin(page.URL)):
 		return wire.HostStanding_ANSWERED
-	case p.frontier.Stats().Full: // Then the other hosts would have to wait too.
-		return wire.HostStanding_STRANGER
+	case p.history.hasForgottenAnswers() && p.frontier.Used(weburl.Host(page.URL)).Bytes > 0:
+		return wire.HostStanding_ANSWERED
 	case !page.IsSeed() && f.Status != http.StatusTooManyRequests: // One that limits our rate is alive, and worth a wait.
 		return wire.HostStanding_STRANGER
 	case page.IsSeed() && f.Status != 0 && !p.spec.Retry.WasEmbed(page):
@@ -183,17 +184,23 @@ func (p *Partition) pageFailed(now time.Time, t *task, v trouble.Visit, f *troub
 }
 
 // rememberTries has the next commit hold what is known of a page's failures.
-func (p *Partition) rememberTries(t *task) {
+func (p *Partition) rememberTries(t *task) { p.history.noteTries(t.item.Key(), t.tries()) }
+
+func (t *task) tries() *wire.Tries {
 	record := t.failures.Record()
 	record.Unrecorded = int32(t.unrecorded)
-	p.history.noteTries(t.item.Key(), record)
+	return record
+}
+
+func (h *host) record(now time.Time) *wire.Trouble {
+	record := h.trouble.Record(now)
+	record.GapMs = h.gap.Milliseconds()
+	return record
 }
 
 // remember has the next commit hold what is known of a host.
 func (p *Partition) remember(now time.Time, h *host) {
-	record := h.trouble.Record(now)
-	record.GapMs = h.gap.Milliseconds()
-	p.history.noteTrouble(h.name, record)
+	p.history.noteTrouble(h.name, h.record(now))
 	h.trouble.Pause(now) // hostMemory counts from here.
 	if h.trouble.FirstFailedAt().Equal(now) {
 		p.queue.troubledAt = now
@@ -203,6 +210,10 @@ func (p *Partition) remember(now time.Time, h *host) {
 // restoreTrouble continues from what an earlier holder knew of a host.
 func (p *Partition) restoreTrouble(now time.Time, h *host, record *wire.Trouble) {
 	h.trouble.Restore(now, record, p.troubleTerms())
+	p.restorePace(now, h, record)
+}
+
+func (p *Partition) restorePace(now time.Time, h *host, record *wire.Trouble) {
 	h.trouble.Pause(now) // hostMemory counts from here.
 	if record.Standing != wire.HostStanding_ANSWERED && !p.obeysRobots() {
 		h.trouble.EndRest(now) // It may have failed only at a robots.txt that no longer matters.

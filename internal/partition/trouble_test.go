@@ -41,6 +41,10 @@ type troubledWeb struct {
 	refusesHead bool
 	// latencyOf takes the place of latency, if it is set.
 	latencyOf func(url string) time.Duration
+	// addressOf takes the place of address, if it is set.
+	addressOf func(url string) string
+	// retryAfter comes with every 429.
+	retryAfter time.Duration
 	// everySecond may disturb the crawl, after its commit.
 	everySecond func(at time.Duration)
 	// everyStep follows each step's results, if it is set.
@@ -124,8 +128,12 @@ func (w *troubledWeb) proceed(v *runningVisit) bool {
 	if w.now.Before(v.until) {
 		return false
 	}
-	if v.Locate && w.address != "" {
-		w.p.EndVisit(w.now, &wire.VisitEnd{Visit: v.Id, Address: w.address})
+	address := w.address
+	if w.addressOf != nil {
+		address = w.addressOf(v.Tasks[0].Url)
+	}
+	if v.Locate && address != "" {
+		w.p.EndVisit(w.now, &wire.VisitEnd{Visit: v.Id, Address: address})
 		return true
 	}
 	task, latency := v.Tasks[v.tried], w.latency
@@ -160,7 +168,11 @@ func (w *troubledWeb) proceed(v *runningVisit) bool {
 	if failure == nil && !task.Head && v.tried < len(v.Tasks) {
 		return false
 	}
-	w.p.EndVisit(w.now, &wire.VisitEnd{Visit: v.Id, Tried: int32(v.tried), LatencyNs: int64(latency), Failure: failure, Answers: v.answers})
+	end := &wire.VisitEnd{Visit: v.Id, Tried: int32(v.tried), LatencyNs: int64(latency), Failure: failure, Answers: v.answers}
+	if request.status == 429 && w.retryAfter > 0 {
+		end.RetryAfterNs, failure.RetryAfter = int64(w.retryAfter), true
+	}
+	w.p.EndVisit(w.now, end)
 	return true
 }
 

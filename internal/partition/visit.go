@@ -55,8 +55,6 @@ func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []
 	if tasks[0].lookup == nil {
 		v.Visit = h.trouble.Begin(now, h.gap)
 		h.visits = append(h.visits, v)
-	} else {
-		p.replaceLookup(h)
 	}
 	p.table.Prolong(turn, slices.MaxFunc(tasks, func(a, b *task) int { return a.cuts - b.cuts }).cuts)
 	for i, t := range tasks {

@@ -18,7 +18,7 @@ func (p *Partition) waitsForHosts(now time.Time) bool {
 	if onlyFirstRequests && now.Sub(q.answeredAt) > trouble.FirstRetry {
 		return true
 	}
-	return q.inPhase[working] == q.putOffHosts && q.putOffHosts+q.inPhase[resting]+q.inPhase[overdue] > 0
+	return q.inPhase[working] == q.putOffHosts && q.putOffHosts+q.inPhase[resting]+q.inPhase[overdue]+int(q.window.troubled()) > 0
 }
 
 // awaitedURL names one URL for which such a crawl waits. It takes the first in the alphabet, so that the answer does not flicker.

@@ -132,7 +132,7 @@ func (f *Frontier) waitingQueues() (ids []uint64) {
 
 // openQueues is a step of the sweep out of turn, since its lap can take hours.
 func (f *Frontier) openQueues(j *job, ids []uint64) error {
-	records, _, err := readRecords(j, 0, ids, false)
+	records, err := readRecords(j, ids)
 	f.locked(func() {
 		for _, r := range records {
 			f.bringIn(r)

@@ -68,6 +68,7 @@ type snapshot struct {
 	number        uint64
 	pending       int64
 	ranks         ranks
+	postponed     tally
 	spilled       bool
 	sweepPosition uint64
 	trees         *trees
@@ -90,7 +91,7 @@ func (f *Frontier) BeginCommit(checkpoint bool) *PendingCommit {
 	c := &PendingCommit{
 		Discovered: int64(f.young.end()) - f.ranks.uncounted, SeedsRead: f.lists.next, OutOfScope: f.delta.outOfScope,
 		LeftOutside: f.delta.leftOutside, Widened: f.delta.widened,
-		f: f, snapshot: snapshot{number: f.commits, ranks: f.ranks, pending: f.pending, spilled: f.spilled, sweepPosition: f.sweep.position},
+		f: f, snapshot: snapshot{number: f.commits, ranks: f.ranks, postponed: f.window.postponed, pending: f.pending, spilled: f.spilled, sweepPosition: f.sweep.position},
 	}
 	if !errors.Is(f.err, ErrDamaged) {
 		c.err = f.err // What is in memory cannot be trusted.
@@ -290,7 +291,7 @@ func (c *PendingCommit) encode(pace func()) []byte {
 			b = objects.appendExtent(b, block.object, block.extent)
 		}
 	}
-	return appendFront(appendRanks(appendInt(b, c.SeedsRead), c.ranks), c.front)
+	return appendTally(appendFront(appendRanks(appendInt(b, c.SeedsRead), c.ranks), c.front), c.postponed)
 }
 
 func appendRanks(b []byte, r ranks) []byte {

@@ -43,8 +43,8 @@
 // keeps the scope that they define in the seen tree: see lists.go. A host's record also
 // says how much has been saved of it, and so stays after its last URL.
 //
-// A host that is in trouble can be set aside. It then stays out of the window,
-// and costs no place there, until the caller brings it back.
+// A host that cannot be fetched for now can be postponed. It then leaves memory, and
+// its record says when the loader is to bring it back: see postpone.go.
 //
 // A checkpoint lists the trees' tables and holds only the young URLs and the
 // records changed since the last flush, and the front of the queue (front.go). Open

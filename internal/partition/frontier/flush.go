@@ -96,12 +96,13 @@ func (f *Frontier) applyFlush(tables [kinds][]table, epoch uint64) {
 		}
 	}
 	f.young = young{first: f.young.end()}
-	f.flushedEpoch, f.editedHosts = epoch, 0
+	f.flushedEpoch, f.editedHosts, f.noteBytes = epoch, 0, 0
 	depthBytes := f.depthBytes()
 	for _, h := range f.hosts {
 		h.tail, h.embeds = nil, nil
 		if h.edited > epoch {
 			f.editedHosts++
+			f.noteBytes += int64(len(h.note))
 		}
 		f.trim(h, depthBytes)
 		f.forget(h)

@@ -60,9 +60,10 @@ type Stats struct {
 	Dirty            bool             // a commit would hold something
 	Throttled        crawl.Bottleneck // why to take no more for now; commits must go on
 	Spilled          bool
-	Crowded          bool // so many hosts are set aside that no further one enters the window
-	Full             bool // it would be crowded even if the crawl had its worker to itself
-	HandFull         bool // the URLs that are taken and not done use up their part of its memory
+	Crowded          bool           // hosts wait for a place in the window, so those that cannot be fetched should be postponed
+	Places           int            // in the window
+	Postponed        [Classes]int64 // hosts
+	HandFull         bool           // the URLs that are taken and not done use up their part of its memory
 	// Err ends the frontier's background work. It is ErrDamaged, ErrPanic or ErrLost,
 	// and after the last the frontier should be opened again from its last commit.
 	Err error
@@ -118,6 +119,7 @@ type flushing struct {
 	// An epoch ends when a flush begins.
 	epoch, flushedEpoch uint64
 	editedHosts         int64  // since flushedEpoch
+	noteBytes           int64  // at least those of their notes
 	flushBelow          uint64 // the number up to which the latest flush, perhaps unfinished, takes URLs
 }
 
@@ -241,13 +243,14 @@ func (f *Frontier) add(kind linkKind, page crawl.Entry, links crawl.Links) {
 // Changed reports the hosts whose number of takeable URLs has changed since the
 // last call, other than by Take. A spilled frontier may hold more for a host
 // than it reports, and may withdraw a host to give others their turn.
-func (f *Frontier) Changed(report func(host string, ready int)) {
+// A host that was postponed has its note with it, once.
+func (f *Frontier) Changed(report func(host string, ready int, note string)) {
 	for _, h := range f.takeChanged() {
 		f.mu.Lock()
-		name, ready := h.name, len(h.ready)
+		name, ready, note := h.name, len(h.ready), f.takeNote(h)
 		h.changed = false
 		f.mu.Unlock()
-		report(name, ready)
+		report(name, ready, note)
 	}
 }
 
@@ -299,7 +302,7 @@ func (f *Frontier) Peek(host string) (crawl.Entry, bool) {
 }
 
 // Used returns what has been charged to a host. It knows that only of hosts that are
-// in the window, are set aside, or have URLs taken.
+// in the window, or have URLs taken.
 func (f *Frontier) Used(host string) Usage {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -314,7 +317,7 @@ func (f *Frontier) Charge(item Item, used Usage) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	h := f.hosts[item.host]
-	h.used = Usage{h.used.Pages + used.Pages, h.used.Bytes + used.Bytes}
+	h.used = h.used.plus(used)
 	f.markEdited(h)
 }
 
@@ -366,7 +369,8 @@ func (f *Frontier) Stats() Stats {
 		Throttled: f.throttled(),
 		Spilled:   f.spilled,
 		Crowded:   f.crowded(),
-		Full:      f.window.aside >= minAsideHosts && f.outgrows(budget(f.cfg.Pool.mostBytes)),
+		Places:    f.budget.windowHosts(),
+		Postponed: f.window.postponed.hosts,
 		HandFull:  f.spilled && f.takenBytes > f.budget.windowBytes(),
 		Err:       f.err,
 	}
@@ -413,7 +417,9 @@ func (f *Frontier) Close() {
 	}
 }
 
-func (f *Frontier) unflushedBytes() int64 { return f.young.bytes() + f.editedHosts*editBytes }
+func (f *Frontier) unflushedBytes() int64 {
+	return f.young.bytes() + f.editedHosts*editBytes + f.noteBytes
+}
 
 func (f *Frontier) needsFlush() bool { return f.unflushedBytes() > f.budget.youngBytes() }
 

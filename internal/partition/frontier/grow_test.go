@@ -133,7 +133,7 @@ func (g *grower) nextPage() bool {
 		g.Seed([]crawl.Entry{{URL: string(g.web.url(0))}})
 		g.web.urls++
 	}
-	g.Changed(func(host string, ready int) {
+	g.Changed(func(host string, ready int, _ string) {
 		if _, listed := g.ready[host]; !listed && ready > 0 {
 			g.ready[host], g.turns = ready, append(g.turns, host)
 		}

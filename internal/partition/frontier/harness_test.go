@@ -28,7 +28,8 @@ type holder struct {
 	cfg   Config
 	names atomic.Int64
 	woken chan struct{}
-	ready map[string]int // as reported
+	ready map[string]int    // as reported
+	notes map[string]string // likewise
 
 	log        [][]byte // committed
 	named      map[string]bool
@@ -37,7 +38,7 @@ type holder struct {
 }
 
 func newHolder(t failer, pool *testPool, s store.Store) *holder {
-	h := &holder{t: t, woken: make(chan struct{}, 1), ready: map[string]int{}, named: map[string]bool{}, collector: s}
+	h := &holder{t: t, woken: make(chan struct{}, 1), ready: map[string]int{}, notes: map[string]string{}, named: map[string]bool{}, collector: s}
 	h.cfg = Config{
 		Pool: pool.Pool, Memory: pool.account(""), Store: s,
 		NewName: func() string { return objectName(h.names.Add(1)) },
@@ -147,7 +148,11 @@ func (h *holder) note(host string, ready int) {
 
 // hosts returns those that have been reported to have URLs.
 func (h *holder) hosts() []string {
-	h.Changed(h.note)
+	h.Changed(func(host string, ready int, note string) {
+		if h.note(host, ready); note != "" {
+			h.notes[host] = note
+		}
+	})
 	return slices.Sorted(maps.Keys(h.ready))
 }
 
@@ -161,7 +166,7 @@ func (h *holder) take(host string, n int) []Item {
 // run in a bubble.
 func (h *holder) drain(visit func(Item)) {
 	h.t.Helper()
-	for {
+	for tookAt := time.Now(); ; {
 		hosts := h.hosts()
 		for _, host := range hosts {
 			for _, item := range h.take(host, 32) {
@@ -172,6 +177,12 @@ func (h *holder) drain(visit func(Item)) {
 		if stats := h.Stats(); stats.Exhausted || stats.Err != nil {
 			return
 		} else if len(hosts) > 0 {
+			tookAt = time.Now()
+			continue
+		}
+		if h.Stats().Postponed != [Classes]int64{} && time.Since(tookAt) < 10*time.Minute {
+			h.Recall(Recall{Now: time.Now()})
+			time.Sleep(time.Second)
 			continue
 		}
 		select {

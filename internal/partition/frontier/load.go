@@ -46,7 +46,7 @@ func (f *Frontier) hasReadEnough(now time.Time) bool {
 }
 
 func (f *Frontier) loadDue() bool {
-	if len(f.window.low) == 0 && f.window.waiting == 0 {
+	if len(f.window.low) == 0 && f.window.waiting == 0 && !f.postponedAreDue() {
 		return false
 	}
 	now := time.Now()
@@ -81,7 +81,7 @@ func (l *loader) step(j *job) (wait time.Duration, _ error) {
 	)
 	l.locked(func() {
 		sweep, refills, wait = l.plan(time.Now())
-		j.reading = l.trees
+		j.reading, l.window.loading = l.trees, len(refills) > 0
 	})
 	if sweep {
 		return 0, l.sweepStep(j)
@@ -91,6 +91,7 @@ func (l *loader) step(j *job) (wait time.Duration, _ error) {
 	}
 	err := l.read(j, refills)
 	l.locked(func() {
+		l.window.loading = false
 		for _, r := range refills {
 			l.applyRefill(r, err == nil)
 		}

@@ -67,9 +67,9 @@ func (f *Frontier) charge() (full bool) {
 }
 
 func (f *Frontier) usedBytes() int64 {
-	used := f.young.bytes() + int64(len(f.hosts))*hostBytes + int64(f.window.hosts+max(f.window.inHand, f.window.aside))*callerHostBytes
+	used := f.young.bytes() + int64(len(f.hosts))*hostBytes + int64(f.window.hosts+f.window.inHand)*callerHostBytes
 	if f.spilled {
-		used += f.takenBytes + int64(len(f.window.postponed))*postponedBytes
+		used += f.takenBytes + f.noteBytes
 		used += f.backlog.memoryBytes + int64(len(f.backlog.recent))*keyBytes + f.scratchBytes
 	}
 	if f.young.first > 0 { // Until the first flush, all that is ready is young.
@@ -82,7 +82,7 @@ func (f *Frontier) usedBytes() int64 {
 func (f *Frontier) request(usedBytes int64) memory.Request {
 	least := min(leastBudgetBytes, f.cfg.Pool.mostBytes)
 	// A polite crawl is as fast as it has hosts in its window.
-	hosts := int64(max(f.window.hosts+f.window.aside, f.window.inHand)) + f.waitingHosts()
+	hosts := int64(max(f.window.hosts, f.window.inHand)) + f.waitingHosts()
 	need := max(least, min(hosts+1, maxWindowHosts)*windowHostBytes*8/3)
 	if !f.spilled {
 		return memory.Request{Least: min(least, usedBytes), Need: min(need, usedBytes), Want: usedBytes}

@@ -3,6 +3,7 @@ package frontier
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -101,6 +102,8 @@ func (m *machine) step() {
 		m.addSeed()
 	case n < 45:
 		m.takeSome()
+	case n < 50:
+		m.postponeSome()
 	case n < 60:
 		m.doSome()
 	case n < 76:
@@ -177,6 +180,26 @@ func (m *machine) checkNext(item Item) {
 	at, want := slices.Index(queue, item.Entry), max(slices.IndexFunc(queue, goesEarly), 0)
 	if at != want && !(m.Stats().Spilled && (at == 0 || at > 0 && goesEarly(item.Entry))) {
 		m.t.Fatalf("took %+v, at place %d in its queue; want place %d", item.Entry, at, want)
+	}
+}
+
+// postponeSome also lets those come back that are due.
+func (m *machine) postponeSome() {
+	m.Recall(Recall{Now: time.Now(), Places: map[Line]int{1: m.random.IntN(3)}})
+	for _, host := range m.hosts() {
+		elsewhere := func(item Item) bool { return weburl.Host(item.URL) != host }
+		items, note := slices.DeleteFunc(slices.Clone(m.taken), elsewhere), fmt.Sprint(host, m.random.Int())
+		p := Postponement{Class(m.random.IntN(Classes)), time.Duration(m.random.IntN(3)) * time.Second, Line(m.random.IntN(3))}
+		if m.random.IntN(3) > 0 || !m.Postpone(host, items, p, []byte(note)) {
+			continue
+		}
+		m.taken = slices.DeleteFunc(m.taken, func(item Item) bool { return !elsewhere(item) })
+		for _, item := range items {
+			delete(m.isTaken, item.URL)
+		}
+		if taken, _ := m.Take(host, 1); len(taken) > 0 && p.Wait > 0 {
+			m.t.Fatalf("%s is postponed, and gives %s", host, taken[0].URL)
+		}
 	}
 }
 
@@ -290,7 +313,7 @@ func (m *machine) finish() {
 	m.reopen()
 	m.Add(crawl.Entry{}, linksOf(slices.Collect(maps.Keys(m.now.seen))...))
 	m.drain(func(item Item) { m.t.Fatalf("%s was admitted again", item.URL) })
-	if stats := m.Stats(); stats.Err != nil || m.now.count() > 0 || m.discovered != int64(len(m.now.seen)) {
+	if stats := m.Stats(); stats.Err != nil || stats.Postponed != [Classes]int64{} || m.now.count() > 0 || m.discovered != int64(len(m.now.seen)) {
 		m.t.Fatalf("%+v: %d URLs were lost, and %d of %d discovered", stats, m.now.count(), m.discovered, len(m.now.seen))
 	}
 }

@@ -171,6 +171,9 @@ func (f *Frontier) replay(d *decoder) {
 	if len(d.rest) > 0 {
 		f.replayFront(d)
 	}
+	if len(d.rest) > 0 {
+		f.window.postponed = d.tally()
+	}
 	d.require(len(d.rest) == 0)
 }
 
@@ -204,16 +207,17 @@ func (f *Frontier) rebuildQueues(spilled bool) bool {
 		h.appendYoung(u.item)
 		f.markEdited(h)
 	}
-	f.window.waiting = f.items()
+	f.window.waiting = f.items() - f.window.postponed.urls
 	var counted int64
 	for _, h := range f.hosts {
 		if h.stored() < 0 || !spilled && h.stored() > 0 {
 			return false
 		}
 		counted += h.count
+		f.noteBytes += int64(len(h.note))
 	}
 	if !spilled {
-		return counted == f.items() && len(f.objects) == 0 && f.backlog.links == 0
+		return counted == f.window.waiting && len(f.objects) == 0 && f.backlog.links == 0
 	}
-	return counted <= f.items() && f.items() <= int64(f.young.end())
+	return f.window.waiting >= 0 && counted <= f.items() && f.items() <= int64(f.young.end())
 }

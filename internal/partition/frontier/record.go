@@ -3,6 +3,7 @@ package frontier
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 // A record says which of a host's URLs are pending: the holes, and all from
@@ -10,24 +11,34 @@ import (
 // one of them stays out.
 //
 // A URL can be admitted without reading its host's record. That makes a record
-// that is not whole: it only adds its count to the one before.
+// that is not whole: it only adds its count to the one before. So can usage be charged: see domains.go.
 type record struct {
 	whole   bool
 	count   int64
 	next    uint64
 	holes   []uint64 // rising, and below next
 	skipped []uint64 // rising; see early.go
-	used    Usage    // zero unless it is whole
+	used    Usage
+
+	postponed *postponement // nil unless it is whole
+	note      string        // likewise; it stays until the caller has been told that the host is back
 }
 
 // Usage is how much a crawl has saved of one host.
 type Usage struct{ Pages, Bytes int64 }
+
+func (u Usage) plus(o Usage) Usage { return Usage{u.Pages + o.Pages, u.Bytes + o.Bytes} }
 
 // An encoded record begins with one of these, or with zero if it is not whole.
 const (
 	wholeRecord     = 1
 	recordWithUsage = 2
 	recordWithSkips = 3 // and usage
+	addedUsage      = 4 // it is not whole
+
+	// These come before one of the others.
+	withPostponement = 5
+	withNote         = 6
 )
 
 // then returns the record that results if newer follows r.
@@ -39,6 +50,7 @@ func (r record) then(newer record) record {
 		r.next, r.skipped = newer.next, nil
 	}
 	r.count += newer.count
+	r.used = r.used.plus(newer.used)
 	return r
 }
 
@@ -62,7 +74,17 @@ func (r record) clone() record {
 }
 
 func appendRecord(b []byte, r record) []byte {
+	if r.note != "" {
+		b = appendBytes(append(b, withNote), r.note)
+	}
+	if p := r.postponed; p != nil {
+		b = append(b, withPostponement, byte(p.Class))
+		b = appendInt(appendInt(appendInt(b, p.sinceMS), (p.Wait+time.Millisecond-1).Milliseconds()), uint64(p.Line))
+		b = appendInt(appendInt(b, p.terms), p.urls)
+	}
 	switch {
+	case !r.whole && r.used != Usage{}:
+		b = appendInt(appendInt(append(b, addedUsage), r.used.Pages), r.used.Bytes)
 	case len(r.skipped) > 0:
 		b = appendInt(appendInt(appendInt(append(b, recordWithSkips), r.used.Pages), r.used.Bytes), len(r.skipped))
 		below := uint64(0)
@@ -82,9 +104,23 @@ func appendRecord(b []byte, r record) []byte {
 	return b
 }
 
-func (d *decoder) record() record {
-	form := d.upTo(recordWithSkips)
-	r := record{whole: form >= wholeRecord}
+func (d *decoder) postponement() *postponement {
+	p := &postponement{}
+	p.Class, p.sinceMS = Class(d.upTo(Classes-1)), int64(d.uint())
+	p.Wait, p.Line = time.Duration(d.count())*time.Millisecond, Line(d.uint())
+	p.terms, p.urls = d.uint32(), d.count()
+	return p
+}
+
+func (d *decoder) record() (r record) {
+	form := d.upTo(withNote)
+	if form == withNote {
+		r.note, form = string(d.bytes()), d.upTo(withPostponement)
+	}
+	if form == withPostponement {
+		r.postponed, form = d.postponement(), d.upTo(recordWithSkips)
+	}
+	r.whole = form >= wholeRecord && form != addedUsage
 	if form >= recordWithUsage {
 		r.used = Usage{Pages: d.count(), Bytes: d.upTo(math.MaxInt64)}
 	}
@@ -106,5 +142,6 @@ func (d *decoder) record() record {
 		r.holes[i] = above
 	}
 	d.require(int64(len(r.holes)) <= r.count)
+	d.require(r.postponed == nil || r.whole && 0 < r.postponed.urls && r.postponed.urls <= r.count)
 	return r
 }

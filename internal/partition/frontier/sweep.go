@@ -14,8 +14,15 @@ const (
 	rebalanceInterval = time.Second
 
 	sweepInterval = 100 * time.Millisecond // lets room gather in a window that is half full or more
-	sweepHosts    = 2048                   // looked at in one step
+	sweepHosts    = 2048                   // brought in by one step
+	sweepRecords  = 16 * sweepHosts        // looked at in one
+
+	// A search for postponed hosts may find few. It then rests for up to so many times as long as it computed.
+	searchRestFactor = 15
 )
+
+// never is later than any postponement ends.
+var never = time.Unix(1<<40, 0)
 
 // The sweep goes round the ring of host ids and brings the waiting hosts that
 // it meets into the window, so none waits for longer than a lap.
@@ -23,30 +30,56 @@ type sweep struct {
 	position  uint64
 	ended     time.Time // of its last step
 	emptyLaps int
+	searchAt  time.Time // when it may next search the tree only for postponed hosts
+
+	// No postponed host is due before dueAt. The same holds for lapDueAt and the hosts before position.
+	dueAt, lapDueAt time.Time
+}
+
+// lookAgain notes that a postponed host, wherever it lies, may be due at that time.
+func (s *sweep) lookAgain(at time.Time) {
+	s.dueAt, s.lapDueAt = earlier(s.dueAt, at), earlier(s.lapDueAt, at)
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// postponedAreDue reports whether a lap may find a postponed host to bring in.
+func (f *Frontier) postponedAreDue() bool {
+	now := f.window.recall.Now
+	return f.window.postponed.urls > 0 && !now.IsZero() && !f.sweep.dueAt.After(now)
 }
 
 // waitingHosts goes by the fullest run of the hosts tree, which merges keep
 // within a small factor of the whole.
 func (f *Frontier) waitingHosts() int64 {
-	if f.window.waiting == 0 {
+	outside := f.window.waiting
+	if f.postponedAreDue() {
+		outside += f.window.postponed.urls
+	}
+	if outside == 0 {
 		return 0
 	}
 	estimate := int64(len(f.hosts))
 	for _, r := range f.trees[hostsTree] {
 		estimate = max(estimate, r.records())
 	}
-	return min(max(estimate-int64(f.window.hosts), 1), f.window.waiting)
+	return min(max(estimate-int64(f.window.hosts), 1), outside)
 }
 
 // sweepDue returns how long the next step of the sweep should wait.
 func (f *Frontier) sweepDue(now time.Time) time.Duration {
 	switch {
-	case f.window.waiting == 0:
-		return idle
-	case f.waitingQueues() != nil:
+	case f.window.waiting > 0 && f.waitingQueues() != nil:
 		return 0
-	case !f.hasRoom():
+	case f.window.waiting == 0 && !f.postponedAreDue(), !f.hasRoom():
 		return idle
+	case f.window.waiting == 0:
+		return max(f.sweep.searchAt.Sub(now), 0)
 	case f.window.hosts < f.budget.windowHosts()/2:
 		return 0
 	}
@@ -92,96 +125,170 @@ func (f *Frontier) sweepStep(j *job) error {
 		return f.openQueues(j, queues)
 	}
 
-	// The hosts tree may not know these, or not know that they wait.
-	var unflushed []uint64
-	var from uint64
-	var onlyStored int64 // URLs that wait, and of which only the hosts tree knows
-	f.locked(func() {
-		j.reading, from, onlyStored = f.trees, f.sweep.position, f.window.waiting
-		for id, h := range f.hosts {
-			if !h.waits() {
-				continue
-			}
-			onlyStored -= h.untaken()
-			if id >= from {
-				unflushed = append(unflushed, id)
-			}
-		}
-	})
+	var s stretch
+	f.locked(func() { j.reading, s = f.trees, f.nextStretch() })
 	j.pace()
-	slices.Sort(unflushed)
-	records, lapped, err := readRecords(j, from, unflushed, onlyStored > 0)
-	if err != nil {
+	before := j.computed()
+	slices.Sort(s.unflushed)
+	if err := s.read(j); err != nil {
 		return err
 	}
-	f.locked(func() { err = f.applySweep(records, lapped) })
+	var err error
+	f.locked(func() { err = f.applySweep(&s, j.computed()-before) })
 	return err
 }
 
-// readRecords returns the stored records of the next hosts from an id on, and
-// whether they are the ring's last. The ids in extra count as hosts too, and unless
-// it is to search, no others do: millions of records may be there only for their usage.
-func readRecords(j *job, from uint64, extra []uint64, search bool) (records []hostRecord, lapped bool, err error) {
-	stored := j.newCursors(hostsTree, j.reading[hostsTree])
-	if err := stored.seek(key{hi: from}); err != nil {
-		return nil, false, err
-	}
-	limit := sweepHosts
-	if time.Now().Before(j.f.startupEnds) {
-		limit /= 8
-	}
-	for len(records) < limit {
-		var r hostRecord
-		switch c := stored.least(); {
-		case len(extra) > 0 && (c == nil || !search || extra[0] <= c.key.hi):
-			r.id, extra = extra[0], extra[1:]
-		case c != nil && search:
-			r.id = c.key.hi
-		default:
-			return records, true, nil
-		}
-		if r.record, err = stored.record(r.id); err != nil {
-			return nil, false, err
-		}
-		records = append(records, r)
-	}
-	return records, false, nil
+// A stretch is the part of the ring that one step of the sweep covers.
+type stretch struct {
+	from      uint64
+	unflushed []uint64 // hosts that the tree may not know, or not know as they are
+	inTree    bool     // it must look for others too. Millions of records may be there only for their usage
+	outOfTurn bool     // it is only for those in memory, while the search of the tree rests
+	recall    Recall
+
+	found  []hostRecord
+	next   uint64    // it has seen all hosts before this one
+	lapped bool      // or all
+	dueAt  time.Time // the earliest among the postponed hosts that it has passed by
 }
 
-func (f *Frontier) applySweep(records []hostRecord, lapped bool) error {
-	s := &f.sweep
-	for _, r := range records {
+func (f *Frontier) nextStretch() stretch {
+	s := stretch{from: f.sweep.position, recall: f.window.recall}
+	onlyStored, due := f.window.waiting, f.postponedAreDue()
+	var postponed []uint64
+	for id, h := range f.hosts {
+		if h.waits() {
+			onlyStored -= h.untaken()
+			s.unflushed = append(s.unflushed, id)
+		} else if due && h.postponed != nil {
+			postponed = append(postponed, id)
+		}
+	}
+	if s.outOfTurn = due && onlyStored <= 0 && time.Now().Before(f.sweep.searchAt); s.outOfTurn {
+		s.from = 0
+		return s
+	}
+	s.unflushed = slices.DeleteFunc(append(s.unflushed, postponed...), func(id uint64) bool { return id < s.from })
+	s.inTree, s.dueAt = onlyStored > 0 || due, never
+	if !due { // It does not look at them all.
+		s.dueAt = f.sweep.dueAt
+	}
+	return s
+}
+
+// read finds the stored records of the next hosts that may have to be brought in.
+func (s *stretch) read(j *job) error {
+	stored := j.newCursors(hostsTree, j.reading[hostsTree])
+	if err := stored.seek(key{hi: s.from}); err != nil {
+		return err
+	}
+	limit := sweepRecords
+	if time.Now().Before(j.f.startupEnds) {
+		limit = sweepHosts / 8
+	}
+	for looked := 0; looked < limit && len(s.found) < sweepHosts; looked++ {
+		var id uint64
+		c := stored.least()
+		unflushed := len(s.unflushed) > 0 && (c == nil || !s.inTree || s.unflushed[0] <= c.key.hi)
+		switch {
+		case unflushed:
+			id, s.unflushed = s.unflushed[0], s.unflushed[1:]
+		case c != nil && s.inTree:
+			id = c.key.hi
+		default:
+			s.lapped = true
+			return nil
+		}
+		r, err := stored.record(id)
+		if err != nil {
+			return err
+		}
+		if s.next = id + 1; unflushed || s.wants(r) {
+			s.found = append(s.found, hostRecord{id, r})
+		}
+		if looked%sweepHosts == sweepHosts-1 {
+			j.pace()
+		}
+	}
+	return nil
+}
+
+func (s *stretch) wants(r record) bool {
+	if p := r.postponed; p != nil && p.urls == r.count {
+		if at := s.recall.dueAt(p); at.After(s.recall.Now) {
+			s.dueAt = earlier(s.dueAt, at)
+			return false
+		}
+	}
+	return r.count > 0
+}
+
+func (f *Frontier) applySweep(found *stretch, cost time.Duration) error {
+	s, hosts, waiting := &f.sweep, f.window.hosts, f.window.waiting
+	for _, r := range found.found {
 		if !f.hasRoom() {
-			lapped = false
+			found.next, found.lapped = r.id, false
 			break
 		}
-		s.position = r.id + 1
-		if f.bringIn(r) {
-			s.emptyLaps = 0
-		}
+		f.bringIn(r)
 	}
-	if lapped {
-		s.position = 0
+	if f.window.waiting != waiting || waiting == 0 {
+		s.emptyLaps = 0
+	}
+	if s.ended = time.Now(); found.outOfTurn {
+		return nil
+	}
+	s.position, s.lapDueAt = found.next, earlier(s.lapDueAt, found.dueAt)
+	rest := searchRestFactor * cost / time.Duration(1+(f.window.hosts-hosts)/LinePlaces)
+	if found.lapped {
+		rest = max(rest, sweepInterval)
+		s.position, s.dueAt, s.lapDueAt = 0, s.lapDueAt, never
 		s.emptyLaps++
 	}
-	s.ended = time.Now()
+	s.searchAt = s.ended.Add(rest)
 	if s.emptyLaps > 3 {
 		return fmt.Errorf("%w: no host has the %d URLs that wait", ErrDamaged, f.window.waiting)
 	}
 	return nil
 }
 
-// bringIn completes a host's record with the stored one, and reports whether that has brought the host into the window.
-func (f *Frontier) bringIn(r hostRecord) bool {
+// complete returns a host whose record it has made whole with the stored one.
+func (f *Frontier) complete(r hostRecord) *host {
 	h := f.host(r.id)
-	defer f.forget(h)
 	if !h.whole {
 		h.record = r.then(h.record)
 		h.whole = true
+		f.noteBytes += int64(len(h.note))
 	}
-	if !h.waits() {
-		return false
+	return h
+}
+
+// bringIn brings a host into the window if it waits for that, or is postponed and due.
+func (f *Frontier) bringIn(r hostRecord) {
+	h := f.complete(r)
+	defer f.forget(h)
+	if h.postponed != nil {
+		f.countLatecomers(h)
+		if at := f.window.recall.dueAt(h.postponed); at.After(f.window.recall.Now) {
+			f.sweep.lapDueAt = earlier(f.sweep.lapDueAt, at)
+			return
+		}
+		f.endPostponement(h)
 	}
-	f.activate(h)
-	return true
+	if h.waits() {
+		f.activate(h)
+	}
+}
+
+// readRecords returns the stored records of some hosts, whose ids rise.
+func readRecords(j *job, ids []uint64) ([]hostRecord, error) {
+	stored, records := j.newCursors(hostsTree, j.reading[hostsTree]), make([]hostRecord, len(ids))
+	for i, id := range ids {
+		r, err := stored.record(id)
+		if err != nil {
+			return nil, err
+		}
+		records[i] = hostRecord{id, r}
+	}
+	return records, nil
 }

@@ -44,20 +44,18 @@ type host struct {
 
 // A place is where a host stands with the window.
 type place struct {
-	entered   time.Time
-	active    bool // in the window: its record is whole, and it has URLs to take
-	aside     bool // kept out of the window by SetAside; its record is whole
-	postponed bool // see postpone.go
-	served    bool // since it entered
-	low       bool // in window.low
-	changed   bool // in window.changed
+	entered time.Time
+	active  bool // in the window: its record is whole, and it has URLs to take
+	served  bool // since it entered
+	low     bool // in window.low
+	changed bool // in window.changed
 }
 
 func (h *host) untaken() int64 { return h.count - h.taken }
 func (h *host) stored() int64  { return h.untaken() - int64(len(h.ready)+len(h.tail)) }
 
 // waits reports whether the host should be brought into the window.
-func (h *host) waits() bool { return !h.active && !h.aside && !h.postponed && h.untaken() > 0 }
+func (h *host) waits() bool { return !h.active && h.postponed == nil && h.untaken() > 0 }
 
 // loadFrom is the number from which ready continues.
 func (h *host) loadFrom() uint64 {
@@ -71,12 +69,59 @@ func (h *host) loadFrom() uint64 {
 type window struct {
 	hosts      int
 	readyBytes int64
-	waiting    int64            // untaken URLs of the hosts outside, except those set aside or postponed
-	postponed  map[uint64]int64 // their URLs, by host
-	aside      int              // hosts
-	inHand     int              // hosts with URLs taken, which may have left the window
-	low        []*host          // to be loaded
-	changed    []*host          // to be reported
+	waiting    int64 // untaken URLs of the hosts outside, except those that postponed counts
+	postponed  tally
+	recall     Recall
+	inHand     int     // hosts with URLs taken, which may have left the window
+	low        []*host // to be loaded
+	loading    bool    // some that were
+	changed    []*host // to be reported
+}
+
+// minHostsInHand are enough to keep a worker's slots busy.
+const minHostsInHand = 128
+
+// hasRoom reports whether a spilled frontier may bring another host into its window.
+func (f *Frontier) hasRoom() bool { return f.hasRoomBelow(f.budget.windowHosts()) }
+
+// A host leaves the window when its last URL is taken, but the caller keeps it for several turns more, so those count too.
+func (f *Frontier) hasRoomBelow(limit int) bool {
+	inHand := f.window.inHand - f.window.recall.Held
+	full := inHand >= max(limit, minHostsInHand) || inHand >= minHostsInHand && f.takenBytes > f.budget.windowBytes()
+	return f.window.hosts < limit && !full
+}
+
+// crowded reports whether hosts wait for a place in the window, and it has few to give.
+func (f *Frontier) crowded() bool {
+	return f.spilled && (f.window.waiting > 0 || f.postponedAreDue()) && !f.hasRoomBelow(f.budget.windowHosts()*7/8)
+}
+
+// Queued returns how many of a host's URLs are still to be taken, ready or not. It knows
+// only of hosts that are in the window, or have URLs taken.
+func (f *Frontier) Queued(host string) int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if h := f.hosts[f.hasher.hostID([]byte(host))]; h != nil && h.postponed == nil {
+		return h.untaken()
+	}
+	return 0
+}
+
+// Readmit undoes the withdrawal of a host that has URLs taken, for which the caller cannot wait a lap. Changed will name it.
+func (f *Frontier) Readmit(host string) {
+	f.locked(func() {
+		if h := f.hosts[f.hasher.hostID([]byte(host))]; h != nil && h.taken > 0 && h.waits() {
+			f.activate(h)
+		}
+	})
+}
+
+// AllReported reports whether Changed has named every host that has URLs and is not postponed, and no more are to come.
+func (f *Frontier) AllReported() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	loading := len(f.window.low) > 0 || f.window.loading
+	return !loading && f.window.waiting == 0 && len(f.window.changed) == 0 && f.backlog.links == 0 && f.lists.unread() == nil
 }
 
 // depthBytes is how much of each host's queue the window has room for.
@@ -89,7 +134,7 @@ func (f *Frontier) depthBytes() int64 {
 func (f *Frontier) host(id uint64) *host {
 	h := f.hosts[id]
 	if h == nil {
-		h = &host{id: id, place: place{postponed: f.window.postponed[id] > 0}}
+		h = &host{id: id}
 		f.hosts[id] = h
 	}
 	return h
@@ -116,10 +161,9 @@ func (f *Frontier) enqueue(item *Item) {
 		f.supply(h)
 		return
 	}
-	if h.postponed {
-		f.window.postponed[h.id]++
-	}
-	if h.aside || h.postponed {
+	if h.postponed != nil {
+		f.window.waiting++
+		f.countLatecomers(h)
 		return
 	}
 	// The sweep brings h in if it has to wait its turn, or if its record must be read.
@@ -220,7 +264,7 @@ func (f *Frontier) deactivate(h *host) {
 
 // forget drops h from memory if nothing is lost by that.
 func (f *Frontier) forget(h *host) {
-	if !h.active && !h.aside && h.taken == 0 && h.edited <= f.flushedEpoch {
+	if !h.active && h.taken == 0 && h.edited <= f.flushedEpoch {
 		delete(f.hosts, h.id)
 	}
 }

@@ -72,11 +72,6 @@ func (h *Host[T]) HasHistory() bool { return h.passed > 0 || !h.outage.failedAt.
 // RestEnd is when the host may be asked again.
 func (h *Host[T]) RestEnd() time.Time { return h.restEnd }
 
-// RestsLong reports whether the host is in a rest for which it is worth putting its URLs aside.
-func (h *Host[T]) RestsLong(now time.Time) bool {
-	return h.InTrouble() && now.Before(h.restEnd) && h.outage.rest() >= MinRest
-}
-
 // LatestFailure returns the error of the latest failure during this trouble.
 func (h *Host[T]) LatestFailure() string { return h.outage.detail }
 
@@ -96,12 +91,12 @@ func (h *Host[T]) Pause(until time.Time) {
 // EndRest lets the host be asked at once.
 func (h *Host[T]) EndRest(now time.Time) { h.restEnd = now }
 
-// Schedule sets the time of the next probe of a host in trouble. A host becomes overdue only by a
+// Schedule sets the time of the next probe of a host in trouble. A host that has stayed in memory becomes overdue only by a
 // failure under this holder, and there is a probe just as its patience ends.
 func (h *Host[T]) Schedule(terms Terms) {
 	o := &h.outage
 	rest, left := o.rest(), o.patienceLeft(terms.Patience)
-	h.overdue = left <= 0 && len(o.origins) > 0
+	h.overdue = left <= 0 && (len(o.origins) > 0 || o.resumed)
 	if !o.excused && (h.overdue || o.standing == wire.HostStanding_STRANGER) {
 		rest = max(rest, time.Duration(terms.Troubled)*probeGap)
 	}
@@ -160,4 +155,34 @@ func (h *Host[T]) Restore(now time.Time, r *wire.Trouble, terms Terms) {
 	if r.Excused { // The last holder may have been the only one that reached no site.
 		h.EndRest(now)
 	}
+}
+
+// Resume continues from the note of a host that was postponed. Under the same holder, all the time since counts.
+func (h *Host[T]) Resume(now time.Time, note *wire.PostponedHost, sameHolder bool, terms Terms) {
+	if h.Restore(now, note.Trouble, terms); !h.InTrouble() {
+		return
+	}
+	o := &h.outage
+	o.resumed, o.robots = true, note.FailsAtRobots
+	if sameHolder {
+		o.failedAt = time.UnixMilli(note.Trouble.FailedUnixMs)
+		o.firstAt, o.inherited = o.failedAt, false
+	}
+	if h.Schedule(terms); o.inherited {
+		h.EndRest(now)
+	}
+	if note.RunsOut && sameHolder && !o.deadline.IsZero() && !now.Before(o.deadline) {
+		h.overdue, h.restEnd, o.deadline = true, h.OverdueRestEnd(terms), time.Time{}
+	}
+}
+
+// RunsOut reports whether a host has never answered, and has no probe left before the end of its patience. A
+// crawl may have millions like that, and can spare them the probe at that end, since a last one is still to come.
+func (h *Host[T]) RunsOut() bool {
+	return h.NeverAnswered() && (h.overdue || h.restEnd.Equal(h.outage.deadline))
+}
+
+// OverdueRestEnd is when the host would next be probed if it were overdue.
+func (h *Host[T]) OverdueRestEnd(terms Terms) time.Time {
+	return h.outage.failedAt.Add(max(h.outage.rest(), time.Duration(terms.Troubled)*probeGap))
 }

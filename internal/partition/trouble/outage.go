@@ -37,6 +37,8 @@ type outage struct {
 	inherited bool              // excused was restored from an earlier holder
 	standing  wire.HostStanding // the best among the sites that have failed
 
+	resumed bool // its host has been postponed
+
 	// These are known only of this holder's failures.
 	firstAt   time.Time
 	origins   []string  // whose URLs are given up if the host is

@@ -1,0 +1,38 @@
+package gate
+
+// This file tells a crawl why a host must wait, so that it can spend its memory on those that need not.
+
+import "time"
+
+// A Wait is what keeps a crawl from a host.
+type Wait struct {
+	Until   time.Time // its own rests, its pace and any Retry-After are over then
+	RetryAt time.Time // when a Retry-After ends that the crawl itself got; zero if there is none
+	Queued  bool      // it must then take turns with other crawls, or with the other hosts at its address
+}
+
+// WaitAt returns what keeps the crawl from a host.
+func (t *Table) WaitAt(now time.Time, host string) Wait {
+	at := t.agent.lock(now)
+	defer t.agent.mu.Unlock()
+	e := t.entries[host]
+	if e == nil || len(e.turns) > 0 {
+		return Wait{Until: now}
+	}
+	w := Wait{Until: now.Add(max(e.free(), e.notBefore, at) - at), Queued: e.shared != nil}
+	if e.ownRetryAt > at {
+		w.RetryAt = t.agent.clock.time(e.ownRetryAt)
+	}
+	return w
+}
+
+// Leave is for a host that the crawl will not want for a while, and whose Wait.RetryAt it will pass to RetryAfter if it
+// comes back sooner. The gate keeps that too. So once there are very many the table does not, or the tenant would reach maxIdle.
+func (t *Table) Leave(now time.Time, host string) {
+	at := t.agent.lock(now)
+	defer t.agent.mu.Unlock()
+	if e := t.entries[host]; e != nil && e.ownRetryAt > at && *t.idle >= maxIdle/4 && e.posted == unposted {
+		e.ownRetryAt = at
+		e.settle(at)
+	}
+}
