@@ -67,8 +67,9 @@ func (p *Planner) planMoves(now time.Time) {
 	if len(homes) == 0 {
 		return
 	}
-	slices.SortStableFunc(movable, func(a, b *account) int { return cmp.Compare(a.demand.Pending, b.demand.Pending) })
 	roomiest, emptiest := extremes(homes)
+	movable = slices.DeleteFunc(movable, func(a *account) bool { return a.betterHome(now, roomiest, emptiest) == nil })
+	slices.SortStableFunc(movable, func(a, b *account) int { return cmp.Compare(a.demand.Pending, b.demand.Pending) })
 	for _, a := range movable {
 		if to := a.betterHome(now, roomiest, emptiest); to != nil {
 			a.successor, a.ordered = to, now
