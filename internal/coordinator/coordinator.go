@@ -41,6 +41,9 @@ import (
 
 const (
 	standingsInterval = time.Second
+	// Beyond standingsPerSecond crawls the interval grows, so that the cost does not, up to maxStandingsInterval.
+	standingsPerSecond   = 10_000
+	maxStandingsInterval = 3 * time.Second
 	// standingsLife is how long standings are believed without a leader.
 	standingsLife = 5 * time.Second
 	// downloadBytes is for what all downloads together have read from the store.
@@ -168,6 +171,10 @@ func (c *Coordinator) followStandings(ctx context.Context) error {
 	var believed *rpc.StandingsReply
 	var fetched time.Time
 	return wait.Every(ctx, standingsInterval, func() error {
+		interval := min(time.Duration(len(believed.GetCrawls()))*time.Second/standingsPerSecond, maxStandingsInterval)
+		if interval > standingsInterval && time.Since(fetched)+standingsInterval/2 < interval {
+			return nil
+		}
 		if latest := c.fetchStandings(ctx); latest != nil {
 			believed, fetched = latest, time.Now()
 		} else if time.Since(fetched) > standingsLife {

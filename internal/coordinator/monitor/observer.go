@@ -16,7 +16,7 @@ import (
 
 // StartsLife is how long the leader must repeat a start in its standings, so that a
 // coordinator which misses a few still hears of it.
-const StartsLife = 5 * time.Second
+const StartsLife = 8 * time.Second
 
 // An Observer keeps the leader's latest standings, and feeds the Monitor and the counters
 // from those and from the ledger.
