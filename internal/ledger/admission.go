@@ -168,9 +168,12 @@ func (s *sideLines) take(tenant string, rest []*applicant) []*applicant {
 	return rest
 }
 
-// gather makes a batch of the first who wait.
+// gather makes a batch of the first who wait, and drops those whose callers have gone.
 func gather(waiting []*applicant) (batch, rest []*applicant) {
 	for i, a := range waiting {
+		if a.ctx.Err() != nil {
+			continue
+		}
 		repeated := a.subject != "" && slices.ContainsFunc(batch, func(b *applicant) bool { return b.subject == a.subject })
 		if repeated || len(batch) == rules.AdmissionBatch {
 			return batch, waiting[i:]

@@ -2,10 +2,12 @@ package leader
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
@@ -18,7 +20,7 @@ const (
 	batchReports = 4096
 )
 
-var errTooLate = errors.New("the gate is too busy to answer in time")
+var errTooLate = status.Error(codes.ResourceExhausted, "the gate is too busy to answer in time")
 
 // gateCalls are the calls that wait for the gate, oldest first. An agent has one call open at a time, and those that have been given up are
 // dropped unserved. So there are hardly more than leases, and all the gate's time goes to replies that arrive.

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -101,7 +102,11 @@ func (s *Service) Gate(ctx context.Context, request *wire.GateRequest) (*wire.Ga
 	if err != nil {
 		return nil, err
 	}
-	return orUnavailable(l.gate.handle(ctx, request))
+	reply, err := l.gate.handle(ctx, request)
+	if errors.Is(err, errTooLate) {
+		return nil, err
+	}
+	return orUnavailable(reply, err)
 }
 
 // AwaitGate implements rpc.LeaderServer.

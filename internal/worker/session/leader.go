@@ -6,6 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -13,8 +16,13 @@ import (
 )
 
 const (
-	leaderTimeout = time.Second
-	leaderRetry   = 50 * time.Millisecond
+	// A call to the leader is given up after leaderTimeout. While the leader answers slowly, calls wait for slowFactor times as
+	// long as its answers have lately taken, up to maxLeaderTimeout. To give up and call again would only add to its work.
+	leaderTimeout    = time.Second
+	maxLeaderTimeout = timing.DismissAfter / 2
+	slowFactor       = 3
+
+	leaderRetry = 50 * time.Millisecond
 )
 
 var errNoLeader = errors.New("no leader is known")
@@ -35,6 +43,11 @@ type term struct {
 	ctx     context.Context // ends, and so ends the calls to this leader, when there is another
 	end     context.CancelFunc
 	route   atomic.Pointer[route] // nil if there is no leader
+	slowest atomic.Int64          // of its latest answers, fading with each
+}
+
+func (t *term) timeout() time.Duration {
+	return min(max(slowFactor*time.Duration(t.slowest.Load()), leaderTimeout), maxLeaderTimeout)
 }
 
 func newLeader(ctx context.Context, network rpc.Network) *leader {
@@ -79,7 +92,11 @@ func callLeader[Request, Reply any](t *term, timeout time.Duration, m method[rpc
 // askLeader makes one attempt at a call that the leader answers at once, and so shows whether the way to it works.
 func askLeader[Request, Reply any](l *leader, t *term, m method[rpc.LeaderClient, Request, Reply], request Request) (Reply, error) {
 	defer time.AfterFunc(doubtAfter, l.doubt.Raise).Stop()
-	reply, err := callLeader(t, leaderTimeout, m, request)
+	began := time.Now()
+	reply, err := callLeader(t, t.timeout(), m, request)
+	if err == nil || status.Code(err) == codes.ResourceExhausted {
+		t.slowest.Store(max(int64(time.Since(began)), t.slowest.Load()/4*3))
+	}
 	if err != nil {
 		l.doubt.Raise()
 	}
