@@ -250,6 +250,10 @@ func (a *auditor) applyBars(r *Report) {
 		a.open(Starts)
 		a.checkStarts(r)
 	}
+	if bars.AllStart > 0 {
+		a.open(Starts)
+		a.checkBurst(r)
+	}
 	if bars.Recovery > 0 {
 		a.open(Recovery)
 		a.checkRecovery(r)

@@ -21,7 +21,8 @@ type Report struct {
 	Totals   Totals  `json:"totals"`
 
 	Waits
-	StartCalm Sample            `json:"start_calm"` // what Judge.Starts is about
+	StartCalm Sample            `json:"start_calm"`           // what Judge.Starts is about
+	LastStart float64           `json:"last_start,omitempty"` // what Judge.AllStart is about
 	Groups    map[string]*Waits `json:"groups"`
 	Slowest   Slowest           `json:"slowest_starts"`
 	Cold      Sample            `json:"stretch_in_warmup"`
@@ -279,6 +280,9 @@ func (r *Report) printWaits(p *printer) {
 		p.sample("  on shared hosts", r.StartShared, showSeconds)
 	}
 	p.sample("  held up by nothing", r.StartCalm, showSeconds)
+	if r.LastStart > 0 {
+		p.row("  last of the warm-up", "after %s", showSeconds(r.LastStart))
+	}
 	if len(r.Groups) > 1 && len(r.Groups) <= 3 {
 		for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
 			p.sample("  group "+name, r.Groups[name].Start, showSeconds)
