@@ -246,13 +246,14 @@ func (a *auditor) applyBars(r *Report) {
 		a.open(Turns)
 		hold(Turns, "its turns at a shared host", r.Turns, bars.Turns)
 	}
-	if bars.Starts || bars.StartsInFaults {
+	if bars.Starts || bars.StartsInFaults || bars.AllStart > 0 {
 		a.open(Starts)
-		a.checkStarts(r)
 	}
 	if bars.AllStart > 0 {
-		a.open(Starts)
 		a.checkBurst(r)
+	}
+	if bars.Starts || bars.StartsInFaults {
+		a.checkStarts(r)
 	}
 	if bars.Recovery > 0 {
 		a.open(Recovery)
