@@ -82,6 +82,9 @@ type LimitsRequest struct {
 	MaxSeconds      Nullable[int64] `json:"max_seconds,omitzero" minimum:"1" maximum:"1000000000" doc:"Follow no further link after running this long. Null: no limit."`
 	MaxPagesPerHost Nullable[int64] `json:"max_pages_per_host,omitzero" minimum:"1" maximum:"1e15" doc:"Save at most this many URLs of each host, apart from embeds. Null: no limit."`
 	MaxBytesPerHost Nullable[int64] `json:"max_bytes_per_host,omitzero" minimum:"1" maximum:"1e18" doc:"Follow no further link to a host that has this much of the archive. Null: no limit."`
+
+	MaxPagesPerDomain Nullable[int64] `json:"max_pages_per_domain,omitzero" minimum:"1" maximum:"1e15" doc:"Save at most this many URLs of each registered domain, such as example.co.uk with all its subdomains, apart from embeds. Null: no limit."`
+	MaxBytesPerDomain Nullable[int64] `json:"max_bytes_per_domain,omitzero" minimum:"1" maximum:"1e18" doc:"Follow no further link to a registered domain that has this much of the archive. Null: no limit."`
 }
 
 // PolitenessRequest sets crawl.Politeness.
@@ -159,6 +162,8 @@ func (p CrawlPatch) ApplyTo(spec *crawl.Spec) {
 	p.Limits.MaxSeconds.applyTo(&spec.Limits.MaxSeconds)
 	p.Limits.MaxPagesPerHost.applyTo(&spec.Limits.MaxPagesPerHost)
 	p.Limits.MaxBytesPerHost.applyTo(&spec.Limits.MaxBytesPerHost)
+	p.Limits.MaxPagesPerDomain.applyTo(&spec.Limits.MaxPagesPerDomain)
+	p.Limits.MaxBytesPerDomain.applyTo(&spec.Limits.MaxBytesPerDomain)
 	overlay(&spec.Politeness.DelayMS, p.Politeness.DelayMS)
 	spec.Politeness.EmbedDelayMS = cmp.Or(p.Politeness.EmbedDelayMS, p.Politeness.DelayMS, spec.Politeness.EmbedDelayMS)
 	overlay(&spec.Politeness.Connections, p.Politeness.Connections)

@@ -107,6 +107,8 @@ func addPaceFlags(cmd *cobra.Command, name **string, weight **int, limits *api.L
 	flags.Var(secondsLimit(&limits.MaxSeconds), "max-time", "follow no further link after running this long, or none")
 	flags.Var(countLimit(&limits.MaxPagesPerHost), "max-pages-per-host", "save at most this many of each host, apart from embeds, or none")
 	flags.Var(sizeLimit(&limits.MaxBytesPerHost), "max-bytes-per-host", "follow no further link to a host that has this much of the archive, or none")
+	flags.Var(countLimit(&limits.MaxPagesPerDomain), "max-pages-per-domain", "save at most this many of each registered domain, apart from embeds, or none")
+	flags.Var(sizeLimit(&limits.MaxBytesPerDomain), "max-bytes-per-domain", "follow no further link to a registered domain that has this much of the archive, or none")
 	flags.Var(countLimit(&limits.MaxFrontier), "max-frontier", "pause when more URLs are pending, or none")
 	flags.Var(countLimit(&limits.MaxSlots), "max-slots", "requests open at once, or none")
 	flags.Var(millisLimit(&limits.FetchTimeoutMS), "fetch-timeout", "cut a fetch short after this long, or none: only when the site stalls")

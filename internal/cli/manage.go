@@ -139,8 +139,9 @@ func showCrawl(w io.Writer, c api.Crawl) {
 		plural(c.Politeness.Connections, "connection"), c.Politeness.Delay(), c.Politeness.EmbedDelay(), c.Politeness.Robots))
 	row(w, "limits", fmt.Sprintf("pages %s, frontier %s, slots %s",
 		orNone(c.Limits.MaxPages), orNone(c.Limits.MaxFrontier), orNone(c.Limits.MaxSlots)))
-	row(w, "links stop at", fmt.Sprintf("bytes %s, seconds %s; for each host: pages %s, bytes %s",
-		orNone(c.Limits.MaxBytes), orNone(c.Limits.MaxSeconds), orNone(c.Limits.MaxPagesPerHost), orNone(c.Limits.MaxBytesPerHost)))
+	row(w, "links stop at", fmt.Sprintf("bytes %s, seconds %s; for each host: pages %s, bytes %s; for each domain: pages %s, bytes %s",
+		orNone(c.Limits.MaxBytes), orNone(c.Limits.MaxSeconds), orNone(c.Limits.MaxPagesPerHost), orNone(c.Limits.MaxBytesPerHost),
+		orNone(c.Limits.MaxPagesPerDomain), orNone(c.Limits.MaxBytesPerDomain)))
 	row(w, "created", c.CreatedAt.Local().Format(time.DateTime))
 	if c.FinishedAt != nil {
 		row(w, "ended", c.FinishedAt.Local().Format(time.DateTime))

@@ -77,6 +77,9 @@ const (
 	FailEmbedWait Skip = "embeds_given_up"
 	FailHostPages Skip = "max_pages_per_host"
 	FailHostBytes Skip = "max_bytes_per_host"
+
+	FailDomainPages Skip = "max_pages_per_domain"
+	FailDomainBytes Skip = "max_bytes_per_domain"
 )
 
 // Links that were in the frontier when the whole crawl reached a limit, which is also its reason for

@@ -5,6 +5,7 @@ package crawl
 
 import (
 	"bytes"
+	"net/netip"
 	"strings"
 
 	"golang.org/x/net/publicsuffix"
@@ -42,6 +43,19 @@ func (s *Scope) domainOf(host []byte) string {
 		return string(host)
 	}
 	return name
+}
+
+// RegisteredDomain returns the name under a public suffix to which a host belongs, such as example.co.uk
+// or someone.github.io. An address, and a name that is a suffix itself, is a domain of its own.
+func RegisteredDomain(host string) string {
+	host = strings.TrimSuffix(host, ".")
+	if _, err := netip.ParseAddr(strings.Trim(host, "[]")); err == nil {
+		return host
+	}
+	if domain, err := publicsuffix.EffectiveTLDPlusOne(host); err == nil {
+		return domain
+	}
+	return host
 }
 
 // MovesToFolder reports whether a seed's redirect leads into what looks like one member's folder on another's host.

@@ -82,6 +82,9 @@ type Limits struct {
 	MaxSeconds      *int64 `json:"max_seconds"`
 	MaxPagesPerHost *int64 `json:"max_pages_per_host"`
 	MaxBytesPerHost *int64 `json:"max_bytes_per_host"`
+	// These are for a RegisteredDomain.
+	MaxPagesPerDomain *int64 `json:"max_pages_per_domain"`
+	MaxBytesPerDomain *int64 `json:"max_bytes_per_domain"`
 }
 
 // defaultHostPatienceS also applies to crawls from before the limit, whose specs lack it.

@@ -32,6 +32,7 @@ const (
 	WarnHostGivenUp      WarningCode = "host_given_up"
 	WarnEmbedsGivenUp    WarningCode = "embeds_given_up"
 	WarnHostLimit        WarningCode = "host_limit_reached"
+	WarnDomainLimit      WarningCode = "domain_limit_reached"
 	WarnCrawlLimit       WarningCode = "crawl_limit_reached"
 	WarnDepthLimit       WarningCode = "depth_limit_reached"
 	WarnDamaged          WarningCode = "damaged"
@@ -97,6 +98,9 @@ func (c WarningCode) Advice() string {
 		return "These URLs were given up because their host stayed in trouble. Retry the crawl once that is back. To wait longer for a host that has answered before, raise host_patience_s."
 	case WarnEmbedsGivenUp:
 		return "These images, styles or scripts were given up because their host did not serve them in time, so some pages will look incomplete. Retry the crawl later."
+	case WarnDomainLimit:
+		return "These links were left out because their registered domain had reached max_pages_per_domain or max_bytes_per_domain. " +
+			"The report's largest domains are the ones concerned. If they are no link farms, crawl them again with a higher limit."
 	case WarnHostLimit:
 		return "These links were left out because their host had reached max_pages_per_host or max_bytes_per_host. " +
 			"The report's largest hosts are the ones concerned. If they are no traps, crawl them again with a higher limit."

@@ -22,6 +22,7 @@ type host struct {
 	backlog
 	clearance
 	stay
+	membership
 	trouble  trouble.Host[*task] // it has the pages that have failed
 	controls *trouble.Controls   // the crawl's
 

@@ -1,9 +1,9 @@
 package partition
 
 // This file has the limits that stop a crawl's links but not its embeds: max_bytes and
-// max_seconds for the whole crawl, and max_pages_per_host and max_bytes_per_host.
+// max_seconds for the whole crawl, and the budgets of pages and bytes for each host and each domain (domains.go).
 //
-// A host's usage is part of its record in the frontier, and so is committed with the pages that it
+// A host's or a domain's usage is part of a record in the frontier, and so is committed with the pages that it
 // counts. A link is lent only if the host would still have room for it once every page that is on
 // loan there has been saved. Links beyond a limit are taken from the queue and dropped, without
 // a turn at their host, so that the embeds among them are found.
@@ -115,24 +115,44 @@ func (p *Partition) roomAt(h *host) (room int64, reached crawl.Skip) {
 	if p.limits.reached != "" {
 		return 0, p.limits.reached
 	}
-	if limits.MaxPagesPerHost == nil && limits.MaxBytesPerHost == nil {
-		return p.linkRoom(), ""
-	}
-	used, room := p.frontier.Used(h.name), int64(plenty)
-	if limit := limits.MaxPagesPerHost; limit != nil {
-		if used.Pages += p.redirects.pagesAt(h.name); used.Pages >= *limit {
-			return 0, crawl.FailHostPages
+	room = p.linkRoom()
+	if b := (budget{limits.MaxPagesPerHost, limits.MaxBytesPerHost, crawl.FailHostPages, crawl.FailHostBytes}); b.pages != nil || b.bytes != nil {
+		used := p.frontier.Used(h.name)
+		used.Pages += p.redirects.pagesAt[h.name]
+		own, reached := b.room(used, h.lent, limits.MaxBodyBytes)
+		if room = min(room, own); reached != "" {
+			return 0, reached
 		}
-		room = *limit - used.Pages
 	}
-	if limit := limits.MaxBytesPerHost; limit != nil {
-		if used.Bytes >= *limit {
-			return 0, crawl.FailHostBytes
+	if limitsDomains(limits) {
+		shared, reached := p.roomIn(p.domainOf(h))
+		return min(room, shared), reached
+	}
+	return room, ""
+}
+
+// A budget is the limits for each host, or those for each domain.
+type budget struct {
+	pages, bytes     *int64
+	byPages, byBytes crawl.Skip
+}
+
+// room is roomAt for one budget, of which so much is used, with so many pages on loan.
+func (b budget) room(used frontier.Usage, lent int, maxBodyBytes int64) (room int64, reached crawl.Skip) {
+	room = plenty
+	if b.pages != nil {
+		if room = *b.pages - used.Pages; room <= 0 {
+			return 0, b.byPages
+		}
+	}
+	if b.bytes != nil {
+		if used.Bytes >= *b.bytes {
+			return 0, b.byBytes
 		}
 		// Only the last link may pass the limit, whatever the size of those before it.
-		room = min(room, max(1, (*limit-used.Bytes)/limits.MaxBodyBytes))
+		room = min(room, max(1, (*b.bytes-used.Bytes)/maxBodyBytes))
 	}
-	return min(room-int64(h.lent), p.linkRoom()), ""
+	return room - int64(lent), ""
 }
 
 // checkLimits drops a link that is beyond a limit, and postpones one that might be.
@@ -180,9 +200,13 @@ func (p *Partition) dropLink(t *task, why crawl.Skip) {
 		return
 	}
 	p.counts.Skips[string(why)]++
-	if why == p.limits.reached {
+	switch why {
+	case p.limits.reached:
 		p.warn(crawl.WarnCrawlLimit, 1, t.item.URL)
-	} else {
+	case crawl.FailDomainPages, crawl.FailDomainBytes:
+		p.counts.Failed++
+		p.warn(crawl.WarnDomainLimit, 1, t.item.URL)
+	default:
 		p.counts.Failed++
 		p.warn(crawl.WarnHostLimit, 1, t.item.URL)
 	}

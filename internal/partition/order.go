@@ -60,7 +60,7 @@ func (p *Partition) checkRoom(h *host) {
 	r.waiting, h.embeds = r.waiting+embeds-h.embeds, embeds
 	room, limit := p.roomAt(h)
 	h.held, h.limit = room <= 0 && limit == "" && embeds == 0, limit
-	if h.held {
+	if forDomain := p.waitForDomain(h); h.held && !forDomain {
 		r.held[h] = true
 	} else {
 		delete(r.held, h)

@@ -39,6 +39,7 @@ type queue struct {
 
 	census
 	window  window
+	domains domains
 	reserve embedReserve
 	alarms  alarms // hosts that wait for a time, except for:
 	overdue alarms // overdue hosts, by the ends of their rests
@@ -50,7 +51,10 @@ type queue struct {
 }
 
 func newQueue() queue {
-	return queue{hosts: map[string]*host{}, turns: map[*gate.Turn]*visit{}, reserve: embedReserve{held: map[*host]bool{}}}
+	return queue{
+		hosts: map[string]*host{}, turns: map[*gate.Turn]*visit{}, reserve: embedReserve{held: map[*host]bool{}},
+		domains: domains{byName: map[string]*domain{}, due: map[*domain]time.Time{}},
+	}
 }
 
 // host returns the host of that name, and the caller must then call hostChanged.
@@ -205,6 +209,7 @@ func (p *Partition) forget(h *host) {
 	p.queue.alarms.set(h, time.Time{})
 	p.queue.inPhase[noWork]--
 	p.queue.reserve.forget(h)
+	p.leaveDomain(h)
 	delete(p.queue.hosts, h.name)
 }
 
@@ -233,7 +238,7 @@ func (p *Partition) refresh(now time.Time) time.Time {
 	if len(p.local.recalled)+len(p.local.cut) > 0 {
 		p.cfg.Wake()
 	}
-	next := wait.Earliest(p.reviewLimits(now), p.reviewWindow(now))
+	next := wait.Earliest(p.reviewLimits(now), wait.Earliest(p.reviewDomains(now), p.reviewWindow(now)))
 	next = wait.Earliest(next, wait.Earliest(p.reviewEmbeds(now), p.reviewOverdue(now)))
 	for failed := 0; len(q.alarms) > 0 && !q.alarms.next().After(now) && failed < maxFailedAtOnce; {
 		h := q.alarms[0]

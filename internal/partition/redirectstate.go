@@ -45,6 +45,8 @@ type redirects struct {
 	parked  []frontier.Item      // targets whose redirects an earlier holder held
 	checks  []uint64             // the one that was used longest ago is first
 
+	pagesAt, pagesIn map[string]int64 // those that the limits of a host, and of a domain, must leave room for
+
 	due      bool // something may have no more to wait for
 	changed  bool // since the last commit
 	reviewed time.Time
@@ -77,6 +79,20 @@ func (s *redirects) count(r *heldRedirect, sign int) {
 	if s.bytes += sign * r.bytes; !r.unlikely {
 		s.likely += sign
 	}
+	if r.item.IsEmbed() {
+		return
+	}
+	if s.pagesAt == nil {
+		s.pagesAt, s.pagesIn = map[string]int64{}, map[string]int64{}
+	}
+	add := func(pages map[string]int64, name string) {
+		if pages[name] += int64(sign); pages[name] == 0 {
+			delete(pages, name)
+		}
+	}
+	host := weburl.Host(r.item.URL)
+	add(s.pagesAt, host)
+	add(s.pagesIn, crawl.RegisteredDomain(host))
 }
 
 // take removes the redirects that are chosen, and returns them.
@@ -100,16 +116,6 @@ func (s *redirects) itemOf(key uint64) *frontier.Item {
 		}
 	}
 	return nil
-}
-
-// pagesAt counts those that a limit on a host's pages must leave room for.
-func (s *redirects) pagesAt(host string) (pages int64) {
-	for _, r := range s.held {
-		if !r.item.IsEmbed() && weburl.Host(r.item.URL) == host {
-			pages++
-		}
-	}
-	return pages
 }
 
 func (s *redirects) await(now time.Time, key uint64) {

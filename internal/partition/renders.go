@@ -62,7 +62,7 @@ func (p *renderedCrawl) Prospect(url string) rendering.Prospect {
 		return rendering.Prospect{
 			MayCome:     h.phase != overdue,
 			Retried:     slices.ContainsFunc(h.trouble.Retries, func(t *task) bool { return t.item.URL == url }),
-			BehindLinks: h.held && h.lent == 0,
+			BehindLinks: h.held && h.lent == 0 && !h.waitsForDomain,
 		}
 	}
 	if p.frontier.AllReported() && p.queue.window.unfinished() == 0 {

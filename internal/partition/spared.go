@@ -13,7 +13,7 @@ import (
 // spareEmbeds puts a page's embeds before its links, and gives a key of its own to each link that robots.txt is known to forbid.
 func (p *Partition) spareEmbeds(links crawl.Links) crawl.Links {
 	linksAlone := p.spec.Politeness.Robots == crawl.RobotsLinks
-	if l := p.spec.Limits; !linksAlone && cmp.Or(l.MaxBytes, l.MaxSeconds, l.MaxPagesPerHost, l.MaxBytesPerHost) == nil {
+	if l := p.spec.Limits; !linksAlone && cmp.Or(l.MaxBytes, l.MaxSeconds, l.MaxPagesPerHost, l.MaxBytesPerHost, l.MaxPagesPerDomain, l.MaxBytesPerDomain) == nil {
 		return links
 	}
 	var sorted crawl.LinksBuilder

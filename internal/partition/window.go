@@ -85,6 +85,9 @@ func (w *window) noteTurn(now time.Time, h *host) {
 	h.idleSince = now
 	if w.turns != nil {
 		w.turns[h.line]++
+		if h.domain != nil && h.domain.hosts > 1 {
+			w.turns[h.domain.line]++
+		}
 		if len(h.lookups) > 0 {
 			w.turns[lineOf(h.name)]++
 		}
@@ -215,6 +218,10 @@ func (p *Partition) waitAt(now time.Time, h *host) (w waiter, inLine bool) {
 	}
 	if w.expected = w.Wait; w.isWorthLeaving() && h.trouble.InTrouble() {
 		w.Line = probeLine
+	}
+	if w.Wait == 0 && h.held && h.waitsForDomain && h.domain.hosts > 1 {
+		w.Line = h.domain.line
+		return w, true
 	}
 	return w, wants && w.Wait == 0 && h.line != 0
 }

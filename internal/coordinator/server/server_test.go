@@ -108,7 +108,7 @@ func TestLeftOutFieldsGetTheContractsDefaults(t *testing.T) {
 	a.has(t, `{"name": "", "seeds": ["HTTP://News.test:80/9/1#top"], "weight": 1, "tenant": "operator",
 		"scope": {"kind": "host", "include": [], "exclude": [], "max_depth": null, "embeds": true, "skip_traps": true, "www": "together"},
 		"limits": {"max_pages": null, "max_frontier": null, "max_slots": null, "fetch_timeout_ms": null, "max_body_bytes": 1073741824, "host_patience_s": 3600, "embed_wait_s": 600,
-			"max_bytes": null, "max_seconds": null, "max_pages_per_host": null, "max_bytes_per_host": null},
+			"max_bytes": null, "max_seconds": null, "max_pages_per_host": null, "max_bytes_per_host": null, "max_pages_per_domain": null, "max_bytes_per_domain": null},
 		"politeness": {"delay_ms": 1000, "embed_delay_ms": 30, "connections": 1, "robots": "obey"},
 		"state": "running", "reason": null, "queue_position": null, "finished_at": null}`)
 	if _, noisy := a.json["$schema"]; noisy {
@@ -131,7 +131,7 @@ func TestPatchChangesOnlyWhatItNames(t *testing.T) {
 	operator.want(200, "GET "+path, "").has(t, `{"weight": 3,
 		"scope": {"kind": "host", "include": [], "exclude": ["x"], "max_depth": null, "embeds": true, "skip_traps": true, "www": "together"},
 		"limits": {"max_pages": null, "max_frontier": 1000000, "max_slots": 2, "fetch_timeout_ms": null, "max_body_bytes": 1073741824, "host_patience_s": 3600, "embed_wait_s": 600,
-			"max_bytes": null, "max_seconds": null, "max_pages_per_host": null, "max_bytes_per_host": null},
+			"max_bytes": null, "max_seconds": null, "max_pages_per_host": null, "max_bytes_per_host": null, "max_pages_per_domain": null, "max_bytes_per_domain": null},
 		"politeness": {"delay_ms": 0, "embed_delay_ms": 0, "connections": 2, "robots": "obey"}}`)
 	operator.want(200, "PATCH "+path, `{"scope": {"exclude": []}}`).
 		has(t, `{"scope": {"kind": "host", "include": [], "exclude": [], "max_depth": null, "embeds": true, "skip_traps": true, "www": "together"}}`)

@@ -117,8 +117,8 @@ func (f *Frontier) BeginCommit(checkpoint bool) *PendingCommit {
 			c.records = append(c.records, hostRecord{h.id, h.clone()})
 		}
 	}
-	// A record that is not whole follows from the young URLs.
-	c.records = slices.DeleteFunc(c.records, func(r hostRecord) bool { return !r.whole })
+	// A record that only counts URLs follows from the young ones.
+	c.records = slices.DeleteFunc(c.records, func(r hostRecord) bool { return !r.whole && r.used == Usage{} })
 	for _, b := range c.sources {
 		c.blocks = append(c.blocks, *b)
 	}

@@ -100,6 +100,7 @@ func (f *Frontier) applyFlush(tables [kinds][]table, epoch uint64) {
 	depthBytes := f.depthBytes()
 	for _, h := range f.hosts {
 		h.tail, h.embeds = nil, nil
+		h.dropFlushedUsage(epoch)
 		if h.edited > epoch {
 			f.editedHosts++
 			f.noteBytes += int64(len(h.note))

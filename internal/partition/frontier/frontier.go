@@ -301,26 +301,6 @@ func (f *Frontier) Peek(host string) (crawl.Entry, bool) {
 	return crawl.Entry{}, false
 }
 
-// Used returns what has been charged to a host. It knows that only of hosts that are
-// in the window, or have URLs taken.
-func (f *Frontier) Used(host string) Usage {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if h := f.hosts[f.hasher.hostID([]byte(host))]; h != nil {
-		return h.used
-	}
-	return Usage{}
-}
-
-// Charge adds to the usage of an item's host. The item must be taken, and not yet done.
-func (f *Frontier) Charge(item Item, used Usage) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	h := f.hosts[item.host]
-	h.used = h.used.plus(used)
-	f.markEdited(h)
-}
-
 // Done removes a taken item for good. Items may be done in any order, and doing
 // one again has no effect.
 func (f *Frontier) Done(item Item) { f.locked(func() { f.done(item) }) }

@@ -46,6 +46,9 @@ func (f *Frontier) hasReadEnough(now time.Time) bool {
 }
 
 func (f *Frontier) loadDue() bool {
+	if len(f.window.unreadDomains) > 0 {
+		return true
+	}
 	if len(f.window.low) == 0 && f.window.waiting == 0 && !f.postponedAreDue() {
 		return false
 	}
@@ -76,9 +79,14 @@ func (l *loader) plan(now time.Time) (sweep bool, refills []refill, wait time.Du
 
 func (l *loader) step(j *job) (wait time.Duration, _ error) {
 	var (
-		sweep   bool
-		refills []refill
+		sweep, domains bool
+		refills        []refill
 	)
+	if l.locked(func() { domains = len(l.window.unreadDomains) > 0 }); domains {
+		if err := l.readDomains(j); err != nil {
+			return 0, err
+		}
+	}
 	l.locked(func() {
 		sweep, refills, wait = l.plan(time.Now())
 		j.reading, l.window.loading = l.trees, len(refills) > 0
@@ -86,7 +94,9 @@ func (l *loader) step(j *job) (wait time.Duration, _ error) {
 	if sweep {
 		return 0, l.sweepStep(j)
 	}
-	if len(refills) == 0 {
+	if len(refills) == 0 && domains {
+		return 0, nil
+	} else if len(refills) == 0 {
 		return wait, nil
 	}
 	err := l.read(j, refills)

@@ -25,10 +25,11 @@ import (
 type reference struct {
 	seen    map[string]bool
 	pending map[string][]crawl.Entry // by host, the taken included
+	used    map[string]Usage         // by domain
 }
 
 func (r reference) clone() reference {
-	c := reference{maps.Clone(r.seen), map[string][]crawl.Entry{}}
+	c := reference{maps.Clone(r.seen), map[string][]crawl.Entry{}, maps.Clone(r.used)}
 	for host, entries := range r.pending {
 		c.pending[host] = slices.Clone(entries)
 	}
@@ -80,7 +81,7 @@ func TestBehavesLikeTheObviousFrontier(t *testing.T) {
 				t: t, dir: dir, objects: storetest.New(), isTaken: map[string]bool{},
 				random:    rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),
 				sites:     rapid.SampledFrom([]int{1, 3, 40, 1000}).Draw(t, "sites"),
-				committed: reference{map[string]bool{}, map[string][]crawl.Entry{}},
+				committed: reference{map[string]bool{}, map[string][]crawl.Entry{}, map[string]Usage{}},
 			}
 			m.now, m.faulty = m.committed.clone(), m.objects.View(nil)
 			m.holder = newHolder(t, pool, m.faulty)
@@ -208,11 +209,28 @@ func (m *machine) doSome() {
 		if m.random.IntN(3) == 0 {
 			return false
 		}
-		m.Done(item)
+		domain, used := crawl.RegisteredDomain(weburl.Host(item.URL)), Usage{1, m.random.Int64N(1000)}
+		m.Charge(item, used)
+		m.now.used[domain] = m.now.used[domain].plus(used)
+		if m.Done(item); m.random.IntN(20) == 0 {
+			m.checkUsage(domain)
+		}
 		delete(m.isTaken, item.URL)
 		m.remove(item)
 		return true
 	})
+}
+
+// checkUsage reports whether the frontier knew it.
+func (m *machine) checkUsage(domain string) bool {
+	d := m.OpenDomain(domain)
+	defer m.ReleaseDomain(d)
+	time.Sleep(50 * time.Millisecond)
+	used, known := m.UsedBy(d)
+	if known && used != m.now.used[domain] {
+		m.t.Fatalf("%s has used %v, want %v", domain, used, m.now.used[domain])
+	}
+	return known
 }
 
 func (m *machine) remove(item Item) {
@@ -311,6 +329,11 @@ func (m *machine) finish() {
 	})
 	m.commit()
 	m.reopen()
+	for domain := range m.now.used {
+		if !m.checkUsage(domain) && !m.checkUsage(domain) {
+			m.t.Fatalf("the usage of %s stays unknown", domain)
+		}
+	}
 	m.Add(crawl.Entry{}, linksOf(slices.Collect(maps.Keys(m.now.seen))...))
 	m.drain(func(item Item) { m.t.Fatalf("%s was admitted again", item.URL) })
 	if stats := m.Stats(); stats.Err != nil || stats.Postponed != [Classes]int64{} || m.now.count() > 0 || m.discovered != int64(len(m.now.seen)) {

@@ -154,7 +154,7 @@ func (f *Frontier) replay(d *decoder) {
 	for n := d.length(); n > 0 && !d.bad; n-- {
 		h := f.host(binary.LittleEndian.Uint64(d.fixed(8)))
 		h.record = d.record()
-		d.require(h.whole)
+		d.require(h.whole || h.count == 0)
 		f.markEdited(h)
 	}
 	f.replayBacklog(d)

@@ -37,6 +37,8 @@ type host struct {
 	embeds     []uint64 // the numbers of the young embeds among ready and tail, rising
 	early      []uint64 // of those that were taken before their turn and are not done, rising
 
+	domainID uint64 // known once it has been charged
+	domainState
 	place
 	edited      uint64 // the epoch of the last change to its record
 	uncommitted bool   // in delta.hosts
@@ -76,6 +78,9 @@ type window struct {
 	low        []*host // to be loaded
 	loading    bool    // some that were
 	changed    []*host // to be reported
+
+	unreadDomains []uint64
+	readDomains   []string // to be reported
 }
 
 // minHostsInHand are enough to keep a worker's slots busy.
@@ -264,7 +269,7 @@ func (f *Frontier) deactivate(h *host) {
 
 // forget drops h from memory if nothing is lost by that.
 func (f *Frontier) forget(h *host) {
-	if !h.active && h.taken == 0 && h.edited <= f.flushedEpoch {
+	if !h.active && !h.pinned && h.taken == 0 && h.edited <= f.flushedEpoch {
 		delete(f.hosts, h.id)
 	}
 }

@@ -197,6 +197,8 @@ function settingsCard(crawl, actions) {
       limits.max_seconds != null && ["Longest time", format.duration(limits.max_seconds)],
       limits.max_pages_per_host != null && ["Most pages of each host", format.count(limits.max_pages_per_host)],
       limits.max_bytes_per_host != null && ["Largest size of each host", format.bytes(limits.max_bytes_per_host)],
+      limits.max_pages_per_domain != null && ["Most pages of each domain", format.count(limits.max_pages_per_domain)],
+      limits.max_bytes_per_domain != null && ["Largest size of each domain", format.bytes(limits.max_bytes_per_domain)],
       limits.max_frontier != null && ["Most URLs pending", format.count(limits.max_frontier)],
       limits.max_slots != null && ["Most requests at once", format.count(limits.max_slots)],
       limits.host_patience_s > 0 && ["Patience with a failing host", format.duration(limits.host_patience_s)],

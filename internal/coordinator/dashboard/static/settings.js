@@ -46,6 +46,9 @@ function linkLimitFields(limits) {
     row(
       field("Most pages of each host", optionalLimit("limits.max_pages_per_host", limits.max_pages_per_host)),
       field("Most MiB of each host", scaledLimit("limits.max_bytes_per_host", limits.max_bytes_per_host, mebibyte))),
+    row(
+      field("Most pages of each domain", optionalLimit("limits.max_pages_per_domain", limits.max_pages_per_domain), "Such as example.co.uk, with all its subdomains."),
+      field("Most MiB of each domain", scaledLimit("limits.max_bytes_per_domain", limits.max_bytes_per_domain, mebibyte))),
   ];
 }
 
@@ -62,6 +65,8 @@ const readPace = (read) => ({
     max_seconds: readScaled(read, "limits.max_seconds", hour),
     max_pages_per_host: read.number("limits.max_pages_per_host"),
     max_bytes_per_host: readScaled(read, "limits.max_bytes_per_host", mebibyte),
+    max_pages_per_domain: read.number("limits.max_pages_per_domain"),
+    max_bytes_per_domain: readScaled(read, "limits.max_bytes_per_domain", mebibyte),
   },
   politeness: {
     delay_ms: Math.round(read.number("politeness.delay_ms") * 1000),
