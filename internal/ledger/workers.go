@@ -20,8 +20,12 @@ import (
 	"github.com/harborlight/fairshare/internal/wire/timing"
 )
 
-// noNewsLife is for how long after a barrier Watch may say that there is no news.
-const noNewsLife = 250 * time.Millisecond
+const (
+	// noNewsLife is for how long after a barrier Watch may say that there is no news.
+	noNewsLife = 250 * time.Millisecond
+	// startPatience is how long a new crawl waits for a witness that makes no progress.
+	startPatience = 400 * time.Millisecond
+)
 
 // Renew creates or renews a lease, and records changes to it.
 func (l *Ledger) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.RenewReply, error) {
@@ -81,10 +85,20 @@ func (l *Ledger) assignments(ctx context.Context, request *wire.WatchRequest) (*
 		return nil, err
 	}
 	reply, specs := view2(l, func(s *rules.State) (*wire.WatchReply, []crawl.Spec) { return s.Assignments(request, time.Now()) })
+	l.holdBackNewCrawls(ctx, reply.Changed)
 	for i := 0; err == nil && i < len(specs); i++ {
 		reply.Changed[i].Spec, err = json.Marshal(l.cipher.DecryptSpec(specs[i]))
 	}
 	return reply, err
+}
+
+// holdBackNewCrawls waits until the store has the crawls that are about to start, so that no site gets a
+// request of a crawl which a restore would not know. A store that is slow or away holds them up only briefly.
+func (l *Ledger) holdBackNewCrawls(ctx context.Context, assignments []*wire.Assignment) {
+	revision, since := view2(l, func(s *rules.State) (int64, time.Time) { return s.LastCreation(assignments) })
+	ctx, cancel := context.WithDeadline(ctx, since.Add(startPatience))
+	defer cancel()
+	_ = l.mirror.Await(ctx, func(s *rules.State) bool { return s.HasWitnessed(revision) })
 }
 
 // Commit advances heads, each one if it passes its own checks, and renews the lease.

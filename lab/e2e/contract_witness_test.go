@@ -197,18 +197,12 @@ func (in *installation) returnOn(copies string) {
 	in.start(coordinators)
 }
 
-// restartTheDead restarts the workers that have exited because they started without their cluster's folder. No other death is allowed.
-func (in *installation) restartTheDead() {
+// noneHasDied requires that every node runs, also those that started without their cluster's folder.
+func (in *installation) noneHasDied() {
 	for name := range strings.FieldsSeq(everything) {
 		if !alive(in.running[name].Process.Pid) {
 			log := strings.TrimSpace(in.log(name))
-			last := log[strings.LastIndexByte(log, '\n')+1:]
-			refusedStore := strings.Contains(last, "wrong store") || strings.HasSuffix(last, in.path("store")+": not a directory")
-			if name[0] != 'w' || !strings.HasPrefix(last, "fairshare: ") || !refusedStore {
-				in.Errorf("%s has died, and its last words were %q", name, last)
-			}
-			in.signal(name, syscall.SIGKILL)
-			in.start(name)
+			in.Errorf("%s has died, and its last words were %q", name, log[strings.LastIndexByte(log, '\n')+1:])
 		}
 	}
 }
@@ -229,7 +223,7 @@ func storeAway(in *installation, substitute func(path string) error) {
 		meanwhile()
 		in.wipe("store")
 		noError(in.T, os.Rename(in.path("aside"), in.path("store")))
-		in.restartTheDead()
+		in.noneHasDied()
 	}
 	in.open()
 	c := &crowd{observer: in.observe()}

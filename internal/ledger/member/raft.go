@@ -30,6 +30,9 @@ import (
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
 
+// electionTimeout is the least silence after which a leader is replaced. An election must be over well within a worker's lease.
+const electionTimeout = 500 * time.Millisecond
+
 // raftNode is etcd running as one identity. It has no port for clients.
 type raftNode struct {
 	id      identity
@@ -68,8 +71,7 @@ func startRaft(cfg Config, d *disk, id identity) (*raftNode, error) {
 			ServerName: security.ServerName(),
 		},
 
-		// An election must be over well within a worker's lease.
-		TickMs: 50, ElectionTicks: 10, PreVote: true,
+		TickMs: uint(electionTimeout.Milliseconds() / 10), ElectionTicks: 10, PreVote: true,
 
 		MaxTxnOps: 4096, MaxRequestBytes: kv.MaxTxnBytes + 4<<20,
 		// At its quota etcd takes no write, not even one that would make room. Package rules refuses new crawls instead.
@@ -154,12 +156,12 @@ func (n *raftNode) hasLeader() bool { return n.server.Lead() != 0 }
 
 func (n *raftNode) leads() bool { return n.server.Lead() == n.id.ID }
 
-// campaignIfAlone spares a lone member the election timeout. Raft ignores the
+// campaign has the member stand for election without waiting for a timeout. Raft ignores the
 // prompt while it has changes of membership to apply. But etcd drops the first
 // entry of a long log before it tells raft that it has applied any, and a prompt
 // in between makes raft panic.
-func (n *raftNode) campaignIfAlone(ctx context.Context) {
-	if len(n.id.Epoch.Roster) == 1 && !n.replays {
+func (n *raftNode) campaign(ctx context.Context) {
+	if !n.replays {
 		prompt := &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &n.id.ID, To: &n.id.ID}
 		_ = n.server.Process(ctx, prompt) // the timeout remains
 	}

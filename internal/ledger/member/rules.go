@@ -88,6 +88,16 @@ func (s survey) waiting() (n int) {
 	return n
 }
 
+// unled counts the members that run raft, and hear no leader.
+func (s survey) unled() (n int) {
+	for _, status := range s {
+		if status.Unled {
+			n++
+		}
+	}
+	return n
+}
+
 // hidesValues reports whether another disk shows that a member's database ends too soon. One wrong bit
 // at its root can leave a perfect tree of its earliest values, but an entry adds at most one revision.
 func (s survey) hidesValues(member Status) bool {

@@ -46,6 +46,7 @@ func (m *Member) serve(life context.Context, id identity) error {
 	ctx, end := context.WithCancelCause(life)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { end(m.watch(ctx, node)) })
+	watcher.Go(func() { m.callFirstElection(ctx, node) })
 	watcher.Go(func() { m.shunSlowDisk(ctx, node) })
 	watcher.Go(func() { node.keepScrubbing(ctx, m.disk.path(wipedFile)) })
 	for name := range m.cfg.Peers {
@@ -69,6 +70,19 @@ func (m *Member) serve(life context.Context, id identity) error {
 	m.changeMu.Unlock()
 	m.update(func(s *Status) { s.ID = 0 })
 	return context.Cause(ctx)
+}
+
+// callFirstElection spares a new epoch the election timeout. All its members have the same log, so the first
+// in the roster stands as soon as a majority can vote. To a learner the prompt means nothing.
+func (m *Member) callFirstElection(ctx context.Context, node *raftNode) {
+	roster := node.id.Epoch.Roster
+	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
+	defer cancel()
+	for roster[0] == m.cfg.Name && wait.Sleep(ctx, pollInterval/5) && !node.hasLeader() {
+		if m.survey(ctx).unled() >= majority(len(roster)) && !node.hasLeader() {
+			node.campaign(ctx)
+		}
+	}
 }
 
 func (m *Member) becomeReady(ctx context.Context, node *raftNode) error {
@@ -107,7 +121,6 @@ func (m *Member) takeSeat(ctx context.Context, node *raftNode) error {
 
 func (m *Member) trySeat(ctx context.Context, node *raftNode) (seated bool, err error) {
 	if !node.hasLeader() {
-		node.campaignIfAlone(ctx)
 		return false, errors.New("no leader is known")
 	}
 	// Asking a quorum before this would lose the answer, and 500 ms with it.

@@ -219,6 +219,16 @@ func (s *State) LastChange() (revision int64, since time.Time) {
 	return s.witness.lastChange, s.witness.since
 }
 
+// LastCreation is LastChange for the records of those assigned crawls that have yet to commit. The revision is zero if there are none.
+func (s *State) LastCreation(assignments []*wire.Assignment) (revision int64, since time.Time) {
+	for _, a := range assignments {
+		if a.Run && a.Head.Position.GetSequence() == 0 {
+			revision = max(revision, s.stamps[keyCrawl+a.Crawl].revision)
+		}
+	}
+	return revision, s.witness.since
+}
+
 // HasWitnessed reports whether the store holds a revision of this epoch.
 func (s *State) HasWitnessed(revision int64) bool { return revision <= s.witness.revision() }
 

@@ -5,7 +5,6 @@ package session
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -108,26 +107,22 @@ func (c *Client) ClusterID(ctx context.Context) (id string, err error) {
 // Advertised returns the address that a coordinator gave as its own. It must follow AwaitStore.
 func (c *Client) Advertised() string { return *c.advertised.Load() }
 
-// AwaitStore returns once the store is known to be the cluster's, and binds it. A worker with
-// any other would commit packs that nobody else can read.
+// AwaitStore returns once the store is known to be the cluster's, and binds it. A worker with any other would
+// commit packs that nobody else can read. A wrong store may be the right one in a moment, as when a volume is mounted late.
 func (c *Client) AwaitStore(ctx context.Context, s store.Store) error {
 	cluster, err := c.ClusterID(ctx)
 	if err != nil {
 		return err
 	}
 	store.Bind(s, cluster, c.log)
-	foreign := func(err error) bool { return errors.Is(err, store.ErrForeign) }
-	err = wait.RetryEvery(ctx, retryEvery, foreign, func() error {
+	var reminder wait.Reminder
+	return wait.RetryEvery(ctx, retryEvery, nil, func() error {
 		err := store.CheckClaim(ctx, s, cluster)
-		if err != nil && !foreign(err) {
-			c.log.Warn("waiting for the store", "error", err)
+		if err != nil && ctx.Err() == nil && reminder.Due() {
+			c.log.Warn("waiting for this cluster's store; check --store, and that folders are mounted", "error", err)
 		}
 		return err
 	})
-	if foreign(err) {
-		return fmt.Errorf("check --store: %w", err)
-	}
-	return err
 }
 
 // Announce tells the leader of a renderer.

@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/storetest"
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
@@ -40,6 +42,10 @@ func (f fakeCoordinator) Commit(ctx context.Context, request *wire.CommitRequest
 		reply.Results = append(reply.Results, &wire.CommitResult{})
 	}
 	return reply, ctx.Err()
+}
+
+func (fakeCoordinator) Identify(context.Context, *wire.IdentifyRequest) (*wire.IdentifyReply, error) {
+	return &wire.IdentifyReply{Cluster: "ours"}, nil
 }
 
 // A rig is a running session that holds no crawl.
@@ -199,4 +205,14 @@ func TestWatchTellsANewTokenFromANewVersion(t *testing.T) {
 	if len(u.New) != 1 || u.New[0] != back || len(u.Changed) != 1 || u.Changed[0] != patched || u.Total != 2 || request.Revision != 9 {
 		t.Errorf("the update is %+v, and the next request %v", u, request)
 	}
+}
+
+func TestWorkerWaitsForItsClustersStore(t *testing.T) {
+	withSession(t, [3]time.Duration{}, func(t *testing.T, r *rig) {
+		objects, began := storetest.New(), time.Now()
+		time.AfterFunc(20*time.Second, func() { _ = store.Write(t.Context(), objects, store.OwnerPrefix+"ours", nil) })
+		if err := r.client.AwaitStore(r.Context(), objects); err != nil || time.Since(began) < 20*time.Second {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
 }
