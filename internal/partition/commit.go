@@ -171,7 +171,7 @@ func (c *PendingCommit) Write(w *pack.Writer) *wire.Commit {
 	}
 
 	entry := &wire.LogEntry{
-		Sequence: position.Sequence, Frontier: c.data, Objects: slices.Concat(c.frontier.Objects, spilled),
+		Sequence: position.Sequence, Frontier: c.data, Objects: slices.Concat(c.frontier.Objects, spilled), ObjectShelves: c.frontier.Shelves,
 		Novelty: c.novelty,
 		Spans:   added, Moved: c.changes.moved, Seeds: c.changes.seeds, Robots: c.robots, Hosts: c.hosts, Cookies: c.cookies, Redirects: c.redirects, Renders: c.renders.Entry, Sweep: c.sweep,
 	}

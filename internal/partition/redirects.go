@@ -248,7 +248,7 @@ func (p *Partition) checksAwaitSieve(now time.Time) bool {
 		return false
 	}
 	stats := p.frontier.Stats()
-	if stats.Unsieved == 0 || stats.Unread {
+	if stats.Unsieved == stats.Filed || stats.Unread {
 		return false
 	}
 	p.frontier.Hurry()

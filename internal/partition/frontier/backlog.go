@@ -1,7 +1,7 @@
 package frontier
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -164,10 +164,14 @@ func (b *backlog) checkRecent(repeats []bool, mindDepth bool) []bool {
 	return repeats
 }
 
-// Hurry makes the sieve check the present backlog with hardly a rest.
+// Hurry makes the sieve check the present backlog, and for a while the filed links, with hardly a rest.
 func (f *Frontier) Hurry() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if now := time.Now(); f.filedLinks > 0 && f.hurriedUntil.Sub(now) < hurriedFor/2 {
+		f.hurriedUntil = now.Add(hurriedFor)
+		f.siever.wake()
+	}
 	if f.backlog.links > 0 && !f.backlog.hurried {
 		f.backlog.hurried = true
 		f.siever.wake()
@@ -257,7 +261,7 @@ func (l link) rank() crawl.Rank {
 	switch {
 	case l.kind >= toReadAgain:
 		return crawl.RankUnknown
-	case l.own:
+	case l.own && l.kind != tooDeep:
 		return l.from.Rank()
 	}
 	return l.kind.rankOf(l.from, l.Hop)
@@ -288,6 +292,8 @@ func (l link) entry() crawl.Entry {
 	return l.from.Follow(l.Link)
 }
 
+var errMalformedLinks = fmt.Errorf("%w: malformed links", ErrDamaged)
+
 // eachLink visits the links of a block, which must number count.
 func eachLink(plain []byte, count int, visit func(link)) error {
 	d := decoder{rest: plain}
@@ -308,7 +314,7 @@ func eachLink(plain []byte, count int, visit func(link)) error {
 		}
 	}
 	if d.bad || count != 0 {
-		return errors.New("malformed block of links")
+		return errMalformedLinks
 	}
 	return nil
 }

@@ -2,11 +2,13 @@ package frontier
 
 import (
 	"container/list"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -16,21 +18,52 @@ var errDisk = errors.New("the local disk failed")
 
 const cacheSuffix = ".cached"
 
-// A cache keeps copies of whole objects on the local disk, and evicts the
-// least recently opened. Nothing in it is trusted or needed, so nothing is synced.
+// pieceBytes is the least that is read from the store, since a smaller request would cost as much.
+const pieceBytes = 32 << 10
+
+// A cache keeps pieces of objects on the local disk, in a sparse file for each object, and evicts the
+// least recently used file. Nothing in it is trusted or needed, so nothing is synced.
 type cache struct {
 	dir string
 
 	mu         sync.Mutex
 	limitBytes int64
 	usedBytes  int64
-	files      map[*object]*list.Element
-	byUse      list.List // of cachedFile, the most recent first
+	files      map[cacheKey]*cachedFile
+	byUse      list.List // of *cachedFile, the most recent first
+}
+
+type cacheKey struct {
+	owner *Frontier
+	name  string
 }
 
 type cachedFile struct {
-	object *object
-	path   string
+	key  cacheKey
+	path string
+
+	// Guarded by the cache's lock.
+	has   []bool // for each piece
+	bytes int64
+	use   *list.Element
+}
+
+// A span is a part of an object.
+type span struct {
+	object      *object
+	offset, end int64
+}
+
+func (o *object) whole() span        { return span{o, 0, o.size} }
+func (o *object) span(e extent) span { return span{o, e.offset, e.offset + e.length} }
+
+// pieces returns the first that s touches, and the one after the last.
+func (s span) pieces() (first, end int) {
+	return int(s.offset / pieceBytes), int((min(s.end, s.object.size) + pieceBytes - 1) / pieceBytes)
+}
+
+func (o *object) piece(n int) span {
+	return span{o, int64(n) * pieceBytes, min(int64(n+1)*pieceBytes, o.size)}
 }
 
 func newCache(dir string, limitBytes int64) (*cache, error) {
@@ -43,42 +76,64 @@ func newCache(dir string, limitBytes int64) (*cache, error) {
 			err = errors.Join(err, os.Remove(filepath.Join(dir, e.Name())))
 		}
 	}
-	return &cache{dir: dir, limitBytes: limitBytes, files: map[*object]*list.Element{}}, err
+	return &cache{dir: dir, limitBytes: limitBytes, files: map[cacheKey]*cachedFile{}}, err
 }
 
-// open returns the copy of o, or nil. It stays readable if it is evicted.
-func (c *cache) open(o *object) *os.File {
-	c.mu.Lock()
-	e := c.files[o]
-	if e != nil {
-		c.byUse.MoveToFront(e)
-	}
-	c.mu.Unlock()
-	if e == nil {
-		return nil
-	}
-	file, err := os.Open(e.Value.(cachedFile).path)
-	if err != nil {
-		c.drop(o)
-		return nil
-	}
-	return file
+func (f *cachedFile) holds(s span) bool {
+	first, end := s.pieces()
+	return f != nil && first <= end && end <= len(f.has) && !slices.Contains(f.has[first:end], false)
 }
 
-// add copies the content of o. An error is errDisk unless it came from content.
-func (c *cache) add(o *object, content io.Reader) error {
-	c.reserve(o.size)
-	path, err := c.write(content)
+// find returns a file that has s, or nil. That may be the one which the caller has open, even if it has been evicted.
+func (c *cache) find(owner *Frontier, s span, open *cachedFile) *cachedFile {
 	c.mu.Lock()
-	keep := err == nil && c.files[o] == nil
-	if keep {
-		c.files[o] = c.byUse.PushFront(cachedFile{o, path})
-	} else {
-		c.usedBytes -= o.size
+	defer c.mu.Unlock()
+	f := open
+	if !f.holds(s) {
+		f = c.files[cacheKey{owner, s.object.name}]
+	}
+	if !f.holds(s) {
+		return nil
+	}
+	c.byUse.MoveToFront(f.use)
+	return f
+}
+
+// lacks appends the pieces of s that are not cached.
+func (c *cache) lacks(pieces []span, owner *Frontier, s span) []span {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f := c.files[cacheKey{owner, s.object.name}]
+	if f != nil {
+		c.byUse.MoveToFront(f.use)
+	}
+	for n, end := s.pieces(); n < end; n++ {
+		if piece := s.object.piece(n); !f.holds(piece) {
+			pieces = append(pieces, piece)
+		}
+	}
+	return pieces
+}
+
+// add copies the content of s, which is whole pieces. An error is errDisk unless it came from content.
+func (c *cache) add(owner *Frontier, s span, content io.Reader) error {
+	f := c.reserve(cacheKey{owner, s.object.name}, s)
+	err := c.write(f.path, s, content)
+	c.mu.Lock()
+	c.usedBytes -= s.end - s.offset
+	evicted := c.files[f.key] != f
+	for n, end := s.pieces(); n < end && err == nil && !evicted; n++ {
+		if piece := s.object.piece(n); n < len(f.has) && !f.has[n] {
+			f.has[n] = true
+			f.bytes += piece.end - piece.offset
+			c.usedBytes += piece.end - piece.offset
+		}
 	}
 	c.mu.Unlock()
-	if !keep {
-		os.Remove(path)
+	if evicted {
+		os.Remove(f.path)
+	} else if err != nil {
+		c.remove(f)
 	}
 	if errors.Is(err, errDisk) {
 		c.evict() // The disk may be full of our own files.
@@ -86,27 +141,39 @@ func (c *cache) add(o *object, content io.Reader) error {
 	return err
 }
 
-func (c *cache) write(content io.Reader) (path string, err error) {
-	os.MkdirAll(c.dir, 0o700) // It may have been wiped. CreateTemp reports a failure.
-	file, err := os.CreateTemp(c.dir, "*"+cacheSuffix)
+func (c *cache) write(path string, s span, content io.Reader) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
-		return "", diskError(err)
+		os.MkdirAll(c.dir, 0o700) // It may have been wiped.
+		if file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+			return diskError(err)
+		}
 	}
-	_, err = io.Copy(diskWriter{file}, content)
-	return file.Name(), errors.Join(err, diskError(file.Close()))
+	n, err := io.Copy(diskWriter{io.NewOffsetWriter(file, s.offset)}, content)
+	if err == nil && n < s.end-s.offset {
+		err = io.ErrUnexpectedEOF
+	}
+	return errors.Join(err, diskError(file.Close()))
 }
 
-// reserve makes room for a file. It exceeds the limit only if nothing is left to evict.
-func (c *cache) reserve(bytes int64) {
-	for reserved := false; !reserved; {
+// reserve makes room for s, and returns its file. It exceeds the limit only if nothing else is left to evict.
+func (c *cache) reserve(key cacheKey, s span) *cachedFile {
+	for ; ; c.evict() {
 		c.mu.Lock()
-		reserved = c.usedBytes+bytes <= c.limitBytes || len(c.files) == 0
-		if reserved {
-			c.usedBytes += bytes
+		f := c.files[key]
+		if f == nil {
+			_, pieces := s.object.whole().pieces()
+			f = &cachedFile{key: key, path: filepath.Join(c.dir, rand.Text()+cacheSuffix), has: make([]bool, pieces)}
+			c.files[key], f.use = f, c.byUse.PushFront(f)
+		}
+		c.byUse.MoveToFront(f.use)
+		fits := c.usedBytes+s.end-s.offset <= c.limitBytes || len(c.files) == 1
+		if fits {
+			c.usedBytes += s.end - s.offset
 		}
 		c.mu.Unlock()
-		if !reserved {
-			c.evict()
+		if fits {
+			return f
 		}
 	}
 }
@@ -117,21 +184,47 @@ func (c *cache) evict() {
 	e := c.byUse.Back()
 	c.mu.Unlock()
 	if e != nil {
-		c.drop(e.Value.(cachedFile).object)
+		c.remove(e.Value.(*cachedFile))
 	}
 }
 
-func (c *cache) drop(o *object) {
+func (c *cache) lookUp(owner *Frontier, o *object) *cachedFile {
 	c.mu.Lock()
-	e := c.files[o]
-	if e != nil {
-		delete(c.files, o)
-		c.byUse.Remove(e)
-		c.usedBytes -= o.size
+	defer c.mu.Unlock()
+	return c.files[cacheKey{owner, o.name}]
+}
+
+func (c *cache) drop(owner *Frontier, o *object) {
+	if f := c.lookUp(owner, o); f != nil {
+		c.remove(f)
+	}
+}
+
+func (c *cache) dropAll(owner *Frontier) {
+	var own []*cachedFile
+	c.mu.Lock()
+	for key, f := range c.files {
+		if key.owner == owner {
+			own = append(own, f)
+		}
 	}
 	c.mu.Unlock()
-	if e != nil {
-		os.Remove(e.Value.(cachedFile).path)
+	for _, f := range own {
+		c.remove(f)
+	}
+}
+
+func (c *cache) remove(f *cachedFile) {
+	c.mu.Lock()
+	present := c.files[f.key] == f
+	if present {
+		delete(c.files, f.key)
+		c.byUse.Remove(f.use)
+		c.usedBytes -= f.bytes
+	}
+	c.mu.Unlock()
+	if present {
+		os.Remove(f.path)
 	}
 }
 
@@ -143,7 +236,7 @@ func diskError(err error) error {
 }
 
 // A diskWriter tells the errors of a copy's two ends apart.
-type diskWriter struct{ file *os.File }
+type diskWriter struct{ file io.Writer }
 
 func (w diskWriter) Write(b []byte) (int, error) {
 	n, err := w.file.Write(b)

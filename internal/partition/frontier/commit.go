@@ -9,12 +9,21 @@ import (
 
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // The first byte of a commit.
 const (
 	formatCheckpoint = 'C'
 	formatChanges    = 'c'
+)
+
+// The flags of a checkpoint.
+const (
+	spilledFlag = 1 << iota
+	lapsFlag    // it has the filed links, and may have shelves. None before format 8 has
+	alignedFlag // see keying.scattered
+	allFlags    = 1<<iota - 1
 )
 
 // frameBytes of a commit are compressed at a time.
@@ -43,15 +52,13 @@ func (f *Frontier) dirty() bool {
 
 // A PendingCommit holds exactly the Seed, Add and Done calls that were made before it.
 type PendingCommit struct {
-	Checkpoint  bool     // it replaces all earlier commits; may be true even if none was asked for
-	Discovered  int64    // URLs ever admitted
-	SeedsRead   int64    // the number of the next seed to read from the lists
-	OutOfScope  int64    // unchecked links that no seed covered, since the last commit
-	LeftOutside bool     // there have been such links, if only among those of AddAgain or those taken as embeds
-	Widened     bool     // since then, a seed has added to the scope that the frontier keeps
-	Objects     []string // all that are needed if Checkpoint, else the new ones
-	Fresh       []string // those of Objects that are named for the first time
-	StoredBytes int64    // in all the objects that it had when it began
+	Checkpoint  bool  // it replaces all earlier commits; may be true even if none was asked for
+	Discovered  int64 // URLs ever admitted
+	SeedsRead   int64 // the number of the next seed to read from the lists
+	OutOfScope  int64 // unchecked links that no seed covered, since the last commit
+	LeftOutside bool  // there have been such links, if only among those of AddAgain or those taken as embeds
+	Widened     bool  // since then, a seed has added to the scope that the frontier keeps
+	Stored
 
 	f   *Frontier
 	err error
@@ -63,6 +70,14 @@ type PendingCommit struct {
 	data     []byte
 }
 
+// Stored is what a commit keeps in the store.
+type Stored struct {
+	Objects     []string      // all that are needed if it is a checkpoint, else the new ones
+	Fresh       []string      // those of Objects that are named for the first time
+	Shelves     []*wire.Shelf // those of Objects that name further ones
+	StoredBytes int64         // in all the objects that it had when it began
+}
+
 // A snapshot is the state that a commit encodes.
 type snapshot struct {
 	number        uint64
@@ -72,6 +87,7 @@ type snapshot struct {
 	spilled       bool
 	sweepPosition uint64
 	trees         *trees
+	filed         filed
 	urls          []youngURL
 	done          []uint64
 	records       []hostRecord
@@ -106,7 +122,7 @@ func (f *Frontier) BeginCommit(checkpoint bool) *PendingCommit {
 	c.front = f.takeFront(c.Checkpoint)
 	if c.Checkpoint {
 		c.trees, c.urls, c.sources = f.trees, slices.Clone(f.young.urls), slices.Clone(f.backlog.blocks)
-		c.records = f.editedRecords()
+		c.records, c.filed = f.editedRecords(), f.filed
 		if f.spilled {
 			c.nameObjects()
 		}
@@ -123,7 +139,9 @@ func (f *Frontier) BeginCommit(checkpoint bool) *PendingCommit {
 		c.blocks = append(c.blocks, *b)
 	}
 	for _, o := range f.objects {
-		c.StoredBytes += o.size
+		if !o.shelved {
+			c.StoredBytes += o.size + o.shelvedBytes
+		}
 	}
 	f.resetDelta()
 	return c
@@ -151,8 +169,13 @@ func (c *PendingCommit) nameObjects() {
 	var kept []*object
 	for _, o := range f.objects {
 		if !needed[o] {
-			c.obsolete = append(c.obsolete, o)
+			if !o.shelved {
+				c.obsolete = append(c.obsolete, o)
+			}
 			continue
+		}
+		if o.shelf != nil {
+			c.Shelves = append(c.Shelves, o.shelf)
 		}
 		kept, c.Objects = append(kept, o), append(c.Objects, o.name)
 		if !o.named {
@@ -172,7 +195,7 @@ func (c *PendingCommit) Finish(ctx context.Context) ([]byte, error) {
 		return c.data, c.err
 	}
 	for _, o := range c.obsolete {
-		c.f.cfg.Pool.cache.drop(o)
+		c.f.cfg.Pool.cache.drop(c.f, o)
 	}
 	// A small crawl's commit must not queue behind the background work of large ones.
 	if c.upload == nil && len(c.urls)+len(c.records) < blockLinks {
@@ -231,7 +254,7 @@ func (c *PendingCommit) uploadBlocks(j *job) error {
 		f.delta.needCheckpoint = f.delta.needCheckpoint || !unsieved
 	})
 	if stopped {
-		j.pool.cache.drop(c.upload)
+		j.pool.cache.drop(f, c.upload)
 	}
 	c.upload = nil
 	f.cfg.Wake()
@@ -257,9 +280,9 @@ func (c *PendingCommit) encode(pace func()) []byte {
 	b := make([]byte, 0, 64+96*len(c.urls)+24*len(c.records))
 	objects := objectNumbers{}
 	if c.Checkpoint {
-		b = appendBool(append(b, c.f.secret[:]...), c.spilled)
+		b = appendInt(append(b, c.f.hasher.secret[:]...), c.flags())
 		b = appendInt(appendInt(b, c.number-1), c.Discovered+c.ranks.uncounted-int64(len(c.urls)))
-		b = objects.appendTrees(b, c.trees)
+		b = appendKey(appendInt(objects.appendTrees(b, c.trees), c.filed.lap), c.filed.position)
 	}
 	b = appendInt(appendInt(appendInt(b, c.number), c.pending), c.sweepPosition)
 
@@ -294,6 +317,17 @@ func (c *PendingCommit) encode(pace func()) []byte {
 	return appendTally(appendFront(appendRanks(appendInt(b, c.SeedsRead), c.ranks), c.front), c.postponed)
 }
 
+func (c *PendingCommit) flags() int {
+	flags := lapsFlag
+	if c.spilled {
+		flags |= spilledFlag
+	}
+	if !c.f.hasher.scattered {
+		flags |= alignedFlag
+	}
+	return flags
+}
+
 func appendRanks(b []byte, r ranks) []byte {
 	b = appendInt(appendInt(appendInt(b, r.uncounted), r.again), r.shallower)
 	b = appendInt(appendInt(b, r.leftOut.count), len(r.leftOut.examples))
@@ -320,12 +354,17 @@ func (numbers objectNumbers) appendTrees(b []byte, ts *trees) []byte {
 	for _, t := range ts {
 		b = appendInt(b, len(t))
 		for _, r := range t {
-			b = appendInt(appendInt(appendInt(appendKey(b, r.floor), r.below), r.inputs), len(r.tables))
-			for _, table := range r.tables {
-				b = numbers.appendExtent(b, table.object, table.index)
-				b = appendInt(appendInt(appendKey(appendKey(b, table.first), table.last), table.bytes), table.records)
-			}
+			b = numbers.appendTables(appendInt(appendInt(appendKey(b, r.floor), r.below), r.inputs), r.tables)
 		}
+	}
+	return b
+}
+
+func (numbers objectNumbers) appendTables(b []byte, tables []table) []byte {
+	b = appendInt(b, len(tables))
+	for _, t := range tables {
+		b = appendShelf(numbers.appendExtent(b, t.object, t.index), t.object)
+		b = appendInt(appendInt(appendKey(appendKey(b, t.first), t.last), t.bytes), t.records)
 	}
 	return b
 }

@@ -89,12 +89,19 @@ func (f *Frontier) addObject(o *object) {
 	f.delta.needCheckpoint = true
 }
 
-func (f *Frontier) applyFlush(tables [kinds][]table, epoch uint64) {
+// addRuns appends a run to each tree that has new tables.
+func (f *Frontier) addRuns(tables [kinds][]table) {
 	for k := range kinds {
 		if end := len(f.trees[k]); len(tables[k]) > 0 {
 			f.trees = f.trees.replace(k, end, end, run{tables: tables[k], below: f.young.end()})
+			f.mergerOf(k).wake()
 		}
 	}
+	f.countFiled()
+}
+
+func (f *Frontier) applyFlush(tables [kinds][]table, epoch uint64) {
+	f.addRuns(tables)
 	f.young = young{first: f.young.end()}
 	f.flushedEpoch, f.editedHosts, f.noteBytes = epoch, 0, 0
 	depthBytes := f.depthBytes()
@@ -108,7 +115,6 @@ func (f *Frontier) applyFlush(tables [kinds][]table, epoch uint64) {
 		f.trim(h, depthBytes)
 		f.forget(h)
 	}
-	f.merger.wake()
 }
 
 // inOrder returns the keys of n things, sorted, each with its position.

@@ -2,9 +2,7 @@ package frontier
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,7 +52,8 @@ type Stats struct {
 	Pending          int64            // admitted and not Done
 	Again, Shallower int64            // likewise, in the two queues of TakeAgain. They are not among the pending
 	Widened          bool             // the next commit will say so
-	Unsieved         int64            // links in the backlog
+	Unsieved         int64            // links in the backlog, and those that are filed
+	Filed            int64            // about; these may wait for hours
 	Unread           bool             // seeds are left in the lists, and the backlog waits for them
 	Exhausted        bool             // nothing is pending, unsieved or unread
 	Dirty            bool             // a commit would hold something
@@ -71,8 +70,8 @@ type Stats struct {
 
 // A Frontier is one crawl's queue and seen-set.
 type Frontier struct {
-	cfg Config
-	keying
+	cfg    Config
+	hasher *hasher
 	activity
 
 	// mu is shared with the background jobs, which never hold it over I/O.
@@ -91,12 +90,6 @@ type Frontier struct {
 	err    error
 
 	spill
-}
-
-// keying turns URLs and hosts into keys that no site can predict.
-type keying struct {
-	secret secret
-	hasher *hasher
 }
 
 // activity is what the background jobs are doing. Any goroutine may read it without the lock.
@@ -133,19 +126,28 @@ type committing struct {
 type spill struct {
 	spilled bool
 	trees   *trees
-	objects []*object // all that the last commit named, and those made since
-	queued  int64     // URLs that the hosts tree holds as pending; negative until a flush has counted them
-	wanted  *object   // to be downloaded for the loader
+	objects objectList // all that the last commit named, and those made since
+	queued  int64      // URLs that the hosts tree holds as pending; negative until a flush has counted them
 	backlog backlog
 	sweep   sweep
 	rescue  rescue
 	front   front
 
-	loader, siever, merger *job
-	stop                   context.CancelFunc
-	hostsInUse             *semaphore.Weighted // keeps a flush from landing while a sweep reads the hosts tree
-	startupEnds            time.Time           // see startupPeriod
-	scratchBytes           int64               // held by the sieve
+	filed        filed // only the sieve changes it
+	filedLinks   int64
+	hurriedUntil time.Time
+
+	background
+}
+
+// background is the jobs of a spilled frontier.
+type background struct {
+	loader, siever *job
+	merger, filer  *job // of urlTrees and of filedTrees
+	stop           context.CancelFunc
+	hostsInUse     *semaphore.Weighted // keeps a flush from landing while a sweep reads the hosts tree
+	startupEnds    time.Time           // see startupPeriod
+	scratchBytes   int64               // held by the sieve
 }
 
 // young is what was admitted since the last flush. Once the frontier has
@@ -183,16 +185,14 @@ func (y *young) bytes() int64 { return int64(len(y.urls))*youngURLBytes + y.item
 
 // New returns an empty frontier.
 func New(cfg Config) *Frontier {
-	var s secret
-	rand.Read(s[:])
-	f := newFrontier(cfg, s)
+	f := newFrontier(cfg, newKeying())
 	f.delta.needCheckpoint = true
 	f.afterChange()
 	return f
 }
 
-func newFrontier(cfg Config, s secret) *Frontier {
-	f := &Frontier{cfg: cfg, keying: keying{s, newHasher(s)}, hosts: map[uint64]*host{}, flushing: flushing{epoch: 1}}
+func newFrontier(cfg Config, k keying) *Frontier {
+	f := &Frontier{cfg: cfg, hasher: k.newHasher(), hosts: map[uint64]*host{}, flushing: flushing{epoch: 1}}
 	f.trees, f.queued, f.lists.refs = &trees{}, -1, cfg.Lists
 	f.ranks.mindDepth = cfg.MindDepth
 	f.lists.keepsScope = cfg.Scope != nil && cfg.Scope.Listed()
@@ -342,9 +342,10 @@ func (f *Frontier) Stats() Stats {
 		Again:     f.ranks.again,
 		Shallower: f.ranks.shallower,
 		Widened:   f.delta.widened,
-		Unsieved:  int64(f.backlog.links),
+		Unsieved:  f.unsieved(),
+		Filed:     f.filedLinks,
 		Unread:    f.lists.unread() != nil,
-		Exhausted: f.pending == 0 && f.backlog.links == 0 && f.lists.unread() == nil,
+		Exhausted: f.pending == 0 && f.unsieved() == 0 && f.lists.unread() == nil,
 		Dirty:     f.dirty(),
 		Throttled: f.throttled(),
 		Spilled:   f.spilled,
@@ -355,6 +356,8 @@ func (f *Frontier) Stats() Stats {
 		Err:       f.err,
 	}
 }
+
+func (f *Frontier) unsieved() int64 { return int64(f.backlog.links) + f.filedLinks }
 
 // BackgroundTime is how long the jobs have computed. Any goroutine may ask, at any time.
 func (f *Frontier) BackgroundTime() time.Duration { return time.Duration(f.backgroundNanos.Load()) }
@@ -422,7 +425,7 @@ func (f *Frontier) afterChange() {
 	}
 }
 
-func (f *Frontier) jobs() [3]*job { return [...]*job{f.loader, f.siever, f.merger} }
+func (f *Frontier) jobs() [4]*job { return [...]*job{f.loader, f.siever, f.merger, f.filer} }
 
 // spillNow makes sure that the frontier is a spilled one, and has the sieve look for work.
 func (f *Frontier) spillNow() {
@@ -437,21 +440,20 @@ func (f *Frontier) spillNow() {
 func (f *Frontier) start() {
 	ctx, stop := context.WithCancel(context.Background())
 	f.spilled, f.stop, f.hostsInUse = true, stop, semaphore.NewWeighted(1)
-	f.loader, f.siever, f.merger = f.newJob(ctx, false), f.newJob(ctx, true), f.newJob(ctx, true)
+	f.loader, f.siever, f.merger, f.filer = f.newJob(ctx, false), f.newJob(ctx, true), f.newJob(ctx, true), f.newJob(ctx, true)
 	f.backlog.recent = make([]key, 1) // The sieve sizes it.
 	f.charge()                        // A spilled frontier has another budget.
 	f.cfg.Pool.running.Go(func() {
 		var jobs sync.WaitGroup
 		jobs.Go(func() { f.loader.loop((&loader{Frontier: f, stride: 1}).step) })
-		jobs.Go(func() { f.siever.loop((&sieve{Frontier: f, hasher: newHasher(f.secret)}).step) })
-		jobs.Go(func() { f.merger.loop(f.mergeStep) })
-		jobs.Wait()
-		f.mu.Lock()
-		objects := slices.Clone(f.objects)
-		f.mu.Unlock()
-		for _, o := range objects {
-			f.cfg.Pool.cache.drop(o)
+		jobs.Go(func() { f.newSieve().run(f.siever) })
+		for _, among := range [][]kind{urlTrees, filedTrees} {
+			jobs.Go(func() {
+				f.mergerOf(among[0]).loop(func(j *job) (time.Duration, error) { return f.mergeStep(j, among) })
+			})
 		}
+		jobs.Wait()
+		f.cfg.Pool.cache.dropAll(f)
 	})
 }
 

@@ -201,10 +201,13 @@ func (g *grower) resume() {
 	fmt.Printf("; %d KB in the first second\n", (g.store.getBytes.Load()-bytes)>>10)
 }
 
-func (g *grower) runs() [kinds]int {
+func (g *grower) runs() (runs [kinds]int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return [...]int{len(g.trees[seenTree]), len(g.trees[queueTree]), len(g.trees[hostsTree])}
+	for k, t := range g.trees {
+		runs[k] = len(t)
+	}
+	return runs
 }
 
 // A web makes up URLs of about 85 bytes. Of the links to known ones, half

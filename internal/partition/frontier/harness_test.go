@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/store/pack"
 	"github.com/harborlight/fairshare/internal/store/storetest"
 )
 
@@ -110,6 +111,15 @@ func (h *holder) record(commit *PendingCommit, data []byte) {
 	h.log, h.discovered = append(h.log, data), commit.Discovered
 	for _, name := range commit.Objects {
 		h.named[name] = true
+	}
+	shelved, err := pack.ObjectsOn(context.Background(), h.collector, commit.Shelves)
+	if err != nil {
+		h.t.Fatalf("%v", err)
+	}
+	for _, name := range shelved {
+		if h.named[name] = true; !before[name] {
+			h.t.Fatalf("%s is on a shelf, and the last commit did not name it", name)
+		}
 	}
 	for name := range before {
 		if !h.named[name] {

@@ -25,3 +25,14 @@ func (f *Frontier) hostsWaiting() int64 {
 	defer f.mu.Unlock()
 	return f.waitingHosts()
 }
+
+// makeAllLarge has every frontier behave like one of billions: it files each link that the cache cannot answer, and shelves its tables.
+func (p *Pool) makeAllLarge() {
+	p.wholeSeenBytes, p.reachPieces, p.lapPieces, p.shelfTables = 0, 0, 2, 3
+}
+
+func (f *Frontier) lap() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.filed.lap
+}

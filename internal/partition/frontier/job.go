@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"runtime/debug"
 	"time"
 
@@ -33,13 +32,15 @@ type job struct {
 	f    *Frontier
 	pool *Pool
 	ctx  context.Context
-	bulk bool // it reads so much of an object that it downloads all of it
+	bulk bool // it reads so much that it keeps to the pool's rate, and downloads whole objects unless piecewise
 
-	files   map[*object]*os.File
-	began   time.Time     // of this turn
-	carried time.Duration // what earlier turns used of this slice
-	busy    time.Duration // all its turns together
-	wakes   wait.Signal
+	piecewise       bool
+	downloadedBytes int64
+	files           map[string]openFile // by object
+	began           time.Time           // of this turn
+	carried         time.Duration       // what earlier turns used of this slice
+	busy            time.Duration       // all its turns together
+	wakes           wait.Signal
 
 	// Guarded by the frontier's lock.
 	reading *trees           // commits keep these alive, even if a merge has replaced them
@@ -47,7 +48,7 @@ type job struct {
 }
 
 func (f *Frontier) newJob(ctx context.Context, bulk bool) *job {
-	return &job{f: f, pool: f.cfg.Pool, ctx: ctx, bulk: bulk, files: map[*object]*os.File{}, wakes: wait.NewSignal()}
+	return &job{f: f, pool: f.cfg.Pool, ctx: ctx, bulk: bulk, files: map[string]openFile{}, wakes: wait.NewSignal()}
 }
 
 // wake makes the job look for work.
@@ -123,13 +124,18 @@ var ErrPanic = errors.New("frontier panicked")
 func (j *job) do(s step) (wait time.Duration, err error) {
 	j.beginTurn()
 	defer func() {
-		if r := recover(); r != nil {
-			err = fmt.Errorf("%w: %v\n%s", ErrPanic, r, debug.Stack())
-		}
 		j.closeFiles()
 		j.endTurn()
 	}()
+	defer contain(&err)
 	return s(j)
+}
+
+// contain, when deferred, turns a panic into an error.
+func contain(err *error) {
+	if r := recover(); r != nil {
+		*err = fmt.Errorf("%w: %v\n%s", ErrPanic, r, debug.Stack())
+	}
 }
 
 // loop repeats a step until the frontier is closed or has failed.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/rand"
 	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
@@ -11,7 +12,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 )
 
-// A key orders the records of a tree. It is a fingerprint with a rank in the seen tree, a
+// A key orders the records of a tree. It is a fingerprint with a rank in the seen tree and among filed links, a
 // host and a number in the queue, and a host and zero in the hosts tree.
 type key struct{ hi, lo uint64 }
 
@@ -27,16 +28,33 @@ func keyAt(b []byte) key {
 	return key{binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:])}
 }
 
+func newKeying() (k keying) {
+	rand.Read(k.secret[:])
+	return k
+}
+
 // A secret keys a crawl's hashes, because sites choose the URLs.
 type secret [16]byte
 
 // hostBits of a fingerprint come from the host, so that a page's links fall
 // into few blocks. The last 16 hold a rank. With the other 88, the odds that any two of
 // 10 billion URLs collide are one in six million, even if they all share a host.
-const hostBits = 24
+//
+// A host's id begins with the same bits, so the keys of the window's hosts lie together too. Those of the scope begin with zeros.
+const (
+	hostBits = 24
+	urlMask  = 1<<(64-hostBits) - 1
+)
+
+// keying turns URLs and hosts into keys that no site can predict.
+type keying struct {
+	secret    secret
+	scattered bool // as before format 8, neither a host's id nor the scope has a place among the fingerprints
+}
 
 // A hasher computes fingerprints without allocating. One goroutine owns it.
 type hasher struct {
+	keying
 	block    cipher.Block
 	gcm      cipher.AEAD
 	seed     uint64
@@ -53,11 +71,11 @@ type hasher struct {
 	originBits uint64
 }
 
-func newHasher(s secret) *hasher {
+func (k keying) newHasher() *hasher {
 	// Neither fails with a key and a block of 16 bytes.
-	block, _ := aes.NewCipher(s[:])
+	block, _ := aes.NewCipher(k.secret[:])
 	gcm, _ := cipher.NewGCM(block)
-	h := &hasher{block: block, gcm: gcm}
+	h := &hasher{keying: k, block: block, gcm: gcm}
 	h.seed = h.sum(nil).lo
 	return h
 }
@@ -77,6 +95,9 @@ func (h *hasher) sum(text []byte) key {
 func (h *hasher) hostID(name []byte) uint64 {
 	if h.lastID == 0 || !bytes.Equal(name, h.lastHost) {
 		h.lastHost, h.lastID = append(h.lastHost[:0], name...), h.sum(name).hi
+		if !h.scattered {
+			h.lastID = xxh3.HashSeed(name, h.seed)&^urlMask | h.lastID&urlMask
+		}
 	}
 	return h.lastID
 }
@@ -105,7 +126,11 @@ const scopeKeySalt = "seed://"
 
 // scopeFingerprint returns the key in the seen tree of a crawl.Scope.SeedKey.
 func (h *hasher) scopeFingerprint(seedKey []byte) key {
-	return h.fingerprint(append(append(make([]byte, 0, 256), scopeKeySalt...), seedKey...))
+	k := h.fingerprint(append(append(make([]byte, 0, 256), scopeKeySalt...), seedKey...))
+	if !h.scattered {
+		k.hi &= urlMask
+	}
+	return k
 }
 
 func (h *hasher) fingerprintOf(l link) key {
@@ -118,7 +143,6 @@ func (h *hasher) fingerprintOf(l link) key {
 // fingerprint stands for a crawl.Request.Key in the seen tree. Exactness does not rest on
 // the host's bits, so a fast hash will do for them.
 func (h *hasher) fingerprint(url []byte) key {
-	const urlMask = 1<<(64-hostBits) - 1
 	k := h.sum(url)
 	h.locate(h.input)
 	k.hi = h.originBits&^urlMask | k.hi&urlMask

@@ -164,7 +164,7 @@ func (s *sieve) checkScope(j *job, batch []*block, verdicts []verdict) error {
 			continue
 		}
 		sortPaced(j, probes)
-		if probes, err = search(j, probes, func(probe, crawl.Rank) bool { return true }); err != nil {
+		if probes, err = search(j, probes, func(probe, crawl.Rank) bool { return true }, &reach{}); err != nil {
 			return err
 		}
 		for _, p := range probes {

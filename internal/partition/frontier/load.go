@@ -138,7 +138,13 @@ func (l *loader) nextRefills(starting bool) (refills []refill) {
 // neighbours share a block.
 func (l *loader) read(j *job, refills []refill) error {
 	slices.SortFunc(refills, func(a, b refill) int { return cmp.Compare(a.host.id, b.host.id) })
-	for _, run := range j.reading[queueTree] {
+	runs := j.reading[queueTree]
+	for n, run := range runs {
+		if n&(n+1) == 0 { // Most hosts need only the first runs, so the others are fetched ever more at a time.
+			if err := prefetchRefills(j, runs[n:min(2*n+1, len(runs))], refills); err != nil {
+				return err
+			}
+		}
 		l.cursor.reset(j, queueTree, run)
 		for i := range refills {
 			if err := refills[i].readRun(&l.cursor, run); err != nil {
@@ -154,13 +160,27 @@ func (l *loader) read(j *job, refills []refill) error {
 	return nil
 }
 
+func prefetchRefills(j *job, runs tree, refills []refill) error {
+	var keys []key
+	for i := range refills {
+		if r := &refills[i]; !r.full() && r.next() < runs[len(runs)-1].below {
+			keys = append(keys, key{r.host.id, r.next()})
+		}
+	}
+	return j.prefetch(runs, keys, 0)
+}
+
+// next is the lowest number that the refill may still take.
+func (r *refill) next() uint64 {
+	if len(r.items) > 0 {
+		return r.record.firstPending(r.items[len(r.items)-1].number + 1)
+	}
+	return r.record.firstPending(r.from)
+}
+
 func (r *refill) readRun(c *cursor, run run) error {
 	for !r.full() {
-		next := r.from
-		if len(r.items) > 0 {
-			next = r.items[len(r.items)-1].number + 1
-		}
-		next = r.record.firstPending(next)
+		next := r.next()
 		if next >= run.below {
 			return nil
 		}

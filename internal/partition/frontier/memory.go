@@ -32,6 +32,7 @@ func (b budget) windowHosts() int {
 func (b budget) batchLinks() int     { return int(min(b/4/probeBytes, 1<<20)) }
 func (b budget) backlogLinks() int   { return 8 * b.batchLinks() }
 func (b budget) backlogBytes() int64 { return int64(b) / 4 }
+func (b budget) pileBytes() int64    { return min(int64(b)/8, 64<<20) }
 func (b budget) inlineBytes() int64  { return min(int64(b)/8, 256<<10) }
 func (b budget) recentLinks() int    { return int(b / 16 / keyBytes) }
 
@@ -89,7 +90,7 @@ func (f *Frontier) request(usedBytes int64) memory.Request {
 	}
 	// A fast one must not fill its backlog between two commits, and should sieve all of it in one batch.
 	f.busyBytes = max(f.busyBytes, 8*f.backlog.memoryBytes, 4*probeBytes*int64(f.backlog.links))
-	if f.lists.unread() != nil {
+	if f.lists.unread() != nil || f.filedLinks > 0 {
 		f.busyBytes = f.cfg.Pool.mostBytes
 	}
 	return memory.Request{Least: least, Need: max(need, f.busyBytes), Want: 4 * maxYoungBytes, Most: f.cfg.Pool.mostBytes}

@@ -13,14 +13,17 @@ const (
 // mergeRatio says when a run is merged with all that are newer: once they are
 // that many times its size. A high ratio rewrites a record seldom and leaves
 // many runs. The hosts tree is small, and all its runs are read on resuming.
-func mergeRatio(k kind) float64 {
-	switch k {
-	case seenTree:
-		return 7
-	case queueTree:
-		return 15
-	default:
+// A large run of the seen tree costs every search a request, and its keys cost little to rewrite.
+func mergeRatio(k kind, large bool) float64 {
+	switch {
+	case k == hostsTree:
 		return 0.5
+	case k == seenTree && large:
+		return 1
+	case k == seenTree:
+		return 7
+	default:
+		return 15
 	}
 }
 
@@ -31,11 +34,13 @@ type merge struct {
 	begun  bool // its output is in the tree
 	output run
 	inputs tree
+	filed  filed // as it was when the merge was chosen
 }
 
 // nextMerge returns the merge to work on in t. New ones begin only among the
 // runs after any that are under way, and go first, being smaller.
-func nextMerge(k kind, t tree) (m merge, ok bool) {
+func (p *Pool) nextMerge(k kind, t tree) (m merge, ok bool) {
+	large := p.isLarge(t)
 	var newerBytes int64
 	free := 0
 	for i, r := range t {
@@ -46,7 +51,8 @@ func nextMerge(k kind, t tree) (m merge, ok bool) {
 	}
 	for i := len(t) - 1; i >= free; i-- {
 		bytes := t[i].bytes()
-		if crowded := len(t)-i >= maxInputs; i < len(t)-1 && (crowded || float64(newerBytes) >= mergeRatio(k)*float64(bytes)) {
+		ratio := mergeRatio(k, large && bytes > p.largeRunBytes())
+		if crowded := len(t)-i >= maxInputs; i < len(t)-1 && (crowded || float64(newerBytes) >= ratio*float64(bytes)) {
 			m, ok = merge{kind: k, at: i, output: run{below: t[len(t)-1].below}, inputs: t[i:]}, true
 			if crowded {
 				break
@@ -75,37 +81,45 @@ func (m merge) dropsDone(ts *trees) bool {
 }
 
 // smallestMerge chooses among the trees, so that a long merge holds up no short one.
-func (ts *trees) smallestMerge() (smallest merge, found bool) {
-	for k := range kinds {
-		if m, ok := nextMerge(k, ts[k]); ok && (!found || m.inputs.bytes() < smallest.inputs.bytes()) {
+func (p *Pool) smallestMerge(ts *trees, among []kind) (smallest merge, found bool) {
+	for _, k := range among {
+		if m, ok := p.nextMerge(k, ts[k]); ok && (!found || m.inputs.bytes() < smallest.inputs.bytes()) {
 			smallest, found = m, true
 		}
 	}
 	return smallest, found
 }
 
-// mergeStep downloads what the loader wants, and writes one table.
-func (f *Frontier) mergeStep(j *job) (time.Duration, error) {
+func (f *Frontier) mergerOf(k kind) *job {
+	if k.isFiled() {
+		return f.filer
+	}
+	return f.merger
+}
+
+// mergeStep writes one shelf or one table, in one of some trees.
+func (f *Frontier) mergeStep(j *job, among []kind) (time.Duration, error) {
 	if wait := time.Until(f.startupEnds); wait > 0 {
 		return wait, nil
 	}
 	var (
-		wanted *object
-		queued int64
+		queued  int64
+		lap     filed
+		loose   shelving
+		shelves bool
 	)
-	f.locked(func() { wanted, f.wanted, queued, j.reading = f.wanted, nil, f.queued, f.trees })
-	if needed := map[*object]bool{}; wanted != nil {
-		j.reading.objects(needed)
-		if needed[wanted] {
-			if _, err := j.open(wanted); err != nil {
-				return 0, err
-			}
-		}
+	f.locked(func() {
+		queued, lap, j.reading = f.queued, f.filed, f.trees
+		loose, shelves = f.dueForShelf(among)
+	})
+	if shelves {
+		return 0, f.shelve(j, loose, lap.lap)
 	}
-	m, ok := j.reading.smallestMerge()
-	if !ok { // and so none is under way
+	m, ok := j.pool.smallestMerge(j.reading, among)
+	if !ok && slices.Contains(among, queueTree) { // and so none is under way
 		m, ok = j.reading.cleaning(queued)
 	}
+	m.filed = lap
 	if !ok {
 		return idle, nil
 	}
@@ -129,7 +143,11 @@ func (f *Frontier) advance(j *job, m merge) error {
 	b := j.newBuilder(min(limit, int(m.inputs.bytes()))*65/64 + 2*recordBlockBytes)
 	b.begin(m.kind)
 	inputs := j.newCursors(m.kind, m.inputs)
-	if err := inputs.seek(key{}); err != nil {
+	var from key
+	if m.kind == m.filed.ahead() {
+		from = m.filed.position
+	}
+	if err := inputs.seek(from); err != nil {
 		return err
 	}
 	move := m.mover(j, b, inputs)
@@ -144,13 +162,17 @@ func (f *Frontier) advance(j *job, m merge) error {
 		return err
 	}
 	f.locked(func() {
+		f.addObject(b.object)
+		if m.kind.isFiled() && f.filed.lap != m.filed.lap {
+			return
+		}
 		// Flushes only append, so the runs are still where they were.
 		end := m.at + len(m.inputs)
 		if m.begun {
 			end++
 		}
 		f.trees = f.trees.replace(m.kind, m.at, end, runs...)
-		f.addObject(b.object)
+		f.countFiled()
 	})
 	return nil
 }
@@ -186,7 +208,9 @@ func (m merge) mover(j *job, b *builder, inputs cursors) func(least *cursor) err
 		}
 	}
 	return func(c *cursor) error {
-		b.add(c.key, c.value)
+		if b.table.records == 0 || c.key != b.table.last { // Only filed links repeat.
+			b.add(c.key, c.value)
+		}
 		return c.next()
 	}
 }

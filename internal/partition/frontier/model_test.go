@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
 	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
 // A reference is the obvious frontier.
@@ -59,6 +60,7 @@ type machine struct {
 	faulty  *storetest.Store
 	sites   int
 	pages   int
+	ways    map[crawl.Entry]bool // all that were found, if links may be filed
 
 	now, committed reference
 	taken          []Item
@@ -70,8 +72,18 @@ type machine struct {
 	swept    bool   // the collector may have taken objects that were never committed
 }
 
-func TestBehavesLikeTheObviousFrontier(t *testing.T) {
-	dir := t.TempDir()
+func TestBehavesLikeTheObviousFrontier(t *testing.T) { checkAgainstReference(t, false) }
+
+// A filed link is admitted after later ones, so here a URL may come out at any place in its host's queue, and by any of its ways.
+func TestBehavesLikeTheObviousFrontierWhileLinksAreFiled(t *testing.T) {
+	checkAgainstReference(t, true)
+}
+
+func checkAgainstReference(t *testing.T, large bool) {
+	dir, mostSteps := t.TempDir(), 400
+	if large && !long.Wanted() {
+		mostSteps = 100
+	}
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			pool := newPool(t, dir, rapid.SampledFrom([]int64{8 << 10, 32 << 10, 256 << 10, 64 << 20}).Draw(t, "memory"))
@@ -83,11 +95,16 @@ func TestBehavesLikeTheObviousFrontier(t *testing.T) {
 				sites:     rapid.SampledFrom([]int{1, 3, 40, 1000}).Draw(t, "sites"),
 				committed: reference{map[string]bool{}, map[string][]crawl.Entry{}, map[string]Usage{}},
 			}
+			if large {
+				pool.makeAllLarge()
+				pool.reachPieces, pool.lapPieces = m.random.IntN(2), 1+m.random.IntN(20)
+				m.ways = map[crawl.Entry]bool{}
+			}
 			m.now, m.faulty = m.committed.clone(), m.objects.View(nil)
 			m.holder = newHolder(t, pool, m.faulty)
 			m.collector = m.objects
 			defer func() { m.Close() }()
-			for range rapid.IntRange(1, 400).Draw(t, "steps") {
+			for range rapid.IntRange(1, mostSteps).Draw(t, "steps") {
 				m.step()
 			}
 			m.finish()
@@ -150,14 +167,20 @@ func (m *machine) addPage() {
 	for range m.random.IntN(1 + m.random.IntN(150)) {
 		url, hop := m.someURL(), crawl.Hop("LER"[m.random.IntN(3)])
 		links.Add([]byte(url), hop)
-		m.now.add(from.Child(url, hop))
+		m.found(from.Child(url, hop))
 	}
 	m.Add(from, links.Links())
 }
 
+func (m *machine) found(e crawl.Entry) {
+	if m.now.add(e); m.ways != nil {
+		m.ways[e] = true
+	}
+}
+
 func (m *machine) addSeed() {
 	e := crawl.Entry{URL: m.someURL(), Seed: m.random.Uint32N(3)}
-	m.now.add(e)
+	m.found(e)
 	m.Seed([]crawl.Entry{e})
 }
 
@@ -178,6 +201,12 @@ func (m *machine) takeSome() {
 // frontier, embeds that have been flushed wait their turn, so a later one may pass them.
 func (m *machine) checkNext(item Item) {
 	queue := slices.DeleteFunc(slices.Clone(m.now.pending[weburl.Host(item.URL)]), func(e crawl.Entry) bool { return m.isTaken[e.URL] })
+	if m.ways != nil {
+		if !m.ways[item.Entry] || !slices.ContainsFunc(queue, item.hasURLOf) {
+			m.t.Fatalf("took %+v, which is not pending or was not found so", item.Entry)
+		}
+		return
+	}
 	at, want := slices.Index(queue, item.Entry), max(slices.IndexFunc(queue, goesEarly), 0)
 	if at != want && !(m.Stats().Spilled && (at == 0 || at > 0 && goesEarly(item.Entry))) {
 		m.t.Fatalf("took %+v, at place %d in its queue; want place %d", item.Entry, at, want)
@@ -203,6 +232,8 @@ func (m *machine) postponeSome() {
 		}
 	}
 }
+
+func (i Item) hasURLOf(e crawl.Entry) bool { return e.URL == i.URL }
 
 func (m *machine) doSome() {
 	m.taken = slices.DeleteFunc(m.taken, func(item Item) bool {
@@ -235,7 +266,7 @@ func (m *machine) checkUsage(domain string) bool {
 
 func (m *machine) remove(item Item) {
 	host := weburl.Host(item.URL)
-	i := slices.Index(m.now.pending[host], item.Entry)
+	i := slices.IndexFunc(m.now.pending[host], item.hasURLOf)
 	m.now.pending[host] = slices.Delete(m.now.pending[host], i, i+1)
 }
 

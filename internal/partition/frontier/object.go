@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 const (
@@ -19,23 +20,28 @@ const (
 	readTries    = 4 // bad reads from the store before an object counts as damaged
 	maxOpenFiles = 32
 
-	// An object that the loader has asked the store for this often is downloaded.
-	missesToDownload = 8
+	maxObjectBytes = 1 << 32 // an index has no room for larger offsets
+
+	// aheadBytes are downloaded after a block that a bulk job misses, while it reads piecewise.
+	aheadBytes = 256 << 10
 )
 
 // ErrLost means that state which was never committed cannot be read back. The
 // last commit is intact, so the frontier can be opened again.
 var ErrLost = errors.New("uncommitted frontier state was lost")
 
-// An object in the store holds tables, or blocks of the backlog.
+// An object in the store holds tables, a shelf, or blocks of the backlog.
 type object struct {
 	name string
 	size int64
 
+	shelf        *wire.Shelf // if it is one
+	shelvedBytes int64       // in the objects on it
+
 	// Guarded by the frontier's lock.
 	named     bool // a commit has named it
 	committed bool
-	misses    int
+	shelved   bool // its shelf keeps it from now on
 }
 
 // An extent is a checksummed run of bytes in an object.
@@ -57,41 +63,9 @@ func (j *job) upload(o *object, data []byte) error {
 			return fmt.Errorf("upload %s: %w", o.name, err)
 		}
 		// If the disk is failing, whoever needs the copy will find out.
-		_ = j.pool.cache.add(o, bytes.NewReader(data))
+		_ = j.pool.cache.add(j.f, o.whole(), bytes.NewReader(data))
 		return nil
 	})
-}
-
-// download copies o into the cache, at the pool's rate.
-func (j *job) download(o *object) error {
-	j.pool.downloads.Add(1)
-	j.pool.warming.Add(1)
-	defer j.pool.warming.Add(-1)
-	j.f.warming.Add(1)
-	defer j.f.warming.Add(-1)
-	return j.wait(func(ctx context.Context) error {
-		for left := o.size; left > 0; left -= warmQuantumBytes {
-			if err := j.pool.warm.WaitN(ctx, int(min(left, warmQuantumBytes))); err != nil {
-				return err
-			}
-		}
-		err := j.get(ctx, o, 0, o.size, func(r io.Reader) error { return j.pool.cache.add(o, r) })
-		if isMissing(err) {
-			return nil // It is for readStore to try again, and to judge.
-		}
-		return err
-	})
-}
-
-// downloadSmall is for an object that costs no more to read than one of its blocks. It waits for no rate, and needs no disk.
-func (j *job) downloadSmall(o *object) error {
-	err := j.wait(func(ctx context.Context) error {
-		return j.get(ctx, o, 0, o.size, func(r io.Reader) error { return j.pool.cache.add(o, r) })
-	})
-	if isMissing(err) || errors.Is(err, errDisk) {
-		return nil
-	}
-	return err
 }
 
 func (j *job) get(ctx context.Context, o *object, offset, length int64, consume func(io.Reader) error) error {
@@ -120,7 +94,7 @@ func (j *job) read(buffer []byte, o *object, extents ...extent) ([]byte, error) 
 	length := int(last.offset + last.length - first.offset)
 	buffer = slices.Grow(buffer[:0], length)[:length]
 
-	file, err := j.open(o)
+	file, err := j.open(span{o, first.offset, first.offset + int64(length)})
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +103,7 @@ func (j *job) read(buffer []byte, o *object, extents ...extent) ([]byte, error) 
 			return buffer, nil
 		}
 		j.closeFiles()
-		j.pool.cache.drop(o)
+		j.pool.cache.drop(j.f, o)
 	}
 	return buffer, j.readStore(buffer, o, extents)
 }
@@ -144,30 +118,42 @@ func intact(data []byte, extents []extent) bool {
 	return true
 }
 
-// open returns the local copy of o, or nil if the job should ask the store.
-func (j *job) open(o *object) (*os.File, error) {
-	if file := j.files[o]; file != nil {
-		return file, nil
-	}
-	file := j.pool.cache.open(o)
-	if small := o.size <= recordBlockBytes; file == nil && (j.bulk || small) {
-		fetch := j.download
-		if !j.bulk {
-			fetch = j.downloadSmall
+// An openFile stays readable if it is evicted.
+type openFile struct {
+	*os.File
+	cached *cachedFile
+}
+
+// open returns a local file that has s, or nil if the job should ask the store.
+func (j *job) open(s span) (*os.File, error) {
+	open := j.files[s.object.name]
+	cached := j.pool.cache.find(j.f, s, open.cached)
+	if cached == nil {
+		wanted := s
+		if j.bulk && j.piecewise {
+			wanted.end += aheadBytes
+		} else if j.bulk {
+			wanted = s.object.whole()
 		}
-		if err := fetch(o); err != nil {
+		if err := j.download(wanted); err != nil {
 			return nil, err
 		}
-		file = j.pool.cache.open(o)
+		if cached = j.pool.cache.find(j.f, s, nil); cached == nil {
+			return nil, nil
+		}
 	}
-	if file == nil {
-		j.f.noteMiss(o)
-		return nil, nil
+	if cached == open.cached {
+		return open.File, nil
 	}
-	if len(j.files) == maxOpenFiles {
+	if open.File != nil || len(j.files) == maxOpenFiles {
 		j.closeFiles()
 	}
-	j.files[o] = file
+	file, err := os.Open(cached.path)
+	if err != nil {
+		j.pool.cache.remove(cached)
+		return nil, nil
+	}
+	j.files[s.object.name] = openFile{file, cached}
 	return file, nil
 }
 
@@ -237,14 +223,4 @@ func (f *Frontier) unreadable(o *object, cause error) error {
 		return fmt.Errorf("%w: object %s: %v", ErrLost, o.name, cause)
 	}
 	return fmt.Errorf("%w: object %s: %v", ErrDamaged, o.name, cause)
-}
-
-func (f *Frontier) noteMiss(o *object) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	o.misses++
-	if o.misses >= missesToDownload {
-		o.misses, f.wanted = 0, o
-		f.merger.wake()
-	}
 }

@@ -48,10 +48,10 @@ func decode(ctx context.Context, cfg Config, checkpoint []byte, changes [][]byte
 	if err != nil {
 		return nil, false, fmt.Errorf("%w: checkpoint: %w", ErrDamaged, err)
 	}
-	f := newFrontier(cfg, secret(d.fixed(len(secret{}))))
-	spilled := d.bool()
+	secret, flags := secret(d.fixed(len(secret{}))), d.upTo(allFlags)
+	f, spilled := newFrontier(cfg, keying{secret, flags&alignedFlag == 0}), flags&spilledFlag != 0
 	f.commits, f.young.first = uint64(d.count()), uint64(d.count())
-	f.readTrees(d)
+	f.readTrees(d, flags&lapsFlag != 0)
 	f.replay(d)
 	if d.bad {
 		return nil, false, fmt.Errorf("%w: malformed checkpoint", ErrDamaged)
@@ -90,34 +90,51 @@ func unwrap(p *Pool, format byte, data []byte) (*decoder, error) {
 	return &decoder{rest: body}, err
 }
 
-func (f *Frontier) readExtent(d *decoder) (*object, extent) {
-	n := int(d.upTo(int64(len(f.objects))))
-	if n == len(f.objects) {
-		f.objects = append(f.objects, &object{name: string(d.bytes()), size: d.count(), named: true, committed: true})
+// An objectList undoes objectNumbers.
+type objectList []*object
+
+func (l *objectList) readExtent(d *decoder) (*object, extent) {
+	n := int(d.upTo(int64(len(*l))))
+	if n == len(*l) {
+		*l = append(*l, &object{name: string(d.bytes()), size: d.upTo(maxObjectBytes), named: true, committed: true})
 	}
-	o := f.objects[n]
+	o := (*l)[n]
 	e := extent{offset: d.upTo(o.size), length: d.upTo(maxBlockBytes), crc: d.uint32()}
 	d.require(e.length > 0 && e.offset+e.length <= o.size)
 	return o, e
 }
 
-func (f *Frontier) readTrees(d *decoder) {
+func (l *objectList) readTables(d *decoder, withShelves bool) []table {
+	n := d.length()
+	tables := make([]table, 0, min(n, shelfTables))
+	for ; n > 0 && !d.bad; n-- {
+		var t table
+		if t.object, t.index = l.readExtent(d); withShelves {
+			d.shelf(t.object)
+		}
+		t.first, t.last, t.bytes, t.records = d.key(), d.key(), d.upTo(t.object.size+t.object.shelvedBytes), d.count()
+		d.require(t.isShelf() || t.index.length%indexEntryBytes == 0)
+		tables = append(tables, t)
+	}
+	return tables
+}
+
+func (f *Frontier) readTrees(d *decoder, withLaps bool) {
 	for k := range kinds {
+		if k.isFiled() && !withLaps {
+			return
+		}
 		merging := 0 // runs still to come that are inputs of a merge
 		for left := d.length(); left > 0 && !d.bad; left-- {
 			r := run{floor: d.key(), below: d.uint(), inputs: int(d.upTo(int64(left - 1)))}
 			d.require(merging == 0 || r.inputs == 0)
 			merging = max(merging-1, r.inputs)
-			for n := d.length(); n > 0 && !d.bad; n-- {
-				var t table
-				t.object, t.index = f.readExtent(d)
-				t.first, t.last, t.bytes, t.records = d.key(), d.key(), d.upTo(t.object.size), d.count()
-				d.require(t.index.length%indexEntryBytes == 0)
-				r.tables = append(r.tables, t)
-			}
+			r.tables = f.objects.readTables(d, withLaps)
 			f.trees[k] = append(f.trees[k], r)
 		}
 	}
+	f.filed = filed{lap: d.uint(), position: d.key()}
+	f.countFiled()
 }
 
 // replay applies what PendingCommit.encode wrote.
@@ -185,7 +202,7 @@ func (f *Frontier) replayBacklog(d *decoder) {
 		b := &block{links: int(d.upTo(2 * blockLinks)), plain: append([]byte(nil), d.bytes()...)}
 		d.require(b.links > 0)
 		if b.plain == nil {
-			b.object, b.extent = f.readExtent(d)
+			b.object, b.extent = f.objects.readExtent(d)
 		}
 		f.backlog.blocks = append(f.backlog.blocks, b)
 		f.backlog.links += b.links

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// cacheBytes bounds the disk cache. To be sieved at full speed, a crawl needs 16 bytes of it for each URL.
+	// cacheBytes bounds the disk cache. A seen tree, which has 16 bytes for each URL, is kept whole while it takes half of that.
 	cacheBytes = 4 << 30
+
+	reachPieces = 512 // a second, for a batch of the sieve
 
 	maxWarmRate      = 64 << 20 // bytes a second
 	warmQuantumBytes = 256 << 10
@@ -32,6 +34,8 @@ const (
 // concurrent use.
 type Pool struct {
 	mostBytes int64 // of memory, for any one frontier
+	sizes
+	seenBytes atomic.Int64 // of all its frontiers
 
 	yield   func()
 	turn    chan time.Duration  // the right to compute, and how long it was used since its last rest
@@ -46,6 +50,12 @@ type Pool struct {
 	encoder   *zstd.Encoder // for commits
 	decoder   *zstd.Decoder
 	running   sync.WaitGroup
+}
+
+// sizes are constants, except in tests.
+type sizes struct {
+	wholeSeenBytes                      int64
+	reachPieces, lapPieces, shelfTables int
 }
 
 // NewPool returns a pool that caches in dir, and none of whose frontiers uses more than mostBytes of memory.
@@ -65,6 +75,7 @@ func NewPool(dir string, mostBytes int64, yield func()) (*Pool, error) {
 		return nil, err
 	}
 	p := &Pool{
+		sizes:     sizes{cacheBytes / 2, reachPieces, lapPieces, shelfTables},
 		mostBytes: mostBytes,
 		yield:     yield,
 		turn:      make(chan time.Duration, 1),
@@ -100,3 +111,12 @@ func (p *Pool) Close() {
 
 // tableBytes is the size at which a merge ends a table.
 func (p *Pool) tableBytes() int { return int(min(p.mostBytes/16, 8<<20)) }
+
+// isLarge reports whether a seen tree is too large to be kept whole, by itself or beside the others.
+func (p *Pool) isLarge(seen tree) bool {
+	bytes := seen.bytes()
+	return bytes > p.wholeSeenBytes || bytes > p.largeRunBytes() && p.seenBytes.Load() > p.wholeSeenBytes/2*3
+}
+
+// largeRunBytes of keys are more than a batch is likely to find in the cache, once their tree is large.
+func (p *Pool) largeRunBytes() int64 { return p.wholeSeenBytes / 8 }

@@ -14,7 +14,10 @@ type probe struct {
 	key                 // the fingerprint
 	position int32      // of its link in the batch; set to answered once no further key matters
 	rank     crawl.Rank // that the link would give it
+	urgency  urgency
 }
+
+func (p probe) isAnswered() bool { return p.position == answered }
 
 const (
 	probeBytes = 24
@@ -25,13 +28,28 @@ const (
 type answer func(p probe, has crawl.Rank) (enough bool)
 
 // search looks sorted probes up in the seen tree, and returns those that have not heard enough.
-func search(j *job, probes []probe, found answer) ([]probe, error) {
-	p := prober{found: found}
-	for _, r := range j.reading[seenTree] {
-		if err := p.searchRun(j, r, probes); err != nil {
+// If the tree is large, that leaves out the probes that are beyond reach.
+func search(j *job, probes []probe, found answer, within *reach) (_ []probe, err error) {
+	runs := j.reading[seenTree]
+	if j.pool.isLarge(runs) {
+		j.piecewise = true
+		defer func() { j.piecewise = false }()
+		if probes, err = within.prepare(j, probes); err != nil {
 			return nil, err
 		}
-		probes = slices.DeleteFunc(probes, func(p probe) bool { return p.position == answered })
+	}
+	p := prober{found: found}
+	for i := range runs {
+		parts, err := j.divide(runs[i:i+1], probes)
+		if err != nil {
+			return nil, err
+		}
+		for _, part := range parts {
+			if err := p.searchTable(j, part.table, part.probes); err != nil {
+				return nil, err
+			}
+		}
+		probes = slices.DeleteFunc(probes, probe.isAnswered)
 	}
 	return probes, nil
 }
@@ -94,19 +112,49 @@ func firstAtLeast(probes []probe, k key) int {
 	return sort.Search(len(probes), func(i int) bool { return !probes[i].least().less(k) })
 }
 
-func (p *prober) searchRun(j *job, r run, probes []probe) error {
-	probes = probes[firstAtLeast(probes, r.floor.least()):]
-	for _, t := range r.tables {
+// A part is the probes that may find keys in one table.
+type part struct {
+	table
+	probes []probe
+}
+
+func appendParts(parts []part, tables []table, probes []probe) []part {
+	for _, t := range tables {
 		probes = probes[firstAtLeast(probes, t.first.least()):]
-		n := sort.Search(len(probes), func(i int) bool { return t.last.less(probes[i].least()) })
-		if n == 0 {
-			continue
-		}
-		if err := p.searchTable(j, t, probes[:n]); err != nil {
-			return err
+		if n := sort.Search(len(probes), func(i int) bool { return t.last.less(probes[i].least()) }); n > 0 {
+			parts = append(parts, part{t, probes[:n]})
 		}
 	}
-	return nil
+	return parts
+}
+
+// divide returns the parts of sorted probes in some runs. None is a shelf.
+func (j *job) divide(runs tree, probes []probe) (parts []part, _ error) {
+	var outer []part
+	for _, r := range runs {
+		outer = appendParts(outer, r.tables, probes[firstAtLeast(probes, r.floor.least()):])
+	}
+	var shelves []span
+	for _, p := range outer {
+		if p.isShelf() {
+			shelves = append(shelves, p.object.span(p.index))
+		}
+	}
+	if err := j.download(shelves...); err != nil {
+		return nil, err
+	}
+	for _, p := range outer {
+		if !p.isShelf() {
+			parts = append(parts, p)
+			continue
+		}
+		tables, err := j.unshelve(p.table)
+		if err != nil {
+			return nil, err
+		}
+		parts = appendParts(parts, tables, p.probes)
+	}
+	return parts, nil
 }
 
 func (p *prober) searchTable(j *job, t table, probes []probe) (err error) {

@@ -66,6 +66,7 @@ const (
 	hadRole                         // in a role as good as this link's
 	covered                         // by a way that leaves this one nothing to add
 	outOfScope                      // no seed covers it
+	outOfReach                      // it has not been checked, and is to be filed
 )
 
 // with takes in a rank that a URL has already, for a link that would give it another.

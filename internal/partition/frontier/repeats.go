@@ -1,8 +1,6 @@
 package frontier
 
 import (
-	"crypto/rand"
-
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
@@ -24,9 +22,7 @@ type Repeats struct {
 
 // NewRepeats returns a Repeats that has passed nothing.
 func NewRepeats() *Repeats {
-	var s secret
-	rand.Read(s[:])
-	return &Repeats{hasher: newHasher(s), recent: make([]key, minRepeats)}
+	return &Repeats{hasher: newKeying().newHasher(), recent: make([]key, minRepeats)}
 }
 
 // Drop returns the links of a page, without those that have lately passed by as good a way. The caller

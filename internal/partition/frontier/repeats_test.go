@@ -11,7 +11,7 @@ func TestRepeatsDropsMenusAndNothingThatHasNotPassed(t *testing.T) {
 	const pages, menu, others = 3000, 30, 20
 	r, random := NewRepeats(), rand.New(rand.NewPCG(1, 2))
 	// Under one key in forty, two links of the menu have the same place, and both always pass.
-	r.hasher = newHasher(secret{})
+	r.hasher = keying{}.newHasher()
 	passed, sent := map[string]bool{}, 0
 	for range pages {
 		var urls []string

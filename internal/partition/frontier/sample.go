@@ -59,35 +59,49 @@ func TakeSample(ctx context.Context, cfg Config, checkpoint []byte, changes [][]
 	if int64(len(s.Young)) == s.Pending {
 		return s, nil
 	}
-	f.merger = f.newJob(ctx, false) // it never runs, so nothing is downloaded however often it is missed
-	_, err = f.merger.do(func(j *job) (time.Duration, error) { return 0, f.sampleFlushed(j, &s) })
+	defer cfg.Pool.cache.dropAll(f)
+	_, err = f.newJob(ctx, false).do(func(j *job) (time.Duration, error) { return 0, f.sampleFlushed(j, &s) })
 	return s, err
 }
 
 // sampleFlushed reads evenly spaced blocks, and keeps the URLs that are still
 // pending. It counts blocks and not bytes, since a trap's URLs compress best.
 func (f *Frontier) sampleFlushed(j *job, s *Sample) (err error) {
-	blocksOf := func(t table) int { return int(t.index.length / indexEntryBytes) }
-	blocks := 0
+	var blocks int64
 	for _, r := range f.trees[queueTree] {
 		for _, t := range r.tables {
-			blocks += blocksOf(t)
+			blocks += t.blocks()
 		}
 	}
 	var items []Item
 	var c cursor
 	stride := max(1, (blocks+sampleBlocks-1)/sampleBlocks)
 	next := stride / 2
-	for _, r := range f.trees[queueTree] {
-		for _, t := range r.tables {
-			c.reset(j, queueTree, run{tables: []table{t}, floor: r.floor})
-			for ; next < blocksOf(t); next += stride {
-				if items, err = appendBlockItems(items, &c, next); err != nil {
+	var sample func(tables []table, floor key) error
+	sample = func(tables []table, floor key) (err error) {
+		for _, t := range tables {
+			if t.isShelf() && next < t.blocks() {
+				if tables, err := j.unshelve(t); err != nil {
+					return err
+				} else if err := sample(tables, floor); err != nil {
+					return err
+				}
+				continue
+			}
+			c.reset(j, queueTree, run{tables: []table{t}, floor: floor})
+			for ; next < t.blocks(); next += stride {
+				if items, err = appendBlockItems(items, &c, int(next)); err != nil {
 					return err
 				}
 				s.blocks++
 			}
-			next -= blocksOf(t)
+			next -= t.blocks()
+		}
+		return nil
+	}
+	for _, r := range f.trees[queueTree] {
+		if err := sample(r.tables, r.floor); err != nil {
+			return err
 		}
 	}
 	s.Flushed, err = f.stillPending(j, items)

@@ -1,7 +1,6 @@
 package frontier
 
 import (
-	"fmt"
 	"math/bits"
 	"slices"
 	"sync"
@@ -21,9 +20,27 @@ const (
 // A sieve is the state of the job that admits links and flushes.
 type sieve struct {
 	*Frontier
-	hasher *hasher
-	ended  time.Time     // of the last batch
-	cost   time.Duration // of checking it
+	hasher    *hasher
+	ended     time.Time     // of the last batch
+	cost      time.Duration // of checking it
+	took      time.Duration // all of it, with its waits
+	lap       lap
+	seenBytes int64 // that the pool counts for it
+}
+
+func (f *Frontier) newSieve() *sieve {
+	return &sieve{Frontier: f, hasher: f.hasher.newHasher(), lap: lap{brought: map[string]table{}}}
+}
+
+// run returns when the frontier is closed or has failed.
+func (s *sieve) run(j *job) {
+	j.loop(s.step)
+	s.countSeen(0)
+}
+
+func (s *sieve) countSeen(bytes int64) {
+	s.cfg.Pool.seenBytes.Add(bytes - s.seenBytes)
+	s.seenBytes = bytes
 }
 
 // spareBlocks are buffers for a block of a backlog that is read back. They are borrowed, since no budget
@@ -32,9 +49,9 @@ var spareBlocks = sync.Pool{New: func() any { return new([]byte) }}
 
 func (s *sieve) step(j *job) (time.Duration, error) {
 	var (
-		flush bool
-		wait  time.Duration
-		batch []*block
+		flush, lap bool
+		wait       time.Duration
+		batch      []*block
 	)
 	s.locked(func() {
 		s.sizeRecent()
@@ -42,8 +59,12 @@ func (s *sieve) step(j *job) (time.Duration, error) {
 		if flush {
 			return
 		}
-		wait = s.due(time.Now())
-		if wait == 0 && s.lists.unread() == nil {
+		s.countSeen(s.trees[seenTree].bytes())
+		now := time.Now()
+		batchWait, lapWait := s.due(now), s.lapDue(now)
+		// When both are due, the lap has as much time as the batches.
+		wait, lap = min(batchWait, lapWait), lapWait == 0 && (batchWait > 0 || s.lap.took < s.took)
+		if wait == 0 && !lap && s.lists.unread() == nil {
 			batch = s.nextBatch()
 		}
 	})
@@ -54,6 +75,10 @@ func (s *sieve) step(j *job) (time.Duration, error) {
 		return wait, nil
 	}
 	defer s.locked(func() { s.scratchBytes = 0 })
+	if lap {
+		return 0, s.lapStep(j)
+	}
+	defer func(began time.Time) { s.took, s.lap.took = time.Since(began), 0 }(time.Now())
 	if batch == nil {
 		return 0, s.admitSeeds(j)
 	}
@@ -74,6 +99,11 @@ func (s *sieve) sift(j *job, batch []*block, fromBacklog bool) error {
 	}
 	s.ended, s.cost = time.Now(), j.computed()-before
 	s.locked(func() { j.reading, s.scratchBytes = nil, s.scratchBytes-int64(len(found.verdicts))*(probeBytes-1) })
+	if found.outOfReach {
+		if err := s.file(j, batch, found); err != nil {
+			return err
+		}
+	}
 	if err := s.admitBatch(j, batch, found, fromBacklog); err != nil || !fromBacklog {
 		return err
 	}
@@ -126,9 +156,10 @@ func (s *sieve) nextBatch() []*block {
 
 // findings are what the sieve has found out about a batch.
 type findings struct {
-	verdicts  []verdict              // for each link
-	ranks     map[int32][]crawl.Rank // all that each page has had, for those that are to be read again
-	mindDepth bool
+	verdicts   []verdict              // for each link
+	ranks      map[int32][]crawl.Rank // all that each page has had, for those that are to be read again
+	mindDepth  bool
+	outOfReach bool // some link is
 }
 
 // hear is an answer.
@@ -158,7 +189,7 @@ func (s *sieve) check(j *job, batch []*block, checkScope bool, found *findings) 
 	for _, b := range batch {
 		err := s.visit(j, b, func(l link) {
 			if l.kind < requeued && s.fitToScope(&l, found.verdicts[position]) {
-				probes = append(probes, probe{s.hasher.fingerprintOf(l), position, l.rank()})
+				probes = append(probes, probe{s.hasher.fingerprintOf(l), position, l.rank(), l.urgency()})
 			}
 			position++
 		})
@@ -167,7 +198,16 @@ func (s *sieve) check(j *job, batch []*block, checkScope bool, found *findings) 
 		}
 	}
 	sortPaced(j, probes)
-	probes, err := search(j, found.withinBatch(j, probes), found.hear)
+	seconds := min(max(time.Since(s.ended), usualRest), maxRest) / time.Second
+	return s.judge(j, probes, found, &reach{pieces: int(seconds) * s.cfg.Pool.reachPieces, beyond: func(p probe) {
+		found.verdicts[p.position] |= outOfReach
+		found.outOfReach = true
+	}})
+}
+
+// judge gives sorted probes their verdicts, as far as they are within reach.
+func (s *sieve) judge(j *job, probes []probe, found *findings, within *reach) error {
+	probes, err := search(j, found.withinBatch(j, probes), found.hear, within)
 	for part := range slices.Chunk(probes, 4<<10) {
 		for _, p := range part {
 			s.young.seen.eachRank(p.key, func(has crawl.Rank) { found.hear(p, has) })
@@ -202,6 +242,9 @@ func (f *findings) withinBatch(j *job, probes []probe) []probe {
 		if f.verdicts[p.position]&covered == 0 {
 			kept = append(kept, p)
 		}
+		if first < len(kept) { // A URL's probes are within reach together, and the first stands for those that it covers.
+			kept[first].urgency = min(kept[first].urgency, p.urgency)
+		}
 		if i%(4<<10) == 0 {
 			j.pace()
 		}
@@ -221,6 +264,7 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 		err := s.visit(j, b, func(l link) {
 			all |= found.verdicts[position]
 			switch v := found.verdicts[position]; {
+			case v&outOfReach != 0:
 			case l.kind > requeued:
 				admissions = append(admissions, admission{item: againItem(*l.from, Reason(l.kind-requeued))})
 			case l.kind == toReadAgain:
@@ -239,26 +283,35 @@ func (s *sieve) admitBatch(j *job, batch []*block, found *findings, fromBacklog 
 		if err != nil {
 			return err
 		}
-		var flush bool
-		s.locked(func() {
-			for _, a := range admissions {
-				s.admit(a)
-			}
+		err = s.admitAll(j, admissions, func() {
 			s.delta.outOfScope += refused
 			s.delta.leftOutside = s.delta.leftOutside || all&outOfScope != 0
 			if fromBacklog {
 				s.dropBlock()
 			}
-			flush = s.needsFlush()
 		})
-		if flush {
-			s.cfg.Wake()
-			if err := s.flush(j); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// admitAll admits some links, and in the same step has passed note that they no longer wait. Then it flushes, if need be.
+func (s *sieve) admitAll(j *job, admissions []admission, passed func()) error {
+	var flush bool
+	s.locked(func() {
+		for _, a := range admissions {
+			s.admit(a)
+		}
+		passed()
+		flush = s.needsFlush()
+	})
+	if j.pace(); !flush {
+		return nil
+	}
+	s.cfg.Wake()
+	return s.flush(j)
 }
 
 // visit reads a block from wherever it now lies.
@@ -280,7 +333,7 @@ func (s *sieve) visit(j *job, b *block, visit func(link)) error {
 		plain = *buffer
 	}
 	if err := eachLink(plain, b.links, visit); err != nil {
-		return fmt.Errorf("%w: %w", ErrDamaged, err)
+		return err
 	}
 	return j.ctx.Err()
 }

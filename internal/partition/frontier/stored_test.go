@@ -35,11 +35,14 @@ func TestFrontiersOfEarlierReleasesAreReadExactly(t *testing.T) {
 		t.Fatal("there are no stored frontiers")
 	}
 	for _, file := range files {
-		t.Run(filepath.Base(file), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { readStored(t, file) }) })
+		t.Run(filepath.Base(file), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { readStored(t, file, false) })
+			synctest.Test(t, func(t *testing.T) { readStored(t, file, true) })
+		})
 	}
 }
 
-func readStored(t *testing.T, file string) {
+func readStored(t *testing.T, file string, large bool) {
 	var s stored
 	data, err := os.ReadFile(file)
 	if err != nil || gob.NewDecoder(bytes.NewReader(data)).Decode(&s) != nil {
@@ -47,6 +50,9 @@ func readStored(t *testing.T, file string) {
 	}
 	objects, pool := storetest.New(), newPool(t, t.TempDir(), 1<<20)
 	defer pool.Close()
+	if large {
+		pool.makeAllLarge()
+	}
 	h := newHolder(t, pool, objects)
 	defer func() { h.Close() }()
 	for name, data := range s.Objects {
@@ -56,6 +62,13 @@ func readStored(t *testing.T, file string) {
 	}
 	h.names.Store(1 << 20)
 	h.log = s.Log
+	for name := range s.Objects {
+		h.named[name] = true
+	}
+	h.reopen()
+	commit := h.BeginCommit(true) // in the present format
+	data, _ = commit.Finish(t.Context())
+	h.record(commit, data)
 	h.reopen()
 	h.Add(crawl.Entry{URL: s.Done[0], Depth: 1000}, linksOf(s.Done...)) // It must still know them.
 	got := map[string]crawl.Entry{}

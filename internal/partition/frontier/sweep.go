@@ -178,6 +178,9 @@ func (f *Frontier) nextStretch() stretch {
 
 // read finds the stored records of the next hosts that may have to be brought in.
 func (s *stretch) read(j *job) error {
+	if err := j.prefetch(j.reading[hostsTree], []key{{hi: s.from}}, pieceBytes); err != nil {
+		return err
+	}
 	stored := j.newCursors(hostsTree, j.reading[hostsTree])
 	if err := stored.seek(key{hi: s.from}); err != nil {
 		return err

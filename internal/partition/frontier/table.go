@@ -11,12 +11,22 @@ import (
 // In the seen tree a block is bare keys, which do not compress and can be
 // searched as they lie. Elsewhere it is compressed records: the key as its
 // difference from the one before, and a value.
+//
+// A shelf of tables also stands as one: see shelf.go.
 type table struct {
 	object      *object
 	index       extent
 	first, last key
 	bytes       int64
 	records     int64 // in the hosts tree, only those with pending URLs
+}
+
+// blocks counts those of a shelf by the size of its objects' indexes.
+func (t table) blocks() int64 {
+	if t.isShelf() {
+		return (t.object.shelvedBytes - t.bytes) / indexEntryBytes
+	}
+	return t.index.length / indexEntryBytes
 }
 
 const (
@@ -169,8 +179,18 @@ func (c *cursor) seek(k key) error {
 	if c.ended || c.block >= 0 && !c.key.less(k) {
 		return nil
 	}
-	for len(c.tables) > 0 && c.tables[0].last.less(k) {
+	for len(c.tables) > 0 && (c.tables[0].last.less(k) || c.tables[0].isShelf()) {
+		var shelved []table
+		if t := c.tables[0]; !t.last.less(k) {
+			var err error
+			if shelved, err = c.j.unshelve(t); err != nil {
+				return err
+			}
+		}
 		c.tables, c.index, c.block = c.tables[1:], c.index[:0], -1
+		if shelved != nil {
+			c.tables = append(shelved, c.tables...)
+		}
 	}
 	c.ended = len(c.tables) == 0
 	if c.ended {

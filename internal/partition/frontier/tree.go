@@ -2,15 +2,25 @@ package frontier
 
 import "slices"
 
-// A kind is one of the three trees.
+// A kind is one of the trees.
 type kind int
 
 const (
 	seenTree kind = iota
 	queueTree
 	hostsTree
+	evenLapTree // see filed.go
+	oddLapTree
 	kinds
 )
+
+// Each of these groups has a merger of its own.
+var (
+	urlTrees   = []kind{seenTree, queueTree, hostsTree}
+	filedTrees = []kind{evenLapTree, oddLapTree}
+)
+
+func (k kind) isFiled() bool { return k >= evenLapTree }
 
 // trees is everything that has been flushed. It is never modified: a flush or
 // a merge replaces it, so readers need no lock.
@@ -53,7 +63,12 @@ func (t tree) bytes() (sum int64) {
 }
 
 // longest returns the most runs that any of the trees has.
-func (ts *trees) longest() int { return max(len(ts[seenTree]), len(ts[queueTree]), len(ts[hostsTree])) }
+func (ts *trees) longest() (runs int) {
+	for _, t := range ts {
+		runs = max(runs, len(t))
+	}
+	return runs
+}
 
 // objects adds those that the trees need to a set.
 func (ts *trees) objects(set map[*object]bool) {

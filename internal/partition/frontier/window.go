@@ -126,7 +126,7 @@ func (f *Frontier) AllReported() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	loading := len(f.window.low) > 0 || f.window.loading
-	return !loading && f.window.waiting == 0 && len(f.window.changed) == 0 && f.backlog.links == 0 && f.lists.unread() == nil
+	return !loading && f.window.waiting == 0 && len(f.window.changed) == 0 && f.unsieved() == 0 && f.lists.unread() == nil
 }
 
 // depthBytes is how much of each host's queue the window has room for.
