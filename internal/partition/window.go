@@ -132,7 +132,8 @@ func (p *Partition) reviewWindow(now time.Time) time.Time {
 	w.recallAll[classThirdParty] = p.embedWaitIsOver()
 
 	waiters, lines, probes := p.findWaiters(now)
-	keep, mostProbes := stats.Places/waitersPart, stats.Places/waitersPart
+	keep := max(stats.Places/waitersPart, 2)
+	mostProbes := keep
 	if p.isShortOfSlots(now) {
 		mostProbes = min(mostProbes, max(len(q.turns)/waitersPart, frontier.LinePlaces))
 	}
