@@ -1,6 +1,6 @@
 package audit
 
-// checkBurst notes when the last crawl of the warm-up made its first request, and holds all of them to Judge.AllStart.
+// checkBurst notes the longest that a crawl of the warm-up waited for its first request, and holds that to Judge.AllStart.
 func (a *auditor) checkBurst(r *Report) {
 	for _, s := range a.stories {
 		switch {
@@ -8,10 +8,10 @@ func (a *auditor) checkBurst(r *Report) {
 		case len(s.requests) == 0:
 			a.breach(Starts, "a crawl that was submitted after %s never started", s.Plan.At)
 		default:
-			r.LastStart = max(r.LastStart, s.requests[0].Start.Seconds())
+			r.BurstStart = max(r.BurstStart, (s.requests[0].Start - s.Submit.Sent).Seconds())
 		}
 	}
-	if bar := a.Workload.Judge.AllStart; r.LastStart > bar.Seconds() {
-		a.breach(Starts, "the last crawl of the warm-up started after %s, and %s is allowed", showSeconds(r.LastStart), bar)
+	if bar := a.Workload.Judge.AllStart; r.BurstStart > bar.Seconds() {
+		a.breach(Starts, "a crawl of the warm-up started after %s, and %s is allowed", showSeconds(r.BurstStart), bar)
 	}
 }

@@ -21,11 +21,11 @@ type Report struct {
 	Totals   Totals  `json:"totals"`
 
 	Waits
-	StartCalm Sample            `json:"start_calm"`           // what Judge.Starts is about
-	LastStart float64           `json:"last_start,omitempty"` // what Judge.AllStart is about
-	Groups    map[string]*Waits `json:"groups"`
-	Slowest   Slowest           `json:"slowest_starts"`
-	Cold      Sample            `json:"stretch_in_warmup"`
+	StartCalm  Sample            `json:"start_calm"`                        // what Judge.Starts is about
+	BurstStart float64           `json:"slowest_start_in_warmup,omitempty"` // what Judge.AllStart is about
+	Groups     map[string]*Waits `json:"groups"`
+	Slowest    Slowest           `json:"slowest_starts"`
+	Cold       Sample            `json:"stretch_in_warmup"`
 	// Uncovered counts the crawls that have no stretch because their share was below their demand.
 	Uncovered int `json:"uncovered"`
 	// Running is how many crawls that must end were running after each tenth of the workload's duration.
@@ -280,8 +280,8 @@ func (r *Report) printWaits(p *printer) {
 		p.sample("  on shared hosts", r.StartShared, showSeconds)
 	}
 	p.sample("  held up by nothing", r.StartCalm, showSeconds)
-	if r.LastStart > 0 {
-		p.row("  last of the warm-up", "after %s", showSeconds(r.LastStart))
+	if r.BurstStart > 0 {
+		p.row("  in the warm-up", "max %s", showSeconds(r.BurstStart))
 	}
 	if len(r.Groups) > 1 && len(r.Groups) <= 3 {
 		for _, name := range slices.Sorted(maps.Keys(r.Groups)) {

@@ -321,7 +321,7 @@ type Judge struct {
 	Fenced         bool    `yaml:"fenced"`           // a frozen worker was in fact replaced, so that fencing was put to the test
 	Collected      bool    `yaml:"collected"`        // garbage was in fact deleted from the store after the first fault
 
-	// AllStart is the time from the start of the load within which every crawl of the warm-up must have made a request, also those in the background.
+	// AllStart is the time from its submission within which every crawl of the warm-up must have made a request, also those in the background.
 	AllStart time.Duration `yaml:"all_start"`
 	// Recovery is the time within which 99 in 100 of the crawls whose holders a fault hit must save a page again.
 	Recovery time.Duration `yaml:"recovery"`

@@ -7,7 +7,7 @@ dns: true
 cluster: {coordinators: 3, workers: 48, racks: 3, memory_mib: 1024}
 tenants: {count: 2000}
 watch: {status: 30s, partitions: 5m, sample: 0.01}
-judge: {all_start: 2m, starts: true}
+judge: {all_start: 90s, starts: true} # two minutes from the burst's beginning
 
 groups:
   - name: burst
