@@ -47,8 +47,9 @@ const (
 	Schedules   = "schedules"     // make each run, unless the last still runs
 	Webhooks    = "webhooks"      // tell of each change of state, in order
 
-	Shares   = "shares" // these five are made only where the workload asks
+	Shares   = "shares" // these six are made only where the workload asks
 	Starts   = "starts"
+	Stretch  = "stretch"
 	Recovery = "recovery"
 	Turns    = "turns"
 	Memory   = "memory"

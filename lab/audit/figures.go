@@ -255,6 +255,11 @@ func (a *auditor) applyBars(r *Report) {
 	if bars.Starts || bars.StartsInFaults {
 		a.checkStarts(r)
 	}
+	if bars.Stretch > 0 {
+		if a.open(Stretch); len(r.Stretch) == 0 || r.Stretch.Quantile(0.99) > bars.Stretch {
+			a.breach(Stretch, "99 in 100 of %d crawls had a stretch of up to %.2f, not %.2f", len(r.Stretch), r.Stretch.Quantile(0.99), bars.Stretch)
+		}
+	}
 	if bars.Recovery > 0 {
 		a.open(Recovery)
 		a.checkRecovery(r)

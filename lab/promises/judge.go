@@ -36,7 +36,7 @@ var promises = map[int]string{
 	98: "no response is another tenant's", 99: "rough sites lose no page",
 	60: "exclusion-preview and activity", 89: "every kind of link", 92: "replay links", 104: "skips, outside_hosts and warcinfo",
 	106: "max_depth goes by the best way", 140: "a bad page ends its crawl", 141: "checks of cookies", 142: "a trap ends",
-	143: "a retry outlasts its crawl", 144: "no header is stored in the clear",
+	143: "a retry outlasts its crawl", 144: "no header is stored in the clear", 161: "the rests of the default politeness", 162: "embeds get short rests",
 }
 
 // A read is one crawl in one answer.
@@ -171,6 +171,7 @@ func evaluate(h *History, strict bool) *judge {
 	j.judgeDisks()
 	j.judgeStoreAway()
 	j.judgePeace()
+	j.judgeRests()
 	j.judgeMeans()
 	for _, test := range j.Tests {
 		j.check(test.Promise, test.Held, "at %.1f, %s", test.T, test.Text)

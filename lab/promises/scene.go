@@ -327,9 +327,10 @@ type visit struct {
 type reply struct {
 	status        int
 	headers, body string
-	raw           string // in place of Content-Length and the body; the connection is then closed
-	extra         string // is sent right behind it
-	hangUp        bool   // soon after, without saying so
+	raw           string  // in place of Content-Length and the body; the connection is then closed
+	extra         string  // is sent right behind it
+	takes         float64 // seconds, if not the usual 20 ms
+	hangUp        bool    // soon after, without saying so
 }
 
 func page(text string, links ...string) reply {

@@ -49,6 +49,7 @@ var scripts = []script{
 	{name: "trap", play: (*scene).trap},
 	{name: "orphan-retry", play: (*scene).orphanRetry},
 	{name: "secrets", play: (*scene).secrets},
+	{name: "news", play: (*scene).news},
 }
 
 // chain is a site of so many pages, from /p0, each of which links to the next.

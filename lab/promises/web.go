@@ -5,6 +5,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"crypto/sha256"
 	"encoding/hex"
@@ -261,6 +262,7 @@ func (w *web) converse(conn *net.TCPConn) {
 		response, manner := w.answerScene(hit, previous)
 		if previous = hit; response != nil {
 			hit.Agent, hit.Password = request.UserAgent(), request.Header.Get(passwordHeader)
+			latency = cmp.Or(time.Duration(manner.takes*float64(time.Second)), latency)
 		} else {
 			latency, response = w.answer(hit)
 		}

@@ -309,6 +309,7 @@ type Random struct {
 // Judge turns figures into verdicts. Wrong answers and breaches of politeness always
 // fail a run; these depend on the machine having CPU to spare, or on the sort of run.
 type Judge struct {
+	Stretch        float64 `yaml:"stretch"`  // at the 99th percentile
 	Share5m        float64 `yaml:"share_5m"` // the least fraction of its share that a crawl may get
 	Share30s       float64 `yaml:"share_30s"`
 	Busy           float64 `yaml:"busy"`             // the least fraction of usable slots in use

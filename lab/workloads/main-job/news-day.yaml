@@ -8,6 +8,7 @@ dns: true
 cluster: {coordinators: 3, workers: 30, racks: 3}
 tenants: {count: 400}
 watch: {status: 4s, partitions: 60s, download: 5s}
+judge: {starts: true, stretch: 1.2}
 
 groups:
   - name: giant
