@@ -105,6 +105,7 @@ func coordinatorCommand() *cobra.Command {
 				return usageError("--peers must list every coordinator, this one (%s) included", cfg.Name)
 			}
 			tuneForCoordinator()
+			member.IgnoreProxies()
 			cfg.Log, cfg.Restart = logs.logger().With("node", cfg.Name), member.RestartProcess
 			return stopped(cmd.Context(), coordinator.Run(cmd.Context(), cfg))
 		},
@@ -128,7 +129,7 @@ func coordinatorCommand() *cobra.Command {
 		"how much all workers together may read each second to cache the frontiers that they take over")
 	flags.Var(new(byteSize), "export-disk", "")
 	_ = flags.MarkDeprecated("export-disk", "outputs no longer take any disk") // it fails only for an unknown flag
-	addNetworkFlags(flags, &cfg.AllowNets, &cfg.ConnectTo, &cfg.Resolver)
+	addNetworkFlags(flags, &cfg.AllowNets, &cfg.ConnectTo, &cfg.Resolver, &cfg.Proxy)
 	flags.StringVar(&cfg.TLSCert, "tls-cert", "", "serve the API over HTTPS with this certificate `file`")
 	flags.StringVar(&cfg.TLSKey, "tls-key", "", "the `file` with that certificate's key")
 	logs.add(flags)

@@ -51,6 +51,7 @@ type Config struct {
 	AllowNets []netip.Prefix
 	ConnectTo []string
 	Resolver  string
+	Proxy     string
 }
 
 // Run is a coordinator process. It returns nil after ctx has ended, or the error
@@ -74,7 +75,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	dialer, err := fetch.NewDialer(fetch.Config{AllowNets: cfg.AllowNets, ConnectTo: cfg.ConnectTo, Resolver: cfg.Resolver})
+	dialer, err := fetch.NewDialer(fetch.Config{AllowNets: cfg.AllowNets, ConnectTo: cfg.ConnectTo, Resolver: cfg.Resolver, Proxy: cfg.Proxy})
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+	"golang.org/x/net/http/httpproxy"
 
 	"github.com/harborlight/fairshare/internal/sys/strict"
 )
@@ -48,8 +49,9 @@ type s3 struct {
 }
 
 func newTransport() *http.Transport {
+	proxy := httpproxy.FromEnvironment().ProxyFunc() // In a coordinator, http.ProxyFromEnvironment names none.
 	return strict.Transport(&http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
+		Proxy:               func(r *http.Request) (*url.URL, error) { return proxy(r.URL) },
 		DialContext:         (&net.Dialer{}).DialContext, // each try has a watchdog
 		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     30 * time.Second,

@@ -58,7 +58,7 @@ type Config struct {
 	Contact           string // for the User-Agent
 	AllowNets         []netip.Prefix
 	ConnectTo         []string
-	Resolver          string
+	Resolver, Proxy   string
 	CommitInterval    time.Duration // zero means DefaultCommitInterval
 	Log               *slog.Logger  `json:"-"`
 

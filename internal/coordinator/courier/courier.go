@@ -92,7 +92,7 @@ func Run(ctx context.Context, term *ledger.Term, dialer *fetch.Dialer, secrets l
 func (c *courier) newClient() *http.Client {
 	return &http.Client{
 		Transport: strict.Transport(&http.Transport{
-			DialContext: c.dialer.DialContext, DisableCompression: true, MaxResponseHeaderBytes: maxReplyBytes,
+			Proxy: c.dialer.Proxy, DialContext: c.dialer.DialContext, DisableCompression: true, MaxResponseHeaderBytes: maxReplyBytes,
 			TLSHandshakeTimeout: fetch.ConnectTimeout, IdleConnTimeout: timeout,
 		}),
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

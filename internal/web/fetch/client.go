@@ -51,6 +51,7 @@ type Config struct {
 	AllowNets []netip.Prefix // addresses that may be dialled although they are not public
 	ConnectTo []string       // PATTERN=HOST:PORT[,HOST:PORT...]; the first match replaces DNS
 	Resolver  string         // HOST:PORT of a DNS server; empty means the system's
+	Proxy     string         // http://[USER[:PASSWORD]@]HOST:PORT, or empty
 	SpoolDir  string         // for large responses; empty means the system's temporary directory
 	MaxIdle   int            // connections kept open for all crawls together; fewer if they hold much memory
 
@@ -79,6 +80,8 @@ type Request struct {
 	AsPage bool
 	// SampleLive cuts a response short that has no end. See Exchange.Live.
 	SampleLive bool
+
+	forwarded bool // by a proxy, which may have a cache
 }
 
 // Located is what Do returns for a request that was only to look up its host. A host that has
@@ -116,11 +119,15 @@ func (c *Client) Close() { c.idle.close() }
 // truncated Exchange, not an error. Cancelling ctx closes the connection at
 // once, and gives ctx's error.
 func (c *Client) Do(ctx context.Context, req Request) (*Exchange, error) {
+	req.forwarded = c.dialer.forwards(weburl.Origin(req.URL))
 	request, err := req.encode()
 	if err != nil {
 		return nil, err
 	}
 	x := &Exchange{URL: req.URL, Request: request, sent: request, headOnly: req.HeadOnly, Began: time.Now(), wire: spool{storage: c.storage}}
+	if x.forwarded = req.forwarded; x.forwarded {
+		x.sent = c.dialer.proxy.address(request, weburl.Origin(req.URL))
+	}
 	if len(req.Headers) > 0 {
 		req.Headers = req.Headers.Redacted()
 		x.Request, _ = req.encode() // It differs only in those values, so it cannot fail now.
@@ -225,6 +232,11 @@ func converse(conn *conn, reader *timedReader, maxBodyBytes int64, x *Exchange) 
 	if err != nil {
 		return false, fmt.Errorf("read response: %w", err)
 	}
+	if x.forwarded {
+		if err := x.checkForwarded(); err != nil {
+			return false, err
+		}
+	}
 	// An answer acknowledges its request. This one left before the request arrived.
 	if conn.reused && conn.hasUnacknowledged() {
 		return false, errOutOfStep
@@ -287,7 +299,7 @@ func (r Request) fields() []field {
 		user, password, _ := strings.Cut(userinfo, ":")
 		fields = append(fields, field{"Authorization", "Basic " + base64.StdEncoding.EncodeToString([]byte(unescape(user)+":"+unescape(password)))})
 	}
-	if r.HeadOnly {
+	if r.HeadOnly || r.forwarded {
 		fields = append(fields, field{"Cache-Control", "no-cache"})
 	}
 	if r.Cookie != "" {

@@ -32,6 +32,7 @@ var errConnect = errors.New("no connection")
 // A dialer opens connections, and only to where it may.
 type dialer struct {
 	routes  []route
+	proxy   *proxy // nil for none
 	policy  addressPolicy
 	names   *nameCache
 	dial    func(ctx context.Context, network, address string) (net.Conn, error)
@@ -47,7 +48,12 @@ func newDialer(cfg Config) (*dialer, error) {
 	if err := checkAddress(cfg.Resolver); cfg.Resolver != "" && err != nil {
 		return nil, fmt.Errorf("--resolver: %w", err)
 	}
+	proxy, err := parseProxy(cfg.Proxy)
+	if err != nil {
+		return nil, err
+	}
 	d := &dialer{
+		proxy:   proxy,
 		policy:  newAddressPolicy(cfg.AllowNets),
 		names:   newNameCache(byFamily(lookupAt(cfg.Resolver))),
 		dial:    cfg.Dial,
@@ -103,14 +109,14 @@ func (d *dialer) connectWith(ctx context.Context, to line, secure handshake) (*c
 }
 
 func (d *dialer) connectOnce(ctx context.Context, to line, secure handshake, releaseHeavy func()) (*conn, error) {
-	host, port := hostAndPort(to.origin)
-	socket, err := d.open(ctx, host, port)
+	host, _ := hostAndPort(to.origin)
+	socket, err := d.openFor(ctx, to.origin)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errConnect, err)
 	}
 	c := &conn{stream: socket, socket: socket, line: to, releaseHeavy: releaseHeavy}
 	c.discardOnClose(true)
-	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
+	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok && d.proxy == nil {
 		c.ip = address.AddrPort().Addr().Unmap()
 	}
 	if system, ok := socket.(syscall.Conn); ok {
@@ -138,13 +144,32 @@ func hostAndPort(origin string) (host, port string) {
 	return strings.Trim(host, "[]"), port
 }
 
+// openFor returns the connection on which to speak to an origin, or to the proxy about it.
+func (d *dialer) openFor(ctx context.Context, origin string) (net.Conn, error) {
+	host, port := hostAndPort(origin)
+	if !d.forwards(origin) {
+		return d.open(ctx, host, port)
+	}
+	if _, err := d.resolve(ctx, host); err != nil {
+		return nil, err
+	}
+	return d.openProxy(ctx)
+}
+
+// open returns a connection whose other end is the host.
 func (d *dialer) open(ctx context.Context, host, port string) (net.Conn, error) {
-	if address, ok := d.routed(host, port); ok {
+	switch address, routed := d.routed(host, port); {
+	case routed && d.proxy != nil:
+		return d.tunnel(ctx, address)
+	case routed:
 		return d.dialWithin(ctx, ConnectTimeout, address)
 	}
 	allowed, err := d.resolve(ctx, host)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
+	case d.proxy != nil: // By name, which is what proxies' rules go by.
+		return d.tunnel(ctx, net.JoinHostPort(host, port))
 	}
 	return d.openFirst(ctx, allowed, port)
 }
@@ -182,6 +207,7 @@ func (d *dialer) routed(host, port string) (string, bool) {
 func (d *dialer) resolve(ctx context.Context, host string) ([]netip.Addr, error) {
 	addresses, err := d.names.resolve(ctx, host)
 	switch allowed := slices.DeleteFunc(slices.Clone(addresses), d.policy.refuses); {
+	case d.proxy != nil && len(allowed) < len(addresses): // The proxy chooses among them.
 	case len(allowed) > 0:
 		return allowed, nil
 	case err != nil:

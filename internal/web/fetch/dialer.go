@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/crawl/weburl"
@@ -18,8 +20,27 @@ func NewDialer(cfg Config) (*Dialer, error) {
 	return &Dialer{d}, err
 }
 
+// Proxy suits http.Transport, together with DialContext. It names one only for plain http, since DialContext makes the tunnels.
+func (d *Dialer) Proxy(r *http.Request) (*url.URL, error) {
+	if d.dialer.proxy == nil {
+		return nil, nil
+	}
+	origin := r.URL.Scheme + "://" + r.URL.Host
+	// This also keeps a request from being aimed at the proxy itself, which DialContext does not check.
+	if err := d.dialer.locate(r.Context(), origin, time.Now().Add(ConnectTimeout)); err != nil && !errors.As(err, new(Located)) {
+		return nil, err
+	}
+	if !d.dialer.forwards(origin) {
+		return nil, nil
+	}
+	return d.dialer.proxy.url, nil
+}
+
 // DialContext suits http.Transport. It fails with ErrRefused for a host that has no address which may be dialled.
 func (d *Dialer) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
+	if proxy := d.dialer.proxy; proxy != nil && address == proxy.url.Host {
+		return d.dialer.openProxy(ctx)
+	}
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err

@@ -13,6 +13,10 @@ import (
 // invites shared caches to keep it, since some of those leave no trace.
 func (x *Exchange) MayBeCached() bool {
 	var missed, proxied, hasLifetime bool
+	hops := 0
+	if x.forwarded { // Our own proxy has been told to ask the site.
+		hops--
+	}
 	for line := range strings.Lines(x.head) {
 		name, value, _ := strings.Cut(line, ":")
 		is := func(wanted string) bool { return strings.EqualFold(name, wanted) }
@@ -23,7 +27,7 @@ func (x *Exchange) MayBeCached() bool {
 			}
 			proxied = true
 		case is("Via"):
-			proxied = true
+			hops += 1 + strings.Count(value, ",")
 		case is("Cache-Control"), is("Expires"):
 			hasLifetime = true
 		case strings.Contains(name, "ache"), strings.Contains(name, "ACHE"): // Cache-Status, X-Cache, CF-Cache-Status and many more
@@ -34,7 +38,7 @@ func (x *Exchange) MayBeCached() bool {
 			proxied = true
 		}
 	}
-	return !missed && (proxied || hasLifetime && x.isSharable())
+	return !missed && (proxied || hops > 0 || hasLifetime && x.isSharable())
 }
 
 func mentions(text string, words ...string) bool {

@@ -26,7 +26,7 @@ const maxRetryAfter = 10 * time.Minute
 type Exchange struct {
 	URL       string
 	Request   []byte     // as sent, except that the values of the crawl's own headers are redacted
-	IP        netip.Addr // of the site; not valid if Config.Dial's connection has none
+	IP        netip.Addr // of the site; not valid behind a proxy, or if Config.Dial's connection has none
 	Began     time.Time
 	Duration  time.Duration
 	FirstByte time.Duration // from sending the request to the end of the response's header
@@ -34,15 +34,16 @@ type Exchange struct {
 	Truncated string // empty if the response is whole
 	Live      bool   // it is truncated because it has no end, so another try would bring no more
 
-	sent     []byte  // the request
-	headOnly bool    // it is a HEAD
-	head     string  // status line, fields and the empty line
-	framing  framing // at the start of the body
-	stray    bool    // more followed its end
-	twice    bool    // and that began like another response
-	gzipped  bool    // the content is a gzip file, as sitemaps often are
-	wire     spool
-	decoded  decoded
+	sent      []byte  // the request
+	headOnly  bool    // it is a HEAD
+	forwarded bool    // by our proxy
+	head      string  // status line, fields and the empty line
+	framing   framing // at the start of the body
+	stray     bool    // more followed its end
+	twice     bool    // and that began like another response
+	gzipped   bool    // the content is a gzip file, as sitemaps often are
+	wire      spool
+	decoded   decoded
 }
 
 // Size returns the length of the response as it arrived, header included.

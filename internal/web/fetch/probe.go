@@ -24,7 +24,9 @@ func (c *Client) Probe(ctx context.Context, origin string, connect bool) error {
 		return nil
 	}
 	socket, err := c.dialer.open(ctx, host, port)
-	if err != nil {
+	if errors.Is(err, errProxyRefuses) { // Most allow no tunnel to port 80, and nothing else tests more without a request.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer socket.Close()

@@ -1,0 +1,148 @@
+package fetch
+
+// With a proxy, names are still looked up here, since the refusal of private addresses and the politeness for an address
+// need that. Then https goes through a tunnel, and http to the proxy itself (RFC 9112, 3.2.2), as few allow tunnels to port 80.
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+
+	"github.com/harborlight/fairshare/internal/archive/warc"
+	"github.com/harborlight/fairshare/internal/crawl/weburl"
+)
+
+// errProxyRefuses marks an answer by which the proxy shows that it works, and will not do what was asked.
+var errProxyRefuses = errors.New("the proxy refuses it")
+
+// A proxy is the operator's way to the web. It is dialled whatever its address.
+type proxy struct {
+	url           *url.URL
+	authorization string // a whole field with its line's end, or empty
+}
+
+// parseProxy returns nil for an empty text. Its errors never quote the text, which may have a password.
+func parseProxy(text string) (*proxy, error) {
+	if text == "" {
+		return nil, nil
+	}
+	u, err := url.Parse(text)
+	if err != nil || u.Scheme != "http" || u.Hostname() == "" || strings.Trim(u.Path, "/") != "" {
+		return nil, errors.New("--proxy: expected http://[USER[:PASSWORD]@]HOST:PORT")
+	}
+	u.Host = net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "80"))
+	p := &proxy{url: u}
+	if u.User != nil {
+		password, _ := u.User.Password()
+		password = cmp.Or(password, os.Getenv("FAIRSHARE_PROXY_PASSWORD"))
+		u.User = url.UserPassword(u.User.Username(), password)
+		p.authorization = "Proxy-Authorization: Basic " + base64.StdEncoding.EncodeToString([]byte(u.User.Username()+":"+password)) + "\r\n"
+	}
+	return p, nil
+}
+
+// forwards reports whether requests to an origin are sent to the proxy, and not through a tunnel.
+func (d *dialer) forwards(origin string) bool {
+	if d.proxy == nil || isHTTPS(origin) {
+		return false
+	}
+	_, routed := d.routed(hostAndPort(origin))
+	return !routed
+}
+
+// address turns a request for a site into one for the proxy.
+func (p *proxy) address(request []byte, origin string) []byte {
+	method, rest, _ := bytes.Cut(request, []byte(" "))
+	target, fields, _ := bytes.Cut(rest, []byte("\r\n"))
+	return fmt.Appendf(nil, "%s http://%s%s\r\n%s%s", method, weburl.HostPort(origin), target, p.authorization, fields)
+}
+
+func (d *dialer) openProxy(ctx context.Context) (net.Conn, error) {
+	socket, err := d.dialWithin(ctx, ConnectTimeout, d.proxy.url.Host)
+	if OutOfSockets(err) {
+		return nil, err
+	} else if err != nil { // A tenant reads this, and a failure of the proxy's own name says nothing of the site's.
+		return nil, errors.New("the proxy cannot be reached")
+	}
+	return socket, nil
+}
+
+// tunnel connects to HOST:PORT through the proxy.
+func (d *dialer) tunnel(ctx context.Context, target string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, ConnectTimeout)
+	defer cancel()
+	socket, err := d.openProxy(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { socket.Close() })
+	err = d.proxy.askForTunnel(socket, target)
+	if !stop() {
+		err = fmt.Errorf("the proxy has opened no tunnel: %w", ctx.Err())
+	}
+	if err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return socket, nil
+}
+
+// askForTunnel cannot read too much, since neither TLS nor HTTP has a server speak first.
+func (p *proxy) askForTunnel(socket net.Conn, target string) error {
+	const mostBytes = 16 << 10
+	if _, err := fmt.Fprintf(socket, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n%s\r\n", target, p.authorization); err != nil {
+		return errors.New("the proxy has hung up")
+	}
+	var head bytes.Buffer
+	var piece [512]byte
+	for rest := io.LimitReader(socket, mostBytes); headSize(head.Bytes(), 0) == 0; {
+		n, err := rest.Read(piece[:])
+		if head.Write(piece[:n]); err != nil {
+			return errors.New("the proxy has hung up")
+		}
+	}
+	switch _, status := warc.StatusLine(head.String()); {
+	case status/100 == 2:
+		return nil
+	case status == http.StatusForbidden, status == http.StatusMethodNotAllowed:
+		return fmt.Errorf("%w with %d", errProxyRefuses, status)
+	default:
+		return proxyAnswered(status)
+	}
+}
+
+func proxyAnswered(status int) error {
+	if status == http.StatusProxyAuthRequired {
+		return errors.New("the proxy wants a user and a password that it knows (407)")
+	}
+	return fmt.Errorf("the proxy answered %d", status)
+}
+
+// checkForwarded fails unless a response that has come from the proxy is the site's. No standard makes a proxy sign its own
+// pages, but each must sign what it forwards (RFC 9110, 7.6.3). So an error that shows neither is not saved.
+func (x *Exchange) checkForwarded() error {
+	if x.Status < http.StatusBadRequest {
+		return nil
+	}
+	server := strings.ToLower(x.Header("Server"))
+	isSigned := x.Header("X-Squid-Error") != "" || strings.HasPrefix(server, "tinyproxy") || strings.Contains(x.Header("Proxy-Status"), "error=")
+	isForwarded := x.Header("Via") != "" || x.Header("Retry-After") != ""
+	switch status := x.Status; {
+	case status == http.StatusProxyAuthRequired, status == http.StatusBadGateway, status == http.StatusGatewayTimeout, isSigned && status >= 500:
+		return fmt.Errorf("%w: %w", errConnect, proxyAnswered(status))
+	case isSigned:
+		return fmt.Errorf("%w with %d", errProxyRefuses, status)
+	case !isForwarded && (status == http.StatusForbidden || status >= 500):
+		return fmt.Errorf("the proxy or the site answered %d, and no Via says which", status)
+	}
+	return nil
+}

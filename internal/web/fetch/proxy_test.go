@@ -1,0 +1,157 @@
+package fetch
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"strings"
+	"testing"
+)
+
+// behindProxy returns a client whose proxy gives one answer to all, and joins each tunnel that it grants to a site.
+// The names public.test and mixed.test have addresses that may be dialled, and inner.test has none.
+func behindProxy(t *testing.T, answer, site string) (Config, *Client, chan *http.Request) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	asked := make(chan *http.Request, 8)
+	serve := func(conn net.Conn) {
+		defer conn.Close()
+		r, err := http.ReadRequest(bufio.NewReader(conn))
+		if err != nil {
+			return
+		}
+		asked <- r
+		io.WriteString(conn, "HTTP/1.1 "+answer+"\r\nContent-Length: 0\r\n\r\n")
+		if far, err := net.Dial("tcp", site); err == nil {
+			defer far.Close()
+			go io.Copy(far, conn)
+			io.Copy(conn, far)
+		}
+	}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go serve(conn)
+		}
+	}()
+	cfg := Config{Proxy: "http://me:sesame@" + listener.Addr().String(), AllowNets: []netip.Prefix{netip.MustParsePrefix("127.0.0.2/32")}}
+	client, err := NewClient(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(client.Close)
+	client.dialer.names.lookup = lookUpOnLoopback
+	return cfg, client, asked
+}
+
+func lookUpOnLoopback(_ context.Context, _, host string) answer {
+	return answer{addresses: addresses(map[string]string{"public.test": "127.0.0.2", "mixed.test": "127.0.0.2 127.0.0.3", "inner.test": "127.0.0.3"}[host])}
+}
+
+func TestAProxyIsAskedForPlainURLsAndLeavesNoTraceInTheRequestsRecord(t *testing.T) {
+	_, client, asked := behindProxy(t, "200 OK\r\nVia: 1.1 proxy", "")
+	x, err := client.Do(t.Context(), Request{URL: "http://public.test:81/a?b"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer x.Close()
+	if r := <-asked; r.RequestURI != "http://public.test:81/a?b" || r.Header.Get("Proxy-Authorization") != "Basic bWU6c2VzYW1l" || r.Header.Get("Cache-Control") != "no-cache" {
+		t.Errorf("the proxy got %s with %v", r.RequestURI, r.Header)
+	}
+	if record := string(x.Request); !strings.HasPrefix(record, "GET /a?b HTTP/1.1\r\n") || strings.Contains(record, "Proxy") || x.IP.IsValid() || x.MayBeCached() {
+		t.Errorf("the record is %q, from %v; it may be cached: %v", record, x.IP, x.MayBeCached())
+	}
+}
+
+func TestSecureSitesAreReachedThroughATunnel(t *testing.T) {
+	site := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.WriteHeader(http.StatusBadGateway); r.Header.Get("Proxy-Authorization") != "" {
+			t.Error("the site has got the proxy's password")
+		}
+	}))
+	defer site.Close()
+	_, client, asked := behindProxy(t, "200 OK", site.Listener.Addr().String())
+	x, err := client.Do(t.Context(), Request{URL: "https://public.test/"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer x.Close()
+	if r := <-asked; r.Method != http.MethodConnect || r.RequestURI != "public.test:443" || x.Status != http.StatusBadGateway {
+		t.Errorf("the proxy got %s %s, and the site's status is %d", r.Method, r.RequestURI, x.Status)
+	}
+}
+
+func TestAProxysOwnPageIsNeverTheSites(t *testing.T) {
+	const saved = Cause(-1)
+	for answer, want := range map[string]Cause{
+		"404 Not Found":                      saved,
+		"403 Forbidden\r\nVia: 1.1 proxy":    saved,
+		"503 Busy\r\nRetry-After: 5":         saved,
+		"500 Error\r\nVia: 1.1 proxy":        saved,
+		"403 Forbidden":                      BadAnswer,
+		"503 Unavailable":                    BadAnswer,
+		"400 Bad\r\nServer: tinyproxy/1.11":  BadAnswer,
+		"407 Who":                            NoAnswer,
+		"502 Bad Gateway\r\nVia: 1.1 proxy":  NoAnswer,
+		"500 No\r\nProxy-Status: p; error=x": NoAnswer,
+		"403 No\r\nVia: 1.1 proxy\r\nX-Squid-Error: ERR_ACCESS_DENIED 0":  BadAnswer,
+		"503 No\r\nVia: 1.1 proxy\r\nX-Squid-Error: ERR_CONNECT_FAIL 111": NoAnswer,
+	} {
+		_, client, _ := behindProxy(t, answer, "")
+		got := saved
+		if x, err := client.Do(t.Context(), Request{URL: "http://public.test/"}); err != nil {
+			got = CauseOf(err)
+		} else {
+			x.Close()
+		}
+		if got != want {
+			t.Errorf("%q: the cause is %d, want %d", answer, got, want)
+		}
+		if _, err := client.Do(t.Context(), Request{URL: "https://public.test/"}); err == nil || CauseOf(err) != NoAnswer {
+			t.Errorf("%q, for a tunnel: %v", answer, err)
+		}
+	}
+}
+
+func TestAProxyOpensNoWayToPrivateAddresses(t *testing.T) {
+	cfg, client, asked := behindProxy(t, "200 OK", "")
+	dialer, _ := NewDialer(cfg)
+	dialer.dialer.names.lookup = lookUpOnLoopback
+	hooks := &http.Client{Transport: &http.Transport{Proxy: dialer.Proxy, DialContext: dialer.DialContext, DisableKeepAlives: true}}
+	for _, host := range []string{"inner.test", "mixed.test", "127.0.0.3", client.dialer.proxy.url.Host} {
+		for _, url := range []string{"http://" + host + "/", "https://" + host + "/"} {
+			if _, err := client.Do(t.Context(), Request{URL: url}); !errors.Is(err, ErrRefused) {
+				t.Errorf("%s: %v", url, err)
+			}
+			if _, err := hooks.Get(url); !errors.Is(err, ErrRefused) {
+				t.Errorf("a webhook at %s: %v", url, err)
+			}
+		}
+	}
+	if _, err := client.Do(t.Context(), Request{URL: "http://public.test/", Locate: true}); err != (Located{netip.MustParseAddr("127.0.0.2")}) {
+		t.Errorf("the gate is told %v", err)
+	}
+	response, err := hooks.Get("http://public.test/hook")
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
+	if r := <-asked; r.RequestURI != "http://public.test/hook" {
+		t.Errorf("the proxy was first asked for %s", r.RequestURI)
+	}
+}
+
+func TestAMalformedProxyIsRefusedWithoutItsPassword(t *testing.T) {
+	for _, text := range []string{"proxy:3128", "socks5://me:sesame@proxy", "http://me:sesame@proxy/path", "http://me:sesame@:1", "http://me:sesame@[x"} {
+		if _, err := NewClient(Config{Proxy: text}); err == nil || strings.Contains(err.Error(), "sesame") {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+}
