@@ -13,7 +13,7 @@ builds:
 
 archives:
   - wrap_in_directory: true
-    files: [LICENSE, README.md, docs, deploy/systemd, deploy/prometheus]
+    files: [LICENSE, README.md, docs, deploy/systemd, deploy/apparmor, deploy/prometheus]
 
 nfpms:
   - formats: [deb]
@@ -31,6 +31,8 @@ nfpms:
     contents:
       - src: deploy/systemd/*.service
         dst: /usr/lib/systemd/system/
+      - src: deploy/apparmor/fairshare
+        dst: /usr/share/fairshare/apparmor/fairshare
       - src: deploy/systemd/env
         dst: /etc/fairshare/env
         type: config|noreplace

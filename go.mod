@@ -49,6 +49,7 @@ require github.com/tdewolff/parse/v2 v2.8.20
 require github.com/robfig/cron/v3 v3.0.1
 
 require (
+	github.com/KimMachineGun/automemlimit v0.7.5
 	github.com/pdfcpu/pdfcpu v0.16.4
 	github.com/standard-webhooks/standard-webhooks/libraries v1.3.0
 	github.com/zmap/zcrypto v0.0.0-20260725024403-2c658ce3c66f
@@ -56,6 +57,7 @@ require (
 
 require (
 	github.com/hhrutter/tiff v1.0.7 // indirect
+	github.com/pbnjay/memory v0.0.0-20210728143218-7b4eea64cf58 // indirect
 	github.com/weppos/publicsuffix-go v0.50.4-0.20260715080728-6ed62ce99a4a // indirect
 	github.com/xdg-go/stringprep v1.0.4 // indirect
 	golang.org/x/image v0.47.0 // indirect
@@ -90,7 +92,7 @@ require (
 	github.com/philhofer/fwd v1.2.1 // indirect
 	github.com/prometheus/client_model v0.6.3 // indirect
 	github.com/prometheus/common v0.72.0 // indirect
-	github.com/prometheus/procfs v0.22.0 // indirect
+	github.com/prometheus/procfs v0.22.0
 	github.com/rs/xid v1.6.0 // indirect
 	github.com/sirupsen/logrus v1.10.2 // indirect
 	github.com/soheilhy/cmux v0.1.5 // indirect

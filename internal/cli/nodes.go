@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -24,7 +23,7 @@ import (
 )
 
 const (
-	storeUsage      = "the object store's `URL`: file:///DIR, or s3://BUCKET?endpoint=URL with the usual AWS_* variables"
+	storeUsage      = "the object store's `URL`: file:///DIR, or s3://BUCKET[/PREFIX]?endpoint=URL with the usual AWS_* variables"
 	capacityUsage   = "the store's room for archives; beyond 90% of it, tenants with more than an equal part are paused (default: found out for a folder)"
 	maxRunningUsage = "crawls that run at once, beyond which they are queued (default: as many as the workers can hold)"
 	maxWidthUsage   = "the most `connections` to a host that many sites embed, or to an address that many hosts share; 1 widens none"
@@ -71,19 +70,6 @@ func (a *webAddress) Set(text string) error {
 func addReplayFlag(flags *pflag.FlagSet, url *string) {
 	*url = "https://replayweb.page/"
 	flags.Var((*webAddress)(url), "replay-url", "the copy of ReplayWeb.page in which the dashboard's View opens a crawl; '' for none")
-}
-
-// tuneForCoordinator sets Go's runtime up for a small heap and many tiny calls, unless the
-// environment says otherwise. With many cores, the scheduler wastes CPU looking for work. With
-// too few, every call waits while the garbage collector takes two or three of them.
-func tuneForCoordinator() {
-	const cores, gcPercent = 8, 300
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > cores {
-		runtime.GOMAXPROCS(cores)
-	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
 }
 
 const ledgerStoreUsage = "keep the ledger's copy at this `URL`, such as a bucket without a quota, so that coordinators start although --store is full"
@@ -150,6 +136,13 @@ func workerCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			here := thisMachine()
+			if !cmd.Flags().Changed("memory") {
+				cfg.MemoryBytes = here.workerMemory()
+			}
+			if !cmd.Flags().Changed("slots") {
+				cfg.Slots = here.workerSlots(cfg.MemoryBytes)
+			}
 			if err := cfg.Check(); err != nil {
 				return usageError("%w", err)
 			}
@@ -171,6 +164,8 @@ func workerCommand() *cobra.Command {
 	flags.StringVar(&cfg.Rack, "rack", "", "a `name` shared by the workers that may fail together")
 	flags.StringVar(&cfg.StoreURL, "store", "", storeUsage)
 	addFetchFlags(flags, &cfg, "memory")
+	flags.Lookup("slots").DefValue = "64 for each core, as far as --memory has 8MiB for each"
+	flags.Lookup("memory").DefValue = "512MiB for each core, up to three quarters of the machine's or the cgroup's"
 	logs.add(flags)
 	required(cmd, "name", "data", "join", "store")
 	return cmd

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -28,7 +27,7 @@ func (b *browserFlags) add(flags *pflag.FlagSet, count int) {
 }
 
 // localBrowsers is the default for a renderer that shares its machine with a whole cluster.
-func localBrowsers() int { return min(runtime.NumCPU(), 3) + 1 }
+func localBrowsers() int { return min(thisMachine().browsers(), 4) }
 
 func (b *browserFlags) find() (program string, err error) {
 	if b.count < 1 {
@@ -87,7 +86,7 @@ func rendererCommand() *cobra.Command {
 	flags.StringVar(&cfg.Listen, "listen", "", "the `address` at which it serves workers (default: any port, on the way to --join)")
 	flags.StringVar(&cfg.Advertise, "advertise", "", "the `address` at which they reach --listen")
 	flags.StringVar(&cfg.StoreURL, "store", "", storeUsage)
-	browsers.add(flags, runtime.GOMAXPROCS(0)+1)
+	browsers.add(flags, thisMachine().browsers())
 	logs.add(flags)
 	required(cmd, "name", "join", "store")
 	return cmd

@@ -23,7 +23,7 @@ const (
 	// A temporary file that nobody has written to for this long was left by a crash.
 	tempLifetime  = time.Hour
 	maxPinnedDirs = 16
-	// The folder holds all tenants' pages. Whether a group may read them is decided by the mode of its root.
+	// The folder holds all tenants' pages. Whether a group may read them, or add to them, is decided by the mode of its root.
 	dirMode, fileMode = 0o750, 0o640
 )
 
@@ -111,7 +111,7 @@ func (f *folder) tempPath() (string, error) {
 	if i := slices.IndexFunc(entries, fs.DirEntry.IsDir); i >= 0 {
 		temp = filepath.Join(f.root, tempDir, entries[i].Name())
 	}
-	if err := errors.Join(os.MkdirAll(temp, dirMode), f.prove()); err != nil {
+	if err := errors.Join(f.makeDirs(temp), f.prove()); err != nil {
 		return "", err
 	}
 	f.mu.Lock()
@@ -145,7 +145,7 @@ func (f *folder) put(ctx context.Context, name string, data io.ReaderAt, size in
 	temp, path := filepath.Join(dir, random[:1], random), f.path(name)
 	err = f.write(ctx, temp, data, size, mustSpare(name, size))
 	if err == nil {
-		err = moveInto(temp, path)
+		err = f.moveInto(temp, path)
 	}
 	if err != nil {
 		os.Remove(temp) // or a later sweep will
@@ -159,7 +159,7 @@ func (f *folder) write(ctx context.Context, path string, data io.ReaderAt, size 
 	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
 	file, err := os.OpenFile(path, flags, fileMode)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = os.Mkdir(filepath.Dir(path), dirMode); err == nil || errors.Is(err, fs.ErrExist) {
+		if err = f.makeDir(filepath.Dir(path)); err == nil || errors.Is(err, fs.ErrExist) {
 			file, err = os.OpenFile(path, flags, fileMode)
 		}
 	}
@@ -184,13 +184,13 @@ func (f *folder) write(ctx context.Context, path string, data io.ReaderAt, size 
 
 // moveInto moves a file, making directories as needed. It may need several
 // tries, since Delete removes a directory whenever it is empty.
-func moveInto(from, to string) error {
+func (f *folder) moveInto(from, to string) error {
 	err := move(from, to)
 	for try := 0; try < 100 && errors.Is(err, fs.ErrNotExist); try++ {
 		if _, err := os.Lstat(from); err != nil {
 			return err // the whole store may have gone, and must not be made again
 		}
-		err = os.MkdirAll(filepath.Dir(to), dirMode)
+		err = f.makeDirs(filepath.Dir(to))
 		if err == nil || errors.Is(err, fs.ErrExist) {
 			err = move(from, to)
 		}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/prometheus/procfs"
 )
 
 func mustOpenFolder(t *testing.T, root string) *folder {
@@ -136,7 +138,7 @@ func TestAnUnmountedFolderTakesNoWritesAndDoesNotPassForLostObjects(t *testing.T
 
 func TestFolderThatVanishesDuringAPutIsNotMadeAgain(t *testing.T) {
 	root := filepath.Join(t.TempDir(), "gone")
-	err := moveInto(filepath.Join(root, "upload"), filepath.Join(root, "data", "object"))
+	err := openFolder(root).moveInto(filepath.Join(root, "upload"), filepath.Join(root, "data", "object"))
 	if _, statErr := os.Stat(root); err == nil || statErr == nil {
 		t.Errorf("the move gave %v, and the folder %v", err, statErr)
 	}
@@ -161,5 +163,38 @@ func TestLargeObjectsLeaveRoomForSmallOnes(t *testing.T) {
 	}
 	if free, othersTake = 18*large, large; !errors.Is(put(large), ErrFull) {
 		t.Error("it went on writing while others filled the disk")
+	}
+}
+
+func TestAGroupMayWriteToAFolderOnlyIfItMayToItsRoot(t *testing.T) {
+	for mode, want := range map[fs.FileMode]fs.FileMode{0o770: 0o020, 0o750: 0} {
+		root := t.TempDir()
+		if err := errors.Join(os.Chmod(root, mode), Write(t.Context(), openFolder(root), "data/a/object", nil)); err != nil {
+			t.Fatal(err)
+		}
+		filepath.Walk(root, func(path string, info fs.FileInfo, err error) error {
+			if err != nil || info.IsDir() && info.Mode()&0o022 != want {
+				t.Errorf("under a root of %v, %s has %v: %v", mode, path, info.Mode(), err)
+			}
+			return err
+		})
+	}
+}
+
+func TestNFSIsRefusedIfItRemembersWhatIsAbsent(t *testing.T) {
+	mounts := []*procfs.MountInfo{
+		{MountPoint: "/", FSType: "ext4"},
+		{MountPoint: `/none/a\040share`, FSType: "nfs4"},
+		{MountPoint: `/none/a\040share/local`, FSType: "xfs"},
+		{MountPoint: "/none/safe", FSType: "nfs", SuperOptions: map[string]string{"lookupcache": "none"}},
+		{MountPoint: "/none/lax", FSType: "nfs", SuperOptions: map[string]string{"lookupcache": "none", "nocto": ""}},
+	}
+	for root, refused := range map[string]bool{
+		"/none/a share": true, "/none/a share/store": true, "/none/lax/store": true,
+		"/none/a shared": false, "/none/a share/local/store": false, "/none/safe/store": false,
+	} {
+		if err := checkMount(root, mounts); (err != nil) != refused {
+			t.Errorf("%s: %v", root, err)
+		}
 	}
 }

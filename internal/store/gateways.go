@@ -42,8 +42,9 @@ type gateway struct {
 	client       *minio.Core
 	direct       *minio.Core // only reads claims, and needs no proof
 	marks        marks
-	proven       atomic.Bool  // it has served the cluster's claim, and not failed since
-	claimVersion atomic.Value // a string: see findClaim
+	proven       atomic.Bool               // it has served the cluster's claim, and not failed since
+	claimVersion atomic.Value              // a string: see findClaim
+	served       atomic.Pointer[time.Time] // any request, last
 
 	logMu    sync.Mutex
 	reminder wait.Reminder

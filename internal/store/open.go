@@ -8,10 +8,12 @@ import (
 	"net/url"
 	"path/filepath"
 	"strings"
+
+	"github.com/prometheus/procfs"
 )
 
 // Open returns the store at a URL: file:///DIR, or
-// s3://BUCKET?endpoint=URL[&endpoint=URL...] with the usual AWS_* variables.
+// s3://BUCKET[/PREFIX]?endpoint=URL[&endpoint=URL...] with the usual AWS_* variables.
 // It makes nothing there, and believes whatever answers until Bind is called.
 func Open(ctx context.Context, rawURL string) (Store, error) {
 	u, err := url.Parse(rawURL)
@@ -20,6 +22,10 @@ func Open(ctx context.Context, rawURL string) (Store, error) {
 	}
 	switch {
 	case u.Scheme == "file" && u.Host == "" && filepath.IsAbs(u.Path):
+		mounts, _ := procfs.GetMounts() // Only Linux lists them.
+		if err := checkMount(filepath.Clean(u.Path), mounts); err != nil {
+			return nil, err
+		}
 		return openFolder(u.Path), nil
 	case u.Scheme == "s3":
 		return OpenS3(ctx, u, newTransport())

@@ -3,7 +3,7 @@ package store
 // A gateway proves to be the cluster's by serving its claim. It must do so before its first call, for each new
 // connection, and after any failure. Behind a proxy it can be replaced without either, so it must do so after each answer that
 // nothing else checks: "stored", "deleted", "missing", "full", or a listing. Bytes that are read have
-// checksums, and a name that is deleted is one that no other cluster has.
+// checksums, and a name that is deleted is one that no other cluster has. Amazon itself cannot be replaced, so its successes need no proof.
 
 import (
 	"cmp"
@@ -102,7 +102,7 @@ func (s *s3) guardDials(gw *gateway, transport http.RoundTripper) (guarded, dire
 		proving, cancel := context.WithTimeout(context.WithValue(context.Background(), addressKey{}, conn.RemoteAddr().String()), stallAfter)
 		defer cancel()
 		defer context.AfterFunc(ctx, cancel)()
-		if err := s.findClaim(proving, gw, gw.direct, o); err != nil {
+		if err := gw.patiently(proving, func() error { return s.findClaim(proving, gw, gw.direct, o) }); err != nil {
 			conn.Close()
 			return nil, gw.unproved(o, err)
 		}
@@ -120,18 +120,20 @@ func saysAbsent(err error) bool {
 // proved makes a try that counts only at a gateway of the cluster's store. With confirm, so does its success.
 func proved[T any](s *s3, confirm bool, f func(try) (T, error)) func(try) (T, error) {
 	return func(t try) (T, error) {
-		var none T
+		var none, value T
+		request := func() (err error) { value, err = f(t); return err }
 		o := s.owner.Load()
 		if o == nil {
-			return f(t)
+			err := t.patiently(t.ctx, request)
+			return value, err
 		}
 		if !t.proven.Load() {
 			if err := s.prove(t, o); err != nil {
 				return none, err
 			}
 		}
-		value, err := f(t)
-		if err == nil && confirm || isFinal(err) {
+		err := t.patiently(t.ctx, request)
+		if err == nil && confirm && !s.unswappable || isFinal(err) {
 			if err := s.prove(t, o); err != nil {
 				return none, err
 			}
@@ -145,7 +147,7 @@ func proved[T any](s *s3, confirm bool, f func(try) (T, error)) func(try) (T, er
 // prove returns nil if a gateway serves the claim. Its error is never final.
 func (s *s3) prove(t try, o *owner) error {
 	t.progress()
-	err := s.findClaim(t.ctx, t.gateway, t.client, o)
+	err := t.patiently(t.ctx, func() error { return s.findClaim(t.ctx, t.gateway, t.client, o) })
 	switch {
 	case err == nil:
 		t.proven.Store(true)
@@ -163,6 +165,8 @@ func (gw *gateway) unproved(o *owner, err error) error {
 		err = fmt.Errorf("gateway %s: %w", gw.name(), errLacks(o.claim))
 	case errorCode(err) == "RequestTimeTooSkewed":
 		err = fmt.Errorf("gateway %s: %w: this machine's clock is far from the store's", gw.name(), errRefused)
+	case errorCode(err) == minio.AccessDenied:
+		err = fmt.Errorf("gateway %s: %w: AccessDenied: the key needs s3:GetObject, and s3:ListBucket to be told that an object is absent", gw.name(), errRefused)
 	case isFinal(err):
 		err = fmt.Errorf("gateway %s: %w: %s: %v", gw.name(), errRefused, errorCode(err), err)
 	}
@@ -172,6 +176,9 @@ func (gw *gateway) unproved(o *owner, err error) error {
 
 // doubt takes a gateway's proof away. Calls go on without it, so only the log shows that it leads elsewhere.
 func (gw *gateway) doubt(o *owner, why error) {
+	if isThrottled(why) {
+		return
+	}
 	gw.proven.Store(false)
 	if !errors.Is(why, ErrForeign) && !errors.Is(why, errNotS3) && !errors.Is(why, errRefused) {
 		return
@@ -209,7 +216,7 @@ func (s *s3) findClaim(ctx context.Context, gw *gateway, client *minio.Core, o *
 
 // find fails unless a gateway has an empty object.
 func (s *s3) find(ctx context.Context, client *minio.Core, name string) (version string, _ error) {
-	content, info, _, err := client.GetObject(ctx, s.bucket, name, minio.GetObjectOptions{})
+	content, info, _, err := client.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
 	if err != nil {
 		return "", err
 	}

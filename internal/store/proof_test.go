@@ -79,6 +79,8 @@ func checkOutage(t *testing.T, s store.Store, what string) {
 }
 
 func TestWhateverTakesTheOnlyGatewaysPlaceIsAnOutage(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "key") // A node that has none, and is refused, does not start.
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
 	synctest.Test(t, func(t *testing.T) {
 		for name, impostor := range impostors(t, storetest.New()) {
 			ours := storetest.Gateway(storetest.New())

@@ -20,7 +20,6 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
-	"golang.org/x/net/http/httpproxy"
 
 	"github.com/harborlight/fairshare/internal/sys/strict"
 )
@@ -42,6 +41,9 @@ const (
 type s3 struct {
 	binding
 	bucket, region string
+	prefix         string // of all its keys: empty, or ending in a slash
+	keys           *credentials.Credentials
+	unswappable    bool // every gateway proves by its certificate to be Amazon, where a bucket's name is unique
 	gateways       *gateways
 	partBytes      int64
 	anyTLS         bool      // over TLS the library signs no chunks, so every upload is hashed first
@@ -49,9 +51,8 @@ type s3 struct {
 }
 
 func newTransport() *http.Transport {
-	proxy := httpproxy.FromEnvironment().ProxyFunc() // In a coordinator, http.ProxyFromEnvironment names none.
 	return strict.Transport(&http.Transport{
-		Proxy:               func(r *http.Request) (*url.URL, error) { return proxy(r.URL) },
+		Proxy:               environmentsProxy(),
 		DialContext:         (&net.Dialer{}).DialContext, // each try has a watchdog
 		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     30 * time.Second,
@@ -71,6 +72,8 @@ func OpenS3(ctx context.Context, u *url.URL, transport http.RoundTripper) (Store
 	_, err = Read(ctx, s, noClaim)
 	if code := errorCode(err); code == minio.InvalidAccessKeyID || code == minio.SignatureDoesNotMatch {
 		return nil, fmt.Errorf("store %s: check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY: %w", u.Redacted(), err)
+	} else if code == minio.AccessDenied && !hasKeys(s.keys) {
+		return nil, fmt.Errorf("store %s: it needs keys; %s", u.Redacted(), keysAdvice)
 	}
 	return s, nil
 }
@@ -79,11 +82,20 @@ func newS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 	if err := s3utils.CheckValidBucketName(u.Host); err != nil {
 		return nil, err
 	}
-	if strings.Trim(u.Path, "/") != "" {
-		return nil, errors.New("a cluster needs a whole bucket, not a path in one")
+	if strings.HasSuffix(u.Host, "--x-s3") {
+		return nil, errors.New("a directory bucket does not list its objects in order; use a general purpose bucket")
 	}
-	keys := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
-	s := &s3{bucket: u.Host, partBytes: maxRequestBytes}
+	keys, err := keysFor(u)
+	if err != nil {
+		return nil, err
+	}
+	s := &s3{bucket: u.Host, keys: keys, partBytes: maxRequestBytes, unswappable: true}
+	if path := strings.Trim(u.Path, "/"); path != "" {
+		if err := CheckName(path); err != nil {
+			return nil, err
+		}
+		s.prefix = path + "/"
+	}
 	s.buffers.New = func() any { return new([copyBytes]byte) }
 	endpoints, err := endpointsOf(u)
 	if err != nil {
@@ -95,6 +107,7 @@ func newS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 	var all []*gateway
 	for _, e := range endpoints {
 		s.anyTLS = s.anyTLS || e.Scheme == "https"
+		s.unswappable = s.unswappable && e.Scheme == "https" && s3utils.IsAmazonEndpoint(*e)
 		gw := new(gateway)
 		guarded, direct := s.guardDials(gw, transport)
 		for client, way := range map[**minio.Core]marked{&gw.client: {guarded, &gw.marks}, &gw.direct: {direct, &gw.marks}} {
@@ -209,29 +222,29 @@ func (s *s3) upload(t try, name string, data io.ReaderAt, parts []part) (err err
 	// The option only stops the library from hashing a second time.
 	options := minio.PutObjectOptions{DisableContentSha256: parts[0].digest != ""}
 	if p := parts[0]; len(parts) == 1 {
-		_, err := t.client.PutObject(t.ctx, s.bucket, name, body(p), p.size, "", p.digest, options)
+		_, err := t.client.PutObject(t.ctx, s.bucket, s.prefix+name, body(p), p.size, "", p.digest, options)
 		if p.digest == "" && errorCode(err) == minio.SignatureDoesNotMatch {
 			return fmt.Errorf("a chunk was damaged on its way, or the keys are wrong: %v", err) // and so not final
 		}
 		return err
 	}
-	id, err := t.client.NewMultipartUpload(t.ctx, s.bucket, name, options)
+	id, err := t.client.NewMultipartUpload(t.ctx, s.bucket, s.prefix+name, options)
 	if err != nil {
 		return err
 	}
 	var done []minio.CompletePart
 	for i, p := range parts {
-		sent, err := t.client.PutObjectPart(t.ctx, s.bucket, name, id, i+1, body(p), p.size,
+		sent, err := t.client.PutObjectPart(t.ctx, s.bucket, s.prefix+name, id, i+1, body(p), p.size,
 			minio.PutObjectPartOptions{Sha256Hex: p.digest, DisableContentSha256: true})
 		if err != nil {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(t.ctx), openTimeout)
 			defer cancel()
-			_ = t.client.AbortMultipartUpload(ctx, s.bucket, name, id) // or the bucket's lifecycle rule must
+			_ = t.client.AbortMultipartUpload(ctx, s.bucket, s.prefix+name, id) // or the bucket's lifecycle rule must
 			return err
 		}
 		done = append(done, minio.CompletePart{PartNumber: i + 1, ETag: sent.ETag})
 	}
-	_, err = t.client.CompleteMultipartUpload(t.ctx, s.bucket, name, id, done, options)
+	_, err = t.client.CompleteMultipartUpload(t.ctx, s.bucket, s.prefix+name, id, done, options)
 	return err
 }
 
@@ -303,12 +316,15 @@ func (s *s3) List(ctx context.Context, prefix, after string) iter.Seq2[Object, e
 // page returns limit objects, or fewer if there are no more.
 func (s *s3) page(t try, prefix, after string, limit int) ([]Object, error) {
 	var objects []Object
-	options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, MaxKeys: limit, Recursive: true}
+	if after != "" {
+		after = s.prefix + after
+	}
+	options := minio.ListObjectsOptions{Prefix: s.prefix + prefix, StartAfter: after, MaxKeys: limit, Recursive: true}
 	for info := range t.client.ListObjectsIter(t.ctx, s.bucket, options) {
 		if info.Err != nil {
 			return nil, info.Err
 		}
-		if objects = append(objects, Object{Name: info.Key, Size: info.Size}); len(objects) == limit {
+		if objects = append(objects, Object{Name: strings.TrimPrefix(info.Key, s.prefix), Size: info.Size}); len(objects) == limit {
 			break
 		}
 	}
@@ -320,7 +336,7 @@ func (s *s3) Delete(ctx context.Context, name string) error {
 		return err
 	}
 	_, err := call(ctx, s.gateways, 0, proved(s, !strings.HasPrefix(name, SweptPrefix), func(t try) (struct{}, error) {
-		return struct{}{}, t.client.RemoveObject(t.ctx, s.bucket, name, minio.RemoveObjectOptions{})
+		return struct{}{}, t.client.RemoveObject(t.ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
 	}))
 	if saysAbsent(err) && errorCode(err) == minio.NoSuchKey { // Google's store says so, where Amazon's says that it is done.
 		return nil

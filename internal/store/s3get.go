@@ -75,7 +75,7 @@ func (s *s3) openRange(reader context.Context, t try, name string, offset, lengt
 	}
 	ctx, cancel := context.WithCancel(reader)
 	detach := context.AfterFunc(t.ctx, cancel)
-	content, info, header, err := t.client.GetObject(ctx, s.bucket, name, options)
+	content, info, header, err := t.client.GetObject(ctx, s.bucket, s.prefix+name, options)
 	if !detach() && err == nil {
 		content.Close()
 		err = context.Cause(t.ctx)
@@ -105,7 +105,7 @@ func (s *s3) openRange(reader context.Context, t try, name string, offset, lengt
 
 // openNothing returns an empty body, if the object has at least size bytes.
 func (s *s3) openNothing(t try, name string, size int64) (body, error) {
-	info, err := t.client.StatObject(t.ctx, s.bucket, name, minio.StatObjectOptions{})
+	info, err := t.client.StatObject(t.ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
 	if err == nil && info.Size < size {
 		err = errShort
 	}

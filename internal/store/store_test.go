@@ -226,7 +226,7 @@ func TestAFailedPutLeavesNothing(t *testing.T) {
 }
 
 func TestOpenRefusesURLsThatMeanNothing(t *testing.T) {
-	for _, rawURL := range []string{"", "/dir", "file://relative/dir", "s3://bucket", "s3://bucket/path?endpoint=http://127.0.0.1:1", "s3://bucket?endpoint=127.0.0.1:1"} {
+	for _, rawURL := range []string{"", "/dir", "file://relative/dir", "s3://bucket", "s3://bucket/../path?endpoint=http://127.0.0.1:1", "s3://bucket?endpoint=127.0.0.1:1"} {
 		if s, err := store.Open(t.Context(), rawURL); err == nil || s != nil {
 			t.Errorf("opened %q", rawURL)
 		}

@@ -103,7 +103,7 @@ func (in *installation) start(names string, flags ...string) {
 	for name := range strings.FieldsSeq(names) {
 		args := append([]string{"coordinator", "--peers", strings.Join(in.each(coordinators, "%s=%s"), ",")}, in.coordinatorFlags...)
 		if name[0] == 'w' {
-			args = slices.Concat([]string{"worker", "--join", strings.Join(in.each(coordinators, "%[2]s"), ",")}, in.workerFlags, []string{"--connect-to", in.web.rule()})
+			args = slices.Concat([]string{"worker", "--join", strings.Join(in.each(coordinators, "%[2]s"), ","), "--slots", "64", "--memory", "512MiB"}, in.workerFlags, []string{"--connect-to", in.web.rule()})
 		}
 		args = append(args, "--name", name, "--data", in.path(name), "--listen", in.address[name], "--store", cmp.Or(in.store, "file://"+in.path("store")))
 		log, err := os.OpenFile(in.path(name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)

@@ -33,7 +33,7 @@ const MaxRounds = 12
 var (
 	// ErrOff and ErrNotFound are why Find names no program, when that is no mistake.
 	ErrOff      = errors.New("the browser is turned off")
-	ErrNotFound = errors.New("neither chromium-headless-shell nor chromium is installed")
+	ErrNotFound = errors.New("none of chromium-headless-shell, chromium and google-chrome is installed")
 
 	// ErrBroken means that this machine cannot run a contained browser.
 	ErrBroken = errors.New("cannot run a contained browser")
@@ -51,7 +51,7 @@ func Find(setting string) (program string, err error) {
 	case "off":
 		return "", ErrOff
 	case "auto":
-		for _, name := range []string{"chromium-headless-shell", "chromium"} {
+		for _, name := range []string{"chromium-headless-shell", "chromium", "google-chrome"} {
 			if program, err := exec.LookPath(name); err == nil {
 				return program, nil
 			}
@@ -126,6 +126,9 @@ func Start(ctx context.Context, config Config) (*Browser, error) {
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, 1<<30)
 	b := &Browser{config: config}
 	if err := b.launch(ctx); err != nil {
+		if why := obstacle(os.DirFS("/"), config.Program); why != "" && ctx.Err() == nil {
+			err = fmt.Errorf("%w; the likely cause: %s", err, why)
+		}
 		return nil, err
 	}
 	return b, nil

@@ -4,13 +4,20 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/harborlight/fairshare/internal/sys/ports/portstest"
 )
 
 // behindProxy returns a client whose proxy gives one answer to all, and joins each tunnel that it grants to a site.
@@ -152,6 +159,61 @@ func TestAMalformedProxyIsRefusedWithoutItsPassword(t *testing.T) {
 	for _, text := range []string{"proxy:3128", "socks5://me:sesame@proxy", "http://me:sesame@proxy/path", "http://me:sesame@:1", "http://me:sesame@[x"} {
 		if _, err := NewClient(Config{Proxy: text}); err == nil || strings.Contains(err.Error(), "sesame") {
 			t.Errorf("%s: %v", text, err)
+		}
+	}
+}
+
+// startTinyproxy returns the URL of a real proxy, which forbids the path /forbidden.
+func startTinyproxy(t *testing.T) string {
+	program, err := exec.LookPath("tinyproxy")
+	if err != nil && os.Getenv("FAIRSHARE_REQUIRE_TOOLS") != "1" {
+		t.Skip("Debian's tinyproxy-bin is not installed")
+	}
+	address, dir := portstest.Coordinator(t), t.TempDir()
+	_, port, _ := net.SplitHostPort(address)
+	settings := fmt.Sprintf("Listen 127.0.0.1\nPort %s\nBasicAuth me sesame\nFilterURLs On\nFilter %q\n", port, filepath.Join(dir, "filter"))
+	err = errors.Join(err, os.WriteFile(filepath.Join(dir, "settings"), []byte(settings), 0o600), os.WriteFile(filepath.Join(dir, "filter"), []byte("/forbidden\n"), 0o600))
+	proxy := exec.CommandContext(t.Context(), program, "-d", "-c", filepath.Join(dir, "settings"))
+	log, pipeErr := proxy.StdoutPipe()
+	if err := errors.Join(err, pipeErr, proxy.Start()); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { proxy.Wait() })
+	for lines := bufio.NewScanner(log); !strings.Contains(lines.Text(), "Accepting connections"); {
+		if !lines.Scan() {
+			t.Fatal("the proxy has ended")
+		}
+	}
+	go io.Copy(io.Discard, log)
+	return "http://me:sesame@" + address
+}
+
+func TestARealProxyCarriesWhatSitesSayAndNothingOfItsOwn(t *testing.T) {
+	answer := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		status, _ := strconv.Atoi(r.URL.Path[1:])
+		w.WriteHeader(status)
+	})
+	plain, secure := httptest.NewServer(answer), httptest.NewTLSServer(answer)
+	defer plain.Close()
+	defer secure.Close()
+	client, err := NewClient(Config{Proxy: startTinyproxy(t), AllowNets: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	nobody := portstest.Coordinator(t)
+	for url, want := range map[string]int{
+		plain.URL + "/200": 200, plain.URL + "/403": 403, plain.URL + "/500": 500, secure.URL + "/200": 200, secure.URL + "/502": 502,
+		plain.URL + "/forbidden": 0, "http://" + nobody + "/200": 0, "https://" + nobody + "/200": 0,
+	} {
+		got := 0
+		x, err := client.Do(t.Context(), Request{URL: url})
+		if err == nil {
+			got = x.Status
+			x.Close()
+		}
+		if got != want {
+			t.Errorf("%s: got %d, want %d: %v", url, got, want, err)
 		}
 	}
 }

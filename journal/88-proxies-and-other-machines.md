@@ -1,0 +1,35 @@
+# 88. Proxies, Amazon's habits, and other people's machines
+
+fairshare had met only Ceph and loopback. A library behind a proxy could archive nothing, and with `HTTPS_PROXY` set its coordinators never elected a leader.
+
+## A proxy
+Four things assumed that we dial: the refusal of private addresses, the bound for an address, `WARC-IP-Address`, and the probe that tells our own outage from a site's.
+
+| question | chosen | rejected |
+|---|---|---|
+| who looks names up | Both. The node does, for the refusal and for the gate, and refuses a name if *any* of its addresses is private, since the proxy chooses | Leaving it to the proxy. That needs no DNS, but gives up both rules |
+| a tunnel by name or by address | By name, which is what proxies' rules go by | By address. It would stop a name that changes its answer between the two lookups, but only for https: a plain request must carry the name. So the proxy has to refuse inner networks itself in any case |
+| plain http | To the proxy, with `Cache-Control: no-cache` | A tunnel to port 80, which would keep the site's exact bytes. Squid refuses that by default, and to try one first is a second way to get wrong |
+| whose error page it is | The site's only if it shows `Via` or `Retry-After` and no proxy's signature. 407, 502 and 504 never are | Learning the proxy's page by asking it for a name that does not exist. Sites and proxies often run the same server |
+
+The last rule costs something behind a proxy that hides `Via`: a site's own 403 or 500 over http is then a failure with a warning, and not a record.
+etcd's transport has no setting for proxies. It asks Go's `ProxyFromEnvironment`, which reads the environment once, so a coordinator makes that one reading with `NO_PROXY=*`.
+Listing the peers in `NO_PROXY` was simpler, but misses one that `--replaces` brings in later.
+
+## SlowDown
+A gateway that throttled lost its proof, so the next call needed four requests in a row to succeed. With 30% refused, a crawl's count stood still for 42 s of 45.
+Now a throttled request keeps the proof, and is repeated up to four times with growing pauses, but only at a gateway that has served something in the last ten seconds.
+That condition is what keeps a store that refuses everything from getting five times the load (`TestAFailingStoreIsNotStormed`).
+
+FIGURES
+
+Half of all requests read the claim after an upload, in case a proxy had turned to another store. With Amazon's own endpoints over TLS there is no such proxy, so that read is left out there.
+For other stores it stays. None of this has met the real Amazon.
+
+The store's tests pass on MinIO 2025-01-20 as they stand, with and without a prefix: `FAIRSHARE_TEST_LONG=1 scripts/minio.sh go test ./internal/store`.
+Roles are tested against a mock only. An instance's role must be asked for in the URL, since elsewhere its address may lead to anyone.
+
+## Machines
+A worker's defaults were those of one core, and the unit confined it to one, while the guide advised one large worker. They now follow the cores and the memory that the node may use.
+With `GOMAXPROCS=1`, as under `up`, they are what they were. NFS is refused unless it looks every name up, since the fence between two sets of coordinators is a file that appears.
+That comes from nfs(5): no NFS server was run, and neither was Ubuntu or a container. The renderer's diagnosis is tested on made-up files of `/proc`.
