@@ -36,11 +36,12 @@ type address struct {
 	timer  place[address]
 	listed taker // in the inventory, so that its hosts may be given to those
 
-	inUse     int     // hosts that have users, or rests that are not over
-	asks      []ask   // the limits of those that have users
-	asked     int     // the connections that its hosts could occupy
-	occupied  int     // and those that they do
-	overstays int     // the sum over its hosts
+	inUse     int   // hosts that have users, or rests that are not over
+	asks      []ask // the limits of those that have users
+	asked     int   // the connections that its hosts could occupy
+	occupied  int   // and those that they do
+	overstays int   // the sum over its hosts
+	quick     quickUse
 	exclusive []*host // those that are granted exclusively
 
 	parts  []*part
@@ -83,8 +84,9 @@ type location struct {
 	inLine  place[host]
 	passed  bool // it has just left the line, with a connection
 
-	connections     int // its limit, while it has users
-	asked, occupied int // as counted at the address
+	connections     int      // its limit, while it has users
+	asked, occupied int      // as counted at the address
+	quick           quickUse // likewise
 
 	usual                mean // see width.observe
 	sampledAt, refusedAt instant
@@ -149,10 +151,10 @@ func (g *Gate) leaveAddress(h *host) {
 	}
 }
 
-// crowded reports whether the address's hosts could exceed its bound if left to themselves.
+// crowded reports whether the address's hosts could exceed its bound, or use two quick connections, if left to themselves.
 // One that has been widened stays crowded, since only tickets tell the gate how it answers.
 func (g *Gate) crowded(a *address) bool {
-	return a.inUse > 1 && a.asked > min(g.bound(a), addressWidth)
+	return a.inUse > 1 && (a.asked > min(g.bound(a), addressWidth) || a.quick.asked > 1)
 }
 
 // bound is the address's width, but no less than any one of its hosts may have.
@@ -187,11 +189,12 @@ func (g *Gate) countAtAddress(h *host) instant {
 	a.inUse, a.asked, a.occupied = a.inUse-min(h.asked, 1), a.asked-h.asked, a.occupied-h.occupied
 	h.part.occupied -= h.occupied
 	a.exclusive = without(a.exclusive, h)
+	g.countQuickUse(h, l)
 
 	next := never
 	h.occupied = 0
 	for _, r := range h.rests {
-		if over := r.over(min(l.delay, maxAddressRest), 0); over > g.now {
+		if over := min(r.overAtWidth(l, 0), r.at+maxAddressRest); over > g.now {
 			h.occupied, next = h.occupied+r.count, min(next, over)
 		}
 	}

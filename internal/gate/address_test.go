@@ -281,7 +281,7 @@ func TestHostThatWasJustLookedUpGoesBeforeThoseThatWereNot(t *testing.T) {
 	first := r.next(table)
 	r.pass(ms)
 	table.Located(r.now, first.Host, "192.0.2.1")
-	table.Want(r.now, first.Host, 1)
+	table.Want(r.now, first.Host, 1, 0)
 	table.End(r.now, first, time.Time{})
 	r.sync()
 	if turn := r.next(table); turn.Host != first.Host || turn.Locate {

@@ -57,7 +57,7 @@ func (a *Agent) Open(crawl string, token int64, p Policy, wake func()) *Table {
 	a.lastTable++
 	t := &Table{
 		agent: a, id: a.lastTable, crawl: crawl, token: token, wake: wake,
-		idle: new(0), weight: max(p.Weight, 1), limits: newLimits(p.Connections, p.Delay),
+		idle: new(0), weight: max(p.Weight, 1), limits: newLimits(p.Connections, p.Delay, p.Delay), embedDelay: maxDelay,
 		entries: map[string]*entry{}, active: map[*entry]struct{}{},
 	}
 	a.tables[t.id] = t
@@ -111,7 +111,7 @@ func (a *Agent) Deliver(now time.Time, reply *wire.GateReply) {
 	a.answered, a.complete = a.sequence, a.untold == 0
 	a.roundTrip = blend(a.roundTrip, at-a.sentAt, 4)
 	for _, e := range a.inFlight {
-		if e.gone && e.posted == unposted {
+		if e.gone && e.posted == unposted && e.ends.latest()+e.table.limits.delay <= at {
 			e.table.forget(e)
 		}
 	}

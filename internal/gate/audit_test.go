@@ -58,10 +58,10 @@ func (w *mostWidth) at(now time.Duration, least, ceiling int) int {
 
 // earned is how many connections a host has earned by what it had served before a time.
 // In these tests an embedder's registered domain is its last two labels.
-func (s *sim) earned(log []*request, crawls map[string]*simCrawl) func(now time.Duration) int {
+func (s *sim) earned(log []*request) func(now time.Duration) int {
 	first := map[string]time.Duration{}
 	for _, r := range log {
-		if labels := strings.Split(crawls[r.crawl].embedder, "."); len(labels) > 1 && !r.robots && !r.overloaded {
+		if labels := strings.Split(r.embedder, "."); len(labels) > 1 && !r.robots && !r.overloaded {
 			domain := strings.Join(labels[len(labels)-2:], ".")
 			first[domain] = min(cmp.Or(first[domain], r.end), r.end)
 		}
@@ -83,7 +83,7 @@ func (s *sim) earned(log []*request, crawls map[string]*simCrawl) func(now time.
 func (s *sim) auditAddresses() error {
 	least, rest := 8, second
 	for _, c := range s.crawls {
-		least, rest = max(least, c.Connections), min(rest, c.Delay)
+		least, rest = max(least, c.Connections), min(rest, c.shortestRest())
 	}
 	recent, began := map[string][]*request{}, map[string]time.Duration{}
 	for _, r := range s.log {
@@ -114,8 +114,8 @@ func (s *sim) auditHost(host string, log []*request) error {
 			}
 		}
 	}
-	var recent, notices []*request
-	earned, width := s.earned(log, crawls), mostWidth{}
+	var recent, notices, refusals []*request
+	earned, width := s.earned(log), mostWidth{}
 	for _, r := range log {
 		recent = slices.DeleteFunc(recent, func(p *request) bool { return p.end+lookBack < r.start })
 		occupied := func(what string, allowed int, rest func(*request) (time.Duration, bool)) error {
@@ -132,12 +132,13 @@ func (s *sim) auditHost(host string, log []*request) error {
 		}
 
 		own := crawls[r.crawl]
-		connections, delay := own.Connections, own.Delay
+		ownConnections, connections, delay, shortest := max(own.Connections, min(own.sites, earned(r.start))), own.Connections, own.Delay, own.shortestRest()
 		for _, c := range crawls {
 			if c.arrived <= r.start && r.start <= wantsUntil[c.name] {
-				connections, delay = max(connections, c.Connections), min(delay, c.Delay)
+				connections, delay, shortest = max(connections, c.Connections), min(delay, c.Delay), min(shortest, c.shortestRest())
 			}
 		}
+		delay = min(delay, time.Minute) // Beyond that each crawl keeps only its own.
 		if ceiling := earned(r.start); ceiling > 0 {
 			// One more may seem to be in use, since a connection is added and used at different moments.
 			connections = max(connections, min(width.at(r.start, connections, ceiling)+1, ceiling))
@@ -148,8 +149,22 @@ func (s *sim) auditHost(host string, log []*request) error {
 			width.troubles = append(width.troubles, r.end)
 		}
 		errs := []error{
-			occupied("its own limits", own.Connections, func(p *request) (time.Duration, bool) { return own.Delay, p.crawl == r.crawl }),
-			occupied("the boldest limits", connections, func(p *request) (time.Duration, bool) { return min(delay, crawls[p.crawl].Delay), true }),
+			occupied("its own limits", ownConnections, func(p *request) (time.Duration, bool) {
+				return p.rest(own.shortestRest(), own.Delay), p.crawl == r.crawl
+			}),
+			occupied("the boldest limits", connections, func(p *request) (time.Duration, bool) {
+				return p.rest(min(shortest, crawls[p.crawl].shortestRest()), min(delay, crawls[p.crawl].Delay)), true
+			}),
+		}
+		// Every request of a crawl that has to rest in full is spaced like a page.
+		spaced := func(p *request) bool {
+			c := crawls[p.crawl]
+			return p.page || c.shortestRest() == c.Delay || restsInFull(p, refusals, crawls)
+		}
+		if spaced(r) {
+			errs = append(errs,
+				occupied("its own delay", ownConnections, func(p *request) (time.Duration, bool) { return own.Delay, p.crawl == r.crawl && spaced(p) }),
+				occupied("the boldest delay", connections, func(p *request) (time.Duration, bool) { return min(delay, crawls[p.crawl].Delay), spaced(p) }))
 		}
 		if policy := s.sites[host].policy; policy.Connections > 0 {
 			errs = append(errs, occupied("the operator's limits", policy.Connections, func(*request) (time.Duration, bool) { return policy.Delay, true }))
@@ -169,11 +184,33 @@ func (s *sim) auditHost(host string, log []*request) error {
 			return errs[i]
 		}
 		recent = append(recent, r)
+		if r.refused && !r.cut && shortest < delay && len(refusals) < 20 && s.undisturbed(r.end, r.end+noticeSlack) {
+			refusals = append(refusals, r)
+		}
 		if r.crawlDelay+r.retryAfter > 0 && s.undisturbed(r.end, r.end+noticeSlack) {
 			notices = append(notices, r)
 		}
 	}
 	return nil
+}
+
+// rest is what a request has earned under such delays.
+func (r *request) rest(shortest, delay time.Duration) time.Duration {
+	if r.cut || r.refused {
+		return delay
+	}
+	return min(max(3*(r.end-r.start), shortest), delay)
+}
+
+// restsInFull reports whether r's tenant, or two others, had been refused in the ten minutes before it.
+func restsInFull(r *request, refusals []*request, crawls map[string]*simCrawl) bool {
+	tenants := map[string]bool{}
+	for _, p := range refusals {
+		if p.end+noticeSlack <= r.start && r.end < p.end+10*time.Minute {
+			tenants[crawls[p.crawl].owner.GetTenant()] = true
+		}
+	}
+	return len(tenants) > 1 || tenants[crawls[r.crawl].owner.GetTenant()]
 }
 
 func (s *sim) undisturbed(from, to time.Duration) bool {

@@ -79,8 +79,14 @@ func (s *sim) stall(from time.Duration) error {
 }
 
 func TestNoCrawlStallsWhenDelaysAndSettingsChangeAmongFaults(t *testing.T) {
+	judgeMeddling(t, false)
+}
+
+func TestNoCrawlStallsWithPagesAndEmbeds(t *testing.T) { judgeMeddling(t, true) }
+
+func judgeMeddling(t *testing.T, mixed bool) {
 	judgeStorms(t, func(seed uint64) *sim {
-		s := newSim(simConfig{seed: seed, workers: 4})
+		s := newSim(simConfig{seed: seed, workers: 4, mixed: mixed})
 		s.tenants = []string{"a", "b", "c"}
 		changing, hosts := map[any]bool{}, []string{"host0", "host1", "host2", "host3", "host4", "host5"}
 		for range 25 {
@@ -96,7 +102,7 @@ func TestNoCrawlStallsWhenDelaysAndSettingsChangeAmongFaults(t *testing.T) {
 func TestAForgottenHostDoesNotComeBackToEndItsSuccessorsClaim(t *testing.T) {
 	r := newRig()
 	table := r.open("c", Policy{1, 1, 0})
-	table.Want(r.now, "a", 1)
+	table.Want(r.now, "a", 1, 0)
 	r.sync()
 	turn := r.next(table)
 	r.gate.RetryAfter(r.now, "a", 10*second) // another crawl's, so the idle host is not kept for it
@@ -104,9 +110,9 @@ func TestAForgottenHostDoesNotComeBackToEndItsSuccessorsClaim(t *testing.T) {
 	r.finish(table, turn, ms)
 	r.pass(linger)
 	table.SetPolicy(r.now, Policy{1, 1, 12 * second})
-	table.Want(r.now, "a", 3)
+	table.Want(r.now, "a", 3, 0)
 	other := r.open("other", Policy{1, 1, second})
-	other.Want(r.now, "a", endless)
+	other.Want(r.now, "a", endless, 0)
 	requests := 0
 	for range 1200 {
 		r.pass(50 * ms)
@@ -181,7 +187,7 @@ func TestACrawlCanTakeBackOnlyItsOwnCrawlDelay(t *testing.T) {
 	} {
 		r := newRig()
 		table, other := r.open("c", Policy{1, 1, 0}), r.open("other", Policy{1, 1, 0})
-		table.Want(r.now, "a", 9)
+		table.Want(r.now, "a", 9, 0)
 		table.SetCrawlDelay(r.now, "a", 5*second)
 		other.SetCrawlDelay(r.now, "a", tc.other)
 		if r.sync(); tc.ended {
@@ -198,14 +204,14 @@ func TestACrawlCanTakeBackOnlyItsOwnCrawlDelay(t *testing.T) {
 func TestACrawlCanTakeBackItsCrawlDelayFromANewLeader(t *testing.T) {
 	old := newRig()
 	table := old.open("c", Policy{1, 1, 0})
-	table.Want(old.now, "a", 9)
+	table.Want(old.now, "a", 9, 0)
 	table.SetCrawlDelay(old.now, "a", 5*second)
 	old.sync()
 
 	r := newRig()
 	r.gate.Restore(r.now, old.gate.Notes(old.now))
 	table = r.open("c", Policy{1, 1, 0})
-	table.Want(r.now, "a", 9)
+	table.Want(r.now, "a", 9, 0)
 	table.SetCrawlDelay(r.now, "a", 5*second)
 	r.sync()
 	table.ForgetCrawlDelay(r.now, "a")
@@ -234,7 +240,7 @@ func (r *rig) read(delay time.Duration, crawls ...string) {
 func (r *rig) delayWhenIgnoring(t *testing.T, crawl string) time.Duration {
 	t.Helper()
 	table := r.agent.Open(crawl, 2, Policy{1, 1, 0}, func() {})
-	table.Want(r.now, "a", 9)
+	table.Want(r.now, "a", 9, 0)
 	r.sync()
 	table.SetIgnoresRobots(true)
 	r.sync()
@@ -281,7 +287,7 @@ func TestACrawlThatIgnoresRobotsTakesBackOnlyWhatItHasReadUnderAnyHolderAndLeade
 func TestAFormerHolderKeepsNoCrawlDelayThatItsCrawlHasTakenBack(t *testing.T) {
 	r := newRig()
 	former := r.open("c", Policy{1, 1, 0})
-	former.Want(r.now, "a", 9)
+	former.Want(r.now, "a", 9, 0)
 	r.sync()
 	r.finish(former, r.next(former), 10*ms)
 	former.SetCrawlDelay(r.now, "a", time.Minute)
@@ -304,7 +310,7 @@ func TestAReadersWordRunsOutThoughAnotherRenewsTheDelay(t *testing.T) {
 	r := newRig()
 	r.read(5*second, "ended")
 	table := r.open("c", Policy{1, 1, 0})
-	table.Want(r.now, "a", 9)
+	table.Want(r.now, "a", 9, 0)
 	table.SetCrawlDelay(r.now, "a", 5*second)
 	r.sync()
 	for range 3 {
@@ -328,7 +334,7 @@ func TestACrawlDelayRunsOutThoughTheCoordinatorsKeepConvening(t *testing.T) {
 		r.gate.Doubt(r.now)
 		r.gate.Restore(r.now, notes)
 		table := r.agent.Open("c", r.gate.epoch, Policy{1, 1, 0}, func() {})
-		table.Want(r.now, "a", 9)
+		table.Want(r.now, "a", 9, 0)
 		table.SetCrawlDelay(r.now, "a", time.Minute)
 		r.sync()
 		r.pass(50 * second)
@@ -348,7 +354,7 @@ func TestAClosedTableHearsThatAnEarlierGatesCapIsGone(t *testing.T) {
 	r := newRig()
 	r.gate.SetHostPolicy(r.now, "a", HostPolicy{Delay: time.Hour})
 	table := r.open("c", Policy{1, 1, 0})
-	table.Want(r.now, "a", 9)
+	table.Want(r.now, "a", 9, 0)
 	r.sync()
 	r.finish(table, r.next(table), ms)
 	r.gate = New(r.now, 2, []string{"lease", "unheard"}, time.Time{})

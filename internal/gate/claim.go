@@ -23,34 +23,39 @@ type claim struct {
 	limits    limits
 	weight    int
 	want      int
-	open      int
+	open      turnCount
+	requests  int // that its turns have been allowed so far
+	spread    int // the connections that it may use on account of its sites, or zero
 	ends      ends
 	used      time.Duration
 	latency   time.Duration
 	overstays int // see overstay.go
 
-	lostEnd    instant       // of a request that an earlier holder may have made, unknown to this gate
 	crawlDelay time.Duration // that its own crawl has read
 	toldRest   time.Duration // the longest that its table may add to the cost of an open turn
 
-	offers   []instant           // when the tickets begin that its agent has yet to collect
+	offers   []ticket            // those that its agent has yet to collect
 	probedAt instant             // when its agent was last asked to call, while it waited
 	usage    instant             // see fair.go
 	failure  *wire.RobotsFailure // another crawl's, for its next order
 
-	granted   bool // the gate means it to have the host exclusively
-	exclusive bool // its table may believe that it has
-	stop      bool // its next order recalls its turns
-	cut       bool // its next order cuts one of them
-	late      bool // its tenant had had too many first turns when it came
-	parked    bool // its agent is silent, so it gets no tickets and its limits do not count
-	counted   bool // among the host's users
-	asking    bool // its limits are among the host's asks
-	posted    urgency
+	wantsEmbeds bool // its tickets need not allow pages
+	granted     bool // the gate means it to have the host exclusively
+	exclusive   bool // its table may believe that it has
+	stop        bool // its next order recalls its turns
+	cut         bool // its next order cuts one of them
+	late        bool // its tenant had had too many first turns when it came
+	parked      bool // its agent is silent, so it gets no tickets and its limits do not count
+	counted     bool // among the host's users
+	asking      bool // its limits are among the host's asks
+	posted      urgency
 }
 
 // out is the number of connections that the claim may be using on tickets.
-func (c *claim) out() int { return c.open + len(c.offers) }
+func (c *claim) out() int { return c.open.all + len(c.offers) }
+
+// connections is how many its own politeness allows it.
+func (c *claim) connections() int { return max(c.limits.connections, c.spread) }
 
 func (c *claim) busy() bool { return c.granted || c.exclusive || c.out() > 0 }
 
@@ -79,10 +84,7 @@ func (g *Gate) newClaim(t *remoteTable, l limits, r *wire.GateReport) *claim {
 	c.kin.claims, g.kin[kinship{t.crawl, h}] = append(c.kin.claims, c), c.kin
 	h.claims++
 	h.claimant = h.claimant.and(t.session.taker())
-	h.ongoing = h.ongoing || t.session.unheard && (r.Capped || len(r.EndedAgo) > 0)
-	if t.token > 1 && l.delay > maxLostRest && g.now < g.lastLoss+l.delay && g.mayHaveLostRest(h) {
-		c.lostEnd = g.lastLoss
-	}
+	h.ongoing = h.ongoing || t.session.unheard && (r.Capped || len(r.Ends) > 0)
 	if r.Capped {
 		g.post(c) // An earlier gate's cap may have changed, or the delay for which it set a wait.
 	}
@@ -97,6 +99,9 @@ func (g *Gate) update(c *claim, weight int, l limits, r *wire.GateReport) {
 	h := c.host
 	h.uncount(c)
 	c.joinTeam()
+	if r.FullRests && !r.Lent { // On an exclusive grant it would not say when they end.
+		l = l.full()
+	}
 	if c.granted && l != c.limits {
 		h.reorder = true // The wait that came with the grant depends on the delay.
 	}
@@ -105,8 +110,12 @@ func (g *Gate) update(c *claim, weight int, l limits, r *wire.GateReport) {
 	}
 	c.limits, c.weight, c.latency = l, weight, time.Duration(r.Latency)
 	c.exclusive, c.granted = r.Lent, c.granted && r.Lent
-	closed := c.open - int(r.Open)
-	c.open, c.offers = int(r.Open), c.offers[:min(len(c.offers), int(r.Want))]
+	if c.wantsEmbeds != r.WantsEmbeds {
+		c.wantsEmbeds, c.offers = r.WantsEmbeds, nil
+	}
+	closed := c.open.all - int(r.Open)
+	c.open, c.offers = turnCount{int(r.Open), int(r.OpenPages), int(r.OpenQuick)}, c.offers[:min(len(c.offers), int(r.Want))]
+	c.requests = int(r.Requests)
 	c.want = int(r.Want) - len(c.offers)
 
 	if used := time.Duration(r.Used); used > c.used {
@@ -116,11 +125,13 @@ func (g *Gate) update(c *claim, weight int, l limits, r *wire.GateReport) {
 	c.used = time.Duration(r.Used)
 
 	c.ends = c.ends[:0]
-	for _, ago := range r.EndedAgo {
-		c.ends = append(c.ends, g.now-time.Duration(ago))
+	for _, e := range r.Ends {
+		c.ends = append(c.ends, decodeEnd(g.now, e))
 	}
 	h.replaceRests(c)
 	g.hearWishes(c, r)
+	g.hearRefusal(c, time.Duration(r.Refused))
+	g.hearSites(c, int(r.Sites))
 	g.hearAddress(c, r)
 	g.hearAnswers(h, r)
 	g.hearFailure(c, r)
@@ -131,13 +142,14 @@ func (g *Gate) update(c *claim, weight int, l limits, r *wire.GateReport) {
 // assumeWorst deals with a claim whose lease has ended: every connection that it could have
 // had open is taken to have closed just now.
 func (g *Gate) assumeWorst(c *claim) {
-	unknown := c.open
+	open := c.open.all
 	if c.exclusive {
-		unknown = MaxConnections // Its crawl may have grown bolder than we were told.
+		open = max(open, MaxConnections) // Its crawl may have grown bolder than we were told.
 	}
-	if unknown > 0 {
-		c.ends = append(slices.Repeat(ends{g.now}, unknown), c.ends...)
-		c.ends = c.ends[:min(len(c.ends), MaxConnections)]
+	if open > 0 {
+		lost := unknownEnd(g.now)
+		lost.held = c.limits.delay // It must not keep the quick connection from others.
+		c.ends = append(slices.Repeat(ends{lost}, open), c.ends...)
 		c.host.replaceRests(c)
 	}
 	c.clear()
@@ -153,22 +165,13 @@ func (g *Gate) release(c *claim) {
 		delete(g.kin, kinship{c.table.crawl, h})
 	}
 	g.changed(c)
-	c.shortenRests() // Its delay may have been lowered since its last report.
 	h.claims--
 	c.leaveTeam()
 	c.setCrawlDelay(0)
 }
 
-// shortenRests is for a claim that is not among its host's users, and never will be again.
-func (c *claim) shortenRests() {
-	if c.limits.delay > maxLostRest {
-		c.limits.delay = maxLostRest
-		c.host.replaceRests(c)
-	}
-}
-
 func (c *claim) clear() {
-	c.want, c.open, c.offers, c.granted, c.exclusive = 0, 0, nil, false, false
+	c.want, c.open, c.offers, c.granted, c.exclusive = 0, turnCount{}, nil, false, false
 	c.setOverstays(0)
 }
 
@@ -231,14 +234,20 @@ func (c *claim) siblings() iter.Seq[*claim] {
 }
 
 // free is when the crawl's own politeness allows it another turn, over all its tables, and its tenant need not yield.
+// A turn for pages also waits for the other crawls' pages.
 func (g *Gate) free(c *claim) instant {
-	all, open := c.ends, c.out()
+	all, open, pages := c.ends, c.out(), c.open.plus(c.offers...).pages
 	for sibling := range c.siblings() {
-		all, open = slices.Concat(all, sibling.ends), open+sibling.out()
-		slices.Sort(all)
-		slices.Reverse(all)
+		all, open, pages = slices.Concat(all, sibling.ends), open+sibling.out(), pages+sibling.open.plus(sibling.offers...).pages
+		slices.SortStableFunc(all, func(a, b end) int { return cmp.Compare(b.at, a.at) })
 	}
-	return max(all.free(c.limits, open), g.afterLoss(c), c.yieldsUntil())
+	l := c.limits
+	l.connections = c.connections()
+	free := max(all.free(l, open), g.afterLoss(c), c.yieldsUntil())
+	if !c.wantsEmbeds {
+		free = max(free, all.freeForPage(l, pages), c.host.pageAt)
+	}
+	return free
 }
 
 // afterLoss is when a crawl that has had another holder can be sure that any request by that
@@ -248,7 +257,7 @@ func (g *Gate) afterLoss(c *claim) instant {
 		return 0
 	}
 	if l, ok := g.losses[c.table.crawl]; ok && l.delay < c.limits.delay {
-		return max(g.lastLoss+c.limits.delay, l.at+min(c.limits.delay, maxLostRest))
+		return max(g.lastLoss, l.at) + c.limits.delay
 	}
 	return g.lastLoss + c.limits.delay
 }
@@ -257,14 +266,15 @@ func (g *Gate) afterLoss(c *claim) instant {
 func (g *Gate) order(c *claim) *wire.GateOrder {
 	h := c.host
 	o := &wire.GateOrder{
-		Table: c.table.id, Host: c.name, Lent: c.granted, Stop: c.stop, Cut: c.cut, Ended: c.table.ended,
+		Table: c.table.id, Host: c.name, Lent: c.granted, Stop: c.stop, Cut: c.cut,
+		FullRests: int64(max(g.fullRestsUntil(c)-g.now, 0)), Connections: int32(c.spread),
 		Hold: int64(max(h.retryAt()-g.now, 0)), Cap: g.cap(h).encode(), RobotsFailure: c.failure,
 	}
 	if c.granted {
 		o.Wait = int64(max(g.grantBegins(c)-g.now, 0))
 	} else {
 		o.Shared, o.Weight = g.limits(h).encode(), int64(float64(h.weight)*g.crowding(h)/c.scaling())
-		if c.open == 0 {
+		if c.open.all == 0 {
 			c.toldRest = 0
 		}
 		c.toldRest = max(c.toldRest, g.limits(h).delay)
@@ -276,12 +286,12 @@ func (g *Gate) order(c *claim) *wire.GateOrder {
 		o.Robots = w.robots
 	}
 	if len(c.offers) > 0 {
-		o.LongestTurn = int64(c.longestTurn(c.offers[0]))
+		o.LongestTurn = int64(c.longestTurn(c.offers[0].begin))
 	}
-	for _, begin := range c.offers {
-		o.Tickets = append(o.Tickets, int64(max(begin-g.now, 0)))
+	for _, t := range c.offers {
+		o.Tickets = append(o.Tickets, t.encode(g.now))
 	}
-	c.open, c.offers, c.failure = c.out(), nil, nil
+	c.open, c.offers, c.failure = c.open.plus(c.offers...), nil, nil
 	c.exclusive, c.stop, c.cut = c.exclusive || c.granted, false, false
 	return o
 }

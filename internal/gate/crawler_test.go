@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -26,6 +27,7 @@ type site struct {
 	server     *server // nil if it bears any load
 	noise      float64 // the standard deviation of the logarithm of its latency, beyond that quarter
 	forbids    bool    // its robots.txt forbids everything
+	bans       float64 // the part of its answers that are 403
 	steady     bool    // its latency is always the same
 }
 
@@ -56,12 +58,14 @@ func (v *server) answer(now, work time.Duration) (latency time.Duration, overloa
 
 // A request is one line of the sites' log.
 type request struct {
-	host, crawl string
-	start, end  time.Duration
-	crawlDelay  time.Duration
-	retryAfter  time.Duration
-	robots      bool
-	overloaded  bool
+	host, crawl        string
+	start, end         time.Duration
+	crawlDelay         time.Duration
+	retryAfter         time.Duration
+	robots             bool
+	overloaded         bool
+	page, refused, cut bool
+	embedder           string
 }
 
 type simCrawl struct {
@@ -73,6 +77,11 @@ type simCrawl struct {
 	// embedder is the host whose pages embed all that it fetches, if any. Such a crawl does
 	// not count robots.txt among its pages.
 	embedder string
+	sites    int // unless zero, so many sites take turns at being that
+
+	embedDelay time.Duration // zero means its Delay
+	embeds     int           // that each page reveals at its host; they count among the pages
+	forbidden  bool          // each of its requests gets 403
 
 	owner *wire.Owner
 	hangs time.Duration // each of its requests takes this much longer
@@ -86,6 +95,7 @@ type simCrawl struct {
 	arrived time.Duration
 	fetched map[string]int
 	cuts    map[string]int // of the next page at each host
+	owed    map[string]int // embeds
 	token   int64
 	holding *holding
 }
@@ -94,28 +104,29 @@ func (c *simCrawl) finished() bool {
 	return !slices.ContainsFunc(c.hosts, func(host string) bool { return c.fetched[host] < c.pages })
 }
 
-func (s *sim) ended(crawl string) bool {
-	return !slices.ContainsFunc(s.crawls, func(c *simCrawl) bool { return c.name == crawl && !c.finished() })
-}
+func (c *simCrawl) shortestRest() time.Duration { return min(cmp.Or(c.embedDelay, c.Delay), c.Delay) }
 
 // A holding plays a partition: one crawl's table on one worker.
 type holding struct {
 	*sim
-	crawl      *simCrawl
-	worker     *worker
-	table      *Table
-	visits     []*visit
-	onTurns    map[string]int
-	crawlDelay map[string]time.Duration // present once robots.txt is read
-	closing    bool
-	closed     bool
-	alarm      alarm
+	crawl         *simCrawl
+	worker        *worker
+	table         *Table
+	visits        []*visit
+	onTurns       map[string]int
+	embedsOnTurns map[string]int
+	crawlDelay    map[string]time.Duration // present once robots.txt is read
+	closing       bool
+	closed        bool
+	alarm         alarm
 }
 
 type visit struct {
 	turn     *Turn
 	made     int
+	embeds   int // that it has yet to fetch
 	lastEnd  time.Time
+	pageEnd  time.Duration
 	open     *request
 	remote   bool
 	recalled bool
@@ -130,7 +141,7 @@ func (s *sim) addSite(name string, site site) {
 // add starts a crawl, on each worker in turn.
 func (s *sim) add(c simCrawl) *simCrawl {
 	c.name, c.arrived, c.fetched = fmt.Sprint("crawl", len(s.crawls)), s.now, map[string]int{}
-	c.cuts = map[string]int{}
+	c.cuts, c.owed = map[string]int{}, map[string]int{}
 	if len(s.tenants) > 0 {
 		c.owner = &wire.Owner{Tenant: s.tenants[len(s.crawls)%len(s.tenants)], TotalWeight: 10}
 	}
@@ -141,9 +152,15 @@ func (s *sim) add(c simCrawl) *simCrawl {
 
 func (s *sim) hold(c *simCrawl, w *worker) {
 	c.token++
-	h := &holding{sim: s, crawl: c, worker: w, onTurns: map[string]int{}, crawlDelay: map[string]time.Duration{}}
+	h := &holding{sim: s, crawl: c, worker: w, onTurns: map[string]int{}, embedsOnTurns: map[string]int{}, crawlDelay: map[string]time.Duration{}}
 	h.table = w.agent.Open(c.name, c.token, c.Policy, func() { s.set(&h.alarm, 0, h.pump) })
 	h.table.SetOwner(c.owner)
+	if c.embedDelay > 0 {
+		h.table.SetEmbedDelay(h.time(), c.embedDelay)
+	}
+	if i := slices.IndexFunc(s.log, func(r *request) bool { return r.crawl == c.name }); i >= 0 && RestsLong(c.Delay) {
+		h.table.AssumeEnd(h.time())
+	}
 	c.holding, w.held = h, append(w.held, h)
 	for _, host := range c.hosts {
 		h.table.Embedded(h.time(), host, c.embedder, false)
@@ -177,8 +194,15 @@ func (h *holding) announce(host string) {
 		urls = min(urls, 1)
 	}
 	if !h.stopped() {
-		h.table.Want(h.time(), host, urls-h.onTurns[host])
+		h.table.Want(h.time(), host, urls-h.onTurns[host], h.embedsWaiting(host))
 	}
+}
+
+func (h *holding) embedsWaiting(host string) int {
+	if h.crawl.embedder != "" {
+		return endless
+	}
+	return max(h.crawl.owed[host]-h.embedsOnTurns[host], 0)
 }
 
 func (h *holding) pump() {
@@ -204,6 +228,10 @@ func (h *holding) begin(turn *Turn) {
 	v := &visit{turn: turn, remote: h.chance(h.remote)}
 	h.visits = append(h.visits, v)
 	h.onTurns[turn.Host] += turn.Requests
+	if v.embeds = min(h.embedsWaiting(turn.Host), turn.Requests); turn.EmbedsOnly {
+		v.embeds = turn.Requests
+	}
+	h.embedsOnTurns[turn.Host] += v.embeds
 	h.table.Prolong(turn, h.crawl.cuts[turn.Host])
 	if !h.prepare(v) {
 		return
@@ -214,7 +242,7 @@ func (h *holding) begin(turn *Turn) {
 	} else if h.late > 0 {
 		wait = h.between(0, h.late)
 	}
-	if d := h.crawlDelay[turn.Host]; d > turn.Delay { // the table had forgotten the host
+	if d := h.crawlDelay[turn.Host]; d > turn.EmbedDelay { // the table had forgotten the host
 		h.table.SetCrawlDelay(h.time(), turn.Host, d)
 		h.end(v)
 	} else if !h.crawl.starved {
@@ -255,22 +283,30 @@ func (h *holding) answered(r *request) {
 	if r.overloaded || !r.robots {
 		h.table.Answered(h.time(), r.host, r.end-r.start, r.overloaded)
 	}
+	if r.refused {
+		h.table.RestInFull(h.time(), r.host)
+	}
 	switch {
 	case r.overloaded:
 	case h.crawl.embedder == "":
 		h.crawl.fetched[r.host]++
+		if r.page && h.crawl.embeds > 0 {
+			h.crawl.owed[r.host] += h.crawl.embeds
+			h.after(parseTime, func() { h.announce(r.host) })
+		}
 	case r.robots:
 		h.table.OfferRobots(h.time(), r.host, &wire.RobotsRules{Origin: r.host, ExpiresUnix: h.time().Add(24 * time.Hour).Unix()})
 	default:
 		h.crawl.fetched[r.host]++
-		h.after(parseTime, func() { h.table.Embedded(h.time(), r.host, h.crawl.embedder, true) }) // so after the turn's end
+		h.after(parseTime, func() { h.table.Embedded(h.time(), r.host, r.embedder, true) }) // so after the turn's end
 	}
 }
 
 func (h *holding) recall(v *visit) {
 	stop := func() {
 		if v.turn.Cut && v.open != nil && !h.stopped() {
-			v.open.end, v.open, v.lastEnd = h.now, nil, h.time()
+			v.open.cut, v.open.end, v.open, v.lastEnd = true, h.now, nil, h.time()
+			v.turn.Took(unknown, true)
 			h.crawl.cuts[v.turn.Host]++
 		}
 		if v.recalled = true; v.open == nil {
@@ -301,6 +337,10 @@ func (h *holding) fetch(v *visit) {
 	latency += h.crawl.hangs
 	_, read := h.crawlDelay[host]
 	r := &request{host: host, crawl: h.crawl.name, start: h.now, end: h.now + latency, robots: !read, overloaded: overloaded}
+	r.page, r.refused, r.embedder = v.embeds == 0 && read, overloaded || h.crawl.forbidden || site.bans > 0 && h.chance(site.bans), h.crawl.embedder
+	if h.crawl.sites > 0 {
+		r.embedder = fmt.Sprintf("site%d.test", len(h.log)%h.crawl.sites)
+	}
 	v.open, h.log = r, append(h.log, r)
 	h.after(latency, func() {
 		if h.stopped() || v.open != r {
@@ -310,6 +350,14 @@ func (h *holding) fetch(v *visit) {
 		delete(h.crawl.cuts, host)
 		v.made++
 		h.onTurns[host]--
+		if v.embeds > 0 {
+			v.embeds, h.embedsOnTurns[host], h.crawl.owed[host] = v.embeds-1, h.embedsOnTurns[host]-1, max(h.crawl.owed[host]-1, 0)
+		} else if r.page {
+			v.pageEnd = h.now
+		}
+		if v.turn.Took(latency, v.pageEnd > 0); r.refused {
+			v.turn.Took(unknown, true)
+		}
 		h.answered(r)
 		h.table.Observe(h.time(), host, latency)
 		if _, read := h.crawlDelay[host]; !read && !overloaded {
@@ -320,10 +368,14 @@ func (h *holding) fetch(v *visit) {
 			r.retryAfter, v.recalled = max(site.retryAfter, h.crawl.banned), true
 			h.table.RetryAfter(h.time(), host, h.time().Add(r.retryAfter))
 		}
-		if v.recalled || v.made == v.turn.Requests {
+		rest := Rest(latency, v.turn.EmbedDelay, v.turn.Delay)
+		if v.embeds == 0 && v.pageEnd > 0 {
+			rest = max(rest, v.pageEnd+v.turn.Delay-h.now)
+		}
+		if v.recalled || v.made == v.turn.Requests || r.refused && !r.overloaded {
 			h.end(v)
 		} else {
-			h.after(v.turn.Delay, func() { h.fetch(v) })
+			h.after(rest, func() { h.fetch(v) })
 		}
 	})
 }
@@ -336,6 +388,7 @@ func (h *holding) end(v *visit) {
 	host := v.turn.Host
 	h.visits = without(h.visits, v)
 	h.onTurns[host] -= v.turn.Requests - v.made
+	h.embedsOnTurns[host] -= v.embeds
 	if h.crawl.chain || h.crawl.seeded && h.crawl.fetched[host] == 2 {
 		h.after(parseTime, func() { h.announce(host) })
 	} else {
@@ -365,7 +418,7 @@ func (h *holding) close() {
 func (h *holding) abort() {
 	for _, v := range h.visits {
 		if v.open != nil {
-			v.open.end = min(v.open.end, h.now)
+			v.open.cut, v.open.end = true, min(v.open.end, h.now)
 		}
 	}
 }

@@ -40,7 +40,7 @@ func (e *entry) estimate() time.Duration { return cmp.Or(e.latency, e.table.late
 func (e *entry) hung(at instant) time.Duration {
 	var sum time.Duration
 	for _, turn := range e.turns {
-		usual := time.Duration(turn.urls-1) * (e.estimate() + e.limits().delay)
+		usual := time.Duration(turn.urls-1) * (e.estimate() + turn.rest)
 		sum += max(at-turn.begin-usual-slotGrace, 0)
 	}
 	return sum / time.Duration(len(e.turns))
@@ -50,19 +50,31 @@ func (e *entry) demandAt(at instant, latency time.Duration) microslots {
 	if e.retryAt > at {
 		return 0
 	}
-	l, urls := e.limits(), e.urls
+	l, urls, quick := e.limits(), e.urls, e.embeds > 0
 	for _, turn := range e.turns {
-		urls += turn.urls
+		urls, quick = urls+turn.urls, quick || turn.EmbedsOnly
 	}
-	l.connections = min(l.connections, urls)
-	slots := l.slots(latency)
+	rest := func(l limits) time.Duration {
+		if quick {
+			return l.rest(e.took)
+		}
+		return l.delay
+	}
+	busy := slots(min(l.connections, urls), latency, rest(l))
+	if s := e.shared; s != nil {
+		busy = max(busy, slots(min(e.connections(), s.limits.connections, urls), latency, l.delay))
+		all := slots(s.limits.connections, latency, rest(s.limits))
+		if s.held {
+			all = slots(s.limits.connections, latency, s.limits.delay)
+		}
+		if s.weight > e.table.weight {
+			busy = min(busy, all*float64(e.table.weight)/float64(s.weight))
+		}
+	}
 	if e.pace.slows() {
-		slots = min(slots, float64(latency)/float64(e.interval()))
+		busy = min(busy, float64(latency)/float64(e.interval()))
 	}
-	if s := e.shared; s != nil && s.weight > e.table.weight {
-		slots = min(slots, s.limits.slots(latency)*float64(e.table.weight)/float64(s.weight))
-	}
-	return microslots(slots * 1e6)
+	return microslots(busy * 1e6)
 }
 
 // blend moves a mean one nth of the way to a sample. A zero mean has no history.

@@ -9,18 +9,18 @@
 //
 // # The rule
 //
-// A request occupies a connection from its start until the rest after it is over, and may
-// start only while fewer connections are occupied than are allowed. The rule applies at
-// three levels:
+// A request occupies a connection from its start until the [Rest] after it is over, and may
+// start only while fewer connections are occupied than are allowed. A page must also find fewer
+// pages than that open, or ended within the delay (rests.go). The rule applies at three levels:
 //
-//   - A crawl keeps to its own connections and delay at each host.
-//   - A host gets the most connections and the shortest delay among the crawls that want it.
-//     If many sites embed its files, it may get more connections (evidence.go).
+//   - A crawl keeps to its own connections and delays at each host.
+//   - A host gets the most connections and the shortest delays among the crawls that want it.
+//     If many sites embed its files, it may get more connections, and so may a crawl of many sites (evidence.go).
 //     Crawl-delay and the operator's settings cap the result.
 //   - The hosts on one address share a bound (address.go).
 //
-// The last two find out how many connections a server bears in the same way (width.go).
-// A crawl whose requests a host refuses also keeps a gap between them (pace.go).
+// The last two find out how many connections a server bears in the same way (width.go), and only one
+// of those is quick (quick.go). A host that refuses requests gets full rests (refusals.go), and gaps between them (pace.go).
 //
 // # Exclusive grants and tickets
 //
@@ -49,5 +49,6 @@
 // Agents keep a claim until its rests are over, even for a closed table. So the only rests
 // that a new gate cannot learn are those of leases that have ended, and for these it assumes
 // a request to every such host at the moment when the last one did. What lasts too long for that
-// assumption is kept in the ledger: Retry-After, Crawl-delay and widths (notes.go), and the long rests of ended crawls (ended.go).
+// assumption is kept in the ledger: Retry-After, Crawl-delay, widths and refusals (notes.go).
+// Of a crawl's own delay the gate keeps only a minute (longrests.go).
 package gate

@@ -16,7 +16,7 @@ func (r *rig) reconvene(notes map[string]*wire.HostNote, delay time.Duration) *T
 	r.gate.Restore(r.now, notes)
 	r.gate.Join(r.now, "lease")
 	table := r.agent.Open("d", r.gate.epoch, Policy{1, 1, 0}, func() {})
-	table.Want(r.now, "a", 9)
+	table.Want(r.now, "a", 9, 0)
 	table.SetCrawlDelay(r.now, "a", delay)
 	r.sync()
 	return table
@@ -37,7 +37,7 @@ func TestACrawlDelayHoldsAfterARequestThatOldDisksLack(t *testing.T) {
 	onDisk := r.gate.Notes(r.now)
 	r.gate.SetUnwitnessed(r.now, map[string]bool{"lease": true})
 	table := r.open("c", Policy{1, 1, 0})
-	table.Want(r.now, "a", 9)
+	table.Want(r.now, "a", 9, 0)
 	table.SetIgnoresRobots(true)
 	r.sync()
 	turn := r.next(table)

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,16 +19,21 @@ type entry struct {
 	place place[entry] // in one of the table's queues while it could begin a turn
 	timer place[entry]
 
-	urls    int
-	since   instant // when it last began a turn, began to have URLs, or fell idle
-	turns   []*Turn
-	ends    ends
-	latency time.Duration // zero before the first response
-	demand  microslots
+	urls     int
+	embeds   int     // the first so many of them are no pages
+	requests int32   // that its turns have been allowed so far
+	since    instant // when it last began a turn, began to have URLs, or fell idle
+	turns    []*Turn
+	ends     ends
+	latency  time.Duration // zero before the first response
+	took     time.Duration // the part of that which is the server's
+	demand   microslots
 
 	crawlDelay   time.Duration
 	ownRetryAt   instant // from a Retry-After that its own crawl got
 	retryAt      instant // the same, or from another crawl's
+	refusedUntil instant // for how long its own crawl's latest refusal counts
+	fullUntil    instant // the same, or another crawl's; zero once that is over
 	cap          limits
 	notBefore    instant       // when the rests of the users before its exclusive grant are over
 	shared       *ticketing    // nil unless the gate gives the host out by tickets
@@ -38,24 +44,67 @@ type entry struct {
 	pace         *pace     // nil unless the host has refused or forbidden the crawl's requests
 	embedded     *embedded // nil unless the host serves embeds to other sites
 
-	exclusive bool
-	located   bool // the gate counts the host at its address
-	idle      bool // it has neither URLs nor turns
-	gone      bool // it is to be forgotten once the gate knows
-	untold    bool // see Agent.untold
-	posted    urgency
-	idleCost  uint8 // what it counts towards maxIdle
-	toldWant  uint8 // what the gate takes want to be
+	exclusive  bool
+	located    bool // the gate counts the host at its address
+	idle       bool // it has neither URLs nor turns
+	gone       bool // the gate is to forget it, and then its table, unless that has a long rest to keep
+	untold     bool // see Agent.untold
+	posted     urgency
+	toldEmbeds bool   // what the gate takes wantsEmbeds to be
+	toldWant   uint16 // likewise for want
+	toldSites  uint16 // and for sites
 }
 
 func (e *entry) limits() limits {
-	return e.table.limits.within(e.cap).withCrawlDelay(e.crawlDelay)
+	l := e.table.limits.within(e.cap).withCrawlDelay(e.crawlDelay)
+	if e.fullUntil > 0 {
+		return l.full()
+	}
+	return l
+}
+
+// connections is how many the entry may use now: its crawl's own, or for embeds one for each site.
+func (e *entry) connections() int {
+	own := e.limits().connections
+	if s := e.shared; s != nil && e.crawlDelay == 0 {
+		return max(own, min(s.spread, e.sites(), e.cap.connections))
+	}
+	return own
+}
+
+// wantsEmbeds reports whether its next turn need not wait for any page's delay.
+func (e *entry) wantsEmbeds() bool { return e.embeds > 0 && e.limits().quick() }
+
+// embedsOnly reports whether its next turn must have no pages.
+func (e *entry) embedsOnly() bool { return e.wantsEmbeds() || e.connections() > e.limits().connections }
+
+// nextURLs is how many of its URLs are of the kind that its next turn is for.
+func (e *entry) nextURLs() int {
+	if e.embedsOnly() {
+		return e.embeds
+	}
+	return e.urls
+}
+
+// rested is when the crawl's own connections and rests allow another turn.
+func (e *entry) rested() instant {
+	l := e.limits()
+	l.connections = e.connections()
+	free := e.ends.free(l, len(e.turns))
+	if e.wantsEmbeds() || free == never {
+		return free
+	}
+	pages := 0
+	for _, turn := range e.turns {
+		if turn.ticket.pages {
+			pages++
+		}
+	}
+	return max(free, e.ends.freeForPage(l, pages))
 }
 
 // free is when the crawl's own politeness allows another turn.
-func (e *entry) free() instant {
-	return max(e.ends.free(e.limits(), len(e.turns)), e.retryAt, e.pacedUntil())
-}
+func (e *entry) free() instant { return max(e.rested(), e.retryAt, e.pacedUntil()) }
 
 // warm reports whether the worker is likely to have a connection to the host, or its name in the cache.
 func (e *entry) warm(at instant) bool { return max(e.ends.latest(), e.lookedUpAt)+warmFor > at }
@@ -65,7 +114,7 @@ func (e *entry) want() int {
 	if e.away() {
 		return 0
 	}
-	return max(min(e.urls, e.table.limits.connections-len(e.turns))-len(e.tickets()), 0)
+	return max(min(e.nextURLs(), e.connections()-len(e.turns))-len(e.tickets()), 0)
 }
 
 func (e *entry) urgency() urgency {
@@ -79,8 +128,9 @@ func (e *entry) urgency() urgency {
 // gate what it needs to know.
 func (e *entry) settle(at instant) {
 	t := e.table
+	timer := e.expireFullRests(at)
 	e.keepPace(at)
-	timer := min(e.expireTickets(at), e.expireTurns(at), e.reportOverstays(at), e.expire(at))
+	timer = min(timer, e.expireTickets(at), e.expireTurns(at), e.reportOverstays(at), e.expire(at))
 	if e.retryAt > at {
 		timer = min(timer, e.retryAt)
 	}
@@ -90,7 +140,8 @@ func (e *entry) settle(at instant) {
 		e.exclusive = false
 		t.agent.post(e)
 	}
-	if want, told := e.want(), int(e.toldWant); !e.exclusive && (want > told || want == 0 && told > 0) {
+	if want, told := e.want(), int(e.toldWant); !e.exclusive && (want > told || want == 0 && told > 0 || want > 0 && e.wantsEmbeds() != e.toldEmbeds) ||
+		e.exclusive && e.sites() > int(e.toldSites) {
 		t.agent.post(e)
 	}
 
@@ -107,7 +158,7 @@ func (e *entry) enqueue(at instant) {
 	switch {
 	case e.urls == 0:
 	case e.away() && len(e.tickets()) == 0: // also while its address is not counted, since only a ticket may tell it of that
-		q, key = &t.ticketed, e.shared.awayUntil
+		q, key = &t.ticketed, max(e.shared.awayUntil, e.pacedUntil())
 	case e.address != "" && !e.located:
 	case e.exclusive:
 		key = max(e.free(), e.notBefore, e.since)
@@ -115,7 +166,7 @@ func (e *entry) enqueue(at instant) {
 			q = &t.warm
 		}
 	case len(e.tickets()) > 0:
-		q, key = &t.ticketed, max(e.free(), e.tickets()[0])
+		q, key = &t.ticketed, max(e.free(), e.tickets()[0].begin)
 	}
 	earliest := q.next()
 	q.put(&e.place, key)
@@ -124,43 +175,48 @@ func (e *entry) enqueue(at instant) {
 	}
 }
 
-// expire ends the claim once it has been idle for long enough and its rests are
-// over. Until then it returns when that will be.
+// expire ends the claim once it has been idle for long enough and the rests that the gate keeps are
+// over. It returns when that will be, and then when its crawl's own rest will be.
 func (e *entry) expire(at instant) instant {
 	t := e.table
-	if idle := e.urls == 0 && len(e.turns) == 0; idle != e.idle {
-		e.idle = idle
-		if idle {
-			e.since = at
-		}
+	if idle := e.urls == 0 && len(e.turns) == 0; idle && !e.idle {
+		e.idle, e.since, *t.idle = true, at, *t.idle+1
+	} else if e.idle && !idle {
+		e.idle, *t.idle = false, *t.idle-1
 	}
-	over, cost := never, uint8(0)
+	over, ownOver := never, never
 	if e.idle {
-		over, cost = max(e.since+linger, e.ends.latest()+e.limits().delay, e.ownRetryAt), 1
+		kept := t.limits.atGate().within(e.cap).withCrawlDelay(e.crawlDelay)
+		over, ownOver = max(e.since+linger, e.ends.latest()+kept.delay, e.ownRetryAt), e.ends.latest()+t.limits.delay
 	}
-	if e.idle && over > at+maxLostRest {
-		cost = longRestCost
-	}
-	*t.idle += int(cost) - int(e.idleCost)
-	e.idleCost = cost
-	if gone := over <= at; gone != e.gone {
+	if gone := over <= at; gone != e.gone || gone && ownOver <= at {
 		e.gone, e.exclusive = gone, false
 		t.agent.post(e)
 	}
-	if e.gone {
+	switch {
+	case !e.gone:
+		return over
+	case ownOver <= at:
 		return never
 	}
-	return over
+	e.shared, e.located, e.address = nil, false, "" // as in a new entry, since the gate will take it for one
+	return ownOver
 }
 
 // report returns the claim's whole state, for the gate.
 func (e *entry) report(at instant) *wire.GateReport {
-	e.toldWant = uint8(e.want())
+	e.toldWant, e.toldEmbeds, e.toldSites = uint16(e.want()), e.wantsEmbeds(), uint16(e.sites())
 	if e.gone {
 		return e.addNews(&wire.GateReport{Host: e.host, Gone: true})
 	}
+	open := turnCount{}.plus(e.tickets()...)
+	for _, turn := range e.turns {
+		open = open.plus(turn.ticket)
+	}
 	r := &wire.GateReport{
-		Host: e.host, Lent: e.exclusive, Want: int32(e.want()), Open: int32(len(e.turns) + len(e.tickets())),
+		Host: e.host, Lent: e.exclusive, Want: int32(e.toldWant), WantsEmbeds: e.toldEmbeds, Sites: int32(e.toldSites),
+		Open: int32(open.all), OpenPages: int32(open.pages), OpenQuick: int32(open.quick), Requests: e.requests,
+		Refused: int64(max(e.refusedUntil-at, 0)), FullRests: e.fullUntil > at,
 		Latency: int64(e.latency), CrawlDelay: int64(e.crawlDelay), Hold: int64(max(e.ownRetryAt-at, 0)),
 		Address: e.address, AddressCounted: e.located, Overstays: int32(len(e.overstaying(at))),
 		Capped: e.cap != unlimited() || e.exclusive && e.notBefore > at, // A new gate must confirm either.
@@ -168,8 +224,8 @@ func (e *entry) report(at instant) *wire.GateReport {
 	if at < e.overloadedAt+holdOff {
 		r.OverloadedAgo = int64(max(at-e.overloadedAt, 1))
 	}
-	for _, end := range e.ends.resting(at, e.limits().delay, 1) {
-		r.EndedAgo = append(r.EndedAgo, int64(at-end))
+	for _, end := range slices.Clone(e.ends).resting(at, e.limits(), 1) {
+		r.Ends = append(r.Ends, end.encode(at))
 	}
 	if e.shared != nil {
 		r.Used = int64(e.shared.used)
@@ -182,8 +238,8 @@ func (e *entry) obey(at instant, o *wire.GateOrder) {
 	if e.gone {
 		return // The gate is about to hear so, and will then take back whatever it gave.
 	}
-	if t := e.table; o.Ended && t.closed {
-		t.limits.delay = min(t.limits.delay, maxLostRest)
+	if o.FullRests > 0 {
+		e.restInFull(at + time.Duration(o.FullRests))
 	}
 	old := e.limits()
 	e.cap = decodeLimits(o.Cap)
@@ -205,15 +261,15 @@ func (e *entry) obey(at instant, o *wire.GateOrder) {
 		e.cut(at)
 	}
 	if s := e.shared; s != nil {
-		s.limits, s.weight = decodeLimits(o.Shared), int(o.Weight)
+		s.limits, s.weight, s.spread = decodeLimits(o.Shared), int(o.Weight), int(o.Connections)
 		if len(o.Tickets) > 0 {
 			s.longest = time.Duration(o.LongestTurn)
 		}
-		for _, wait := range o.Tickets {
-			s.tickets = append(s.tickets, at+time.Duration(wait))
+		for _, t := range o.Tickets {
+			s.tickets = append(s.tickets, decodeTicket(at, t))
 		}
-		slices.Sort(s.tickets)
-		e.toldWant -= min(e.toldWant, uint8(len(o.Tickets)))
+		slices.SortStableFunc(s.tickets, func(a, b ticket) int { return cmp.Compare(a.begin, b.begin) })
+		e.toldWant -= min(e.toldWant, uint16(len(o.Tickets)))
 	}
 	e.settle(at)
 }

@@ -167,6 +167,16 @@ func (g *Gate) reviewEvidence(h *host) {
 	w.connections = min(w.connections, g.ceiling(h, w))
 }
 
+// hearSites lets a crawl use one connection for each of its sites that embeds the host, as so many small crawls could.
+// That takes tickets, since only they find out how many the host bears.
+func (g *Gate) hearSites(c *claim, sites int) {
+	h := c.host
+	c.spread = 0
+	if w := g.widths[h.name]; w != nil && min(sites, g.ceiling(h, w)) > c.limits.connections {
+		c.spread, h.spreadAt = min(sites, g.ceiling(h, w)), g.now
+	}
+}
+
 // widenHost is called while a crawl waits for a connection. It returns when to look again.
 func (g *Gate) widenHost(h *host) instant {
 	w, l := g.widths[h.name], h.rotation.limits

@@ -41,9 +41,17 @@ type fairQueue struct {
 
 // usable is how many of the host's connections the claim's own limits let it keep occupied.
 func (c *claim) usable() float64 {
-	latency, delay := cmp.Or(c.latency, firstGuess), c.host.rotation.limits.delay
-	connections := max(1, min(c.limits.connections, c.want+c.out()))
-	return float64(connections) * float64(latency+delay) / float64(latency+max(c.limits.delay, delay))
+	latency, rest := cmp.Or(c.latency, firstGuess), c.rest(c.host.rotation.limits)
+	connections := max(1, min(c.connections(), c.want+c.out()))
+	return float64(connections) * float64(latency+rest) / float64(latency+max(c.rest(c.limits), rest))
+}
+
+// rest is what the claim's next request is likely to cost the host, beside its latency.
+func (c *claim) rest(l limits) time.Duration {
+	if !c.wantsEmbeds || len(c.ends) == 0 || c.host.rotation.widened {
+		return l.delay
+	}
+	return l.rest(c.ends[0].took)
 }
 
 func (c *claim) fullShare() float64 { return (float64(c.weight) + extraWeight) * c.scaling() }
@@ -89,7 +97,7 @@ func (h *host) divide(now instant) {
 }
 
 // turn is how much of the host's time one request of the claim takes.
-func (c *claim) turn() time.Duration { return c.latency + c.host.rotation.limits.delay }
+func (c *claim) turn() time.Duration { return c.latency + c.rest(c.host.rotation.limits) }
 
 // stride is how much one request adds to the claim's usage.
 func (c *claim) stride() time.Duration { return scale(c.length(), 1/c.share()) }
@@ -203,7 +211,7 @@ func (g *Gate) choose(h *host, begin instant) (*claim, instant) {
 	}
 
 	// The connection is kept for a crawl that is further behind, if that would otherwise have to wait.
-	another := g.nextConnection(h, limits{r.limits.connections - 1, r.limits.delay})
+	another := g.nextConnection(h, limits{r.limits.connections - 1, r.limits.delay, r.limits.embedDelay})
 	chosen, from, least := first, begin, first.rank()
 	for _, p := range h.resting[:min(len(h.resting), maxRivals)] {
 		if p.key >= min(begin+first.turn(), another) || p.owner.yieldsUntil() > p.key {
@@ -239,10 +247,13 @@ func (c *claim) longestTurn(begin instant) (longest time.Duration) {
 }
 
 // noteTurn records that a claim is about to be offered a ticket.
-func (h *host) noteTurn(c *claim) {
+func (h *host) noteTurn(c *claim, begin instant) {
 	h.rotation.streak++
 	if !c.newcomer() {
 		h.rotation.streak = 0
 	}
-	h.clock = max(h.clock, c.behindTeam(c.usage))
+	// Embeds that fill the time between pages must not leave all who want pages equally far behind.
+	if h.pageAt <= begin {
+		h.clock = max(h.clock, c.behindTeam(c.usage))
+	}
 }

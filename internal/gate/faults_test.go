@@ -31,6 +31,9 @@ func (s *sim) storm() *sim {
 		case 2:
 			site.policy = HostPolicy{Connections: pick(s, 1, 3), Delay: pick(s, 0, 700*ms)}
 		}
+		if s.mixed && s.chance(0.3) {
+			site.bans = 0.02
+		}
 		hosts = append(hosts, fmt.Sprint("host", i))
 		s.addSite(hosts[i], site)
 	}
@@ -39,6 +42,9 @@ func (s *sim) storm() *sim {
 			Policy: Policy{pick(s, 1, 3, 1000), pick(s, 1, 1, 2, 8), pick(s, 0, 100*ms, second, second, 4*second)},
 			hosts:  slices.Compact([]string{pick(s, hosts...), pick(s, hosts...)}),
 			pages:  pick(s, 3, 20, 60), chain: s.chance(0.3),
+		}
+		if s.mixed {
+			c.embedDelay, c.embeds = pick(s, 0, 30*ms, 30*ms, 200*ms), pick(s, 0, 2, 12)
 		}
 		s.after(s.between(0, 40*second), func() { s.add(c) })
 	}
@@ -79,6 +85,17 @@ func (s *sim) strike() {
 // FAIRSHARE_GATE_SEEDS sets the number of storms.
 func TestPolitenessHoldsThroughFaults(t *testing.T) {
 	judgeStorms(t, func(seed uint64) *sim { return storm(seed, bug{}) })
+}
+
+// mixedStorm has crawls with short rests, pages with embeds, and sites that refuse some requests.
+func mixedStorm(seed uint64, b bug) *sim {
+	s := newSim(simConfig{seed: seed, workers: 4, bug: b, mixed: true})
+	s.tenants = []string{"a", "b", "c"}
+	return s.storm()
+}
+
+func TestPolitenessHoldsForPagesAndEmbedsThroughFaults(t *testing.T) {
+	judgeStorms(t, func(seed uint64) *sim { return mixedStorm(seed, bug{}) })
 }
 
 func judgeStorms(t *testing.T, storm func(seed uint64) *sim) {
@@ -143,7 +160,7 @@ func TestAuditCatchesPlantedBugs(t *testing.T) {
 		"a new gate does not relearn":                   {skipRelearning: true},
 		"a new gate ignores lost leases":                {forgetLastLeave: true},
 		"a new gate ignores the notes":                  {dropNotes: true},
-		"rests are not reported":                        spoilReports(func(r *wire.GateReport) { r.EndedAgo = nil }),
+		"rests are not reported":                        spoilReports(func(r *wire.GateReport) { r.Ends = nil }),
 		"open turns do not carry over":                  spoilReports(func(r *wire.GateReport) { r.Open = 0 }),
 		"Retry-After stays with its crawl":              spoilReports(func(r *wire.GateReport) { r.Hold = 0 }),
 		"Crawl-delay stays with its crawl":              spoilReports(func(r *wire.GateReport) { r.CrawlDelay = 0 }),
@@ -151,6 +168,21 @@ func TestAuditCatchesPlantedBugs(t *testing.T) {
 		"exclusive grants are not capped":               orders(func(o *wire.GateOrder) { o.Cap = nil }),
 	} {
 		t.Run(name, func(t *testing.T) { expectBreach(t, storm, b) })
+	}
+	spoilEnds := func(spoil func(*wire.GateEnd)) bug {
+		return spoilReports(func(r *wire.GateReport) {
+			for _, e := range r.Ends {
+				spoil(e)
+			}
+		})
+	}
+	for name, b := range map[string]bug{
+		"pages pass for embeds":          spoilEnds(func(e *wire.GateEnd) { e.Page = false }),
+		"the server's time is lost":      spoilEnds(func(e *wire.GateEnd) { e.Took = 0 }),
+		"open pages do not carry over":   spoilReports(func(r *wire.GateReport) { r.OpenPages = 0 }),
+		"a refusal stays with its crawl": spoilReports(func(r *wire.GateReport) { r.Refused = 0 }),
+	} {
+		t.Run(name, func(t *testing.T) { expectBreach(t, mixedStorm, b) })
 	}
 }
 

@@ -18,8 +18,6 @@ type Gate struct {
 	// Tenant returns a crawl's tenant, and the most connections that its crawls may ask for,
 	// or zero if it has no such limit.
 	Tenant func(crawl string) (name string, maxConnections int)
-	// Ended reports whether a crawl will never run again.
-	Ended func(crawl string) bool
 
 	epoch int64
 	clock clock
@@ -35,14 +33,15 @@ type Gate struct {
 	policies  map[string]HostPolicy
 	inventory inventory
 
-	notedRests  notedRests
-	unwitnessed map[string]bool // leases: see SetUnwitnessed
+	refusals    map[string]*refusals // by host
+	refused     map[string]int       // counts them, by who pays
+	unwitnessed map[string]bool      // leases: see SetUnwitnessed
 
-	hostTimers    queue[host]
-	addressTimers queue[address]
-	widthExpiries queue[width]
-	lostTables    queue[remoteTable] // those of ended leases, by when their rests are over
-	slowTables    queue[remoteTable] // those with long delays, by when to ask whether their crawls have ended
+	hostTimers      queue[host]
+	addressTimers   queue[address]
+	widthExpiries   queue[width]
+	lostTables      queue[remoteTable] // those of ended leases, by when their rests are over
+	refusalExpiries queue[refusals]
 
 	touched       []*host    // changed, and not yet settled
 	toNotify      []*session // see NewOrders
@@ -80,7 +79,7 @@ type session struct {
 // A sentOrder is what must be undone if a reply turns out to be lost.
 type sentOrder struct {
 	claim   *claim
-	tickets int
+	tickets turnCount
 	stop    bool
 }
 
@@ -93,9 +92,6 @@ type remoteTable struct {
 	token   int64
 	claims  map[string]*claim
 	expiry  place[remoteTable]
-	review  place[remoteTable]
-	noted   bool // its crawl has ended, and its rests are in a note
-	ended   bool // the note has had time to reach the ledger
 
 	ignoresRobots bool
 }
@@ -108,12 +104,12 @@ type remoteTable struct {
 // Give the gate the ledger's inventory, host policies and notes before its first request.
 func New(now time.Time, epoch int64, leases []string, lastLeave time.Time) *Gate {
 	g := &Gate{
-		MaxWidth: DefaultMaxWidth, Tenant: func(string) (string, int) { return "", 0 }, Ended: func(string) bool { return false },
+		MaxWidth: DefaultMaxWidth, Tenant: func(string) (string, int) { return "", 0 },
 		epoch: epoch, inventory: newInventory(), unheard: map[taker]int{},
 		sessions: map[string]*session{}, crawls: map[string][]*remoteTable{}, losses: map[string]loss{},
 		kin: map[kinship]*kin{}, hosts: map[string]*host{}, addresses: map[string]*address{}, widths: map[string]*width{},
 		policies: map[string]HostPolicy{}, notes: map[string]*wire.HostNote{}, unsavedWidths: map[*width]struct{}{},
-		noted: map[string]int{}, ownWidths: map[string]*queue[width]{},
+		refusals: map[string]*refusals{}, refused: map[string]int{}, noted: map[string]int{}, ownWidths: map[string]*queue[width]{},
 	}
 	g.now = g.clock.instant(now)
 	if !lastLeave.IsZero() {
@@ -173,7 +169,7 @@ func (g *Gate) Leave(now time.Time, lease string) {
 		g.lastLoss = max(g.lastLoss, g.now)
 		g.stopAwaiting(s)
 	}
-	maps.DeleteFunc(g.losses, func(_ string, l loss) bool { return l.at+maxLostRest < g.now })
+	maps.DeleteFunc(g.losses, func(_ string, l loss) bool { return l.at+maxOwnRest < g.now })
 	for _, id := range slices.Sorted(maps.Keys(s.tables)) {
 		t := s.tables[id]
 		t.session = nil
@@ -237,7 +233,7 @@ func (g *Gate) giveOrders(s *session, reply *wire.GateReply) {
 		case c.granted && c.host.touched: // It is put off, so the rests that the grant must wait for may not all be known.
 			c.host.reorder = true
 		default:
-			s.sent = append(s.sent, sentOrder{c, len(c.offers), c.stop})
+			s.sent = append(s.sent, sentOrder{c, turnCount{}.plus(c.offers...), c.stop})
 			reply.Orders = append(reply.Orders, g.order(c))
 		}
 	}
@@ -247,9 +243,6 @@ func (g *Gate) giveOrders(s *session, reply *wire.GateReply) {
 // Tick runs the timers that are due. It returns when to call it again, or the zero time.
 func (g *Gate) Tick(now time.Time) (next time.Time) {
 	g.now = g.clock.instant(now)
-	for g.slowTables.next() <= g.now {
-		g.reviewSlow(g.slowTables.first())
-	}
 	for g.lostTables.next() <= g.now {
 		t := g.lostTables.pop()
 		for _, c := range t.sorted() {
@@ -257,8 +250,8 @@ func (g *Gate) Tick(now time.Time) (next time.Time) {
 		}
 		g.dropIfEmpty(t)
 	}
-	for g.notedRests.notes.next() <= g.now {
-		g.forgetRests()
+	for g.refusalExpiries.next() <= g.now {
+		g.forgetRefusals(g.refusalExpiries.pop())
 	}
 	for g.widthExpiries.next() <= g.now {
 		g.forgetWidth(g.widthExpiries.first())
@@ -267,7 +260,7 @@ func (g *Gate) Tick(now time.Time) (next time.Time) {
 		g.touch(g.hostTimers.pop())
 	}
 	g.settleTouched()
-	return g.clock.time(min(g.slowTables.next(), g.notedRests.notes.next(), g.lostTables.next(), g.widthExpiries.next(), g.hostTimers.next(), g.addressTimers.next()))
+	return g.clock.time(min(g.refusalExpiries.next(), g.lostTables.next(), g.widthExpiries.next(), g.hostTimers.next(), g.addressTimers.next()))
 }
 
 // NewOrders returns the leases that have been given orders since the last call, and have
@@ -311,8 +304,8 @@ func (g *Gate) post(c *claim) {
 func (g *Gate) takeBack(s *session) {
 	for _, o := range s.sent {
 		c := o.claim
-		c.open -= o.tickets
-		c.want += o.tickets
+		c.open = c.open.minus(o.tickets)
+		c.want += o.tickets.all
 		c.stop = c.stop || o.stop
 		g.post(c)
 		g.changed(c)
@@ -342,15 +335,12 @@ func (g *Gate) hear(s *session, section *wire.GateTable) {
 	t := s.tables[section.Id]
 	if t == nil {
 		t = &remoteTable{session: s, id: section.Id, crawl: section.Crawl, token: section.Token, claims: map[string]*claim{}}
-		t.expiry.owner, t.review.owner = t, t
+		t.expiry.owner = t
 		s.tables[t.id] = t
 		g.crawls[t.crawl] = append(g.crawls[t.crawl], t)
 	}
 	t.owner, t.ignoresRobots = section.Owner, section.IgnoresRobots
-	weight, l := max(int(section.Weight), 1), newLimits(int(section.Connections), time.Duration(section.Delay))
-	if l.delay > maxLostRest && t.review.in == nil {
-		g.slowTables.put(&t.review, g.now+maxLostRest)
-	}
+	weight, l := max(int(section.Weight), 1), newLimits(int(section.Connections), time.Duration(section.Delay), time.Duration(section.EmbedDelay))
 	for _, r := range section.Reports {
 		r.Want, r.Open, r.Overstays = max(r.Want, 0), max(r.Open, 0), max(r.Overstays, 0)
 		g.hearEvidence(t, r)
@@ -371,7 +361,6 @@ func (g *Gate) dropIfEmpty(t *remoteTable) {
 	if len(t.claims) > 0 {
 		return
 	}
-	t.review.leave()
 	if t.session != nil {
 		delete(t.session.tables, t.id)
 	}

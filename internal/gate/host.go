@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -10,9 +9,6 @@ import (
 const (
 	// calmBeforeGrant is how long a host must have had a single user before it is granted exclusively again.
 	calmBeforeGrant = 2 * time.Second
-	// maxLostRest bounds the rest that is assumed after another crawl's request which the
-	// gate knows nothing of.
-	maxLostRest = time.Minute
 	// maxDoubtedRest is the longest delay of a crawl whose requests could be lost without a trace: see Gate.SetUnwitnessed.
 	maxDoubtedRest = 1500 * time.Millisecond
 )
@@ -30,6 +26,8 @@ type host struct {
 	busy      []*claim     // those that may be using it
 	resting   queue[claim] // those that want a ticket, by when their own rests allow one
 	rests     []rest
+	pageAt    instant // when the next page may begin, if that is later than a connection comes free
+	spreadAt  instant // when a claim last wanted more connections than its own, for its sites
 	prepaid   []prepayment
 	overstays int     // the sum over its claims
 	clock     instant // the highest usage that has been given a ticket; it outlasts a rotation, as usages do
@@ -51,19 +49,6 @@ type host struct {
 type ask struct {
 	limits
 	users int
-}
-
-// A rest follows a request. It lasts for the host's delay of the moment, but no longer than
-// the delay of the crawl that made the request, since that crawl wanted the host then.
-type rest struct {
-	by    int64 // the claim's arrival
-	end   instant
-	delay time.Duration
-	count int // of requests that ended then
-}
-
-func (r rest) over(delay, floor time.Duration) instant {
-	return r.end + max(min(r.delay, delay), floor)
 }
 
 // HostName is the name under which a host's politeness is counted. A final dot makes
@@ -111,11 +96,11 @@ func addAsk(asks []ask, l limits, users int) []ask {
 	return slices.DeleteFunc(asks, func(a ask) bool { return a.users == 0 })
 }
 
-// boldest returns the most connections and the shortest delay that any user asks for.
+// boldest returns the most connections and the shortest delays that any user asks for.
 func boldest(asks []ask) limits {
-	l := limits{1, maxDelay}
+	l := timidest()
 	for _, a := range asks {
-		l = limits{max(l.connections, a.connections), min(l.delay, a.delay)}
+		l = l.or(a.limits)
 	}
 	return l
 }
@@ -129,48 +114,10 @@ func (g *Gate) limits(h *host) limits {
 	return l.within(g.cap(h))
 }
 
-// replaceRests updates the rests that follow a claim's requests.
-func (h *host) replaceRests(c *claim) {
-	h.rests = slices.DeleteFunc(h.rests, func(r rest) bool { return r.by == c.arrival })
-	if c.lostEnd != 0 { // Others wait for only maxLostRest of it, unless they are told of its delay.
-		h.rests = append(h.rests, rest{c.arrival, c.lostEnd, c.limits.delay, c.limits.connections})
-	}
-	for i, end := range c.ends {
-		if i > 0 && end == c.ends[i-1] {
-			h.rests[len(h.rests)-1].count++
-		} else {
-			h.rests = append(h.rests, rest{c.arrival, end, c.limits.delay, 1})
-		}
-	}
-}
-
-// pruneRests drops the rests that are over whoever wants the host: one that is over only
-// thanks to a bold crawl counts again when that crawl leaves. The latest stays, since a
-// Crawl-delay may yet lengthen it. It returns when all will be over.
-func (g *Gate) pruneRests(h *host) (allOver instant) {
-	floor := g.cap(h).delay
-	var latest instant
-	for _, r := range h.rests {
-		latest, allOver = max(latest, r.end), max(allOver, r.over(maxDelay, floor))
-	}
-	h.rests = slices.DeleteFunc(h.rests, func(r rest) bool { return r.end < latest && r.over(maxDelay, floor) <= g.now })
-
-	// To bound the list, the oldest rests become one that forbids all that they did.
-	if keep := max(MaxConnections, g.limits(h).connections); len(h.rests) > 2*keep {
-		slices.SortFunc(h.rests, func(a, b rest) int { return cmp.Compare(b.end, a.end) })
-		merged := rest{end: h.rests[keep].end}
-		for _, r := range h.rests[keep:] {
-			merged.delay, merged.count = max(merged.delay, r.end+r.delay-merged.end), min(merged.count+r.count, keep)
-		}
-		h.rests = append(h.rests[:keep], merged)
-	}
-	return allOver
-}
-
 // earliest is when the host may be used at all, as far as Retry-After and the requests of
-// ended crawls and lost leases go. The last can have been only to hosts in the inherited inventory.
+// lost leases go. The last can have been only to hosts in the inherited inventory.
 func (g *Gate) earliest(h *host, delay time.Duration) instant {
-	known, floor := max(h.retryAt(), g.notedRests.over(h, delay)), g.cap(h).delay
+	known, floor := h.retryAt(), g.cap(h).delay
 	if !g.mayHaveLostRest(h) {
 		delay = 0
 	}
@@ -178,7 +125,7 @@ func (g *Gate) earliest(h *host, delay time.Duration) instant {
 	if h.ongoing { // Its claims know its last request. Otherwise each restart would begin its Crawl-delay anew.
 		doubted = min(doubted, maxDoubtedRest)
 	}
-	return max(known, g.doubtAt+doubted, g.lastLoss+max(min(delay, maxLostRest), floor))
+	return max(known, g.doubtAt+doubted, g.lastLoss+max(min(delay, maxOwnRest), floor))
 }
 
 // grantBegins is when every rest is over that c's table does not know of.
@@ -187,8 +134,12 @@ func (g *Gate) grantBegins(c *claim) instant {
 	floor := g.cap(h).delay
 	begin := max(g.earliest(h, c.limits.delay), g.afterLoss(c))
 	for _, r := range h.rests {
-		if r.by != c.arrival {
-			begin = max(begin, r.over(c.limits.delay, floor))
+		switch {
+		case r.by == c.arrival:
+		case r.page:
+			begin = max(begin, r.overInFull(c.limits, floor))
+		default:
+			begin = max(begin, r.over(c.limits, floor))
 		}
 	}
 	for sibling := range c.siblings() {
@@ -269,7 +220,7 @@ func (g *Gate) interrupt(h *host) {
 // recall ends a claim's turns and withdraws its offers.
 func (g *Gate) recall(c *claim) {
 	c.withdraw()
-	if c.exclusive || c.open > 0 {
+	if c.exclusive || c.open.all > 0 {
 		c.stop = true
 		g.post(c)
 	}
@@ -278,7 +229,7 @@ func (g *Gate) recall(c *claim) {
 
 // contended reports whether the host must be given out by tickets.
 func (g *Gate) contended(h *host) bool {
-	return h.users > 1 || h.location != nil && g.crowded(h.address)
+	return h.users > 1 || g.now < h.spreadAt+calmBeforeGrant || h.location != nil && g.crowded(h.address)
 }
 
 // soleUser returns the claim that should have the host exclusively, if any.

@@ -163,7 +163,7 @@ func (g *Gate) InventoryDue() bool {
 }
 
 // knowsAll reports whether the gate has no more need of the inventory that it inherited.
-func (g *Gate) knowsAll() bool { return g.unheard[anybody] == 0 && g.now >= g.lastLoss+maxLostRest }
+func (g *Gate) knowsAll() bool { return g.unheard[anybody] == 0 && g.now >= g.lastLoss+maxOwnRest }
 
 // InventoryChange returns the next write, if one is due. The caller makes it, fenced by the
 // epoch, and calls [Gate.InventorySaved] before it asks again. A caller that never asks

@@ -137,7 +137,7 @@ func TestAfterARestartOnlyCrawlsWithLongRestsWaitForEveryLease(t *testing.T) {
 		r.gate = New(r.now, 2, []string{"lease", "unheard"}, time.Time{})
 		r.gate.InheritAcrossRestart(nil)
 		table := r.open("c", Policy{1, 1, delay})
-		table.Want(r.now, "a", 9)
+		table.Want(r.now, "a", 9, 0)
 		if r.sync(); (r.next(table) == nil) != waits {
 			t.Errorf("a crawl with a delay of %v waits: %v", delay, !waits)
 		}
@@ -147,7 +147,7 @@ func TestAfterARestartOnlyCrawlsWithLongRestsWaitForEveryLease(t *testing.T) {
 func TestALeaseThatSurrendersBeginsNoTurnUntilANewGateAllowsIt(t *testing.T) {
 	r := newRig()
 	table := r.open("c", Policy{1, 1, 0})
-	table.Want(r.now, "a", 9)
+	table.Want(r.now, "a", 9, 0)
 	r.sync()
 	r.agent.Surrender(r.now, 2)
 	if r.call(); r.next(table) != nil {
@@ -227,7 +227,7 @@ func TestALostLeaseCostsARestOnlyAtHostsThatWereInUse(t *testing.T) {
 	}
 }
 
-func TestALostRestOfOverAMinuteHoldsForOtherCrawlsToo(t *testing.T) {
+func TestALostRestHoldsForAMinuteForOtherCrawlsAndInFullForItsOwn(t *testing.T) {
 	s := oneSite(t, simConfig{inventories: true}, site{latency: 20 * ms})
 	slow := Policy{1, 1, 10 * time.Minute}
 	s.crawl(slow)
@@ -236,7 +236,7 @@ func TestALostRestOfOverAMinuteHoldsForOtherCrawlsToo(t *testing.T) {
 	s.replaceLeader(second, 0)
 	s.run(10 * second)
 	s.crawl(slow)
-	if s.run(11 * time.Minute); len(s.log) != 2 || s.log[1].start < s.log[0].end+slow.Delay {
+	if s.run(11 * time.Minute); len(s.log) < 3 || s.log[1].start < s.log[0].end+time.Minute || s.requests(s.crawls[0], 0, slow.Delay) > 1 {
 		t.Errorf("%d requests, the last at %v", len(s.log), s.log[len(s.log)-1].start)
 	}
 }

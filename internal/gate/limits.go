@@ -2,7 +2,6 @@ package gate
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/harborlight/fairshare/internal/wire"
@@ -65,18 +64,43 @@ func scale(d time.Duration, factor float64) time.Duration { return time.Duration
 // limits bound the load on a host.
 type limits struct {
 	connections int
-	delay       time.Duration
+	delay       time.Duration // between pages, and the longest rest
+	embedDelay  time.Duration // the shortest rest
+}
+
+// fullLimits are those without short rests.
+func fullLimits(connections int, delay time.Duration) limits {
+	return limits{connections, delay, delay}
 }
 
 func unlimited() limits { return limits{connections: MaxWidth} }
 
-func newLimits(connections int, delay time.Duration) limits {
-	return limits{min(max(connections, 1), MaxConnections), min(max(delay, 0), maxDelay)}
+// timidest is what is left of any limits once the boldest are taken.
+func timidest() limits { return fullLimits(1, maxDelay) }
+
+func newLimits(connections int, delay, embedDelay time.Duration) limits {
+	delay = min(max(delay, 0), maxDelay)
+	return limits{min(max(connections, 1), MaxConnections), delay, min(max(embedDelay, 0), delay)}
+}
+
+// quick reports whether l allows short rests.
+func (l limits) quick() bool { return l.embedDelay < l.delay }
+
+func (l limits) full() limits { return fullLimits(l.connections, l.delay) }
+
+// atGate is what the gate knows of a crawl's own limits.
+func (l limits) atGate() limits {
+	return limits{l.connections, min(l.delay, maxOwnRest), min(l.embedDelay, maxOwnRest)}
 }
 
 // within returns the limits that keep both l and bound.
 func (l limits) within(bound limits) limits {
-	return limits{min(l.connections, bound.connections), max(l.delay, bound.delay)}
+	return limits{min(l.connections, bound.connections), max(l.delay, bound.delay), max(l.embedDelay, bound.embedDelay)}
+}
+
+// or returns the limits that allow what either l or other does.
+func (l limits) or(other limits) limits {
+	return limits{max(l.connections, other.connections), min(l.delay, other.delay), min(l.embedDelay, other.embedDelay)}
 }
 
 // withCrawlDelay reads a Crawl-delay as the gap between any two requests.
@@ -84,66 +108,27 @@ func (l limits) withCrawlDelay(d time.Duration) limits {
 	if d == 0 {
 		return l
 	}
-	return l.within(limits{1, d})
+	return l.within(fullLimits(1, d))
 }
 
 // tighter reports whether l forbids something that old allowed.
 func (l limits) tighter(old limits) bool { return old.within(l) != old }
 
-// slots is how many requests are open on average when a host is kept as busy as l allows.
-func (l limits) slots(latency time.Duration) float64 {
-	return float64(l.connections) * float64(latency) / float64(latency+l.delay)
+// slots is how many requests are open on average when so many connections are kept busy.
+func slots(connections int, latency, rest time.Duration) float64 {
+	return float64(connections) * float64(latency) / float64(latency+rest)
 }
 
 func (l limits) encode() *wire.GateLimits {
 	if l == unlimited() {
 		return nil
 	}
-	return &wire.GateLimits{Connections: int32(l.connections), Delay: int64(l.delay)}
+	return &wire.GateLimits{Connections: int32(l.connections), Delay: int64(l.delay), EmbedDelay: int64(l.embedDelay)}
 }
 
 func decodeLimits(l *wire.GateLimits) limits {
 	if l == nil {
 		return unlimited()
 	}
-	return limits{max(int(l.Connections), 1), time.Duration(l.Delay)}
-}
-
-// ends lists when the latest requests ended, newest first.
-type ends []instant
-
-func (e ends) with(end instant) ends {
-	i := 0
-	for i < len(e) && e[i] > end {
-		i++
-	}
-	return slices.Insert(e, i, end)
-}
-
-func (e ends) latest() instant {
-	if len(e) == 0 {
-		return 0
-	}
-	return e[0]
-}
-
-// resting returns those whose rest lasts beyond now, and at least keep of them.
-func (e ends) resting(now instant, delay time.Duration, keep int) ends {
-	for len(e) > keep && e[len(e)-1]+delay <= now {
-		e = e[:len(e)-1]
-	}
-	return e
-}
-
-// free applies the package's rule of connections and rests: it returns when one more connection may start beside
-// those that are open.
-func (e ends) free(l limits, open int) instant {
-	spare := l.connections - open
-	switch {
-	case spare <= 0:
-		return never
-	case spare > len(e):
-		return 0
-	}
-	return e[spare-1] + l.delay
+	return limits{max(int(l.Connections), 1), time.Duration(l.Delay), time.Duration(l.EmbedDelay)}
 }

@@ -16,7 +16,8 @@ const maxEmbeds = 16
 // embedded is what an entry needs only at a host that serves embeds to other sites.
 type embedded struct {
 	embeds       []*wire.GateEmbed
-	served       bool // the host has served one of them
+	sites        []uint32 // digests of the registered domains whose embeds it has served, sorted
+	served       bool     // the host has served one of them
 	ownRobots    *wire.RobotsRules
 	ownFailure   *wire.RobotsFailure
 	othersRobots []*wire.RobotsRules
@@ -84,7 +85,18 @@ func (t *Table) Embedded(now time.Time, host, pageHost string, fetched bool) {
 			t.agent.post(e)
 		}
 		news.served = news.served || fetched
+		if i, known := slices.BinarySearch(news.sites, embed.Domain); fetched && !known && len(news.sites) < MaxWidth {
+			news.sites = slices.Insert(news.sites, i, embed.Domain)
+		}
 	})
+}
+
+// sites is how many of the crawl's sites embed the host, if embeds wait and that is more than its own connections.
+func (e *entry) sites() int {
+	if e.embedded == nil || e.embeds == 0 || len(e.embedded.sites) <= e.table.limits.connections {
+		return 0
+	}
+	return len(e.embedded.sites)
 }
 
 // OfferRobots offers other crawls the rules that this one has fetched from host.

@@ -74,7 +74,7 @@ func (s *wishes) refuse(tenant string, now, yieldUntil instant) {
 // cap is what the operator and the site's Crawl-delay allow.
 func (g *Gate) cap(h *host) limits {
 	p := g.policy(h.name)
-	l := limits{cmp.Or(p.Connections, MaxWidth), p.Delay}
+	l := fullLimits(cmp.Or(p.Connections, MaxWidth), p.Delay)
 	if h.wishes != nil {
 		l = l.withCrawlDelay(h.wishes.crawlDelay)
 	}
@@ -354,13 +354,13 @@ func (g *Gate) Restore(now time.Time, notes map[string]*wire.HostNote) {
 		expires := g.clock.fromUnixNano(n.Expires)
 		switch {
 		case expires <= g.now:
-		case n.Rests != nil:
-			g.keepRests(name, n.Rests, expires)
+		case n.Refusals != nil:
+			g.restoreRefusals(strings.TrimPrefix(name, refusalsNote), n)
 		case n.Width != nil:
 			w := g.width(strings.TrimPrefix(name, widthNote), 1, "")
 			g.widthExpiries.put(&w.expiry, expires)
 			g.restoreWidth(w, n.Width)
-		default:
+		case !strings.Contains(name, "/"): // Earlier releases had a further kind, which expires by itself.
 			h := g.host(name)
 			h.wishes, h.reorder = g.restoreWishes(n, expires), true
 			g.noted[earlierGatesPay]++

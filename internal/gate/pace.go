@@ -97,18 +97,19 @@ func (e *entry) keepPace(at instant) {
 	if s == nil || e.pacedUntil() <= at {
 		return
 	}
-	s.away, s.awayUntil = true, max(s.awayUntil, e.pace.next)
+	s.away = true
 	if len(s.tickets) > 0 {
 		s.tickets = nil
 		e.table.agent.post(e)
 	}
 }
 
+// pacedUntil is for how long the entry must wait for reasons that the gate does not know of.
 func (e *entry) pacedUntil() instant {
 	if !e.pace.slows() {
-		return 0
+		return e.longRestOver()
 	}
-	return e.pace.next
+	return max(e.pace.next, e.longRestOver())
 }
 
 // editPace changes the pace at a host, and returns its gap.

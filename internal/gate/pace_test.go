@@ -14,7 +14,7 @@ func (r *rig) countTurns(d time.Duration, answer func(*Table), tables ...*Table)
 	counts := make([]int, len(tables))
 	for until := r.now.Add(d); r.now.Before(until); r.pass(5 * ms) {
 		for i, t := range tables {
-			t.Want(r.now, pacedHost, 1000)
+			t.Want(r.now, pacedHost, 1000, 0)
 			if turn := r.next(t); turn != nil {
 				counts[i]++
 				answer(t)

@@ -13,7 +13,7 @@ func TestAWildcardCapsEachHostBelowItsDomainUnlessANearerPolicyDoes(t *testing.T
 	} {
 		r := newRig()
 		table := r.open("c", Policy{1, 1, 0})
-		table.Want(r.now, host, 1000)
+		table.Want(r.now, host, 1000, 0)
 		delay := func() time.Duration {
 			r.pass(10 * second)
 			turn := r.next(table)

@@ -35,6 +35,7 @@ type simConfig struct {
 	bug      bug
 	maxWidth int // default 512
 
+	mixed       bool // its storm has embeds: see mixedStorm
 	inventories bool // gates keep them, and inherit them
 }
 
@@ -244,7 +245,6 @@ func (s *sim) elect() {
 	}
 	g := New(s.time(), int64(len(s.leaders)+1), listed, lastLeave)
 	g.MaxWidth = cmp.Or(s.maxWidth, g.MaxWidth)
-	g.Ended = s.ended
 	s.inherit(g)
 	for _, lease := range leases {
 		g.Join(s.time(), lease)

@@ -18,11 +18,8 @@ const (
 	coldEvery = 4
 	// maxIdle bounds the hosts that an agent remembers only for their rests, for all of one tenant's tables,
 	// closed ones included. A tenant that reaches it, by long delays on very many hosts, waits for some to end.
-	// A rest of over a minute counts as longRestCost hosts, since those would pile up at the gate from all workers.
-	// Those can last for a day, so crawls with such delays stop at half the bound, and leave the rest to the others.
-	maxIdle      = 100_000
-	longRestCost = 10
-	maxLongRests = maxIdle / 2 / longRestCost
+	// A crawl's own rests can last for a day, so crawls with such delays stop at half the bound, and leave the rest to the others.
+	maxIdle = 100_000
 )
 
 // Policy is what a crawl asks of each host.
@@ -44,6 +41,10 @@ type Table struct {
 	weight int
 	limits limits
 	closed bool
+
+	embedDelay time.Duration // as it was set, which may exceed the delay
+	assumedEnd instant       // see AssumeEnd
+	lastEnd    instant       // at any host
 
 	ignoresRobots bool
 
@@ -67,7 +68,18 @@ type Table struct {
 func (t *Table) SetPolicy(now time.Time, p Policy) {
 	at := t.agent.lock(now)
 	defer t.agent.mu.Unlock()
-	weight, l := max(p.Weight, 1), newLimits(p.Connections, p.Delay)
+	t.setLimits(at, max(p.Weight, 1), newLimits(p.Connections, p.Delay, t.embedDelay))
+}
+
+// SetEmbedDelay allows short rests, of at least d. Until it is called, every rest is the policy's delay.
+func (t *Table) SetEmbedDelay(now time.Time, d time.Duration) {
+	at := t.agent.lock(now)
+	defer t.agent.mu.Unlock()
+	t.embedDelay = d
+	t.setLimits(at, t.weight, newLimits(t.limits.connections, t.limits.delay, d))
+}
+
+func (t *Table) setLimits(at instant, weight int, l limits) {
 	if weight == t.weight && l == t.limits {
 		return
 	}
@@ -112,8 +124,8 @@ func (t *Table) SetIgnoresRobots(ignores bool) {
 }
 
 // Want says how many URLs wait for a turn at host, not counting those on turns.
-// Next lowers the number by the Requests of each turn that it returns.
-func (t *Table) Want(now time.Time, host string, urls int) {
+// The first embeds of them are no pages. Next lowers both numbers by the Requests of each turn that it returns.
+func (t *Table) Want(now time.Time, host string, urls, embeds int) {
 	at := t.agent.lock(now)
 	defer t.agent.mu.Unlock()
 	if t.closed || urls <= 0 && t.entries[host] == nil {
@@ -123,7 +135,10 @@ func (t *Table) Want(now time.Time, host string, urls int) {
 	if e.urls == 0 {
 		e.since = at
 	}
-	e.urls = max(urls, 0)
+	if e.embeds == 0 && embeds > 0 {
+		e.letEmbedsIn()
+	}
+	e.urls, e.embeds = max(urls, 0), max(min(embeds, urls), 0)
 	e.settle(at)
 }
 
@@ -155,7 +170,7 @@ func (t *Table) Next(now time.Time) (turn *Turn, next time.Time) {
 }
 
 func (t *Table) remembersTooMany() bool {
-	return *t.idle >= maxIdle || *t.idle >= maxLongRests*longRestCost && t.limits.delay > maxLostRest
+	return *t.idle >= maxIdle || *t.idle >= maxIdle/2 && t.limits.delay > maxOwnRest
 }
 
 // NextAt returns when Next will have a turn, or the zero time if that takes a wake.
@@ -193,14 +208,14 @@ func (t *Table) End(now time.Time, turn *Turn, lastEnd time.Time) {
 	if e == nil {
 		return
 	}
-	var end instant
+	var ended instant
 	if !lastEnd.IsZero() {
-		end = t.agent.clock.instant(lastEnd)
+		ended = t.agent.clock.instant(lastEnd)
 	}
 	if turn.recalled {
 		t.recalled = without(t.recalled, turn)
 	}
-	e.end(at, turn, end)
+	e.end(at, turn, ended)
 }
 
 // Observe records how long a request to host was open.
@@ -274,13 +289,13 @@ func (t *Table) RetryAfter(now time.Time, host string, until time.Time) {
 }
 
 // Close gives up the table's hosts. No request may be open. The
-// agent remembers their rests for the crawl's next table, wherever that is.
+// agent remembers their rests for the crawl's next table, wherever that is, for up to a minute of the crawl's own delay.
 func (t *Table) Close(now time.Time) {
 	at := t.agent.lock(now)
 	defer t.agent.mu.Unlock()
-	t.closed = true
+	t.closed, t.limits = true, t.limits.atGate()
 	for _, e := range t.sorted() {
-		e.urls = 0
+		e.urls, e.embeds = 0, 0
 		for len(e.turns) > 0 { // A panic can leave one, which would keep its host from everybody.
 			e.end(at, e.turns[0], at)
 		}
@@ -317,7 +332,9 @@ func (t *Table) entry(host string) *entry {
 func (t *Table) forget(e *entry) {
 	delete(t.entries, e.host)
 	e.timer.leave() // Another crawl's Retry-After may have set it, and it must not bring the entry back.
-	*t.idle -= int(e.idleCost)
+	if e.idle {
+		*t.idle--
+	}
 	if t.closed && len(t.entries) == 0 {
 		delete(t.agent.tables, t.id)
 	}
@@ -331,7 +348,8 @@ func (t *Table) sorted() []*entry {
 func (t *Table) encode() *wire.GateTable {
 	return &wire.GateTable{
 		Id: t.id, Crawl: t.crawl, Token: t.token, Owner: t.owner, Weight: int32(t.weight),
-		Connections: int32(t.limits.connections), Delay: int64(t.limits.delay), IgnoresRobots: t.ignoresRobots,
+		Connections: int32(t.limits.connections), Delay: int64(t.limits.atGate().delay), EmbedDelay: int64(t.limits.atGate().embedDelay),
+		IgnoresRobots: t.ignoresRobots,
 	}
 }
 

@@ -49,7 +49,7 @@ func (r *rig) pass(d time.Duration) {
 
 func (r *rig) want(t *Table, hosts, urls int) {
 	for i := range hosts {
-		t.Want(r.now, fmt.Sprintf("www.site-%07d.test", i), urls)
+		t.Want(r.now, fmt.Sprintf("www.site-%07d.test", i), urls, 0)
 	}
 }
 
@@ -126,7 +126,7 @@ func TestShorterDelayShortensTheRestFromAnEarlierHolder(t *testing.T) {
 	old.Close(r.now)
 	table := r.open("c", Policy{1, 1, time.Hour})
 	r.want(table, 1, 8)
-	if r.pass(time.Minute); r.next(table) != nil {
+	if r.pass(time.Minute - second); r.next(table) != nil {
 		t.Fatal("the new table did not wait")
 	}
 	table.SetPolicy(r.now, Policy{1, 1, second})
@@ -176,17 +176,17 @@ func TestDemand(t *testing.T) {
 			t.Errorf("%s: demand %.3f, want %.3f", what, got, want)
 		}
 	}
-	table.Want(r.now, "a", 100)
+	table.Want(r.now, "a", 100, 0)
 	r.sync()
 	r.finish(table, r.next(table), second)
 	expect("four connections, resting half the time", 2)
-	table.Want(r.now, "a", 1)
+	table.Want(r.now, "a", 1, 0)
 	expect("one URL", 0.5)
 	turn := r.next(table)
 	expect("that URL on a turn", 0.5)
 	r.pass(30 * second)
 	expect("its request hangs", 30.0/31)
-	table.Want(r.now, "a", 100)
+	table.Want(r.now, "a", 100, 0)
 	table.RetryAfter(r.now, "a", r.now.Add(time.Minute))
 	r.finish(table, turn, second)
 	expect("Retry-After", 0)
@@ -194,7 +194,7 @@ func TestDemand(t *testing.T) {
 	expect("after it", 2)
 	table.SetCrawlDelay(r.now, "a", 9*second)
 	expect("Crawl-delay", 0.1)
-	table.Want(r.now, "a", 0)
+	table.Want(r.now, "a", 0, 0)
 	expect("no URLs", 0)
 }
 
@@ -203,7 +203,7 @@ func TestNewCrawlDoesNotQueueBehindAGiant(t *testing.T) {
 	r.want(r.open("giant", Policy{1, 1, second}), 20*maxBatch, 10)
 	r.call()
 	small := r.open("small", Policy{1, 1, second})
-	small.Want(r.now, "a", 1)
+	small.Want(r.now, "a", 1, 0)
 	if r.call(); r.next(small) == nil {
 		t.Error("no turn after one call")
 	}
@@ -221,7 +221,7 @@ func TestNewGateRelearnsALargeTableBeforeItGrants(t *testing.T) {
 	}
 	r.gate = New(r.now, 2, []string{"lease"}, time.Time{})
 	rival := r.open("rival", Policy{1, 1, second})
-	rival.Want(r.now, fmt.Sprintf("www.site-%07d.test", 5*maxBatch-1), 1)
+	rival.Want(r.now, fmt.Sprintf("www.site-%07d.test", 5*maxBatch-1), 1, 0)
 	if r.sync(); r.next(rival) != nil || len(giant.Recalled()) != 1 {
 		t.Error("the rival should wait for the giant's turn, and that alone be recalled")
 	}
@@ -322,7 +322,7 @@ func BenchmarkSharedTurn(b *testing.B) {
 			for i := range crawls {
 				var table *Table
 				table = r.agent.Open(fmt.Sprint(i), 1, Policy{1 + i%10, 1, 100 * ms}, func() { woken = append(woken, table) })
-				table.Want(r.now, "a", endless)
+				table.Want(r.now, "a", endless, 0)
 			}
 			for b.Loop() {
 				r.pass(100 * ms)
@@ -412,7 +412,7 @@ func TestATicketThatLapsesWhileTheAddressIsBeingListedStallsNobody(t *testing.T)
 	}
 	other(1, &wire.GateReport{Host: "a", Open: 1})
 	table := r.open("c", Policy{1, 2, 0})
-	table.Want(r.now, "a", 5)
+	table.Want(r.now, "a", 5, 0)
 	r.sync()
 	save()
 	r.sync()
@@ -437,11 +437,11 @@ func TestATicketThatLapsesWhileTheAddressIsBeingListedStallsNobody(t *testing.T)
 func TestClosingATableFreesAHostWhoseTurnWasNeverEnded(t *testing.T) {
 	r := newRig()
 	table, other := r.open("c", polite), r.open("other", polite)
-	table.Want(r.now, "a", 1)
+	table.Want(r.now, "a", 1, 0)
 	r.sync()
 	r.next(table) // Its partition then panics.
 	table.Close(r.now)
-	other.Want(r.now, "a", 1)
+	other.Want(r.now, "a", 1, 0)
 	if r.sync(); r.next(other) != nil {
 		t.Error("the host got no rest")
 	}
@@ -456,7 +456,7 @@ func TestAReportWithNegativeCountsHarmsNoOtherCrawl(t *testing.T) {
 	forged := &wire.GateTable{Id: 1, Crawl: "forged", Reports: []*wire.GateReport{{Host: "a", Want: -1, Open: -5, Overstays: -1}}}
 	r.gate.Handle(r.now, &wire.GateRequest{Lease: "forger", Epoch: 1, Sequence: 1, Tables: []*wire.GateTable{forged}})
 	table := r.open("c", polite)
-	table.Want(r.now, "a", 1)
+	table.Want(r.now, "a", 1, 0)
 	if r.sync(); r.next(table) == nil {
 		t.Error("no turn")
 	}
@@ -467,7 +467,7 @@ func TestAClaimMeetsOnlyItsCrawlsOtherClaimsOnTheSameHost(t *testing.T) {
 	r := newRig()
 	for i := range 1000 {
 		table := r.open("c", Policy{1, 1, time.Hour})
-		table.Want(r.now, fmt.Sprint("host", i%500), 1)
+		table.Want(r.now, fmt.Sprint("host", i%500), 1, 0)
 		r.sync()
 		if turn := r.next(table); turn != nil {
 			r.finish(table, turn, ms)

@@ -69,20 +69,19 @@ func (r *rig) openFor(tenant, crawl string, p Policy) *Table {
 	return table
 }
 
-func TestTheRestsOfClosedTablesCountAgainstTheirTenant(t *testing.T) {
+func TestLongRestsCountAgainstTheirTenant(t *testing.T) {
 	r := newRig()
 	first := r.openFor("attacker", "first", Policy{1, 1, time.Hour})
-	r.want(first, maxLongRests+10, 1)
+	r.want(first, maxIdle/2, 1)
 	r.sync()
 	for turn := r.next(first); turn != nil; turn = r.next(first) {
 		r.finish(first, turn, ms)
 	}
-	first.Close(r.now)
 	second, other := r.openFor("attacker", "second", Policy{1, 1, time.Hour}), r.openFor("other", "other", Policy{1, 1, time.Hour})
-	second.Want(r.now, "a.test", 1)
-	other.Want(r.now, "b.test", 1)
+	second.Want(r.now, "a.test", 1, 0)
+	other.Want(r.now, "b.test", 1, 0)
 	r.pass(time.Minute)
-	if r.next(second) != nil || r.next(other) == nil || len(r.gate.hosts) != maxLongRests+2 {
+	if r.next(second) != nil || r.next(other) == nil || len(r.gate.hosts) != 2 {
 		t.Errorf("the wrong table got a turn, or the gate knows %d hosts", len(r.gate.hosts))
 	}
 	r.pass(time.Hour)
@@ -114,45 +113,16 @@ func TestATenantsHostsPushNoOtherNotesOrWidthsOut(t *testing.T) {
 	}
 }
 
-func TestTheRestsOfACrawlThatHasEndedAreKeptOnlyForMinutes(t *testing.T) {
-	for _, workerDies := range []bool{false, true} {
-		r := newRig()
-		ended := false
-		r.gate.Ended = func(string) bool { return ended }
-		table := r.openFor("tenant", "c", Policy{1, 1, 24 * time.Hour})
-		r.want(table, 100, 1)
-		r.sync()
-		for turn := r.next(table); turn != nil; turn = r.next(table) {
-			r.finish(table, turn, ms)
-		}
-		table.Close(r.now)
-		if r.sync(); workerDies {
-			r.gate.Leave(r.now, "lease")
-			r.agent = NewAgent("lease", func() {})
-			r.gate.Join(r.now, "lease")
-		}
-		if r.pass(time.Hour); len(r.gate.hosts) != 100 {
-			t.Errorf("the gate knows %d hosts of a suspended crawl", len(r.gate.hosts))
-		}
-		ended = true
-		r.pass(maxLostRest)
-		r.pass(maxLostRest)
-		if len(r.gate.hosts)+len(r.gate.slowTables)+len(r.agent.tables) > 0 {
-			t.Errorf("the gate still knows %d hosts, and the worker %d tables", len(r.gate.hosts), len(r.agent.tables))
-		}
-	}
-}
-
 func TestLongRestsDoNotStopTheirTenantsOrdinaryCrawls(t *testing.T) {
 	r := newRig()
 	slow := r.openFor("tenant", "slow", Policy{1, 1, 24 * time.Hour})
-	r.want(slow, maxLongRests+10, 1)
+	r.want(slow, maxIdle/2+10, 1)
 	r.sync()
 	for turn := r.next(slow); turn != nil; turn = r.next(slow) {
 		r.finish(slow, turn, ms)
 	}
 	ordinary := r.openFor("tenant", "ordinary", polite)
-	ordinary.Want(r.now, "a.test", 1)
+	ordinary.Want(r.now, "a.test", 1, 0)
 	if r.sync(); r.next(ordinary) == nil {
 		t.Error("it got no turn")
 	}

@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -27,6 +26,7 @@ const (
 // that call. An offer can lapse, so a silent agent keeps the host from nobody.
 type rotation struct {
 	limits    limits  // under which the tickets that are out were given
+	widened   bool    // it then had more connections than any of its users asks for
 	contended bool    // when it was last settled
 	calmAt    instant // when it may be granted exclusively again
 	waitersAt instant // when reviewWaiters is next due
@@ -65,7 +65,7 @@ func (g *Gate) rotate(h *host) instant {
 	waitersAt := g.reviewWaiters(h)
 	// When the boldest crawl leaves, or the width is halved, what was allowed before ends too.
 	old := r.limits
-	r.limits = g.limits(h)
+	r.limits, r.widened = g.limits(h), g.widened(h)
 	if r.limits.tighter(old) {
 		for _, c := range slices.Clone(h.busy) {
 			g.recall(c)
@@ -86,7 +86,7 @@ func (g *Gate) review(c *claim) {
 		c.granted = false
 		g.recall(c)
 	}
-	if len(c.offers) > 0 && c.offers[0]+offerPatience <= g.now {
+	if len(c.offers) > 0 && c.offers[0].begin+offerPatience <= g.now {
 		s.silent = true
 		c.withdraw()
 		g.reindex(c)
@@ -114,10 +114,10 @@ func (g *Gate) reviewWaiters(h *host) instant {
 		return r.waitersAt
 	}
 	r.waitersAt = g.now + doubtAfter/2
-	waiting, vouched := slices.Collect(h.waiting()), limits{1, maxDelay}
+	waiting, vouched := slices.Collect(h.waiting()), timidest()
 	for _, c := range slices.Concat(waiting, h.busy) {
-		if c.asking && (c.open > 0 || g.now < c.table.session.heardAt+waiterProbeAfter) {
-			vouched = limits{max(vouched.connections, c.limits.connections), min(vouched.delay, c.limits.delay)}
+		if c.asking && (c.open.all > 0 || g.now < c.table.session.heardAt+waiterProbeAfter) {
+			vouched = vouched.or(c.limits)
 		}
 	}
 	for _, c := range waiting {
@@ -135,7 +135,7 @@ func (g *Gate) reviewWaiters(h *host) instant {
 
 // watched reports whether others may be bolder on account of one of c's turns. That turn
 // could be its crawl's last, and its agent unable to say that it is over.
-func (c *claim) watched() bool { return c.open > 0 && c.asking && len(c.host.asks) > 1 }
+func (c *claim) watched() bool { return c.open.all > 0 && c.asking && len(c.host.asks) > 1 }
 
 func (g *Gate) nextReview(c *claim) instant {
 	next := never
@@ -147,7 +147,7 @@ func (g *Gate) nextReview(c *claim) instant {
 		}
 	}
 	if len(c.offers) > 0 {
-		next = min(next, c.offers[0]+offerPatience)
+		next = min(next, c.offers[0].begin+offerPatience)
 	}
 	return next
 }
@@ -157,6 +157,7 @@ func (g *Gate) nextReview(c *claim) instant {
 func (g *Gate) offerTickets(h *host) instant {
 	r := h.rotation
 	for {
+		g.reviewPages(h)
 		ready := max(h.firstReady(), g.now)
 		if ready > g.now+notice {
 			return before(ready, notice)
@@ -169,6 +170,9 @@ func (g *Gate) offerTickets(h *host) instant {
 		switch {
 		case c == nil:
 			continue
+		case !c.wantsEmbeds && h.pageAt > begin: // It was queued before the latest page.
+			g.enqueue(c)
+			continue
 		case begin > g.now+notice:
 			return begin - notice
 		case c.table.session.silent:
@@ -177,9 +181,9 @@ func (g *Gate) offerTickets(h *host) instant {
 		case !g.passAddress(c):
 			return never
 		}
-		h.noteTurn(c)
+		h.noteTurn(c, begin)
 		c.want--
-		c.offers = append(c.offers, begin)
+		c.offers = append(c.offers, g.ticketFor(c, begin))
 		g.reindex(c)
 		g.post(c)
 	}
@@ -194,17 +198,40 @@ func (g *Gate) nextConnection(h *host, l limits) instant {
 		}
 		spare -= c.out()
 	}
-	if spare <= 0 {
-		return never
+	floor, over := g.cap(h).delay, rest.over
+	if h.rotation.widened {
+		over = rest.overAtWidth
 	}
-	floor := g.cap(h).delay
-	slices.SortFunc(h.rests, func(a, b rest) int { return cmp.Compare(b.over(l.delay, floor), a.over(l.delay, floor)) })
-	earliest := g.earliest(h, l.delay)
-	for _, r := range h.rests {
-		spare -= r.count
-		if spare <= 0 {
-			return max(earliest, r.over(l.delay, floor))
+	return max(g.earliest(h, l.delay), h.nthLatestRest(spare, func(r rest) instant { return over(r, l, floor) }))
+}
+
+// nextPage is to nextConnection what ends.freeForPage is to ends.free.
+func (g *Gate) nextPage(h *host, l limits) instant {
+	spare, floor := l.connections, g.cap(h).delay
+	for _, c := range h.busy {
+		spare -= c.open.plus(c.offers...).pages
+	}
+	return h.nthLatestRest(spare, func(r rest) instant {
+		if !r.page {
+			return 0
+		}
+		return r.overInFull(l, floor)
+	})
+}
+
+// reviewPages finds out until when the claims that want pages must let embeds pass.
+func (g *Gate) reviewPages(h *host) {
+	l, old := h.rotation.limits, h.pageAt
+	if !l.quick() && !slices.ContainsFunc(h.rests, func(r rest) bool { return r.own < r.delay }) {
+		h.pageAt = 0
+	} else if connection := g.nextConnection(h, l); connection != never {
+		if h.pageAt = g.nextPage(h, l); h.pageAt <= connection {
+			h.pageAt = 0
 		}
 	}
-	return earliest
+	if h.pageAt < old && g.now < old {
+		for _, p := range slices.Clone(h.resting) {
+			g.enqueue(p.owner)
+		}
+	}
 }

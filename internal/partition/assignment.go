@@ -44,6 +44,7 @@ func (p *Partition) Update(now time.Time, a *wire.Assignment) error {
 	p.updatedTerms = p.terms.Version
 	p.table.SetOwner(p.owner)
 	p.table.SetPolicy(now, p.policy())
+	p.table.SetEmbedDelay(now, p.spec.Politeness.EmbedDelay())
 	p.table.SetIgnoresRobots(!p.obeysRobots())
 	if !p.obeysRobots() {
 		p.ignoreRobots(now)

@@ -26,6 +26,9 @@ func (p *Partition) check(now time.Time, t *task, turn *gate.Turn, chosen int) v
 		p.settle(t)
 		return givenUp
 	}
+	if turn.EmbedsOnly && t.isPage() {
+		return postponed
+	}
 	if p.redirects.park(t.item) {
 		p.drop(t)
 		return lookingUp
@@ -48,7 +51,7 @@ func (p *Partition) check(now time.Time, t *task, turn *gate.Turn, chosen int) v
 	}
 	if delay := t.host.crawlDelay; delay > 0 {
 		p.table.SetCrawlDelay(now, t.host.name, delay) // it forgets hosts that were idle
-		if turn.Delay < delay {
+		if turn.EmbedDelay < delay {
 			return postponed
 		}
 	}

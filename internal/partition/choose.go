@@ -33,7 +33,7 @@ func (p *Partition) chooseTasks(now time.Time, h *host, turn *gate.Turn, local b
 			break
 		}
 		verdict := p.check(now, t, turn, len(tasks))
-		mayBeSpare := verdict == allowed && t.lost == 0 && t.failures.IsNew()
+		mayBeSpare := verdict == allowed && t.lost == 0 && t.failures.IsNew() && !(turn.EmbedsOnly && h.spare != nil && h.spare.isPage())
 		if mayBeSpare && (h.spare != nil || h.wantsSpare(now)) {
 			// Each page takes the place of the one before, so that they keep their order.
 			if t, h.spare = h.spare, t; t == nil {

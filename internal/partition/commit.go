@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/fairshare/internal/crawl"
+	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/partition/rendering"
 	"github.com/harborlight/fairshare/internal/store"
@@ -68,6 +69,9 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 			p.renders.Abandon()
 			p.warnOfDepth()
 		}
+		if gate.RestsLong(p.spec.Politeness.Delay()) {
+			p.changes.results++ // The next holder needs LastRequest.
+		}
 		p.closed = true
 		p.cfg.Wake()
 	}
@@ -107,6 +111,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		CountsLate:    p.frontier.Stats().Spilled,
 		NoSeedSaved:   p.counts.NoSeedSaved,
 		EmbedWaitMs:   max(p.embedWait.waited, 0).Milliseconds(),
+		LastRequest:   p.lastRequest(now),
 		SeedsRead:     c.frontier.SeedsRead,
 		RanMs:         p.limits.commit(now).Milliseconds(),
 		FrontierBytes: c.frontier.StoredBytes,

@@ -20,6 +20,9 @@ func (p *Partition) tellGate(now time.Time, host string, end *wire.VisitEnd) {
 	if end.Address != "" {
 		p.table.Located(now, host, end.Address)
 	}
+	if end.Refused {
+		p.table.RestInFull(now, host)
+	}
 	status := end.Failure.GetStatus()
 	overloaded := status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
 	if end.FirstByteNs > 0 || overloaded {

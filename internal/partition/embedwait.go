@@ -12,8 +12,7 @@ const clockCommit = 5 * time.Second
 
 // An embedWait measures for how long a crawl has had nothing left but embeds at other sites'
 // hosts, and could not fetch them: it was in line, or the hosts were slow to allow it or in trouble.
-// Its own requests and its own delay do not count, so a site with many images on a host
-// of their own gets them all.
+// It begins anew with each embed that is served, and the crawl's own delay does not count.
 type embedWait struct {
 	waited      time.Duration
 	committed   time.Duration
@@ -82,12 +81,12 @@ func (p *Partition) visitBegan(now time.Time, v *visit) {
 	}
 }
 
-func (p *Partition) visitEnded(v *visit, tried int) {
+func (p *Partition) visitEnded(v *visit, served bool) {
 	if !v.fetching {
 		return
 	}
 	p.queue.fetching--
-	if own := p.spec.Politeness; tried > 0 {
-		p.embedWait.waited = max(p.embedWait.waited-own.Delay()/time.Duration(own.Connections), -own.Delay())
+	if served {
+		p.embedWait.waited = -p.spec.Politeness.Delay()
 	}
 }

@@ -35,7 +35,8 @@ func TestEmbedsAreGivenUpOnlyAfterTheCrawlHasWaitedForThem(t *testing.T) {
 		noBound   bool
 		givenUp   bool
 	}{
-		"a long Crawl-delay":         {hop: crawl.HopEmbed, robots: "Crawl-delay: 20", givenUp: true},
+		"a longer Crawl-delay":       {hop: crawl.HopEmbed, robots: "Crawl-delay: 60", givenUp: true},
+		"a host that serves slowly":  {hop: crawl.HopEmbed, robots: "Crawl-delay: 3"},
 		"a host in trouble":          {hop: crawl.HopEmbed, downAfter: 10 * time.Second, givenUp: true},
 		"only the crawl's own delay": {hop: crawl.HopEmbed},
 		"no bound":                   {hop: crawl.HopEmbed, robots: "Crawl-delay: 3", noBound: true},

@@ -50,7 +50,7 @@ func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 	h.trouble.End(v.Visit)
 	h.visits = slices.DeleteFunc(h.visits, func(other *visit) bool { return other == v })
 	tried := min(int(end.Tried), len(v.tasks))
-	p.visitEnded(v, tried)
+	p.visitEnded(v, tried > 0 && (end.Failure == nil || tried > 1))
 	unsent := tried
 	if end.Failure != nil && !end.Failure.HasResult && !p.closed {
 		unsent++
@@ -97,5 +97,6 @@ func (p *Partition) endVisit(now time.Time, l *loan, end *wire.VisitEnd) {
 		p.table.Observe(now, h.name, time.Duration(end.LatencyNs))
 	}
 	p.tellGate(now, h.name, end)
+	v.noteRest(end, tried)
 	p.table.End(now, v.turn, lastEnd)
 }

@@ -26,14 +26,14 @@ type hostTest struct {
 // chooseTest returns the test that is due at a host, or nil.
 func (p *Partition) chooseTest(now time.Time, h *host, turn *gate.Turn) *hostTest {
 	plan := h.plan(now)
-	if plan.Test == trouble.NoTest {
+	if plan.Test == trouble.NoTest || turn.EmbedsOnly {
 		return nil
 	}
 	t := h.trouble.Retries[plan.Retry]
 	if rules := p.robots.Get(weburl.Origin(t.item.URL)); rules != nil {
 		p.obeyDelay(now, h, rules) // This may be a new holder's first request.
 	}
-	if p.table.SetCrawlDelay(now, h.name, h.crawlDelay); turn.Delay < h.crawlDelay {
+	if p.table.SetCrawlDelay(now, h.name, h.crawlDelay); turn.EmbedDelay < h.crawlDelay {
 		return nil
 	}
 	test := &hostTest{plan.Test, t.Control(), t.item.Entry}

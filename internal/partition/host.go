@@ -46,6 +46,7 @@ type backlog struct {
 	tasks      int      // alive, wherever they are
 	lent       int      // pages on loans
 	retrying   int      // those of them that will need the spare if they fail
+	pageNext   bool     // a turn for embeds has found a page first in line
 	cramped    bool     // it has many retries, and the crawl has no memory for more
 	otherWork  bool     // the crawl has more to do than last tries
 }

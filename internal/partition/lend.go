@@ -79,7 +79,8 @@ func (p *Partition) lend(now time.Time, l *loan) (*wire.Visit, time.Time) {
 			return nil, next
 		}
 		h := p.host(now, turn.Host)
-		if tasks := p.chooseTasks(now, h, turn, l == p.local, &failed); len(tasks) > 0 {
+		tasks := p.chooseTasks(now, h, turn, l == p.local, &failed)
+		if h.pageNext = turn.EmbedsOnly && len(tasks) == 0 && len(h.pages) > 0 && h.pages[0].isPage(); len(tasks) > 0 {
 			return p.startVisit(now, l, turn, tasks), now
 		}
 		if test := p.chooseTest(now, h, turn); test != nil {

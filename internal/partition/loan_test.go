@@ -35,7 +35,7 @@ func TestBorrowerIsToldToCutADownloadThatKeepsAnotherTenantWaiting(t *testing.T)
 
 	other := b.agent.Open("other", 1, gate.Policy{Weight: 1, Connections: 1}, func() {})
 	other.SetOwner(&wire.Owner{Tenant: "other"})
-	other.Want(b.now, "h0.test", 1)
+	other.Want(b.now, "h0.test", 1, 0)
 	for range 60 {
 		if slices.Contains(exchange().Cut, download.Id) {
 			return

@@ -68,6 +68,8 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	p.logBytes = p.log.size()
 	p.chargeState()
 	p.table = cfg.Agent.Open(p.crawl, p.token, p.policy(), cfg.Wake)
+	p.table.SetEmbedDelay(clock(), p.spec.Politeness.EmbedDelay())
+	p.inheritLongRest(clock(), position.GetLastRequest())
 	p.table.SetOwner(p.owner)
 	p.table.SetIgnoresRobots(!p.obeysRobots())
 	return p, nil

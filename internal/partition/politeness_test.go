@@ -45,7 +45,7 @@ func TestARequestThatWasNeverSentEarnsNoRest(t *testing.T) {
 		t.Fatal("no visit")
 	}
 	b.p.EndVisit(b.now, &wire.VisitEnd{Visit: v.Id, Tried: 1, Failure: &wire.Failure{Kind: wire.Failure_LOCAL, HasResult: true, Unsent: true}})
-	b.p.table.Want(b.now, "h0.test", 1)
+	b.p.table.Want(b.now, "h0.test", 1, 0)
 	if b.advance(time.Second); b.p.table.NextAt(b.now).After(b.now) {
 		t.Errorf("the host rests for %v", b.p.table.NextAt(b.now).Sub(b.now))
 	}

@@ -150,7 +150,7 @@ func (p *Partition) hostChanged(now time.Time, h *host) {
 	plan := h.plan(now)
 	q.countPutOff(h, h.isPutOff(plan, p.spec.Politeness.Delay()))
 	p.announceEmbed(now, h)
-	p.table.Want(now, h.name, len(h.lookups)+plan.Requests)
+	p.table.Want(now, h.name, len(h.lookups)+plan.Requests, h.embedsNext(plan))
 
 	if h.phase != noWork {
 		p.setAlarm(now, h, h.nextChange(now, plan))

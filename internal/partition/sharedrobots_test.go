@@ -101,7 +101,7 @@ func TestOnlyAFailureThatTheCrawlWouldHaveMetCountsAsItsProbe(t *testing.T) {
 		})
 		b.site = paperSite
 		other := b.agent.Open("another", 1, gate.Policy{Weight: 1, Connections: 1, Delay: time.Second}, func() {})
-		other.Want(b.now, "paper.test", 5)
+		other.Want(b.now, "paper.test", 5, 0)
 		var turn *gate.Turn
 		for turn == nil {
 			b.advance(100 * time.Millisecond)

@@ -45,7 +45,7 @@ func (p *Partition) newVisit(now time.Time, l *loan, turn *gate.Turn, h *host) (
 	l.visits[v.id], p.queue.turns[turn] = v, v
 	p.exclusions.steps = stepsPerVisit
 	p.visitBegan(now, v)
-	return v, &wire.Visit{Id: v.id, DelayNs: int64(turn.Delay), Locate: turn.Locate, Cookies: p.cookiesAt(h)}
+	return v, &wire.Visit{Id: v.id, DelayNs: int64(turn.Delay), EmbedDelayNs: int64(turn.EmbedDelay), Locate: turn.Locate, Cookies: p.cookiesAt(h)}
 }
 
 func (p *Partition) startVisit(now time.Time, l *loan, turn *gate.Turn, tasks []*task) *wire.Visit {

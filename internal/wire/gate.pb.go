@@ -114,7 +114,8 @@ type GateTable struct {
 	Token         int64                  `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
 	Weight        int32                  `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
 	Connections   int32                  `protobuf:"varint,5,opt,name=connections,proto3" json:"connections,omitempty"`
-	Delay         int64                  `protobuf:"varint,6,opt,name=delay,proto3" json:"delay,omitempty"`
+	Delay         int64                  `protobuf:"varint,6,opt,name=delay,proto3" json:"delay,omitempty"`                              // at most a minute
+	EmbedDelay    int64                  `protobuf:"varint,10,opt,name=embed_delay,json=embedDelay,proto3" json:"embed_delay,omitempty"` // likewise
 	Reports       []*GateReport          `protobuf:"bytes,7,rep,name=reports,proto3" json:"reports,omitempty"`
 	Owner         *Owner                 `protobuf:"bytes,8,opt,name=owner,proto3" json:"owner,omitempty"`
 	IgnoresRobots bool                   `protobuf:"varint,9,opt,name=ignores_robots,json=ignoresRobots,proto3" json:"ignores_robots,omitempty"` // so it takes back any Crawl-delay that its crawl has read, under any holder
@@ -194,6 +195,13 @@ func (x *GateTable) GetDelay() int64 {
 	return 0
 }
 
+func (x *GateTable) GetEmbedDelay() int64 {
+	if x != nil {
+		return x.EmbedDelay
+	}
+	return 0
+}
+
 func (x *GateTable) GetReports() []*GateReport {
 	if x != nil {
 		return x.Reports
@@ -219,12 +227,11 @@ func (x *GateTable) GetIgnoresRobots() bool {
 type GateReport struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Host           string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
-	Gone           bool                   `protobuf:"varint,2,opt,name=gone,proto3" json:"gone,omitempty"`                                  // the claim is over, and so are its rests
-	Lent           bool                   `protobuf:"varint,3,opt,name=lent,proto3" json:"lent,omitempty"`                                  // the table has an exclusive grant, so want and open go stale
-	Want           int32                  `protobuf:"varint,4,opt,name=want,proto3" json:"want,omitempty"`                                  // further tickets that it could use
-	Open           int32                  `protobuf:"varint,5,opt,name=open,proto3" json:"open,omitempty"`                                  // turns running, and tickets not yet used
-	EndedAgo       []int64                `protobuf:"zigzag64,6,rep,packed,name=ended_ago,json=endedAgo,proto3" json:"ended_ago,omitempty"` // its latest requests, newest first
-	Used           int64                  `protobuf:"varint,7,opt,name=used,proto3" json:"used,omitempty"`                                  // the host's time spent on its tickets so far
+	Gone           bool                   `protobuf:"varint,2,opt,name=gone,proto3" json:"gone,omitempty"` // the claim is over, and so are its rests
+	Lent           bool                   `protobuf:"varint,3,opt,name=lent,proto3" json:"lent,omitempty"` // the table has an exclusive grant, so want and open go stale
+	Want           int32                  `protobuf:"varint,4,opt,name=want,proto3" json:"want,omitempty"` // further tickets that it could use
+	Open           int32                  `protobuf:"varint,5,opt,name=open,proto3" json:"open,omitempty"` // turns running, and tickets not yet used
+	Used           int64                  `protobuf:"varint,7,opt,name=used,proto3" json:"used,omitempty"` // the host's time spent on its tickets so far
 	Latency        int64                  `protobuf:"varint,8,opt,name=latency,proto3" json:"latency,omitempty"`
 	CrawlDelay     int64                  `protobuf:"varint,9,opt,name=crawl_delay,json=crawlDelay,proto3" json:"crawl_delay,omitempty"`              // as its own crawl read it in robots.txt
 	Hold           int64                  `protobuf:"varint,10,opt,name=hold,proto3" json:"hold,omitempty"`                                           // what remains of a Retry-After
@@ -233,6 +240,14 @@ type GateReport struct {
 	AddressCounted bool                   `protobuf:"varint,13,opt,name=address_counted,json=addressCounted,proto3" json:"address_counted,omitempty"` // an order has named the address
 	OverloadedAgo  int64                  `protobuf:"varint,14,opt,name=overloaded_ago,json=overloadedAgo,proto3" json:"overloaded_ago,omitempty"`    // since the latest 429 or 503, if that was recent
 	Overstays      int32                  `protobuf:"varint,19,opt,name=overstays,proto3" json:"overstays,omitempty"`                                 // turns that have gone on for so long that they may be cut
+	Ends           []*GateEnd             `protobuf:"bytes,20,rep,name=ends,proto3" json:"ends,omitempty"`                                            // of its latest turns, newest first
+	WantsEmbeds    bool                   `protobuf:"varint,21,opt,name=wants_embeds,json=wantsEmbeds,proto3" json:"wants_embeds,omitempty"`          // the tickets that it wants need not allow pages
+	OpenPages      int32                  `protobuf:"varint,22,opt,name=open_pages,json=openPages,proto3" json:"open_pages,omitempty"`                // those of open that allow pages
+	OpenQuick      int32                  `protobuf:"varint,23,opt,name=open_quick,json=openQuick,proto3" json:"open_quick,omitempty"`                // those of open that are on a quick connection
+	Sites          int32                  `protobuf:"varint,24,opt,name=sites,proto3" json:"sites,omitempty"`                                         // of its crawl that embed the host, while embeds wait
+	Refused        int64                  `protobuf:"varint,25,opt,name=refused,proto3" json:"refused,omitempty"`                                     // for how much longer its own latest refusal counts
+	FullRests      bool                   `protobuf:"varint,26,opt,name=full_rests,json=fullRests,proto3" json:"full_rests,omitempty"`                // it takes no short rests, since somebody was refused
+	Requests       int32                  `protobuf:"varint,27,opt,name=requests,proto3" json:"requests,omitempty"`                                   // that its turns have been allowed so far, also under an exclusive grant
 	// These are news since the last report, and may come with "gone". Losing them is harmless.
 	FirstByte     int64          `protobuf:"varint,15,opt,name=first_byte,json=firstByte,proto3" json:"first_byte,omitempty"` // how long the latest answer took to begin
 	Embeds        []*GateEmbed   `protobuf:"bytes,16,rep,name=embeds,proto3" json:"embeds,omitempty"`
@@ -307,13 +322,6 @@ func (x *GateReport) GetOpen() int32 {
 	return 0
 }
 
-func (x *GateReport) GetEndedAgo() []int64 {
-	if x != nil {
-		return x.EndedAgo
-	}
-	return nil
-}
-
 func (x *GateReport) GetUsed() int64 {
 	if x != nil {
 		return x.Used
@@ -377,6 +385,62 @@ func (x *GateReport) GetOverstays() int32 {
 	return 0
 }
 
+func (x *GateReport) GetEnds() []*GateEnd {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
+func (x *GateReport) GetWantsEmbeds() bool {
+	if x != nil {
+		return x.WantsEmbeds
+	}
+	return false
+}
+
+func (x *GateReport) GetOpenPages() int32 {
+	if x != nil {
+		return x.OpenPages
+	}
+	return 0
+}
+
+func (x *GateReport) GetOpenQuick() int32 {
+	if x != nil {
+		return x.OpenQuick
+	}
+	return 0
+}
+
+func (x *GateReport) GetSites() int32 {
+	if x != nil {
+		return x.Sites
+	}
+	return 0
+}
+
+func (x *GateReport) GetRefused() int64 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
+}
+
+func (x *GateReport) GetFullRests() bool {
+	if x != nil {
+		return x.FullRests
+	}
+	return false
+}
+
+func (x *GateReport) GetRequests() int32 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
+}
+
 func (x *GateReport) GetFirstByte() int64 {
 	if x != nil {
 		return x.FirstByte
@@ -405,6 +469,75 @@ func (x *GateReport) GetRobotsFailure() *RobotsFailure {
 	return nil
 }
 
+// GateEnd is the end of a turn's last request.
+type GateEnd struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ago           int64                  `protobuf:"zigzag64,1,opt,name=ago,proto3" json:"ago,omitempty"`
+	Took          int64                  `protobuf:"varint,2,opt,name=took,proto3" json:"took,omitempty"` // the server
+	Page          bool                   `protobuf:"varint,3,opt,name=page,proto3" json:"page,omitempty"` // the turn counts as a page
+	Held          int64                  `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"` // as in its ticket
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GateEnd) Reset() {
+	*x = GateEnd{}
+	mi := &file_gate_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GateEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GateEnd) ProtoMessage() {}
+
+func (x *GateEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_gate_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GateEnd.ProtoReflect.Descriptor instead.
+func (*GateEnd) Descriptor() ([]byte, []int) {
+	return file_gate_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GateEnd) GetAgo() int64 {
+	if x != nil {
+		return x.Ago
+	}
+	return 0
+}
+
+func (x *GateEnd) GetTook() int64 {
+	if x != nil {
+		return x.Took
+	}
+	return 0
+}
+
+func (x *GateEnd) GetPage() bool {
+	if x != nil {
+		return x.Page
+	}
+	return false
+}
+
+func (x *GateEnd) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
 // RobotsFailure is a failed request for the robots.txt of a host whose files a crawl embeds.
 type RobotsFailure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -416,7 +549,7 @@ type RobotsFailure struct {
 
 func (x *RobotsFailure) Reset() {
 	*x = RobotsFailure{}
-	mi := &file_gate_proto_msgTypes[3]
+	mi := &file_gate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +561,7 @@ func (x *RobotsFailure) String() string {
 func (*RobotsFailure) ProtoMessage() {}
 
 func (x *RobotsFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[3]
+	mi := &file_gate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +574,7 @@ func (x *RobotsFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsFailure.ProtoReflect.Descriptor instead.
 func (*RobotsFailure) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{3}
+	return file_gate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RobotsFailure) GetOrigin() string {
@@ -469,7 +602,7 @@ type GateEmbed struct {
 
 func (x *GateEmbed) Reset() {
 	*x = GateEmbed{}
-	mi := &file_gate_proto_msgTypes[4]
+	mi := &file_gate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +614,7 @@ func (x *GateEmbed) String() string {
 func (*GateEmbed) ProtoMessage() {}
 
 func (x *GateEmbed) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[4]
+	mi := &file_gate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +627,7 @@ func (x *GateEmbed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateEmbed.ProtoReflect.Descriptor instead.
 func (*GateEmbed) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{4}
+	return file_gate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GateEmbed) GetDomain() uint32 {
@@ -524,7 +657,7 @@ type GateReply struct {
 
 func (x *GateReply) Reset() {
 	*x = GateReply{}
-	mi := &file_gate_proto_msgTypes[5]
+	mi := &file_gate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +669,7 @@ func (x *GateReply) String() string {
 func (*GateReply) ProtoMessage() {}
 
 func (x *GateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[5]
+	mi := &file_gate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +682,7 @@ func (x *GateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateReply.ProtoReflect.Descriptor instead.
 func (*GateReply) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{5}
+	return file_gate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GateReply) GetEpoch() int64 {
@@ -585,10 +718,10 @@ type GateOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         int64                  `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
 	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
-	Lent          bool                   `protobuf:"varint,3,opt,name=lent,proto3" json:"lent,omitempty"`                                        // an exclusive grant: use the host without asking,
-	Wait          int64                  `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"`                                        // once the rests of its earlier users are over
-	Stop          bool                   `protobuf:"varint,5,opt,name=stop,proto3" json:"stop,omitempty"`                                        // recall every turn, drop older tickets, and report
-	Tickets       []int64                `protobuf:"varint,6,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`                           // one turn each, to begin after this long
+	Lent          bool                   `protobuf:"varint,3,opt,name=lent,proto3" json:"lent,omitempty"` // an exclusive grant: use the host without asking,
+	Wait          int64                  `protobuf:"varint,4,opt,name=wait,proto3" json:"wait,omitempty"` // once the rests of its earlier users are over
+	Stop          bool                   `protobuf:"varint,5,opt,name=stop,proto3" json:"stop,omitempty"` // recall every turn, drop older tickets, and report
+	Tickets       []*GateTicket          `protobuf:"bytes,17,rep,name=tickets,proto3" json:"tickets,omitempty"`
 	Hold          int64                  `protobuf:"varint,7,opt,name=hold,proto3" json:"hold,omitempty"`                                        // what remains of a Retry-After
 	Cap           *GateLimits            `protobuf:"bytes,8,opt,name=cap,proto3" json:"cap,omitempty"`                                           // from the operator and from Crawl-delay
 	Shared        *GateLimits            `protobuf:"bytes,9,opt,name=shared,proto3" json:"shared,omitempty"`                                     // for all crawls together, unless it is exclusive
@@ -597,15 +730,16 @@ type GateOrder struct {
 	Robots        []*RobotsRules         `protobuf:"bytes,12,rep,name=robots,proto3" json:"robots,omitempty"`                                    // that other crawls fetched, if many sites embed the host
 	RobotsFailure *RobotsFailure         `protobuf:"bytes,13,opt,name=robots_failure,json=robotsFailure,proto3" json:"robots_failure,omitempty"` // another crawl's, while this one waited
 	Cut           bool                   `protobuf:"varint,14,opt,name=cut,proto3" json:"cut,omitempty"`                                         // cut the youngest turn that overstays
-	Ended         bool                   `protobuf:"varint,15,opt,name=ended,proto3" json:"ended,omitempty"`                                     // the crawl has ended and the gate has noted its rests, so a closed table need keep no rest for over a minute
 	LongestTurn   int64                  `protobuf:"varint,16,opt,name=longest_turn,json=longestTurn,proto3" json:"longest_turn,omitempty"`      // unless 0, the most that a turn on these tickets should aim for
+	FullRests     int64                  `protobuf:"varint,18,opt,name=full_rests,json=fullRests,proto3" json:"full_rests,omitempty"`            // for how much longer the table must take no short rests
+	Connections   int32                  `protobuf:"varint,19,opt,name=connections,proto3" json:"connections,omitempty"`                         // unless 0, those that the table may use for embeds on account of its sites
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GateOrder) Reset() {
 	*x = GateOrder{}
-	mi := &file_gate_proto_msgTypes[6]
+	mi := &file_gate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +751,7 @@ func (x *GateOrder) String() string {
 func (*GateOrder) ProtoMessage() {}
 
 func (x *GateOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[6]
+	mi := &file_gate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +764,7 @@ func (x *GateOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateOrder.ProtoReflect.Descriptor instead.
 func (*GateOrder) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{6}
+	return file_gate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GateOrder) GetTable() int64 {
@@ -668,7 +802,7 @@ func (x *GateOrder) GetStop() bool {
 	return false
 }
 
-func (x *GateOrder) GetTickets() []int64 {
+func (x *GateOrder) GetTickets() []*GateTicket {
 	if x != nil {
 		return x.Tickets
 	}
@@ -731,16 +865,84 @@ func (x *GateOrder) GetCut() bool {
 	return false
 }
 
-func (x *GateOrder) GetEnded() bool {
+func (x *GateOrder) GetLongestTurn() int64 {
 	if x != nil {
-		return x.Ended
+		return x.LongestTurn
+	}
+	return 0
+}
+
+func (x *GateOrder) GetFullRests() int64 {
+	if x != nil {
+		return x.FullRests
+	}
+	return 0
+}
+
+func (x *GateOrder) GetConnections() int32 {
+	if x != nil {
+		return x.Connections
+	}
+	return 0
+}
+
+// GateTicket allows one turn.
+type GateTicket struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Wait          int64                  `protobuf:"varint,1,opt,name=wait,proto3" json:"wait,omitempty"`
+	Pages         bool                   `protobuf:"varint,2,opt,name=pages,proto3" json:"pages,omitempty"` // otherwise it is only for embeds and robots.txt
+	Held          int64                  `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`   // for how long a request holds its connection at a widened host or an address; 0 on a quick connection
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GateTicket) Reset() {
+	*x = GateTicket{}
+	mi := &file_gate_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GateTicket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GateTicket) ProtoMessage() {}
+
+func (x *GateTicket) ProtoReflect() protoreflect.Message {
+	mi := &file_gate_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GateTicket.ProtoReflect.Descriptor instead.
+func (*GateTicket) Descriptor() ([]byte, []int) {
+	return file_gate_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GateTicket) GetWait() int64 {
+	if x != nil {
+		return x.Wait
+	}
+	return 0
+}
+
+func (x *GateTicket) GetPages() bool {
+	if x != nil {
+		return x.Pages
 	}
 	return false
 }
 
-func (x *GateOrder) GetLongestTurn() int64 {
+func (x *GateTicket) GetHeld() int64 {
 	if x != nil {
-		return x.LongestTurn
+		return x.Held
 	}
 	return 0
 }
@@ -749,13 +951,14 @@ type GateLimits struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Connections   int32                  `protobuf:"varint,1,opt,name=connections,proto3" json:"connections,omitempty"`
 	Delay         int64                  `protobuf:"varint,2,opt,name=delay,proto3" json:"delay,omitempty"`
+	EmbedDelay    int64                  `protobuf:"varint,3,opt,name=embed_delay,json=embedDelay,proto3" json:"embed_delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GateLimits) Reset() {
 	*x = GateLimits{}
-	mi := &file_gate_proto_msgTypes[7]
+	mi := &file_gate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +970,7 @@ func (x *GateLimits) String() string {
 func (*GateLimits) ProtoMessage() {}
 
 func (x *GateLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[7]
+	mi := &file_gate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +983,7 @@ func (x *GateLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateLimits.ProtoReflect.Descriptor instead.
 func (*GateLimits) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{7}
+	return file_gate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GateLimits) GetConnections() int32 {
@@ -797,6 +1000,13 @@ func (x *GateLimits) GetDelay() int64 {
 	return 0
 }
 
+func (x *GateLimits) GetEmbedDelay() int64 {
+	if x != nil {
+		return x.EmbedDelay
+	}
+	return 0
+}
+
 // HoldRequest passes on the Retry-Afters that a worker has learned of. It names no lease,
 // since a site's wish stands whoever heard it. Sending it again does no harm.
 type HoldRequest struct {
@@ -808,7 +1018,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_gate_proto_msgTypes[8]
+	mi := &file_gate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +1030,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[8]
+	mi := &file_gate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +1043,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{8}
+	return file_gate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HoldRequest) GetHolds() map[string]int64 {
@@ -852,7 +1062,7 @@ type HoldReply struct {
 
 func (x *HoldReply) Reset() {
 	*x = HoldReply{}
-	mi := &file_gate_proto_msgTypes[9]
+	mi := &file_gate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +1074,7 @@ func (x *HoldReply) String() string {
 func (*HoldReply) ProtoMessage() {}
 
 func (x *HoldReply) ProtoReflect() protoreflect.Message {
-	mi := &file_gate_proto_msgTypes[9]
+	mi := &file_gate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1087,7 @@ func (x *HoldReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldReply.ProtoReflect.Descriptor instead.
 func (*HoldReply) Descriptor() ([]byte, []int) {
-	return file_gate_proto_rawDescGZIP(), []int{9}
+	return file_gate_proto_rawDescGZIP(), []int{11}
 }
 
 var File_gate_proto protoreflect.FileDescriptor
@@ -893,25 +1103,27 @@ const file_gate_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x03R\bsequence\x12\x1a\n" +
 	"\banswered\x18\x04 \x01(\x03R\banswered\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12,\n" +
-	"\x06tables\x18\x06 \x03(\v2\x14.fairshare.GateTableR\x06tables\"\x97\x02\n" +
+	"\x06tables\x18\x06 \x03(\v2\x14.fairshare.GateTableR\x06tables\"\xb8\x02\n" +
 	"\tGateTable\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x14\n" +
 	"\x05crawl\x18\x02 \x01(\tR\x05crawl\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x03R\x05token\x12\x16\n" +
 	"\x06weight\x18\x04 \x01(\x05R\x06weight\x12 \n" +
 	"\vconnections\x18\x05 \x01(\x05R\vconnections\x12\x14\n" +
-	"\x05delay\x18\x06 \x01(\x03R\x05delay\x12/\n" +
+	"\x05delay\x18\x06 \x01(\x03R\x05delay\x12\x1f\n" +
+	"\vembed_delay\x18\n" +
+	" \x01(\x03R\n" +
+	"embedDelay\x12/\n" +
 	"\areports\x18\a \x03(\v2\x15.fairshare.GateReportR\areports\x12&\n" +
 	"\x05owner\x18\b \x01(\v2\x10.fairshare.OwnerR\x05owner\x12%\n" +
-	"\x0eignores_robots\x18\t \x01(\bR\rignoresRobots\"\xce\x04\n" +
+	"\x0eignores_robots\x18\t \x01(\bR\rignoresRobots\"\xab\x06\n" +
 	"\n" +
 	"GateReport\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\bR\x04gone\x12\x12\n" +
 	"\x04lent\x18\x03 \x01(\bR\x04lent\x12\x12\n" +
 	"\x04want\x18\x04 \x01(\x05R\x04want\x12\x12\n" +
-	"\x04open\x18\x05 \x01(\x05R\x04open\x12\x1b\n" +
-	"\tended_ago\x18\x06 \x03(\x12R\bendedAgo\x12\x12\n" +
+	"\x04open\x18\x05 \x01(\x05R\x04open\x12\x12\n" +
 	"\x04used\x18\a \x01(\x03R\x04used\x12\x18\n" +
 	"\alatency\x18\b \x01(\x03R\alatency\x12\x1f\n" +
 	"\vcrawl_delay\x18\t \x01(\x03R\n" +
@@ -922,12 +1134,28 @@ const file_gate_proto_rawDesc = "" +
 	"\aaddress\x18\f \x01(\tR\aaddress\x12'\n" +
 	"\x0faddress_counted\x18\r \x01(\bR\x0eaddressCounted\x12%\n" +
 	"\x0eoverloaded_ago\x18\x0e \x01(\x03R\roverloadedAgo\x12\x1c\n" +
-	"\toverstays\x18\x13 \x01(\x05R\toverstays\x12\x1d\n" +
+	"\toverstays\x18\x13 \x01(\x05R\toverstays\x12&\n" +
+	"\x04ends\x18\x14 \x03(\v2\x12.fairshare.GateEndR\x04ends\x12!\n" +
+	"\fwants_embeds\x18\x15 \x01(\bR\vwantsEmbeds\x12\x1d\n" +
+	"\n" +
+	"open_pages\x18\x16 \x01(\x05R\topenPages\x12\x1d\n" +
+	"\n" +
+	"open_quick\x18\x17 \x01(\x05R\topenQuick\x12\x14\n" +
+	"\x05sites\x18\x18 \x01(\x05R\x05sites\x12\x18\n" +
+	"\arefused\x18\x19 \x01(\x03R\arefused\x12\x1d\n" +
+	"\n" +
+	"full_rests\x18\x1a \x01(\bR\tfullRests\x12\x1a\n" +
+	"\brequests\x18\x1b \x01(\x05R\brequests\x12\x1d\n" +
 	"\n" +
 	"first_byte\x18\x0f \x01(\x03R\tfirstByte\x12,\n" +
 	"\x06embeds\x18\x10 \x03(\v2\x14.fairshare.GateEmbedR\x06embeds\x12.\n" +
 	"\x06robots\x18\x11 \x01(\v2\x16.fairshare.RobotsRulesR\x06robots\x12?\n" +
-	"\x0erobots_failure\x18\x12 \x01(\v2\x18.fairshare.RobotsFailureR\rrobotsFailure\"U\n" +
+	"\x0erobots_failure\x18\x12 \x01(\v2\x18.fairshare.RobotsFailureR\rrobotsFailureJ\x04\b\x06\x10\a\"W\n" +
+	"\aGateEnd\x12\x10\n" +
+	"\x03ago\x18\x01 \x01(\x12R\x03ago\x12\x12\n" +
+	"\x04took\x18\x02 \x01(\x03R\x04took\x12\x12\n" +
+	"\x04page\x18\x03 \x01(\bR\x04page\x12\x12\n" +
+	"\x04held\x18\x04 \x01(\x03R\x04held\"U\n" +
 	"\rRobotsFailure\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.fairshare.FailureR\afailure\"=\n" +
@@ -938,14 +1166,14 @@ const file_gate_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x03R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x03R\bsequence\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12,\n" +
-	"\x06orders\x18\x04 \x03(\v2\x14.fairshare.GateOrderR\x06orders\"\xe5\x03\n" +
+	"\x06orders\x18\x04 \x03(\v2\x14.fairshare.GateOrderR\x06orders\"\xb3\x04\n" +
 	"\tGateOrder\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x03R\x05table\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x12\n" +
 	"\x04lent\x18\x03 \x01(\bR\x04lent\x12\x12\n" +
 	"\x04wait\x18\x04 \x01(\x03R\x04wait\x12\x12\n" +
-	"\x04stop\x18\x05 \x01(\bR\x04stop\x12\x18\n" +
-	"\atickets\x18\x06 \x03(\x03R\atickets\x12\x12\n" +
+	"\x04stop\x18\x05 \x01(\bR\x04stop\x12/\n" +
+	"\atickets\x18\x11 \x03(\v2\x15.fairshare.GateTicketR\atickets\x12\x12\n" +
 	"\x04hold\x18\a \x01(\x03R\x04hold\x12'\n" +
 	"\x03cap\x18\b \x01(\v2\x15.fairshare.GateLimitsR\x03cap\x12-\n" +
 	"\x06shared\x18\t \x01(\v2\x15.fairshare.GateLimitsR\x06shared\x12\x16\n" +
@@ -954,13 +1182,22 @@ const file_gate_proto_rawDesc = "" +
 	"\aaddress\x18\v \x01(\tR\aaddress\x12.\n" +
 	"\x06robots\x18\f \x03(\v2\x16.fairshare.RobotsRulesR\x06robots\x12?\n" +
 	"\x0erobots_failure\x18\r \x01(\v2\x18.fairshare.RobotsFailureR\rrobotsFailure\x12\x10\n" +
-	"\x03cut\x18\x0e \x01(\bR\x03cut\x12\x14\n" +
-	"\x05ended\x18\x0f \x01(\bR\x05ended\x12!\n" +
-	"\flongest_turn\x18\x10 \x01(\x03R\vlongestTurn\"D\n" +
+	"\x03cut\x18\x0e \x01(\bR\x03cut\x12!\n" +
+	"\flongest_turn\x18\x10 \x01(\x03R\vlongestTurn\x12\x1d\n" +
+	"\n" +
+	"full_rests\x18\x12 \x01(\x03R\tfullRests\x12 \n" +
+	"\vconnections\x18\x13 \x01(\x05R\vconnectionsJ\x04\b\x06\x10\aJ\x04\b\x0f\x10\x10\"J\n" +
+	"\n" +
+	"GateTicket\x12\x12\n" +
+	"\x04wait\x18\x01 \x01(\x03R\x04wait\x12\x14\n" +
+	"\x05pages\x18\x02 \x01(\bR\x05pages\x12\x12\n" +
+	"\x04held\x18\x03 \x01(\x03R\x04held\"e\n" +
 	"\n" +
 	"GateLimits\x12 \n" +
 	"\vconnections\x18\x01 \x01(\x05R\vconnections\x12\x14\n" +
-	"\x05delay\x18\x02 \x01(\x03R\x05delay\"\x80\x01\n" +
+	"\x05delay\x18\x02 \x01(\x03R\x05delay\x12\x1f\n" +
+	"\vembed_delay\x18\x03 \x01(\x03R\n" +
+	"embedDelay\"\x80\x01\n" +
 	"\vHoldRequest\x127\n" +
 	"\x05holds\x18\x01 \x03(\v2!.fairshare.HoldRequest.HoldsEntryR\x05holds\x1a8\n" +
 	"\n" +
@@ -981,42 +1218,46 @@ func file_gate_proto_rawDescGZIP() []byte {
 	return file_gate_proto_rawDescData
 }
 
-var file_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_gate_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_gate_proto_goTypes = []any{
 	(*GateRequest)(nil),   // 0: fairshare.GateRequest
 	(*GateTable)(nil),     // 1: fairshare.GateTable
 	(*GateReport)(nil),    // 2: fairshare.GateReport
-	(*RobotsFailure)(nil), // 3: fairshare.RobotsFailure
-	(*GateEmbed)(nil),     // 4: fairshare.GateEmbed
-	(*GateReply)(nil),     // 5: fairshare.GateReply
-	(*GateOrder)(nil),     // 6: fairshare.GateOrder
-	(*GateLimits)(nil),    // 7: fairshare.GateLimits
-	(*HoldRequest)(nil),   // 8: fairshare.HoldRequest
-	(*HoldReply)(nil),     // 9: fairshare.HoldReply
-	nil,                   // 10: fairshare.HoldRequest.HoldsEntry
-	(*Owner)(nil),         // 11: fairshare.Owner
-	(*RobotsRules)(nil),   // 12: fairshare.RobotsRules
-	(*Failure)(nil),       // 13: fairshare.Failure
+	(*GateEnd)(nil),       // 3: fairshare.GateEnd
+	(*RobotsFailure)(nil), // 4: fairshare.RobotsFailure
+	(*GateEmbed)(nil),     // 5: fairshare.GateEmbed
+	(*GateReply)(nil),     // 6: fairshare.GateReply
+	(*GateOrder)(nil),     // 7: fairshare.GateOrder
+	(*GateTicket)(nil),    // 8: fairshare.GateTicket
+	(*GateLimits)(nil),    // 9: fairshare.GateLimits
+	(*HoldRequest)(nil),   // 10: fairshare.HoldRequest
+	(*HoldReply)(nil),     // 11: fairshare.HoldReply
+	nil,                   // 12: fairshare.HoldRequest.HoldsEntry
+	(*Owner)(nil),         // 13: fairshare.Owner
+	(*RobotsRules)(nil),   // 14: fairshare.RobotsRules
+	(*Failure)(nil),       // 15: fairshare.Failure
 }
 var file_gate_proto_depIdxs = []int32{
 	1,  // 0: fairshare.GateRequest.tables:type_name -> fairshare.GateTable
 	2,  // 1: fairshare.GateTable.reports:type_name -> fairshare.GateReport
-	11, // 2: fairshare.GateTable.owner:type_name -> fairshare.Owner
-	4,  // 3: fairshare.GateReport.embeds:type_name -> fairshare.GateEmbed
-	12, // 4: fairshare.GateReport.robots:type_name -> fairshare.RobotsRules
-	3,  // 5: fairshare.GateReport.robots_failure:type_name -> fairshare.RobotsFailure
-	13, // 6: fairshare.RobotsFailure.failure:type_name -> fairshare.Failure
-	6,  // 7: fairshare.GateReply.orders:type_name -> fairshare.GateOrder
-	7,  // 8: fairshare.GateOrder.cap:type_name -> fairshare.GateLimits
-	7,  // 9: fairshare.GateOrder.shared:type_name -> fairshare.GateLimits
-	12, // 10: fairshare.GateOrder.robots:type_name -> fairshare.RobotsRules
-	3,  // 11: fairshare.GateOrder.robots_failure:type_name -> fairshare.RobotsFailure
-	10, // 12: fairshare.HoldRequest.holds:type_name -> fairshare.HoldRequest.HoldsEntry
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 2: fairshare.GateTable.owner:type_name -> fairshare.Owner
+	3,  // 3: fairshare.GateReport.ends:type_name -> fairshare.GateEnd
+	5,  // 4: fairshare.GateReport.embeds:type_name -> fairshare.GateEmbed
+	14, // 5: fairshare.GateReport.robots:type_name -> fairshare.RobotsRules
+	4,  // 6: fairshare.GateReport.robots_failure:type_name -> fairshare.RobotsFailure
+	15, // 7: fairshare.RobotsFailure.failure:type_name -> fairshare.Failure
+	7,  // 8: fairshare.GateReply.orders:type_name -> fairshare.GateOrder
+	8,  // 9: fairshare.GateOrder.tickets:type_name -> fairshare.GateTicket
+	9,  // 10: fairshare.GateOrder.cap:type_name -> fairshare.GateLimits
+	9,  // 11: fairshare.GateOrder.shared:type_name -> fairshare.GateLimits
+	14, // 12: fairshare.GateOrder.robots:type_name -> fairshare.RobotsRules
+	4,  // 13: fairshare.GateOrder.robots_failure:type_name -> fairshare.RobotsFailure
+	12, // 14: fairshare.HoldRequest.holds:type_name -> fairshare.HoldRequest.HoldsEntry
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_gate_proto_init() }
@@ -1032,7 +1273,7 @@ func file_gate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_gate_proto_rawDesc), len(file_gate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -442,6 +442,7 @@ type Position struct {
 	EmbedWaitMs      int64            `protobuf:"varint,14,opt,name=embed_wait_ms,json=embedWaitMs,proto3" json:"embed_wait_ms,omitempty"`                                            // for how long it has waited with only other sites' embeds left
 	Warnings         []*Warning       `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`                                                                        // at most one for each code
 	NoSeedSaved      bool             `protobuf:"varint,21,opt,name=no_seed_saved,json=noSeedSaved,proto3" json:"no_seed_saved,omitempty"`                                            // with a 2xx status; false in crawls from before this field
+	LastRequest      *LastRequest     `protobuf:"bytes,65,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`                                               // for a delay that is too long for the gate to keep
 	SeedsRead        int64            `protobuf:"varint,40,opt,name=seeds_read,json=seedsRead,proto3" json:"seeds_read,omitempty"`                                                    // the number of the next seed that it will read from its lists
 	RanMs            int64            `protobuf:"varint,41,opt,name=ran_ms,json=ranMs,proto3" json:"ran_ms,omitempty"`                                                                // for how long it has had a holder, which counts against max_seconds
 	// What it keeps in the store beside its records, for its tenant's quota.
@@ -581,6 +582,13 @@ func (x *Position) GetNoSeedSaved() bool {
 	return false
 }
 
+func (x *Position) GetLastRequest() *LastRequest {
+	if x != nil {
+		return x.LastRequest
+	}
+	return nil
+}
+
 func (x *Position) GetSeedsRead() int64 {
 	if x != nil {
 		return x.SeedsRead
@@ -623,6 +631,59 @@ func (x *Position) GetCountsLate() bool {
 	return false
 }
 
+// LastRequest says that a crawl has made no request since, and that no holder will for its delay.
+type LastRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EndedUnixMs   int64                  `protobuf:"varint,1,opt,name=ended_unix_ms,json=endedUnixMs,proto3" json:"ended_unix_ms,omitempty"`
+	NextToken     int64                  `protobuf:"varint,2,opt,name=next_token,json=nextToken,proto3" json:"next_token,omitempty"` // of the next holder, if the last one gave the crawl up itself
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastRequest) Reset() {
+	*x = LastRequest{}
+	mi := &file_head_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastRequest) ProtoMessage() {}
+
+func (x *LastRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_head_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastRequest.ProtoReflect.Descriptor instead.
+func (*LastRequest) Descriptor() ([]byte, []int) {
+	return file_head_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LastRequest) GetEndedUnixMs() int64 {
+	if x != nil {
+		return x.EndedUnixMs
+	}
+	return 0
+}
+
+func (x *LastRequest) GetNextToken() int64 {
+	if x != nil {
+		return x.NextToken
+	}
+	return 0
+}
+
 // OutsideHost is a host out of scope that saved pages link to.
 type OutsideHost struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -635,7 +696,7 @@ type OutsideHost struct {
 
 func (x *OutsideHost) Reset() {
 	*x = OutsideHost{}
-	mi := &file_head_proto_msgTypes[5]
+	mi := &file_head_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +708,7 @@ func (x *OutsideHost) String() string {
 func (*OutsideHost) ProtoMessage() {}
 
 func (x *OutsideHost) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[5]
+	mi := &file_head_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +721,7 @@ func (x *OutsideHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutsideHost.ProtoReflect.Descriptor instead.
 func (*OutsideHost) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{5}
+	return file_head_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OutsideHost) GetOrigin() string {
@@ -696,7 +757,7 @@ type SeedListRef struct {
 
 func (x *SeedListRef) Reset() {
 	*x = SeedListRef{}
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +769,7 @@ func (x *SeedListRef) String() string {
 func (*SeedListRef) ProtoMessage() {}
 
 func (x *SeedListRef) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[6]
+	mi := &file_head_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +782,7 @@ func (x *SeedListRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedListRef.ProtoReflect.Descriptor instead.
 func (*SeedListRef) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{6}
+	return file_head_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SeedListRef) GetId() string {
@@ -758,7 +819,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +831,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[7]
+	mi := &file_head_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +844,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{7}
+	return file_head_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Warning) GetCode() string {
@@ -825,7 +886,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +898,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[8]
+	mi := &file_head_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +911,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{8}
+	return file_head_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Log) GetEntries() []*LogEntry {
@@ -888,7 +949,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +961,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[9]
+	mi := &file_head_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +974,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{9}
+	return file_head_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogEntry) GetSequence() int64 {
@@ -1056,7 +1117,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1129,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[10]
+	mi := &file_head_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1142,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{10}
+	return file_head_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Sweep) GetFrom() int64 {
@@ -1164,7 +1225,7 @@ type HeldLinks struct {
 
 func (x *HeldLinks) Reset() {
 	*x = HeldLinks{}
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1237,7 @@ func (x *HeldLinks) String() string {
 func (*HeldLinks) ProtoMessage() {}
 
 func (x *HeldLinks) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[11]
+	mi := &file_head_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1250,7 @@ func (x *HeldLinks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLinks.ProtoReflect.Descriptor instead.
 func (*HeldLinks) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{11}
+	return file_head_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeldLinks) GetPages() []*HeldPage {
@@ -1213,7 +1274,7 @@ type HeldPage struct {
 
 func (x *HeldPage) Reset() {
 	*x = HeldPage{}
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1286,7 @@ func (x *HeldPage) String() string {
 func (*HeldPage) ProtoMessage() {}
 
 func (x *HeldPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[12]
+	mi := &file_head_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1299,7 @@ func (x *HeldPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldPage.ProtoReflect.Descriptor instead.
 func (*HeldPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{12}
+	return file_head_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeldPage) GetUrl() string {
@@ -1299,7 +1360,7 @@ type Renders struct {
 
 func (x *Renders) Reset() {
 	*x = Renders{}
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1372,7 @@ func (x *Renders) String() string {
 func (*Renders) ProtoMessage() {}
 
 func (x *Renders) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[13]
+	mi := &file_head_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1385,7 @@ func (x *Renders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renders.ProtoReflect.Descriptor instead.
 func (*Renders) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{13}
+	return file_head_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Renders) GetPages() []*RenderPage {
@@ -1387,7 +1448,7 @@ type SpilledPages struct {
 
 func (x *SpilledPages) Reset() {
 	*x = SpilledPages{}
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1460,7 @@ func (x *SpilledPages) String() string {
 func (*SpilledPages) ProtoMessage() {}
 
 func (x *SpilledPages) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[14]
+	mi := &file_head_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1473,7 @@ func (x *SpilledPages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledPages.ProtoReflect.Descriptor instead.
 func (*SpilledPages) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{14}
+	return file_head_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SpilledPages) GetRef() *Ref {
@@ -1453,7 +1514,7 @@ type RenderPage struct {
 
 func (x *RenderPage) Reset() {
 	*x = RenderPage{}
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1526,7 @@ func (x *RenderPage) String() string {
 func (*RenderPage) ProtoMessage() {}
 
 func (x *RenderPage) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[15]
+	mi := &file_head_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1539,7 @@ func (x *RenderPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenderPage.ProtoReflect.Descriptor instead.
 func (*RenderPage) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{15}
+	return file_head_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RenderPage) GetUrl() string {
@@ -1597,7 +1658,7 @@ type Redirects struct {
 
 func (x *Redirects) Reset() {
 	*x = Redirects{}
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1670,7 @@ func (x *Redirects) String() string {
 func (*Redirects) ProtoMessage() {}
 
 func (x *Redirects) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[16]
+	mi := &file_head_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1683,7 @@ func (x *Redirects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirects.ProtoReflect.Descriptor instead.
 func (*Redirects) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{16}
+	return file_head_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Redirects) GetAwaited() []uint64 {
@@ -1651,7 +1712,7 @@ type SiteCookies struct {
 
 func (x *SiteCookies) Reset() {
 	*x = SiteCookies{}
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1724,7 @@ func (x *SiteCookies) String() string {
 func (*SiteCookies) ProtoMessage() {}
 
 func (x *SiteCookies) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[17]
+	mi := &file_head_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1737,7 @@ func (x *SiteCookies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteCookies.ProtoReflect.Descriptor instead.
 func (*SiteCookies) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{17}
+	return file_head_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SiteCookies) GetSite() string {
@@ -1716,7 +1777,7 @@ type Cookie struct {
 
 func (x *Cookie) Reset() {
 	*x = Cookie{}
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1789,7 @@ func (x *Cookie) String() string {
 func (*Cookie) ProtoMessage() {}
 
 func (x *Cookie) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[18]
+	mi := &file_head_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1802,7 @@ func (x *Cookie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cookie.ProtoReflect.Descriptor instead.
 func (*Cookie) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{18}
+	return file_head_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Cookie) GetName() string {
@@ -1806,7 +1867,7 @@ type HostHistory struct {
 
 func (x *HostHistory) Reset() {
 	*x = HostHistory{}
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1879,7 @@ func (x *HostHistory) String() string {
 func (*HostHistory) ProtoMessage() {}
 
 func (x *HostHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[19]
+	mi := &file_head_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1892,7 @@ func (x *HostHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHistory.ProtoReflect.Descriptor instead.
 func (*HostHistory) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{19}
+	return file_head_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HostHistory) GetAnswered() []uint64 {
@@ -1873,7 +1934,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1946,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[20]
+	mi := &file_head_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1959,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{20}
+	return file_head_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Control) GetUrl() string {
@@ -1934,7 +1995,7 @@ type Tries struct {
 
 func (x *Tries) Reset() {
 	*x = Tries{}
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2007,7 @@ func (x *Tries) String() string {
 func (*Tries) ProtoMessage() {}
 
 func (x *Tries) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[21]
+	mi := &file_head_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2020,7 @@ func (x *Tries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tries.ProtoReflect.Descriptor instead.
 func (*Tries) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{21}
+	return file_head_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Tries) GetSpent() int32 {
@@ -2056,7 +2117,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2129,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[22]
+	mi := &file_head_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2142,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{22}
+	return file_head_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Trouble) GetFailures() int32 {
@@ -2191,7 +2252,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2264,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[23]
+	mi := &file_head_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2277,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{23}
+	return file_head_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Span) GetStart() int64 {
@@ -2260,7 +2321,7 @@ type RobotsRules struct {
 
 func (x *RobotsRules) Reset() {
 	*x = RobotsRules{}
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2333,7 @@ func (x *RobotsRules) String() string {
 func (*RobotsRules) ProtoMessage() {}
 
 func (x *RobotsRules) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[24]
+	mi := &file_head_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2346,7 @@ func (x *RobotsRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RobotsRules.ProtoReflect.Descriptor instead.
 func (*RobotsRules) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{24}
+	return file_head_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RobotsRules) GetOrigin() string {
@@ -2339,7 +2400,7 @@ type SealedFile struct {
 
 func (x *SealedFile) Reset() {
 	*x = SealedFile{}
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2412,7 @@ func (x *SealedFile) String() string {
 func (*SealedFile) ProtoMessage() {}
 
 func (x *SealedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[25]
+	mi := &file_head_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2425,7 @@ func (x *SealedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedFile.ProtoReflect.Descriptor instead.
 func (*SealedFile) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{25}
+	return file_head_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SealedFile) GetObject() string {
@@ -2461,7 +2522,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2534,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[26]
+	mi := &file_head_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2547,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{26}
+	return file_head_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Volume) GetParts() []*SealedFile {
@@ -2507,7 +2568,7 @@ type Digests struct {
 
 func (x *Digests) Reset() {
 	*x = Digests{}
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2580,7 @@ func (x *Digests) String() string {
 func (*Digests) ProtoMessage() {}
 
 func (x *Digests) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[27]
+	mi := &file_head_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2593,7 @@ func (x *Digests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digests.ProtoReflect.Descriptor instead.
 func (*Digests) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{27}
+	return file_head_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Digests) GetSha256() []byte {
@@ -2563,7 +2624,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2636,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[28]
+	mi := &file_head_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2649,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{28}
+	return file_head_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Manifest) GetCrawl() string {
@@ -2637,7 +2698,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2710,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[29]
+	mi := &file_head_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2723,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{29}
+	return file_head_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Owner) GetTenant() string {
@@ -2694,7 +2755,7 @@ type Shelf struct {
 
 func (x *Shelf) Reset() {
 	*x = Shelf{}
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2767,7 @@ func (x *Shelf) String() string {
 func (*Shelf) ProtoMessage() {}
 
 func (x *Shelf) ProtoReflect() protoreflect.Message {
-	mi := &file_head_proto_msgTypes[30]
+	mi := &file_head_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +2780,7 @@ func (x *Shelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shelf.ProtoReflect.Descriptor instead.
 func (*Shelf) Descriptor() ([]byte, []int) {
-	return file_head_proto_rawDescGZIP(), []int{30}
+	return file_head_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Shelf) GetRef() *Ref {
@@ -2792,7 +2853,7 @@ const file_head_proto_rawDesc = "" +
 	"\x05saved\x18\x05 \x01(\x03R\x05saved\x12\x16\n" +
 	"\x06streak\x18\x06 \x01(\x05R\x06streak\x12\x19\n" +
 	"\btrial_ns\x18\a \x01(\x03R\atrialNs\x12\x16\n" +
-	"\x06trials\x18\b \x01(\x05R\x06trials\"\xd4\x06\n" +
+	"\x06trials\x18\b \x01(\x05R\x06trials\"\x8f\a\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x03R\bsequence\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x03R\x05saved\x12\x16\n" +
@@ -2810,7 +2871,8 @@ const file_head_proto_rawDesc = "" +
 	"\x05tries\x18\r \x03(\v2\x1e.fairshare.Position.TriesEntryR\x05tries\x12\"\n" +
 	"\rembed_wait_ms\x18\x0e \x01(\x03R\vembedWaitMs\x12.\n" +
 	"\bwarnings\x18\x14 \x03(\v2\x12.fairshare.WarningR\bwarnings\x12\"\n" +
-	"\rno_seed_saved\x18\x15 \x01(\bR\vnoSeedSaved\x12\x1d\n" +
+	"\rno_seed_saved\x18\x15 \x01(\bR\vnoSeedSaved\x129\n" +
+	"\flast_request\x18A \x01(\v2\x16.fairshare.LastRequestR\vlastRequest\x12\x1d\n" +
 	"\n" +
 	"seeds_read\x18( \x01(\x03R\tseedsRead\x12\x15\n" +
 	"\x06ran_ms\x18) \x01(\x03R\x05ranMs\x12%\n" +
@@ -2827,7 +2889,11 @@ const file_head_proto_rawDesc = "" +
 	"\n" +
 	"TriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"S\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"P\n" +
+	"\vLastRequest\x12\"\n" +
+	"\rended_unix_ms\x18\x01 \x01(\x03R\vendedUnixMs\x12\x1d\n" +
+	"\n" +
+	"next_token\x18\x02 \x01(\x03R\tnextToken\"S\n" +
 	"\vOutsideHost\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x14\n" +
 	"\x05pages\x18\x02 \x01(\x03R\x05pages\x12\x16\n" +
@@ -3045,7 +3111,7 @@ func file_head_proto_rawDescGZIP() []byte {
 }
 
 var file_head_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_head_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_head_proto_goTypes = []any{
 	(HostStanding)(0),    // 0: fairshare.HostStanding
 	(*Ref)(nil),          // 1: fairshare.Ref
@@ -3053,85 +3119,87 @@ var file_head_proto_goTypes = []any{
 	(*Gap)(nil),          // 3: fairshare.Gap
 	(*Losses)(nil),       // 4: fairshare.Losses
 	(*Position)(nil),     // 5: fairshare.Position
-	(*OutsideHost)(nil),  // 6: fairshare.OutsideHost
-	(*SeedListRef)(nil),  // 7: fairshare.SeedListRef
-	(*Warning)(nil),      // 8: fairshare.Warning
-	(*Log)(nil),          // 9: fairshare.Log
-	(*LogEntry)(nil),     // 10: fairshare.LogEntry
-	(*Sweep)(nil),        // 11: fairshare.Sweep
-	(*HeldLinks)(nil),    // 12: fairshare.HeldLinks
-	(*HeldPage)(nil),     // 13: fairshare.HeldPage
-	(*Renders)(nil),      // 14: fairshare.Renders
-	(*SpilledPages)(nil), // 15: fairshare.SpilledPages
-	(*RenderPage)(nil),   // 16: fairshare.RenderPage
-	(*Redirects)(nil),    // 17: fairshare.Redirects
-	(*SiteCookies)(nil),  // 18: fairshare.SiteCookies
-	(*Cookie)(nil),       // 19: fairshare.Cookie
-	(*HostHistory)(nil),  // 20: fairshare.HostHistory
-	(*Control)(nil),      // 21: fairshare.Control
-	(*Tries)(nil),        // 22: fairshare.Tries
-	(*Trouble)(nil),      // 23: fairshare.Trouble
-	(*Span)(nil),         // 24: fairshare.Span
-	(*RobotsRules)(nil),  // 25: fairshare.RobotsRules
-	(*SealedFile)(nil),   // 26: fairshare.SealedFile
-	(*Volume)(nil),       // 27: fairshare.Volume
-	(*Digests)(nil),      // 28: fairshare.Digests
-	(*Manifest)(nil),     // 29: fairshare.Manifest
-	(*Owner)(nil),        // 30: fairshare.Owner
-	(*Shelf)(nil),        // 31: fairshare.Shelf
-	nil,                  // 32: fairshare.Position.SkipsEntry
-	nil,                  // 33: fairshare.Position.TriesEntry
-	nil,                  // 34: fairshare.HostHistory.TroublesEntry
-	nil,                  // 35: fairshare.HostHistory.TriesEntry
+	(*LastRequest)(nil),  // 6: fairshare.LastRequest
+	(*OutsideHost)(nil),  // 7: fairshare.OutsideHost
+	(*SeedListRef)(nil),  // 8: fairshare.SeedListRef
+	(*Warning)(nil),      // 9: fairshare.Warning
+	(*Log)(nil),          // 10: fairshare.Log
+	(*LogEntry)(nil),     // 11: fairshare.LogEntry
+	(*Sweep)(nil),        // 12: fairshare.Sweep
+	(*HeldLinks)(nil),    // 13: fairshare.HeldLinks
+	(*HeldPage)(nil),     // 14: fairshare.HeldPage
+	(*Renders)(nil),      // 15: fairshare.Renders
+	(*SpilledPages)(nil), // 16: fairshare.SpilledPages
+	(*RenderPage)(nil),   // 17: fairshare.RenderPage
+	(*Redirects)(nil),    // 18: fairshare.Redirects
+	(*SiteCookies)(nil),  // 19: fairshare.SiteCookies
+	(*Cookie)(nil),       // 20: fairshare.Cookie
+	(*HostHistory)(nil),  // 21: fairshare.HostHistory
+	(*Control)(nil),      // 22: fairshare.Control
+	(*Tries)(nil),        // 23: fairshare.Tries
+	(*Trouble)(nil),      // 24: fairshare.Trouble
+	(*Span)(nil),         // 25: fairshare.Span
+	(*RobotsRules)(nil),  // 26: fairshare.RobotsRules
+	(*SealedFile)(nil),   // 27: fairshare.SealedFile
+	(*Volume)(nil),       // 28: fairshare.Volume
+	(*Digests)(nil),      // 29: fairshare.Digests
+	(*Manifest)(nil),     // 30: fairshare.Manifest
+	(*Owner)(nil),        // 31: fairshare.Owner
+	(*Shelf)(nil),        // 32: fairshare.Shelf
+	nil,                  // 33: fairshare.Position.SkipsEntry
+	nil,                  // 34: fairshare.Position.TriesEntry
+	nil,                  // 35: fairshare.HostHistory.TroublesEntry
+	nil,                  // 36: fairshare.HostHistory.TriesEntry
 }
 var file_head_proto_depIdxs = []int32{
 	5,  // 0: fairshare.Head.position:type_name -> fairshare.Position
 	4,  // 1: fairshare.Head.losses:type_name -> fairshare.Losses
 	3,  // 2: fairshare.Head.gaps:type_name -> fairshare.Gap
 	2,  // 3: fairshare.Head.witnessed:type_name -> fairshare.Head
-	32, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
+	33, // 4: fairshare.Position.skips:type_name -> fairshare.Position.SkipsEntry
 	1,  // 5: fairshare.Position.log:type_name -> fairshare.Ref
-	33, // 6: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
-	8,  // 7: fairshare.Position.warnings:type_name -> fairshare.Warning
-	6,  // 8: fairshare.Position.outside:type_name -> fairshare.OutsideHost
-	10, // 9: fairshare.Log.entries:type_name -> fairshare.LogEntry
-	31, // 10: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
-	24, // 11: fairshare.LogEntry.spans:type_name -> fairshare.Span
-	25, // 12: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
-	24, // 13: fairshare.LogEntry.moved:type_name -> fairshare.Span
-	24, // 14: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
-	31, // 15: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
-	20, // 16: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
-	18, // 17: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
-	17, // 18: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
-	14, // 19: fairshare.LogEntry.renders:type_name -> fairshare.Renders
-	12, // 20: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
-	11, // 21: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
-	13, // 22: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
-	16, // 23: fairshare.Renders.pages:type_name -> fairshare.RenderPage
-	15, // 24: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
-	1,  // 25: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
-	19, // 26: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
-	34, // 27: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
-	35, // 28: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
-	21, // 29: fairshare.HostHistory.controls:type_name -> fairshare.Control
-	0,  // 30: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
-	1,  // 31: fairshare.Span.ref:type_name -> fairshare.Ref
-	1,  // 32: fairshare.Span.entries:type_name -> fairshare.Ref
-	1,  // 33: fairshare.SealedFile.index:type_name -> fairshare.Ref
-	28, // 34: fairshare.SealedFile.digests:type_name -> fairshare.Digests
-	1,  // 35: fairshare.SealedFile.parts:type_name -> fairshare.Ref
-	26, // 36: fairshare.Volume.parts:type_name -> fairshare.SealedFile
-	2,  // 37: fairshare.Manifest.head:type_name -> fairshare.Head
-	26, // 38: fairshare.Manifest.files:type_name -> fairshare.SealedFile
-	1,  // 39: fairshare.Shelf.ref:type_name -> fairshare.Ref
-	23, // 40: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
-	22, // 41: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	34, // 6: fairshare.Position.tries:type_name -> fairshare.Position.TriesEntry
+	9,  // 7: fairshare.Position.warnings:type_name -> fairshare.Warning
+	6,  // 8: fairshare.Position.last_request:type_name -> fairshare.LastRequest
+	7,  // 9: fairshare.Position.outside:type_name -> fairshare.OutsideHost
+	11, // 10: fairshare.Log.entries:type_name -> fairshare.LogEntry
+	32, // 11: fairshare.LogEntry.object_shelves:type_name -> fairshare.Shelf
+	25, // 12: fairshare.LogEntry.spans:type_name -> fairshare.Span
+	26, // 13: fairshare.LogEntry.robots:type_name -> fairshare.RobotsRules
+	25, // 14: fairshare.LogEntry.moved:type_name -> fairshare.Span
+	25, // 15: fairshare.LogEntry.gap_spans:type_name -> fairshare.Span
+	32, // 16: fairshare.LogEntry.shelves:type_name -> fairshare.Shelf
+	21, // 17: fairshare.LogEntry.hosts:type_name -> fairshare.HostHistory
+	19, // 18: fairshare.LogEntry.cookies:type_name -> fairshare.SiteCookies
+	18, // 19: fairshare.LogEntry.redirects:type_name -> fairshare.Redirects
+	15, // 20: fairshare.LogEntry.renders:type_name -> fairshare.Renders
+	13, // 21: fairshare.LogEntry.held:type_name -> fairshare.HeldLinks
+	12, // 22: fairshare.LogEntry.sweep:type_name -> fairshare.Sweep
+	14, // 23: fairshare.HeldLinks.pages:type_name -> fairshare.HeldPage
+	17, // 24: fairshare.Renders.pages:type_name -> fairshare.RenderPage
+	16, // 25: fairshare.Renders.spilled:type_name -> fairshare.SpilledPages
+	1,  // 26: fairshare.SpilledPages.ref:type_name -> fairshare.Ref
+	20, // 27: fairshare.SiteCookies.cookies:type_name -> fairshare.Cookie
+	35, // 28: fairshare.HostHistory.troubles:type_name -> fairshare.HostHistory.TroublesEntry
+	36, // 29: fairshare.HostHistory.tries:type_name -> fairshare.HostHistory.TriesEntry
+	22, // 30: fairshare.HostHistory.controls:type_name -> fairshare.Control
+	0,  // 31: fairshare.Trouble.standing:type_name -> fairshare.HostStanding
+	1,  // 32: fairshare.Span.ref:type_name -> fairshare.Ref
+	1,  // 33: fairshare.Span.entries:type_name -> fairshare.Ref
+	1,  // 34: fairshare.SealedFile.index:type_name -> fairshare.Ref
+	29, // 35: fairshare.SealedFile.digests:type_name -> fairshare.Digests
+	1,  // 36: fairshare.SealedFile.parts:type_name -> fairshare.Ref
+	27, // 37: fairshare.Volume.parts:type_name -> fairshare.SealedFile
+	2,  // 38: fairshare.Manifest.head:type_name -> fairshare.Head
+	27, // 39: fairshare.Manifest.files:type_name -> fairshare.SealedFile
+	1,  // 40: fairshare.Shelf.ref:type_name -> fairshare.Ref
+	24, // 41: fairshare.HostHistory.TroublesEntry.value:type_name -> fairshare.Trouble
+	23, // 42: fairshare.HostHistory.TriesEntry.value:type_name -> fairshare.Tries
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_head_proto_init() }
@@ -3145,7 +3213,7 @@ func file_head_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_head_proto_rawDesc), len(file_head_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1073,8 +1073,8 @@ type HostNote struct {
 	CrawlDelay int64                  `protobuf:"varint,1,opt,name=crawl_delay,json=crawlDelay,proto3" json:"crawl_delay,omitempty"` // in nanoseconds
 	Hold       int64                  `protobuf:"varint,2,opt,name=hold,proto3" json:"hold,omitempty"`                               // when its Retry-After ends
 	Expires    int64                  `protobuf:"varint,3,opt,name=expires,proto3" json:"expires,omitempty"`
-	Width      *HostWidth             `protobuf:"bytes,4,opt,name=width,proto3" json:"width,omitempty"` // a note that has this has neither of the first two
-	Rests      *HostRests             `protobuf:"bytes,5,opt,name=rests,proto3" json:"rests,omitempty"` // likewise
+	Width      *HostWidth             `protobuf:"bytes,4,opt,name=width,proto3" json:"width,omitempty"`                                                                                  // a note that has this has neither of the first two
+	Refusals   map[string]int64       `protobuf:"bytes,7,rep,name=refusals,proto3" json:"refusals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // likewise: until when the latest of each of two tenants counts
 	// The crawls that have read the Crawl-delay, and until when each is believed. The empty name stands for further ones.
 	// An earlier release named none.
 	Readers       map[string]int64 `protobuf:"bytes,6,rep,name=readers,proto3" json:"readers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -1140,9 +1140,9 @@ func (x *HostNote) GetWidth() *HostWidth {
 	return nil
 }
 
-func (x *HostNote) GetRests() *HostRests {
+func (x *HostNote) GetRefusals() map[string]int64 {
 	if x != nil {
-		return x.Rests
+		return x.Refusals
 	}
 	return nil
 }
@@ -1150,75 +1150,6 @@ func (x *HostNote) GetRests() *HostRests {
 func (x *HostNote) GetReaders() map[string]int64 {
 	if x != nil {
 		return x.Readers
-	}
-	return nil
-}
-
-// HostRests are the long rests that an ended crawl has left at its hosts.
-type HostRests struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Delay         int64                  `protobuf:"varint,2,opt,name=delay,proto3" json:"delay,omitempty"`         // in nanoseconds
-	Hosts         []uint32               `protobuf:"fixed32,3,rep,packed,name=hosts,proto3" json:"hosts,omitempty"` // digests of their names
-	Ended         []int64                `protobuf:"varint,4,rep,packed,name=ended,proto3" json:"ended,omitempty"`  // when the last request to each did
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HostRests) Reset() {
-	*x = HostRests{}
-	mi := &file_records_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HostRests) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HostRests) ProtoMessage() {}
-
-func (x *HostRests) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HostRests.ProtoReflect.Descriptor instead.
-func (*HostRests) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *HostRests) GetTenant() string {
-	if x != nil {
-		return x.Tenant
-	}
-	return ""
-}
-
-func (x *HostRests) GetDelay() int64 {
-	if x != nil {
-		return x.Delay
-	}
-	return 0
-}
-
-func (x *HostRests) GetHosts() []uint32 {
-	if x != nil {
-		return x.Hosts
-	}
-	return nil
-}
-
-func (x *HostRests) GetEnded() []int64 {
-	if x != nil {
-		return x.Ended
 	}
 	return nil
 }
@@ -1239,7 +1170,7 @@ type HostWidth struct {
 
 func (x *HostWidth) Reset() {
 	*x = HostWidth{}
-	mi := &file_records_proto_msgTypes[16]
+	mi := &file_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1182,7 @@ func (x *HostWidth) String() string {
 func (*HostWidth) ProtoMessage() {}
 
 func (x *HostWidth) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[16]
+	mi := &file_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1195,7 @@ func (x *HostWidth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostWidth.ProtoReflect.Descriptor instead.
 func (*HostWidth) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{16}
+	return file_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HostWidth) GetConnections() int32 {
@@ -1329,7 +1260,7 @@ type Embedder struct {
 
 func (x *Embedder) Reset() {
 	*x = Embedder{}
-	mi := &file_records_proto_msgTypes[17]
+	mi := &file_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1272,7 @@ func (x *Embedder) String() string {
 func (*Embedder) ProtoMessage() {}
 
 func (x *Embedder) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[17]
+	mi := &file_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1285,7 @@ func (x *Embedder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embedder.ProtoReflect.Descriptor instead.
 func (*Embedder) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{17}
+	return file_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Embedder) GetDomain() uint32 {
@@ -1398,7 +1329,7 @@ type Retirement struct {
 
 func (x *Retirement) Reset() {
 	*x = Retirement{}
-	mi := &file_records_proto_msgTypes[18]
+	mi := &file_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1341,7 @@ func (x *Retirement) String() string {
 func (*Retirement) ProtoMessage() {}
 
 func (x *Retirement) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[18]
+	mi := &file_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1354,7 @@ func (x *Retirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
 func (*Retirement) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{18}
+	return file_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Retirement) GetNewest() string {
@@ -1465,7 +1396,7 @@ type RetiredRetry struct {
 
 func (x *RetiredRetry) Reset() {
 	*x = RetiredRetry{}
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1408,7 @@ func (x *RetiredRetry) String() string {
 func (*RetiredRetry) ProtoMessage() {}
 
 func (x *RetiredRetry) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[19]
+	mi := &file_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1421,7 @@ func (x *RetiredRetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredRetry.ProtoReflect.Descriptor instead.
 func (*RetiredRetry) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{19}
+	return file_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RetiredRetry) GetTenant() string {
@@ -1518,7 +1449,7 @@ type KeptCrawl struct {
 
 func (x *KeptCrawl) Reset() {
 	*x = KeptCrawl{}
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1461,7 @@ func (x *KeptCrawl) String() string {
 func (*KeptCrawl) ProtoMessage() {}
 
 func (x *KeptCrawl) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[20]
+	mi := &file_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1474,7 @@ func (x *KeptCrawl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptCrawl.ProtoReflect.Descriptor instead.
 func (*KeptCrawl) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{20}
+	return file_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KeptCrawl) GetTenant() string {
@@ -1570,7 +1501,7 @@ type RetiredBytes struct {
 
 func (x *RetiredBytes) Reset() {
 	*x = RetiredBytes{}
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1513,7 @@ func (x *RetiredBytes) String() string {
 func (*RetiredBytes) ProtoMessage() {}
 
 func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[21]
+	mi := &file_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1526,7 @@ func (x *RetiredBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredBytes.ProtoReflect.Descriptor instead.
 func (*RetiredBytes) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{21}
+	return file_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RetiredBytes) GetBytes() int64 {
@@ -1616,7 +1547,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1559,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[22]
+	mi := &file_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1572,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{22}
+	return file_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Deletion) GetTenant() string {
@@ -1671,7 +1602,7 @@ type RetiredCrawl struct {
 
 func (x *RetiredCrawl) Reset() {
 	*x = RetiredCrawl{}
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1614,7 @@ func (x *RetiredCrawl) String() string {
 func (*RetiredCrawl) ProtoMessage() {}
 
 func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[23]
+	mi := &file_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1627,7 @@ func (x *RetiredCrawl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetiredCrawl.ProtoReflect.Descriptor instead.
 func (*RetiredCrawl) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{23}
+	return file_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RetiredCrawl) GetRecord() *CrawlRecord {
@@ -1743,7 +1674,7 @@ type ScheduleRecord struct {
 
 func (x *ScheduleRecord) Reset() {
 	*x = ScheduleRecord{}
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1686,7 @@ func (x *ScheduleRecord) String() string {
 func (*ScheduleRecord) ProtoMessage() {}
 
 func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[24]
+	mi := &file_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1699,7 @@ func (x *ScheduleRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRecord.ProtoReflect.Descriptor instead.
 func (*ScheduleRecord) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{24}
+	return file_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScheduleRecord) GetTenant() string {
@@ -1837,7 +1768,7 @@ type ScheduleRuns struct {
 
 func (x *ScheduleRuns) Reset() {
 	*x = ScheduleRuns{}
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1780,7 @@ func (x *ScheduleRuns) String() string {
 func (*ScheduleRuns) ProtoMessage() {}
 
 func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[25]
+	mi := &file_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1793,7 @@ func (x *ScheduleRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRuns.ProtoReflect.Descriptor instead.
 func (*ScheduleRuns) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{25}
+	return file_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ScheduleRuns) GetDue() int64 {
@@ -1924,7 +1855,7 @@ type Webhooks struct {
 
 func (x *Webhooks) Reset() {
 	*x = Webhooks{}
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +1867,7 @@ func (x *Webhooks) String() string {
 func (*Webhooks) ProtoMessage() {}
 
 func (x *Webhooks) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[26]
+	mi := &file_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +1880,7 @@ func (x *Webhooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhooks.ProtoReflect.Descriptor instead.
 func (*Webhooks) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{26}
+	return file_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Webhooks) GetWebhooks() []*Webhook {
@@ -1972,7 +1903,7 @@ type Webhook struct {
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +1915,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[27]
+	mi := &file_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +1928,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{27}
+	return file_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Webhook) GetId() string {
@@ -2046,7 +1977,7 @@ type WebhookStatus struct {
 
 func (x *WebhookStatus) Reset() {
 	*x = WebhookStatus{}
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +1989,7 @@ func (x *WebhookStatus) String() string {
 func (*WebhookStatus) ProtoMessage() {}
 
 func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[28]
+	mi := &file_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2002,7 @@ func (x *WebhookStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WebhookStatus.ProtoReflect.Descriptor instead.
 func (*WebhookStatus) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{28}
+	return file_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WebhookStatus) GetError() string {
@@ -2105,7 +2036,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2048,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[29]
+	mi := &file_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2061,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{29}
+	return file_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Event) GetWaiting() []string {
@@ -2292,23 +2223,21 @@ const file_records_proto_rawDesc = "" +
 	"HostRecord\x12\x19\n" +
 	"\bdelay_ms\x18\x01 \x01(\x03R\adelayMs\x12 \n" +
 	"\vconnections\x18\x02 \x01(\x03R\vconnections\x12\x14\n" +
-	"\x05widen\x18\x03 \x01(\bR\x05widen\"\xa9\x02\n" +
+	"\x05widen\x18\x03 \x01(\bR\x05widen\"\xff\x02\n" +
 	"\bHostNote\x12\x1f\n" +
 	"\vcrawl_delay\x18\x01 \x01(\x03R\n" +
 	"crawlDelay\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\x03R\x04hold\x12\x18\n" +
 	"\aexpires\x18\x03 \x01(\x03R\aexpires\x12*\n" +
-	"\x05width\x18\x04 \x01(\v2\x14.fairshare.HostWidthR\x05width\x12*\n" +
-	"\x05rests\x18\x05 \x01(\v2\x14.fairshare.HostRestsR\x05rests\x12:\n" +
-	"\areaders\x18\x06 \x03(\v2 .fairshare.HostNote.ReadersEntryR\areaders\x1a:\n" +
+	"\x05width\x18\x04 \x01(\v2\x14.fairshare.HostWidthR\x05width\x12=\n" +
+	"\brefusals\x18\a \x03(\v2!.fairshare.HostNote.RefusalsEntryR\brefusals\x12:\n" +
+	"\areaders\x18\x06 \x03(\v2 .fairshare.HostNote.ReadersEntryR\areaders\x1a;\n" +
+	"\rRefusalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a:\n" +
 	"\fReadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"e\n" +
-	"\tHostRests\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
-	"\x05delay\x18\x02 \x01(\x03R\x05delay\x12\x14\n" +
-	"\x05hosts\x18\x03 \x03(\aR\x05hosts\x12\x14\n" +
-	"\x05ended\x18\x04 \x03(\x03R\x05ended\"\xee\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x05\x10\x06\"\xee\x01\n" +
 	"\tHostWidth\x12 \n" +
 	"\vconnections\x18\x01 \x01(\x05R\vconnections\x12\x16\n" +
 	"\x06halved\x18\x02 \x01(\x03R\x06halved\x12\x14\n" +
@@ -2410,21 +2339,21 @@ var file_records_proto_goTypes = []any{
 	(*Generations)(nil),    // 12: fairshare.Generations
 	(*HostRecord)(nil),     // 13: fairshare.HostRecord
 	(*HostNote)(nil),       // 14: fairshare.HostNote
-	(*HostRests)(nil),      // 15: fairshare.HostRests
-	(*HostWidth)(nil),      // 16: fairshare.HostWidth
-	(*Embedder)(nil),       // 17: fairshare.Embedder
-	(*Retirement)(nil),     // 18: fairshare.Retirement
-	(*RetiredRetry)(nil),   // 19: fairshare.RetiredRetry
-	(*KeptCrawl)(nil),      // 20: fairshare.KeptCrawl
-	(*RetiredBytes)(nil),   // 21: fairshare.RetiredBytes
-	(*Deletion)(nil),       // 22: fairshare.Deletion
-	(*RetiredCrawl)(nil),   // 23: fairshare.RetiredCrawl
-	(*ScheduleRecord)(nil), // 24: fairshare.ScheduleRecord
-	(*ScheduleRuns)(nil),   // 25: fairshare.ScheduleRuns
-	(*Webhooks)(nil),       // 26: fairshare.Webhooks
-	(*Webhook)(nil),        // 27: fairshare.Webhook
-	(*WebhookStatus)(nil),  // 28: fairshare.WebhookStatus
-	(*Event)(nil),          // 29: fairshare.Event
+	(*HostWidth)(nil),      // 15: fairshare.HostWidth
+	(*Embedder)(nil),       // 16: fairshare.Embedder
+	(*Retirement)(nil),     // 17: fairshare.Retirement
+	(*RetiredRetry)(nil),   // 18: fairshare.RetiredRetry
+	(*KeptCrawl)(nil),      // 19: fairshare.KeptCrawl
+	(*RetiredBytes)(nil),   // 20: fairshare.RetiredBytes
+	(*Deletion)(nil),       // 21: fairshare.Deletion
+	(*RetiredCrawl)(nil),   // 22: fairshare.RetiredCrawl
+	(*ScheduleRecord)(nil), // 23: fairshare.ScheduleRecord
+	(*ScheduleRuns)(nil),   // 24: fairshare.ScheduleRuns
+	(*Webhooks)(nil),       // 25: fairshare.Webhooks
+	(*Webhook)(nil),        // 26: fairshare.Webhook
+	(*WebhookStatus)(nil),  // 27: fairshare.WebhookStatus
+	(*Event)(nil),          // 28: fairshare.Event
+	nil,                    // 29: fairshare.HostNote.RefusalsEntry
 	nil,                    // 30: fairshare.HostNote.ReadersEntry
 	(*SeedListRef)(nil),    // 31: fairshare.SeedListRef
 	(*Lease)(nil),          // 32: fairshare.Lease
@@ -2438,15 +2367,15 @@ var file_records_proto_depIdxs = []int32{
 	6,  // 2: fairshare.TenantRecord.limits:type_name -> fairshare.TenantLimits
 	32, // 3: fairshare.LeaseRecord.lease:type_name -> fairshare.Lease
 	11, // 4: fairshare.LedgerChanges.changes:type_name -> fairshare.LedgerChange
-	16, // 5: fairshare.HostNote.width:type_name -> fairshare.HostWidth
-	15, // 6: fairshare.HostNote.rests:type_name -> fairshare.HostRests
+	15, // 5: fairshare.HostNote.width:type_name -> fairshare.HostWidth
+	29, // 6: fairshare.HostNote.refusals:type_name -> fairshare.HostNote.RefusalsEntry
 	30, // 7: fairshare.HostNote.readers:type_name -> fairshare.HostNote.ReadersEntry
-	17, // 8: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
+	16, // 8: fairshare.HostWidth.embedders:type_name -> fairshare.Embedder
 	33, // 9: fairshare.HostWidth.robots:type_name -> fairshare.RobotsRules
 	0,  // 10: fairshare.RetiredCrawl.record:type_name -> fairshare.CrawlRecord
 	34, // 11: fairshare.RetiredCrawl.head:type_name -> fairshare.Head
 	35, // 12: fairshare.RetiredCrawl.files:type_name -> fairshare.SealedFile
-	27, // 13: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
+	26, // 13: fairshare.Webhooks.webhooks:type_name -> fairshare.Webhook
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name

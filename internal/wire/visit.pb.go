@@ -198,9 +198,10 @@ type Visit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Tasks         []*Task                `protobuf:"bytes,2,rep,name=tasks,proto3" json:"tasks,omitempty"`
-	DelayNs       int64                  `protobuf:"varint,3,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"` // the rest between its requests
-	Locate        bool                   `protobuf:"varint,4,opt,name=locate,proto3" json:"locate,omitempty"`                  // if the host's address is subject to a bound, only look it up
-	Cookies       []*Cookie              `protobuf:"bytes,50,rep,name=cookies,proto3" json:"cookies,omitempty"`                // of the host's site, if the crawl shares all its cookies
+	DelayNs       int64                  `protobuf:"varint,3,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`                  // between its pages, and the longest rest
+	EmbedDelayNs  int64                  `protobuf:"varint,6,opt,name=embed_delay_ns,json=embedDelayNs,proto3" json:"embed_delay_ns,omitempty"` // the shortest rest
+	Locate        bool                   `protobuf:"varint,4,opt,name=locate,proto3" json:"locate,omitempty"`                                   // if the host's address is subject to a bound, only look it up
+	Cookies       []*Cookie              `protobuf:"bytes,50,rep,name=cookies,proto3" json:"cookies,omitempty"`                                 // of the host's site, if the crawl shares all its cookies
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +253,13 @@ func (x *Visit) GetTasks() []*Task {
 func (x *Visit) GetDelayNs() int64 {
 	if x != nil {
 		return x.DelayNs
+	}
+	return 0
+}
+
+func (x *Visit) GetEmbedDelayNs() int64 {
+	if x != nil {
+		return x.EmbedDelayNs
 	}
 	return 0
 }
@@ -473,6 +481,8 @@ type VisitEnd struct {
 	FirstByteNs   int64                  `protobuf:"varint,8,opt,name=first_byte_ns,json=firstByteNs,proto3" json:"first_byte_ns,omitempty"`  // how long its last good answer took to begin, unless that was robots.txt
 	Address       string                 `protobuf:"bytes,9,opt,name=address,proto3" json:"address,omitempty"`                                // what it looked up, in place of any request
 	Answers       []Answer               `protobuf:"varint,10,rep,packed,name=answers,proto3,enum=fairshare.Answer" json:"answers,omitempty"` // one for each good answer, in order
+	TookNs        *int64                 `protobuf:"varint,11,opt,name=took_ns,json=tookNs,proto3,oneof" json:"took_ns,omitempty"`            // the server, for its last request, if that got a good answer
+	Refused       bool                   `protobuf:"varint,12,opt,name=refused,proto3" json:"refused,omitempty"`                              // its last request got 403, 429 or 503, or no connection
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,6 +585,20 @@ func (x *VisitEnd) GetAnswers() []Answer {
 		return x.Answers
 	}
 	return nil
+}
+
+func (x *VisitEnd) GetTookNs() int64 {
+	if x != nil && x.TookNs != nil {
+		return *x.TookNs
+	}
+	return 0
+}
+
+func (x *VisitEnd) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
 }
 
 // Break is the place at which a body broke off.
@@ -1360,11 +1384,12 @@ var File_visit_proto protoreflect.FileDescriptor
 const file_visit_proto_rawDesc = "" +
 	"\n" +
 	"\vvisit.proto\x12\tfairshare\x1a\n" +
-	"head.proto\"\xa4\x01\n" +
+	"head.proto\"\xca\x01\n" +
 	"\x05Visit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12%\n" +
 	"\x05tasks\x18\x02 \x03(\v2\x0f.fairshare.TaskR\x05tasks\x12\x19\n" +
-	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\x12\x16\n" +
+	"\bdelay_ns\x18\x03 \x01(\x03R\adelayNs\x12$\n" +
+	"\x0eembed_delay_ns\x18\x06 \x01(\x03R\fembedDelayNs\x12\x16\n" +
 	"\x06locate\x18\x04 \x01(\bR\x06locate\x12+\n" +
 	"\acookies\x182 \x03(\v2\x11.fairshare.CookieR\acookiesJ\x04\b\x05\x10\x06\"\xe9\x03\n" +
 	"\x04Task\x12\x0e\n" +
@@ -1388,7 +1413,7 @@ const file_visit_proto_rawDesc = "" +
 	"\bsitemaps\x182 \x01(\bR\bsitemaps\x12!\n" +
 	"\fwith_headers\x183 \x01(\bR\vwithHeaders\x12\x16\n" +
 	"\x06cookie\x18Z \x01(\fR\x06cookie\x12\x18\n" +
-	"\aunsaved\x18[ \x01(\bR\aunsavedJ\x04\b4\x105J\x04\b5\x106\"\xc9\x02\n" +
+	"\aunsaved\x18[ \x01(\bR\aunsavedJ\x04\b4\x105J\x04\b5\x106\"\x8d\x03\n" +
 	"\bVisitEnd\x12\x14\n" +
 	"\x05visit\x18\x01 \x01(\x03R\x05visit\x12\x14\n" +
 	"\x05tried\x18\x02 \x01(\x05R\x05tried\x12\x18\n" +
@@ -1401,7 +1426,11 @@ const file_visit_proto_rawDesc = "" +
 	"\rfirst_byte_ns\x18\b \x01(\x03R\vfirstByteNs\x12\x18\n" +
 	"\aaddress\x18\t \x01(\tR\aaddress\x12+\n" +
 	"\aanswers\x18\n" +
-	" \x03(\x0e2\x11.fairshare.AnswerR\aanswers\"3\n" +
+	" \x03(\x0e2\x11.fairshare.AnswerR\aanswers\x12\x1c\n" +
+	"\atook_ns\x18\v \x01(\x03H\x00R\x06tookNs\x88\x01\x01\x12\x18\n" +
+	"\arefused\x18\f \x01(\bR\arefusedB\n" +
+	"\n" +
+	"\b_took_ns\"3\n" +
 	"\x05Break\x12\x10\n" +
 	"\x03got\x18\x01 \x01(\x03R\x03got\x12\x18\n" +
 	"\amissing\x18\x02 \x01(\x03R\amissing\"\xe3\x02\n" +
@@ -1570,6 +1599,7 @@ func file_visit_proto_init() {
 		return
 	}
 	file_head_proto_init()
+	file_visit_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -56,7 +56,6 @@ func newGatekeeper(l *ledger.Ledger, term *ledger.Term, leases []*wire.LeaseReco
 		inventoryDue: wait.NewSignal(), calls: gateCalls{waiting: wait.NewSignal()},
 	}
 	k.gate.MaxWidth, k.gate.Tenant = min(cmp.Or(maxWidth, gate.DefaultMaxWidth), gate.MaxWidth), l.TenantOf
-	k.gate.Ended = l.HasEnded
 	if hosts, ok := term.Inherited(); ok && term.IsFirst() {
 		k.gate.InheritAcrossRestart(hosts)
 	} else if ok {

@@ -211,6 +211,7 @@ func converse(conn *conn, reader *timedReader, maxBodyBytes int64, x *Exchange) 
 	if err := conn.stream.SetDeadline(reader.deadline()); err != nil || conn.reused && !conn.isQuiet() {
 		return false, errStale
 	}
+	sending := time.Now()
 	if n, err := conn.stream.Write(x.sent); n == 0 && conn.reused && !isTimeout(err) {
 		return false, errStale
 	} else if err != nil {
@@ -242,6 +243,7 @@ func converse(conn *conn, reader *timedReader, maxBodyBytes int64, x *Exchange) 
 		return false, errOutOfStep
 	}
 	reusable, err = x.readBody(reader, reader.beginSample(x, maxBodyBytes))
+	x.Took = max(time.Since(sending)-conn.roundTrip(), 0)
 	x.Live = reader.tookSample(x)
 	if conn.stray = x.stray; conn.reused && x.twice { // Either may be the answer. On a new connection it is the first.
 		return false, errOutOfStep

@@ -27,6 +27,7 @@ type conn struct {
 	line   line
 	ip     netip.Addr
 	reused bool
+	near   bool // its round trip is too short to matter
 	stray  bool // the site has sent more than was asked for
 
 	// With TLS:
@@ -48,6 +49,15 @@ func (c *conn) memory() int64 {
 	}
 	// Whatever was no response may have been a message for which TLS has grown a buffer.
 	return max(connBytes, connBytes/2+c.chainBytes+min(c.records.received-c.plainBytes, maxBufferBytes))
+}
+
+// roundTrip returns the shortest that the system has measured on the connection, or zero if it does not tell.
+func (c *conn) roundTrip() (d time.Duration) {
+	if c.raw == nil || c.near || c.raw.Control(func(fd uintptr) { d = leastRoundTrip(int(fd)) }) != nil {
+		return 0
+	}
+	c.near = d < time.Millisecond
+	return d
 }
 
 // close ends a connection that has nothing on its way. It skips TLS's close_notify, which could block.

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,4 +31,12 @@ func unacknowledgedBytes(fd int) int {
 		return 0
 	}
 	return n
+}
+
+func leastRoundTrip(fd int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond // The first is all ones until it is known.
 }

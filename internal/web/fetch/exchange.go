@@ -30,6 +30,7 @@ type Exchange struct {
 	Began     time.Time
 	Duration  time.Duration
 	FirstByte time.Duration // from sending the request to the end of the response's header
+	Took      time.Duration // the server: from sending the request to the response's last byte, less a round trip
 	Status    int
 	Truncated string // empty if the response is whole
 	Live      bool   // it is truncated because it has no end, so another try would bring no more

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"time"
 
+	"github.com/harborlight/fairshare/internal/gate"
 	"github.com/harborlight/fairshare/internal/partition"
 	"github.com/harborlight/fairshare/internal/share"
 	"github.com/harborlight/fairshare/internal/sys/wait"
@@ -41,6 +43,7 @@ type visit struct {
 	cookies  cookies.List   // as lent, and as its responses have set them since
 	end      wire.VisitEnd
 	lastEnd  time.Time // of its latest request
+	pageEnd  time.Time // of its latest page
 	requests int64
 	detours  int           // responses that were temporary redirects
 	busy     time.Duration // of all its requests
@@ -60,7 +63,7 @@ func (p *Pipeline) run(v *visit) {
 	defer p.endVisit(v)
 	for i, task := range v.lent.Tasks {
 		if i > 0 {
-			if v.detours == maxDetours || !p.rest(v) {
+			if v.detours == maxDetours || !p.rest(v, task) {
 				return
 			}
 			p.swapSlot(v, task)
@@ -88,14 +91,14 @@ func (p *Pipeline) endVisit(v *visit) {
 	p.opts.Sink.EndVisit(&v.end)
 }
 
-// rest waits between two requests, for the host's delay and for memory, without
+// rest waits before a further request, for the host's sake and for memory, without
 // a slot. Like each of the steps below, it reports whether the visit may go on.
-func (p *Pipeline) rest(v *visit) bool {
+func (p *Pipeline) rest(v *visit, next *wire.Task) bool {
 	if v.lent.DelayNs == 0 && p.hasRoom() {
 		return true
 	}
 	p.swapSlot(v, nil)
-	if !p.await(v, nil, time.Until(v.lastEnd.Add(time.Duration(v.lent.DelayNs)))) {
+	if !p.await(v, nil, time.Until(v.restedAt(next))) {
 		return false
 	}
 	for !p.hasRoom() {
@@ -108,6 +111,19 @@ func (p *Pipeline) rest(v *visit) bool {
 		}
 	}
 	return true
+}
+
+// restedAt is when the visit's next request may begin.
+func (v *visit) restedAt(next *wire.Task) time.Time {
+	delay := time.Duration(v.lent.DelayNs)
+	if v.end.TookNs == nil {
+		return v.lastEnd.Add(delay)
+	}
+	at := v.lastEnd.Add(gate.Rest(time.Duration(*v.end.TookNs), time.Duration(v.lent.EmbedDelayNs), delay))
+	if paged := v.pageEnd.Add(delay); partition.IsPage(next) && paged.After(at) {
+		return paged
+	}
+	return at
 }
 
 // await returns when event is closed, or after d at the latest.
@@ -141,7 +157,10 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 		v.end.Address = located.Address.String()
 		return false
 	}
-	v.lastEnd = time.Now()
+	v.lastEnd, v.end.TookNs = time.Now(), nil
+	if partition.IsPage(task) {
+		v.pageEnd = v.lastEnd
+	}
 	if err != nil && !p.failureCounts(v) {
 		v.end.Aborted = true
 		return false
@@ -149,6 +168,7 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 	elapsed := v.lastEnd.Sub(start)
 	v.requests++
 	v.busy += elapsed
+	v.end.Refused = isRefusal(r, err)
 	switch {
 	case err != nil:
 		v.end.Failure = p.noResponse(task, err)
@@ -161,9 +181,12 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 		return false
 	default:
 		v.end.Tried++
+		if !v.end.Refused {
+			v.end.TookNs = new(int64(r.Took))
+		}
 		if task.Robots {
 			p.captureRules(v, r)
-			return true
+			return !v.end.Refused
 		}
 		v.end.FirstByteNs = int64(r.FirstByte) // Not that of robots.txt, which is often a static file, and much faster than the site's pages.
 		answer := answerOf(r.Exchange)
@@ -176,6 +199,14 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 		v.end.Tried++
 	}
 	return false
+}
+
+// isRefusal reports whether the outcome of a request may mean that the site finds ours too many.
+func isRefusal(r *response, err error) bool {
+	if err != nil {
+		return fetch.CauseOf(err) == fetch.NoAnswer
+	}
+	return r.Status == http.StatusForbidden || r.Status == http.StatusTooManyRequests || r.Status == http.StatusServiceUnavailable
 }
 
 // captureRules saves a robots.txt, and keeps the turn until its rules have been delivered. Until then the crawl wants
