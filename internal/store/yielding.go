@@ -13,11 +13,13 @@ const (
 	// A call that takes this much longer than 1.25 times what is usual may have stood in a queue.
 	// The factor is small because a node that begins in a flood has never seen the store idle.
 	queueing = 50 * time.Millisecond
-	// If a quarter of the calls are slow for this long, which is longer than any recovery, sparing the store has
-	// not helped. It is uneven, or has become slower. Such calls then count as usual for a while, so that the work keeps up.
-	learnAfter, learnedFor = 90 * time.Second, 15 * time.Minute
-	learnCalls             = 20 // at least
-	maxWindow              = 64
+	// A node that meets slow calls cannot tell the other nodes' queue from a store that is uneven, or has become slower.
+	// So in the last lullTime of every round, by the wall clock, all such nodes make one call at a time. What calls take in
+	// two lulls running is usual, so that the work keeps up. A round is longer than any recovery.
+	roundTime, lullTime = 45 * time.Second, 4 * time.Second
+	drainTime           = time.Second // of a lull, in which the queue empties and clocks may differ
+	learnedFor          = 15 * time.Minute
+	maxWindow           = 64
 )
 
 // Yielding is the way to a store for work that can wait. S3 knows no priorities, so the
@@ -33,7 +35,7 @@ type Yielding struct {
 	reserve        int
 	extra          float64        // calls that may be open, beyond one and the reserve
 	reads, deletes latency        // a delete may always take much longer than a read
-	since          time.Time      // when both began to count their calls
+	doubted        time.Time      // when a call was last much slower than the quickest
 	ended          wait.Broadcast // some call has ended
 }
 
@@ -88,7 +90,7 @@ func (y *Yielding) do(ctx context.Context, kind *latency, call func() error) err
 	}
 	began := time.Now()
 	err := call()
-	y.end(kind, time.Since(began), err)
+	y.end(kind, began, err)
 	return err
 }
 
@@ -99,24 +101,34 @@ func (y *Yielding) admit() (pause <-chan time.Time, ended <-chan struct{}, admit
 	if left := time.Until(y.until); left > 0 {
 		return time.After(left), nil, false
 	}
-	if y.open <= int(y.extra)+y.reserve {
+	window := int(y.extra) + y.reserve
+	if now := time.Now(); intoLull(now) >= 0 && now.Sub(y.doubted) < roundTime {
+		window = y.reserve
+	}
+	if y.open <= window {
 		y.open++
 		return nil, nil, true
 	}
 	return nil, y.ended.Next(), false
 }
 
-func (y *Yielding) end(kind *latency, took time.Duration, err error) {
+// intoLull is how long the lull has lasted. It is negative between two.
+func intoLull(t time.Time) time.Duration {
+	return t.Sub(t.Truncate(roundTime)) - (roundTime - lullTime)
+}
+
+func (y *Yielding) end(kind *latency, began time.Time, err error) {
 	y.mu.Lock()
 	defer y.mu.Unlock()
 	now := time.Now()
-	if now.Sub(y.since) >= learnAfter {
-		uneven := y.reads.isUneven() || y.deletes.isUneven()
-		y.reads.learn(now, uneven)
-		y.deletes.learn(now, uneven)
-		y.since = now
+	took := now.Sub(began)
+	if err == nil {
+		kind.add(began, took)
 	}
-	if kind.isSlow(now, took, err == nil) {
+	if queued(took, kind.quickest) {
+		y.doubted = now
+	}
+	if queued(took, kind.usual(now)) {
 		y.extra /= 2
 	} else if y.open > int(y.extra)+y.reserve { // a window that is not used proves nothing
 		y.extra = min(y.extra+1/(1+y.extra), maxWindow-1)
@@ -125,43 +137,40 @@ func (y *Yielding) end(kind *latency, took time.Duration, err error) {
 	y.ended.Fire()
 }
 
+func queued(took, usual time.Duration) bool { return took > usual+usual/4+queueing }
+
 // A latency is what is known of how long one kind of call takes.
 type latency struct {
-	quickest     time.Duration // zero until a call has succeeded
-	learned      time.Duration // what is usual in its place
-	learnedUntil time.Time
-
-	calls, slow       int // that have succeeded since the count began
-	allTime, slowTime time.Duration
+	quickest      time.Duration // zero until a call has succeeded
+	last, earlier lull
 }
 
-func (l *latency) isUneven() bool { return l.slow >= learnCalls && 4*l.slow >= l.calls }
-
-// learn ends a count. If either kind of call has shown the store to be uneven, both have been spared in vain.
-// Otherwise one quick call of the other kind would have the work wait all over again.
-func (l *latency) learn(now time.Time, storeIsUneven bool) {
-	if l.isUneven() {
-		l.learned, l.learnedUntil = l.slowTime/time.Duration(l.slow), now.Add(learnedFor)
-	} else if storeIsUneven && l.calls >= learnCalls && !now.Before(l.learnedUntil) {
-		l.learned, l.learnedUntil = l.allTime/time.Duration(l.calls), now.Add(learnedFor)
-	}
-	l.calls, l.slow, l.allTime, l.slowTime = 0, 0, 0, 0
+// A lull is the calls that were made in one.
+type lull struct {
+	round        time.Time
+	sum, squares float64 // of their seconds
 }
 
-// isSlow takes in a call, and reports whether it seems to have stood in a queue.
-func (l *latency) isSlow(now time.Time, took time.Duration, succeeded bool) bool {
-	if succeeded && (l.quickest == 0 || took < l.quickest) {
-		l.quickest = max(took, 1)
+// typical weighs each call by its length, so that an uneven store's quick calls do not hide its slow ones.
+func (l lull) typical() time.Duration { return time.Duration(l.squares / l.sum * float64(time.Second)) }
+
+func (l *latency) add(began time.Time, took time.Duration) {
+	took = max(took, 1)
+	if l.quickest == 0 || took < l.quickest {
+		l.quickest = took
 	}
-	usual := l.quickest
-	if now.Before(l.learnedUntil) {
-		usual = l.learned
+	if intoLull(began) < drainTime {
+		return
 	}
-	slow := took > usual+usual/4+queueing
-	if succeeded {
-		if l.calls, l.allTime = l.calls+1, l.allTime+took; slow {
-			l.slow, l.slowTime = l.slow+1, l.slowTime+took
-		}
+	if round := began.Truncate(roundTime); round.After(l.last.round) {
+		l.earlier, l.last = l.last, lull{round: round}
 	}
-	return slow
+	l.last.sum, l.last.squares = l.last.sum+took.Seconds(), l.last.squares+took.Seconds()*took.Seconds()
+}
+
+func (l *latency) usual(now time.Time) time.Duration {
+	if now.Sub(l.earlier.round) > learnedFor {
+		return l.quickest
+	}
+	return min(l.earlier.typical(), l.last.typical())
 }

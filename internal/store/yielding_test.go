@@ -2,7 +2,6 @@ package store_test
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/harborlight/fairshare/internal/store"
 	"github.com/harborlight/fairshare/internal/store/storetest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // A queueingStore serves deletes in order of arrival, at a limited rate.
@@ -173,12 +171,35 @@ func TestWhatReadsHaveTaughtOfAnUnevenStoreHoldsForDeletes(t *testing.T) {
 
 // Ten nodes with one call each keep an urgent call waiting for 0.1 s. The bound is that of a flood which lasts a minute.
 func TestYieldingDoesNotTakeALastingFloodForUsual(t *testing.T) {
+	for _, period := range []time.Duration{5 * time.Minute, 14 * time.Minute, 40 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			busy := &queueingStore{limiter: rate.NewLimiter(100, 1), latency: time.Millisecond}
+			if wait := flood(t, busy, 5*time.Second, period); wait > 300*time.Millisecond || float64(busy.served.Load()) < 98*period.Seconds() {
+				t.Errorf("after %v an urgent call took %v, and the store has served %d", period, wait, busy.served.Load())
+			}
+		})
+	}
+}
+
+func TestYieldingKeepsUpWithAStoreThatSlowsDownTwice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		busy := &queueingStore{limiter: rate.NewLimiter(100, 1), latency: time.Millisecond}
-		var breach error
-		if wait := flood(t, busy, 5*time.Second, 40*time.Minute); wait > 300*time.Millisecond {
-			breach = fmt.Errorf("after 40 minutes an urgent call took %v", wait)
+		began, objects := time.Now(), storetest.New()
+		y := &store.Yielding{Store: objects.View(func(storetest.Call) storetest.Fault {
+			return storetest.Fault{Delay: []time.Duration{100, 200, 400, 400}[time.Since(began)/(5*time.Minute)] * time.Millisecond}
+		})}
+		var callers sync.WaitGroup
+		var late atomic.Int64
+		for range 32 {
+			callers.Go(func() {
+				for time.Since(began) < 15*time.Minute {
+					if _ = y.Delete(t.Context(), "garbage"); time.Since(began) > 10*time.Minute {
+						late.Add(1)
+					}
+				}
+			})
 		}
-		knownbug.Shows(t, "store 5 (a lasting flood is learnt as usual)", breach)
+		if callers.Wait(); late.Load() < 10_000 {
+			t.Errorf("%d deletes in the last five minutes, where one at a time would make 750", late.Load())
+		}
 	})
 }
