@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -73,9 +72,7 @@ func TestTwoGiantsWhoseSitesStallKeepNoPoliteCrawlWaiting(t *testing.T) {
 	if usual != 500 || giantSlots > 0.9*64 {
 		t.Fatalf("the polite crawl has %d pages without stalls, want 500; the giants use %.1f slots with them, and should leave some", usual, giantSlots)
 	}
-	var breach error
 	if part := float64(pages) / float64(usual); part < 0.9 {
-		breach = fmt.Errorf("the polite crawl got %.0f%% of its pages, though the giants used only %.0f of 64 slots", 100*part, giantSlots)
+		t.Errorf("the polite crawl got %.0f%% of its pages, though the giants used only %.0f of 64 slots", 100*part, giantSlots)
 	}
-	knownbug.Shows(t, "S5 (two giants whose sites stall)", breach)
 }
