@@ -19,7 +19,6 @@ import (
 	"github.com/harborlight/fairshare/internal/coordinator/catalog"
 	"github.com/harborlight/fairshare/internal/ledger"
 	"github.com/harborlight/fairshare/internal/ledger/ledgertest"
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -236,13 +235,36 @@ func TestTenantsCannotTakeACoordinatorsCores(t *testing.T) {
 				})
 			}
 			callers.Wait()
-			var breach error
-			if cores := float64(worked.Load()) / float64(span); cores > 1.5 {
-				breach = fmt.Errorf("%s took %.1f cores for %v", name, cores, span)
+			if cores := float64(worked.Load()) / float64(span); cores > 1.5 || cores < 1 {
+				t.Errorf("%s took %.1f cores for %v", name, cores, span)
 			}
-			knownbug.Shows(t, "S5 (a coordinator's cores)", breach)
 		})
 	}
+}
+
+func TestAModestTenantDoesNotWaitForThoseThatTakeAllTheCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var all limiters
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var callers sync.WaitGroup
+		for i := range 20 {
+			callers.Go(func() {
+				for pay := all.of(fmt.Sprint(i), reads).meter(ctx); pay(10*time.Millisecond) == nil; {
+					time.Sleep(10 * time.Millisecond)
+				}
+			})
+		}
+		for range 500 {
+			began, modest := time.Now(), all.of("modest", writes)
+			if err := modest.enter(ctx); err != nil || time.Since(began) > 0 {
+				t.Fatalf("it waited for %v: %v", time.Since(began), err)
+			}
+			modest.leave()
+			time.Sleep(100 * time.Millisecond)
+		}
+		callers.Wait()
+	})
 }
 
 func TestALargeBodyWaitsForRoomBeforeItIsRead(t *testing.T) {

@@ -23,6 +23,8 @@ const (
 	maxStrangers = 4096
 	maxCallers   = 16384
 
+	handshakesPerSecond = 2000
+
 	// A field takes over 100 bytes of memory however short it is, so a head is bounded in both.
 	maxHeadBytes = 16 << 10
 	maxHeadLines = 128
@@ -67,6 +69,9 @@ func Serve(ctx context.Context, listener net.Listener, secure *tls.Config, handl
 	// Over a quarter of the process's files is left to the ledger, the store and the workers.
 	// Callers are strangers at first, and a burst of them must reach their tenant's limiter, which answers each.
 	callers := lobby.New(maxCallers, 2)
+	if secure != nil {
+		secure = lobby.PaceHandshakes(secure, handshakesPerSecond)
+	}
 	return server.Serve(&apiListener{listener, secure, lobby.New(maxStrangers, 8).LeadingTo(callers), callers})
 }
 

@@ -17,8 +17,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 )
 
 // A caller is one connection to a server on a simulated clock.
@@ -31,7 +29,10 @@ type caller struct {
 func servePipes(t *testing.T, s *Server) (dial func() caller) {
 	listener := make(pipes)
 	ctx, stop := context.WithCancel(context.Background())
-	t.Cleanup(stop)
+	t.Cleanup(func() {
+		stop()
+		time.Sleep(time.Millisecond) // for the turn of a connection that it has just accepted
+	})
 	go Serve(ctx, listener, nil, s.Handler(prometheus.NewRegistry()), slog.New(slog.DiscardHandler))
 	return func() caller {
 		ours, theirs := net.Pipe()
@@ -209,7 +210,6 @@ func TestFloodOfHealthChecksIsSlowedAndNeverRefused(t *testing.T) {
 	})
 }
 
-// A caller is known only once its handshake is over and its call has been read. Pacing those by address would hold up all users behind a proxy.
 func TestStrangersConnectionsArePaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dial, began := servePipes(t, New(Config{})), time.Now()
@@ -217,10 +217,8 @@ func TestStrangersConnectionsArePaced(t *testing.T) {
 		for range connections {
 			dial().Close()
 		}
-		var breach error
 		if time.Since(began) == 0 {
-			breach = fmt.Errorf("a stranger made %d connections without waiting", connections)
+			t.Errorf("a stranger made %d connections without waiting", connections)
 		}
-		knownbug.Shows(t, "S5", breach)
 	})
 }

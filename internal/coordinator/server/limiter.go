@@ -30,6 +30,7 @@ const (
 	recordReads  // not calls, but their reads of ended crawls from the store
 	checks       // not calls, but the checking of their seeds and patterns
 	uploadWork   // not calls either, but the work on their uploads, and on the indexes that retries read
+	allTenants   // the work for all tenants together
 	strangers    // calls without a token, from one address; see strangers.go
 	allStrangers // and from all together
 	probes       // those of them that ask whether the coordinator can serve
@@ -83,6 +84,16 @@ func (k callKind) bounds() bounds {
 	}
 }
 
+// takesCPU reports whether a tenant pays for this kind with the coordinator's cores too. Others are no work of their own, or no tenant's.
+func (k callKind) takesCPU() bool { return k <= links || k == checks || k == uploadWork }
+
+// All tenants' calls together get so many cores, and may save up savedWork of each. Whoever stays within
+// modestPerSecond calls of a kind, and modestBurst saved up, does not wait for that.
+const (
+	savedWork                    = 4 * time.Second
+	modestPerSecond, modestBurst = 20, 500
+)
+
 // Beyond either of these a call is refused rather than queued.
 const (
 	maxWaiting = 4096 // calls at one limiter; each costs a goroutine and a connection
@@ -103,6 +114,8 @@ type limiter struct {
 	// pace counts time twice if it is told an earlier time after a later one, so the clock is read under mu.
 	mu   sync.Mutex
 	pace *rate.Limiter
+
+	modest, cores *limiter // nil unless its kind takes CPU
 
 	running chan struct{}
 	waiting atomic.Int64
@@ -145,7 +158,26 @@ func (l *limiter) await(ctx context.Context, calls int) error {
 	l.pace.ReserveN(now, calls)
 	l.mu.Unlock()
 	wait.Sleep(ctx, delay)
+	switch {
+	case l.cores == nil:
+	case l.modest.covers(calls):
+		l.cores.covers(calls)
+	default:
+		return l.cores.await(ctx, calls)
+	}
 	return ctx.Err()
+}
+
+// covers pays for so many calls, and reports whether that has left nothing owed. It runs up no debt beyond a burst.
+func (l *limiter) covers(calls int) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	left := l.pace.TokensAt(now)
+	if left > 0 {
+		l.pace.ReserveN(now, min(calls, l.pace.Burst()))
+	}
+	return left > float64(calls)
 }
 
 // allow pays for a call only if that takes no wait.
@@ -157,6 +189,11 @@ func (l *limiter) allow() bool {
 
 // charge counts a call as so many more: what a list or a crawl with many seeds costs is known only afterwards.
 func (l *limiter) charge(calls int) {
+	if l.cores != nil && l.modest.covers(calls) {
+		l.cores.covers(calls)
+	} else if l.cores != nil {
+		l.cores.charge(calls)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.pace.ReserveN(time.Now(), min(calls, l.pace.Burst()))
@@ -178,7 +215,10 @@ func (l *limiter) leave() { <-l.running }
 
 // limiters has entries only for tenants that have shown a valid token, and a fixed number for
 // strangers, who so cannot make it grow. The zero value is ready to use.
-type limiters struct{ byKey sync.Map }
+type limiters struct {
+	cores int // for all tenants' calls; at least one
+	byKey sync.Map
+}
 
 type limiterKey struct {
 	tenant string
@@ -189,7 +229,18 @@ func (ls *limiters) of(tenant string, kind callKind) *limiter {
 	key := limiterKey{tenant, kind}
 	l, ok := ls.byKey.Load(key)
 	if !ok {
-		l, _ = ls.byKey.LoadOrStore(key, newLimiter(key.kind.bounds()))
+		l, _ = ls.byKey.LoadOrStore(key, ls.create(kind))
 	}
 	return l.(*limiter)
+}
+
+func (ls *limiters) create(kind callKind) *limiter {
+	if cores := max(ls.cores, 1); kind == allTenants {
+		return newLimiter(bounds{perSecond: rate.Limit(cores) * rate.Every(timePerCall), burst: cores * int(savedWork/timePerCall)})
+	}
+	l := newLimiter(kind.bounds())
+	if kind.takesCPU() {
+		l.modest, l.cores = newLimiter(bounds{perSecond: modestPerSecond, burst: modestBurst}), ls.of("", allTenants)
+	}
+	return l
 }

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"runtime"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -83,6 +84,7 @@ type Server struct {
 // New returns a Server. It is cheap until Handler is called.
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, seed: maphash.MakeSeed(), spareBodies: make(chan struct{}, spareBodies), decoding: make(chan struct{}, maxDecoding)}
+	s.limiters.cores = runtime.GOMAXPROCS(0) / 2 // The rest is for the ledger and the workers.
 	s.cfg.Catalog.Store = pacedStore{cfg.Catalog.Store, &s.limiters}
 	return s
 }

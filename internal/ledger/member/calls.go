@@ -56,7 +56,7 @@ func (m *Member) listen(security *rpc.Security) (func(), error) {
 			Handler: handler, ConnContext: withConn, ConnState: boundStrangers(), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
 			ErrorLog: slog.NewLogLogger(m.cfg.Log.Handler(), slog.LevelDebug),
 		}
-		go server.Serve(tls.NewListener(listener, security.TLS()))
+		go server.Serve(tls.NewListener(listener, lobby.PaceHandshakes(security.TLS(), 500)))
 		return server
 	}
 	raft, guard := serve(raftListener{raftSocket}, http.HandlerFunc(m.serveRaft)), serve(guardListener, m.guardHandler())

@@ -1,4 +1,4 @@
-// Package lobby bounds a server's connections, so that nobody can use up its files or its memory.
+// Package lobby bounds a server's connections, so that nobody can use up its files, its memory or its CPU.
 //
 // A plain limit would let whoever came first lock all others out. So a full lobby takes the
 // newcomer, and closes the oldest connection of the party that has most.
@@ -10,6 +10,9 @@ import (
 	"net/netip"
 	"sync"
 	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // A party is small if it has at most one in so many of the guests.
@@ -17,8 +20,9 @@ const smallPartyOneIn = 32
 
 // A Lobby is safe for concurrent use.
 type Lobby struct {
-	limit int
-	next  *Lobby // whose spare room it may use, or nil
+	limit   int
+	next    *Lobby // whose spare room it may use, or nil
+	entries *rate.Limiter
 
 	mu      sync.Mutex
 	parties map[string]*list.List // of *guest, oldest first
@@ -37,7 +41,7 @@ func New(most, oneFileIn int) *Lobby {
 	files := syscall.Rlimit{Cur: 1024}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // it cannot fail with these arguments
 	limit := int(max(1, min(uint64(most), files.Cur/uint64(oneFileIn))))
-	return &Lobby{limit: limit, parties: map[string]*list.List{}, guests: map[net.Conn]*list.Element{}}
+	return &Lobby{limit: limit, entries: rate.NewLimiter(entriesPerSecond, entryBurst), parties: map[string]*list.List{}, guests: map[net.Conn]*list.Element{}}
 }
 
 // LeadingTo lets a new lobby take up to three times its limit, as far as the one that its guests move on to has
@@ -56,8 +60,11 @@ func (l *Lobby) borrowable() int {
 	return min(2*l.limit, l.next.limit-len(l.next.guests))
 }
 
-// EnterStranger is Enter for a connection that is known only by its address.
-func (l *Lobby) EnterStranger(conn net.Conn) { l.Enter(conn, PartyOf(conn)) }
+// EnterStranger is Enter for a connection that is known only by its address. In a flood it holds up the loop that accepts them.
+func (l *Lobby) EnterStranger(conn net.Conn) {
+	time.Sleep(l.entries.Reserve().Delay())
+	l.Enter(conn, PartyOf(conn))
+}
 
 // PartyOf names a stranger by its address. An IPv6 site, which is as easy to get as one IPv4 address, counts as one.
 func PartyOf(conn net.Conn) string {

@@ -63,7 +63,7 @@ type Network interface {
 func (s *Security) NewServer() *Server {
 	strangers := lobby.New(maxStrangers, 16)
 	server := grpc.NewServer(
-		grpc.Creds(waryCredentials{credentials.NewTLS(s.TLS()), strangers}),
+		grpc.Creds(waryCredentials{credentials.NewTLS(lobby.PaceHandshakes(s.TLS(), handshakesPerSecond)), strangers}),
 		grpc.ConnectionTimeout(10*time.Second),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.MaxSendMsgSize(MaxMessageBytes),

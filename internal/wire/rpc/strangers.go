@@ -14,7 +14,7 @@ import (
 
 const (
 	// All of a large cluster's workers may call at once. One that is ousted calls again.
-	maxStrangers = 1024
+	maxStrangers, handshakesPerSecond = 1024, 500
 	// A node's side of a handshake has about 3 KiB. TLS would keep a certificate of up to 256 KiB.
 	maxHandshakeBytes = 16 << 10
 )
