@@ -54,6 +54,7 @@ func showReport(w io.Writer, r export.Report) {
 	if r.Total.Revisits > 0 {
 		row(w, "of those, revisits", humanize.Comma(r.Total.Revisits))
 	}
+	table("DOMAIN", r.Domains)
 	table("HOST", r.Hosts)
 	table("STATUS", r.Statuses)
 	table("MIME TYPE", r.MIMETypes)

@@ -17,7 +17,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl/seedfile"
 )
 
-const seedsUsage = "read more URLs from this `file`: a list or a table, perhaps gzipped, of up to 10 million; - is standard input"
+const seedsUsage = "read more URLs from this `file`: a list or a table, perhaps gzipped, of up to 50 million; - is standard input"
 
 // readSeeds checks the seeds among the arguments and in a file, if one is named. It returns
 // them as gzipped text, and also one by one if they are few enough for a request.

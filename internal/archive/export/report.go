@@ -21,6 +21,7 @@ type Report struct {
 	Seeds     []SeedRow `json:"seeds"`
 	MIMETypes []Row     `json:"mime_types"`
 	Hosts     []Row     `json:"hosts"`
+	Domains   []Row     `json:"domains" doc:"Registered domains, each with all its hosts."`
 }
 
 // ReportHead is the part of a report whose size is bounded.
@@ -30,12 +31,12 @@ type ReportHead struct {
 	Total       index.Counts         `json:"total" doc:"URLs excluded while queued leave no record, so they count as failed here and in no table."`
 	Version     int64                `json:"version" doc:"The length of the WARC that is reported on."`
 	ReadBytes   int64                `json:"read_bytes" doc:"How much of that is counted. It can be less only with ?top=, while an archive from an older release is being indexed."`
-	Approximate bool                 `json:"approximate" doc:"Only with ?top=: there are thousands of seeds, hosts or types, and their counts may be too low."`
+	Approximate bool                 `json:"approximate" doc:"Only with ?top=: there are thousands of seeds, hosts, domains or types, and their counts may be too low."`
 	Statuses    []Row                `json:"statuses"`
 	Errors      []Entry              `json:"latest_errors"`
 }
 
-// A Row is the counts of one host, status or MIME type.
+// A Row is the counts of one host, domain, status or MIME type.
 type Row struct {
 	Name string `json:"name"`
 	index.Counts
@@ -167,6 +168,14 @@ func (e *Exporter) Summary(ctx context.Context, c Crawl, top int, giveUp <-chan 
 		r.Approximate = r.Approximate || len(kept) >= index.BusiestRows && !j.view.IsOnePart()
 	}
 	r.Seeds, r.MIMETypes, r.Hosts = []SeedRow{}, rowsOf(ranking.Top(index.Types, top)), rowsOf(ranking.Top(index.Hosts, top))
+	r.Domains = rowsOf(ranking.Top(index.Domains, top))
+	if domains := ranking[index.Domains]; len(domains) < index.BusiestRows { // Those of an old index have only its busiest hosts.
+		missing := r.Total.Saved
+		for _, t := range domains {
+			missing -= t.Saved
+		}
+		r.Approximate = r.Approximate || missing > 0
+	}
 	for _, t := range ranking.Top(index.Seeds, top) {
 		r.Seeds = append(r.Seeds, c.seedRow(t))
 	}
@@ -190,7 +199,7 @@ func (j job) openReport() ([]byte, error) {
 	return opening[:len(opening)-1], nil
 }
 
-// reportTexts lists exact totals, with one row to a line: the seeds in the crawl's order, and hosts and types by name.
+// reportTexts lists exact totals, with one row to a line: the seeds in the crawl's order, and the others by name.
 func reportTexts(opening []byte) []text {
 	seeds := func(j job, from string) index.Rows {
 		return index.Merge(index.From(j.crawl.emptySeeds("", len(j.crawl.Seeds)), from), j.view.Rows(j.ctx, from))
@@ -200,6 +209,7 @@ func reportTexts(opening []byte) []text {
 		literal([]byte(",\n\"seeds\":[")), listing{from: index.Seeds, rows: seeds, render: renderTotals}.chunks,
 		literal([]byte("],\n\"mime_types\":[")), listing{from: index.Types, render: renderTotals}.chunks,
 		literal([]byte("],\n\"hosts\":[")), listing{from: index.Hosts, render: renderTotals}.chunks,
+		literal([]byte("],\n\"domains\":[")), listing{from: index.Domains, render: renderTotals}.chunks,
 		literal([]byte("]}\n")),
 	}
 }

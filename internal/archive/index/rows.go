@@ -19,6 +19,7 @@ const (
 	ByURL    = "b" // + the key of its line in a CDXJ; without what only a log needs
 	Errors   = "c" // + the end of the record, inverted; only the latest of each batch
 	Sum      = "d" // of everything
+	Domains  = "g" // + the registered domain
 	Hosts    = "h" // + the name
 	Types    = "m" // + the MIME type
 	Statuses = "r" // + the status
@@ -27,7 +28,7 @@ const (
 )
 
 // TotalKinds lists the kinds of Total that are counted, in order.
-func TotalKinds() []string { return []string{Sum, Hosts, Types, Statuses, Seeds} }
+func TotalKinds() []string { return []string{Sum, Domains, Hosts, Types, Statuses, Seeds} }
 
 // NumberKey returns a key that sorts as its number does.
 func NumberKey(kind string, n int64) string {

@@ -153,6 +153,16 @@ type blockKey struct {
 
 // Rows yields a table's rows of one kind, from a key on.
 func (r Reader) Rows(ctx context.Context, root *wire.Ref, from string) Rows {
+	switch from[:1] {
+	case Domains:
+		return r.domainRows(ctx, root, from)
+	case Busiest:
+		return r.busiestRows(ctx, root, from)
+	}
+	return r.storedRows(ctx, root, from)
+}
+
+func (r Reader) storedRows(ctx context.Context, root *wire.Ref, from string) Rows {
 	return func(yield func([]Row, error) bool) {
 		s := &walk{Reader: r, ctx: ctx, table: Name(root.Object), from: from, yield: yield}
 		s.descend(root)

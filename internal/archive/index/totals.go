@@ -82,6 +82,7 @@ func (t Tally) Count(e *Entry) {
 	total := Total{Counts: countsOf(e)}
 	t.add(Sum, "", total)
 	t.add(Hosts, weburl.Host(e.URL), total)
+	t.add(Domains, crawl.RegisteredDomain(weburl.Host(e.URL)), total)
 	if e.Failure == "" {
 		t.add(Statuses, strconv.FormatInt(e.Status, 10), total)
 		t.add(Types, strings.ToLower(cmp.Or(e.MIME, NoMIME)), total)

@@ -61,6 +61,7 @@ func TestOutputsOfACrawlWithoutPages(t *testing.T) {
 	for _, query := range []string{"", "?top=5"} {
 		operator.want(200, "GET "+crawl+"/report"+query, "").has(t, `{"skips": {"address_refused": 1}, "statuses": [], "mime_types": [],
 			"total": {"saved": 0, "errors": 0, "failed": 1, "robots": 0, "bytes": 0},
+			"domains": [{"name": "127.0.0.1", "saved": 0, "errors": 0, "failed": 1, "robots": 0, "bytes": 0}],
 			"hosts": [{"name": "127.0.0.1", "saved": 0, "errors": 0, "failed": 1, "robots": 0, "bytes": 0}]}`)
 	}
 }

@@ -37,7 +37,7 @@ const (
 )
 
 func (s *Server) addSeedRoutes() {
-	const lines = "One URL or name a line, or a table with a column of them; perhaps gzipped; up to 10 million. Headings and notes are passed over."
+	const lines = "One URL or name a line, or a table with a column of them; perhaps gzipped; up to 50 million. Headings and notes are passed over."
 	text := &huma.MediaType{Schema: &huma.Schema{Type: huma.TypeString, Description: lines}}
 	object := &huma.MediaType{Schema: s.schema(reflect.TypeFor[api.SeedsRequest]())}
 	add(s, route{id: "create-seed-list", method: http.MethodPost, path: "/v1/seed-lists", status: http.StatusCreated,

@@ -22,8 +22,8 @@ import (
 
 // The bounds of one text. The bytes are counted without compression.
 const (
-	MaxSeeds = 10_000_000
-	MaxBytes = 1 << 30
+	MaxSeeds = 50_000_000
+	MaxBytes = 4 << 30
 )
 
 // maxHeadings is how many rows of titles and column names may come before the first seed.

@@ -84,6 +84,7 @@ export function reportPage(main, { id, signal }) {
         h("button", { onclick: () => chooseDownload(id, report.total.revisits > 0) }, "Download…")),
       totals(report),
       countTable("Seed", report.seeds, { label: "Status", class: "number", cell: (seed) => (seed.status < 0 ? "failed" : String(seed.status || "–")) }),
+      countTable("Domain", report.domains),
       countTable("Host", report.hosts),
       countTable("Status", report.statuses),
       countTable("MIME type", report.mime_types),
