@@ -184,6 +184,9 @@ type story struct {
 	changes  []change
 	wanted   time.Duration // see wantedUntil
 
+	robotsRead map[int]time.Duration // by host: when that was first served
+	embedders  map[int]*commons      // by third party: the evidence of the crawl's own sites
+
 	refetches  int
 	implied    int64         // URLs that the saved pages imply
 	trail      time.Duration // see measureTrail
@@ -207,6 +210,12 @@ func (s *story) breach(name, format string, args ...any) {
 
 func (s *story) prepare() {
 	slices.SortFunc(s.requests, func(a, b web.Request) int { return cmp.Compare(a.Start, b.Start) })
+	s.robotsRead = map[int]time.Duration{}
+	for _, r := range s.requests {
+		if read, ok := s.robotsRead[r.Ref.Host()]; r.Ref.Class() == web.Robots && r.Status == 200 && (!ok || r.End < read) {
+			s.robotsRead[r.Ref.Host()] = r.End
+		}
+	}
 	s.archived = make([]bool, len(s.requests))
 	if n := len(s.Archives); n > 0 && s.Archives[n-1].Final {
 		s.final = s.Archives[n-1]

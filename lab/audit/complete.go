@@ -59,38 +59,63 @@ func (s *story) checkComplete(saved *refSet) {
 	}
 }
 
-// checkHostLimits checks that each host's limits hold, and that a crawl which has finished lacks
-// only links at hosts that reached one. It returns how many such links there are.
+// A budget is a crawl's limits for each host, or for each domain, and what its archive has used of them.
+type budget struct {
+	of                      string
+	owner                   func(host int) int
+	maxPages, maxBytes      int
+	pages, bytes, linkBytes map[int]int
+}
+
+func (s *story) spend(of string, owner func(host int) int, maxPages, maxBytes int) budget {
+	b := budget{of, owner, cmp.Or(maxPages, math.MaxInt), cmp.Or(maxBytes, math.MaxInt), map[int]int{}, map[int]int{}, map[int]int{}}
+	for _, page := range s.final.Pages {
+		n := owner(page.Ref.Host())
+		if page.Ref.IsPage() {
+			// An embed may have been saved while this link was open, so only links count here.
+			if b.pages[n] >= b.maxPages || b.linkBytes[n] >= b.maxBytes {
+				s.breach(Limits, "saved %s after %d pages and %d bytes of its %s", s.site.URL(page.Ref), b.pages[n], b.linkBytes[n], of)
+			}
+			b.pages[n]++
+			b.linkBytes[n] += int(page.Bytes)
+		}
+		b.bytes[n] += int(page.Bytes)
+	}
+	return b
+}
+
+func (b budget) isSpent(r web.Ref) bool {
+	n := b.owner(r.Host())
+	return b.pages[n] >= b.maxPages || b.bytes[n] >= b.maxBytes
+}
+
+// checkHostLimits checks that the limits of each host and domain hold, and that a crawl which has finished lacks
+// only links at those that reached one. It returns how many such links there are.
 func (s *story) checkHostLimits(implied, saved *refSet) (left int64) {
 	if !s.Plan.LimitsHosts() {
 		return 0
 	}
-	isLink := web.Ref.IsPage
-	maxPages, maxBytes := cmp.Or(s.Plan.MaxPagesPerHost, math.MaxInt), cmp.Or(s.Plan.MaxBytesPerHost, math.MaxInt)
-	pages, bytes, linkBytes := map[int]int{}, map[int]int{}, map[int]int{}
-	for _, page := range s.final.Pages {
-		host := page.Ref.Host()
-		if isLink(page.Ref) {
-			// An embed may have been saved while this link was open, so only links count here.
-			if pages[host] >= maxPages || linkBytes[host] >= maxBytes {
-				s.breach(Limits, "saved %s after %d pages and %d bytes of its host", s.site.URL(page.Ref), pages[host], linkBytes[host])
-			}
-			pages[host]++
-			linkBytes[host] += int(page.Bytes)
-		}
-		bytes[host] += int(page.Bytes)
+	budgets := []budget{
+		s.spend("host", func(host int) int { return host }, s.Plan.MaxPagesPerHost, s.Plan.MaxBytesPerHost),
+		s.spend("domain", s.site.DomainOf, s.Plan.MaxPagesPerDomain, s.Plan.MaxBytesPerDomain),
 	}
+	var warnings []string
 	for ref := range implied.all {
-		switch full := pages[ref.Host()] >= maxPages || bytes[ref.Host()] >= maxBytes; {
-		case saved.has(ref), s.forbidden(ref), s.site.NeverServed(ref):
-		case full && isLink(ref):
+		if saved.has(ref) || s.forbidden(ref) || s.site.NeverServed(ref) {
+			continue
+		}
+		spent := slices.IndexFunc(budgets, func(b budget) bool { return b.isSpent(ref) })
+		if spent >= 0 && ref.IsPage() {
 			left++
-		case s.mustBeWhole():
+			if code := budgets[spent].of + "_limit_reached"; !slices.Contains(warnings, code) {
+				warnings = append(warnings, code)
+			}
+		} else if s.mustBeWhole() {
 			s.breach(NothingLost, "finished without %s, which no limit excuses", s.site.URL(ref))
 		}
 	}
 	if left > 0 && s.mustBeWhole() {
-		s.wantWarning("a host has reached its limit", "host_limit_reached")
+		s.wantWarning("a limit has left links out", warnings...)
 	}
 	return left
 }

@@ -100,7 +100,7 @@ func (s *story) checkConduct() {
 		checkRule(Limits, "max_slots", spans, most, func(t time.Duration) (int, time.Duration) { return s.boldestAt(t).MaxSlots, 0 })
 	}
 	for host := range byHost(spans) {
-		s.auditor.checkRests("its own politeness", host, s.boldestAt)
+		s.auditor.checkRests("its own politeness", host, s.termsAtHost(host[0].ref.Host()))
 		if !s.Plan.IgnoreRobots {
 			s.checkRobots(host)
 		}
@@ -143,9 +143,8 @@ func (s *story) checkRobots(host []span) {
 // that many sites embed, another crawl's request will do.
 func (s *story) readRobotsBefore(page span) bool {
 	readBy := func(reader *story) bool {
-		return slices.ContainsFunc(reader.requests, func(r web.Request) bool {
-			return r.Ref == web.NewRef(web.Robots, page.ref.Host(), 0) && r.Status == 200 && r.End <= page.start
-		})
+		read, ok := reader.robotsRead[page.ref.Host()]
+		return ok && read <= page.start
 	}
 	party := s.auditor.parties[page.ref.Host()]
 	return readBy(s) || party != nil && party.popular(page.start) && slices.ContainsFunc(party.crawls, readBy)

@@ -104,14 +104,19 @@ func (w wariness) binds(r span, terms workload.Terms) bool {
 // may add one quick connection's requests to what its width allows, and no more.
 type haste struct {
 	starts, quick []time.Duration
-	lastEnd       map[*web.Graph]time.Duration
+	lastEnd       map[hastySite]time.Duration
+}
+
+type hastySite struct {
+	*web.Graph
+	domain int
 }
 
 // exceeds takes the next request, and reports whether there are now too many.
 func (h *haste) exceeds(r span, width int) bool {
-	terms, site := r.story.boldestAt(r.start), r.story.site.SiteOf(r.ref)
+	terms, site := r.story.boldestAt(r.start), hastySite{r.story.site.SiteOf(r.ref), r.story.site.DomainOf(r.ref.Host())}
 	if h.lastEnd == nil {
-		h.lastEnd = map[*web.Graph]time.Duration{}
+		h.lastEnd = map[hastySite]time.Duration{}
 	}
 	last, known := h.lastEnd[site]
 	h.lastEnd[site] = max(last, r.end)

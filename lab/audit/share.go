@@ -47,7 +47,7 @@ func (s *story) predictable() bool {
 // modelled reports whether the crawl's demand is known. It is not while a site's trouble makes
 // the crawl rest. Any other crawl is taken to want what it got, and is not judged.
 func (s *story) modelled() bool {
-	return s.predictable() && s.site.Trouble == web.Well && s.site.LimitPerSecond == 0 && s.site.Cores == 0 &&
+	return s.predictable() && s.site.Trouble == web.Well && s.site.LimitPerSecond == 0 && s.site.Cores == 0 && !s.site.Registry.Has(web.Dead|web.Erring) &&
 		!s.isBlocked() && !s.Plan.LimitsHosts() && s.Plan.LateSeeds == 0 && s.Plan.How != workload.Retry
 }
 

@@ -35,20 +35,58 @@ type commons struct {
 func (a *auditor) gatherParties() {
 	a.parties = map[int]*commons{}
 	for _, crawls := range a.sites {
-		served := never
+		site, served := crawls[0].site, map[int]time.Duration{0: never} // when each front page first was
 		for _, s := range crawls {
-			if i := slices.IndexFunc(s.requests, func(r web.Request) bool { return r.Ref == web.Seed }); i >= 0 {
-				served = min(served, s.requests[i].End)
+			s.embedders = map[int]*commons{}
+			for host, at := range s.frontPages() {
+				served[host] = min(cmp.Or(served[host], never), at)
+				for party := range site.Parties(host) {
+					own := cmp.Or(s.embedders[party], &commons{})
+					own.evidence, s.embedders[party] = append(own.evidence, at), own
+				}
+			}
+			for _, own := range s.embedders {
+				slices.Sort(own.evidence)
 			}
 		}
-		for host, site := range crawls[0].site.Parties() {
-			party := cmp.Or(a.parties[host], &commons{name: site.Name, site: site})
-			party.crawls, party.evidence = append(party.crawls, crawls...), append(party.evidence, served)
-			a.parties[host] = party
+		embedded := map[int]bool{}
+		for host, at := range served {
+			for number, graph := range site.Parties(host) {
+				party := cmp.Or(a.parties[number], &commons{name: graph.Name, site: graph})
+				if !embedded[number] {
+					party.crawls = append(party.crawls, crawls...)
+				}
+				party.evidence, a.parties[number], embedded[number] = append(party.evidence, at), party, true
+			}
 		}
 	}
 	for _, party := range a.parties {
 		slices.Sort(party.evidence)
+	}
+}
+
+// frontPages returns when the front page of each of the crawl's domains was first asked for and answered.
+func (s *story) frontPages() map[int]time.Duration {
+	served := map[int]time.Duration{}
+	for _, r := range s.requests {
+		host := r.Ref.Host()
+		if _, known := served[host]; !known && r.Ref == web.NewRef(web.Page, s.site.DomainOf(host), 0) {
+			served[host] = r.End
+		}
+	}
+	return served
+}
+
+// termsAtHost is boldestAt for one host. At a third party that may be widened, a crawl has a connection for each of its sites that embeds it.
+func (s *story) termsAtHost(host int) boldestTerms {
+	own, party := s.embedders[host], s.auditor.parties[host]
+	if own == nil {
+		return s.boldestAt
+	}
+	return func(t time.Duration) workload.Terms {
+		terms := s.boldestAt(t)
+		terms.Connections = max(terms.Connections, min(own.domains(t), party.earned(t)))
+		return terms
 	}
 }
 
@@ -72,15 +110,25 @@ func (a *auditor) checkCommons() (loads []Load) {
 	each(a.sites, a.checkSharedSite)
 	addresses := map[int]*commons{}
 	for _, s := range a.stories {
-		var address *commons
-		if number := s.site.Server; number != 0 && a.Workload.DNS {
-			address = cmp.Or(addresses[number], &commons{name: fmt.Sprint("address ", number), site: s.site})
-			address.crawls, addresses[number] = append(address.crawls, s), address
+		addressOf := func(host int) *commons {
+			number := s.site.ServerOf(host)
+			if number == 0 || !a.Workload.DNS {
+				return nil
+			}
+			if addresses[number] == nil {
+				addresses[number] = &commons{name: fmt.Sprint("address ", number), site: s.site}
+			}
+			address := addresses[number]
+			if n := len(address.crawls); n == 0 || address.crawls[n-1] != s {
+				address.crawls = append(address.crawls, s)
+			}
+			return address
 		}
+		addressOf(0)
 		for _, r := range s.spans() {
-			user := address
-			if r.ref.ThirdParty() {
-				user = a.parties[r.ref.Host()]
+			user := a.parties[r.ref.Host()]
+			if !r.ref.ThirdParty() {
+				user = addressOf(r.ref.Host())
 			}
 			if user != nil {
 				user.spans = append(user.spans, r)
@@ -102,7 +150,8 @@ func (a *auditor) checkCommons() (loads []Load) {
 		loads = append(loads, a.checkWidth(address, least, func(time.Duration) int { return mostWidth }))
 	}
 	slices.SortFunc(loads, func(a, b Load) int { return cmp.Or(b.Requests-a.Requests, cmp.Compare(a.Name, b.Name)) })
-	return loads
+	const mostLoads = 5000 // A registry has millions of addresses.
+	return loads[:min(len(loads), mostLoads)]
 }
 
 func sortByStart(spans []span) {
@@ -184,6 +233,9 @@ func (c *ceiling) advance(t time.Duration, least, earned int) {
 func (a *auditor) checkWidth(c *commons, least boldestTerms, earned func(time.Duration) int) Load {
 	load := Load{Name: c.name, Crawls: len(c.crawls), Requests: len(c.spans)}
 	load.Fragile = c.site.Cores > 0 || c.crawls[0].site.ThirdParties == 0
+	if load.OfRegistry = slices.ContainsFunc(c.crawls, func(s *story) bool { return s.site.Registry != 0 }); load.OfRegistry {
+		load.Fragile = false
+	}
 	if len(c.spans) == 0 {
 		return load
 	}
@@ -257,6 +309,7 @@ type Load struct {
 	Connections int     `json:"connections"` // the most that were busy or resting; at an address, busy
 	Slowdown    Sample  `json:"slowdown"`
 	Fragile     bool    `json:"-"` // the workload put it there to see how it is treated
+	OfRegistry  bool    `json:"-"`
 }
 
 func (l *Load) add(r span) {
@@ -273,7 +326,7 @@ func (l *Load) add(r span) {
 func (r *Report) printCommons(p *printer) {
 	const busiest = 6
 	for i, l := range r.Loads {
-		if i >= busiest && !l.Fragile || l.Crawls < 4 {
+		if i >= busiest && !l.Fragile || l.Crawls < 4 && !l.OfRegistry {
 			continue
 		}
 		line := fmt.Sprintf("%d crawls, %.1f requests a second, up to %d connections, %d%% robots.txt", l.Crawls, l.PerSecond, l.Connections, 100*l.Robots/max(1, l.Requests))

@@ -76,7 +76,7 @@ func (s *story) addTrouble(r *Report) {
 		}
 	}
 	site := s.site
-	if len(s.outages) == 0 && site.Trouble == web.Well && site.Failing+site.DeadHosts+site.Embeds+site.LimitPerSecond+site.KBPerSecond == 0 &&
+	if len(s.outages) == 0 && site.Trouble == web.Well && !site.Registry.Has(web.Dead|web.Erring) && site.Failing+site.DeadHosts+site.Embeds+site.LimitPerSecond+site.KBPerSecond == 0 &&
 		!s.auditor.Workload.Cuts(record.Worker) {
 		return
 	}

@@ -289,7 +289,9 @@ func (c *crawl) uploadSeeds(ctx context.Context, spec map[string]any) bool {
 		return false
 	}
 	delete(spec, "seeds")
-	spec["seed_list"], spec["scope"].(map[string]any)["kind"] = list.ID, "host"
+	if spec["seed_list"] = list.ID; c.Plan.Site.Registry == 0 {
+		spec["scope"].(map[string]any)["kind"] = "host"
+	}
 	return true
 }
 
@@ -312,6 +314,7 @@ func specOf(name string, p workload.Crawl) map[string]any {
 		"max_pages": p.MaxPages, "max_frontier": p.MaxFrontier, "max_slots": p.MaxSlots,
 		"fetch_timeout_ms": p.FetchTimeoutMS, "max_body_bytes": p.MaxBodyBytes, "host_patience_s": p.HostPatienceS,
 		"max_pages_per_host": p.MaxPagesPerHost, "max_bytes_per_host": p.MaxBytesPerHost,
+		"max_pages_per_domain": p.MaxPagesPerDomain, "max_bytes_per_domain": p.MaxBytesPerDomain,
 	} {
 		if value > 0 {
 			limits[key] = value

@@ -26,9 +26,9 @@ const (
 )
 
 const (
-	numberBits = 38
+	numberBits = 35
 	maxNumber  = 1 << numberBits
-	maxHosts   = 1 << 23
+	maxHosts   = 1 << 26
 	hostFanout = 20 // hosts that a front page introduces
 )
 
@@ -62,7 +62,7 @@ type Graph struct {
 // Graph prepares the site for questions.
 func (s Site) Graph() *Graph {
 	g := s.graph()
-	g.drawEmbeds()
+	g.embeds = g.drawEmbeds(0)
 	return g
 }
 
@@ -83,6 +83,8 @@ func (s Site) graph() *Graph {
 
 func (g *Graph) pagesOn(host int) int64 {
 	switch {
+	case g.isSubdomain(host):
+		return 1
 	case g.Pages == 0, every(g.EndlessHosts, int64(host)):
 		return maxNumber
 	case g.Uneven != 0:
@@ -117,6 +119,9 @@ func (g *Graph) Children(to []Ref, r Ref) []Ref {
 	for h := hostFanout*host + 1; page == 0 && h <= hostFanout*(host+1) && h < g.Hosts; h++ {
 		to = append(to, NewRef(Page, h, 0))
 	}
+	if page == 0 {
+		to = g.appendSubdomains(to, host)
+	}
 	if every(g.Private, page) {
 		to = append(to, NewRef(Private, host, page))
 	}
@@ -131,9 +136,8 @@ func (g *Graph) Children(to []Ref, r Ref) []Ref {
 		for i := range g.DeadHosts {
 			to = append(to, NewRef(Page, max(1, g.Hosts)+int(page)*g.DeadHosts+i, 0))
 		}
-		to = g.appendNew(to, page)
 	}
-	return to
+	return g.embedsOf(host).appendNew(to, page)
 }
 
 // Outlinks appends all of r's links: its children, then links back to earlier pages. Those are
@@ -142,8 +146,8 @@ func (g *Graph) Children(to []Ref, r Ref) []Ref {
 func (g *Graph) Outlinks(to []Ref, r Ref) []Ref {
 	full := len(to) + g.links()
 	to = g.Children(to, r)
-	if r.Class() == Page && r.Host() == 0 && r != Seed {
-		to = append(to, g.everywhere...)
+	if r.Class() == Page && r.Number() > 0 {
+		to = append(to, g.embedsOf(r.Host()).everywhere...)
 	}
 	if r.Class() == Page && g.FileKB > 0 {
 		if full += ownPictures + sharedFiles; r.Number() > 0 {
@@ -154,7 +158,7 @@ func (g *Graph) Outlinks(to []Ref, r Ref) []Ref {
 	for r.Class() == Page && len(to) < full {
 		host := r.Host()
 		if host > 0 && random.below(5) == 0 {
-			host = int(random.below(int64(host)))
+			host = int(random.below(int64(min(host, max(1, g.Hosts)))))
 		}
 		to = append(to, g.entrance(host, random.below(min(r.Number()+1, g.pagesOn(host)))))
 	}
@@ -166,7 +170,7 @@ func (g *Graph) Status(r Ref) int {
 	switch {
 	case r.ThirdParty() && (r.Class() == Image || r.Class() == Style || r.Class() == Robots):
 		return 200
-	case r.Class() == Other || r.Host() >= max(1, g.Hosts) || g.pageOf(r) >= g.pagesOn(r.Host()):
+	case r.Class() == Other || r.Host() >= max(1, g.Hosts) && !g.isSubdomain(r.Host()) || g.pageOf(r) >= g.pagesOn(r.Host()):
 		return 404
 	case r.Class() == Redirect:
 		return 301
@@ -178,7 +182,10 @@ func (g *Graph) Status(r Ref) int {
 func (g *Graph) NeverServed(r Ref) bool { return r.Class() == Failing || g.HostIsDead(r) }
 
 // HostIsDead reports whether r's host is in trouble for good.
-func (g *Graph) HostIsDead(r Ref) bool { return g.SiteOf(r).Dead() || g.isDeadHost(r.Host()) }
+func (g *Graph) HostIsDead(r Ref) bool {
+	_, until := g.ailment(r.Host())
+	return g.SiteOf(r).Dead() || g.isDeadHost(r.Host()) || until == forGood
+}
 
 func (g *Graph) isDeadHost(host int) bool {
 	return g.DeadHosts > 0 && host >= max(1, g.Hosts) && host < firstParty
@@ -203,8 +210,8 @@ func (g *Graph) Locate(url string) Ref {
 func (g *Graph) appendOrigin(b []byte, host int) []byte {
 	site := g.SiteOf(NewRef(Page, host, 0))
 	b = append(b, site.scheme...)
-	if host > 0 && site == g {
-		b = append(strconv.AppendInt(append(b, 'h'), int64(host), 10), '.')
+	if site == g {
+		return append(g.appendName(b, host), g.port...)
 	}
 	return append(append(b, site.domain...), g.port...)
 }

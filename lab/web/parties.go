@@ -115,10 +115,10 @@ func (g *Graph) SiteOf(r Ref) *Graph {
 	return g
 }
 
-// Parties returns the third parties that the site's pages lead to, by their hosts' numbers.
-func (g *Graph) Parties() map[int]*Graph {
+// Parties returns the third parties that the pages of one of the site's hosts lead to, by their hosts' numbers.
+func (g *Graph) Parties(host int) map[int]*Graph {
 	found := map[int]*Graph{}
-	for _, file := range g.appendNew(nil, 0) {
+	for _, file := range g.embedsOf(host).appendNew(nil, 0) {
 		for _, r := range g.Children([]Ref{file}, file) {
 			found[r.Host()] = g.SiteOf(r)
 		}
@@ -126,51 +126,68 @@ func (g *Graph) Parties() map[int]*Graph {
 	return found
 }
 
-// embeds are the third parties' files on the pages of a site's first host.
+// embeds are the third parties' files on the pages of one host.
 type embeds struct {
 	everywhere []Ref // on every page
 	front      []Ref // on the front page alone
 	galleries  []Ref // the last of those from each party that keeps the site's pictures
+	oneOfMany  bool  // its host is a registry's, whose galleries end
 }
 
-// drawEmbeds picks the site's third parties. Its files there are its own, as nine in ten are on the real web.
-func (g *Graph) drawEmbeds() {
+// embedsOf has none but for a site's first host, and the domains of a registry.
+func (g *Graph) embedsOf(host int) embeds {
+	switch {
+	case host == 0:
+		return g.embeds
+	case g.Registry == 0 || host >= g.Hosts:
+		return embeds{}
+	}
+	return g.drawEmbeds(host)
+}
+
+// drawEmbeds picks a host's third parties. Its files there are its own, as nine in ten are on the real web.
+func (g *Graph) drawEmbeds(host int) (e embeds) {
+	first := int64(g.salt%(1<<9)) << 24
+	if g.Registry != 0 {
+		first, e.oneOfMany = int64(host)<<fileBits, true
+	}
 	files := func(party, count int) (refs []Ref) {
 		class := Image
 		if parties()[party].Name == fontStyles {
 			class = Style
 		}
 		for n := range int64(count) {
-			refs = append(refs, NewRef(class, firstParty+party, int64(g.salt%(1<<12))<<24+n))
+			refs = append(refs, NewRef(class, firstParty+party, first+n))
 		}
 		return refs
 	}
 	if g.Embeds > 0 {
-		g.front = files(g.Embeds-1, max(1, g.EmbeddedFiles))
+		e.front = files(g.Embeds-1, max(1, g.EmbeddedFiles))
 	}
 	if g.ThirdParties == 0 {
-		return
+		return e
 	}
-	random := stream(g.salt)
+	random := stream(g.salt + uint64(host)<<32)
 	for i, p := range parties() {
 		if random.fraction() >= p.sites {
 			continue
 		}
 		refs := files(i, int(p.files+random.fraction()))
 		if p.files < galleryFiles {
-			g.everywhere = append(g.everywhere, refs...)
+			e.everywhere = append(e.everywhere, refs...)
 		} else {
-			g.front, g.galleries = append(g.front, refs...), append(g.galleries, refs[len(refs)-1])
+			e.front, e.galleries = append(e.front, refs...), append(e.galleries, refs[len(refs)-1])
 		}
 	}
+	return e
 }
 
 // appendNew appends the files that a page introduces.
-func (e *embeds) appendNew(to []Ref, page int64) []Ref {
+func (e embeds) appendNew(to []Ref, page int64) []Ref {
 	if page == 0 {
 		return append(append(to, e.everywhere...), e.front...)
 	}
-	if page%galleryEvery == 0 {
+	if page%galleryEvery == 0 && (!e.oneOfMany || page/galleryEvery < 1<<(fileBits-1)) {
 		for _, last := range e.galleries {
 			to = append(to, last+Ref(page/galleryEvery))
 		}

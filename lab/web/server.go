@@ -176,7 +176,7 @@ func (s *Server) find(name string) (*liveSite, int) {
 		live.limiter = rate.NewLimiter(rate.Limit(site.LimitPerSecond), site.LimitPerSecond)
 	}
 	if site.Cores > 0 {
-		shared, _ := s.weak.LoadOrStore(site.address(domain).String(), &cores{freeAt: make([]time.Duration, site.Cores)})
+		shared, _ := s.weak.LoadOrStore(live.address(domain).String(), &cores{freeAt: make([]time.Duration, site.Cores)})
 		live.cores = shared.(*cores)
 	}
 	known, _ := s.sites.LoadOrStore(domain, live)

@@ -25,9 +25,11 @@ type Site struct {
 	Name string // one DNS label; it also seeds the pages' content
 	Kind Kind
 
-	Pages  int // on each host; zero is endless
-	Hosts  int // the first has the site's own name, the rest are its subdomains
-	Uneven int // if 1, host h has Pages/(h+1) pages: Zipf's law
+	Pages int // on each host; zero is endless
+	Hosts int // the first has the site's own name, the rest are its subdomains
+	// Registry, if set, gives each host a domain of its own: see registry.go.
+	Registry Registry
+	Uneven   int // if 1, host h has Pages/(h+1) pages: Zipf's law
 	// EndlessHosts makes one host in so many endless.
 	EndlessHosts int
 	KB           int // size of a page; 30
@@ -95,7 +97,7 @@ func (s *Site) parameters() []parameter {
 		{"m", &s.Embeds}, {"mf", &s.EmbeddedFiles},
 		{"x", (*int)(&s.Trouble)}, {"xa", &s.TroubleAfterS}, {"xf", &s.TroubleForS},
 		{"z", &s.Encoding}, {"q", &s.NameMS}, {"s", &s.Server}, {"c", &s.Cores}, {"w", &s.ThirdParties},
-		{"eh", &s.EndlessHosts}, {"j", &s.Scripts}, {"jb", &s.Built}, {"g", &s.Changing},
+		{"ry", (*int)(&s.Registry)}, {"eh", &s.EndlessHosts}, {"j", &s.Scripts}, {"jb", &s.Built}, {"g", &s.Changing},
 	}
 }
 
@@ -120,6 +122,9 @@ func (s Site) Check() error {
 	}
 	if s.Hosts+s.Pages*s.DeadHosts > firstParty || s.Fresh > s.links() {
 		return fmt.Errorf("site %s: too many hosts, or more fresh links than links", s.Domain())
+	}
+	if s.Registry != 0 && s.DeadHosts+s.Server+s.Embeds > 0 {
+		return fmt.Errorf("site %s: a registry has dead hosts, addresses and third parties of its own", s.Domain())
 	}
 	if s.FileKB > 0 && s.Images+s.Built > 0 {
 		return fmt.Errorf("site %s: pages of real weight have no further images", s.Domain())
@@ -158,8 +163,12 @@ func splitHost(name string) (domain string, host int) {
 	if strings.Count(name, ".") == 3 && name[0] == 'h' {
 		label, rest, _ := strings.Cut(name, ".")
 		if n, err := strconv.Atoi(label[1:]); err == nil && n > 0 && n < firstParty {
-			return rest, n
+			domain, _ = cutDomain(rest)
+			return domain, n
 		}
+	}
+	if domain, host = cutDomain(name); host > 0 {
+		return domain, host
 	}
 	return name, partyHosts()[name]
 }
@@ -176,7 +185,9 @@ func (s Site) Latency(age time.Duration) time.Duration {
 func (s Site) CrawlDelay() time.Duration { return time.Duration(s.CrawlDelayS) * time.Second }
 
 // Endless reports whether a crawl of the site can only be ended from outside.
-func (s Site) Endless() bool { return s.Kind == Ordinary && (s.Pages == 0 || s.EndlessHosts > 0) }
+func (s Site) Endless() bool {
+	return s.Kind == Ordinary && (s.Pages == 0 || s.EndlessHosts > 0 || s.Registry.Has(Farms))
+}
 
 func (s Site) links() int {
 	if s.Links == 0 {

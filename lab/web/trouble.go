@@ -22,6 +22,9 @@ const (
 	NameIsMissing         // DNS answers NXDOMAIN
 )
 
+// forGood is the end of trouble that has none.
+const forGood time.Duration = math.MaxInt64 / 2
+
 // ParseTrouble reads the word that a workload uses. The empty word means Well.
 func ParseTrouble(word string) (Trouble, bool) {
 	i := slices.Index([]string{"", "500", "503", "resets", "hangs", "drops-packets", "name-fails", "name-times-out", "name-is-missing"}, word)
@@ -36,7 +39,7 @@ func (s Site) Outage() (from, until time.Duration) {
 	case s.Trouble == Well:
 		return 0, 0
 	case s.Dead():
-		return from, math.MaxInt64 / 2
+		return from, forGood
 	}
 	return from, from + time.Duration(s.TroubleForS)*time.Second
 }
@@ -47,7 +50,10 @@ func (s Site) Dead() bool { return s.Trouble != Well && s.TroubleForS == 0 }
 // trouble returns what ails one of the site's hosts now, and for how much longer.
 func (s *liveSite) trouble(host int, now time.Duration) (Trouble, time.Duration) {
 	if s.isDeadHost(host) {
-		return Resets, math.MaxInt64 / 2
+		return Resets, forGood
+	}
+	if trouble, until := s.ailment(host); now-s.born < until {
+		return trouble, until
 	}
 	from, until := s.Outage()
 	if age := max(0, now-s.born); from <= age && age < until {

@@ -159,7 +159,7 @@ func TestThirdPartiesFollowTheSurvey(t *testing.T) {
 	const sites = 4000
 	var embedding, tags, fonts float64
 	for i := range sites {
-		found := Site{Name: fmt.Sprint("s", i), ThirdParties: 1}.Graph().Parties()
+		found := Site{Name: fmt.Sprint("s", i), ThirdParties: 1}.Graph().Parties(0)
 		embedding += float64(min(1, len(found))) / sites
 		for _, party := range found {
 			switch party.Name {

@@ -101,19 +101,20 @@ type Crawl struct {
 	Tenant      int
 	Site        web.Site
 	Terms
-	IgnoreRobots                     bool
-	Exclude                          []string
-	MaxPages, MaxFrontier            int
-	HostPatienceS                    int
-	FetchTimeoutMS, MaxBodyBytes     int
-	MaxPagesPerHost, MaxBytesPerHost int
-	SeedList                         bool
-	LateSeeds                        time.Duration
-	Follows, How                     string // the name of an earlier crawl, and one of the ways to follow it
-	Run, Runs                        int    // which of its schedule's runs it is, from 0, and how many there are
-	Actions                          []Action
-	Background                       bool
-	Sampled                          bool // its archive is downloaded and checked
+	IgnoreRobots                         bool
+	Exclude                              []string
+	MaxPages, MaxFrontier                int
+	HostPatienceS                        int
+	FetchTimeoutMS, MaxBodyBytes         int
+	MaxPagesPerHost, MaxBytesPerHost     int
+	MaxPagesPerDomain, MaxBytesPerDomain int
+	SeedList                             bool
+	LateSeeds                            time.Duration
+	Follows, How                         string // the name of an earlier crawl, and one of the ways to follow it
+	Run, Runs                            int    // which of its schedule's runs it is, from 0, and how many there are
+	Actions                              []Action
+	Background                           bool
+	Sampled                              bool // its archive is downloaded and checked
 }
 
 // MustEnd reports whether the crawl has to come to an end without the run's help.
@@ -121,8 +122,10 @@ func (c Crawl) MustEnd() bool {
 	return !c.Background && (!c.Site.Endless() || c.MaxPages > 0 || c.MaxFrontier > 0 || c.LimitsHosts())
 }
 
-// LimitsHosts reports whether the crawl has a limit for each host.
-func (c Crawl) LimitsHosts() bool { return c.MaxPagesPerHost+c.MaxBytesPerHost > 0 }
+// LimitsHosts reports whether the crawl has a limit for each host, or for each domain.
+func (c Crawl) LimitsHosts() bool {
+	return c.MaxPagesPerHost+c.MaxBytesPerHost+c.MaxPagesPerDomain+c.MaxBytesPerDomain > 0
+}
 
 // Impatient reports whether the crawl is told to give its site up before the site's outage ends.
 func (c Crawl) Impatient() bool { return 0 < c.HostPatienceS && c.HostPatienceS < c.Site.TroubleForS }
@@ -213,6 +216,7 @@ func (g Group) crawl(r *rand.Rand) Crawl {
 		MaxPages: g.MaxPages.draw(r), MaxFrontier: g.MaxFrontier.draw(r),
 		FetchTimeoutMS: g.FetchTimeoutMS.draw(r), MaxBodyBytes: g.MaxBodyBytes.draw(r), HostPatienceS: g.HostPatienceS.draw(r),
 		MaxPagesPerHost: g.MaxPagesPerHost.draw(r), MaxBytesPerHost: g.MaxBytesPerHost.draw(r), SeedList: g.SeedList,
+		MaxPagesPerDomain: g.MaxPagesPerDomain.draw(r), MaxBytesPerDomain: g.MaxBytesPerDomain.draw(r),
 		LateSeeds: g.LateSeeds, Runs: g.Runs,
 	}
 	if g.DefaultPoliteness {
@@ -222,10 +226,11 @@ func (g Group) crawl(r *rand.Rand) Crawl {
 }
 
 func (s Site) draw(name string, r *rand.Rand) web.Site {
-	trouble, _ := web.ParseTrouble(s.Trouble) // Parse has checked both words
+	trouble, _ := web.ParseTrouble(s.Trouble) // Parse has checked these words
+	registry, _ := web.ParseRegistry(s.Registry)
 	party, _ := web.PartyNamed(s.Embeds)
 	return web.Site{
-		Name: name, Kind: web.Kind(s.Kind),
+		Name: name, Kind: web.Kind(s.Kind), Registry: registry,
 		Pages: s.Pages.draw(r), Hosts: s.Hosts.draw(r), Uneven: s.Uneven.draw(r), EndlessHosts: s.EndlessHosts.draw(r),
 		KB: s.KB.draw(r), Links: s.Links.draw(r), Fresh: s.Fresh.draw(r), TLS: s.TLS.draw(r),
 		LatencyMS: s.LatencyMS.draw(r), SlowAfterMS: s.SlowAfterMS.draw(r), SlowMS: s.SlowMS.draw(r),

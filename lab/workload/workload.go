@@ -137,21 +137,23 @@ type Group struct {
 	Pool string `yaml:"pool"`
 	Site Site   `yaml:"site"`
 
-	Weight          Range `yaml:"weight"`
-	Connections     Range `yaml:"connections"`
-	DelayMS         Range `yaml:"delay_ms"` // zero unless given
-	IgnoreRobots    bool  `yaml:"ignore_robots"`
-	MaxPages        Range `yaml:"max_pages"`
-	MaxFrontier     Range `yaml:"max_frontier"`
-	MaxSlots        Range `yaml:"max_slots"`
-	FetchTimeoutMS  Range `yaml:"fetch_timeout_ms"`
-	HostPatienceS   Range `yaml:"host_patience_s"`
-	MaxBodyBytes    Range `yaml:"max_body_bytes"`
-	MaxPagesPerHost Range `yaml:"max_pages_per_host"`
-	MaxBytesPerHost Range `yaml:"max_bytes_per_host"`
+	Weight            Range `yaml:"weight"`
+	Connections       Range `yaml:"connections"`
+	DelayMS           Range `yaml:"delay_ms"` // zero unless given
+	IgnoreRobots      bool  `yaml:"ignore_robots"`
+	MaxPages          Range `yaml:"max_pages"`
+	MaxFrontier       Range `yaml:"max_frontier"`
+	MaxSlots          Range `yaml:"max_slots"`
+	FetchTimeoutMS    Range `yaml:"fetch_timeout_ms"`
+	HostPatienceS     Range `yaml:"host_patience_s"`
+	MaxBodyBytes      Range `yaml:"max_body_bytes"`
+	MaxPagesPerHost   Range `yaml:"max_pages_per_host"`
+	MaxBytesPerHost   Range `yaml:"max_bytes_per_host"`
+	MaxPagesPerDomain Range `yaml:"max_pages_per_domain"`
+	MaxBytesPerDomain Range `yaml:"max_bytes_per_domain"`
 	// DefaultPoliteness sends no delay, so embeds get short rests. Otherwise DelayMS is the rest after every response.
 	DefaultPoliteness bool `yaml:"default_politeness"`
-	// SeedList has the crawl start from an uploaded list of the front pages of all its site's hosts, with the scope "host".
+	// SeedList has the crawl start from an uploaded list of the front pages of all its site's hosts, with the scope "host", or "domain" for a registry.
 	SeedList bool `yaml:"seed_list"`
 	// LateSeeds leaves the second half of those hosts out of the list, and adds them so long after the submission.
 	LateSeeds time.Duration `yaml:"late_seeds"`
@@ -167,44 +169,45 @@ type Group struct {
 
 // Site gives ranges for the fields of web.Site.
 type Site struct {
-	Kind             string `yaml:"kind"`
-	Pages            Range  `yaml:"pages"`
-	Hosts            Range  `yaml:"hosts"`
-	Uneven           Range  `yaml:"uneven"`
-	EndlessHosts     Range  `yaml:"endless_hosts"`
-	KB               Range  `yaml:"kb"`
-	FileKB           Range  `yaml:"file_kb"`
-	Links            Range  `yaml:"links"`
-	Fresh            Range  `yaml:"fresh"`
-	TLS              Range  `yaml:"tls"`
-	LatencyMS        Range  `yaml:"latency_ms"`
-	SlowAfterMS      Range  `yaml:"slow_after_ms"`
-	SlowMS           Range  `yaml:"slow_ms"`
-	Redirects        Range  `yaml:"redirects"`
-	Private          Range  `yaml:"private"`
-	Images           Range  `yaml:"images"`
-	Flaky            Range  `yaml:"flaky"`
-	CrawlDelayS      Range  `yaml:"crawl_delay_s"`
-	RobotsKB         Range  `yaml:"robots_kb"`
-	LimitConnections Range  `yaml:"limit_connections"`
-	LimitDelayMS     Range  `yaml:"limit_delay_ms"`
-	LimitPerSecond   Range  `yaml:"limit_per_second"`
-	KBPerSecond      Range  `yaml:"kb_per_second"`
-	Failing          Range  `yaml:"failing"`
-	DeadHosts        Range  `yaml:"dead_hosts"`
-	Embeds           string `yaml:"embeds"` // see web.PartyNamed
-	EmbeddedFiles    Range  `yaml:"embedded_files"`
-	Trouble          string `yaml:"trouble"` // see web.ParseTrouble
-	TroubleAfterS    Range  `yaml:"trouble_after_s"`
-	TroubleForS      Range  `yaml:"trouble_for_s"`
-	Encoding         Range  `yaml:"encoding"`
-	NameMS           Range  `yaml:"name_ms"`
-	Server           Range  `yaml:"server"`
-	Cores            Range  `yaml:"cores"`
-	ThirdParties     Range  `yaml:"third_parties"`
-	Scripts          Range  `yaml:"scripts"`
-	Built            Range  `yaml:"built"`
-	Changing         Range  `yaml:"changing"`
+	Kind             string   `yaml:"kind"`
+	Pages            Range    `yaml:"pages"`
+	Hosts            Range    `yaml:"hosts"`
+	Registry         []string `yaml:"registry"` // see web.ParseRegistry
+	Uneven           Range    `yaml:"uneven"`
+	EndlessHosts     Range    `yaml:"endless_hosts"`
+	KB               Range    `yaml:"kb"`
+	FileKB           Range    `yaml:"file_kb"`
+	Links            Range    `yaml:"links"`
+	Fresh            Range    `yaml:"fresh"`
+	TLS              Range    `yaml:"tls"`
+	LatencyMS        Range    `yaml:"latency_ms"`
+	SlowAfterMS      Range    `yaml:"slow_after_ms"`
+	SlowMS           Range    `yaml:"slow_ms"`
+	Redirects        Range    `yaml:"redirects"`
+	Private          Range    `yaml:"private"`
+	Images           Range    `yaml:"images"`
+	Flaky            Range    `yaml:"flaky"`
+	CrawlDelayS      Range    `yaml:"crawl_delay_s"`
+	RobotsKB         Range    `yaml:"robots_kb"`
+	LimitConnections Range    `yaml:"limit_connections"`
+	LimitDelayMS     Range    `yaml:"limit_delay_ms"`
+	LimitPerSecond   Range    `yaml:"limit_per_second"`
+	KBPerSecond      Range    `yaml:"kb_per_second"`
+	Failing          Range    `yaml:"failing"`
+	DeadHosts        Range    `yaml:"dead_hosts"`
+	Embeds           string   `yaml:"embeds"` // see web.PartyNamed
+	EmbeddedFiles    Range    `yaml:"embedded_files"`
+	Trouble          string   `yaml:"trouble"` // see web.ParseTrouble
+	TroubleAfterS    Range    `yaml:"trouble_after_s"`
+	TroubleForS      Range    `yaml:"trouble_for_s"`
+	Encoding         Range    `yaml:"encoding"`
+	NameMS           Range    `yaml:"name_ms"`
+	Server           Range    `yaml:"server"`
+	Cores            Range    `yaml:"cores"`
+	ThirdParties     Range    `yaml:"third_parties"`
+	Scripts          Range    `yaml:"scripts"`
+	Built            Range    `yaml:"built"`
+	Changing         Range    `yaml:"changing"`
 }
 
 // The ways in which a crawl can follow another.
@@ -407,6 +410,9 @@ func (w *Workload) check() error {
 		_, isParty := web.PartyNamed(g.Site.Embeds)
 		if !isTrouble || !isParty {
 			return fmt.Errorf("group %s: no trouble is called %q, or no third party %q", g.Name, g.Site.Trouble, g.Site.Embeds)
+		}
+		if _, ok := web.ParseRegistry(g.Site.Registry); !ok {
+			return fmt.Errorf("group %s: a registry has no such traits as %q", g.Name, g.Site.Registry)
 		}
 		for _, how := range g.Then {
 			if how != Dedup && how != DedupAtOnce && how != Retry || len(g.Actions)+g.Runs > 0 {
