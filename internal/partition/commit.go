@@ -62,7 +62,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		return nil
 	}
 	c := &PendingCommit{log: p.log, store: p.cfg.Store, renders: &rendering.Commit{}, commit: &wire.Commit{Crawl: p.crawl, Token: p.token, Version: p.version}}
-	if p.checkEnding(now) {
+	if p.checkEnding(now) && !p.savesFirst() {
 		c.commit.Ending, c.commit.Reason = p.ending()
 		c.commit.Successor = p.successor
 		if c.commit.Ending == wire.Ending_FINISH {
@@ -78,7 +78,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 	if p.rereads.Changed() {
 		p.changes.results++
 	}
-	if p.changes.results == 0 && p.changes.bytes == 0 && len(p.changes.moved) == 0 && !p.frontier.Stats().Dirty && !p.log.aged(now) {
+	if !p.hasResults() && (p.closed && p.releases() || len(p.changes.moved) == 0 && !p.frontier.Stats().Dirty && !p.log.aged(now)) {
 		// Only the answer to a commit tells a crawl that waits for sealing when it may go on.
 		if !p.closed && !p.awaitsSealing {
 			return nil
@@ -86,7 +86,7 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 		return c
 	}
 
-	c.keep = p.log.keep(now)
+	p.commits.began, c.keep = now, p.log.keep(now)
 	c.frontier = p.frontier.BeginCommit(c.keep == 0)
 	c.changes, p.changes = p.changes, changes{}
 	if c.frontier.Checkpoint {
@@ -122,6 +122,11 @@ func (p *Partition) BeginCommit(now time.Time) *PendingCommit {
 
 // Ends reports whether the commit takes the partition from its holder.
 func (c *PendingCommit) Ends() bool { return c.commit.Ending != wire.Ending_KEEP }
+
+// OnlyReleases reports whether it releases the partition and stores nothing, so that Write needs no pack.
+func (c *PendingCommit) OnlyReleases() bool {
+	return c.commit.Ending == wire.Ending_RELEASE && c.commit.Position == nil
+}
 
 // Section returns the records that Write added to its pack, if they made one span.
 func (c *PendingCommit) Section() *Section { return c.own }
@@ -248,11 +253,14 @@ func (p *Partition) Committed(now time.Time, c *PendingCommit, result *wire.Comm
 	l.dropSealed(&wire.Head{SealedBytes: result.SealedBytes, Gaps: result.Gaps})
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if c.commit.Position != nil {
+		p.commits.landed(now)
+	}
 	if p.rereads.Committed(l.position); p.awaitsRereads(p.frontier.Stats()) {
 		p.cfg.Wake()
 	}
 	rendersDue := !p.closed && p.renders.Committed(c.renders, l.position)
-	if rendersDue || p.awaitsSealing || p.failureBytes > freeFailureBytes {
+	if rendersDue || p.wanted || p.awaitsSealing || p.failureBytes > freeFailureBytes {
 		p.cfg.Wake()
 	}
 	p.failureBytes -= c.changes.failureBytes

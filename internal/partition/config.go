@@ -8,6 +8,7 @@ import (
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/share/memory"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/wire"
 )
 
 // Config is what a Partition needs from its worker. The callbacks must neither
@@ -22,6 +23,10 @@ type Config struct {
 
 	Wake          func() // Tick or Lend may have something to do
 	RequestCommit func() // somebody is waiting for the next commit
+
+	// Logged, unless nil, is told of all the pieces of log that the head may name: those
+	// that were loaded, and then with each commit those from before it and after it.
+	Logged func([]*wire.LogPiece)
 
 	// WebDown reports whether the holder has reason to think that it, or the whole cluster,
 	// reaches no site. Meanwhile failures are not held against URLs or hosts. Nil means never.

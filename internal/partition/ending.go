@@ -19,20 +19,10 @@ const sieveGrace = 5 * time.Second
 
 // A departure is how far the partition has come in leaving its holder.
 type departure struct {
-	leaving   bool
-	successor string
-	stopBy    time.Time // when visits must have stopped; zero while the crawl goes on
-	closed    bool      // it takes no more results
-}
-
-// HandOver makes the partition wind down, so that a coming commit releases it to
-// successor, or to any worker if that is empty.
-func (p *Partition) HandOver(now time.Time, successor string) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.leaving, p.successor = true, successor
-	p.checkEnding(now)
-	p.cfg.Wake()
+	handOver
+	commits commitTimes
+	stopBy  time.Time // when visits must have stopped; zero while the crawl goes on
+	closed  bool      // it takes no more results
 }
 
 // ending says how the partition should leave its holder, if it should.
@@ -60,6 +50,7 @@ func (p *Partition) checkEnding(now time.Time) (stopped bool) {
 		return false
 	}
 	p.reviewRedirects(now)
+	p.reviewHandOver(now)
 	ending, _ := p.ending()
 	unsieved := p.hurrySieve(ending)
 	if ending == wire.Ending_KEEP {

@@ -38,26 +38,37 @@ type log struct {
 	gapSpans     int           // how many of spans lie in gaps
 	shelves      []*wire.Shelf // which have further spans of gaps
 	checkpointed time.Time
-	generations  []int64 // of this holder's latest commits
+	generations  []int64                // of this holder's latest commits
+	logged       func([]*wire.LogPiece) // see Config
 }
 
 type piece struct {
 	ref          *wire.Ref
-	data         []byte // nil for the checkpoint, which is never copied
-	writtenAfter int64  // bytes written after it since it was
+	data         []byte
+	writtenAfter int64 // bytes written after it since it was
 }
 
-func newLog(stored *pack.Log, head *wire.Head, now time.Time) *log {
-	l := &log{position: head.Position, sealedBytes: head.SealedBytes, filedBytes: filedBytes(head), checkpointed: now}
+func newLog(stored *pack.Log, head *wire.Head, now time.Time, logged func([]*wire.LogPiece)) *log {
+	l := &log{position: head.Position, sealedBytes: head.SealedBytes, filedBytes: filedBytes(head), checkpointed: now, logged: logged}
 	l.setSpans(stored.Unsealed(head))
 	l.shelves = stored.Shelves(head)
 	for i, ref := range head.GetPosition().GetLog() {
-		l.pieces = append(l.pieces, piece{ref: ref})
-		if i > 0 {
-			l.pieces[i].data = stored.Pieces[i]
-		}
+		l.pieces = append(l.pieces, piece{ref: ref, data: stored.Pieces[i]})
 	}
+	l.announce()
 	return l
+}
+
+// announce tells of the committed pieces, and of any that is about to be.
+func (l *log) announce(pending ...piece) {
+	if l.logged == nil {
+		return
+	}
+	var all []*wire.LogPiece
+	for _, p := range slices.Concat(l.pieces, pending) {
+		all = append(all, &wire.LogPiece{Ref: p.ref, Data: p.data})
+	}
+	l.logged(all)
 }
 
 // filedBytes is how much of an archive lies in sealed files.
@@ -125,17 +136,18 @@ func (l *log) sizeFrom(i int) (size int64) {
 // write puts an encoded entry into w, and returns the pieces that the log has
 // once that is committed.
 func (l *log) write(w *pack.Writer, keep int, entry []byte) []piece {
-	if keep == 0 {
-		return []piece{{ref: w.Section(entry)}}
+	data, pieces := entry, slices.Clone(l.pieces[:keep])
+	if keep > 0 {
+		var joined [][]byte
+		for _, piece := range l.pieces[keep:] {
+			joined = append(joined, piece.data)
+		}
+		data = slices.Concat(append(joined, entry)...)
 	}
-	var joined [][]byte
-	for _, piece := range l.pieces[keep:] {
-		joined = append(joined, piece.data)
-	}
-	data := slices.Concat(append(joined, entry)...)
-	pieces := slices.Clone(l.pieces[:keep])
 	for i := range pieces {
 		pieces[i].writtenAfter += int64(len(data))
 	}
-	return append(pieces, piece{ref: w.Section(data), data: data})
+	written := piece{ref: w.Section(data), data: data}
+	l.announce(written)
+	return append(pieces, written)
 }

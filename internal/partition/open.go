@@ -42,7 +42,7 @@ func Open(ctx context.Context, cfg Config, a *wire.Assignment, clock func() time
 	if err != nil {
 		return nil, err
 	}
-	p.log = newLog(stored, a.Head, clock())
+	p.log = newLog(stored, a.Head, clock(), cfg.Logged)
 	p.restoreContent(stored.Entries)
 	p.history = newHistory(position.GetTries(), stored.Entries)
 	for _, entry := range stored.Entries {

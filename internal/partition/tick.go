@@ -45,6 +45,9 @@ func (p *Partition) Tick(now time.Time) (TickResult, error) {
 			}
 		}
 	}
+	if p.wanted {
+		result.Next = wait.Earliest(result.Next, now.Add(handOverPoll))
+	}
 	result.Recalled, result.Cut = p.local.takeRecalled()
 	result.Unchecked = p.exclusions.needsCheck()
 	return result, nil

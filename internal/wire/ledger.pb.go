@@ -820,20 +820,21 @@ func (x *WatchReply) GetRemoved() []string {
 
 // Assignment tells a worker to hold a crawl's partition.
 type Assignment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Crawl         string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
-	Version       int64                  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // grows whenever spec or run changes, and with the epoch
-	Spec          []byte                 `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`        // crawl.Spec as JSON, within the tenant's bounds
-	Run           bool                   `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`         // false: commit what was fetched, and release the partition
-	Head          *Head                  `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
-	TrialMs       int64                  `protobuf:"varint,6,opt,name=trial_ms,json=trialMs,proto3" json:"trial_ms,omitempty"`                // for how long it must run in a cell
-	QuarantineMs  int64                  `protobuf:"varint,7,opt,name=quarantine_ms,json=quarantineMs,proto3" json:"quarantine_ms,omitempty"` // and wait before that
-	Owner         *Owner                 `protobuf:"bytes,30,opt,name=owner,proto3" json:"owner,omitempty"`                                   // absent for the operator's crawls
-	Lists         []*SeedListRef         `protobuf:"bytes,40,rep,name=lists,proto3" json:"lists,omitempty"`                                   // as in CrawlRecord
-	Epoch         int64                  `protobuf:"varint,50,opt,name=epoch,proto3" json:"epoch,omitempty"`                                  // of the ledger, as in WitnessRecord
-	Inherited     bool                   `protobuf:"varint,51,opt,name=inherited,proto3" json:"inherited,omitempty"`                          // its token is of an earlier epoch, so only a holder that has it already may use it
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Crawl          string                 `protobuf:"bytes,1,opt,name=crawl,proto3" json:"crawl,omitempty"`
+	Version        int64                  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // grows whenever spec or run changes, and with the epoch
+	Spec           []byte                 `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`        // crawl.Spec as JSON, within the tenant's bounds
+	Run            bool                   `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`         // false: commit what was fetched, and release the partition
+	Head           *Head                  `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
+	TrialMs        int64                  `protobuf:"varint,6,opt,name=trial_ms,json=trialMs,proto3" json:"trial_ms,omitempty"`                      // for how long it must run in a cell
+	QuarantineMs   int64                  `protobuf:"varint,7,opt,name=quarantine_ms,json=quarantineMs,proto3" json:"quarantine_ms,omitempty"`       // and wait before that
+	Owner          *Owner                 `protobuf:"bytes,30,opt,name=owner,proto3" json:"owner,omitempty"`                                         // absent for the operator's crawls
+	Lists          []*SeedListRef         `protobuf:"bytes,40,rep,name=lists,proto3" json:"lists,omitempty"`                                         // as in CrawlRecord
+	Epoch          int64                  `protobuf:"varint,50,opt,name=epoch,proto3" json:"epoch,omitempty"`                                        // of the ledger, as in WitnessRecord
+	Inherited      bool                   `protobuf:"varint,51,opt,name=inherited,proto3" json:"inherited,omitempty"`                                // its token is of an earlier epoch, so only a holder that has it already may use it
+	StandbyAddress string                 `protobuf:"bytes,60,opt,name=standby_address,json=standbyAddress,proto3" json:"standby_address,omitempty"` // of the head's standby
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -943,6 +944,13 @@ func (x *Assignment) GetInherited() bool {
 	return false
 }
 
+func (x *Assignment) GetStandbyAddress() string {
+	if x != nil {
+		return x.StandbyAddress
+	}
+	return ""
+}
+
 // CommitRequest advances each of its heads or not, independently of the others.
 // Sending it again is safe, and is the only way to learn what became of it.
 type CommitRequest struct {
@@ -1008,9 +1016,10 @@ type Commit struct {
 	// rejected if that lies below the garbage collector's floor.
 	Generation    int64  `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	Ending        Ending `protobuf:"varint,5,opt,name=ending,proto3,enum=fairshare.Ending" json:"ending,omitempty"`
-	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`                          // for FINISH and PAUSE
-	Version       int64  `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`                       // FINISH and PAUSE act as RELEASE unless the assignment still has this version
-	Successor     string `protobuf:"bytes,8,opt,name=successor,proto3" json:"successor,omitempty"`                    // for RELEASE: the lease that should hold it next, if any
+	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`       // for FINISH and PAUSE
+	Version       int64  `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`    // FINISH and PAUSE act as RELEASE unless the assignment still has this version
+	Successor     string `protobuf:"bytes,8,opt,name=successor,proto3" json:"successor,omitempty"` // the lease that should hold it next, if any. Until the RELEASE it is the standby
+	WantsStandby  bool   `protobuf:"varint,20,opt,name=wants_standby,json=wantsStandby,proto3" json:"wants_standby,omitempty"`
 	Epoch         int64  `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`                           // of the last assignment whose head the holder has compared with its own commits
 	CatchesUp     bool   `protobuf:"varint,10,opt,name=catches_up,json=catchesUp,proto3" json:"catches_up,omitempty"` // an earlier epoch has accepted the position, so the head may be any number of commits behind
 	unknownFields protoimpl.UnknownFields
@@ -1103,6 +1112,13 @@ func (x *Commit) GetSuccessor() string {
 	return ""
 }
 
+func (x *Commit) GetWantsStandby() bool {
+	if x != nil {
+		return x.WantsStandby
+	}
+	return false
+}
+
 func (x *Commit) GetEpoch() int64 {
 	if x != nil {
 		return x.Epoch
@@ -1174,9 +1190,10 @@ type CommitResult struct {
 	// It is rejected for now only, as the crawl keeps being changed: keep the memory, and send the commit again, alone.
 	Again bool `protobuf:"varint,6,opt,name=again,proto3" json:"again,omitempty"`
 	// It is rejected for now only, as the ledger has another epoch: compare the head with what is in memory, and send it again.
-	Convened      bool `protobuf:"varint,7,opt,name=convened,proto3" json:"convened,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Convened       bool   `protobuf:"varint,7,opt,name=convened,proto3" json:"convened,omitempty"`
+	StandbyAddress string `protobuf:"bytes,20,opt,name=standby_address,json=standbyAddress,proto3" json:"standby_address,omitempty"` // of the head's standby
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CommitResult) Reset() {
@@ -1258,6 +1275,13 @@ func (x *CommitResult) GetConvened() bool {
 	return false
 }
 
+func (x *CommitResult) GetStandbyAddress() string {
+	if x != nil {
+		return x.StandbyAddress
+	}
+	return ""
+}
+
 var File_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_proto_rawDesc = "" +
@@ -1334,7 +1358,7 @@ const file_ledger_proto_rawDesc = "" +
 	"WatchReply\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12/\n" +
 	"\achanged\x18\x02 \x03(\v2\x15.fairshare.AssignmentR\achanged\x12\x18\n" +
-	"\aremoved\x18\x03 \x03(\tR\aremoved\"\xd1\x02\n" +
+	"\aremoved\x18\x03 \x03(\tR\aremoved\"\xfa\x02\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x18\n" +
@@ -1347,10 +1371,11 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05owner\x18\x1e \x01(\v2\x10.fairshare.OwnerR\x05owner\x12,\n" +
 	"\x05lists\x18( \x03(\v2\x16.fairshare.SeedListRefR\x05lists\x12\x14\n" +
 	"\x05epoch\x182 \x01(\x03R\x05epoch\x12\x1c\n" +
-	"\tinherited\x183 \x01(\bR\tinherited\"R\n" +
+	"\tinherited\x183 \x01(\bR\tinherited\x12'\n" +
+	"\x0fstandby_address\x18< \x01(\tR\x0estandbyAddress\"R\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\x12+\n" +
-	"\acommits\x18\x02 \x03(\v2\x11.fairshare.CommitR\acommits\"\xb5\x02\n" +
+	"\acommits\x18\x02 \x03(\v2\x11.fairshare.CommitR\acommits\"\xda\x02\n" +
 	"\x06Commit\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x03R\x05token\x12/\n" +
@@ -1361,13 +1386,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06ending\x18\x05 \x01(\x0e2\x11.fairshare.EndingR\x06ending\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x18\n" +
 	"\aversion\x18\a \x01(\x03R\aversion\x12\x1c\n" +
-	"\tsuccessor\x18\b \x01(\tR\tsuccessor\x12\x14\n" +
+	"\tsuccessor\x18\b \x01(\tR\tsuccessor\x12#\n" +
+	"\rwants_standby\x18\x14 \x01(\bR\fwantsStandby\x12\x14\n" +
 	"\x05epoch\x18\t \x01(\x03R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"catches_up\x18\n" +
 	" \x01(\bR\tcatchesUp\"@\n" +
 	"\vCommitReply\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.fairshare.CommitResultR\aresults\"\xce\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.fairshare.CommitResultR\aresults\"\xf7\x01\n" +
 	"\fCommitResult\x12\x1a\n" +
 	"\brejected\x18\x01 \x01(\bR\brejected\x12\x10\n" +
 	"\x03why\x18\x02 \x01(\tR\x03why\x12!\n" +
@@ -1375,7 +1401,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\atoo_old\x18\x04 \x01(\bR\x06tooOld\x12\"\n" +
 	"\x04gaps\x18\x05 \x03(\v2\x0e.fairshare.GapR\x04gaps\x12\x14\n" +
 	"\x05again\x18\x06 \x01(\bR\x05again\x12\x1a\n" +
-	"\bconvened\x18\a \x01(\bR\bconvened*6\n" +
+	"\bconvened\x18\a \x01(\bR\bconvened\x12'\n" +
+	"\x0fstandby_address\x18\x14 \x01(\tR\x0estandbyAddress*6\n" +
 	"\x06Ending\x12\b\n" +
 	"\x04KEEP\x10\x00\x12\v\n" +
 	"\aRELEASE\x10\x01\x12\n" +

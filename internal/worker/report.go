@@ -74,7 +74,7 @@ func (w *Worker) keepReporting(s *session.Session, crawls *hold.Crawls, caches *
 			w.resources.Slots.Apply(reply)
 			w.grants.Store(reply)
 			crawls.Move(reply.Moves)
-			if reply.CutFromStore && w.health.Store.Unreadable() {
+			if reply.CutFromStore && w.health.Store.Failing() >= timing.SilentAfter {
 				crawls.AbandonTakeovers()
 			}
 			w.backgroundStore.Yield(time.Duration(reply.YieldMs) * time.Millisecond)

@@ -4,6 +4,7 @@
 //	hold       drives each crawl that the worker holds or borrows from
 //	pipeline   one crawl's visits go in, and its records and links come out
 //	ship       names, packs, uploads and commits
+//	standby    keeps copies of other holders' logs, and sends its own
 //	health     notices when the store, the disk, the leader or the web fails
 //	bulkhead   divides the CPU, memory and disk among the crawls
 //	crash      confines a panic to its crawl, and keeps the evidence of a death
@@ -44,6 +45,7 @@ import (
 	"github.com/harborlight/fairshare/internal/worker/pipeline"
 	"github.com/harborlight/fairshare/internal/worker/session"
 	"github.com/harborlight/fairshare/internal/worker/ship"
+	"github.com/harborlight/fairshare/internal/worker/standby"
 )
 
 // Config is a worker's command line.
@@ -188,7 +190,7 @@ func (w *Worker) runSession(ctx context.Context, drain <-chan struct{}) {
 	defer stopServing()
 	shipper := ship.New(ctx, s, w.health.Store, w.cfg.CommitInterval)
 	repacker := ship.NewRepacker(mostCacheBytes(w.resources.Memory))
-	caches := newSharedCaches(w.resources.Memory, w.resources.Patterns, w.index.Cache(), repacker)
+	caches := newSharedCaches(w.resources.Memory, w.resources.Patterns, w.index.Cache(), repacker, &w.lender.copies)
 	defer caches.Close()
 	reports := newReports()
 	crawls := w.newCrawls(serving, s, shipper, repacker, reports)
@@ -238,7 +240,7 @@ func (w *Worker) runSession(ctx context.Context, drain <-chan struct{}) {
 func (w *Worker) newCrawls(serving context.Context, s *session.Session, shipper *ship.Shipper, repacker *ship.Repacker, r *reports) *hold.Crawls {
 	cfg := hold.Config{
 		Session: s, Shipper: shipper, Repacker: repacker,
-		Resources: w.resources, Health: w.health, Network: w.network, Frontiers: w.frontiers,
+		Resources: w.resources, Health: w.health, Network: w.network, Frontiers: w.frontiers, Copies: &w.lender.copies,
 		Grants: &w.grants, ReportNow: r.due.Raise, Started: r.noteStart,
 	}
 	if w.cfg.Cell != nil {
@@ -276,6 +278,7 @@ func handOver(s *session.Session, crawls *hold.Crawls) {
 type lender struct {
 	inCell bool // a cell lends nothing, so that its crawl can harm no other worker
 	crawls atomic.Pointer[hold.Crawls]
+	copies standby.Copies
 }
 
 func (l *lender) Exchange(_ context.Context, request *wire.ExchangeRequest) (*wire.ExchangeReply, error) {
@@ -283,6 +286,10 @@ func (l *lender) Exchange(_ context.Context, request *wire.ExchangeRequest) (*wi
 		return crawls.Exchange(request), nil
 	}
 	return &wire.ExchangeReply{Gone: true}, nil
+}
+
+func (l *lender) Copy(_ context.Context, request *wire.CopyRequest) (*wire.CopyReply, error) {
+	return l.copies.Keep(request), nil
 }
 
 func (l *lender) AwaitVisit(ctx context.Context, request *rpc.AwaitVisitRequest) (*rpc.AwaitVisitReply, error) {

@@ -58,10 +58,15 @@ func (t *Tx) commit(lease *leaseState, commit *wire.Commit) *wire.CommitResult {
 	}
 	if commit.Ending != wire.Ending_KEEP {
 		t.endHolding(c, head, lease, commit)
-	} else if advances {
+		return &wire.CommitResult{SealedBytes: head.SealedBytes, Gaps: head.Gaps}
+	}
+	if commit.WantsStandby {
+		t.nameStandby(head, commit.Successor)
+	}
+	if advances || head.Standby != c.head.Standby {
 		t.put(keyHead+c.id, head)
 	}
-	return &wire.CommitResult{SealedBytes: head.SealedBytes, Gaps: head.Gaps}
+	return &wire.CommitResult{SealedBytes: head.SealedBytes, Gaps: head.Gaps, StandbyAddress: t.standbyAddress(head)}
 }
 
 // samePosition recognises the repeat of a commit that has landed.
@@ -100,11 +105,13 @@ func (t *Tx) endHolding(c *crawlState, head *wire.Head, holder *leaseState, comm
 	case c.record.Cancelling:
 		t.cancel(c, head)
 	case c.state() != crawl.Running:
+		head.Standby = ""
 		t.put(keyHead+c.id, head)
 	case commit.Ending == wire.Ending_RELEASE || commit.Version != t.version(c):
 		t.handOver(head, t.successor(head, holder, commit.Successor))
 		t.put(keyHead+c.id, head)
 	default:
+		head.Standby = ""
 		record := proto.CloneOf(c.record)
 		record.State, record.Reason = string(crawl.Paused), commit.Reason
 		if commit.Ending == wire.Ending_FINISH {
@@ -114,13 +121,13 @@ func (t *Tx) endHolding(c *crawlState, head *wire.Head, holder *leaseState, comm
 	}
 }
 
-// successor prefers the worker that the holder asked for, and then any but the holder.
+// successor prefers the worker that the holder asked for, then its standby, and then any but the holder.
 func (t *Tx) successor(head *wire.Head, holder *leaseState, asked string) *leaseState {
 	if lease := t.leases[asked]; lease != nil && t.responsive(lease) {
 		return lease
 	}
 	if lease := t.place(head, func(l *leaseState) bool { return l != holder && t.responsive(l) }); lease != nil {
-		return lease
+		return t.orStandby(head, lease)
 	}
 	return t.placeAnywhere(head)
 }

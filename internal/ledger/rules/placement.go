@@ -81,19 +81,19 @@ func (t *Tx) choose(head *wire.Head, eligible func(*leaseState) bool) *leaseStat
 		}
 	}
 	if best != nil {
-		t.notePlaced(best, giant)
+		t.notePlaced(best, giant, 1)
 	}
 	return best
 }
 
-func (t *Tx) notePlaced(l *leaseState, giant bool) {
+func (t *Tx) notePlaced(l *leaseState, giant bool, n int) {
 	if t.placed == nil {
 		t.placed = map[*leaseState]placed{}
 	}
 	p := t.placed[l]
-	p.partitions++
+	p.partitions += n
 	if giant {
-		p.giants++
+		p.giants += n
 	}
 	t.placed[l] = p
 }

@@ -166,16 +166,21 @@ func copyHead(h *wire.Head) *wire.Head {
 	head := &wire.Head{
 		Partition: h.Partition, Holder: h.Holder, Token: h.Token, Position: h.Position,
 		SealedBytes: h.SealedBytes, SealedSpans: h.SealedSpans, SettledSequence: h.SettledSequence, Losses: h.Losses, Gaps: h.Gaps,
+		Standby: h.Standby,
 	}
 	head.ProtoReflect().SetUnknown(h.ProtoReflect().GetUnknown()) // in case a newer release has not raised wire.Format
 	return head
 }
 
 // handOver gives a partition to a lease under a new token, or to nobody.
-func (s *State) handOver(head *wire.Head, to *leaseState) {
-	head.Holder = ""
-	if to != nil {
-		head.Holder = to.Lease.Id
-		s.fence(head)
+func (t *Tx) handOver(head *wire.Head, to *leaseState) {
+	if to == nil {
+		head.Holder, head.Standby = "", ""
+		return
+	}
+	head.Holder = to.Lease.Id
+	t.fence(head)
+	if head.Standby != "" { // The store may be away, and then no commit would ask for one.
+		t.nameStandby(head, "")
 	}
 }

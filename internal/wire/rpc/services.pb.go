@@ -780,7 +780,7 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\n" +
 	"\x12rpc/services.proto\x12\tfairshare\x1a\n" +
 	"gate.proto\x1a\n" +
-	"head.proto\x1a\rinspect.proto\x1a\fledger.proto\x1a\frender.proto\x1a\vshare.proto\x1a\fupkeep.proto\x1a\vvisit.proto\")\n" +
+	"head.proto\x1a\rinspect.proto\x1a\fledger.proto\x1a\frender.proto\x1a\vshare.proto\x1a\rstandby.proto\x1a\fupkeep.proto\x1a\vvisit.proto\")\n" +
 	"\x11AwaitVisitRequest\x12\x14\n" +
 	"\x05crawl\x18\x01 \x01(\tR\x05crawl\"\x11\n" +
 	"\x0fAwaitVisitReply\"D\n" +
@@ -862,12 +862,13 @@ const file_rpc_services_proto_rawDesc = "" +
 	"\x04Hold\x12\x16.fairshare.HoldRequest\x1a\x14.fairshare.HoldReply\x12?\n" +
 	"\bAnnounce\x12\x19.fairshare.RendererReport\x1a\x18.fairshare.AnnounceReply\x124\n" +
 	"\x04Work\x12\x16.fairshare.WorkRequest\x1a\x14.fairshare.WorkReply\x12C\n" +
-	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply2\xdd\x01\n" +
+	"\tStandings\x12\x1b.fairshare.StandingsRequest\x1a\x19.fairshare.StandingsReply2\x93\x02\n" +
 	"\x06Lender\x12@\n" +
 	"\bExchange\x12\x1a.fairshare.ExchangeRequest\x1a\x18.fairshare.ExchangeReply\x12F\n" +
 	"\n" +
 	"AwaitVisit\x12\x1c.fairshare.AwaitVisitRequest\x1a\x1a.fairshare.AwaitVisitReply\x12I\n" +
-	"\vAwaitOrders\x12\x1d.fairshare.AwaitOrdersRequest\x1a\x1b.fairshare.AwaitOrdersReply2B\n" +
+	"\vAwaitOrders\x12\x1d.fairshare.AwaitOrdersRequest\x1a\x1b.fairshare.AwaitOrdersReply\x124\n" +
+	"\x04Copy\x12\x16.fairshare.CopyRequest\x1a\x14.fairshare.CopyReply2B\n" +
 	"\bRenderer\x126\n" +
 	"\x06Render\x12\x14.fairshare.RenderJob\x1a\x16.fairshare.RenderReply2\x89\x01\n" +
 	"\tInspector\x12=\n" +
@@ -922,27 +923,29 @@ var file_rpc_services_proto_goTypes = []any{
 	(*wire.GateRequest)(nil),     // 31: fairshare.GateRequest
 	(*wire.WorkRequest)(nil),     // 32: fairshare.WorkRequest
 	(*wire.ExchangeRequest)(nil), // 33: fairshare.ExchangeRequest
-	(*wire.RenderJob)(nil),       // 34: fairshare.RenderJob
-	(*wire.ProfileRequest)(nil),  // 35: fairshare.ProfileRequest
-	(*wire.PreviewRequest)(nil),  // 36: fairshare.PreviewRequest
-	(*wire.RenewReply)(nil),      // 37: fairshare.RenewReply
-	(*wire.LeaveReply)(nil),      // 38: fairshare.LeaveReply
-	(*wire.WatchReply)(nil),      // 39: fairshare.WatchReply
-	(*wire.CommitReply)(nil),     // 40: fairshare.CommitReply
-	(*wire.AccuseReply)(nil),     // 41: fairshare.AccuseReply
-	(*wire.SealReply)(nil),       // 42: fairshare.SealReply
-	(*wire.SettleReply)(nil),     // 43: fairshare.SettleReply
-	(*wire.IdentifyReply)(nil),   // 44: fairshare.IdentifyReply
-	(*wire.HoldReply)(nil),       // 45: fairshare.HoldReply
-	(*wire.AnnounceReply)(nil),   // 46: fairshare.AnnounceReply
-	(*wire.Manifest)(nil),        // 47: fairshare.Manifest
-	(*wire.Grants)(nil),          // 48: fairshare.Grants
-	(*wire.GateReply)(nil),       // 49: fairshare.GateReply
-	(*wire.WorkReply)(nil),       // 50: fairshare.WorkReply
-	(*wire.ExchangeReply)(nil),   // 51: fairshare.ExchangeReply
-	(*wire.RenderReply)(nil),     // 52: fairshare.RenderReply
-	(*wire.ProfileReply)(nil),    // 53: fairshare.ProfileReply
-	(*wire.PreviewReply)(nil),    // 54: fairshare.PreviewReply
+	(*wire.CopyRequest)(nil),     // 34: fairshare.CopyRequest
+	(*wire.RenderJob)(nil),       // 35: fairshare.RenderJob
+	(*wire.ProfileRequest)(nil),  // 36: fairshare.ProfileRequest
+	(*wire.PreviewRequest)(nil),  // 37: fairshare.PreviewRequest
+	(*wire.RenewReply)(nil),      // 38: fairshare.RenewReply
+	(*wire.LeaveReply)(nil),      // 39: fairshare.LeaveReply
+	(*wire.WatchReply)(nil),      // 40: fairshare.WatchReply
+	(*wire.CommitReply)(nil),     // 41: fairshare.CommitReply
+	(*wire.AccuseReply)(nil),     // 42: fairshare.AccuseReply
+	(*wire.SealReply)(nil),       // 43: fairshare.SealReply
+	(*wire.SettleReply)(nil),     // 44: fairshare.SettleReply
+	(*wire.IdentifyReply)(nil),   // 45: fairshare.IdentifyReply
+	(*wire.HoldReply)(nil),       // 46: fairshare.HoldReply
+	(*wire.AnnounceReply)(nil),   // 47: fairshare.AnnounceReply
+	(*wire.Manifest)(nil),        // 48: fairshare.Manifest
+	(*wire.Grants)(nil),          // 49: fairshare.Grants
+	(*wire.GateReply)(nil),       // 50: fairshare.GateReply
+	(*wire.WorkReply)(nil),       // 51: fairshare.WorkReply
+	(*wire.ExchangeReply)(nil),   // 52: fairshare.ExchangeReply
+	(*wire.CopyReply)(nil),       // 53: fairshare.CopyReply
+	(*wire.RenderReply)(nil),     // 54: fairshare.RenderReply
+	(*wire.ProfileReply)(nil),    // 55: fairshare.ProfileReply
+	(*wire.PreviewReply)(nil),    // 56: fairshare.PreviewReply
 }
 var file_rpc_services_proto_depIdxs = []int32{
 	15, // 0: fairshare.StandingsReply.crawls:type_name -> fairshare.StandingsReply.CrawlsEntry
@@ -976,37 +979,39 @@ var file_rpc_services_proto_depIdxs = []int32{
 	33, // 28: fairshare.Lender.Exchange:input_type -> fairshare.ExchangeRequest
 	0,  // 29: fairshare.Lender.AwaitVisit:input_type -> fairshare.AwaitVisitRequest
 	2,  // 30: fairshare.Lender.AwaitOrders:input_type -> fairshare.AwaitOrdersRequest
-	34, // 31: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
-	35, // 32: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
-	36, // 33: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
-	37, // 34: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
-	38, // 35: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
-	39, // 36: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
-	40, // 37: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
-	41, // 38: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
-	42, // 39: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
-	43, // 40: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
-	44, // 41: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
-	45, // 42: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
-	46, // 43: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
-	47, // 44: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
-	9,  // 45: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
-	7,  // 46: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
-	48, // 47: fairshare.Leader.Report:output_type -> fairshare.Grants
-	49, // 48: fairshare.Leader.Gate:output_type -> fairshare.GateReply
-	5,  // 49: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
-	45, // 50: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
-	46, // 51: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
-	50, // 52: fairshare.Leader.Work:output_type -> fairshare.WorkReply
-	11, // 53: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
-	51, // 54: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
-	1,  // 55: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
-	3,  // 56: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
-	52, // 57: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
-	53, // 58: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
-	54, // 59: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
-	34, // [34:60] is the sub-list for method output_type
-	8,  // [8:34] is the sub-list for method input_type
+	34, // 31: fairshare.Lender.Copy:input_type -> fairshare.CopyRequest
+	35, // 32: fairshare.Renderer.Render:input_type -> fairshare.RenderJob
+	36, // 33: fairshare.Inspector.Profile:input_type -> fairshare.ProfileRequest
+	37, // 34: fairshare.Inspector.Preview:input_type -> fairshare.PreviewRequest
+	38, // 35: fairshare.Ledger.Renew:output_type -> fairshare.RenewReply
+	39, // 36: fairshare.Ledger.Leave:output_type -> fairshare.LeaveReply
+	40, // 37: fairshare.Ledger.Watch:output_type -> fairshare.WatchReply
+	41, // 38: fairshare.Ledger.Commit:output_type -> fairshare.CommitReply
+	42, // 39: fairshare.Ledger.Accuse:output_type -> fairshare.AccuseReply
+	43, // 40: fairshare.Ledger.Seal:output_type -> fairshare.SealReply
+	44, // 41: fairshare.Ledger.Settle:output_type -> fairshare.SettleReply
+	45, // 42: fairshare.Ledger.Identify:output_type -> fairshare.IdentifyReply
+	46, // 43: fairshare.Ledger.Hold:output_type -> fairshare.HoldReply
+	47, // 44: fairshare.Ledger.Announce:output_type -> fairshare.AnnounceReply
+	48, // 45: fairshare.Ledger.Locate:output_type -> fairshare.Manifest
+	9,  // 46: fairshare.Ledger.Collect:output_type -> fairshare.CollectReply
+	7,  // 47: fairshare.Witness.Doubt:output_type -> fairshare.DoubtReply
+	49, // 48: fairshare.Leader.Report:output_type -> fairshare.Grants
+	50, // 49: fairshare.Leader.Gate:output_type -> fairshare.GateReply
+	5,  // 50: fairshare.Leader.AwaitGate:output_type -> fairshare.AwaitGateReply
+	46, // 51: fairshare.Leader.Hold:output_type -> fairshare.HoldReply
+	47, // 52: fairshare.Leader.Announce:output_type -> fairshare.AnnounceReply
+	51, // 53: fairshare.Leader.Work:output_type -> fairshare.WorkReply
+	11, // 54: fairshare.Leader.Standings:output_type -> fairshare.StandingsReply
+	52, // 55: fairshare.Lender.Exchange:output_type -> fairshare.ExchangeReply
+	1,  // 56: fairshare.Lender.AwaitVisit:output_type -> fairshare.AwaitVisitReply
+	3,  // 57: fairshare.Lender.AwaitOrders:output_type -> fairshare.AwaitOrdersReply
+	53, // 58: fairshare.Lender.Copy:output_type -> fairshare.CopyReply
+	54, // 59: fairshare.Renderer.Render:output_type -> fairshare.RenderReply
+	55, // 60: fairshare.Inspector.Profile:output_type -> fairshare.ProfileReply
+	56, // 61: fairshare.Inspector.Preview:output_type -> fairshare.PreviewReply
+	35, // [35:62] is the sub-list for method output_type
+	8,  // [8:35] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name

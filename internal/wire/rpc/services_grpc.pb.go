@@ -997,6 +997,7 @@ const (
 	Lender_Exchange_FullMethodName    = "/fairshare.Lender/Exchange"
 	Lender_AwaitVisit_FullMethodName  = "/fairshare.Lender/AwaitVisit"
 	Lender_AwaitOrders_FullMethodName = "/fairshare.Lender/AwaitOrders"
+	Lender_Copy_FullMethodName        = "/fairshare.Lender/Copy"
 )
 
 // LenderClient is the client API for Lender service.
@@ -1012,6 +1013,8 @@ type LenderClient interface {
 	// AwaitOrders returns once neither the worker nor its borrowers will begin a
 	// request that a change to a crawl forbids.
 	AwaitOrders(ctx context.Context, in *AwaitOrdersRequest, opts ...grpc.CallOption) (*AwaitOrdersReply, error)
+	// Copy is a holder's call to its crawl's standby.
+	Copy(ctx context.Context, in *wire.CopyRequest, opts ...grpc.CallOption) (*wire.CopyReply, error)
 }
 
 type lenderClient struct {
@@ -1052,6 +1055,16 @@ func (c *lenderClient) AwaitOrders(ctx context.Context, in *AwaitOrdersRequest, 
 	return out, nil
 }
 
+func (c *lenderClient) Copy(ctx context.Context, in *wire.CopyRequest, opts ...grpc.CallOption) (*wire.CopyReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.CopyReply)
+	err := c.cc.Invoke(ctx, Lender_Copy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LenderServer is the server API for Lender service.
 // All implementations should embed UnimplementedLenderServer
 // for forward compatibility.
@@ -1065,6 +1078,8 @@ type LenderServer interface {
 	// AwaitOrders returns once neither the worker nor its borrowers will begin a
 	// request that a change to a crawl forbids.
 	AwaitOrders(context.Context, *AwaitOrdersRequest) (*AwaitOrdersReply, error)
+	// Copy is a holder's call to its crawl's standby.
+	Copy(context.Context, *wire.CopyRequest) (*wire.CopyReply, error)
 }
 
 // UnimplementedLenderServer should be embedded to have
@@ -1082,6 +1097,9 @@ func (UnimplementedLenderServer) AwaitVisit(context.Context, *AwaitVisitRequest)
 }
 func (UnimplementedLenderServer) AwaitOrders(context.Context, *AwaitOrdersRequest) (*AwaitOrdersReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method AwaitOrders not implemented")
+}
+func (UnimplementedLenderServer) Copy(context.Context, *wire.CopyRequest) (*wire.CopyReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Copy not implemented")
 }
 func (UnimplementedLenderServer) testEmbeddedByValue() {}
 
@@ -1157,6 +1175,24 @@ func _Lender_AwaitOrders_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Lender_Copy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.CopyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LenderServer).Copy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Lender_Copy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LenderServer).Copy(ctx, req.(*wire.CopyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Lender_ServiceDesc is the grpc.ServiceDesc for Lender service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1175,6 +1211,10 @@ var Lender_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AwaitOrders",
 			Handler:    _Lender_AwaitOrders_Handler,
+		},
+		{
+			MethodName: "Copy",
+			Handler:    _Lender_Copy_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

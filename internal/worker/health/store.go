@@ -79,9 +79,6 @@ func (s *Store) Failing() time.Duration {
 	return max(s.uploads.length(), s.reads.length(), s.garbled.length(), s.trickling.length())
 }
 
-// Unreadable reports whether reads have been tried in vain for a second.
-func (s *Store) Unreadable() bool { return s.reads.length() >= timing.SilentAfter }
-
 // Doubt has the worker's reads tested soon, since some have brought the wrong bytes.
 func (s *Store) Doubt() { s.doubted.Store(true) }
 

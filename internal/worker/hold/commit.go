@@ -53,12 +53,7 @@ func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit
 	if err := wait.Retry(h.ctx, hopeless, func() error { return pending.Prepare(h.ctx) }); err != nil {
 		return err
 	}
-	var commit *wire.Commit
-	result, err := h.cfg.Shipper.Ship(h.ctx, h.crawl, pending.Size(), func(w *pack.Writer) *wire.Commit {
-		commit = pending.Write(w)
-		commit.Epoch = h.epoch
-		return commit
-	})
+	commit, result, err := h.ship(pending)
 	for err == nil && result.Convened {
 		result, err = h.commitAgain(p, commit)
 	}
@@ -70,10 +65,30 @@ func (h *holder) commit(p *partition.Partition, pending *partition.PendingCommit
 		return errNotHeld
 	}
 	p.Committed(time.Now(), pending, result)
+	h.standby.SetStandby(result.StandbyAddress)
+	if h.takeover != nil {
+		h.takeover.committed.Store(true)
+	}
 	if section := pending.Section(); section != nil {
 		h.cfg.Repacker.Keep(time.Now(), p, *section, result.SealedBytes)
 	}
 	return nil
+}
+
+// ship sends a commit to the ledger, once what it names is stored. A release that names nothing waits for no other crawl's upload.
+func (h *holder) ship(pending *partition.PendingCommit) (commit *wire.Commit, result *wire.CommitResult, err error) {
+	write := func(w *pack.Writer) *wire.Commit {
+		commit = pending.Write(w)
+		commit.Epoch = h.epoch
+		h.askForStandby(commit)
+		return commit
+	}
+	if pending.OnlyReleases() {
+		result, err = h.cfg.Shipper.Commit(h.ctx, write(nil))
+	} else {
+		result, err = h.cfg.Shipper.Ship(h.ctx, h.crawl, pending.Size(), write)
+	}
+	return commit, result, err
 }
 
 // giveUp pauses a crawl whose state is broken. What it has committed stays as it is.

@@ -34,9 +34,11 @@ import (
 	"github.com/harborlight/fairshare/internal/sys/wait"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
+	"github.com/harborlight/fairshare/internal/wire/timing"
 	"github.com/harborlight/fairshare/internal/worker/pipeline"
 	"github.com/harborlight/fairshare/internal/worker/session"
 	"github.com/harborlight/fairshare/internal/worker/ship"
+	"github.com/harborlight/fairshare/internal/worker/standby"
 )
 
 // Config is what holders and borrowers work with. None of the functions may block, except Trial.
@@ -48,6 +50,7 @@ type Config struct {
 	Health    *health.Monitor // its Store is the way to the store
 	Network   rpc.Network
 	Frontiers *frontier.Pool
+	Copies    *standby.Copies              // of the logs of crawls for which this worker stands by
 	Grants    *atomic.Pointer[wire.Grants] // the leader's latest, under any lease
 
 	// ReportNow is called when a crawl's demand has grown, so that the leader should plan again.
@@ -287,7 +290,8 @@ func (c *Crawls) windDownLocked(crawl string) {
 }
 
 // Drain hands every partition over and finishes every loan, with nothing fetched twice. It
-// reports whether that was done before ctx ended. It waits out a stall of the ledger, since that costs no lease.
+// reports whether that was done before ctx ended. Its crawls fetch on through a stall of the store or the
+// ledger. Just before the deadline they are released without the pages that could not be saved.
 func (c *Crawls) Drain(ctx context.Context) bool {
 	c.mu.Lock()
 	c.draining = true
@@ -295,6 +299,13 @@ func (c *Crawls) Drain(ctx context.Context) bool {
 	c.Borrow(nil)
 	for _, h := range c.allHolders() {
 		h.handOver("")
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		defer time.AfterFunc(time.Until(deadline)-timing.SilentAfter, func() {
+			for _, h := range c.allHolders() {
+				h.stop(errStuck)
+			}
+		}).Stop()
 	}
 	for !c.idle() {
 		if !c.ended.Await(ctx, time.Time{}) {

@@ -1,6 +1,7 @@
 package hold
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/harborlight/fairshare/internal/partition/frontier"
 	"github.com/harborlight/fairshare/internal/store"
+	"github.com/harborlight/fairshare/internal/worker/standby"
 )
 
 // maxTakeoverReads is how many reads a worker has open for all the crawls that it is resuming. When the
@@ -27,9 +29,16 @@ type takeover struct {
 	began        time.Time
 	reads, bytes atomic.Int64
 	finished     atomic.Bool
+	copied       atomic.Pointer[standby.Pieces] // of the log, while that is being loaded
+	committed    atomic.Bool
 }
 
 func (t *takeover) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	if copied := t.copied.Load(); copied != nil {
+		if data := copied.At(name, offset, length); data != nil {
+			return io.NopCloser(bytes.NewReader(data)), nil
+		}
+	}
 	if !t.finished.Load() {
 		if err := t.open.Acquire(ctx, 1); err != nil {
 			return nil, err
@@ -48,11 +57,11 @@ func (t *takeover) finish() {
 	}
 }
 
-// AbandonTakeovers releases the crawls that are still being resumed. They have fetched nothing here, so nothing is lost.
+// AbandonTakeovers releases the crawls that have saved nothing since they came here, so little is lost.
 func (c *Crawls) AbandonTakeovers() {
 	for _, h := range c.allHolders() {
-		if h.takeover != nil && !h.takeover.finished.Load() {
-			h.stop(fmt.Errorf("this worker cannot read the store: %w", frontier.ErrLost))
+		if h.takeover != nil && !h.takeover.committed.Load() {
+			h.stop(fmt.Errorf("this worker cannot reach the store: %w", frontier.ErrLost))
 		}
 	}
 }

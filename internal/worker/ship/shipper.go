@@ -112,13 +112,14 @@ func (s *Shipper) Ship(ctx context.Context, crawl string, size int64, write Writ
 		return nil, sh.err
 	}
 	if sh.results[index].Again {
-		return s.commitAlone(ctx, sh.commits[index])
+		return s.Commit(ctx, sh.commits[index])
 	}
 	return sh.results[index], nil
 }
 
-// commitAlone is for a crawl that its user keeps changing. The ledger tries for as long as that takes, and no other crawl waits.
-func (s *Shipper) commitAlone(ctx context.Context, commit *wire.Commit) (*wire.CommitResult, error) {
+// Commit sends a commit by itself, so that it waits for no pack. It is for one that has nothing left to store, such as a release.
+// If its user keeps changing the crawl, the ledger tries for as long as that takes, and no other crawl waits.
+func (s *Shipper) Commit(ctx context.Context, commit *wire.Commit) (*wire.CommitResult, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
@@ -127,11 +128,6 @@ func (s *Shipper) commitAlone(ctx context.Context, commit *wire.Commit) (*wire.C
 		return nil, err
 	}
 	return results[0], nil
-}
-
-// Commit is Ship for a commit that stores nothing, such as one that only releases a partition.
-func (s *Shipper) Commit(ctx context.Context, commit *wire.Commit) (*wire.CommitResult, error) {
-	return s.Ship(ctx, commit.Crawl, 0, func(*pack.Writer) *wire.Commit { return commit })
 }
 
 // Upload stores one large page's file as an object of its own, for a later commit to name. The file

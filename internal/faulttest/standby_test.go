@@ -1,0 +1,160 @@
+package faulttest
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/store/storetest"
+	"github.com/harborlight/fairshare/internal/wire/rpc"
+	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+)
+
+// oneLargeCrawl makes about seven requests a second for over three minutes.
+func oneLargeCrawl(r *run) {
+	r.users = r.users[:1]
+	u := r.users[0]
+	u.site, u.plan, u.arrival = r.web.sites[0], nil, 0
+	u.site.pages, u.site.hosts, u.site.latency, u.site.crawlDelay, u.site.retryAfter, u.site.large = 1500, 8, 400*ms, 0, 0, -1
+	u.spec.Seeds, u.spec.Scope.MaxDepth, u.spec.Limits.MaxPages, u.spec.Limits.MaxSlots = []string{u.site.url(0)}, new(u.site.pages), nil, new(3)
+	u.spec.Politeness.Connections, u.spec.Politeness.DelayMS = 1, 0
+}
+
+// restartWorkers gives them other memory, and four slots each.
+func (r *run) restartWorkers(memoryBytes int64) {
+	r.during("the workers restart", func() {
+		r.slots, r.memoryBytes = 4, memoryBytes
+		for _, node := range r.workers {
+			r.process(node).kill()
+			r.start(node)
+		}
+	})
+}
+
+// awaitSpill returns when the crawl has begun to fetch URLs that lay in the store.
+func (r *run) awaitSpill(u *user) {
+	r.restartWorkers(3 << 20)
+	r.sleep(80 * second)
+	r.heads.mu.Lock()
+	defer r.heads.mu.Unlock()
+	if head := r.heads.latest[u.crawlID()]; head.GetPosition().GetFrontierBytes() == 0 || head.Standby == "" {
+		r.breach("the crawl has not spilled, or has no standby: %v", head)
+	}
+}
+
+// judgeStandstill bounds the time, from then until now, in which no request was open.
+func (r *run) judgeStandstill(from, most time.Duration) {
+	var longest time.Duration
+	for _, q := range append(r.web.requests(), request{start: r.now()}) {
+		longest, from = max(longest, q.start-from), max(from, q.end)
+	}
+	if r.t.Logf("the crawl stood still for %v", longest); longest > most {
+		r.breach("the crawl stood still for %v", longest)
+	}
+}
+
+func storeOutage(d *dice) condition {
+	slow := condition{store: func(_ string, _ storetest.Op, f *storetest.Fault) { f.Delay = 4 * second }}
+	return pick(d, stallStore(everyone), failStore(everyone), slow)
+}
+
+func TestACrawlFetchesOnThoughItLosesTwoHoldersWhileTheStoreIsAway(t *testing.T) {
+	forSeeds(t, seeds(t)/4, oneLargeCrawl, func(r *run, d *dice) {
+		r.awaitSpill(r.users[0])
+		r.during("the store is away, and holders are lost", func() {
+			defer r.impose(storeOutage(d))()
+			from := r.now()
+			for range 2 {
+				r.sleep(d.between(0, 2*second))
+				lost := r.holderOf(r.users[0])
+				r.process(lost).kill()
+				defer r.start(lost)
+				r.sleep(8 * second)
+			}
+			r.judgeStandstill(from, timing.LeaseTTL+2*second)
+		})
+		r.awaitCrawls()
+	})
+}
+
+func TestACrawlFetchesOnWhileItsHolderDrainsAndUploadsHang(t *testing.T) {
+	forSeeds(t, max(2, seeds(t)/4), oneLargeCrawl, func(r *run, d *dice) {
+		r.upkeep.Grace = time.Minute // Otherwise the collector overtakes a commit that hangs.
+		r.during("the coordinators restart with that policy", func() { r.crash(d, r.coordinators...) })
+		r.awaitSpill(r.users[0])
+		outlastsDrain, from := r.seed%2 == 0, r.now()
+		r.during("uploads hang or fail, and the holder drains", func() {
+			until, fails := from+map[bool]time.Duration{true: 25 * second, false: 7 * second}[outlastsDrain], d.chance(0.5)
+			defer r.impose(condition{store: func(_ string, op storetest.Op, f *storetest.Fault) {
+				if left := until - r.now(); op == storetest.Put && left > 0 && fails {
+					f.Err = storetest.ErrInjected
+				} else if op == storetest.Put && left > 0 {
+					f.Delay = left
+				}
+			}})()
+			r.sleep(d.between(0, second))
+			p := r.process(r.holderOf(r.users[0]))
+			p.drain()
+			<-p.done
+			r.start(p.node)
+			r.sleep(until + 5*second - r.now())
+			r.judgeStandstill(from, 2*second)
+		})
+		answered := map[string]bool{}
+		for _, q := range r.web.requests() {
+			if q.start > from-10*second && q.page >= 0 && q.answered && !q.refused && !q.head {
+				if answered[q.url] && !outlastsDrain {
+					r.breach("%s was fetched again", q.url)
+				}
+				answered[q.url] = true
+			}
+		}
+		r.awaitCrawls()
+	})
+}
+
+// The other storms' crawls are mostly too short for a standby, or their workers too small.
+func TestPromisesHoldWhenStandbysTakeOver(t *testing.T) {
+	lengthen := func(r *run) {
+		for _, s := range r.web.sites {
+			s.pages, s.hosts, s.latency = 200, 5, 500*ms
+			if s.large >= 0 {
+				s.large = s.pages - 1
+			}
+		}
+		for _, u := range r.users {
+			u.spec.Seeds, u.spec.Scope.MaxDepth, u.arrival = []string{u.site.url(0)}, new(u.site.pages), u.arrival/8
+		}
+	}
+	inOutage := func(strike func(*cluster, *dice)) func(*cluster, *dice) {
+		return func(c *cluster, d *dice) {
+			defer c.impose(storeOutage(d))()
+			c.sleep(d.between(0, 2*second))
+			strike(c, d)
+			c.sleep(d.between(0, 8*second))
+		}
+	}
+	ownFaults := []fault{
+		{"a worker crashes while the store is away", inOutage(crashWorker)},
+		{"a worker drains while the store is away", inOutage(drainWorker)},
+		{"copies are lost, or land late", func(c *cluster, d *dice) {
+			c.endure(d.between(0, 20*second), condition{call: func(_, _, method string, f *rpctest.Fault) {
+				if method == rpc.Lender_Copy_FullMethodName && d.chance(0.4) {
+					f.Late, f.Delay, f.DropRequest = true, d.between(0, 8*second), d.chance(0.3)
+				}
+			}})
+		}},
+	}
+	forSeeds(t, seeds(t)/4, lengthen, func(r *run, d *dice) {
+		r.restartWorkers(pick[int64](d, 400<<10, 64<<20))
+		r.sleep(20 * second)
+		menu := slices.Clone(ownFaults)
+		for range pick(d, 1, 3, 8) {
+			menu = append(menu, pick(d, stormFaults()...))
+		}
+		r.storm(d, menu)
+		r.t.Logf("%d takeovers made no read", strings.Count(r.trace.String(), " reads=0 "))
+	})
+}

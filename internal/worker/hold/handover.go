@@ -1,0 +1,96 @@
+package hold
+
+// A holder that is told to hand its partition over fetches on until its successor has a copy
+// of the log. The partition then decides when to wind down: see partition/handover.go.
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/partition"
+	"github.com/harborlight/fairshare/internal/partition/frontier"
+	"github.com/harborlight/fairshare/internal/sys/wait"
+	"github.com/harborlight/fairshare/internal/wire"
+	"github.com/harborlight/fairshare/internal/wire/timing"
+)
+
+const (
+	// standbyAfter is how long a crawl runs before it gets a standby. Many have ended by then.
+	standbyAfter = 10 * time.Second
+	// successorPatience is how long a hand-over waits for that copy. Without one, the successor reads the store.
+	successorPatience = timing.SilentAfter
+	// maxBlindHolders bounds the moves of a new crawl while no worker reaches any site.
+	maxBlindHolders = 2
+)
+
+// errStuck makes a holder release its partition without the pages that it has failed to save.
+var errStuck = fmt.Errorf("a hand-over cannot wait for the store any longer: %w", frontier.ErrLost)
+
+func (h *holder) handOver(successor string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.successor = &successor
+	h.wake.Raise()
+}
+
+// askForStandby has a commit ask for one, if the crawl is long or is to be handed over.
+func (h *holder) askForStandby(commit *wire.Commit) {
+	commit.WantsStandby = commit.Position.GetRanMs() >= standbyAfter.Milliseconds()
+	if _, successor := h.orders(); successor != nil {
+		commit.WantsStandby, commit.Successor = true, *successor
+	}
+}
+
+// A leaving is how far feed has come with the order to hand over.
+type leaving struct {
+	ordered time.Time
+	named   chan struct{} // closed when the ledger has made the successor the standby
+	begun   bool
+}
+
+// advance returns when it must be called again, unless the holder is woken before.
+func (l *leaving) advance(h *holder, p *partition.Partition, successor string) (next time.Time) {
+	now := time.Now()
+	if l.begun {
+		if h.cfg.Health.Web.Down() && p.CommitHangs(now) { // To fetch on is no use here.
+			h.stop(errStuck)
+		}
+		return time.Time{}
+	}
+	if l.named == nil && !h.cfg.Health.Web.Down() {
+		l.ordered, l.named = now, make(chan struct{})
+		go h.nameSuccessor(l.named)
+	}
+	if next = l.ordered.Add(successorPatience); now.Before(next) && !(wait.Closed(l.named) && h.standby.Settled()) {
+		return next
+	}
+	l.begun = true
+	p.HandOver(now, successor)
+	return time.Time{}
+}
+
+func (h *holder) nameSuccessor(named chan struct{}) {
+	defer h.wake.Raise()
+	defer close(named)
+	a, _ := h.orders()
+	commit := &wire.Commit{Crawl: h.crawl, Token: h.token, Epoch: a.Epoch}
+	h.askForStandby(commit)
+	if result, err := h.cfg.Shipper.Commit(h.ctx, commit); err == nil && !result.Rejected {
+		h.standby.SetStandby(result.StandbyAddress)
+	}
+}
+
+// leaveIfBlind hands over a new crawl that no site has answered yet, if this worker reaches none. The leader would
+// take ten seconds over that, since it must be sure. Such a crawl has nothing to lose by a needless move.
+func (h *holder) leaveIfBlind(p *partition.Partition) {
+	a, _ := h.orders()
+	if h.token > maxBlindHolders || a.Head.GetPosition().GetSaved() > 0 || time.Since(h.began) > timing.BarAfter || p.AnsweredSite() != "" {
+		return
+	}
+	if !h.hurried.Load() { // A probe costs some site a connection.
+		h.hurried.Store(h.cfg.Health.Web.Hurry())
+	}
+	if h.cfg.Health.Web.Down() {
+		h.handOver("")
+	}
+}

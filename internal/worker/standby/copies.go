@@ -1,0 +1,151 @@
+// Package standby keeps a copy of each long crawl's log on a second worker, so that the crawl
+// can change holders while the store is slow or away.
+//
+// The ledger chooses that worker, in another rack, and prefers it as the next holder. The holder's
+// [Sender] gives it each piece of log while the same bytes are on their way to the store. It keeps them among its [Copies].
+//
+// A copy decides nothing. The next holder goes by the ledger's head like any other, and takes from the copy only
+// bytes that have the place and the checksum which the head names. So a copy that is late, stale or wrong costs a read, and no more.
+package standby
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborlight/fairshare/internal/store/pack"
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+const (
+	// A holder calls at least every refreshEvery, and a copy is dropped after copyLifetime without a call.
+	refreshEvery = 10 * time.Second
+	copyLifetime = 3 * refreshEvery
+
+	pieceOverheadBytes = 256
+)
+
+// Copies are those that one worker keeps. When they outgrow their limit the largest go, so
+// that no crawl's log displaces a smaller one. The zero value has no room yet, and is ready for concurrent use.
+type Copies struct {
+	mu                sync.Mutex
+	byCrawl           map[string]*logCopy
+	bytes, limitBytes int64
+}
+
+type logCopy struct {
+	token  int64
+	heard  time.Time
+	pieces []*wire.LogPiece
+	bytes  int64
+}
+
+// Keep replaces a crawl's copy. It keeps the bytes that it has of the pieces that come without any.
+func (c *Copies) Keep(request *wire.CopyRequest) *wire.CopyReply {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	old := c.byCrawl[request.Crawl]
+	if old == nil {
+		old = &logCopy{}
+	}
+	if request.Token < old.token {
+		return &wire.CopyReply{Refused: true}
+	}
+	reply, next := &wire.CopyReply{}, &logCopy{token: request.Token, heard: time.Now()}
+	for _, piece := range request.Pieces {
+		if len(piece.Data) == 0 {
+			piece = find(old.pieces, piece.Ref)
+		}
+		if piece == nil {
+			reply.Incomplete = true
+			continue
+		}
+		next.pieces, next.bytes = append(next.pieces, piece), next.bytes+int64(len(piece.Data))+pieceOverheadBytes
+	}
+	if c.byCrawl == nil {
+		c.byCrawl = map[string]*logCopy{}
+	}
+	c.byCrawl[request.Crawl], c.bytes = next, c.bytes-old.bytes+next.bytes
+	c.trimLocked()
+	reply.Refused = c.byCrawl[request.Crawl] == nil
+	return reply
+}
+
+func find(pieces []*wire.LogPiece, ref *wire.Ref) *wire.LogPiece {
+	if i := slices.IndexFunc(pieces, func(p *wire.LogPiece) bool { return placeOf(p.Ref) == placeOf(ref) }); i >= 0 {
+		return pieces[i]
+	}
+	return nil
+}
+
+// A place is where a piece lies in the store.
+type place struct {
+	object         string
+	offset, length int64
+}
+
+func placeOf(ref *wire.Ref) place { return place{ref.GetObject(), ref.GetOffset(), ref.GetLength()} }
+
+// Take removes a crawl's copy, and returns those of its pieces that a head's log consists of.
+func (c *Copies) Take(crawl string, log []*wire.Ref) (sound Pieces) {
+	c.mu.Lock()
+	taken := c.byCrawl[crawl]
+	c.dropLocked(crawl)
+	c.mu.Unlock()
+	if taken == nil {
+		return nil
+	}
+	for _, ref := range log {
+		if p := find(taken.pieces, ref); p != nil && int64(len(p.Data)) == ref.Length && pack.Checksum(0, p.Data) == ref.Crc {
+			sound = append(sound, p)
+		}
+	}
+	return sound
+}
+
+// Pieces have passed their checksums.
+type Pieces []*wire.LogPiece
+
+// At returns the piece that lies at a place in the store, or nil.
+func (p Pieces) At(object string, offset, length int64) []byte {
+	return find(p, &wire.Ref{Object: object, Offset: offset, Length: length}).GetData()
+}
+
+// Size returns the bytes of all copies.
+func (c *Copies) Size() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bytes
+}
+
+// SetLimit bounds those, and drops the copies that no holder has lately called about.
+func (c *Copies) SetLimit(bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for crawl, kept := range c.byCrawl {
+		if time.Since(kept.heard) > copyLifetime {
+			c.dropLocked(crawl)
+		}
+	}
+	c.limitBytes = bytes
+	c.trimLocked()
+}
+
+func (c *Copies) trimLocked() {
+	for c.bytes > c.limitBytes {
+		largest, most := "", int64(-1)
+		for crawl, kept := range c.byCrawl {
+			if kept.bytes > most {
+				largest, most = crawl, kept.bytes
+			}
+		}
+		c.dropLocked(largest)
+	}
+}
+
+func (c *Copies) dropLocked(crawl string) {
+	if kept := c.byCrawl[crawl]; kept != nil {
+		c.bytes -= kept.bytes
+		delete(c.byCrawl, crawl)
+	}
+}
