@@ -33,7 +33,7 @@ func (p *Partition) measureDemand(now time.Time) *wire.Demand {
 	p.robots.Trim()
 	slots, latency := p.table.Demand(now)
 	d := &wire.Demand{
-		Crawl: p.crawl, Owner: p.owner, Weight: int32(p.spec.Weight), Slots: slots, LatencyS: latency.Seconds(),
+		Crawl: p.crawl, Token: p.token, Owner: p.owner, Weight: int32(p.spec.Weight), Slots: slots, LatencyS: latency.Seconds(),
 		RestS: p.spec.Politeness.Delay().Seconds(), Pending: p.frontier.Stats().Pending,
 	}
 	why := crawl.ByPoliteness
