@@ -255,24 +255,29 @@ func (u *user) brokenRule(r request, recent []request, users []*user, calm func(
 	for _, other := range users {
 		if p := other.spec.Politeness; other.site == u.site && other.arrival <= r.start && r.start <= other.ended+wantSlack {
 			boldest.Connections, boldest.DelayMS = max(boldest.Connections, p.Connections), min(boldest.DelayMS, p.DelayMS)
+			boldest.EmbedDelayMS = new(min(boldest.EmbedDelay(), p.EmbedDelay()).Milliseconds())
 		}
 	}
 	ownResting := func(rest time.Duration) int {
 		return count(recent, func(p request) bool { return p.end+rest > r.start && p.crawl == r.crawl })
 	}
 	// A rest that began under a bolder crawl, which has left since, was that crawl's to keep.
-	shared := count(recent, func(p request) bool {
-		maker := users[slices.IndexFunc(users, func(other *user) bool { return other.id == p.crawl })]
-		return p.end+min(boldest.Delay(), maker.spec.Politeness.Delay()) > r.start
-	})
+	maker := func(p request) crawl.Politeness {
+		return users[slices.IndexFunc(users, func(other *user) bool { return other.id == p.crawl })].spec.Politeness
+	}
+	shared := count(recent, func(p request) bool { return p.end+min(p.rest(boldest), p.rest(maker(p))) > r.start })
+	sharedPages := count(recent, func(p request) bool { return p.isPage() && p.end+min(boldest.Delay(), maker(p).Delay()) > r.start })
+	ownPages := count(recent, func(p request) bool { return p.isPage() && p.end+own.Delay() > r.start && p.crawl == r.crawl })
 	forbids := func(i interval) bool {
 		return i.from+stopWithin < r.start && r.start < i.to && calm(interval{i.from, r.start})
 	}
 	switch {
-	case ownResting(own.Delay()) >= own.Connections:
+	case count(recent, func(p request) bool { return p.end+p.rest(own) > r.start && p.crawl == r.crawl }) >= own.Connections, r.isPage() && ownPages >= own.Connections:
 		return "its own politeness"
-	case shared >= boldest.Connections:
+	case shared >= boldest.Connections, r.isPage() && sharedPages >= boldest.Connections:
 		return "the politeness of the boldest crawl"
+	case ownResting(own.Delay()) >= own.Connections && u.wasRefused(r, calm):
+		return "the full rest after a refusal"
 	case r.page >= 0 && r.site.crawlDelay > 0 && ownResting(r.site.crawlDelay) > 0:
 		return "Crawl-delay"
 	case slices.ContainsFunc(recent, func(p request) bool {
@@ -283,6 +288,14 @@ func (u *user) brokenRule(r request, recent []request, users []*user, calm func(
 		return "its user's wish that it stop"
 	}
 	return ""
+}
+
+// wasRefused reports whether r's host has refused the crawl lately, at a time when no fault could keep that from the gate.
+func (u *user) wasRefused(r request, calm func(interval) bool) bool {
+	return slices.ContainsFunc(u.c.web.requests()[:r.serial], func(p request) bool {
+		return p.refused && p.answered && p.crawl == r.crawl && p.host == r.host &&
+			p.end+stopWithin+second < r.start && r.start < p.end+10*time.Minute && calm(interval{p.end, p.end + stopWithin})
+	})
 }
 
 // judgeLeaks looks for goroutines that still work for crawls which have ended.

@@ -112,3 +112,60 @@ func TestIgnoringRobotsLiftsACrawlDelayThroughFaults(t *testing.T) {
 		})
 	}
 }
+
+// newsSites gives the sites embeds and quick answers, and most crawls short rests.
+func newsSites(r *run) {
+	for _, s := range r.web.sites {
+		s.embeds, s.pages, s.latency, s.large = true, max(s.pages/2, 120), pick(r.dice, 10*ms, 20*ms, 150*ms), -1
+	}
+	for _, u := range r.users {
+		p := &u.spec.Politeness
+		p.Connections, p.DelayMS, p.EmbedDelayMS = pick(r.dice, 1, 1, 2), pick[int64](r.dice, 400, 1000), new(pick[int64](r.dice, 30, 30, 30, 400))
+		u.spec.Scope.MaxDepth, u.spec.Limits.MaxPages = nil, nil
+	}
+}
+
+func TestShortRestsHoldThroughAStormOfFaults(t *testing.T) {
+	forSeeds(t, seeds(t)/2, newsSites, func(r *run, d *dice) {
+		r.storm(d, stormFaults())
+		short, last := 0, map[string]time.Duration{}
+		for _, request := range r.web.requests() {
+			if request.start < last[request.host]+100*ms {
+				short++
+			}
+			last[request.host] = request.end
+		}
+		if short == 0 {
+			r.breach("no rest was short")
+		}
+	})
+}
+
+// The gate keeps only a minute of it.
+func TestALongDelayHoldsThroughCrashesAndSuspensions(t *testing.T) {
+	const delay = 3 * time.Minute
+	for name, strike := range map[string]struct {
+		do    func(r *run, d *dice)
+		costs time.Duration // beyond the delay
+	}{
+		"its holder crashes, twice": {func(r *run, d *dice) {
+			for range 2 {
+				r.crash(d, r.holderOf(r.users[0]))
+				r.sleep(70 * second)
+			}
+		}, 90 * second},
+		"it is suspended for a while": {func(r *run, _ *dice) { r.users[0].suspend(10 * second) }, 5 * second},
+		"it is suspended for longer":  {func(r *run, _ *dice) { r.users[0].suspend(delay - 60*second) }, 25 * second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forSeeds(t, 1, timidCrawl(0, delay), func(r *run, d *dice) {
+				r.sleep(75 * second)
+				r.during(name, func() { strike.do(r, d) })
+				r.awaitCrawls()
+				if log := r.web.requests(); len(log) != 2 || log[1].start < log[0].end+delay || log[1].start > log[0].end+delay+strike.costs {
+					r.breach("%d requests, from %v to %v", len(log), log[0].end, log[len(log)-1].start)
+				}
+			})
+		})
+	}
+}

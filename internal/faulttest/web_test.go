@@ -15,6 +15,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/harborlight/fairshare/internal/crawl"
 )
 
 const largePage = 1100 << 10 // enough to be uploaded by itself
@@ -30,6 +32,7 @@ type site struct {
 	large               int // a page, or -1
 	outages             []siteOutage
 	atLastPage          *siteOutage // it begins when that page is first asked for
+	embeds              bool        // its leaves are embeds, and few of them are busy
 	scripted            bool        // its pages name their URLs only in scripts: see renders_test.go
 }
 
@@ -59,12 +62,17 @@ func (s *site) kind(n int) kind {
 	switch children := len(s.children(n)); {
 	case children == 1:
 		return moved
-	case n%61 == 7:
+	case n%61 == 7 && (!s.embeds || n > s.pages/2):
 		return busy
 	case children > 0:
 		return ordinary
 	}
 	return map[int]kind{1: missing, 5: forbidden, 9: unreachable, 13: optional, 17: optional}[n%23]
+}
+
+// isEmbed is false for the target of a redirect, whose way began with a link.
+func (s *site) isEmbed(n int) bool {
+	return s.embeds && n > 0 && len(s.children(n)) == 0 && s.kind(n) <= busy && s.kind((n-1)/fanOut) != moved
 }
 
 func (s *site) url(n int) string {
@@ -91,6 +99,16 @@ type request struct {
 	head       bool
 }
 
+func (r *request) isPage() bool { return r.page >= 0 && !r.site.isEmbed(r.page) }
+
+// rest is what the request has earned under a politeness.
+func (r *request) rest(p crawl.Politeness) time.Duration {
+	if !r.answered || r.refused || r.outage != nil {
+		return p.Delay()
+	}
+	return min(max(3*(r.end-r.start), p.EmbedDelay()), p.Delay())
+}
+
 // response returns the bytes that answer a request. They name it, so a record
 // can be traced to the one request that it came from.
 func (r *request) response() []byte {
@@ -110,7 +128,9 @@ func (r *request) response() []byte {
 		status, header = 301, "Location: "+s.url(s.children(r.page)[0])+"\r\n"
 	default:
 		for _, n := range append(s.children(r.page), r.page/2, r.page/fanOut) {
-			if n > r.page || len(s.children(n)) > 0 {
+			if n > r.page && s.isEmbed(n) {
+				fmt.Fprintf(&body, "<img src=%q>\n", s.url(n))
+			} else if n > r.page || len(s.children(n)) > 0 {
 				fmt.Fprintf(&body, "<a href=%q>%d</a>\n", s.url(n), n)
 			}
 		}
