@@ -1,15 +1,12 @@
 package faulttest
 
 import (
-	"cmp"
-	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
 )
@@ -57,39 +54,23 @@ func TestRetryAfterHoldsWhateverBefallsTheWorkerThatSawIt(t *testing.T) {
 	t.Parallel()
 	for name, m := range mishaps() {
 		t.Run(name, func(t *testing.T) {
-			m.play(t, seeds(t)/4, name, (*run).breach)
+			m.play(t, seeds(t)/4, name)
 		})
 	}
 }
 
-// Nobody else can know of it. The only way to be sure would be to leave all the hosts of a dead worker alone for ten minutes.
-func TestRetryAfterHoldsThoughItsReaderDiesBeforeItCanTellAnybody(t *testing.T) {
-	long.AndWithRace(t)
-	var breach atomic.Pointer[error]
-	t.Cleanup(func() { knownbug.MayShow(t, "P4", *cmp.Or(breach.Load(), new(error))) })
-	m := mishaps()["it is cut off until its lease has ended"]
-	m.then = func(r *run, d *dice, witness string) {
-		r.sleep(10 * ms)
-		r.crash(d, witness)
-	}
-	m.play(t, 3, "it is cut off, and dies", func(_ *run, format string, args ...any) { breach.Store(new(fmt.Errorf(format, args...))) })
-}
-
-// A verdict takes a breach of a Retry-After.
-type verdict func(r *run, format string, args ...any)
-
-func (m mishap) play(t *testing.T, seeds int, name string, breach verdict) {
+func (m mishap) play(t *testing.T, seeds int, name string) {
 	forSeeds(t, seeds, func(r *run) {
 		r.users = r.users[:1]
 		u := r.users[0]
 		u.plan, u.spec.Limits.MaxPages, u.spec.Limits.MaxSlots = nil, nil, nil
 		u.site.pages, u.site.hosts, u.site.latency, u.site.retryAfter = 800, 6, 500*ms, 20*second
-		m.lieInWait(r, name, breach)
+		m.lieInWait(r, name)
 	}, func(r *run, _ *dice) { r.awaitCrawls() })
 }
 
 // lieInWait strikes at the first Retry-After once the crawl has spread.
-func (m mishap) lieInWait(r *run, name string, breach verdict) {
+func (m mishap) lieInWait(r *run, name string) {
 	var struck atomic.Bool
 	r.web.refusing = func(to *process, refusal *request) {
 		if r.now() < 8*second || struck.Swap(true) {
@@ -106,19 +87,19 @@ func (m mishap) lieInWait(r *run, name string, breach verdict) {
 				}
 			})
 			r.sleep(refusal.site.retryAfter)
-			m.judge(r, refusal, seen, breach)
+			m.judge(r, refusal, seen)
 		})
 	}
 }
 
-func (m mishap) judge(r *run, refusal *request, seen time.Duration, breach verdict) {
+func (m mishap) judge(r *run, refusal *request, seen time.Duration) {
 	log, from := r.web.requests(), seen+stopWithin
 	if m.mute {
 		from += cutTime
 	}
 	for _, q := range log {
 		if log[refusal.serial].answered && q.host == refusal.host && from < q.start && q.start < seen+q.site.retryAfter {
-			breach(r, "%s was asked for %v after its host's Retry-After", q.url, q.start-seen)
+			r.breach("%s was asked for %v after its host's Retry-After", q.url, q.start-seen)
 		}
 	}
 }

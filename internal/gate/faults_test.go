@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/wire"
 )
 
@@ -184,19 +183,4 @@ func TestAuditCatchesPlantedBugs(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { expectBreach(t, mixedStorm, b) })
 	}
-}
-
-// A worker that gets no CPU cannot hang up, and the gate takes its requests to have ended with its lease.
-func TestARestHoldsAfterARequestThatOutlastsItsLease(t *testing.T) {
-	s := newSim(simConfig{workers: 2})
-	s.addSite("a", site{latency: leaseTTL + second/2, steady: true})
-	s.crawl(polite)
-	s.run(100 * ms)
-	s.kill(s.workers[0], leaseTTL+second/2)
-	s.run(10 * second)
-	var breach error
-	if rest := s.log[1].start - s.log[0].end; rest < polite.Delay {
-		breach = fmt.Errorf("the site had a rest of %v", rest)
-	}
-	knownbug.Shows(t, "P4", breach)
 }

@@ -80,6 +80,8 @@ type Request struct {
 	AsPage bool
 	// SampleLive cuts a response short that has no end. See Exchange.Live.
 	SampleLive bool
+	// MaySend, unless nil, is asked last of all, since connecting can take long. If it says no, Do returns ErrWithheld.
+	MaySend func() bool
 
 	forwarded bool // by a proxy, which may have a cache
 }
@@ -140,6 +142,9 @@ func (c *Client) Do(ctx context.Context, req Request) (*Exchange, error) {
 	return x, nil
 }
 
+// ErrWithheld means that the site got nothing, because Request.MaySend said so.
+var ErrWithheld = errors.New("the request may no longer be sent")
+
 // errStale means that the site closed a connection before it got the request.
 var errStale = errors.New("connection closed before the request arrived")
 
@@ -177,6 +182,12 @@ func (c *Client) exchange(ctx context.Context, req Request, x *Exchange) error {
 
 // roundTrip uses conn, and then closes it or gives it to the pool.
 func (c *Client) roundTrip(ctx context.Context, conn *conn, reader *timedReader, req Request, x *Exchange) error {
+	if req.MaySend != nil && !req.MaySend() {
+		if conn.close(); conn.releaseHeavy != nil {
+			conn.releaseHeavy()
+		}
+		return ErrWithheld
+	}
 	// Once, so that the call below waits for one that ctx has begun: a second Close would not.
 	abort := sync.OnceFunc(conn.abort)
 	stop := context.AfterFunc(ctx, abort)

@@ -3,6 +3,7 @@ package pipeline
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/json"
@@ -83,6 +84,9 @@ func (r *rig) dial(_ context.Context, _, address string) (net.Conn, error) {
 	if strings.HasPrefix(address, "dead.test") {
 		return nil, errors.New("connection refused")
 	}
+	if strings.HasPrefix(address, "far.test") {
+		time.Sleep(2 * time.Second)
+	}
 	client, server := net.Pipe()
 	go func() {
 		defer server.Close()
@@ -138,12 +142,13 @@ func html(body string) http.HandlerFunc {
 // A testCrawl is a pipeline, and a sink that keeps all that comes out of it.
 type testCrawl struct {
 	*Pipeline
-	t         *testing.T
-	terms     *partition.Terms
-	lastID    int64
-	forbidden atomic.Bool // makes MayRequest say no
-	onDeliver func(Page)
-	closed    sync.Once
+	t          *testing.T
+	terms      *partition.Terms
+	lastID     int64
+	embedDelay time.Duration // zero means the delay
+	forbidden  atomic.Bool   // makes MayRequest say no
+	onDeliver  func(Page)
+	closed     sync.Once
 
 	mu       sync.Mutex
 	pages    []Page
@@ -177,13 +182,17 @@ func (r *rig) crawl(name string, adjust ...func(*crawl.Spec, *Options)) *testCra
 // visit starts a visit of some URLs, or paths of a.test, and returns its ID.
 func (c *testCrawl) visit(ctx context.Context, delay time.Duration, urls ...string) int64 {
 	c.lastID++
-	lent := &wire.Visit{Id: c.lastID, DelayNs: int64(delay)}
+	lent := &wire.Visit{Id: c.lastID, DelayNs: int64(delay), EmbedDelayNs: int64(cmp.Or(c.embedDelay, delay))}
 	for _, url := range urls {
 		if strings.HasPrefix(url, "/") {
 			url = "http://a.test" + url
 		}
 		c.lastID++
-		lent.Tasks = append(lent.Tasks, &wire.Task{Id: c.lastID, Url: url, Robots: strings.HasSuffix(url, "/robots.txt")})
+		task := &wire.Task{Id: c.lastID, Url: url, Robots: strings.HasSuffix(url, "/robots.txt")}
+		if strings.HasSuffix(url, ".png") {
+			task.Path = "E"
+		}
+		lent.Tasks = append(lent.Tasks, task)
 	}
 	c.Start(ctx, lent, c.terms)
 	return lent.Id

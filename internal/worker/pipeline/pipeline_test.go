@@ -152,6 +152,39 @@ func TestVisitRestsBetweenRequestsAndHoldsNoSlotMeanwhile(t *testing.T) {
 	})
 }
 
+func TestRestsFollowTheServersTimeAndPagesTheDelay(t *testing.T) {
+	site := func(w http.ResponseWriter, r *http.Request) {
+		took, _ := time.ParseDuration(strings.TrimSuffix(r.URL.Path[1:], ".png"))
+		if time.Sleep(took); took == 0 {
+			w.WriteHeader(http.StatusForbidden)
+		}
+	}
+	withRig(t, ample(t), site, func(t *testing.T, r *rig) {
+		p := r.crawl("c")
+		p.embedDelay = 30 * time.Millisecond
+		p.visit(t.Context(), time.Second, "/50ms", "/1ms.png", "/20ms.png", "/100ms", "/500ms.png", "/0s.png", "/2ms.png")
+		_, ends := p.finish()
+		r.wantRequests("/50ms at 0s", "/1ms.png at 200ms", "/20ms.png at 231ms", "/100ms at 1.05s", "/500ms.png at 1.45s", "/0s.png at 2.95s")
+		if !ends[0].Refused || ends[0].TookNs != nil {
+			t.Errorf("after a 403 the visit ends with %v", ends[0])
+		}
+	})
+}
+
+// A worker that is short of CPU can take seconds to connect, and by then the host may be another's.
+func TestARequestIsWithheldIfTheLeaseLapsesWhileItConnects(t *testing.T) {
+	withRig(t, ample(t), html(""), func(t *testing.T, r *rig) {
+		p := r.crawl("c")
+		p.visit(t.Context(), 0, "http://far.test/")
+		time.Sleep(time.Second)
+		p.forbidden.Store(true)
+		if _, ends := p.finish(); ends[0].Tried != 0 || ends[0].Failure != nil {
+			t.Errorf("the visit ends with %v", ends[0])
+		}
+		r.wantRequests()
+	})
+}
+
 func TestVisitWithoutASlotIsHandedBackAndItsCrawlIsWoken(t *testing.T) {
 	cfg := ample(t)
 	cfg.Slots = 1

@@ -157,6 +157,9 @@ func (p *Pipeline) fetch(v *visit, task *wire.Task) bool {
 		v.end.Address = located.Address.String()
 		return false
 	}
+	if errors.Is(err, fetch.ErrWithheld) {
+		return false
+	}
 	v.lastEnd, v.end.TookNs = time.Now(), nil
 	if partition.IsPage(task) {
 		v.pageEnd = v.lastEnd
@@ -252,9 +255,9 @@ func (p *Pipeline) request(v *visit, task *wire.Task) fetch.Request {
 
 func (p *Pipeline) get(v *visit, task *wire.Task) (*response, error) {
 	request, disk := p.request(v, task), p.shared.disk.Allocate(p.opts.Tenant, p.opts.Crawl)
-	request.Disk = disk
+	request.Disk, request.MaySend = disk, p.opts.MayRequest
 	x, err := p.shared.cfg.Fetcher.Do(v.ctx, request)
-	if _, located := errors.AsType[fetch.Located](err); !located && v.ctx.Err() == nil {
+	if _, located := errors.AsType[fetch.Located](err); !located && v.ctx.Err() == nil && !errors.Is(err, fetch.ErrWithheld) {
 		p.shared.cfg.Observe(p.opts.Tenant, p.opts.Crawl, task.Url, x, err)
 	}
 	if err != nil {
