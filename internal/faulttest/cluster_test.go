@@ -23,7 +23,6 @@ import (
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
 	"github.com/harborlight/fairshare/internal/worker"
-	"github.com/harborlight/fairshare/internal/worker/hold"
 )
 
 const (
@@ -57,7 +56,7 @@ type cluster struct {
 	renderers             []string
 	slots                 int
 	memoryBytes           int64
-	nap                   hold.Nap // nil unless a scenario runs short of CPU
+	nap                   worker.Nap // nil unless a scenario runs short of CPU
 	upkeep                upkeep.Policy
 	dir                   string
 	gateways              int // if not zero, processes that start use the real S3 client

@@ -2,12 +2,10 @@ package faulttest
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/sys/long"
 	"github.com/harborlight/fairshare/internal/wire/rpc/rpctest"
 )
@@ -78,8 +76,7 @@ func TestWorkersThatAreShortOfCPUGetSlowerAndWasteNothing(t *testing.T) {
 	})
 }
 
-// The brake limits every crawl alike, so two giants get the same, whatever their weights.
-// Both must want more than their parts while they are judged. They take up to 50 s to find
+// Both giants must want more than their parts while they are judged. They take up to 50 s to find
 // enough links, and the heavier needs enough pages to keep three quarters of all slots until the end.
 func TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU(t *testing.T) {
 	long.AndWithRace(t)
@@ -93,8 +90,6 @@ func TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU(t *testing.T) {
 			u.spec.Politeness.Connections, u.spec.Politeness.DelayMS = 8, 0
 		}
 	}
-	var breach error
-	t.Cleanup(func() { knownbug.MayShow(t, "P1", breach) })
 	forSeeds(t, 1, twoGiants, func(r *run, _ *dice) {
 		r.slots, r.memoryBytes = 4*bearable/len(r.workers), 64<<20
 		r.nap = func(_ context.Context, d time.Duration) (late time.Duration) {
@@ -120,7 +115,7 @@ func TestGiantsKeepTheirWeightsWhileWorkersAreShortOfCPU(t *testing.T) {
 			}
 		}
 		if part := heavy / (0.75 * all); part < 0.9 {
-			breach = fmt.Errorf("the heavier giant had %.0f%% of its part of %.0f requests", 100*part, all)
+			r.breach("the heavier giant had %.0f%% of its part of %.0f requests", 100*part, all)
 		}
 	})
 }

@@ -1,12 +1,10 @@
 package faulttest
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/harborlight/fairshare/internal/sys/knownbug"
 	"github.com/harborlight/fairshare/internal/sys/long"
 )
 
@@ -23,7 +21,7 @@ func TestAGiantKeepsItsShareThoughItsHoldersAreCutOff(t *testing.T) {
 	cut := func(node string) condition {
 		return dropCalls(func(from, to, _ string) bool { return from == node || to == node }, true)
 	}
-	strikeHolders(t, [3]int{1, 2, 3}, cut, func(r *run, breach error) { r.breach("%v", breach) })
+	strikeHolders(t, [3]int{1, 2, 3}, cut)
 }
 
 func refuseSites(node string) condition {
@@ -33,21 +31,17 @@ func refuseSites(node string) condition {
 // Its hosts rest until it has moved, so it seems to want nothing.
 func TestAGiantKeepsItsShareThoughItsHoldersReachNoSite(t *testing.T) {
 	long.AndWithRace(t)
-	var shown error
-	t.Cleanup(func() { knownbug.MayShow(t, "P2", shown) })
-	strikeHolders(t, [3]int{1, 2, 3}, refuseSites, func(_ *run, breach error) { shown = breach })
+	strikeHolders(t, [3]int{1, 2, 3}, refuseSites)
 }
 
-// The others give up only 2% of their shares, which is too little to repay it.
+// The others have little to repay it with.
 func TestAGiantWithMostOfTheSlotsKeepsItsShareThoughItsHoldersReachNoSite(t *testing.T) {
 	long.AndWithRace(t)
-	var shown error
-	t.Cleanup(func() { knownbug.MayShow(t, "P2", shown) })
-	strikeHolders(t, [3]int{1, 10, 1}, refuseSites, func(_ *run, breach error) { shown = breach })
+	strikeHolders(t, [3]int{1, 10, 1}, refuseSites)
 }
 
 // strikeHolders cuts off the holder of the second of three giants six times in five minutes, and judges their shares of the other slots.
-func strikeHolders(t *testing.T, weights [3]int, cut func(node string) condition, fail func(*run, error)) {
+func strikeHolders(t *testing.T, weights [3]int, cut func(node string) condition) {
 	const from, window, cuts, cutFor = 30 * second, 300 * second, 6, 10 * second
 	threeGiants := func(r *run) {
 		r.users = r.users[:3]
@@ -83,7 +77,7 @@ func strikeHolders(t *testing.T, weights [3]int, cut func(node string) condition
 			}
 			part := got.Seconds() / (live.Seconds() * float64(u.spec.Weight) / float64(weights[0]+weights[1]+weights[2]))
 			if t.Logf("the giant of weight %d had %.1f%% of its share", u.spec.Weight, 100*part); part < 0.9 {
-				fail(r, fmt.Errorf("the giant of weight %d had %.0f%% of its share", u.spec.Weight, 100*part))
+				r.breach("the giant of weight %d had %.0f%% of its share", u.spec.Weight, 100*part)
 			}
 		}
 	})

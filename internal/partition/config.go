@@ -43,9 +43,6 @@ type Config struct {
 	// Garbled, unless nil, is told when reads of one object have each brought other bytes.
 	Garbled func()
 
-	// MaxVisits returns how many visits the crawl may have, on all workers together, before it begins no more. Nil means any number.
-	MaxVisits func() int
-
 	// Renderers returns the addresses of those that are live. If there is none, it reports
 	// whether the cluster may have some all the same. Nil means that it has none.
 	Renderers func() (live []string, expected bool)

@@ -40,10 +40,6 @@ func (p *Partition) measureDemand(now time.Time) *wire.Demand {
 	if limit := p.spec.Limits.MaxSlots; limit != nil && slots >= float64(*limit) {
 		d.Slots, why = float64(*limit), crawl.ByMaxSlots
 	}
-	// Slots that are still in use stay booked, or their requests would be aborted for another crawl's sake.
-	if most := float64(max(p.maxVisits(), len(p.queue.turns))); d.Slots > most {
-		d.Slots, why = most, crawl.ByCPU
-	}
 	if limit := p.spec.Limits.MaxPages; limit != nil && d.Slots > float64(*limit-p.counts.Saved) {
 		d.Slots, why = float64(max(0, *limit-p.counts.Saved)), crawl.ByMaxPages
 	}

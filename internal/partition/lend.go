@@ -37,7 +37,7 @@ func (p *Partition) NextVisitAt(now time.Time) time.Time {
 }
 
 func (p *Partition) mayLend() bool {
-	return !p.closed && p.stopBy.IsZero() && p.version >= p.expected && p.throttled() == "" && p.pagesAllowed() > 0 && len(p.queue.turns) < p.maxVisits()
+	return !p.closed && p.stopBy.IsZero() && p.version >= p.expected && p.throttled() == "" && p.pagesAllowed() > 0
 }
 
 // pagesAllowed is how many pages the next visit may have under the crawl's limits.

@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -39,13 +38,6 @@ func (p *Partition) throttledUntil(now time.Time) time.Time {
 		return now.Add(reviewEvery / 2)
 	}
 	return time.Time{}
-}
-
-func (p *Partition) maxVisits() int {
-	if p.cfg.MaxVisits == nil {
-		return math.MaxInt
-	}
-	return p.cfg.MaxVisits()
 }
 
 // throttled names the budget that the crawl has used up, if any.

@@ -7,7 +7,7 @@ package share
 //   - Its holder has over twice the partitions of another worker, which is probably new.
 //   - Its holder's CPU is needed by a giant.
 //   - No borrower can reach its holder, and it is owed much more than that can give.
-//   - Its holder reaches no site, and others do.
+//   - Its holder reaches no site, or is starved of CPU, unlike most others.
 
 import (
 	"cmp"
@@ -43,7 +43,7 @@ func (p *Planner) planMoves(now time.Time) {
 		}
 		if a.successor != nil {
 			a.countAsMoved()
-		} else if p.stranded(now, a) || a.holder != nil && a.holder.blind && now.Sub(a.rescued) > settleTime {
+		} else if p.stranded(now, a) || a.holder != nil && (a.holder.blind || a.holder.starved) && now.Sub(a.rescued) > settleTime {
 			stranded = append(stranded, a)
 		} else if a.holder != nil && a.homeLimit == 0 && duration(a.demand.LatencyS) < reactionTime {
 			movable = append(movable, a) // A hand-over would cut slower fetches off.
@@ -96,7 +96,7 @@ func (p *Planner) findBlind(now time.Time) {
 }
 
 func (w *worker) ailing() bool {
-	return w.blind || time.Duration(w.usage.GetStoreFailingMs())*time.Millisecond >= timing.SilentAfter
+	return w.blind || w.starved || time.Duration(w.usage.GetStoreFailingMs())*time.Millisecond >= timing.SilentAfter
 }
 
 // watchLoans notes whether the crawl's loans lie idle while it takes all that it can at home.
@@ -153,7 +153,7 @@ func (a *account) countAsMoved() {
 
 // Load says how poor a home a worker would be for one more partition: about 1 when its own narrow
 // crawls take all its slots, its memory, or its CPU. Other work does not count, since that makes way.
-// It is infinite while the store or the web fails the worker.
+// It is infinite while the store, the web or its CPU fails the worker.
 func (p *Planner) Load(id string) float64 {
 	w := p.byLease[id]
 	if w == nil {
@@ -169,5 +169,5 @@ func (p *Planner) Load(id string) float64 {
 			slots += min(a.share, w.slots())
 		}
 	}
-	return max(slots/max(w.slots(), 1), cpu, w.usage.GetMemoryLoad()) + partitionLoad*float64(len(w.held))
+	return max(slots/max(w.slots(), 1), cpu, w.withheld, w.usage.GetMemoryLoad()) + partitionLoad*float64(len(w.held))
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/harborlight/fairshare/internal/web/fetch"
 	"github.com/harborlight/fairshare/internal/wire"
 	"github.com/harborlight/fairshare/internal/wire/rpc"
-	"github.com/harborlight/fairshare/internal/worker/hold"
 )
 
 // Run is a worker process. When ctx ends it hands its partitions over and returns.
@@ -67,7 +66,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	server := security.NewServer()
 	w, err := New(cfg, Parts{
-		Store: objects, Network: network, Server: server, Fetcher: fetcher, Poller: poller, Nap: napper(poller),
+		Store: objects, Network: network, Server: server, Fetcher: fetcher, Poller: poller, Nap: napper(poller), Cores: readCores,
 		Succession: successionAt(lock), ReservedBytes: cfg.reservedBytes(),
 	})
 	if err != nil {
@@ -86,19 +85,6 @@ func Run(ctx context.Context, cfg Config) error {
 	defer server.Stop()
 	w.Serve(life, ctx.Done())
 	return nil
-}
-
-// napper tells a wait for the CPU by how late a goroutine gets its turn, after the calls that have queued meanwhile.
-// That does not count as far as the worker keeps a core busy itself, since it divides its own time fairly.
-func napper(poller *wait.Poller) hold.Nap {
-	return func(ctx context.Context, d time.Duration) time.Duration {
-		began, cpuBefore := time.Now(), cpuTime()
-		wait.Sleep(ctx, d)
-		poller.Yield()
-		took := time.Since(began)
-		busy := min(1, float64(cpuTime()-cpuBefore)/float64(took))
-		return time.Duration(float64(max(0, took-d)) * (1 - busy))
-	}
 }
 
 func spoolDir(dir string) string { return filepath.Join(dir, "spool") }

@@ -67,6 +67,8 @@ func (w *Worker) keepReporting(s *session.Session, crawls *hold.Crawls, caches *
 		r.complete(usage)
 		last = now
 		w.health.Report(usage)
+		w.cpu.report(usage)
+		usage.Withheld = w.grants.Load().GetWithheld()
 		reply := s.Report(usage)
 		w.health.Heard(reply)
 		if reply != nil {

@@ -83,7 +83,8 @@ type Parts struct {
 	Server  grpc.ServiceRegistrar // at Config.Advertise
 	Fetcher *fetch.Client
 	Poller  *wait.Poller
-	Nap     hold.Nap // nil if the worker is never short of CPU, as in most simulations
+	Nap     Nap          // nil if the worker is never short of CPU, as in most simulations
+	Cores   func() Cores // nil if they are unknown
 
 	Succession    Succession
 	ReservedBytes int64 // of Config.MemoryBytes, for the process itself and its fetches
@@ -94,7 +95,9 @@ type Worker struct {
 	cfg        Config
 	born       time.Time
 	succession Succession
-	nap        hold.Nap
+	nap        Nap
+	cores      func() Cores
+	cpu        cpuMeter
 
 	network         rpc.Network
 	coordinators    *session.Client
@@ -134,6 +137,7 @@ func New(cfg Config, parts Parts) (*Worker, error) {
 		born:            time.Now(),
 		succession:      parts.Succession,
 		nap:             parts.Nap,
+		cores:           parts.Cores,
 		network:         parts.Network,
 		coordinators:    coordinators,
 		health:          health.New(parts.Store, spoolDir(cfg.Dir), parts.Fetcher, cfg.Log),
@@ -220,7 +224,7 @@ func (w *Worker) runSession(ctx context.Context, drain <-chan struct{}) {
 	loops.Go(func() { w.health.Run(ctx, shipper.Names.Name) })
 	loops.Go(func() { repacker.Run(ctx, shipper.Names, w.backgroundStore, s.Log()) })
 	if w.nap != nil {
-		loops.Go(func() { crawls.KeepBraking(ctx, w.nap) })
+		loops.Go(func() { w.cpu.run(ctx, w.nap, w.cores) })
 	}
 	for id := int32(0); id < sealers && w.cfg.Cell == nil; id++ {
 		sealer := newSealer(id, s, shipper.Names, w.backgroundStore, w.resources.CPU)

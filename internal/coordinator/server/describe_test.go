@@ -8,7 +8,7 @@ import (
 	"github.com/harborlight/fairshare/internal/crawl"
 )
 
-// A worker's brake reports the same limit as costly pages do, and then the crawl is not at fault.
+// A machine that is short of CPU gives the same limit as costly pages do, and then the crawl is not at fault.
 func TestTheLimitCPUIsExplainedByBothOfItsCauses(t *testing.T) {
 	said := limitedBy(api.Crawl{State: crawl.Running, Standing: api.Standing{Limit: crawl.ByCPU}})
 	for _, cause := range []string{"short of CPU", "pages or patterns"} {

@@ -315,7 +315,7 @@ func (b *borrower) wantLocked() int32 {
 	if b.windingDown {
 		return 0
 	}
-	return int32(max(0, min(b.pipeline.VisitsWanted(), b.cfg.limit.get()-b.pipeline.Visits())))
+	return int32(b.pipeline.VisitsWanted())
 }
 
 // woundDownLocked reports whether nothing is left to do but to report ends and stored.

@@ -66,7 +66,6 @@ type Config struct {
 
 	// New makes these.
 	takeoverReads *semaphore.Weighted
-	limit         *visitLimit
 }
 
 // Crawls are the holders and borrowers under one lease. They all stop when its session ends.
@@ -87,7 +86,7 @@ type Crawls struct {
 
 // New returns an empty set of crawls.
 func New(cfg Config) *Crawls {
-	cfg.takeoverReads, cfg.limit = semaphore.NewWeighted(maxTakeoverReads), newVisitLimit()
+	cfg.takeoverReads = semaphore.NewWeighted(maxTakeoverReads)
 	return &Crawls{
 		cfg: &cfg, ended: wait.NewSignal(), holders: map[string][]*holder{}, borrowers: map[string]*borrower{},
 		trials: map[string]context.CancelFunc{},

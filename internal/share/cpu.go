@@ -1,0 +1,150 @@
+package share
+
+// This file divides CPU like slots. Workers that have to wait for a CPU offer fewer slots, and those are divided by weight as ever.
+//
+// Slots do not bound the CPU that a cluster asks for. If that is more than there is, the kernel starves the busiest
+// processes first, which are the holders of giants. Their loans lapse, and making those requests again takes more CPU
+// still. So work is held back before it begins. The holders starve for work that their neighbours begin, so all the
+// workers that share cores offer less together. See journal/78-cpu-as-slots.md.
+
+import (
+	"math"
+	"slices"
+)
+
+const (
+	// bearableWait is the mean wait for a CPU, in seconds, above which fewer slots are offered. The rare long waits,
+	// which cost a loan or a lease, are many times the mean. It grows as the offer falls, since fewer slots may not shorten it.
+	bearableWait = 0.025
+
+	// Waits on cores that are idle for ampleIdle of the time are bursts, which fewer slots would not shorten, up to burstWait.
+	// But a worker that waits for loneWait all the same, for loneSeconds, is short of CPU by itself, as under a quota.
+	ampleIdle, burstWait  = 0.08, 0.075
+	loneWait, loneSeconds = 0.2, 4.0
+
+	// The offer grows twice as fast after easeSeconds of ample idle time, three times after twice that, and so on.
+	easeSeconds = 3.0
+
+	// mostWithheld leaves every crawl something.
+	mostWithheld = 1 - 1.0/128
+)
+
+// offerSlots decides how many slots each worker offers.
+func (p *Planner) offerSlots(elapsed float64) {
+	var slotSeconds, shares, weights, slots float64
+	for _, a := range p.accounts {
+		slotSeconds, shares, weights = slotSeconds+a.share*a.latency(), shares+a.share, weights+a.weight()
+	}
+	// A request costs most of its CPU when it ends, so a change of the offer shows only then.
+	step := elapsed / (slotSeconds/max(shares, negligible) + reactionTime.Seconds())
+	sharing := map[string][]*worker{}
+	for _, w := range p.workers {
+		if w.offer, slots = w.slots(), slots+w.slots(); w.usage == nil {
+			continue
+		}
+		if w.watchCPU(elapsed); w.lone > loneSeconds {
+			withhold([]*worker{w}, w.usage.CpuWaitS*bearableWait/loneWait, w.usage.CpuIdle, step)
+		} else {
+			sharing[w.usage.Cores] = append(sharing[w.usage.Cores], w)
+		}
+	}
+	for _, workers := range sharing {
+		idle := median(workers, func(w *worker) float64 { return w.usage.CpuIdle })
+		lenders := slices.DeleteFunc(slices.Clone(workers), func(w *worker) bool { return !w.lends() })
+		if len(lenders) < 3 { // One sick worker cannot move the median of three.
+			lenders = workers
+		}
+		wait := median(lenders, func(w *worker) float64 { return w.usage.CpuWaitS })
+		withhold(workers, max(wait*(1-idle/ampleIdle), wait-burstWait, 0), idle, step)
+	}
+	// A crawl of one connection that would have its demand keeps it. It would cost more CPU by lasting longer.
+	for _, a := range p.accounts {
+		a.spared = a.holder != nil && a.holder.withheld > 0 && a.want <= min(1, slots*a.weight()/weights)
+		if a.spared {
+			a.holder.offer += a.want
+			*a.holder.offered += a.want
+		}
+	}
+	p.findStarved()
+}
+
+// findStarved marks the workers that still wait long though they offer little, while most have CPU to spare. Their crawls are better off there.
+func (p *Planner) findStarved() {
+	short := 0
+	for _, w := range p.workers {
+		if w.withheld > 0 {
+			short++
+		}
+	}
+	p.shortOfCPU = short > 0
+	for _, w := range p.workers {
+		w.starved = 2*short < len(p.workers) && w.withheld > 0.5 && (w.starved || w.usage.CpuWaitS > loneWait)
+	}
+}
+
+func (w *worker) watchCPU(elapsed float64) {
+	if w.usage.CpuIdle < ampleIdle {
+		w.ease, w.lone = 0, 0
+	} else if w.usage.CpuWaitS > loneWait {
+		w.ease, w.lone = 0, w.lone+elapsed
+	} else if w.ease += elapsed; w.lone <= loneSeconds || w.withheld == 0 {
+		w.lone = 0
+	}
+}
+
+func median(workers []*worker, of func(*worker) float64) float64 {
+	values := make([]float64, len(workers))
+	for i, w := range workers {
+		values[i] = of(w)
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+func (w *worker) lends() bool {
+	return slices.ContainsFunc(w.held, func(a *account) bool { return len(a.parts) > 2 })
+}
+
+// withhold changes the offer of workers that share cores, by a step of so many requests' time.
+func withhold(workers []*worker, wait, idle, step float64) {
+	var slots, offered, used float64
+	for _, w := range workers {
+		slots, offered = slots+w.slots(), offered+(1-w.withheld)*w.slots()
+		for _, u := range w.usage.Flows {
+			used += u.Busy
+		}
+		for _, a := range w.held {
+			if a.spared {
+				used -= a.inUse
+			}
+		}
+	}
+	if excess := wait / bearableWait * math.Cbrt(offered/slots); excess > 1 {
+		// Slots that lie idle cost nothing, and those in use take time to come free.
+		next := min(offered*math.Pow(min(excess, 8), -step/2), max(1.1*used, 0.8*offered))
+		offered = max(next, min(offered, 0.7*used))
+	} else {
+		ease := median(workers, func(w *worker) float64 { return w.ease })
+		offered *= math.Exp(min((1-excess)*(0.25+2*idle)*(1+ease/easeSeconds)*step, 0.25))
+	}
+	withheld := min(1-offered/slots, mostWithheld)
+	if !(withheld > negligible) {
+		withheld = 0
+	}
+	var together *float64
+	if withheld > 0 {
+		together = new((1 - withheld) * slots)
+	}
+	for _, w := range workers {
+		w.withheld, w.offer, w.offered = withheld, (1-withheld)*w.slots(), together
+	}
+}
+
+// free is the slots that can still be booked on the worker. A loan costs its holder CPU however small it is,
+// so workers that share cores do not each offer less: some lie idle, and the others stay full.
+func (w *worker) free() float64 {
+	if w.offered == nil {
+		return w.room
+	}
+	return min(w.room, *w.offered)
+}

@@ -1,0 +1,148 @@
+package share
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/harborlight/fairshare/internal/wire"
+)
+
+// A machine is workers of 64 slots that share cores, and obey their grants.
+type machine struct {
+	reports []*wire.Usage
+	// cpu says how long its workers wait, and how idle its cores are, with so many slots in use.
+	cpu func(used float64) (wait, idle float64)
+}
+
+func newMachine(p *Planner, name string, workers int, cpu func(used float64) (wait, idle float64)) *machine {
+	m := &machine{cpu: cpu}
+	for i := range workers {
+		usage := holds(fmt.Sprint(name, i))
+		usage.Cores, m.reports = name, append(m.reports, usage)
+		p.Join(&wire.Lease{Id: usage.Lease, Address: usage.Lease, Slots: 64})
+	}
+	return m
+}
+
+// bears returns the cpu of a machine whose cores are busy with so many slots in use.
+func bears(slots float64) func(float64) (wait, idle float64) {
+	return func(used float64) (float64, float64) { return max(0, used/slots-1) / 2, max(0, 1-used/slots) }
+}
+
+func (m *machine) used() (slots float64) {
+	for _, usage := range m.reports {
+		for _, u := range usage.Flows {
+			slots += u.Busy
+		}
+	}
+	return slots
+}
+
+func (m *machine) hold(worker int, d *wire.Demand) {
+	m.reports[worker].Demands = append(m.reports[worker].Demands, d)
+}
+
+func runMachines(p *Planner, from, to float64, machines ...*machine) {
+	for now := from; now < to; now += reportInterval {
+		var reports []*wire.Usage
+		for _, m := range machines {
+			wait, idle := m.cpu(m.used())
+			for _, usage := range m.reports {
+				usage.CpuWaitS, usage.CpuIdle = wait, idle
+				if grants := p.Grants(usage.Lease); grants != nil {
+					usage.Withheld = grants.Withheld
+				}
+			}
+			reports = append(reports, m.reports...)
+		}
+		obey(p, now, reports...)
+	}
+}
+
+func TestAShortageOfCPUIsDividedByWeightAndSparesSmallCrawls(t *testing.T) {
+	p := NewPlanner()
+	m := newMachine(p, "a", 10, bears(100))
+	m.hold(0, wants("heavy", 900, 1000))
+	m.hold(1, wants("light", 100, 1000))
+	m.hold(2, wants("small", 1, 0.5))
+	check := func(when string) {
+		heavy, light, small := booked(p, "heavy"), booked(p, "light"), booked(p, "small")
+		if used := m.used(); used < 90 || used > 115 || math.Abs(heavy/light-9) > 0.5 || small < 0.49 {
+			t.Errorf("%s: %.0f slots are in use where 100 can be served, and %.1f, %.1f and %.2f are booked", when, used, heavy, light, small)
+		}
+	}
+	runMachines(p, 0, 30, m)
+	check("after 30 s")
+
+	p = NewPlanner()
+	newMachine(p, "a", 10, nil)
+	runMachines(p, 30, 31.5, m)
+	check("under a new leader")
+
+	m.cpu = bears(1000)
+	if runMachines(p, 31.5, 45, m); m.used() < 630 {
+		t.Errorf("%.0f of 640 slots are in use after the shortage", m.used())
+	}
+}
+
+func TestWaitsThatFewerSlotsCannotShortenLeaveMostSlots(t *testing.T) {
+	for _, c := range []struct{ wait, idle, least float64 }{{0.06, 0.15, 630}, {0.027, 0, 480}} {
+		p := NewPlanner()
+		m := newMachine(p, "a", 10, func(float64) (float64, float64) { return c.wait, c.idle })
+		m.hold(0, wants("giant", 1, 1000))
+		if runMachines(p, 0, 300, m); m.used() < c.least {
+			t.Errorf("%+v: %.0f of 640 slots are in use", c, m.used())
+		}
+	}
+}
+
+func TestAMachineThatIsShortOfCPUSlowsNoOther(t *testing.T) {
+	p := NewPlanner()
+	short, well := newMachine(p, "short", 4, bears(50)), newMachine(p, "well", 6, bears(1000))
+	for i := range 3 {
+		short.hold(i, wants(fmt.Sprint("giant", i), 1, 1000))
+	}
+	if runMachines(p, 0, 60, short, well); short.used() > 60 || short.used() < 40 || well.used() < 0.98*6*64 {
+		t.Errorf("%.0f slots are in use where 50 can be served, and %.0f of the other machine's 384", short.used(), well.used())
+	}
+}
+
+// Its cores are idle, as under a quota, and its neighbours wait for nothing.
+func TestCrawlsLeaveAWorkerThatIsStarvedAlone(t *testing.T) {
+	p := NewPlanner()
+	well := newMachine(p, "a", 5, bears(1000))
+	starved := newMachine(p, "starved", 1, func(float64) (float64, float64) { return 0.45, 0.5 })
+	starved.reports[0].Cores = "a"
+	starved.hold(0, wants("giant", 1, 1000))
+	runMachines(p, 0, 3, well, starved)
+	if moves := p.Grants("starved0").Moves; len(moves) > 0 {
+		t.Errorf("after a hiccup, it is ordered %v", moves)
+	}
+	runMachines(p, 3, 15, well, starved)
+	if moves := p.Grants("starved0").Moves; len(moves) != 1 || starved.used() > 16 || well.used() < 0.98*5*64 {
+		t.Errorf("it is ordered %v, and uses %.0f slots; the others use %.0f", moves, starved.used(), well.used())
+	}
+}
+
+func TestAWorkerThatIsShortOfCPULeavesItsSpareSlotsFree(t *testing.T) {
+	s := NewSlicer(64)
+	f := s.Open(simTime(0), FlowOptions{Crawl: "c"})
+	s.Apply(simTime(0), &wire.Grants{Withheld: 0.5, Grants: []*wire.Grant{{Crawl: "c", Slots: 8, Rate: 8}}})
+	var open []*Request
+	var mean float64
+	for tick := range 6000 {
+		now := simTime(float64(tick) / 100)
+		for len(open) > 0 && open[0].since < float64(tick)/100-0.5 {
+			s.Release(now, open[0], 0)
+			open = open[1:]
+		}
+		for s.Room(now, f) > 0 {
+			open = append(open, s.Start(now, f, 0, nil))
+		}
+		mean += float64(len(open)) / 6000
+	}
+	if mean < 7.5 || mean > 8.5 {
+		t.Errorf("it had %.1f requests open, at a rate of 8", mean)
+	}
+}
