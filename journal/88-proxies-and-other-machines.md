@@ -21,7 +21,7 @@ A gateway that throttled lost its proof, so the next call needed four requests i
 Now a throttled request keeps the proof, and is repeated up to four times with growing pauses, but only at a gateway that has served something in the last ten seconds.
 That condition is what keeps a store that refuses everything from getting five times the load (`TestAFailingStoreIsNotStormed`).
 
-FIGURES
+Against a mock that answers after 100 ms, one crawl's count then stood still for at most 1.5 s with 10% refused, and 2.0 s with 30%, in one run. Its archive was whole.
 
 Half of all requests read the claim after an upload, in case a proxy had turned to another store. With Amazon's own endpoints over TLS there is no such proxy, so that read is left out there.
 For other stores it stays. None of this has met the real Amazon.

@@ -3,9 +3,13 @@ package warc
 import (
 	"bufio"
 	"crypto/sha1"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 
+	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/gzip"
 )
 
@@ -25,10 +29,11 @@ const (
 // A Writer compresses records. It holds a megabyte or two, so reuse it. An error
 // sticks until Reset, and Flush reports it.
 type Writer struct {
-	out         *bufio.Writer
-	short, long *gzip.Writer // made when first needed
-	sent        counter      // of out
-	err         error
+	out           *bufio.Writer
+	short, long   *gzip.Writer  // made when first needed
+	heads, bodies *flate.Writer // likewise, for Store
+	sent          counter       // of out
+	err           error
 }
 
 // A counter counts what is written through it.
@@ -78,6 +83,30 @@ func (w *Writer) Stream(h *Header, size int64, digest Digest, copyBlock func(io.
 	member.Reset(w.out)
 	if w.err = writeRecord(member, h, copyBlock); w.err == nil {
 		w.err = member.Close()
+	}
+}
+
+// Store is Stream for a block that is a head, and a body which is compressed already. Its gzip member has
+// the headers compressed, and then the body as it is. A flush ends on a byte, so another compressor can go on there.
+func (w *Writer) Store(h *Header, size int64, digest Digest, head string, copyBody func(io.Writer) error) {
+	if w.err != nil {
+		return
+	}
+	if w.heads == nil {
+		w.heads, _ = flate.NewWriter(nil, flate.BestSpeed) // It fails only for an unknown level.
+		w.bodies, _ = flate.NewWriter(nil, flate.NoCompression)
+	}
+	h.finish(size, digest)
+	w.heads.Reset(w.out)
+	w.bodies.Reset(w.out)
+	crc := crc32.NewIEEE()
+	heads, body := io.MultiWriter(crc, w.heads), io.MultiWriter(crc, w.bodies)
+	w.out.WriteString("\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff") // The errors of out stick.
+	heads.Write(h.text)
+	io.WriteString(heads, head)
+	if w.err = errors.Join(w.heads.Flush(), copyBody(body)); w.err == nil {
+		io.WriteString(body, recordEnd)
+		w.err = errors.Join(w.bodies.Close(), binary.Write(w.out, binary.LittleEndian, []uint32{crc.Sum32(), uint32(size) + uint32(len(h.text)+len(recordEnd))}))
 	}
 }
 

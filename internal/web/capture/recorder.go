@@ -102,12 +102,32 @@ func (r *recorder) exchange(w io.Writer, x *fetch.Exchange, p Provenance, title 
 		h.Add(warc.FieldOriginal, e.Original)
 		h.AddInt(warc.FieldBytes, e.Bytes)
 	}
-	r.writer.Stream(h, blockBytes, blockDigest, func(to io.Writer) error {
-		_, err := io.CopyBuffer(to, block(), r.buffer)
-		return err
-	})
+	if blockBytes > minStoredBytes && kind == warc.TypeResponse && isCompressed(x) {
+		r.writer.Store(h, blockBytes, blockDigest, head, r.copier(x.Body()))
+	} else {
+		r.writer.Stream(h, blockBytes, blockDigest, r.copier(block()))
+	}
 	e.Length = r.writer.Size() - e.Offset
 	return e, r.writer.Flush()
+}
+
+func (r *recorder) copier(from io.Reader) func(io.Writer) error {
+	return func(to io.Writer) error {
+		_, err := io.CopyBuffer(to, from, r.buffer)
+		return err
+	}
+}
+
+// Below minStoredBytes there is little time to save, and an image's metadata may be much of it.
+const minStoredBytes = 4 << 10
+
+// isCompressed goes by the payload's first bytes, since sites often state a type or a coding wrongly.
+func isCompressed(x *fetch.Exchange) bool {
+	var buffer [12]byte
+	_, _ = io.ReadFull(x.Payload(), buffer[:]) // Zeros match nothing.
+	start := string(buffer[:])
+	return start[:3] == "\x1f\x8b\x08" || start[:3] == "\xff\xd8\xff" || start[:4] == "\x89PNG" || start[:4] == "wOF2" ||
+		start[:4] == "\x1a\x45\xdf\xa3" || start[4:8] == "ftyp" || start[8:] == "WEBP"
 }
 
 // repeats reports whether a response can be replayed from its own head and an earlier one's body. Replay

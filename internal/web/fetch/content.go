@@ -3,6 +3,8 @@ package fetch
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
@@ -16,6 +18,7 @@ import (
 
 const (
 	maxCodings         = 5
+	maxUsualRatio      = 50
 	maxLargeWindows    = 2
 	maxZstdWindowBytes = 8 << 20 // RFC 9659
 
@@ -27,6 +30,7 @@ type decoded struct {
 	tried, fits bool
 	unfinished  bool   // the coding had more to come
 	buffer      []byte // from storage
+	lent        []byte // during WithContent
 }
 
 // SmallContent returns the body with its content encoding undone, if that is
@@ -39,7 +43,7 @@ func (x *Exchange) SmallContent() ([]byte, bool) {
 		return nil, false
 	case len(codings) == 0 && !x.framing.chunked:
 		return x.wire.tail[len(x.head):], true
-	case hasLargeWindow(codings):
+	case hasLargeWindow(codings), x.claimedSize() >= MemoryBytes:
 		return nil, false
 	}
 	if d := &x.decoded; !d.tried {
@@ -74,18 +78,43 @@ func (x *Exchange) CodingBreaksOff() bool {
 // NeedsWindow reports whether decoding even a little of the body may take tens of megabytes.
 func (x *Exchange) NeedsWindow() bool { return largeWindows(x.codings()) > 0 }
 
-// ContentFits reports whether the body, with its content encoding undone, is
-// certainly no longer than limit. Finding out takes little memory.
-func (x *Exchange) ContentFits(limit int64) bool {
-	codings := x.codings()
-	if x.Size() > limit || hasLargeWindow(codings) {
+// WithContent undoes the body's content encoding, and calls use, during which Content returns
+// that. It reports false, and calls nothing, unless the content is certainly shorter than limit.
+func (x *Exchange) WithContent(limit int, use func()) bool {
+	codings, expected := x.codings(), x.claimedSize()
+	if x.Size() >= int64(limit) || expected >= limit || hasLargeWindow(codings) {
 		return false
 	}
-	var size int64
-	if len(codings) > 0 {
-		x.ReadContent(limit+1, func(content io.Reader) { size, _ = io.Copy(io.Discard, content) })
+	if len(codings) == 0 {
+		expected = int(x.BodySize())
 	}
-	return size <= limit
+	buffer := make([]byte, cmp.Or(expected, limit-1)+1)
+	var size int
+	var err error
+	x.ReadContent(int64(len(buffer)), func(content io.Reader) { size, err = io.ReadFull(content, buffer) })
+	if size == len(buffer) || errors.Is(err, ErrSpool) {
+		return false
+	}
+	x.decoded.lent = buffer[:size]
+	defer func() { x.decoded.lent = nil }()
+	use()
+	return true
+}
+
+// claimedSize is what the trailer of a whole gzip body in memory says, or 0. The site writes
+// that, so a wrong one may cost time, and nothing else.
+func (x *Exchange) claimedSize() int {
+	body := x.wire.tail
+	if x.framing.chunked {
+		body = body[:max(0, bytes.LastIndex(body, []byte("\r\n0\r\n")))]
+	}
+	if len(body) < len(x.head)+4 || x.Truncated != "" || x.framing.left == untilClose || x.Header("Content-Encoding") != "gzip" {
+		return 0
+	}
+	if size := int64(binary.LittleEndian.Uint32(body[len(body)-4:])); size < maxUsualRatio*x.BodySize() {
+		return int(size)
+	}
+	return 0
 }
 
 // hasLargeWindow reports whether a few bytes in these codings can ask for megabytes.
@@ -106,6 +135,9 @@ func largeWindows(codings []string) (n int) {
 // undone: as much as can be made out, if that is damaged or unknown. Only the
 // spool can make it fail. The result is valid until Close.
 func (x *Exchange) Content(limit int) (content []byte, err error) {
+	if lent := x.decoded.lent; lent != nil {
+		return lent[:min(len(lent), limit)], nil
+	}
 	if content, ok := x.SmallContent(); ok {
 		return content[:min(len(content), limit)], nil
 	}

@@ -61,7 +61,7 @@ func newWorkspaces(workerBytes int64) [sizeClasses]*bulkhead.Scheduler {
 	}
 }
 
-// classify returns the size classes of searching a response, and of recording it.
+// classify returns the size classes of searching a response, and of recording it. A medium search may turn out heavy.
 func classify(x *fetch.Exchange) (search, record sizeClass) {
 	if x.Size() > mediumBytes {
 		record = bulk
@@ -71,7 +71,7 @@ func classify(x *fetch.Exchange) (search, record sizeClass) {
 	switch {
 	case !capture.Searchable(x) || !capture.Heavy(x):
 		return small, record
-	case x.ContentFits(mediumBytes):
+	case x.Size() <= mediumBytes:
 		return medium, record
 	}
 	return heavy, record
@@ -112,11 +112,21 @@ func (p *Pipeline) readSlowly(r *response, records *recordFile, from capture.Pro
 	var search, record sizeClass
 	charge := p.searchAlone(func() crawl.Links {
 		step(small, func() { search, record = classify(r.Exchange) })
+		find := func() { found, err = capture.Search(r.Exchange, from, scope, proceed) }
+		if search == medium {
+			step(medium, func() {
+				if !r.WithContent(mediumBytes, find) {
+					search = heavy
+				}
+			})
+		}
 		if search == heavy && !scope.HasPatterns() && !r.terms.Spec.IsRetry() {
 			// Its links are as large as the document, so they keep the workspace until they are delivered.
 			r.workspace, search = p.takeWorkspace(heavy), small
 		}
-		step(search, func() { found, err = capture.Search(r.Exchange, from, scope, proceed) })
+		if search != medium {
+			step(search, find)
+		}
 		if scope.HasPatterns() && len(found.Links) > 0 {
 			p.match(func(m crawl.Matcher, proceed func() bool) {
 				found = capture.Sift(found, from.Entry, scope.MatchingWith(m), proceed)
