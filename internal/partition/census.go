@@ -13,16 +13,17 @@ const (
 
 // A census counts a crawl's hosts by what they are doing, so that no decision has to walk them all.
 type census struct {
-	inPhase     [phases]int
-	ownHosts    int // those that are neither third parties nor overdue, and have work
-	busyHosts   int // those of them that are well, and have more than last tries
-	putOffHosts int // working hosts that only wait for a retry, or for the end of a gap
+	inPhase      [phases]int
+	ownHosts     int // those that are neither third parties nor overdue, and have work
+	busyHosts    int // those of them that are well, and have more than last tries
+	putOffHosts  int // working hosts that only wait for a retry, or for the end of a gap
+	hangingHosts int // see hanging.go
 }
 
 // counted is a host's part in the census.
 type counted struct {
-	phase             phase
-	own, busy, putOff bool
+	phase                      phase
+	own, busy, putOff, hanging bool
 }
 
 func (c *census) add(h counted, n int) {
@@ -36,6 +37,9 @@ func (c *census) add(h counted, n int) {
 	if h.putOff {
 		c.putOffHosts += n
 	}
+	if h.hanging {
+		c.hangingHosts += n
+	}
 }
 
 // count brings the census up to date with h.
@@ -44,6 +48,7 @@ func (c *census) count(h *host) {
 	h.phase = h.currentPhase()
 	h.own = (h.phase == working || h.phase == resting) && !(h.thirdParty || h.held)
 	h.busy = h.own && h.phase == working && h.hasMoreThanLastTries()
+	h.hanging = h.isHanging()
 	c.add(h.counted, 1)
 }
 

@@ -32,6 +32,7 @@ func (p *Partition) NextVisitAt(now time.Time) time.Time {
 	if !at.IsZero() && !at.After(now) {
 		p.embedWait.pause(now) // The crawl waits for a slot, and not for its hosts.
 		p.embedWait.noHostReady = false
+		p.queue.noteShortage(now)
 	}
 	return at
 }
@@ -79,6 +80,7 @@ func (p *Partition) lend(now time.Time, l *loan) (*wire.Visit, time.Time) {
 			return nil, next
 		}
 		h := p.host(now, turn.Host)
+		p.queue.putOffProbe(now, h)
 		tasks := p.chooseTasks(now, h, turn, l == p.local, &failed)
 		if h.pageNext = turn.EmbedsOnly && len(tasks) == 0 && len(h.pages) > 0 && h.pages[0].isPage(); len(tasks) > 0 {
 			return p.startVisit(now, l, turn, tasks), now

@@ -38,11 +38,12 @@ type queue struct {
 	fetching int                   // visits at hosts that were well
 
 	census
-	window  window
-	domains domains
-	reserve embedReserve
-	alarms  alarms // hosts that wait for a time, except for:
-	overdue alarms // overdue hosts, by the ends of their rests
+	hangingBound hangingBound
+	window       window
+	domains      domains
+	reserve      embedReserve
+	alarms       alarms // hosts that wait for a time, except for:
+	overdue      alarms // overdue hosts, by the ends of their rests
 
 	limited    bool      // some host has been seen to limit its rate with 503
 	answeredAt time.Time // the latest good answer from any host

@@ -19,6 +19,7 @@ import (
 type sleeper struct {
 	*troubledWeb
 	until time.Time
+	slots int // unless zero, the most visits at once
 }
 
 func (s *sleeper) tick() {
@@ -34,6 +35,10 @@ func (s *sleeper) tick() {
 		}
 		s.recall(result.Recalled)
 		for {
+			if s.slots > 0 && len(s.running) == s.slots {
+				s.until = wait.Earliest(result.Next, s.p.NextVisitAt(s.now))
+				break
+			}
 			v, _, next := s.p.Lend(s.now)
 			if v == nil {
 				s.until = wait.Earliest(result.Next, next)

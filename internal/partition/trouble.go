@@ -160,6 +160,7 @@ func (p *Partition) standing(page crawl.Entry, f *wire.Failure) wire.HostStandin
 func (p *Partition) pageFailed(now time.Time, t *task, v trouble.Visit, f *trouble.Failure) (last bool) {
 	p.tryByHTTP(t, f.Failure)
 	h := t.host
+	h.hangs = time.Duration(f.ElapsedNs) > trouble.FirstRetry
 	left := p.frontier.Queued(h.name) + int64(len(h.pages)+len(h.holderOnly))
 	if h.spare != nil {
 		left++

@@ -94,6 +94,11 @@ func (w *window) noteTurn(now time.Time, h *host) {
 	}
 }
 
+// moves reports whether a line has lately had turns. Those at its front then stay, and so finish before others begin.
+func (w *window) moves(line frontier.Line) bool {
+	return line != 0 && w.places(line) > frontier.LinePlaces
+}
+
 // places is how many hosts may wait in a line: enough for a second or two.
 func (w *window) places(line frontier.Line) int {
 	return frontier.LinePlaces + w.turns[line] + w.earlierTurns[line]
@@ -214,7 +219,8 @@ func (p *Partition) waitAt(now time.Time, h *host) (w waiter, inLine bool) {
 	if !wants && (h.trouble.InTrouble() || h.newPages() == 0) {
 		w.Wait = max(w.Wait, plan.Change.Sub(now))
 	}
-	if w.Wait < minWait && now.Sub(h.idleSince) >= stuckAfter && (gate.Queued || !wants && !h.held) {
+	stuck := gate.Queued && !p.queue.window.moves(h.line) || !wants && !h.held
+	if w.Wait < minWait && stuck && now.Sub(h.idleSince) >= stuckAfter {
 		w.Wait = stuckWait
 	}
 	if w.expected = w.Wait; w.isWorthLeaving() && h.trouble.InTrouble() {

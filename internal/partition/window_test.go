@@ -147,3 +147,29 @@ func TestPostponedHostsAreGivenUpWhenTheirPatienceIsOverAndNoSooner(t *testing.T
 		})
 	}
 }
+
+func TestProbesOfHostsThatHangLeaveMostSlotsToThoseThatAreWell(t *testing.T) {
+	const hanging, good, pages = 300, 100, 200
+	synctest.Test(t, func(t *testing.T) {
+		w := &sleeper{slots: 64, troubledWeb: newTroubledWeb(t, 1, 0, func(s *crawl.Spec) {
+			s.Seeds, s.Scope.SkipTraps = slices.Concat(numbered("http://slow%d.test/", hanging), numbered("http://h%d.test/0", good)), false
+		})}
+		w.latency = time.Second
+		w.site = func(task *wire.Task) *wire.Result {
+			if strings.HasSuffix(task.Url, "/0") {
+				return linking(crawl.HopLink, numbered(weburl.Origin(task.Url)+"/%d", pages-1)...)
+			}
+			return &wire.Result{}
+		}
+		failing(hang, time.Hour, anywhere)(w)
+		w.runUntil(time.Hour)
+		w.want(good*pages, hanging)
+		served := w.requests(func(r loggedRequest) bool { return r.status == 200 })
+		// Each host must be asked once before anything is known of it.
+		ideal := (good*pages*time.Second + hanging*time.Minute) / time.Duration(w.slots)
+		if took := served[len(served)-1].at; took > ideal*5/4 {
+			t.Errorf("the good pages took %v, and %v would do", took, ideal)
+		}
+		t.Log(served[len(served)-1].at, ideal, w.elapsed())
+	})
+}
