@@ -4,7 +4,7 @@ package frontier
 //
 // The sieve reads the lists before it looks at the backlog, and admits each seed together with its
 // key in the scope, such as its host. Those keys lie in the seen-set, as if they were URLs that are
-// done. So the scope of ten million seeds takes no memory, and a link that no worker could judge by
+// done. So the scope of fifty million seeds takes no memory, and a link that no worker could judge by
 // itself is checked as its URL is: in a sorted batch. Admitting a seed twice changes nothing, so a
 // commit in the middle of a batch only has the next holder read that batch again.
 
