@@ -19,7 +19,7 @@ var byDefault = workload.Terms{Delay: time.Second, EmbedDelay: workload.Setting{
 func play(script string, terms ...workload.Terms) *Report {
 	m := newModel(10, time.Hour)
 	for n, t := range terms {
-		m.submit(workload.Crawl{Site: web.Site{Name: "news", Pages: 99, LatencyMS: 100, FileKB: 1}, Terms: t, Tenant: n, IgnoreRobots: true, Background: true})
+		m.submit(workload.Crawl{Site: web.Site{Name: "news", Pages: 99, LatencyMS: 100, RealWeight: 1}, Terms: t, Tenant: n, IgnoreRobots: true, Background: true})
 	}
 	now := time.Second
 	for i, word := range strings.Fields(script) {
@@ -80,7 +80,7 @@ func TestShortRestsMayNotMultiplyAtAnAddress(t *testing.T) {
 		m := newModel(100, time.Minute)
 		m.Workload.DNS = true
 		for n := range 6 {
-			site := web.Site{Name: fmt.Sprint("s", n), Pages: 9, LatencyMS: 1, FileKB: 1, Server: 1}
+			site := web.Site{Name: fmt.Sprint("s", n), Pages: 9, LatencyMS: 1, RealWeight: 1, Server: 1}
 			m.submit(workload.Crawl{Site: site, Terms: byDefault, IgnoreRobots: true, Background: true})
 			period := 1001 * ms
 			if n < quick {
@@ -102,7 +102,7 @@ func TestTheIdealCrawlFetchesEmbedsBetweenPages(t *testing.T) {
 		site web.Site
 		want time.Duration
 	}{
-		"an article":       {web.Site{Pages: 1, FileKB: 1}, 100*ms + 297*ms + (files-1)*file + 20*ms},
+		"an article":       {web.Site{Pages: 1, RealWeight: 1}, 100*ms + 297*ms + (files-1)*file + 20*ms},
 		"pages and images": {web.Site{Pages: 5, Images: 1}, 4*(100*ms+time.Second) + 100*ms + 297*ms + 100*ms},
 	} {
 		m := newModel(10, time.Minute)

@@ -149,7 +149,7 @@ func (g *Graph) Outlinks(to []Ref, r Ref) []Ref {
 	if r.Class() == Page && r.Number() > 0 {
 		to = append(to, g.embedsOf(r.Host()).everywhere...)
 	}
-	if r.Class() == Page && g.FileKB > 0 {
+	if r.Class() == Page && g.RealWeight > 0 {
 		if full += ownPictures + sharedFiles; r.Number() > 0 {
 			to = appendSharedFiles(to, r.Host())
 		}

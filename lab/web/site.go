@@ -33,7 +33,8 @@ type Site struct {
 	// EndlessHosts makes one host in so many endless.
 	EndlessHosts int
 	KB           int // size of a page; 30
-	FileKB       int // if set, its pages have real weight, in files of this size: see weight.go
+	RealWeight   int // if 1, its pages have as many files as real ones: see weight.go
+	FileKB       int // of each of those; 37
 	Links        int // on a page; 50
 	Fresh        int // how many of those lead to children; a tenth
 	TLS          int // if 1, the site's URLs are https
@@ -90,7 +91,7 @@ type parameter struct {
 func (s *Site) parameters() []parameter {
 	return []parameter{
 		{"p", &s.Pages}, {"n", &s.Hosts}, {"u", &s.Uneven}, {"k", &s.KB}, {"a", &s.Links}, {"f", &s.Fresh},
-		{"fk", &s.FileKB}, {"t", &s.TLS}, {"l", &s.LatencyMS}, {"sa", &s.SlowAfterMS}, {"sl", &s.SlowMS},
+		{"rw", &s.RealWeight}, {"fk", &s.FileKB}, {"t", &s.TLS}, {"l", &s.LatencyMS}, {"sa", &s.SlowAfterMS}, {"sl", &s.SlowMS},
 		{"r", &s.Redirects}, {"v", &s.Private}, {"i", &s.Images}, {"e", &s.Flaky},
 		{"d", &s.CrawlDelayS}, {"rk", &s.RobotsKB}, {"lc", &s.LimitConnections}, {"ld", &s.LimitDelayMS},
 		{"ls", &s.LimitPerSecond}, {"ks", &s.KBPerSecond}, {"b", &s.Failing}, {"dh", &s.DeadHosts},
@@ -126,7 +127,7 @@ func (s Site) Check() error {
 	if s.Registry != 0 && s.DeadHosts+s.Server+s.Embeds > 0 {
 		return fmt.Errorf("site %s: a registry has dead hosts, addresses and third parties of its own", s.Domain())
 	}
-	if s.FileKB > 0 && s.Images+s.Built > 0 {
+	if s.RealWeight > 0 && s.Images+s.Built > 0 {
 		return fmt.Errorf("site %s: pages of real weight have no further images", s.Domain())
 	}
 	_, err := ParseSite(s.Domain())

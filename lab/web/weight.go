@@ -1,11 +1,15 @@
 package web
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
-// A site with FileKB has pages of real weight. The numbers follow the Web Almanac's median page of 2024.
+// A site with RealWeight has pages of real weight. The numbers follow the Web Almanac's median page of 2024.
 const (
 	ownPictures = 36 // twelve in three widths
 	sharedFiles = 42 // the styles, scripts, fonts and icons of every page
+	meanFileKB  = 37
 
 	filesPerPage = 128 // numbers that are set aside for the files of each page
 	filesQuicker = 5   // a server makes a page, and only reads a file
@@ -16,7 +20,7 @@ func (r Ref) IsPage() bool { return r.Class() != Image && r.Class() != Style && 
 
 // appendFiles appends those that a page of real weight introduces. A front page introduces the shared ones.
 func (g *Graph) appendFiles(to []Ref, host int, page int64) []Ref {
-	if g.FileKB == 0 {
+	if g.RealWeight == 0 {
 		return to
 	}
 	for i := range int64(ownPictures) {
@@ -37,7 +41,7 @@ func appendSharedFiles(to []Ref, host int) []Ref {
 
 // pageOf returns the number of the page that a URL belongs to.
 func (g *Graph) pageOf(r Ref) int64 {
-	if g.FileKB > 0 && r.Class() == Image {
+	if g.RealWeight > 0 && r.Class() == Image {
 		return r.Number() / filesPerPage
 	}
 	return r.Number()
@@ -46,7 +50,7 @@ func (g *Graph) pageOf(r Ref) int64 {
 // FilesPerPage is how many files of its own host a page brings, on average.
 func (s Site) FilesPerPage() float64 {
 	switch {
-	case s.FileKB > 0:
+	case s.RealWeight > 0:
 		return ownPictures
 	case s.Images > 0:
 		return 1 / float64(s.Images)
@@ -56,15 +60,15 @@ func (s Site) FilesPerPage() float64 {
 
 // LatencyOf is Latency for one class of URL.
 func (s Site) LatencyOf(c Class, age time.Duration) time.Duration {
-	if s.FileKB > 0 && (c == Image || c == Robots) {
+	if s.RealWeight > 0 && (c == Image || c == Robots) {
 		return s.Latency(age) / filesQuicker
 	}
 	return s.Latency(age)
 }
 
 func (s Site) fileBytes() int {
-	if s.FileKB > 0 {
-		return s.FileKB * 1000
+	if s.RealWeight > 0 {
+		return cmp.Or(s.FileKB, meanFileKB) * 1000
 	}
 	return 4000
 }

@@ -176,6 +176,7 @@ type Site struct {
 	Uneven           Range    `yaml:"uneven"`
 	EndlessHosts     Range    `yaml:"endless_hosts"`
 	KB               Range    `yaml:"kb"`
+	RealWeight       Range    `yaml:"real_weight"`
 	FileKB           Range    `yaml:"file_kb"`
 	Links            Range    `yaml:"links"`
 	Fresh            Range    `yaml:"fresh"`

@@ -26,7 +26,7 @@ groups:
     site: &real {third_parties: 1, tls: 1, encoding: 1..2, latency_ms: 50..800, images: 6, server: 20..20000}
 
   # These come to 300 a minute.
-  - {name: page, per_minute: 150, default_politeness: true, site: &news {<<: *real, images: 0, file_kb: 37, pages: 1}}
+  - {name: page, per_minute: 150, default_politeness: true, site: &news {<<: *real, images: 0, real_weight: 1, pages: 1}}
   - {name: site, per_minute: 110, default_politeness: true, site: {<<: *news, pages: 2..20, redirects: 10}}
   - {name: outlet, per_minute: 1, default_politeness: true, site: {<<: *news, pages: 300, latency_ms: 50}}
   - {name: platform, per_minute: 12, default_politeness: true, site: {<<: *news, pages: 1..10, server: 1}}
